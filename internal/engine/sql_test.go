@@ -154,14 +154,26 @@ func TestPragmaWithEmptyArgumentStaysInItsStream(t *testing.T) {
 }
 
 func TestIntegrityCheckSeesOthersChangesToFullTextIndex(t *testing.T) {
-	tn := newTenant(t, newEngine(t), `CREATE VIRTUAL TABLE search USING fts5(body)`)
+	tn := newTenant(t, newEngine(t), notes+`;
+		CREATE VIRTUAL TABLE search USING fts5(body);
+		CREATE VIRTUAL TABLE "an ""odd"" one" USING fts5(body);
+		CREATE VIEW health AS SELECT * FROM pragma_integrity_check`)
 	s := tn.stream().script(`CREATE TEMP TABLE keeps_the_connection(a)`)
-	for _, check := range []string{`PRAGMA integrity_check`, `PRAGMA quick_check`, `SELECT * FROM pragma_integrity_check`} {
-		for range 2 {
-			tn.stream().script(`INSERT INTO search VALUES ('word')`)
+	for _, check := range []string{`PRAGMA integrity_check`, `PRAGMA quick_check`, `SELECT * FROM pragma_quick_check`, `SELECT * FROM health`} {
+		for _, before := range []string{`BEGIN`, `BEGIN IMMEDIATE`, `BEGIN; INSERT INTO notes DEFAULT VALUES`, `BEGIN; INSERT INTO search VALUES ('mine')`} {
 			s.want(check, "ok")
+			tn.stream().script(`INSERT INTO search VALUES ('word'); INSERT INTO "an ""odd"" one" VALUES ('word')`)
+			s.script(before).want(check, "ok")
+			s.script(`COMMIT`)
+			tn.stream().script(`INSERT INTO search VALUES ('word')`)
 		}
 	}
+	s.want(`SELECT count(*) FROM search('mine')`, "4")
+}
+
+func TestIntegrityCheckPassesOverUnreadableVirtualTable(t *testing.T) {
+	s := newTenant(t, newEngine(t), `CREATE VIRTUAL TABLE orphan USING fts5(body, content = missing)`).stream()
+	s.script(`BEGIN IMMEDIATE`).want(`PRAGMA integrity_check`, "ok")
 }
 
 func TestSQLReachesNoFile(t *testing.T) {

@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
-	"github.com/ncruces/go-sqlite3/ext/fts5"
-	"github.com/ncruces/go-sqlite3/ext/rtree"
 
 	"paddock/internal/hrana"
 	"paddock/internal/lease"
@@ -216,16 +214,6 @@ func (c *Conn) loadSchema(owner uint64) error {
 	}
 	c.schema = schema
 	return nil
-}
-
-// extend registers the virtual table modules, which cost too much to give to every connection.
-func (c *Conn) extend() error {
-	if c.extended {
-		return nil
-	}
-	c.extended = true
-	defer c.trust()()
-	return errors.Join(fts5.Register(c.db), rtree.Register(c.db))
 }
 
 // Detach ends a request. version names what c has been reading, with what it committed. An open

@@ -57,9 +57,8 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if s.kind == sqltext.Define {
 		c.schema = Schema{}
 	}
-	if s.checks && !c.Writing() {
-		// FTS5 checks the index as this connection last saw it, and takes others' commits for damage.
-		if err := c.exec(`PRAGMA writable_schema = RESET`); err != nil {
+	if s.checks && c.extended {
+		if err := c.refreshVirtualTables(); err != nil {
 			return hrana.Effect{}, err
 		}
 	}
@@ -81,13 +80,13 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 
 // run steps through s, and resets it unless that breaks the connection.
 func (c *Conn) run(s *stmt, rows Rows, skipRows bool) error {
-	more := c.step(s)
+	more := c.step(s.Stmt)
 	if s.width > 0 && s.Status(sqlite3.STMTSTATUS_REPREPARE, false) != s.prepares {
 		s.describe()
 	}
 	rows.Begin(s.columns)
 	for more && (skipRows || c.fail(rows.Row(c.readRow(s))) == nil) {
-		more = c.step(s)
+		more = c.step(s.Stmt)
 	}
 	if c.cause != nil && s.kind.Writes() {
 		// It may have made all its changes by now, and resetting it would keep them.

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/sys/unix"
 )
 
@@ -30,7 +31,7 @@ const pulled = -1 << 62
 var errPulled = errors.New("the statement overran its time in a call that can't be interrupted")
 
 // step is Step on the leash.
-func (c *Conn) step(s *stmt) bool {
+func (c *Conn) step(s *sqlite3.Stmt) bool {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	c.leash.state.Add(1)
 	more := s.Step()

@@ -38,7 +38,10 @@ func (c *Conn) authorize(action sqlite3.AuthorizerActionCode, name, arg, databas
 			_ = c.fail(errAttach)
 			return sqlite3.AUTH_DENY
 		}
+	case sqlite3.AUTH_READ:
+		s.checks = s.checks || checksIntegrity(name, "pragma_")
 	case sqlite3.AUTH_PRAGMA:
+		s.checks = s.checks || checksIntegrity(name, "")
 		return c.authorizePragma(s, pragma{strings.ToLower(name), arg}, database)
 	case sqlite3.AUTH_CREATE_VTABLE:
 		s.virtualTable = name

@@ -1,7 +1,6 @@
 package sqlite
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/ncruces/go-sqlite3"
@@ -23,7 +22,7 @@ type stmt struct {
 	ownPragma    string // that its text names; virtual tables run others
 	ownArgument  bool   // the authorizer can't tell an empty argument from none
 	vacuums      bool
-	checks       bool   // the database's integrity, on a connection with virtual tables
+	checks       bool   // the database's integrity, perhaps through a view or a trigger
 	virtualTable string // that it creates
 	asksChanges  bool   // its own text may call changes()
 
@@ -59,8 +58,6 @@ var (
 	errManyStatements = NewError("SQL_MANY_STATEMENTS", "the SQL holds more than one statement, or a NUL; send a batch or a sequence")
 )
 
-var integrityChecks = []string{"integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check"}
-
 // prepare returns the statement for sql, and makes it the running one. The caller calls finish.
 func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	if s := c.stmts.get(sql); s != nil {
@@ -81,7 +78,6 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 		return nil, errManyStatements
 	}
 	s.ownPragma, s.ownArgument = sqltext.PragmaOf(first)
-	s.checks = c.extended && slices.ContainsFunc(integrityChecks, func(word string) bool { return sqltext.Mentions(first, word) })
 	prepared, tail, err := c.db.Prepare(string(first))
 	switch s.Stmt = prepared; {
 	case err != nil:

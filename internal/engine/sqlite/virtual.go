@@ -1,0 +1,44 @@
+package sqlite
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+	"github.com/ncruces/go-sqlite3/ext/rtree"
+)
+
+// extend registers the virtual table modules, which cost too much to give to every connection.
+func (c *Conn) extend() error {
+	if c.extended {
+		return nil
+	}
+	c.extended = true
+	defer c.trust()()
+	return errors.Join(fts5.Register(c.db), rtree.Register(c.db))
+}
+
+// checksIntegrity says whether name is that of a PRAGMA that does, behind the prefix.
+func checksIntegrity(name, prefix string) bool {
+	return strings.EqualFold(name, prefix+"integrity_check") || strings.EqualFold(name, prefix+"quick_check")
+}
+
+// refreshVirtualTables comes before an integrity check. FTS5 checks an index as this connection last
+// saw it, and so takes others' commits for damage. It looks again whenever a cursor is opened.
+//
+// The queries run as part of the tenant's statement, since a table's content may be any view.
+func (c *Conn) refreshVirtualTables() error {
+	queries, _, err := c.db.Prepare(`SELECT format('SELECT 1 FROM main."%w"', name) FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0`)
+	if err != nil {
+		return err
+	}
+	for queries.Step() {
+		// What is wrong with a table is for the check to say.
+		if query, _, err := c.db.Prepare(queries.ColumnText(0)); err == nil {
+			c.step(query)
+			_ = query.Close()
+		}
+	}
+	return cmp.Or(queries.Close(), c.cause)
+}
