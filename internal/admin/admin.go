@@ -29,7 +29,11 @@ func read[T any](ctx context.Context, step func(context.Context) (T, error)) (T,
 	defer cancel()
 	result, err := step(ctx)
 	if err != nil {
-		return result, api.Errorf(api.Unavailable, "storage doesn't answer: %v", err)
+		return result, noStorage(err)
 	}
 	return result, nil
+}
+
+func noStorage(err error) error {
+	return api.Errorf(api.Unavailable, "storage doesn't answer: %v", err)
 }

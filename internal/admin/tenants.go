@@ -22,8 +22,7 @@ import (
 )
 
 const (
-	maxPage  = 1000
-	showWait = time.Second
+	maxPage = 1000
 	// maxTokenLife keeps a token's expiry far from overflowing.
 	maxTokenLife = 100 * 365 * 24 * 3600
 )
@@ -45,22 +44,30 @@ func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTen
 	defer cancel()
 	if options.Template == "" {
 		head, err := t.Provisioner.Empty(ctx, name, nil)
-		return created(name, head, err)
+		return t.created(ctx, name, head, err)
 	}
 	if err := CheckName(options.Template); err != nil {
 		return api.Tenant{}, err
 	}
 	head, err := t.Provisioner.FromTemplate(ctx, name, options.Template, nil)
-	return created(name, head, err)
+	return t.created(ctx, name, head, err)
 }
 
 // Import makes a tenant of an SQLite file.
 func (t *Tenants) Import(ctx context.Context, name string, file io.Reader) (api.Tenant, error) {
 	head, err := t.Provisioner.FromFile(ctx, name, file, maxImport, nil)
-	return created(name, head, err)
+	return t.created(ctx, name, head, err)
 }
 
-func created(name string, head lease.Head, err error) (api.Tenant, error) {
+func (t *Tenants) created(ctx context.Context, name string, head lease.Head, err error) (api.Tenant, error) {
+	if errors.Is(err, provision.ErrUnsettled) {
+		switch winner, unsure := t.Show(ctx, name); {
+		case unsure == nil && winner.ID == head.Tenant.String():
+			return winner, nil
+		case unsure == nil:
+			err = provision.ErrExists
+		}
+	}
 	if err != nil {
 		return api.Tenant{}, provisionError(err)
 	}
@@ -134,37 +141,12 @@ func scan(ctx context.Context, s storage.Storage, prefix string, visit func(stor
 	}
 }
 
-// Show describes a tenant without waking it. If its writer doesn't answer, the txid and the size are
-// those of its last checkpoint.
-func (t *Tenants) Show(ctx context.Context, name string) (api.Tenant, error) {
-	head, err := t.head(ctx, name)
-	if err != nil {
-		return api.Tenant{}, err
-	}
-	if !head.Cold() {
-		ctx, cancel := context.WithTimeout(ctx, showWait)
-		defer cancel()
-		if live, err := described(t.Router.Ask(ctx, head.Route().Writer, request(name, call.Show, nil))); err == nil {
-			return live, nil
-		}
-	}
-	return tenant.Describe(name, head)
-}
-
-func (t *Tenants) head(ctx context.Context, name string) (lease.Head, error) {
-	state, err := read(ctx, func(ctx context.Context) (storage.State, error) { return t.Storage.Read(ctx, name) })
-	if err == nil && !state.Head.Exists() {
-		err = api.Errorf(api.TenantNotFound, "there is no tenant %q", name)
-	}
-	return state.Head, err
-}
-
 // CreateToken issues a token for the tenant that has the name now.
 func (t *Tenants) CreateToken(ctx context.Context, name string, options api.CreateToken) (api.Token, error) {
 	if options.ExpiresInS < 0 || options.ExpiresInS > maxTokenLife {
 		return api.Token{}, api.Errorf(api.BadRequest, "expires_in_s must be from 1 to %d, or left out for a token that never expires", maxTokenLife)
 	}
-	head, err := t.head(ctx, name)
+	head, err := t.settled(ctx, name)
 	if err != nil {
 		return api.Token{}, err
 	}
@@ -227,13 +209,16 @@ func (t *Tenants) Sleep(ctx context.Context, name string) (api.Tenant, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	head, err := t.head(ctx, name)
+	if head.Cold() { // the caller may count on storage alone from now on
+		head, err = t.settled(ctx, name)
+	}
 	if err != nil {
 		return api.Tenant{}, err
 	}
 	if head.Cold() {
 		return tenant.Describe(name, head)
 	}
-	return described(t.send(ctx, name, call.Sleep, nil))
+	return described(t.sendTo(ctx, name, head.Tenant, call.Sleep, nil))
 }
 
 // Fork copies a tenant, as it is or was, to a new one.
@@ -241,7 +226,11 @@ func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (api.Ten
 	if err := CheckName(fork.Name); err != nil {
 		return api.Tenant{}, err
 	}
-	return described(t.change(ctx, name, call.Fork, fork))
+	target, err := t.state(ctx, fork.Name)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	return described(t.change(ctx, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised}))
 }
 
 // Restore brings back the tenant's content at an earlier point, as one new commit.
@@ -254,12 +243,12 @@ func (t *Tenants) Export(ctx context.Context, name string) (call.Answer, error) 
 	return t.send(ctx, name, call.Export, nil)
 }
 
-// send is for a call that does no harm to a later tenant of the same name.
+// send leaves it to the router to keep a late attempt from a later tenant of the name.
 func (t *Tenants) send(ctx context.Context, name string, op call.Op, body any) (call.Answer, error) {
 	return t.sendTo(ctx, name, lease.TenantID{}, op, body)
 }
 
-// change is for one that would, if an attempt came late.
+// change is for the tenant that has the name now.
 func (t *Tenants) change(ctx context.Context, name string, op call.Op, body any) (call.Answer, error) {
 	head, err := t.head(ctx, name)
 	if err != nil && head.Tenant == (lease.TenantID{}) {

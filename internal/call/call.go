@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/lease"
 	"paddock/internal/receipt"
 )
@@ -27,7 +28,7 @@ const (
 	Sleep                    // on a cold tenant it changes nothing
 	Delete                   // the answer is empty
 	Export                   // the answer is an SQLite file
-	Fork                     // the body is an api.Fork, and the answer describes the new tenant
+	Fork                     // the body is a ForkOrder, and the answer describes the new tenant
 	Restore                  // the body is an api.Point
 	Revoke                   // raises the token epoch
 	SetLimits                // the body is an api.Limits
@@ -41,7 +42,7 @@ func (op Op) SQL() bool { return op < Show }
 
 // A Grant is what the caller's token allows. The writer checks it on every request.
 type Grant struct {
-	Admin    bool           // Epoch means nothing, and a zero ID stands for any tenant of the name
+	Admin    bool           // Epoch means nothing, and with a zero ID, Request.Seen says which tenant is meant
 	ID       lease.TenantID // must be the tenant's
 	Epoch    uint64         // must not be below the tenant's
 	ReadOnly bool
@@ -53,10 +54,20 @@ type Request struct {
 	Op     Op
 	Grant  Grant
 	Key    receipt.Key // the router makes one up if the client sent none
+	// Seen is a lease of the name that the router knew of before any attempt could have run. It keeps
+	// a request that names no tenant's id from a tenant that was created later.
+	Seen lease.Number
 	// Patience is how long the writer may make the request wait in all: for the tenant to open, for
 	// its turn, and for the commit. The time that its own SQL runs doesn't count.
 	Patience time.Duration
 	Body     []byte // valid only until Serve returns
+}
+
+// A ForkOrder asks for a fork, unless a tenant has been created under the new name since the lease
+// Since. So no attempt makes a fork again that was made and deleted.
+type ForkOrder struct {
+	api.Fork
+	Since lease.Number `json:"since"`
 }
 
 // An Answer is a request's result: a 200. Everything that it reflects is committed (C4).

@@ -16,7 +16,7 @@ var route = lease.Route{Lease: 9, Writer: "a", Standbys: []string{"b", "c"}}
 func FuzzRequest(f *testing.F) {
 	want := &Request{
 		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true},
-		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Patience: time.Second, Body: []byte("{}"),
+		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Seen: 4, Patience: time.Second, Body: []byte("{}"),
 	}
 	seed := append(want.AppendHeader(nil), want.Body...)
 	if got, err := DecodeRequest(seed); err != nil || !reflect.DeepEqual(got, want) {

@@ -15,7 +15,7 @@ import (
 type Refusal struct {
 	Code    api.Code
 	Message string
-	Route   lease.Route // with api.Unavailable: who writes the tenant instead, if that is known
+	Route   lease.Route // with api.Unavailable: who writes the tenant instead, if that is known; with api.TenantNotFound: who writes a later one
 	Clock   int64       // with api.KeyExpired: a stamp that the tenant would accept now
 }
 

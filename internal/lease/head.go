@@ -13,6 +13,7 @@ import (
 type Head struct {
 	Version
 	Tenant  TenantID
+	Born    Number   // the lease that created Tenant. A tombstone keeps both
 	Deleted bool     // a tombstone
 	Members []Member // the writer, then its standbys; empty when the tenant is cold
 	Sum     uint64   // the chained hash at Content.TXID
@@ -73,7 +74,7 @@ const headFormat = 1
 func (h Head) Append(b []byte) []byte {
 	b = append(b, headFormat)
 	b = wire.Uint(wire.Uint(b, h.Lease), h.Seq)
-	b = wire.Bool(append(b, h.Tenant[:]...), h.Deleted)
+	b = wire.Bool(wire.Uint(append(b, h.Tenant[:]...), h.Born), h.Deleted)
 	b = wire.Len(b, len(h.Members))
 	for _, m := range h.Members {
 		b = wire.Fixed(wire.Bytes(b, m.Node), m.Replica)
@@ -88,7 +89,7 @@ func ReadHead(r *wire.Reader) (h Head) {
 	r.Version("a tenant's head", headFormat)
 	h.Lease, h.Seq = Number(r.Uint()), r.Uint()
 	copy(h.Tenant[:], r.Take(len(h.Tenant)))
-	h.Deleted = r.Bool()
+	h.Born, h.Deleted = Number(r.Uint()), r.Bool()
 	for range r.Len() {
 		h.Members = append(h.Members, Member{r.Text(), ReplicaID(r.Fixed())})
 	}

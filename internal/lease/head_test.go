@@ -10,7 +10,7 @@ import (
 )
 
 var sample = Head{
-	Version: Version{Lease: 7, Seq: 2}, Tenant: TenantID{1, 2, 3}, Sum: 99,
+	Version: Version{Lease: 7, Seq: 2}, Tenant: TenantID{1, 2, 3}, Born: 4, Sum: 99,
 	Members: []Member{{"worker-0", 11}, {"worker-1", 12}},
 	Content: Content{TXID: 1 << 40, Size: 4096, Manifest: []byte("files"), Settings: []byte("limits"), SweepAt: 1800000000},
 }

@@ -22,13 +22,17 @@ const (
 	maxTries = 3
 )
 
-// vacant reads before anything is claimed, so that a name that is taken disturbs no writer.
-func (p *Provisioner) vacant(ctx context.Context, name string) error {
+// vacant returns the name's latest lease, if it has no tenant. It claims nothing as a rule, so a name
+// that is taken disturbs no writer.
+func (p *Provisioner) vacant(ctx context.Context, name string) (lease.Number, error) {
 	state, err := p.storage.Read(ctx, name)
-	if err == nil && state.Head.Exists() {
-		return ErrExists
+	head := state.Head
+	if err == nil && head.Exists() {
+		if head, err = p.Settled(ctx, name); err == nil && head.Exists() {
+			err = ErrExists
+		}
 	}
-	return err
+	return max(state.Promised, head.Lease), err
 }
 
 // A source has the bytes of a new database.
@@ -39,43 +43,59 @@ type source struct {
 
 // create publishes a first head with the content. If from isn't nil, the content has no manifest yet.
 func (p *Provisioner) create(ctx context.Context, name string, content lease.Content, from *source) (lease.Head, error) {
-	if err := p.vacant(ctx, name); err != nil {
+	since, err := p.vacant(ctx, name)
+	if err != nil {
 		return lease.Head{}, err
 	}
+	return p.contend(ctx, name, since, content, from)
+}
+
+// contend creates the tenant unless another was born under the name after the lease since. So a
+// creation whose tenant has been deleted is never made again.
+func (p *Provisioner) contend(ctx context.Context, name string, since lease.Number, content lease.Content, from *source) (lease.Head, error) {
 	fresh := lease.Head{Tenant: lease.NewTenantID(), Content: content}
 	for try := 1; ; try++ {
-		if head, err := p.try(ctx, name, fresh, from); try == maxTries || !errors.Is(err, storage.ErrStale) {
-			return head, err
+		head, err := p.try(ctx, name, since, fresh, from)
+		switch {
+		case errors.Is(err, storage.ErrStale) && try < maxTries:
+		case err != nil:
+			return fresh, err
+		case head.Tenant != fresh.Tenant:
+			return lease.Head{}, ErrExists
+		default:
+			return head, nil
 		}
 	}
 }
 
-func (p *Provisioner) try(ctx context.Context, name string, fresh lease.Head, from *source) (lease.Head, error) {
-	var found lease.Head
-	head, err := storage.Update(ctx, p.storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		switch found = head; {
-		case head.Exists() && !head.Cold():
-			return head, ErrExists
-		case head.Exists():
+// try returns a settled head of whichever tenant got the name.
+func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, fresh lease.Head, from *source) (lease.Head, error) {
+	taken := func(head lease.Head) bool { return head.Exists() || head.Born > since }
+	head, err := storage.Update(ctx, p.storage, name, func(n lease.Number, head lease.Head) (lease.Head, error) {
+		switch fresh.Born = n; {
+		case !head.Cold():
+			return head, ErrUnsettled
+		case taken(head):
 			return head, nil // settle it, whether it is ours from an earlier try or a rival's
 		case from == nil && head.SweepAt == 0:
 			return fresh, nil
 		}
 		// First a tombstone, which frees the files of earlier tenants of this name (F4), and leads
 		// the janitor to ours if we die.
-		return lease.Head{Tenant: head.Tenant, Deleted: true, Content: lease.Content{SweepAt: fault.Now().Add(abandonAfter).Unix()}}, nil
+		sweep := lease.Content{SweepAt: fault.Now().Add(abandonAfter).Unix()}
+		return lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: sweep}, nil
 	})
-	switch {
-	case errors.Is(err, ErrExists) && found.Tenant == fresh.Tenant:
-		return found, nil // an earlier try won, and the tenant is open already
-	case err != nil:
-		return lease.Head{}, err
-	case head.Deleted:
-		return p.replaceTombstone(ctx, name, head, fresh, from)
-	case head.Tenant != fresh.Tenant:
-		return lease.Head{}, ErrExists
+	if err != nil || taken(head) {
+		return head, err
 	}
-	return head, nil
+	if fresh, err = p.replaceTombstone(ctx, name, head, fresh, from); !errors.Is(err, storage.ErrStale) {
+		return fresh, err
+	}
+	// A refused Publish may have won after all.
+	if head, err = p.Settled(ctx, name); err != nil || taken(head) {
+		return head, err
+	}
+	return head, fmt.Errorf("another request is creating %s too: %w", name, storage.ErrStale)
 }
 
 // replaceTombstone does the rest under the lease that settled the tombstone.
@@ -92,24 +112,11 @@ func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombsto
 			p.abandon(ctx, name, tombstone)
 		}
 	}
-	if err == nil {
-		fresh.Version = lease.Version{Lease: n, Seq: tombstone.Seq + 1}
-		if err = p.storage.Publish(ctx, name, fresh); err == nil {
-			return fresh, nil
-		}
+	if err != nil {
+		return fresh, err
 	}
-	if !errors.Is(err, storage.ErrStale) {
-		return lease.Head{}, err
-	}
-	switch head, err := p.Settled(ctx, name); {
-	case err != nil:
-		return lease.Head{}, err
-	case head.Exists() && head.Tenant == fresh.Tenant:
-		return head, nil // the refused Publish won after all
-	case head.Exists():
-		return lease.Head{}, ErrExists
-	}
-	return lease.Head{}, fmt.Errorf("another request is creating %s too: %w", name, storage.ErrStale)
+	fresh.Version = lease.Version{Lease: n, Seq: tombstone.Seq + 1}
+	return fresh, p.storage.Publish(ctx, name, fresh)
 }
 
 // abandon calls the janitor to the files of an upload that failed. If that fails too, the janitor

@@ -30,6 +30,10 @@ const (
 var (
 	// ErrExists means that the name is taken.
 	ErrExists = errors.New("that name is taken")
+	// ErrUnsettled means that the name has an open tenant whose lease is being taken over, so that
+	// only its writer can say for sure that it exists. After a creation the outcome is unknown, and the
+	// head has the id that the new tenant would have.
+	ErrUnsettled = errors.New("the tenant is changing hands")
 	// ErrNoTemplate means that no template has the name.
 	ErrNoTemplate = errors.New("no such template")
 )
@@ -73,7 +77,7 @@ func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, s
 
 // FromFile creates a tenant from an SQLite file. A file that isn't sound creates nothing.
 func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader, maxBytes int64, settings []byte) (lease.Head, error) {
-	if err := p.vacant(ctx, name); err != nil {
+	if _, err := p.vacant(ctx, name); err != nil {
 		return lease.Head{}, err
 	}
 	file, err := sqlitefile.Receive(body, min(maxBytes, pagefile.MaxSize), p.tempDir)
@@ -99,8 +103,12 @@ func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader,
 }
 
 // Fork creates a tenant with a copy of a snapshot, which owes nothing to its source afterwards.
-func (p *Provisioner) Fork(ctx context.Context, name string, from *pages.Snapshot, settings []byte) (lease.Head, error) {
-	return p.create(ctx, name, lease.Content{Size: from.Size(), Settings: settings}, &source{
+// The name counts as taken if a tenant was born under it after the lease since, even a deleted one.
+func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte) (lease.Head, error) {
+	if _, err := p.vacant(ctx, name); err != nil {
+		return lease.Head{}, err
+	}
+	return p.contend(ctx, name, since, lease.Content{Size: from.Size(), Settings: settings}, &source{
 		open:    func() io.Reader { return from.Reader(ctx) },
 		verdict: ctx.Err,
 	})
@@ -135,22 +143,4 @@ func (p *Provisioner) template(ctx context.Context, template string) (lease.Head
 	}
 	p.templates[template] = head
 	return head, nil
-}
-
-// Settled returns a name's head: a settled one, if it exists.
-func (p *Provisioner) Settled(ctx context.Context, name string) (lease.Head, error) {
-	state, err := p.storage.Read(ctx, name)
-	if err != nil || !state.Head.Exists() {
-		return state.Head, err
-	}
-	if err := p.storage.Publish(ctx, name, state.Head); !errors.Is(err, storage.ErrStale) {
-		return state.Head, err
-	}
-	return storage.Update(ctx, p.storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		if !head.Cold() {
-			return head, fmt.Errorf("%s is changing hands; try again", name)
-		}
-		head.Deleted = !head.Exists()
-		return head, nil
-	})
 }

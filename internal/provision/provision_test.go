@@ -74,9 +74,10 @@ func (s *site) wantFiles(name string, n int) {
 	}
 }
 
-func (s *site) delete(name string) {
-	s.must(storage.Update(s.t.Context(), s, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		return lease.Head{Tenant: head.Tenant, Deleted: true, Content: lease.Content{SweepAt: 1}}, nil
+// deleteA deletes the tenant "a".
+func (s *site) deleteA() {
+	s.must(storage.Update(s.t.Context(), s, "a", func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		return lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: lease.Content{SweepAt: 1}}, nil
 	}))
 }
 
@@ -113,7 +114,7 @@ func TestTenantsShareATemplateAndThenPart(t *testing.T) {
 	copy(changed[9000:], "mine")
 	s.want("a", changed)
 
-	s.delete("a")
+	s.deleteA()
 	s.tidy()
 	s.wantFiles("a", 0)
 	s.wantFiles(provision.TemplatePrefix+"ledger", 1)
@@ -123,8 +124,8 @@ func TestTenantsShareATemplateAndThenPart(t *testing.T) {
 func TestAForkOutlivesItsSource(t *testing.T) {
 	s, ctx, file := newSite(t), t.Context(), database(2, 40001)
 	s.must(s.FromFile(ctx, "a", bytes.NewReader(file), 1<<30, nil))
-	s.must(s.Fork(ctx, "b", pagestest.Open(t, s.cache, s, "a").Snapshot(), nil))
-	s.delete("a")
+	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil))
+	s.deleteA()
 	if n := s.tidy(); n != 1 || s.tidy() != 0 {
 		t.Errorf("the janitor tidied %d tenants, or came back for more", n)
 	}
@@ -136,7 +137,7 @@ func TestAReusedNameInheritsNothing(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
 	first, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), 1<<30, nil)
 	s.ok(err)
-	s.delete("a")
+	s.deleteA()
 	second, err := s.Empty(ctx, "a", []byte("settings"))
 	if err != nil || second.Tenant == first.Tenant || string(second.Settings) != "settings" {
 		t.Fatalf("the second head is %+v: %v", second, err)
@@ -190,6 +191,19 @@ func TestARefusedPublishThatWonIsASuccess(t *testing.T) {
 	s.publish = refuseOnce
 	s.must(s.FromFile(t.Context(), "b", bytes.NewReader(file), 1<<30, nil))
 	s.want("b", file)
+}
+
+func TestACreationThatWonAndWasDeletedIsNotMadeAgain(t *testing.T) {
+	s := newSite(t)
+	s.publish = func(lease.Head) error {
+		s.publish = func(lease.Head) error { return nil }
+		s.deleteA()
+		return storage.ErrStale
+	}
+	s.must(s.Empty(t.Context(), "a", nil))
+	if state, _ := s.Read(t.Context(), "a"); state.Head.Exists() {
+		t.Error("the tenant came back")
+	}
 }
 
 func TestABadFileCreatesNothing(t *testing.T) {

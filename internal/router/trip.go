@@ -56,6 +56,8 @@ func (t *trip) round(ctx context.Context) (_ call.Answer, done bool, _ error) {
 	for node := t.next(); node != ""; node = t.next() {
 		if t.doubt {
 			t.resends.Inc()
+		} else {
+			t.req.Seen = t.route.Lease
 		}
 		answer, err := t.attempt(ctx, node, t.mode(node), t.req, t.route, t.deadline)
 		if err == nil {
@@ -116,6 +118,12 @@ func (t *trip) goOn(r *call.Refusal) bool {
 	case api.Overloaded:
 		t.confirmed = true
 		return t.doubt // only the writer can end the doubt
+	case api.TenantNotFound:
+		if r.Route.Writer == "" || t.doubt {
+			return false
+		}
+		t.last = call.Elsewhere(r.Route) // the name was used again, and no attempt has run on an earlier tenant
+		return true
 	case api.KeyExpired:
 		return t.restamp(r.Clock)
 	default:

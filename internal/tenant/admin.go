@@ -121,7 +121,11 @@ func describe(name string, head lease.Head) (call.Answer, error) {
 }
 
 func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
-	return a.reconfigure(ctx, func(s *Settings) { s.Epoch++ })
+	return a.reconfigure(ctx, func(s *Settings) {
+		// Tokens are made from heads that were only read (S3). An earlier lease may have left one with
+		// a later epoch than this writer knows.
+		s.Epoch = max(s.Epoch, uint64(a.t.tenure.Route().Lease)<<32) + 1
+	})
 }
 
 func setLimits(ctx context.Context, a *attempt, limits api.Limits) (call.Answer, error) {

@@ -14,7 +14,6 @@ import (
 	"paddock/internal/provision"
 	"paddock/internal/receipt"
 	"paddock/internal/sqlitefile"
-	"paddock/internal/storage"
 )
 
 // snapshot returns the tenant as it is now, all committed (C4, C5). It stays readable until release.
@@ -79,7 +78,7 @@ func (a *attempt) export(ctx context.Context) (call.Answer, error) {
 	}}, nil
 }
 
-func fork(ctx context.Context, a *attempt, f api.Fork) (call.Answer, error) {
+func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error) {
 	if !lease.ValidName(f.Name) {
 		return call.Answer{}, call.Refuse(api.BadRequest, "%q can't be a tenant's name", f.Name)
 	}
@@ -93,8 +92,8 @@ func fork(ctx context.Context, a *attempt, f api.Fork) (call.Answer, error) {
 	if f.Point == (api.Point{}) {
 		settings.Migration.Level = source.Migration.Level
 	}
-	provisioner := provision.New(whileWriter{cfg.Storage, a.t}, cfg.Pages, "", nil)
-	head, err := provisioner.Fork(ctx, f.Name, snapshot, settings.encode())
+	provisioner := provision.New(cfg.Storage, cfg.Pages, "", nil)
+	head, err := provisioner.Fork(ctx, f.Name, f.Since, snapshot, settings.encode())
 	if errors.Is(err, provision.ErrExists) {
 		head, err = a.earlierFork(ctx, provisioner, f.Name)
 	}
@@ -104,41 +103,17 @@ func fork(ctx context.Context, a *attempt, f api.Fork) (call.Answer, error) {
 	return describe(f.Name, head)
 }
 
-// whileWriter is storage in which a claim counts only if t still serves afterwards. Otherwise a
-// deposed writer could make a fork that its successor has made since, and somebody has deleted.
-// A successor that comes after the check has to claim the name too, and so fences this attempt.
-type whileWriter struct {
-	storage.Storage
-	t *tenant
-}
-
-func (w whileWriter) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
-	head, err := w.Storage.Claim(ctx, name, n)
-	if err == nil {
-		err = w.t.tenure.Confirm(ctx, 0)
-	}
-	return head, err
-}
-
 // signature tells the request from any other. Its key alone does so only within the tenant.
 func (a *attempt) signature() (id receipt.ID) {
 	subtle.XORBytes(id[:], a.Key.ID[:], a.t.id[:])
 	return id
 }
 
-// earlierFork returns the head of name if another attempt of this request made it. That attempt may
-// have failed to settle the head (S3).
+// earlierFork returns the head of name if another attempt of this request made it.
 func (a *attempt) earlierFork(ctx context.Context, p *provision.Provisioner, name string) (lease.Head, error) {
-	state, err := a.t.host.cfg.Storage.Read(ctx, name)
-	if err != nil {
-		return lease.Head{}, err
-	}
-	if s, _ := ReadSettings(state.Head.Settings); s.By != a.signature() {
-		return lease.Head{}, call.Refuse(api.AlreadyExists, "a tenant named %s exists", name)
-	}
 	head, err := p.Settled(ctx, name)
-	if err == nil && head.Tenant != state.Head.Tenant {
-		err = errors.New("an earlier attempt at the fork has come to nothing")
+	if s, _ := ReadSettings(head.Settings); err == nil && s.By != a.signature() {
+		err = call.Refuse(api.AlreadyExists, "the name %s is taken, or was while the fork was being made", name)
 	}
 	return head, err
 }

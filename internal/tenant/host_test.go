@@ -182,6 +182,10 @@ func TestTokensAndLimits(t *testing.T) {
 	for range 2 { // the second is a repeat
 		must(f.send(keyed(request("a", call.Revoke, ""), "revoke")))
 	}
+	epoch := must(ReadSettings(f.head("a").Settings)).Epoch
+	if uint32(epoch) != 1 {
+		t.Errorf("one revocation gave the epoch %#x", epoch)
+	}
 	f.admin("a", call.SetLimits, `{"request_bytes":200}`)
 	f.refused(request("a", call.SetLimits, `{"memory_bytes":-1}`), api.BadRequest)
 	f.kill(0)
@@ -189,14 +193,14 @@ func TestTokensAndLimits(t *testing.T) {
 	if _, err := f.send(as(id, 0)); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a revoked token caused a failover, and got %v", err)
 	}
-	must(f.send(as(id, 1)))
+	must(f.send(as(id, epoch)))
 	f.refused(as(id, 0), api.Unauthorized)
 	f.refused(request("a", call.PipelineV2, pipeline("", true, "SELECT 1"+strings.Repeat(" ", 200))), api.TooLarge)
 
 	must(f.send(request("a", call.Delete, "")))
-	f.refused(as(id, 1), api.TenantNotFound)
+	f.refused(as(id, epoch), api.TenantNotFound)
 	must(f.workers[1].provisioner.Empty(t.Context(), "a", nil))
-	f.refused(as(id, 1), api.Unauthorized)
+	f.refused(as(id, epoch), api.Unauthorized)
 	f.expect("a", "SELECT count(*) FROM sqlite_schema", "0")
 }
 

@@ -104,6 +104,8 @@ func (a *attempt) wake(ctx context.Context, h *Host) error {
 
 func (a *attempt) authorize() error {
 	switch g := a.Grant; {
+	case g.Admin && g.ID == lease.TenantID{} && a.predatesTenant():
+		return &call.Refusal{Code: api.TenantNotFound, Message: "the tenant was deleted, and another has its name", Route: a.t.tenure.Route()}
 	case g.Admin && (g.ID == lease.TenantID{} || g.ID == a.t.id):
 		return nil
 	case g.Admin:
@@ -116,6 +118,12 @@ func (a *attempt) authorize() error {
 		return call.Refuse(api.Unauthorized, "the token was revoked; make a new one")
 	}
 	return nil
+}
+
+// predatesTenant says whether the request may be meant for an earlier tenant of the name, and could
+// harm this one. A tenant that was born under the first lease had none before it.
+func (a *attempt) predatesTenant() bool {
+	return a.t.born > 1 && a.Seen <= a.t.born && a.Op != call.Show && a.Op != call.Export
 }
 
 // refusal turns what ended the attempt into what the router should hear.

@@ -30,6 +30,7 @@ type tenant struct {
 	tenure *replication.Tenure
 	name   string
 	id     lease.TenantID
+	born   lease.Number
 
 	flights singleflight.Group
 	leaving semaphore // held to move, sleep or delete; taken before saving
@@ -59,7 +60,7 @@ type data struct {
 func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	head := tenure.Head()
 	t := &tenant{
-		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant,
+		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
 		leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
 	t.used.set(h.now())

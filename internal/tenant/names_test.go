@@ -1,0 +1,96 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/call"
+	"paddock/internal/router"
+)
+
+// replace deletes the tenant, and creates another of its name with the same table.
+func (f *fleet) replace(name string) {
+	must(f.send(request(name, call.Delete, "")))
+	must(f.workers[0].provisioner.Empty(f.Context(), name, nil))
+	f.expect(name, "CREATE TABLE t(n)", "")
+}
+
+func TestALateAttemptNeverReachesALaterTenantOfTheName(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	for range 2 { // a name's first tenant, and a later one
+		late := []*call.Request{
+			insert("a", "k"), request("a", call.Move, `{"to":"w1"}`), request("a", call.Migrate, "\x01{}"), request("a", call.Sleep, ""),
+		}
+		for _, req := range late {
+			must(f.send(req))
+		}
+		f.replace("a")
+		writer := f.head("a").Route().Writer
+		for _, req := range late {
+			if _, err := f.workers[0].router.Ask(t.Context(), writer, req); api.CodeOf(err) != api.TenantNotFound {
+				t.Errorf("operation %d: got %v", req.Op, err)
+			}
+		}
+		f.expect("a", "SELECT count(*) FROM t", "0")
+	}
+}
+
+type serverFunc func(context.Context, *call.Request) (call.Answer, error)
+
+func (s serverFunc) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
+	return s(ctx, req)
+}
+
+func TestSQLInDoubtIsNotResentToALaterTenantOfTheName(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	cfg, lost := f.workers[0].router.Config, false
+	cfg.Local = serverFunc(func(ctx context.Context, req *call.Request) (call.Answer, error) {
+		answer, err := f.workers[0].Serve(ctx, req)
+		if lost {
+			return answer, err
+		}
+		lost = true
+		f.replace("a")
+		return call.Answer{}, errors.New("the answer was lost")
+	})
+	if _, err := router.New(cfg).Serve(t.Context(), insert("a", "k")); api.CodeOf(err) != api.OutcomeUnknown {
+		t.Errorf("got %v", err)
+	}
+	f.expect("a", "SELECT count(*) FROM t", "0")
+}
+
+func TestAForkWhoseWriterDiedIsNotMadeAgain(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	f.create("a")
+	order := func() *call.Request { return keyed(request("a", call.Fork, `{"name":"b"}`), "fork") }
+	// The writer gets as far as the fork, but not to its receipt.
+	must(0, f.workers[0].lookup("a").leaving.acquire(t.Context()))
+	go f.workers[0].Serve(t.Context(), order()) //nolint:errcheck // it never answers
+	f.eventually("the fork is made", func() bool { return f.head("b").Exists() })
+	f.kill(0)
+	must(f.send(request("b", call.Delete, "")))
+
+	if _, err := f.send(order()); err == nil || f.head("b").Exists() {
+		t.Errorf("the fork came back, with the error %v", err)
+	}
+}
+
+func TestARevocationEndsTheTokensOfAHeadThatLost(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	f.create("a")
+	f.storage.down.Store(true) // so that the first revocation never reaches a settled head
+	old := f.workers[0].lookup("a")
+	if _, err := f.workers[0].Serve(t.Context(), request("a", call.Revoke, "")); err == nil {
+		t.Fatal("the revocation was published")
+	}
+	query := request("a", call.PipelineV2, pipeline("", true, "SELECT 1"))
+	query.Grant = call.Grant{ID: old.id, Epoch: old.settings.Load().Epoch}
+	f.kill(0)
+	f.storage.down.Store(false)
+	must(f.send(request("a", call.Revoke, "")))
+	f.refused(query, api.Unauthorized)
+}
