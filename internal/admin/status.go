@@ -50,19 +50,25 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 }
 
 // findStranded looks for the tenants that no running worker knows of. That takes a scan of all heads,
-// but there can be some only if workers of several failure domains are down.
+// but there can be some only if workers of several failure domains are down. One that is merely late
+// with its answer doesn't count, nor does a lease without standbys, whose commits are all in storage.
 func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 	domains := map[string]bool{}
 	for _, m := range s.view.Workers() {
-		if !s.answered(m.Name) {
+		if s.gone(m.Name) {
 			domains[m.Domain] = true
 		}
 	}
 	s.unsure = len(domains) > 1 && scan(ctx, heads, "", func(e storage.Entry) {
-		if !e.Head.Cold() && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return s.answered(m.Node) }) {
+		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.gone(m.Node) }) {
 			s.stranded = append(s.stranded, e.Name)
 		}
 	}) != nil
+}
+
+func (s survey) gone(worker string) bool {
+	m, known := s.view.Member(worker)
+	return !s.answered(worker) && (!known || !m.Up())
 }
 
 func (s survey) answered(node string) bool {
@@ -174,11 +180,12 @@ func (s survey) judgeTenants(f *findings) {
 		total.Unprotected += load.Unprotected
 		total.Unsaved += load.Unsaved
 	}
-	const revive = "Start those workers with their disks. If they are gone for good, `paddock node remove` them, which loses the latest commits."
 	if len(s.stranded) > 0 {
-		f.risk(revive, "These tenants can't be served, since all their workers are down: %s.", names(s.stranded))
+		f.risk("Start those workers with their disks. If they are gone for good, `paddock node remove` them, which loses the latest commits.",
+			"These tenants can't be served, since all their workers are down: %s.", names(s.stranded))
 	} else if s.unsure {
-		f.note(revive, "Several workers are down. A tenant that had only those can't be served.")
+		f.note("Start them with their disks. `paddock node remove` says first whether it would lose anything.",
+			"Workers of several failure domains are down, and there are too many tenants to tell whether one had only those.")
 	}
 	if total.Repairing > 0 {
 		f.risk("Wait. If it lasts over a minute, start the workers that are down, or remove those that are gone for good.",

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,6 +44,10 @@ func TestStatus(t *testing.T) {
 	if err := heads.Publish(t.Context(), "acme", head); err != nil {
 		t.Fatal(err)
 	}
+	head.Members = []lease.Member{{Node: "w2"}}
+	if err := heads.Publish(t.Context(), "solo", head); err != nil {
+		t.Fatal(err)
+	}
 	for _, c := range []struct {
 		change    func(*survey)
 		redundant bool
@@ -70,5 +75,22 @@ func TestStatus(t *testing.T) {
 		if got := s.judge(); got.Redundant != c.redundant || len(got.Problems) != c.problems || !strings.Contains(fmt.Sprint(got), c.says) {
 			t.Errorf("got %+v; want redundant = %v, and %d problems with %q", got, c.redundant, c.problems, c.says)
 		}
+	}
+}
+
+func TestOneMachineDownIsNoWarningOfLoss(t *testing.T) {
+	s := healthy()
+	for i, m := range s.view.Members {
+		if m.Name == "w1" {
+			s.view.Members[i].Domain = "w0"
+		}
+	}
+	s.lose("w0", "w1")
+	delete(s.loads, "w2") // late, on a busy machine
+	tooMany, cancel := context.WithCancel(t.Context())
+	cancel()
+	s.findStranded(tooMany, memory.New())
+	if got := fmt.Sprint(s.judge()); strings.Contains(got, "lose") || !strings.Contains(got, "down: w0, w1") {
+		t.Error(got)
 	}
 }
