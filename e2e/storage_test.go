@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/api"
 	"paddock/client"
 	"paddock/internal/devcluster"
 	"paddock/internal/devcluster/devtest"
@@ -21,14 +22,20 @@ import (
 	"paddock/internal/storage/storagetest"
 )
 
+// A tally is a tenant's count, and the lease under which it was last put to sleep.
+type tally struct {
+	count int
+	lease uint64
+}
+
 // churn counts up on each tenant and often puts it to sleep, so that all its commits go through
-// storage. stop leaves every tenant cold, and returns the counts.
-func (s site) churn(tokens map[string]string) (stop func() map[string]int) {
+// storage. stop returns once every tenant has been put to sleep.
+func (s site) churn(tokens map[string]string) (stop func() map[string]tally) {
 	c, err := client.New(client.Config{URLs: s.URLs(), Token: s.AdminToken})
 	storagetest.Must(s.t, err)
 	var load sync.WaitGroup
 	var mu sync.Mutex
-	counts := map[string]int{}
+	counts := map[string]tally{}
 	ctx := s.t.Context()
 	loading, cancel := context.WithCancel(ctx)
 	s.t.Cleanup(load.Wait)
@@ -36,22 +43,23 @@ func (s site) churn(tokens map[string]string) (stop func() map[string]int) {
 		load.Go(func() {
 			for want := 1; want == 1 || loading.Err() == nil; want++ {
 				var got int
+				var asleep api.Tenant
 				err := c.Tenant(name).QueryRow(ctx, "UPDATE counter SET n = n + 1 RETURNING n").Scan(&got)
 				if err == nil {
-					_, err = c.SleepTenant(ctx, name)
+					asleep, err = c.SleepTenant(ctx, name)
 				}
 				if err != nil || got != want {
 					s.t.Errorf("%s: got %d, %v; want %d", name, got, err, want)
 					return
 				}
 				mu.Lock()
-				counts[name] = got
+				counts[name] = tally{got, asleep.Lease}
 				mu.Unlock()
 				time.Sleep(50 * time.Millisecond)
 			}
 		})
 	}
-	return func() map[string]int {
+	return func() map[string]tally {
 		cancel()
 		load.Wait()
 		c.Close()
@@ -59,11 +67,11 @@ func (s site) churn(tokens map[string]string) (stop func() map[string]int) {
 	}
 }
 
-func (s site) checkCounters(tokens map[string]string, counts map[string]int) {
+func (s site) checkCounters(tokens map[string]string, counts map[string]tally) {
 	s.t.Helper()
 	for name, token := range tokens {
 		s.admin("GET /v1/tenants", "").has(`"` + name + `"`)
-		s.sql(token, "SELECT n FROM counter").gives(fmt.Sprint(counts[name]))
+		s.sql(token, "SELECT n FROM counter").gives(fmt.Sprint(counts[name].count))
 	}
 }
 
@@ -140,6 +148,16 @@ func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
 	storagetest.Must(t, err)
 	storagetest.Must(t, os.WriteFile(filepath.Join(config.Dir, "secret"), secret, 0o600))
 	s := startSite(t, config)
+	for name, last := range counts {
+		// A late copy of a request wakes its tenant and changes nothing. The head then names old workers.
+		switch tenant := s.show(name); {
+		case tenant.State == api.TenantCold:
+		case tenant.Lease <= last.lease:
+			t.Fatalf("the sleep left %+v", tenant)
+		case tenant.Writer == "worker-2" || slices.Contains(tenant.Standbys, "worker-2"):
+			s.admin("POST /v1/nodes/worker-2/remove", "").is(http.StatusNoContent)
+		}
+	}
 	s.checkCounters(tokens, counts)
 	s.admin("GET /v1/tenants/deleted", "").is(http.StatusNotFound)
 }
