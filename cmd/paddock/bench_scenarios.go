@@ -74,6 +74,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 		}),
 		b.scenario("soak", "Post at half of the peak, and watch for stalls and growth", &soak, func(f *pflag.FlagSet) {
 			f.IntVar(&soak.Tenants, "tenants", bench.Posting.Tenants, tenantsHelp)
+			f.Float64Var(&soak.Rate, "rate", 0, rateHelp+" (default half of the peak)")
 			f.DurationVar(&soak.Duration, "duration", 10*time.Minute, "how long to post")
 		}),
 	}

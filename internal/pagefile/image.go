@@ -73,6 +73,16 @@ func (im *Image) Files() []FileID {
 	return ids
 }
 
+// LiveBytes returns how much of the tenant's own files the image refers to.
+func (im *Image) LiveBytes() (bytes int64) {
+	for _, u := range im.files {
+		if !u.file.Shared {
+			bytes += int64(u.live)
+		}
+	}
+	return bytes
+}
+
 func (im *Image) usage(r ref) (*usage, error) {
 	if r.slot() >= len(im.files) || im.files[r.slot()].live == 0 {
 		return nil, fmt.Errorf("%w: the index refers to a file that its catalog doesn't list", ErrCorrupt)

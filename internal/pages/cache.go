@@ -11,8 +11,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,6 +114,20 @@ func (c *Cache) register(metrics promauto.Factory) {
 		func() float64 { return float64(c.frames.inUse.Load() * PageSize) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_spilled_bytes", Help: "Unsaved pages held on the local disk."},
 		func() float64 { return float64(c.spill.inUse.Load() * PageSize) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_live_bytes", Help: "Open tenants' pages in storage, compressed, without their history and templates."},
+		func() float64 { return float64(c.liveBytes()) })
+}
+
+func (c *Cache) liveBytes() (bytes int64) {
+	c.mu.RLock()
+	open := slices.Collect(maps.Values(c.open))
+	c.mu.RUnlock()
+	for _, db := range open {
+		db.mu.Lock()
+		bytes += db.base.image.LiveBytes()
+		db.mu.Unlock()
+	}
+	return bytes
 }
 
 // Close closes every database that is still open, and then the cache.

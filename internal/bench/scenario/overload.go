@@ -10,7 +10,7 @@ import (
 
 // peak returns the commits a second that the cluster takes in a short closed loop.
 func (s *stage) peak(ctx context.Context, request load.Request) float64 {
-	const clients, seconds = 192, 10
+	const clients, seconds = 512, 10
 	g := load.New(time.Now())
 	g.Closed("peak", clients, request)
 	g.Await(ctx, settle+seconds)
