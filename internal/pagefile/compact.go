@@ -10,7 +10,9 @@ const (
 	smallFile = fileTarget / 4
 	maxSmall  = 8
 	// An image may keep half its live bytes as garbage, or garbageFloor if that is more.
-	garbageFloor = 1 << 20
+	garbageFloor = 512 << 10
+	// mostlyGarbage is the share of live bytes below which a file is cheap to empty.
+	mostlyGarbage = 1.0 / 3
 	// moveBudget bounds the bytes that one rewrite moves, and so the time that it takes.
 	moveBudget = 2 * fileTarget
 	// An image is worth packing if it has over packFiles files, and at most packLimit bytes in them.
@@ -29,6 +31,9 @@ func (im *Image) Scattered() bool {
 	return files > packFiles && live <= packLimit
 }
 
+// garbage includes the span of the log that comes before the pages.
+func (u usage) garbage() int { return int(u.pages.end) - u.live }
+
 // chooseVictims returns the slots of the files whose live pages should move into the next file.
 // A template's files stay: other tenants share them, so emptying one would free nothing.
 func chooseVictims(files []usage, pack bool) map[int]bool {
@@ -37,31 +42,34 @@ func chooseVictims(files []usage, pack bool) map[int]bool {
 	for slot, u := range files {
 		if u.live > 0 && !u.file.Shared {
 			own = append(own, slot)
-			live, garbage = live+u.live, garbage+u.pages.len()-u.live
+			live, garbage = live+u.live, garbage+u.garbage()
 		}
 	}
 	victims, moved := map[int]bool{}, 0
 	take := func(slot int) {
 		if u := files[slot]; !victims[slot] {
-			victims[slot], moved, garbage = true, moved+u.live, garbage-(u.pages.len()-u.live)
+			victims[slot], moved, garbage = true, moved+u.live, garbage-u.garbage()
 		}
 	}
 
-	// Merge the smallest files, going on while the next is no larger than those before it together.
+	// Once there is too much garbage, all files that are mostly garbage go, so that this is rare.
+	if limit := max(live/2, garbageFloor); garbage > limit {
+		share := func(slot int) float64 { return float64(files[slot].live) / float64(files[slot].pages.end) }
+		slices.SortFunc(own, func(a, b int) int { return cmp.Compare(share(a), share(b)) })
+		for _, slot := range own {
+			if (garbage > limit || share(slot) < mostlyGarbage) && moved < moveBudget {
+				take(slot)
+			}
+		}
+	}
+
+	// Merge the smallest files, going on while the next is no larger than all that moves already.
 	// Each move then about doubles the file that a page is in, so a page moves few times.
 	slices.SortFunc(own, func(a, b int) int { return cmp.Compare(files[a].live, files[b].live) })
 	small, _ := slices.BinarySearchFunc(own, smallFile, func(slot, n int) int { return cmp.Compare(files[slot].live, n) })
 	for i, slot := range own[:small] {
-		merge := small > maxSmall && moved < moveBudget && (i < maxSmall/2 || files[slot].live <= moved)
-		if merge || pack {
-			take(slot)
-		}
-	}
-
-	share := func(slot int) float64 { return float64(files[slot].live) / float64(files[slot].pages.len()) }
-	slices.SortFunc(own, func(a, b int) int { return cmp.Compare(share(a), share(b)) })
-	for _, slot := range own {
-		if garbage > max(live/2, garbageFloor) && moved < moveBudget {
+		tooMany := small > maxSmall && i < maxSmall/2
+		if pack || moved < moveBudget && (tooMany || files[slot].live <= moved) {
 			take(slot)
 		}
 	}
