@@ -64,6 +64,7 @@ type DB struct {
 	current table
 	dirty   []uint32    // pages that changed after cut, unordered
 	pinned  []uint32    // pages that base holds, but that a snapshot of an older base kept in current
+	saved   []uint32    // pages that were written for base
 	cut     lease.TXID  // the txid of base, or of the checkpoint under way
 	pins    []*Snapshot // oldest first
 	scans   scans
@@ -178,21 +179,38 @@ func (db *DB) install(number uint32, v version) {
 	}
 }
 
-// rebase makes reads go to a later catalog, and lets go of the local disk that is then unneeded.
+// rebase makes reads go to a later catalog, and lets go of the memory and local disk that is then unneeded.
 func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
 	db.mu.Lock()
 	old := pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}
+	before := len(db.current)
+	db.dropSettled()
 	db.base, db.archive.sections = base{txid, next.Image}, next.Sections
-	written = append(db.pinned, written...)
-	db.unspill(written)
+	db.saved = slices.Concat(db.pinned, written)
+	db.unspill(db.saved)
+	freed := before - len(db.current)
+	if before > bigTable && freed > before/2 {
+		db.current = shrunk(db.current)
+	}
 	db.mu.Unlock()
 	db.files.Retire(old, next)
-	db.cache.trim(len(written))
+	db.cache.trim(freed + len(written))
+}
+
+// dropSettled frees the pages that were written for the base and haven't changed since. Most are
+// filled for good, and would only make the cache grow with all that was ever written. One that is
+// still read comes back from the disk cache, and then stays. It is called with db.mu held.
+func (db *DB) dropSettled() {
+	for _, number := range db.saved {
+		if v, ok := db.current[number]; ok && v.txid != 0 && db.stored(v) {
+			db.free(v)
+			delete(db.current, number)
+		}
+	}
 }
 
 // unspill frees the spilled copies of pages that the base holds. It is called with db.mu held.
 func (db *DB) unspill(numbers []uint32) {
-	before := len(db.current)
 	db.pinned = nil
 	for _, number := range numbers {
 		switch v, ok := db.current[number]; {
@@ -210,7 +228,4 @@ func (db *DB) unspill(numbers []uint32) {
 	}
 	slices.Sort(db.pinned)
 	db.pinned = slices.Compact(db.pinned)
-	if before > bigTable && len(db.current) < before/2 {
-		db.current = shrunk(db.current)
-	}
 }

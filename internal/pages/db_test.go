@@ -392,3 +392,43 @@ func FuzzHotPages(f *testing.F) {
 		}
 	})
 }
+
+func TestMemoryDoesNotGrowWithAllThatWasWritten(t *testing.T) {
+	s := newProbe()
+	cache := newCache(t, pages.Config{Storage: s})
+	tenant := pagestest.Open(t, cache, s, "books")
+	var want []byte
+	for round := range uint64(20) {
+		added := noise(round, 10*pageSize)
+		must(t, tenant.Write(t.Context(), added, int64(len(want))))
+		want = append(want, added...)
+		save(t, tenant)
+		if held, _ := cache.Held(); held > 10 {
+			t.Fatalf("after %d checkpoints of 10 new pages each, %d are in memory", round+1, held)
+		}
+	}
+	wantContent(t, tenant.DB, want)
+	if reads := s.reads.Load(); reads > 0 {
+		t.Errorf("%d reads went past the disk cache", reads)
+	}
+}
+
+// Each round rewrites a few pages and adds one, as a ledger does, so each file stays a little alive.
+func TestGarbageLevelsOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, s := open(t, pages.Config{})
+		const hot = 25 * pageSize
+		for round := range int64(60) {
+			must(t, tenant.Write(t.Context(), noise(uint64(round), hot), 0))
+			must(t, tenant.Write(t.Context(), noise(uint64(round), pageSize), hot+round*pageSize))
+			time.Sleep(3 * time.Minute)
+			_, err := tenant.Save(t.Context(), pages.CheckpointOptions{Retention: 2 * time.Minute})
+			must(t, err)
+			files, err := s.ListFiles(t.Context(), tenant.Name)
+			must(t, err)
+			if len(files) > 6 {
+				t.Fatalf("after %d checkpoints there are %d files", round+1, len(files))
+			}
+		}
+	})
+}
