@@ -3,14 +3,19 @@ package pagefile
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"paddock/internal/fault"
 	"paddock/internal/lease"
 	"paddock/internal/sparse"
 )
 
-// chunkSize is the unit in which files are fetched and cached.
-const chunkSize = 32 << 10
+const (
+	// chunkSize is the unit in which files are fetched and cached.
+	chunkSize = 32 << 10
+	// syncChunks is how many chunks are written from one fsync to the next.
+	syncChunks = 32
+)
 
 // A fileKey names a file across tenants. It holds the owner's id, not its name, so that a reused
 // name shares nothing with the tenant that had it before.
@@ -34,6 +39,9 @@ func chunkStart(offset uint32) uint32 { return offset / chunkSize * chunkSize }
 type diskCache struct {
 	file  *os.File
 	limit int // slots
+
+	unsynced atomic.Int64 // chunks
+	syncing  atomic.Bool
 
 	mu    sync.Mutex
 	index map[chunkKey]int
@@ -110,7 +118,21 @@ func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
 			return
 		}
 		c.fill(slot, diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true})
+		c.writeBehind()
 	}
+}
+
+// writeBehind sends the cache to the disk a little at a time. It needn't be durable, but the kernel
+// would save it up and write it all at once, and the log's fsyncs would wait behind that.
+func (c *diskCache) writeBehind() {
+	if c.unsynced.Add(1) < syncChunks || c.syncing.Swap(true) {
+		return
+	}
+	c.unsynced.Store(0)
+	go func() {
+		_ = c.file.Sync() // readers check what they get
+		c.syncing.Store(false)
+	}()
 }
 
 func (c *diskCache) reserve() (int, bool) {

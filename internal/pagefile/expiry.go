@@ -85,7 +85,11 @@ func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary 
 	named := c.extents()
 	return deleteFiles(ctx, f.store.storage, f.own.Name, n, func(id FileID) bool {
 		_, used := named[id]
-		return id.Compare(boundary) < 0 && !used && id != m.Oldest.Catalog.file && !slices.Contains(inUse, id)
+		doomed := id.Compare(boundary) < 0 && !used && id != m.Oldest.Catalog.file && !slices.Contains(inUse, id)
+		if doomed { // a search of the history may have cached it again
+			f.store.disk.forget(f.key(id), extent{0, fileTarget + 2*BlockSize})
+		}
+		return doomed
 	})
 }
 
