@@ -28,6 +28,7 @@ type verifyOptions struct {
 	traffic  workload.Traffic
 	schedule nemesis.Schedule
 	off, ops []string
+	groups   int
 	json     bool
 }
 
@@ -60,9 +61,13 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.StringSliceVar(&o.off, "off", nil, "safeguards to switch off in a test build, to see the checker notice")
 	f.StringSliceVar(&o.ops, "ops", nil, "the kinds of operation to draw from, as the report names them (default all)")
 	f.IntVar(&o.Tenants, "tenants", 24, "how many tenants to create")
+	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, limited or have their tokens revoked")
+	f.BoolVar(&o.Migrations, "migrations", true, "add migrations, which every tenant of the cluster takes; with --url, only if you ask")
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
 	f.IntVar(&o.Cluster.Workers, "workers", 4, "how many workers to start")
+	f.IntVar(&o.schedule.Removals, "remove-workers", 0, "how many further workers to start, and to remove for good between the faults")
+	f.IntVar(&o.groups, "add-groups", 0, "how many further groups of stores to start, and to add during the faults")
 	f.StringArrayVar(&o.Cluster.WorkerArgs, "worker-arg", nil, "a flag for every worker, such as --worker-arg=--standbys=1")
 	f.StringVar(&o.Cluster.Storage, "storage", "", "an s3:// URL to use in place of stores")
 	f.StringVar(&o.URL, "url", "", "any worker of a cluster to join")
@@ -87,6 +92,12 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 func (o *verifyOptions) complete() error {
 	if min(o.Tenants, o.traffic.Rate, o.traffic.Clients, o.Cluster.Workers) < 1 || o.schedule.Longest <= 0 {
 		return errors.New("--tenants, --rate, --clients, --workers and --longest-fault must be positive")
+	}
+	if min(o.Episodes, o.schedule.Removals, o.groups) < 0 {
+		return errors.New("--episodes, --remove-workers and --add-groups can't be negative")
+	}
+	if o.schedule.Removals+o.groups > 0 && (o.URL != "" || o.faultsAre("none") || o.faultsAre("external")) || o.groups > 0 && o.Cluster.Storage != "" {
+		return errors.New("--remove-workers and --add-groups need a cluster that verify starts and harms itself, and --add-groups one with stores")
 	}
 	if o.URL != "" && len(o.schedule.Kinds) == 0 {
 		o.schedule.Kinds = []string{"none"}
@@ -119,7 +130,10 @@ func (o *verifyOptions) complete() error {
 		}
 	}
 	o.schedule.Seed = o.Seed
-	o.Setup = fmt.Sprintf("%d workers %v, %d tenants, %+v, %+v, off %v", o.Cluster.Workers, o.Cluster.WorkerArgs, o.Tenants, o.traffic, o.schedule, o.Off)
+	o.Cluster.Workers += o.schedule.Removals
+	o.Cluster.Stores, o.Cluster.SpareStores = 3*(1+o.groups), true
+	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants, %d episodes, migrations %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.Episodes, o.Migrations, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }
@@ -129,6 +143,9 @@ func (o *verifyOptions) faultsAre(word string) bool {
 }
 
 func (o *verifyOptions) run(cmd *cobra.Command) error {
+	if o.URL != "" && !cmd.Flags().Changed("migrations") {
+		o.Migrations = false
+	}
 	if err := o.complete(); err != nil {
 		return err
 	}

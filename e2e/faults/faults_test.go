@@ -165,6 +165,29 @@ func TestStormsAndBlackouts(t *testing.T) {
 	tr.keptEveryPromise()
 }
 
+// At least two of the three workers that are killed together share a lease, so one removal must be refused.
+func TestWorkersAreRemovedAndStoresAddedUnderFaults(t *testing.T) {
+	t.Parallel()
+	cluster := restless(5)
+	cluster.Coordinators, cluster.Stores, cluster.SpareStores, cluster.WorkerArgs = 1, 6, true, []string{"--checkpoint-after", "1h"}
+	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: cluster})
+	tr.Start(lightTraffic)
+	tr.check(tr.n.Run(t.Context(), nemesis.Schedule{Seed: 1, Kinds: []string{"kill"}, Roles: []string{"store"}, For: 2 * time.Second, Longest: time.Second}))
+	tr.n.Remove(t.Context(), "pause", "worker-4")
+	tr.writeOn(0, "worker-0")
+	tr.n.Remove(t.Context(), "kill", "worker-0", "worker-1", "worker-2")
+
+	var kinds []string
+	for _, f := range tr.keptEveryPromise().Faults {
+		kinds = append(kinds, f.Kind+" "+f.Detail)
+	}
+	for _, want := range []string{"add-stores", "pause: removed", "refused"} {
+		if !strings.Contains(fmt.Sprint(kinds), want) {
+			t.Errorf("no %q among %q", want, kinds)
+		}
+	}
+}
+
 // The old writer has every timeout switched off, so only lease numbers stand in its way.
 // Whoever it meets first tells it the news, so it wakes once among workers and once among stores.
 func TestZombieWriterIsRefusedAndRejoins(t *testing.T) {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"paddock/internal/verify/history"
@@ -14,12 +15,15 @@ const (
 )
 
 // checkAnswers checks what can be judged from one op alone.
-func checkAnswers(r *Report, op *history.Op) {
+func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 	var verdict *history.Send // the first answer to the op's key
 	lost := false
 	for i, s := range op.Sends {
 		if s.Garbled {
 			r.fail(Documented, op, "send %d is garbled", i)
+			continue
+		}
+		if declined(op, s) || s.Code == "NODE_NOT_FOUND" && removed(faults, op.To, s.End) {
 			continue
 		}
 		if promise, ok := permitted(s); !ok && (s.Code != busy || s.Step != history.Stage || !overtaken(op)) {
@@ -39,6 +43,13 @@ func checkAnswers(r *Report, op *history.Op) {
 		}
 		lost = lost || s.Code == streamExpired && s.Step != history.Commit
 	}
+}
+
+// removed says whether the removal of a worker had begun by some time.
+func removed(faults []history.Fault, worker string, by time.Duration) bool {
+	return slices.ContainsFunc(faults, func(f history.Fault) bool {
+		return f.Kind == history.Removed && f.Start <= by && slices.Contains(f.Victims, worker)
+	})
 }
 
 // overtaken says whether the op is a transaction that could write nothing, because another wrote
@@ -66,6 +77,10 @@ func permitted(s history.Send) (Promise, bool) {
 	case history.Admin:
 		// A move may name a worker that is down or draining.
 		return Documented, transient || s.Status/100 == 2 || s.Status == http.StatusConflict
+	case history.Schema:
+		return Migrates, s.OK() || transient
+	case history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
+		return Documented, s.Succeeded() || transient
 	case history.Stage, history.Reread:
 		// One stock client autocommits its next statements after any status but 200.
 		return Atomic, s.OK() || s.Code == streamExpired && s.Status == http.StatusOK

@@ -7,6 +7,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"paddock/internal/verify/history"
@@ -31,6 +32,11 @@ const (
 	StaysDeleted Promise = "a deleted tenant stays deleted, and a refused one never appears"
 	Whole        Promise = "every database is whole"
 	Documented   Promise = "every answer has a documented status and form"
+	Restores     Promise = "a restore is one commit, which brings back that content and no key"
+	Reborn       Promise = "a name has one tenant at a time, which gets nothing meant for another"
+	Revokes      Promise = "a token allows what it says until it is revoked, and nothing after"
+	Limited      Promise = "a tenant's limit holds from when it is set"
+	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
 )
 
 // The promises of time, which hold under any one fault.
@@ -43,7 +49,10 @@ const (
 
 // Safety and Timing list the promises in the order of a report.
 var (
-	Safety = []Promise{Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, OwnData, StaysDeleted, Whole, Documented}
+	Safety = []Promise{
+		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, OwnData, StaysDeleted, Whole, Documented,
+		Restores, Reborn, Revokes, Limited, Migrates,
+	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
 
@@ -54,13 +63,22 @@ func History(h *history.History) *Report {
 	slices.SortFunc(faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
 	clock := newTiming(r, faults)
 
-	byTenant := map[string][]*history.Op{}
+	byTenant, episodes := map[string][]*history.Op{}, map[string][]*history.Op{}
 	for i := range h.Ops {
 		op := &h.Ops[i]
-		byTenant[op.Tenant] = append(byTenant[op.Tenant], op)
-		checkAnswers(r, op)
+		switch {
+		case op.Theme != "":
+			episodes[op.Tenant] = append(episodes[op.Tenant], op)
+		case op.Migration == 0:
+			byTenant[op.Tenant] = append(byTenant[op.Tenant], op)
+		}
+		checkAnswers(r, op, faults)
 		clock.checkSends(op)
 	}
+	for _, name := range slices.Sorted(maps.Keys(episodes)) {
+		checkEpisode(r, episodes[name])
+	}
+	checkMigrations(r, h.Ops)
 	for _, book := range h.Books {
 		ops := byTenant[book.Tenant]
 		delete(byTenant, book.Tenant)

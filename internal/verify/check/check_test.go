@@ -72,6 +72,28 @@ func during(h *history.History, f history.Fault) {
 	h.Faults = append(h.Faults, f)
 }
 
+// migrated adds a request that shows so many migrations in place.
+func migrated(h *history.History, step history.Step, second, count int) {
+	add(h, ok(step, second)).Migrated = count
+	if op := &h.Ops[len(h.Ops)-1]; step == history.Migrate {
+		op.Tenant, op.Migration = "", count
+	}
+}
+
+// moveFindsNoNode adds a move to a worker that the cluster says it doesn't have.
+func moveFindsNoNode(h *history.History, to string) {
+	refuse(add(h, ok(history.Admin, 40)), 404, "NODE_NOT_FOUND")
+	h.Ops[len(h.Ops)-1].To = to
+}
+
+func wantBroken(t *testing.T, h *history.History, want ...Promise) {
+	t.Helper()
+	r := History(h)
+	if got := slices.Sorted(maps.Keys(r.Broken)); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		t.Errorf("want broken %q, got:\n%s", want, r)
+	}
+}
+
 func TestEachBrokenPromiseIsNamed(t *testing.T) {
 	type H = *history.History
 	victim := []string{"w"}
@@ -161,6 +183,30 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			during(h, history.Fault{Victims: []string{"v"}})
 			refuse(add(h, ok(history.Write, 10)), 503, "UNAVAILABLE")
 		}, []Promise{NoError, Served}},
+		"migration is taken during its rollout": {func(h H) {
+			migrated(h, history.Schema, 40, 2)
+			migrated(h, history.Migrate, 41, 2)
+			migrated(h, history.Schema, 42, 2)
+		}, nil},
+		"old schema after a rollout": {func(h H) {
+			migrated(h, history.Migrate, 40, 2)
+			migrated(h, history.Schema, 41, 1)
+		}, []Promise{Migrates}},
+		"migration is undone": {func(h H) {
+			migrated(h, history.Schema, 40, 2)
+			migrated(h, history.Schema, 41, 1)
+		}, []Promise{Migrates}},
+		"half a migration":       {func(h H) { migrated(h, history.Schema, 40, history.Disordered) }, []Promise{Migrates}},
+		"no migration at all":    {func(h H) { refuse(add(h, ok(history.Schema, 40)), 200, noTable) }, []Promise{Migrates}},
+		"lasting tenant is gone": {func(h H) { refuse(&h.Ops[read].Sends[0], 404, noTenant) }, []Promise{Documented, NoError}},
+		"removed worker is unknown": {func(h H) {
+			during(h, history.Fault{Kind: history.Removed, Victims: []string{"v"}})
+			moveFindsNoNode(h, "v")
+		}, nil},
+		"another worker is unknown": {func(h H) {
+			during(h, history.Fault{Kind: history.Removed, Victims: []string{"v"}})
+			moveFindsNoNode(h, "u")
+		}, []Promise{Documented}},
 		"slow repair":       {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
 		"node never starts": {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
 	}
@@ -168,10 +214,7 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := sound()
 			c.change(h)
-			r := History(h)
-			if got := slices.Sorted(maps.Keys(r.Broken)); !slices.Equal(got, slices.Sorted(slices.Values(c.want))) {
-				t.Errorf("want broken %q, got:\n%s", c.want, r)
-			}
+			wantBroken(t, h, c.want...)
 		})
 	}
 }

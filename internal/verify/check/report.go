@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ type Report struct {
 	Kinds    map[string]Tally     `json:"kinds"`
 	Answers  map[string]int       `json:"answers"` // requests by status and code
 	Leases   int                  `json:"leases"`  // distinct tenants and lease numbers that answered
+	Episodes int                  `json:"episodes"`
 	Faults   []Impact             `json:"faults"`
 	Broken   map[Promise]Evidence `json:"broken"`
 	// LongestOutage is the longest that a tenant answered no write although asked, whatever the faults.
@@ -57,7 +59,8 @@ const maxExamples = 5
 func newReport(h *history.History) *Report {
 	r := &Report{Seed: h.Run.Seed, Ops: len(h.Ops), Kinds: map[string]Tally{}, Answers: map[string]int{}, Broken: map[Promise]Evidence{}}
 	for _, op := range h.Ops {
-		tally := r.Kinds[op.Kind]
+		kind := path.Join(string(op.Theme), op.Kind)
+		tally := r.Kinds[kind]
 		for i, s := range op.Sends {
 			r.Answers[answer(s)]++
 			if i == 0 && s.Status/100 == 2 && s.Code == "" {
@@ -66,7 +69,7 @@ func newReport(h *history.History) *Report {
 		}
 		r.Requests += len(op.Sends)
 		tally.Ops++
-		r.Kinds[op.Kind] = tally
+		r.Kinds[kind] = tally
 	}
 	return r
 }
@@ -104,6 +107,9 @@ func (all sends) String() string {
 		if s.Writer != "" {
 			fmt.Fprintf(&b, " from %s, lease %d, txid %d", s.Writer, s.Lease, s.TXID)
 		}
+		if s.TenantID != "" {
+			fmt.Fprintf(&b, " id %s, limit %d", s.TenantID, s.Limit)
+		}
 		if s.Message != "" {
 			fmt.Fprintf(&b, " %.200q", s.Message)
 		}
@@ -128,7 +134,7 @@ func (r *Report) String() string {
 	var b strings.Builder
 	b.WriteString("Operations (first request succeeded)\n")
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
-		fmt.Fprintf(&b, "  %-22s %9d (%d)\n", kind, r.Kinds[kind].Ops, r.Kinds[kind].OK)
+		fmt.Fprintf(&b, "  %-26s %9d (%d)\n", kind, r.Kinds[kind].Ops, r.Kinds[kind].OK)
 	}
 	b.WriteString("Answers\n")
 	for _, a := range slices.Sorted(maps.Keys(r.Answers)) {
@@ -154,7 +160,7 @@ func (r *Report) String() string {
 	if !r.OK() {
 		verdict = "FAIL"
 	}
-	fmt.Fprintf(&b, "%s seed=%d ops=%d requests=%d faults=%d leases=%d longest_outage=%s\n",
-		verdict, r.Seed, r.Ops, r.Requests, len(r.Faults), r.Leases, r.LongestOutage.Round(time.Millisecond))
+	fmt.Fprintf(&b, "%s seed=%d ops=%d requests=%d faults=%d leases=%d episodes=%d longest_outage=%s\n",
+		verdict, r.Seed, r.Ops, r.Requests, len(r.Faults), r.Leases, r.Episodes, r.LongestOutage.Round(time.Millisecond))
 	return b.String()
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"net/http"
 	"slices"
 	"sort"
 	"time"
@@ -49,6 +50,13 @@ func (t timing) excuses(s history.Send) (victim, silence, compound bool) {
 
 func single(s history.Send) bool { return s.Step == history.Read || s.Step == history.Write }
 
+// outlived says whether the request's tenant or token may have ended between two of its worker's
+// attempts. Nobody can then say what became of the first, however long the worker waits.
+func outlived(op *history.Op, s history.Send) bool {
+	const givesUpAfter = 9 * time.Second
+	return (op.Theme == history.Rebirth || op.Theme == history.Revoking) && s.Status == http.StatusGatewayTimeout && s.End-s.Start < givesUpAfter
+}
+
 func (t timing) checkSends(op *history.Op) {
 	for i, s := range op.Sends {
 		took := s.End - s.Start
@@ -62,7 +70,7 @@ func (t timing) checkSends(op *history.Op) {
 		if !single(s) || victim || compound {
 			continue
 		}
-		if !s.Answered() {
+		if !s.Answered() && !declined(op, s) && !outlived(op, s) {
 			t.fail(NoError, op, "send %d failed", i)
 		}
 		for j, f := range t.faults {

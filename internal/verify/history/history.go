@@ -36,7 +36,11 @@ type Op struct {
 	Parts  int    `json:"parts,omitempty"` // how many marks it appends, if it commits
 	// Deferred says that it began a transaction as a reader, which other writers may overtake.
 	Deferred bool   `json:"deferred,omitempty"`
-	Sends    []Send `json:"sends"`
+	To       string `json:"to,omitempty"` // the worker that a move names
+	// Migration is the number, from 1, of the migration that it adds. Such an op has no tenant.
+	Migration int `json:"migration,omitempty"`
+	Role
+	Sends []Send `json:"sends"`
 }
 
 // A Step is what one request asks for.
@@ -57,6 +61,8 @@ const (
 	Copy     Step = "copy"     // reads a fork or an export; it starts when the copying did
 	Past     Step = "past"     // reads a fork made at the txid of the op's first read
 	Ghost    Step = "ghost"    // reads a copy that was deleted, or whose creation was refused
+	Migrate  Step = "migrate"  // adds or amends a migration
+	Schema   Step = "schema"   // asks how many migrations the tenant has taken
 )
 
 // Statuses of a [Send] that got no HTTP answer.
@@ -81,7 +87,19 @@ type Send struct {
 	Writer  string        `json:"writer,omitempty"`
 	Digest  uint64        `json:"digest,omitempty"` // a hash of the results
 	Saw     []Sight       `json:"saw,omitempty"`    // after each mark for a Write or Stage
+
+	TenantID string `json:"tenant_id,omitempty"` // in the answer of an administration call
+	Limit    int64  `json:"limit,omitempty"`     // the transaction_bytes in such an answer, or in an error
+	// Migrated is how many migrations the answer says are in place: in its tenant for a Schema, and
+	// everywhere for a Migrate. It is [Disordered] if the tenant hasn't taken each once, whole and in order.
+	Migrated int `json:"migrated,omitempty"`
 }
+
+// Disordered is a value of [Send.Migrated].
+const Disordered = -1
+
+// Succeeded is like [Send.OK], but also for the calls that answer with 201 or 204.
+func (s Send) Succeeded() bool { return s.Status/100 == 2 && s.Code == "" && !s.Garbled }
 
 // OK says whether the request did all that it asked for.
 func (s Send) OK() bool { return s.Status == http.StatusOK && s.Code == "" && !s.Garbled }
@@ -141,6 +159,9 @@ func Hash(b []byte) uint64 {
 	h.Write(b)
 	return h.Sum64()
 }
+
+// Removed is the kind of fault that lasts from a worker's removal to the end of the run.
+const Removed = "removed"
 
 // A Fault is one spell of trouble, from its start until its victims were back.
 type Fault struct {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"paddock/internal/devcluster"
 	"paddock/internal/fault"
@@ -28,14 +29,16 @@ type Nemesis struct {
 	dir        string // fault plans and copies of disks
 	injectable bool   // the nodes were built with the tag "faults"
 
-	mu    sync.Mutex
-	plans map[string]fault.Plan
-	err   error // the first failure of the nemesis itself
+	mu      sync.Mutex
+	plans   map[string]fault.Plan
+	removed map[string]time.Duration // the workers that are gone for good, and since when
+	err     error                    // the first failure of the nemesis itself
 }
 
 // Start starts a cluster in which the given rules are switched off.
 func Start(ctx context.Context, c devcluster.Config, off []fault.Rule, h *history.Recorder) (*Nemesis, error) {
 	n := &Nemesis{Network: partition.New(), history: h, dir: filepath.Join(c.Dir, "nemesis"), plans: map[string]fault.Plan{}}
+	n.removed = map[string]time.Duration{}
 	n.injectable = builtWithFaults(c.Binary)
 	if len(off) > 0 && !n.injectable {
 		return nil, errNotInjectable
@@ -82,6 +85,9 @@ func (n *Nemesis) Close() error {
 	n.Network.Close()
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	for name, since := range n.removed {
+		n.history.Fault(history.Fault{Kind: history.Removed, Victims: []string{name}, Silences: true, Start: since, End: n.history.Now()})
+	}
 	return n.err
 }
 
@@ -111,8 +117,8 @@ func (n *Nemesis) Plan(node string, change func(*fault.Plan)) {
 // Names returns the names of the nodes of a role, or of all nodes if it is "", apart from the exceptions.
 func (n *Nemesis) Names(role string, except ...string) []string {
 	var names []string
-	for _, node := range n.Nodes {
-		if (role == "" || node.Role == role) && !slices.Contains(except, node.Name) {
+	for _, node := range n.members(role) {
+		if !slices.Contains(except, node.Name) {
 			names = append(names, node.Name)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"paddock/internal/devcluster"
@@ -29,7 +30,7 @@ func (n *Nemesis) recover(ctx context.Context, victims []string, recovered func(
 	var crashes []error
 	var since time.Time
 	for ; ; time.Sleep(100 * time.Millisecond) {
-		for _, node := range n.Nodes {
+		for _, node := range n.members("") {
 			if node.Running() {
 				continue
 			}
@@ -54,7 +55,7 @@ func (n *Nemesis) recover(ctx context.Context, victims []string, recovered func(
 
 // whole returns nil if every node is up and the cluster is redundant.
 func (n *Nemesis) whole(ctx context.Context) error {
-	workers := n.Role("worker")
+	workers := n.members("worker")
 	for _, w := range workers {
 		if _, err := n.Call(ctx, http.MethodGet, w.URL+"/readyz"); err != nil {
 			return err
@@ -67,7 +68,7 @@ func (n *Nemesis) whole(ctx context.Context) error {
 	if _, err := n.get(ctx, via, "/v1/nodes", &list); err != nil {
 		return err
 	}
-	for _, node := range n.Nodes {
+	for _, node := range n.members("") {
 		if !slices.Contains(list.Nodes, struct{ Name, State string }{node.Name, "up"}) {
 			return fmt.Errorf("%s doesn't list %s as up: %v", via.Name, node.Name, list.Nodes)
 		}
@@ -95,7 +96,11 @@ func (n *Nemesis) get(ctx context.Context, via *devcluster.Node, path string, an
 
 // Call makes an administration call that has no body, and returns the answer if it succeeded.
 func (n *Nemesis) Call(ctx context.Context, method, url string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, method, url, nil)
+	return n.send(ctx, method, url, "")
+}
+
+func (n *Nemesis) send(ctx context.Context, method, url, content string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(content))
 	if err != nil {
 		return nil, err
 	}

@@ -30,23 +30,31 @@ func Kinds() []string {
 
 // A Schedule says which faults to draw.
 type Schedule struct {
-	Seed    uint64
-	Kinds   []string      // empty means all that the build allows
-	Roles   []string      // of the victims; empty means all
-	For     time.Duration // no fault starts after this
-	Longest time.Duration // how long one fault may last
+	Seed     uint64
+	Kinds    []string      // empty means all that the build allows
+	Roles    []string      // of the victims; empty means all
+	For      time.Duration // no fault starts after this
+	Longest  time.Duration // how long one fault may last
+	Removals int           // how many workers may be removed for good, between the faults
 }
 
 // Run inflicts one fault after another, and stops early if the cluster doesn't recover from one.
 // The seed decides their kinds, victims and lengths, but not what the cluster is doing when they hit.
+// Meanwhile it adds each group of stores after the first.
 func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
 	d, err := n.newDrawer(s)
 	if err != nil {
 		return err
 	}
+	// Changes of membership draw from streams of their own, so a seed without them keeps its faults.
+	var growing sync.WaitGroup
+	defer growing.Wait()
+	growing.Go(func() { n.addGroups(ctx, s, rand.New(rand.NewPCG(s.Seed, 1<<62))) })
+	removals := rand.New(rand.NewPCG(s.Seed, 1<<61))
+
 	for end := time.Now().Add(s.For); time.Now().Before(end) && ctx.Err() == nil; {
 		ctxtime.Sleep(ctx, time.Duration(d.random.Int64N(int64(time.Second))))
-		if !d.next(ctx) {
+		if !d.next(ctx) || !n.removeSome(ctx, s, removals) {
 			break
 		}
 	}
@@ -115,7 +123,7 @@ func (d *drawer) next(ctx context.Context) bool {
 func (d *drawer) strike(ctx context.Context, k kind) *strike {
 	// Workers hold most of the protocol, so they are hit twice as often as stores, and those than coordinators.
 	var victims []string
-	for _, node := range d.n.Nodes {
+	for _, node := range d.n.members("") {
 		if k.is(workersOnly) && node.Role == "worker" || !k.is(workersOnly) && (len(d.Roles) == 0 || slices.Contains(d.Roles, node.Role)) {
 			victims = append(victims, slices.Repeat([]string{node.Name}, map[string]int{"worker": 4, "store": 2, "coordinator": 1}[node.Role])...)
 		}

@@ -24,7 +24,7 @@ func (w *Workload) persist(ctx context.Context, req request) (reply, error) {
 	defer cancel()
 	for {
 		r := w.send(w.Workers[rand.IntN(len(w.Workers))], req)
-		if r.Status/100 == 2 && r.Code == "" && !r.Garbled || r.Code == "ALREADY_EXISTS" {
+		if r.Succeeded() || r.Code == "ALREADY_EXISTS" {
 			return r, nil
 		}
 		if ctx.Err() != nil || r.Status == http.StatusUnauthorized {
@@ -68,9 +68,8 @@ func (w *Workload) findWorkers(ctx context.Context) error {
 }
 
 func (w *Workload) createTenants(ctx context.Context) error {
-	run := rand.Uint32()
 	for i := range w.Tenants {
-		w.tenants = append(w.tenants, &tenant{name: fmt.Sprintf("verify-%08x-%d", run, i)})
+		w.tenants = append(w.tenants, &tenant{name: fmt.Sprint(w.prefix, "-", i)})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -152,8 +151,13 @@ func (w *Workload) readBook(ctx context.Context, t *tenant, book *history.Book) 
 
 // DeleteTenants removes the run's tenants from a cluster that lives on.
 func (w *Workload) DeleteTenants(ctx context.Context) error {
-	return w.forEachTenant(func(t *tenant) error {
+	remove := func(t *tenant) error {
 		_, err := w.persist(ctx, w.admin(http.MethodDelete, "tenants/"+t.name, nil))
 		return err
-	})
+	}
+	err := w.forEachTenant(remove)
+	for _, from := range w.origins {
+		err = errors.Join(err, remove(&from.tenant))
+	}
+	return err
 }

@@ -34,11 +34,14 @@ const (
 	Export          Kind = "export"
 )
 
-var kinds = []struct {
+// A choice is a kind of op, and how often clients pick it.
+type choice struct {
 	kind   Kind
 	weight int
 	run    func(*op)
-}{
+}
+
+var kinds = []choice{
 	{Read, 2500, (*op).read},
 	{CursorRead, 500, (*op).cursorRead},
 	{Write, 2500, (*op).write},
@@ -70,10 +73,11 @@ func Kinds() []Kind {
 type op struct {
 	history.Op
 	*Workload
-	tenant *tenant
-	home   Worker // the client's own worker
-	random *rand.Rand
-	later  func() // what it does some seconds after its client has moved on
+	tenant  *tenant
+	episode *episode // nil for the tenants that last the whole run
+	home    Worker   // the client's own worker
+	random  *rand.Rand
+	later   func() // what it does some seconds after its client has moved on
 }
 
 func (o *op) oneIn(n int) bool { return o.random.IntN(n) == 0 }
@@ -211,6 +215,7 @@ func (o *op) vacuum() {
 func (o *op) move() { o.moveTo(o.anyWorker()) }
 
 func (o *op) moveTo(w Worker) {
+	o.To = w.Name
 	o.do(o.home, o.admin(http.MethodPost, "tenants/"+o.Tenant+"/move", object{"to": w.Name}))
 }
 

@@ -77,7 +77,7 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 	switch {
 	case r.Status/100 != 2:
 		err = r.parseRefusal(header, body)
-	case req.step == history.Admin && strings.HasPrefix(req.path, "/v1/"):
+	case strings.HasPrefix(req.path, "/v1/"):
 		r.body = body
 		return r
 	case strings.HasSuffix(req.path, "cursor"):

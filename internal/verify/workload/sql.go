@@ -29,6 +29,8 @@ const (
 		SELECT 1 FROM marks JOIN fillers USING(mark) WHERE place = length AND slot = length % 16 AND marks.chain = book.chain AND ` + soundFiller + `) FROM book`
 	auditSQL = `SELECT owner, length, chain, min(length, 16) != (
 		SELECT count(*) FROM marks JOIN fillers USING(mark) WHERE place > length - 16 AND slot = place % 16 AND ` + soundFiller + `) FROM book`
+	thoroughSQL = `WITH audit(owner, length, chain, damaged) AS (` + auditSQL + `)
+		SELECT owner, length, chain, damaged OR (SELECT integrity_check FROM pragma_integrity_check) != 'ok' FROM audit`
 
 	marksSQL = `SELECT mark FROM marks WHERE place > ? ORDER BY place LIMIT 20000`
 )

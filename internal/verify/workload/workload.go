@@ -4,6 +4,7 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -23,6 +24,8 @@ type Config struct {
 	URL        string // of any worker
 	AdminToken string
 	Tenants    int
+	Episodes   int  // how many are played at a time, beside the tenants' traffic
+	Migrations bool // add some, which every tenant of the cluster takes
 	Seed       uint64
 	History    *history.Recorder
 }
@@ -40,7 +43,9 @@ type Workload struct {
 	Config
 	Workers    []Worker
 	http       *http.Client
+	prefix     string // of the names of this run's tenants and migrations
 	tenants    []*tenant
+	origins    []*origin
 	freedNames chan string // of copies that were deleted
 	lastID     atomic.Uint64
 
@@ -60,11 +65,11 @@ func New(ctx context.Context, c Config) (*Workload, error) {
 	// Keep idle connections for less time than a server would, so that none closes under a request.
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}
 	w := &Workload{Config: c, freedNames: make(chan string, 16), http: &http.Client{Transport: transport, Timeout: giveUpAfter}}
-	if err := w.findWorkers(ctx); err != nil {
-		return nil, err
-	}
-	if err := w.createTenants(ctx); err != nil {
-		return nil, err
+	w.prefix = fmt.Sprintf("verify-%08x", rand.Uint32())
+	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.createOrigins} {
+		if err := prepare(ctx); err != nil {
+			return nil, err
+		}
 	}
 	w.ctx, w.stop = context.WithCancel(ctx)
 	return w, nil
@@ -79,18 +84,31 @@ func (w *Workload) Start(t Traffic) {
 	for i := range clients {
 		random := rand.New(rand.NewPCG(w.Seed, uint64(i)))
 		gap := time.Duration(clients) * time.Second / time.Duration(t.Rate)
-		w.running.Go(func() { w.client(workers[i%len(workers)], random, gap, t.Only) })
+		w.running.Go(func() { w.client(workers[i%len(workers)], random, gap, kinds, t.Only) })
+	}
+
+	// These draw from streams of their own, so a seed gives the clients above the same ops with them or without.
+	stream := func(n int) *rand.Rand { return rand.New(rand.NewPCG(w.Seed, 1<<32+uint64(n))) }
+	for i, from := range w.origins {
+		w.running.Go(func() { w.playEpisodes(from, i, stream(i)) })
+	}
+	if w.Migrations {
+		w.running.Go(func() { w.migrate(stream(-1)) })
+		for i, home := range workers {
+			w.running.Go(func() { w.client(home, stream(-2-i), schemaGap, schemaKinds, nil) })
+		}
 	}
 }
 
 // client runs one op after another, but doesn't wait long for any. So a worker that is paused or
 // cut off keeps getting requests, also after its tenants have moved on without it.
-func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, only []Kind) {
+func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, choices []choice, only []Kind) {
 	const attention = 250 * time.Millisecond
 	for w.ctx.Err() == nil {
 		start, done := time.Now(), make(chan bool, 1)
-		o := w.newOp(drawKind(random, only), w.drawTenant(random), home, random.Uint64())
-		w.running.Go(func() { o.run(done) })
+		c := draw(random, choices, only)
+		o := w.newOp(c.kind, w.drawTenant(random), home, random.Uint64())
+		w.running.Go(func() { o.run(c.run, func() { done <- len(o.Sends) == 0 || o.Sends[0].Status != history.NotSent }) })
 		select {
 		case connected := <-done:
 			if !connected {
@@ -102,13 +120,13 @@ func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, onl
 	}
 }
 
-func drawKind(random *rand.Rand, only []Kind) Kind {
-	var drawn Kind
+func draw(random *rand.Rand, choices []choice, only []Kind) choice {
+	var drawn choice
 	total := 0
-	for _, k := range kinds {
+	for _, k := range choices {
 		if len(only) == 0 || slices.Contains(only, k.kind) {
 			if total += k.weight; random.IntN(total) < k.weight {
-				drawn = k.kind
+				drawn = k
 			}
 		}
 	}
@@ -133,14 +151,10 @@ func (w *Workload) newOp(kind Kind, t *tenant, home Worker, seed uint64) *op {
 	}
 }
 
-// run runs and records the op. It says on done whether its worker took the connection.
-func (o *op) run(done chan<- bool) {
-	for _, k := range kinds {
-		if string(k.kind) == o.Kind {
-			k.run(o)
-		}
-	}
-	done <- len(o.Sends) == 0 || o.Sends[0].Status != history.NotSent
+// run runs and records the op. It calls done when its client may move on.
+func (o *op) run(steps func(*op), done func()) {
+	steps(o)
+	done()
 	if o.later != nil {
 		o.Pause(time.Duration(o.random.Int64N(int64(8 * time.Second))))
 		o.later()
