@@ -60,7 +60,9 @@ type Request struct {
 	// Patience is how long the writer may make the request wait in all: for the tenant to open, for
 	// its turn, and for the commit. The time that its own SQL runs doesn't count.
 	Patience time.Duration
-	Body     []byte // valid only until Serve returns
+	Body     []byte // valid only until the request has its answer
+	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
+	Room []byte
 }
 
 // A ForkOrder asks for a fork, unless a tenant has been created under the new name since the lease
@@ -94,4 +96,11 @@ type Server interface {
 	// Serve first opens the tenant here, if that is this worker's job. An error that isn't a
 	// *Refusal leaves the outcome unknown.
 	Serve(ctx context.Context, req *Request) (Answer, error)
+}
+
+// A Starter is a Server whose callers needn't wait.
+type Starter interface {
+	Server
+	// Start never blocks. It passes what Serve would return to done, which must not block either.
+	Start(ctx context.Context, req *Request, done func(Answer, error))
 }

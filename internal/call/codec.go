@@ -19,9 +19,9 @@ func (q *Request) AppendHeader(b []byte) []byte {
 	return wire.Int(wire.Uint(q.Key.Append(b), q.Seen), q.Patience)
 }
 
-// DecodeRequest decodes a header and its body. The body points into b.
-func DecodeRequest(b []byte) (*Request, error) {
-	r, q := wire.NewReader(b), new(Request)
+// Decode sets all of the request but its room from a header and its body. The body points into b.
+func (q *Request) Decode(b []byte) error {
+	r := wire.NewReader(b)
 	r.Version("a forwarded request", format)
 	q.Op, q.Tenant = Op(r.Byte()), r.Text()
 	q.Grant.Admin, q.Grant.ReadOnly = r.Bool(), r.Bool()
@@ -32,7 +32,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 	if !lease.ValidName(q.Tenant) {
 		r.Fail(wire.ErrMalformed)
 	}
-	return q, r.Close()
+	return r.Close()
 }
 
 // AppendReplyHeader encodes the result of [Server.Serve] onto b, all but the body, which must follow.
@@ -46,18 +46,19 @@ func AppendReplyHeader(b []byte, a Answer, err error) []byte {
 	return appendRoute(wire.Uint(b, a.TXID), a.Route)
 }
 
-// DecodeReply decodes a reply's header and its body. The body points into b.
-func DecodeReply(b []byte) (Answer, error) {
+// DecodeReply decodes a reply's header and its body. The body points into b. Knowing which route to
+// expect only saves memory.
+func DecodeReply(b []byte, expected lease.Route) (Answer, error) {
 	r := wire.NewReader(b)
 	r.Version("a forwarded answer", format)
 	if refused := r.Bool(); refused {
-		refusal := &Refusal{Code: api.Code(r.Text()), Message: r.Text(), Clock: r.Int(), Route: readRoute(r)}
+		refusal := &Refusal{Code: api.Code(r.Text()), Message: r.Text(), Clock: r.Int(), Route: readRoute(r, expected)}
 		if err := r.Close(); err != nil {
 			return Answer{}, err
 		}
 		return Answer{}, refusal
 	}
-	a := Answer{TXID: lease.TXID(r.Uint()), Route: readRoute(r), Body: r.Rest()}
+	a := Answer{TXID: lease.TXID(r.Uint()), Route: readRoute(r, expected), Body: r.Rest()}
 	return a, r.Close()
 }
 
@@ -69,7 +70,11 @@ func appendRoute(b []byte, route lease.Route) []byte {
 	return b
 }
 
-func readRoute(r *wire.Reader) lease.Route {
+func readRoute(r *wire.Reader, expected lease.Route) lease.Route {
+	var room [64]byte
+	if expected.Writer != "" && r.Skip(appendRoute(room[:0], expected)) {
+		return expected
+	}
 	route := lease.Route{Lease: lease.Number(r.Uint()), Writer: r.Text()}
 	if n := r.Len(); n > 0 {
 		route.Standbys = make([]string, n)

@@ -156,9 +156,12 @@ func (s *Server) writeAnswer(x *fasthttp.RequestCtx, contentType string, a call.
 		h.SetCanonical([]byte(api.HeaderWriter), []byte(a.Route.Writer))
 		h.SetCanonical([]byte(api.HeaderWriterURL), []byte(s.URLOf(a.Route.Writer)))
 	}
-	if a.Rest == nil {
-		x.Response.SetBodyRaw(a.Body)
-	} else {
+	switch {
+	case a.Rest != nil:
 		x.SetBodyStream(&answerBody{Answer: a, conn: connOf(x)}, -1)
+	case len(a.Body) <= answerRoom: // so it may be in the request's memory
+		x.SetBody(a.Body)
+	default:
+		x.Response.SetBodyRaw(a.Body)
 	}
 }

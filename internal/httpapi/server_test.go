@@ -32,6 +32,10 @@ func (f routerFunc) Serve(ctx context.Context, req *call.Request) (call.Answer, 
 	return f(ctx, req)
 }
 
+func (f routerFunc) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	done(f(ctx, req))
+}
+
 // A rig is a server in front of a make-believe router. A body that says "in a transaction" is.
 type rig struct {
 	*Server

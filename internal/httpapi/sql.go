@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -22,7 +23,17 @@ import (
 // one tenant's large requests never get another's ordinary ones refused.
 const smallBody = 64 << 10
 
-var spareBodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// answerRoom holds a usual answer without growing.
+const answerRoom = 2 << 10
+
+// An sqlRequest is a request with its memory, which later ones use again.
+type sqlRequest struct {
+	call.Request
+	body []byte
+	room [answerRoom]byte
+}
+
+var spareRequests = sync.Pool{New: func() any { return new(sqlRequest) }}
 
 // An sqlTarget is what an SQL request's path says.
 type sqlTarget struct {
@@ -55,53 +66,51 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reques
 	if !x.IsPost() {
 		return api.Errorf(api.MethodNotAllowed, "SQL is sent with POST")
 	}
-	req, err := s.admit(x, target)
+	req := spareRequests.Get().(*sqlRequest)
+	if err := s.admit(x, target, &req.Request); err != nil {
+		return err
+	}
+	reserved, err := s.readBody(req, from)
+	defer s.bodyRoom.Add(reserved)
 	if err != nil {
 		return err
 	}
-	body := spareBodies.Get().(*bytes.Buffer)
-	reserved, err := s.readBody(body, from)
-	defer func() {
-		s.bodyRoom.Add(reserved)
-		if body.Reset(); body.Cap() <= 2*smallBody {
-			spareBodies.Put(body)
-		}
-	}()
+	req.Body, req.Room = req.body, req.room[:0]
+	answer, err := s.run(from.conn.ctx, &req.Request)
 	if err != nil {
 		return err
 	}
-	req.Body = body.Bytes()
-	answer, err := s.run(from.conn.ctx, req)
-	if err == nil {
-		s.writeAnswer(x, api.ContentJSON, answer)
+	s.writeAnswer(x, api.ContentJSON, answer)
+	if answer.Rest == nil && cap(req.body) <= 2*smallBody {
+		spareRequests.Put(req)
 	}
-	return err
+	return nil
 }
 
 // admit checks a request's token and key, before its body is read.
-func (s *Server) admit(x *fasthttp.RequestCtx, target sqlTarget) (*call.Request, error) {
+func (s *Server) admit(x *fasthttp.RequestCtx, target sqlTarget, req *call.Request) error {
 	claims, err := s.authenticate(x)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	req := &call.Request{Tenant: claims.Tenant, Op: target.op, Grant: claims.Grant}
+	*req = call.Request{Tenant: claims.Tenant, Op: target.op, Grant: claims.Grant}
 	switch {
 	case claims.Monitor:
-		return nil, api.Errorf(api.Forbidden, "a monitoring token can't run SQL")
+		return api.Errorf(api.Forbidden, "a monitoring token can't run SQL")
 	case claims.Admin && len(target.tenant) == 0:
-		return nil, api.Errorf(api.BadRequest, "the admin token names no tenant: use the URL /db/TENANT/, with the last slash")
+		return api.Errorf(api.BadRequest, "the admin token names no tenant: use the URL /db/TENANT/, with the last slash")
 	case claims.Admin:
 		req.Tenant = string(target.tenant)
 		if err := admin.CheckName(req.Tenant); err != nil {
-			return nil, err
+			return err
 		}
 	case len(target.tenant) > 0 && string(target.tenant) != claims.Tenant:
-		return nil, api.Errorf(api.Forbidden, "the token is for another tenant")
+		return api.Errorf(api.Forbidden, "the token is for another tenant")
 	}
 	if h := &x.Request.Header; len(h.Peek(api.HeaderKey)) > 0 {
 		req.Key, err = clientKey(string(h.Peek(api.HeaderKey)), string(h.Peek(api.HeaderStamp)))
 	}
-	return req, err
+	return err
 }
 
 func clientKey(key, stamp string) (receipt.Key, error) {
@@ -119,7 +128,7 @@ func clientKey(key, stamp string) (receipt.Key, error) {
 }
 
 // readBody reads a whole body, and returns the bytes that it took from bodyRoom.
-func (s *Server) readBody(dst *bytes.Buffer, body *requestBody) (reserved int64, _ error) {
+func (s *Server) readBody(req *sqlRequest, body *requestBody) (reserved int64, _ error) {
 	tooLarge := func() error {
 		return api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
 	}
@@ -127,18 +136,21 @@ func (s *Server) readBody(dst *bytes.Buffer, body *requestBody) (reserved int64,
 		return 0, tooLarge()
 	}
 	// Memory is reserved as the bytes come, so that a client can't hold it by only announcing them.
-	for {
-		_, err := io.CopyN(dst, body, smallBody)
-		switch {
-		case dst.Len() > api.MaxRequestBytes:
+	for req.body = req.body[:0]; ; {
+		req.body = slices.Grow(req.body, bytes.MinRead)
+		n, err := body.Read(req.body[len(req.body):min(cap(req.body), len(req.body)+smallBody)])
+		switch req.body = req.body[:len(req.body)+n]; {
+		case len(req.body) > api.MaxRequestBytes:
 			return reserved, tooLarge()
-		case errors.Is(err, io.EOF):
-			return reserved, nil
-		case err != nil:
+		case err != nil && !errors.Is(err, io.EOF):
 			return reserved, api.Errorf(api.BadRequest, "reading the request: %v", err)
+		case int64(len(req.body)) >= reserved+smallBody:
+			if reserved += smallBody; s.bodyRoom.Add(-smallBody) < 0 {
+				return reserved, api.Errorf(api.Overloaded, "this worker's memory for large requests is full")
+			}
 		}
-		if reserved += smallBody; s.bodyRoom.Add(-smallBody) < 0 {
-			return reserved, api.Errorf(api.Overloaded, "this worker's memory for large requests is full")
+		if errors.Is(err, io.EOF) {
+			return reserved, nil
 		}
 	}
 }

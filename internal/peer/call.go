@@ -17,6 +17,7 @@ type call struct {
 	arrived chan struct{}
 
 	// Guarded by the connection's mutex.
+	room   []byte // for the last chunk
 	chunks [][]byte
 	end    error
 }
@@ -26,7 +27,12 @@ var spareCalls = sync.Pool{New: func() any { return &call{arrived: make(chan str
 // Call sends a request, made of the parts, and returns its whole reply. The error is [ErrNotSent],
 // [ErrBroken], a [*RemoteError], or that of ctx, whose end also cancels the handler.
 func (t *Transport) Call(ctx context.Context, to string, k Kind, parts ...[]byte) ([]byte, error) {
-	c, err := t.begin(ctx, to, k, parts)
+	return t.CallInto(ctx, nil, to, k, parts...)
+}
+
+// CallInto is [Transport.Call] with memory that the reply may use.
+func (t *Transport) CallInto(ctx context.Context, room []byte, to string, k Kind, parts ...[]byte) ([]byte, error) {
+	c, err := t.begin(ctx, room, to, k, parts)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +41,7 @@ func (t *Transport) Call(ctx context.Context, to string, k Kind, parts ...[]byte
 		c.abandon()
 		return nil, err
 	}
-	c.conn, c.end = nil, nil
+	c.conn, c.room, c.end = nil, nil, nil
 	spareCalls.Put(c)
 	return reply, nil
 }
@@ -43,14 +49,14 @@ func (t *Transport) Call(ctx context.Context, to string, k Kind, parts ...[]byte
 // Stream is like [Transport.Call], but the reply is read as the handler writes it, and a slow reader
 // holds back only that handler. The caller must close it.
 func (t *Transport) Stream(ctx context.Context, to string, k Kind, parts ...[]byte) (io.ReadCloser, error) {
-	c, err := t.begin(ctx, to, k, parts)
+	c, err := t.begin(ctx, nil, to, k, parts)
 	if err != nil {
 		return nil, err
 	}
 	return &stream{ctx: ctx, call: c}, nil
 }
 
-func (t *Transport) begin(ctx context.Context, to string, k Kind, parts [][]byte) (*call, error) {
+func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, parts [][]byte) (*call, error) {
 	lane, size := k.lane(), totalSize(parts)
 	if size > MaxBody {
 		return nil, notSent(to, fmt.Errorf("its %d bytes are over the limit of %d", size, MaxBody))
@@ -73,7 +79,7 @@ func (t *Transport) begin(ctx context.Context, to string, k Kind, parts [][]byte
 	}
 	conn.lastCall++
 	c := spareCalls.Get().(*call)
-	c.conn, c.id = conn, conn.lastCall
+	c.conn, c.id, c.room = conn, conn.lastCall, room
 	conn.calls[c.id] = c
 	conn.enqueue(header{typ: frameCall, kind: k, call: c.id}, parts...)
 	return c, nil
@@ -95,7 +101,7 @@ func (c *conn) awaitOpen(ctx context.Context) error {
 }
 
 // answer passes a frame of a reply to its call, if that still waits.
-func (c *conn) answer(h header, payload []byte) {
+func (c *conn) answer(h header, p payload) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call := c.calls[h.call]
@@ -104,14 +110,14 @@ func (c *conn) answer(h header, payload []byte) {
 	}
 	switch h.typ {
 	case frameError:
-		call.finish(&RemoteError{string(payload)})
+		call.finish(&RemoteError{string(p.bytes)})
 	case frameReject:
-		call.finish(notSent(c.link.node, errors.New(string(payload))))
+		call.finish(notSent(c.link.node, errors.New(string(p.bytes))))
 	case frameReply:
-		call.chunks = append(call.chunks, payload)
+		call.chunks = append(call.chunks, p.keep(call.room))
 		call.finish(io.EOF)
 	default:
-		call.chunks = append(call.chunks, payload)
+		call.chunks = append(call.chunks, p.keep(nil))
 		signal(call.arrived)
 		return
 	}

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 )
@@ -86,7 +85,21 @@ func (in *inbox) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (in *inbox) frame(h header, payload []byte, owned bool) {
+// A payload is a frame's bytes. Unless it is owned, the read buffer holds them.
+type payload struct {
+	bytes []byte
+	owned bool
+}
+
+// keep returns bytes that last, in room's memory if they must be copied and that is large enough.
+func (p payload) keep(room []byte) []byte {
+	if p.owned {
+		return p.bytes
+	}
+	return append(room[:0], p.bytes...)
+}
+
+func (in *inbox) frame(h header, bytes []byte, owned bool) {
 	if h.typ == frameAlive {
 		return
 	}
@@ -94,26 +107,23 @@ func (in *inbox) frame(h header, payload []byte, owned bool) {
 	if h.typ == frameMessage {
 		if h.kind < kindCount {
 			in.live.owing.Store(true)
-			in.messages[h.kind] = append(in.messages[h.kind], payload)
+			in.messages[h.kind] = append(in.messages[h.kind], bytes)
 		}
 		return
 	}
-	if !owned {
-		payload = bytes.Clone(payload)
-	}
 	switch h.typ {
 	case frameCall:
-		in.serve(h, payload)
+		in.serve(h, payload{bytes, owned})
 	case frameCancel:
 		in.cancelRequest(h.call)
 	case frameCredit:
-		in.creditRequest(h.call, int(binary.LittleEndian.Uint32(payload)))
+		in.creditRequest(h.call, int(binary.LittleEndian.Uint32(bytes)))
 	case frameRetire:
 		in.retire()
 	case frameSuperseded:
 		in.link.t.superseded()
 	default:
-		in.answer(h, payload)
+		in.answer(h, payload{bytes, owned})
 	}
 }
 

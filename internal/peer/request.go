@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 )
 
 // maxRequests bounds the handlers that one connection can have running.
@@ -30,9 +30,48 @@ type Request struct {
 	credited chan struct{} // made by the first Write
 }
 
-// Handle has handler run, on a goroutine of its own, for each call of kind k. Returning ends the
-// reply, and an error reaches the caller as a [*RemoteError].
-func (t *Transport) Handle(k Kind, handler func(*Request) error) { t.handlers[k].Store(&handler) }
+// maxSpareBody is the largest body whose memory is used again.
+const maxSpareBody = 16 << 10
+
+// spareRequests are those that had a [Request.QuickReply], with their bodies' memory and their contexts.
+var spareRequests = sync.Pool{New: func() any {
+	r := new(Request)
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}}
+
+// Handle has handler run for each call of kind k. It may block. Returning ends the reply, and an
+// error reaches the caller as a [*RemoteError].
+func (t *Transport) Handle(k Kind, handler func(*Request) error) {
+	t.Accept(k, func(r *Request) { r.HandOver(handler) })
+}
+
+// Accept is Handle for calls that need no goroutine. start runs on the connection's reading goroutine,
+// and must not block. The request lasts until [Request.QuickReply] succeeds, or it is handed over.
+func (t *Transport) Accept(k Kind, start func(*Request)) { t.handlers[k].Store(&start) }
+
+// HandOver leaves an accepted request to a handler, as [Transport.Handle] would have.
+func (r *Request) HandOver(handler func(*Request) error) {
+	r.handler = handler
+	r.conn.link.t.crew.Go(r)
+}
+
+// QuickReply sends an accepted request's whole reply, unless that would have to wait. If it succeeds,
+// the request, its body and its context may no longer be used.
+func (r *Request) QuickReply(parts ...[]byte) (sent bool) {
+	c := r.conn
+	c.mu.Lock()
+	if sent = totalSize(parts) <= chunkSize && c.queued() <= queueWait; sent {
+		c.enqueue(header{typ: frameReply, call: r.id}, parts...)
+		delete(c.requests, r.id)
+	}
+	c.mu.Unlock()
+	if sent && r.ctx.Err() == nil && cap(r.Body) <= maxSpareBody {
+		*r = Request{Body: r.Body[:0], ctx: r.ctx, cancel: r.cancel}
+		spareRequests.Put(r)
+	}
+	return sent
+}
 
 // Context ends when the caller gives up, the connection breaks, or the handler returns.
 func (r *Request) Context() context.Context { return r.ctx }
@@ -119,28 +158,26 @@ func (r *Request) run() {
 	}
 }
 
-func (c *conn) serve(h header, body []byte) {
-	t := c.link.t
-	r := &Request{From: c.link.node, Body: body, conn: c, id: h.call}
+func (c *conn) serve(h header, body payload) {
+	r := spareRequests.Get().(*Request)
+	r.From, r.Body, r.conn, r.id = c.link.node, body.keep(r.Body), c, h.call
+	var start *func(*Request)
 	if h.kind < kindCount {
-		if handler := t.handlers[h.kind].Load(); handler != nil {
-			r.handler = *handler
-		}
+		start = c.link.t.handlers[h.kind].Load()
 	}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
-	if c.register(r, h.kind) {
-		t.runners.start(r)
+	if c.register(r, h.kind, start != nil) {
+		(*start)(r)
 	}
 }
 
-func (c *conn) register(r *Request, k Kind) bool {
+func (c *conn) register(r *Request, k Kind, served bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var reason []byte
 	switch {
 	case c.cause != nil:
 		return false
-	case r.handler == nil:
+	case !served:
 		reason = fmt.Appendf(nil, "it doesn't serve calls of kind %d, or not yet", k)
 	case len(c.requests) >= maxRequests:
 		reason = fmt.Appendf(nil, "it is handling %d calls from this node already", maxRequests)
@@ -167,46 +204,5 @@ func (c *conn) creditRequest(id uint32, cost int) {
 	if r := c.requests[id]; r != nil {
 		r.unread -= cost
 		signal(r.credited)
-	}
-}
-
-const maxIdleRunners = 256
-
-// runners reuses handlers' goroutines, whose stacks have already grown to the size that they need.
-type runners struct {
-	next chan *Request // unbuffered; nil sends an idle runner away
-	idle atomic.Int32
-}
-
-func (p *runners) start(r *Request) {
-	if !p.offer(r) {
-		go p.run(r)
-	}
-}
-
-func (p *runners) offer(r *Request) bool {
-	select {
-	case p.next <- r:
-		return true
-	default:
-		return false
-	}
-}
-
-func (p *runners) run(r *Request) {
-	for r != nil {
-		r.run()
-		r = nil
-		if p.idle.Add(1) <= maxIdleRunners {
-			r = <-p.next
-		}
-		p.idle.Add(-1)
-	}
-}
-
-// dismiss ends the idle runners, and keeps the busy ones from becoming idle.
-func (p *runners) dismiss() {
-	for idle := p.idle.Add(maxIdleRunners) - maxIdleRunners; idle > 0 && p.offer(nil); {
-		idle--
 	}
 }

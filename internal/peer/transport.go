@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"paddock/internal/crew"
 )
 
 var (
@@ -61,8 +63,8 @@ type Transport struct {
 	superseded func()
 
 	receivers [kindCount]atomic.Pointer[func(string, [][]byte)]
-	handlers  [kindCount]atomic.Pointer[func(*Request) error]
-	runners   runners
+	handlers  [kindCount]atomic.Pointer[func(*Request)]
+	crew      *crew.Crew[*Request]
 
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
@@ -96,7 +98,7 @@ func Listen(c Config) (*Transport, error) {
 		resolve:    c.Resolve,
 		log:        c.Logger,
 		metrics:    newMetrics(c.Metrics),
-		runners:    runners{next: make(chan *Request)},
+		crew:       crew.New((*Request).run),
 		remotes:    map[string]*remote{},
 		superseded: c.Superseded,
 		conns:      map[*conn]struct{}{},
@@ -120,7 +122,7 @@ func (t *Transport) Close() error {
 	for _, c := range t.connections() {
 		c.close(net.ErrClosed)
 	}
-	t.runners.dismiss()
+	t.crew.Dismiss()
 	return err
 }
 

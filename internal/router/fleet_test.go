@@ -100,6 +100,10 @@ type worker struct {
 	name string
 }
 
+func (w worker) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	go func() { done(w.Serve(ctx, req)) }()
+}
+
 func (w worker) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
 	w.mu.Lock()
 	w.seen = append(w.seen, visit{w.name, *req})

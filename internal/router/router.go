@@ -32,7 +32,7 @@ const (
 // Config is what a Router needs.
 type Config struct {
 	Peers *peer.Transport
-	Local call.Server // this worker's tenants
+	Local call.Starter // this worker's tenants
 	// Locate returns the tenant's route. If the tenant is cold, or its writer has failed, it opens
 	// the tenant here or waits for whoever is doing so.
 	Locate func(ctx context.Context, tenant string) (lease.Route, error)
@@ -51,6 +51,7 @@ type Router struct {
 	minter  *receipt.Minter
 	prober  prober
 	watches sync.Pool
+	guests  sync.Pool
 	held    atomic.Int64
 
 	forwards, relays, resends prometheus.Counter
@@ -84,8 +85,8 @@ func New(cfg Config) *Router {
 
 // Listen starts to serve the requests that other workers forward.
 func (r *Router) Listen() {
-	r.Peers.Handle(peer.Forward, r.handle)
-	r.Peers.Handle(peer.ForwardBulk, r.handle)
+	r.Peers.Accept(peer.Forward, r.accept)
+	r.Peers.Accept(peer.ForwardBulk, r.accept)
 }
 
 // Home returns the first home of a name, or "" if there is none.
@@ -124,7 +125,7 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	if node == r.self {
 		return r.Local.Serve(ctx, req)
 	}
-	return r.forward(ctx, node, direct, req)
+	return r.forward(ctx, node, direct, req, lease.Route{})
 }
 
 // recall returns the route that this worker knows without asking another, if any.

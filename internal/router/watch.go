@@ -30,7 +30,7 @@ func (r *Router) attempt(ctx context.Context, node string, m mode, req *call.Req
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.route, w.deadline = ctx, node, req.Tenant, route, deadline
 	w.timer.Reset(watchEvery)
-	answer, err := r.forward(w.ctx, node, m, req)
+	answer, err := r.forward(w.ctx, node, m, req, route)
 	if w.timer.Stop() && answer.Rest == nil {
 		r.watches.Put(w)
 		return answer, err
@@ -107,7 +107,7 @@ func (r *Router) locate(ctx context.Context, node, tenant string) (lease.Route, 
 	if node == r.self {
 		return r.Locate(ctx, tenant)
 	}
-	answer, err := r.exchange(ctx, node, locate, &call.Request{Tenant: tenant})
+	answer, err := r.exchange(ctx, node, locate, &call.Request{Tenant: tenant}, lease.Route{})
 	return answer.Route, err
 }
 

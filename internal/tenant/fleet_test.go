@@ -111,7 +111,7 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 		Node: name, Domain: name, Dir: dir, Peers: peers, Storage: f.storage, Logger: cfg.Logger,
 		Opened: w.Opened, Stopped: w.Stopped, Hurry: w.Hurry,
 	}))
-	w.Start(replicator)
+	w.Attach(replicator)
 	w.router = router.New(router.Config{Peers: peers, Local: w.Host, Locate: func(ctx context.Context, tenant string) (lease.Route, error) {
 		answer, err := w.Serve(ctx, request(tenant, call.PipelineV2, `{"requests":[]}`))
 		return answer.Route, err

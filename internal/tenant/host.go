@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/call"
+	"paddock/internal/crew"
 	"paddock/internal/engine"
 	"paddock/internal/migrate"
 	"paddock/internal/pages"
@@ -51,7 +52,7 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// A Host is the [call.Server] of the tenants that this worker writes. It is safe for concurrent use.
+// A Host is the [call.Starter] of the tenants that this worker writes. It is safe for concurrent use.
 type Host struct {
 	cfg        Config
 	replicator *replication.Replicator
@@ -60,6 +61,7 @@ type Host struct {
 	started    time.Time
 	metrics    *metrics
 
+	crew              *crew.Crew[*attempt]
 	opening           semaphore
 	chores, migrating *queue
 	handovers         handovers
@@ -74,13 +76,14 @@ type Host struct {
 	tenants map[string]*tenant
 }
 
-// New returns a host. Give its methods Opened, Stopped and Hurry to a replicator, and that to Start.
+// New returns a host. Give its methods Opened, Stopped and Hurry to a replicator, and that to Attach.
 func New(cfg Config) *Host {
 	cfg.IdleAfter = cmp.Or(cfg.IdleAfter, 2*time.Minute)
 	cfg.CheckpointAfter = cmp.Or(cfg.CheckpointAfter, 3*time.Minute)
 	h := &Host{
 		cfg:       cfg,
 		started:   time.Now(),
+		crew:      crew.New((*attempt).serve),
 		opening:   make(semaphore, openWidth),
 		chores:    newQueue(saveWidth, (*tenant).tend),
 		migrating: newQueue(max(1, runtime.GOMAXPROCS(0)/4), (*tenant).migratePaced),
@@ -95,8 +98,8 @@ func New(cfg Config) *Host {
 	return h
 }
 
-// Start must come before the first request.
-func (h *Host) Start(r *replication.Replicator) {
+// Attach must come before the first request.
+func (h *Host) Attach(r *replication.Replicator) {
 	h.replicator = r
 	go h.surveyLoop()
 }
@@ -104,6 +107,7 @@ func (h *Host) Start(r *replication.Replicator) {
 // Close drops every tenant as it is. To hand them over, call [Host.Drain] first.
 func (h *Host) Close() {
 	h.cancel()
+	h.crew.Dismiss()
 	for _, t := range h.all() {
 		h.Stopped(t.tenure)
 	}

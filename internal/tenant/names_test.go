@@ -40,6 +40,10 @@ func TestALateAttemptNeverReachesALaterTenantOfTheName(t *testing.T) {
 
 type serverFunc func(context.Context, *call.Request) (call.Answer, error)
 
+func (s serverFunc) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	go func() { done(s(ctx, req)) }()
+}
+
 func (s serverFunc) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
 	return s(ctx, req)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"paddock/api"
@@ -19,32 +20,82 @@ import (
 // An attempt is one request on its way through this writer.
 type attempt struct {
 	*call.Request
+	host     *Host
+	caller   context.Context
+	done     func(call.Answer, error)
 	t        *tenant
 	d        *data
 	arrived  time.Time
 	deadline time.Time
 	left     time.Duration // of its patience, when its SQL began
-	stall    *time.Timer   // runs while its SQL waits for storage
-	giveUp   context.CancelCauseFunc
 	hash     uint64
 	doubt    bool // it may take effect, so no refusal may say otherwise
+
+	sql         engine.Request
+	uncommitted bool // the answer is held until its record is committed (C4)
+	held        call.Answer
 }
 
-// Serve implements [call.Server].
-func (h *Host) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
+// Start implements [call.Starter].
+func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
 	now := time.Now()
-	a := &attempt{Request: req, arrived: now, deadline: now.Add(req.Patience), left: req.Patience}
-	if req.Op == call.Take {
-		return h.receive(ctx, a)
+	h.crew.Go(&attempt{Request: req, host: h, caller: ctx, done: done, arrived: now, deadline: now.Add(req.Patience), left: req.Patience})
+}
+
+// A result carries what Start gives to a caller that waits.
+type result struct {
+	answer  call.Answer
+	err     chan error
+	deliver func(call.Answer, error)
+}
+
+var results = sync.Pool{New: func() any {
+	r := &result{err: make(chan error, 1)}
+	r.deliver = func(answer call.Answer, err error) { r.answer = answer; r.err <- err }
+	return r
+}}
+
+// Serve implements [call.Server].
+func (h *Host) Serve(ctx context.Context, req *call.Request) (answer call.Answer, err error) {
+	r := results.Get().(*result)
+	defer results.Put(r)
+	h.Start(ctx, req, r.deliver)
+	err = <-r.err
+	answer, r.answer = r.answer, call.Answer{}
+	return answer, err
+}
+
+// serve runs the request. Nobody waits for a pipeline's commit: whoever learns of it sends the answer.
+func (a *attempt) serve() {
+	answer, err := a.try(a.caller)
+	if err != nil || !a.uncommitted {
+		a.done(answer, err)
+		return
 	}
-	if req.Op == call.Sleep {
+	a.held = answer
+	a.t.tenure.Then(answer.TXID, a.left, a.release)
+}
+
+func (a *attempt) release(err error) {
+	if err == nil {
+		a.done(a.held, nil)
+		return
+	}
+	go func() { a.done(call.Answer{}, a.refusal(a.caller, err)) }() // which may call the replicator
+}
+
+func (a *attempt) try(ctx context.Context) (call.Answer, error) {
+	if a.Op == call.Take {
+		return a.host.receive(ctx, a)
+	}
+	if a.Op == call.Sleep {
 		ctx = context.WithoutCancel(ctx) // it may wake the tenant, and must then put it back
 	}
-	if req.Key.Class != receipt.Made {
-		a.hash = receipt.Hash(req.Body)
+	if a.Key.Class != receipt.Made {
+		a.hash = receipt.Hash(a.Body)
 	}
 	for {
-		answer, err := a.run(ctx, h)
+		answer, err := a.run(ctx, a.host)
 		if err == nil {
 			return answer, nil
 		}
@@ -75,7 +126,7 @@ func (a *attempt) run(ctx context.Context, h *Host) (call.Answer, error) {
 	if a.Op == call.Cursor {
 		return a.cursor(ctx)
 	}
-	return a.pipeline(ctx, a.Body, nil)
+	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
 }
 
 // wake does what the first requests of a tenure wait for: the lease, the data and the migrations.

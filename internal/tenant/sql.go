@@ -17,42 +17,23 @@ import (
 	"paddock/internal/receipt"
 )
 
-// answerRoom holds a usual answer without growing.
-const answerRoom = 1024
+var errNoReader = errors.New("nobody reads the cursor any more")
 
-var (
-	errNoReader = errors.New("nobody reads the cursor any more")
-	errStalled  = errors.New("storage didn't answer in time")
-)
-
-func (a *attempt) pipeline(ctx context.Context, body []byte, flush func([]byte, lease.TXID) error) (call.Answer, error) {
-	req := engine.Request{
+func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, lease.TXID) error) (call.Answer, error) {
+	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly,
 		Deadline: a.deadline, Log: a, Flush: flush,
 	}
 	if a.Key.Class != receipt.None {
-		req.Key = a.Key.ID[:]
+		a.sql.Key = a.Key.ID[:]
 	}
-	ctx, a.giveUp = context.WithCancelCause(ctx)
-	defer a.giveUp(nil)
-	answer, txid, err := a.d.sql.Serve(pages.WithWait(ctx, a.waiting), &req, make([]byte, 0, answerRoom))
+	stall := &stallContext{caller: ctx, patience: &a.left}
+	defer stall.end()
+	answer, txid, err := a.d.sql.Serve(pages.WithWait(stall, stall.waiting), &a.sql, room)
 	if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
+		err = cmp.Or(context.Cause(stall), err)
 	}
 	return call.Answer{TXID: txid, Route: a.t.tenure.Route(), Body: answer}, err
-}
-
-// waiting gives each wait for storage the patience that was left when the SQL began.
-// Waits that end count as the SQL's own time, so a long scan or upload may take what it needs.
-func (a *attempt) waiting(begins bool) {
-	switch {
-	case !begins:
-		a.stall.Stop()
-	case a.stall == nil:
-		a.stall = time.AfterFunc(a.left, func() { a.giveUp(errStalled) })
-	default:
-		a.stall.Reset(a.left)
-	}
 }
 
 // cursor runs the request as a coroutine, so that it can return at the first chunk of a long answer.
@@ -61,7 +42,7 @@ func (a *attempt) cursor(ctx context.Context) (call.Answer, error) {
 	var err error
 	body := bytes.Clone(a.Body)
 	next, stop := iter.Pull2(func(yield func([]byte, lease.TXID) bool) {
-		last, err = a.pipeline(ctx, body, func(chunk []byte, txid lease.TXID) error {
+		last, err = a.pipeline(ctx, body, nil, func(chunk []byte, txid lease.TXID) error {
 			if !yield(chunk, txid) {
 				return errNoReader
 			}
@@ -108,8 +89,11 @@ func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte) (l
 	return txid, err
 }
 
-// Await implements [engine.Log].
+// Await implements [engine.Log]. For a pipeline it leaves the waiting to [attempt.serve].
 func (a *attempt) Await(ctx context.Context, txid lease.TXID) error {
+	if a.uncommitted = a.Op != call.Cursor; a.uncommitted {
+		return nil
+	}
 	return a.t.tenure.Hold(ctx, txid, false, a.left)
 }
 

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	cacheSize = 1 << 17
+	cacheSize = 1 << 18
 	maxLength = 1024
 )
 

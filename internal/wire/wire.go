@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -83,6 +84,12 @@ func (r *Reader) Take(n int) []byte {
 	b := r.rest[:n:n]
 	r.rest = r.rest[n:]
 	return b
+}
+
+// Skip takes prefix, if that comes next.
+func (r *Reader) Skip(prefix []byte) (found bool) {
+	r.rest, found = bytes.CutPrefix(r.rest, prefix)
+	return found
 }
 
 // Version takes one byte, and fails unless it is want. The error names the format.

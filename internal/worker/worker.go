@@ -153,7 +153,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
-	w.host.Start(w.replicator)
+	w.host.Attach(w.replicator)
 	w.closers = append(w.closers, func() error { w.host.Close(); return w.replicator.Close() })
 
 	w.router = router.New(router.Config{

@@ -1,0 +1,67 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+var errStalled = errors.New("storage didn't answer in time")
+
+// A stallContext is the context of one request's SQL. It ends with the caller's, or when one wait for
+// storage has lasted too long. Few requests wait for anything, so until one does it costs nothing.
+type stallContext struct {
+	caller   context.Context
+	patience *time.Duration
+	derived  atomic.Pointer[cancellable]
+	timer    *time.Timer // runs while the SQL waits for storage
+}
+
+type cancellable struct {
+	context.Context
+	cancel context.CancelCauseFunc
+}
+
+func (s *stallContext) Deadline() (time.Time, bool) { return s.caller.Deadline() }
+func (s *stallContext) Done() <-chan struct{}       { return s.derive().Done() }
+func (s *stallContext) Err() error                  { return s.current().Err() }
+func (s *stallContext) Value(key any) any           { return s.current().Value(key) }
+
+func (s *stallContext) current() context.Context {
+	if c := s.derived.Load(); c != nil {
+		return c.Context
+	}
+	return s.caller
+}
+
+func (s *stallContext) derive() *cancellable {
+	if s.derived.Load() == nil {
+		ctx, cancel := context.WithCancelCause(s.caller)
+		if !s.derived.CompareAndSwap(nil, &cancellable{ctx, cancel}) {
+			cancel(nil)
+		}
+	}
+	return s.derived.Load()
+}
+
+// waiting gives each wait for storage the patience that was left when the SQL began.
+// Waits that end count as the SQL's own time, so a long scan or upload may take what it needs.
+func (s *stallContext) waiting(begins bool) {
+	switch {
+	case !begins:
+		s.timer.Stop()
+	case s.timer == nil:
+		c := s.derive()
+		s.timer = time.AfterFunc(*s.patience, func() { c.cancel(errStalled) })
+	default:
+		s.timer.Reset(*s.patience)
+	}
+}
+
+// end stops whatever the SQL has left waiting.
+func (s *stallContext) end() {
+	if c := s.derived.Load(); c != nil {
+		c.cancel(nil)
+	}
+}
