@@ -62,7 +62,7 @@ func (*sealingLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 func (*sealingLog) Await(context.Context, lease.TXID) error   { return nil }
 func (*sealingLog) Confirm(context.Context, lease.TXID) error { return nil }
 
-func officeSchema(int) string {
+func officeSchema() string {
 	var sql strings.Builder
 	for i := range 57 {
 		fmt.Fprintf(&sql, `CREATE TABLE t%d(id INTEGER PRIMARY KEY, name TEXT NOT NULL, at INTEGER, amount INTEGER CHECK (amount > 0));
@@ -77,18 +77,27 @@ type benchTenant struct {
 	log sealingLog
 }
 
-func benchTenants(b *testing.B, count int, entries int64, extra func(tenant int) string) []benchTenant {
+// benchTenants returns copies of one stored ledger, as if from a template. Each has then run own.
+func benchTenants(b *testing.B, count int, entries int64, schema string, own func(tenant int) string) []benchTenant {
 	e := newEngine(b)
-	cache, err := pages.NewCache(pages.Config{Storage: memory.New(), Dir: b.TempDir(), MemoryBytes: 4 << 30})
+	cache, err := pages.NewCache(pages.Config{Storage: memory.New(), Dir: b.TempDir(), MemoryBytes: 4 << 30, DiskBytes: 1 << 30})
 	must(b, err)
 	b.Cleanup(func() { must(b, cache.Close()) })
+	source := pages.Source{
+		Name: "acme", Head: lease.Head{Tenant: lease.NewTenantID()}, Lease: func() lease.Number { return 1 },
+		Log: func(_, _ lease.TXID, _ func(lease.TXID, []byte) error) error { return nil },
+	}
+	open := func(sql string) benchTenant {
+		db, err := cache.Open(b.Context(), source)
+		must(b, err)
+		return benchTenant{newTenantOn(b, e, db, sql), sealingLog{db: db}}
+	}
+	template := open("BEGIN;" + ledger.Schema + schema + ledger.History(entries) + "COMMIT")
+	source.Head.Content, err = template.pages.Checkpoint(b.Context(), pages.CheckpointOptions{})
+	must(b, err)
 	tenants := make([]benchTenant, count)
 	for i := range tenants {
-		db, err := cache.Open(b.Context(), pages.Source{
-			Name: "acme", Head: lease.Head{Tenant: lease.NewTenantID()}, Lease: func() lease.Number { return 1 },
-		})
-		must(b, err)
-		tenants[i] = benchTenant{newTenantOn(b, e, db, "BEGIN;"+ledger.Schema+extra(i)+ledger.History(entries)+"COMMIT"), sealingLog{db: db}}
+		tenants[i] = open(own(i))
 	}
 	return tenants
 }
@@ -105,41 +114,46 @@ func reportCPU(b *testing.B) func() {
 	return func() { b.ReportMetric((cpu()-start)/float64(b.N), "cpu-µs/op") }
 }
 
-// measure sends random bodies to random tenants.
+// measure sends random bodies to random tenants, from every core.
 func measure(b *testing.B, tenants []benchTenant, bodies ...[]byte) {
-	var answer []byte
-	var req engine.Request
-	var err error
 	b.ReportAllocs()
+	b.ResetTimer()
 	defer reportCPU(b)()
-	for b.Loop() {
-		tn := &tenants[rand.IntN(len(tenants))]
-		req.Body, req.Log = bodies[rand.IntN(len(bodies))], &tn.log
-		if answer, _, err = tn.Serve(b.Context(), &req, answer[:0]); err != nil || bytes.Contains(answer, []byte(`"message"`)) {
-			b.Fatalf("%v %.500s", err, answer)
+	b.RunParallel(func(pb *testing.PB) {
+		var answer []byte
+		var req engine.Request
+		var err error
+		for pb.Next() {
+			tn := &tenants[rand.IntN(len(tenants))]
+			req.Body, req.Log = bodies[rand.IntN(len(bodies))], &tn.log
+			if answer, _, err = tn.Serve(b.Context(), &req, answer[:0]); err != nil || bytes.Contains(answer, []byte(`"message"`)) {
+				b.Errorf("%v %.500s", err, answer)
+			}
 		}
-	}
+	})
 }
 
 func none(int) string { return "" }
 
-// BenchmarkPosting measures a posting from its JSON to its sealed change and its answer.
+// BenchmarkPosting measures a posting from its JSON to its sealed change and its answer. A fixed count
+// saves setting up several times: -benchtime 500000x -cpu 8.
 func BenchmarkPosting(b *testing.B) {
 	own := func(i int) string { return fmt.Sprintf(`CREATE TABLE own%d(a);`, i) }
 	for _, c := range []struct {
 		name    string
 		tenants int
-		extra   func(tenant int) string
+		schema  string
+		own     func(tenant int) string
 	}{
-		{"one tenant", 1, none},
-		{"2000 tenants", 2000, none},
-		{"2000 tenants of 60 tables", 2000, officeSchema},
-		{"2000 schemas", 2000, own},
-		{"2000 schemas of 60 tables", 2000, func(i int) string { return officeSchema(i) + own(i) }},
+		{"one tenant", 1, "", none},
+		{"4000 tenants", 4000, "", none},
+		{"4000 tenants of 60 tables", 4000, officeSchema(), none},
+		{"2000 schemas", 2000, "", own},
+		{"2000 schemas of 60 tables", 2000, officeSchema(), own},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			tenants := benchTenants(b, c.tenants, 1000, c.extra)
-			book, bodies := ledger.NewBook(1, 0), make([][]byte, 64)
+			tenants := benchTenants(b, c.tenants, ledger.EntriesIn(1e6), c.schema, c.own)
+			book, bodies := ledger.NewBook(1, 0), make([][]byte, 256)
 			for i := range bodies {
 				bodies[i] = stockPosting(tenants[0].stream(), book.Next())
 			}
@@ -161,7 +175,7 @@ func BenchmarkOffice(b *testing.B) {
 			FROM lines JOIN entries ON entries.id = entry_id GROUP BY 1, 2`)},
 	} {
 		b.Run(name, func(b *testing.B) {
-			tenants := benchTenants(b, 100, 5000, none)
+			tenants := benchTenants(b, 100, 5000, "", none)
 			measure(b, tenants, tenants[0].stream().body(append(requests, closeStream)...))
 		})
 	}
@@ -177,7 +191,7 @@ func (slowLog) Await(context.Context, lease.TXID) error {
 
 // BenchmarkHotTenant has 24 clients for each core post to one tenant.
 func BenchmarkHotTenant(b *testing.B) {
-	tn := &benchTenants(b, 1, 1000, none)[0]
+	tn := &benchTenants(b, 1, 1000, "", none)[0]
 	body := stockPosting(tn.stream(), ledger.NewBook(1, 0).Next())
 	b.SetParallelism(24)
 	b.ResetTimer()
