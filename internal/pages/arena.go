@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A frame is the number of one page's room in the arena. 0 is none.
+// A frame is the number of one page's room in the arena, or in a [workspace]. 0 is none.
 type frame uint32
 
 // An arena is the memory for pages. It is mapped outside the Go heap, so the garbage collector
@@ -45,7 +45,7 @@ func newArena(bytes int64) (*arena, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for the page cache: %w", frames*PageSize, err)
 	}
-	return &arena{memory: memory, tags: make([]frameTag, frames), limit: limit, slots: slotList{limit: uint32(frames)}}, nil
+	return &arena{memory: memory, tags: make([]frameTag, frames), limit: limit, slots: slotList{limit: uint32(frames), last: stagedPages}}, nil
 }
 
 func (a *arena) close() error {
@@ -66,6 +66,9 @@ func (a *arena) touch(f frame) {
 }
 
 func (a *arena) full() bool { return a.inUse.Load() >= a.limit }
+
+// strained says whether eviction has fallen far behind.
+func (a *arena) strained() bool { return a.inUse.Load() > a.limit/2*3 }
 
 // take returns 0 if there is no room at all.
 func (a *arena) take(db, number uint32) frame {

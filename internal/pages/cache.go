@@ -149,7 +149,7 @@ func (c *Cache) Close() error {
 // Strained says whether unsaved pages are running out of room, so that checkpoints should come
 // early and writers be held back.
 func (c *Cache) Strained() bool {
-	return c.spill.inUse.Load() > c.spill.limit/4*3 || c.frames.inUse.Load() > c.frames.limit/2*3
+	return c.spill.inUse.Load() > c.spill.limit/4*3 || c.frames.strained()
 }
 
 // Files returns the way to the files of the tenant whose head this is, and its manifest.

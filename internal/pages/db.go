@@ -86,7 +86,7 @@ func (c *Cache) Open(ctx context.Context, source Source) (*DB, error) {
 		turn: make(chan struct{}, 1), log: source.Log, lease: source.Lease,
 		manifest: manifest, back: catalog.Back, sections: catalog.Sections, swept: manifest.Oldest.Number,
 	}
-	db.writer = Writer{db: db, pending: table{}, draft: table{}}
+	db.writer = Writer{db: db}
 	db.reset(catalog.Image, manifest.Latest.TXID, manifest.Latest.Time)
 	if err := c.add(db); err != nil {
 		return nil, err
@@ -170,6 +170,9 @@ func (db *DB) install(number uint32, v version) {
 	old, ok := db.current[number]
 	if old.txid <= db.cut {
 		db.dirty = append(db.dirty, number)
+	}
+	if v.staged() {
+		v = db.unstage(number, v, &old)
 	}
 	db.current[number] = v
 	if n := len(db.pins); ok && n > 0 {

@@ -190,6 +190,7 @@ func (w *Writer) Apply(txid lease.TXID) {
 		db.install(number, v)
 	}
 	w.draft, w.drafted = emptied(w.draft), false
+	w.giveBack()
 	db.state, db.changed = state{txid: txid, size: h.size, sum: h.sum, time: h.time}, txid
 	if h.uploaded {
 		db.dirty, db.cut = nil, txid

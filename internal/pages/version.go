@@ -43,6 +43,8 @@ var zeroPage page
 // on the disk.
 func (db *DB) resident(v version) *page {
 	switch {
+	case v.staged():
+		return &db.writer.work.pages[v.frame-1]
 	case v.frame != 0:
 		db.cache.frames.touch(v.frame)
 		return db.cache.frames.page(v.frame)
@@ -73,7 +75,7 @@ func (db *DB) copyVersion(t table, number uint32, v version, dst *page, keep boo
 }
 
 func (db *DB) free(v version) {
-	if v.frame != 0 {
+	if v.frame > stagedPages {
 		db.cache.frames.free(v.frame)
 	}
 	if v.spill != 0 {

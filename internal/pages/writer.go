@@ -16,8 +16,9 @@ import (
 type Writer struct {
 	db *DB
 
-	// The tables are guarded by db.mu, since eviction reaches them.
+	// Guarded by db.mu, since eviction reaches the tables. All are nil between requests.
 	pending, draft table
+	work           *workspace
 
 	size      int64 // with the pending layer
 	draftSize int64
@@ -152,6 +153,7 @@ func (w *Writer) dropBeyondEnd(t table) {
 func (w *Writer) grow(size int64) {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
+	w.borrow()
 	for number := pagefile.Count(w.size); number < pagefile.Count(size); number++ {
 		w.pending[number] = version{txid: unapplied}
 	}
@@ -175,6 +177,9 @@ func (w *Writer) put(number uint32, p *page) error {
 	defer db.mu.Unlock()
 	if db.err != nil {
 		return db.err
+	}
+	if w.borrow(); w.stage(number, hash, p) {
+		return nil
 	}
 	v, err := db.newVersion(number, unapplied, hash, p)
 	if err == nil {
@@ -205,6 +210,7 @@ func (w *Writer) Rollback() {
 	w.db.mu.Lock()
 	held := len(w.pending)
 	w.pending, w.size, w.shrank = w.db.freeAll(w.pending), w.draftSize, false
+	w.giveBack()
 	w.db.mu.Unlock()
 	if held > bigTable {
 		w.db.cache.trim(held)
