@@ -43,6 +43,13 @@ func TestLimitsNameThemselvesAndChangeNothing(t *testing.T) {
 	}
 }
 
+func TestPagesFromTheFreeListCountAsChanged(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter+`INSERT INTO counter VALUES (randomblob(2e6)); DELETE FROM counter`)
+	tn.SetLimits(engine.Limits{TransactionBytes: 100_000})
+	tn.stream().want(`INSERT INTO counter VALUES (randomblob(110000))`, "TRANSACTION_TOO_LARGE")
+	tn.stream().want(`INSERT INTO counter VALUES (randomblob(70000))`, "")
+}
+
 func TestStreamsShareTheirTenantsLimits(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter)
 	tn.SetLimits(engine.Limits{MemoryBytes: 32 << 20, TransactionBytes: 10 << 20})

@@ -36,6 +36,13 @@ func (w *Writer) Applied() *Snapshot { return w.db.Snapshot() }
 // Size returns the file's size with all that was written.
 func (w *Writer) Size() int64 { return w.size }
 
+// PendingBytes returns the size of the pages in the pending layer.
+func (w *Writer) PendingBytes() int64 {
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	return int64(len(w.pending)) * PageSize
+}
+
 // Drafted says whether anything was committed that hasn't been applied or discarded.
 func (w *Writer) Drafted() bool { return w.drafted }
 

@@ -33,6 +33,7 @@ type Pages interface {
 type Draft interface {
 	WriteAt(ctx context.Context, p []byte, off int64) error
 	Truncate(ctx context.Context, size int64) error
+	PendingBytes() int64 // of the pages that have changed since the last Commit
 	Commit()
 	Rollback()
 }

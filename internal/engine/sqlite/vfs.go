@@ -72,6 +72,7 @@ type mainFile struct {
 	lock      vfs.LockLevel
 	reads     uint
 	startSize int64 // when the transaction began to write
+	written   int64 // since then; a page may count several times
 }
 
 var errDetached = errors.New("the connection has no database")
@@ -89,7 +90,7 @@ func (f *mainFile) Lock(lock vfs.LockLevel) error {
 	case lock >= vfs.LOCK_RESERVED && on.Draft == nil:
 		return sqlite3.READONLY
 	case lock >= vfs.LOCK_RESERVED && !f.writing():
-		f.startSize = on.Pages.Size()
+		f.startSize, f.written = on.Pages.Size(), 0
 	}
 	f.lock = max(f.lock, lock)
 	return nil
@@ -149,7 +150,12 @@ func (f *mainFile) WriteAt(p []byte, off int64) (int, error) {
 		return 0, c.abort(c.limits.transactionError("the transaction"))
 	}
 	defer c.leash.tighten(c.leash.slacken())
-	return len(p), c.abort(c.on.Draft.WriteAt(c.on.Ctx, p, off))
+	err := c.on.Draft.WriteAt(c.on.Ctx, p, off)
+	// Pages from the free list neither grow the file nor enter the journal.
+	if f.written += int64(len(p)); err == nil && f.written > c.limits.TransactionBytes && c.on.Draft.PendingBytes() > c.limits.TransactionBytes {
+		err = c.limits.transactionError("the transaction")
+	}
+	return len(p), c.abort(err)
 }
 
 func (f *mainFile) Truncate(size int64) error {
