@@ -78,6 +78,9 @@ func operate(t devtest.Terminal, _ *devcluster.Cluster) {
 	t.Prints("48h", "retention 48h")
 	t.Fails("unknown command", "tenant frobnicate")
 	t.Fails("tenant move TENANT NODE", "tenant move acme")
+
+	t.Env = []string{"PADDOCK_URL=http://127.0.0.1:1"} // another cluster's
+	t.Prints("acme", "tenant show acme --cluster .paddock")
 }
 
 func runBenchmarks(t devtest.Terminal, _ *devcluster.Cluster) {

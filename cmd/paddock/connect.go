@@ -36,7 +36,7 @@ func addConnectFlags(cmd *cobra.Command) *connection {
 	flags.StringSliceVar(&c.urls, "url", nil, "a worker's `URL`, or several with commas")
 	flags.StringVar(&c.token, "token", "", "the admin token")
 	flags.StringVar(&c.tokenFile, "token-file", "", "read the token from this `file`")
-	flags.StringVar(&c.dir, "cluster", "", "without --url, use the cluster that 'paddock dev' runs in this `folder`")
+	flags.StringVar(&c.dir, "cluster", "", "without --url, use the cluster in this `folder` of 'paddock dev' or 'paddock fleet plan'")
 	flags.StringVar(&c.ca, "ca", "", "trust the authority in this PEM `file` for https URLs")
 	flags.BoolVar(&c.json, "json", false, "print JSON")
 	return c

@@ -41,11 +41,19 @@ Except for dev, flags can also come from the environment: --idle-after from PADD
 	return cmd
 }
 
-// readEnvironment fills in the flags that the command line left out.
+// rivals has, for a flag, another that says the same thing in a different way.
+var rivals = map[string]string{
+	"url": "cluster", "token": "token-file", "token-file": "token", "secret": "secret-file", "secret-file": "secret",
+}
+
+// readEnvironment fills in the flags that the command line left out. It never overrules that: with
+// PADDOCK_URL set, a command with --cluster would otherwise act on the wrong cluster.
 func readEnvironment(flags *pflag.FlagSet) (err error) {
+	given := map[string]bool{}
+	flags.Visit(func(f *pflag.Flag) { given[f.Name] = true })
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "PADDOCK_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !f.Changed {
+		if value := os.Getenv(name); value != "" && !given[f.Name] && !given[rivals[f.Name]] {
 			if bad := flags.Set(f.Name, value); bad != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", name, bad))
 			}

@@ -101,15 +101,16 @@ func (conn *connection) tenantLimits() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		wanted := t.Limits
+		wanted, given := t.Limits, false
 		for _, l := range limits {
 			if flag := cmd.Flag(l.flag); flag.Changed {
+				given = true
 				if *l.field(&wanted), err = l.parse(flag.Value.String()); err != nil {
 					return fmt.Errorf("--%s: %w", l.flag, err)
 				}
 			}
 		}
-		if wanted != t.Limits {
+		if given {
 			if t, err = c.SetLimits(cmd.Context(), t.Name, wanted); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package devtest
 
 import (
+	"os"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -11,6 +12,7 @@ import (
 type Terminal struct {
 	*testing.T
 	Dir   string
+	Env   []string // on top of the test's
 	input string
 }
 
@@ -24,7 +26,7 @@ func (t Terminal) With(input string) Terminal {
 func (t Terminal) execute(succeeds bool, pattern string, args ...string) string {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), Binary(t), args...)
-	cmd.Dir, cmd.Stdin = t.Dir, strings.NewReader(t.input)
+	cmd.Dir, cmd.Env, cmd.Stdin = t.Dir, append(os.Environ(), t.Env...), strings.NewReader(t.input)
 	var complaints strings.Builder
 	cmd.Stderr = &complaints
 	out, err := cmd.Output()
