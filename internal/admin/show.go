@@ -75,6 +75,15 @@ func (t *Tenants) settled(ctx context.Context, name string) (lease.Head, error) 
 	}
 }
 
+// coldOrOpen returns a settled head if the tenant is cold. One with members only says whom to ask.
+func (t *Tenants) coldOrOpen(ctx context.Context, name string) (lease.Head, error) {
+	state, err := t.state(ctx, name)
+	if err != nil || !state.Head.Cold() {
+		return state.Head, err
+	}
+	return t.settled(ctx, name)
+}
+
 // head returns the name's head as it was read, also with a 404.
 func (t *Tenants) head(ctx context.Context, name string) (lease.Head, error) {
 	state, err := t.state(ctx, name)

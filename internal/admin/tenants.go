@@ -146,19 +146,37 @@ func (t *Tenants) CreateToken(ctx context.Context, name string, options api.Crea
 	if options.ExpiresInS < 0 || options.ExpiresInS > maxTokenLife {
 		return api.Token{}, api.Errorf(api.BadRequest, "expires_in_s must be from 1 to %d, or left out for a token that never expires", maxTokenLife)
 	}
-	head, err := t.settled(ctx, name)
+	grant, err := t.grant(ctx, name)
 	if err != nil {
 		return api.Token{}, err
 	}
-	settings, err := tenant.ReadSettings(head.Settings)
-	if err != nil {
-		return api.Token{}, err
-	}
-	claims := token.Claims{Tenant: name, Grant: call.Grant{ID: head.Tenant, Epoch: settings.Epoch, ReadOnly: options.ReadOnly}}
+	grant.ReadOnly = options.ReadOnly
+	claims := token.Claims{Tenant: name, Grant: grant}
 	if options.ExpiresInS > 0 {
 		claims.Expires = fault.Now().Add(time.Second-1).Unix() + options.ExpiresInS
 	}
 	return t.Fleet.issue(ctx, claims)
+}
+
+// grant returns the tenant's id and token epoch. While it is open, its log may be ahead of its head.
+func (t *Tenants) grant(ctx context.Context, name string) (grant call.Grant, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	head, err := t.coldOrOpen(ctx, name)
+	if err != nil {
+		return grant, err
+	}
+	if head.Cold() {
+		settings, err := tenant.ReadSettings(head.Settings)
+		return call.Grant{ID: head.Tenant, Epoch: settings.Epoch}, err
+	}
+	req := request(name, call.NewGrant, nil)
+	req.Grant.ID, req.Grant.ReadOnly = head.Tenant, true
+	answer, err := t.Router.Serve(ctx, req)
+	if err == nil {
+		err = json.Unmarshal(answer.Body, &grant)
+	}
+	return grant, err
 }
 
 // Revoke ends all the tokens that the tenant has so far.
@@ -208,10 +226,7 @@ func (t *Tenants) Move(ctx context.Context, name string, move api.Move) (api.Ten
 func (t *Tenants) Sleep(ctx context.Context, name string) (api.Tenant, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	head, err := t.head(ctx, name)
-	if head.Cold() { // the caller may count on storage alone from now on
-		head, err = t.settled(ctx, name)
-	}
+	head, err := t.coldOrOpen(ctx, name)
 	if err != nil {
 		return api.Tenant{}, err
 	}

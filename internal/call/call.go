@@ -35,6 +35,7 @@ const (
 	Move                     // the body is an api.Move
 	Take                     // makes the worker that gets it the writer: the last step of a move
 	Migrate                  // the body and the answer are package migrate's
+	NewGrant                 // the answer is the Grant of a token made now, as JSON
 )
 
 // SQL says whether the operation is one of Hrana's.

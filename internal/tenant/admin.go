@@ -2,19 +2,25 @@ package tenant
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/call"
+	"paddock/internal/engine"
 	"paddock/internal/lease"
 	"paddock/internal/receipt"
 )
 
-// maxSQLTime is the highest value of the limit sql_time_ms.
-const maxSQLTime = 24 * time.Hour
+// The highest values of the limits sql_time_ms and memory_bytes.
+var (
+	maxSQLTime = 24 * time.Hour
+	maxMemory  = engine.Limits{MemoryBytes: math.MaxInt64}.WithDefaults().MemoryBytes
+)
 
 // administer carries out an operation other than SQL. Any of them may be attempted more than once.
 func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
@@ -22,6 +28,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 	switch a.Op {
 	case call.Show:
 		return a.show(ctx)
+	case call.NewGrant:
+		return a.grant(ctx)
 	case call.Export:
 		return a.export(ctx)
 	case call.Sleep:
@@ -35,9 +43,9 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 	case call.Delete:
 		return a.detach(ctx, func(ctx context.Context, _ *attempt) (call.Answer, error) { return call.Answer{}, t.delete(ctx) })
 	case call.Revoke:
-		return a.detach(ctx, once(revoke))
+		return a.detach(ctx, revoke)
 	case call.SetLimits:
-		return a.detach(ctx, once(withBody(setLimits)))
+		return a.detach(ctx, withBody(setLimits))
 	case call.Move:
 		return a.detach(ctx, withBody(moveByHand))
 	case call.Fork:
@@ -102,12 +110,12 @@ func withBody[Body any](op func(context.Context, *attempt, Body) (call.Answer, e
 
 // show describes the tenant as it is now.
 func (a *attempt) show(ctx context.Context) (call.Answer, error) {
-	txid, size := a.d.db.TXID(), a.d.db.Size()
+	txid, size, settings := a.d.db.TXID(), a.d.db.Size(), a.t.settings.Load()
 	if err := a.Confirm(ctx, a.t.tenure.Last()); err != nil {
 		return call.Answer{}, err
 	}
 	head := a.t.tenure.Head()
-	head.TXID, head.Size, head.Settings = txid, size, a.t.settings.Load().encode()
+	head.TXID, head.Size, head.Settings = txid, size, settings.encode()
 	return describe(a.t.name, head)
 }
 
@@ -120,12 +128,14 @@ func describe(name string, head lease.Head) (call.Answer, error) {
 	return call.Answer{TXID: head.TXID, Route: head.Route(), Body: body}, err
 }
 
+// grant says what a token must carry that is made now.
+func (a *attempt) grant(ctx context.Context) (call.Answer, error) {
+	body, err := json.Marshal(call.Grant{ID: a.t.id, Epoch: a.t.settings.Load().Epoch})
+	return call.Answer{Route: a.t.tenure.Route(), Body: body}, cmp.Or(err, a.Confirm(ctx, a.t.tenure.Last()))
+}
+
 func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
-	return a.reconfigure(ctx, func(s *Settings) {
-		// Tokens are made from heads that were only read (S3). An earlier lease may have left one with
-		// a later epoch than this writer knows.
-		s.Epoch = max(s.Epoch, uint64(a.t.tenure.Route().Lease)<<32) + 1
-	})
+	return a.reconfigure(ctx, func(s *Settings) { s.Epoch++ })
 }
 
 func setLimits(ctx context.Context, a *attempt, limits api.Limits) (call.Answer, error) {
@@ -134,16 +144,23 @@ func setLimits(ctx context.Context, a *attempt, limits api.Limits) (call.Answer,
 			return call.Answer{}, call.Refuse(api.BadRequest, "a limit can't be negative; 0 stands for the default")
 		}
 	}
-	if limits.RequestBytes > api.MaxRequestBytes || limits.SQLTimeMS > maxSQLTime.Milliseconds() {
-		return call.Answer{}, call.Refuse(api.BadRequest, "request_bytes can be at most %d, and sql_time_ms at most %d",
-			api.MaxRequestBytes, maxSQLTime.Milliseconds())
+	if limits.RequestBytes > api.MaxRequestBytes || limits.MemoryBytes > maxMemory || limits.SQLTimeMS > maxSQLTime.Milliseconds() {
+		return call.Answer{}, call.Refuse(api.BadRequest, "request_bytes can be at most %d, memory_bytes %d, and sql_time_ms %d",
+			api.MaxRequestBytes, maxMemory, maxSQLTime.Milliseconds())
 	}
 	return a.reconfigure(ctx, func(s *Settings) { s.Limits = limits })
 }
 
-// reconfigure answers once changed settings are in a settled head.
+// reconfigure changes the settings once, however often it is attempted. It answers when they are in a
+// settled head too, so that they outlast the workers.
 func (a *attempt) reconfigure(ctx context.Context, change func(*Settings)) (call.Answer, error) {
-	a.t.configure(change)
+	_, _, found, err := a.Recall(ctx)
+	if err == nil && !found {
+		err = a.t.reconfigure(ctx, a.d, receipt.New(a.Key, a.hash, nil, nil), change)
+	}
+	if err != nil {
+		return call.Answer{}, err
+	}
 	if _, err := a.t.checkpoint(ctx); err != nil {
 		return call.Answer{}, err
 	}

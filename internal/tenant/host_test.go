@@ -182,25 +182,22 @@ func TestTokensAndLimits(t *testing.T) {
 	for range 2 { // the second is a repeat
 		must(f.send(keyed(request("a", call.Revoke, ""), "revoke")))
 	}
-	epoch := must(ReadSettings(f.head("a").Settings)).Epoch
-	if uint32(epoch) != 1 {
-		t.Errorf("one revocation gave the epoch %#x", epoch)
-	}
 	f.admin("a", call.SetLimits, `{"request_bytes":200}`)
 	f.refused(request("a", call.SetLimits, `{"memory_bytes":-1}`), api.BadRequest)
+	f.refused(request("a", call.SetLimits, `{"memory_bytes":2000000000}`), api.BadRequest)
 	f.kill(0)
 	// An attempt that goes to the dead writer leaves any refusal in doubt (E4).
 	if _, err := f.send(as(id, 0)); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a revoked token caused a failover, and got %v", err)
 	}
-	must(f.send(as(id, epoch)))
+	must(f.send(as(id, 1)))
 	f.refused(as(id, 0), api.Unauthorized)
 	f.refused(request("a", call.PipelineV2, pipeline("", true, "SELECT 1"+strings.Repeat(" ", 200))), api.TooLarge)
 
 	must(f.send(request("a", call.Delete, "")))
-	f.refused(as(id, epoch), api.TenantNotFound)
+	f.refused(as(id, 1), api.TenantNotFound)
 	must(f.workers[1].provisioner.Empty(t.Context(), "a", nil))
-	f.refused(as(id, epoch), api.Unauthorized)
+	f.refused(as(id, 1), api.Unauthorized)
 	f.expect("a", "SELECT count(*) FROM sqlite_schema", "0")
 }
 
@@ -341,6 +338,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(settings.encode())
 	f.Add(offer{takeOver: true, pin: time.Minute, hotPages: []byte{1}}.encode())
 	f.Add(receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), 2, []byte("answer"), nil).Append([]byte{recordFormat}))
+	f.Add(append(receipt.Receipt{}.Append([]byte{settingsRecord}), settings.encode()...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := ReadSettings(b); err == nil && must(ReadSettings(s.encode())) != s {
 			t.Errorf("%+v doesn't survive encoding", s)
@@ -348,8 +346,8 @@ func FuzzDecoders(f *testing.F) {
 		if o, err := readOffer(b); err == nil && !reflect.DeepEqual(must(readOffer(o.encode())), o) {
 			t.Errorf("%+v doesn't survive encoding", o)
 		}
-		if r, _, err := readRecord(b); err == nil {
-			_, _ = r.Answer(r.Hash)
+		if r, err := readRecord(b); err == nil {
+			_, _ = r.receipt.Answer(r.receipt.Hash)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"testing"
 
@@ -83,18 +84,33 @@ func TestAForkWhoseWriterDiedIsNotMadeAgain(t *testing.T) {
 	}
 }
 
-func TestARevocationEndsTheTokensOfAHeadThatLost(t *testing.T) {
+// The writer dies when the change is in force, and before its head is published.
+func TestAChangeOfSettingsAppliesOnceThroughAFailover(t *testing.T) {
 	f := newFleet(t, 4, Config{})
 	f.create("a")
-	f.storage.down.Store(true) // so that the first revocation never reaches a settled head
-	old := f.workers[0].lookup("a")
-	if _, err := f.workers[0].Serve(t.Context(), request("a", call.Revoke, "")); err == nil {
-		t.Fatal("the revocation was published")
+	revoke := func() *call.Request { return keyed(request("a", call.Revoke, ""), "revoke") }
+	limit := func() *call.Request { return keyed(request("a", call.SetLimits, `{"result_bytes":7}`), "limit") }
+	epoch := func() uint64 {
+		var grant call.Grant
+		must(0, json.Unmarshal(must(f.send(request("a", call.NewGrant, ""))).Body, &grant))
+		return grant.Epoch
 	}
-	query := request("a", call.PipelineV2, pipeline("", true, "SELECT 1"))
-	query.Grant = call.Grant{ID: old.id, Epoch: old.settings.Load().Epoch}
+	f.storage.down.Store(true)
+	for _, req := range []*call.Request{revoke(), limit()} {
+		if _, err := f.workers[0].Serve(t.Context(), req); api.CodeOf(err) != api.OutcomeUnknown {
+			t.Fatalf("got %v", err)
+		}
+	}
+	seen := epoch()
 	f.kill(0)
 	f.storage.down.Store(false)
-	must(f.send(request("a", call.Revoke, "")))
-	f.refused(query, api.Unauthorized)
+	if got, limits := epoch(), f.admin("a", call.Show, "").Limits; got != seen || limits.ResultBytes != 7 {
+		t.Errorf("the failover took the epoch from %d to %d, and left the limits %+v", seen, got, limits)
+	}
+	f.admin("a", call.SetLimits, `{"result_bytes":8}`)
+	must(f.send(revoke()))
+	must(f.send(limit()))
+	if s := must(ReadSettings(f.head("a").Settings)); s.Epoch != 1 || s.Limits.ResultBytes != 8 {
+		t.Errorf("the repeats left %+v", s)
+	}
 }

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -14,6 +15,10 @@ import (
 // Either of the two may be empty. They are one record so that both survive or neither does (E2).
 const recordFormat = 1
 
+// settingsRecord stands in place of the version in a record that has the tenant's new settings after
+// its receipt, and changes no page.
+const settingsRecord = 0x81
+
 // maxScratch is the largest buffer that is kept for reuse.
 const maxScratch = 64 << 10
 
@@ -21,10 +26,23 @@ type scratch struct{ packed, record []byte }
 
 var scratches = sync.Pool{New: func() any { return &scratch{packed: make([]byte, 4<<10)} }}
 
-func readRecord(b []byte) (_ receipt.Receipt, change []byte, _ error) {
+// A record is a log record, decoded.
+type record struct {
+	receipt  receipt.Receipt
+	change   []byte
+	settings *Settings
+}
+
+func readRecord(b []byte) (record, error) {
+	if len(b) > 0 && b[0] == settingsRecord {
+		in := wire.NewReader(b[1:])
+		r := receipt.Read(in)
+		settings, err := ReadSettings(in.Rest())
+		return record{receipt: r, settings: &settings}, cmp.Or(in.Close(), err)
+	}
 	in := wire.NewReader(b)
 	in.Version("a log record", recordFormat)
-	return receipt.Read(in), in.Rest(), in.Close()
+	return record{receipt: receipt.Read(in), change: in.Rest()}, in.Close()
 }
 
 // commit appends a record of w's draft and the request's receipt, and applies it here. It doesn't
@@ -56,6 +74,25 @@ func (t *tenant) note(ctx context.Context, d *data, r receipt.Receipt) (lease.TX
 	return t.append(d, r.Append([]byte{recordFormat}), r, d.db.Advance)
 }
 
+// reconfigure is like note, for a record that also changes the settings.
+func (t *tenant) reconfigure(ctx context.Context, d *data, r receipt.Receipt, change func(*Settings)) error {
+	if err := t.leaving.acquire(ctx); err != nil {
+		return err
+	}
+	defer t.leaving.release()
+	if err := t.saving.acquire(ctx); err != nil { // so that a checkpoint has both the record and the settings, or neither
+		return err
+	}
+	defer t.saving.release()
+	settings := *t.settings.Load()
+	change(&settings)
+	_, err := t.append(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, d.db.Advance)
+	if err == nil {
+		t.configure(change)
+	}
+	return err
+}
+
 func (t *tenant) append(d *data, record []byte, r receipt.Receipt, apply func(lease.TXID)) (lease.TXID, error) {
 	d.appending.Lock()
 	defer d.appending.Unlock()
@@ -73,17 +110,17 @@ func (t *tenant) append(d *data, record []byte, r receipt.Receipt, apply func(le
 }
 
 // records calls fn for the log records in (after, upTo].
-func (t *tenant) records(after, upTo lease.TXID, fn func(txid lease.TXID, r receipt.Receipt, change []byte) error) error {
-	return t.tenure.Records(after, upTo, func(txid lease.TXID, record []byte) error {
-		r, change, err := readRecord(record)
+func (t *tenant) records(after, upTo lease.TXID, fn func(lease.TXID, record) error) error {
+	return t.tenure.Records(after, upTo, func(txid lease.TXID, b []byte) error {
+		r, err := readRecord(b)
 		if err != nil {
 			return err
 		}
-		return fn(txid, r, change)
+		return fn(txid, r)
 	})
 }
 
 // changes is the tenant's [pages.Log].
 func (t *tenant) changes(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
-	return t.records(after, upTo, func(txid lease.TXID, _ receipt.Receipt, change []byte) error { return fn(txid, change) })
+	return t.records(after, upTo, func(txid lease.TXID, r record) error { return fn(txid, r.change) })
 }

@@ -125,9 +125,12 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 		d.book, err = receipt.OpenBook(ctx, db.ReadSection)
 	}
 	if err == nil && last > head.TXID {
-		err = t.records(head.TXID, last, func(txid lease.TXID, r receipt.Receipt, change []byte) error {
-			d.book.Add(txid, r, d.now())
-			t.unsaved.Add(int64(len(change)))
+		err = t.records(head.TXID, last, func(txid lease.TXID, r record) error {
+			d.book.Add(txid, r.receipt, d.now())
+			t.unsaved.Add(int64(len(r.change)))
+			if r.settings != nil {
+				settings = *r.settings
+			}
 			return nil
 		})
 	}
