@@ -9,8 +9,17 @@ import (
 // Decode replaces b with what data holds: a cursor request if cursor is set, else a pipeline.
 // Unknown fields are ignored.
 func (b *Body) Decode(data []byte, cursor bool) error {
-	*b = Body{Requests: b.Requests[:0], steps: b.steps[:0], args: b.args[:0], conds: b.conds[:0], text: b.text[:0]}
-	d := decoder{scanner{in: bytes.TrimPrefix(data, []byte("\uFEFF")), text: b.text}, b}
+	if cursor {
+		return b.decode(data, true, nil)
+	}
+	return b.decodePipeline(data)
+}
+
+// decode also notes where each argument's value stands, if values isn't nil.
+func (b *Body) decode(data []byte, cursor bool, values *[]span) error {
+	d := b.newDecoder(data)
+	d.values = values
+	d.word("\uFEFF")
 	d.body(cursor)
 	if d.peek(); d.pos < len(d.in) {
 		d.fail("text follows the request")
@@ -21,7 +30,13 @@ func (b *Body) Decode(data []byte, cursor bool) error {
 
 type decoder struct {
 	scanner
-	out *Body
+	out    *Body
+	values *[]span
+}
+
+func (b *Body) newDecoder(data []byte) decoder {
+	*b = Body{Requests: b.Requests[:0], steps: b.steps[:0], args: b.args[:0], values: b.values[:0], conds: b.conds[:0], text: b.text[:0]}
+	return decoder{scanner: scanner{in: data, text: b.text}, out: b}
 }
 
 // nextPresent takes fields up to the first whose value is not null, and returns its name. At the
@@ -249,7 +264,7 @@ var valueNames = [...]string{Null: "null", Integer: "integer", Float: "float", T
 
 func (d *decoder) value() (v Value) {
 	var text, number, encoded []byte
-	typed := false
+	typed, from := false, d.pos
 	for name := range d.fields {
 		switch string(name) {
 		case "type":
@@ -266,7 +281,9 @@ func (d *decoder) value() (v Value) {
 			d.skip()
 		}
 	}
-	d.require(typed, "type")
+	if d.require(typed, "type"); d.values != nil {
+		*d.values = append(*d.values, span{from, d.pos})
+	}
 	var err error
 	switch v.Type {
 	case Integer:

@@ -3,15 +3,17 @@
 package hrana
 
 // A Body is one decoded HTTP request: a pipeline, or a cursor as a pipeline of one batch. Its
-// slices point into the JSON and into buffers that the next decoding reuses.
+// slices point into the JSON and into buffers that the next decoding reuses. Requests and their steps
+// may be changed, but not the bytes and conditions that they point to.
 type Body struct {
 	Baton    []byte // empty on a new stream
 	Requests []Request
 
-	steps []Step
-	args  []Arg
-	conds []Cond
-	text  []byte // strings that had escapes, and blobs
+	steps  []Step
+	args   []Arg
+	values []Value
+	conds  []Cond
+	text   []byte // strings that had escapes, and blobs
 }
 
 // A RequestType says what a Request asks for.
