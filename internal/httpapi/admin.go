@@ -33,8 +33,8 @@ func (w *exchange) Header() http.Header         { return w.header }
 func (w *exchange) WriteHeader(status int)      { w.x.SetStatusCode(status) }
 func (w *exchange) Write(b []byte) (int, error) { return w.x.Write(b) }
 
-func (s *Server) serveOther(x *fasthttp.RequestCtx, body *requestBody) error {
-	r, err := http.NewRequestWithContext(body.conn.ctx, string(x.Method()), string(x.URI().RequestURI()), body)
+func (s *Server) serveOther(x *fasthttp.RequestCtx, body requestBody) error {
+	r, err := http.NewRequestWithContext(body.conn.ctx, string(x.Method()), string(x.URI().RequestURI()), &body)
 	if err != nil {
 		return api.Errorf(api.BadRequest, "%v", err)
 	}

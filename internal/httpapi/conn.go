@@ -29,7 +29,8 @@ const (
 // A listener's connections are *conn.
 type listener struct {
 	net.Listener
-	tls *tls.Config // or nil
+	tls  *tls.Config // or nil
+	idle time.Duration
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -37,7 +38,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: rawconn.Wrap(socket)}
+	c := &conn{Conn: rawconn.Wrap(socket), patience: l.idle}
 	if l.tls != nil {
 		c.Conn = tls.Server(c.Conn, l.tls)
 	}
@@ -55,6 +56,34 @@ type conn struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	unread atomic.Bool // the last request's body wasn't read to its end
+
+	patience        time.Duration // of the next read
+	readBy, writeBy deadline
+}
+
+// A deadline is the one that a socket has. It is moved only when it is off by over a hundredth, so
+// a busy connection rarely touches its timers.
+type deadline struct{ time.Time }
+
+func (d *deadline) move(after time.Duration) (moved bool) {
+	if moved = d.IsZero() || (time.Until(d.Time)-after).Abs() > after/100; moved {
+		d.Time = time.Now().Add(after)
+	}
+	return moved
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	if c.readBy.move(c.patience) {
+		_ = c.SetReadDeadline(c.readBy.Time) // if it fails, so will the read
+	}
+	return c.Conn.Read(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	if c.writeBy.move(stallTimeout) {
+		_ = c.SetWriteDeadline(c.writeBy.Time)
+	}
+	return c.Conn.Write(p)
 }
 
 func connOf(x *fasthttp.RequestCtx) *conn { return x.Conn().(*conn) }
@@ -98,8 +127,10 @@ func (b *requestBody) Read(p []byte) (int, error) {
 	if b.stream == nil {
 		return 0, io.EOF
 	}
-	_ = b.conn.SetReadDeadline(time.Now().Add(stallTimeout))
+	idle := b.conn.patience
+	b.conn.patience = stallTimeout
 	n, err := b.stream.Read(p)
+	b.conn.patience = idle
 	if b.left -= n; errors.Is(err, io.EOF) {
 		if b.left > 0 {
 			return n, io.ErrUnexpectedEOF
@@ -113,8 +144,7 @@ func (b *requestBody) Read(p []byte) (int, error) {
 // cuts the connection if that fails, and closes it in any case.
 type answerBody struct {
 	call.Answer
-	conn *conn
-	to   io.Writer // nil until WriteTo
+	started bool
 }
 
 var _ fasthttp.BodyWriterTo = (*answerBody)(nil)
@@ -123,20 +153,13 @@ func (*answerBody) SupportsBodyWriteTo() bool { return true }
 func (*answerBody) Read([]byte) (int, error)  { return 0, errors.ErrUnsupported }
 
 func (b *answerBody) WriteTo(w io.Writer) (int64, error) {
-	b.to = w
-	_, _ = b.Write(b.Body) // if it fails, so will the rest, which must run anyway
-	err := b.Rest(b)
-	_ = b.conn.SetWriteDeadline(time.Now().Add(stallTimeout)) // for the last chunk
-	return 0, err                                             // fasthttp doesn't use the count
-}
-
-func (b *answerBody) Write(p []byte) (int, error) {
-	_ = b.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
-	return b.to.Write(p)
+	b.started = true
+	_, _ = w.Write(b.Body) // if it fails, so will the rest, which must run anyway
+	return 0, b.Rest(w)    // fasthttp doesn't use the count
 }
 
 func (b *answerBody) Close() error {
-	if b.to == nil {
+	if !b.started {
 		b.Abandon()
 	}
 	return nil

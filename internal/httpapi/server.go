@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	idleTimeout    = 5 * time.Minute
+	idleTimeout    = 5 * time.Minute // also before the first request, since pools dial ahead
 	maxHeader      = 8 << 10
 	maxConnections = 100_000
 )
@@ -59,13 +59,14 @@ type Server struct {
 	Config
 	http     *fasthttp.Server
 	mux      *http.ServeMux
+	idle     time.Duration
 	bodyRoom atomic.Int64 // what is left of BodyBytes
 	metrics  *metrics
 }
 
 // New returns a server that isn't listening yet.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, mux: http.NewServeMux(), metrics: newMetrics(cfg.Metrics)}
+	s := &Server{Config: cfg, mux: http.NewServeMux(), idle: idleTimeout, metrics: newMetrics(cfg.Metrics)}
 	s.bodyRoom.Store(max(cfg.BodyBytes, api.MaxRequestBytes))
 	s.routes()
 	s.http = &fasthttp.Server{
@@ -73,8 +74,7 @@ func New(cfg Config) *Server {
 		ErrorHandler:                 s.malformed,
 		Concurrency:                  maxConnections,
 		ReadBufferSize:               maxHeader,
-		ReadTimeout:                  idleTimeout, // also before the first request, since pools dial ahead
-		WriteTimeout:                 stallTimeout,
+		LazyRequestTime:              true,
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader:        true,
@@ -87,7 +87,7 @@ func New(cfg Config) *Server {
 }
 
 // Serve answers requests until [Server.Shutdown].
-func (s *Server) Serve(l net.Listener) error { return s.http.Serve(listener{l, s.TLS}) }
+func (s *Server) Serve(l net.Listener) error { return s.http.Serve(listener{l, s.TLS, s.idle}) }
 
 // Shutdown stops listening, and waits for the requests under way until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) {
@@ -102,7 +102,7 @@ func (s *Server) dispatch(x *fasthttp.RequestCtx) {
 	if target, ok := parseSQLPath(x.Path()); ok {
 		err = s.serveSQL(x, target, &body)
 	} else {
-		err = s.serveOther(x, &body)
+		err = s.serveOther(x, body)
 	}
 	if err != nil {
 		s.refuse(x, err)
@@ -158,7 +158,7 @@ func (s *Server) writeAnswer(x *fasthttp.RequestCtx, contentType string, a call.
 	}
 	switch {
 	case a.Rest != nil:
-		x.SetBodyStream(&answerBody{Answer: a, conn: connOf(x)}, -1)
+		x.SetBodyStream(&answerBody{Answer: a}, -1)
 	case len(a.Body) <= answerRoom: // so it may be in the request's memory
 		x.SetBody(a.Body)
 	default:

@@ -155,7 +155,7 @@ func TestTruncatedRequestIsNotRun(t *testing.T) {
 }
 
 func TestUnusedConnectionEndsWithoutAnAnswer(t *testing.T) {
-	r := newRig(t, echoLength, func(s *Server) { s.http.ReadTimeout = time.Millisecond })
+	r := newRig(t, echoLength, func(s *Server) { s.idle = time.Millisecond })
 	c, err := net.Dial("tcp", r.addr)
 	if err != nil {
 		t.Fatal(err)
