@@ -22,8 +22,6 @@ const (
 	gcPercent = 200
 	// maxHugeHeap is how much of the heap may get huge pages. 8,000 busy tenants fill a third of it.
 	maxHugeHeap = 1 << 30
-	// crowded is the number of workers on one machine above which each runs on fewer threads.
-	crowded = 4
 )
 
 // A budget is one worker's share of its machine. Sizes are in bytes.
@@ -53,8 +51,9 @@ func (c *Config) divide() (budget, error) {
 		connections: memory * 15 / 100, pages: memory * 45 / 100, heap: memory * 40 / 100, bodies: memory / 16,
 		cacheDisk: cmp.Or(c.CacheDisk, min(disk/4, maxDefaultCache)), logDisk: max(minLog, min(disk/8, maxLog)),
 	}
-	if c.OnHost > crowded {
-		b.threads = max(2, 2*runtime.GOMAXPROCS(0)/c.OnHost)
+	// Threads beyond a worker's share of the cores only wake each other, and are preempted holding work.
+	if cores := runtime.GOMAXPROCS(0); c.OnHost > 1 {
+		b.threads = min(cores, (cores+c.OnHost-1)/c.OnHost+1)
 	}
 	return b, nil
 }
