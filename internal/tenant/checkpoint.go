@@ -16,7 +16,8 @@ import (
 const (
 	// A checkpoint costs about as much as replaying a thousand records, so age alone asks for one
 	// rarely. What bounds a failover's work is the log that is left: one tenant's, and all together.
-	checkpointBytes = 8 << 20
+	// A larger checkpoint would also keep the disks and a core from commits for long enough to be felt.
+	checkpointBytes = 2 << 20
 	backlogBytes    = 256 << 20
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
@@ -28,6 +29,7 @@ var errInUse = errors.New("the tenant is in use again")
 // backlog is what a tenant has yet to checkpoint.
 type backlog struct {
 	unsaved atomic.Int64 // bytes of log
+	limit   int64        // of those, from which a checkpoint is due at once
 	due     moment       // 0 if there is nothing
 	retry   moment       // after a failure, nothing is tried before this; 0 after a success
 }
@@ -37,13 +39,13 @@ func (t *tenant) changed(logBytes int) {
 	if t.due.get() == 0 {
 		t.due.set(t.host.now() + jitter(t.host.cfg.CheckpointAfter))
 	}
-	if n := t.unsaved.Add(int64(logBytes)); n >= checkpointBytes && n-int64(logBytes) < checkpointBytes {
+	if n := t.unsaved.Add(int64(logBytes)); n >= t.limit && n-int64(logBytes) < t.limit {
 		t.hurry()
 	}
 }
 
-// jitter keeps tenants that woke together from checkpointing together.
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+// jitter keeps tenants that woke together, or are equally busy, from checkpointing together.
+func jitter[T ~int64](mean T) T { return mean/2 + rand.N(mean) }
 
 func (t *tenant) hurry() {
 	now := t.host.now()
@@ -54,13 +56,13 @@ func (t *tenant) hurry() {
 
 func (t *tenant) isDue(now time.Duration) bool {
 	due := t.due.get()
-	return due != 0 && due <= now || t.unsaved.Load() >= t.host.dueBytes.Load()
+	return due != 0 && due <= now || t.unsaved.Load() >= min(t.limit, t.host.dueBytes.Load())
 }
 
 // dueBytes returns the size of log from which tenants must checkpoint to remove so much excess.
 // The largest go first, since each checkpoint costs about the same.
 func dueBytes(tenants []*tenant, excess int64) int64 {
-	size := int64(checkpointBytes)
+	size := int64(backlogBytes)
 	if excess <= 0 {
 		return size
 	}
@@ -69,7 +71,7 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 			break
 		}
 	}
-	return min(max(size, 1), checkpointBytes)
+	return max(size, 1)
 }
 
 // tend is the job of the host's chores.

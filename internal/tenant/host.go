@@ -93,7 +93,7 @@ func New(cfg Config) *Host {
 	h.fleet.Store(new([]replication.Worker))
 	h.plan.Store(new(migrate.Plan))
 	h.load.Store(new(Load))
-	h.dueBytes.Store(checkpointBytes)
+	h.dueBytes.Store(backlogBytes)
 	h.metrics = newMetrics(cfg.Metrics, h.Load)
 	return h
 }

@@ -153,7 +153,7 @@ func TestTheLargestLogsAreCheckpointedFirst(t *testing.T) {
 		tenants[i] = new(tenant)
 		tenants[i].unsaved.Store(size)
 	}
-	for excess, want := range map[int64]int64{0: checkpointBytes, 1: 900, 900: 900, 901: 500, 1500: 300, 9999: 1} {
+	for excess, want := range map[int64]int64{0: backlogBytes, 1: 900, 900: 900, 901: 500, 1500: 300, 9999: 1} {
 		if got := dueBytes(tenants, excess); got != want {
 			t.Errorf("an excess of %d makes %d bytes due, want %d", excess, got, want)
 		}

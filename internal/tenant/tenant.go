@@ -63,6 +63,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
 		leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
+	t.limit = jitter[int64](checkpointBytes)
 	t.used.set(h.now())
 	if tenure.Last() > head.TXID {
 		t.changed(0)
