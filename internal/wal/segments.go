@@ -20,7 +20,9 @@ const (
 	format     = 1
 	headerSize = 16
 	nameFormat = "%016x.log"
-	maxAhead   = 8 // recycled segments to keep ready
+	// Recycled segments are kept ready up to minSpare, or a quarter of all. Segments are released in
+	// bursts, and one that is removed must soon be written anew.
+	minSpare = 8
 )
 
 func segmentOf(offset uint64) uint64 { return offset - offset%SegmentSize }
@@ -197,6 +199,7 @@ func (s *segments) step() (more bool, err error) {
 	for start := range s.files {
 		oldest = min(oldest, start)
 	}
+	maxAhead := uint64(max(minSpare, len(s.files)/4))
 	var f *os.File
 	if oldest < min(s.released.Load(), s.writing) {
 		f = s.files[oldest]
