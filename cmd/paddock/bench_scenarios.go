@@ -70,7 +70,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 		b.scenario("crowd", "Keep 8,000 tenants open on one worker, and watch its memory", &crowd, func(f *pflag.FlagSet) {
 			f.IntVar(&crowd.Tenants, "tenants", 8000, tenantsHelp)
 			f.Float64Var(&crowd.Rate, "rate", 2000, rateHelp)
-			f.DurationVar(&crowd.Duration, "duration", 100*time.Second, "how long to post")
+			f.DurationVar(&crowd.Duration, "duration", 6*time.Minute, "how long to post")
 		}),
 		b.scenario("soak", "Post at half of the peak, and watch for stalls and growth", &soak, func(f *pflag.FlagSet) {
 			f.IntVar(&soak.Tenants, "tenants", bench.Posting.Tenants, tenantsHelp)

@@ -3,11 +3,14 @@ package worker
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 )
 
@@ -26,6 +29,7 @@ const (
 
 // A budget is one worker's share of its machine. Sizes are in bytes.
 type budget struct {
+	memory      int64 // the next three, and a tenth for the program and for connections in use
 	connections int64 // SQLite's, while idle
 	pages       int64
 	heap        int64 // Go's
@@ -36,9 +40,12 @@ type budget struct {
 }
 
 func (c *Config) divide() (budget, error) {
-	machine, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	machine, err := memlimit.FromSystem()
 	if err != nil {
 		return budget{}, fmt.Errorf("measuring the machine's memory: %w", err)
+	}
+	if container, err := memlimit.FromCgroup(); err == nil { // it may be allowed more than there is
+		machine = min(machine, container)
 	}
 	var fs unix.Statfs_t
 	if err := cmp.Or(os.MkdirAll(c.Node.Dir, 0o700), unix.Statfs(c.Node.Dir, &fs)); err != nil {
@@ -48,7 +55,7 @@ func (c *Config) divide() (budget, error) {
 	memory := cmp.Or(c.Memory, int64(max(minMemory, min(machine/2/sharers, maxDefaultMemory))))
 	disk := int64(fs.Blocks * uint64(fs.Bsize) / sharers)
 	b := budget{
-		connections: memory * 15 / 100, pages: memory * 45 / 100, heap: memory * 40 / 100, bodies: memory / 16,
+		memory: memory, connections: memory * 15 / 100, pages: memory * 40 / 100, heap: memory * 35 / 100, bodies: memory / 16,
 		cacheDisk: cmp.Or(c.CacheDisk, min(disk/4, maxDefaultCache)), logDisk: max(minLog, min(disk/8, maxLog)),
 	}
 	// Threads beyond a worker's share of the cores only wake each other, and are preempted holding work.
@@ -56,6 +63,17 @@ func (c *Config) divide() (budget, error) {
 		b.threads = min(cores, (cores+c.OnHost-1)/c.OnHost+1)
 	}
 	return b, nil
+}
+
+// report shows the ceilings that the worker's memory and disk will level off under.
+func (b budget) report(log *slog.Logger, metrics prometheus.Registerer) {
+	gauges := promauto.With(metrics).NewGaugeVec(prometheus.GaugeOpts{
+		Name: "paddock_budget_bytes", Help: "What this worker allows itself. Pages and the heap are part of its memory.",
+	}, []string{"of"})
+	for of, bytes := range map[string]int64{"memory": b.memory, "pages": b.pages, "heap": b.heap, "disk_cache": b.cacheDisk} {
+		gauges.WithLabelValues(of).Set(float64(bytes))
+	}
+	log.Info("sized for this machine", "memory_mib", b.memory>>20, "disk_cache_mib", b.cacheDisk>>20, "log_mib", b.logDisk>>20, "threads", runtime.GOMAXPROCS(0))
 }
 
 // limitRuntime tunes Go's runtime, where the operator hasn't.

@@ -77,6 +77,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	w.budget.limitRuntime()
+	w.budget.report(w.Node.Logger, w.Node.Metrics)
 	fdtable.Grow()
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	defer func() { err = errors.Join(err, w.close()) }()

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"paddock/internal/bench"
@@ -34,7 +35,14 @@ func (c Crowd) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 			s.Await(ctx, second+1)
 			writerPeak, standbyPeak = max(writerPeak, writer.RSS()), max(standbyPeak, standby.RSS())
 		}
-		s.note("the writer's peak memory, MB", float64(writerPeak)/1e6)
+		var budget, spilled float64
+		if err := s.addMetrics(ctx, writer, map[string]*float64{
+			`paddock_budget_bytes{of="memory"}`: &budget, "paddock_pages_spilled_bytes": &spilled,
+		}); err != nil {
+			return err
+		}
+		s.atMost("the writer's peak memory, MB", float64(writerPeak)/1e6, math.Floor(budget/1e6))
+		s.note("its unsaved pages on disk at the end, MB", spilled/1e6)
 		s.note("a standby's peak memory, MB", float64(standbyPeak)/1e6)
 		s.note("p99, ms", s.waits(1, end).P99)
 		s.noFailures()
