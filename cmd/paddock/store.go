@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	storeGCPercent = 1000
+	storeGCPercent = 300
 	storeHeap      = 1 << 30
 )
 
@@ -42,7 +42,7 @@ data from the other two before it answers.`,
 		if err := errors.Join(err, metrics.serve(c)); err != nil {
 			return err
 		}
-		// A store's live heap is a few megabytes, and every file passes through it.
+		// A store's live heap is small, and every file passes through it.
 		debug.SetGCPercent(storeGCPercent)
 		debug.SetMemoryLimit(storeHeap)
 		node, err := cluster.Join(c)

@@ -1,3 +1,3 @@
-// Package sparse gives unused parts of large files back to the disk, where the system can. Nothing
-// depends on that, so it reports no errors.
+// Package sparse gives back the disk or the memory that parts of large files take, where the system
+// can. Nothing depends on that, so it reports no errors.
 package sparse

@@ -71,7 +71,7 @@ func (f *files) erase(name string, files []string) {
 
 // keep stores a peer's file, unless it has been deleted since.
 func (f *files) keep(key string, data []byte) error {
-	if err := f.disk.PutFile(key, data); err != nil && !errors.Is(err, disk.ErrDeleted) {
+	if err := f.disk.PutSpare(key, data); err != nil && !errors.Is(err, disk.ErrDeleted) {
 		return err
 	}
 	return f.disk.Sync()

@@ -50,7 +50,7 @@ func TestAReadIsRightOrSaysThatTheFileIsDamaged(t *testing.T) {
 func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 	d, data := open(t), storagetest.Bytes(2*packSlack+1)
 	var strays []extent
-	stray := func() { must(t, d.writeLarge(data, func(e extent) { strays = append(strays, e) })) }
+	stray := func() { must(t, d.writeLarge(data, false, func(e extent) { strays = append(strays, e) })) }
 	keys := []string{FileKey("t", "1-a"), FileKey("t", "1-b")}
 	for _, key := range keys {
 		stray()
@@ -61,7 +61,7 @@ func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 	stray()
 	d.packs.last = extent{}
 	late := FileKey("t", "1-late")
-	must(t, d.writeLarge(data, func(e extent) { // a file that is not listed yet, in a pack that is full
+	must(t, d.writeLarge(data, false, func(e extent) { // a file that is not listed yet, in a pack that is full
 		d.packs.last = extent{}
 		must(t, d.Reclaim())
 		must(t, d.db.Set(Files.key(late), FileInfo{0, e.size, e.pack, e.offset, checksums(data)}.encode(), nil))

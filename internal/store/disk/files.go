@@ -107,7 +107,13 @@ func (d *Disk) Stat(key string) (FileInfo, error) {
 }
 
 // PutFile stores a file. If the file is there already, it repairs the copy if that is damaged.
-func (d *Disk) PutFile(key string, data []byte) error {
+func (d *Disk) PutFile(key string, data []byte) error { return d.put(key, data, false) }
+
+// PutSpare is PutFile for a file that is read from another store while that is well. It takes no
+// room in the kernel's cache, so the three stores of a group cache different files.
+func (d *Disk) PutSpare(key string, data []byte) error { return d.put(key, data, true) }
+
+func (d *Disk) put(key string, data []byte, spare bool) error {
 	info := FileInfo{Size: int64(len(data)), sums: checksums(data)}
 	defer d.lock(key)()
 	old, err := d.Stat(key)
@@ -133,7 +139,7 @@ func (d *Disk) PutFile(key string, data []byte) error {
 		})
 		return d.Err()
 	}
-	err = d.writeLarge(data, func(e extent) {
+	err = d.writeLarge(data, spare, func(e extent) {
 		info.pack, info.offset = e.pack, e.offset
 		d.replace(key, old, info.Size, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
 	})

@@ -105,7 +105,7 @@ func (p *packs) free(e extent) {
 }
 
 // writeLarge puts data on disk, and only then has list record where it is.
-func (d *Disk) writeLarge(data []byte, list func(extent)) (err error) {
+func (d *Disk) writeLarge(data []byte, spare bool, list func(extent)) (err error) {
 	e, err := d.packs.reserve(len(data))
 	if err != nil {
 		return err
@@ -124,6 +124,9 @@ func (d *Disk) writeLarge(data []byte, list func(extent)) (err error) {
 	if err != nil {
 		d.packs.free(e)
 		return err
+	}
+	if spare {
+		sparse.Uncache(f, e.offset, e.end()-e.offset)
 	}
 	list(e)
 	return nil
