@@ -17,9 +17,6 @@ const lowestPort, highestPort = 10000, 32000
 
 const portBlock = 32
 
-// Beyond this many, workers must divide the machine between them.
-const manyWorkers = 8
-
 // A layout makes the nodes' names, addresses and command lines.
 type layout struct {
 	Config
@@ -131,10 +128,7 @@ func (l *layout) worker(i int, clientAddr string) *Node {
 	n := l.begin("worker", i)
 	n.URL = "http://" + clientAddr
 	n.MetricsURL = n.URL + "/metrics"
-	own := []string{"--listen", clientAddr, "--url", n.URL, "--idle-after", l.IdleAfter.String()}
-	if l.Workers > manyWorkers {
-		own = append(own, "--workers-on-host", strconv.Itoa(l.Workers))
-	}
+	own := []string{"--listen", clientAddr, "--url", n.URL, "--idle-after", l.IdleAfter.String(), "--workers-on-host", strconv.Itoa(l.Workers)}
 	return l.finish(n, slices.Concat(own, l.storage, l.WorkerArgs)...)
 }
 
