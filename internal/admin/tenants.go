@@ -77,6 +77,7 @@ func (t *Tenants) created(ctx context.Context, name string, head lease.Head, err
 func provisionError(err error) error {
 	for cause, code := range map[error]api.Code{
 		provision.ErrExists:     api.AlreadyExists,
+		provision.ErrNoStorage:  api.Unavailable,
 		provision.ErrNoTemplate: api.TemplateNotFound,
 		sqlitefile.ErrInvalid:   api.BadDatabase,
 		sqlitefile.ErrTooLarge:  api.TooLarge,

@@ -20,14 +20,22 @@ const (
 	// maxTries outlasts a janitor that claims the name meanwhile. It is small because two long
 	// uploads to one name would fence each other for ever.
 	maxTries = 3
+	// A creation gives storage this long, and a second more for each slowestRate bytes that it stores.
+	patience    = 8 * time.Second
+	slowestRate = 256 << 10
 )
 
 // vacant returns the name's latest lease, if it has no tenant. It claims nothing as a rule, so a name
 // that is taken disturbs no writer.
 func (p *Provisioner) vacant(ctx context.Context, name string) (lease.Number, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	state, err := p.storage.Read(ctx, name)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNoStorage, err)
+	}
 	head := state.Head
-	if err == nil && head.Exists() {
+	if head.Exists() {
 		if head, err = p.Settled(ctx, name); err == nil && head.Exists() {
 			err = ErrExists
 		}
@@ -53,6 +61,12 @@ func (p *Provisioner) create(ctx context.Context, name string, content lease.Con
 // contend creates the tenant unless another was born under the name after the lease since. So a
 // creation whose tenant has been deleted is never made again.
 func (p *Provisioner) contend(ctx context.Context, name string, since lease.Number, content lease.Content, from *source) (lease.Head, error) {
+	wait := patience
+	if from != nil {
+		wait += time.Duration(content.Size/slowestRate) * time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
 	fresh := lease.Head{Tenant: lease.NewTenantID(), Content: content}
 	for try := 1; ; try++ {
 		head, err := p.try(ctx, name, since, fresh, from)

@@ -34,6 +34,8 @@ var (
 	// only its writer can say for sure that it exists. After a creation the outcome is unknown, and the
 	// head has the id that the new tenant would have.
 	ErrUnsettled = errors.New("the tenant is changing hands")
+	// ErrNoStorage means that a creation didn't begin.
+	ErrNoStorage = errors.New("storage doesn't answer")
 	// ErrNoTemplate means that no template has the name.
 	ErrNoTemplate = errors.New("no such template")
 )

@@ -206,6 +206,37 @@ func TestACreationThatWonAndWasDeletedIsNotMadeAgain(t *testing.T) {
 	}
 }
 
+// deaf is storage that never answers a claim, and perhaps no read either.
+type deaf struct {
+	storage.Storage
+	toReads bool
+}
+
+func (d deaf) Read(ctx context.Context, name string) (storage.State, error) {
+	if d.toReads {
+		<-ctx.Done()
+	}
+	return d.Storage.Read(ctx, name)
+}
+
+func (deaf) Claim(ctx context.Context, _ string, _ lease.Number) (lease.Head, error) {
+	<-ctx.Done()
+	return lease.Head{}, ctx.Err()
+}
+
+func TestASmallImportGivesUpOnSilentStorageInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, toReads := range []bool{true, false} {
+			p := provision.New(deaf{memory.New(), toReads}, nil, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
+			start := time.Now()
+			_, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), 1<<30, nil)
+			if err == nil || errors.Is(err, provision.ErrNoStorage) != toReads || time.Since(start) >= 10*time.Second {
+				t.Errorf("got %v after %s", err, time.Since(start))
+			}
+		}
+	})
+}
+
 func TestABadFileCreatesNothing(t *testing.T) {
 	s := newSite(t)
 	if _, err := s.FromFile(t.Context(), "a", strings.NewReader("hello"), 1<<30, nil); !errors.Is(err, sqlitefile.ErrInvalid) {

@@ -61,12 +61,13 @@ func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error
 	if err := h.checkTarget(m.To); err != nil {
 		return call.Answer{}, err
 	}
-	return a.t.move(ctx, m.To, pinByHand)
+	return a.t.move(ctx, m.To, pinByHand, a.left)
 }
 
 // move makes another worker the writer, and returns its description of the tenant. The move is an
 // ordinary takeover, made short: so whoever fails at whatever step, the protocol recovers as usual.
-func (t *tenant) move(ctx context.Context, to string, pin time.Duration) (answer call.Answer, err error) {
+// The target has patience for each of its steps, or the usual time if that is 0.
+func (t *tenant) move(ctx context.Context, to string, pin, patience time.Duration) (answer call.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
 	if err := t.leaving.acquire(ctx); err != nil {
@@ -85,21 +86,21 @@ func (t *tenant) move(ctx context.Context, to string, pin time.Duration) (answer
 	if err != nil {
 		return answer, err
 	}
-	if err := t.warm(ctx, d, to); err != nil {
+	if err := t.warm(ctx, d, to, patience); err != nil {
 		return answer, err
 	}
-	return t.handOver(ctx, d, to, pin)
+	return t.handOver(ctx, d, to, pin, patience)
 }
 
 // warm has the target fetch the pages in use, until only a short tail of the log is left to it.
-func (t *tenant) warm(ctx context.Context, d *data, to string) error {
+func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Duration) error {
 	for round := 1; ; round++ {
 		if t.unsaved.Load() > shortTail {
 			if _, err := t.checkpoint(ctx); err != nil {
 				return err
 			}
 		}
-		_, err := t.offer(ctx, to, offer{head: t.tenure.Head(), hotPages: d.db.HotPages()})
+		_, err := t.offer(ctx, to, patience, offer{head: t.tenure.Head(), hotPages: d.db.HotPages()})
 		if err != nil || t.unsaved.Load() <= shortTail || round == warmRounds {
 			return err
 		}
@@ -108,7 +109,7 @@ func (t *tenant) warm(ctx context.Context, d *data, to string) error {
 
 // handOver is the only step that holds writes. They wait in the engine. When the target's fence
 // arrives, the engine closes, and Serve sends them to the successor.
-func (t *tenant) handOver(ctx context.Context, d *data, to string, pin time.Duration) (call.Answer, error) {
+func (t *tenant) handOver(ctx context.Context, d *data, to string, pin, patience time.Duration) (call.Answer, error) {
 	t.quiesce(ctx, d)
 	start, head := time.Now(), t.tenure.Head()
 	// The protocol would hold a request that comes just after the fence until it has read the new head.
@@ -120,7 +121,7 @@ func (t *tenant) handOver(ctx context.Context, d *data, to string, pin time.Dura
 		d.sql.Resume()
 	})
 	time.AfterFunc(holdLimit, resume)
-	answer, err := t.offer(ctx, to, offer{takeOver: true, pin: pin, head: lease.Head{Version: head.Version}})
+	answer, err := t.offer(ctx, to, patience, offer{takeOver: true, pin: pin, head: lease.Head{Version: head.Version}})
 	if err != nil {
 		resume()
 		t.tenure.Doubt() // the target may have claimed the lease
@@ -139,8 +140,10 @@ func (t *tenant) quiesce(ctx context.Context, d *data) {
 	_ = t.tenure.Await(grace, t.tenure.Last())
 }
 
-func (t *tenant) offer(ctx context.Context, to string, o offer) (call.Answer, error) {
-	answer, err := t.host.cfg.Ask(ctx, to, &call.Request{Tenant: t.name, Op: call.Take, Grant: call.Grant{Admin: true}, Body: o.encode()})
+func (t *tenant) offer(ctx context.Context, to string, patience time.Duration, o offer) (call.Answer, error) {
+	answer, err := t.host.cfg.Ask(ctx, to, &call.Request{
+		Tenant: t.name, Op: call.Take, Grant: call.Grant{Admin: true}, Patience: patience, Body: o.encode(),
+	})
 	if err != nil {
 		// Not wrapped: what the target says of its own attempt isn't true of the move.
 		return answer, fmt.Errorf("%s didn't take the tenant: %s", to, call.AsRefusal(err).Message)
@@ -154,11 +157,11 @@ func (h *Host) receive(ctx context.Context, a *attempt) (call.Answer, error) {
 	if err = cmp.Or(err, h.checkTarget(h.cfg.Node)); err != nil {
 		return call.Answer{}, err
 	}
+	ctx, cancel := context.WithDeadline(ctx, a.deadline)
+	defer cancel()
 	if !o.takeOver {
 		return call.Answer{}, h.cfg.Pages.Warm(ctx, a.Tenant, o.head, o.hotPages)
 	}
-	ctx, cancel := context.WithDeadline(ctx, a.deadline)
-	defer cancel()
 	h.successors.Delete(a.Tenant) // it may be coming straight back
 	if _, err := h.replicator.Take(ctx, a.Tenant, o.head.Lease); err != nil {
 		return call.Answer{}, err

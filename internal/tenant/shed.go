@@ -33,7 +33,7 @@ func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants
 			break
 		}
 		moves.Go(func() error {
-			_, err := t.move(h.ctx, to, pinByBalancer)
+			_, err := t.move(h.ctx, to, pinByBalancer, 0)
 			if err == nil {
 				count.Add(1)
 			}
@@ -88,7 +88,7 @@ func (h *Host) Drain(ctx context.Context) error {
 func (t *tenant) leave(ctx context.Context) error {
 	heirs := t.heirs()
 	for _, heir := range heirs[:min(len(heirs), 2)] {
-		if _, err := t.move(ctx, heir, max(0, t.pinned.get()-t.host.now())); err == nil || ended(t.tenure) {
+		if _, err := t.move(ctx, heir, max(0, t.pinned.get()-t.host.now()), 0); err == nil || ended(t.tenure) {
 			return nil //nolint:nilerr // if the tenure has ended, the tenant has left
 		}
 	}
