@@ -50,7 +50,16 @@ type worker struct {
 type flakyStorage struct {
 	storage.Storage
 	down, hangs atomic.Bool
-	heads       sync.RWMutex // locked to hold back Publish
+	heads       sync.RWMutex           // locked to hold back Publish
+	afterRead   atomic.Pointer[func()] // called once, with the next Read's result in hand
+}
+
+func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, error) {
+	state, err := s.Storage.Read(ctx, name)
+	if after := s.afterRead.Swap(nil); after != nil {
+		(*after)()
+	}
+	return state, err
 }
 
 func (s *flakyStorage) Publish(ctx context.Context, name string, head lease.Head) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/call"
@@ -112,5 +113,23 @@ func TestAChangeOfSettingsAppliesOnceThroughAFailover(t *testing.T) {
 	must(f.send(limit()))
 	if s := must(ReadSettings(f.head("a").Settings)); s.Epoch != 1 || s.Limits.ResultBytes != 8 {
 		t.Errorf("the repeats left %+v", s)
+	}
+}
+
+func TestANewTenantIsFoundThoughAnEarlierRequestMissedIt(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	query := func() error {
+		_, err := f.workers[0].Serve(t.Context(), request("a", call.PipelineV2, pipeline("", true, "SELECT 1")))
+		return err
+	}
+	afterCreate := make(chan error)
+	f.storage.afterRead.Store(new(func() {
+		must(f.workers[1].provisioner.Empty(t.Context(), "a", nil))
+		go func() { afterCreate <- query() }()
+		time.Sleep(100 * time.Millisecond) // for it to join the first
+	}))
+	_ = query() // either answer is right
+	if err := <-afterCreate; err != nil {
+		t.Error(err)
 	}
 }

@@ -142,6 +142,9 @@ func (a *attempt) wake(ctx context.Context, h *Host) error {
 			return call.Elsewhere(*route.(*lease.Route))
 		}
 		_, err := h.replicator.Open(ctx, a.Tenant)
+		if errors.Is(err, replication.ErrNoTenant) { // that look may have begun before this request, and before a create
+			_, err = h.replicator.Open(ctx, a.Tenant)
+		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
