@@ -280,6 +280,9 @@ func tenantLimits(s site) {
 	s.admin("POST /v1/tenants/limited/sleep", "").is(http.StatusOK).has(`"request_bytes":5000`)
 
 	s.sql(token, long).refused(api.TooLarge).has("request_bytes").has("5000")
+	baton := bodyOf[siteResults](s.sql(token, "BEGIN", "INSERT INTO t VALUES (1)").gives("")).Baton
+	lost := s.send(token, "POST /v2/pipeline", statements(baton, long)).is(http.StatusOK).has("STREAM_EXPIRED").has("request_bytes")
+	s.send(token, "POST /v2/pipeline", statements(bodyOf[siteResults](lost).Baton, "INSERT INTO t VALUES (2)", "COMMIT")).has("STREAM_EXPIRED")
 	s.sql(token, "SELECT zeroblob(10000)").has("result_bytes").has("6000")
 	s.sql(token, "INSERT INTO t VALUES (zeroblob(800000))").has("database_bytes").has("700000")
 	s.sql(token, "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n").has("sql_time_ms").has("200")

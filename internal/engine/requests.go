@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -120,7 +121,7 @@ func (noRows) Row([]hrana.Value) error { return nil }
 func (r *run) unusable(sql hrana.SQL) error {
 	switch {
 	case r.lost:
-		return errTransactionLost
+		return cmp.Or(r.whyLost, errTransactionLost)
 	case r.refusal != nil:
 		return r.refusal
 	case !sql.HasText:

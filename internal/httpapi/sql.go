@@ -164,7 +164,7 @@ func (s *Server) run(ctx context.Context, req *call.Request) (call.Answer, error
 		return answer, nil
 	}
 	switch r := call.AsRefusal(err); r.Code {
-	case api.Unavailable, api.Overloaded, api.OutcomeUnknown:
+	case api.Unavailable, api.Overloaded, api.OutcomeUnknown, api.TooLarge:
 		// The refusal speaks only for this send. An earlier one with the client's key may have committed.
 		if body, ok := s.Expire(req.Tenant, req.Body, req.Op == call.Cursor, resendable || !r.NeverRan(), r.Message); ok {
 			return call.Answer{Body: body}, nil
