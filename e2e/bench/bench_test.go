@@ -32,7 +32,7 @@ func TestBenchmarksRunOnPostgreSQL(t *testing.T) {
 	plot := filepath.Join(t.TempDir(), "plot.svg")
 	const small = " --postgres-wal-mb 32"
 	term := devtest.Terminal{T: t, Dir: t.TempDir()}
-	term.Prints(`books +ok +ok\n`, "bench compare --systems postgres,any --runs 1 --tenants 20 --peak 1s --step 1s"+small, "--plot", plot)
+	term.Prints(`books +ok +ok\n`, "bench compare --systems postgres,any --runs 1 --tenants 20 --settle 0s --peak 1s --step 1s"+small, "--plot", plot)
 	if svg, err := os.ReadFile(plot); !bytes.Contains(svg, []byte("<polyline")) {
 		t.Errorf("the plot is %q (%v)", svg, err)
 	}

@@ -41,6 +41,9 @@ const (
 // SQL says whether the operation is one of Hrana's.
 func (op Op) SQL() bool { return op < Show }
 
+// Pipeline says whether it is one of those whose answer comes whole.
+func (op Op) Pipeline() bool { return op == PipelineV2 || op == PipelineV3 }
+
 // A Grant is what the caller's token allows. The writer checks it on every request.
 type Grant struct {
 	Admin    bool           // Epoch means nothing, and with a zero ID, Request.Seen says which tenant is meant

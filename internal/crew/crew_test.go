@@ -19,8 +19,9 @@ func TestBlockedJobsHoldUpNobody(t *testing.T) {
 			for range jobs {
 				c.Go(release)
 			}
-			if synctest.Wait(); started.Load() != (round+1)*jobs || c.Backlog() != 0 {
-				t.Errorf("%d jobs have started, and %d wait", started.Load(), c.Backlog())
+			synctest.Wait()
+			if waiting, _ := c.Backlog(); started.Load() != (round+1)*jobs || waiting != 0 {
+				t.Errorf("%d jobs have started, and %d wait", started.Load(), waiting)
 			}
 			close(release)
 			synctest.Wait()

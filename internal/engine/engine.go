@@ -57,8 +57,8 @@ type Log interface {
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.
 	Commit(ctx context.Context, w *pages.Writer, answer []byte) (lease.TXID, error)
-	// Await returns once txid is committed (C4), or sees to it that the answer stays until then. It is
-	// the last step of Serve.
+	// Await returns once txid is committed (C4). Without a Flush, it or Confirm is called only as the
+	// last step of Serve, so the caller of that may do the waiting instead.
 	Await(ctx context.Context, txid lease.TXID) error
 	// Confirm is Await for an answer that has no record of its own (C5).
 	Confirm(ctx context.Context, txid lease.TXID) error

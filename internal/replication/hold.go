@@ -8,10 +8,10 @@ import (
 	"paddock/internal/lease"
 )
 
-// Then is [Tenure.Await] with no goroutine to park and wake. It calls done once, perhaps before it
+// Then is [Tenure.Hold] with no goroutine to park and wake. It calls done once, perhaps before it
 // returns. done may be called with the replicator's mutex held, so it must neither block nor call
 // the replicator.
-func (t *Tenure) Then(txid lease.TXID, timeout time.Duration, done func(error)) {
+func (t *Tenure) Then(txid lease.TXID, confirm bool, timeout time.Duration, done func(error)) {
 	if t.replicator.closed.Load() {
 		done(ErrStopped)
 		return
@@ -20,18 +20,19 @@ func (t *Tenure) Then(txid lease.TXID, timeout time.Duration, done func(error)) 
 	if !ok {
 		h = newHold()
 	}
-	h.tenure, h.txid, h.done = t, txid, done
+	h.tenure, h.txid, h.confirm, h.done = t, txid, confirm, done
 	h.timer.Reset(timeout)
 	t.replicator.post(h.begin)
 }
 
 // A hold is one call of Then. Every commit needs one, so they are reused with their timers and closures.
 type hold struct {
-	tenure *Tenure
-	txid   lease.TXID
-	done   func(error) // for the timer to call, or for whoever stops it
-	timer  *time.Timer
-	begin  func()
+	tenure  *Tenure
+	txid    lease.TXID
+	confirm bool
+	done    func(error) // for the timer to call, or for whoever stops it
+	timer   *time.Timer
+	begin   func()
 }
 
 var holds sync.Pool
@@ -46,6 +47,6 @@ func newHold() *hold {
 			done(err)
 		}
 	}
-	h.begin = func() { h.tenure.core.Await(h.txid, false, settled) }
+	h.begin = func() { h.tenure.core.Await(h.txid, h.confirm, settled) }
 	return h
 }

@@ -42,7 +42,9 @@ func (r *Router) accept(in *peer.Request) {
 		return
 	}
 	if mode(in.Body[0]) == ping {
-		in.HandOver(fail(nil))
+		if !in.QuickReply() {
+			in.HandOver(fail(nil))
+		}
 		return
 	}
 	g := r.newGuest()

@@ -61,7 +61,7 @@ type Host struct {
 	started    time.Time
 	metrics    *metrics
 
-	crew              *crew.Crew[*attempt]
+	crew              *crew.Crew[job]
 	opening           semaphore
 	chores, migrating *queue
 	handovers         handovers
@@ -83,7 +83,7 @@ func New(cfg Config) *Host {
 	h := &Host{
 		cfg:       cfg,
 		started:   time.Now(),
-		crew:      crew.New((*attempt).serve),
+		crew:      crew.New(job.serve),
 		opening:   make(semaphore, openWidth),
 		chores:    newQueue(saveWidth, (*tenant).tend),
 		migrating: newQueue(max(1, runtime.GOMAXPROCS(0)/4), (*tenant).migratePaced),

@@ -31,15 +31,52 @@ type attempt struct {
 	hash     uint64
 	doubt    bool // it may take effect, so no refusal may say otherwise
 
-	sql         engine.Request
-	uncommitted bool // the answer is held until its record is committed (C4)
-	held        call.Answer
+	sql      engine.Request
+	recorded bool // its answer has a record of its own, so needs no other proof of the lease
+	held     call.Answer
+	release  func(error) // a.settle, made once
 }
+
+// Past both of these the worker is out of CPU, and a request is better refused than added to the queue.
+// Either alone may be only a burst, or a pause.
+const (
+	maxBacklog     = 1024
+	maxBacklogWait = 250 * time.Millisecond
+)
+
+// spareAttempts are pipelines that were answered. Nothing refers to one after that.
+var spareAttempts sync.Pool
 
 // Start implements [call.Starter].
 func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
 	now := time.Now()
-	h.crew.Go(&attempt{Request: req, host: h, caller: ctx, done: done, arrived: now, deadline: now.Add(req.Patience), left: req.Patience})
+	if req.Op.SQL() && h.swamped(now) {
+		done(call.Answer{}, call.Refuse(api.Overloaded, "%s is out of CPU: over %d requests are waiting for it, the first for over %v",
+			h.cfg.Node, maxBacklog, maxBacklogWait))
+		return
+	}
+	if req.Op == call.Sleep {
+		ctx = context.WithoutCancel(ctx) // it may wake the tenant, and must then put it back
+	}
+	a, ok := spareAttempts.Get().(*attempt)
+	if !ok {
+		a = new(attempt)
+		a.release = a.settle
+	}
+	a.Request, a.host, a.caller, a.done = req, h, ctx, done
+	a.arrived, a.deadline, a.left = now, now.Add(req.Patience), req.Patience
+	h.crew.Go(job{a, now})
+}
+
+// A job is an attempt that waits for a core.
+type job struct {
+	*attempt
+	since time.Time
+}
+
+func (h *Host) swamped(now time.Time) bool {
+	waiting, first := h.crew.Backlog()
+	return waiting > maxBacklog && now.Sub(first.since) > maxBacklogWait
 }
 
 // A result carries what Start gives to a caller that waits.
@@ -65,45 +102,45 @@ func (h *Host) Serve(ctx context.Context, req *call.Request) (answer call.Answer
 	return answer, err
 }
 
-// serve runs the request. Nobody waits for a pipeline's commit: whoever learns of it sends the answer.
+// serve runs the request. Nobody waits with a pipeline's answer: whoever learns that it may leave sends it (C4, C5).
 func (a *attempt) serve() {
-	answer, err := a.try(a.caller)
-	if err != nil || !a.uncommitted {
-		a.done(answer, err)
-		return
-	}
-	a.held = answer
-	a.t.tenure.Then(answer.TXID, a.left, a.release)
-}
-
-func (a *attempt) release(err error) {
-	if err == nil {
-		a.done(a.held, nil)
-		return
-	}
-	go func() { a.done(call.Answer{}, a.refusal(a.caller, err)) }() // which may call the replicator
-}
-
-func (a *attempt) try(ctx context.Context) (call.Answer, error) {
 	if a.Op == call.Take {
-		return a.host.receive(ctx, a)
-	}
-	if a.Op == call.Sleep {
-		ctx = context.WithoutCancel(ctx) // it may wake the tenant, and must then put it back
+		a.done(a.host.receive(a.caller, a))
+		return
 	}
 	if a.Key.Class != receipt.Made {
 		a.hash = receipt.Hash(a.Body)
 	}
-	for {
-		answer, err := a.run(ctx, a.host)
-		if err == nil {
-			return answer, nil
-		}
-		if a.t == nil || a.doubt || !ended(a.t.tenure) || !time.Now().Before(a.deadline) {
-			return call.Answer{}, a.refusal(ctx, err)
-		}
-		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
+	answer, err := a.run(a.caller, a.host)
+	switch {
+	case err != nil:
+		a.fail(err)
+	case a.Op.Pipeline():
+		a.held = answer
+		a.t.tenure.Then(answer.TXID, !a.recorded, a.left, a.release)
+	default:
+		a.done(answer, nil)
 	}
+}
+
+// settle hears whether the held answer may leave.
+func (a *attempt) settle(err error) {
+	if err != nil {
+		go a.fail(err) // which may call the replicator
+		return
+	}
+	a.done(a.held, nil)
+	*a = attempt{release: a.release}
+	spareAttempts.Put(a)
+}
+
+func (a *attempt) fail(err error) {
+	if now := time.Now(); a.t != nil && !a.doubt && ended(a.t.tenure) && now.Before(a.deadline) {
+		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
+		a.host.crew.Go(job{a, now})
+		return
+	}
+	a.done(call.Answer{}, a.refusal(a.caller, err))
 }
 
 func (a *attempt) run(ctx context.Context, h *Host) (call.Answer, error) {

@@ -22,7 +22,7 @@ var errNoReader = errors.New("nobody reads the cursor any more")
 func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, lease.TXID) error) (call.Answer, error) {
 	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly,
-		Deadline: a.deadline, Log: a, Flush: flush,
+		Deadline: a.deadline, Log: a.log(), Flush: flush,
 	}
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]
@@ -89,11 +89,8 @@ func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte) (l
 	return txid, err
 }
 
-// Await implements [engine.Log]. For a pipeline it leaves the waiting to [attempt.serve].
+// Await implements [engine.Log].
 func (a *attempt) Await(ctx context.Context, txid lease.TXID) error {
-	if a.uncommitted = a.Op != call.Cursor; a.uncommitted {
-		return nil
-	}
 	return a.t.tenure.Hold(ctx, txid, false, a.left)
 }
 
@@ -101,3 +98,20 @@ func (a *attempt) Await(ctx context.Context, txid lease.TXID) error {
 func (a *attempt) Confirm(ctx context.Context, txid lease.TXID) error {
 	return a.t.tenure.Hold(ctx, txid, true, a.left)
 }
+
+func (a *attempt) log() engine.Log {
+	if a.Op.Pipeline() {
+		return pipelineLog{a}
+	}
+	return a
+}
+
+// A pipelineLog leaves the waiting to [attempt.serve], which holds every pipeline's answer.
+type pipelineLog struct{ *attempt }
+
+func (l pipelineLog) Await(context.Context, lease.TXID) error {
+	l.recorded = true
+	return nil
+}
+
+func (pipelineLog) Confirm(context.Context, lease.TXID) error { return nil }

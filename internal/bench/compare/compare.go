@@ -22,6 +22,8 @@ const (
 	postgresConns = 192 // its best; an open loop queues for these
 	p99Limit      = 10  // milliseconds
 	fixedRate     = 5000
+	proofSteps    = 5
+	proofTries    = 4
 )
 
 // Config says what to compare.
@@ -30,6 +32,7 @@ type Config struct {
 	Runs     int
 	Tenants  int
 	Clients  int           // Paddock's, at peak
+	Settle   time.Duration // of load on Paddock before the peak is measured, so that its timed checkpoints have begun
 	Peak     time.Duration // long enough for checkpoints and compaction
 	Step     time.Duration // of every other measurement
 	Soak     time.Duration // 0 skips it
@@ -46,7 +49,7 @@ type Run struct {
 	OneTenant bench.Figures `json:"one_tenant"`
 	Soak      bench.Figures `json:"soak,omitzero"`
 	Curve     []Point       `json:"curve"`
-	// Sustained is the highest rate that was tried and kept p99 within 10 ms.
+	// Sustained is the highest rate that kept p99 within 10 ms for several steps' time.
 	Sustained float64 `json:"sustained"`
 	Books     string  `json:"books"`
 }
@@ -110,7 +113,7 @@ func (t *trial) onPostgres(ctx context.Context, cluster *postgres.Cluster) error
 		return err
 	}
 	defer pool.Close()
-	t.Clients = postgresConns
+	t.Clients, t.Settle = postgresConns, 0 // its checkpoints go by the size of its log
 	t.system, t.err = cluster.System(ctx, pool, t.Tenants, t.History)
 	return t.measureAll(ctx)
 }
@@ -122,7 +125,7 @@ func (t *trial) onPaddock(ctx context.Context, site *bench.Site) error {
 
 func (t *trial) measureAll(ctx context.Context) error {
 	r := &t.run
-	r.Peak = t.measure(ctx, "peak", bench.Load{Clients: t.Clients, Duration: t.Peak})
+	r.Peak = t.measure(ctx, "peak", bench.Load{Clients: t.Clients, Warmup: t.Settle, Duration: t.Peak})
 	r.FixedRate = t.measure(ctx, "5000/s", bench.Load{Rate: fixedRate})
 	r.OneClient = t.measure(ctx, "one client", bench.Load{Clients: 1})
 	t.sweep(ctx)
@@ -137,28 +140,39 @@ func (t *trial) measureAll(ctx context.Context) error {
 	return t.err
 }
 
-// sweep tries shares of the peak, and then narrows down where p99 passes its limit.
+// sweep finds the highest rate at which p99 stays within its limit. A short step can be lucky, so the
+// best of them must then hold for longer, or be lowered until it does.
 func (t *trial) sweep(ctx context.Context) {
 	r := &t.run
-	try := func(rate float64) {
-		p := Point{rate, t.measure(ctx, fmt.Sprintf("%.0f/s", rate), bench.Load{Rate: rate})}
-		r.Curve = append(r.Curve, p)
+	holds := func(share float64, d time.Duration) bool {
+		rate := share * r.Peak.CommitsPerS
+		p := Point{rate, t.measure(ctx, fmt.Sprintf("%.0f/s for %v", rate, d), bench.Load{Rate: rate, Duration: d})}
+		r.Curve = append(slices.DeleteFunc(r.Curve, func(short Point) bool { return short.Rate == rate }), p)
 		slices.SortFunc(r.Curve, func(a, b Point) int { return cmp.Compare(a.Rate, b.Rate) })
-		if p.sustained() {
-			r.Sustained = max(r.Sustained, rate)
+		return p.sustained()
+	}
+	// It stops short of an overload, whose backlog and connections would weigh on what comes next.
+	best, misses := shares[0], 0
+	for _, share := range shares {
+		if holds(share, t.Step) {
+			best, misses = share, 0
+		} else if misses++; misses == 2 {
+			break
 		}
 	}
-	for _, share := range []float64{0.1, 0.3, 0.5, 0.7, 0.85, 1} {
-		try(share * r.Peak.CommitsPerS)
+	if holds(best+0.05, t.Step) {
+		best += 0.05
 	}
-	for range 2 {
-		above := 1.2 * r.Sustained
-		if i := slices.IndexFunc(r.Curve, func(p Point) bool { return p.Rate > r.Sustained }); i >= 0 {
-			above = r.Curve[i].Rate
+	for range proofTries {
+		if holds(best, proofSteps*t.Step) {
+			r.Sustained = best * r.Peak.CommitsPerS
+			return
 		}
-		try((r.Sustained + above) / 2)
+		best *= 0.88
 	}
 }
+
+var shares = []float64{0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9} // of the peak
 
 func (t *trial) measure(ctx context.Context, what string, l bench.Load) (f bench.Figures) {
 	if t.err != nil {
@@ -168,7 +182,7 @@ func (t *trial) measure(ctx context.Context, what string, l bench.Load) (f bench
 		l.Traffic = bench.Traffic{Tenants: t.Tenants, Hot: bench.Posting.Hot, HotShare: bench.Posting.HotShare}
 	}
 	l.Duration = cmp.Or(l.Duration, t.Step)
-	l.Warmup = min(l.Duration/5, 10*time.Second)
+	l.Warmup = max(l.Warmup, min(l.Duration/5, 10*time.Second))
 	f, t.err = bench.Measure(ctx, t.system, l)
 	t.log.Printf("%s, %s: %s", t.run.System, what, f)
 	bench.PrintErrors(t.log.Writer(), f.Errors)
