@@ -61,8 +61,8 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.StringSliceVar(&o.off, "off", nil, "safeguards to switch off in a test build, to see the checker notice")
 	f.StringSliceVar(&o.ops, "ops", nil, "the kinds of operation to draw from, as the report names them (default all)")
 	f.IntVar(&o.Tenants, "tenants", 24, "how many tenants to create")
-	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, limited or have their tokens revoked")
-	f.BoolVar(&o.Migrations, "migrations", true, "add migrations, which every tenant of the cluster takes; with --url, only if you ask")
+	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, limited or have their tokens revoked; 0 also ends scans, listings and migrations")
+	f.BoolVar(&o.Disposable, "disposable", false, "with --url: the cluster is, so add migrations, which all its tenants take, and templates")
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
 	f.IntVar(&o.Cluster.Workers, "workers", 4, "how many workers to start")
@@ -132,8 +132,8 @@ func (o *verifyOptions) complete() error {
 	o.schedule.Seed = o.Seed
 	o.Cluster.Workers += o.schedule.Removals
 	o.Cluster.Stores, o.Cluster.SpareStores = 3*(1+o.groups), true
-	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants, %d episodes, migrations %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.Episodes, o.Migrations, o.traffic, o.schedule, o.Off)
+	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants, %d episodes, disposable %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.Episodes, o.Disposable, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }
@@ -143,8 +143,8 @@ func (o *verifyOptions) faultsAre(word string) bool {
 }
 
 func (o *verifyOptions) run(cmd *cobra.Command) error {
-	if o.URL != "" && !cmd.Flags().Changed("migrations") {
-		o.Migrations = false
+	if !cmd.Flags().Changed("disposable") {
+		o.Disposable = o.URL == "" && o.Episodes > 0
 	}
 	if err := o.complete(); err != nil {
 		return err

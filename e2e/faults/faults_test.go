@@ -138,7 +138,7 @@ func TestEveryFaultOnEveryRole(t *testing.T) {
 	for _, role := range []string{"worker", "store", "coordinator"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			tr := startTrial(t, verify.Config{Tenants: 9, Cluster: restless(4)})
+			tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Disposable: true, Cluster: restless(4)})
 			tr.Start(lightTraffic)
 			for i, kind := range nemesis.Kinds() {
 				if kind == "storm" || kind == "blackout" || (kind == "drain" || kind == "abandon") && role != "worker" {
@@ -155,7 +155,7 @@ func TestEveryFaultOnEveryRole(t *testing.T) {
 
 func TestStormsAndBlackouts(t *testing.T) {
 	t.Parallel()
-	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: restless(4)})
+	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Disposable: true, Cluster: restless(4)})
 	tr.Start(lightTraffic)
 	for seed, kind := range []string{"storm", "blackout", "storm"} {
 		if err := tr.n.Run(t.Context(), nemesis.Schedule{Seed: uint64(seed), Kinds: []string{kind}, For: time.Millisecond, Longest: 3 * time.Second}); err != nil {
@@ -170,7 +170,7 @@ func TestWorkersAreRemovedAndStoresAddedUnderFaults(t *testing.T) {
 	t.Parallel()
 	cluster := restless(5)
 	cluster.Coordinators, cluster.Stores, cluster.SpareStores, cluster.WorkerArgs = 1, 6, true, []string{"--checkpoint-after", "1h"}
-	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: cluster})
+	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Cluster: cluster})
 	tr.Start(lightTraffic)
 	tr.check(tr.n.Run(t.Context(), nemesis.Schedule{Seed: 1, Kinds: []string{"kill"}, Roles: []string{"store"}, For: 2 * time.Second, Longest: time.Second}))
 	tr.n.Remove(t.Context(), "pause", "worker-4")

@@ -33,9 +33,9 @@ type Config struct {
 	Seed    uint64
 	Setup   string // recorded with the history, to say how to repeat it
 	Tenants int
-	// Episodes and Migrations are as in [workload.Config].
+	// Episodes and Disposable are as in [workload.Config].
 	Episodes   int
-	Migrations bool
+	Disposable bool
 
 	// Either the run starts its own cluster, with some rules perhaps switched off,
 	Cluster devcluster.Config
@@ -75,7 +75,7 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	r := &Run{dir: c.Dir}
 	clients := workload.Config{
 		URL: c.URL, AdminToken: c.AdminToken, Seed: c.Seed, History: recorder,
-		Tenants: c.Tenants, Episodes: c.Episodes, Migrations: c.Migrations,
+		Tenants: c.Tenants, Episodes: c.Episodes, Disposable: c.Disposable,
 	}
 	if c.URL == "" {
 		err = r.startCluster(ctx, c, &clients)

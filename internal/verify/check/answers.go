@@ -45,6 +45,25 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 	}
 }
 
+// checkListing checks the pages of a listing, if the op is one and reached its end.
+func checkListing(r *Report, op *history.Op, books []history.Book) {
+	if len(op.Sends) == 0 || !op.Sends[len(op.Sends)-1].Last {
+		return
+	}
+	var names []string
+	for _, s := range op.Sends {
+		names = append(names, s.Names...)
+	}
+	if !slices.IsSorted(names) || len(slices.Compact(slices.Clone(names))) != len(names) {
+		r.fail(Listed, op, "it has %q", names)
+	}
+	for _, book := range books {
+		if !slices.Contains(names, book.Tenant) {
+			r.fail(Listed, op, "it lacks %s", book.Tenant)
+		}
+	}
+}
+
 // removed says whether the removal of a worker had begun by some time.
 func removed(faults []history.Fault, worker string, by time.Duration) bool {
 	return slices.ContainsFunc(faults, func(f history.Fault) bool {
@@ -79,7 +98,9 @@ func permitted(s history.Send) (Promise, bool) {
 		return Documented, transient || s.Status/100 == 2 || s.Status == http.StatusConflict
 	case history.Schema:
 		return Migrates, s.OK() || transient
-	case history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
+	case history.Scan: // it may fail part-way, with any error
+		return Documented, s.Status == http.StatusOK || transient
+	case history.List, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
 		return Documented, s.Succeeded() || transient
 	case history.Stage, history.Reread:
 		// One stock client autocommits its next statements after any status but 200.

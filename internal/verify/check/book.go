@@ -124,6 +124,11 @@ func (l *ledger) checkSights(op *history.Op, places []int) {
 		}
 		saw := s.Saw[0]
 		switch s.Step {
+		case history.Scan:
+			if end := s.Saw[len(s.Saw)-1]; end != saw {
+				l.fail(Isolated, op, "it began with %+v and ended with %+v", saw, end)
+			}
+			fallthrough
 		case history.Read, history.Copy, history.Begin:
 			before = saw
 			if l.holds(op, saw) {

@@ -37,6 +37,7 @@ const (
 	Revokes      Promise = "a token allows what it says until it is revoked, and nothing after"
 	Limited      Promise = "a tenant's limit holds from when it is set"
 	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
+	Listed       Promise = "a listing has every lasting tenant, once and in order"
 )
 
 // The promises of time, which hold under any one fault.
@@ -51,7 +52,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, OwnData, StaysDeleted, Whole, Documented,
-		Restores, Reborn, Revokes, Limited, Migrates,
+		Restores, Reborn, Revokes, Limited, Migrates, Listed,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
@@ -73,6 +74,7 @@ func History(h *history.History) *Report {
 			byTenant[op.Tenant] = append(byTenant[op.Tenant], op)
 		}
 		checkAnswers(r, op, faults)
+		checkListing(r, op, h.Books)
 		clock.checkSends(op)
 	}
 	for _, name := range slices.Sorted(maps.Keys(episodes)) {

@@ -80,6 +80,11 @@ func migrated(h *history.History, step history.Step, second, count int) {
 	}
 }
 
+func listed(h *history.History, names ...string) {
+	s := add(h, ok(history.List, 40))
+	s.Names, s.Last = names, true
+}
+
 // moveFindsNoNode adds a move to a worker that the cluster says it doesn't have.
 func moveFindsNoNode(h *history.History, to string) {
 	refuse(add(h, ok(history.Admin, 40)), 404, "NODE_NOT_FOUND")
@@ -207,8 +212,16 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			during(h, history.Fault{Kind: history.Removed, Victims: []string{"v"}})
 			moveFindsNoNode(h, "u")
 		}, []Promise{Documented}},
-		"slow repair":       {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
-		"node never starts": {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
+		"sound scan":                 {func(h H) { add(h, ok(history.Scan, 3, sight(4), sight(4))) }, nil},
+		"stale scan":                 {func(h H) { add(h, ok(history.Scan, 3, sight(), sight())) }, []Promise{Linearizable}},
+		"scan's snapshot moves":      {func(h H) { add(h, ok(history.Scan, 3, sight(4), sight(4, 12, 13))) }, []Promise{Isolated}},
+		"scan ends cleanly part-way": {func(h H) { add(h, ok(history.Scan, 3)).Garbled = true }, []Promise{Documented}},
+		"sound listing":              {func(h H) { listed(h, tenant, "other") }, nil},
+		"tenant isn't listed":        {func(h H) { listed(h, "other") }, []Promise{Listed}},
+		"tenant is listed twice":     {func(h H) { listed(h, tenant, tenant) }, []Promise{Listed}},
+		"listing goes back":          {func(h H) { listed(h, "other", tenant) }, []Promise{Listed}},
+		"slow repair":                {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
+		"node never starts":          {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {

@@ -59,7 +59,7 @@ func outlived(op *history.Op, s history.Send) bool {
 
 func (t timing) checkSends(op *history.Op) {
 	for i, s := range op.Sends {
-		took := s.End - s.Start
+		took := s.End - s.Start - s.Lingered
 		if s.Step == history.Copy || took <= patience && !single(s) {
 			continue // a copy spans several requests
 		}

@@ -63,6 +63,8 @@ const (
 	Ghost    Step = "ghost"    // reads a copy that was deleted, or whose creation was refused
 	Migrate  Step = "migrate"  // adds or amends a migration
 	Schema   Step = "schema"   // asks how many migrations the tenant has taken
+	Scan     Step = "scan"     // reads the book at the start and the end of a long streamed answer
+	List     Step = "list"     // asks for a page of the tenants
 )
 
 // Statuses of a [Send] that got no HTTP answer.
@@ -88,8 +90,11 @@ type Send struct {
 	Digest  uint64        `json:"digest,omitempty"` // a hash of the results
 	Saw     []Sight       `json:"saw,omitempty"`    // after each mark for a Write or Stage
 
-	TenantID string `json:"tenant_id,omitempty"` // in the answer of an administration call
-	Limit    int64  `json:"limit,omitempty"`     // the transaction_bytes in such an answer, or in an error
+	Lingered time.Duration `json:"lingered,omitempty"`  // how long the client left the answer unread
+	Names    []string      `json:"names,omitempty"`     // of a List
+	Last     bool          `json:"last,omitempty"`      // that List has passed the last of the run's lasting tenants
+	TenantID string        `json:"tenant_id,omitempty"` // in the answer of an administration call
+	Limit    int64         `json:"limit,omitempty"`     // the transaction_bytes in such an answer, or in an error
 	// Migrated is how many migrations the answer says are in place: in its tenant for a Schema, and
 	// everywhere for a Migrate. It is [Disordered] if the tenant hasn't taken each once, whole and in order.
 	Migrated int `json:"migrated,omitempty"`

@@ -29,9 +29,7 @@ func (o *op) export() {
 		if !r.OK() {
 			return r
 		}
-		create := o.admin(http.MethodPut, "tenants/"+name, nil)
-		create.contentType, create.body = "application/vnd.sqlite3", r.body
-		return o.do(o.home, create)
+		return o.do(o.home, o.upload("tenants/"+name, r.body))
 	})
 }
 

@@ -39,6 +39,11 @@ func (w *Workload) createOrigins(ctx context.Context) error {
 		}
 		from.file = r.body
 		w.origins = append(w.origins, from)
+		if w.Disposable {
+			if _, err := w.persist(ctx, w.upload("templates/"+from.name, from.file)); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -95,7 +100,11 @@ func (e *episode) act(kind Kind, steps func(*op)) (last history.Send) {
 
 // open creates the tenant and its first token, or gives up at the first trouble.
 func (e *episode) open() bool {
-	if e.act(importing, (*op).importFile).Succeeded() && e.act(minting, (*op).mint).Succeeded() {
+	first := choice{kind: importing, run: (*op).importFile}
+	if e.random.IntN(2) == 0 {
+		first = choice{kind: templating, run: (*op).useTemplate}
+	}
+	if e.act(first.kind, first.run).Succeeded() && e.act(minting, (*op).mint).Succeeded() {
 		return true
 	}
 	e.Pause(100 * time.Millisecond)

@@ -19,13 +19,7 @@ const (
 	schemaRead Kind = "schema-read"
 )
 
-const (
-	mostMigrations = 1000 // well within the limit on their SQL
-	schemaGap      = 100 * time.Millisecond
-)
-
-// schemaKinds is the mix of the clients that watch the tenants take migrations.
-var schemaKinds = []choice{{schemaRead, 50, (*op).readSchema}, {dryRunning, 1, (*op).dryRun}}
+const mostMigrations = 1000 // well within the limit on their SQL
 
 // ours fills this run's name into SQL, since the cluster may have an earlier run's migrations.
 func (w *Workload) ours(sql string) string { return strings.ReplaceAll(sql, "RUN", w.prefix) }
@@ -50,7 +44,7 @@ func (w *Workload) addMigration(n int, sql string) request {
 
 // addFirstMigration runs before any tenant exists, so that each has the tables that migratedSQL reads.
 func (w *Workload) addFirstMigration(ctx context.Context) error {
-	for w.Migrations {
+	for w.Disposable {
 		if r, err := w.persist(ctx, w.addMigration(1, w.migrationSQL(1))); err != nil || ctx.Err() != nil || rolledOut(r) {
 			return err
 		}
@@ -98,7 +92,7 @@ func (o *op) rollOut(req request, inPlace int) {
 }
 
 func (o *op) readSchema() {
-	if !o.Migrations {
+	if !o.Disposable {
 		return
 	}
 	r := o.send(o.home, o.tenant.pipeline(history.Schema, "", 0, execute(statement(o.ours(migratedSQL))), closeStream))
@@ -112,6 +106,9 @@ func (o *op) readSchema() {
 
 // dryRun tries SQL that would leave the tenant disordered, if it were kept.
 func (o *op) dryRun() {
+	if !o.Disposable {
+		return
+	}
 	sql := o.ours(`INSERT INTO "RUN-steps"(step) VALUES(0); DELETE FROM fillers;`)
 	o.do(o.home, o.admin(http.MethodPost, "migrations/dry-run", object{"sql": sql, "tenants": []string{o.Tenant}}))
 }

@@ -28,7 +28,8 @@ type request struct {
 	contentType  string
 	body         []byte
 	lengthy      bool
-	sights       int // how many a successful answer holds
+	linger       time.Duration // between the answer's headers and reading its body
+	sights       int           // how many a successful answer holds
 }
 
 func (t *tenant) pipeline(step history.Step, baton string, sights int, requests ...object) request {
@@ -52,6 +53,12 @@ func (w *Workload) admin(method, path string, body object) request {
 	return request{step: history.Admin, method: method, path: "/v1/" + path, token: w.AdminToken, body: encode(body), lengthy: !brief}
 }
 
+func (w *Workload) upload(path string, file []byte) request {
+	req := w.admin(http.MethodPut, path, nil)
+	req.contentType, req.body = "application/vnd.sqlite3", file
+	return req
+}
+
 func encode(body object) []byte {
 	if body == nil {
 		return nil
@@ -64,7 +71,7 @@ func encode(body object) []byte {
 func (w *Workload) send(to Worker, req request) (r reply) {
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()
 	status, header, body, err := w.exchange(to, req)
-	r.End = w.History.Now()
+	r.End, r.Lingered = w.History.Now(), req.linger
 	if err != nil {
 		r.Status, r.Message = history.Broken, err.Error()
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
@@ -129,6 +136,7 @@ func (w *Workload) exchange(to Worker, req request) (status int, _ http.Header, 
 		return 0, nil, nil, err
 	}
 	defer resp.Body.Close()
+	time.Sleep(req.linger)
 	body, err = io.ReadAll(resp.Body)
 	return resp.StatusCode, resp.Header, body, err
 }

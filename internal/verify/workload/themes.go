@@ -11,16 +11,17 @@ import (
 
 // The kinds of op that only episodes have.
 const (
-	creating  Kind = "create"
-	importing Kind = "import"
-	deleting  Kind = "delete"
-	showing   Kind = "show"
-	minting   Kind = "token"
-	revoking  Kind = "revoke"
-	limiting  Kind = "limit"
-	restoring Kind = "restore"
-	oversized Kind = "oversized-write"
-	auditing  Kind = "audit"
+	creating   Kind = "create"
+	importing  Kind = "import"
+	templating Kind = "from-template"
+	deleting   Kind = "delete"
+	showing    Kind = "show"
+	minting    Kind = "token"
+	revoking   Kind = "revoke"
+	limiting   Kind = "limit"
+	restoring  Kind = "restore"
+	oversized  Kind = "oversized-write"
+	auditing   Kind = "audit"
 )
 
 // A theme is the mix of ops in one kind of episode.
@@ -53,7 +54,8 @@ var (
 		{showing, 12, (*op).show},
 		{deleting, 10, (*op).delete},
 		{creating, 4, (*op).createEmpty},
-		{importing, 8, (*op).importFile},
+		{importing, 4, (*op).importFile},
+		{templating, 6, (*op).useTemplate},
 		{Fork, 12, (*op).forkOrigin},
 		{minting, 6, (*op).mint},
 		{limiting, 2, (*op).setLimit},
@@ -88,7 +90,7 @@ func (o *op) call(step history.Step, method, path string, body object) reply {
 
 // callWith sends an administration call, and notes what its answer says of the tenant.
 func (o *op) callWith(step history.Step, req request) reply {
-	req.step, req.lengthy = step, step == history.Creation || step == history.Restore
+	req.step, req.lengthy = step, step == history.Restore || step == history.Creation && (req.contentType != "" || req.method == http.MethodPost)
 	r := o.send(o.home, req)
 	var answer struct {
 		ID     string
@@ -113,9 +115,17 @@ func (o *op) createEmpty() { o.call(history.Creation, http.MethodPut, "", nil) }
 
 func (o *op) importFile() {
 	o.Content = o.episode.from.content()
-	req := o.admin(http.MethodPut, "tenants/"+o.Tenant, nil)
-	req.contentType, req.body = "application/vnd.sqlite3", o.episode.from.file
-	o.callWith(history.Creation, req)
+	o.callWith(history.Creation, o.upload("tenants/"+o.Tenant, o.episode.from.file))
+}
+
+// useTemplate imports instead, in a cluster that the run may leave no template in.
+func (o *op) useTemplate() {
+	if !o.Disposable {
+		o.importFile()
+		return
+	}
+	o.Content = o.episode.from.content()
+	o.call(history.Creation, http.MethodPut, "", object{"template": o.episode.from.name})
 }
 
 func (o *op) forkOrigin() {

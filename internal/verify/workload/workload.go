@@ -25,7 +25,7 @@ type Config struct {
 	AdminToken string
 	Tenants    int
 	Episodes   int  // how many are played at a time, beside the tenants' traffic
-	Migrations bool // add some, which every tenant of the cluster takes
+	Disposable bool // the cluster is, so the run may add migrations and templates, which never go away
 	Seed       uint64
 	History    *history.Recorder
 }
@@ -92,10 +92,12 @@ func (w *Workload) Start(t Traffic) {
 	for i, from := range w.origins {
 		w.running.Go(func() { w.playEpisodes(from, i, stream(i)) })
 	}
-	if w.Migrations {
+	if w.Disposable {
 		w.running.Go(func() { w.migrate(stream(-1)) })
+	}
+	if w.Episodes > 0 {
 		for i, home := range workers {
-			w.running.Go(func() { w.client(home, stream(-2-i), schemaGap, schemaKinds, nil) })
+			w.running.Go(func() { w.client(home, stream(-2-i), watchGap, watching, nil) })
 		}
 	}
 }
