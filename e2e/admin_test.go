@@ -90,7 +90,7 @@ func tenantListing(s site) {
 func sqlPaths(s site) {
 	token := s.create("v2", "") // the name that is hardest to tell from a path
 	query := statements(nil, "SELECT 7")
-	for _, path := range []string{"/v2/pipeline", "/db/v2/pipeline", "/db/v2/v2/pipeline", "/db/v2/v3/pipeline"} {
+	for _, path := range []string{"/v2/pipeline", "/db/v2/pipeline", "/db/v2/v2/pipeline", "/db/v2/v3/pipeline", "/db/v2//v3/pipeline"} {
 		reply, tenant := s.send(token, "POST "+path, query).gives("7"), s.show("v2")
 		h := reply.header
 		if h.Get(api.HeaderWriter) != tenant.Writer || h.Get(api.HeaderWriterURL) != s.Node(tenant.Writer).URL ||
@@ -144,6 +144,10 @@ func badInput(s site) {
 		{"POST /v1/nodes/nobody/drain", "", api.NodeNotFound},
 		{"POST /v1/tenants/input", "", api.MethodNotAllowed},
 		{"GET /db/input/v2/pipeline", "", api.MethodNotAllowed},
+		{"DELETE /v1/tenants/x%2F..%2Finput", "", api.BadRequest},
+		{"DELETE /v1/tenants//input", "", api.BadRequest},
+		{"DELETE /v1/tenants/./input", "", api.BadRequest},
+		{"POST /db/x%2F..%2Finput/v2/pipeline", statements(nil, "SELECT 1"), api.BadRequest},
 		{"GET /v1/nothing", "", api.NotFound},
 		{"POST /db/.cluster/v2/pipeline", "{}", api.BadRequest},
 		{"POST /db/never/v2/pipeline", statements(nil, "SELECT 1"), api.TenantNotFound},

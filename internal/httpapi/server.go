@@ -99,14 +99,24 @@ func (s *Server) Shutdown(ctx context.Context) {
 func (s *Server) dispatch(x *fasthttp.RequestCtx) {
 	body := newRequestBody(x)
 	var err error
-	if target, ok := parseSQLPath(x.Path()); ok {
+	switch target, sql := parseSQLPath(x.Path()); {
+	case misleading(x.URI(), sql):
+		err = api.Errorf(api.BadRequest, "the path %.200q has a name that is empty, or has characters that no name can have", x.URI().PathOriginal())
+	case sql:
 		err = s.serveSQL(x, target, &body)
-	} else {
+	default:
 		err = s.serveOther(x, body)
 	}
 	if err != nil {
 		s.refuse(x, err)
 	}
+}
+
+// misleading says whether tidying the path may have led to another tenant or call than was meant, as
+// with the names "x/../acme" and "". A doubled slash in a URL for SQL can't.
+func misleading(uri *fasthttp.URI, sql bool) bool {
+	sent := uri.PathOriginal()
+	return len(sent) > 0 && !bytes.Equal(sent, uri.Path()) && (!sql || bytes.ContainsAny(sent, "%."))
 }
 
 func (s *Server) malformed(x *fasthttp.RequestCtx, err error) {
