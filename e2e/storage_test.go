@@ -88,6 +88,7 @@ func TestAStoreGroupJoinsUnderLoad(t *testing.T) {
 	s := startSite(t, devcluster.Config{Stores: 6, SpareStores: true})
 	tokens := s.counters(24)
 	stop := s.churn(tokens)
+	s.admin("POST /v1/store-groups", `{"stores": ["store-2", "store-3", "store-4"]}`).refused(api.Conflict)
 	add := exec.Command(devtest.Binary(t), "node", "add-stores", "store-3", "store-4", "store-5")
 	add.Env = append(os.Environ(), "PADDOCK_URL="+s.url(), "PADDOCK_TOKEN="+s.AdminToken)
 	if out, err := add.CombinedOutput(); err != nil {

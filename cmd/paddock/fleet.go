@@ -12,8 +12,7 @@ import (
 
 func init() {
 	cmd := &cobra.Command{Use: "fleet", Short: "Configure and run a cluster on many hosts"}
-	cmd.AddCommand(newFleetPlanCommand(), newFleetRunCommand())
-	root.AddCommand(cmd)
+	root.AddCommand(group(cmd, newFleetPlanCommand(), newFleetRunCommand()))
 }
 
 func newFleetPlanCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -161,7 +162,11 @@ func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	return group, f.Stores.AddGroup(ctx, group.Stores)
+	err := f.Stores.AddGroup(ctx, group.Stores)
+	if errors.Is(err, store.ErrBadGroup) {
+		err = api.Errorf(api.Conflict, "%v", err)
+	}
+	return group, err
 }
 
 // Retention returns how much history the record asks tenants to keep.

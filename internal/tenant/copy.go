@@ -113,7 +113,7 @@ func (a *attempt) signature() (id receipt.ID) {
 func (a *attempt) earlierFork(ctx context.Context, p *provision.Provisioner, name string) (lease.Head, error) {
 	head, err := p.Settled(ctx, name)
 	if s, _ := ReadSettings(head.Settings); err == nil && s.By != a.signature() {
-		err = call.Refuse(api.AlreadyExists, "the name %s is taken, or was while the fork was being made", name)
+		err = call.Refuse(api.AlreadyExists, "a tenant named %s exists, or did a moment ago", name)
 	}
 	return head, err
 }
