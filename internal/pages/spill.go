@@ -69,6 +69,10 @@ func (s *spillFile) free(slot uint32) {
 	s.mu.Unlock()
 }
 
+// minHole is the shortest run of free slots that is given back. Each hole may wait for the disk,
+// and scattered slots are soon used again.
+const minHole = 64
+
 // trim gives the disk back once nothing is spilled, and some of it before that if much is free.
 func (s *spillFile) trim() {
 	s.mu.Lock()
@@ -76,5 +80,9 @@ func (s *spillFile) trim() {
 	if s.slots.last > 0 && len(s.slots.free) == int(s.slots.last) && s.file.Truncate(0) == nil {
 		s.slots = slotList{limit: s.slots.limit}
 	}
-	s.slots.trim(func(first, n uint32) { sparse.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize) })
+	s.slots.trim(func(first, n uint32) {
+		if n >= minHole {
+			sparse.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize)
+		}
+	})
 }
