@@ -2,61 +2,35 @@ package httpapi
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sys/unix"
 
 	"paddock/internal/call"
-	"paddock/internal/rawconn"
 )
 
 const (
 	// stallTimeout is how long a client may leave a body at a standstill, in either direction.
 	// Meanwhile it holds memory here, and perhaps a snapshot at the writer.
 	stallTimeout = time.Minute
-	hangUpPoll   = time.Second
 	// lingerTime lets a client that is still sending read its refusal, before the reset.
 	lingerTime = 500 * time.Millisecond
 )
-
-// A listener's connections are *conn.
-type listener struct {
-	net.Listener
-	tls  *tls.Config // or nil
-	idle time.Duration
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	c := &conn{Conn: rawconn.Wrap(socket), patience: l.idle}
-	if l.tls != nil {
-		c.Conn = tls.Server(c.Conn, l.tls)
-	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
-		c.watch(raw)
-	}
-	return c, nil
-}
 
 // A conn is a client's connection. Its context ends when the client hangs up, which stops SQL that
 // nobody waits for. fasthttp itself doesn't notice until it next reads.
 type conn struct {
 	net.Conn
+	from   *listener
 	ctx    context.Context
 	cancel context.CancelFunc
 	unread atomic.Bool // the last request's body wasn't read to its end
 
+	reads           atomic.Uint64 // begun, plus those ended: so it is odd during one
 	patience        time.Duration // of the next read
 	readBy, writeBy deadline
 }
@@ -76,6 +50,8 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.readBy.move(c.patience) {
 		_ = c.SetReadDeadline(c.readBy.Time) // if it fails, so will the read
 	}
+	c.reads.Add(1)
+	defer c.reads.Add(1)
 	return c.Conn.Read(p)
 }
 
@@ -88,20 +64,9 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func connOf(x *fasthttp.RequestCtx) *conn { return x.Conn().(*conn) }
 
-func (c *conn) watch(raw syscall.RawConn) {
-	time.AfterFunc(hangUpPoll, func() {
-		events := 0
-		err := raw.Control(func(fd uintptr) { events, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) })
-		if err != nil || events > 0 {
-			c.cancel()
-			return
-		}
-		c.watch(raw)
-	})
-}
-
 func (c *conn) Close() error {
 	c.cancel()
+	c.from.open.Delete(c)
 	if c.unread.Load() {
 		time.AfterFunc(lingerTime, func() { _ = c.Conn.Close() })
 		return nil

@@ -87,7 +87,13 @@ func New(cfg Config) *Server {
 }
 
 // Serve answers requests until [Server.Shutdown].
-func (s *Server) Serve(l net.Listener) error { return s.http.Serve(listener{l, s.TLS, s.idle}) }
+func (s *Server) Serve(l net.Listener) error {
+	clients := &listener{Listener: l, tls: s.TLS, idle: s.idle}
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	go clients.watch(ctx)
+	return s.http.Serve(clients)
+}
 
 // Shutdown stops listening, and waits for the requests under way until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) {
