@@ -51,7 +51,7 @@ type Database struct {
 func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limits) *Database {
 	d := &Database{
 		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db,
-		turn:  fair.Queue{Holders: 1, Waiters: maxWaitingWrites},
+		turn:  fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
 		reads: fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
 	}
 	d.SetLimits(limits)

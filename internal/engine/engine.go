@@ -75,6 +75,7 @@ var (
 type Engine struct {
 	pool    *sqlite.Pool
 	cpu     *fair.CPU
+	crew    *fair.Crew
 	batons  *signer
 	metrics *metrics
 	born    time.Time
@@ -97,6 +98,7 @@ func New(cfg Config) (*Engine, error) {
 	e := &Engine{
 		pool:   sqlite.NewPool(tempDir, cmp.Or(cfg.Memory, 256<<20)),
 		cpu:    fair.NewCPU(runtime.GOMAXPROCS(0)),
+		crew:   fair.NewCrew(),
 		batons: newSigner(cfg.BatonKey),
 		born:   time.Now(),
 		stop:   stop,
@@ -109,6 +111,7 @@ func New(cfg Config) (*Engine, error) {
 // Close frees the idle connections. Close the databases first.
 func (e *Engine) Close() {
 	e.stop()
+	e.crew.Dismiss()
 	e.pool.Trim(time.Now())
 }
 

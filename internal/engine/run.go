@@ -39,6 +39,7 @@ type run struct {
 	confirmed lease.TXID // and was confirmed up to here
 	txid      lease.TXID // the last that it may have seen
 
+	queued   queuedRun
 	task     fair.Task
 	timeUpAt time.Duration
 }

@@ -65,17 +65,25 @@ func (r *run) serve(dst []byte) (reply, error) {
 	return r.proceed(dst)
 }
 
-// queue has the request proceed in the write turn, perhaps on another goroutine.
-func (r *run) queue(dst []byte) (out reply, err error) {
-	refused := r.db.turn.Do(r.ctx, r.deadline(), func() {
-		r.turn, r.turnAt = writing, r.engine.now()
-		out, err = r.proceed(dst)
-	})
-	if refused != nil {
+// A queuedRun is a request that proceeds once it has the write turn, perhaps on another goroutine.
+type queuedRun struct {
+	run   *run
+	reply reply // its body is where to put the answer, until then
+	err   error
+}
+
+func (q *queuedRun) Do() {
+	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
+	q.reply, q.err = q.run.proceed(q.reply.body)
+}
+
+func (r *run) queue(dst []byte) (reply, error) {
+	r.queued = queuedRun{run: r, reply: reply{body: dst}}
+	if refused := r.db.turn.Do(r.ctx, r.deadline(), &r.queued); refused != nil {
 		r.leave()
 		return reply{}, r.db.refusal(&r.db.turn, refused)
 	}
-	return out, err
+	return r.queued.reply, r.queued.err
 }
 
 // proceed answers a request that has been admitted.

@@ -89,8 +89,13 @@ func TestStuckTaskDoesNotStopOtherTenants(t *testing.T) {
 	})
 }
 
+type job func()
+
+func (j job) Do() { j() }
+
 func TestJobsRunOneAtATimeAndMayKeepTheirPlace(t *testing.T) {
-	q := Queue{Holders: 1, Waiters: 100}
+	q := Queue{Holders: 1, Waiters: 100, Crew: NewCrew()}
+	defer q.Crew.Dismiss()
 	count, far := 0, time.Now().Add(time.Hour) // the race detector watches count
 	var callers sync.WaitGroup
 	for i := range 30 {
@@ -99,9 +104,9 @@ func TestJobsRunOneAtATimeAndMayKeepTheirPlace(t *testing.T) {
 				var err error
 				switch i % 3 {
 				case 0:
-					err = q.Do(t.Context(), far, func() { count++; q.Leave() })
+					err = q.Do(t.Context(), far, job(func() { count++; q.Leave() }))
 				case 1:
-					err = q.Do(t.Context(), far, runtime.Gosched)
+					err = q.Do(t.Context(), far, job(runtime.Gosched))
 				default:
 					err = q.Enter(t.Context(), far)
 				}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/crew"
 )
 
 // The reasons for which a Queue turns a caller away.
@@ -20,28 +22,43 @@ var (
 
 // A Queue admits a fixed number of holders, in order of arrival.
 type Queue struct {
-	Holders, Waiters int // the most of each; set before use
+	Holders, Waiters int   // the most of each; set before use
+	Crew             *Crew // for Do
 
 	mu      sync.Mutex
 	held    int
-	waiting []waiter
+	waiting []*waiter
+	spare   []*waiter
 	moves   atomic.Uint64 // places handed on
 	closed  bool
 
-	working bool // a goroutine of the queue's is doing a waiter's job
-	left    bool // and that job has called Leave
+	working *waiter // whose job the crew is doing
+	left    bool    // and that job has called Leave
 }
+
+// A Crew does the jobs of those who wait in any number of queues.
+type Crew = crew.Crew[*Queue]
+
+// NewCrew returns a Crew, which the caller dismisses.
+func NewCrew() *Crew { return crew.New((*Queue).work) }
+
+// A Job is what a caller would do once it is a holder.
+type Job interface{ Do() }
 
 type waiter struct {
 	verdict chan error
-	job     func()
+	timer   *time.Timer
+	job     Job
 }
+
+// maxSpare is how many waiters a queue keeps for its next callers.
+const maxSpare = 64
 
 // How a caller waits.
 type manner struct {
 	first    bool
 	patience time.Duration
-	job      func()
+	job      Job
 }
 
 // Enter waits until the caller is a holder. After any error it is not.
@@ -64,7 +81,7 @@ func (q *Queue) EnterIfMoving(ctx context.Context, deadline time.Time, patience 
 //
 // Jobs that had to wait run back to back on one goroutine. Waking each caller in turn would leave
 // the place unused until it is scheduled, and move the work to a core with a cold cache.
-func (q *Queue) Do(ctx context.Context, deadline time.Time, job func()) error {
+func (q *Queue) Do(ctx context.Context, deadline time.Time, job Job) error {
 	return q.enter(ctx, deadline, manner{patience: time.Hour, job: job})
 }
 
@@ -84,30 +101,32 @@ func (q *Queue) admit() bool {
 }
 
 func (q *Queue) enter(ctx context.Context, deadline time.Time, m manner) error {
-	verdict, err := q.join(m)
-	if verdict == nil {
+	w, err := q.join(m)
+	if w == nil {
 		if err == nil && m.job != nil {
-			m.job()
+			m.job.Do()
 		}
 		return err
 	}
+	defer q.keep(w)
 	for {
 		moves := q.moves.Load()
+		w.timer.Reset(min(time.Until(deadline), m.patience))
 		select {
-		case err := <-verdict:
+		case err := <-w.verdict:
 			return err
 		case <-ctx.Done():
-			return q.giveUp(verdict, ctx.Err())
-		case <-time.After(min(time.Until(deadline), m.patience)):
+			return q.giveUp(w, ctx.Err())
+		case <-w.timer.C:
 			if q.moves.Load() == moves || time.Until(deadline) <= 0 {
-				return q.giveUp(verdict, ErrTimeout)
+				return q.giveUp(w, ErrTimeout)
 			}
 		}
 	}
 }
 
-// join returns a channel only if the caller has to wait.
-func (q *Queue) join(m manner) (verdict chan error, err error) {
+// join returns a waiter only if the caller has to wait.
+func (q *Queue) join(m manner) (w *waiter, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
@@ -118,61 +137,82 @@ func (q *Queue) join(m manner) (verdict chan error, err error) {
 	case len(q.waiting) >= q.Waiters && !m.first:
 		return nil, ErrFull
 	}
-	w, at := waiter{make(chan error, 1), m.job}, len(q.waiting)
-	if m.first {
+	if last := len(q.spare) - 1; last >= 0 {
+		w, q.spare = q.spare[last], q.spare[:last]
+	} else {
+		w = &waiter{verdict: make(chan error, 1), timer: time.NewTimer(m.patience)}
+	}
+	at := len(q.waiting)
+	if w.job = m.job; m.first {
 		at = 0
 	}
 	q.waiting = slices.Insert(q.waiting, at, w)
-	return w.verdict, nil
+	return w, nil
 }
 
-func (q *Queue) giveUp(verdict chan error, why error) error {
+// keep takes back a waiter that has had its verdict.
+func (q *Queue) keep(w *waiter) {
+	w.timer.Stop()
 	q.mu.Lock()
-	i := slices.IndexFunc(q.waiting, func(w waiter) bool { return w.verdict == verdict })
-	if i >= 0 {
+	defer q.mu.Unlock()
+	if w.job = nil; len(q.spare) < maxSpare {
+		q.spare = append(q.spare, w)
+	}
+}
+
+func (q *Queue) giveUp(w *waiter, why error) error {
+	q.mu.Lock()
+	if i := slices.Index(q.waiting, w); i >= 0 {
 		q.waiting = slices.Delete(q.waiting, i, i+1)
-		verdict <- why
+		w.verdict <- why
 	}
 	q.mu.Unlock()
-	return <-verdict
+	return <-w.verdict
 }
 
 // Leave gives a holder's place to whoever is next.
 func (q *Queue) Leave() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.working {
+	if q.working != nil {
 		q.left = true
-	} else if next := q.handOn(); q.working {
-		go q.work(next)
+	} else if q.handOn(); q.working != nil {
+		q.Crew.Go(q)
 	}
 }
 
-// handOn passes a place on. If that is to a waiter with a job, it sets working, and returns the waiter.
-func (q *Queue) handOn() (next waiter) {
+// handOn passes a place on. If that is to a waiter with a job, it sets working.
+func (q *Queue) handOn() {
 	if len(q.waiting) == 0 {
 		q.held--
-		return next
+		return
 	}
 	q.moves.Add(1)
-	next, q.waiting[0], q.waiting = q.waiting[0], waiter{}, q.waiting[1:]
-	if q.working = next.job != nil; !q.working {
+	next := q.waiting[0]
+	if q.waiting[0] = nil; len(q.waiting) > 1 {
+		q.waiting = q.waiting[1:]
+	} else {
+		q.waiting = q.waiting[:0] // which keeps its room
+	}
+	if next.job != nil {
+		q.working = next
+	} else {
 		next.verdict <- nil
 	}
-	return next
 }
 
-func (q *Queue) work(w waiter) {
-	for more := true; more; {
-		w.job()
-		done := w.verdict
+func (q *Queue) work() {
+	for next := q.working; next != nil; {
+		w := next
+		w.job.Do()
 		q.mu.Lock()
-		if q.working = false; q.left {
-			q.left, w = false, q.handOn()
+		if q.working = nil; q.left {
+			q.left = false
+			q.handOn()
 		}
-		more = q.working
+		next = q.working
 		q.mu.Unlock()
-		done <- nil
+		w.verdict <- nil
 	}
 }
 
