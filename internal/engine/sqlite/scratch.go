@@ -4,108 +4,140 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ncruces/go-sqlite3/vfs"
 )
 
 const (
-	scratchMemoryBytes = 1 << 20  // a larger scratch file moves to disk
-	scratchKeptBytes   = 64 << 10 // room that an emptied one keeps
+	scratchOwnBytes    = 64 << 10 // of memory; a scratch file that needs more borrows it
+	scratchMemoryBytes = 1 << 20  // the rest of a larger one is on disk
 )
 
-// A scratchFile is a journal, a sort or a temporary database.
+var scratchMemory = sync.Pool{New: func() any { return new([scratchMemoryBytes]byte) }}
+
+// A scratchFile is a journal, a sort or a temporary database. Its end is in memory, so SQLite's many
+// small appends reach the disk in large pieces, if at all.
 type scratchFile struct {
 	volatile
 	fs    *fileSystem
 	total *atomic.Int64 // that its size counts towards; nil for the journal
-	size  int64
-	data  []byte   // the content, unless
-	disk  *os.File // this unlinked file has it
+
+	disk   *os.File // unlinked; it has the first
+	stored int64    // bytes,
+	tail   []byte   // and these follow
+
+	own      []byte // tail's room, while that is borrowed
+	borrowed *[scratchMemoryBytes]byte
 }
 
 func (*scratchFile) Lock(vfs.LockLevel) error   { return nil }
 func (*scratchFile) Unlock(vfs.LockLevel) error { return nil }
-func (f *scratchFile) Size() (int64, error)     { return f.size, nil }
+func (f *scratchFile) Size() (int64, error)     { return f.size(), nil }
 func (f *scratchFile) Close() error             { return f.Truncate(0) }
 
-func (f *scratchFile) ReadAt(p []byte, off int64) (int, error) {
-	if f.disk != nil {
-		return f.disk.ReadAt(p, off)
+func (f *scratchFile) size() int64 { return f.stored + int64(len(f.tail)) }
+
+// onDisk returns the part of p, at off, that lies before the tail.
+func (f *scratchFile) onDisk(p []byte, off int64) []byte {
+	return p[:min(max(f.stored-off, 0), int64(len(p)))]
+}
+
+// from returns the tail from a place in the file on.
+func (f *scratchFile) from(off int64) []byte {
+	return f.tail[min(max(off-f.stored, 0), int64(len(f.tail))):]
+}
+
+func (f *scratchFile) ReadAt(p []byte, off int64) (n int, err error) {
+	if front := f.onDisk(p, off); len(front) > 0 {
+		if n, err = f.disk.ReadAt(front, off); err != nil {
+			return n, err
+		}
 	}
-	n := copy(p, f.data[min(off, f.size):])
-	if n < len(p) {
+	if n += copy(p[n:], f.from(off)); n < len(p) {
 		return n, io.EOF
 	}
 	return n, nil
 }
 
-func (f *scratchFile) WriteAt(p []byte, off int64) (int, error) {
-	end := off + int64(len(p))
-	if off == f.size && end <= int64(cap(f.data)) && f.total == nil { // every commit comes this way
-		f.data, f.size = append(f.data, p...), end
+func (f *scratchFile) WriteAt(p []byte, off int64) (n int, err error) {
+	if off == f.size() && len(f.tail)+len(p) <= cap(f.tail) && f.total == nil { // every commit comes this way
+		f.tail = append(f.tail, p...)
 		return len(p), nil
 	}
-	if end > f.size {
-		if err := f.resize(end); err != nil {
-			return 0, f.fs.conn.abort(err)
-		}
+	if end := off + int64(len(p)); end > f.size() {
+		err = f.grow(end)
 	}
-	if f.disk != nil {
-		n, err := f.disk.WriteAt(p, off)
+	if front := f.onDisk(p, off); len(front) > 0 && err == nil {
+		n, err = f.disk.WriteAt(front, off)
+	}
+	if err != nil {
 		return n, f.fs.conn.abort(err)
 	}
-	return copy(f.data[off:], p), nil
+	return n + copy(f.from(off), p[n:]), nil
 }
 
-func (f *scratchFile) Truncate(size int64) error {
-	if size >= f.size {
-		return nil
+// grow adds zeros up to size.
+func (f *scratchFile) grow(size int64) error {
+	growth, limits := size-f.size(), &f.fs.conn.limits
+	if f.count(growth) > limits.TransactionBytes {
+		f.count(-growth)
+		return limits.transactionError("the temporary space needed")
 	}
-	if err := f.resize(size); err != nil || f.disk == nil {
+	if size-f.stored > scratchMemoryBytes {
+		err := f.spill(size)
+		if err != nil {
+			f.count(-growth)
+		}
 		return err
 	}
-	if size > 0 {
-		return f.disk.Truncate(size)
+	if size-f.stored > scratchOwnBytes && f.borrowed == nil {
+		f.own, f.borrowed = f.tail, scratchMemory.Get().(*[scratchMemoryBytes]byte)
+		f.tail = append(f.borrowed[:0], f.tail...)
 	}
-	disk := f.disk
-	f.disk = nil
-	return disk.Close()
-}
-
-func (f *scratchFile) resize(size int64) error {
-	if size > scratchMemoryBytes && f.disk == nil {
-		if err := f.spill(); err != nil {
-			return err
-		}
-	}
-	if growth, limits := size-f.size, &f.fs.conn.limits; f.total != nil {
-		if f.total.Add(growth) > limits.TransactionBytes && growth > 0 {
-			f.total.Add(-growth)
-			return limits.transactionError("the temporary space needed")
-		}
-	}
-	switch {
-	case f.disk != nil:
-	case size > f.size:
-		f.data = slices.Grow(f.data, int(size-f.size))[:size]
-		clear(f.data[f.size:])
-	case size == 0 && cap(f.data) > scratchKeptBytes:
-		f.data = nil
-	default:
-		f.data = f.data[:size]
-	}
-	f.size = size
+	f.tail = append(f.tail, make([]byte, growth)...)
 	return nil
 }
 
-func (f *scratchFile) spill() error {
-	disk, err := os.CreateTemp(f.fs.tempDir, "scratch-")
-	if err != nil {
+// count adds to the total, and returns it.
+func (f *scratchFile) count(bytes int64) int64 {
+	if f.total == nil {
+		return 0
+	}
+	return f.total.Add(bytes)
+}
+
+// spill moves the tail to the disk, and makes the file there so long.
+func (f *scratchFile) spill(size int64) (err error) {
+	if f.disk == nil {
+		if f.disk, err = os.CreateTemp(f.fs.tempDir, "scratch-"); err != nil {
+			return err
+		}
+		err = os.Remove(f.disk.Name())
+	}
+	_, written := f.disk.WriteAt(f.tail, f.stored)
+	if err = errors.Join(err, written, f.disk.Truncate(size)); err == nil {
+		f.stored, f.tail = size, f.tail[:0]
+	}
+	return err
+}
+
+func (f *scratchFile) Truncate(size int64) (err error) {
+	size = min(size, f.size())
+	f.count(size - f.size())
+	if size < f.stored {
+		f.stored, err = size, f.disk.Truncate(size)
+	}
+	if f.tail = f.tail[:size-f.stored]; size > 0 {
 		return err
 	}
-	_, err = disk.Write(f.data)
-	f.disk, f.data = disk, nil
-	return errors.Join(err, os.Remove(disk.Name()))
+	if f.borrowed != nil {
+		scratchMemory.Put(f.borrowed)
+		f.tail, f.own, f.borrowed = f.own[:0], nil, nil
+	}
+	if f.disk != nil {
+		f.disk, err = nil, errors.Join(err, f.disk.Close())
+	}
+	return err
 }

@@ -146,7 +146,7 @@ func (f *mainFile) WriteAt(p []byte, off int64) (int, error) {
 		return 0, errDetached
 	case growth > 0 && f.startSize+growth > c.limits.DatabaseBytes:
 		return 0, c.abort(c.limits.databaseError())
-	case growth+c.fs.journal.size > c.limits.TransactionBytes:
+	case growth+c.fs.journal.size() > c.limits.TransactionBytes:
 		return 0, c.abort(c.limits.transactionError("the transaction"))
 	}
 	defer c.leash.tighten(c.leash.slacken())
