@@ -133,12 +133,20 @@ func measure(b *testing.B, tenants []benchTenant, bodies ...[]byte) {
 	})
 }
 
-func none(int) string { return "" }
+func none(int) string       { return "" }
+func ownTable(i int) string { return fmt.Sprintf(`CREATE TABLE own%d(a);`, i) }
+
+func postings(s *stream, count int) [][]byte {
+	book, bodies := ledger.NewBook(1, 0), make([][]byte, count)
+	for i := range bodies {
+		bodies[i] = stockPosting(s, book.Next())
+	}
+	return bodies
+}
 
 // BenchmarkPosting measures a posting from its JSON to its sealed change and its answer. A fixed count
 // saves setting up several times: -benchtime 500000x -cpu 8.
 func BenchmarkPosting(b *testing.B) {
-	own := func(i int) string { return fmt.Sprintf(`CREATE TABLE own%d(a);`, i) }
 	for _, c := range []struct {
 		name    string
 		tenants int
@@ -148,16 +156,24 @@ func BenchmarkPosting(b *testing.B) {
 		{"one tenant", 1, "", none},
 		{"4000 tenants", 4000, "", none},
 		{"4000 tenants of 60 tables", 4000, officeSchema(), none},
-		{"2000 schemas", 2000, "", own},
-		{"2000 schemas of 60 tables", 2000, officeSchema(), own},
+		{"2000 schemas", 2000, "", ownTable},
+		{"2000 schemas of 60 tables", 2000, officeSchema(), ownTable},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			tenants := benchTenants(b, c.tenants, ledger.EntriesIn(1e6), c.schema, c.own)
-			book, bodies := ledger.NewBook(1, 0), make([][]byte, 256)
-			for i := range bodies {
-				bodies[i] = stockPosting(tenants[0].stream(), book.Next())
-			}
-			measure(b, tenants, bodies...)
+			measure(b, tenants, postings(tenants[0].stream(), 256)...)
+		})
+	}
+}
+
+// BenchmarkSchemas adds one report to every 200 postings, as the tenants' schemas outgrow the pool.
+func BenchmarkSchemas(b *testing.B) {
+	for _, count := range []int{100, 300, 600, 2000} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			tenants := benchTenants(b, count, ledger.EntriesIn(1e6), officeSchema(), ownTable)
+			s := tenants[0].stream()
+			report := s.body(execute(`SELECT memo FROM entries ORDER BY memo LIMIT 1 OFFSET 5000`), closeStream)
+			measure(b, tenants, append(postings(s, 200), report)...)
 		})
 	}
 }
@@ -204,4 +220,13 @@ func BenchmarkHotTenant(b *testing.B) {
 			}
 		}
 	})
+}
+
+// BenchmarkReport has one client add up a month of a large ledger.
+func BenchmarkReport(b *testing.B) {
+	s := benchTenants(b, 1, 100_000, "", none)[0].stream()
+	for b.Loop() {
+		s.want(`SELECT sum(total) FROM (SELECT sum(amount) AS total
+			FROM (SELECT account_id, amount FROM lines ORDER BY id DESC LIMIT 86400) GROUP BY account_id)`, "0")
+	}
 }

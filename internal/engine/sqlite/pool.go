@@ -10,7 +10,10 @@ import (
 const (
 	maxIdleConns     = 4096 // each takes two of the process's memory mappings
 	maxIdleConnBytes = 16 << 20
-	connGoBytes      = 64 << 10 // what a connection takes of Go's heap, roughly
+	// maxSpareBytes is the largest connection that is reloaded with another schema. Memory never
+	// shrinks, so otherwise each would end up as large as the largest query, and few would fit.
+	maxSpareBytes = 1 << 20
+	connGoBytes   = 64 << 10 // what a connection takes of Go's heap, roughly
 )
 
 // A Pool keeps idle connections by the schema that they have parsed.
@@ -96,7 +99,9 @@ func (p *Pool) choose(version Version, schema *Schema, near *Conn) *Conn {
 	if blank := p.bySchema[fingerprint{}]; len(blank) > 0 {
 		spare = blank[len(blank)-1]
 	} else if oldest := p.byAge.Front(); oldest != nil && p.stats.IdleBytes > p.maxBytes/8*7 {
-		spare = oldest.Value.(*Conn)
+		if c := oldest.Value.(*Conn); c.Memory() <= maxSpareBytes {
+			spare = c
+		}
 	}
 	if spare != nil && spare.layout == schema.layout && !spare.extended {
 		p.stats.Reloaded++
