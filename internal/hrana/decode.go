@@ -1,8 +1,6 @@
 package hrana
 
 import (
-	"bytes"
-	"encoding/base64"
 	"strconv"
 )
 
@@ -306,7 +304,7 @@ func (d *decoder) value() (v Value) {
 func (d *decoder) blob(encoded []byte) []byte {
 	start := len(d.text)
 	var err error
-	if d.text, err = base64.RawStdEncoding.AppendDecode(d.text, bytes.TrimRight(encoded, "=")); err != nil {
+	if d.text, err = decodeBase64(d.text, encoded); err != nil {
 		d.fail("a blob is not valid base64")
 	}
 	if len(d.text) == start {

@@ -1,7 +1,6 @@
 package hrana
 
 import (
-	"encoding/base64"
 	"math"
 	"strconv"
 	"unicode/utf8"
@@ -67,8 +66,7 @@ func appendValue(b []byte, v *Value) []byte {
 	case Text:
 		b = appendString(append(b, `{"type":"text","value":`...), v.Bytes)
 	case Blob:
-		// Unpadded, because the stock Go client turns a padded blob into NULL.
-		b = append(base64.RawStdEncoding.AppendEncode(append(b, `{"type":"blob","base64":"`...), v.Bytes), '"')
+		b = append(appendBase64(append(b, `{"type":"blob","base64":"`...), v.Bytes), '"')
 	default:
 		b = append(b, `{"type":"null"`...)
 	}
