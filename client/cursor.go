@@ -25,7 +25,7 @@ type Cursor struct {
 // Cursor starts one query. Close the cursor when done. A cursor carries no key, so unlike other
 // calls it fails if its worker does, and the caller may start it again.
 func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, error) {
-	body, _, err := appendSteps([]byte(`{"batch":`), []Statement{{sql, args}})
+	body, _, err := appendSteps([]byte(`{"batch":`), []Statement{{sql, args}}, true)
 	if err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ func (db *DB) Route() Route {
 func (db *DB) Batch(ctx context.Context, statements ...Statement) ([]Result, error) {
 	// After a failure, closing the stream rolls back.
 	wrapped := slices.Concat([]Statement{{SQL: "BEGIN"}}, statements, []Statement{{SQL: "COMMIT"}})
-	results, failedAt, err := db.chain(ctx, wrapped)
+	results, failedAt, err := db.chain(ctx, wrapped, true)
 	switch {
 	case err == nil:
 		return results[1 : len(results)-1], nil

@@ -25,7 +25,7 @@ var (
 var errNotUTF8 = errors.New("text is not valid UTF-8: convert it, or pass bytes as a []byte argument")
 
 func pipeline(baton string, requests [][]byte) []byte {
-	b := append(make([]byte, 0, 64+len(baton)+len(requests[0])), '{')
+	b := append(make([]byte, 0, 128+len(baton)+len(requests[0])), '{')
 	if baton != "" {
 		b = append(hrana.AppendString(append(b, `"baton":`...), baton), ',')
 	}
@@ -46,14 +46,14 @@ func comma(b []byte) []byte {
 
 // appendSteps appends a batch in which each statement runs only if the one before succeeded. On an
 // error it returns the index of the statement.
-func appendSteps(b []byte, statements []Statement) (_ []byte, failedAt int, err error) {
+func appendSteps(b []byte, statements []Statement, wantRows bool) (_ []byte, failedAt int, err error) {
 	b = append(b, `{"steps":[`...)
 	for i, s := range statements {
 		b = append(comma(b), '{')
 		if i > 0 {
 			b = append(strconv.AppendInt(append(b, `"condition":{"type":"ok","step":`...), int64(i-1), 10), "},"...)
 		}
-		if b, err = s.append(append(b, `"stmt":`...), true); err != nil {
+		if b, err = s.append(append(b, `"stmt":`...), wantRows); err != nil {
 			return nil, i, err
 		}
 		b = append(b, '}')

@@ -51,7 +51,7 @@ func (s *Session) send(ctx context.Context, requests ...[]byte) (*hrana.Reply, u
 
 // Run runs statements in one round trip, until one fails. It returns the results of those before it.
 func (s *Session) Run(ctx context.Context, statements ...Statement) ([]Result, error) {
-	results, _, err := s.chain(ctx, statements)
+	results, _, err := s.chain(ctx, statements, true)
 	return results, err
 }
 
@@ -91,6 +91,9 @@ func (db *DB) Begin(ctx context.Context) (*Tx, error) {
 
 // Commit commits the transaction.
 func (tx *Tx) Commit(ctx context.Context) error {
+	if tx.mustBegin() && tx.session.ended == nil {
+		return tx.Rollback(ctx) // nothing has run
+	}
 	_, _, err := tx.session.send(ctx, commitRequest, closeRequest)
 	return err
 }
@@ -106,7 +109,8 @@ func (tx *Tx) abandon(ctx context.Context) {
 }
 
 // Transact runs fn in a transaction, and commits it unless fn fails. If the transaction is lost to
-// a failover or a move, it runs fn again, so fn must have no other effects.
+// a failover or a move, it runs fn again, so fn must have no other effects. The transaction
+// begins with fn's first statement, which saves a round trip.
 func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 	ctx = WithKey(ctx, "")
 	deadline := time.Now().Add(db.client.retryFor)
@@ -119,10 +123,8 @@ func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 }
 
 func (db *DB) transactOnce(ctx context.Context, fn func(*Tx) error) error {
-	tx, err := db.Begin(ctx)
-	if err != nil {
-		return err
-	}
+	s := db.Session()
+	tx := &Tx{runner: runner{run: s.run, unbegun: new(true)}, session: s}
 	defer tx.abandon(ctx)
 	if err := fn(tx); err != nil {
 		return err

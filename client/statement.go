@@ -20,6 +20,17 @@ func SQL(sql string, args ...any) Statement { return Statement{sql, args} }
 // A runner gives [DB], [Session] and [Tx] the same ways to run a statement.
 type runner struct {
 	run func(ctx context.Context, request []byte) (r *hrana.Reply, txid uint64, err error)
+	// unbegun says that the next statement must begin a transaction. It may be nil.
+	unbegun *bool
+}
+
+func (r runner) mustBegin() bool { return r.unbegun != nil && *r.unbegun }
+
+// begin begins the transaction, and in the same round trip runs the statements if that succeeded.
+func (r runner) begin(ctx context.Context, wantRows bool, statements ...Statement) ([]Result, error) {
+	results, _, err := r.chain(ctx, append([]Statement{{SQL: "BEGIN IMMEDIATE"}}, statements...), wantRows)
+	*r.unbegun = len(results) == 0
+	return results, err
 }
 
 // Exec runs one statement, and discards any rows.
@@ -50,11 +61,23 @@ func (r runner) Script(ctx context.Context, sql string) error {
 	if !utf8.ValidString(sql) {
 		return errNotUTF8
 	}
+	if r.mustBegin() {
+		if _, err := r.begin(ctx, false); err != nil {
+			return err
+		}
+	}
 	_, _, err := r.run(ctx, append(hrana.AppendString([]byte(`{"type":"sequence","sql":`), sql), '}'))
 	return err
 }
 
 func (r runner) execute(ctx context.Context, s Statement, wantRows bool) (Result, error) {
+	if r.mustBegin() {
+		results, err := r.begin(ctx, wantRows, s)
+		if err != nil {
+			return Result{}, err
+		}
+		return results[1], nil
+	}
 	request, err := s.append([]byte(`{"type":"execute","stmt":`), wantRows)
 	if err != nil {
 		return Result{}, err
@@ -68,8 +91,8 @@ func (r runner) execute(ctx context.Context, s Statement, wantRows bool) (Result
 
 // chain runs the statements in one round trip, each only if the last succeeded. It returns the
 // results so far, and if one statement is to blame for the error, its index; otherwise -1.
-func (r runner) chain(ctx context.Context, statements []Statement) (results []Result, failedAt int, err error) {
-	request, failedAt, err := appendSteps(append(make([]byte, 0, 256*len(statements)), `{"type":"batch","batch":`...), statements)
+func (r runner) chain(ctx context.Context, statements []Statement, wantRows bool) (results []Result, failedAt int, err error) {
+	request, failedAt, err := appendSteps(append(make([]byte, 0, 256*len(statements)), `{"type":"batch","batch":`...), statements, wantRows)
 	if err != nil {
 		return nil, failedAt, err
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"database/sql"
 	"errors"
 	"math"
@@ -69,6 +70,28 @@ func TestGoClient(t *testing.T) {
 		if rows != 50_000 || cursor.Err() != nil {
 			t.Fatal(rows, cursor.Err())
 		}
+	})
+	t.Run("a transaction holds its first statement, however that ends", func(t *testing.T) {
+		undo := errors.New("undo")
+		for _, first := range []func(*client.Tx){
+			func(*client.Tx) {},
+			func(tx *client.Tx) { _ = tx.Script(ctx, "INSERT INTO t VALUES (7)") },
+			func(tx *client.Tx) { _, _ = tx.Exec(ctx, "INSERT INTO t VALUES (0)") },
+			func(tx *client.Tx) { _, _ = tx.Exec(ctx, "SELECT ?", "\xff") },
+		} {
+			err := db.Transact(ctx, func(tx *client.Tx) error {
+				first(tx)
+				_, err := tx.Exec(ctx, "INSERT INTO t VALUES (8)")
+				return cmp.Or(err, undo)
+			})
+			if !errors.Is(err, undo) {
+				t.Fatal(err)
+			}
+		}
+		if err := db.Transact(ctx, func(*client.Tx) error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+		holds(t, "0,1")
 	})
 	t.Run("a transaction whose writer dies runs again", func(t *testing.T) {
 		tries := 0
