@@ -152,9 +152,9 @@ func (o office) report(ctx context.Context) error {
 
 func (o office) attach(ctx context.Context) error {
 	content := make([]byte, 1_000_000)
+	rand.Read(content) // only once, as that takes about as long as sending it
 	return o.transact(ctx, func(query query) error {
 		for range 100 {
-			rand.Read(content)
 			rows, err := query(ctx, "INSERT INTO attachments(content) VALUES (?) RETURNING length(content)", content)
 			if err := expect(int64(len(content)), rows, err); err != nil {
 				return err
