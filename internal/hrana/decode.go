@@ -260,43 +260,80 @@ func (d *decoder) namedArg() (arg Arg) {
 
 var valueNames = [...]string{Null: "null", Integer: "integer", Float: "float", Text: "text", Blob: "blob"}
 
-func (d *decoder) value() (v Value) {
-	var text, number, encoded []byte
-	typed, from := false, d.pos
+// valueFields are what a value's JSON holds, before its type gives them a meaning.
+type valueFields struct {
+	typ                   ValueType
+	text, number, encoded []byte
+}
+
+// usualStarts are how clients begin the values that they send most.
+var usualStarts = [...]string{Integer: `{"type":"integer","value":`, Float: `{"type":"float","value":`, Text: `{"type":"text","value":`}
+
+// usualValue takes a value that has a usual start and no other field, or else takes nothing.
+func (d *decoder) usualValue() (f valueFields, ok bool) {
+	from := d.pos
+	for f.typ = Integer; f.typ <= Text; f.typ++ {
+		if d.word(usualStarts[f.typ]) && d.peek() != 'n' {
+			if d.scalar(&f); d.take('}') || d.err != nil {
+				return f, true
+			}
+		}
+		d.pos = from
+	}
+	return f, false
+}
+
+func (d *decoder) scalar(f *valueFields) {
+	if d.peek() == '"' {
+		f.text, f.number = d.string(), nil
+	} else {
+		f.text, f.number = nil, d.number()
+	}
+}
+
+func (d *decoder) anyValue() (f valueFields) {
+	typed := false
 	for name := range d.fields {
 		switch string(name) {
 		case "type":
-			v.Type, typed = ValueType(d.oneOf(valueNames[:], "value")), true
+			f.typ, typed = ValueType(d.oneOf(valueNames[:], "value")), true
 		case "value":
-			if d.peek() == '"' {
-				text, number = d.string(), nil
-			} else {
-				text, number = nil, d.number()
-			}
+			d.scalar(&f)
 		case "base64":
-			encoded = d.string()
+			f.encoded = d.string()
 		default:
 			d.skip()
 		}
 	}
-	if d.require(typed, "type"); d.values != nil {
+	d.require(typed, "type")
+	return f
+}
+
+func (d *decoder) value() (v Value) {
+	from := d.pos
+	f, ok := d.usualValue()
+	if !ok {
+		f = d.anyValue()
+	}
+	if d.values != nil {
 		*d.values = append(*d.values, span{from, d.pos})
 	}
+	v.Type = f.typ
 	var err error
 	switch v.Type {
 	case Integer:
-		if v.Int, err = strconv.ParseInt(string(text), 10, 64); err != nil {
+		if v.Int, err = strconv.ParseInt(string(f.text), 10, 64); err != nil {
 			d.fail("an integer's value must be a string of digits that fits 64 bits")
 		}
 	case Float:
-		d.require(number != nil, "value")
-		v.Float, _ = strconv.ParseFloat(string(number), 64) // 1e999 is how infinity is written
+		d.require(f.number != nil, "value")
+		v.Float, _ = strconv.ParseFloat(string(f.number), 64) // 1e999 is how infinity is written
 	case Text:
-		d.require(text != nil, "value")
-		v.Bytes = text
+		d.require(f.text != nil, "value")
+		v.Bytes = f.text
 	case Blob:
-		d.require(encoded != nil, "base64")
-		v.Bytes = d.blob(encoded)
+		d.require(f.encoded != nil, "base64")
+		v.Bytes = d.blob(f.encoded)
 	}
 	return v
 }

@@ -74,6 +74,7 @@ func TestDecodeSaysWhatIsWrong(t *testing.T) {
 // rewritten it, and that its conditions can be evaluated.
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte(pipeline), false)
+	f.Add([]byte(strings.Replace(pipeline, `1e999}`, `1,"value":null,"type":"null"}`, 1)), false)
 	f.Add([]byte(`{"baton":"a\/b","batch":{"steps":[{"stmt":{"sql":"\ud83d\u0041"}}]}}`), true)
 	f.Fuzz(func(t *testing.T, data []byte, cursor bool) {
 		var b, again Body
