@@ -162,3 +162,31 @@ func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
 	s.checkCounters(tokens, counts)
 	s.admin("GET /v1/tenants/deleted", "").is(http.StatusNotFound)
 }
+
+func TestAdministrationIsRefusedInTimeWhileStorageHangs(t *testing.T) {
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	file := string(s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body)
+	for _, n := range s.Role("store") {
+		n.Pause()
+		defer n.Resume()
+	}
+	s.client.Timeout = 15 * time.Second // with slack: the stores never answer
+	var calls sync.WaitGroup
+	for what, body := range map[string]string{
+		"PUT /v1/tenants/new": "", "PUT /v1/tenants/imported": file, "PUT /v1/templates/new": file,
+		"GET /v1/tenants": "", "GET /v1/tenants/acme": "", "DELETE /v1/tenants/acme": "", "POST /v1/tenants/acme/tokens": "",
+		"POST /v1/tenants/acme/fork": `{"name": "copy"}`, "POST /v1/tenants/acme/restore": `{"at_txid": 0}`,
+		"POST /v1/migrations": `{"name": "m", "sql": "SELECT 1"}`, "GET /v1/migrations": "", "POST /v1/migrations/dry-run": `{"sql": "SELECT 1"}`,
+		"PUT /v1/settings": `{"retention_s": 60}`, "POST /v1/keys": "", "POST /v1/nodes/worker-0/remove": "", "POST /v1/nodes/worker-1/drain": "",
+	} {
+		calls.Go(func() {
+			s.run(what, func(s site) {
+				if reply := s.admin(what, body); reply.status != http.StatusGatewayTimeout {
+					reply.refused(api.Unavailable)
+				}
+			})
+		})
+	}
+	calls.Wait()
+}

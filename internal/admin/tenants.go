@@ -91,11 +91,11 @@ func provisionError(err error) error {
 
 // PutTemplate stores an SQLite file for new tenants to start from.
 func (t *Tenants) PutTemplate(ctx context.Context, name string, file io.Reader) (api.Template, error) {
-	if err := t.Provisioner.PutTemplate(ctx, name, file, maxImport); err != nil {
+	head, err := t.Provisioner.PutTemplate(ctx, name, file, maxImport)
+	if err != nil {
 		return api.Template{}, provisionError(err)
 	}
-	state, err := t.Storage.Read(ctx, provision.TemplatePrefix+name)
-	return api.Template{Name: name, SizeBytes: state.Head.Size}, err
+	return api.Template{Name: name, SizeBytes: head.Size}, nil
 }
 
 // Templates lists all templates.

@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// storageWait bounds one use of storage.
+	storageWait = 9 * time.Second
 	// rolloutWait is how long a change waits for open tenants before it answers.
 	rolloutWait = 5 * time.Second
 	// pollTimeout is how long a worker may take to answer, apart from that.
@@ -71,6 +73,8 @@ func (f *Fleet) adopt(r *cluster.Record) (*Plan, error) {
 }
 
 func (f *Fleet) freshPlan(ctx context.Context) (*Plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
 	r, err := f.Records.Refresh(ctx)
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "reading the cluster record: %v", err)
@@ -81,7 +85,9 @@ func (f *Fleet) freshPlan(ctx context.Context) (*Plan, error) {
 // change edits the plan, and returns once the workers have it, so that no tenant opens without it.
 func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout, error) {
 	var revision uint64
-	_, err := f.Records.Update(ctx, func(r *cluster.Record) error {
+	updating, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	_, err := f.Records.Update(updating, func(r *cluster.Record) error {
 		plan, err := ReadPlan(r.Migrations)
 		if err != nil {
 			return err

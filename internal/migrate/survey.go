@@ -25,7 +25,9 @@ const (
 // It returns where to go on, or "" at the end.
 func (f *Fleet) each(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
 	for {
-		page, err := f.Storage.List(ctx, "", after, listPage)
+		listing, cancel := context.WithTimeout(ctx, storageWait)
+		page, err := f.Storage.List(listing, "", after, listPage)
+		cancel()
 		if err != nil {
 			return after, api.Errorf(api.Unavailable, "listing tenants: %v", err)
 		}

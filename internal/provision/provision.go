@@ -117,9 +117,8 @@ func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number,
 }
 
 // PutTemplate stores an SQLite file as a template, for good.
-func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.Reader, maxBytes int64) error {
-	_, err := p.FromFile(ctx, TemplatePrefix+template, body, maxBytes, nil)
-	return err
+func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.Reader, maxBytes int64) (lease.Head, error) {
+	return p.FromFile(ctx, TemplatePrefix+template, body, maxBytes, nil)
 }
 
 // template returns a template's head. It settles the head first (S3): tenants will depend on its
