@@ -18,7 +18,7 @@ func init() {
 		Short: "Say whether the cluster is healthy, and what to do if not",
 		Long:  "Say whether the cluster can lose one more node, and what to do if not.",
 		Example: `  paddock status
-  paddock status --wait 5m && systemctl restart paddock-worker`,
+  paddock status --wait 5m && systemctl restart paddock`,
 	}
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for the cluster to be redundant, and fail if it isn't")
 	conn := addConnectFlags(cmd)
