@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ const (
 // Write gives each host a directory beneath dir, and adds a manifest for the command line. It keeps
 // the secret of an earlier plan, so that a fleet can grow.
 func Write(dir string, configs []Config) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := cmp.Or(checkReplan(dir, configs), os.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
 	secret, err := devcluster.KeepSecret(filepath.Join(dir, secretFile))

@@ -90,11 +90,13 @@ func pick(hosts []Host, role cluster.Role, port int, marked func(Host) bool) (pl
 	unmarked := !slices.ContainsFunc(hosts, marked)
 	for i, h := range hosts {
 		if marked(h) || unmarked && i < groupSize {
-			placed = append(placed, placement{fmt.Sprintf("%s-%d", role, len(placed)), role, h, port})
+			placed = append(placed, placement{nodeName(role, len(placed)), role, h, port})
 		}
 	}
 	return placed
 }
+
+func nodeName(role cluster.Role, i int) string { return fmt.Sprintf("%s-%d", role, i) }
 
 func checkGroups(stores []placement) error {
 	if len(stores)%groupSize != 0 {

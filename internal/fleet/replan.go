@@ -1,0 +1,67 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"paddock/internal/cluster"
+)
+
+// checkReplan refuses a plan that would part the cluster from the data of the plan in dir. Stores are
+// named by their place in the list, and a store on another host starts empty.
+func checkReplan(dir string, configs []Config) error {
+	const anew = "If no cluster runs on the earlier plan, plan into a new directory"
+	hosts, _ := os.ReadDir(filepath.Join(dir, "hosts")) // there are none the first time
+	var earlier []Config
+	for _, host := range hosts {
+		if c, err := readConfig(filepath.Join(dir, "hosts", host.Name())); err == nil {
+			earlier = append(earlier, c)
+		}
+	}
+	if was := bucket(earlier); len(earlier) > 0 && was != bucket(configs) {
+		return fmt.Errorf("the plan in %s has --storage %q, and the cluster's data is there. %s", dir, was, anew)
+	}
+	before, after := storeHosts(earlier), storeHosts(configs)
+	for first := 0; first < len(before); first += groupSize {
+		var moved []string
+		for i := first; i < first+groupSize; i++ {
+			name := nodeName(cluster.Store, i)
+			if len(after[name]) == 0 || !slices.Contains(before[name], after[name][0]) {
+				moved = append(moved, name)
+			}
+		}
+		if len(moved) > 1 {
+			return fmt.Errorf("the stores %v would leave their hosts and their data, and a group can replace only one at a time. "+
+				"Keep the order of the list, and once any host is marked `store`, mark the earlier stores' hosts too. %s", moved, anew)
+		}
+	}
+	return nil
+}
+
+// storeHosts returns the hosts of each store. The directory of a host that was replaced stays, so
+// there may be several.
+func storeHosts(configs []Config) map[string][]string {
+	hosts := map[string][]string{}
+	for _, c := range configs {
+		for _, n := range c.Nodes {
+			if n.Role == cluster.Store {
+				hosts[n.Name] = append(hosts[n.Name], c.Host)
+			}
+		}
+	}
+	return hosts
+}
+
+// bucket returns the workers' S3 URL, or "" if they use stores.
+func bucket(configs []Config) string {
+	for _, c := range configs {
+		for _, n := range c.Nodes {
+			if i := slices.Index(n.Args, "--storage"); i >= 0 && i+1 < len(n.Args) {
+				return n.Args[i+1]
+			}
+		}
+	}
+	return ""
+}
