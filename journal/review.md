@@ -32,10 +32,8 @@ These come from reading, and none was reproduced.
   first in between has trimmed past the second's checkpoint. Until the next checkpoint it can't vouch for its log, so a
   failover would wait for the old writer, and would miss commits if that writer's disk were lost too. Commit `7f9820b`
   has since fixed this one ([takeover.md](takeover.md)).
-- 409 from a create, and 404 from `show`, come from a head that was only read. After a 504 from an earlier
-  call, that head may not be the one that wins.
-- An attempt at SQL under the admin token names the tenant but not its id. One delayed past a delete and a create of
-  that name reaches the new tenant. Restores, forks, revocations and limits now carry the id, at the cost of a read.
+- Answers from heads that were only read, and admin SQL that reached a name's later tenant, have since been fixed
+  ([names.md](names.md)).
 - An integrity check in a transaction that has already written may still see FTS5's old cache.
 
 ## Read and found sound
