@@ -247,3 +247,16 @@ func TestRequestsStayWhenEveryWorkerIsSlow(t *testing.T) {
 		t.Fatal(requests.Load(), err)
 	}
 }
+
+func TestATransactionWhoseFirstStatementWasRefusedCommitsNothing(t *testing.T) {
+	const begun = `{"baton":"b","results":[{"response":{"result":{"step_results":[{},{}],"step_errors":[null,null]}}}]}`
+	w := startWorker(t, refuse(api.Overloaded), answer(begun))
+	err := connect(t, time.Nanosecond, w.URL).Tenant("a").Transact(t.Context(), func(tx *Tx) error {
+		_, _ = tx.Exec(t.Context(), "the debit")
+		_, _ = tx.Exec(t.Context(), "the credit")
+		return nil
+	})
+	if sends := len(w.sent(api.HeaderKey)); Code(err) != api.Overloaded || sends != 1 {
+		t.Errorf("got %v after %d sends", err, sends)
+	}
+}

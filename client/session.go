@@ -18,9 +18,10 @@ var (
 // one statement to the next. It is not safe for concurrent use.
 type Session struct {
 	runner
-	db    *DB
-	baton string
-	ended error
+	db      *DB
+	baton   string
+	ended   error
+	unbegun bool // see runner.lazy
 }
 
 // Session starts a session. It sends nothing until the first statement.
@@ -124,7 +125,8 @@ func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 
 func (db *DB) transactOnce(ctx context.Context, fn func(*Tx) error) error {
 	s := db.Session()
-	tx := &Tx{runner: runner{run: s.run, unbegun: new(true)}, session: s}
+	s.unbegun = true
+	tx := &Tx{runner: runner{run: s.run, lazy: s}, session: s}
 	defer tx.abandon(ctx)
 	if err := fn(tx); err != nil {
 		return err

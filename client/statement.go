@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"unicode/utf8"
 
@@ -20,16 +21,18 @@ func SQL(sql string, args ...any) Statement { return Statement{sql, args} }
 // A runner gives [DB], [Session] and [Tx] the same ways to run a statement.
 type runner struct {
 	run func(ctx context.Context, request []byte) (r *hrana.Reply, txid uint64, err error)
-	// unbegun says that the next statement must begin a transaction. It may be nil.
-	unbegun *bool
+	// lazy, if set, is the session of a transaction that begins with its first statement.
+	lazy *Session
 }
 
-func (r runner) mustBegin() bool { return r.unbegun != nil && *r.unbegun }
+func (r runner) mustBegin() bool { return r.lazy != nil && r.lazy.unbegun }
 
 // begin begins the transaction, and in the same round trip runs the statements if that succeeded.
 func (r runner) begin(ctx context.Context, wantRows bool, statements ...Statement) ([]Result, error) {
-	results, _, err := r.chain(ctx, append([]Statement{{SQL: "BEGIN IMMEDIATE"}}, statements...), wantRows)
-	*r.unbegun = len(results) == 0
+	results, failedAt, err := r.chain(ctx, append([]Statement{{SQL: "BEGIN IMMEDIATE"}}, statements...), wantRows)
+	if r.lazy.unbegun = len(results) == 0; r.lazy.unbegun && failedAt < 1 {
+		r.lazy.ended = cmp.Or(r.lazy.ended, err) // or the rest would commit without these
+	}
 	return results, err
 }
 
