@@ -63,11 +63,11 @@ func (b *Builder) reserve(n int) []byte {
 		*b.buf = append(*b.buf, fileFormat)
 	}
 	if used := len(*b.buf); cap(*b.buf)-used < n {
-		room := used // a file is usually small, or else one of many full ones
-		if used > wholeFile {
-			room = fileTarget - used
-		}
-		*b.buf = slices.Grow(*b.buf, room+n)
+		// Not append, which clears the new room in one go: a collection that begins meanwhile keeps
+		// every other goroutine stopped until that ends.
+		grown := make([]byte, used, min(2*used, fileTarget)+n)
+		copy(grown, *b.buf)
+		*b.buf = grown
 	}
 	return (*b.buf)[len(*b.buf):][:n]
 }
