@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/durable"
 	"paddock/internal/fault"
@@ -23,6 +24,9 @@ const (
 	// Recycled segments are kept ready up to minSpare, or a quarter of all. Segments are released in
 	// bursts, and one that is removed must soon be written anew.
 	minSpare = 8
+	// A new segment is filled in steps, with a rest after each unless it will soon be needed.
+	fillStep = 512 << 10
+	fillRest = 10 * time.Millisecond
 )
 
 func segmentOf(offset uint64) uint64 { return offset - offset%SegmentSize }
@@ -34,6 +38,7 @@ func firstEntry(offset uint64) uint64 { return segmentOf(offset) + headerSize }
 type segments struct {
 	dir      string
 	released atomic.Uint64
+	position atomic.Uint64 // of the latest write
 	closed   atomic.Bool
 	current  *os.File // the writer's own copy of files[writing]
 	work     chan struct{}
@@ -73,6 +78,7 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 	// Start past every existing name: a file whose first entry is damaged may hold sound ones further
 	// on, which new entries must not lead into.
 	s.writing = s.next
+	s.position.Store(s.next)
 	go s.maintain()
 	s.signal()
 	return s, firstEntry(s.writing), nil
@@ -139,6 +145,7 @@ func (s *segments) readAt(buf []byte, offset uint64) error {
 }
 
 func (s *segments) writeAndSync(data []byte, offset uint64) error {
+	s.position.Store(offset)
 	f, err := s.enter(segmentOf(offset))
 	if err != nil {
 		return err
@@ -216,7 +223,7 @@ func (s *segments) step() (more bool, err error) {
 	case ahead >= 2:
 		return false, nil
 	default:
-		if f, err = create(from); err != nil {
+		if f, err = s.create(from, next); err != nil {
 			return false, err
 		}
 	}
@@ -244,7 +251,8 @@ func whole(f *os.File) bool {
 	return errEnd == nil && err == nil && bytes.Equal(b, header())
 }
 
-func create(path string) (*os.File, error) {
+// create fills a file for the segment at start.
+func (s *segments) create(path string, start uint64) (*os.File, error) {
 	if err := fault.Disk(fault.Write); err != nil {
 		return nil, err
 	}
@@ -258,8 +266,10 @@ func create(path string) (*os.File, error) {
 	for at := 0; at < SegmentSize && err == nil; at += len(block) {
 		_, err = f.Write(block)
 		clear(block[:headerSize])
-		if (at+len(block))%(512<<10) == 0 && err == nil {
-			err = f.Sync()
+		if (at+len(block))%fillStep == 0 && err == nil {
+			if err = f.Sync(); s.position.Load()+SegmentSize/2 < start && !s.closed.Load() {
+				time.Sleep(fillRest)
+			}
 		}
 	}
 	if err != nil {
