@@ -3,10 +3,12 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"pgregory.net/rapid"
@@ -78,6 +80,35 @@ func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 	}
 	if _, err := d.packs.read(strays[3]); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the pack with no file: %v", err)
+	}
+}
+
+func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
+	d, data := open(t), storagetest.Bytes(smallFile+1)
+	var extents []extent
+	key := func(i int) string { return FileKey("t", fmt.Sprint("1-", i)) }
+	for i := range 20 {
+		must(t, d.PutSpare(key(i), data))
+		info, err := d.Stat(key(i))
+		must(t, err)
+		extents = append(extents, info.extent())
+	}
+	for i := 0; i < len(extents); i += 2 {
+		d.DeleteFile(key(i), 0)
+	}
+	for making := true; making; time.Sleep(time.Millisecond) {
+		d.packs.holes.mu.Lock()
+		making = len(d.packs.holes.waiting) > 0
+		d.packs.holes.mu.Unlock()
+	}
+	for i, e := range extents {
+		want := data
+		if i%2 == 0 && runtime.GOOS == "linux" {
+			want = make([]byte, len(data))
+		}
+		if got, err := d.packs.read(e); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("file %d has the wrong bytes in its place: %v", i, err)
+		}
 	}
 }
 

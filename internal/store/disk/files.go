@@ -216,7 +216,7 @@ func (d *Disk) replace(key string, old FileInfo, size int64, change func(*pebble
 	})
 	d.growth.Add(min(size, 1) - min(old.Size, 1))
 	if old.pack != 0 && d.Err() == nil {
-		d.packs.free(old.extent())
+		d.packs.freeSoon(old.extent())
 	}
 }
 

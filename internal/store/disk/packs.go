@@ -23,6 +23,8 @@ const (
 	packSlack = 1 << 20 // unused space in a pack that is not worth a search
 )
 
+var padding [packAlign]byte
+
 // An extent is where a large file is.
 type extent struct {
 	pack         uint64
@@ -34,7 +36,8 @@ func (e extent) end() int64 { return e.offset + (e.size+packAlign-1)/packAlign*p
 // packs holds large files end to end, which takes under half the CPU of a file and two fsyncs each.
 // Nothing in a pack ever moves: a deleted file leaves a hole, and the file system has the space back.
 type packs struct {
-	dir string
+	dir   string
+	holes holes
 
 	mu      sync.Mutex
 	last    extent         // the latest one given out; its pack is 0 if the next needs a new one
@@ -116,7 +119,12 @@ func (d *Disk) writeLarge(data []byte, spare bool, list func(extent)) (err error
 		return err
 	}
 	defer f.Close()
-	if _, err = f.WriteAt(data, e.offset); err == nil {
+	// Padded, or the next file's write would read this one's last block and write it again.
+	_, err = f.WriteAt(data, e.offset)
+	if err == nil {
+		_, err = f.WriteAt(padding[:e.end()-e.offset-e.size], e.offset+e.size)
+	}
+	if err == nil {
 		if err = errors.Join(fault.Disk(fault.Sync), f.Sync()); !errors.Is(err, syscall.ENOSPC) {
 			d.check(err)
 		}
