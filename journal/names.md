@@ -57,6 +57,7 @@ gives a new token its epoch, and the first fix is gone.
 | What happened | Why | Found by |
 |---|---|---|
 | 404 just after a create's 201, and a delete that answered 204 and deleted nothing | The request joined a look at storage that had begun before the create. It now looks twice | `paddock verify` |
+| A write that waited behind a restore ran on the old schema, and the migration then converted it again | Requests looked for migrations before they queued. They now look again in their turn | Reading |
 | `tenant delete x/../acme` deleted `acme`, and `tenant revoke ''` a tenant named `tokens` | The HTTP library decodes and cleans a path before anyone sees it | Trying odd names |
 | With `PADDOCK_URL` set, `--cluster DIR` acted on the other cluster | Variables filled in flags one by one | Reading |
 | Adding three `store` hosts to a plan gave the first group's names to the empty hosts | Marking any host unmarks the first three | Following the manual |

@@ -137,7 +137,9 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 			return err
 		}
 		_, err := a.Commit(ctx, w, nil)
-		a.t.migrated.Store(nil) // the content may be from before a migration
+		if len(a.t.host.plan.Load().Steps) > 0 {
+			a.t.migrated.Store(nil) // the content may be from before a migration
+		}
 		return err
 	})
 	if a.left = patience; err != nil {

@@ -2,7 +2,9 @@ package tenant
 
 import (
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/call"
@@ -49,6 +51,21 @@ func TestAMigrationIsTakenOnceWhereverTheTenantGoes(t *testing.T) {
 		}
 		f.expect(name, "SELECT group_concat(n) FROM t", "10")
 	}
+}
+
+func TestAWriteQueuedBehindARestoreWaitsForTheMigrations(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("cents", "UPDATE t SET n = n * 100"))
+	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE"))))).Baton
+	var queued sync.WaitGroup
+	queued.Go(func() { f.admin("a", call.Restore, `{"at_txid":1}`) })
+	time.Sleep(300 * time.Millisecond)
+	queued.Go(func() { f.expect("a", "INSERT INTO t VALUES (5)", "") })
+	time.Sleep(100 * time.Millisecond)
+	must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "ROLLBACK"))))
+	queued.Wait()
+	f.expect("a", "SELECT count(*) FROM t WHERE n != 5", "0") // if the insert came first after all, the restore undid it
 }
 
 func TestAFailedMigrationChangesNothingAndHoldsBackTheNext(t *testing.T) {

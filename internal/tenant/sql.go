@@ -17,7 +17,10 @@ import (
 	"paddock/internal/receipt"
 )
 
-var errNoReader = errors.New("nobody reads the cursor any more")
+var (
+	errNoReader   = errors.New("nobody reads the cursor any more")
+	errUnmigrated = errors.New("the tenant must take its migrations first")
+)
 
 func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, lease.TXID) error) (call.Answer, error) {
 	a.sql = engine.Request{
@@ -75,6 +78,9 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 	a.left = time.Until(a.deadline)
 	r, found, err := a.d.book.Find(ctx, a.Key, a.d.now())
 	if !found {
+		if err == nil && a.Op.SQL() && a.t.migrated.Load() == nil {
+			err = errUnmigrated // it has waited for its turn behind a restore, and will be sent again
+		}
 		return nil, 0, false, err
 	}
 	a.t.host.metrics.repeats.Inc()
