@@ -60,7 +60,7 @@ func (c *Config) divide() (budget, error) {
 	}
 	// Threads beyond a worker's share of the cores only wake each other, and are preempted holding work.
 	if cores := runtime.GOMAXPROCS(0); c.OnHost > 1 {
-		b.threads = min(cores, (cores+c.OnHost-1)/c.OnHost+1)
+		b.threads = min(cores, max(2, (cores+c.OnHost-1)/c.OnHost))
 	}
 	return b, nil
 }
