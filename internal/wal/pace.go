@@ -10,7 +10,7 @@ const (
 	// rateWindow is the time over which entries are counted, so that a burst doesn't pass for load.
 	rateWindow = 100 * time.Millisecond
 	// busyGap is the time from one fsync of a busy log to the next.
-	busyGap = 2 * time.Millisecond
+	busyGap = time.Millisecond
 )
 
 // A pacer spaces out the fsyncs of a busy log. Each one costs CPU in the kernel, then in a round of
