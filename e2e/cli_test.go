@@ -77,9 +77,11 @@ func operate(t devtest.Terminal, _ *devcluster.Cluster) {
 	t.Prints("database +50 GB", "tenant limits acme --database 50GB")
 	t.Prints("48h", "retention 48h")
 	t.Fails("unknown command", "tenant frobnicate")
+	t.Fails("unknown command", "migrate 0007.sql")
 	t.Fails("tenant move TENANT NODE", "tenant move acme")
 
-	t.Env = []string{"PADDOCK_URL=http://127.0.0.1:1"} // another cluster's
+	t.Env = []string{"PADDOCK_URL=http://127.0.0.1:1", "PADDOCK_MEMORY=1GB"} // another cluster's, and a worker's
+	t.Prints("memory +default", "tenant limits acme --cluster .paddock")
 	t.Prints("acme", "tenant show acme --cluster .paddock")
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"paddock/api"
 	"paddock/client"
@@ -27,12 +28,13 @@ type connection struct {
 	urls                      []string
 	token, tokenFile, dir, ca string
 	json                      bool
+	flags                     *pflag.FlagSet
 }
 
 // addConnectFlags gives cmd and its subcommands the flags of a connection.
 func addConnectFlags(cmd *cobra.Command) *connection {
-	c := &connection{}
 	flags := cmd.PersistentFlags()
+	c := &connection{flags: flags}
 	flags.StringSliceVar(&c.urls, "url", nil, "a worker's `URL`, or several with commas")
 	flags.StringVar(&c.token, "token", "", "the admin token")
 	flags.StringVar(&c.tokenFile, "token-file", "", "read the token from this `file`")
@@ -135,6 +137,8 @@ func (c *connection) command(cmd *cobra.Command, run action) *cobra.Command {
 		}
 		return nil
 	}
+	// Not its own flags: a worker's PADDOCK_MEMORY would set a tenant's limit, and its PADDOCK_NAME name a migration.
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return readEnvironment(c.flags) }
 	cmd.ValidArgsFunction = c.complete(names)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cluster, err := c.client()

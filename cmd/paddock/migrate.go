@@ -44,11 +44,10 @@ fails stays as it was and keeps serving, but takes no later migration until that
   paddock migrate status`,
 	}
 	m := migrator{addConnectFlags(cmd)}
-	cmd.AddCommand(m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(),
+	return group(cmd, m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(),
 		m.signal("pause", "Keep a migration, and all after it, from the tenants that haven't taken it"),
 		m.signal("resume", "Go on with a paused migration"),
 		m.signal("retry", "Have the tenants on which a migration failed try again"))
-	return cmd
 }
 
 func (m migrator) add() *cobra.Command {

@@ -24,7 +24,8 @@ func newRootCommand() *cobra.Command {
 		Short: "Host one SQLite database for each tenant",
 		Long: `Paddock hosts one SQLite database for each tenant, replicated, with one fenced writer each.
 
-Except for dev, flags can also come from the environment: --idle-after from PADDOCK_IDLE_AFTER.`,
+A node's flags, and those that choose a cluster, can also come from the environment:
+--idle-after from PADDOCK_IDLE_AFTER, and --url from PADDOCK_URL.`,
 		Example: `  paddock dev                       # a whole cluster on this machine
   paddock tenant create acme
   paddock shell acme "SELECT 1"`,
@@ -50,7 +51,7 @@ var rivals = map[string]string{
 // PADDOCK_URL set, a command with --cluster would otherwise act on the wrong cluster.
 func readEnvironment(flags *pflag.FlagSet) (err error) {
 	given := map[string]bool{}
-	flags.Visit(func(f *pflag.Flag) { given[f.Name] = true })
+	flags.VisitAll(func(f *pflag.Flag) { given[f.Name] = f.Changed })
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "PADDOCK_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
 		if value := os.Getenv(name); value != "" && !given[f.Name] && !given[rivals[f.Name]] {
