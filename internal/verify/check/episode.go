@@ -38,11 +38,13 @@ func checkEpisode(r *Report, ops []*history.Op) {
 	}
 	var operations []porcupine.Operation
 	audited := false
+	var events []event
 	for _, op := range ops {
-		for _, e := range eventsOf(op) {
-			audited = audited || e.Step == history.Audit
-			operations = append(operations, porcupine.Operation{Input: e, Call: int64(e.Start), Return: int64(e.deadline())})
-		}
+		events = append(events, eventsOf(op)...)
+	}
+	for _, e := range append(events, shownLimits(events)...) {
+		audited = audited || e.Step == history.Audit
+		operations = append(operations, porcupine.Operation{Input: e, Call: int64(e.Start), Return: int64(e.deadline())})
 	}
 	if !audited {
 		r.failf(Durable, "%s can't be read at the end of its episode", ops[0].Tenant)
@@ -106,6 +108,30 @@ func eventsOf(op *history.Op) (events []event) {
 		events = append(events, write)
 	}
 	return events
+}
+
+// showLimit is the step of the part of a Show that gives the limit.
+const showLimit history.Step = "show-limit"
+
+// shownLimits returns an event for each limit that a Show gave. That may be the limit of the last
+// checkpoint, which has every change that was answered, but perhaps none that is still unanswered.
+func shownLimits(events []event) (shown []event) {
+	for _, show := range events {
+		if show.Step != history.Show || !show.Succeeded() {
+			continue
+		}
+		firstOpen, lastAnswered := show.Start, time.Duration(0)
+		for _, e := range events {
+			if e.Step == history.Limit && e.deadline() >= show.Start {
+				firstOpen = min(firstOpen, e.Start)
+			} else if e.Step == history.Limit && e.Succeeded() {
+				lastAnswered = max(lastAnswered, e.Start)
+			}
+		}
+		show.Step, show.Start = showLimit, max(firstOpen, lastAnswered)
+		shown = append(shown, show)
+	}
+	return shown
 }
 
 // explain returns the first event that the longest of some partial orders can't take, and how that order ends.

@@ -225,6 +225,15 @@ var stories = map[history.Theme]map[string]func(s *story, wrong bool){
 			op.Oversized = wrong
 			s.audit(a)
 		},
+		"is shown as it was, after the change was answered": func(s *story, wrong bool) {
+			s.limit(5)
+			change := s.do(history.Limit)
+			change.Limit = 6
+			lasts(change, either(wrong, 1, 2))
+			s.show("first", 6)
+			s.show("first", 5)
+			s.audit()
+		},
 		"goes back": func(s *story, wrong bool) {
 			s.limit(5)
 			s.limit(6)

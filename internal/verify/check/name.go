@@ -115,5 +115,7 @@ func (n name) apply(e event) (name, bool) {
 	if n.id == "" {
 		n.id = e.TenantID
 	}
-	return n, (e.TenantID == "" || e.TenantID == n.id && (e.Step != history.Show || e.Limit == n.limit)) && (len(e.Saw) == 0 || e.Saw[0] == n.book)
+	rightID := e.TenantID == "" || e.TenantID == n.id
+	rightLimit := e.Step != showLimit || e.Limit == n.limit
+	return n, rightID && rightLimit && (len(e.Saw) == 0 || e.Saw[0] == n.book)
 }
