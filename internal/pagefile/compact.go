@@ -10,7 +10,7 @@ const (
 	smallFile = fileTarget / 4
 	maxSmall  = 8
 	// An image may keep half its live bytes as garbage, or garbageFloor if that is more.
-	garbageFloor = 512 << 10
+	garbageFloor = 256 << 10
 	// mostlyGarbage is the share of live bytes below which a file is cheap to empty.
 	mostlyGarbage = 1.0 / 3
 	// moveBudget bounds the bytes that one rewrite moves, and so the time that it takes.
