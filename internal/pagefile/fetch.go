@@ -28,7 +28,7 @@ var blockBuffers, fetchBuffers bufferPool
 type waitKey struct{}
 
 // WithWait returns a context under which a read or an upload calls notify(true) before each wait
-// for storage, and notify(false) afterwards, on the caller's goroutine.
+// for storage, and notify(false) afterwards, on the goroutine that waits.
 func WithWait(ctx context.Context, notify func(waiting bool)) context.Context {
 	return context.WithValue(ctx, waitKey{}, notify)
 }

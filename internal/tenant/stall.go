@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -15,7 +16,10 @@ type stallContext struct {
 	caller   context.Context
 	patience *time.Duration
 	derived  atomic.Pointer[cancellable]
-	timer    *time.Timer // runs while the SQL waits for storage
+
+	mu    sync.Mutex
+	waits int         // for storage; a search of the receipts has several at once
+	timer *time.Timer // runs while there are any
 }
 
 type cancellable struct {
@@ -48,8 +52,15 @@ func (s *stallContext) derive() *cancellable {
 // waiting gives each wait for storage the patience that was left when the SQL began.
 // Waits that end count as the SQL's own time, so a long scan or upload may take what it needs.
 func (s *stallContext) waiting(begins bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if begins {
+		s.waits++
+	} else {
+		s.waits--
+	}
 	switch {
-	case !begins:
+	case s.waits == 0:
 		s.timer.Stop()
 	case s.timer == nil:
 		c := s.derive()

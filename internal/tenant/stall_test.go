@@ -1,0 +1,22 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAWaitThatEndsDoesNotExcuseAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &stallContext{caller: t.Context(), patience: new(time.Second)}
+		defer s.end()
+		s.waiting(true)
+		s.waiting(true)
+		s.waiting(false)
+		if time.Sleep(2 * time.Second); !errors.Is(context.Cause(s), errStalled) {
+			t.Errorf("got %v", context.Cause(s))
+		}
+	})
+}
