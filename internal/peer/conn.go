@@ -12,6 +12,8 @@ const (
 	// Calls and replies wait while this much is queued, and messages are dropped beyond the limit.
 	queueWait  = 2 << 20
 	queueLimit = 32 << 20
+	// Unhurried messages wait for company only until they make this much.
+	maxHeld = 16 << 10
 )
 
 // A conn is one connection. It queues messages from the moment that its dial starts.
@@ -21,12 +23,13 @@ type conn struct {
 	opened  chan struct{} // closed once the handshake has succeeded
 	late    chan struct{} // closed if its dial takes long
 	closed  chan struct{}
-	wake    chan struct{} // tells the writer that the queue is no longer empty
+	wake    chan struct{} // tells the writer that the queue is due
 	live    liveness
 
 	mu       sync.Mutex
 	cause    error         // why it closed
 	queue    *[]byte       // whole frames, or nil
+	due      bool          // the writer has been told of them
 	room     chan struct{} // if anyone waits: closed when it is worth looking again
 	lastCall uint32
 	calls    map[uint32]*call    // ours, awaiting replies
@@ -111,14 +114,16 @@ func (c *conn) failCalls(cause error) {
 	}
 }
 
-func (c *conn) sendMessage(k Kind, parts [][]byte) bool {
+func (c *conn) sendMessage(k Kind, parts [][]byte, hurry bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cause != nil || c.queued() > queueLimit {
 		return false
 	}
 	c.live.awaiting.Store(true)
-	c.enqueue(header{typ: frameMessage, kind: k}, parts...)
+	if c.hold(header{typ: frameMessage, kind: k}, parts); hurry || c.queued() > maxHeld {
+		c.flush()
+	}
 	return true
 }
 
@@ -157,16 +162,27 @@ func (c *conn) queued() int {
 	return len(*c.queue)
 }
 
-// enqueue appends a frame to the queue. The caller holds mu.
+// enqueue appends a frame to the queue, and has it written. The caller holds mu.
 func (c *conn) enqueue(h header, parts ...[]byte) {
+	c.hold(h, parts)
+	c.flush()
+}
+
+func (c *conn) hold(h header, parts [][]byte) {
 	if c.cause != nil {
 		return
 	}
 	if c.queue == nil {
 		c.queue = newBuffer()
-		signal(c.wake)
 	}
 	*c.queue = appendFrame(*c.queue, h, parts)
+}
+
+func (c *conn) flush() {
+	if c.queue != nil && !c.due {
+		c.due = true
+		signal(c.wake)
+	}
 }
 
 func (c *conn) writeLoop() error {
@@ -197,7 +213,7 @@ func (c *conn) takeQueue() *[]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	batch := c.queue
-	c.queue = nil
+	c.queue, c.due = nil, false
 	c.live.wrote()
 	c.wakeWaiters()
 	return batch

@@ -118,6 +118,7 @@ func (t *Transport) watch() {
 
 func (c *conn) tick() {
 	c.mu.Lock()
+	c.flush()
 	next := c.live.tick(len(c.calls) > 0, len(c.requests) > 0)
 	switch next {
 	case sayAlive:

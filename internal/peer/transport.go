@@ -128,9 +128,17 @@ func (t *Transport) Close() error {
 
 // Send queues one message, made of the parts, and never blocks. False means that it was dropped.
 // Messages of one kind to one peer arrive in order, but a broken connection loses some.
-func (t *Transport) Send(to string, k Kind, parts ...[]byte) bool {
+func (t *Transport) Send(to string, k Kind, parts ...[]byte) bool { return t.send(to, k, parts, true) }
+
+// SendUnhurried is like [Transport.Send], but the message waits up to 200 ms to share a packet with
+// whatever else goes to that peer.
+func (t *Transport) SendUnhurried(to string, k Kind, parts ...[]byte) bool {
+	return t.send(to, k, parts, false)
+}
+
+func (t *Transport) send(to string, k Kind, parts [][]byte, hurry bool) bool {
 	c, err := t.link(to, k.lane()).connection()
-	if err != nil || totalSize(parts) > MaxMessage || !c.sendMessage(k, parts) {
+	if err != nil || totalSize(parts) > MaxMessage || !c.sendMessage(k, parts, hurry) {
 		t.metrics.dropped.Inc()
 		return false
 	}

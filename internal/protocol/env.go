@@ -19,7 +19,8 @@ type Env struct {
 
 // Network carries messages, which may be lost, delayed or repeated.
 type Network interface {
-	// Send reports false if it knows that the message was dropped. It doesn't keep m's slices.
+	// Send reports false if it knows that the message was dropped. It doesn't keep m's slices. It may
+	// hold an unhurried message back for a moment, but not past the next hurried one to that worker.
 	Send(to string, m Message) bool
 	// Beat sends a heartbeat, which must not queue behind messages.
 	Beat(to string, h Heartbeat)
@@ -41,6 +42,8 @@ func (r Ref) End() Offset { return r.Offset + Offset(r.Size) }
 type Disk interface {
 	// Write appends one entry, made of header and then payload.
 	Write(header, payload []byte) Ref
+	// Sync starts to put all that was written on disk.
+	Sync()
 	// Read returns an entry. If it can't, the process must end: an intact replica never forgets.
 	Read(Ref) []byte
 	// Release says that no entry before the offset is needed any more.

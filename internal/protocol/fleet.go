@@ -10,8 +10,8 @@ import (
 )
 
 // maxBuddies is how many workers one worker takes its standbys from. That spreads its failover over
-// many, and still bounds its connections.
-const maxBuddies = 16
+// several, and keeps its heartbeats few and each connection busy enough for messages to share packets.
+const maxBuddies = 8
 
 // A Worker is one member of the fleet, as the coordinator last described it.
 type Worker struct {

@@ -42,6 +42,7 @@ type peer struct {
 	refused bool
 	down    bool
 	downAt  time.Duration
+	late    bool // as a first standby, it has kept an answer waiting, and has stored nothing since
 
 	watchedAt, watchingAt time.Duration // when we last cared about it, and it about us
 }

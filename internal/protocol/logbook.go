@@ -51,6 +51,12 @@ func (l *logbook) begin(kind byte, r *replica) []byte {
 }
 
 func (l *logbook) write(header, payload []byte) Ref {
+	defer l.disk.Sync()
+	return l.writeUnhurried(header, payload)
+}
+
+// writeUnhurried leaves the entry for the fsync that the next write or tick asks for.
+func (l *logbook) writeUnhurried(header, payload []byte) Ref {
 	ref := l.disk.Write(header, payload)
 	l.header, l.end = header, ref.End()
 	return ref
@@ -73,8 +79,11 @@ func (l *logbook) erase(r *replica) { l.write(l.begin(eraseEntry, r), nil) }
 
 // take adds the next record to a replica.
 func (l *logbook) take(r *replica, payload []byte) {
+	if !r.unhurried {
+		defer l.disk.Sync()
+	}
 	before := r.end()
-	ref := l.write(appendPos(l.begin(recordEntry, r), before), payload)
+	ref := l.writeUnhurried(appendPos(l.begin(recordEntry, r), before), payload)
 	rec := record{ref, next(before, payload).Sum}
 	r.records = append(r.records, rec)
 	r.count(rec)

@@ -56,6 +56,7 @@ const (
 type Message struct {
 	Kind      Kind
 	OK        bool
+	Unhurried bool // nothing waits for it, so it, its fsync and its answer may each wait for company
 	Tenant    string
 	Lease     lease.Number
 	To, From  lease.ReplicaID
@@ -67,7 +68,7 @@ type Message struct {
 
 // Append encodes the message onto b.
 func (m *Message) Append(b []byte) []byte {
-	b = wire.Bool(append(b, byte(m.Kind)), m.OK)
+	b = wire.Bool(wire.Bool(append(b, byte(m.Kind)), m.OK), m.Unhurried)
 	b = wire.Uint(wire.Bytes(b, m.Tenant), m.Lease)
 	b = wire.Fixed(wire.Fixed(b, m.To), m.From)
 	b = wire.Uint(appendPos(appendPos(b, m.Base), m.End), m.Round)
@@ -86,7 +87,7 @@ func (m *Message) Append(b []byte) []byte {
 func (m *Message) Decode(b []byte) error {
 	r := wire.NewReader(b)
 	*m = Message{
-		Kind: Kind(r.Byte()), OK: r.Bool(), Tenant: r.Text(), Lease: lease.Number(r.Uint()),
+		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Tenant: r.Text(), Lease: lease.Number(r.Uint()),
 		To: lease.ReplicaID(r.Fixed()), From: lease.ReplicaID(r.Fixed()),
 		Base: readPos(r), End: readPos(r), Round: r.Uint(), Records: m.Records[:0],
 	}

@@ -30,6 +30,7 @@ type Node struct {
 	tenants  map[string]*tenant
 	replicas []*replica // in an order that depends only on the inputs, unlike the maps
 	byID     map[lease.ReplicaID]*replica
+	relying  []*Tenure // those that have had an answer waiting since the last tick
 
 	log      logbook
 	health   detector
@@ -205,10 +206,13 @@ func (n *Node) SetFleet(workers []Worker, removed []string) {
 
 // Tick moves the node's clock, which must be monotonic, and does whatever has become due.
 func (n *Node) Tick(now time.Duration) {
+	lastTick := n.now
 	n.now = now
+	n.env.Disk.Sync()
 	if n.health.tick(now, n.log.working(now)) {
 		n.hurryReview()
 	}
+	n.rouseSpares(lastTick)
 	n.review()
 	n.tickTakeovers()
 }
@@ -228,13 +232,14 @@ type Status struct {
 	StandingBy  int   // tenants that it holds a replica of, but doesn't write
 	Repairing   int   // tenants whose standbys or writer must still be replaced
 	Unprotected int   // tenants that it writes with no standby, so that each commit goes to storage
+	Peers       int   // workers that it exchanges heartbeats with
 	LogBytes    int64 // from the oldest entry still needed to the log's end
 	LogLimit    int64
 }
 
 // Status counts what the node holds. Its cost grows with the number of replicas.
 func (n *Node) Status() Status {
-	s := Status{LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit}
+	s := Status{Peers: len(n.health.peers), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit}
 	for _, r := range n.replicas {
 		switch t := r.tenure; {
 		case t != nil:

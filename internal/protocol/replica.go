@@ -53,6 +53,7 @@ type link struct {
 	closedAt    time.Duration // when the replica stopped being open
 	orphaned    bool          // the writer has said that it doesn't
 	orphanedAt  time.Duration
+	unhurried   bool // so was every record that awaits its acknowledgement
 	gapReported bool // the writer has been told what is missing
 }
 

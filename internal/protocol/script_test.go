@@ -38,6 +38,7 @@ type scripted struct {
 	noSync     bool
 	entries    [][]byte
 	synced     int
+	hurried    []string // the receivers of its messages that weren't unhurried
 	counts     map[Event]int
 	tenure     *Tenure
 	endangered bool
@@ -140,6 +141,9 @@ func (w *scripted) later(run func()) { w.script.queue = append(w.script.queue, a
 
 func (w *scripted) Send(to string, m Message) bool {
 	b := m.Append(nil)
+	if !m.Unhurried {
+		w.hurried = append(w.hurried, to)
+	}
 	if peer := w.script.workers[to]; peer != nil {
 		peer.later(func() {
 			var m Message
@@ -154,13 +158,16 @@ func (w *scripted) Send(to string, m Message) bool {
 
 func (w *scripted) Write(header, payload []byte) Ref {
 	w.entries = append(w.entries, slices.Concat(header, payload))
+	return Ref{Offset(len(w.entries) - 1), 1}
+}
+
+func (w *scripted) Sync() {
 	w.later(func() {
 		if !w.noSync {
 			w.synced = len(w.entries)
 			w.Synced(Offset(w.synced))
 		}
 	})
-	return Ref{Offset(len(w.entries) - 1), 1}
 }
 
 func (w *scripted) Read(ref Ref) []byte                   { return w.entries[ref.Offset] }

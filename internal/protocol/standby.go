@@ -48,8 +48,14 @@ func (n *Node) onAttach(from string, m *Message) {
 
 func (n *Node) onAppend(from string, m *Message) {
 	r := n.admit(from, m)
+	if r == nil {
+		return
+	}
+	if r.unhurried && !m.Unhurried {
+		n.env.Disk.Sync()
+	}
+	r.unhurried = m.Unhurried && (r.unhurried || r.synced == r.last())
 	switch {
-	case r == nil:
 	case m.Base.TXID > r.last():
 		if !r.gapReported || len(m.Records) == 0 {
 			r.gapReported = true
@@ -69,12 +75,12 @@ func (n *Node) onAppend(from string, m *Message) {
 }
 
 func (n *Node) ack(r *replica, ok bool) {
-	n.send(r.writer, Message{Kind: Ack, OK: ok, To: r.writerID, From: r.id, Base: r.at(r.synced), End: r.end()})
+	n.send(r.writer, Message{Kind: Ack, OK: ok, Unhurried: ok && r.unhurried, To: r.writerID, From: r.id, Base: r.at(r.synced), End: r.end()})
 }
 
 func (n *Node) onConfirm(from string, m *Message) {
 	if r := n.admit(from, m); r != nil {
-		n.send(from, Message{Kind: Confirmed, To: m.From, From: r.id, Round: m.Round})
+		n.send(from, Message{Kind: Confirmed, Unhurried: m.Unhurried, To: m.From, From: r.id, Round: m.Round})
 	}
 }
 

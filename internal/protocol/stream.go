@@ -12,12 +12,15 @@ import (
 // keeps up. Once it lags they are read back from the log, one batch for each acknowledgement.
 type stream struct {
 	node        string
+	peer        *peer           // as of the last review; nil before the first
 	prior       lease.ReplicaID // its replica under the lease before, if any
 	replica     lease.ReplicaID // 0 until it has attached
 	sent, acked lease.TXID
 	askedAt     time.Duration // when it was first asked to attach
 	heardAt     time.Duration
-	lost        bool // it has refused this writer
+	busyAt      time.Duration // when it was last sent a record while it owed no acknowledgement
+	unhurried   bool          // it has been sent an unhurried message since the last probe
+	lost        bool          // it has refused this writer
 }
 
 func (t *Tenure) standby(node string) *stream {
@@ -29,11 +32,15 @@ func (t *Tenure) standby(node string) *stream {
 
 func (t *Tenure) tell(s *stream, m Message) bool {
 	m.Lease, m.To, m.From = t.own.lease, s.replica, t.own.id
+	s.unhurried = s.unhurried || m.Unhurried
 	return t.node.send(s.node, m)
 }
 
-func (t *Tenure) ship(s *stream, records [][]byte) {
-	if t.tell(s, Message{Kind: Append, Base: t.own.at(s.sent), Records: records}) {
+func (t *Tenure) ship(s *stream, records [][]byte, unhurried bool) {
+	if s.acked == s.sent {
+		s.busyAt = t.node.now
+	}
+	if t.tell(s, Message{Kind: Append, Unhurried: unhurried, Base: t.own.at(s.sent), Records: records}) {
 		s.sent += lease.TXID(len(records))
 	}
 }
@@ -45,7 +52,7 @@ func (t *Tenure) catchUp(s *stream) {
 		s.sent = t.own.base.TXID
 	}
 	if s.sent < t.own.last() {
-		t.ship(s, t.node.log.batch(t.own, s.sent))
+		t.ship(s, t.node.log.batch(t.own, s.sent), false)
 	}
 }
 
@@ -81,6 +88,9 @@ func (t *Tenure) onAck(s *stream, m *Message) {
 		t.lose(s) // it has stored something other than what we appended
 		return
 	}
+	if s.peer != nil && m.Base.TXID > s.acked {
+		s.peer.late = false
+	}
 	s.acked, s.heardAt = max(s.acked, m.Base.TXID), t.node.now
 	s.sent = max(s.sent, s.acked)
 	if !m.OK {
@@ -98,11 +108,18 @@ func (t *Tenure) lose(s *stream) {
 
 // reviewStream asks how far a standby is, if it is behind, has restarted or has long been quiet.
 func (t *Tenure) reviewStream(s *stream) {
-	peer, quiet := t.node.health.watch(s.node), t.node.now-s.heardAt
-	behind := s.acked < t.own.last() && quiet >= reviewInterval/2
-	if s.replica != 0 && !s.lost && !peer.down && (behind || peer.startedAt > s.heardAt || quiet > quietLink) {
-		t.tell(s, Message{Kind: Append, Base: t.own.at(max(s.sent, t.own.base.TXID))})
+	s.peer = t.node.health.watch(s.node)
+	quiet := t.node.now - s.heardAt
+	behind := s.acked < t.own.last() && t.node.now-max(s.heardAt, s.busyAt) >= reviewInterval/2
+	if s.replica != 0 && !s.lost && !s.peer.down && (behind || s.peer.startedAt > s.heardAt || quiet > quietLink) {
+		t.probe(s)
 	}
+}
+
+// probe asks how far a standby is. That also hurries all that it was sent before.
+func (t *Tenure) probe(s *stream) {
+	s.unhurried = false
+	t.tell(s, Message{Kind: Append, Base: t.own.at(max(s.sent, t.own.base.TXID))})
 }
 
 // fit says whether a standby can stay one.

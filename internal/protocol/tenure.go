@@ -34,6 +34,7 @@ type Tenure struct {
 	committed  lease.TXID // meaningless until served
 	waiters    []waiter
 	stuckAt    time.Duration // when the waiters last moved
+	relying    bool          // it is in Node.relying
 
 	asked, confirmed uint64 // rounds of confirmation (C5)
 	askingStorage    bool
@@ -91,7 +92,7 @@ func (t *Tenure) Append(txid lease.TXID, payload []byte) error {
 	records := [][]byte{payload}
 	for _, s := range t.standbys {
 		if s.replica != 0 && s.sent == before.TXID {
-			t.ship(s, records)
+			t.ship(s, records, t.spare(s))
 		}
 	}
 	if len(t.standbys) == 0 {
@@ -128,6 +129,7 @@ func (t *Tenure) Await(txid lease.TXID, confirm bool, done func(error)) {
 		t.stuckAt = t.node.now
 	}
 	t.waiters = append(t.waiters, w)
+	t.rely()
 }
 
 func (t *Tenure) satisfied(w waiter) bool {
@@ -168,7 +170,7 @@ func (t *Tenure) askConfirmation() {
 		return
 	}
 	for _, s := range t.standbys {
-		t.tell(s, Message{Kind: Confirm, Round: t.asked})
+		t.tell(s, Message{Kind: Confirm, Unhurried: t.spare(s), Round: t.asked})
 	}
 	if len(t.standbys) > 0 || t.askingStorage {
 		return

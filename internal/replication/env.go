@@ -20,6 +20,9 @@ type network struct {
 
 func (n *network) Send(to string, m protocol.Message) bool {
 	n.buf = m.Append(n.buf[:0])
+	if m.Unhurried {
+		return n.peers.SendUnhurried(to, peer.Replication, n.buf)
+	}
 	return n.peers.Send(to, peer.Replication, n.buf)
 }
 
@@ -37,6 +40,8 @@ func ref(offset uint64, contentSize int) protocol.Ref {
 func (d disk) Write(header, payload []byte) protocol.Ref {
 	return ref(d.log.Append(header, payload), len(header)+len(payload))
 }
+
+func (d disk) Sync() { d.log.Sync() }
 
 func (d disk) Read(ref protocol.Ref) []byte {
 	entry, err := d.log.Read(uint64(ref.Offset), make([]byte, ref.Size))

@@ -53,6 +53,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	gauge("paddock_leases_standing_by", "Tenants that this worker stands by for.", int64(s.StandingBy))
 	gauge("paddock_leases_repairing", "Tenants whose writer or standbys must still be replaced.", int64(s.Repairing))
 	gauge("paddock_leases_unprotected", "Tenants written with no standby, whose every commit goes to storage.", int64(s.Unprotected))
+	gauge("paddock_heartbeat_peers", "Workers that this one exchanges heartbeats with.", int64(s.Peers))
 	gauge("paddock_log_bytes", "Bytes of the log that no checkpoint has made unnecessary.", s.LogBytes)
 	gauge("paddock_log_limit_bytes", "The size near which the log refuses writes.", s.LogLimit)
 }

@@ -13,6 +13,7 @@ type disk struct {
 	entries     []entry // by offset
 	old         []entry // an earlier state
 	synced, end protocol.Offset
+	due         protocol.Offset // how far it has been asked to sync
 	syncing     bool
 }
 
@@ -30,12 +31,16 @@ func (d *disk) Write(header, payload []byte) protocol.Ref {
 	data := slices.Concat(header, payload)
 	ref := protocol.Ref{Offset: d.end, Size: uint32(len(data))}
 	d.entries, d.end = append(d.entries, entry{ref, data}), ref.End()
-	d.sync()
 	return ref
 }
 
+func (d *disk) Sync() {
+	d.due = d.end
+	d.sync()
+}
+
 func (d *disk) sync() {
-	if d.syncing || d.synced == d.end {
+	if d.syncing || d.synced >= d.due {
 		return
 	}
 	d.syncing = true
@@ -87,6 +92,6 @@ func (d *disk) recover() *protocol.Recovery {
 		}
 		d.end = e.ref.End()
 	}
-	d.synced, d.syncing = d.end, false
+	d.synced, d.due, d.syncing = d.end, d.end, false
 	return &found
 }

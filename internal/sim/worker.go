@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"paddock/internal/protocol"
 )
@@ -18,6 +19,7 @@ type worker struct {
 	node     *protocol.Node
 	disk     disk
 	waiting  map[string][]func(*ledger, error) // for Answer
+	held     map[string][]func()               // unhurried messages, by receiver
 }
 
 func newWorker(w *world, i int) *worker {
@@ -37,6 +39,7 @@ func (k *worker) boot() {
 	w := k.world
 	k.begin()
 	k.waiting = map[string][]func(*ledger, error){}
+	k.held = map[string][]func(){}
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
@@ -60,14 +63,27 @@ func (k *worker) Send(to string, m protocol.Message) bool {
 	if w.trace != nil {
 		w.logf("%s > %s %+v", k.name, to, m)
 	}
-	w.send(k.name, to, b, func() {
+	receive := func() {
 		var m protocol.Message
 		if err := m.Decode(b); err != nil {
 			w.fail("%s: %v", to, err)
 		}
 		peer.node.Receive(k.name, &m)
-	})
+	}
+	k.held[to] = append(k.held[to], func() { w.send(k.name, to, b, receive) })
+	if m.Unhurried {
+		k.after(w.upTo(200*time.Millisecond), func() { k.flush(to) })
+	} else {
+		k.flush(to)
+	}
 	return true
+}
+
+func (k *worker) flush(to string) {
+	for _, send := range k.held[to] {
+		send()
+	}
+	delete(k.held, to)
 }
 
 func (k *worker) Beat(to string, h protocol.Heartbeat) {

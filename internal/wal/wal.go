@@ -55,6 +55,7 @@ type Log struct {
 	end     uint64   // the offset of the next entry
 	pending []*chunk // entries that may not be in the files yet, in order
 	sealed  int      // how many of those the flusher has taken
+	due     bool     // the flusher has been asked to take the rest
 	free    []*chunk
 	closed  bool
 }
@@ -84,8 +85,8 @@ func (l *Log) End() uint64 {
 	return l.end
 }
 
-// Append adds one entry, made of header and then payload, and returns its offset. It never waits
-// for the disk, so the caller must bound how much is unsynced.
+// Append adds one entry, made of header and then payload, and returns its offset. The entry stays in
+// memory until the next [Log.Sync], and the caller must bound how much is unsynced.
 func (l *Log) Append(header, payload []byte) (offset uint64) {
 	size := uint64(Overhead + len(header) + len(payload))
 	l.mu.Lock()
@@ -117,8 +118,17 @@ func (l *Log) chunkAt(offset uint64) *chunk {
 	}
 	c.offset, c.data = offset, c.data[:0]
 	l.pending = append(l.pending, c)
-	l.signal()
 	return c
+}
+
+// Sync starts to put all entries so far on disk, and doesn't wait.
+func (l *Log) Sync() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.due && len(l.pending) > l.sealed {
+		l.due = true
+		l.signal()
+	}
 }
 
 func (l *Log) signal() {
@@ -178,7 +188,7 @@ func (l *Log) flush() {
 		runtime.Gosched() // so that whoever is runnable joins the batch
 		time.Sleep(pace.delay(time.Now(), l.entries.Load()))
 		l.mu.Lock()
-		l.sealed = len(l.pending)
+		l.sealed, l.due = len(l.pending), false
 		batch, end, closed := l.pending[:l.sealed:l.sealed], l.end, l.closed
 		l.mu.Unlock()
 

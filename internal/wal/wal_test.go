@@ -49,6 +49,7 @@ func (l *testLog) add(r *rand.Rand, count, maxSize int) (added []stored) {
 	for range count {
 		content := bytes.Repeat([]byte{byte(r.Uint32())}, 1+r.IntN(maxSize))
 		added = append(added, stored{l.Append(content[:1], content[1:]), content})
+		l.Sync()
 	}
 	return added
 }
@@ -152,6 +153,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	l := openLog(t, dir)
 	l.Append([]byte("entry"), nil)
+	l.Sync()
 	l.mustClose()
 	overwrite(t, dir, uint64(len(magic)), []byte{format + 1, ^byte(format + 1)})
 	if _, err := Open(Config{Dir: dir}, nil); !errors.Is(err, wire.ErrVersion) {
