@@ -37,7 +37,9 @@ type Config struct {
 	// the tenant here or waits for whoever is doing so.
 	Locate func(ctx context.Context, tenant string) (lease.Route, error)
 	// Member, if set, returns the route of a tenant that this worker writes or stands by for, or else none.
-	Member  func(tenant string) lease.Route
+	Member func(tenant string) lease.Route
+	// Domain returns a worker's failure domain.
+	Domain  func(node string) string
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s
 	Metrics prometheus.Registerer
 }
@@ -45,16 +47,17 @@ type Config struct {
 // A Router is a [call.Server] for every tenant of the cluster. It is safe for concurrent use.
 type Router struct {
 	Config
-	self    string
-	homes   atomic.Pointer[homes]
-	routes  *hint.Cache[string, lease.Route]
-	minter  *receipt.Minter
-	prober  prober
-	watches sync.Pool
-	guests  sync.Pool
-	held    atomic.Int64
+	self     string
+	homes    atomic.Pointer[homes]
+	routes   *hint.Cache[string, lease.Route]
+	minter   *receipt.Minter
+	prober   prober
+	throttle throttle
+	watches  sync.Pool
+	guests   sync.Pool
+	held     atomic.Int64
 
-	forwards, relays, resends prometheus.Counter
+	forwards, relays, resends, throttled prometheus.Counter
 }
 
 // New returns a router with no homes.
@@ -66,15 +69,17 @@ func New(cfg Config) *Router {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	r := &Router{
-		Config:   cfg,
-		self:     cfg.Peers.Name(),
-		routes:   hint.New[string, lease.Route](maxRoutes),
-		minter:   receipt.NewMinter(),
-		prober:   prober{peers: cfg.Peers, latest: map[string]*probe{}},
-		forwards: counter("paddock_router_forwards_total", "Attempts sent to another worker."),
-		relays:   counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
-		resends:  counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
+		Config:    cfg,
+		self:      cfg.Peers.Name(),
+		routes:    hint.New[string, lease.Route](maxRoutes),
+		minter:    receipt.NewMinter(),
+		throttle:  throttle{missed: map[string]time.Time{}},
+		forwards:  counter("paddock_router_forwards_total", "Attempts sent to another worker."),
+		relays:    counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
+		resends:   counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
+		throttled: counter("paddock_router_throttled_total", "Requests refused because the network between workers was congested."),
 	}
+	r.prober = prober{ping: r.ping, missed: func(node string) { r.throttle.noteMissed(r.Domain(node)) }, latest: map[string]*probe{}}
 	r.SetHomes(nil)
 	held := func() float64 { return float64(r.held.Load()) }
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

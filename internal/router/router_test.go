@@ -96,14 +96,16 @@ func TestSilentHomeIsPassedOver(t *testing.T) {
 	f := newFleet(t, onB, 0)
 	a := f.routers["a"]
 	a.SetHomes([]string{"c"})
-	a.prober.missed.Store("c", time.Now().Add(time.Hour))
+	past, cancel := context.WithCancel(t.Context())
+	cancel()
+	a.prober.latest["c"] = &probe{verdict: past}
 	if visits := f.expect(t, "b"); slices.ContainsFunc(visits, func(v visit) bool { return v.node == "c" }) {
 		t.Fatalf("the request visited %v", visits)
 	}
 	if f.pause("d"); a.prober.answers("d") {
 		t.Fatal("a paused worker answered")
 	}
-	if _, missed := a.prober.missed.Load("d"); !missed {
+	if !a.prober.silent("d") {
 		t.Fatal("an unanswered probe was forgotten")
 	}
 }

@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +14,7 @@ import (
 
 const (
 	watchEvery = 100 * time.Millisecond // how often a slow attempt's worker is looked at
-	probeWait  = 120 * time.Millisecond // how long a healthy worker may take to answer a probe
 	locateWait = time.Second
-	silentFor  = time.Second // how long a probe that went unanswered counts against a home
 )
 
 // attempt sends the request to one worker. It waits for as long as that worker is alive, since a
@@ -33,6 +30,7 @@ func (r *Router) attempt(ctx context.Context, node string, m mode, req *call.Req
 	answer, err := r.forward(w.ctx, node, m, req, route)
 	if w.timer.Stop() && answer.Rest == nil {
 		r.watches.Put(w)
+		r.throttle.notePrompt()
 		return answer, err
 	}
 	if w.outcome.CompareAndSwap(nil, &w.route) {
@@ -77,6 +75,7 @@ func (r *Router) newWatch() *watch {
 
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
+	w.throttle.noteSlow()
 	for w.outcome.Load() == nil {
 		if !w.prober.answers(w.node) {
 			route := w.successor(w.ctx)
@@ -90,6 +89,9 @@ func (w *watch) run() {
 
 // successor returns the route of the silent worker's successor, if it has one.
 func (w *watch) successor(ctx context.Context) lease.Route {
+	if w.throttle.congested() {
+		return lease.Route{}
+	}
 	others := w.fallbacks(w.tenant, w.route)
 	asked := others[slices.IndexFunc(others, func(node string) bool {
 		return node == w.self || node != w.node && w.reachable(node) && w.prober.answers(node)
@@ -111,48 +113,8 @@ func (r *Router) locate(ctx context.Context, node, tenant string) (lease.Route, 
 	return answer.Route, err
 }
 
-// A prober tells a slow request from a silent worker. All the requests that wait for a worker share
-// one probe.
-type prober struct {
-	peers  *peer.Transport
-	mu     sync.Mutex
-	latest map[string]*probe
-	missed sync.Map // by worker: the time.Time of its last verdict, if that was bad
-}
-
-// silent says, without waiting, whether a worker has just failed to answer.
-func (p *prober) silent(node string) bool {
-	at, ok := p.missed.Load(node)
-	return ok && time.Since(at.(time.Time)) < silentFor
-}
-
-type probe struct {
-	sent    time.Time
-	verdict chan struct{} // closed once it is answered or late
-	ok      bool          // set before verdict is closed
-}
-
-func (p *prober) answers(node string) bool {
-	p.mu.Lock()
-	latest := p.latest[node]
-	if latest == nil || time.Since(latest.sent) > 2*probeWait {
-		latest = &probe{sent: time.Now(), verdict: make(chan struct{})}
-		p.latest[node] = latest
-		go p.send(latest, node)
-	}
-	p.mu.Unlock()
-	<-latest.verdict
-	return latest.ok
-}
-
-func (p *prober) send(probe *probe, node string) {
-	ctx, cancel := context.WithTimeout(context.Background(), probeWait)
-	defer cancel()
-	_, err := p.peers.Call(ctx, node, peer.Forward, []byte{byte(ping)})
-	if probe.ok = err == nil; probe.ok {
-		p.missed.Delete(node)
-	} else {
-		p.missed.Store(node, time.Now())
-	}
-	close(probe.verdict)
+// ping ends when the worker answers, or when the transport gives up on it.
+func (r *Router) ping(node string) (answered bool) {
+	_, err := r.Peers.Call(context.Background(), node, peer.Forward, []byte{byte(ping)})
+	return err == nil
 }

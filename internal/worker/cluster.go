@@ -85,6 +85,11 @@ func (w *worker) urlOf(node string) string {
 	return m.URL
 }
 
+func (w *worker) domainOf(node string) string {
+	m, _ := w.node.View().Member(node)
+	return m.Domain
+}
+
 func (w *worker) ready() error {
 	select {
 	case <-w.node.Ready():

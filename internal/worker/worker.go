@@ -158,7 +158,8 @@ func (w *worker) startTenants(context.Context) (err error) {
 	w.closers = append(w.closers, func() error { w.host.Close(); return w.replicator.Close() })
 
 	w.router = router.New(router.Config{
-		Peers: w.node.Peers(), Local: w.host, Locate: w.locate, Member: w.replicator.Route, Metrics: w.Node.Metrics,
+		Peers: w.node.Peers(), Local: w.host, Locate: w.locate, Member: w.replicator.Route, Domain: w.domainOf,
+		Metrics: w.Node.Metrics,
 	})
 	w.followCluster()
 
