@@ -87,7 +87,7 @@ func (c Config) candidates(ctx context.Context) (workers []Worker) {
 	loads, _ := c.Node.Loads(ctx) // fails only when ctx has ended
 	for _, m := range c.Node.View().Members {
 		if load, ok := loads[m.Name]; ok && eligible(m) && load.Unprotected == 0 {
-			workers = append(workers, Worker{m.Name, load})
+			workers = append(workers, Worker{m.Name, m.Domain, load})
 		}
 	}
 	return workers

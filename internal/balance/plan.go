@@ -25,11 +25,13 @@ const (
 	// A move of load closes at most this much of the gap between two workers. Above a half it lets one
 	// of two equal tenants go, and below one it always leaves the two closer than they were.
 	maxGapShare = 0.6
+	// An order meant for one hot tenant allows for its rate having risen by this much.
+	hotSlack = 1.1
 )
 
 // A Worker is one candidate for giving or taking tenants.
 type Worker struct {
-	Name string
+	Name, Domain string
 	cluster.Load
 }
 
@@ -90,6 +92,7 @@ var rules = []rule{
 
 func propose(workers []Worker) (orders []Order) {
 	shares := fairShares(workers)
+	orders = spreadHot(shares)
 	for _, rule := range rules {
 		orders = append(orders, rule.apply(shares)...)
 	}
@@ -126,6 +129,40 @@ func fairShares(workers []Worker) (shares []*share) {
 	return shares
 }
 
+// hot says whether one tenant alone takes the worker well past its fair share.
+func (s *share) hot() bool {
+	return len(s.Hottest) > 0 && s.Hottest[0].CommitsPerS > max(tolerance*s.fairCommits, s.fairCommits+minCommits)
+}
+
+// spreadHot parts hot tenants whose workers share a failure domain. That is usually one machine, whose
+// network they would fill, and no rule about single workers can see it.
+func spreadHot(shares []*share) (orders []Order) {
+	hot := map[string]int{} // by domain
+	var calm []*share
+	for _, s := range shares {
+		if s.hot() {
+			hot[s.Domain]++
+		} else if s.use() <= busy {
+			calm = append(calm, s)
+		}
+	}
+	for _, from := range shares {
+		if !from.hot() || len(calm) == 0 {
+			continue
+		}
+		to := slices.MinFunc(calm, func(a, b *share) int { return cmp.Compare(hot[a.Domain], hot[b.Domain]) })
+		if hot[from.Domain] < hot[to.Domain]+2 {
+			continue
+		}
+		hot[from.Domain]--
+		hot[to.Domain]++
+		from.giving, to.CommitsPerS = true, to.CommitsPerS+from.Hottest[0].CommitsPerS
+		calm = slices.DeleteFunc(calm, func(s *share) bool { return s == to })
+		orders = append(orders, Order{From: from.Name, To: to.Name, CommitsPerS: hotSlack * from.Hottest[0].CommitsPerS})
+	}
+	return orders
+}
+
 // relieveCPU sheds the part of a strained worker's work that would level the two.
 func relieveCPU(from, to *share) Order {
 	if from.use() < strained || from.OpenTenants < 2 {
@@ -156,7 +193,7 @@ func evenCommits(from, to *share) Order {
 	// A hot tenant can't be split, so it may take its new worker past the fair share.
 	for _, hot := range from.Hottest {
 		if smallest <= hot.CommitsPerS && hot.CommitsPerS <= limit {
-			amount = max(amount, 1.1*hot.CommitsPerS)
+			amount = max(amount, hotSlack*hot.CommitsPerS)
 		}
 	}
 	return Order{CommitsPerS: min(amount, limit)}

@@ -13,14 +13,15 @@ import (
 
 // A fleet is workers that obey orders. Each is its tenants' commit rates, the lowest first.
 type fleet struct {
-	rates   [][]float64
-	planner Planner
-	noise   func() float64    // multiplies each reported rate
-	cpu     func(int) float64 // cores in use on a worker, of 4
+	rates     [][]float64
+	perDomain int
+	planner   Planner
+	noise     func() float64    // multiplies each reported rate
+	cpu       func(int) float64 // cores in use on a worker, of 4
 }
 
 func newFleet(rates ...[]float64) *fleet {
-	return &fleet{rates: rates, noise: func() float64 { return 1 }, cpu: func(int) float64 { return 0 }}
+	return &fleet{rates: rates, perDomain: 1, noise: func() float64 { return 1 }, cpu: func(int) float64 { return 0 }}
 }
 
 func tenants(count int, rate float64) []float64 { return slices.Repeat([]float64{rate}, count) }
@@ -37,7 +38,7 @@ func (f *fleet) round() (moved int) {
 	index := map[string]int{}
 	for i, rates := range f.rates {
 		slices.Sort(rates)
-		w := Worker{fmt.Sprint(i), cluster.Load{OpenTenants: len(rates), CommitsPerS: sum(rates) * f.noise(), CPU: f.cpu(i), Cores: 4}}
+		w := Worker{fmt.Sprint(i), fmt.Sprint(i / f.perDomain), cluster.Load{OpenTenants: len(rates), CommitsPerS: sum(rates) * f.noise(), CPU: f.cpu(i), Cores: 4}}
 		for _, rate := range slices.Backward(rates[max(len(rates)-5, 0):]) {
 			w.Hottest = append(w.Hottest, cluster.TenantLoad{CommitsPerS: rate})
 		}
@@ -69,6 +70,7 @@ func TestAnyFleetSettlesNearItsFairShares(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		f := newFleet(make([][]float64, 2+random.IntN(12))...)
+		f.perDomain = 1 + random.IntN(4)
 		var total, hottest float64
 		for i := range f.rates {
 			for range random.IntN(1 << random.IntN(11)) {
@@ -114,6 +116,20 @@ func TestHotTenantsAreSeparated(t *testing.T) {
 	for i, rates := range f.rates {
 		if sum(rates) >= 1000 {
 			t.Errorf("worker %d still has two hot tenants", i)
+		}
+	}
+}
+
+func TestHotTenantsOfOneMachineAreSeparated(t *testing.T) {
+	f := newFleet(slices.Repeat([][]float64{nil}, 9)...)
+	f.perDomain = 3
+	for i := range f.rates {
+		f.rates[i] = append(tenants(100, 1), tenants(max(0, 1-i/3), 500)...)
+	}
+	f.run(24)
+	for i := 0; i < len(f.rates); i += f.perDomain {
+		if commits := sum(slices.Concat(f.rates[i : i+f.perDomain]...)); commits < 500 || commits >= 1000 {
+			t.Errorf("the machine of worker %d has %.0f of 2400 commits/s", i, commits)
 		}
 	}
 }
@@ -170,7 +186,7 @@ func FuzzReadOrder(f *testing.F) {
 func BenchmarkPlan(b *testing.B) {
 	var workers []Worker
 	for i := range 1000 {
-		workers = append(workers, Worker{fmt.Sprint(i), cluster.Load{OpenTenants: 100 + i%50, CommitsPerS: float64(150 + i%150), Cores: 2}})
+		workers = append(workers, Worker{fmt.Sprint(i), fmt.Sprint(i / 5), cluster.Load{OpenTenants: 100 + i%50, CommitsPerS: float64(150 + i%150), Cores: 2}})
 	}
 	for b.Loop() {
 		propose(workers)

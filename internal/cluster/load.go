@@ -8,10 +8,15 @@ import (
 	"syscall"
 	"time"
 
+	"paddock/internal/ctxtime"
 	"paddock/internal/peer"
 )
 
-const loadTimeout = time.Second
+const (
+	loadTimeout = time.Second
+	// loadGap spaces the questions, since a thousand at once would delay this machine's commits.
+	loadGap = 500 * time.Microsecond
+)
 
 // A Load is what one node is doing.
 type Load struct {
@@ -45,15 +50,16 @@ func (n *Node) ReportLoad(measure func() Load) { n.loads.measure.Store(&measure)
 // Loads asks every member for its load, and leaves out those that don't answer within a second.
 // Asking the nodes themselves costs nothing while nobody looks, and works without the coordinator.
 func (n *Node) Loads(ctx context.Context) (map[string]Load, error) {
-	asking, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
 	var (
 		mu    sync.Mutex
 		wg    sync.WaitGroup
 		loads = map[string]Load{}
 	)
-	for _, m := range n.View().Members {
+	for i, m := range n.View().Members {
 		wg.Go(func() {
+			ctxtime.Sleep(ctx, time.Duration(i)*loadGap)
+			asking, cancel := context.WithTimeout(ctx, loadTimeout)
+			defer cancel()
 			var load Load
 			if reply, err := n.peers.Call(asking, m.Name, peer.Load); err == nil && decode("a node's load", reply, &load) == nil {
 				mu.Lock()
