@@ -4,5 +4,5 @@ package peer
 
 import "syscall"
 
-// limitRetransmission does nothing here, so a connection that is cut off lasts for deadTicks.
-func limitRetransmission(string, string, syscall.RawConn) error { return nil }
+// tuneSocket does nothing here, so a connection that is cut off lasts for deadTicks.
+func tuneSocket(string, string, syscall.RawConn) error { return nil }

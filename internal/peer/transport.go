@@ -79,7 +79,7 @@ type Transport struct {
 // its calls fail with [ErrNotSent].
 func Listen(c Config) (*Transport, error) {
 	// TCP keep-alives would cost packets on every idle connection. See liveness for what replaces them.
-	listener, err := (&net.ListenConfig{KeepAlive: -1, Control: limitRetransmission}).Listen(context.Background(), "tcp", c.Listen)
+	listener, err := (&net.ListenConfig{KeepAlive: -1, Control: tuneSocket}).Listen(context.Background(), "tcp", c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listening for other nodes: %w", err)
 	}
@@ -94,7 +94,7 @@ func Listen(c Config) (*Transport, error) {
 		start:      rand.Uint64(),
 		tls:        c.Identity.TLS(),
 		listener:   listener,
-		dialer:     net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: limitRetransmission},
+		dialer:     net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tuneSocket},
 		resolve:    c.Resolve,
 		log:        c.Logger,
 		metrics:    newMetrics(c.Metrics),
