@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -43,7 +42,7 @@ func newFleet(t *testing.T, route lease.Route, hold time.Duration) *fleet {
 	for _, name := range workers {
 		books[name] = peertest.New(t)
 		f.peers[name] = books[name].Start(name)
-		f.routers[name] = New(Config{Peers: f.peers[name], Local: worker{f, name}, Locate: f.locate, Domain: strings.ToUpper, Hold: hold})
+		f.routers[name] = New(Config{Peers: f.peers[name], Local: worker{f, name}, Locate: f.locate, Hold: hold})
 		f.routers[name].SetHomes(workers)
 		f.routers[name].Listen()
 	}

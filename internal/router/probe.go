@@ -16,8 +16,7 @@ const (
 // A prober tells a slow request from a silent worker. All the requests that wait for a worker share
 // one probe, and the slower its answer, the later the next is sent, since a probe is load too.
 type prober struct {
-	ping   func(node string) (answered bool)
-	missed func(node string)
+	ping func(node string) (answered bool)
 
 	mu     sync.Mutex
 	latest map[string]*probe
@@ -27,8 +26,8 @@ type probe struct {
 	verdict context.Context // ends once it is answered or late
 
 	// Guarded by the prober's mutex.
-	answered bool
-	staleAt  time.Time // zero while it is under way
+	answered, prompt bool
+	staleAt          time.Time // zero while it is under way
 }
 
 // silent says, without waiting, whether a worker has just failed to answer.
@@ -40,7 +39,8 @@ func (p *prober) silent(node string) bool {
 		(latest.staleAt.IsZero() || time.Since(latest.staleAt) < silentFor)
 }
 
-func (p *prober) answers(node string) bool {
+// ask says whether a worker answers, and whether it does so in time.
+func (p *prober) ask(node string) (answered, prompt bool) {
 	p.mu.Lock()
 	latest := p.latest[node]
 	if latest == nil || !latest.staleAt.IsZero() && time.Now().After(latest.staleAt) {
@@ -51,26 +51,28 @@ func (p *prober) answers(node string) bool {
 	<-latest.verdict.Done()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return latest.answered
+	return latest.answered, latest.prompt
+}
+
+func (p *prober) answers(node string) bool {
+	answered, _ := p.ask(node)
+	return answered
 }
 
 func (p *prober) send(node string) *probe {
 	verdict, decide := context.WithCancel(context.Background())
 	sent, probe := time.Now(), &probe{verdict: verdict}
-	late := time.AfterFunc(probeWait, func() {
-		p.missed(node)
-		decide()
-	})
+	late := time.AfterFunc(probeWait, decide)
 	go func() {
 		defer decide()
 		answered, trust := p.ping(node), 2*probeWait
-		late.Stop()
+		prompt := late.Stop() && answered
 		if answered {
 			trust = min(max(trust, 2*time.Since(sent)), maxTrust)
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		probe.answered, probe.staleAt = answered, time.Now().Add(trust)
+		probe.answered, probe.prompt, probe.staleAt = answered, prompt, time.Now().Add(trust)
 	}()
 	return probe
 }

@@ -38,7 +38,7 @@ type Config struct {
 	Locate func(ctx context.Context, tenant string) (lease.Route, error)
 	// Member, if set, returns the route of a tenant that this worker writes or stands by for, or else none.
 	Member func(tenant string) lease.Route
-	// Domain returns a worker's failure domain.
+	// Domain returns a worker's failure domain. Without it, each worker is its own.
 	Domain  func(node string) string
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s
 	Metrics prometheus.Registerer
@@ -65,6 +65,9 @@ func New(cfg Config) *Router {
 	if cfg.Hold == 0 {
 		cfg.Hold = defaultHold
 	}
+	if cfg.Domain == nil {
+		cfg.Domain = func(node string) string { return node }
+	}
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
@@ -73,13 +76,13 @@ func New(cfg Config) *Router {
 		self:      cfg.Peers.Name(),
 		routes:    hint.New[string, lease.Route](maxRoutes),
 		minter:    receipt.NewMinter(),
-		throttle:  throttle{missed: map[string]time.Time{}},
+		throttle:  throttle{troubled: map[string]time.Time{}},
 		forwards:  counter("paddock_router_forwards_total", "Attempts sent to another worker."),
 		relays:    counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
 		resends:   counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
 		throttled: counter("paddock_router_throttled_total", "Requests refused because the network between workers was congested."),
 	}
-	r.prober = prober{ping: r.ping, missed: func(node string) { r.throttle.noteMissed(r.Domain(node)) }, latest: map[string]*probe{}}
+	r.prober = prober{ping: r.ping, latest: map[string]*probe{}}
 	r.SetHomes(nil)
 	held := func() float64 { return float64(r.held.Load()) }
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// A network is congested if, within one spell, most attempts were slow, and probes went
-	// unanswered in this many failure domains. No one failure does that.
-	congestedDomains = 3
+	// A network is congested if, within one spell, most attempts met a worker that was late to answer
+	// a probe, and those were in this many failure domains. No one failure does that. A cluster with
+	// fewer has few connections, on which messages batch as the load grows.
+	congestedDomains = 6
 	spell            = 500 * time.Millisecond
 	// calmAfter is how long after the last congested spell requests may again ask around, and
 	// openAfter how long until they stop taking turns.
@@ -35,14 +36,14 @@ type throttle struct {
 	mu          sync.Mutex
 	slow        int64                // attempts in this spell
 	spellAt     time.Time            // when it began
-	missed      map[string]time.Time // by failure domain: when a probe last went unanswered there
+	troubled    map[string]time.Time // by failure domain: when an attempt there was last slow
 	congestedAt time.Time
 	window      float64
 	active      int
 	queue       []chan struct{}
 }
 
-// notePrompt counts an attempt that ended before it needed watching.
+// notePrompt counts an attempt that the network didn't hold up.
 func (t *throttle) notePrompt() {
 	if t.prompt.Add(1); t.engaged.Load() {
 		t.mu.Lock()
@@ -52,19 +53,12 @@ func (t *throttle) notePrompt() {
 	}
 }
 
-// noteSlow counts an attempt that didn't.
-func (t *throttle) noteSlow() {
+// noteSlow counts one that it may have.
+func (t *throttle) noteSlow(domain string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.endSpell()
 	t.slow++
-}
-
-// noteMissed counts a probe that wasn't answered in time.
-func (t *throttle) noteMissed(domain string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.missed[domain] = time.Now()
+	t.troubled[domain] = time.Now()
 	t.endSpell()
 }
 
@@ -74,10 +68,10 @@ func (t *throttle) endSpell() {
 	if length < spell {
 		return
 	}
-	maps.DeleteFunc(t.missed, func(_ string, at time.Time) bool { return now.Sub(at) > calmAfter })
+	maps.DeleteFunc(t.troubled, func(_ string, at time.Time) bool { return now.Sub(at) > calmAfter })
 	slow, prompt := t.slow, t.prompt.Swap(0)
 	t.slow, t.spellAt = 0, now
-	if slow <= prompt || len(t.missed) < congestedDomains {
+	if slow <= prompt || len(t.troubled) < congestedDomains {
 		return
 	}
 	// The window at which this spell's attempts would each have been just prompt.

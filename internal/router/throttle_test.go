@@ -39,12 +39,11 @@ func (b *bottleneck) attempt(domain string) {
 		defer leave()
 	}
 	start := time.Now()
-	slow := time.AfterFunc(watchEvery, b.noteSlow)
-	missed := time.AfterFunc(watchEvery+probeWait, func() { b.noteMissed(domain) })
+	slow := time.AfterFunc(watchEvery+probeWait, func() { b.noteSlow(domain) })
 	b.line <- struct{}{}
 	time.Sleep(b.each)
 	<-b.line
-	if missed.Stop(); slow.Stop() {
+	if slow.Stop() {
 		b.notePrompt()
 	}
 	b.answered.Add(1)
@@ -52,7 +51,7 @@ func (b *bottleneck) attempt(domain string) {
 }
 
 func newBottleneck(perSecond int) *bottleneck {
-	return &bottleneck{throttle: throttle{missed: map[string]time.Time{}}, line: make(chan struct{}, 1), each: time.Second / time.Duration(perSecond)}
+	return &bottleneck{throttle: throttle{troubled: map[string]time.Time{}}, line: make(chan struct{}, 1), each: time.Second / time.Duration(perSecond)}
 }
 
 func TestThrottleKeepsACongestedNetworkBusyAndItsQueueShort(t *testing.T) {
@@ -81,36 +80,11 @@ func TestThrottleIgnoresTroubleInFewDomainsOrFewAttempts(t *testing.T) {
 		for i := range 100 {
 			b.notePrompt()
 			b.notePrompt()
-			b.noteSlow()
-			b.noteMissed(fmt.Sprint(i))
+			b.noteSlow(fmt.Sprint(i))
 			time.Sleep(spell / 10)
 		}
 		if b.engaged.Load() {
 			t.Error("it engaged")
 		}
 	})
-}
-
-func TestProberAsksASlowWorkerLessOften(t *testing.T) {
-	for delay, want := range map[time.Duration]struct{ pings, missed int64 }{
-		time.Millisecond: {34, 0}, 500 * time.Millisecond: {7, 7}, time.Minute: {1, 1},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var pings, missed atomic.Int64
-			p := prober{
-				ping:   func(string) bool { pings.Add(1); time.Sleep(delay); return true },
-				missed: func(string) { missed.Add(1) },
-				latest: map[string]*probe{},
-			}
-			for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(watchEvery) {
-				if p.answers("b") == p.silent("b") {
-					t.Fatalf("with a delay of %v, the worker both answers and is silent, or neither", delay)
-				}
-			}
-			if pings.Load() != want.pings || missed.Load() != want.missed {
-				t.Errorf("with a delay of %v: %d pings, of which %d were missed; want %v", delay, pings.Load(), missed.Load(), want)
-			}
-			time.Sleep(delay)
-		})
-	}
 }

@@ -75,7 +75,11 @@ func (r *Router) newWatch() *watch {
 
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
-	w.throttle.noteSlow()
+	if _, prompt := w.prober.ask(w.node); prompt {
+		w.throttle.notePrompt()
+	} else {
+		w.throttle.noteSlow(w.Domain(w.node))
+	}
 	for w.outcome.Load() == nil {
 		if !w.prober.answers(w.node) {
 			route := w.successor(w.ctx)
