@@ -153,13 +153,13 @@ func (s *segments) writeAndSync(data []byte, offset uint64) error {
 	if err := fault.Disk(fault.Write); err != nil {
 		return err
 	}
-	if _, err := writeAt(f, data, int64(offset%SegmentSize)); err != nil {
+	if _, err := f.WriteAt(data, int64(offset%SegmentSize)); err != nil {
 		return err
 	}
 	if err := fault.Disk(fault.Sync); err != nil {
 		return err
 	}
-	return syncFast(f)
+	return syncData(f)
 }
 
 // enter returns a segment for writing, and waits if it isn't ready yet.
