@@ -132,20 +132,6 @@ func (d *decoder) row() []any { return list(d, d.cell) }
 
 func (d *decoder) cell() any {
 	d.text = d.text[:0]
-	// Nearly all cells are one of these two, exactly as a worker writes them.
-	start := d.pos
-	if d.word(`{"type":"text","value":`) {
-		if text := d.string(); d.word("}") {
-			return string(text)
-		}
-	} else if d.word(`{"type":"integer","value":`) {
-		if n := d.int64(d.string()); d.word("}") {
-			return n
-		}
-	}
-	if d.err == nil {
-		d.pos = start
-	}
 	switch v := d.value(); v.Type {
 	case Integer:
 		return v.Int
