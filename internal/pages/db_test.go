@@ -247,6 +247,25 @@ func TestAFullWorkerRefusesWritesAndRecovers(t *testing.T) {
 	wantContent(t, tenant.DB, []byte("fits"))
 }
 
+func TestAChangeThatFindsNoRoomAtLastComesBackFromTheLog(t *testing.T) {
+	s := newProbe()
+	cache := newCache(t, pages.Config{Storage: s, MemoryBytes: 8 * pageSize, DiskBytes: 1 << 20})
+	tenant, greedy := pagestest.Open(t, cache, s, "books"), pagestest.Open(t, cache, s, "greedy")
+	must(t, tenant.Writer().WriteAt(t.Context(), []byte("staged"), 0))
+	tenant.Writer().Commit()
+	if err := greedy.Write(t.Context(), noise(1, 8<<20), 0); !errors.Is(err, pages.ErrFull) {
+		t.Fatalf("got %v", err)
+	}
+	_, err := tenant.Record(t.Context())
+	must(t, err)
+	if _, err := pagestest.Bytes(t.Context(), tenant.DB); !errors.Is(err, pages.ErrFull) || tenant.Err() == nil {
+		t.Fatalf("the read says %v, and the database %v", err, tenant.Err())
+	}
+	greedy.Writer().Rollback()
+	must(t, tenant.Reopen(t.Context(), cache))
+	wantContent(t, tenant.DB, []byte("staged"))
+}
+
 func TestDamageInStorageIsAnErrorAndIsNotCached(t *testing.T) {
 	tenant, s := open(t, pages.Config{})
 	want := noise(1, 3<<20)

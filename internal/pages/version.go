@@ -88,12 +88,13 @@ func (db *DB) set(t table, number uint32, v version) {
 	t[number] = v
 }
 
-// bigTable is the size beyond which an emptied table is replaced, since a map never shrinks.
+// bigTable is the size beyond which a table's memory is worth giving back.
 const bigTable = 256
 
-// emptied returns t with no entries. Their versions must have been freed or moved.
+// emptied returns t with no entries. Their versions must have been freed or moved. A map never
+// shrinks, and walking it costs by its room, so a large one is replaced.
 func emptied(t table) table {
-	if len(t) > bigTable {
+	if len(t) > stagedPages {
 		return table{}
 	}
 	clear(t)

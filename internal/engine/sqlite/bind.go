@@ -3,6 +3,7 @@ package sqlite
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"paddock/internal/hrana"
 	"paddock/internal/sqltext"
@@ -73,7 +74,7 @@ func (s *stmt) bindValue(index int, v *hrana.Value) error {
 	case hrana.Float:
 		return s.BindFloat(index+1, v.Float)
 	case hrana.Text:
-		return s.BindRawText(index+1, v.Bytes)
+		return s.BindText(index+1, unsafe.String(unsafe.SliceData(v.Bytes), len(v.Bytes))) // BindRawText copies it twice
 	case hrana.Blob:
 		return s.BindBlob(index+1, v.Bytes)
 	}
