@@ -75,7 +75,7 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	r := &Run{dir: c.Dir}
 	clients := workload.Config{
 		URL: c.URL, AdminToken: c.AdminToken, Seed: c.Seed, History: recorder,
-		Tenants: c.Tenants, Episodes: c.Episodes, Disposable: c.Disposable,
+		Tenants: c.Tenants, Episodes: c.Episodes, Disposable: c.Disposable, SameClock: c.URL == "",
 	}
 	if c.URL == "" {
 		err = r.startCluster(ctx, c, &clients)
@@ -113,7 +113,7 @@ func (r *Run) closeCluster() error {
 // Suffer waits while others harm the cluster. Nobody tells us when or how, so the whole time counts
 // as a compound fault, and only safety is checked.
 func (r *Run) Suffer(d time.Duration) {
-	f := history.Fault{Kind: "external", Silences: true, Compound: true}
+	f := history.Fault{Kind: "external", Silences: true, Skews: true, Compound: true}
 	for _, w := range r.Workers {
 		f.Victims = append(f.Victims, w.Name)
 	}

@@ -23,7 +23,8 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			r.fail(Documented, op, "send %d is garbled", i)
 			continue
 		}
-		if declined(op, s) || s.Code == "NODE_NOT_FOUND" && removed(faults, op.To, s.End) {
+		if declined(op, s) || s.Code == "NODE_NOT_FOUND" && removed(faults, op.To, s.End) ||
+			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
 			continue
 		}
 		if promise, ok := permitted(s); !ok && (s.Code != busy || s.Step != history.Stage || !overtaken(op)) {

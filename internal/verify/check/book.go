@@ -134,6 +134,8 @@ func (l *ledger) checkSights(op *history.Op, places []int) {
 			if l.holds(op, saw) {
 				l.spans = append(l.spans, span{op, s.Start, s.End, uint64(saw.Length), uint64(saw.Length)})
 			}
+		case history.Timed:
+			l.holds(op, saw)
 		case history.Past:
 			if saw != before {
 				l.fail(Stable, op, "its fork holds %+v in place of %+v", saw, before)

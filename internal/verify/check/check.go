@@ -38,6 +38,7 @@ const (
 	Limited      Promise = "a tenant's limit holds from when it is set"
 	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
 	Listed       Promise = "a listing has every lasting tenant, once and in order"
+	OnTime       Promise = "a time names the last commit at or before it"
 )
 
 // The promises of time, which hold under any one fault.
@@ -52,7 +53,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, OwnData, StaysDeleted, Whole, Documented,
-		Restores, Reborn, Revokes, Limited, Migrates, Listed,
+		Restores, Reborn, Revokes, Limited, Migrates, Listed, OnTime,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
@@ -91,6 +92,7 @@ func History(h *history.History) *Report {
 			continue
 		}
 		checkBook(r, book, ops)
+		checkTimes(r, book, ops, faults)
 	}
 	for tenant := range byTenant {
 		r.failf(Durable, "the run ended before the book of %s was read", tenant)

@@ -85,6 +85,11 @@ func listed(h *history.History, names ...string) {
 	s.Names, s.Last = names, true
 }
 
+func forkedAt(h *history.History, second int, content history.Sight) {
+	add(h, ok(history.Timed, 40, content))
+	h.Ops[len(h.Ops)-1].At = time.Duration(second) * time.Second
+}
+
 // moveFindsNoNode adds a move to a worker that the cluster says it doesn't have.
 func moveFindsNoNode(h *history.History, to string) {
 	refuse(add(h, ok(history.Admin, 40)), 404, "NODE_NOT_FOUND")
@@ -212,16 +217,27 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			during(h, history.Fault{Kind: history.Removed, Victims: []string{"v"}})
 			moveFindsNoNode(h, "u")
 		}, []Promise{Documented}},
-		"sound scan":                 {func(h H) { add(h, ok(history.Scan, 3, sight(4), sight(4))) }, nil},
-		"stale scan":                 {func(h H) { add(h, ok(history.Scan, 3, sight(), sight())) }, []Promise{Linearizable}},
-		"scan's snapshot moves":      {func(h H) { add(h, ok(history.Scan, 3, sight(4), sight(4, 12, 13))) }, []Promise{Isolated}},
-		"scan ends cleanly part-way": {func(h H) { add(h, ok(history.Scan, 3)).Garbled = true }, []Promise{Documented}},
-		"sound listing":              {func(h H) { listed(h, tenant, "other") }, nil},
-		"tenant isn't listed":        {func(h H) { listed(h, "other") }, []Promise{Listed}},
-		"tenant is listed twice":     {func(h H) { listed(h, tenant, tenant) }, []Promise{Listed}},
-		"listing goes back":          {func(h H) { listed(h, "other", tenant) }, []Promise{Listed}},
-		"slow repair":                {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
-		"node never starts":          {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
+		"sound scan":                        {func(h H) { add(h, ok(history.Scan, 3, sight(4), sight(4))) }, nil},
+		"stale scan":                        {func(h H) { add(h, ok(history.Scan, 3, sight(), sight())) }, []Promise{Linearizable}},
+		"scan's snapshot moves":             {func(h H) { add(h, ok(history.Scan, 3, sight(4), sight(4, 12, 13))) }, []Promise{Isolated}},
+		"scan ends cleanly part-way":        {func(h H) { add(h, ok(history.Scan, 3)).Garbled = true }, []Promise{Documented}},
+		"sound listing":                     {func(h H) { listed(h, tenant, "other") }, nil},
+		"tenant isn't listed":               {func(h H) { listed(h, "other") }, []Promise{Listed}},
+		"tenant is listed twice":            {func(h H) { listed(h, tenant, tenant) }, []Promise{Listed}},
+		"listing goes back":                 {func(h H) { listed(h, "other", tenant) }, []Promise{Listed}},
+		"fork at a time":                    {func(h H) { forkedAt(h, 3, sight(4)) }, nil},
+		"fork at a time lacks a commit":     {func(h H) { forkedAt(h, 3, sight()) }, []Promise{OnTime}},
+		"fork at a time has a later commit": {func(h H) { forkedAt(h, 3, sight(4, 12, 13)) }, []Promise{OnTime}},
+		"fork at a time, after a clock jump": {func(h H) {
+			during(h, history.Fault{Skews: true})
+			forkedAt(h, 3, sight())
+		}, nil},
+		"fork at a time never was": {func(h H) {
+			during(h, history.Fault{Skews: true})
+			forkedAt(h, 3, sight(99))
+		}, []Promise{Stable}},
+		"slow repair":       {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
+		"node never starts": {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {

@@ -47,6 +47,9 @@ func Create(path string, seed uint64, setup string) (*Recorder, error) {
 // Now reads the history's monotonic clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.started) }
 
+// WallTime returns what this machine's clock said at a time of the history.
+func (r *Recorder) WallTime(at time.Duration) time.Time { return r.started.Add(at) }
+
 // Op records a finished op.
 func (r *Recorder) Op(o Op) { r.write(line{Op: &o}) }
 

@@ -35,8 +35,9 @@ type Op struct {
 	Key    string `json:"key,omitempty"`   // sent with each Write and Commit
 	Parts  int    `json:"parts,omitempty"` // how many marks it appends, if it commits
 	// Deferred says that it began a transaction as a reader, which other writers may overtake.
-	Deferred bool   `json:"deferred,omitempty"`
-	To       string `json:"to,omitempty"` // the worker that a move names
+	Deferred bool          `json:"deferred,omitempty"`
+	To       string        `json:"to,omitempty"` // the worker that a move names
+	At       time.Duration `json:"at,omitempty"` // the time that a fork names
 	// Migration is the number, from 1, of the migration that it adds. Such an op has no tenant.
 	Migration int `json:"migration,omitempty"`
 	Role
@@ -60,6 +61,7 @@ const (
 	Admin    Step = "admin"    // a move, sleep, fork, export, import or delete
 	Copy     Step = "copy"     // reads a fork or an export; it starts when the copying did
 	Past     Step = "past"     // reads a fork made at the txid of the op's first read
+	Timed    Step = "timed"    // reads a fork made at the op's time
 	Ghost    Step = "ghost"    // reads a copy that was deleted, or whose creation was refused
 	Migrate  Step = "migrate"  // adds or amends a migration
 	Schema   Step = "schema"   // asks how many migrations the tenant has taken
@@ -179,6 +181,8 @@ type Fault struct {
 	Silences bool `json:"silences,omitempty"`
 	// Compound says that it is more than one fault. Safety must hold, but tenants may go unserved.
 	Compound bool `json:"compound,omitempty"`
+	// Skews says that it set a clock wrong, which commit times may show ever after.
+	Skews bool `json:"skews,omitempty"`
 	// Repair is how long after the healing the cluster said that it was redundant.
 	Repair time.Duration `json:"repair,omitempty"`
 	// Error is what kept the cluster from recovering by itself.

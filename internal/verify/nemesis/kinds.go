@@ -33,6 +33,7 @@ const (
 	spoilsDisk                    // the fault model allows one of these at a time
 	injected                      // it needs a test build
 	workersOnly                   // the victim is a worker
+	skews                         // it sets a clock wrong
 	alone                         // it is never part of a storm
 )
 
@@ -50,7 +51,7 @@ var kinds = []kind{
 	{"slow-disk", 2, (*strike).slowDisk, injected},
 	{"full-disk", 2, (*strike).fullDisk, injected | silences},
 	{"failed-fsync", 2, (*strike).failedFsync, injected | silences},
-	{"clock", 2, (*strike).clock, injected},
+	{"clock", 2, (*strike).clock, injected | skews},
 	{"torn", 2, (*strike).torn, silences | spoilsDisk},
 	{"corrupt", 2, (*strike).corrupt, silences | spoilsDisk},
 	{"old-disk", 2, (*strike).oldDisk, silences | spoilsDisk},

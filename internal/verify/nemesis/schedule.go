@@ -68,7 +68,7 @@ func (n *Nemesis) Inflict(ctx context.Context, kindName, victim string, length t
 }
 
 func (n *Nemesis) single(s *strike) bool {
-	return n.Record(s.ctx, history.Fault{Kind: s.name, Victims: []string{s.victim.Name}, Silences: s.is(silences)}, func(f *history.Fault) {
+	return n.Record(s.ctx, history.Fault{Kind: s.name, Victims: []string{s.victim.Name}, Silences: s.is(silences), Skews: s.is(skews)}, func(f *history.Fault) {
 		s.harm(s)
 		if f.Detail = s.detail; s.err != nil {
 			f.Error = s.err.Error()
@@ -149,6 +149,7 @@ func (d *drawer) storm(ctx context.Context) bool {
 			continue
 		}
 		spoiled = spoiled || k.is(spoilsDisk)
+		f.Skews = f.Skews || k.is(skews)
 		s := d.strike(ctx, k)
 		s.length = min(s.length, 4*time.Second)
 		if lanes[s.victim.Name] == nil {

@@ -19,6 +19,14 @@ func (o *op) forkPast() {
 	}
 }
 
+func (o *op) forkAtTime() {
+	o.At = o.History.Now()
+	if o.SameClock && o.Pause(time.Duration(o.random.Int64N(int64(8*time.Second)))) {
+		at := o.History.WallTime(o.At).Format(time.RFC3339Nano)
+		o.copy(history.Timed, func(name string) reply { return o.sendFork(object{"name": name, "at_time": at}) })
+	}
+}
+
 func (o *op) sendFork(body object) reply {
 	return o.do(o.home, o.admin(http.MethodPost, "tenants/"+o.Tenant+"/fork", body))
 }

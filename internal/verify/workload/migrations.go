@@ -68,25 +68,30 @@ func (w *Workload) migrate(random *rand.Rand) {
 		o := w.newOp(migrating, &tenant{}, Worker{}, random.Uint64())
 		o.Migration = n
 		if sql := w.migrationSQL(n); o.oneIn(4) {
-			o.rollOut(w.addMigration(n, sql+" INSERT INTO missing VALUES(1);"), n-1)
-			pause()
-			o.rollOut(w.admin(http.MethodPut, "migrations/"+w.migrationName(n), object{"sql": sql}), n)
+			if o.rollOut(w.addMigration(n, sql+" INSERT INTO missing VALUES(1);"), n-1) {
+				pause()
+				o.rollOut(w.admin(http.MethodPut, "migrations/"+w.migrationName(n), object{"sql": sql}), n)
+			}
 		} else {
 			o.rollOut(w.addMigration(n, sql), n)
+		}
+		if o.oneIn(5) && pause() {
+			o.rollOut(w.admin(http.MethodPost, "migrations/sweep", object{"per_s": 50}), n)
 		}
 		w.History.Op(o.Op)
 	}
 }
 
-// rollOut repeats a call until the cluster has it. Once it has rolled out, this many migrations are in place.
-func (o *op) rollOut(req request, inPlace int) {
-	for req.step = history.Migrate; o.ctx.Err() == nil; o.Pause(200 * time.Millisecond) {
+// rollOut repeats a call until the cluster has it, or the run ends, and says which. Once the call has
+// rolled out, this many migrations are in place.
+func (o *op) rollOut(req request, inPlace int) bool {
+	for req.step = history.Migrate; ; {
 		r := o.do(o.anyWorker(), req)
 		if rolledOut(r) {
 			o.Sends[len(o.Sends)-1].Migrated = inPlace
 		}
-		if r.Succeeded() {
-			return
+		if r.Succeeded() || !o.Pause(200*time.Millisecond) {
+			return r.Succeeded()
 		}
 	}
 }

@@ -9,11 +9,12 @@ import (
 	"paddock/internal/verify/history"
 )
 
-// One more client on each worker watches the lasting tenants, in ways that change nothing.
+// One more client on each worker watches the lasting tenants, in ways that don't change their books.
 var watching = []choice{
 	{schemaRead, 100, (*op).readSchema},
 	{dryRunning, 2, (*op).dryRun},
 	{"scan", 4, (*op).scan},
+	{"fork-at-time", 2, (*op).forkAtTime},
 	{"list", 8, (*op).list},
 }
 

@@ -26,6 +26,7 @@ type Config struct {
 	Tenants    int
 	Episodes   int  // how many are played at a time, beside the tenants' traffic
 	Disposable bool // the cluster is, so the run may add migrations and templates, which never go away
+	SameClock  bool // the cluster runs on this machine
 	Seed       uint64
 	History    *history.Recorder
 }
