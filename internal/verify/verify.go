@@ -113,7 +113,7 @@ func (r *Run) closeCluster() error {
 // Suffer waits while others harm the cluster. Nobody tells us when or how, so the whole time counts
 // as a compound fault, and only safety is checked.
 func (r *Run) Suffer(d time.Duration) {
-	f := history.Fault{Kind: "external", Silences: true, Skews: true, Compound: true}
+	f := history.Fault{Kind: history.External, Silences: true, Skews: true, Compound: true}
 	for _, w := range r.Workers {
 		f.Victims = append(f.Victims, w.Name)
 	}

@@ -148,13 +148,16 @@ func (r *Report) String() string {
 			seconds(f.LongestRead), seconds(f.LongestWrite), seconds(f.Repair), strings.Join(f.Victims, ","), f.Detail)
 	}
 	b.WriteString("Promises\n")
+	external := slices.ContainsFunc(r.Faults, func(f Impact) bool { return f.Kind == history.External })
 	for _, p := range slices.Concat(Safety, Timing) {
-		e := r.Broken[p]
-		if e.Count == 0 {
+		switch e := r.Broken[p]; {
+		case e.Count > 0:
+			fmt.Fprintf(&b, "  BROKEN  %s (%d times)\n    %s\n", p, e.Count, strings.Join(e.Examples, "\n    "))
+		case external && slices.Contains(Timing, p):
+			fmt.Fprintf(&b, "  -       %s (not judged)\n", p)
+		default:
 			fmt.Fprintf(&b, "  kept    %s\n", p)
-			continue
 		}
-		fmt.Fprintf(&b, "  BROKEN  %s (%d times)\n    %s\n", p, e.Count, strings.Join(e.Examples, "\n    "))
 	}
 	verdict := "PASS"
 	if !r.OK() {

@@ -167,8 +167,11 @@ func Hash(b []byte) uint64 {
 	return h.Sum64()
 }
 
-// Removed is the kind of fault that lasts from a worker's removal to the end of the run.
-const Removed = "removed"
+// The kinds of fault that the checker knows by name.
+const (
+	Removed  = "removed"  // it lasts from a worker's removal to the end of the run
+	External = "external" // whatever others did to the cluster during the run
+)
 
 // A Fault is one spell of trouble, from its start until its victims were back.
 type Fault struct {
