@@ -19,6 +19,26 @@ to judge a million operations, run without root, and say which request proves a 
 loading the 62 MB history and checking it took 20 s together. The hash is computed in SQL, by the same
 statement that appends, so the database under test can't answer correctly from a wrong state.
 
+## Books that go back, or end
+
+A final list gives the order only while a book grows. A restore takes it back, and a deletion ends it. So the first
+checker left out restores, reused names, revocations and limits, and a second one, also written from the documents
+alone, added them.
+
+| Option | Verdict |
+|---|---|
+| Restore the lasting tenants too, and order their writes by `Paddock-Txid` | Not built. It trusts a number that the system reports, and a write with an unknown outcome that a restore undid leaves no trace. It would also have weakened the exact check |
+| A rule for each promise, on intervals: "refused if it began after the revocation was answered" | Not built. Each rule misses what happens while calls overlap, and that is where the doubled revocation below showed |
+| Short episodes on names of their own, and a search against one specification of a name | Chosen. The specification is about 100 lines, and one search covers all four |
+
+The search that was too costly for long runs is cheap here, because an episode bounds it: 60 operations, 8 open at once,
+and no more after 4 unknown outcomes. Eight unknown writes that no order explains take 0.13 s
+(`BenchmarkWorstEpisode`). A search that runs out of time counts as a break. An episode leaves its tenant alone for up to
+15 s before the last read, so that an attempt stuck in a cut link has something to harm.
+
+The added clients and the changes of membership draw from random streams of their own, so an old seed keeps its faults
+and its operations.
+
 ## How to partition without root
 
 Network namespaces are the real thing, but need root or unprivileged user namespaces, which some
@@ -50,7 +70,22 @@ for up to 30 s. A paused worker then wakes to requests from every moment of its 
 | A store never came back | `TestEveryFaultOnEveryRole`, when a flipped bit landed in Pebble's options file | Pebble doesn't call that corruption, nor a spoiled manifest, so the store exited at every start | Any failure to open the index that isn't the system's refusal has it rebuilt from the peers |
 | A repeated COMMIT got `STREAM_EXPIRED`, where the first had succeeded | Seed 2000 | A transaction whose writes had all failed left no receipt | A COMMIT that tried to write has one |
 
-The first had been there through 49 passing runs on one machine. Those forked once in 5,000 operations,
+With episodes and migrations, in their first half hour:
+
+| What clients saw | How it was found | Cause |
+|---|---|---|
+| A write of 768 KiB passed a `transaction_bytes` of 265 KiB | The first run, with no fault | Pages taken from the free list weren't counted |
+| Tokens made after a revocation had taken effect were revoked by it too | Seed 50007, during a move | The revocation was published before its receipt was logged, so the next writer ran it again |
+| SQL got 404 after its tenant's creation had been answered, and a `DELETE` got 204 and deleted nothing | Seeds 50015 and 50019 | The request shared the result of an open that had read storage before the creation |
+| A move to a deaf worker, an import and a migration waited for as long as a cut lasted | Seeds 50011, 50020 and 50026 | They had no deadline. The move also held up its tenant's other moves and its deletion |
+
+Slow storage matters more than faults for these. On the code before the fixes, 639 episodes under 17 faults showed no
+wrong answer about a name or a token. With `--worker-arg=--storage-delay=20ms` and 32 episodes at a time, one run of 80 s
+showed 11. Three holes had been found by reading, and were closed on the same day: late SQL on a reused name, a fork made
+twice, and an answer from an unsettled head. The specification forbids them, but we didn't see random runs on the old
+code hit them, so their scripted tests remain the real guard.
+
+The fork that came back had been there through 49 passing runs on one machine. Those forked once in 5,000 operations,
 and the window needs a fork to be in flight when its writer is cut off. With `--ops` set to forks, moves and
 sleeps, three of five runs of about 80 s failed on the unfixed code, and those seeds pass after the fix. More
 operations of the common kinds would have added little: the mix matters more than the length of the run.
@@ -63,6 +98,11 @@ operations of the common kinds would have added little: the mix matters more tha
 - It reported 10 s outages that its own clients caused: two abandoned transactions in a row, each holding the
   tenant for the documented 5 s. Clients now leave 6 s after one. The limit is real, and is in the guarantees.
 - It held moves to 10 s while storage was down. That bound is for SQL requests.
+- It required that only one of two racing deletions gets 204, which nothing promises.
+- It took a quick 504 for an outage when the request's tenant or token had ended between two attempts. The second
+  attempt is refused, so nobody can say what became of the first.
+- It required `show` to give the limit in force. With a silent writer that is the last checkpoint's, as documented, so it may
+  now lag behind a change that is still unanswered, and no other.
 - The first attack on the store's fence asked the deposed writer to put the tenant to sleep, and passed with the
   fence switched off: the worker saw that the head was cold already, and never published. The first zombie test
   counted no refusal at a standby, because storage told the zombie first, and the second sometimes none at a store. A fault test that passes may simply not

@@ -85,9 +85,9 @@ func listed(h *history.History, names ...string) {
 	s.Names, s.Last = names, true
 }
 
-func forkedAt(h *history.History, second int, content history.Sight) {
+func forkedAtThree(h *history.History, content history.Sight) {
 	add(h, ok(history.Timed, 40, content))
-	h.Ops[len(h.Ops)-1].At = time.Duration(second) * time.Second
+	h.Ops[len(h.Ops)-1].At = 3 * time.Second
 }
 
 // moveFindsNoNode adds a move to a worker that the cluster says it doesn't have.
@@ -225,16 +225,16 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		"tenant isn't listed":               {func(h H) { listed(h, "other") }, []Promise{Listed}},
 		"tenant is listed twice":            {func(h H) { listed(h, tenant, tenant) }, []Promise{Listed}},
 		"listing goes back":                 {func(h H) { listed(h, "other", tenant) }, []Promise{Listed}},
-		"fork at a time":                    {func(h H) { forkedAt(h, 3, sight(4)) }, nil},
-		"fork at a time lacks a commit":     {func(h H) { forkedAt(h, 3, sight()) }, []Promise{OnTime}},
-		"fork at a time has a later commit": {func(h H) { forkedAt(h, 3, sight(4, 12, 13)) }, []Promise{OnTime}},
+		"fork at a time":                    {func(h H) { forkedAtThree(h, sight(4)) }, nil},
+		"fork at a time lacks a commit":     {func(h H) { forkedAtThree(h, sight()) }, []Promise{OnTime}},
+		"fork at a time has a later commit": {func(h H) { forkedAtThree(h, sight(4, 12, 13)) }, []Promise{OnTime}},
 		"fork at a time, after a clock jump": {func(h H) {
 			during(h, history.Fault{Skews: true})
-			forkedAt(h, 3, sight())
+			forkedAtThree(h, sight())
 		}, nil},
 		"fork at a time never was": {func(h H) {
 			during(h, history.Fault{Skews: true})
-			forkedAt(h, 3, sight(99))
+			forkedAtThree(h, sight(99))
 		}, []Promise{Stable}},
 		"slow repair":       {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
 		"node never starts": {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
