@@ -47,6 +47,7 @@ func (b *benchFlags) fleetCreate() *cobra.Command {
 	cmd.Flags().IntVar(&p.Tenants, "tenants", 2_000_000, "how many to create from a 1 MB template")
 	cmd.Flags().IntVar(&p.Grown, "grown", 100_000, "how many of them get data of their own")
 	cmd.Flags().IntVar(&p.MeanEntries, "mean-entries", 300, "the mean of that data, in entries of about 180 bytes")
+	cmd.Flags().Int64Var(&p.LargestMB, "largest-mb", 500, "the first tenant gets this much, the second half of it, the third a third, and so on")
 	return b.shardCommand(cmd, func(site *bench.Site, shard fleet.Shard) error {
 		created, err := fleet.Create(cmd.Context(), site, shard, p)
 		if err != nil {
@@ -69,6 +70,7 @@ func (b *benchFlags) fleetRun() *cobra.Command {
 	flags.Float64Var(&p.Commits, "commits", 60_000, "commits a second in all")
 	flags.Float64Var(&p.Reads, "reads", 20_000, "reads a second in all")
 	flags.DurationVar(&p.Duration, "duration", 10*time.Minute, "how long to run")
+	flags.DurationVar(&p.Ramp, "ramp", 0, "raise the traffic over this first part of the run")
 	flags.StringVar(&p.Crowd, "crowd", "", "before the start, move many more tenants to this `worker`")
 	flags.IntVar(&p.CrowdSize, "crowd-size", 8000, "how many")
 	flags.Float64Var(&p.CrowdRate, "crowd-rate", 1000, "their commits a second, in all")

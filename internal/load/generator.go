@@ -27,6 +27,9 @@ type Request func() Outcome
 
 // A Generator runs streams of requests, each under a class name, until it is stopped.
 type Generator struct {
+	// Ramp is how long the rates of [Generator.Open] take to rise to the full. Set it before any stream starts.
+	Ramp time.Duration
+
 	start   time.Time
 	stopped atomic.Pointer[time.Time]
 	running sync.WaitGroup
@@ -59,9 +62,18 @@ func (g *Generator) Open(class string, rate float64, request Request) {
 	}
 	g.running.Go(func() {
 		g.dispatch(class, func() (time.Duration, Request) {
-			return time.Duration(rand.ExpFloat64() / rate * float64(time.Second)), request
+			return time.Duration(rand.ExpFloat64() / (rate * g.level()) * float64(time.Second)), request
 		})
 	})
+}
+
+// level is the share of the full rates that is due now.
+func (g *Generator) level() float64 {
+	const lowest = 0.02
+	if g.Ramp == 0 {
+		return 1
+	}
+	return min(max(float64(time.Since(g.start))/float64(g.Ramp), lowest), 1)
 }
 
 // Each starts n requests that are due one gap apart. The channel is closed once all are answered.

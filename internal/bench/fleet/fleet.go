@@ -34,14 +34,17 @@ func (s *Shard) Type() string { return "i/n" }
 // share returns how many of the first n tenants are the shard's.
 func (s *Shard) share(n int) int { return (n + s.Count - 1 - s.Index) / s.Count }
 
-// name returns the name of the shard's ith tenant.
-func (s *Shard) name(i int) string { return fmt.Sprintf("tally-%d", i*s.Count+s.Index) }
+// number returns the place of the shard's ith tenant among all.
+func (s *Shard) number(i int) int { return i*s.Count + s.Index }
+
+func (s *Shard) name(i int) string { return fmt.Sprintf("tally-%d", s.number(i)) }
 
 // A Population is the tenants that exist, over all shards.
 type Population struct {
 	Tenants     int
 	Grown       int // the first so many get data of their own
 	MeanEntries int // how much: an entry takes about 180 bytes
+	LargestMB   int64
 }
 
 // Created says what one shard stored.
@@ -55,8 +58,8 @@ type Created struct {
 // Create makes the shard's tenants from the template, gives some of them data of their own, and
 // leaves them all cold. If it is run again, it does only what is missing.
 func Create(ctx context.Context, site *bench.Site, shard Shard, p Population) (Created, error) {
-	if p.Tenants < 1 || p.Grown < 0 || p.MeanEntries < 2 {
-		return Created{}, errors.New("--tenants must be at least 1, --grown at least 0, and --mean-entries at least 2")
+	if p.Tenants < 1 || p.Grown < 0 || p.MeanEntries < 2 || p.LargestMB < 1 {
+		return Created{}, errors.New("--tenants and --largest-mb must be at least 1, --grown at least 0, and --mean-entries at least 2")
 	}
 	created := Created{Tenants: shard.share(p.Tenants), Grown: shard.share(min(p.Grown, p.Tenants))}
 	template, err := site.Template(ctx, bench.SmallLedger, "")
@@ -72,29 +75,36 @@ func Create(ctx context.Context, site *bench.Site, shard Shard, p Population) (C
 	created.PerSecond = float64(created.Tenants) / took.Seconds()
 	var entries atomic.Int64
 	_, err = site.Step(ctx, "growing tenants", created.Grown, func(ctx context.Context, i int) error {
-		n, err := grow(ctx, site, shard.name(i), template, p.MeanEntries)
+		n := p.entries(shard.number(i))
 		entries.Add(n)
-		return err
+		return grow(ctx, site, shard.name(i), template.History+n)
 	})
 	created.GrownEntries = entries.Load()
 	return created, err
 }
 
-// grow adds past entries to a tenant that has only the template's, and returns how many it has
-// beyond those. The number is log-normal: half get under a third of the mean, and one in a
-// thousand over 30 times it.
-func grow(ctx context.Context, site *bench.Site, name string, from bench.Template, mean int) (entries int64, err error) {
-	const sigma, maxEntries = 1.5, 200_000
+// entries returns how many the nth tenant gets of its own. The sizes follow Zipf's law down from the
+// largest, so the hot tenants are large too. Below that they are log-normal, and the same each time.
+func (p Population) entries(n int) int64 {
+	const sigma = 1.5
+	usual := float64(p.MeanEntries) * math.Exp(sigma*rand.New(rand.NewPCG(uint64(n), 0)).NormFloat64()-sigma*sigma/2)
+	largest := ledger.EntriesIn(p.LargestMB * 1e6)
+	return (2 + min(max(int64(usual), largest/int64(n+1)), largest)) &^ 1
+}
+
+// grow adds past entries to a tenant until it has so many, and puts it to sleep.
+func grow(ctx context.Context, site *bench.Site, name string, entries int64) error {
+	const inOneTransaction = 100_000
 	db := site.Admin.Tenant(name)
-	if err := db.QueryRow(ctx, "SELECT max(id) - ? FROM entries", from.History).Scan(&entries); err != nil {
-		return 0, err
+	var has int64
+	if err := db.QueryRow(ctx, "SELECT max(id) FROM entries").Scan(&has); err != nil {
+		return err
 	}
-	if entries == 0 {
-		entries = min(2+int64(float64(mean)*math.Exp(sigma*rand.NormFloat64()-sigma*sigma/2)), maxEntries) &^ 1
-		if err := db.Script(ctx, "BEGIN;"+ledger.History(entries)+"COMMIT;"); err != nil {
-			return 0, err
+	for missing := (entries - has) &^ 1; missing > 0; missing -= inOneTransaction {
+		if err := db.Script(ctx, "BEGIN;"+ledger.History(min(missing, inOneTransaction))+"COMMIT;"); err != nil {
+			return err
 		}
 	}
-	_, err = site.Admin.SleepTenant(ctx, name)
-	return entries, err
+	_, err := site.Admin.SleepTenant(ctx, name)
+	return err
 }

@@ -23,6 +23,7 @@ type Profile struct {
 	Commits  float64 // a second, of all tenants
 	Reads    float64 // a second
 	Duration time.Duration
+	Ramp     time.Duration // the first part of it, in which the traffic rises from little
 	Via      bench.Via
 
 	// Crowd names a worker that gets CrowdSize more tenants before the start. They post in turn,
@@ -41,7 +42,7 @@ func (p Profile) spreadRate() float64 {
 
 func (p Profile) validate(shard Shard) error {
 	switch {
-	case p.Active < shard.Count || p.Hot < 0 || p.Churn < 0 || p.Duration < time.Second:
+	case p.Active < shard.Count || p.Hot < 0 || p.Churn < 0 || p.Ramp < 0 || p.Duration < time.Second:
 		return errors.New("--active must be at least the number of shards, --duration at least 1s, and nothing may be negative")
 	case p.spreadRate() < 0:
 		return errors.New("--commits must cover --hot times --hot-rate, plus --churn and --crowd-rate")
@@ -127,6 +128,7 @@ func Run(ctx context.Context, site *bench.Site, shard Shard, p Profile, start ti
 	site.Log.Printf("running from %s for %s", result.Start.Format(time.TimeOnly), p.Duration)
 
 	g := load.New(result.Start)
+	g.Ramp = p.Ramp
 	tenants.startStreams(ctx, g, driver, result.Start, p, float64(shard.Count))
 	result.watch(ctx, g, site, shard.Index == 0)
 	result.Recording = g.Stop()
