@@ -47,17 +47,17 @@ type Config struct {
 // A Router is a [call.Server] for every tenant of the cluster. It is safe for concurrent use.
 type Router struct {
 	Config
-	self     string
-	homes    atomic.Pointer[homes]
-	routes   *hint.Cache[string, lease.Route]
-	minter   *receipt.Minter
-	prober   prober
-	throttle throttle
-	watches  sync.Pool
-	guests   sync.Pool
-	held     atomic.Int64
+	self       string
+	homes      atomic.Pointer[homes]
+	routes     *hint.Cache[string, lease.Route]
+	minter     *receipt.Minter
+	prober     prober
+	congestion congestion
+	watches    sync.Pool
+	guests     sync.Pool
+	held       atomic.Int64
 
-	forwards, relays, resends, throttled prometheus.Counter
+	forwards, relays, resends prometheus.Counter
 }
 
 // New returns a router with no homes.
@@ -72,15 +72,14 @@ func New(cfg Config) *Router {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	r := &Router{
-		Config:    cfg,
-		self:      cfg.Peers.Name(),
-		routes:    hint.New[string, lease.Route](maxRoutes),
-		minter:    receipt.NewMinter(),
-		throttle:  throttle{troubled: map[string]time.Time{}},
-		forwards:  counter("paddock_router_forwards_total", "Attempts sent to another worker."),
-		relays:    counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
-		resends:   counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
-		throttled: counter("paddock_router_throttled_total", "Requests refused because the network between workers was congested."),
+		Config:     cfg,
+		self:       cfg.Peers.Name(),
+		routes:     hint.New[string, lease.Route](maxRoutes),
+		minter:     receipt.NewMinter(),
+		congestion: congestion{troubled: map[string]time.Time{}},
+		forwards:   counter("paddock_router_forwards_total", "Attempts sent to another worker."),
+		relays:     counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
+		resends:    counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
 	}
 	r.prober = prober{ping: r.ping, latest: map[string]*probe{}}
 	r.SetHomes(nil)

@@ -38,15 +38,6 @@ type trip struct {
 func (r *Router) travel(ctx context.Context, req *call.Request) (call.Answer, error) {
 	t := trip{Router: r, req: req, deadline: time.Now().Add(r.Hold), route: r.recall(req.Tenant)}
 	req.Patience = r.Hold
-	if t.route.Writer != r.self && r.throttle.engaged.Load() {
-		leave := r.throttle.enter(ctx)
-		if leave == nil {
-			r.throttled.Inc()
-			return call.Answer{}, call.Refuse(api.Overloaded, "the network between workers is congested")
-		}
-		defer leave()
-		req.Patience = time.Until(t.deadline)
-	}
 	if limit, ok := ctx.Deadline(); ok && limit.Before(t.deadline) {
 		t.deadline, req.Patience = limit, time.Until(limit)
 	}
@@ -86,7 +77,7 @@ func (t *trip) next() string {
 	if t.worthAsking(t.route.Writer) {
 		return t.route.Writer
 	}
-	if t.route.Writer != "" && t.throttle.congested() {
+	if t.route.Writer != "" && t.congestion.present() {
 		return ""
 	}
 	candidates := t.route.Standbys

@@ -30,7 +30,7 @@ func (r *Router) attempt(ctx context.Context, node string, m mode, req *call.Req
 	answer, err := r.forward(w.ctx, node, m, req, route)
 	if w.timer.Stop() && answer.Rest == nil {
 		r.watches.Put(w)
-		r.throttle.notePrompt()
+		r.congestion.notePrompt()
 		return answer, err
 	}
 	if w.outcome.CompareAndSwap(nil, &w.route) {
@@ -76,9 +76,9 @@ func (r *Router) newWatch() *watch {
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
 	if _, prompt := w.prober.ask(w.node); prompt {
-		w.throttle.notePrompt()
+		w.congestion.notePrompt()
 	} else {
-		w.throttle.noteSlow(w.Domain(w.node))
+		w.congestion.noteSlow(w.Domain(w.node))
 	}
 	for w.outcome.Load() == nil {
 		if !w.prober.answers(w.node) {
@@ -93,7 +93,7 @@ func (w *watch) run() {
 
 // successor returns the route of the silent worker's successor, if it has one.
 func (w *watch) successor(ctx context.Context) lease.Route {
-	if w.throttle.congested() {
+	if w.congestion.present() {
 		return lease.Route{}
 	}
 	others := w.fallbacks(w.tenant, w.route)
