@@ -13,8 +13,8 @@ mappings, 8,000 of them add 116 ms to each garbage collection, and a posting ove
 3. **A small pool keyed by schema**, whose connections are pointed at another tenant's pages for each request. Chosen.
    Only this one was built.
 
-CPU microseconds a posting, from JSON to sealed change, in `BenchmarkPosting` (three runs, a shared 32-core EPYC,
-a pool of 256 MiB):
+CPU microseconds a posting, from JSON to sealed change, in `BenchmarkPosting` as it then was (three runs on one core of a shared
+32-core EPYC, a pool of 256 MiB):
 
 | | |
 |---|---|
@@ -49,6 +49,30 @@ databases, compares every answer, and searches each file for the other tenants' 
 `changes()` was the hard one. SQLite has no call to set it, and a function of ours can't stand in, since triggers use
 it to see what their own last statement did. So the last statement runs again with no database attached: it fails to
 get its lock, and on the way out sets the count to zero. That costs about 0.8 µs.
+
+## More schemas than fit
+
+A miss costs the parse, which is SQLite's own work, so the aim is few misses. They should rise in proportion, from the point
+where the pool is full. But a connection's memory never shrinks, and a miss reused the oldest connection whatever its size. So
+each one ended up as large as the largest report, and the pool held a fraction as many. Now one of over 1 MiB is closed instead.
+
+`BenchmarkSchemas`: CPU microseconds a request, with 60 tables, a pool of 256 MiB, and a report for every 200 postings. One run,
+with both builds at once on the same 8 cores.
+
+| Schemas | 100 | 300 | 600 | 2,000 |
+|---|---|---|---|---|
+| Reuse any | 140 | 391 | 688 | 838 |
+| Close the large | 131 | 177 | 484 | 857 |
+
+Two more were weighed and not built. Evicting the newcomer rather than the oldest would resist a job that visits every tenant,
+but a user's burst of requests would then miss each time. Saving a parsed connection's memory, compressed, would fit several
+times as many, but the library's Go objects point into that memory.
+
+## FTS5's integrity check
+
+It checks an index as its connection last saw it, and so took other connections' commits for damage. Resetting the schema
+first cured that, but not in a transaction that had written, or behind a view. Now the authorizer notices the check, and a cursor
+is opened on each virtual table first, which makes FTS5 look again.
 
 ## What we got wrong, and what is left
 

@@ -97,7 +97,7 @@ func (o office) invoice(ctx context.Context) error {
 	return expect(total, rows, err)
 }
 
-// pay reads, and then writes what depends on it, in five round trips.
+// pay reads, and then writes what depends on it, with a round trip for each statement.
 func (o office) pay(ctx context.Context) error {
 	return o.transact(ctx, func(query query) error {
 		var id, paid int64
