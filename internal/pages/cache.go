@@ -47,7 +47,7 @@ var (
 )
 
 // WithWait returns a context under which a read or an upload calls notify(true) before each wait
-// for storage, and notify(false) afterwards, on the caller's goroutine.
+// for storage, and notify(false) afterwards, on the goroutine that waits.
 func WithWait(ctx context.Context, notify func(waiting bool)) context.Context {
 	return pagefile.WithWait(ctx, notify)
 }
