@@ -52,6 +52,16 @@ the fix for that put the lease number into the epoch. It left the second run alo
 Now the settings and the receipt are one log record. The log may then be ahead of the head, so an open tenant's writer
 gives a new token its epoch, and the first fix is gone.
 
+## Rival creations undid each other
+
+A create with data takes about eight storage calls under one claim, and whoever lost a claim made the next at once. On a busy
+machine, three forks to one name kept that up for 16 s, and starved a request for the name. The errors named a store that was
+down, which had nothing to do with it: it was only the last to be tried. With 200 ms a call and eight rivals, nobody won in 19 runs of 20.
+
+Now a creation waits while another seems to be at work, for up to 3 s, and claims only the number after the state that it saw.
+A first version still failed every run. `storage.Update` settles the old tombstone before it publishes, and for that one call
+the name looked free. Creation now makes its own claim and publish, and 300 runs of 300 have one winner.
+
 ## Also found
 
 | What happened | Why | Found by |

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
+	"paddock/internal/ctxtime"
 	"paddock/internal/fault"
 	"paddock/internal/lease"
 	"paddock/internal/pagefile"
@@ -17,13 +19,18 @@ import (
 const (
 	// abandonAfter is when the janitor may take an upload for dead, and delete its files.
 	abandonAfter = 6 * time.Hour
-	// maxTries outlasts a janitor that claims the name meanwhile. It is small because two long
-	// uploads to one name would fence each other for ever.
-	maxTries = 3
-	// A creation gives storage this long, and a second more for each slowestRate bytes that it stores.
+	// maxTries outlasts rivals that claim the name meanwhile. It is small because two long uploads to
+	// one name would fence each other for ever.
+	maxTries = 6
+	// uploadWait is about how long another creation is given to store its files.
+	uploadWait = 3 * time.Second
+	// patience is how long a creation waits for storage, apart from its [Allowance].
 	patience    = 8 * time.Second
 	slowestRate = 256 << 10
 )
+
+// Allowance returns the time that storing a database of so many bytes may take.
+func Allowance(size int64) time.Duration { return time.Duration(size/slowestRate) * time.Second }
 
 // vacant returns the name's latest lease, if it has no tenant. It claims nothing as a rule, so a name
 // that is taken disturbs no writer.
@@ -63,7 +70,7 @@ func (p *Provisioner) create(ctx context.Context, name string, content lease.Con
 func (p *Provisioner) contend(ctx context.Context, name string, since lease.Number, content lease.Content, from *source) (lease.Head, error) {
 	wait := patience
 	if from != nil {
-		wait += time.Duration(content.Size/slowestRate) * time.Second
+		wait += Allowance(content.Size)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -71,7 +78,9 @@ func (p *Provisioner) contend(ctx context.Context, name string, since lease.Numb
 	for try := 1; ; try++ {
 		head, err := p.try(ctx, name, since, fresh, from)
 		switch {
-		case errors.Is(err, storage.ErrStale) && try < maxTries:
+		case errors.Is(err, storage.ErrStale) && try < maxTries: // the next try sees whether a refused Publish won after all
+		case errors.Is(err, storage.ErrStale):
+			return fresh, fmt.Errorf("another request is creating %s too: %w", name, err)
 		case err != nil:
 			return fresh, err
 		case head.Tenant != fresh.Tenant:
@@ -85,31 +94,65 @@ func (p *Provisioner) contend(ctx context.Context, name string, since lease.Numb
 // try returns a settled head of whichever tenant got the name.
 func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, fresh lease.Head, from *source) (lease.Head, error) {
 	taken := func(head lease.Head) bool { return head.Exists() || head.Born > since }
-	head, err := storage.Update(ctx, p.storage, name, func(n lease.Number, head lease.Head) (lease.Head, error) {
-		switch fresh.Born = n; {
-		case !head.Cold():
-			return head, ErrUnsettled
-		case taken(head):
-			return head, nil // settle it, whether it is ours from an earlier try or a rival's
-		case from == nil && head.SweepAt == 0:
-			return fresh, nil
+	state, err := p.awaitRivals(ctx, name)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	if taken(state.Head) {
+		if head, err := p.Settled(ctx, name); err != nil || taken(head) {
+			return head, err
 		}
+	}
+	fresh.Born = state.Promised + 1 // of rivals that saw the same state, at most one gets it
+	head, err := p.storage.Claim(ctx, name, fresh.Born)
+	switch {
+	case err != nil:
+		return head, err
+	case !head.Cold():
+		return head, ErrUnsettled
+	case taken(head): // settle it, whether it is ours from an earlier try or a rival's
+	case from == nil && head.SweepAt == 0:
+		head = fresh
+	default:
 		// First a tombstone, which frees the files of earlier tenants of this name (F4), and leads
 		// the janitor to ours if we die.
 		sweep := lease.Content{SweepAt: fault.Now().Add(abandonAfter).Unix()}
-		return lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: sweep}, nil
-	})
-	if err != nil || taken(head) {
+		head = lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: sweep}
+	}
+	head.Version = lease.Version{Lease: fresh.Born, Seq: 1}
+	if err := p.storage.Publish(ctx, name, head); err != nil || taken(head) {
 		return head, err
 	}
-	if fresh, err = p.replaceTombstone(ctx, name, head, fresh, from); !errors.Is(err, storage.ErrStale) {
-		return fresh, err
+	return p.replaceTombstone(ctx, name, head, fresh, from)
+}
+
+// awaitRivals returns the name's state once it has a tenant, or nobody seems to be at work on it.
+// A claim undoes all that a rival has done, so creations that didn't wait might all fail.
+func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.State, error) {
+	var rival lease.Number
+	var since time.Time
+	share := 0.5 + rand.Float64()/2 // so that those who wait don't all give up together
+	for pause := 4 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		state, err := p.storage.Read(ctx, name)
+		if state.Promised != rival || since.IsZero() {
+			rival, since = state.Promised, time.Now()
+		}
+		if err != nil || state.Head.Exists() || time.Since(since).Seconds() >= share*due(state).Seconds() {
+			return state, err
+		}
+		ctxtime.Sleep(ctx, pause)
 	}
-	// A refused Publish may have won after all.
-	if head, err = p.Settled(ctx, name); err != nil || taken(head) {
-		return head, err
+}
+
+// due returns how long the holder of a vacant name's latest claim may still be at work.
+func due(state storage.State) time.Duration {
+	switch head := state.Head; {
+	case state.Promised > head.Lease:
+		return rivalWait
+	case head.SweepAt > 1 && head.Seq == 1: // the tombstone that try publishes
+		return uploadWait
 	}
-	return head, fmt.Errorf("another request is creating %s too: %w", name, storage.ErrStale)
+	return 0
 }
 
 // replaceTombstone does the rest under the lease that settled the tombstone.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"paddock/internal/sqlitefile"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/storage/metered"
 )
 
 // A site is storage with one worker. Its publishes can be made to lose their replies.
@@ -175,6 +177,30 @@ func TestOneOfManyRivalsCreates(t *testing.T) {
 	if state, _ := s.Read(t.Context(), "a"); len(winners) != 1 || (<-winners).Tenant != state.Head.Tenant {
 		t.Error("not exactly the rival whose head stands was told so")
 	}
+}
+
+func TestRivalsDoNotUndoEachOtherOnSlowStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		p := provision.New(metered.New(s, 200*time.Millisecond, nil), s.cache, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
+		s.must(s.Empty(t.Context(), "a", nil))
+		s.deleteA()
+		var rivals sync.WaitGroup
+		var winners atomic.Int64
+		for i := range 8 {
+			rivals.Go(func() {
+				time.Sleep(time.Duration(i) * 170 * time.Millisecond)
+				if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), 1<<30, nil); err == nil {
+					winners.Add(1)
+				} else if !errors.Is(err, provision.ErrExists) {
+					t.Error(err)
+				}
+			})
+		}
+		if rivals.Wait(); winners.Load() != 1 {
+			t.Errorf("%d won", winners.Load())
+		}
+	})
 }
 
 func TestARefusedPublishThatWonIsASuccess(t *testing.T) {

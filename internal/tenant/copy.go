@@ -87,6 +87,8 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 		return call.Answer{}, err
 	}
 	defer release()
+	ctx, cancel := context.WithTimeout(ctx, a.left+provision.Allowance(snapshot.Size()))
+	defer cancel()
 	cfg, source := &a.t.host.cfg, a.t.settings.Load()
 	settings := Settings{Limits: source.Limits, By: a.signature()}
 	if f.Point == (api.Point{}) {
