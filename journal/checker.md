@@ -81,9 +81,9 @@ With episodes and migrations, in their first half hour:
 
 Slow storage matters more than faults for these. On the code before the fixes, 639 episodes under 17 faults showed no
 wrong answer about a name or a token. With `--worker-arg=--storage-delay=20ms` and 32 episodes at a time, one run of 80 s
-showed 11. Three holes had been found by reading, and were closed on the same day: late SQL on a reused name, a fork made
-twice, and an answer from an unsettled head. The specification forbids them, but we didn't see random runs on the old
-code hit them, so their scripted tests remain the real guard.
+showed 11. One of them was a hole that had been found by reading: a write with the admin token ran on a tenant, and its
+worker's second attempt ran on the next tenant of that name. The specification also forbids a fork made twice and an answer
+from an unsettled head, but we didn't see random runs on the old code hit those, so their scripted tests remain the guard.
 
 The fork that came back had been there through 49 passing runs on one machine. Those forked once in 5,000 operations,
 and the window needs a fork to be in flight when its writer is cut off. With `--ops` set to forks, moves and
