@@ -36,8 +36,8 @@ We kept fasthttp: a tenth of all CPU is more than any other change at this layer
 ## What it cost
 
 - **No HTTP/2.** No stock client needs it.
-- **It doesn't notice a client hanging up.** An abandoned endless query would keep the tenant's write turn for 30 s. Each
-  connection now polls its socket once a second, and ends its context.
+- **It doesn't notice a client hanging up.** An abandoned endless query would keep the tenant's write turn for 30 s. One
+  sweep now polls the sockets of slow requests, and ends their contexts.
 - **Its adaptor for `net/http` handlers reads the whole body into memory**, and an import can be 10 GB. We wrote a small one
   that streams, and kept `ServeMux`, pprof and Prometheus's handler for everything but SQL.
 - **A streamed body that is cut short ends with a plain EOF.** We compare with the announced length.

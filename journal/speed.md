@@ -45,10 +45,10 @@ Single switches are near the noise, since stalls (see below) hit some seconds an
 
 ## What we kept
 
-- **A busy log spaces its fsyncs 2 ms apart.** Each fsync brings acknowledgements, answers and wake-ups with it, so
+- **A busy log spaces its fsyncs**, at first 2 ms apart. Each fsync brings acknowledgements, answers and wake-ups with it, so
   fewer of them batch everything else too. That is probably why spacing peers' writes gained nothing, and we left it
   out. Busy means 2,000 entries a second for each thread, and at least 8,000. A quieter log never waits. The price
-  is up to 2 ms for each commit above that rate.
+  is up to one such gap for each commit above that rate.
 - **Raw socket calls** (`internal/rawconn`). Go hands a thread's work to another if a call lasts 20 µs, and a send on
   loopback, which also does the receiver's work, often does.
 - **The pool prefers the connection that this core used last.**
@@ -85,6 +85,7 @@ That misses 190 µs. Single runs of a few seconds on a shared machine, with the 
   allocates a large slice at its start, advises the kernel on it and frees it. The heap then grows into that range.
 - **Fewer threads.** Three workers with eight threads each on eight cores looked wasteful. Three or four threads saved
   up to 5% of CPU in most runs, but left cores idle. With spaced fsyncs, eight were best: 35,800 against 34,100 for three.
+  That changed in the second round.
 - **Profile-guided optimisation** (bedf9f4 has the profile): 262, 284 and 263 µs against 300, 290 and 263 without, the
   first pair on a cold machine. That doesn't pay for a profile that goes stale and a second compilation of everything.
 
@@ -94,8 +95,112 @@ That misses 190 µs. Single runs of a few seconds on a shared machine, with the 
   work. A small object costs one for a few bytes.
 - That the checksum shim that the library wraps around our files, and the journal's copies, mattered. Each is under 0.5%.
 
-## What is left
+## The second round: count, and take away
 
-A context or two for each request in `tenant` and `peer`. Up to three map lookups for each page that
-SQLite reads or writes. A review of every replica twice a second, at 1%. None is above 2%. At low rates the cost is
-threads waking: 30% of the CPU at 3,000 commits a second.
+Checkpoints took the figure to 260 µs, and the profile was still flat. So we counted. A commit made 36 allocations of 5.2 KB
+in all. One that was forwarded had a goroutine at the writer, which was woken twice. It had two contexts, four deadlines and
+two timers, and looked in three large maps behind locks. Each worker collected its heap about every three seconds.
+
+### What we kept
+
+| Change | Evidence |
+|---|---|
+| **A crew runs the requests** (`internal/crew`). Whoever finishes one takes the next, and calls for help only in case it blocks | SQL that ran between HTTP requests took 12% longer than SQL that ran back to back |
+| **Nobody waits for a commit.** Whoever reads the standby's acknowledgement queues the answer, and a forwarded request has no goroutine at the writer | With the crew, and buffers that are used again: 1.5 KB allocated a commit. With the rest, 1.1 KB in 15 allocations |
+| **A request's context is derived only when it first waits** | Two contexts and a channel less |
+| **Hints are an array of pointers**, eight to a cache line, in place of sharded maps | Tokens and routes: 1.2% of the profile, then 0.7% |
+| **Shapes.** A request that matches an earlier one, but for its values, is compared and not parsed | `go test -bench Decode ./internal/hrana`: 1,679 ns, and 422 with a shape. In the cluster, 4.1% and then 2.2% |
+| **A socket's deadline moves only when it is off by a hundredth** | 1.4% of the profile, gone |
+| **One sweep finds clients that hung up** | A trace showed 2,400 goroutines a second for that, in bursts that waited up to 9 ms for a core |
+| **Workers that share a machine divide its cores**, and a busy log's fsyncs are **1 ms apart** | Below |
+
+At 30,000 commits a second, a worker's collections came 17 s apart. One that was forced on a worker hardly changed
+that second's p99 (6.6 ms against 6.2), so we left the collector's target alone.
+
+### Settings, within one run
+
+The shared machine drifted: one build took 143 and 227 µs within an hour. So a scratch build again cycled one cluster through
+settings, a second each in random order. These are medians of 6 to 12 seconds, via any, with the data in memory unless it says otherwise.
+Compare only within a row.
+
+| Load | Settings | Commits a second | CPU µs | p50, p99 ms |
+|---|---|---|---|---|
+| 512 clients | 8, 4 and 3 threads | 42,000; 45,600; 49,300 | 183; 165; 154 | |
+| The same, later | 4 and 3 threads | 53,400; 56,200 | 144; 136 | |
+| The same, on the disk | 4 and 3 threads | 72,300; 72,900 | 103; 99 | |
+| 33,000 a second | 4 and 3 threads | | 199; 192 | 2.2, 9.1; 2.1, 9.7 |
+| 512 clients, on the disk | Fsyncs 2 and 1 ms apart | 72,900; 75,900 | 99; 95 | |
+| 32,000 a second, on the disk | The same | | 179; 180 | 2.4, 6.0; 1.9, 8.2 |
+| 30,000 a second | Fsyncs 2, 1 and 0 ms apart | | 207; 213; 215 | 2.6, 13.3; 2.2, 13.6; 1.9, 14.0 |
+| 512 clients | Writes to a peer 0, 0.5 and 1 ms apart | 68,500; 67,500; 66,800 | 111; 114; 114 | |
+| 512 clients | The crew yields after 4, 16 and 64 jobs | 45,000; 45,600; 47,000 | 169; 165; 161 | |
+| 512 clients | Without and with `SCHED_BATCH` | 49,300; 49,700 | 154; 153 | |
+| 28,000 a second | The kernel's usual slice, and 0.3 ms | | 207; 203 | 2.1, 5.3; 2.0, 5.1 |
+| 5,000 a second, on the disk | 8, 4, 3 and 2 threads | | 692; 660; 687; 608 | |
+| The same | With and without yields before writes and fsyncs | | 622; 630 | |
+
+Three threads aren't best everywhere. On the idle machine they left a ninth of the cores' time unused. Via writer, four did
+45,900 and 47,000 a second there, against 43,600 and 45,400. A worker also gives long SQL only half of its threads, which is now one.
+
+### The result
+
+`paddock bench --cores 8 --clients 512 --warmup 5s --duration 7s`, before (d046b51) and after (182dbd5), in turn on one idle
+machine. The work on [connections](connections.md) and [standbys](standbys.md) lies between them too. The runs end before timed checkpoints.
+
+| | Commits a second | CPU µs a commit | p99 ms |
+|---|---|---|---|
+| Via any, before | 34,076, 37,267, 33,905 | 226, 207, 224 | 38, 31, 35 |
+| Via any, after | 46,559, 42,165, 42,315 | 156, 174, 173 | 26, 29, 28 |
+| Via writer, before | 39,401, 39,263, 42,666 | 190, 193, 176 | 31, 31, 29 |
+| Via writer, after | 44,539, 43,939, 43,442 | 162, 163, 167 | 32, 32, 33 |
+
+With checkpoints at their default rate, one run via any gave 40,138 a second at 185 µs, and p99 stayed within 10 ms up to 22,076.
+Via writer misses 120 µs by far. Its gain is smaller, since it never had the forwarding that became cheaper.
+
+Light load hardly moved: 678 and 712 µs a commit at 5,000 a second before, and 638 and 630 after. One client's p50 was 0.73 and 0.86 ms,
+and then 0.77 and 0.81. Over half of that CPU is in the kernel, for threads that wake and sleep, and for more than one fsync a commit.
+
+### Past the peak
+
+The 1,181 failures in an earlier open loop at the peak rate weren't recorded by kind. Such a loop gives thousands of `UNSENT` and
+nothing else, so they were most likely that: the generator's own backlog, since it keeps at most 8,192 requests outstanding. But
+throughput did fall, as probes queued behind requests, and every slow request then looked for a successor to its writer.
+
+Now the reading goroutine answers probes, and a worker refuses SQL with 429 while over 1,024 requests wait for a core, the first for over 250 ms.
+
+| Offered | Before: the peak, and the open loop | After |
+|---|---|---|
+| 80,000 a second, on 8 cores | 46,100 and 44,100; 44,200 and 32,600 | 58,200 and 52,500; 51,600 and 50,800 |
+| 30,000 a second, on 2 cores | 11,300 and 5,500 | 14,500 and 8,800 |
+
+Few requests get the 429: 177 in one run on 8 cores, and 1,582 on 2. Much of the backlog seems to stand in Go's run queues and in hot tenants' turns,
+where the rule doesn't see it. On 2 cores probes are still late, and watching slow attempts takes a tenth of the CPU.
+
+The p99 of 983 ms at half of the peak wasn't seen again, and its cause is unknown. It came two steps after an overload, whose connections and
+backlog remain. The comparison no longer overloads a system, and its highest rate must hold for five steps' time.
+
+### Wrong guesses
+
+- That a token's verdict could be kept with its connection. A pool sends many tenants' tokens over each one.
+- That collections set p99 at high rates. In a trace, the long pauses were threads that the kernel had preempted, for whole ticks of 4 ms.
+- That fewer hand-overs between goroutines would show at light load. Go wakes a second thread for each event on an idle process anyway.
+  One thread avoids that (596 µs against 929), but an fsync then stops the whole worker: p99 was 38 ms.
+
+### What is left
+
+Shares of the nodes' cores at the peak via any, without idle time, at 34645e6:
+
+| | % |
+|---|---|
+| SQL's statements, with their pages | 33 |
+| Sealing, appending and applying the change | 11 |
+| The client's socket, in the kernel | 9 |
+| fasthttp, the token and the answer's headers | 10 |
+| Routing and forwarding, at the first worker | 4 |
+| Writing to peers; the protocol's handling of their messages | 4; 3 |
+| The log's goroutines | 4 |
+| Go's scheduler; JSON; scrubbing a connection | 3; 2; 2 |
+| Everything else | 15 |
+
+An HTTP parser of our own for the usual request would save about 5%, going by the profile. We didn't build it: it would be a second
+way through the public port, beside the library's.

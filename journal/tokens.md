@@ -20,7 +20,7 @@ coordinators perhaps down. Tokens must be revocable, must not outlive their tena
 | Deriving the key, parsing the token and checking its signature | 88 µs |
 | Finding its SHA-256 among those already checked | 0.26 µs |
 
-The first is nearly half of what a whole commit may cost, so each worker keeps 131,072 checked tokens, and forgets at random.
+The first is nearly half of what a whole commit may cost, so each worker keeps up to 262,144 checked tokens, and forgets at random.
 The cache holds only the fact that the signature was good. Expiry and the key's retirement are looked at on every request,
 so nothing ever has to be removed from it. A token that fails isn't cached.
 

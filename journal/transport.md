@@ -30,7 +30,7 @@ call, both processes together, with 1,200 bytes out, 600 back, and a handler tha
 | A new goroutine for each handler | 149–222 µs | 40–49 µs | 30–31 µs |
 
 A woken goroutine runs next, ahead of those about to send. Yielding once lets them join the batch. Reused goroutines
-spare the handler from growing its stack again.
+spare the handler from growing its stack again. A forwarded request now needs [none at all](speed.md).
 
 **A wrong guess.** A lone call costs six times a batched one, and at 200 commits/s a worker nearly every message is
 alone. We blamed the hand-over to the writer, and built a non-blocking write from the sender's own goroutine for quiet

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -203,6 +204,45 @@ func TestTroubleInsideATransactionComesInBand(t *testing.T) {
 			t.Errorf("%s with a client's key gave %+v", code, got)
 		}
 	}
+}
+
+// Requests and answers pass through memory that is used again, at both workers and in between.
+func TestForwardedAnswersAreNeverMixedUp(t *testing.T) {
+	network := peertest.New(t)
+	router.New(router.Config{Peers: network.Start("w"), Local: lateEcho{}}).Listen()
+	front := router.New(router.Config{Peers: network.Start("front")})
+	front.SetHomes([]string{"w"})
+	r := newRig(t, front.Serve)
+	bearer, _ := r.Tokens.Issue(0, token.Claims{Tenant: "acme"})
+	var clients sync.WaitGroup
+	for client := range 8 {
+		clients.Go(func() {
+			c, err := net.Dial("tcp", r.addr)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer c.Close()
+			for i := range 100 {
+				body := strings.Repeat(fmt.Sprintf("%d:%03d ", client, i), []int{1, 100, 340, 400, 30_000}[i%5])
+				fmt.Fprintf(c, "POST /v2/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", bearer, len(body), body)
+				if got := r.finish(c); got.body != body {
+					t.Errorf("%.20q came back as %d %.200q", body, got.status, got.body)
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+}
+
+// lateEcho answers with the request's body, after Start has returned.
+type lateEcho struct{ call.Server }
+
+func (lateEcho) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	go func() {
+		done(call.Answer{Route: lease.Route{Lease: 1, Writer: "w"}, Body: append(req.Room[:0], req.Body...)}, ctx.Err())
+	}()
 }
 
 func TestLatencyLooksOnlyAtRecentRequests(t *testing.T) {

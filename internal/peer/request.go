@@ -16,7 +16,7 @@ var errReplied = errors.New("the call has already had its reply")
 // A Request is a call being handled. Only its handler may use it, and only until that returns.
 type Request struct {
 	From string // the caller's authenticated name
-	Body []byte // the handler's to keep
+	Body []byte // the handler's to keep, unless it gives a quick reply
 
 	conn    *conn
 	id      uint32

@@ -275,3 +275,31 @@ func BenchmarkCall(b *testing.B) {
 		}
 	})
 }
+
+func TestQuickReplyToACancelledCallSparesLaterOnes(t *testing.T) {
+	network := peertest.New(t)
+	a, b := network.Start("a"), network.Start("b")
+	accepted := make(chan *peer.Request, 1)
+	b.Accept(peer.Forward, func(r *peer.Request) { accepted <- r })
+	for i := range 50 {
+		ctx, cancel := context.WithCancel(t.Context())
+		replied := make(chan []byte)
+		go func() {
+			reply, _ := a.Call(ctx, "b", peer.Forward, []byte{byte(i)})
+			replied <- reply
+		}()
+		r, want := <-accepted, []byte{byte(i)}
+		if err := r.Context().Err(); err != nil {
+			t.Fatalf("call %d began with %v", i, err)
+		}
+		if i%2 == 0 {
+			cancel()
+			<-r.Context().Done()
+			want = nil
+		}
+		if sent, got := r.QuickReply(r.Body), <-replied; !sent || !bytes.Equal(got, want) {
+			t.Fatalf("call %d got %v, and sent is %t", i, got, sent)
+		}
+		cancel()
+	}
+}
