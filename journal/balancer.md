@@ -29,6 +29,10 @@ until they must have settled. It and the other planner tests found each of these
 | A worker with two orders gave quiet tenants for the first, and then its hot ones for the second | One order for each giver in a round |
 | An order for load that no tenant fitted kept that worker's useful order from ever being given | While a worker is being filled, order load only for a hot tenant that fits |
 
+A fourth rule comes before those. Workers on one machine share its network, and in the fleet the slowest writers were on machines
+that had two hot tenants, though each worker was within its share. So hot tenants are parted while some failure domain has two
+fewer than theirs. Evening out all commits by domain was rejected: a domain may be a whole zone.
+
 ## Filling a new worker
 
 `paddock bench balance` adds a fourth worker to 2,500 tenants at 5,500 commits/s. Each figure is one run, on a machine

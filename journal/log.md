@@ -43,6 +43,21 @@ minute and hot tenants trimmed far more often, live bytes are about a third of t
 would run for ever. The log asks for a checkpoint of whatever is older than half its limit, and rewrites only what is
 older than three quarters. Writers stop at seven eighths, and standbys at the limit, so what was accepted can commit.
 
+## An fsync with no blocked thread
+
+A worker with 200 commits a second is idle between them, and each blocking call wakes Go's monitor thread. That thread, which no
+Go profile shows, took 16% of the worker's CPU. Commit 8afdfd4 has the fsync by Linux AIO, and as a call hidden from the scheduler.
+
+| 30 workers on ten machines of 2 cores, 5,500 commits a second | A worker's cores | Two machines' busy time, % of a core | p99, ms |
+|---|---|---|---|
+| **Plain fsync** | 0.206, 0.210 | 127 to 148 | 45, 76 |
+| AIO | 0.184 | 122, 136 | 56 |
+| AIO, and one thread for Go | 0.164, 0.156 | 138 to 147 | 59, 49 |
+
+The worker's own CPU fell by up to a quarter, but the machines were as busy as before, since the kernel's threads now did the work. Earlier
+rounds, which also hid the write, favoured AIO more (p99 41 and 50 ms against 121 and 80), but the rounds differed as much among
+themselves. That didn't pay for 60 lines of `unsafe`, and for a gain that mostly left our accounts rather than the machine.
+
 ## Reading it back
 
 Checkpoints and lagging standbys read records with `pread`, from the kernel's cache. Mapping the segments would be

@@ -72,6 +72,18 @@ fully redundant 8 s after it stopped.
 
 An idle connection holds 20 KB at one end, so a worker that talks to 1,000 others spends about 20 MB on it.
 
+## Seconds lost to BBR
+
+On separate machines, about one run in two with tenants moving had a few requests that waited 1.4 to 3.8 s. Only one
+connection was silent each time, and the kernel had dropped nothing. The machines' default congestion control is BBR,
+which paces a connection at the best rate that it has seen. One that has carried only acknowledgements has seen a few tens of
+kB a second, so a fetched log of 100 kB should hold up all behind it for seconds. We inferred that, and didn't trace it.
+
+Connections between nodes now use Reno, which every kernel has and allows. Such waits came in 6 of 12 runs with many moves
+before, and in none of 6 after. Clients' connections keep the machine's default, since they may cross the Internet.
+
+We first suspected the stores, and then the new spare standby. A counter of silent connections, at 1, was the clue.
+
 ## Two processes with one name
 
 A store is replaced under its old name. If the old process was only paused, and wakes, a group has four stores, and
