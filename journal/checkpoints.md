@@ -40,7 +40,7 @@ One checkpoint costs as much as replaying a thousand records, and only a failure
 tenant had about 40. So rare checkpoints win, and age is the wrong thing to bound. A tenant now checkpoints:
 
 - after about 3 minutes, with jitter. This bounds only what is lost if two workers lose their disks together;
-- at 8 MB of log, which bounds its own wait in a failover;
+- at about 2 MB of log, which bounds its own wait in a failover;
 - when its writer holds over 256 MB of log for all its tenants, largest first. That bounds the replay of a whole worker at about
   2 s of CPU, which its standbys share;
 - when the log's disk or the memory for changed pages runs short.
@@ -52,3 +52,37 @@ The price is the first item: up to 4.5 minutes of commits are on three workers' 
 
 We expected failover time to be the limit. Opening a tenant costs the same with 20 records behind it or 400: the lease,
 the first read from storage and the SQLite connection outweigh the replay.
+
+## At the peak
+
+The share of all nodes' CPU, from `perf` over 30 s in the fifth minute of `paddock bench --cores 8 --clients 512`, at default
+settings. One run each, on a shared machine. The request path got much cheaper between the two. The first
+ran on a busier machine, and in the second two stores had fewer threads, which saved about 0.8%.
+
+| % | Before (f11a0f9) | After (59a39a0) |
+|---|---|---|
+| Commits a second | 27,451 | 54,174 |
+| Checkpoints a second | 59 | 93 |
+| Stores: writing packs | 1.6 | 0.7 |
+| Stores: fsyncs and the index | 1.7 | 1.8 |
+| Stores: the rest, mostly network and scheduler | 4.9 | 6.0 |
+| Workers: reading the log back | 1.4 | 1.5 |
+| Workers: compression | 0.6 | 0.9 |
+| Workers: the disk cache, and the rest of a checkpoint | 1.2 | 1.2 |
+| Workers: making and removing log segments | 1.3 | 0 |
+| In all | 12.7 | 12.1 |
+| In all, µs a commit | 33 | 16 |
+
+A checkpoint still costs about 9 ms, two thirds of it on the stores, where it was 13 ms for a smaller one. Much of the fall for each
+commit is only that a checkpoint now covers more of them. From about 7,000 quiet commits a second on a worker, the 256 MB of log
+decide when they come, and the cost for each commit stays level. `--checkpoint-after=1m` makes 133 a second, so it overstates them.
+
+- **Hot tenants checkpoint at 1 to 3 MB**, no longer at 8: see [stalls.md](stalls.md). That adds about two a second.
+- **Doubling the 256 MB** would nearly halve the count, for about 4% of the CPU. It also doubles a failover's replay, so it was left.
+- **Reading the log back** takes 2 to 3.5 µs a record, nearly all cache misses in the kernel. Keeping the changes in memory would
+  cost 256 MB. Not built.
+- **Cheaper compression or checksums** have at most 1% to give.
+- **One call for the file and the head** would save a round and an fsync on each store. But a head on one store may win a later
+  claim while its file is on no other. Not built.
+
+A wrong guess: that the bytes were the cost. Most of it is threads waking for some twenty messages and nine fsyncs.

@@ -58,6 +58,14 @@ The worker's own CPU fell by up to a quarter, but the machines were as busy as b
 rounds, which also hid the write, favoured AIO more (p99 41 and 50 ms against 121 and 80), but the rounds differed as much among
 themselves. That didn't pay for 60 lines of `unsafe`, and for a gain that mostly left our accounts rather than the machine.
 
+## New segments
+
+A log grows for its first 4.5 minutes, and then lives on recycled segments. They are released in bursts, and with only eight kept
+ready, some were removed and soon written anew. Up to a quarter of all are now kept.
+
+Filling a segment takes 50 ms of a core, and workers with equal logs did it at the same moment. It now rests 10 ms after each
+512 KiB, until the writer is within half a segment.
+
 ## Reading it back
 
 Checkpoints and lagging standbys read records with `pread`, from the kernel's cache. Mapping the segments would be

@@ -66,5 +66,33 @@ absence of logging. The longest waits at c1b0de7 were 0.98 s after a kill and 1.
 - That the generator caused the stampede's figure. Its times were within 5 ms of the workers' own.
 - That scans of all tenants mattered. The survey took at most 2 ms, outside any lock that a commit needs.
 
-Not examined: the kernel's late write-back of the disk cache, and holes punched in packs. Both begin after the end of
-these runs, or near it.
+## Minutes at half of the peak
+
+The first soak had a p99.9 of 270 ms. The method was the same, with the disk's counters beside it, but the machine was shared, and
+its host took 5% of the cores. Each figure is from one run of 4 to 11 minutes, at 12,000 to 16,000 commits a second.
+
+1. **The kernel's late write-back.** Ten minutes in, it wrote 4 GB in three seconds, much of it the disk caches. The disk's flushes
+   fell from 6,000 a second to 300, and that interval's p99 went from 10 ms to 40. This machine lets pages stay dirty for ten minutes;
+   the usual 30 s would make it smaller and more frequent. The cache is now synced after each megabyte.
+2. **Hot tenants in step.** All eight reached 8 MB of log together, and three stores each wrote them at once: waits of 138 and 253 ms,
+   with the log's fsyncs at 30 ms. Each tenant now has a limit of its own, from 1 to 3 MB. A store's large write fell from 10 ms to 4.
+3. **A buffer of 16 MB.** The longest waits that were left, 88 to 148 ms, all had a hot tenant's checkpoint and a worker's collection.
+   A file past 1 MB grew its buffer to 16 MB with `append`, which clears the new room and can't be preempted meanwhile. We take it that the
+   collection which this set off then kept the world stopped: no trace was made. Buffers now double, with `make`.
+4. **Holes.** The file system is mounted with `discard`, so each hole waits for the disk. The hot tenants' first sweeps came with fsyncs of
+   20 to 28 ms. Stores now make holes in the background, with rests. The spill file was worse: with 30,000 tenants it made 1,500 holes a
+   second, under its lock. It now makes none under 256 KiB.
+5. **New segments** overlapped 7 to 15% of the slow requests, and were active 1 to 4% of the time: see [log.md](log.md).
+6. **The generator.** On two cores its own collections were half of all episodes, and above 16,000 a second it sets the figure
+   by itself. It needs four cores or more.
+
+What is left is queueing. Less batches at half of the peak, so the eight cores are about 80% busy there, not 50%.
+
+On an idle machine, one run at 2fef8c5 fell 5 s behind in its fourth minute, and hadn't caught up when it ended. The run wasn't logged,
+and the next one didn't repeat it. Between the two, probes stopped queueing behind SQL, which had made every slow request look for a
+successor. That is the likely cause, and it is unproven.
+
+Two more wrong guesses: that compaction stalls anything (it is 0.1% of the CPU, inside ordinary checkpoints), and that the shared disk
+explained the first soak (a run with little else on the disk had waits of 112 to 210 ms in six of its seven intervals).
+
+Not examined: write-back of the spill file, which a worker uses only when its memory is full.

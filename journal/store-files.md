@@ -51,6 +51,19 @@ We had hoped for 0.5 ms, which is about what the bare append costs here. Of what
 monitor thread around blocking calls, 27% the pack, 21% the network and 7% Pebble's log. At this rate nothing batches, so
 the next gain is in fewer or smaller checkpoints.
 
+## Fresh memory
+
+At the peak, 28% of the stores' CPU went on the first touch of memory, which is slow in a virtual machine: 20% for the kernel's
+cache of the packs, and 8% for a heap that could grow tenfold. A name is always read from the same store while that is well, so the
+other two now drop their copy from the cache once it is synced. Writing packs went from 1.6% of the cluster's CPU to 0.7%, at twice
+the bytes. The heap now grows fourfold. `O_DIRECT` everywhere would have sent a failover's reads to the disk.
+
+That brought two reads from the disk for each file: appending made ext4 fetch the last, partial block of the file before. Files are now
+padded to whole blocks.
+
+Three stores in one run, with 1, 2 and 8 threads, took 7.0, 8.1 and 8.9 s of CPU in 30 s. That is at most 2% of the cluster's, and one
+thread would slow a catch-up, so they keep all.
+
 ## Deletions
 
 A file on one store only may be a write that lost its second copy, or a deletion that one store missed. So a deletion
