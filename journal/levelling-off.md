@@ -9,7 +9,7 @@ The soak printed only totals, so a leak looked the same as new data. It now prin
 |---|---|---|
 | Workers' logs | A segment stays until its last tenant has checkpointed | After 4.5 minutes. That was never a leak. |
 | Workers' memory | The page cache kept every page that was ever written, up to its budget | At the pages written in two intervals, and those that are read |
-| Disk caches, stores, files | Each checkpoint's file stayed alive for a few of its pages, until there were nine | At about four files, from the third checkpoint on |
+| Disk caches, stores, files | Each checkpoint's file stayed alive for a few of its pages, until there were nine | At about four files, after some 15 minutes |
 | Disk caches | A catalog that was read for an expiry stayed cached after its file was deleted | The sweep drops it. Found by reading; it was too slow to show. |
 
 ## Memory

@@ -78,7 +78,7 @@ its host took 5% of the cores. Each figure is from one run of 4 to 11 minutes, a
    with the log's fsyncs at 30 ms. Each tenant now has a limit of its own, from 1 to 3 MB. A store's large write fell from 10 ms to 4.
 3. **A buffer of 16 MB.** The longest waits that were left, 88 to 148 ms, all had a hot tenant's checkpoint and a worker's collection.
    A file past 1 MB grew its buffer to 16 MB with `append`, which clears the new room and can't be preempted meanwhile. We take it that the
-   collection which this set off then kept the world stopped: no trace was made. Buffers now double, with `make`.
+   collection which this set off then kept the world stopped. Buffers now double, with `make`.
 4. **Holes.** The file system is mounted with `discard`, so each hole waits for the disk. The hot tenants' first sweeps came with fsyncs of
    20 to 28 ms. Stores now make holes in the background, with rests. The spill file was worse: with 30,000 tenants it made 1,500 holes a
    second, under its lock. It now makes none under 256 KiB.
@@ -86,7 +86,9 @@ its host took 5% of the cores. Each figure is from one run of 4 to 11 minutes, a
 6. **The generator.** On two cores its own collections were half of all episodes, and above 16,000 a second it sets the figure
    by itself. It needs four cores or more.
 
-What is left is queueing. Less batches at half of the peak, so the eight cores are about 80% busy there, not 50%.
+What is left is queueing. Less batches at half of the peak, so the eight cores are 70 to 80% busy there, not 50%.
+And each worker still collects about once a minute. In a trace, the goroutines that allocated meanwhile waited up to 25 ms. In one collection
+they waited 52 ms for a goroutine that couldn't be preempted, the tracer's own, which supports the third item.
 
 On an idle machine, one run at 2fef8c5 fell 5 s behind in its fourth minute, and hadn't caught up when it ended. The run wasn't logged,
 and the next one didn't repeat it. Between the two, probes stopped queueing behind SQL, which had made every slow request look for a
