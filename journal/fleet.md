@@ -10,9 +10,9 @@ messages, nothing batches at those rates, and each one wakes a sleeping virtual 
 and 23% the scheduler and futexes, with SQLite at 7%. The test machines' network also runs through a tunnel, which took about
 as much CPU again as three workers, and one of its two processes is a single thread.
 
-So the first limit is messages a second per machine, not commits. Three things would cut them, and none is built: asking only
-one standby to confirm a read, fewer buddies, and delaying the second standby's copy. Each gives up some of what makes a slow
-node harmless. Clients that go straight to the writer save two messages of the eight today.
+So the first limit is messages a second per machine, not commits. Making the second standby [a spare](standbys.md) took a third of a
+worker's writes to peers away. Clients that go straight to the writer save two more messages. An fsync that blocks no thread
+[saved nothing](log.md).
 
 We had guessed 1 ms a commit, and that 220 cores would carry 60,000 a second. They carried about 30,000 through a random worker.
 
@@ -34,8 +34,6 @@ read 240 heads a second and replaced 11 standbys a second, all of it more load.
   of its peers late at once, in three or more failure domains, now waits five seconds instead of one. Counting peers alone was
   the first try, and would have slowed the failover of one machine in a fleet of three.
 
-These two fixes have unit tests and pass the simulation. The overload wasn't repeated with them at this size.
-
 ## Stale routes grow with workers times tenants
 
 In the steady state each worker read 17 heads a second: 5,000 a second in all, against 100 tenants waking. Each worker learns each
@@ -56,11 +54,19 @@ two fixes above: a worker replaced 0.5 standbys a second instead of 11, but stil
 1,800 connections.
 
 A minute later the same cluster carried 30,000 a second from the Go client, which goes straight to the writer, with no error. So the lease
-protocol and the buddies scale, and the full mesh of forwarding doesn't. We haven't separated the cost of making the mesh from the cost of
-using it: a run through a random worker on warm connections would. The options, none built:
+protocol and the buddies scaled, and forwarding didn't. We had expected the coordinator to be the first limit. It used a fifth of a core.
 
-1. Bound the handshakes and the forwarded requests that a worker has under way, and refuse the rest at once.
-2. Forward through a buddy that already has the connection, at the price of a hop.
-3. Put a few routers in front, so that connections grow with the fleet and not with its square.
+The mesh itself is cheap: an idle connection is 20 KB and no packets. What collapsed was the response to slowness. A late probe meant
+"this worker may have failed", which is right for one worker, and multiplies the load when it is true of all. The options:
 
-We had expected the coordinator to be the first limit. It used a fifth of a core.
+| Option | Result |
+|---|---|
+| A throttle: under congestion, requests take turns, and those that wait too long get a 429 (be24792, 9fedc15) | Built, and removed. 100 workers on ten machines of 2 cores, offered 10,000 commits a second, served 2,450 with it and 4,450 without. Its first version took three slow domains for congestion, and gave a fault test a false 429 |
+| **Under congestion, a request only waits for its writer**, and probes back off (34645e6) | Kept. 500 workers on 25 machines of 3 cores got 8,000 a second on a cold mesh. They were slow for 25 s, with waits of up to 26 s, and then came back by themselves to a p99 of 55 to 87 ms. No request failed |
+| Forward through a buddy that has the connection, or put a few routers in front | Not built. Each adds two messages to every request, to save a cost that is paid once |
+
+Congestion means that most attempts of half a second met a late probe, in six failure domains or more. No single failure does that, so a real
+failover isn't delayed by it.
+
+We were sure that a throttle was the answer. But its turns were held by requests that waited for a handshake, while others with a warm
+connection queued behind them. That is our reading of the figures, and we didn't trace it.
