@@ -37,7 +37,7 @@ func newVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Test a cluster under faults, and check what its clients saw",
-		Long: `Starts a cluster on this machine (Linux only), keeps it busy with writes, reads, transactions,
+		Long: `Starts a cluster on this machine, keeps it busy with writes, reads, transactions,
 moves and sleeps, and harms it with faults drawn from a seed. It saves all that the clients sent
 and got, and checks that against each promise. With --url it joins a running cluster instead, and
 works on tenants of its own.

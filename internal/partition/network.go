@@ -1,4 +1,4 @@
-// Package partition cuts the network between the processes of a cluster on one Linux machine, and
+// Package partition cuts the network between the processes of a cluster on one machine, and
 // needs no privileges. Each address that a node listens on gets a relay, which the others dial in its
 // place. A cut relay holds bytes back and says nothing, as a dead cable does, and delivers them late
 // when it heals.

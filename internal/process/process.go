@@ -57,7 +57,9 @@ func (p *Process) Start() error {
 		log = file
 	}
 	r := &run{cmd: exec.Command(p.Argv[0], p.Argv[1:]...), ended: make(chan struct{})}
-	r.cmd.Env, r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = append(os.Environ(), p.Env...), log, log, childAttributes()
+	r.cmd.Env, r.cmd.Stdout, r.cmd.Stderr = append(os.Environ(), p.Env...), log, log
+	// Children don't get Ctrl-C, so that they can be stopped in order, and end if this process dies.
+	r.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)
 	go p.supervise(r, started)
 	if err := <-started; err != nil {
@@ -143,14 +145,14 @@ func (r *run) signal(s syscall.Signal) {
 	}
 }
 
-// CPU returns the processor time of all the process's runs. It counts a running one only on Linux.
+// CPU returns the processor time of all the process's runs.
 func (p *Process) CPU() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.pastCPU + time.Duration(p.run.stat().CPUTime()*float64(time.Second))
 }
 
-// RSS returns the bytes of memory that the process has resident, on Linux.
+// RSS returns the bytes of memory that the process has resident.
 func (p *Process) RSS() int64 { return int64(p.current().stat().ResidentMemory()) }
 
 func (r *run) stat() (stat procfs.ProcStat) {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -108,9 +107,6 @@ func (r *rig) packs(store string) []string {
 
 // largeFiles counts the files in a store's packs by the space that they take: ten blocks each.
 func (r *rig) largeFiles(store string) (n int) {
-	if runtime.GOOS != "linux" {
-		r.Skip("only Linux frees the space of each deleted file")
-	}
 	for _, path := range r.packs(store) {
 		data, _ := os.ReadFile(path) // it may just have been removed
 		for block := range slices.Chunk(data, 4096) {

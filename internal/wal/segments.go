@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"paddock/internal/durable"
 	"paddock/internal/fault"
 	"paddock/internal/wire"
@@ -159,7 +161,7 @@ func (s *segments) writeAndSync(data []byte, offset uint64) error {
 	if err := fault.Disk(fault.Sync); err != nil {
 		return err
 	}
-	return syncData(f)
+	return unix.Fdatasync(int(f.Fd())) // the file's timestamps would cost a second disk write
 }
 
 // enter returns a segment for writing, and waits if it isn't ready yet.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"testing"
 	"time"
 
@@ -74,7 +73,7 @@ func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 		must(t, err)
 	}
 	for _, e := range strays[:3] {
-		if left, _ := d.packs.read(e); runtime.GOOS == "linux" && len(bytes.Trim(left, "\x00")) > 0 {
+		if left, _ := d.packs.read(e); len(bytes.Trim(left, "\x00")) > 0 {
 			t.Errorf("%+v is still there", e)
 		}
 	}
@@ -103,7 +102,7 @@ func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
 	}
 	for i, e := range extents {
 		want := data
-		if i%2 == 0 && runtime.GOOS == "linux" {
+		if i%2 == 0 {
 			want = make([]byte, len(data))
 		}
 		if got, err := d.packs.read(e); err != nil || !bytes.Equal(got, want) {
