@@ -32,6 +32,7 @@ func (b *benchFlags) office() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Engines, "engines", []string{"sqlite", "postgres", "paddock"}, "what to measure")
 	flags.Int64SliceVar(&config.SizesMB, "sizes-mb", []int64{1, 1000}, "the sizes of tenant")
+	flags.IntVar(&config.Scale, "scale", 1, "make bank feeds, reports and the 100 MB transaction so many times as large")
 	flags.DurationVar(&config.Each, "each", 2*time.Second, "repeat each kind of request for this long, or 200 times")
 	flags.IntVar(&config.Mix.Tenants, "tenants", 2000, "tenants in the mixed run, with Zipf traffic; 0 skips it")
 	flags.Float64Var(&config.Mix.Rate, "rate", 5000, "requests a second in the mixed run")

@@ -40,7 +40,7 @@ func (r *runner) mix(ctx context.Context, site *bench.Site) error {
 	}
 	offices := make([]office, len(tenants))
 	for i, t := range tenants {
-		offices[i] = office{paddockDB{site.DB(t)}, t.Book}
+		offices[i] = office{paddockDB{site.DB(t)}, t.Book, r.Scale}
 	}
 
 	g := load.New(time.Now())

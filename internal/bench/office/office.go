@@ -10,10 +10,13 @@ import (
 	"io"
 	"log"
 	"slices"
+	"strings"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/bench"
 	"paddock/internal/bench/postgres"
+	"paddock/internal/devcluster"
 	"paddock/internal/ledger"
 	"paddock/internal/load"
 )
@@ -24,6 +27,7 @@ const creation = "create a tenant and read"
 type Config struct {
 	Engines  []string // "sqlite", "postgres" and "paddock"
 	SizesMB  []int64
+	Scale    int           // multiplies the rows of a bank feed and of a report, and the large transaction
 	Each     time.Duration // how long to repeat each kind of request
 	Postgres postgres.Config
 	Mix      Mix
@@ -35,6 +39,8 @@ type Timing struct {
 	SizeMB int64  `json:"size_mb"`
 	Kind   string `json:"kind"`
 	bench.Waits
+	// GrowthMB is how far the memory of Paddock's workers rose meanwhile, all together.
+	GrowthMB float64 `json:"growth_mb,omitempty"`
 }
 
 // A Report holds what was measured, all of it with audited books.
@@ -59,8 +65,8 @@ type runner struct {
 func Run(ctx context.Context, lab bench.Lab, c Config) (Report, error) {
 	r := &runner{Config: c, log: lab.Log}
 	engines := map[string]func(context.Context, bench.Lab) error{"sqlite": r.onSQLite, "postgres": r.onPostgres, "paddock": r.onPaddock}
-	if slices.ContainsFunc(c.Engines, func(name string) bool { return engines[name] == nil }) || len(c.SizesMB) == 0 || slices.Min(c.SizesMB) < 1 {
-		return Report{}, errors.New("choose --engines from sqlite, postgres and paddock, and --sizes-mb of at least 1")
+	if slices.ContainsFunc(c.Engines, func(name string) bool { return engines[name] == nil }) || len(c.SizesMB) == 0 || slices.Min(c.SizesMB) < 1 || c.Scale < 1 {
+		return Report{}, errors.New("choose --engines from sqlite, postgres and paddock, and --sizes-mb and --scale of at least 1")
 	}
 	if err := c.Postgres.Check(); err != nil && slices.Contains(c.Engines, "postgres") {
 		return Report{}, err
@@ -79,7 +85,7 @@ func (r *runner) onSQLite(ctx context.Context, lab bench.Lab) error {
 		return err
 	}
 	db := &localDB{dir: dir}
-	return errors.Join(r.timeSizes(ctx, "sqlite", db.engine), db.close(), remove())
+	return errors.Join(r.timeSizes(ctx, "sqlite", db.engine, nil), db.close(), remove())
 }
 
 func (r *runner) onPostgres(ctx context.Context, lab bench.Lab) error {
@@ -89,27 +95,27 @@ func (r *runner) onPostgres(ctx context.Context, lab bench.Lab) error {
 			return err
 		}
 		defer conn.Close(ctx)
-		return r.timeSizes(ctx, "postgres", onPostgres(conn))
+		return r.timeSizes(ctx, "postgres", onPostgres(conn), nil)
 	})
 }
 
 func (r *runner) onPaddock(ctx context.Context, lab bench.Lab) error {
 	return lab.With(ctx, func(site *bench.Site) error {
-		if err := r.timeSizes(ctx, "paddock", onPaddock(site)); err != nil {
+		if err := r.timeSizes(ctx, "paddock", onPaddock(site), site.Local.Role(api.RoleWorker)); err != nil {
 			return err
 		}
 		return r.mix(ctx, site)
 	})
 }
 
-func (r *runner) timeSizes(ctx context.Context, name string, e engine) error {
+func (r *runner) timeSizes(ctx context.Context, name string, e engine, workers []*devcluster.Node) error {
 	for _, size := range r.SizesMB {
 		entries := size * ledger.EntriesIn(bench.SmallLedger)
 		create, err := e(ctx, entries)
 		if err != nil {
 			return err
 		}
-		o := office{book: ledger.NewBook(0, entries)}
+		o := office{book: ledger.NewBook(0, entries), scale: r.Scale}
 		open := func(_ office, ctx context.Context) (err error) {
 			if o.database, err = create(ctx); err != nil {
 				return err
@@ -117,12 +123,14 @@ func (r *runner) timeSizes(ctx context.Context, name string, e engine) error {
 			return o.readBalance(ctx)
 		}
 		for _, k := range append([]kind{{name: creation, run: open}}, kinds...) {
+			growth := watchMemory(workers)
 			waits, err := repeatFor(r.Each, func() error { return errors.Join(k.run(o, ctx), ctx.Err()) })
+			timing := Timing{name, size, k.name, waits, float64(growth()) / 1e6}
 			if err != nil {
 				return fmt.Errorf("%s at %d MB: %w", k.name, size, err)
 			}
 			r.log.Printf("%s, %d MB, %s: %s", name, size, k.name, waits)
-			r.Timings = append(r.Timings, Timing{name, size, k.name, waits})
+			r.Timings = append(r.Timings, timing)
 		}
 		if err := o.audit(ctx); err != nil {
 			return err
@@ -145,31 +153,36 @@ func repeatFor(d time.Duration, request func() error) (bench.Waits, error) {
 	return bench.Summarize(waits), nil
 }
 
+// watchMemory returns a function that ends the watch, and says by how many bytes the nodes' memory
+// was at most above where it began.
+func watchMemory(nodes []*devcluster.Node) (stop func() int64) {
+	total := func() (bytes int64) {
+		for _, n := range nodes {
+			bytes += n.RSS()
+		}
+		return bytes
+	}
+	start, growth := total(), make(chan int64)
+	go func() {
+		for peak, tick := start, time.Tick(20*time.Millisecond); ; {
+			select {
+			case <-tick:
+				peak = max(peak, total())
+			case growth <- peak - start:
+				return
+			}
+		}
+	}()
+	return func() int64 { return max(<-growth, total()-start) }
+}
+
 // Print writes the report, with tabs between columns.
 func (r Report) Print(w io.Writer) {
-	var columns, rows []string
-	cells := map[[2]string]float64{}
-	for _, t := range r.Timings {
-		column := fmt.Sprintf("%s, %d MB", t.Engine, t.SizeMB)
-		if !slices.Contains(columns, column) {
-			columns = append(columns, column)
-		}
-		if !slices.Contains(rows, t.Kind) {
-			rows = append(rows, t.Kind)
-		}
-		cells[[2]string{t.Kind, column}] = t.P50
+	printTable(w, "one client, p50 ms", r.Timings, func(t Timing) string { return fmt.Sprintf("%.3f", t.P50) })
+	if watched := slices.DeleteFunc(slices.Clone(r.Timings), func(t Timing) bool { return t.Engine != "paddock" }); len(watched) > 0 {
+		fmt.Fprintln(w)
+		printTable(w, "the workers' memory rose by, MB", watched, func(t Timing) string { return fmt.Sprintf("%.0f", t.GrowthMB) })
 	}
-	fmt.Fprint(w, "one client, p50 ms")
-	for _, column := range columns {
-		fmt.Fprintf(w, "\t%s", column)
-	}
-	for _, row := range rows {
-		fmt.Fprintf(w, "\n%s", row)
-		for _, column := range columns {
-			fmt.Fprintf(w, "\t%.3f", cells[[2]string{row, column}])
-		}
-	}
-	fmt.Fprintln(w)
 	if r.Mixed != nil {
 		fmt.Fprintf(w, "\nmixed, on Paddock\t%s\n", bench.WaitsHeader)
 		for _, k := range kinds {
@@ -178,5 +191,29 @@ func (r Report) Print(w io.Writer) {
 			}
 		}
 		bench.PrintErrors(w, r.Errors)
+	}
+}
+
+// printTable has a row for each kind, and a column for each engine and size.
+func printTable(w io.Writer, title string, timings []Timing, cell func(Timing) string) {
+	var columns, rows []string
+	cells := map[[2]string]string{}
+	for _, t := range timings {
+		column := fmt.Sprintf("%s, %d MB", t.Engine, t.SizeMB)
+		if !slices.Contains(columns, column) {
+			columns = append(columns, column)
+		}
+		if !slices.Contains(rows, t.Kind) {
+			rows = append(rows, t.Kind)
+		}
+		cells[[2]string{t.Kind, column}] = cell(t)
+	}
+	fmt.Fprintf(w, "%s\t%s\n", title, strings.Join(columns, "\t"))
+	for _, row := range rows {
+		fmt.Fprint(w, row)
+		for _, column := range columns {
+			fmt.Fprintf(w, "\t%s", cells[[2]string{row, column}])
+		}
+		fmt.Fprintln(w)
 	}
 }

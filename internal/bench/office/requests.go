@@ -28,7 +28,8 @@ type query func(ctx context.Context, sql string, args ...any) ([]client.Row, err
 // An office is a database, with what was posted to it.
 type office struct {
 	database
-	book *ledger.Book
+	book  *ledger.Book
+	scale int // as in [Config]
 }
 
 // A kind is one kind of request. Each checks its answer.
@@ -117,7 +118,7 @@ func (o office) pay(ctx context.Context) error {
 }
 
 func (o office) importFeed(ctx context.Context) error {
-	const size = 500
+	size := 500 * o.scale
 	var statements []client.Statement
 	now, total := time.Now().Unix(), int64(0)
 	for range size {
@@ -126,16 +127,16 @@ func (o office) importFeed(ctx context.Context) error {
 		statements = append(statements, client.SQL(
 			"INSERT INTO bank_rows(booked_at, amount, details) VALUES (?, ?, ?)", now-mathrand.Int64N(86_400), amount, "Card payment "+rand.Text()))
 	}
-	rows, err := o.batch(ctx, append(statements, client.SQL(
-		"SELECT CAST(sum(amount) AS BIGINT) FROM (SELECT amount FROM bank_rows ORDER BY id DESC LIMIT 500) AS feed"))...)
+	rows, err := o.batch(ctx, append(statements, client.SQL(fmt.Sprintf(
+		"SELECT CAST(sum(amount) AS BIGINT) FROM (SELECT amount FROM bank_rows ORDER BY id DESC LIMIT %d) AS feed", size)))...)
 	return expect(total, rows, err)
 }
 
 // report is a trial balance of the last month, at an entry a minute.
 func (o office) report(ctx context.Context) error {
-	rows, err := o.query(ctx, `SELECT name, total FROM accounts JOIN (
-		SELECT account_id, CAST(sum(amount) AS BIGINT) AS total FROM (SELECT account_id, amount FROM lines ORDER BY id DESC LIMIT 86400) AS month
-		GROUP BY account_id) AS totals ON account_id = id ORDER BY name`)
+	rows, err := o.query(ctx, fmt.Sprintf(`SELECT name, total FROM accounts JOIN (
+		SELECT account_id, CAST(sum(amount) AS BIGINT) AS total FROM (SELECT account_id, amount FROM lines ORDER BY id DESC LIMIT %d) AS month
+		GROUP BY account_id) AS totals ON account_id = id ORDER BY name`, 86_400*o.scale))
 	var sum int64
 	for _, row := range rows {
 		var total int64
@@ -154,7 +155,7 @@ func (o office) attach(ctx context.Context) error {
 	content := make([]byte, 1_000_000)
 	rand.Read(content) // only once, as that takes about as long as sending it
 	return o.transact(ctx, func(query query) error {
-		for range 100 {
+		for range 100 * o.scale {
 			rows, err := query(ctx, "INSERT INTO attachments(content) VALUES (?) RETURNING length(content)", content)
 			if err := expect(int64(len(content)), rows, err); err != nil {
 				return err
