@@ -74,18 +74,34 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.StringVar(&o.AdminToken, "token", "", "that cluster's admin token")
 	cmd.PersistentFlags().BoolVar(&o.json, "json", false, "print the report as JSON")
 
-	cmd.AddCommand(&cobra.Command{
+	cmd.AddCommand(o.newCheckCommand())
+	return cmd
+}
+
+func (o *verifyOptions) newCheckCommand() *cobra.Command {
+	var notes string
+	cmd := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Check a saved history again",
-		Args:  cobra.ExactArgs(1),
+		Long: `Checks a saved history again. After a run with --faults external, a file that says what you did lets
+it judge the bounds on time too. Give one JSON object for each fault, with times by the clients' clock:
+
+  {"kind": "pause", "victims": ["w1"], "silences": true, "compound": false,
+   "began": "2027-01-05T12:00:00Z", "healed": "2027-01-05T12:00:20Z", "redundant": "2027-01-05T12:00:23Z"}
+
+"silences" says that the victims couldn't answer their clients, and "compound" that it was several faults.`,
+		Example: `  paddock verify check verify-42
+  paddock verify check verify-42 --noted faults.jsonl`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := verify.Check(filepath.Join(args[0], verify.HistoryFile))
+			report, err := verify.Check(filepath.Join(args[0], verify.HistoryFile), notes)
 			if err != nil {
 				return err
 			}
 			return o.print(cmd, report)
 		},
-	})
+	}
+	cmd.Flags().StringVar(&notes, "noted", "", "a file of the faults that you injected")
 	return cmd
 }
 

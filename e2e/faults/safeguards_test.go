@@ -20,15 +20,15 @@ func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 		name            string
 		run             func(*trial)
 		checkpointAfter string
-		breaks          map[fault.Rule]check.Promise
+		breaks          map[fault.Rule][]check.Promise
 	}{
-		{"deposed-writer-serves", deposedWriterServes, "1h", map[fault.Rule]check.Promise{
-			fault.C4: check.Durable, fault.C5: check.Linearizable, fault.StandbyFence: check.Linearizable,
+		{"deposed-writer-serves", deposedWriterServes, "1h", map[fault.Rule][]check.Promise{
+			fault.C4: {check.Durable}, fault.C5: {check.Linearizable, check.Fenced}, fault.StandbyFence: {check.Linearizable, check.Fenced},
 		}},
-		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", map[fault.Rule]check.Promise{fault.StoreFence: check.Durable}},
-		{"standby-forgets", standbyForgets, "1h", map[fault.Rule]check.Promise{fault.T2Intact: check.Durable}},
-		{"store-forgets", storeForgets, "1h", map[fault.Rule]check.Promise{fault.S2: check.Durable}},
-		{"keys-repeat", keysRepeat, "1h", map[fault.Rule]check.Promise{fault.Receipts: check.Once}},
+		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", map[fault.Rule][]check.Promise{fault.StoreFence: {check.Durable}}},
+		{"standby-forgets", standbyForgets, "1h", map[fault.Rule][]check.Promise{fault.T2Intact: {check.Durable}}},
+		{"store-forgets", storeForgets, "1h", map[fault.Rule][]check.Promise{fault.S2: {check.Durable}}},
+		{"keys-repeat", keysRepeat, "1h", map[fault.Rule][]check.Promise{fault.Receipts: {check.Once}}},
 	}
 	for _, attack := range attacks {
 		run := func(t *testing.T, off ...fault.Rule) *trial {
@@ -42,10 +42,13 @@ func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 			return tr
 		}
 		t.Run(attack.name, func(t *testing.T) { run(t).keptEveryPromise() })
-		for rule, promise := range attack.breaks {
+		for rule, promises := range attack.breaks {
 			t.Run(attack.name+"-without-"+string(rule), func(t *testing.T) {
-				if report := run(t, rule).report(); report.Broken[promise].Count == 0 {
-					t.Errorf("%q should be broken:\n%s", promise, report)
+				report := run(t, rule).report()
+				for _, promise := range promises {
+					if report.Broken[promise].Count == 0 {
+						t.Errorf("%q should be broken:\n%s", promise, report)
+					}
 				}
 			})
 		}

@@ -4,6 +4,7 @@
 package verify
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -131,7 +132,7 @@ func (r *Run) Finish(ctx context.Context) (*check.Report, error) {
 	if err := r.History.Close(); err != nil {
 		return nil, err
 	}
-	report, err := Check(filepath.Join(r.dir, HistoryFile))
+	report, err := Check(filepath.Join(r.dir, HistoryFile), "")
 	if err != nil {
 		return nil, err
 	}
@@ -141,11 +142,20 @@ func (r *Run) Finish(ctx context.Context) (*check.Report, error) {
 	return report, errors.Join(err, harmErr, os.WriteFile(filepath.Join(r.dir, ReportFile), []byte(report.String()), 0o644))
 }
 
-// Check judges a saved history.
-func Check(path string) (*check.Report, error) {
+// Check judges a saved history. If notes isn't empty, it is a file of the faults that others injected.
+func Check(path, notes string) (*check.Report, error) {
 	h, err := history.Load(path)
 	if err != nil {
 		return nil, err
+	}
+	if notes != "" {
+		text, err := os.ReadFile(notes)
+		if err != nil {
+			return nil, err
+		}
+		if err := h.Explain(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF")))); err != nil {
+			return nil, fmt.Errorf("%s: %w", notes, err)
+		}
 	}
 	return check.History(h), nil
 }

@@ -28,6 +28,7 @@ const (
 	SameAnswer   Promise = "a repeated key gets the first answer, or 422 with another body"
 	TXIDRises    Promise = "Paddock-Txid never goes down"
 	OneWriter    Promise = "a lease number has one writer"
+	Fenced       Promise = "a superseded lease answers no later request"
 	OwnData      Promise = "a request touches only its own tenant's data"
 	StaysDeleted Promise = "a deleted tenant stays deleted, and a refused one never appears"
 	Whole        Promise = "every database is whole"
@@ -52,8 +53,8 @@ const (
 // Safety and Timing list the promises in the order of a report.
 var (
 	Safety = []Promise{
-		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, OwnData, StaysDeleted, Whole, Documented,
-		Restores, Reborn, Revokes, Limited, Migrates, Listed, OnTime,
+		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
+		Documented, Restores, Reborn, Revokes, Limited, Migrates, Listed, OnTime,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
@@ -76,7 +77,9 @@ func History(h *history.History) *Report {
 		}
 		checkAnswers(r, op, faults)
 		checkListing(r, op, h.Books)
-		clock.checkSends(op)
+	}
+	for i := range h.Ops {
+		clock.checkSends(&h.Ops[i], episodes[h.Ops[i].Tenant])
 	}
 	for _, name := range slices.Sorted(maps.Keys(episodes)) {
 		checkEpisode(r, episodes[name])

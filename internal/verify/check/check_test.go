@@ -132,6 +132,7 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		"deleted tenant read": {func(h H) { add(h, ok(history.Ghost, 40)) }, []Promise{StaysDeleted}},
 		"txid goes down":      {func(h H) { h.Ops[read].Sends[0].TXID = 1 }, []Promise{TXIDRises}},
 		"two writers":         {func(h H) { h.Ops[read].Sends[0].Writer = "v" }, []Promise{OneWriter}},
+		"old lease answers":   {func(h H) { h.Ops[last].Sends[0].Lease = 2; add(h, ok(history.Read, 40, h.Books[0].Last)) }, []Promise{Fenced}},
 		"status 500":          {func(h H) { refuse(&h.Ops[read].Sends[0], 500, "") }, []Promise{Documented, NoError}},
 		"refused write applies": {func(h H) {
 			during(h, history.Fault{Compound: true})
@@ -245,6 +246,18 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			c.change(h)
 			wantBroken(t, h, c.want...)
 		})
+	}
+}
+
+func TestAPromiseThatWasNotTriedIsNotCalledKept(t *testing.T) {
+	h := sound()
+	if r := History(h); !slices.Contains(r.Unjudged, Listed) || slices.Contains(r.Unjudged, Durable) || slices.Contains(r.Unjudged, Served) {
+		t.Errorf("with no listing: %q", r.Unjudged)
+	}
+	listed(h, tenant)
+	during(h, history.Fault{Kind: history.External})
+	if r := History(h); slices.Contains(r.Unjudged, Listed) || !slices.Contains(r.Unjudged, Served) {
+		t.Errorf("with a listing, and faults that nobody noted: %q", r.Unjudged)
 	}
 }
 

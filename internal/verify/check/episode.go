@@ -26,6 +26,7 @@ type event struct {
 	op *history.Op
 	history.Send
 	leaves *history.Sight // the book after a write, if its client saw that
+	asked  time.Duration  // when a Show really began
 }
 
 // checkEpisode searches for an order of the episode's events that agrees with real time, and in which
@@ -120,15 +121,12 @@ func shownLimits(events []event) (shown []event) {
 		if show.Step != history.Show || !show.Succeeded() {
 			continue
 		}
-		firstOpen, lastAnswered := show.Start, time.Duration(0)
+		show.Step, show.asked = showLimit, show.Start
 		for _, e := range events {
-			if e.Step == history.Limit && e.deadline() >= show.Start {
-				firstOpen = min(firstOpen, e.Start)
-			} else if e.Step == history.Limit && e.Succeeded() {
-				lastAnswered = max(lastAnswered, e.Start)
+			if e.Step == history.Limit && e.deadline() >= show.asked {
+				show.Start = min(show.Start, e.Start)
 			}
 		}
-		show.Step, show.Start = showLimit, max(firstOpen, lastAnswered)
 		shown = append(shown, show)
 	}
 	return shown

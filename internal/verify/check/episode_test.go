@@ -190,6 +190,11 @@ var stories = map[history.Theme]map[string]func(s *story, wrong bool){
 			s.now--
 			s.do(history.Deletion)
 		},
+		"is deleted when seen to be gone, after a deletion with no answer": func(s *story, wrong bool) {
+			unknown(s.do(history.Deletion))
+			lasts(gets(s.audit(), 404, noTenant), either(wrong, 0, 1))
+			s.do(history.Deletion)
+		},
 	},
 	history.Revoking: {
 		"works after its revocation": func(s *story, wrong bool) {
@@ -234,6 +239,13 @@ var stories = map[history.Theme]map[string]func(s *story, wrong bool){
 			s.show("first", 5)
 			s.audit()
 		},
+		"is shown as it was, because another change was never answered": func(s *story, wrong bool) {
+			s.limit(5)
+			unknown(s.do(history.Limit)).Limit = 6
+			s.limit(7)
+			s.show("first", either[int64](wrong, 5, 7))
+			s.audit()
+		},
 		"goes back": func(s *story, wrong bool) {
 			s.limit(5)
 			s.limit(6)
@@ -274,16 +286,38 @@ func TestEachWrongEpisodeIsNoticed(t *testing.T) {
 }
 
 func TestOnlyAnEndedTokenOrTenantExcusesAnUnknownOutcome(t *testing.T) {
-	for _, c := range []struct {
-		theme   history.Theme
-		seconds int
-		want    []Promise
-	}{{history.Revoking, 1, nil}, {history.Revoking, 9, []Promise{NoError}}, {history.Restoring, 1, []Promise{NoError}}} {
-		s := newStory(c.theme)
-		lasts(unknown(s.read()), c.seconds)
-		s.audit()
-		s.Faults = nil
-		wantBroken(t, &s.History, c.want...)
+	const before, meanwhile, after = -1, 0, 2 // when the end comes, in seconds from the read
+	for name, c := range map[string]struct {
+		end                  history.Step
+		when, token, seconds int
+		fault, excused       bool
+	}{
+		"revoked meanwhile":           {end: history.Revoke, when: meanwhile, token: 1, excused: true},
+		"deleted meanwhile":           {end: history.Deletion, when: meanwhile, excused: true},
+		"deleted before, in a fault":  {end: history.Deletion, when: before, fault: true, excused: true},
+		"revoked before, in a fault":  {end: history.Revoke, when: before, token: 1, fault: true, excused: true},
+		"a later token, in a fault":   {end: history.Revoke, when: before - 1, token: 2, fault: true},
+		"deleted before":              {end: history.Deletion, when: before},
+		"deleted after":               {end: history.Deletion, when: after, fault: true},
+		"others' tokens were revoked": {end: history.Revoke, when: meanwhile},
+		"its worker gave up":          {end: history.Revoke, when: meanwhile, token: 1, seconds: 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(history.Rebirth)
+			s.now = 8
+			s.do(history.Mint).Token = 2
+			read := unknown(s.read())
+			read.Token = c.token
+			lasts(read, c.seconds)
+			s.now += c.when - 1
+			s.do(c.end)
+			if s.Faults = nil; c.fault {
+				during(&s.History, history.Fault{Victims: []string{"v"}})
+			}
+			if r := History(&s.History); (r.Broken[NoError].Count == 0) != c.excused {
+				t.Errorf("want excused = %t:\n%s", c.excused, r)
+			}
+		})
 	}
 }
 

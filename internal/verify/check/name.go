@@ -32,11 +32,12 @@ func changes(step history.Step) bool {
 type name struct {
 	exists bool
 	born   time.Duration // when its creation was asked for
-	gone   time.Duration // when the last deletion was answered
+	gone   time.Duration // when a client first learned of the last deletion
 	id     string        // empty until a client has seen it
 	book   history.Sight // zero if it has no tables
 	tokens uint64        // a bit for each that works
 	limit  int64
+	asked  time.Duration // when the latest Show that has given a limit began
 }
 
 func (n name) String() string {
@@ -48,7 +49,11 @@ func (n name) String() string {
 
 // after returns the name after an event, and whether the event's answer is right for this moment.
 func (n name) after(e event) (name, bool) {
-	if e.Step == history.Deletion && e.Succeeded() && !n.exists {
+	deleted := e.Step == history.Deletion && e.Succeeded()
+	if !n.exists && (deleted || e.Code == noTenant) {
+		n.gone = min(n.gone, e.End)
+	}
+	if !n.exists && deleted {
 		return n, e.Start <= n.gone // deletions that race may all succeed
 	}
 	if codes := n.objections(e); codes != nil {
@@ -103,7 +108,12 @@ func (n name) apply(e event) (name, bool) {
 	case history.Revoke:
 		n.tokens = 0
 	case history.Limit:
+		if e.deadline() < n.asked { // that Show should have had it
+			return n, false
+		}
 		n.limit = e.op.Limit
+	case showLimit:
+		n.asked = max(n.asked, e.asked)
 	case history.Restore:
 		n.book = e.op.Content
 	case history.Write:

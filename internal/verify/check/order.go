@@ -40,7 +40,7 @@ func inversions(spans []span) iter.Seq2[span, span] {
 
 // checkHeaders checks what one tenant's answers said of its txid and its leases.
 func checkHeaders(r *Report, ops []*history.Op) {
-	var txids []span
+	var txids, leases []span
 	writers := map[uint64]string{}
 	for _, op := range ops {
 		for _, s := range op.Sends {
@@ -55,10 +55,16 @@ func checkHeaders(r *Report, ops []*history.Op) {
 				r.fail(OneWriter, op, "lease %d was also %s's", s.Lease, w)
 			}
 			writers[s.Lease] = s.Writer
+			if s.Lease != 0 || s.Step != history.Rollback {
+				leases = append(leases, span{op, s.Start, s.End, s.Lease, s.Lease})
+			}
 		}
 	}
 	r.Leases += len(writers)
 	for late, early := range inversions(txids) {
 		r.fail(TXIDRises, late.op, "it got txid %d after %s got %d", late.from, describe(early.op), early.to)
+	}
+	for late, early := range inversions(leases) {
+		r.fail(Fenced, late.op, "lease %d answered it, after lease %d had answered %s", late.from, early.to, describe(early.op))
 	}
 }

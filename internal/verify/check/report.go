@@ -22,6 +22,7 @@ type Report struct {
 	Episodes int                  `json:"episodes"`
 	Faults   []Impact             `json:"faults"`
 	Broken   map[Promise]Evidence `json:"broken"`
+	Unjudged []Promise            `json:"unjudged"` // the run did nothing that could have broken these
 	// LongestOutage is the longest that a tenant answered no write although asked, whatever the faults.
 	LongestOutage time.Duration `json:"longest_outage"`
 }
@@ -71,7 +72,28 @@ func newReport(h *history.History) *Report {
 		tally.Ops++
 		r.Kinds[kind] = tally
 	}
+	r.Unjudged = unjudged(h)
 	return r
+}
+
+// triedBy names the step that must succeed for a promise to be put to the test. Any run tests the others.
+var triedBy = map[Promise]history.Step{
+	Restores: history.Restore, Reborn: history.Creation, Revokes: history.Revoke, Limited: history.Limit,
+	Migrates: history.Schema, Listed: history.List, OnTime: history.Timed,
+}
+
+func unjudged(h *history.History) []Promise {
+	succeeded := map[history.Step]bool{"": true}
+	for _, op := range h.Ops {
+		for _, s := range op.Sends {
+			succeeded[s.Step] = succeeded[s.Step] || s.Succeeded()
+		}
+	}
+	promises := slices.DeleteFunc(slices.Clone(Safety), func(p Promise) bool { return succeeded[triedBy[p]] })
+	if slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Kind == history.External }) {
+		promises = append(promises, Timing...)
+	}
+	return promises
 }
 
 // OK says whether every promise was kept.
@@ -148,12 +170,11 @@ func (r *Report) String() string {
 			seconds(f.LongestRead), seconds(f.LongestWrite), seconds(f.Repair), strings.Join(f.Victims, ","), f.Detail)
 	}
 	b.WriteString("Promises\n")
-	external := slices.ContainsFunc(r.Faults, func(f Impact) bool { return f.Kind == history.External })
 	for _, p := range slices.Concat(Safety, Timing) {
 		switch e := r.Broken[p]; {
 		case e.Count > 0:
 			fmt.Fprintf(&b, "  BROKEN  %s (%d times)\n    %s\n", p, e.Count, strings.Join(e.Examples, "\n    "))
-		case external && slices.Contains(Timing, p):
+		case slices.Contains(r.Unjudged, p):
 			fmt.Fprintf(&b, "  -       %s (not judged)\n", p)
 		default:
 			fmt.Fprintf(&b, "  kept    %s\n", p)

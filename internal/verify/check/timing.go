@@ -51,13 +51,37 @@ func (t timing) excuses(s history.Send) (victim, silence, compound bool) {
 func single(s history.Send) bool { return s.Step == history.Read || s.Step == history.Write }
 
 // outlived says whether the request's tenant or token may have ended between two of its worker's
-// attempts. Nobody can then say what became of the first, however long the worker waits.
-func outlived(op *history.Op, s history.Send) bool {
+// attempts. Nobody can then say what became of the first, however long the worker waits. A fault can
+// also leave an attempt in doubt that was made after the end.
+func (t timing) outlived(op *history.Op, s history.Send, episode []*history.Op) bool {
 	const givesUpAfter = 9 * time.Second
-	return (op.Theme == history.Rebirth || op.Theme == history.Revoking) && s.Status == http.StatusGatewayTimeout && s.End-s.Start < givesUpAfter
+	if s.Status != http.StatusGatewayTimeout || s.End-s.Start >= givesUpAfter {
+		return false
+	}
+	since := s.Start
+	if slices.ContainsFunc(t.faults, func(f history.Fault) bool { return overlaps(f, s) }) {
+		since = minted(op.Token, episode)
+	}
+	return slices.ContainsFunc(episode, func(other *history.Op) bool {
+		return slices.ContainsFunc(other.Sends, func(end history.Send) bool {
+			ends := end.Step == history.Deletion || end.Step == history.Revoke && op.Token != 0
+			return ends && end.Start <= s.End && (end.Unknown() || end.Succeeded() && end.End >= since)
+		})
+	})
 }
 
-func (t timing) checkSends(op *history.Op) {
+// minted returns when a token of the episode was asked for, and 0 for the admin's.
+func minted(token int, episode []*history.Op) time.Duration {
+	for _, op := range episode {
+		if op.Token == token && op.Sends[0].Step == history.Mint {
+			return op.Sends[0].Start
+		}
+	}
+	return 0
+}
+
+// checkSends takes the ops of the op's episode too, if it is in one.
+func (t timing) checkSends(op *history.Op, episode []*history.Op) {
 	for i, s := range op.Sends {
 		took := s.End - s.Start - s.Lingered
 		if s.Step == history.Copy || took <= patience && !single(s) {
@@ -70,7 +94,7 @@ func (t timing) checkSends(op *history.Op) {
 		if !single(s) || victim || compound {
 			continue
 		}
-		if !s.Answered() && !declined(op, s) && !outlived(op, s) {
+		if !s.Answered() && !declined(op, s) && !t.outlived(op, s, episode) {
 			t.fail(NoError, op, "send %d failed", i)
 		}
 		for j, f := range t.faults {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"paddock/internal/verify/history"
 )
@@ -103,14 +104,21 @@ func (r *reply) parseCursor(body []byte) error {
 	return nil
 }
 
+// echoes says whether a note came back as it was sent with its mark.
+func echoes(mark, note value) bool {
+	m, err := strconv.ParseUint(mark.Value, 10, 64)
+	note.Base64 = strings.TrimRight(note.Base64, "=")
+	return err == nil && note == noteOf(history.Mark(m))
+}
+
 // parseSights reads the rows of a successful answer as exactly n sights.
 func (r *reply) parseSights(n int) error {
 	if len(r.rows) != n {
 		return fmt.Errorf("%d rows in place of %d", len(r.rows), n)
 	}
 	for _, row := range r.rows {
-		if len(row) != 4 {
-			return fmt.Errorf("the row %v", row)
+		if len(row) != 4 && (len(row) != 6 || !echoes(row[4], row[5])) {
+			return fmt.Errorf("the row %.100v", row)
 		}
 		length, lengthErr := strconv.Atoi(row[1].Value)
 		chain, chainErr := strconv.ParseUint(row[2].Value, 10, 64)

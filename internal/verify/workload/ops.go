@@ -109,7 +109,9 @@ func (o *op) keyed(req request) request {
 }
 
 func (o *op) append(part int, size, failure uint64) object {
-	return statement(appendSQL, uint64(o.Mark(part)), size, failure)
+	stmt := statement(appendSQL, uint64(o.Mark(part)), size, failure)
+	stmt["args"] = append(stmt["args"].([]value), noteOf(o.Mark(part)))
+	return stmt
 }
 
 func (o *op) fillerSize() uint64 {

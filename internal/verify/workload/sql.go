@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"encoding/base64"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"paddock/internal/verify/history"
 )
@@ -35,10 +37,26 @@ const (
 	marksSQL = `SELECT mark FROM marks WHERE place > ? ORDER BY place LIMIT 20000`
 )
 
-// appendSQL takes a mark, the filler's size, and a number n: it fails if n divides the book's length.
+// appendSQL takes a mark, the filler's size, a number n and the mark's note. It fails if n divides the book's
+// length. It answers with the columns of a history.Sight, and then the mark and the note.
 var appendSQL = fmt.Sprintf(`INSERT INTO marks(mark, size, chain)
 	SELECT ?1, iif(length %% ?3 = 0, NULL, ?2), (chain * %d + ?1) %% %d FROM book
-	RETURNING (SELECT owner FROM book), place, chain, 0`, history.ChainFactor, history.ChainModulus)
+	RETURNING (SELECT owner FROM book), place, chain, 0, mark, ?4`, history.ChainFactor, history.ChainModulus)
+
+// noteOf returns a text or a blob that only this mark's request carries. It comes back in the answer, so a
+// buffer that is used again too soon shows. Most are short, and a few have up to about 100 KB.
+func noteOf(m history.Mark) value {
+	word := fmt.Sprint(m, []string{" ", "\"é\\\n"}[m/history.MaxParts%2])
+	h, most := history.Hash([]byte(word))>>16, uint64(8)
+	if h%97 == 0 {
+		most = 8000
+	}
+	note := strings.Repeat(word, int(1+h/97%most))
+	if h%3 == 0 {
+		return value{Type: "blob", Base64: base64.RawStdEncoding.EncodeToString([]byte(note))}
+	}
+	return value{Type: "text", Value: note}
+}
 
 // When an append fails.
 const (
@@ -52,14 +70,15 @@ const (
 type object = map[string]any
 
 type value struct {
-	Type  string `json:"type"`
-	Value string `json:"value"`
+	Type   string `json:"type"`
+	Value  string `json:"value,omitempty"`
+	Base64 string `json:"base64,omitempty"`
 }
 
 func statement(sql string, args ...uint64) object {
 	values := []value{}
 	for _, a := range args {
-		values = append(values, value{"integer", strconv.FormatUint(a, 10)})
+		values = append(values, value{Type: "integer", Value: strconv.FormatUint(a, 10)})
 	}
 	return object{"sql": sql, "args": values, "want_rows": true}
 }
