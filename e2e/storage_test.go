@@ -149,15 +149,20 @@ func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
 	storagetest.Must(t, err)
 	storagetest.Must(t, os.WriteFile(filepath.Join(config.Dir, "secret"), secret, 0o600))
 	s := startSite(t, config)
+	cold := 0
 	for name, last := range counts {
 		// A late copy of a request wakes its tenant and changes nothing. The head then names old workers.
 		switch tenant := s.show(name); {
 		case tenant.State == api.TenantCold:
+			cold++
 		case tenant.Lease <= last.lease:
 			t.Fatalf("the sleep left %+v", tenant)
 		case tenant.Writer == "worker-2" || slices.Contains(tenant.Standbys, "worker-2"):
 			s.admin("POST /v1/nodes/worker-2/remove", "").is(http.StatusNoContent)
 		}
+	}
+	if cold <= len(counts)/2 { // such copies are rare
+		t.Errorf("only %d of %d tenants stayed cold", cold, len(counts))
 	}
 	s.checkCounters(tokens, counts)
 	s.admin("GET /v1/tenants/deleted", "").is(http.StatusNotFound)
