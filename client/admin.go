@@ -31,7 +31,7 @@ func (c *Client) call(ctx context.Context, r *request, in, out any) (err error) 
 	if err != nil || out == nil {
 		return err
 	}
-	return json.Unmarshal(reply.body, out)
+	return json.Unmarshal(reply.Body, out)
 }
 
 func nodePath(name string) string { return "/v1/nodes/" + url.PathEscape(name) }
@@ -107,7 +107,7 @@ func (c *Client) Metrics(ctx context.Context, workerURL string) ([]byte, error) 
 	if failed != nil {
 		return nil, failed.err
 	}
-	return reply.body, nil
+	return reply.Body, nil
 }
 
 // Settings returns the cluster's settings.

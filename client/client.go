@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +33,8 @@ type Config struct {
 	// RetryFor is how long a call keeps trying. The default is 30 seconds. It doesn't cut short
 	// a slow query: use the context for that.
 	RetryFor time.Duration
-	// MaxConns bounds the connections to each worker, and so the calls under way there. Others
-	// wait for one. The default is 256.
+	// MaxConns bounds the connections to each worker. Calls wait for one, apart from as many again
+	// that share a further connection to a busy writer. The default is 256.
 	MaxConns int
 }
 
@@ -43,6 +44,8 @@ type Client struct {
 	token    string
 	retryFor time.Duration
 	http     *http.Client
+	conns    int      // to each worker, at most
+	shared   sync.Map // *sharedConn, by writer's URL
 	workers  *picker.Picker
 	skewMS   atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
 }
@@ -71,6 +74,7 @@ func New(config Config) (*Client, error) {
 		token:    config.Token,
 		retryFor: cmp.Or(config.RetryFor, 30*time.Second),
 		http:     web,
+		conns:    conns,
 		workers:  picker.New(config.URLs, config.TLS),
 	}, nil
 }
@@ -79,6 +83,9 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.http.CloseIdleConnections()
 	c.workers.Close()
+	for _, s := range c.shared.Range {
+		s.(*sharedConn).close()
+	}
 }
 
 // An Error is a refusal of a whole request, with one of package api's codes, or the failure of a

@@ -35,7 +35,7 @@ func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, err
 	if err != nil {
 		return nil, err
 	}
-	db.learn(reply.header)
+	db.learn(reply)
 	c := &Cursor{body: reply.stream, lines: bufio.NewScanner(reply.stream)}
 	c.lines.Buffer(make([]byte, 64<<10), math.MaxInt) // the writer limits a row's size
 	for !c.done && c.columns == nil {

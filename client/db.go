@@ -7,10 +7,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"sync"
 
-	"paddock/api"
 	"paddock/internal/hrana"
 )
 
@@ -19,7 +17,7 @@ import (
 type DB struct {
 	runner
 	client *Client
-	prefix string
+	tenant string // "" for the token's
 	token  string
 
 	mu    sync.Mutex
@@ -36,18 +34,15 @@ type Route struct {
 
 // Tenant returns the named tenant's database, or for "" the one that the token is for.
 func (c *Client) Tenant(name string) *DB {
-	if name == "" {
-		return c.newDB("", c.token)
-	}
-	return c.newDB("/db/"+url.PathEscape(name), c.token)
+	return c.newDB(name, c.token)
 }
 
 // WithToken returns the same database, reached with another token. So one Client, and its
 // connections, can serve many tenants that each have their own.
-func (db *DB) WithToken(token string) *DB { return db.client.newDB(db.prefix, token) }
+func (db *DB) WithToken(token string) *DB { return db.client.newDB(db.tenant, token) }
 
-func (c *Client) newDB(prefix, token string) *DB {
-	db := &DB{client: c, prefix: prefix, token: token}
+func (c *Client) newDB(tenant, token string) *DB {
+	db := &DB{client: c, tenant: tenant, token: token}
 	db.run = func(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
 		answer, txid, err := db.send(ctx, "", request, closeRequest)
 		if err != nil {
@@ -93,7 +88,7 @@ var errMalformed = fmt.Errorf("%w: the answer doesn't match the request", ErrOut
 // send sends a pipeline, and returns an answer with a result for each request.
 func (db *DB) send(ctx context.Context, baton string, requests ...[]byte) (answer hrana.Reply, txid uint64, err error) {
 	r := db.request("/v3/pipeline", pipeline(baton, requests))
-	r.repeatable = true
+	r.repeatable, r.pipeline, r.tenant = true, true, db.tenant
 	if r.key, _ = ctx.Value(keyInContext{}).(string); r.key == "" {
 		db.client.stampKey(r)
 	}
@@ -101,25 +96,26 @@ func (db *DB) send(ctx context.Context, baton string, requests ...[]byte) (answe
 	if err != nil {
 		return answer, 0, err
 	}
-	answer, err = hrana.DecodeReply(reply.body)
+	answer, err = hrana.DecodeReply(reply.Body)
 	if err != nil || len(answer.Results) != len(requests) || answer.Results[0] == nil {
 		return answer, 0, errors.Join(errMalformed, err)
 	}
-	return answer, db.learn(reply.header), nil
+	return answer, db.learn(reply), nil
 }
 
 func (db *DB) request(path string, body []byte) *request {
-	return &request{method: http.MethodPost, path: db.prefix + path, token: db.token, writer: db.Route().URL, body: body}
+	if db.tenant != "" {
+		path = "/db/" + url.PathEscape(db.tenant) + path
+	}
+	return &request{method: http.MethodPost, path: path, token: db.token, writer: db.Route().URL, body: body}
 }
 
 // learn notes an answer's route, and returns its txid.
-func (db *DB) learn(h http.Header) uint64 {
-	lease, _ := strconv.ParseUint(h.Get(api.HeaderLease), 10, 64)
-	txid, _ := strconv.ParseUint(h.Get(api.HeaderTXID), 10, 64)
+func (db *DB) learn(r reply) uint64 {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.route = Route{Writer: h.Get(api.HeaderWriter), URL: h.Get(api.HeaderWriterURL), Lease: lease, TXID: max(txid, db.route.TXID)}
-	return txid
+	db.route = Route{Writer: r.Writer, URL: r.WriterURL, Lease: r.Lease, TXID: max(r.TXID, db.route.TXID)}
+	return r.TXID
 }
 
 func firstResult(answer hrana.Reply, txid uint64) (*hrana.Reply, uint64, error) {

@@ -13,10 +13,12 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/ctxtime"
+	"paddock/internal/mux"
 	"paddock/internal/picker"
 )
 
@@ -25,7 +27,10 @@ const (
 	maxBackoff   = 500 * time.Millisecond
 )
 
-var errSilent = errors.New("the worker stopped answering")
+var (
+	errSilent     = errors.New("the worker stopped answering")
+	errUnsendable = errors.New("the request can't be sent")
+)
 
 // A request is one call, which may take several attempts.
 type request struct {
@@ -35,15 +40,16 @@ type request struct {
 	body         []byte
 	file         io.Reader // an SQLite file in place of body; it can be sent only once
 	key          string
-	stamp        int64 // goes with a key of our own
-	repeatable   bool  // sending it again does no harm, even if it was applied
-	streamed     bool  // the caller reads the answer as it arrives
+	stamp        int64  // goes with a key of our own
+	repeatable   bool   // sending it again does no harm, even if it was applied
+	pipeline     bool   // it may use a shared connection
+	tenant       string // of a pipeline
+	streamed     bool   // the caller reads the answer as it arrives
 }
 
-// A reply is a successful answer. Its stream is set, in place of body, for a streamed request.
+// A reply is an answer, whichever way it came. Its stream is set, in place of its body, for a streamed request.
 type reply struct {
-	header http.Header
-	body   []byte
+	mux.Answer
 	stream io.ReadCloser
 }
 
@@ -99,36 +105,81 @@ func (c *Client) attempt(ctx context.Context, w *picker.Worker, r *request) (rep
 	watched, cancel := context.WithCancelCause(ctx)
 	stop := w.Watch(func() { cancel(errSilent) })
 	release := func() { stop(); cancel(nil) }
-	req, err := r.build(watched, w.URL)
-	if err != nil {
-		release()
-		return reply{}, &failure{err: err}
-	}
-	resp, err := c.http.Do(req)
-	if err == nil {
-		w.Answered()
-	}
-	if err == nil && r.streamed && resp.StatusCode == http.StatusOK {
-		return reply{header: resp.Header, stream: &stream{resp.Body, release}}, nil
+	answer, err := c.exchange(watched, w, r)
+	if answer.stream != nil {
+		answer.stream = &stream{answer.stream, release}
+		return answer, nil
 	}
 	defer release()
-	var body []byte
-	if err == nil {
-		body, err = io.ReadAll(resp.Body)
-		resp.Body.Close()
-	}
 	switch {
+	case errors.Is(err, errUnsendable):
+		return reply{}, &failure{err: err}
 	case err != nil:
 		if ctx.Err() == nil {
 			w.Fail()
 		}
 		return reply{}, broken(err, ctx.Err() != nil)
-	case resp.StatusCode/100 != 2:
-		failed := refused(resp, body)
+	case answer.Status/100 != 2:
+		failed := refused(w.URL, answer)
 		failed.transient = failed.transient && r.file == nil
 		return reply{}, failed
 	}
-	return reply{header: resp.Header, body: body}, nil
+	return answer, nil
+}
+
+// exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
+func (c *Client) exchange(ctx context.Context, w *picker.Worker, r *request) (reply, error) {
+	if !r.pipeline || w.URL != strings.TrimSuffix(r.writer, "/") {
+		return c.post(ctx, w, r)
+	}
+	shared := c.sharedConn(w.URL)
+	shared.calls.Add(1)
+	defer shared.calls.Add(-1)
+	conn := shared.get(func() *mux.Client { return c.upgrade(w.URL, r.token) })
+	if conn == nil {
+		return c.post(ctx, w, r)
+	}
+	answer, err := conn.Call(ctx, mux.Request[string]{Tenant: r.tenant, Token: r.token, Key: r.key, Stamp: r.stampText(), Body: r.body})
+	switch {
+	case err == nil:
+		w.Answered()
+	case errors.Is(err, mux.ErrNotSent):
+		return c.post(ctx, w, r)
+	case errors.Is(err, errSilent):
+		conn.Break(err)
+	}
+	return reply{Answer: answer}, err
+}
+
+func (c *Client) post(ctx context.Context, w *picker.Worker, r *request) (reply, error) {
+	req, err := r.build(ctx, w.URL)
+	if err != nil {
+		return reply{}, fmt.Errorf("%w: %w", errUnsendable, err)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return reply{}, err
+	}
+	w.Answered()
+	h := resp.Header
+	answer := reply{Answer: mux.Answer{Status: resp.StatusCode, Writer: h.Get(api.HeaderWriter), WriterURL: h.Get(api.HeaderWriterURL)}}
+	answer.Stamp, _ = strconv.ParseInt(h.Get(api.HeaderStamp), 10, 64)
+	answer.Lease, _ = strconv.ParseUint(h.Get(api.HeaderLease), 10, 64)
+	answer.TXID, _ = strconv.ParseUint(h.Get(api.HeaderTXID), 10, 64)
+	if r.streamed && resp.StatusCode == http.StatusOK {
+		answer.stream = resp.Body
+		return answer, nil
+	}
+	defer resp.Body.Close()
+	answer.Body, err = io.ReadAll(resp.Body)
+	return answer, err
+}
+
+func (r *request) stampText() string {
+	if r.stamp == 0 {
+		return ""
+	}
+	return strconv.FormatInt(r.stamp, 10)
 }
 
 func (r *request) build(ctx context.Context, base string) (*http.Request, error) {
@@ -148,7 +199,7 @@ func (r *request) build(ctx context.Context, base string) (*http.Request, error)
 		req.Header.Set(api.HeaderKey, r.key)
 	}
 	if r.stamp != 0 {
-		req.Header.Set(api.HeaderStamp, strconv.FormatInt(r.stamp, 10))
+		req.Header.Set(api.HeaderStamp, r.stampText())
 	}
 	return req, nil
 }
@@ -163,12 +214,12 @@ func broken(err error, cancelled bool) *failure {
 }
 
 // refused classifies an answer that isn't a success.
-func refused(resp *http.Response, body []byte) *failure {
+func refused(workerURL string, answer reply) *failure {
 	refusal := &Error{}
-	if json.Unmarshal(body, refusal) != nil || refusal.Code == "" {
+	if json.Unmarshal(answer.Body, refusal) != nil || refusal.Code == "" {
 		// A proxy answered, and can't tell whether the worker got the request.
-		unsure := resp.StatusCode >= http.StatusInternalServerError
-		err := fmt.Errorf("%s answered %s, and not as a Paddock worker would", resp.Request.URL.Host, resp.Status)
+		unsure := answer.Status >= http.StatusInternalServerError
+		err := fmt.Errorf("%s answered %d %s, and not as a Paddock worker would", workerURL, answer.Status, http.StatusText(answer.Status))
 		return &failure{err: err, transient: unsure, inDoubt: unsure}
 	}
 	failed := &failure{err: refusal}
@@ -180,7 +231,7 @@ func refused(resp *http.Response, body []byte) *failure {
 	case api.AnswerLost: // an earlier call with the caller's key has run
 		failed.inDoubt = true
 	case api.KeyExpired:
-		failed.clockMS, _ = strconv.ParseInt(resp.Header.Get(api.HeaderStamp), 10, 64)
+		failed.clockMS = answer.Stamp
 	}
 	return failed
 }

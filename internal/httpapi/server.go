@@ -25,6 +25,7 @@ import (
 	"paddock/internal/admin"
 	"paddock/internal/call"
 	"paddock/internal/migrate"
+	"paddock/internal/mux"
 	"paddock/internal/token"
 )
 
@@ -36,7 +37,7 @@ const (
 
 // Config is what a Server needs.
 type Config struct {
-	Router call.Server
+	Router call.Starter
 	Tokens *token.Authority
 	// Expire returns the answer to send in place of a refusal, if the request is inside a
 	// transaction. One stock client would take any status but 200 as leave to autocommit.
@@ -61,13 +62,18 @@ type Server struct {
 	mux      *http.ServeMux
 	idle     time.Duration
 	bodyRoom atomic.Int64 // what is left of BodyBytes
+	shared   atomic.Int64 // calls under way on shared connections
 	metrics  *metrics
+
+	running context.Context // until Shutdown
+	stop    context.CancelFunc
 }
 
 // New returns a server that isn't listening yet.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), idle: idleTimeout, metrics: newMetrics(cfg.Metrics)}
 	s.bodyRoom.Store(max(cfg.BodyBytes, api.MaxRequestBytes))
+	s.running, s.stop = context.WithCancel(context.Background())
 	s.routes()
 	s.http = &fasthttp.Server{
 		Handler:                      s.dispatch,
@@ -97,6 +103,7 @@ func (s *Server) Serve(l net.Listener) error {
 
 // Shutdown stops listening, and waits for the requests under way until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) {
+	s.stop()
 	if err := s.http.ShutdownWithContext(ctx); err != nil {
 		s.Logger.Warn("some requests are still under way", "error", err)
 	}
@@ -110,6 +117,8 @@ func (s *Server) dispatch(x *fasthttp.RequestCtx) {
 		err = api.Errorf(api.BadRequest, "the path %.200q has a name that is empty, or has characters that no name can have", x.URI().PathOriginal())
 	case sql:
 		err = s.serveSQL(x, target, &body)
+	case string(x.Path()) == mux.Path:
+		err = s.serveMux(x)
 	default:
 		err = s.serveOther(x, body)
 	}
@@ -141,9 +150,15 @@ func (s *Server) authenticate(x *fasthttp.RequestCtx) (token.Claims, error) {
 	return s.Tokens.Check(connOf(x).ctx, bytes.TrimSpace(text))
 }
 
-func (s *Server) refuse(x *fasthttp.RequestCtx, err error) {
+// refusal counts one.
+func (s *Server) refusal(err error) *call.Refusal {
 	r := call.AsRefusal(err)
 	s.metrics.refusals.WithLabelValues(string(r.Code)).Inc()
+	return r
+}
+
+func (s *Server) refuse(x *fasthttp.RequestCtx, err error) {
+	r := s.refusal(err)
 	switch h := &x.Response.Header; r.Code {
 	case api.Unavailable, api.Overloaded:
 		h.Set("Retry-After", "1")

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"paddock/internal/call"
 	"paddock/internal/fault"
 	"paddock/internal/receipt"
+	"paddock/internal/token"
 )
 
 // smallBody is the size up to which a request's body is pooled, and outside the memory budget. So
@@ -31,6 +31,15 @@ type sqlRequest struct {
 	call.Request
 	body []byte
 	room [answerRoom]byte
+
+	began      time.Time
+	resendable bool // the client gave it a key
+}
+
+// begin readies a request that has been admitted and read.
+func (r *sqlRequest) begin() {
+	r.Body, r.Room = r.body, r.room[:0]
+	r.began, r.resendable = time.Now(), r.Key.Class != receipt.None
 }
 
 var spareRequests = sync.Pool{New: func() any { return new(sqlRequest) }}
@@ -66,8 +75,12 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reques
 	if !x.IsPost() {
 		return api.Errorf(api.MethodNotAllowed, "SQL is sent with POST")
 	}
-	req := spareRequests.Get().(*sqlRequest)
-	if err := s.admit(x, target, &req.Request); err != nil {
+	claims, err := s.authenticate(x)
+	if err != nil {
+		return err
+	}
+	req, h := spareRequests.Get().(*sqlRequest), &x.Request.Header
+	if err := admit(claims, target, h.Peek(api.HeaderKey), h.Peek(api.HeaderStamp), &req.Request); err != nil {
 		return err
 	}
 	reserved, err := s.readBody(req, from)
@@ -75,9 +88,9 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reques
 	if err != nil {
 		return err
 	}
-	req.Body, req.Room = req.body, req.room[:0]
-	answer, err := s.run(from.conn.ctx, &req.Request)
-	if err != nil {
+	req.begin()
+	answer, err := s.Router.Serve(from.conn.ctx, &req.Request)
+	if answer, err = s.conclude(req, answer, err); err != nil {
 		return err
 	}
 	s.writeAnswer(x, api.ContentJSON, answer)
@@ -88,11 +101,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reques
 }
 
 // admit checks a request's token and key, before its body is read.
-func (s *Server) admit(x *fasthttp.RequestCtx, target sqlTarget, req *call.Request) error {
-	claims, err := s.authenticate(x)
-	if err != nil {
-		return err
-	}
+func admit(claims token.Claims, target sqlTarget, key, stamp []byte, req *call.Request) (err error) {
 	*req = call.Request{Tenant: claims.Tenant, Op: target.op, Grant: claims.Grant}
 	switch {
 	case claims.Monitor:
@@ -107,8 +116,8 @@ func (s *Server) admit(x *fasthttp.RequestCtx, target sqlTarget, req *call.Reque
 	case len(target.tenant) > 0 && string(target.tenant) != claims.Tenant:
 		return api.Errorf(api.Forbidden, "the token is for another tenant")
 	}
-	if h := &x.Request.Header; len(h.Peek(api.HeaderKey)) > 0 {
-		req.Key, err = clientKey(string(h.Peek(api.HeaderKey)), string(h.Peek(api.HeaderStamp)))
+	if len(key) > 0 {
+		req.Key, err = clientKey(string(key), string(stamp))
 	}
 	return err
 }
@@ -155,18 +164,16 @@ func (s *Server) readBody(req *sqlRequest, body *requestBody) (reserved int64, _
 	}
 }
 
-// run gets a request's answer from the tenant's writer.
-func (s *Server) run(ctx context.Context, req *call.Request) (call.Answer, error) {
-	start, resendable := time.Now(), req.Key.Class != receipt.None
-	answer, err := s.Router.Serve(ctx, req)
-	s.metrics.latency.Observe(time.Since(start).Seconds())
+// conclude turns what the router made of a request into what the client should hear.
+func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) (call.Answer, error) {
+	s.metrics.latency.Observe(time.Since(req.began).Seconds())
 	if err == nil {
 		return answer, nil
 	}
 	switch r := call.AsRefusal(err); r.Code {
 	case api.Unavailable, api.Overloaded, api.OutcomeUnknown, api.TooLarge:
 		// The refusal speaks only for this send. An earlier one with the client's key may have committed.
-		if body, ok := s.Expire(req.Tenant, req.Body, req.Op == call.Cursor, resendable || !r.NeverRan(), r.Message); ok {
+		if body, ok := s.Expire(req.Tenant, req.Body, req.Op == call.Cursor, req.resendable || !r.NeverRan(), r.Message); ok {
 			return call.Answer{Body: body}, nil
 		}
 	}

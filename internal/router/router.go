@@ -44,7 +44,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// A Router is a [call.Server] for every tenant of the cluster. It is safe for concurrent use.
+// A Router is a [call.Starter] for every tenant of the cluster. It is safe for concurrent use.
 type Router struct {
 	Config
 	self       string
@@ -122,6 +122,17 @@ func (r *Router) Serve(ctx context.Context, req *call.Request) (call.Answer, err
 	}
 	r.minter.End(req.Tenant, req.Key) // without a closure, since nearly every request comes this way
 	return answer, err
+}
+
+// Start implements [call.Starter]. It is Serve, with no goroutine for a keyed request that this worker
+// answers at the first attempt. That is nearly every request of a client that goes to the writer.
+func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	if route, _ := r.routes.Get(req.Tenant); route.Writer == r.self && req.Key.Class != receipt.None {
+		t := r.newTrip(ctx, req, route)
+		t.startHere(ctx, done)
+		return
+	}
+	go func() { done(r.Serve(ctx, req)) }()
 }
 
 // Ask makes one attempt at one worker, which needn't be the writer.

@@ -33,14 +33,37 @@ type trip struct {
 	last      *call.Refusal
 	doubt     bool // some attempt may yet commit
 	restamped bool
+	early     error // what ended a first attempt that was made ahead of the first round
 }
 
 func (r *Router) travel(ctx context.Context, req *call.Request) (call.Answer, error) {
-	t := trip{Router: r, req: req, deadline: time.Now().Add(r.Hold), route: r.recall(req.Tenant)}
+	t := r.newTrip(ctx, req, r.recall(req.Tenant))
+	return t.rounds(ctx)
+}
+
+func (r *Router) newTrip(ctx context.Context, req *call.Request, route lease.Route) trip {
+	t := trip{Router: r, req: req, deadline: time.Now().Add(r.Hold), route: route}
 	req.Patience = r.Hold
 	if limit, ok := ctx.Deadline(); ok && limit.Before(t.deadline) {
 		t.deadline, req.Patience = limit, time.Until(limit)
 	}
+	return t
+}
+
+// startHere is rounds for a route that names this worker. It never blocks.
+func (t *trip) startHere(ctx context.Context, done func(call.Answer, error)) {
+	t.req.Seen = t.route.Lease
+	t.Local.Start(ctx, t.req, func(answer call.Answer, err error) {
+		if t.early = err; err != nil {
+			go func() { done(t.rounds(ctx)) }()
+			return
+		}
+		t.remember(answer.Route)
+		done(answer, nil)
+	})
+}
+
+func (t *trip) rounds(ctx context.Context) (call.Answer, error) {
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
 		if answer, done, err := t.round(ctx); done {
 			return answer, err
@@ -54,12 +77,7 @@ func (r *Router) travel(ctx context.Context, req *call.Request) (call.Answer, er
 func (t *trip) round(ctx context.Context) (_ call.Answer, done bool, _ error) {
 	t.asked, t.confirmed = t.asked[:0], false
 	for node := t.next(); node != ""; node = t.next() {
-		if t.doubt {
-			t.resends.Inc()
-		} else {
-			t.req.Seen = t.route.Lease
-		}
-		answer, err := t.attempt(ctx, node, t.mode(node), t.req, t.route, t.deadline)
+		answer, err := t.ask(ctx, node)
 		if err == nil {
 			t.remember(answer.Route)
 			return answer, true, nil
@@ -70,6 +88,19 @@ func (t *trip) round(ctx context.Context) (_ call.Answer, done bool, _ error) {
 		}
 	}
 	return call.Answer{}, false, nil
+}
+
+func (t *trip) ask(ctx context.Context, node string) (call.Answer, error) {
+	if err := t.early; err != nil {
+		t.early = nil
+		return call.Answer{}, err
+	}
+	if t.doubt {
+		t.resends.Inc()
+	} else {
+		t.req.Seen = t.route.Lease
+	}
+	return t.attempt(ctx, node, t.mode(node), t.req, t.route, t.deadline)
 }
 
 // next returns the next worker to ask in this round, or "".

@@ -1,0 +1,130 @@
+package mux
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+)
+
+// MaxCopied is the largest body that [Slot.Answer] is sure to copy.
+const MaxCopied = 16 << 10
+
+// A Handler starts a call, and sees to it that the slot gets one answer. The next call waits for it to
+// return, and the request is valid only until then. ctx ends if the client cancels or hangs up.
+type Handler func(ctx context.Context, r Request[[]byte], s *Slot)
+
+// A Slot is where a call's answer goes.
+type Slot struct {
+	server *server
+	number int
+	ctx    context.Context // serves call after call, until one is cancelled
+	cancel context.CancelFunc
+	inUse  bool // guarded by the link's mutex
+}
+
+type server struct {
+	link
+	ctx   context.Context
+	slots map[int]*Slot
+	inUse int // guarded by the link's mutex
+}
+
+// Serve takes calls until the client hangs up, or a read times out with none under way. Once stopping
+// has ended, it asks the client to finish its calls and hang up.
+func Serve(stopping context.Context, socket io.ReadWriteCloser, handle Handler) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stopping))
+	defer cancel()
+	s := &server{ctx: ctx, slots: map[int]*Slot{}}
+	s.open(socket)
+	defer s.writer.Wait()
+	defer context.AfterFunc(stopping, s.retire)()
+	for {
+		f, err := s.read()
+		if err == nil {
+			err = s.take(f, handle)
+		}
+		if err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || s.idle()) {
+			s.close(err)
+			return
+		}
+	}
+}
+
+func (s *server) retire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.send(kindRetire, 0, nil, nil)
+}
+
+func (s *server) idle() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.inUse == 0 || s.cause != nil
+}
+
+func (s *server) take(f frame, handle Handler) error {
+	slot := s.slots[f.slot]
+	if f.kind == kindCancel && slot != nil {
+		slot.cancel()
+		return nil
+	}
+	r, err := readRequest(f.payload)
+	if slot == nil || slot.ctx.Err() != nil && s.free(slot) {
+		slot = &Slot{server: s, number: f.slot}
+		slot.ctx, slot.cancel = context.WithCancel(s.ctx)
+		s.slots[f.slot] = slot
+	}
+	if f.kind != kindRequest || err != nil || !s.occupy(slot) {
+		return errProtocol
+	}
+	handle(slot.ctx, r, slot)
+	return nil
+}
+
+func (s *server) free(slot *Slot) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slot.inUse
+}
+
+// occupy also holds back a client that doesn't read its answers.
+func (s *server) occupy(slot *Slot) (wasFree bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.awaitRoom()
+	wasFree, slot.inUse = !slot.inUse, true
+	s.inUse++
+	return wasFree
+}
+
+// Answer ends the call. It never blocks. A long answer goes in parts, so that others can pass it.
+func (s *Slot) Answer(a Answer) {
+	head := a.appendHead(make([]byte, 0, headRoom))
+	if len(a.Body) > MaxCopied {
+		go s.sendParts(slices.Clone(head), a.Body)
+		return
+	}
+	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
+	s.finish(head, a.Body)
+}
+
+func (s *Slot) sendParts(head, body []byte) {
+	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
+	for part := range slices.Chunk(body, MaxCopied) {
+		s.server.awaitRoom()
+		s.server.send(kindPart, s.number, head, part)
+		head = nil
+	}
+	s.finish(nil, nil)
+}
+
+// finish is called with the link's mutex held.
+func (s *Slot) finish(head, body []byte) {
+	s.server.send(kindAnswer, s.number, head, body)
+	s.inUse = false
+	s.server.inUse--
+}
