@@ -151,12 +151,13 @@ func (t *trial) sweep(ctx context.Context) {
 		slices.SortFunc(r.Curve, func(a, b Point) int { return cmp.Compare(a.Rate, b.Rate) })
 		return p.sustained()
 	}
-	// It stops short of an overload, whose backlog and connections would weigh on what comes next.
-	best, misses := shares[0], 0
+	// A miss may be one stall, so the climb goes on. It stops short of an overload, whose backlog and
+	// connections would weigh on what comes next.
+	best := shares[0]
 	for _, share := range shares {
 		if holds(share, t.Step) {
-			best, misses = share, 0
-		} else if misses++; misses == 2 {
+			best = share
+		} else if r.Curve[len(r.Curve)-1].P50 > p99Limit/2 {
 			break
 		}
 	}
@@ -172,7 +173,7 @@ func (t *trial) sweep(ctx context.Context) {
 	}
 }
 
-var shares = []float64{0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9} // of the peak
+var shares = []float64{0.2, 0.4, 0.5, 0.6, 0.7, 0.8} // of the peak
 
 func (t *trial) measure(ctx context.Context, what string, l bench.Load) (f bench.Figures) {
 	if t.err != nil {
