@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -258,5 +259,38 @@ func TestATransactionWhoseFirstStatementWasRefusedCommitsNothing(t *testing.T) {
 	})
 	if sends := len(w.sent(api.HeaderKey)); Code(err) != api.Overloaded || sends != 1 {
 		t.Errorf("got %v after %d sends", err, sends)
+	}
+}
+
+func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
+	var upgrades atomic.Int64
+	var crowded sync.WaitGroup
+	crowded.Add(crowd + 1)
+	var w *worker
+	names := func(out http.ResponseWriter, r *http.Request) { answer(executed, api.HeaderWriterURL, w.URL)(out, r) }
+	gathers := func(out http.ResponseWriter, r *http.Request) {
+		if crowded.Done(); r.Header.Get("Upgrade") != "" {
+			upgrades.Add(1)
+			out.WriteHeader(http.StatusNotImplemented)
+			return
+		}
+		crowded.Wait()
+		names(out, r)
+	}
+	w = startWorker(t, slices.Concat([]http.HandlerFunc{names}, slices.Repeat([]http.HandlerFunc{gathers}, crowd+1), []http.HandlerFunc{names})...)
+	db := connect(t, time.Nanosecond, w.URL).Tenant("a")
+	exec := func() {
+		if _, err := db.Exec(t.Context(), "x"); err != nil {
+			t.Error(err)
+		}
+	}
+	exec()
+	var callers sync.WaitGroup
+	for range crowd {
+		callers.Go(exec)
+	}
+	callers.Wait()
+	if exec(); upgrades.Load() != 1 {
+		t.Fatalf("it asked %d times", upgrades.Load())
 	}
 }

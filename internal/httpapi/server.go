@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
@@ -74,6 +75,9 @@ func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), idle: idleTimeout, metrics: newMetrics(cfg.Metrics)}
 	s.bodyRoom.Store(max(cfg.BodyBytes, api.MaxRequestBytes))
 	s.running, s.stop = context.WithCancel(context.Background())
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_http_shared_calls", Help: "SQL requests under way on the Go client's shared connections.",
+	}, func() float64 { return float64(s.shared.Load()) })
 	s.routes()
 	s.http = &fasthttp.Server{
 		Handler:                      s.dispatch,

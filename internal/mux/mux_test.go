@@ -1,0 +1,210 @@
+package mux
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// serve returns the client's end of a connection, and a channel that is closed when Serve has returned.
+func serve(stopping context.Context, t *testing.T, handle Handler) (net.Conn, chan struct{}) {
+	near, far := net.Pipe()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		Serve(stopping, far, handle)
+	}()
+	t.Cleanup(func() { near.Close(); <-ended })
+	return near, ended
+}
+
+func connect(t *testing.T, limit int, handle Handler) *Client {
+	socket, _ := serve(context.Background(), t, handle)
+	return NewClient(socket, limit)
+}
+
+// holding echoes each call, but keeps one whose key is "hold" until it is cancelled or release ends.
+func holding(release context.Context) Handler {
+	return func(ctx context.Context, r Request[[]byte], s *Slot) {
+		body := bytes.Clone(r.Body)
+		if string(r.Key) != "hold" && ctx.Err() == nil {
+			s.Answer(Answer{Body: body})
+			return
+		}
+		go func() {
+			select {
+			case <-release.Done():
+				s.Answer(Answer{Body: body})
+			case <-ctx.Done():
+				s.Answer(Answer{Body: []byte("cancelled")})
+			}
+		}()
+	}
+}
+
+// start makes a call that is held, and returns once it is. Its error comes later.
+func start(ctx context.Context, c *Client) chan error {
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Call(ctx, Request[string]{Key: "hold"})
+		ended <- err
+	}()
+	synctest.Wait()
+	return ended
+}
+
+func echo(ctx context.Context, c *Client) error {
+	answer, err := c.Call(ctx, Request[string]{Body: []byte("hello")})
+	if err == nil && string(answer.Body) != "hello" {
+		return fmt.Errorf("got the answer %q", answer.Body)
+	}
+	return err
+}
+
+func TestEveryCallGetsItsOwnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sizes := []int{0, 1, MaxCopied/8 - 1, MaxCopied / 8, MaxCopied/8 + 1, 100_000}
+		c := connect(t, maxSlots, func(_ context.Context, r Request[[]byte], s *Slot) {
+			a := Answer{Writer: string(r.Tenant), Body: bytes.Repeat(r.Body, sizes[len(r.Key)])}
+			go s.Answer(a)
+		})
+		var callers sync.WaitGroup
+		for caller := range 16 {
+			callers.Go(func() {
+				for i := range 60 {
+					name, size := fmt.Sprintf("%03d:%03d ", caller, i), i%len(sizes)
+					ctx, cancel := context.WithCancel(t.Context())
+					if i%7 == 0 {
+						go cancel()
+					}
+					a, err := c.Call(ctx, Request[string]{Tenant: name, Key: "kkkkkk"[:size], Body: []byte(name)})
+					if err == nil && (a.Writer != name || !bytes.Equal(a.Body, bytes.Repeat([]byte(name), sizes[size]))) || err != nil && i%7 != 0 {
+						t.Errorf("%s got %d bytes from %q, %v", name, len(a.Body), a.Writer, err)
+					}
+					cancel()
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestCancellingEndsOnlyThatCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release, let := context.WithCancel(t.Context())
+		c := connect(t, 2, holding(release))
+		ctx, cancel := context.WithCancel(t.Context())
+		other, cancelled := start(t.Context(), c), start(ctx, c)
+		if err := echo(t.Context(), c); !errors.Is(err, ErrNotSent) {
+			t.Fatalf("a call past the limit gave %v", err)
+		}
+		if cancel(); !errors.Is(<-cancelled, context.Canceled) {
+			t.Fatal("the call outlasted its context")
+		}
+		synctest.Wait()
+		if err := echo(t.Context(), c); err != nil || len(other) > 0 {
+			t.Fatalf("the slot's next call gave %v, and %d others ended", err, len(other))
+		}
+		if let(); <-other != nil {
+			t.Fatal("the other call failed")
+		}
+	})
+}
+
+func TestCallsThatMustGoAnotherWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connect(t, 10, holding(t.Context()))
+		if _, err := c.Call(t.Context(), Request[string]{Body: make([]byte, maxPayload)}); !errors.Is(err, ErrNotSent) {
+			t.Errorf("a large call gave %v", err)
+		}
+		time.Sleep(time.Hour)
+		if err := echo(t.Context(), c); err != nil {
+			t.Errorf("after a rest, a call gave %v", err)
+		}
+		start(t.Context(), c)
+		time.Sleep(2 * maxQuiet)
+		if err := echo(t.Context(), c); !errors.Is(err, ErrNotSent) {
+			t.Errorf("on a quiet connection, a call gave %v", err)
+		}
+	})
+}
+
+func TestABrokenConnectionLeavesCallsInDoubtAndEndsTheirWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var work context.Context
+		c := connect(t, 10, func(ctx context.Context, _ Request[[]byte], _ *Slot) { work = ctx })
+		held := start(t.Context(), c)
+		c.Break(io.ErrClosedPipe)
+		err := <-held
+		if synctest.Wait(); err == nil || errors.Is(err, ErrNotSent) || work.Err() == nil || !c.Retired() {
+			t.Fatalf("the call gave %v, and its work %v", err, work.Err())
+		}
+	})
+}
+
+func TestAStoppingWorkerAnswersWhatItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stopping, stop := context.WithCancel(t.Context())
+		release, let := context.WithCancel(t.Context())
+		socket, ended := serve(stopping, t, holding(release))
+		c := NewClient(socket, 10)
+		held := start(t.Context(), c)
+		stop()
+		synctest.Wait()
+		if err := echo(t.Context(), c); !errors.Is(err, ErrNotSent) || len(held) > 0 {
+			t.Fatalf("a new call gave %v, and %d ended early", err, len(held))
+		}
+		if let(); <-held != nil {
+			t.Fatal("the call under way failed")
+		}
+		<-ended
+	})
+}
+
+func rawFrame(k kind, slot int, payload string) []byte {
+	l := &link{}
+	l.send(k, slot, nil, []byte(payload))
+	return l.queue
+}
+
+const emptyRequest = "\x00\x00\x00\x00"
+
+func TestAClientThatBreaksTheRulesIsCutOff(t *testing.T) {
+	for name, sent := range map[string][]byte{
+		"a slot in use":     bytes.Repeat(rawFrame(kindRequest, 3, emptyRequest), 2),
+		"no such slot":      rawFrame(kindRequest, maxSlots, emptyRequest),
+		"a short request":   rawFrame(kindRequest, 0, "\x09x"),
+		"an unknown kind":   rawFrame(99, 0, emptyRequest),
+		"too large a frame": rawFrame(kindRequest, 0, string(make([]byte, maxPayload+1))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				socket, ended := serve(t.Context(), t, func(context.Context, Request[[]byte], *Slot) {})
+				_, _ = socket.Write(sent)
+				<-ended
+			})
+		})
+	}
+}
+
+func TestAClientThatDoesNotReadIsHeldBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int64
+		socket, _ := serve(t.Context(), t, func(_ context.Context, _ Request[[]byte], s *Slot) {
+			calls.Add(1)
+			s.Answer(Answer{Body: make([]byte, 1000)})
+		})
+		go func() { _, _ = socket.Write(bytes.Repeat(rawFrame(kindRequest, 0, emptyRequest), 10_000)) }()
+		if synctest.Wait(); calls.Load() > 3*roomyQueue/1000 {
+			t.Fatalf("%d answers are waiting", calls.Load())
+		}
+	})
+}
