@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,7 +72,7 @@ func New(config Config) (*Client, error) {
 		DisableCompression:  true,
 	}}
 	return &Client{
-		token:    config.Token,
+		token:    strings.TrimSpace(config.Token), // it often comes from a file
 		retryFor: cmp.Or(config.RetryFor, 30*time.Second),
 		http:     web,
 		conns:    conns,

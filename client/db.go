@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"paddock/internal/hrana"
 )
@@ -39,7 +41,9 @@ func (c *Client) Tenant(name string) *DB {
 
 // WithToken returns the same database, reached with another token. So one Client, and its
 // connections, can serve many tenants that each have their own.
-func (db *DB) WithToken(token string) *DB { return db.client.newDB(db.tenant, token) }
+func (db *DB) WithToken(token string) *DB {
+	return db.client.newDB(db.tenant, strings.TrimSpace(token))
+}
 
 func (c *Client) newDB(tenant, token string) *DB {
 	db := &DB{client: c, tenant: tenant, token: token}
@@ -78,12 +82,15 @@ type keyInContext struct{}
 
 // WithKey makes one call on a [DB], or one [Tx.Commit], use key in place of a key of the client's
 // own. For 24 hours the same call with the same key, from any process, is not run again, and gets
-// the first answer back.
+// the first answer back. A key has up to 128 bytes, no control character, and no space at either end.
 func WithKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, keyInContext{}, key)
 }
 
-var errMalformed = fmt.Errorf("%w: the answer doesn't match the request", ErrOutcomeUnknown)
+var (
+	errMalformed = fmt.Errorf("%w: the answer doesn't match the request", ErrOutcomeUnknown)
+	errBadKey    = errors.New("a key can have no control character, and no space at either end")
+)
 
 // send sends a pipeline, and returns an answer with a result for each request.
 func (db *DB) send(ctx context.Context, baton string, requests ...[]byte) (answer hrana.Reply, txid uint64, err error) {
@@ -91,6 +98,8 @@ func (db *DB) send(ctx context.Context, baton string, requests ...[]byte) (answe
 	r.repeatable, r.pipeline, r.tenant = true, true, db.tenant
 	if r.key, _ = ctx.Value(keyInContext{}).(string); r.key == "" {
 		db.client.stampKey(r)
+	} else if strings.Trim(r.key, " ") != r.key || strings.ContainsFunc(r.key, unicode.IsControl) {
+		return answer, 0, fmt.Errorf("%w: %q", errBadKey, r.key) // it wouldn't arrive the same by every way
 	}
 	reply, err := db.client.send(ctx, r)
 	if err != nil {

@@ -157,6 +157,20 @@ func TestTheCallersKeyHasNoStamp(t *testing.T) {
 	}
 }
 
+// HTTP trims a header and a shared connection doesn't, so two attempts could have different keys, or none.
+func TestAKeyThatAHeaderWouldChangeIsRefused(t *testing.T) {
+	w := startWorker(t, answer(executed))
+	db := connect(t, time.Second, w.URL).Tenant("a")
+	for _, key := range []string{" ", "paid ", "\tpaid", "paid\r\n", "a\x00b"} {
+		if _, err := db.Exec(WithKey(t.Context(), key), "x"); !errors.Is(err, errBadKey) {
+			t.Errorf("%q: %v", key, err)
+		}
+	}
+	if _, err := db.Exec(WithKey(t.Context(), "facture n° 7"), "x"); err != nil || len(w.sent(api.HeaderKey)) != 1 {
+		t.Errorf("the worker got the keys %q: %v", w.sent(api.HeaderKey), err)
+	}
+}
+
 func TestASilentWriterIsLeftForAnotherWorker(t *testing.T) {
 	ctx, resume := context.WithCancel(t.Context())
 	asked := make(chan string, 100)
@@ -292,5 +306,16 @@ func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 	callers.Wait()
 	if exec(); upgrades.Load() != 1 {
 		t.Fatalf("it asked %d times", upgrades.Load())
+	}
+}
+
+func TestATokenFromAFileWorks(t *testing.T) {
+	w := startWorker(t, answer(executed))
+	c, _ := New(Config{URLs: []string{w.URL}, Token: "one\n"})
+	defer c.Close()
+	_, first := c.Tenant("a").Exec(t.Context(), "x")
+	_, second := c.Tenant("a").WithToken("two\r\n").Exec(t.Context(), "x")
+	if got := w.sent("Authorization"); errors.Join(first, second) != nil || got[0] != "Bearer one" || got[1] != "Bearer two" {
+		t.Fatal(got, first, second)
 	}
 }

@@ -53,7 +53,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     if (request.method !== "POST" || !hranaPath.test(new URL(request.url).pathname)) return send(request);
     const body = await request.arrayBuffer();
     const headers = new Headers(request.headers);
-    const ownKey = !headers.has(keyHeader);
+    const ownKey = !headers.get(keyHeader); // Paddock takes an empty one for none
     if (ownKey) mintKey(headers);
 
     const deadline = performance.now() + giveUpAfterMs;

@@ -52,6 +52,11 @@ test("keeps the caller's key, and doesn't retry a bad request", async () => {
   assert.deepEqual([keys, stamps], [["mine"], [null]]);
 });
 
+test("replaces an empty key, under which a retry would apply again", async () => {
+  const { keys } = await post([drop, ok], {}, { headers: { "Idempotency-Key": " " } });
+  assert.ok(keys[0] && keys[0] === keys[1]);
+});
+
 test("stops when the caller aborts", async () => {
   await assert.rejects(post([drop], {}, { signal: AbortSignal.abort() }), { name: "AbortError" });
 });
