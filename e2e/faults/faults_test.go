@@ -160,7 +160,9 @@ func TestStormsAndBlackouts(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	tr.keptEveryPromise()
+	if tr.keptEveryPromise().Shared == 0 {
+		t.Error("no request went on a shared connection")
+	}
 }
 
 // At least two of the three workers that are killed together share a lease, so one removal must be refused.

@@ -138,6 +138,10 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			during(h, history.Fault{Compound: true})
 			refuse(&h.Ops[last].Sends[0], 503, "UNAVAILABLE")
 		}, []Promise{NotApplied}},
+		"interrupted write applies, although refused": {func(h H) {
+			refuse(&h.Ops[last].Sends[0], 503, "UNAVAILABLE")
+			h.Ops[last].Sends[0].Impatient = true
+		}, []Promise{NotApplied}},
 		"unknown write applies": {func(h H) {
 			during(h, history.Fault{Victims: victim})
 			refuse(&h.Ops[last].Sends[0], 504, "OUTCOME_UNKNOWN")

@@ -16,6 +16,7 @@ type Report struct {
 	Seed     uint64               `json:"seed"`
 	Ops      int                  `json:"ops"`
 	Requests int                  `json:"requests"`
+	Shared   int                  `json:"shared"` // the requests that went on shared connections
 	Kinds    map[string]Tally     `json:"kinds"`
 	Answers  map[string]int       `json:"answers"` // requests by status and code
 	Leases   int                  `json:"leases"`  // distinct tenants and lease numbers that answered
@@ -63,7 +64,9 @@ func newReport(h *history.History) *Report {
 		kind := path.Join(string(op.Theme), op.Kind)
 		tally := r.Kinds[kind]
 		for i, s := range op.Sends {
-			r.Answers[answer(s)]++
+			if r.Answers[answer(s)]++; s.Shared {
+				r.Shared++
+			}
 			if i == 0 && s.Status/100 == 2 && s.Code == "" {
 				tally.OK++
 			}
@@ -184,7 +187,7 @@ func (r *Report) String() string {
 	if !r.OK() {
 		verdict = "FAIL"
 	}
-	fmt.Fprintf(&b, "%s seed=%d ops=%d requests=%d faults=%d leases=%d episodes=%d longest_outage=%s\n",
-		verdict, r.Seed, r.Ops, r.Requests, len(r.Faults), r.Leases, r.Episodes, r.LongestOutage.Round(time.Millisecond))
+	fmt.Fprintf(&b, "%s seed=%d ops=%d requests=%d shared=%d faults=%d leases=%d episodes=%d longest_outage=%s\n",
+		verdict, r.Seed, r.Ops, r.Requests, r.Shared, len(r.Faults), r.Leases, r.Episodes, r.LongestOutage.Round(time.Millisecond))
 	return b.String()
 }

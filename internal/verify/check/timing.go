@@ -48,7 +48,9 @@ func (t timing) excuses(s history.Send) (victim, silence, compound bool) {
 	return victim, silence, compound
 }
 
-func single(s history.Send) bool { return s.Step == history.Read || s.Step == history.Write }
+func single(s history.Send) bool {
+	return (s.Step == history.Read || s.Step == history.Write) && !s.Impatient
+}
 
 // outlived says whether the request's tenant or token may have ended between two of its worker's
 // attempts. Nobody can then say what became of the first, however long the worker waits. A fault can
@@ -122,7 +124,7 @@ func (t timing) checkServed(ops []*history.Op) {
 	for _, op := range ops {
 		for _, s := range op.Sends {
 			next := sort.Search(len(answered), func(i int) bool { return answered[i] >= s.Start })
-			if s.Step != history.Write || s.Status == history.NotSent || next == len(answered) {
+			if s.Step != history.Write || s.Status == history.NotSent || s.Impatient || next == len(answered) {
 				continue // after the last answer, reading the book shows that the tenant is served
 			}
 			if s.Status != history.Broken { // or a quiet tenant's wait for its next client would count

@@ -92,6 +92,9 @@ type Send struct {
 	Digest  uint64        `json:"digest,omitempty"` // a hash of the results
 	Saw     []Sight       `json:"saw,omitempty"`    // after each mark for a Write or Stage
 
+	Shared    bool `json:"shared,omitempty"`    // it went on a shared connection
+	Impatient bool `json:"impatient,omitempty"` // its client hung up, or interrupted it, unless the answer came at once
+
 	Lingered time.Duration `json:"lingered,omitempty"`  // how long the client left the answer unread
 	Names    []string      `json:"names,omitempty"`     // of a List
 	Last     bool          `json:"last,omitempty"`      // that List has passed the last of the run's lasting tenants

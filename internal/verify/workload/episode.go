@@ -127,6 +127,7 @@ func (e *episode) play() {
 		c := draw(e.random, e.choices, nil)
 		o := e.newOp(c.kind, home)
 		o.pickToken()
+		o.vary()
 		e.ops.Go(func() {
 			o.run(c.run, func() {
 				if n := len(o.Sends); n > 0 && o.Sends[n-1].Unknown() {

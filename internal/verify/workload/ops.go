@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"paddock/internal/verify/history"
@@ -78,6 +79,9 @@ type op struct {
 	home    Worker   // the client's own worker
 	random  *rand.Rand
 	later   func() // what it does some seconds after its client has moved on
+
+	shares, storesSQL bool
+	patience          time.Duration // see request
 }
 
 func (o *op) oneIn(n int) bool { return o.random.IntN(n) == 0 }
@@ -88,6 +92,23 @@ func (o *op) do(to Worker, req request) reply {
 	r := o.send(to, req)
 	o.Sends = append(o.Sends, r.Send)
 	return r
+}
+
+// vary gives the op a manner of sending. That goes by its id, so it changes nothing that a seed draws.
+func (o *op) vary() {
+	o.shares, o.storesSQL = o.ID%2 == 0, o.ID%3 == 0
+	if Kind(o.Kind) == Write && o.episode == nil && o.ID%25 == 0 {
+		o.patience = time.Duration(1+o.ID%59) * 50 * time.Microsecond
+	}
+}
+
+// send sends most pipelines of an op that shares on a shared connection, and the others by HTTP.
+func (o *op) send(to Worker, req request) reply {
+	if path, pipeline := strings.CutSuffix(req.path, "v2/pipeline"); pipeline && o.shares {
+		req.path, req.shared = path+"v3/pipeline", rand.IntN(4) > 0
+	}
+	req.patience = o.patience
+	return o.Workload.send(to, req)
 }
 
 // insist sends a keyed request until the database has answered it, or the run ends.
@@ -140,7 +161,15 @@ func (o *op) writeRequest() request {
 	if len(stmts) == 1 {
 		return o.tenant.pipeline(history.Write, "", 1, execute(stmts[0]), closeStream)
 	}
-	return o.tenant.pipeline(history.Write, "", len(stmts), batch(atomically(stmts...)), closeStream)
+	var requests []object
+	if o.storesSQL { // as @libsql/client does
+		requests = append(requests, object{"type": "store_sql", "sql_id": 1, "sql": appendSQL})
+		for _, stmt := range stmts {
+			stmt["sql_id"] = 1
+			delete(stmt, "sql")
+		}
+	}
+	return o.tenant.pipeline(history.Write, "", len(stmts), append(requests, batch(atomically(stmts...)), closeStream)...)
 }
 
 func (t *tenant) readRequest(step history.Step) request {

@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type request struct {
 	body         []byte
 	lengthy      bool
 	linger       time.Duration // between the answer's headers and reading its body
+	shared       bool          // it goes on the worker's shared connection, if there is one
+	patience     time.Duration // if not 0, the client hangs up or interrupts it after this long
 	sights       int           // how many a successful answer holds
 }
 
@@ -70,8 +73,11 @@ func encode(body object) []byte {
 // send sends a request exactly once.
 func (w *Workload) send(to Worker, req request) (r reply) {
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()
-	status, header, body, err := w.exchange(to, req)
-	r.End, r.Lingered = w.History.Now(), req.linger
+	status, header, body, err := w.share(to, req)
+	if r.Shared = !errors.Is(err, errNotShared); !r.Shared {
+		status, header, body, err = w.exchange(to, req)
+	}
+	r.End, r.Lingered, r.Impatient = w.History.Now(), req.linger, req.patience > 0
 	if err != nil {
 		r.Status, r.Message = history.Broken, err.Error()
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
@@ -115,8 +121,10 @@ func (r *reply) parseSuccess(header http.Header, sights int) error {
 }
 
 func (w *Workload) exchange(to Worker, req request) (status int, _ http.Header, body []byte, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(req.patience, giveUpAfter))
+	defer cancel()
 	// net/http can't rewind this body, and so never resends the request behind our back.
-	out, err := http.NewRequest(req.method, to.URL+req.path, io.MultiReader(bytes.NewReader(req.body)))
+	out, err := http.NewRequestWithContext(ctx, req.method, to.URL+req.path, io.MultiReader(bytes.NewReader(req.body)))
 	if err != nil {
 		return 0, nil, nil, err
 	}

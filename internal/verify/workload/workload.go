@@ -49,6 +49,7 @@ type Workload struct {
 	origins    []*origin
 	freedNames chan string // of copies that were deleted
 	lastID     atomic.Uint64
+	links      sync.Map // a *link for each Worker
 
 	ctx     context.Context // ends when no more ops should start
 	stop    context.CancelFunc
@@ -65,7 +66,7 @@ type tenant struct {
 func New(ctx context.Context, c Config) (*Workload, error) {
 	// Keep idle connections for less time than a server would, so that none closes under a request.
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}
-	w := &Workload{Config: c, freedNames: make(chan string, 16), http: &http.Client{Transport: transport, Timeout: giveUpAfter}}
+	w := &Workload{Config: c, freedNames: make(chan string, 16), http: &http.Client{Transport: transport}}
 	w.prefix = fmt.Sprintf("verify-%08x", rand.Uint32())
 	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.createOrigins} {
 		if err := prepare(ctx); err != nil {
@@ -111,6 +112,7 @@ func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, cho
 		start, done := time.Now(), make(chan bool, 1)
 		c := draw(random, choices, only)
 		o := w.newOp(c.kind, w.drawTenant(random), home, random.Uint64())
+		o.vary()
 		w.running.Go(func() { o.run(c.run, func() { done <- len(o.Sends) == 0 || o.Sends[0].Status != history.NotSent }) })
 		select {
 		case connected := <-done:
