@@ -8,7 +8,7 @@ import (
 	"paddock/internal/lease"
 )
 
-// Then is [Tenure.Hold] with no goroutine to park and wake. It calls done once, perhaps before it
+// Then is [Tenure.Await] with no goroutine to park and wake. It calls done once, perhaps before it
 // returns. done may be called with the replicator's mutex held, so it must neither block nor call
 // the replicator.
 func (t *Tenure) Then(txid lease.TXID, confirm bool, timeout time.Duration, done func(error)) {
@@ -39,7 +39,7 @@ var holds sync.Pool
 
 func newHold() *hold {
 	h := new(hold)
-	h.timer = time.AfterFunc(forever, func() { h.done(context.DeadlineExceeded) })
+	h.timer = time.AfterFunc(time.Hour, func() { h.done(context.DeadlineExceeded) })
 	settled := func(err error) {
 		if done := h.done; h.timer.Stop() {
 			h.tenure, h.done = nil, nil

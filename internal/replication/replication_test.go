@@ -32,7 +32,7 @@ func TestLogSurvivesItsWriter(t *testing.T) {
 	opened, workers := make(chan *Tenure, 16), map[string]*Replicator{}
 	for _, w := range fleet {
 		r, err := Start(Config{
-			Node: w.Name, Domain: w.Domain, Dir: t.TempDir(), Peers: net.Start(w.Name), Storage: heads,
+			Node: w.Name, Domain: w.Domain, Dir: t.TempDir(), LogBytes: 256 << 20, Peers: net.Start(w.Name), Storage: heads,
 			Opened: func(t *Tenure) { opened <- t },
 		})
 		must(t, err)
@@ -53,7 +53,7 @@ func TestLogSurvivesItsWriter(t *testing.T) {
 	for txid := range lease.TXID(300) {
 		must(t, first.Append(txid+1, []byte(record(txid+1))))
 	}
-	must(t, first.Confirm(ctx, 300))
+	must(t, first.Await(ctx, 300, true))
 	must(t, first.Publish(ctx, lease.Content{TXID: 100}))
 	var elsewhere *Elsewhere
 	if _, err := workers["b"].Open(ctx, "acme"); !errors.As(err, &elsewhere) || elsewhere.Route.Writer != "a" {
@@ -65,7 +65,7 @@ func TestLogSurvivesItsWriter(t *testing.T) {
 		t.Errorf("appending after Close gave %v", err)
 	}
 	second := <-opened // nobody asks for it
-	must(t, second.Await(ctx, 300))
+	must(t, second.Await(ctx, 300, false))
 	next := second.Head().TXID + 1
 	must(t, second.Records(next-1, second.Last(), func(txid lease.TXID, got []byte) error {
 		if txid != next || string(got) != record(txid) {

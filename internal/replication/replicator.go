@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	crand "crypto/rand"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"paddock/internal/lease"
 	"paddock/internal/peer"
@@ -49,7 +47,7 @@ type Config struct {
 	Node, Domain string
 	Dir          string // the log lives in Dir/log
 	Standbys     int    // for each tenant; 0 means two
-	LogBytes     int64  // the log's limit; 0 means an eighth of the disk, within 256 MiB to 8 GiB
+	LogBytes     int64  // the log's limit
 	Peers        *peer.Transport
 	Storage      storage.Storage
 
@@ -98,13 +96,6 @@ func Start(cfg Config) (*Replicator, error) {
 		func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) })
 	if err != nil {
 		return nil, err
-	}
-	if cfg.LogBytes == 0 {
-		var fs unix.Statfs_t
-		if err := unix.Statfs(cfg.Dir, &fs); err != nil {
-			return nil, fmt.Errorf("measure the disk of %s: %w", cfg.Dir, err)
-		}
-		cfg.LogBytes = min(max(int64(fs.Blocks*uint64(fs.Bsize)/8), 256<<20), 8<<30)
 	}
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
@@ -183,7 +174,7 @@ func (r *Replicator) Take(ctx context.Context, tenant string, from lease.Number)
 	if err != nil {
 		return nil, err
 	}
-	return t, t.Await(ctx, 0)
+	return t, t.Await(ctx, 0, false)
 }
 
 func (r *Replicator) await(ctx context.Context, tenant string, ask func()) (*Tenure, error) {

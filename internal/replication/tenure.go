@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"paddock/internal/lease"
 	"paddock/internal/protocol"
@@ -16,7 +14,7 @@ import (
 // A Tenure is one unbroken spell of this worker writing one tenant. It is safe for concurrent use.
 //
 // A tenure is handed out before its head is settled, so that loading and running can overlap with
-// the takeover. Nothing it reflects may be shown until Await or Confirm has returned.
+// the takeover. Nothing it reflects may be shown until Await or Then has succeeded.
 type Tenure struct {
 	replicator *Replicator
 	core       *protocol.Tenure
@@ -88,34 +86,26 @@ func (t *Tenure) Records(after, upTo lease.TXID, fn func(lease.TXID, []byte) err
 }
 
 // Await returns once txid is committed (C3, C4). After an error, it may or may not ever be.
-func (t *Tenure) Await(ctx context.Context, txid lease.TXID) error {
-	return t.Hold(ctx, txid, false, forever)
-}
-
-// Confirm is Await for an answer with no record of its own: it also waits for proof that no later
-// lease had served when it was called (C5).
-func (t *Tenure) Confirm(ctx context.Context, txid lease.TXID) error {
-	return t.Hold(ctx, txid, true, forever)
-}
-
-// Hold is Await or Confirm with a timeout, which costs a request far less than a context of its own.
-func (t *Tenure) Hold(ctx context.Context, txid lease.TXID, confirm bool, timeout time.Duration) error {
-	return t.wait(ctx, timeout, func(done func(error)) { t.core.Await(txid, confirm, done) })
+//
+// With confirm, for an answer with no record of its own, it also waits for proof that no later lease
+// had served when it was called (C5).
+func (t *Tenure) Await(ctx context.Context, txid lease.TXID, confirm bool) error {
+	return t.wait(ctx, func(done func(error)) { t.core.Await(txid, confirm, done) })
 }
 
 // Publish settles a head with new content. One at a time. After an error it may still win (F4).
 func (t *Tenure) Publish(ctx context.Context, content lease.Content) error {
-	return t.wait(ctx, forever, func(done func(error)) { t.core.Publish(content, done) })
+	return t.wait(ctx, func(done func(error)) { t.core.Publish(content, done) })
 }
 
 // Sleep stops serving for good, and settles a head with no members (F3). The content must hold
 // everything up to Last.
 func (t *Tenure) Sleep(ctx context.Context, content lease.Content) error {
-	return t.wait(ctx, forever, func(done func(error)) { t.core.Sleep(content, done) })
+	return t.wait(ctx, func(done func(error)) { t.core.Sleep(content, done) })
 }
 
 // Delete stops serving for good, and settles a tombstone that is due for clean-up.
-func (t *Tenure) Delete(ctx context.Context) error { return t.wait(ctx, forever, t.core.Delete) }
+func (t *Tenure) Delete(ctx context.Context) error { return t.wait(ctx, t.core.Delete) }
 
 // Doubt reports that storage has refused this lease's number (C6).
 func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }
@@ -123,33 +113,14 @@ func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }
 // Stop ends the tenure. The next Open takes the tenant over afresh.
 func (t *Tenure) Stop() { t.replicator.do(t.core.Stop) }
 
-// A result carries one outcome from the protocol to a waiting caller. Every commit needs one, so
-// they are reused.
-type result struct {
-	outcome chan error
-	deliver func(error)
-	timer   *time.Timer
-}
-
-const forever = 100 * 365 * 24 * time.Hour
-
-var results = sync.Pool{New: func() any {
+func (t *Tenure) wait(ctx context.Context, start func(done func(error))) error {
 	outcome := make(chan error, 1)
-	return &result{outcome, func(err error) { outcome <- err }, time.NewTimer(forever)}
-}}
-
-func (t *Tenure) wait(ctx context.Context, timeout time.Duration, start func(done func(error))) error {
-	res := results.Get().(*result)
-	if !t.replicator.post(func() { start(res.deliver) }) {
+	if !t.replicator.post(func() { start(func(err error) { outcome <- err }) }) {
 		return ErrStopped
 	}
-	res.timer.Reset(timeout)
 	select {
-	case err := <-res.outcome:
-		results.Put(res)
+	case err := <-outcome:
 		return err
-	case <-res.timer.C:
-		return context.DeadlineExceeded
 	case <-ctx.Done():
 		return ctx.Err()
 	}

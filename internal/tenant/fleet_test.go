@@ -117,7 +117,7 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 	}
 	w.Host = New(cfg)
 	replicator := must(replication.Start(replication.Config{
-		Node: name, Domain: name, Dir: dir, Peers: peers, Storage: f.storage, Logger: cfg.Logger,
+		Node: name, Domain: name, Dir: dir, LogBytes: 256 << 20, Peers: peers, Storage: f.storage, Logger: cfg.Logger,
 		Opened: w.Opened, Stopped: w.Stopped, Hurry: w.Hurry,
 	}))
 	w.Attach(replicator)

@@ -262,7 +262,7 @@ func TestWhatHasAppliedIsNeverRefusedAsOverloaded(t *testing.T) {
 	f.create("a")
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
-	for tenure := f.workers[0].lookup("a").tenure; !errors.Is(tenure.Await(gone, math.MaxUint64), replication.ErrBacklog); {
+	for tenure := f.workers[0].lookup("a").tenure; !errors.Is(tenure.Await(gone, math.MaxUint64, false), replication.ErrBacklog); {
 		continue // answers that were given up still count as waiting
 	}
 	for _, req := range []*call.Request{insert("a", "key"), keyed(request("a", call.Revoke, ""), "revoke")} {

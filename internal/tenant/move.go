@@ -137,7 +137,7 @@ func (t *tenant) quiesce(ctx context.Context, d *data) {
 	grace, cancel := context.WithTimeout(ctx, transactionGrace)
 	defer cancel()
 	d.sql.Drain(grace)
-	_ = t.tenure.Await(grace, t.tenure.Last())
+	_ = t.tenure.Await(grace, t.tenure.Last(), false)
 }
 
 func (t *tenant) offer(ctx context.Context, to string, patience time.Duration, o offer) (call.Answer, error) {

@@ -97,12 +97,18 @@ func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte) (l
 
 // Await implements [engine.Log].
 func (a *attempt) Await(ctx context.Context, txid lease.TXID) error {
-	return a.t.tenure.Hold(ctx, txid, false, a.left)
+	return a.await(ctx, txid, false)
 }
 
 // Confirm implements [engine.Log].
 func (a *attempt) Confirm(ctx context.Context, txid lease.TXID) error {
-	return a.t.tenure.Hold(ctx, txid, true, a.left)
+	return a.await(ctx, txid, true)
+}
+
+func (a *attempt) await(ctx context.Context, txid lease.TXID, confirm bool) error {
+	ctx, cancel := context.WithTimeout(ctx, a.left)
+	defer cancel()
+	return a.t.tenure.Await(ctx, txid, confirm)
 }
 
 func (a *attempt) log() engine.Log {
