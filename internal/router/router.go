@@ -56,6 +56,7 @@ type Router struct {
 	watches    sync.Pool
 	guests     sync.Pool
 	held       atomic.Int64
+	resting    atomic.Int64 // watches, between two searches for a successor
 
 	forwards, relays, resends prometheus.Counter
 }

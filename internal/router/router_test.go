@@ -125,6 +125,17 @@ func TestRequestLeavesPausedWriterForItsSuccessor(t *testing.T) {
 	}
 }
 
+func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
+	for _, c := range []struct {
+		attempts   int64
+		left, want time.Duration
+	}{{0, time.Hour, 0}, {100, time.Hour, 100 * crowdGap}, {1e6, time.Hour, maxSpread}, {1e6, time.Millisecond, time.Millisecond}, {1e6, -time.Second, 0}} {
+		if got := spread(c.attempts, c.left); got != c.want {
+			t.Errorf("%d attempts with %s left are spread over %s, want %s", c.attempts, c.left, got, c.want)
+		}
+	}
+}
+
 func TestLongQueryIsNoFailure(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, onB, 300*time.Millisecond)

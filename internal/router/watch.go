@@ -2,12 +2,14 @@ package router
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/call"
+	"paddock/internal/ctxtime"
 	"paddock/internal/lease"
 	"paddock/internal/peer"
 )
@@ -15,6 +17,10 @@ import (
 const (
 	watchEvery = 100 * time.Millisecond // how often a slow attempt's worker is looked at
 	locateWait = time.Second
+	// The attempts that wait for silent workers take their next steps about crowdGap apart, within
+	// maxSpread. Thousands at the same moment would keep other tenants' requests from the cores.
+	crowdGap  = 400 * time.Microsecond
+	maxSpread = time.Second
 )
 
 // attempt sends the request to one worker. It waits for as long as that worker is alive, since a
@@ -34,6 +40,9 @@ func (r *Router) attempt(ctx context.Context, node string, m mode, req *call.Req
 		return answer, err
 	}
 	if w.outcome.CompareAndSwap(nil, &w.route) {
+		if err != nil && r.prober.silent(node) { // the transport fails all its calls to a silent worker at once
+			ctxtime.Sleep(ctx, rand.N(1+spread(r.resting.Load(), time.Until(deadline)/2)))
+		}
 		unlink := context.AfterFunc(ctx, w.cancel)
 		return then(answer, func() { unlink(); w.cancel() }), err
 	}
@@ -81,14 +90,23 @@ func (w *watch) run() {
 		w.congestion.noteSlow(w.Domain(w.node))
 	}
 	for w.outcome.Load() == nil {
-		if !w.prober.answers(w.node) {
-			route := w.successor(w.ctx)
-			if (route.Writer != "" || time.Now().After(w.deadline)) && w.outcome.CompareAndSwap(nil, &route) {
-				w.cancel()
-			}
+		if w.prober.answers(w.node) {
+			time.Sleep(watchEvery)
+			continue
 		}
-		time.Sleep(watchEvery)
+		route := w.successor(w.ctx)
+		if (route.Writer != "" || time.Now().After(w.deadline)) && w.outcome.CompareAndSwap(nil, &route) {
+			w.cancel()
+			return
+		}
+		time.Sleep(max(watchEvery, spread(w.resting.Add(1), time.Until(w.deadline))))
+		w.resting.Add(-1)
 	}
+}
+
+// spread returns the time over which so many waiting attempts take a step, with at most left to spare.
+func spread(attempts int64, left time.Duration) time.Duration {
+	return max(0, min(time.Duration(attempts)*crowdGap, maxSpread, left))
 }
 
 // successor returns the route of the silent worker's successor, if it has one.
