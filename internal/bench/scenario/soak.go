@@ -7,6 +7,9 @@ import (
 	"paddock/internal/bench"
 )
 
+// stallMS is the target for p99.9.
+const stallMS = 25
+
 // Soak posts at half of the peak, for long enough to see stalls and what keeps growing.
 type Soak struct {
 	Tenants  int
@@ -40,6 +43,7 @@ func (c Soak) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 			}
 			waits := bench.Summarize(s.Window(from+i*step, from+(i+1)*step))
 			s.Log.Printf("%d s: p99 %.1f, p99.9 %.1f, longest %.0f ms; %s", (i+1)*step, waits.P99, waits.P999, waits.Max, taken[i])
+			s.logStalls(from+i*step, from+(i+1)*step)
 		}
 
 		end, half, last := from+samples*step, taken[samples/2-1], taken[samples-1]
@@ -47,7 +51,7 @@ func (c Soak) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 		s.note("offered, commits/s", rate)
 		s.note("p50, ms", all.P50)
 		s.note("p99, ms", all.P99)
-		s.atMost("p99.9, ms", all.P999, 25)
+		s.atMost("p99.9, ms", all.P999, stallMS)
 		s.note("longest wait, ms", all.Max)
 		s.noFailures()
 		s.noteFootprint(half, " halfway", c.Tenants)
@@ -57,6 +61,16 @@ func (c Soak) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 		s.note("live data added in the second half, bytes a commit", (last.live-half.live)/commits)
 		return nil
 	})
+}
+
+// logStalls gives the time of each bad second, to set beside the nodes' logs and the machine's.
+func (s *stage) logStalls(from, to int) {
+	for second := from; second < to; second++ {
+		if waits := bench.Summarize(s.Window(second, second+1)); waits.P99 > stallMS {
+			at := time.Now().Add(time.Duration(second-s.Second()) * time.Second)
+			s.Log.Printf("  a stall at about %s: p99 %.0f, longest %.0f ms", at.Format(time.TimeOnly), waits.P99, waits.Max)
+		}
+	}
 }
 
 func (s *stage) noteFootprint(f footprint, when string, tenants int) {
