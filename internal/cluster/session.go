@@ -139,6 +139,9 @@ func (s *session) resume(ctx context.Context) error {
 		}
 		s.lease, s.etcdID, s.announced = granted.ID, granted.ClusterId, Member{}
 	}
+	if s.revision == 0 {
+		s.announced = Member{} // what became of it is unknown
+	}
 	if err := s.announce(ctx, s.node.member()); err != nil || s.revision != 0 {
 		return err
 	}
@@ -211,6 +214,7 @@ func (s *session) parse(kv *mvccpb.KeyValue) (m Member, ok bool) {
 		signal(s.node.recordNews)
 	} else {
 		err = decode("a node's announcement", kv.Value, &m)
+		s.notice(kv, m)
 	}
 	if err != nil {
 		s.node.config.Logger.Warn("ignoring a key in etcd", "key", string(kv.Key), "error", err)
@@ -233,7 +237,9 @@ func (s *session) follow(ctx context.Context) error {
 		}
 		select {
 		case <-renewals.C:
-			err = s.renew(ctx, renewTimeout)
+			if err = s.renew(ctx, renewTimeout); err == nil {
+				err = s.share(ctx)
+			}
 		case <-s.news:
 			err = s.share(ctx)
 		case batch, open := <-changes:
@@ -271,4 +277,12 @@ func (s *session) apply(batch etcd.WatchResponse) error {
 		}
 	}
 	return batch.Err()
+}
+
+// notice has the node announce itself again, at its next renewal, if its key holds another's words.
+// An earlier process of the same name may have sent those long ago.
+func (s *session) notice(kv *mvccpb.KeyValue, m Member) {
+	if string(kv.Key) == presentPrefix+s.node.config.Name && (m != s.announced || etcd.LeaseID(kv.Lease) != s.lease) {
+		s.announced = Member{}
+	}
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	etcd "go.etcd.io/etcd/client/v3"
 
 	"paddock/internal/cluster"
 	"paddock/internal/storage/memory"
@@ -85,6 +87,20 @@ func (r *rig) worker(name string) *cluster.Node {
 	return r.join(r.config(name, cluster.Worker, "127.0.0.1:0"))
 }
 
+func (r *rig) etcd(through *cluster.Node) *etcd.Client {
+	status, unasked := cluster.AskCoordinator(r.t.Context(), through.Peers(), r.names[0])
+	identity, unknown := r.config("test", cluster.Worker, "").Identity()
+	if err := errors.Join(unasked, unknown); err != nil {
+		r.t.Fatal(err)
+	}
+	client, err := cluster.DialEtcd(status.Etcd, identity)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.t.Cleanup(func() { client.Close() })
+	return client
+}
+
 func (r *rig) await(node *cluster.Node, state cluster.State, names ...string) {
 	r.t.Helper()
 	differs := func(name string) bool {
@@ -137,6 +153,27 @@ func TestLosingEveryCoordinatorMarksNoWorkerDown(t *testing.T) {
 	r.start("c2", r.seeds["c2"])
 	r.await(r.worker("c"), cluster.Up, "a", "b", "c1", "c2")
 	r.await(b, cluster.Up, "c")
+}
+
+// A process that has ended may have left its last words in an etcd server that was paused.
+func TestALateFarewellDoesNotKeepASuccessorDown(t *testing.T) {
+	r := newRig(t)
+	a, b := r.worker("a"), r.worker("b")
+	r.await(b, cluster.Up, "a", "c0", "c1", "c2")
+	b.Close()
+	r.await(a, cluster.Down, "b")
+	client := r.etcd(a)
+	farewell, err := client.Get(t.Context(), "/paddock/1/past/b")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.worker("b")
+	r.await(a, cluster.Up, "b")
+
+	if _, err := client.Put(t.Context(), "/paddock/1/now/node/b", string(farewell.Kvs[0].Value)); err != nil {
+		t.Fatal(err)
+	}
+	r.await(r.worker("c"), cluster.Up, "b")
 }
 
 func TestAWorkerStartsFromItsCacheWithNoCoordinator(t *testing.T) {
