@@ -24,17 +24,9 @@ of another.
 A wrong guess: the FTS5 failure looked like the sandbox's doing, as it kept `PRAGMA data_version` from FTS5 during
 another PRAGMA. Letting that through changed nothing. Two plain connections to a file then showed the same failure.
 
-## Noticed and left
-
-These come from reading, and none was reproduced.
-
-- A lease's first head may carry a checkpoint, fail, and be sent again without it. A standby that has settled the
-  first in between has trimmed past the second's checkpoint. Until the next checkpoint it can't vouch for its log, so a
-  failover would wait for the old writer, and would miss commits if that writer's disk were lost too. Commit `7f9820b`
-  has since fixed this one ([takeover.md](takeover.md)).
-- Answers from heads that were only read, and admin SQL that reached a name's later tenant, have since been fixed
-  ([names.md](names.md)).
-- An integrity check in a transaction that has already written may still see FTS5's old cache.
+Four more came from reading alone, and were fixed later: a lease's first head that was sent again without its checkpoint
+([takeover.md](takeover.md)), answers from heads that were only read, admin SQL that reached a name's later tenant
+([names.md](names.md)), and FTS5's old cache in a transaction that had already written.
 
 ## Read and found sound
 
@@ -58,3 +50,37 @@ These come from reading, and none was reproduced.
 | A move or a sleep may take over 10 s under several faults at once | Fair: the bound is for SQL, and still holds for these under one fault |
 | The zombie test cuts other links, and runs once among workers and once among stores | As strict: a refusal must still be counted at a store, a standby and the writer |
 | The test of tokens waits for a failover before it expects 401 | Fair: an attempt sent to the dead writer leaves any refusal in doubt (E4) |
+
+## A second reading, after the work on speed
+
+Over 80 commits after `d046b51` brought answers by callback, reused requests and buffers, pages written in place, decoding by shape,
+the spare standby and shared connections. Another model read them for the same harms, and found none in the server. Both clients had one.
+
+| What happened | The wrong assumption | Test |
+|---|---|---|
+| A Go caller's key with a space at its end was one key on a shared connection and another over HTTP, so a retry could apply twice. A blank key was none at all | That a header arrives as it was set. HTTP trims it | `TestAKeyThatAHeaderWouldChangeIsRefused` |
+| The JavaScript wrapper retried under a blank key | The same | `fetch.test.ts` |
+| A token with a newline made every call "perhaps applied", after 30 s of retries | That whatever fails in `http.Client.Do` was on its way | `TestATokenFromAFileWorks` |
+
+Such keys are refused rather than trimmed, since two events could otherwise share one.
+
+Reading can't show that a buffer is never used twice, so these were run too. None found anything.
+
+| Run | Size |
+|---|---|
+| The race detector on the packages' tests, apart from the simulation | At `816b8f7` |
+| `paddock verify` with every node built with the race detector | 48,394 operations, 29 faults |
+| A throwaway client with a model of each tenant's rows, which name their tenant. Values of 0 to 600 kB, savepoints, `VACUUM`, long snapshots, cursors, hang-ups, moves and sleeps. Workers with 128 or 256 MiB, and disk caches from 4 MiB | 45,000 commits in four runs, two of them with the race detector |
+
+**Simplified.** The server had stopped compiling for other systems than Linux, and nothing had ever tested it there, so six
+files of stand-ins went. The log's size was worked out in two places. The blocking wait for a commit kept a pool and a timer that
+only the callbacks still needed. No source file has over 460 lines, no type over 55 methods, and no function is unreachable.
+
+**Left.**
+
+- A read's wait for a turn and its wait for a standby are each allowed the request's whole patience. To pass 10 s it needs an
+  overloaded tenant and a cut-off writer at once.
+- On a shared connection, tokens are checked on the reading goroutine. An admin token that is newer than the worker's keys
+  holds up that connection's other calls for one read of storage.
+- A shape is shared by all tenants, so how long a request takes to decode says, by about a microsecond, whether anyone has
+  sent the same SQL lately.

@@ -62,7 +62,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.StringSliceVar(&o.ops, "ops", nil, "the kinds of operation to draw from, as the report names them (default all)")
 	f.IntVar(&o.Tenants, "tenants", 24, "how many tenants to create")
 	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, limited or have their tokens revoked; 0 also ends scans, listings and migrations")
-	f.BoolVar(&o.Disposable, "disposable", false, "with --url: the cluster is, so add migrations, which all its tenants take, and templates")
+	f.BoolVar(&o.Disposable, "disposable", false, "with --url: also add templates, and migrations that all the cluster's tenants take; neither can be taken back")
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
 	f.IntVar(&o.Cluster.Workers, "workers", 4, "how many workers to start")
