@@ -40,8 +40,11 @@ record. The cost is that such a transaction can't commit while storage is down.
 
 Rewriting whatever is oldest, once the log is twice its live bytes, was rejected on paper: with a checkpoint each
 minute and hot tenants trimmed far more often, live bytes are about a third of the span in the steady state, so it
-would run for ever. The log asks for a checkpoint of whatever is older than half its limit, and rewrites only what is
+would run for ever. The log asks for a checkpoint of whatever is older than about half its limit, and rewrites only what is
 older than three quarters. Writers stop at seven eighths, and standbys at the limit, so what was accepted can commit.
+
+"About" is three to five eighths, by a hash of the tenant's name. With exactly a half, 2,700 tenants that had woken together were all
+asked in one review: see [speed.md](speed.md#a-burst-in-the-third-minute).
 
 ## An fsync with no blocked thread
 

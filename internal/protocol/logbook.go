@@ -3,6 +3,8 @@ package protocol
 import (
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"paddock/internal/lease"
 	"paddock/internal/wire"
 )
@@ -166,7 +168,7 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 		case age > l.limit/4*3 && live < int64(l.limit/2) && moved < maxMoved:
 			moved += r.bytes
 			l.rewrite(r)
-		case age > l.limit/2:
+		case age > l.limit/8*3 && age > l.limit/8*3+l.grace(r):
 			lagging = append(lagging, r)
 		}
 		oldest = min(oldest, r.oldest())
@@ -176,6 +178,12 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 	}
 	l.release()
 	return lagging
+}
+
+// grace is up to a quarter of the limit, and the same on all of a tenant's members. Without it,
+// tenants that woke together would all be asked for a checkpoint in one review.
+func (l *logbook) grace(r *replica) Offset {
+	return Offset(xxh3.HashString(r.tenant.name)%256) * l.limit / 1024
 }
 
 func (l *logbook) rewrite(r *replica) {
