@@ -298,6 +298,7 @@ func TestOnlyAnEndedTokenOrTenantExcusesAnUnknownOutcome(t *testing.T) {
 		"revoked before, in a fault":  {end: history.Revoke, when: before, token: 1, fault: true, excused: true},
 		"a later token, in a fault":   {end: history.Revoke, when: before - 1, token: 2, fault: true},
 		"deleted before":              {end: history.Deletion, when: before},
+		"deleted before, and slow":    {end: history.Deletion, when: before, seconds: 1, excused: true},
 		"deleted after":               {end: history.Deletion, when: after, fault: true},
 		"others' tokens were revoked": {end: history.Revoke, when: meanwhile},
 		"its worker gave up":          {end: history.Revoke, when: meanwhile, token: 1, seconds: 9},
@@ -308,6 +309,7 @@ func TestOnlyAnEndedTokenOrTenantExcusesAnUnknownOutcome(t *testing.T) {
 			s.do(history.Mint).Token = 2
 			read := unknown(s.read())
 			read.Token = c.token
+			read.Sends[0].End = read.Sends[0].Start + time.Millisecond
 			lasts(read, c.seconds)
 			s.now += c.when - 1
 			s.do(c.end)

@@ -53,15 +53,15 @@ func single(s history.Send) bool {
 }
 
 // outlived says whether the request's tenant or token may have ended between two of its worker's
-// attempts. Nobody can then say what became of the first, however long the worker waits. A fault can
-// also leave an attempt in doubt that was made after the end.
+// attempts. Nobody can then say what became of the first, however long the worker waits. A fault, or
+// a worker that is slow enough to be passed over, can also leave in doubt an attempt made after the end.
 func (t timing) outlived(op *history.Op, s history.Send, episode []*history.Op) bool {
-	const givesUpAfter = 9 * time.Second
+	const slow, givesUpAfter = 100 * time.Millisecond, 9 * time.Second
 	if s.Status != http.StatusGatewayTimeout || s.End-s.Start >= givesUpAfter {
 		return false
 	}
 	since := s.Start
-	if slices.ContainsFunc(t.faults, func(f history.Fault) bool { return overlaps(f, s) }) {
+	if s.End-s.Start >= slow || slices.ContainsFunc(t.faults, func(f history.Fault) bool { return overlaps(f, s) }) {
 		since = minted(op.Token, episode)
 	}
 	return slices.ContainsFunc(episode, func(other *history.Op) bool {
