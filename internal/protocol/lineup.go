@@ -18,14 +18,16 @@ const (
 // A lineup is the part of a tenure that belongs to its current lease: the members, and the heads
 // that name them (T4, T5).
 type lineup struct {
-	head       lease.Head // settled content, under the current lease and the last seq sent
-	standbys   []*stream
-	floor      lease.TXID // all that an earlier lease may have committed
-	adoptLimit lease.Pos  // how much of its earlier replica a standby may keep
-	stage      stage
-	readyAt    time.Duration // when floor reached two disks
-	invited    []string      // the workers that were asked to attach
-	former     []string      // the workers to tell once a head is settled, so that they drop replicas
+	head        lease.Head // settled content, under the current lease and the last seq sent
+	standbys    []*stream
+	floor       lease.TXID // all that an earlier lease may have committed
+	adoptLimit  lease.Pos  // how much of its earlier replica a standby may keep
+	stage       stage
+	readyAt     time.Duration // when floor reached two disks
+	installedAt time.Duration
+	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
+	invited     []string // the workers that were asked to attach
+	former      []string // the workers to tell once a head is settled, so that they drop replicas
 
 	change     *change // what the host wants published
 	publishing bool
@@ -52,6 +54,16 @@ type change struct {
 
 func (l *lineup) serving() bool { return l.stage == settled }
 
+func (l *lineup) standbyMembers() (members []lease.Member) {
+	for _, s := range l.standbys {
+		members = append(members, lease.Member{Node: s.node, Replica: s.replica})
+	}
+	return members
+}
+
+// wantsNewLease says whether the writer has a reason to take over from itself (T6).
+func (t *Tenure) wantsNewLease() bool { return t.doubted || t.regrouping || t.needsRepair() }
+
 // install makes own the tenure's replica, and starts to attach standbys to it. It prefers the
 // members of the head before, since they already hold the log.
 func (t *Tenure) install(own *replica, before []lease.Member) {
@@ -59,6 +71,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Version = lease.Version{Lease: own.lease}
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
+	t.installedAt, t.regrouping = t.node.now, false
 	for _, m := range before {
 		t.remember(m.Node)
 	}
@@ -165,10 +178,7 @@ func (t *Tenure) publish() {
 			return
 		}
 		t.stage = proposed
-		t.head.Members = slices.Clip(t.head.Members)
-		for _, s := range t.standbys {
-			t.head.Members = append(t.head.Members, lease.Member{Node: s.node, Replica: s.replica})
-		}
+		t.head.Members = slices.Concat(t.head.Members, t.standbyMembers())
 	}
 	head, c := t.head, t.change
 	if !t.serving() && len(t.standbys) > 0 && !t.closing {

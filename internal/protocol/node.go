@@ -37,6 +37,8 @@ type Node struct {
 	fleet    fleet
 	schedule schedule
 	round    round
+
+	regroupAt time.Duration // the earliest that it may next replace a standby for not being a buddy
 }
 
 // A tenant is what a worker knows about one name. It is forgotten as soon as all of it is empty.

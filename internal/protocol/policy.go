@@ -90,7 +90,7 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 			return none, false
 		}
 		n.answer(t, t.tenure, nil)
-		if t.tenure.doubted || t.tenure.needsRepair() {
+		if t.tenure.wantsNewLease() {
 			return repair, false
 		}
 		return none, false
@@ -206,7 +206,7 @@ func (k *takeover) weigh(state storage.State) verdict {
 	switch {
 	case t.tenure != nil:
 		t.tenure.doubted = state.Promised > t.tenure.own.lease
-		if !t.tenure.closing && (t.tenure.doubted || t.tenure.needsRepair()) {
+		if !t.tenure.closing && t.tenure.wantsNewLease() {
 			return act
 		}
 	case head.Lease == 0 && !stranded:

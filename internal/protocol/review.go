@@ -32,6 +32,7 @@ func (n *Node) review() {
 		r := n.replicas[round.left]
 		if r.tenure != nil {
 			r.tenure.review()
+			n.regroup(r.tenure)
 		} else if r == r.tenant.newest() && r.writer != n.cfg.Name {
 			n.reviewStandby(r)
 		}

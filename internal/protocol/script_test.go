@@ -22,6 +22,7 @@ type script struct {
 	workers map[string]*scripted
 	queue   []action
 	starts  uint64
+	beats   bool // heartbeats arrive
 }
 
 // An action is something that a worker will do, unless it is held.
@@ -156,6 +157,12 @@ func (w *scripted) Send(to string, m Message) bool {
 	return true
 }
 
+func (w *scripted) Beat(to string, h Heartbeat) {
+	if peer := w.script.workers[to]; peer != nil && w.script.beats {
+		peer.later(func() { peer.ReceiveHeartbeat(w.name, &h) })
+	}
+}
+
 func (w *scripted) Write(header, payload []byte) Ref {
 	w.entries = append(w.entries, slices.Concat(header, payload))
 	return Ref{Offset(len(w.entries) - 1), 1}
@@ -175,7 +182,6 @@ func (w *scripted) Count(e Event)                         { w.counts[e]++ }
 func (w *scripted) Answer(_ string, t *Tenure, err error) { w.tenure, w.refusal = t, err }
 func (w *scripted) Endangered(*Tenure)                    { w.endangered = true }
 func (*scripted) Release(Offset)                          {}
-func (*scripted) Beat(string, Heartbeat)                  {}
 func (*scripted) Opened(*Tenure)                          {}
 func (*scripted) Changed(*Tenure)                         {}
 func (*scripted) Hurry(*Tenure)                           {}

@@ -123,12 +123,11 @@ func (k *takeover) renew(t *Tenure) {
 	old := t.own
 	old.tenure = nil
 	k.node.fence(old)
-	var before []lease.Member
 	for _, s := range t.standbys {
-		before = append(before, lease.Member{Node: s.node, Replica: s.replica})
+		t.remember(s.node)
 	}
 	t.floor = max(t.floor, t.committed)
-	k.install(t, k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last()), before)
+	k.install(t, k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last()), t.keepers())
 	k.node.env.Host.Count(Repair)
 	k.node.env.Host.Changed(t)
 	t.publish()
