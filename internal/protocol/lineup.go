@@ -26,6 +26,7 @@ type lineup struct {
 	readyAt     time.Duration // when floor reached two disks
 	installedAt time.Duration
 	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
+	swapping    bool     // this lease does only that: the one before lacked nothing
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas
 

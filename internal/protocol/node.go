@@ -249,7 +249,7 @@ func (n *Node) Status() Status {
 			if len(t.standbys) == 0 {
 				s.Unprotected++
 			}
-			if t.served && (!t.serving() || t.needsRepair()) {
+			if t.served && (!t.serving() && !t.swapping || t.needsRepair()) {
 				s.Repairing++
 			}
 		case r == r.tenant.newest():

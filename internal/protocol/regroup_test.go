@@ -20,6 +20,11 @@ func TestAMovedTenantsStandbysBecomeTheNewWritersBuddies(t *testing.T) {
 	})+1])
 	tenure, moved := writer.tenure, writer.tenure.Head()
 
+	s.watch = func() {
+		if writer.Status().Repairing > 0 {
+			t.Fatal("a swap counts as a repair, so a large fleet would hardly ever be redundant")
+		}
+	}
 	var sent []string
 	for i := range int(4 * regroupAfter / TickInterval) {
 		sent = append(sent, fmt.Sprint(i))
@@ -32,6 +37,7 @@ func TestAMovedTenantsStandbysBecomeTheNewWritersBuddies(t *testing.T) {
 		}
 	}
 
+	s.watch = nil
 	head := tenure.Head()
 	if head.Lease != moved.Lease+2 || len(head.Members) != 3 {
 		t.Fatalf("want one lease for each stranger, but %+v became %+v", moved, head)

@@ -22,7 +22,8 @@ type script struct {
 	workers map[string]*scripted
 	queue   []action
 	starts  uint64
-	beats   bool // heartbeats arrive
+	beats   bool   // heartbeats arrive
+	watch   func() // if set, called after every action
 }
 
 // An action is something that a worker will do, unless it is held.
@@ -94,7 +95,9 @@ func (s *script) run() {
 		}
 		run := s.queue[i].run
 		s.queue = slices.Delete(s.queue, i, i+1)
-		run()
+		if run(); s.watch != nil {
+			s.watch()
+		}
 	}
 }
 

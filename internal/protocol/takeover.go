@@ -126,7 +126,7 @@ func (k *takeover) renew(t *Tenure) {
 	for _, s := range t.standbys {
 		t.remember(s.node)
 	}
-	t.floor = max(t.floor, t.committed)
+	t.floor, t.swapping = max(t.floor, t.committed), t.regrouping && !t.doubted && !t.needsRepair()
 	k.install(t, k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last()), t.keepers())
 	k.node.env.Host.Count(Repair)
 	k.node.env.Host.Changed(t)
