@@ -79,6 +79,9 @@ With episodes and migrations, in their first half hour:
 | SQL got 404 after its tenant's creation had been answered, and a `DELETE` got 204 and deleted nothing | Seeds 50015 and 50019 | The request shared the result of an open that had read storage before the creation |
 | A move to a deaf worker, an import and a migration waited for as long as a cut lasted | Seeds 50011, 50020 and 50026 | They had no deadline. The move also held up its tenant's other moves and its deletion |
 
+Later, seed 70006 left a restarted store listed as down for good. Its last process's farewell had sat in a paused etcd
+server, and applied after the new one had registered. A node now announces itself again when its key holds another's words.
+
 Slow storage matters more than faults for these. On the code before the fixes, 639 episodes under 17 faults showed no
 wrong answer about a name or a token. With `--worker-arg=--storage-delay=20ms` and 32 episodes at a time, one run of 80 s
 showed 11. One of them was a hole that had been found by reading: a write with the admin token ran on a tenant, and its
@@ -98,15 +101,37 @@ operations of the common kinds would have added little: the mix matters more tha
 - It reported 10 s outages that its own clients caused: two abandoned transactions in a row, each holding the
   tenant for the documented 5 s. Clients now leave 6 s after one. The limit is real, and is in the guarantees.
 - It held moves to 10 s while storage was down. That bound is for SQL requests.
-- It required that only one of two racing deletions gets 204, which nothing promises.
-- It took a quick 504 for an outage when the request's tenant or token had ended between two attempts. The second
-  attempt is refused, so nobody can say what became of the first.
-- It required `show` to give the limit in force. With a silent writer that is the last checkpoint's, as documented, so it may
-  now lag behind a change that is still unanswered, and no other.
 - The first attack on the store's fence asked the deposed writer to put the tenant to sleep, and passed with the
   fence switched off: the worker saw that the head was cold already, and never published. The first zombie test
   counted no refusal at a standby, because storage told the zombie first, and the second sometimes none at a store. A fault test that passes may simply not
   have reached its target, which is why each safeguard has a test that must fail without it.
+
+## Four checks that their authors loosened
+
+Each was judged again apart from its author. In all four the old check asked for more than is promised, and the new one
+gave away more than it had to. Each of the three in the checker now has a doctored history that the loose form accepts.
+
+| The old check, and why it was wrong | What the loose one let through | Now |
+|---|---|---|
+| Only one of two racing deletions gets 204. A worker that resends can't tell its own first attempt from a rival | After one deletion with no answer, any later 204 for a missing tenant | A 204 must have begun before any client knew the tenant gone |
+| A quick 504 is an outage. But if the tenant or token ends between two attempts, nobody can say what became of the first | Every quick 504 in three episodes of five, whether or not anything had ended | A deletion, or a revocation of that token, overlaps the request. Or it came earlier, and the request met a fault or took 100 ms |
+| `show` gives the limit in force. With a silent writer it gives the last checkpoint's, as documented | While one change had no answer, `show` could lack another that had been answered | It has every change that was answered before it began |
+| Every tenant of the S3 rebuild is still cold. A late copy of a request may wake one | Every tenant waking by itself after its sleep | Most must be cold. In 15 runs, all 120 were |
+
+The second was first tightened too far, to faults alone. Seed 72000 then showed a dead token getting 504 after 154 ms with no
+fault in force. A worker that is silent for 100 ms is passed over, whatever the cause.
+
+## What the runs never reached
+
+Comparing the documents with the checker found some gaps, and a build with `-cover` found more.
+
+| Gap | Now |
+|---|---|
+| Nothing in a history tested the brief's promise about superseded leases by itself | Lease numbers must rise with real time. With `c5` or `standby-fence` off, they don't |
+| Every argument was an integer, which is parsed at once. A text or a blob left pointing into a reused buffer couldn't show | Each write carries one that only its mark gives, and gets it back |
+| No request used a shared connection or stored SQL, and no client hung up early | A third of the requests are shared, by a client written from the API's page. Some are interrupted |
+| The report said "kept" of promises that the run hadn't tried, such as forks at a time with `--url` | It says "not judged" |
+| On separate machines the bounds on time were never judged, since the checker didn't know the faults | `verify check --noted` takes them from a file |
 
 ## Wrong guesses
 
