@@ -204,3 +204,84 @@ Shares of the nodes' cores at the peak via any, without idle time, at 34645e6:
 
 An HTTP parser of our own for the usual request would save about 5%, going by the profile. We didn't build it: it would be a second
 way through the public port, beside the library's.
+
+## The third round: the Go client, and what wouldn't move
+
+### How we compared
+
+Two clusters ran at once on the same 8 cores, with 384 clients each and the data in memory. Whatever slows the machine then slows
+both. Two copies of one build took 125.0 and 124.5 µs, while separate runs of it took 115 to 145.
+
+### A shared connection for the Go client
+
+Via writer cost nearly as much as via any, though it forwards nothing. A fifth of it was HTTP: for each request a write, two reads, the
+headers, and a goroutine that is woken twice.
+
+| Option | |
+|---|---|
+| HTTP pipelining | Answers come in order, and fasthttp runs one request at a time. One tenant's query would hold up another's |
+| HTTP/2 | fasthttp has none, and `net/http`'s has a goroutine and headers for each request |
+| A POST with many pipelines | The client must wait to fill it, and its answer waits for the slowest |
+| **An upgraded connection with frames** (`internal/mux`) | Whatever is ready shares one read or write, in any order |
+
+Only the last was built. It decides nothing: a call goes through the same checks and the same router as a POST, and two property tests
+compare the ways. `Router.Start` makes the first attempt with no goroutine if this worker is the writer. No call waits for the connection,
+so a proxy that refuses it costs only speed.
+
+| Via writer | Before | After |
+|---|---|---|
+| Side by side, CPU µs a commit | 138 | 104 |
+| Alone with 512 clients, one run each | 57,400 a second, 119 µs | 79,900, 88 µs |
+
+A second reader found a bug that the tests had missed. HTTP trims a key's spaces and the frames didn't, so a retry that changed its way
+could apply twice. The client now trims it.
+
+### What changed nothing
+
+Via any, CPU µs a commit, side by side. None of these was kept.
+
+| Change | Without, with |
+|---|---|
+| Profile-guided optimisation, from the three workers' profiles | 115, 115; 130, 131; 144, 147 |
+| fasthttp's buffers pooled between requests, to keep them in the cache | 143, 142; 134, 135 |
+| The crew yields after 128 jobs | 118, 119; 140, 138 |
+| Huge pages for the arena | 123, 122; 134, 137 |
+| Not zeroing `changes()`, to see the most that it could save | 145, 144 (a second pair didn't overlap fully) |
+| Fsyncs 2 ms apart | 134, 136; 130, 132 |
+| `GOGC=50`, for a smaller heap | 135, 138; 124, 124 |
+
+That the compiler's help gives nothing suggests that the time goes on waiting for memory. With 1,024 and 2,048 clients, a commit took 126 and
+122 µs against 119 with 512.
+
+For p99 at about 60% of the peak, one cluster again cycled through settings, a second each. A sleep of 0.55 ms stood in for each fsync of the
+log. These are medians of 10 to 25 seconds, at 31,000 or 33,000 a second. Single seconds of one setting ranged from 5 ms to over 20.
+
+| Change | p99 ms without, with | CPU µs without, with |
+|---|---|---|
+| Telling Go that the fsync will block, so that it hands the thread's work on at once | 8.1, 9.0 | 186, 190 |
+| No gap between fsyncs | 8.1, 8.8 | 186, 175 |
+| Both | 8.1, 6.9 | 186, 197 |
+| Four threads | 8.1, 7.8 | 186, 196 |
+| The crew yields after 3 jobs | 8.1, 10.0 | 186, 191 |
+| Each worker on three cores of its own; on two, and two that all share | 10.8, 10.6; 9.5 | 189, 179; 181 |
+| `SCHED_BATCH` | 10.8, 9.5 | 189, 185 |
+| A checkpoint sleeps, or yields, as it reads the log | 8.5, 8.1; 7.9 | 196, 197; 196 |
+
+"Both" may be real, but it needs a link to the runtime's internals and costs CPU. Cores of its own cut a worker's peak by a ninth, since the hot tenants
+are never spread evenly. Seconds with no checkpoint at all had a p99 of 7.7 ms. So most of the tail is queueing: a forwarded commit waits for a core five
+times, and the cores are three quarters busy.
+
+### A burst in the third minute
+
+Counting storage calls over 400 s at 38,000 a second, to see when checkpoints reach their full rate, showed 2,700 of them within 15 s. The log asked for
+a checkpoint of whatever was older than half its limit, and a third of the tenants had woken together and not had one yet. Each tenant now has a
+threshold of its own. One run each, with the data in memory:
+
+| | Most checkpoints a second, over 15 s | p99 ms | Longest, ms |
+|---|---|---|---|
+| Before | 182 | 252 | 1,601 |
+| After | 103 | 20 | 907 |
+
+The longest wait that is left wasn't explained. At that load checkpoints reach their full rate, 50 to 100 a second, after 75 s. Quiet tenants' expired
+files begin to go in the fifth minute, and by the seventh nearly every checkpoint also lists and deletes files.
+In one run at the peak, `perf` gave the stores 5.0% of all nodes' CPU in the second minute and 7.7% in the sixth. The workers' checkpoints went from 2.7% to 2.9%.
