@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -129,4 +130,36 @@ func BenchmarkIdleTenants(b *testing.B) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+}
+
+// BenchmarkBacklog has many workers all upload at once, as after an outage. It is meant for a slow
+// network, such as a namespace with `tc qdisc add dev lo root tbf rate 800mbit burst 1mb latency 300ms`.
+func BenchmarkBacklog(b *testing.B) {
+	const workers, atOnce, span = 150, 32, time.Minute
+	r, data := newRig(b, first), storagetest.Bytes(470_000)
+	ctx, cancel := context.WithTimeout(b.Context(), span)
+	defer cancel()
+	var files, stored atomic.Int64
+	var running sync.WaitGroup
+	for i := range workers {
+		c := r.newClient(fmt.Sprint("worker-", i))
+		for range atOnce {
+			running.Go(func() {
+				for ctx.Err() == nil {
+					if c.PutFile(ctx, fmt.Sprint("tenant-", files.Add(1)), 1, "1-1", data) == nil {
+						stored.Add(int64(len(data)))
+					}
+				}
+			})
+		}
+	}
+	heads := 0
+	for ctx.Err() == nil {
+		if _, err := r.Read(ctx, "tenant"); err == nil {
+			heads++
+		}
+	}
+	running.Wait()
+	b.ReportMetric(float64(stored.Load())/1e6/span.Seconds(), "stored-MB/s")
+	b.ReportMetric(float64(heads), "heads-read")
 }

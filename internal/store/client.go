@@ -115,8 +115,24 @@ func (c *Client) Publish(ctx context.Context, name string, head lease.Head) erro
 
 // PutFile implements [storage.Storage].
 func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error {
-	_, err := c.call(ctx, &request{op: opPut, name: name, lease: n, files: []string{file}, data: data})
-	return err
+	q := &request{op: opPut, name: name, lease: n, files: []string{file}, data: data}
+	if err := q.check(); err != nil {
+		return err
+	}
+	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
+		group := m.Groups[m.Owner[slots.Of(name)]]
+		w := c.stores.of(group[0]).uploads
+		if err := w.enter(patience); err != nil {
+			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)
+		}
+		// However long it waited, an upload that has its turn gets the time to finish.
+		attempt, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		began := time.Now()
+		_, err := c.stores.raceAfter(attempt, group, q, w.patience())
+		w.leave(began, q.allowance(), !final(err) && !errors.Is(err, errElsewhere) && ctx.Err() == nil)
+		return err
+	})
 }
 
 // ReadFile implements [storage.Storage].

@@ -40,9 +40,23 @@ type health struct {
 	heardAt   atomic.Int64
 	shunnedAt atomic.Int64 // 0 unless calls try the other stores first
 	probing   atomic.Bool
+	uploads   *window // its group's, if it is the first there
 }
 
 func now() int64 { return int64(time.Since(epoch)) }
+
+func (s *stores) of(name string) *health {
+	entry, ok := s.health.Load(name)
+	if !ok {
+		entry, _ = s.health.LoadOrStore(name, &health{name: name, uploads: newWindow()})
+	}
+	return entry.(*health)
+}
+
+// allowance is how long a store may take over a call before it counts as slow.
+func (q *request) allowance() time.Duration {
+	return slowAfter + time.Duration(q.size())*time.Second/slowBytesPerS
+}
 
 // order returns a group's stores as a call about name tries them. A name keeps to one store, whose
 // cache then has its files.
@@ -50,12 +64,7 @@ func (s *stores) order(group []string, name string) []*health {
 	first := int(xxhash.Sum64String(name) >> 32 % uint64(len(group)))
 	var well, shunned []*health
 	for i := range group {
-		store := group[(first+i)%len(group)]
-		entry, ok := s.health.Load(store)
-		if !ok {
-			entry, _ = s.health.LoadOrStore(store, &health{name: store})
-		}
-		h := entry.(*health)
+		h := s.of(group[(first+i)%len(group)])
 		at := h.shunnedAt.Load()
 		if at == 0 {
 			well = append(well, h)
@@ -90,8 +99,13 @@ func (s *stores) probe(h *health) {
 // race tries a call once at each store of a group, as far as needed, and returns the first final
 // answer. It goes on to the next store as soon as one fails, and also if one is silent or slow.
 func (s *stores) race(ctx context.Context, group []string, q *request) ([]byte, error) {
+	return s.raceAfter(ctx, group, q, 0)
+}
+
+// raceAfter gives a silent or slow store at least so long.
+func (s *stores) raceAfter(ctx context.Context, group []string, q *request, patience time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &race{stores: s, ctx: ctx, q: q, order: s.order(group, q.name), replies: make(chan reply, len(group))}
+	r := &race{stores: s, ctx: ctx, q: q, patience: patience, order: s.order(group, q.name), replies: make(chan reply, len(group))}
 	defer func() {
 		// No attempt may still be reading the caller's data after the return.
 		for cancel(); r.running > 0; r.running-- {
@@ -125,11 +139,12 @@ type reply struct {
 }
 
 type race struct {
-	stores  *stores
-	ctx     context.Context
-	q       *request
-	order   []*health
-	replies chan reply
+	stores   *stores
+	ctx      context.Context
+	q        *request
+	patience time.Duration
+	order    []*health
+	replies  chan reply
 
 	started, running     int
 	startedAt, checkedAt int64 // of the latest attempt
@@ -165,11 +180,11 @@ func (r *race) check() {
 	h, next, at := r.order[r.started-1], r.order[r.started], now()
 	silent := h.heardAt.Load() < r.checkedAt
 	gone := silent && r.probed
-	slow := time.Duration(at-r.startedAt) > slowAfter+time.Duration(r.q.size())*time.Second/slowBytesPerS
+	slow := time.Duration(at-r.startedAt) > r.q.allowance()
 	nextIsWell := next.shunnedAt.Load() == 0
 	if gone || slow {
 		h.shunnedAt.Store(at)
-		if nextIsWell || gone && next.heardAt.Load() >= r.checkedAt {
+		if time.Duration(at-r.startedAt) >= r.patience && (nextIsWell || gone && next.heardAt.Load() >= r.checkedAt) {
 			r.next()
 			return
 		}
