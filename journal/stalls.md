@@ -97,4 +97,16 @@ successor. That is the likely cause, and it is unproven.
 Two more wrong guesses: that compaction stalls anything (it is 0.1% of the CPU, inside ordinary checkpoints), and that the shared disk
 explained the first soak (a run with little else on the disk had waits of 112 to 210 ms in six of its seven intervals).
 
+## Other programs on the same disk
+
+The soak now logs the time of each second whose p99 is over 25 ms. Beside the disk's counters, most such seconds had a cause outside the cluster.
+
+- **A compiler's cache.** Builds on other cores left 4 GB of dirty pages. Each burst of write-back, about 90 MB, stalled commits for 30 to 90 ms.
+  Four of five minutes had a p99.9 of about 20 ms, or up to 31. With that cache in memory, it was mostly 12 to 17.
+- **A `find` over the whole disk.** For its 15 s, every second had a p99 of 48 to 97 ms, though it read only 4 to 16 MB a second. That alone took a run of
+  20 minutes to a p99.9 of 47 ms. All nine nodes share the disk here, so no standby can cover for a slow one.
+
+The workers' collections were the first suspect again, since marking takes 40 to 80 ms of one of three threads. But in 14 of the 19 seconds that had one,
+no request took over 25 ms. A few stalls of 35 to 114 ms remain unexplained. In the one that a profile caught, the servers' cores were nearly idle.
+
 Not examined: write-back of the spill file, which a worker uses only when its memory is full.

@@ -80,3 +80,25 @@ no result is now left for whoever holds the mutex.
 The limit of 1,024 takeovers at once was sized for storage that takes 30 ms. With storage that takes 2 ms it only made a
 thousand tenants compete for the CPU. Counting only the takeovers that began within the last tick gives both: few at once when
 they are quick, and many when they are waiting.
+
+## A pause releases everyone at once
+
+After a pause, the others' p99 was still several times that after a kill. Their waits, by tenths of a second, showed the worst in the
+0.3 s after the failure is noticed. A trace showed why: the transport gives up on the silent worker and fails its 3,000 calls in one go,
+so all of those requests run to the standbys together. After a kill they arrive over a second.
+
+`paddock bench stampede --fault pause --large-mb 20` on 12 cores, three runs each, one row after the other. The other 20 cores were busy.
+
+| | Others' p99, ms | Longest wait, quiet tenants, ms | Hot tenants |
+|---|---|---|---|
+| Before (the middle run has no huge pages) | 53, 131, 130 | 1,941 to 2,141 | 1,440 (one more run) |
+| Waiting attempts look for a successor 400 µs apart, and not each every 100 ms | 82, 227, 182 | 2,147 to 2,311 | 1,567 to 1,754 |
+| **The same, and failed attempts go on 400 µs apart** | 88, 79, 56 | 1,937 to 2,278 | 1,618 to 2,203 |
+
+The hot tenants pay about half a second, within their target of 3 s. Under 250 waiting attempts, a worker looks as often as before.
+
+We had guessed at the searches, since they were a fifth of the workers' CPU before the takeovers. Thinning them alone gained nothing.
+A second guess was huge pages: this virtual machine hands free memory back to its host, so the first touch of a huge page takes 5 to 8 ms,
+and page faults were a quarter to a third of the workers' time. But the run without them was no better.
+
+What is left is 0.2 s in which new connections, the first takeovers and a collection share each worker's three threads.
