@@ -136,7 +136,7 @@ func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.An
 	go func() { done(r.Serve(ctx, req)) }()
 }
 
-// Ask makes one attempt at one worker, which needn't be the writer.
+// Ask makes one attempt at one worker, which needn't be the writer. The answer must have no rest.
 func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 	if req.Patience == 0 {
 		req.Patience = r.Hold
@@ -144,6 +144,9 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	if node == r.self {
 		return r.Local.Serve(ctx, req)
 	}
+	// The worker keeps to the patience, if it hears of it. One that can only send never seems silent.
+	ctx, cancel := context.WithTimeout(ctx, req.Patience+r.Hold/20)
+	defer cancel()
 	return r.forward(ctx, node, direct, req, lease.Route{})
 }
 

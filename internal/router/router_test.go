@@ -274,3 +274,17 @@ func TestHomesAreEvenAndStable(t *testing.T) {
 		}
 	}
 }
+
+// A worker that can send but not hear never seems silent, and never learns of the request's patience.
+func TestAskEndsEvenIfTheWorkerIgnoresItsPatience(t *testing.T) {
+	f := newFleet(t, onB, 100*time.Millisecond)
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		<-ctx.Done()
+		return call.Answer{}, ctx.Err()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := f.routers["a"].Ask(ctx, "b", request()); err == nil || ctx.Err() != nil {
+		t.Errorf("got %v, with the caller's own context at %v", err, ctx.Err())
+	}
+}
