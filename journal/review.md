@@ -49,18 +49,20 @@ Four more came from reading alone, and were fixed later: a lease's first head th
 | The checker accepts `SQLITE_BUSY` in a deferred transaction | Weaker, since it would pass a writer that queued nothing. Now the transaction must have taken 250 ms |
 | A move or a sleep may take over 10 s under several faults at once | Fair: the bound is for SQL, and still holds for these under one fault |
 | The zombie test cuts other links, and runs once among workers and once among stores | As strict: a refusal must still be counted at a store, a standby and the writer |
+| The checker lets a request for an ended token or tenant get 504 once it has taken 100 ms, with no fault on | Fair: that is when a slow worker may be passed over, and the check before it excused any quick 504 in such an episode |
 | The test of tokens waits for a failover before it expects 401 | Fair: an attempt sent to the dead writer leaves any refusal in doubt (E4) |
 
 ## A second reading, after the work on speed
 
 Over 80 commits after `d046b51` brought answers by callback, reused requests and buffers, pages written in place, decoding by shape,
-the spare standby and shared connections. Another model read them for the same harms, and found none in the server. Both clients had one.
+the spare standby and shared connections. Another model read them for the same harms, and found no wrong answer in the server.
 
 | What happened | The wrong assumption | Test |
 |---|---|---|
 | A Go caller's key with a space at its end was one key on a shared connection and another over HTTP, so a retry could apply twice. A blank key was none at all | That a header arrives as it was set. HTTP trims it | `TestAKeyThatAHeaderWouldChangeIsRefused` |
 | The JavaScript wrapper retried under a blank key | The same | `fetch.test.ts` |
 | A token with a newline made every call "perhaps applied", after 30 s of retries | That whatever fails in `http.Client.Do` was on its way | `TestATokenFromAFileWorks` |
+| The status said "not redundant" whenever some writer was swapping a sound standby for a buddy. In a large fleet that could be minutes on end | That a writer takes over from itself only to repair something | `TestAMovedTenantsStandbysBecomeTheNewWritersBuddies` |
 
 Such keys are refused rather than trimmed, since two events could otherwise share one.
 
@@ -69,7 +71,7 @@ Reading can't show that a buffer is never used twice, so these were run too. Non
 | Run | Size |
 |---|---|
 | The race detector on the packages' tests, apart from the simulation | At `816b8f7` |
-| `paddock verify` with every node built with the race detector | 48,394 operations, 29 faults |
+| `paddock verify` with every node built with the race detector | 89,645 operations and 54 faults in two runs, the second with shared connections |
 | A throwaway client with a model of each tenant's rows, which name their tenant. Values of 0 to 600 kB, savepoints, `VACUUM`, long snapshots, cursors, hang-ups, moves and sleeps. Workers with 128 or 256 MiB, and disk caches from 4 MiB | 45,000 commits in four runs, two of them with the race detector |
 
 **Simplified.** The server had stopped compiling for other systems than Linux, and nothing had ever tested it there, so six
@@ -84,3 +86,4 @@ only the callbacks still needed. No source file has over 460 lines, no type over
   holds up that connection's other calls for one read of storage.
 - A shape is shared by all tenants, so how long a request takes to decode says, by about a microsecond, whether anyone has
   sent the same SQL lately.
+- The simulation doesn't reach a swap for a buddy unless its constants are changed ([simulation.md](simulation.md)).

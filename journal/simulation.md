@@ -45,5 +45,9 @@ We expected S2 to need thousands of seeds, since it takes a lost disk and a miss
 |---|---|---|---|---|---|
 | 50f8184 | 1 to 100,000 | 40,521,762 | 1,913,420 | 1,699,366 | Pass |
 | fe92db8 | 100,001 to 120,000 | 8,147,897 | 385,046 | 336,801 | Pass |
+| 51c82f1 | 1 to 100,000 | 40,099,988 | 1,913,366 | 1,698,327 | Pass |
 
-The protocol changed three times between them. On many cores, set `GOGC=1500`: the collector is otherwise the limit.
+No run has enough workers, or lasts long enough, for a writer to swap a standby for a buddy. So a throwaway build of `9408284`
+had 3 buddies, 5 to 7 workers, and swaps after 200 ms. Its 10,000 seeds passed, with 15,523 swaps.
+
+On many cores, set `GOGC=1500`: the collector is otherwise the limit.

@@ -26,7 +26,7 @@ const (
 )
 
 // A Client is the storage that a cluster's stores make up. A call is tried again until it has an
-// answer, its context ends, or 30 seconds have passed.
+// answer, its context ends, or 30 seconds have passed. An upload that has begun may take 30 more.
 type Client struct {
 	stores     *stores
 	first      []string
