@@ -105,6 +105,10 @@ operations of the common kinds would have added little: the mix matters more tha
   fence switched off: the worker saw that the head was cold already, and never published. The first zombie test
   counted no refusal at a standby, because storage told the zombie first, and the second sometimes none at a store. A fault test that passes may simply not
   have reached its target, which is why each safeguard has a test that must fail without it.
+- The third zombie test cut off the other workers only as the zombie woke, so their fences were already in its sockets and
+  stopped it within milliseconds. It passed on a checkpoint that happened to be under way, or on refusals of later leases.
+  With both ruled out, it failed 6 runs of 6, with or without the window on uploads. The cut now comes before the pause, and
+  only refusals after the waking count.
 
 ## Four checks that their authors loosened
 

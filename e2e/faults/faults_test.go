@@ -109,9 +109,15 @@ func (tr *trial) unnoticed(kind string, victims []string, harm func()) {
 }
 
 // metric adds up, over all workers and stores, the series whose names and labels start with prefix.
-func (tr *trial) metric(prefix string) (sum float64) {
+func (tr *trial) metric(prefix string) float64 {
 	tr.Helper()
-	for _, node := range tr.n.Nodes {
+	return tr.metricOf(tr.n.Names(""), prefix)
+}
+
+func (tr *trial) metricOf(nodes []string, prefix string) (sum float64) {
+	tr.Helper()
+	for _, name := range nodes {
+		node := tr.n.Node(name)
 		if node.MetricsURL == "" || !node.Running() {
 			continue
 		}
@@ -207,17 +213,25 @@ func testZombie(t *testing.T, refusedAt, laterRole string) {
 	tr.Start(workload.Traffic{Rate: 150, Clients: 2, Only: []workload.Kind{workload.Read, workload.CursorRead, workload.Write, workload.KeyedWrite}})
 	tr.Pause(time.Second)
 
+	// Moves and rival claims are counted too, so only a rise shows that the zombie was refused.
+	witnesses := map[string][]string{refusedAt: tr.n.Names("", zombie), "writer": {zombie}}
+	refusals := func(at string) float64 { return tr.metricOf(witnesses[at], `paddock_fenced_total{at="`+at) }
+	before := map[string]float64{"writer": refusals("writer")}
+
 	tr.unnoticed("zombie", []string{zombie}, func() {
 		commit := tr.Client(0, zombie).Transact(func() {
 			// Commits that it has run but nobody has received are still in its buffers when it wakes.
 			heal := tr.n.Network.Cut([]string{zombie}, tr.n.Names(""))
 			tr.Pause(200 * time.Millisecond)
+			// Before the takeover, or news of it would wait in the zombie's sockets.
+			healLater := tr.n.Network.Split([]string{zombie}, tr.n.Names(laterRole))
 			tr.n.Node(zombie).Pause()
 			tr.Pause(20 * time.Second)
 			if s := tr.succeeds(tr.Client(0, other).Write()); s.Writer == zombie {
 				t.Errorf("the paused worker still writes: %+v", s)
 			}
-			time.AfterFunc(4*time.Second, tr.n.Network.Split([]string{zombie}, tr.n.Names(laterRole)))
+			before[refusedAt] = refusals(refusedAt)
+			time.AfterFunc(4*time.Second, healLater)
 			heal()
 			tr.n.Node(zombie).Resume()
 		})
@@ -227,8 +241,8 @@ func testZombie(t *testing.T, refusedAt, laterRole string) {
 		tr.Pause(4 * time.Second)
 	})
 
-	for _, at := range []string{refusedAt, "writer"} {
-		if tr.metric(`paddock_fenced_total{at="`+at) == 0 {
+	for at, earlier := range before {
+		if refusals(at) <= earlier {
 			t.Errorf("no refusal was counted at a %s", at)
 		}
 	}
