@@ -1,4 +1,4 @@
-# What 300 workers on real machines showed
+# What a fleet on real machines showed
 
 Everything here was invisible on one machine. The runs are in [results/fleet.md](../results/fleet.md).
 
@@ -14,7 +14,10 @@ So the first limit is messages a second per machine, not commits. Making the sec
 worker's writes to peers away. Clients that go straight to the writer save two more messages. An fsync that blocks no thread
 [saved nothing](log.md).
 
-We had guessed 1 ms a commit, and that 220 cores would carry 60,000 a second. They carried about 30,000 through a random worker.
+We had guessed 1 ms a commit, and that 220 cores would carry 60,000 a second. At first 236 carried 30,000 through a random worker,
+at 2.5 ms each. With the spare, [Reno](transport.md), [hot tenants on separate machines](balancer.md) and the [cheaper commit](speed.md), 252 cores in 84
+smaller machines carry 60,000 at 1.26 ms. Its p99 is 62 ms, and not the 10 that we wanted. Even 30 workers with a core each have 11 to 19 ms on this
+network. We never had a plain one to try.
 
 ## The generator fell over first
 
@@ -70,3 +73,21 @@ failover isn't delayed by it.
 
 We were sure that a throttle was the answer. But its turns were held by requests that waited for a handshake, while others with a warm
 connection queued behind them. That is our reading of the figures, and we didn't trace it.
+
+## Moved tenants bring strangers
+
+A takeover keeps the old members as standbys, since they have the log. So the worker that was given 8,000 tenants from the whole fleet exchanged
+heartbeats with 297 of its 299 peers, where the design says about 8. Ordinary balancing did the same slowly: 13 peers became 25 to 38.
+
+| Option | Verdict |
+|---|---|
+| Leave it: tenants that go cold start afresh | A tenant that never sleeps keeps its strangers for good, and a spare that is a stranger shares no packets |
+| Choose buddies at the takeover | The whole log would be copied while the tenant waits, and by the thousand in a failover |
+| **Swap one standby at a time, later, by an ordinary repair** | Chosen. It costs a claim and a publish. A worker does two a second at most, 30 s after the takeover |
+
+The simulation has too few workers to reach this. Scratch builds with 2 and 3 buddies passed 13,000 seeds, with over 16,000 swaps. Their first version
+counted a swap as a repair in `paddock status`, which would have said "not redundant" for minutes after any failover.
+
+## At 200,000 a second, the stores
+
+The workers carried it at the same cost a commit as 30 do. What broke was [their uploads](uploads.md).
