@@ -49,6 +49,7 @@ Four more came from reading alone, and were fixed later: a lease's first head th
 | The checker accepts `SQLITE_BUSY` in a deferred transaction | Weaker, since it would pass a writer that queued nothing. Now the transaction must have taken 250 ms |
 | A move or a sleep may take over 10 s under several faults at once | Fair: the bound is for SQL, and still holds for these under one fault |
 | The zombie test cuts other links, and runs once among workers and once among stores | As strict: a refusal must still be counted at a store, a standby and the writer |
+| The zombie test cuts the later links before the pause, and counts only the refusals after it | Stricter: the zombie wakes knowing less, and refusals from before no longer pass for its own |
 | The checker lets a request for an ended token or tenant get 504 once it has taken 100 ms, with no fault on | Fair: that is when a slow worker may be passed over, and the check before it excused any quick 504 in such an episode |
 | The test of tokens waits for a failover before it expects 401 | Fair: an attempt sent to the dead writer leaves any refusal in doubt (E4) |
 
