@@ -118,15 +118,18 @@ type report struct {
 	Unpublished map[string]Progress `json:"unpublished"`
 }
 
-// poll asks every worker that is up, and sums their reports.
+// poll asks every worker that is up, and sums their reports. The others count as silent: one that is
+// listed as down may only be cut off, and still serve its tenants.
 func (f *Fleet) poll(ctx context.Context, p poll) (rollout api.Rollout, unpublished map[string]Progress) {
 	ctx, cancel := context.WithTimeout(ctx, p.Wait+pollTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
+	var down []string
 	unpublished = map[string]Progress{}
 	for _, worker := range f.View().Workers() {
 		if !worker.Up() {
+			down = append(down, worker.Name)
 			continue
 		}
 		asking.Go(func() {
@@ -144,6 +147,7 @@ func (f *Fleet) poll(ctx context.Context, p poll) (rollout api.Rollout, unpublis
 		})
 	}
 	asking.Wait()
+	rollout.Silent = append(rollout.Silent, down...)
 	slices.Sort(rollout.Silent)
 	return rollout, unpublished
 }
