@@ -254,7 +254,7 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 		fmt.Fprintln(w, "\nCold tenants migrate before their next request. `paddock migrate sweep` wakes them sooner.")
 	}
 	if len(s.Silent) > 0 {
-		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' counts may be old: %s\n", strings.Join(s.Silent, ", "))
+		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' schemas and counts may be old: %s\n", strings.Join(s.Silent, ", "))
 	}
 	if len(s.Failures) == 0 {
 		return
