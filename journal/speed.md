@@ -285,3 +285,10 @@ threshold of its own. One run each, with the data in memory:
 The longest wait that is left wasn't explained. At that load checkpoints reach their full rate, 50 to 100 a second, after 75 s. Quiet tenants' expired
 files begin to go in the fifth minute, and by the seventh nearly every checkpoint also lists and deletes files.
 In one run at the peak, `perf` gave the stores 5.0% of all nodes' CPU in the second minute and 7.7% in the sixth. The workers' checkpoints went from 2.7% to 2.9%.
+
+### The result
+
+[docs/performance.md](../docs/performance.md#beside-postgresql) has the figures: about 192 µs via any and 138 via writer, against PostgreSQL's 310 to 359.
+So 2x for each CPU-second is missed via any, and 3x via writer. We had first believed 2x met, from one trial in which PostgreSQL took 430 µs.
+
+The comparison's climb used to stop after two misses, which PostgreSQL's stalls brought at low rates. It now goes on. We didn't find the cause of those stalls.
