@@ -22,6 +22,9 @@ read, which is why it starts only once the cache is full. So a page that is in m
 the checkpoint after the one that stored it, unless it has changed again. If it is read after that, it comes from the disk cache
 and stays. In the soak that makes under 10 reloads a second.
 
+What stays still grows slowly. In the last five minutes of one soak the three page caches went from 2,227 to 2,437 MB, while the heaps' targets stayed near 1,900 MB.
+An index with random keys gets more leaves as its ledger grows, which is the likely cause.
+
 The budget's shares added up to 100%, with nothing for the program or for connections in use. A tenth is now spare. That isn't
 a bound: on starved cores, a worker with a budget of 2 GiB had about 800 requests running at once and reached 2.5 GB. A cap
 on them would let tenants that wait for storage lock out the others, so it was left.

@@ -92,7 +92,7 @@ they waited 52 ms for a goroutine that couldn't be preempted, the tracer's own, 
 
 On an idle machine, one run at 2fef8c5 fell 5 s behind in its fourth minute, and hadn't caught up when it ended. The run wasn't logged,
 and the next one didn't repeat it. Between the two, probes stopped queueing behind SQL, which had made every slow request look for a
-successor. That is the likely cause, and it is unproven.
+successor. That is the likely cause, and it is unproven. It hasn't recurred in 50 minutes of later runs, at 23,000 to 26,000 a second.
 
 Two more wrong guesses: that compaction stalls anything (it is 0.1% of the CPU, inside ordinary checkpoints), and that the shared disk
 explained the first soak (a run with little else on the disk had waits of 112 to 210 ms in six of its seven intervals).

@@ -95,6 +95,7 @@ so all of those requests run to the standbys together. After a kill they arrive 
 | Waiting attempts look for a successor 400 µs apart, and not each every 100 ms | 82, 227, 182 | 2,147 to 2,311 | 1,567 to 1,754 |
 | **The same, and failed attempts go on 400 µs apart** | 88, 79, 56 | 1,937 to 2,278 | 1,618 to 2,203 |
 
+The gain is modest, and the target of 50 ms is still missed: three later runs with the 1 GB tenant gave 55, 110 and 117 ms.
 The hot tenants pay about half a second, within their target of 3 s. Under 250 waiting attempts, a worker looks as often as before.
 
 We had guessed at the searches, since they were a fifth of the workers' CPU before the takeovers. Thinning them alone gained nothing.
