@@ -131,7 +131,7 @@ Comparing the documents with the checker found some gaps, and a build with `-cov
 
 | Gap | Now |
 |---|---|
-| Nothing in a history tested the brief's promise about superseded leases by itself | Lease numbers must rise with real time. With `c5` or `standby-fence` off, they don't |
+| Nothing in a history tested the promise about superseded leases by itself | Lease numbers must rise with real time. With `c5` or `standby-fence` off, they don't |
 | Every argument was an integer, which is parsed at once. A text or a blob left pointing into a reused buffer couldn't show | Each write carries one that only its mark gives, and gets it back |
 | No request used a shared connection or stored SQL, and no client hung up early | A third of the requests are shared, by a client written from the API's page. Some are interrupted |
 | The report said "kept" of promises that the run hadn't tried, such as forks at a time with `--url` | It says "not judged" |
