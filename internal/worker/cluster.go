@@ -107,7 +107,7 @@ func (w *worker) load() cluster.Load {
 	load := cluster.Load{
 		OpenTenants: replicas.Writing, StandingBy: replicas.StandingBy,
 		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected,
-		LogUsed: float64(replicas.LogBytes) / float64(replicas.LogLimit),
+		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 	}
 	load.P50Ms, load.P99Ms = w.server.Latency()
