@@ -59,6 +59,7 @@ func (l *sealingLog) Commit(ctx context.Context, w *pages.Writer, _ []byte) (txi
 func (*sealingLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 	return nil, 0, false, nil
 }
+func (*sealingLog) Begin()                                    {}
 func (*sealingLog) Await(context.Context, lease.TXID) error   { return nil }
 func (*sealingLog) Confirm(context.Context, lease.TXID) error { return nil }
 

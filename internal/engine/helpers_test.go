@@ -104,6 +104,8 @@ func (l requestLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 	return r.answer, r.txid, found, nil
 }
 
+func (requestLog) Begin() {}
+
 func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte) (lease.TXID, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -95,6 +95,7 @@ func (r *run) proceed(dst []byte) (reply, error) {
 			return reply{body: append(dst, answer...), txid: txid}, err
 		}
 	}
+	r.req.Log.Begin()
 	return r.perform(dst)
 }
 

@@ -87,7 +87,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 		return call.Answer{}, err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(ctx, a.left+provision.Allowance(snapshot.Size()))
+	ctx, cancel := context.WithTimeout(ctx, a.patience()+provision.Allowance(snapshot.Size()))
 	defer cancel()
 	cfg, source := &a.t.host.cfg, a.t.settings.Load()
 	settings := Settings{Limits: source.Limits, By: a.signature()}
@@ -130,7 +130,6 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 		return call.Answer{}, err
 	}
 	defer release()
-	patience := a.left
 	err = a.d.sql.Exclusive(ctx, func(w *pages.Writer) error {
 		if _, _, done, err := a.Recall(ctx); done || err != nil {
 			return err
@@ -144,7 +143,7 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 		}
 		return err
 	})
-	if a.left = patience; err != nil {
+	if err != nil {
 		return call.Answer{}, err
 	}
 	return a.show(ctx)

@@ -61,7 +61,7 @@ func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error
 	if err := h.checkTarget(m.To); err != nil {
 		return call.Answer{}, err
 	}
-	return a.t.move(ctx, m.To, pinByHand, a.left)
+	return a.t.move(ctx, m.To, pinByHand, a.patience())
 }
 
 // move makes another worker the writer, and returns its description of the tenant. The move is an

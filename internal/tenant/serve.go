@@ -27,7 +27,7 @@ type attempt struct {
 	d        *data
 	arrived  time.Time
 	deadline time.Time
-	left     time.Duration // of its patience, when its SQL began
+	left     time.Duration // of its patience, when its work began; 0 until then
 	hash     uint64
 	doubt    bool // it may take effect, so no refusal may say otherwise
 
@@ -43,6 +43,22 @@ const (
 	maxBacklog     = 1024
 	maxBacklogWait = 250 * time.Millisecond
 )
+
+// leastPatience lets a request finish that got its turn at the last moment, as all do in a queue that
+// never empties. It comes out of the second that the router leaves spare.
+const leastPatience = 250 * time.Millisecond
+
+// patience returns how long the attempt may still wait. All its waits share one deadline, but the
+// time that its own work takes doesn't count.
+func (a *attempt) patience() time.Duration {
+	if a.left > 0 {
+		return a.left
+	}
+	return max(time.Until(a.deadline), leastPatience)
+}
+
+// Begin implements [engine.Log].
+func (a *attempt) Begin() { a.left = a.patience() }
 
 // spareAttempts are pipelines that were answered. Nothing refers to one after that.
 var spareAttempts sync.Pool
@@ -64,7 +80,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 		a.release = a.settle
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
-	a.arrived, a.deadline, a.left = now, now.Add(req.Patience), req.Patience
+	a.arrived, a.deadline = now, now.Add(req.Patience)
 	h.crew.Go(job{a, now})
 }
 
@@ -117,7 +133,7 @@ func (a *attempt) serve() {
 		a.fail(err)
 	case a.Op.Pipeline():
 		a.held = answer
-		a.t.tenure.Then(answer.TXID, !a.recorded, a.left, a.release)
+		a.t.tenure.Then(answer.TXID, !a.recorded, a.patience(), a.release)
 	default:
 		a.done(answer, nil)
 	}
@@ -137,6 +153,7 @@ func (a *attempt) settle(err error) {
 func (a *attempt) fail(err error) {
 	if now := time.Now(); a.t != nil && !a.doubt && ended(a.t.tenure) && now.Before(a.deadline) {
 		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
+		a.left = 0
 		a.host.crew.Go(job{a, now})
 		return
 	}
@@ -154,6 +171,7 @@ func (a *attempt) run(ctx context.Context, h *Host) (call.Answer, error) {
 		return call.Answer{}, err
 	}
 	if !a.Op.SQL() {
+		a.Begin()
 		return a.administer(ctx)
 	}
 	a.t.touch(a.arrived.Sub(h.started))
@@ -170,7 +188,6 @@ func (a *attempt) run(ctx context.Context, h *Host) (call.Answer, error) {
 func (a *attempt) wake(ctx context.Context, h *Host) error {
 	ctx, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
-	defer func() { a.left = time.Until(a.deadline) }()
 	for a.t == nil || ended(a.t.tenure) {
 		if a.t = nil; a.Op == call.Show {
 			return call.Refuse(api.Unavailable, "%s doesn't write this tenant", h.cfg.Node)

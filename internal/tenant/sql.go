@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"time"
 
 	"paddock/internal/call"
 	"paddock/internal/engine"
@@ -30,7 +29,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]
 	}
-	stall := &stallContext{caller: ctx, patience: &a.left}
+	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
 	answer, txid, err := a.d.sql.Serve(pages.WithWait(stall, stall.waiting), &a.sql, room)
 	if err != nil {
@@ -75,7 +74,6 @@ func (a *attempt) cursor(ctx context.Context) (call.Answer, error) {
 // Recall implements [engine.Log]. A repeated answer is labelled with the latest txid, since a
 // client must never see that go down.
 func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, found bool, err error) {
-	a.left = time.Until(a.deadline)
 	r, found, err := a.d.book.Find(ctx, a.Key, a.d.now())
 	if !found {
 		if err == nil && a.Op.SQL() && a.t.migrated.Load() == nil {
@@ -106,7 +104,7 @@ func (a *attempt) Confirm(ctx context.Context, txid lease.TXID) error {
 }
 
 func (a *attempt) await(ctx context.Context, txid lease.TXID, confirm bool) error {
-	ctx, cancel := context.WithTimeout(ctx, a.left)
+	ctx, cancel := context.WithTimeout(ctx, a.patience())
 	defer cancel()
 	return a.t.tenure.Await(ctx, txid, confirm)
 }

@@ -13,9 +13,9 @@ var errStalled = errors.New("storage didn't answer in time")
 // A stallContext is the context of one request's SQL. It ends with the caller's, or when one wait for
 // storage has lasted too long. Few requests wait for anything, so until one does it costs nothing.
 type stallContext struct {
-	caller   context.Context
-	patience *time.Duration
-	derived  atomic.Pointer[cancellable]
+	caller  context.Context
+	request *attempt
+	derived atomic.Pointer[cancellable]
 
 	mu    sync.Mutex
 	waits int         // for storage; a search of the receipts has several at once
@@ -49,8 +49,8 @@ func (s *stallContext) derive() *cancellable {
 	return s.derived.Load()
 }
 
-// waiting gives each wait for storage the patience that was left when the SQL began.
-// Waits that end count as the SQL's own time, so a long scan or upload may take what it needs.
+// waiting gives each wait for storage the request's patience. Once the SQL has begun, waits that end
+// count as its own time, so a long scan or upload may take what it needs.
 func (s *stallContext) waiting(begins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -64,9 +64,9 @@ func (s *stallContext) waiting(begins bool) {
 		s.timer.Stop()
 	case s.timer == nil:
 		c := s.derive()
-		s.timer = time.AfterFunc(*s.patience, func() { c.cancel(errStalled) })
+		s.timer = time.AfterFunc(s.request.patience(), func() { c.cancel(errStalled) })
 	default:
-		s.timer.Reset(*s.patience)
+		s.timer.Reset(s.request.patience())
 	}
 }
 
