@@ -288,3 +288,25 @@ func TestAskEndsEvenIfTheWorkerIgnoresItsPatience(t *testing.T) {
 		t.Errorf("got %v, with the caller's own context at %v", err, ctx.Err())
 	}
 }
+
+func TestTheSearchForASuccessorEndsWithTheRequestsTime(t *testing.T) {
+	t.Parallel()
+	const hold = 300 * time.Millisecond
+	f := newFleet(t, onB, hold)
+	f.routers["a"].learn("acme", onB)
+	for _, r := range f.routers {
+		r.Locate = func(ctx context.Context, _ string) (lease.Route, error) { // as when storage is down
+			<-ctx.Done()
+			return lease.Route{}, ctx.Err()
+		}
+	}
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		f.pause("b")
+		<-ctx.Done()
+		return call.Answer{}, ctx.Err()
+	})
+	start := time.Now()
+	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil || time.Since(start) > hold+locateWait*3/4 {
+		t.Fatalf("got %v after %s", err, time.Since(start))
+	}
+}

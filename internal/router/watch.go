@@ -95,7 +95,7 @@ func (w *watch) run() {
 			continue
 		}
 		route := w.successor(w.ctx)
-		if (route.Writer != "" || time.Now().After(w.deadline)) && w.outcome.CompareAndSwap(nil, &route) {
+		if (route.Writer != "" || w.late()) && w.outcome.CompareAndSwap(nil, &route) {
 			w.cancel()
 			return
 		}
@@ -104,21 +104,26 @@ func (w *watch) run() {
 	}
 }
 
+func (w *watch) late() bool { return time.Now().After(w.deadline) }
+
 // spread returns the time over which so many waiting attempts take a step, with at most left to spare.
 func spread(attempts int64, left time.Duration) time.Duration {
 	return max(0, min(time.Duration(attempts)*crowdGap, maxSpread, left))
 }
 
-// successor returns the route of the silent worker's successor, if it has one.
+// successor returns the route of the silent worker's successor, if one is found before the deadline.
 func (w *watch) successor(ctx context.Context) lease.Route {
 	if w.congestion.present() {
 		return lease.Route{}
 	}
 	others := w.fallbacks(w.tenant, w.route)
 	asked := others[slices.IndexFunc(others, func(node string) bool {
-		return node == w.self || node != w.node && w.reachable(node) && w.prober.answers(node)
+		return node == w.self || node != w.node && w.reachable(node) && !w.late() && w.prober.answers(node)
 	})]
-	ctx, cancel := context.WithTimeout(ctx, locateWait)
+	if w.late() {
+		return lease.Route{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(locateWait, time.Until(w.deadline)))
 	defer cancel()
 	route, err := w.locate(ctx, asked, w.tenant)
 	if err != nil || route.Writer == w.node || route.Lease <= w.route.Lease {
