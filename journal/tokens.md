@@ -43,6 +43,18 @@ the signing key's, those of older keys that still count, and the admin token's g
 - If the answer to a rotation of the admin token is lost, nobody is locked out: `paddock admin-token --generation N` derives
   it again. With a random token and a stored hash, one dropped connection would have cost the cluster its administrator.
 
+## Tokens that are slow to check
+
+Only a genuine admin token of a later generation makes a worker read storage. That read had no time limit. On a shared connection
+it held up every other call, and a token of a generation that never comes was a read for each request.
+
+| Option | Against |
+|---|---|
+| Refuse it until the record's announcement arrives | The call that follows a rotation would fail on any worker that is a moment behind |
+| Remember for a while that it was refused | A token printed just before its rotation would be refused after it |
+| Check every token that isn't cached on a goroutine of its own | One connection's forged tokens could take every core. Now each costs its own connection 88 µs, less than a commit |
+| **Only that token waits, for 500 ms at most, on a goroutine of its own. Reads are shared, and 100 ms apart** | With slow storage, such a request gets 503. The read goes on, so a retry succeeds |
+
 ## A wrong guess
 
 Accepting a later number unseen is right for keys, and would be wrong for the admin token. An operator who once printed

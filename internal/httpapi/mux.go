@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 
@@ -11,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/call"
 	"paddock/internal/mux"
+	"paddock/internal/token"
 )
 
 const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
@@ -33,13 +35,28 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 
 // startShared is serveSQL for a call on a shared connection. Usually no goroutine waits for its answer.
 func (s *Server) startShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
-	req := spareRequests.Get().(*sqlRequest)
-	claims, err := s.Tokens.Check(ctx, in.Token)
-	if err == nil {
-		err = admit(claims, sqlTarget{in.Tenant, call.PipelineV3}, in.Key, in.Stamp, &req.Request)
-	}
+	claims, err := s.Tokens.CheckNow(in.Token)
 	if s.shared.Add(1) > maxConnections {
 		err = api.Errorf(api.Overloaded, "this worker has %d requests under way on shared connections", maxConnections)
+	}
+	if errors.Is(err, token.ErrNewer) {
+		go s.checkShared(ctx, mux.Clone(in), slot)
+		return
+	}
+	s.routeShared(ctx, in, slot, claims, err)
+}
+
+// checkShared waits for storage's word on the token, while the connection's other calls go on.
+func (s *Server) checkShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
+	claims, err := s.Tokens.Check(ctx, in.Token)
+	s.routeShared(ctx, in, slot, claims, err)
+}
+
+// routeShared goes on from the token's check.
+func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, claims token.Claims, err error) {
+	req := spareRequests.Get().(*sqlRequest)
+	if err == nil {
+		err = admit(claims, sqlTarget{in.Tenant, call.PipelineV3}, in.Key, in.Stamp, &req.Request)
 	}
 	if err != nil {
 		s.answerShared(slot, call.Answer{}, err)

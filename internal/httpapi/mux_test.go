@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -156,4 +157,32 @@ func TestSharedAnswersAreNeverMixedUp(t *testing.T) {
 		})
 	}
 	clients.Wait()
+}
+
+func TestANewerAdminTokenHoldsUpNoOtherCall(t *testing.T) {
+	reading, rotated := make(chan struct{}), make(chan struct{})
+	r := newRig(t, nil, func(s *Server) {
+		s.Router = lateEcho{}
+		s.Tokens = token.New(secret, func(context.Context) (token.Ring, error) {
+			close(reading)
+			<-rotated
+			return token.Ring{Admin: 1}, nil
+		})
+	})
+	shared := r.share()
+	echo := func(bearer, body string) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		got, err := shared.Call(ctx, mux.Request[string]{Tenant: "acme", Token: bearer, Body: []byte(body)})
+		if string(got.Body) != body {
+			t.Errorf("%.20q came back as %.200q, %v", body, got.Body, err)
+		}
+	}
+	bearer, _ := r.Tokens.Issue(0, token.Claims{Tenant: "acme"})
+	var admin sync.WaitGroup
+	admin.Go(func() { echo(token.AdminAt(secret, 1), "the administrator's") })
+	<-reading
+	echo(bearer, strings.Repeat("over the same memory ", 100))
+	close(rotated)
+	admin.Wait()
 }

@@ -1,6 +1,10 @@
 package mux
 
-import "paddock/internal/wire"
+import (
+	"bytes"
+
+	"paddock/internal/wire"
+)
 
 // headRoom holds all of a usual message but its body.
 const headRoom = 512
@@ -11,6 +15,11 @@ type Request[Text string | []byte] struct {
 	Tenant, Token Text
 	Key, Stamp    Text
 	Body          []byte
+}
+
+// Clone returns a request that is still valid after its handler has returned.
+func Clone(r Request[[]byte]) Request[[]byte] {
+	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), bytes.Clone(r.Body)}
 }
 
 func (r *Request[Text]) appendHead(b []byte) []byte {

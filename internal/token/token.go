@@ -58,16 +58,17 @@ type verified struct {
 
 // An Authority issues and checks one cluster's tokens. It is safe for concurrent use.
 type Authority struct {
-	secret  []byte
-	ring    atomic.Pointer[Ring]
-	refresh func(context.Context) (Ring, error)
-	cache   *hint.Cache[[sha256.Size]byte, verified] // checking a signature costs as much as a commit
+	secret []byte
+	ring   atomic.Pointer[Ring]
+	stored refresher
+	cache  *hint.Cache[[sha256.Size]byte, verified] // checking a signature costs as much as a commit
 }
 
 // New returns an authority with the zero Ring. It calls refresh for the latest ring when it meets
 // an admin token that is newer than its own.
 func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority {
-	a := &Authority{secret: secret, refresh: refresh, cache: hint.New[[sha256.Size]byte, verified](cacheSize)}
+	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize)}
+	a.stored.read, a.stored.turn = refresh, make(chan struct{}, 1)
 	a.SetRing(Ring{})
 	return a
 }
@@ -95,8 +96,32 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 	return t.SignedString(signingKey(a.secret, key))
 }
 
+// ErrNewer means that an admin token is genuine, but only storage can say whether it is valid.
+var ErrNewer = errors.New("the admin token is newer than this worker's keys")
+
 // Check returns what the token allows. It keeps no reference to text.
 func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
+	claims, err := a.CheckNow(text)
+	if !errors.Is(err, ErrNewer) {
+		return claims, err
+	}
+	ring, failure := a.stored.latest(ctx)
+	if failure != nil {
+		if claims, err = a.CheckNow(text); errors.Is(err, ErrNewer) { // or else the news came another way
+			err = api.Errorf(api.Unavailable, "%v, and storage hasn't confirmed it: %v", err, failure)
+		}
+		return claims, err
+	}
+	if claims, err = a.check(text, &ring); errors.Is(err, ErrNewer) {
+		err = errRotated(&ring)
+	}
+	return claims, err
+}
+
+// CheckNow is [Authority.Check] for a caller that can't wait. Where that would, it returns [ErrNewer].
+func (a *Authority) CheckNow(text []byte) (Claims, error) { return a.check(text, a.ring.Load()) }
+
+func (a *Authority) check(text []byte, ring *Ring) (Claims, error) {
 	sum := sha256.Sum256(text)
 	v, ok := a.cache.Get(sum)
 	if !ok {
@@ -107,11 +132,11 @@ func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
 		a.cache.Put(sum, v)
 	}
 	switch {
-	case v.Admin:
-		if err := a.checkGeneration(ctx, v.number); err != nil {
-			return Claims{}, err
-		}
-	case !a.ring.Load().accepts(v.number):
+	case v.Admin && v.number > ring.Admin:
+		return Claims{}, ErrNewer
+	case v.Admin && v.number < ring.Admin:
+		return Claims{}, errRotated(ring)
+	case !v.Admin && !ring.accepts(v.number):
 		return Claims{}, api.Errorf(api.Unauthorized, "the token's key, %d, was retired: ask for a new token", v.number)
 	case v.Expires != 0 && fault.Now().Unix() >= v.Expires:
 		return Claims{}, api.Errorf(api.Unauthorized, "the token expired at %s: ask for a new one",
@@ -120,20 +145,9 @@ func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
 	return v.Claims, nil
 }
 
-func (a *Authority) checkGeneration(ctx context.Context, generation int) error {
-	current := a.ring.Load().Admin
-	if generation > current {
-		ring, err := a.refresh(ctx)
-		if err != nil {
-			return api.Errorf(api.Unavailable, "can't check a newer admin token: %v", err)
-		}
-		current = ring.Admin
-	}
-	if generation != current {
-		return api.Errorf(api.Unauthorized, "the admin token was rotated: on a node, "+
-			"`paddock admin-token --generation %d` prints the current one", current)
-	}
-	return nil
+func errRotated(ring *Ring) error {
+	return api.Errorf(api.Unauthorized, "the admin token was rotated: on a node, "+
+		"`paddock admin-token --generation %d` prints the current one", ring.Admin)
 }
 
 func (a *Authority) verify(text string) (v verified, err error) {

@@ -3,13 +3,17 @@ package token
 import (
 	"context"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"paddock/api"
 	"paddock/internal/call"
+	"paddock/internal/ctxtime"
 	"paddock/internal/lease"
 )
 
@@ -92,6 +96,65 @@ func TestAdminRotation(t *testing.T) {
 	expect(t, a, a.Admin(1), true) // before this worker has heard of it
 	a.SetRing(stored)
 	expect(t, a, Admin(secret), false)
+}
+
+func TestANewerAdminTokenWaitsOnlyBrieflyForStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a *Authority
+		a = New(secret, func(ctx context.Context) (Ring, error) {
+			if !ctxtime.Sleep(ctx, 3*time.Second) {
+				return Ring{}, ctx.Err()
+			}
+			a.SetRing(Ring{Admin: 1})
+			return Ring{Admin: 1}, nil
+		})
+		start := time.Now()
+		if _, err := a.Check(t.Context(), []byte(a.Admin(1))); api.CodeOf(err) != api.Unavailable || time.Since(start) >= time.Second {
+			t.Errorf("got %v after %s", err, time.Since(start))
+		}
+		time.Sleep(3 * time.Second)
+		expect(t, a, a.Admin(1), true) // the read went on
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestBadTokensBarelyReachStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Int64
+		a := New(secret, func(context.Context) (Ring, error) { reads.Add(1); return Ring{Admin: 1}, nil })
+		a.SetRing(Ring{Admin: 1})
+		other := New([]byte("another cluster's secret"), nil)
+		for _, text := range []string{a.Admin(0), other.Admin(2), issue(t, other, 9, acme)} {
+			expect(t, a, text, false)
+		}
+		if reads.Load() != 0 {
+			t.Fatal("an old or a forged token had storage read")
+		}
+		var clients sync.WaitGroup
+		for i := range 1000 {
+			clients.Go(func() { expect(t, a, a.Admin(2+i), false) })
+			time.Sleep(time.Millisecond)
+		}
+		if clients.Wait(); reads.Load() > 15 {
+			t.Errorf("a second of tokens from the future had storage read %d times", reads.Load())
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestANewerAdminTokenIsNotJudgedByAnEarlierRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored atomic.Int64
+		a := New(secret, func(context.Context) (Ring, error) {
+			defer time.Sleep(50 * time.Millisecond)
+			return Ring{Admin: int(stored.Load())}, nil
+		})
+		go func() { _, _ = a.Check(t.Context(), []byte(a.Admin(9))) }()
+		synctest.Wait()
+		stored.Store(1)
+		expect(t, a, a.Admin(1), true)
+		time.Sleep(time.Minute)
+	})
 }
 
 func FuzzCheck(f *testing.F) {
