@@ -42,6 +42,23 @@ disk were heavily used. The target is a p99 of 50 ms. Each cell has one figure f
 The noise is as large as the effect, so the longer rest is a cautious choice, not a proven gain. The index puts about 70 KB
 for each tenant into the log that all commits share, and the runs in memory suggest that the disk counts as much as the CPU.
 
+## Which workers must confirm
+
+Adding a migration names the workers that didn't confirm it. They first came from the answering worker's view, which is only a
+hint. Two tests on real processes then got a wrong answer. A worker that joined while the answering one was cut off from the
+coordinators wasn't named. And a worker that restarted while storage was slow went by the copy of the record on its disk, which
+was older than what it had confirmed, and served the old schema.
+
+| Option | Trouble |
+|---|---|
+| Say "not sure" unless the view is live | A view counts as live for some seconds after a cut. |
+| Read the members from etcd after the change | No deploy could be sure while the coordinators are down, or after they have lost their data. |
+| Read the record at every cold open | One more read for each open, and it does nothing for tenants that are open already. |
+| List the workers in the cluster record | Hundreds that start together would fight over one head, and each success makes all the others read it. |
+| A head for each worker | **Chosen.** A worker writes its head, then reads the record, and only then runs SQL. A change writes the record, then lists the heads. One of the two sees the other. |
+
+The price is that a worker which starts while the first group of stores is down runs no SQL, even for tenants of other groups.
+
 ## What nearly went wrong
 
 - A tenant can drop or redefine the table. If that were an error on opening, the tenant could never send the SQL to mend it.

@@ -87,6 +87,4 @@ only the callbacks still needed. No source file has over 460 lines, no type over
   holds up that connection's other calls for one read of storage.
 - A shape is shared by all tenants, so how long a request takes to decode says, by about a microsecond, whether anyone has
   sent the same SQL lately.
-- A migration's `silent_workers` come from the asking worker's view. One that joined while that worker was cut off from the coordinators
-  isn't named, and learns of the migration within 10 s.
 - The simulation doesn't reach a swap for a buddy unless its constants are changed ([simulation.md](simulation.md)).

@@ -32,6 +32,8 @@ type Records struct {
 	storage storage.Storage
 	record  feed[Record]
 
+	enrolled chan struct{}
+
 	turn     chan struct{} // held while reading storage
 	reads    atomic.Uint64 // started so far
 	lastGood uint64        // the last read that succeeded; guarded by turn
@@ -40,7 +42,7 @@ type Records struct {
 // OpenRecord reads the record from storage, or from the node's cache if storage is slow to answer.
 // With neither it waits. It fails with [ErrRemoved] if the record says so.
 func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, error) {
-	r := &Records{node: n, storage: s, turn: make(chan struct{}, 1)}
+	r := &Records{node: n, storage: s, turn: make(chan struct{}, 1), enrolled: make(chan struct{})}
 	record := &Record{}
 	cached := n.cache("record").load(record)
 	r.record.publish(record)
@@ -54,6 +56,9 @@ func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, err
 	r.OnChange(func(*Record) { signal(n.changed) })
 	n.rebuild()
 	n.tasks.Go(r.follow)
+	if n.config.Role == Worker {
+		n.tasks.Go(r.enrol)
+	}
 	return r, nil
 }
 

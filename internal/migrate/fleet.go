@@ -102,8 +102,20 @@ func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	rollout, _ := f.poll(ctx, poll{Revision: revision, Wait: rolloutWait})
+	workers, err := f.workers(updating)
+	if err != nil {
+		return api.Rollout{}, api.Errorf(api.OutcomeUnknown, "the change is stored, but no worker has confirmed it, so send it again: %v", err)
+	}
+	rollout, _ := f.poll(ctx, workers, poll{Revision: revision, Wait: rolloutWait})
 	return rollout, nil
+}
+
+// workers returns all that may serve a tenant with an older plan than the one stored before the call.
+// They come from storage, since the view may lack some.
+func (f *Fleet) workers(ctx context.Context) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	return f.Records.Workers(ctx)
 }
 
 // A poll makes a worker learn of a revision, and asks how its tenants are doing.
@@ -118,18 +130,19 @@ type report struct {
 	Unpublished map[string]Progress `json:"unpublished"`
 }
 
-// poll asks every worker that is up, and sums their reports. The others count as silent: one that is
-// listed as down may only be cut off, and still serve its tenants.
-func (f *Fleet) poll(ctx context.Context, p poll) (rollout api.Rollout, unpublished map[string]Progress) {
+// poll asks those of the workers that the view has as up, and sums their reports. The others count as
+// silent: one that is unknown or listed as down may only be cut off, and still serve its tenants.
+func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, unpublished map[string]Progress) {
 	ctx, cancel := context.WithTimeout(ctx, p.Wait+pollTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	var down []string
 	unpublished = map[string]Progress{}
-	for _, worker := range f.View().Workers() {
-		if !worker.Up() {
-			down = append(down, worker.Name)
+	for _, name := range workers {
+		worker, known := f.View().Member(name)
+		if !known || !worker.Up() {
+			down = append(down, name)
 			continue
 		}
 		asking.Go(func() {

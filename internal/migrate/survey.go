@@ -55,7 +55,11 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
-	rollout, unpublished := f.poll(ctx, poll{Revision: plan.Revision, Details: true})
+	workers, err := f.workers(ctx)
+	if err != nil {
+		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "%v", err)
+	}
+	rollout, unpublished := f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
 	s := api.MigrationStatus{
 		Migrations: make([]api.MigrationProgress, len(plan.Steps)), Failures: []api.MigrationResult{},
 		SweepPerS: plan.SweepPerS, Rollout: rollout,

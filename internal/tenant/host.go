@@ -44,6 +44,8 @@ type Config struct {
 	// Ask makes one attempt of a request at the given worker.
 	Ask       func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
 	Retention func() time.Duration // of history
+	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.
+	Planned <-chan struct{}
 
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 3 minutes

@@ -24,6 +24,8 @@ const (
 	sweptIdle = time.Second
 )
 
+var errNoPlan = errors.New("the tenant's writer hasn't read the cluster's migrations from storage since it started")
+
 // SetPlan implements [migrate.Local]. The next survey starts on the open tenants.
 func (h *Host) SetPlan(plan *migrate.Plan) {
 	for old := h.plan.Load(); plan.Revision > old.Revision && !h.plan.CompareAndSwap(old, plan); {
@@ -88,6 +90,13 @@ func (t *tenant) migratePaced() {
 // migrate brings the tenant up to the plan. A migration that fails is no error: the tenant stays as
 // it was, and serves. If working isn't nil, it is signalled when it has the write turn.
 func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
+	if planned := t.host.cfg.Planned; planned != nil {
+		select {
+		case <-planned:
+		case <-ctx.Done():
+			return errNoPlan
+		}
+	}
 	for {
 		plan := t.host.plan.Load()
 		if len(plan.Steps) == 0 {

@@ -1,0 +1,102 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/devcluster"
+	"paddock/internal/partition"
+)
+
+// through returns the site as seen through one worker.
+func (s site) through(worker string) site {
+	s.Cluster = &devcluster.Cluster{Dir: s.Dir, AdminToken: s.AdminToken, Nodes: []*devcluster.Node{s.Node(worker)}}
+	return s
+}
+
+func startCuttableSite(t *testing.T, config devcluster.Config) (site, *partition.Network) {
+	network := partition.New()
+	t.Cleanup(network.Close)
+	config.Advertise = network.Advertise
+	s := startSite(t, config)
+	pids := map[string]int{}
+	for _, n := range s.Nodes {
+		pids[n.Name] = n.PID()
+	}
+	network.Identify(func(name string) int { return pids[name] })
+	return s, network
+}
+
+func TestAMigrationNamesAWorkerThatJoinedUnseen(t *testing.T) {
+	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
+	blind := s.through("worker-1")
+	network.Split([]string{"worker-1"}, []string{"coordinator-0"})
+	late, err := s.AddWorker(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	rollout := bodyOf[api.Rollout](blind.admin("POST /v1/migrations", `{"name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated))
+	if !slices.Contains(rollout.Silent, late.Name) {
+		t.Errorf("the answer is %+v, from a worker that has never heard of %s", rollout, late.Name)
+	}
+	blind.admin("GET /v1/migrations", "").is(http.StatusOK).has(late.Name)
+
+	late.Kill()
+	blind.admin("POST /v1/nodes/"+late.Name+"/remove", "").is(http.StatusNoContent)
+	if status := bodyOf[api.MigrationStatus](blind.admin("GET /v1/migrations", "").is(http.StatusOK)); len(status.Silent) > 0 {
+		t.Errorf("after its removal, the silent workers are %q", status.Silent)
+	}
+}
+
+// The copy of the cluster record on a worker's disk may be older than what the worker has confirmed.
+func TestARestartedWorkerServesNoOldSchema(t *testing.T) {
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	token, workers := s.create("a", ""), s.Role("worker")
+	s.admin("POST /v1/migrations", `{"name":"1","sql":"CREATE TABLE t(n)"}`).is(http.StatusCreated)
+	s.sql(token, "SELECT count(*) FROM t").gives("0")
+	s.admin("POST /v1/tenants/a/sleep", "").is(http.StatusOK)
+	must(workers[0].Stop()) // which saves its copy, and the members
+	old, err := os.ReadFile(filepath.Join(workers[0].Dir, "cluster", "record"))
+	must(err)
+	must(s.Restart(t.Context()))
+	if rollout := bodyOf[api.Rollout](s.through("worker-0").admin("POST /v1/migrations", `{"name":"2","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated)); len(rollout.Silent) > 0 {
+		t.Fatalf("the answer is %+v", rollout)
+	}
+	time.Sleep(1500 * time.Millisecond) // until each has saved its view
+
+	s.Node("coordinator-0").Kill()
+	for _, store := range s.Role("store") {
+		store.Pause()
+	}
+	for _, w := range workers {
+		w.Kill()
+		must(os.WriteFile(filepath.Join(w.Dir, "cluster", "record"), old, 0o600))
+		must(w.Start())
+	}
+	for _, w := range workers {
+		for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+			if resp, err := s.client.Get(w.URL + "/healthz"); err == nil {
+				resp.Body.Close()
+				break
+			} else if time.Since(start) > time.Minute {
+				t.Fatal(err)
+			}
+		}
+	}
+	for _, store := range s.Role("store") {
+		store.Resume()
+	}
+	s.sql(token, "SELECT count(*) FROM t").gives("1")
+}

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"paddock/internal/ctxtime"
+	"paddock/internal/lease"
+	"paddock/internal/storage"
+)
+
+// Each worker that has ever run has a head under this prefix, whose settings are its name. Unlike a
+// view, that list is never behind. A worker writes its head and then reads the record, and whoever
+// changes the record and then lists the heads either finds the worker, or was read by it.
+const enrolledPrefix = ".worker."
+
+const enrolledPage = 1000
+
+// Enrolled is closed once this worker is in [Records.Workers], and OnChange has since shown a record
+// from storage. Until then the record may be an old copy from the disk.
+func (r *Records) Enrolled() <-chan struct{} { return r.enrolled }
+
+func (r *Records) enrol() {
+	for n := r.node; r.tryEnrol(n.ctx, n.config.Name) != nil; {
+		if !ctxtime.Sleep(n.ctx, retryEvery) {
+			return
+		}
+	}
+	r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
+	close(r.enrolled)
+}
+
+func (r *Records) tryEnrol(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
+	defer cancel()
+	key := fmt.Sprintf("%s%x", enrolledPrefix, sha256.Sum256([]byte(name))) // storage's names have no capitals
+	_, err := storage.Update(ctx, r.storage, key, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		head.Settings = encode(name)
+		return head, nil
+	})
+	if err == nil {
+		_, err = r.Refresh(ctx)
+	}
+	return err
+}
+
+// Workers returns, in no order, the workers that enrolled before the call and aren't removed.
+func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
+	for after := ""; ; {
+		page, err := r.storage.List(ctx, enrolledPrefix, after, enrolledPage)
+		if err != nil {
+			return nil, fmt.Errorf("listing the workers: %w", err)
+		}
+		for _, entry := range page {
+			var name string
+			if err := decode("a worker's head", entry.Head.Settings, &name); err != nil {
+				return nil, err
+			}
+			if after = entry.Name; !slices.Contains(r.Current().Removed, name) {
+				names = append(names, name)
+			}
+		}
+		if len(page) < enrolledPage {
+			return names, nil
+		}
+	}
+}
