@@ -40,6 +40,7 @@ const (
 	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
 	Listed       Promise = "a listing has every lasting tenant, once and in order"
 	OnTime       Promise = "a time names the last commit at or before it"
+	NoPanic      Promise = "no node panics or reports a data race"
 )
 
 // The promises of time, which hold under any one fault.
@@ -54,7 +55,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
-		Documented, Restores, Reborn, Revokes, Limited, Migrates, Listed, OnTime,
+		Documented, Restores, Reborn, Revokes, Limited, Migrates, Listed, OnTime, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
@@ -99,6 +100,11 @@ func History(h *history.History) *Report {
 	}
 	for tenant := range byTenant {
 		r.failf(Durable, "the run ended before the book of %s was read", tenant)
+	}
+	for _, log := range h.Logs {
+		for _, line := range log.Panics {
+			r.failf(NoPanic, "the log of %s, %s", log.Node, line)
+		}
 	}
 	return r
 }

@@ -241,8 +241,10 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			during(h, history.Fault{Skews: true})
 			forkedAtThree(h, sight(99))
 		}, []Promise{Stable}},
-		"slow repair":       {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
-		"node never starts": {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
+		"schema read is refused": {func(h H) { refuse(add(h, ok(history.Schema, 40)), 503, "UNAVAILABLE") }, []Promise{NoError}},
+		"panic":                  {func(h H) { h.Logs = []history.Log{{Node: "v"}, {Node: "w", Panics: []string{"line 1: panic: NaN"}}} }, []Promise{NoPanic}},
+		"slow repair":            {func(h H) { during(h, history.Fault{Repair: time.Minute}) }, []Promise{Recovered}},
+		"node never starts":      {func(h H) { during(h, history.Fault{Error: "exited"}) }, []Promise{Recovered}},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -255,13 +257,14 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 
 func TestAPromiseThatWasNotTriedIsNotCalledKept(t *testing.T) {
 	h := sound()
-	if r := History(h); !slices.Contains(r.Unjudged, Listed) || slices.Contains(r.Unjudged, Durable) || slices.Contains(r.Unjudged, Served) {
-		t.Errorf("with no listing: %q", r.Unjudged)
+	if r := History(h); !slices.Contains(r.Unjudged, Listed) || !slices.Contains(r.Unjudged, NoPanic) || slices.Contains(r.Unjudged, Durable) || slices.Contains(r.Unjudged, Served) {
+		t.Errorf("with no listing and no logs: %q", r.Unjudged)
 	}
 	listed(h, tenant)
+	h.Logs = []history.Log{{Node: "w"}}
 	during(h, history.Fault{Kind: history.External})
-	if r := History(h); slices.Contains(r.Unjudged, Listed) || !slices.Contains(r.Unjudged, Served) {
-		t.Errorf("with a listing, and faults that nobody noted: %q", r.Unjudged)
+	if r := History(h); slices.Contains(r.Unjudged, Listed) || slices.Contains(r.Unjudged, NoPanic) || !slices.Contains(r.Unjudged, Served) {
+		t.Errorf("with a listing, logs, and faults that nobody noted: %q", r.Unjudged)
 	}
 }
 

@@ -43,10 +43,10 @@ type Impact struct {
 }
 
 func (i *Impact) note(step history.Step, took time.Duration) {
-	if step == history.Read {
-		i.LongestRead = max(i.LongestRead, took)
-	} else {
+	if step == history.Write {
 		i.LongestWrite = max(i.LongestWrite, took)
+	} else {
+		i.LongestRead = max(i.LongestRead, took)
 	}
 }
 
@@ -93,6 +93,9 @@ func unjudged(h *history.History) []Promise {
 		}
 	}
 	promises := slices.DeleteFunc(slices.Clone(Safety), func(p Promise) bool { return succeeded[triedBy[p]] })
+	if len(h.Logs) == 0 {
+		promises = append(promises, NoPanic)
+	}
 	if slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Kind == history.External }) {
 		promises = append(promises, Timing...)
 	}

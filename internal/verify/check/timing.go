@@ -49,7 +49,7 @@ func (t timing) excuses(s history.Send) (victim, silence, compound bool) {
 }
 
 func single(s history.Send) bool {
-	return (s.Step == history.Read || s.Step == history.Write) && !s.Impatient
+	return (s.Step == history.Read || s.Step == history.Write || s.Step == history.Schema) && !s.Impatient
 }
 
 // outlived says whether the request's tenant or token may have ended between two of its worker's

@@ -20,6 +20,7 @@ type line struct {
 	Op    *Op    `json:"op,omitempty"`
 	Fault *Fault `json:"fault,omitempty"`
 	Book  *Book  `json:"book,omitempty"`
+	Log   *Log   `json:"log,omitempty"`
 }
 
 // A Recorder writes a history to a file as it happens. It is safe for concurrent use.
@@ -58,6 +59,9 @@ func (r *Recorder) Fault(f Fault) { r.write(line{Fault: &f}) }
 
 // Book records a tenant's final content.
 func (r *Recorder) Book(b Book) { r.write(line{Book: &b}) }
+
+// Log records what a node's log showed.
+func (r *Recorder) Log(l Log) { r.write(line{Log: &l}) }
 
 func (r *Recorder) write(l line) {
 	b, err := json.Marshal(l)
@@ -117,6 +121,8 @@ func decode(text io.Reader) (*History, error) {
 			h.Faults = append(h.Faults, *l.Fault)
 		case l.Book != nil:
 			h.Books = append(h.Books, *l.Book)
+		case l.Log != nil:
+			h.Logs = append(h.Logs, *l.Log)
 		}
 	}
 }

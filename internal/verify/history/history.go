@@ -17,6 +17,7 @@ type History struct {
 	Ops    []Op
 	Faults []Fault
 	Books  []Book
+	Logs   []Log
 }
 
 // A Run says how to repeat a history.
@@ -137,6 +138,12 @@ type Book struct {
 	Last      Sight  `json:"last"`
 	Integrity string `json:"integrity"`       // the answer to PRAGMA integrity_check
 	Error     string `json:"error,omitempty"` // why it couldn't be read
+}
+
+// A Log is what one node's log showed at the end. Only a run's own cluster has them.
+type Log struct {
+	Node   string   `json:"node"`
+	Panics []string `json:"panics,omitempty"` // the lines that report a panic, a fatal error or a data race
 }
 
 // A Mark names one part of one op.

@@ -79,10 +79,11 @@ func builtWithFaults(binary string) bool {
 	return false
 }
 
-// Close kills the cluster, and returns any failure to harm it as asked.
+// Close kills the cluster, records what its logs show, and returns any failure to harm it as asked.
 func (n *Nemesis) Close() error {
 	n.Kill()
 	n.Network.Close()
+	n.recordLogs()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for name, since := range n.removed {
@@ -136,7 +137,11 @@ func (n *Nemesis) Record(ctx context.Context, f history.Fault, harm func(*histor
 	f.Start = n.history.Now()
 	harm(&f)
 	healed := n.history.Now()
-	err := n.recover(ctx, f.Victims, func() { f.End = n.history.Now() })
+	var mayBeStopped []string
+	if f.Silences {
+		mayBeStopped = f.Victims
+	}
+	err := n.recover(ctx, mayBeStopped, func() { f.End = n.history.Now() })
 	if err != nil {
 		f.End, f.Error = n.history.Now(), err.Error()
 	}

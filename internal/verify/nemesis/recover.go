@@ -21,8 +21,9 @@ const (
 	secondOpinionAfter = time.Second
 )
 
-// recover does what a service manager would, and no more: it restarts the victims whenever they
-// aren't running. It calls recovered when the cluster is whole, and returns once that is confirmed.
+// recover does what a service manager would, and no more: it restarts nodes whenever they aren't
+// running, which is an error for all but the victims. It calls recovered when the cluster is whole,
+// and returns once that is confirmed.
 func (n *Nemesis) recover(ctx context.Context, victims []string, recovered func()) error {
 	deadline := time.Now().Add(recoveryLimit)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*recoveryLimit)
