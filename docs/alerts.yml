@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: Workers can't write to storage. They refuse commits once their logs are full.
 
+      - alert: PaddockWorkerMarooned
+        expr: paddock_storage_marooned == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} can't reach storage, so others have its tenants. Check its network, and its keys for S3."
+
       - alert: PaddockLogNearlyFull
         expr: paddock_log_bytes / paddock_log_limit_bytes > 0.8
         for: 2m

@@ -142,7 +142,7 @@ func (s survey) judgeStorage(f *findings) {
 }
 
 func (s survey) judgeWorkers(f *findings) {
-	var down, silent, full []string
+	var down, silent, marooned, full []string
 	domains := map[string]bool{}
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
@@ -151,6 +151,8 @@ func (s survey) judgeWorkers(f *findings) {
 			silent = append(silent, m.Name)
 		case !answered:
 			down = append(down, m.Name)
+		case load.Marooned:
+			marooned = append(marooned, m.Name)
 		case !m.Draining():
 			domains[m.Domain] = true
 		}
@@ -167,6 +169,10 @@ func (s survey) judgeWorkers(f *findings) {
 	}
 	if len(down) > 0 {
 		f.note("Start each again, or `paddock node remove` one that is gone for good.", "Workers that are down: %s.", names(down))
+	}
+	if len(marooned) > 0 {
+		f.note("Check their network, and their keys if storage is S3. Others have their tenants until then.",
+			"Workers that can't reach storage, though others can: %s.", names(marooned))
 	}
 	if len(full) > 0 {
 		f.note("Check that storage keeps up. A worker whose log is full refuses writes.", "Workers whose logs are nearly full: %s.", names(full))

@@ -27,6 +27,7 @@ type Load struct {
 	Moving      int          `json:"moving,omitempty"`
 	Unsaved     int          `json:"unsaved,omitempty"`  // tenants whose checkpoints are failing
 	LogUsed     float64      `json:"log_used,omitempty"` // the share of the log's limit
+	Marooned    bool         `json:"marooned,omitempty"` // others reach storage, and it doesn't
 	CommitsPerS float64      `json:"commits_per_s,omitempty"`
 	P50Ms       float64      `json:"p50_ms,omitempty"`
 	P99Ms       float64      `json:"p99_ms,omitempty"`

@@ -21,6 +21,7 @@ const (
 	Coordinate
 	Handover
 	Migrate
+	Witness
 
 	kindCount
 )

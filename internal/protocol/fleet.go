@@ -17,13 +17,15 @@ const maxBuddies = 8
 type Worker struct {
 	Name, Domain string
 	Up, Draining bool
+	Marooned     bool // others reach storage, and it doesn't; a worker knows this only of itself
 }
 
 type fleet struct {
-	workers  map[string]Worker
-	removed  map[string]bool
-	buddies  []string
-	draining bool // this worker is
+	workers map[string]Worker
+	removed map[string]bool
+	buddies []string
+
+	draining, marooned bool // this worker is
 }
 
 func newFleet(self, domain string, workers []Worker, removed []string) fleet {
@@ -44,7 +46,7 @@ func newFleet(self, domain string, workers []Worker, removed []string) fleet {
 			candidates = append(candidates, candidate{Worker: w, score: xxh3.HashString(min(self, w.Name) + " " + max(self, w.Name))})
 		}
 	}
-	f.draining = f.workers[self].Draining || f.removed[self]
+	f.draining, f.marooned = f.workers[self].Draining || f.removed[self], f.workers[self].Marooned
 
 	// Take one from each domain before a second from any, and workers that are up before the others.
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })

@@ -26,7 +26,7 @@ type detector struct {
 	byName   map[string]*peer
 
 	now, beatAt, stormUntil time.Duration
-	able                    bool // this worker's own disk works
+	able                    bool // this worker's own disk works, and it isn't marooned
 	accusing                int  // how many peers the last heartbeats accused
 	changed                 bool
 }
@@ -137,7 +137,7 @@ func (d *detector) judge(p *peer) {
 // tick sends heartbeats, and says whether a watched peer has gone down, come up, restarted or
 // accused another.
 func (d *detector) tick(now time.Duration, able bool) (changed bool) {
-	// A worker that was stalled, or whose disk is, has no grounds to accuse anyone.
+	// A worker that was stalled, or is unable itself, has no grounds to accuse anyone.
 	excuse := now-d.now > ownStall || !able
 	d.now, d.able = now, able
 	d.peers = slices.DeleteFunc(d.peers, func(p *peer) bool {

@@ -108,7 +108,7 @@ func readPos(r *wire.Reader) lease.Pos { return lease.Pos{TXID: lease.TXID(r.Uin
 type Heartbeat struct {
 	Start    uint64   // differs at each start of the sender
 	Watching bool     // the sender wants heartbeats back
-	Able     bool     // the sender hears the receiver, and its own disk works
+	Able     bool     // the sender hears the receiver, its own disk works, and it isn't marooned
 	Accuses  []string // the peers that the sender takes for down
 }
 

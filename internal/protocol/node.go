@@ -211,7 +211,7 @@ func (n *Node) Tick(now time.Duration) {
 	lastTick := n.now
 	n.now = now
 	n.env.Disk.Sync()
-	if n.health.tick(now, n.log.working(now)) {
+	if n.health.tick(now, n.log.working(now) && !n.fleet.marooned) {
 		n.hurryReview()
 	}
 	n.rouseSpares(lastTick)

@@ -162,11 +162,13 @@ func TestSleepLeavesNothingBehind(t *testing.T) {
 
 func TestStandbysAreInOtherDomains(t *testing.T) {
 	s := newScript(t, "a", "b", "c", "d")
+	var fleet []Worker
 	for _, w := range s.workers {
 		w.cfg.Domain = map[string]string{"a": "x", "b": "x", "c": "y", "d": "y"}[w.name]
+		fleet = append(fleet, Worker{Name: w.name, Domain: w.cfg.Domain, Up: true})
 	}
 	for _, w := range s.workers {
-		w.SetFleet([]Worker{{"a", "x", true, false}, {"b", "x", true, false}, {"c", "y", true, false}, {"d", "y", true, false}}, nil)
+		w.SetFleet(fleet, nil)
 	}
 	if got := s.open("a").tenure.Head().Route().Standbys; len(got) != 1 || got[0] == "b" {
 		t.Errorf("the standbys are %v, want one of c and d", got)

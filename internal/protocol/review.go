@@ -30,10 +30,13 @@ func (n *Node) review() {
 	for range min(round.left, round.pace) {
 		round.left--
 		r := n.replicas[round.left]
-		if r.tenure != nil {
-			r.tenure.review()
-			n.regroup(r.tenure)
-		} else if r == r.tenant.newest() && r.writer != n.cfg.Name {
+		switch t := r.tenure; {
+		case t != nil && n.fleet.marooned && (!t.serving() || len(t.standbys) == 0):
+			t.Stop() // C6: only storage could commit, and no standby may be there to take over and say so
+		case t != nil:
+			t.review()
+			n.regroup(t)
+		case r == r.tenant.newest() && r.writer != n.cfg.Name:
 			n.reviewStandby(r)
 		}
 		n.consider(r.tenant)

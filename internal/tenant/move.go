@@ -144,6 +144,9 @@ func (t *tenant) offer(ctx context.Context, to string, patience time.Duration, o
 	answer, err := t.host.cfg.Ask(ctx, to, &call.Request{
 		Tenant: t.name, Op: call.Take, Grant: call.Grant{Admin: true}, Patience: patience, Body: o.encode(),
 	})
+	if api.CodeOf(err) == api.Conflict { // from checkTarget
+		return answer, err
+	}
 	if err != nil {
 		// Not wrapped: what the target says of its own attempt isn't true of the move.
 		return answer, fmt.Errorf("%s didn't take the tenant: %s", to, call.AsRefusal(err).Message)
@@ -186,6 +189,8 @@ func (h *Host) checkTarget(node string) error {
 		return call.Refuse(api.Conflict, "%s is down", node)
 	case fleet[i].Draining:
 		return call.Refuse(api.Conflict, "%s is draining; undrain it first", node)
+	case fleet[i].Marooned:
+		return call.Refuse(api.Conflict, "%s can't reach storage", node)
 	}
 	return nil
 }

@@ -12,11 +12,12 @@ import (
 	"paddock/internal/admin"
 	"paddock/internal/cluster"
 	"paddock/internal/lease"
+	"paddock/internal/maroon"
 	"paddock/internal/replication"
 	"paddock/internal/token"
 )
 
-// followCluster keeps the worker's parts told of the membership and of removed nodes.
+// followCluster keeps the worker's parts told of the membership, of removed nodes, and of whether it is marooned.
 func (w *worker) followCluster() {
 	var mu sync.Mutex // so that the last to tell has read the latest
 	tell := func() {
@@ -25,7 +26,8 @@ func (w *worker) followCluster() {
 		var fleet []replication.Worker
 		var homes []string
 		for _, m := range w.node.View().Workers() {
-			fleet = append(fleet, replication.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining()})
+			marooned := m.Name == w.Node.Name && w.maroon.Marooned()
+			fleet = append(fleet, replication.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned})
 			if m.State == cluster.Up {
 				homes = append(homes, m.Name)
 			}
@@ -40,6 +42,26 @@ func (w *worker) followCluster() {
 	}
 	w.node.OnView(func(*cluster.View) { tell() })
 	w.records.OnChange(func(*cluster.Record) { tell() })
+	w.tasks.Go(func() { w.maroon.Run(w.ctx, tell) })
+}
+
+// witnesses returns the workers that can say whether storage answers. Those in this worker's failure
+// domain may share its trouble, so they count only if there are no others.
+func (w *worker) witnesses() []string {
+	var far, near []string
+	for _, m := range w.node.View().Workers() {
+		switch {
+		case m.Name == w.Node.Name || !m.Up():
+		case m.Domain == w.Node.Domain:
+			near = append(near, m.Name)
+		default:
+			far = append(far, m.Name)
+		}
+	}
+	if len(far) == 0 {
+		return near
+	}
+	return far
 }
 
 // followKeys returns an authority that follows the cluster record.
@@ -99,6 +121,9 @@ func (w *worker) ready() error {
 	if self, _ := w.node.View().Member(w.Node.Name); self.State != cluster.Up {
 		return fmt.Errorf("this worker is %s", self.State)
 	}
+	if w.maroon.Marooned() {
+		return maroon.ErrMarooned
+	}
 	return nil
 }
 
@@ -109,6 +134,7 @@ func (w *worker) load() cluster.Load {
 		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected,
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
+		Marooned: w.maroon.Marooned(),
 	}
 	load.P50Ms, load.P99Ms = w.server.Latency()
 	for _, hot := range tenants.Hottest {

@@ -20,6 +20,7 @@ import (
 	"paddock/internal/fdtable"
 	"paddock/internal/history"
 	"paddock/internal/httpapi"
+	"paddock/internal/maroon"
 	"paddock/internal/migrate"
 	"paddock/internal/pages"
 	"paddock/internal/provision"
@@ -49,6 +50,7 @@ type worker struct {
 	node    *cluster.Node
 	storage storage.Storage
 	stores  *store.Client // nil with S3
+	maroon  *maroon.Watch
 	records *cluster.Records
 
 	pages       *pages.Cache
@@ -105,7 +107,11 @@ func (w *worker) join(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	w.storage = metered.New(w.storage, w.StorageDelay, w.Node.Metrics)
+	w.maroon = maroon.New(maroon.Config{
+		Storage: metered.New(w.storage, w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
+		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+	})
+	w.storage = w.maroon.Storage()
 	if w.records, err = w.node.OpenRecord(ctx, w.storage); err != nil {
 		return err
 	}

@@ -1,0 +1,52 @@
+package faults
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/verify"
+	"paddock/internal/verify/history"
+	"paddock/internal/verify/workload"
+)
+
+// Large writes, forks and cold opens need storage at once, so they can't wait for this fault to heal.
+// The coordinators are out of reach too, as when they share the stores' machines.
+func TestAWorkerThatAloneLacksStorageGivesUpItsTenants(t *testing.T) {
+	t.Parallel()
+	const marooned = "worker-0"
+	cluster := restless(4)
+	cluster.IdleAfter = time.Hour
+	tr := startTrial(t, verify.Config{Tenants: 3, Cluster: cluster})
+	for tenant := range tr.Tenants {
+		tr.writeOn(tenant, marooned)
+	}
+	others := tr.n.Names("worker", marooned)
+	tr.Start(workload.Traffic{Rate: 50, Clients: 2, Only: []workload.Kind{workload.Write, workload.Read}, Via: others})
+
+	tr.unnoticed("marooned", []string{marooned}, func() {
+		defer tr.n.Network.Split([]string{marooned}, append(tr.n.Names("store"), tr.n.Names("coordinator")...))()
+		tr.Start(workload.Traffic{Rate: 1, Clients: 1, Only: []workload.Kind{workload.LargeWrite}, Via: others})
+		if ghost := tr.Client(0, others[0]).Fork(func() {}); ghost.Step != history.Ghost {
+			t.Errorf("the fork wasn't made and deleted: %+v", ghost)
+		}
+		tr.Start(workload.Traffic{Rate: 3, Clients: 2, Only: []workload.Kind{workload.Move, workload.Sleep}, Via: others})
+		tr.Pause(14 * time.Second)
+
+		for tenant := range tr.Tenants {
+			if s := tr.succeeds(tr.Client(tenant, marooned).Write()); s.Writer == marooned {
+				t.Errorf("it still writes: %+v", s)
+			}
+		}
+		if _, err := tr.n.Call(t.Context(), http.MethodGet, tr.n.Node(marooned).URL+"/readyz"); err == nil {
+			t.Error("it says that it is ready")
+		}
+		status, err := tr.n.Call(t.Context(), http.MethodGet, tr.n.Node(others[0]).URL+"/v1/status")
+		if tr.check(err); !strings.Contains(string(status), "though others can: "+marooned) {
+			t.Errorf("the status doesn't name it: %s", status)
+		}
+	})
+	tr.writeOn(0, marooned)
+	t.Log("\n", tr.keptEveryPromise())
+}
