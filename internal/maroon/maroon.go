@@ -143,7 +143,8 @@ func (w *Watch) inquire(ctx context.Context, name string, changed func()) {
 	defer stop()
 	go func() {
 		defer stop()
-		for !w.reads(unanswered, name) && ctxtime.Sleep(unanswered, round/2) {
+		for unanswered.Err() == nil && !w.reads(unanswered, name) {
+			ctxtime.Sleep(unanswered, round/2)
 		}
 	}()
 	rounds := time.NewTicker(round)
