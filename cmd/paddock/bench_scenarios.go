@@ -32,7 +32,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 	)
 	return []*cobra.Command{
 		b.scenario("stampede", "Fail a worker with 8,000 open tenants, which all send a request at once", &stampede, func(f *pflag.FlagSet) {
-			f.StringVar(&stampede.Fault, "fault", "kill", "kill, pause or partition the worker; or cold, for tenants that all wake")
+			f.StringVar(&stampede.Fault, "fault", "kill", "kill, pause or partition the worker; maroon, to cut it off from the stores; or cold, for tenants that all wake")
 			f.IntVar(&stampede.Tenants, "tenants", 8000, "how many quiet tenants the worker writes")
 			f.Int64Var(&stampede.LargeMB, "large-mb", 1000, "the size of the large hot tenant")
 			f.DurationVar(&stampede.StorageDelay, "storage-delay", 0, delayHelp)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/bench"
 	"paddock/internal/devcluster"
 	"paddock/internal/load"
@@ -15,11 +16,12 @@ import (
 )
 
 // longestWaitMS is the target for each way that a stampede can start.
-var longestWaitMS = map[string]float64{"kill": 2000, "pause": 3000, "partition": 3000, "cold": 10_000}
+var longestWaitMS = map[string]float64{"kill": 2000, "pause": 3000, "partition": 3000, "maroon": 3000, "cold": 10_000}
 
 // A Stampede is the failure of a worker with many open tenants, three of them hot and one of those
 // large. Every tenant sends a request within the next second. For the fault "cold" nothing fails,
-// and the quiet tenants start cold.
+// and the quiet tenants start cold. For "maroon" the worker loses only the stores, and the second
+// begins when it finds that out.
 type Stampede struct {
 	Fault        string
 	Tenants      int
@@ -33,11 +35,11 @@ type herd struct{ quiet, hot, others []*bench.Tenant }
 // Run implements Scenario.
 func (c Stampede) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 	if longestWaitMS[c.Fault] == 0 {
-		return Report{}, fmt.Errorf("--fault must be kill, pause, partition or cold, not %q", c.Fault)
+		return Report{}, fmt.Errorf("--fault must be kill, pause, partition, maroon or cold, not %q", c.Fault)
 	}
 	network := partition.New()
 	defer network.Close()
-	if c.Fault == "partition" {
+	if c.Fault == "partition" || c.Fault == "maroon" {
 		lab.Cluster.Advertise = network.Advertise
 	}
 	return perform(ctx, withStorageDelay(lab, c.StorageDelay), 4, func(s *stage) error {
@@ -90,6 +92,12 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	began, order := time.Now(), rand.Perm(len(h.quiet))
 	heal := c.strike(s, victim, network)
 	defer heal()
+	for marooned := 0.0; c.Fault == "maroon" && marooned == 0; time.Sleep(20 * time.Millisecond) {
+		if err := s.addMetrics(ctx, victim, map[string]*float64{"paddock_storage_marooned": &marooned}); err != nil {
+			return err
+		}
+		began = time.Now()
+	}
 	<-s.Each("quiet", len(order), time.Second/time.Duration(len(order)), func(i int) load.Outcome { return d.Post(ctx, h.quiet[order[i]]) })
 	served := s.Second() + 1
 	s.awaitRedundant(ctx)
@@ -118,12 +126,14 @@ func (c Stampede) strike(s *stage, victim *devcluster.Node, network *partition.N
 	case "pause":
 		victim.Pause()
 		return victim.Resume
-	case "partition":
-		var all []string
+	case "partition", "maroon":
+		var lost []string
 		for _, n := range s.Local.Nodes {
-			all = append(all, n.Name)
+			if c.Fault == "partition" || n.Role == api.RoleStore {
+				lost = append(lost, n.Name)
+			}
 		}
-		return network.Split([]string{victim.Name}, all)
+		return network.Split([]string{victim.Name}, lost)
 	}
 	return func() {}
 }

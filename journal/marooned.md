@@ -1,0 +1,43 @@
+# A worker that alone lacks storage
+
+## The problem
+
+Heartbeats asked two things of a worker: that it hears its peers, and that its disk works. One that was cut off from
+the stores, but not from other workers, passed both, and kept its tenants. Small commits need no storage, so most tests saw nothing.
+
+The check on ten machines did. A change over 1 MiB is uploaded while it holds the write turn, so it waited 9 s, and
+writes behind it failed through healthy workers: 38 of 335 in a cut of 32 s. Moves and forks waited for the cut to heal. An expired S3
+key on one machine would do the same, for ever.
+
+The hard part is that the worker can't tell this from storage being down for all, when it must keep its tenants: nobody could take them over.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Upload outside the write turn | Later commits depend on the large one, so they wait anyway. It does nothing for cold pages, moves or forks |
+| Relay storage calls through another worker | The tenants stay put, but every call gets a second path, with its own retries and upload pacing, that is almost never run |
+| Drain, as an operator would | The state travels through the coordinators, which often share the stores' machines. Moves checkpoint first, and run 32 at a time, each waiting a second for a stuck turn |
+| Say "unable" whenever storage is silent | With storage down for all, every worker accuses every other, and all start takeovers as it returns |
+| **Ask other workers, and say "unable" only if storage answers them** | Chosen. The rest is the failover after a failed disk, which is paced, simulated, and needs no coordinator |
+
+Only the last was built. The protocol gained one flag.
+
+## The details that matter
+
+- **The question is about a name**, that of a call that is slow. A worker may lack only one group of stores.
+- **Others must be far quicker**: 400 ms each time, against 1.5 s with no answer here. With equal limits, storage that is slow for all would
+  maroon workers at random, and their failovers would slow it further.
+- **Evidence is a counter with a floor below zero.** After an outage for all, workers reconnect at different times, and the later ones get 3.5 s.
+- **Calls under way fail at the verdict.** That frees the write turn, and a request to open a tenant goes on to its next home at once.
+- **A tenure that only storage could commit stops.** It may have no standby to fence it, and its requests would wait out their 9 s.
+
+## The result
+
+`TestAWorkerThatAloneLacksStorageGivesUpItsTenants` cuts a writer off for 17 s, with a large write each second. No request fails, and the
+longest write took 3.0 s: half a second until the call counts as slow, 1.5 s of evidence, and the second of silence after which a standby acts.
+
+## What is left
+
+The reads that are compared are small. A link that passes those, but is too slow for uploads, maroons nobody. If every worker lacks
+a different group of stores, all are marooned, and until that heals no tenant opens in any group.
