@@ -9,11 +9,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,6 +65,9 @@ func Join(c Config) (*Node, error) {
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}
+	if err := n.ownDir(); err != nil {
+		return nil, errors.Join(err, n.lock.Unlock())
+	}
 	n.view.publish(&View{})
 	n.peers, err = peer.Listen(peer.Config{
 		Identity: identity, Listen: c.Listen, Resolve: n.resolve, Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
@@ -93,22 +94,6 @@ func Join(c Config) (*Node, error) {
 	n.tasks.Go(n.keepView)
 	n.tasks.Go(n.saveViews)
 	return n, nil
-}
-
-func lockDir(dir string) (*flock.Flock, error) {
-	if err := os.MkdirAll(filepath.Join(dir, "cluster"), 0o700); err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(dir, "cluster", "lock"))
-	locked, err := lock.TryLock()
-	if err == nil && !locked {
-		err = fmt.Errorf("another process is using %s: stop it, or give this node a directory of its own", dir)
-	}
-	return lock, err
-}
-
-func (n *Node) cache(name string) cache {
-	return cache{filepath.Join(n.config.Dir, "cluster", name), n.config.Logger}
 }
 
 // Close tells the others that this node is down, and closes its transport.
