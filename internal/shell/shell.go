@@ -30,6 +30,7 @@ const help = `End each SQL statement with a semicolon.
 .schema [TABLE]  show the CREATE statements
 .mode MODE       print results as table, list, csv or json
 .quit            leave; so does Ctrl-D
+Ctrl-C drops the statement that you are typing.
 `
 
 var errQuit = errors.New("quit")
@@ -38,7 +39,7 @@ var errQuit = errors.New("quit")
 type Shell struct {
 	session *client.Session
 	out     *bufio.Writer
-	format  format
+	mode    string
 }
 
 // New returns a shell that prints in the named mode: table, list, csv or json.
@@ -51,7 +52,7 @@ func (s *Shell) setMode(mode string) error {
 	if formats[mode] == nil {
 		return fmt.Errorf("there is no mode %q: choose table, list, csv or json", mode)
 	}
-	s.format = formats[mode]
+	s.mode = mode
 	return nil
 }
 
@@ -159,7 +160,7 @@ func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, 
 	results, err := s.session.Run(ctx, batch...)
 	for i, result := range results {
 		if len(result.Columns) > 0 {
-			if err := s.format(s.out, result); err != nil {
+			if err := formats[s.mode](s.out, result); err != nil {
 				return i, err
 			}
 		}
@@ -181,12 +182,18 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 	case ".tables":
 		return s.list(ctx, "SELECT name FROM sqlite_schema WHERE type IN ('table', 'view') AND"+theirs+"ORDER BY name")
 	case ".schema":
-		return s.list(ctx, "SELECT sql || ';' FROM sqlite_schema WHERE sql NOT NULL AND ? COLLATE NOCASE IN ('', tbl_name) AND"+theirs, argument)
+		return s.list(ctx, "SELECT sql || ';' AS sql FROM sqlite_schema WHERE sql NOT NULL AND ? COLLATE NOCASE IN ('', tbl_name) AND"+theirs, argument)
 	}
 	return fmt.Errorf("there is no command %s: try .help", words[0])
 }
 
 func (s *Shell) list(ctx context.Context, sql string, args ...any) error {
 	result, err := s.session.Query(ctx, sql, args...)
-	return errors.Join(err, printList(s.out, result))
+	switch {
+	case err != nil:
+		return err
+	case s.mode == "json":
+		return printJSON(s.out, result)
+	}
+	return printList(s.out, result)
 }
