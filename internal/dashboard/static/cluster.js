@@ -32,9 +32,12 @@ function record(nodes) {
 /** @type {(label: string, field: keyof Sample) => import("./plot.js").Series} */
 const series = (label, field) => ({ label, points: samples.map((sample) => ({ time: sample.time, value: sample[field] })) });
 
+/** The status puts commands between backticks. @type {(text: string) => import("./dom.js").Child[]} */
+const withCommands = (text) => text.split("`").map((part, i) => (i % 2 ? h("code", {}, part) : part));
+
 /** @param {Status} status */
 function banner({ redundant, summary, problems }) {
-  const items = problems.map((problem) => h("li", {}, h("b", {}, problem.what), " ", problem.do));
+  const items = problems.map((problem) => h("li", {}, h("b", {}, problem.what), " ", ...withCommands(problem.do)));
   return h("section", { className: `banner ${redundant ? "good" : "bad"}` }, h("h1", {}, summary), h("ul", {}, ...items));
 }
 

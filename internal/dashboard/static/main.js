@@ -31,7 +31,7 @@ function signInForm() {
 
 function pageForAddress() {
   const [, kind, argument = ""] = location.hash.split("/");
-  if (kind === "tenant" && argument) return tenantPage(decodeURIComponent(argument));
+  if (kind === "tenant" && argument) return tenantPage(argument);
   return kind === "tenants" ? tenantsPage(argument) : clusterPage();
 }
 
@@ -66,7 +66,7 @@ find("#sign-out").onclick = () => {
 find("#find").onsubmit = (event) => {
   event.preventDefault();
   const input = /** @type {HTMLInputElement} */ (find("#find input"));
-  location.hash = `#/tenant/${encodeURIComponent(input.value.trim())}`;
+  location.hash = `#/tenant/${encodeURIComponent(input.value.trim().toLowerCase())}`;
   input.value = "";
 };
 addEventListener("hashchange", navigate);

@@ -56,6 +56,8 @@ test("it shows the nodes, and a tenant's lease and handovers", async (t) => {
   await page.getByLabel("Go to a tenant").fill("nobody");
   await page.keyboard.press("Enter");
   await page.getByRole("alert").getByText("no tenant").waitFor();
+  await page.goto(`${url}/dashboard/#/tenant/%`);
+  await page.getByRole("alert").getByText("name").waitFor();
   await page.getByRole("button", { name: "Sign out" }).click();
   await page.reload();
   await page.getByLabel("Admin token").waitFor();
@@ -80,6 +82,22 @@ test("among 1,000 nodes the one in trouble comes first, and names stay text", as
   await page.getByLabel("Filter nodes").fill("worker-412");
   await page.waitForResponse("**/v1/nodes");
   assert.match(await firstRow.innerText(), /^worker-412\s/);
+});
+
+test("on a phone nothing overlaps, and the status stays text", async (t) => {
+  const page = await open(t);
+  await page.setViewportSize({ width: 360, height: 700 });
+  const problems = [{ what: "<img src=x> is down.", do: "Run `<i>this</i>` now." }];
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { redundant: false, summary: "<u>No</u>", problems } }));
+  await signIn(page, token);
+  assert.equal(await page.locator(".banner code").innerText(), "<i>this</i>");
+  assert.equal(await page.locator(".banner :is(img, i, u)").count(), 0);
+  const { gap, width } = await page.evaluate(() => {
+    const edges = (/** @type {string} */ selector) => document.querySelector(`.plots > :last-child ${selector}`)?.getBoundingClientRect();
+    return { gap: Number(edges("figcaption")?.top) - Number(edges("h2")?.bottom), width: document.documentElement.scrollWidth };
+  });
+  assert.ok(gap >= 0, "the legend covers the title");
+  assert.equal(width, 360);
 });
 
 test("it says when its worker stops answering", async (t) => {
