@@ -11,11 +11,13 @@ import (
 )
 
 // Every host uses the same ports. A coordinator also takes the two after its own, and workers count up.
+// A store or a coordinator serves its metrics at its own port plus metricsOffset.
 const (
 	coordinatorPort  = 7200
 	storePort        = 7300
 	workerClientPort = 7400
 	workerPeerPort   = 7500
+	metricsOffset    = 90
 )
 
 const groupSize = 3
@@ -126,6 +128,9 @@ func list(placed []placement) string {
 
 func (p placement) spec(args ...string) NodeSpec {
 	own := []string{"--peer-listen", p.host.listen(p.port), "--peer-advertise", p.host.port(p.port)}
+	if p.role != cluster.Worker {
+		own = append(own, "--metrics-listen", p.host.listen(p.port+metricsOffset))
+	}
 	return NodeSpec{Name: p.name, Role: p.role, Args: append(own, args...)}
 }
 

@@ -45,8 +45,9 @@ func TestStoresFormGroupsInOrder(t *testing.T) {
 	}
 	args := configs[5].Nodes[0].Args
 	for flag, want := range map[string]string{
-		"--group":  "store-3=d:7300,store-4=e:7300,store-5=f:7300",
-		"--stores": "store-0=a:7300,store-1=b:7300,store-2=c:7300",
+		"--group":          "store-3=d:7300,store-4=e:7300,store-5=f:7300",
+		"--metrics-listen": ":7390", // or the alerts on stores could never fire
+		"--stores":         "store-0=a:7300,store-1=b:7300,store-2=c:7300",
 	} {
 		if got := args[slices.Index(args, flag)+1]; got != want {
 			t.Errorf("%s is %s", flag, got)
