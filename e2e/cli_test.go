@@ -41,6 +41,10 @@ func useShell(t devtest.Terminal, _ *devcluster.Cluster) {
 	t.With("CREATE TABLE earlier(a);\nSELECT 'caf\xe9';").Fails("line 2 is not UTF-8", "shell acme")
 	t.With(".tables\n.quit\nDELETE FROM notes;").Prints("^earlier\nnotes\npeople\n$", "shell acme")
 	t.Prints(`^\{"columns":\["n"\],"rows":\[\[2\]\]\}`, "shell acme --json", "SELECT count(*) AS n FROM notes")
+	t.Prints(`^\{"columns":\["name"\],"rows":\[\["earlier"\],`, "--json shell acme .tables")
+	t.Fails("acme < dump.sql", "shell acme dump.sql")
+	t.Fails("put -- before it", "shell acme", "-- a comment\nSELECT 1")
+	t.Prints("^1\n$", "shell acme --", "-- a comment\nSELECT 1")
 	t.Prints(`"\\x1b\[2J" +NULL`, "shell acme --mode table", "SELECT char(27) || '[2J', NULL")
 }
 
@@ -76,7 +80,14 @@ func operate(t devtest.Terminal, _ *devcluster.Cluster) {
 	t.Prints("acme is cold", "tenant sleep acme")
 	t.Prints("database +50 GB", "tenant limits acme --database 50GB")
 	t.Prints("48h", "retention 48h")
-	t.Fails("unknown command", "tenant frobnicate")
+	t.Fails("unknown command.* list, ", "tenant ls")
+	t.Fails("unknown command.* bash, ", "completion bsh")
+	t.Prints(`"name": "acme"`, "--json tenant list")
+	t.Prints(`"token": "paddock-admin-`, "admin-token --json --secret-file .paddock/secret")
+	t.Fails("TENANT is empty", "tenant delete", "")
+	t.Fails("--url is empty", "tenant delete acme --url", "")
+	t.Fails("--template is empty", "tenant create blank --template", "")
+	t.Fails("UNAUTHORIZED", "status --wait 1h --token wrong")
 	t.Fails("unknown command", "migrate 0007.sql")
 	t.Fails("tenant move TENANT NODE", "tenant move acme")
 
@@ -119,4 +130,14 @@ func TestAnEmptySecretIsRefused(t *testing.T) {
 	const says, empty = "secret has 0 bytes", " --secret-file " + os.DevNull
 	term.Fails(says, "admin-token"+empty)
 	term.Fails(says, "worker --name w --dir w --coordinators c=127.0.0.1:1 --peer-ca ca --peer-cert cert --peer-key key"+empty)
+}
+
+// Otherwise the mistake would show only once the hosts restart, or in the URL that clients are sent to.
+func TestMistakesInWorkersFlagsAreRefusedAtOnce(t *testing.T) {
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}.With("a\nb\nc\n")
+	term.Fails("unknown flag: --idle-afterr", "fleet plan /dev/stdin -- --idle-afterr 10m")
+	term.Fails(`"false" is not a flag`, "fleet plan /dev/stdin -- --balance false")
+	term.Fails("s3://BUCKET", "fleet plan /dev/stdin --storage books")
+	term.Prints("Planned 3 hosts", "fleet plan /dev/stdin -- --idle-after 10m")
+	term.Fails("own URL", "worker --name w --dir w --secret-file fleet/secret --coordinators c=127.0.0.1:1 --url 127.0.0.1:7400")
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"strings"
 	"syscall"
@@ -111,17 +112,14 @@ func (c *connection) print(cmd *cobra.Command, value any, human func(io.Writer))
 	return table.Flush()
 }
 
-// printDone reports on a call that has no answer of its own.
-func (c *connection) printDone(cmd *cobra.Command, format string, args ...any) error {
-	return c.print(cmd, map[string]bool{"ok": true}, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+// printLine writes value as JSON, or else a line of text.
+func (c *connection) printLine(cmd *cobra.Command, value any, format string, args ...any) error {
+	return c.print(cmd, value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
 }
 
-// group completes a command that only holds others, so that a mistyped one is an error.
-func group(cmd *cobra.Command, commands ...*cobra.Command) *cobra.Command {
-	cmd.AddCommand(commands...)
-	cmd.Args = cobra.NoArgs
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
-	return cmd
+// printDone reports on a call that has no answer of its own.
+func (c *connection) printDone(cmd *cobra.Command, format string, args ...any) error {
+	return c.printLine(cmd, map[string]bool{"ok": true}, format, args...)
 }
 
 // An action is a command that talks to the cluster.
@@ -135,10 +133,17 @@ func (c *connection) command(cmd *cobra.Command, run action) *cobra.Command {
 		if len(args) > len(names) || len(args) < len(names)-strings.Count(cmd.Use, "[") {
 			return fmt.Errorf("wrong number of arguments: use `%s`", cmd.UseLine())
 		}
+		for i, arg := range args {
+			if arg == "" && names[i] != "[SQL]" {
+				return fmt.Errorf("%s is empty: use `%s`", strings.Trim(names[i], "[]"), cmd.UseLine())
+			}
+		}
 		return nil
 	}
 	// Not its own flags: a worker's PADDOCK_MEMORY would set a tenant's limit, and its PADDOCK_NAME name a migration.
-	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return readEnvironment(c.flags) }
+	cmd.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		return cmp.Or(refuseEmpty(cmd.Flags()), readEnvironment(c.flags))
+	}
 	cmd.ValidArgsFunction = c.complete(names)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cluster, err := c.client()
@@ -149,6 +154,17 @@ func (c *connection) command(cmd *cobra.Command, run action) *cobra.Command {
 		return withFix(run(cmd, cluster, args))
 	}
 	return cmd
+}
+
+// refuseEmpty catches a script's unset variable. With `--url "$URL"` a command would otherwise act on
+// the cluster in this folder, and with `--template "$T"` make an empty tenant.
+func refuseEmpty(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) {
+		if value := f.Value.String(); (value == "" || value == "[]") && f.Name != "after" {
+			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
+		}
+	})
+	return err
 }
 
 var fixes = map[api.Code]string{
@@ -162,8 +178,13 @@ var fixes = map[api.Code]string{
 // withFix adds to an error what the user can do about it.
 func withFix(err error) error {
 	fix := fixes[client.Code(err)]
-	if errors.Is(err, syscall.ECONNREFUSED) {
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
 		fix = "No worker listens there. Check --url, or start the cluster with `paddock dev`."
+	case errors.Is(err, http.ErrSchemeMismatch):
+		fix = "That worker has no --tls-cert: write its URL with http://."
+	case errors.As(err, new(x509.UnknownAuthorityError)):
+		fix = "Give the certificate's authority with --ca FILE."
 	}
 	if fix == "" || strings.Contains(err.Error(), "`paddock ") {
 		return err

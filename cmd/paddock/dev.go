@@ -64,6 +64,7 @@ func printWelcome(w io.Writer, c *devcluster.Cluster) {
 	fmt.Fprintf(w, `Paddock is running. Ctrl-C stops it.
 
   URL          %[1]s
+  Dashboard    %[1]s/dashboard/
   Admin token  %[2]s
   Nodes        %[3]s
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,12 @@ Planning again into the same directory keeps the cluster's secret.`,
 			return fmt.Errorf("usage: %s", cmd.UseLine())
 		}
 		options.WorkerArgs = args[1:]
+		if err := checkWorkerFlags(options.WorkerArgs); err != nil {
+			return err
+		}
+		if options.Storage != "" && !strings.HasPrefix(options.Storage, "s3://") {
+			return fmt.Errorf("--storage %q should be s3://BUCKET/PREFIX", options.Storage)
+		}
 		configs, err := planFleet(args[0], *workers, options)
 		if err != nil {
 			return err
@@ -47,8 +54,11 @@ Planning again into the same directory keeps the cluster's secret.`,
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), `Planned %d hosts.
 
-Copy %[2]s/hosts/HOST to /etc/paddock on each, and run there: paddock fleet run
-Then run here: paddock status --cluster %[2]s
+Copy %[2]s/hosts/HOST to each, and run there:
+  sudo install -m 640 -g paddock -t /etc/paddock HOST/*
+  sudo systemctl enable --now paddock     # or, without the package: paddock fleet run --config HOST --dir DATA
+Then run here:
+  paddock status --cluster %[2]s --wait 1m
 `, len(configs), *out)
 		return err
 	}

@@ -104,7 +104,7 @@ Bring the node back if you can. Otherwise add --accept-loss.`,
 		return conn.printDone(cmd, "Removed %s.", args[0])
 	})
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even if acknowledged commits may be lost")
-	cmd.Flags().BoolP("yes", "y", false, "don't ask at a terminal")
+	addYesFlag(cmd)
 	return cmd
 }
 

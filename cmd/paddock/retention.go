@@ -2,9 +2,9 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"paddock/client"
@@ -17,6 +17,7 @@ func init() {
 		Example: `  paddock retention
   paddock retention 720h   # 30 days`,
 	}
+	addYesFlag(cmd)
 	conn := addConnectFlags(cmd)
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		settings, err := c.Settings(cmd.Context())
@@ -28,13 +29,17 @@ func init() {
 			if err != nil || retention < time.Second {
 				return fmt.Errorf("%q is not a retention: write it in hours or minutes, like 168h for 7 days", args[0])
 			}
+			if retention < time.Duration(settings.RetentionS)*time.Second {
+				warning := fmt.Sprintf("This deletes every tenant's history from before %s, for good.", humanize.Time(time.Now().Add(-retention)))
+				if err := confirm(cmd, warning, args[0]); err != nil {
+					return err
+				}
+			}
 			settings.RetentionS = int64(retention.Seconds())
 			if err := c.SetSettings(cmd.Context(), settings); err != nil {
 				return err
 			}
 		}
-		return conn.print(cmd, settings, func(w io.Writer) {
-			fmt.Fprintf(w, "History is kept for %s.\n", time.Duration(settings.RetentionS)*time.Second)
-		})
+		return conn.printLine(cmd, settings, "History is kept for %s.", time.Duration(settings.RetentionS)*time.Second)
 	}))
 }

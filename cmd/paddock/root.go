@@ -36,9 +36,32 @@ A node's flags, and those that choose a cluster, can also come from the environm
 	if build, ok := debug.ReadBuildInfo(); ok {
 		cmd.Version = cmp.Or(version, build.Main.Version)
 	}
+	// Known here only so that in `paddock --json tenant list`, "tenant" isn't taken for its value.
+	cmd.Flags().Bool("json", false, "")
+	cmd.Flag("json").Hidden = true
 	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if strings.HasPrefix(err.Error(), "unknown flag: -- ") {
+			return errors.New("an argument that starts with an SQL comment looks like a flag: put -- before it")
+		}
 		return fmt.Errorf("%w (see `%s --help`)", err, cmd.CommandPath())
 	})
+	return cmd
+}
+
+// group completes a command that only holds others, so that a mistyped one is an error.
+func group(cmd *cobra.Command, commands ...*cobra.Command) *cobra.Command {
+	cmd.AddCommand(commands...)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			return nil
+		}
+		var names []string
+		for _, sub := range cmd.Commands() {
+			names = append(names, sub.Name())
+		}
+		return fmt.Errorf("unknown command %q: `%s` has %s", args[0], cmd.CommandPath(), strings.Join(names, ", "))
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 	return cmd
 }
 

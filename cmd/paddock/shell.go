@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -53,6 +54,8 @@ func runShell(cmd *cobra.Command, db *client.DB, mode string, args []string) err
 		return err
 	}
 	switch {
+	case len(args) == 2 && strings.HasSuffix(args[1], ".sql") && !strings.ContainsAny(args[1], " \n"):
+		return fmt.Errorf("to run a file, use `paddock shell %s < %s`", args[0], args[1])
 	case len(args) == 2:
 		return sh.Run(ctx, strings.NewReader(args[1]))
 	case isTerminal(os.Stdin):

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"paddock/api"
 	"paddock/client"
+	"paddock/internal/ctxtime"
 )
 
 func init() {
@@ -24,11 +27,7 @@ func init() {
 	conn := addConnectFlags(cmd)
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		stop := showWaiting(cmd, "Waiting")
-		status, err := c.Status(cmd.Context())
-		for deadline := time.Now().Add(wait); err == nil && !status.Redundant && time.Now().Before(deadline); {
-			time.Sleep(250 * time.Millisecond)
-			status, err = c.Status(cmd.Context())
-		}
+		status, err := awaitRedundant(cmd.Context(), c, time.Now().Add(wait))
 		if stop(); err != nil {
 			return err
 		}
@@ -43,4 +42,18 @@ func init() {
 		}
 		return err
 	}))
+}
+
+// awaitRedundant also outlasts a time in which no worker answers, as while a cluster starts.
+func awaitRedundant(ctx context.Context, c *client.Client, deadline time.Time) (api.Status, error) {
+	for {
+		status, err := c.Status(ctx)
+		refused := client.Code(err) != "" && client.Code(err) != api.Unavailable
+		if status.Redundant || refused || time.Now().After(deadline) {
+			return status, err
+		}
+		if !ctxtime.Sleep(ctx, 250*time.Millisecond) {
+			return status, context.Cause(ctx)
+		}
+	}
 }

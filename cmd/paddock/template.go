@@ -27,9 +27,7 @@ func (conn *connection) templateCreate() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return conn.print(cmd, t, func(w io.Writer) {
-			fmt.Fprintf(w, "Stored %[1]s, of %[2]s. Use it with `paddock tenant create NAME --template %[1]s`.\n", t.Name, bytesText(t.SizeBytes))
-		})
+		return conn.printLine(cmd, t, "Stored %[1]s, of %[2]s. Use it with `paddock tenant create NAME --template %[1]s`.", t.Name, bytesText(t.SizeBytes))
 	})
 }
 

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -30,11 +28,6 @@ func init() {
 	))
 }
 
-// printTenant reports on a call that answers with a tenant.
-func (conn *connection) printTenant(cmd *cobra.Command, t api.Tenant, format string, args ...any) error {
-	return conn.print(cmd, t, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
-}
-
 func (conn *connection) tenantCreate() *cobra.Command {
 	var template string
 	cmd := conn.command(&cobra.Command{
@@ -48,7 +41,7 @@ func (conn *connection) tenantCreate() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return conn.printTenant(cmd, t, "Created %[1]s. Try `paddock shell %[1]s`, or `paddock tenant token %[1]s` for an application.", t.Name)
+		return conn.printLine(cmd, t, "Created %[1]s. Try `paddock shell %[1]s`, or `paddock tenant token %[1]s` for an application.", t.Name)
 	})
 	cmd.Flags().StringVar(&template, "template", "", "start as a copy of this template")
 	return cmd
@@ -98,30 +91,9 @@ func (conn *connection) tenantShow() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return conn.printTenant(cmd, t, "Name\t%s\nState\t%s\nWriter\t%s\nStandbys\t%s\nLease\t%d\nTxid\t%d\nSize\t%s",
+		return conn.printLine(cmd, t, "Name\t%s\nState\t%s\nWriter\t%s\nStandbys\t%s\nLease\t%d\nTxid\t%d\nSize\t%s",
 			t.Name, t.State, cmp.Or(t.Writer, "-"), cmp.Or(strings.Join(t.Standbys, ", "), "-"), t.Lease, t.TXID, bytesText(t.SizeBytes))
 	})
-}
-
-// confirm asks a person at a terminal to type name, before something that can't be undone.
-func confirm(cmd *cobra.Command, warning, name string) error {
-	if yes, _ := cmd.Flags().GetBool("yes"); yes || !isTerminal(cmd.InOrStdin()) {
-		return nil
-	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "%s Type %s to go on: ", warning, name)
-	typed := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
-		typed <- strings.TrimSpace(line)
-	}()
-	select {
-	case answer := <-typed:
-		if answer == name {
-			return nil
-		}
-	case <-cmd.Context().Done():
-	}
-	return errors.New("not confirmed, so nothing was changed")
 }
 
 func (conn *connection) tenantDelete() *cobra.Command {
@@ -138,7 +110,7 @@ func (conn *connection) tenantDelete() *cobra.Command {
 		}
 		return conn.printDone(cmd, "Deleted %s.", args[0])
 	})
-	cmd.Flags().BoolP("yes", "y", false, "don't ask at a terminal")
+	addYesFlag(cmd)
 	return cmd
 }
 
@@ -153,7 +125,7 @@ func (conn *connection) tenantMove() *cobra.Command {
 		if stop(); err != nil {
 			return err
 		}
-		return conn.printTenant(cmd, t, "%s now writes %s, under lease %d.", t.Writer, t.Name, t.Lease)
+		return conn.printLine(cmd, t, "%s now writes %s, under lease %d.", t.Writer, t.Name, t.Lease)
 	})
 }
 
@@ -168,6 +140,6 @@ func (conn *connection) tenantSleep() *cobra.Command {
 		if stop(); err != nil {
 			return err
 		}
-		return conn.printTenant(cmd, t, "%s is cold, at txid %d.", t.Name, t.TXID)
+		return conn.printLine(cmd, t, "%s is cold, at txid %d.", t.Name, t.TXID)
 	})
 }

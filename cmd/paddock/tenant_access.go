@@ -15,7 +15,7 @@ import (
 )
 
 func (conn *connection) printToken(cmd *cobra.Command, token string) error {
-	return conn.print(cmd, api.Token{Token: token}, func(w io.Writer) { fmt.Fprintln(w, token) })
+	return conn.printLine(cmd, api.Token{Token: token}, "%s", token)
 }
 
 func (conn *connection) tenantToken() *cobra.Command {
@@ -37,7 +37,7 @@ func (conn *connection) tenantToken() *cobra.Command {
 		return conn.printToken(cmd, token)
 	})
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "the token can't write")
-	cmd.Flags().DurationVar(&lifetime, "expires-in", 0, "the token stops working after this long (default never)")
+	cmd.Flags().DurationVar(&lifetime, "expires-in", 0, "the token stops working after this long, such as 720h for 30 days (default never)")
 	return cmd
 }
 

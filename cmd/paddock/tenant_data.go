@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,7 +69,7 @@ func (conn *connection) tenantImport() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return conn.printTenant(cmd, t, "Created %s, of %s.", t.Name, bytesText(t.SizeBytes))
+		return conn.printLine(cmd, t, "Created %s, of %s.", t.Name, bytesText(t.SizeBytes))
 	})
 }
 
@@ -83,7 +86,9 @@ func (conn *connection) tenantExport() *cobra.Command {
 		if err := checkExportTarget(path, force); err != nil {
 			return err
 		}
-		export, err := c.ExportTenant(cmd.Context(), args[0])
+		ctx, release := untilHangUp(cmd.Context())
+		defer release()
+		export, err := c.ExportTenant(ctx, args[0])
 		if err != nil {
 			return err
 		}
@@ -102,6 +107,14 @@ func (conn *connection) tenantExport() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
 	return cmd
+}
+
+// untilHangUp lets a command clean up when its terminal closes. Under nohup it goes on.
+func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 func checkExportTarget(path string, force bool) error {
@@ -162,7 +175,7 @@ func (conn *connection) tenantFork() *cobra.Command {
 		if stop(); err != nil {
 			return err
 		}
-		return conn.printTenant(cmd, t, "Created %s from %s.", t.Name, args[0])
+		return conn.printLine(cmd, t, "Created %s from %s.", t.Name, args[0])
 	})
 }
 
@@ -186,6 +199,6 @@ func (conn *connection) tenantRestore() *cobra.Command {
 		if stop(); err != nil {
 			return err
 		}
-		return conn.printTenant(cmd, t, "Restored %s. It is now at txid %d.", t.Name, t.TXID)
+		return conn.printLine(cmd, t, "Restored %s. It is now at txid %d.", t.Name, t.TXID)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"regexp"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -46,10 +47,27 @@ On SIGTERM it hands its tenants over before it stops.`,
 		if config.Node, err = node.config(); err != nil {
 			return err
 		}
+		if *url != "" && !workerURL.MatchString(*url) {
+			return fmt.Errorf("--url (or PADDOCK_URL) is %q: give this worker's own URL, like http://10.0.0.1:7400", *url)
+		}
 		config.Node.URL = cmp.Or(*url, defaultURL(config))
 		return worker.Run(cmd.Context(), config)
 	}
 	return cmd
+}
+
+var workerURL = regexp.MustCompile(`^https?://[^,\s]+$`)
+
+// checkWorkerFlags finds a mistake in flags that workers will be given only later, on other hosts.
+func checkWorkerFlags(args []string) error {
+	cmd := newWorkerCommand()
+	if err := cmd.ParseFlags(args); err != nil {
+		return fmt.Errorf("after --: %w (see `paddock worker --help`)", err)
+	}
+	if extra := cmd.Flags().Args(); len(extra) > 0 {
+		return fmt.Errorf("after --: %q is not a flag (see `paddock worker --help`)", extra[0])
+	}
+	return nil
 }
 
 func defaultURL(c worker.Config) string {
@@ -68,16 +86,18 @@ func newAdminTokenCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	var node nodeFlags
+	var output connection
+	cmd.Flags().BoolVar(&output.json, "json", false, "print JSON")
 	cmd.Flags().StringVar(&node.secretFile, "secret-file", "", "the file that holds the cluster's secret")
 	cmd.Flags().StringVar(&node.secret, "secret", "", "the secret itself; pass it as PADDOCK_SECRET")
 	cmd.MarkFlagsOneRequired("secret-file", "secret")
 	generation := cmd.Flags().Int("generation", 0, "how often the token was rotated; a worker names the number when it refuses an older token")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		secret, err := node.readSecret()
-		if err == nil {
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), token.AdminAt(secret, *generation))
+		if err != nil {
+			return err
 		}
-		return err
+		return output.printToken(cmd, token.AdminAt(secret, *generation))
 	}
 	return cmd
 }
