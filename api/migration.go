@@ -16,6 +16,7 @@ type Migration struct {
 type Rollout struct {
 	OpenWaiting int      `json:"open_waiting"`             // open tenants whose turn hasn't come yet
 	Silent      []string `json:"silent_workers,omitempty"` // workers that haven't confirmed the change
+	HeldBy      string   `json:"held_by,omitempty"`        // of adding: a paused migration, this or an earlier one, that keeps it from the tenants
 }
 
 // Sweep is the body of POST /v1/migrations/sweep.

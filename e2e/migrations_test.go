@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,6 +71,8 @@ func TestMigrations(t *testing.T) {
 	s.migrate(false, "exists with other SQL", "add", file("3-later", "SELECT 1"))
 
 	s.migrate(true, "4-typo (paused) 0 0 5", "add", "--paused", file("4-typo", "ALTER TABEL t ADD x"))
+	s.migrate(true, "4-typo (paused)", "add", unique)
+	s.migrate(false, "4-typo is paused", "add", unique, file("4-typo", "ALTER TABEL t ADD x"))
 	s.migrate(false, "syntax error", "resume", "4-typo")
 	s.migrate(true, "4-typo 4 0 1", "amend", "4-typo", file("4-typo", "ALTER TABLE t ADD x"))
 
@@ -83,4 +88,19 @@ func TestMigrations(t *testing.T) {
 		}
 	}
 	s.sql(tokens["swept"], "SELECT n, x FROM t").gives("22 <nil>")
+}
+
+// A worker may miss one poll, and answer the next with tenants that are still to go.
+func TestMigrateAddEndsOnlyOnAFinishedRollout(t *testing.T) {
+	answers := []string{`{"silent_workers":["slow"]}`, `{"open_waiting":7}`, `{"open_waiting":0}`}
+	var asked atomic.Int64
+	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := "{}"
+		if r.Method == http.MethodGet {
+			answer = answers[min(int(asked.Add(1)), len(answers))-1]
+		}
+		_, _ = io.WriteString(w, answer)
+	}))
+	defer worker.Close()
+	devtest.Terminal{T: t}.With("SELECT 1").Prints(`"open_waiting": ?0`, "migrate add - --name one --json --token x --url", worker.URL)
 }

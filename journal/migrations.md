@@ -65,3 +65,17 @@ The price is that a worker which starts while the first group of stores is down 
   It counts as a failed migration, and the tenant serves.
 - The first version checked every new tenure against its database. After a failover, that would have opened 8,000 tenants
   that nobody had asked for. A tenant with no request now goes by its head.
+
+## What a sceptical reading found
+
+Each has a test that failed first, except the last.
+
+| What happened | Cause | Now |
+|---|---|---|
+| A dry run on a worker that couldn't hear took 12 s, as long as the cut | It "takes as long as its data needs", so its waits for the write turn and for storage had no end | They share the request's patience, as SQL's do |
+| A migration ran twice, after a later one deleted its row. With a trigger that deleted the row, the tenant migrated for ever | Nobody looked at the table after a step | A step fails unless it leaves itself and all before it listed |
+| A tenant took a migration after it was paused or amended | It had read the plan before it waited for an open transaction | It reads the plan in its turn |
+| `add` succeeded with tenants still to go, and no worker named | A worker missed the poll that ended the waiting, and answered the one that was printed | The printed status is the one that ends the waiting |
+| `add` succeeded for a migration behind a paused one | Nothing was waiting | It fails, and the answer has `held_by` |
+| A tenant that slept just after a restore counted as migrated, and no sweep woke it | Its head kept the level | A restore clears the level |
+| A fork's head could be a level ahead, and a sweep could end with tenants left out | The level was read after the snapshot. A sweeper that lost its role and got it back went on | The level is read first. Such a pass starts again |

@@ -75,12 +75,18 @@ One that exists with the same SQL is left alone, so a deploy script can add a wh
 				return errors.New("a migration from standard input needs --name")
 			}
 		}
+		var heldBy string
 		for _, migration := range migrations {
-			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, nil); err != nil {
+			var rollout api.Rollout
+			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, &rollout); err != nil {
 				return err
 			}
+			heldBy = cmp.Or(heldBy, rollout.HeldBy)
 		}
-		return m.follow(cmd, c)
+		if err := m.follow(cmd, c); err != nil || heldBy == "" || paused {
+			return err
+		}
+		return fmt.Errorf("%s is paused, so no tenant takes it or any later migration until `paddock migrate resume %[1]s`", heldBy)
 	})
 	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.Flags().StringVar(&name, "name", "", "the migration's `name`, instead of its file's")
@@ -178,8 +184,11 @@ they are due. Their writes wait while it runs, as they would for the migration i
 func (m migrator) status() *cobra.Command {
 	return m.command(&cobra.Command{Use: "status", Short: "Show how far each migration has come, and where it failed", Example: "  paddock migrate status --json"},
 		func(cmd *cobra.Command, c *client.Client, _ []string) error {
-			_, err := m.report(cmd, c)
-			return err
+			s, err := migrationStatus(cmd.Context(), c)
+			if err != nil {
+				return err
+			}
+			return m.report(cmd, s)
 		})
 }
 
@@ -195,28 +204,27 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 	for {
 		var s api.MigrationStatus
 		// No name comes after "~", so this lists no tenants.
-		if err := c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s); err != nil {
+		err := c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s)
+		if err == nil && s.OpenWaiting == 0 {
+			s, err = migrationStatus(cmd.Context(), c) // a worker that was silent may now have some waiting
+		}
+		if err != nil {
 			return err
 		}
-		if s.OpenWaiting == 0 {
-			break
+		if s.OpenWaiting > 0 {
+			cmd.PrintErrf("%d open tenants to go (Ctrl-C stops only this waiting)\n", s.OpenWaiting)
+			time.Sleep(time.Second)
+			continue
 		}
-		cmd.PrintErrf("%d open tenants to go (Ctrl-C stops only this waiting)\n", s.OpenWaiting)
-		time.Sleep(time.Second)
+		if err = m.report(cmd, s); err == nil && len(s.Failures) > 0 && slices.Contains([]string{"add", "amend", "retry", "resume"}, cmd.Name()) {
+			return errors.New("a migration has failed on some tenants")
+		}
+		return err
 	}
-	s, err := m.report(cmd, c)
-	if err == nil && len(s.Failures) > 0 && slices.Contains([]string{"add", "amend", "retry", "resume"}, cmd.Name()) {
-		return errors.New("a migration has failed on some tenants")
-	}
-	return err
 }
 
-func (m migrator) report(cmd *cobra.Command, c *client.Client) (api.MigrationStatus, error) {
-	s, err := migrationStatus(cmd.Context(), c)
-	if err != nil {
-		return s, err
-	}
-	return s, m.print(cmd, s, func(w io.Writer) { printMigrations(w, s) })
+func (m migrator) report(cmd *cobra.Command, s api.MigrationStatus) error {
+	return m.print(cmd, s, func(w io.Writer) { printMigrations(w, s) })
 }
 
 // migrationStatus adds up the pages of a large fleet's status.

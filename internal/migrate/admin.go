@@ -11,7 +11,14 @@ import (
 // Add appends a migration to the plan.
 func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
 	m.Added = fault.Now().UTC().Truncate(time.Second)
-	return f.change(ctx, func(p *Plan) error { return p.add(m) })
+	var heldBy string
+	rollout, err := f.change(ctx, func(p *Plan) error {
+		err := p.add(m)
+		heldBy = p.holder(m.Name)
+		return err
+	})
+	rollout.HeldBy = heldBy
+	return rollout, err
 }
 
 // Amend replaces a migration's SQL for the tenants that haven't taken it, and retries those on

@@ -194,7 +194,8 @@ func (f *Fleet) order(ctx context.Context, tenant string, o Order) (result api.M
 	if !lease.ValidName(tenant) {
 		return result, api.Errorf(api.BadRequest, "%q can't be a tenant's name", tenant)
 	}
-	answer, err := f.Router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: call.Grant{Admin: true}, Body: encode(o)})
+	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != ""} // so that a dry run's outcome is never unknown
+	answer, err := f.Router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
 	if err == nil {
 		err = json.Unmarshal(answer.Body, &result)
 	}

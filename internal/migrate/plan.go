@@ -52,6 +52,15 @@ func (p *Plan) Released() []Step {
 	return p.Steps
 }
 
+// holder returns the name of the paused step that keeps the named one from the tenants, or "".
+func (p *Plan) holder(name string) string {
+	held := p.Steps[len(p.Released()):]
+	if slices.ContainsFunc(held, func(s Step) bool { return s.Name == name }) {
+		return held[0].Name
+	}
+	return ""
+}
+
 // Failed says whether a tenant is stuck: its next step failed, and nobody has asked for a retry.
 func (p *Plan) Failed(at Progress) bool {
 	return at.Failure != "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt

@@ -100,7 +100,7 @@ func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, err
 		}
 	}
 	results := make([]api.MigrationResult, len(tenants))
-	var running errgroup.Group
+	running, ctx := errgroup.WithContext(ctx) // after one refusal, the others' waits would only add up
 	running.SetLimit(4)
 	for i, tenant := range tenants {
 		running.Go(func() (err error) {

@@ -42,7 +42,11 @@ func (f *Fleet) sweep(ctx context.Context) error {
 	if err != nil || plan.SweepPerS == 0 || len(plan.Released()) < len(plan.Steps) {
 		return err // a paused migration pauses the sweep too
 	}
-	wanted := func() bool { return ctx.Err() == nil && f.Records.Current().Version == record.Version && f.Sweeper() }
+	unbroken := true // or else this pass has left tenants out
+	wanted := func() bool {
+		unbroken = unbroken && ctx.Err() == nil && f.Records.Current().Version == record.Version && f.Sweeper()
+		return unbroken
+	}
 	pace := time.NewTicker(time.Duration(float64(time.Second) / plan.SweepPerS))
 	defer pace.Stop()
 

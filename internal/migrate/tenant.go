@@ -3,6 +3,7 @@ package migrate
 import (
 	"math"
 
+	"paddock/internal/hrana"
 	"paddock/internal/wire"
 )
 
@@ -65,6 +66,20 @@ func (p *Plan) Locate(s Script, mirror Progress) (Progress, error) {
 // Unreadable returns the progress of a tenant on which Locate failed. The plan has steps.
 func (p *Plan) Unreadable(why string) Progress {
 	return Progress{}.Fail(p.Steps[0], "reading libsql_migrations: "+why)
+}
+
+// Advance takes the step after at. That fails unless the database then lists it and all before it,
+// since any that is missing would be taken again.
+func (p *Plan) Advance(s Script, at Progress) error {
+	if err := p.Steps[at.Level].Take(s); err != nil {
+		return err
+	}
+	now, err := p.Locate(s, at)
+	if err == nil && now.Level <= at.Level {
+		return &hrana.Error{Code: "SQLITE_CONSTRAINT", Message: "afterwards libsql_migrations wouldn't list " + p.Steps[now.Level].Name +
+			"; neither a migration nor a trigger may change that table"}
+	}
+	return err
 }
 
 // Take runs the step and notes it as taken. It does nothing if the step is noted already.

@@ -82,6 +82,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	if !lease.ValidName(f.Name) {
 		return call.Answer{}, call.Refuse(api.BadRequest, "%q can't be a tenant's name", f.Name)
 	}
+	level := a.t.settings.Load().Migration.Level // first, so that it is never ahead of the pages
 	snapshot, release, err := a.snapshotAt(ctx, f.Point)
 	if err != nil {
 		return call.Answer{}, err
@@ -92,7 +93,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	cfg, source := &a.t.host.cfg, a.t.settings.Load()
 	settings := Settings{Limits: source.Limits, By: a.signature()}
 	if f.Point == (api.Point{}) {
-		settings.Migration.Level = source.Migration.Level
+		settings.Migration.Level = level
 	}
 	provisioner := provision.New(cfg.Storage, cfg.Pages, "", nil)
 	head, err := provisioner.Fork(ctx, f.Name, f.Since, snapshot, settings.encode())
@@ -137,10 +138,8 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 		if err := history.Restore(ctx, w, past); err != nil {
 			return err
 		}
+		a.t.doubtMigrations() // the content may be from before one
 		_, err := a.Commit(ctx, w, nil)
-		if len(a.t.host.plan.Load().Steps) > 0 {
-			a.t.migrated.Store(nil) // the content may be from before a migration
-		}
 		return err
 	})
 	if err != nil {

@@ -50,6 +50,7 @@ type worker struct {
 type flakyStorage struct {
 	storage.Storage
 	down, hangs atomic.Bool
+	unreadable  atomic.Bool            // its files
 	heads       sync.RWMutex           // locked to hold back Publish
 	afterRead   atomic.Pointer[func()] // called once, with the next Read's result in hand
 }
@@ -76,6 +77,16 @@ func (s *flakyStorage) PutFile(ctx context.Context, name string, n lease.Number,
 		return errors.New("storage is down")
 	}
 	return s.Storage.PutFile(ctx, name, n, file, data)
+}
+
+func (s *flakyStorage) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+	if !s.unreadable.Load() {
+		return s.Storage.ReadFile(ctx, name, file, offset, dst)
+	}
+	if s.hangs.Load() {
+		<-ctx.Done()
+	}
+	return errors.New("storage is down")
 }
 
 func must[T any](v T, err error) T {

@@ -106,7 +106,7 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 			return nil
 		}
 		_, err := share(ctx, t, "migrate", func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, t.catchUp(ctx, plan, working)
+			return struct{}{}, t.catchUp(ctx, working)
 		})
 		if err != nil {
 			return err
@@ -114,12 +114,13 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 	}
 }
 
-func (t *tenant) catchUp(ctx context.Context, plan *migrate.Plan, working chan<- struct{}) error {
+func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 	d, err := t.open(ctx)
 	if err != nil {
 		return err
 	}
 	for done := false; !done; {
+		var plan *migrate.Plan
 		var at migrate.Progress
 		var step migrate.Step
 		var taking bool
@@ -128,6 +129,7 @@ func (t *tenant) catchUp(ctx context.Context, plan *migrate.Plan, working chan<-
 			case working <- struct{}{}:
 			default:
 			}
+			plan = t.host.plan.Load() // only now, since a step may be paused or amended while the turn is awaited
 			if at, err = plan.Locate(s, t.settings.Load().Migration); err != nil {
 				return err
 			}
@@ -138,7 +140,7 @@ func (t *tenant) catchUp(ctx context.Context, plan *migrate.Plan, working chan<-
 				done = true
 				return nil
 			}
-			return step.Take(s)
+			return plan.Advance(s, at)
 		})
 		failure, failed := errors.AsType[*hrana.Error](err)
 		switch {
@@ -159,6 +161,15 @@ func (t *tenant) catchUp(ctx context.Context, plan *migrate.Plan, working chan<-
 	return nil
 }
 
+// doubtMigrations makes SQL wait, and the head claim nothing, until the database has been asked again
+// what it has taken. The caller has the write turn.
+func (t *tenant) doubtMigrations() {
+	if len(t.host.plan.Load().Steps) > 0 {
+		t.migrated.Store(nil)
+		t.configure(func(s *Settings) { s.Migration = migrate.Progress{} })
+	}
+}
+
 // update commits all that fn does as one record with no receipt, or nothing.
 func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script) error) error {
 	_, err := d.sql.Update(ctx, fn, func(w *pages.Writer) (lease.TXID, error) {
@@ -174,13 +185,14 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 	if err != nil {
 		return call.Answer{}, call.Refuse(api.BadRequest, "%v", err)
 	}
-	err = t.migrate(ctx, nil)
-	if err == nil && order.Skip != "" {
-		err = t.skip(ctx, a.d, order.Skip)
-	}
-	result := t.host.plan.Load().Result(t.name, t.settings.Load().Migration)
-	if err == nil && order.DryRun != "" && result.Error == "" {
-		err = dryRun(ctx, a.d, order.DryRun, &result)
+	var result api.MigrationResult
+	if order.DryRun != "" {
+		result, err = a.dryRun(ctx, order.DryRun)
+	} else {
+		if err = t.migrate(ctx, nil); err == nil && order.Skip != "" {
+			err = t.skip(ctx, a.d, order.Skip)
+		}
+		result = t.migrationResult()
 	}
 	if err == nil {
 		err = a.Confirm(ctx, t.tenure.Last())
@@ -210,15 +222,32 @@ func (t *tenant) skip(ctx context.Context, d *data, name string) error {
 	return t.migrate(ctx, nil)
 }
 
-func dryRun(ctx context.Context, d *data, sql string, result *api.MigrationResult) error {
-	_, err := d.sql.Update(ctx, func(s *engine.Script) error {
+func (t *tenant) migrationResult() api.MigrationResult {
+	return t.host.plan.Load().Result(t.name, t.settings.Load().Migration)
+}
+
+// dryRun waits as a request's SQL does: for migrations, its turn and storage, no longer than its patience.
+func (a *attempt) dryRun(ctx context.Context, sql string) (result api.MigrationResult, err error) {
+	a.left = 0 // its work hasn't begun
+	stall := &stallContext{caller: ctx, request: a}
+	defer stall.end()
+	stall.waiting(true)
+	if err = a.t.migrate(stall, nil); err != nil {
+		return result, err
+	}
+	if result = a.t.migrationResult(); result.Error != "" {
+		return result, nil
+	}
+	_, err = a.d.sql.Update(pages.WithWait(stall, stall.waiting), func(s *engine.Script) error {
+		stall.waiting(false)
+		a.Begin()
 		start := time.Now()
 		err := s.Exec(sql)
 		result.MS = time.Since(start).Seconds() * 1000
 		return err
 	}, nil)
-	if failure, failed := errors.AsType[*hrana.Error](err); failed {
+	if failure, failed := errors.AsType[*hrana.Error](err); failed && stall.Err() == nil {
 		result.Error, err = failure.Message, nil
 	}
-	return err
+	return result, err
 }

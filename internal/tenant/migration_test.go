@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -17,7 +18,7 @@ func step(name, sql string) migrate.Step {
 
 // plan puts steps in force, and waits for the open tenants.
 func (f *fleet) plan(steps ...migrate.Step) {
-	plan := &migrate.Plan{Revision: f.workers[0].plan.Load().Revision + 1, Steps: steps}
+	plan := &migrate.Plan{Revision: f.workers[0].plan.Load().Revision + 10, Steps: steps}
 	for _, w := range f.workers {
 		w.SetPlan(plan)
 	}
@@ -104,4 +105,94 @@ func TestATenantThatSpoilsTheTableStillServes(t *testing.T) {
 	f.plan(step("one", "INSERT INTO t VALUES (1)"))
 	f.admin("a", call.Sleep, "")
 	f.expect("a", "SELECT count(*) FROM t", "0")
+}
+
+func TestAMigrationThatUnlistsOneFails(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("one", "INSERT INTO t VALUES (1)"), step("tidy", "DELETE FROM libsql_migrations WHERE name = 'one'"))
+	f.expect("a", "SELECT count(*) FROM t", "1")
+	f.admin("a", call.Sleep, "")
+	if at := f.workers[0].Progress(f.head("a")); at.Level != 1 || !strings.Contains(at.Failure, "libsql_migrations") {
+		t.Errorf("the head has %+v", at)
+	}
+}
+
+func TestATenantThatKeepsAMigrationUnlistedStillServes(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	one := step("one", "SELECT 1")
+	f.plan(one)
+	f.expect("a", "CREATE TRIGGER forget AFTER INSERT ON libsql_migrations BEGIN DELETE FROM libsql_migrations WHERE name = new.name; END", "")
+	f.plan(one, step("two", "INSERT INTO t VALUES (1)"))
+	f.expect("a", "SELECT count(*) FROM t", "0")
+}
+
+func TestAMigrationThatWaitedForItsTurnFollowsTheLatestPlan(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE"))))).Baton
+	wrong := step("one", "INSERT INTO t VALUES (1)")
+	f.workers[0].SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{wrong}})
+	time.Sleep(2 * surveyEvery)
+	wrong.Paused = true
+	f.workers[0].SetPlan(&migrate.Plan{Revision: 2, Steps: []migrate.Step{wrong}})
+	must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "ROLLBACK"))))
+	f.plan(wrong)
+	f.expect("a", "SELECT count(*) FROM t", "0")
+}
+
+// The status and the sweep go by a cold tenant's head.
+func TestAHeadNeverHasMoreMigrationsThanARestoreLeft(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("one", "INSERT INTO t VALUES (1)"))
+	restored := f.admin("a", call.Restore, `{"at_txid":1}`)
+	if slept := f.admin("a", call.Sleep, ""); slept.TXID == restored.TXID && slept.Migration != 0 {
+		t.Errorf("with no commit since the restore, the head has level %d", slept.Migration)
+	}
+}
+
+// openUncached makes a tenant whose writer, w1, has to fetch the rows of t from storage.
+func (f *fleet) openUncached(name string) {
+	f.create(name)
+	f.expect(name, "INSERT INTO t WITH RECURSIVE r(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM r LIMIT 4000) SELECT randomblob(2000) FROM r", "")
+	f.admin(name, call.Sleep, "")
+	must(f.workers[1].Serve(f.Context(), request(name, call.PipelineV2, pipeline("", true, "SELECT count(*) FROM sqlite_schema"))))
+}
+
+func TestADryRunGivesUpOnWaitsInTime(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.openUncached("a")
+	refused := func(why string) {
+		t.Helper()
+		req := request("a", call.Migrate, "\x01"+`{"dry_run":"CREATE INDEX i ON t(length(n)) /* `+why+` */"}`)
+		req.Patience = 300 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		if answer, err := f.workers[1].Serve(ctx, req); err == nil || ctx.Err() != nil {
+			t.Errorf("%s: got %s, %v", why, answer.Body, err)
+		}
+	}
+	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE"))))).Baton
+	f.storage.unreadable.Store(true)
+	f.storage.hangs.Store(true)
+	refused("another has the turn")
+	must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "ROLLBACK"))))
+	refused("storage hangs")
+}
+
+func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.openUncached("a")
+	f.storage.unreadable.Store(true)
+	index := step("index", "CREATE INDEX i ON t(length(n))")
+	f.workers[1].SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{index}})
+	time.Sleep(3 * surveyEvery)
+	if waiting, unpublished := f.workers[1].Migrating(); waiting != 1 || len(unpublished) > 0 {
+		t.Errorf("%d tenants wait, and the progress is %+v", waiting, unpublished)
+	}
+	f.storage.unreadable.Store(false)
+	f.plan(index)
+	f.expect("a", "SELECT count(*) FROM sqlite_schema WHERE name = 'i'", "1")
 }
