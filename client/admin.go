@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 
@@ -31,7 +32,10 @@ func (c *Client) call(ctx context.Context, r *request, in, out any) (err error) 
 	if err != nil || out == nil {
 		return err
 	}
-	return json.Unmarshal(reply.Body, out)
+	if err = json.Unmarshal(reply.Body, out); err != nil && r.method != http.MethodGet {
+		return fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	return err
 }
 
 func nodePath(name string) string { return "/v1/nodes/" + url.PathEscape(name) }

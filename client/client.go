@@ -71,6 +71,8 @@ func New(config Config) (*Client, error) {
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}}
+	// Following a proxy's redirect would turn any call into a GET, which may succeed and do nothing.
+	web.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Client{
 		token:    strings.TrimSpace(config.Token), // it often comes from a file
 		retryFor: cmp.Or(config.RetryFor, 30*time.Second),

@@ -9,6 +9,7 @@ import (
 	"math"
 
 	"paddock/internal/hrana"
+	"paddock/internal/sqltext"
 )
 
 // A Cursor reads a query's rows as they arrive, so a result of any size takes little memory.
@@ -17,6 +18,7 @@ type Cursor struct {
 	lines   *bufio.Scanner
 	columns []string
 	row     Row
+	writes  bool
 	whole   bool // the end of the rows has come, though a failure may still follow
 	done    bool
 	err     error
@@ -36,7 +38,7 @@ func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, err
 		return nil, err
 	}
 	db.learn(reply)
-	c := &Cursor{body: reply.stream, lines: bufio.NewScanner(reply.stream)}
+	c := &Cursor{body: reply.stream, lines: bufio.NewScanner(reply.stream), writes: sqltext.Classify([]byte(sql)).Writes()}
 	c.lines.Buffer(make([]byte, 64<<10), math.MaxInt) // the writer limits a row's size
 	for !c.done && c.columns == nil {
 		c.read()
@@ -52,13 +54,13 @@ func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, err
 func (c *Cursor) read() bool {
 	if !c.lines.Scan() {
 		if c.done = true; !c.whole || c.lines.Err() != nil {
-			c.err = fmt.Errorf("the result was cut short: %w", cmp.Or(c.lines.Err(), io.ErrUnexpectedEOF))
+			c.cutShort(io.ErrUnexpectedEOF)
 		}
 		return false
 	}
 	switch line, err := hrana.DecodeReply(c.lines.Bytes()); {
 	case err != nil:
-		c.done, c.err = true, fmt.Errorf("the result was cut short: %w", cmp.Or(c.lines.Err(), err))
+		c.cutShort(err)
 	case line.Error != nil:
 		c.done, c.err = true, sqlError(line.Error)
 	case line.Columns != nil:
@@ -70,6 +72,13 @@ func (c *Cursor) read() bool {
 		return true
 	}
 	return false
+}
+
+func (c *Cursor) cutShort(why error) {
+	c.done, c.err = true, fmt.Errorf("the result was cut short: %w", cmp.Or(c.lines.Err(), why))
+	if c.writes {
+		c.err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, c.err)
+	}
 }
 
 // Columns returns the names of the result's columns.

@@ -112,13 +112,13 @@ func (c *Client) attempt(ctx context.Context, w *picker.Worker, r *request) (rep
 	}
 	defer release()
 	switch {
+	case err != nil && ctx.Err() != nil: // err may be ctx's cause, which says nothing of this request
+		return reply{}, &failure{err: ctx.Err(), inDoubt: true}
 	case errors.Is(err, errUnsendable):
 		return reply{}, &failure{err: err}
 	case err != nil:
-		if ctx.Err() == nil {
-			w.Fail()
-		}
-		return reply{}, broken(err, ctx.Err() != nil)
+		w.Fail()
+		return reply{}, broken(err)
 	case answer.Status/100 != 2:
 		failed := refused(w.URL, answer)
 		failed.transient = failed.transient && r.file == nil
@@ -205,12 +205,12 @@ func (r *request) build(ctx context.Context, base string) (*http.Request, error)
 }
 
 // broken classifies an attempt that got no whole answer.
-func broken(err error, cancelled bool) *failure {
+func broken(err error) *failure {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return &failure{err: err}
 	}
 	op, ok := errors.AsType[*net.OpError](err)
-	return &failure{err: err, transient: !cancelled, inDoubt: !ok || op.Op != "dial"}
+	return &failure{err: err, transient: true, inDoubt: !ok || op.Op != "dial"}
 }
 
 // refused classifies an answer that isn't a success.

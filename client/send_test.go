@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -317,5 +319,40 @@ func TestATokenFromAFileWorks(t *testing.T) {
 	_, second := c.Tenant("a").WithToken("two\r\n").Exec(t.Context(), "x")
 	if got := w.sent("Authorization"); errors.Join(first, second) != nil || got[0] != "Bearer one" || got[1] != "Bearer two" {
 		t.Fatal(got, first, second)
+	}
+}
+
+// An errgroup cancels its other calls with the first one's error as the cause.
+func TestACancelledCallIsNotJudgedByItsContextsCause(t *testing.T) {
+	for _, cause := range []error{&net.OpError{Op: "dial", Err: io.EOF}, &tls.CertificateVerificationError{}, errUnsendable, api.Errorf(TransactionLost, "no")} {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		w := startWorker(t, func(_ http.ResponseWriter, r *http.Request) { cancel(cause); <-r.Context().Done() })
+		_, err := connect(t, 0, w.URL).Tenant("a").Exec(ctx, "x")
+		if !errors.Is(err, ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) || Code(err) != "" {
+			t.Errorf("with the cause %T, a call that had arrived gave %v, code %q", cause, err, Code(err))
+		}
+	}
+}
+
+// Following it would turn the call into a GET, which succeeds and does nothing.
+func TestARedirectIsNoSuccess(t *testing.T) {
+	w := startWorker(t, answer("{}"))
+	proxy := startWorker(t, func(out http.ResponseWriter, r *http.Request) {
+		http.Redirect(out, r, w.URL+r.URL.Path, http.StatusMovedPermanently)
+	})
+	if err := connect(t, 0, proxy.URL).DeleteTenant(t.Context(), "a"); err == nil || errors.Is(err, ErrOutcomeUnknown) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASuccessThatIsCutShortMayHaveApplied(t *testing.T) {
+	c := connect(t, 0, startWorker(t, answer(`{"baton":null}`+"\n"+`{"ty`)).URL)
+	for sql, unknown := range map[string]bool{"DELETE FROM t RETURNING n": true, "SELECT n FROM t": false} {
+		if _, err := c.Tenant("a").Cursor(t.Context(), sql); err == nil || errors.Is(err, ErrOutcomeUnknown) != unknown {
+			t.Errorf("%s gave %v", sql, err)
+		}
+	}
+	if _, err := c.RestoreTenant(t.Context(), "a", api.Point{}); !errors.Is(err, ErrOutcomeUnknown) {
+		t.Errorf("a restore gave %v", err)
 	}
 }

@@ -27,11 +27,16 @@ Now any answer from a worker counts as health, a request leaves only a worker th
 another has answered, checks keep a connection of their own and are left to finish, and connections to each worker are
 capped. A client that was itself stalled has heard from nobody, so it accuses nobody.
 
-## Two smaller findings
+## Smaller findings
 
 Go's `net/http` resends a request that has an `Idempotency-Key` when a reused connection breaks, and reports only the last
 try. If that is a refused dial, a request that reached the writer looks as if it was never sent. The client clears
 `GetBody`, which turns this off.
+
+`net/http` also returns a cancelled context's *cause* as the request's own error. An `errgroup` cancels with another call's
+error, so one refused dial made a write that had arrived look unsent. And it follows a 301 with a GET, so behind a proxy that
+redirects, `DeleteTenant` showed the tenant and reported success. Reading found both. A cancelled attempt is now always in doubt,
+and no redirect is followed.
 
 The client first decoded answers with `encoding/json`. Streaming 555,400 rows through a cursor took 4.4 s, beside 0.3 s
 from PostgreSQL, on a busy machine. It now uses the server's own JSON scanner. The same cursor then took 0.52 s, on quieter cores.
