@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/engine/fair"
 	"paddock/internal/engine/sqlite"
+	"paddock/internal/hrana"
 	"paddock/internal/lease"
 	"paddock/internal/pages"
 )
@@ -30,6 +31,7 @@ type Database struct {
 	pages  *pages.DB
 	limits atomic.Pointer[Limits]
 	schema atomic.Pointer[sqlite.Schema] // as last seen; may be nil
+	shapes hrana.Shapes
 
 	turn      fair.Queue // its holder alone uses pages.Writer
 	reads     fair.Queue

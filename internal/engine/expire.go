@@ -9,7 +9,7 @@ import "paddock/internal/engine/sqlite"
 func (e *Engine) Expire(tenant string, body []byte, cursor, maybeApplied bool, why string) (answer []byte, ok bool) {
 	r := &run{engine: e, req: &Request{Body: body, Cursor: cursor}, lost: true, refusal: sqlite.NewError("UNAVAILABLE", why)}
 	r.whyLost = sqlite.NewError("STREAM_EXPIRED", "the transaction was rolled back, since this request was refused: "+why)
-	b, err := r.read(tenant)
+	b, err := r.read(tenant, nil)
 	if err != nil || !b.inTransaction {
 		return nil, false
 	}

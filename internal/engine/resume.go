@@ -6,11 +6,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/engine/sqlite"
+	"paddock/internal/hrana"
 )
 
 // read decodes the request, and takes on the part of its stream that the baton carries.
-func (r *run) read(tenant string) (b baton, err error) {
-	if err := r.body.Decode(r.req.Body, r.req.Cursor); err != nil {
+func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
+	if err := r.body.Decode(r.req.Body, r.req.Cursor, known); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
 	if len(r.body.Baton) > 0 {

@@ -39,7 +39,7 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 }
 
 func (r *run) serve(dst []byte) (reply, error) {
-	b, err := r.read(r.db.name)
+	b, err := r.read(r.db.name, &r.db.shapes)
 	if err != nil {
 		return reply{}, err
 	}

@@ -193,6 +193,14 @@ func TestSQLReachesNoFile(t *testing.T) {
 	equal(t, len(files), 0)
 }
 
+func TestSQLReadsNoOtherTenantsStatementsOrArguments(t *testing.T) {
+	e := newEngine(t)
+	first, second := newTenant(t, e, notes).stream(), newTenant(t, e, notes).stream()
+	first.want(`SELECT ? || 'literal'`, "argumentliteral", "argument")
+	second.want(`SELECT ? || 'literal'`, "ARGS_INVALID")
+	second.want(`SELECT sql FROM sqlite_stmt`, "SQLITE_ERROR")
+}
+
 func TestReadOnly(t *testing.T) {
 	tn := newTenant(t, newEngine(t), notes)
 	txid := tn.pages.TXID()

@@ -5,12 +5,12 @@ import (
 )
 
 // Decode replaces b with what data holds: a cursor request if cursor is set, else a pipeline.
-// Unknown fields are ignored.
-func (b *Body) Decode(data []byte, cursor bool) error {
-	if cursor {
-		return b.decode(data, true, nil)
+// Unknown fields are ignored. known, which may be nil, is what the tenant has sent before.
+func (b *Body) Decode(data []byte, cursor bool, known *Shapes) error {
+	if cursor || known == nil {
+		return b.decode(data, cursor, nil)
 	}
-	return b.decodePipeline(data)
+	return b.decodePipeline(data, known)
 }
 
 // decode also notes where each argument's value stands, if values isn't nil.

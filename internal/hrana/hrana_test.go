@@ -25,7 +25,7 @@ const pipeline = `{"baton":null,"extra":[{"a":[1.5e3,true,null]}],"requests":[
 
 func TestDecode(t *testing.T) {
 	var b Body
-	if err := b.Decode([]byte("\uFEFF"+pipeline), false); err != nil {
+	if err := b.Decode([]byte("\uFEFF"+pipeline), false, nil); err != nil {
 		t.Fatal(err)
 	}
 	want := []Request{
@@ -63,7 +63,7 @@ func TestDecodeSaysWhatIsWrong(t *testing.T) {
 		{`true`, strings.Repeat("[", 200)}: "nested",
 		{`"close"}]}`, `"close"}]}{}`}:     "text follows",
 	} {
-		err := new(Body).Decode([]byte(strings.Replace(pipeline, change[0], change[1], 1)), false)
+		err := new(Body).Decode([]byte(strings.Replace(pipeline, change[0], change[1], 1)), false, nil)
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.20q: got %v, want %q", change[1], err, want)
 		}
@@ -78,7 +78,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte(`{"baton":"a\/b","batch":{"steps":[{"stmt":{"sql":"\ud83d\u0041"}}]}}`), true)
 	f.Fuzz(func(t *testing.T, data []byte, cursor bool) {
 		var b, again Body
-		if b.Decode(data, cursor) != nil {
+		if b.Decode(data, cursor, nil) != nil {
 			return
 		}
 		data = bytes.TrimPrefix(data, []byte("\uFEFF"))
@@ -88,7 +88,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		var escaped bytes.Buffer
 		json.HTMLEscape(&escaped, indented.Bytes())
-		if err := again.Decode(escaped.Bytes(), cursor); err != nil || !reflect.DeepEqual(b.Requests, again.Requests) {
+		if err := again.Decode(escaped.Bytes(), cursor, nil); err != nil || !reflect.DeepEqual(b.Requests, again.Requests) {
 			t.Fatalf("%+v became %+v, %v", b.Requests, again.Requests, err)
 		}
 		for _, r := range b.Requests {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,43 +15,84 @@ const (
 	maxShapeBytes = 8 << 10
 	// learnOneIn is how many requests of an unknown shape it takes, on average, to have that learnt.
 	// So requests that never repeat pay little for it.
-	learnOneIn = 64
+	learnOneIn = 32
 )
 
 // A shape is a pipeline without the values of its arguments. An application sends the same few again
 // and again, and one of a known shape is decoded by comparing bytes, and reading only its values.
-// A shape never changes, and all tenants share it.
+// A shape never changes.
 type shape struct {
+	text     string    // the pipeline, with numbers for values
 	between  [][]byte  // the JSON before each value, and after the last
 	requests []Request // each argument is an integer: the number of its value
 }
 
-var shapes = hint.New[uint64, *shape](512)
+// Tenants share the memory of their shapes. One that was forgotten comes back under a new number.
+var (
+	shapes     = hint.New[uint32, *shape](512)
+	numbers    = hint.New[string, uint32](512) // by text
+	lastNumber atomic.Uint32
+)
+
+// Shapes are those that one tenant has taught. Its requests are compared with no others, so their
+// speed says nothing of another tenant's SQL. The zero value is empty, and safe for concurrent use.
+type Shapes struct {
+	places [32]atomic.Uint64 // a key in the upper half, and a shape's number in the lower
+}
+
+// place returns where key is, or else where it may go.
+func (k *Shapes) place(key uint32) (_ *atomic.Uint64, found bool) {
+	for i := range k.places {
+		if held := k.places[i].Load(); held == 0 || uint32(held>>32) == key {
+			return &k.places[i], held != 0
+		}
+	}
+	return &k.places[rand.N(len(k.places))], false
+}
+
+func (k *Shapes) get(key uint32) (*shape, bool) {
+	if place, found := k.place(key); found {
+		return shapes.Get(uint32(place.Load()))
+	}
+	return nil, false
+}
+
+// learn does the same work whether or not another tenant has taught s.
+func (k *Shapes) learn(key uint32, s *shape) {
+	number, known := numbers.Get(s.text)
+	if _, kept := shapes.Get(number); !known || !kept {
+		number = lastNumber.Add(1)
+	}
+	shapes.Put(number, s)
+	numbers.Put(s.text, number)
+	place, _ := k.place(key)
+	place.Store(uint64(key)<<32 | uint64(number))
+}
 
 // A span is where a value stands in its JSON.
 type span struct{ from, to int }
 
 // shapeKey hashes what comes before the first argument. Shapes may share a key, and then take turns.
-func shapeKey(data []byte) (key uint64, ok bool) {
+func shapeKey(data []byte) (key uint32, ok bool) {
 	if len(data) > maxShapeBytes {
 		return 0, false
 	}
 	head, _, ok := bytes.Cut(data, []byte(`args":[{`))
-	return xxh3.Hash(head), ok
+	return uint32(xxh3.Hash(head)), ok
 }
 
 // decodePipeline is decode, sped up by shapes.
-func (b *Body) decodePipeline(data []byte) error {
+func (b *Body) decodePipeline(data []byte, known *Shapes) error {
 	key, ok := shapeKey(data)
 	if !ok {
 		return b.decode(data, false, nil)
 	}
-	if s, known := shapes.Get(key); known && b.decodeAs(s, data) {
+	if s, ok := known.get(key); ok && b.decodeAs(s, data) {
 		return nil
 	}
 	err := b.decode(data, false, nil)
 	if err == nil && b.Baton == nil && rand.N(learnOneIn) == 0 { // a baton never comes twice
-		shapes.Put(key, shapeOf(data))
+		known.learn(key, shapeOf(data))
 	}
 	return err
 }
@@ -68,8 +110,9 @@ func shapeOf(data []byte) *shape {
 	}
 	s.between = append(s.between, bytes.Clone(data[at:]))
 	var b Body
-	_ = b.decode(append(numbered, data[at:]...), false, nil) // one value is as valid as another
-	s.requests = b.Requests
+	numbered = append(numbered, data[at:]...)
+	_ = b.decode(numbered, false, nil) // one value is as valid as another
+	s.text, s.requests = string(numbered), b.Requests
 	return &s
 }
 

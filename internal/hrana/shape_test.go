@@ -34,23 +34,49 @@ func FuzzShape(f *testing.F) {
 func TestShapeIsLearntAndKeepsNothingOfItsUsers(t *testing.T) {
 	key, _ := shapeKey([]byte(posting))
 	var b, want Body
+	var known Shapes
 	if err := want.decode([]byte(posting), false, nil); err != nil {
 		t.Fatal(err)
 	}
 	for range 100 * learnOneIn {
 		data := []byte(posting)
-		if err := b.Decode(data, false); err != nil || !reflect.DeepEqual(b.Requests, want.Requests) {
+		if err := b.Decode(data, false, &known); err != nil || !reflect.DeepEqual(b.Requests, want.Requests) {
 			t.Fatalf("got %+v, %v", b.Requests, err)
 		}
 		clear(data)
 		b.Requests[1].Steps[1].SQL.Text = []byte("as the engine resolves an id")
 	}
-	s, _ := shapes.Get(key)
+	s, _ := known.get(key)
 	if s == nil || !b.decodeAs(s, []byte(strings.Replace(posting, "rent", "wages", 1))) || string(b.Requests[1].Steps[1].Args[1].Bytes) != "wages" {
 		t.Fatalf("the shape is %+v, and gave %+v", s, b.Requests)
 	}
-	if bytes.Contains(bytes.Join(s.between, nil), []byte("rent")) {
+	if bytes.Contains(bytes.Join(s.between, nil), []byte("rent")) || strings.Contains(s.text, "rent") {
 		t.Error("the shape holds a value")
+	}
+}
+
+func TestATenantMeetsOnlyTheShapesThatItTaught(t *testing.T) {
+	secret := strings.Replace(posting, "COMMIT", "SELECT 'secret'", 1) // with the same key
+	key, _ := shapeKey([]byte(posting))
+	var first, second, third Shapes
+	first.learn(key, shapeOf([]byte(secret)))
+	if _, ok := second.get(key); ok {
+		t.Error("a tenant that has sent nothing has a shape")
+	}
+	second.learn(key, shapeOf([]byte(posting)))
+	third.learn(key, shapeOf([]byte(secret)))
+	mine, _ := first.get(key)
+	if other, _ := second.get(key); other == nil || strings.Contains(other.text, "secret") {
+		t.Errorf("the second tenant has %+v", other)
+	}
+	if same, _ := third.get(key); same == nil || same != mine {
+		t.Error("two tenants hold a copy each")
+	}
+	number, _ := numbers.Get(mine.text)
+	shapes.Delete(number)
+	third.learn(key, shapeOf([]byte(secret)))
+	if _, ok := first.get(key); ok {
+		t.Error("a forgotten shape came back because another tenant sent it")
 	}
 }
 
@@ -69,8 +95,8 @@ func BenchmarkDecode(b *testing.B) {
 		}
 	})
 	b.Run("shaped", func(b *testing.B) {
-		for b.Loop() {
-			_ = body.Decode(data, false)
+		for known := new(Shapes); b.Loop(); {
+			_ = body.Decode(data, false, known)
 		}
 	})
 }
