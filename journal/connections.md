@@ -50,6 +50,22 @@ databases, compares every answer, and searches each file for the other tenants' 
 it to see what their own last statement did. So the last statement runs again with no database attached: it fails to
 get its lock, and on the way out sets the count to zero. That costs about 0.8 µs.
 
+## What timing tells
+
+A request's [shape](speed.md#what-we-kept-1) holds its SQL, literals included, and all tenants used to be compared with the same ones. So any
+tenant could test a guess at another's request by timing its own. The table has decoding's share of the engine's CPU, in profiles of
+`BenchmarkPosting` with 8,000 tenants on a busy machine. The engine took about 50 µs of each commit.
+
+| Shapes | Runs, % | |
+|---|---|---|
+| Shared by all | 4.7, 4.1 | |
+| None | 10.0, 11.2, 11.1 | About 3 µs more, or 2% of a whole commit |
+| A copy for each tenant | | Not built. 8,000 copies would be cold in the CPU's cache, and their memory needs a bound |
+| **Shared memory, but each tenant must teach a shape before it is compared with it** | 6.6, 6.5 | About 1 µs more, or 0.8%, over each tenant's first 300 requests. Half of that is the teaching |
+
+Prepared statements tell the same, among tenants of one schema. Keeping those with literals apart would also catch `LIMIT 1` and
+`status = 'open'`, and have most applications prepare on every request. They stay shared, and [guarantees.md](../docs/guarantees.md) says so.
+
 ## More schemas than fit
 
 A miss costs the parse, which is SQLite's own work, so the aim is few misses. They should rise in proportion, from the point

@@ -81,10 +81,4 @@ only the callbacks still needed. No source file has over 460 lines, no type over
 
 **Left.**
 
-- A read's wait for a turn and its wait for a standby are each allowed the request's whole patience. To pass 10 s it needs an
-  overloaded tenant and a cut-off writer at once.
-- On a shared connection, tokens are checked on the reading goroutine. An admin token that is newer than the worker's keys
-  holds up that connection's other calls for one read of storage.
-- A shape is shared by all tenants, so how long a request takes to decode says, by about a microsecond, whether anyone has
-  sent the same SQL lately.
 - The simulation doesn't reach a swap for a buddy unless its constants are changed ([simulation.md](simulation.md)).

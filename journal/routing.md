@@ -52,6 +52,21 @@ meanwhile, a 429 and a 404 all promise "not applied", and would be lies. They be
 which the doubt can't matter: a read-only token, an export, and a delete that finds the tenant gone. A property test feeds
 the router random runs of refusals.
 
+## Waits that added up
+
+The writer is told how much patience is left, and must leave out the time that the SQL runs. It used to note what was left when it
+looked for a receipt. A read looks for none, nor does a statement inside a transaction, so their wait for a turn was free. With a
+patience of 2 s, one that queued for 1.8 s and then found no standby was refused after 3.8 s. Now every wait runs to the one deadline
+until the engine says that the SQL begins.
+
+That alone would be a trap. In a queue that never empties, each request gets its turn just before its deadline, and would run and
+then be refused for lack of a millisecond. Writes already got 504 that way. So a request that has its turn keeps at least 250 ms.
+
+The router's search for a successor could also start at the deadline, and add its whole second. It now ends there.
+
+The time on the way to the writer still isn't counted. A deadline by the wall clock would fail under a wrong clock, and the router
+can't end the attempt itself, since it can't tell a wait from a long query.
+
 ## Wrong guesses
 
 - **E4 covers only one worker's attempts.** Inside a transaction we turn "not applied" into an in-band `STREAM_EXPIRED`,
