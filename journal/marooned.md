@@ -30,12 +30,21 @@ Only the last was built. The protocol gained one flag.
   maroon workers at random, and their failovers would slow it further.
 - **Evidence is a counter with a floor below zero.** After an outage for all, workers reconnect at different times, and the later ones get 3.5 s.
 - **Calls under way fail at the verdict.** That frees the write turn, and a request to open a tenant goes on to its next home at once.
-- **A tenure that only storage could commit stops.** It may have no standby to fence it, and its requests would wait out their 9 s.
+- **A tenure whose answers have waited a second stops.** It may have no standby to fence it, and its requests would wait out their 9 s.
 
 ## The result
 
 `TestAWorkerThatAloneLacksStorageGivesUpItsTenants` cuts a writer off for 17 s, with a large write each second. No request fails, and the
 longest write took 3.0 s: half a second until the call counts as slow, 1.5 s of evidence, and the second of silence after which a standby acts.
+
+## What the first version missed
+
+The checker then cut a worker off from the stores and from some other workers too, and 4 of 9 such cuts failed. The writer's standbys had
+replaced it, but neither they nor storage could tell it so. It still answered the probes of the workers that heard it, so their requests waited
+there for 9 s. As a standby, it also held requests for a turn to take over that would never come.
+
+The first version stopped only tenures with no standby or no settled head. Listing the ways to be stuck was the mistake: it now looks at whether answers
+leave. That needs a witness, and a worker may have lost those too. So SQL that has waited 2 s for a live worker also asks a standby who writes.
 
 ## What is left
 

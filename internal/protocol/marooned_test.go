@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -33,11 +34,28 @@ func TestAMaroonedWriterCommitsUntilAStandbyTakesOver(t *testing.T) {
 	expectRecords(t, s.open(heir), "one")
 }
 
-func TestAMaroonedWriterWithNoStandbyStops(t *testing.T) {
-	s := newScript(t, "a")
-	a := s.open("a")
-	commit := a.append("one")
-	a.maroon()
-	s.tick(1)
-	expect(t, "a commit that waits for a checkpoint", commit, ErrStopped)
+func TestAMaroonedWriterThatCantCommitStops(t *testing.T) {
+	for _, others := range [][]string{nil, {"b", "c"}} {
+		s := newScript(t, append(others, "a")...)
+		a := s.open("a")
+		for _, name := range others {
+			s.workers[name].held = true
+		}
+		commit := a.append("one")
+		a.maroon()
+		for end := a.now + 2*silence; a.now < end; s.run() {
+			a.Tick(a.now + TickInterval)
+		}
+		expect(t, fmt.Sprint("with the standbys ", others), commit, ErrStopped)
+	}
+}
+
+func TestAMaroonedStandbyHoldsNoRequest(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.open("a")
+	b := s.workers["b"]
+	b.ConnectionRefused("a")
+	b.fleet.draining = true // so that it isn't its turn yet
+	b.fleet.marooned = true
+	expect(t, "the request", &s.open("b").refusal, ErrUnavailable)
 }

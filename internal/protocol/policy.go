@@ -112,6 +112,9 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 		case act:
 			return n.asked(t, failover), false
 		case wait:
+			if n.fleet.marooned { // its turn would come to nothing
+				n.answer(t, nil, ErrUnavailable)
+			}
 			return none, t.wanted
 		}
 	}

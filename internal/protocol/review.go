@@ -31,8 +31,8 @@ func (n *Node) review() {
 		round.left--
 		r := n.replicas[round.left]
 		switch t := r.tenure; {
-		case t != nil && n.fleet.marooned && (!t.serving() || len(t.standbys) == 0):
-			t.Stop() // C6: only storage could commit, and no standby may be there to take over and say so
+		case t != nil && n.fleet.marooned && len(t.waiters) > 0 && n.now-t.stuckAt > silence:
+			t.Stop() // C6: without storage it can neither replace its standbys nor learn of a successor
 		case t != nil:
 			t.review()
 			n.regroup(t)

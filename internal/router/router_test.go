@@ -14,6 +14,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/call"
+	"paddock/internal/ctxtime"
 	"paddock/internal/lease"
 	"paddock/internal/receipt"
 )
@@ -123,6 +124,18 @@ func TestRequestLeavesPausedWriterForItsSuccessor(t *testing.T) {
 	if !f.peers["a"].Reachable("b") {
 		t.Fatal("the request waited until the transport gave up on the writer")
 	}
+}
+
+func TestRequestLeavesALiveWriterThatWasDeposedUnawares(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		f.setRoute(onC)
+		ctxtime.Sleep(ctx, defaultHold)
+		return call.Answer{}, call.Refuse(api.OutcomeUnknown, "no standby answers")
+	})
+	sameKey(t, f.expect(t, "c"))
 }
 
 func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {

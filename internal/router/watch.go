@@ -17,6 +17,9 @@ import (
 const (
 	watchEvery = 100 * time.Millisecond // how often a slow attempt's worker is looked at
 	locateWait = time.Second
+	// deposedEvery is how often SQL that waits for a live worker asks whether that is still the writer.
+	// One that is cut off from its standbys and from storage can't tell.
+	deposedEvery = 2 * time.Second
 	// The attempts that wait for silent workers take their next steps about crowdGap apart, within
 	// maxSpread. Thousands at the same moment would keep other tenants' requests from the cores.
 	crowdGap  = 400 * time.Microsecond
@@ -24,14 +27,15 @@ const (
 )
 
 // attempt sends the request to one worker. It waits for as long as that worker is alive, since a
-// long query is no failure. While the worker is silent, it asks others whether the tenant has a
-// writer later than the one in route, and gives up as soon as there is one.
+// long query is no failure. While the worker is silent, and now and then otherwise, it asks others
+// whether the tenant has a writer later than the one in route, and gives up as soon as there is one.
 func (r *Router) attempt(ctx context.Context, node string, m mode, req *call.Request, route lease.Route, deadline time.Time) (call.Answer, error) {
 	if node == r.self {
 		return r.Local.Serve(ctx, req)
 	}
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.route, w.deadline = ctx, node, req.Tenant, route, deadline
+	w.needsLease = req.Op.SQL() && m != relay
 	w.timer.Reset(watchEvery)
 	answer, err := r.forward(w.ctx, node, m, req, route)
 	if w.timer.Stop() && answer.Rest == nil {
@@ -48,7 +52,7 @@ func (r *Router) attempt(ctx context.Context, node string, m mode, req *call.Req
 	}
 	w.cancel()
 	answer.Abandon() // if one came, it came too late, and its rest is being cut off
-	refusal := &call.Refusal{Code: api.OutcomeUnknown, Message: node + " stopped answering", Route: *w.outcome.Load()}
+	refusal := &call.Refusal{Code: api.OutcomeUnknown, Message: node + " didn't answer", Route: *w.outcome.Load()}
 	if err != nil && call.AsRefusal(err).NeverRan() {
 		refusal.Code = api.Unavailable
 	}
@@ -67,6 +71,7 @@ type watch struct {
 	node, tenant string
 	route        lease.Route
 	deadline     time.Time
+	needsLease   bool // node can't answer once another writes the tenant
 	// outcome is set by whoever comes first: the attempt with its result, or the watch as it gives
 	// up, with the route to try next.
 	outcome atomic.Pointer[lease.Route]
@@ -89,13 +94,14 @@ func (w *watch) run() {
 	} else {
 		w.congestion.noteSlow(w.Domain(w.node))
 	}
-	for w.outcome.Load() == nil {
-		if w.prober.answers(w.node) {
+	for askedAt := time.Now(); w.outcome.Load() == nil; {
+		alive := w.prober.answers(w.node)
+		if alive && (!w.needsLease || w.late() || time.Since(askedAt) < deposedEvery) {
 			time.Sleep(watchEvery)
 			continue
 		}
 		route := w.successor(w.ctx)
-		if (route.Writer != "" || w.late()) && w.outcome.CompareAndSwap(nil, &route) {
+		if askedAt = time.Now(); (route.Writer != "" || !alive && w.late()) && w.outcome.CompareAndSwap(nil, &route) {
 			w.cancel()
 			return
 		}
@@ -111,7 +117,7 @@ func spread(attempts int64, left time.Duration) time.Duration {
 	return max(0, min(time.Duration(attempts)*crowdGap, maxSpread, left))
 }
 
-// successor returns the route of the silent worker's successor, if one is found before the deadline.
+// successor returns the route of the worker's successor, if one is found before the deadline.
 func (w *watch) successor(ctx context.Context) lease.Route {
 	if w.congestion.present() {
 		return lease.Route{}
