@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/gofrs/flock"
 )
@@ -30,12 +32,31 @@ func (n *Node) ownDir() error {
 	if n.config.Role != Worker {
 		return nil // a store checks its own index, and a coordinator keeps nothing
 	}
-	var owner string
-	if file := n.cache("worker"); !file.load(&owner) {
-		file.save(n.config.Name)
-	} else if owner != n.config.Name {
+	if owner := n.cache("worker").first(n.config.Name); owner != n.config.Name {
 		return fmt.Errorf("%s is the directory of the worker %s, and may hold its commits: run it under that name, or give %s a directory of its own",
 			n.config.Dir, owner, n.config.Name)
 	}
 	return nil
+}
+
+// UseStorage keeps a worker to the storage that its directory began with: an S3 URL, or "" for stores.
+// Under a mistyped prefix it would find no head for its tenants, and drop their logs.
+func (n *Node) UseStorage(location string) error {
+	location, _, _ = strings.Cut(location, "?") // the endpoint may change
+	location = cmp.Or(strings.TrimSuffix(location, "/"), "stores")
+	file := n.cache("storage")
+	if earlier := file.first(location); earlier != location {
+		return fmt.Errorf("%s may hold commits that belong in %s, not in %s: correct --storage or --stores, or if the data has moved, delete %s",
+			n.config.Dir, earlier, location, file.path)
+	}
+	return nil
+}
+
+// first returns the value that was offered first.
+func (c cache) first(offered string) (value string) {
+	if c.load(&value) {
+		return value
+	}
+	c.save(offered)
+	return offered
 }

@@ -17,3 +17,15 @@ func TestAWorkerRefusesAnothersDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerKeepsToItsStorage(t *testing.T) {
+	n := join(t, "a", t.TempDir())
+	if err := n.UseStorage("s3://books/prod?endpoint=http://old"); err != nil {
+		t.Fatal(err)
+	}
+	for location, fits := range map[string]bool{"s3://books/prod/?endpoint=http://new": true, "s3://books/prd": false, "s3://books": false, "": false} {
+		if err := n.UseStorage(location); (err == nil) != fits {
+			t.Errorf("%q: %v", location, err)
+		}
+	}
+}

@@ -107,6 +107,9 @@ func (w *worker) join(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := w.node.UseStorage(w.Storage); err != nil { // only now, so that a bucket that doesn't exist isn't remembered
+		return err
+	}
 	w.maroon = maroon.New(maroon.Config{
 		Storage: metered.New(w.storage, w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
