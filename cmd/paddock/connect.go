@@ -183,6 +183,8 @@ func withFix(err error) error {
 		fix = "No worker listens there. Check --url, or start the cluster with `paddock dev`."
 	case errors.Is(err, http.ErrSchemeMismatch):
 		fix = "That worker has no --tls-cert: write its URL with http://."
+	case errors.Is(err, io.EOF) && strings.Contains(err.Error(), `"http://`):
+		fix = "If that worker has --tls-cert, write its URL with https://."
 	case errors.As(err, new(x509.UnknownAuthorityError)):
 		fix = "Give the certificate's authority with --ca FILE."
 	}

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"paddock/api"
@@ -50,7 +52,7 @@ func poll(ctx context.Context, nodes []*Node, check func() error) error {
 		}
 		for _, n := range nodes {
 			if !n.Running() {
-				return fmt.Errorf("%s has ended. From %s:\n%s", n.Name, n.Log, n.LogTail(15))
+				return fmt.Errorf("%s has ended. From %s:\n%s", n.Name, n.Log, lastWords(n.LogTail(200)))
 			}
 		}
 		if !ctxtime.Sleep(ctx, probeEvery+time.Duration(len(nodes))*time.Millisecond) {
@@ -102,4 +104,12 @@ func (c *Cluster) get(ctx context.Context, worker *Node, path string, answer any
 		return err
 	}
 	return json.Unmarshal(body, answer)
+}
+
+var stack = regexp.MustCompile(`\n\ngoroutine \d+ .*(\n.*\n\t.*)*`)
+
+// lastWords returns the end of a log, without the stacks that would push out the cause: etcd panics on a full disk.
+func lastWords(log string) string {
+	lines := strings.Split(stack.ReplaceAllString(log, ""), "\n")
+	return strings.Join(lines[max(0, len(lines)-15):], "\n")
 }

@@ -58,7 +58,8 @@ func readConfig(dir string) (c Config, err error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF"))))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&c); err != nil {
+	// Another version may well have unknown fields, and is the better thing to report.
+	if err := decoder.Decode(&c); err != nil && c.Version <= configVersion {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
 	if c.Version != configVersion {

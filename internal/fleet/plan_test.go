@@ -83,3 +83,13 @@ func FuzzPlan(f *testing.F) {
 		}
 	})
 }
+
+func TestALaterConfigurationIsRefusedForItsVersion(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, configFile), []byte(`{"new": true, "version": 2}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readConfig(dir); err == nil || !strings.Contains(err.Error(), "has version 2") {
+		t.Errorf("got %v", err)
+	}
+}
