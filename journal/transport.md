@@ -51,6 +51,11 @@ answers keep-alives anyway. So an end that has read a message, or is still handl
 within 400 ms, and sends an empty one if it has nothing else to say. An end that awaits something and hears nothing for
 1.6 s fails its calls. Quick calls and idle connections cost nothing extra.
 
+That missed a peer that can send but not hear. It went on saying that it was alive, so calls to it never failed: the checker saw cursors
+wait 18 s for such a cut to heal, and a move hold up a fork for 11 s. We had twice patched single callers with deadlines. Now the caller owes
+signs of life too, and an end that hears nothing says so every 1.6 s. Two such complaints, that far apart, fail the other end's calls.
+Having the deaf end fall silent would have been simpler, but it would then drop messages for a peer that is only paused.
+
 ## The handshake storm
 
 At first silence also closed the connection, and a handshake had two seconds. With 200 workers on 8 shared cores, under

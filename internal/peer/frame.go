@@ -33,6 +33,7 @@ const (
 	frameAlive      // says only that the sender runs
 	frameRetire     // the connection is idle: start nothing new on it
 	frameSuperseded // the sender has met a later process of the receiver's name
+	frameUnheard    // the sender has heard nothing for silentTicks
 
 	frameTypeCount
 )

@@ -75,7 +75,7 @@ func TestAnIdleConnectionIsRetiredAndThenClosed(t *testing.T) {
 	var l liveness
 	until := func(want step) (ticks int) {
 		for ticks = 1; ; ticks++ {
-			if got := l.tick(false, false); got == want {
+			if got := l.tick(false); got == want {
 				return ticks
 			} else if got != carryOn {
 				t.Fatalf("tick %d gave step %d", ticks, got)
@@ -88,6 +88,20 @@ func TestAnIdleConnectionIsRetiredAndThenClosed(t *testing.T) {
 	l.retired.Store(true)
 	if ticks := until(hangUp); ticks != retireTicks {
 		t.Errorf("closed after %d more ticks", ticks)
+	}
+}
+
+func TestOnlyComplaintsThatKeepComingShowADeafPeer(t *testing.T) {
+	for gap, want := range map[int]bool{1: false, 2: false, silentTicks - 1: true, silentTicks + 1: true, 10 * silentTicks: false} {
+		var l liveness
+		var last step
+		for i := range gap + 1 {
+			l.complained.Store(i%gap == 0)
+			last = l.tick(false)
+		}
+		if (last == failDeaf) != want {
+			t.Errorf("two complaints %d ticks apart gave step %d", gap, last)
+		}
 	}
 }
 

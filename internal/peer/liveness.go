@@ -18,12 +18,15 @@ const (
 	retireTicks = 25  // from then until it is closed
 )
 
-var errSilent = errors.New("it fell silent")
+var (
+	errSilent = errors.New("it fell silent")
+	errDeaf   = errors.New("it hears nothing from here")
+)
 
-// liveness finds a paused or cut-off peer, without pings. An end that has read a message, or is
-// handling a call, owes the other a frame, and sends an empty one if it has nothing else to say. So
-// an end that has sent a message, or awaits a reply, may take silence for failure. Quick calls and
-// idle connections cost no extra packet.
+// liveness finds a paused or cut-off peer, without pings. An end that has read a message, or has a
+// call under way, owes the other a frame, and sends an empty one if it has nothing else to say. So an
+// end that has sent a message, or has a call under way, may take silence for failure. It also says so,
+// since it may be the only one to notice. Quick calls and idle connections cost no extra packet.
 //
 // Silence fails calls, but keeps the connection: a peer that is only paused or overloaded will use it
 // again, and new handshakes would be its undoing. One that is cut off is for the kernel to find.
@@ -35,8 +38,11 @@ type liveness struct {
 	mute     atomic.Bool // the peer has been silent for silentTicks
 	retired  atomic.Bool
 
+	complained atomic.Bool // since the last tick, the peer has said that it hears nothing
+
 	// Counted in ticks, under the connection's mutex.
 	owed, silent, idle int
+	complaint          int // left until the peer's last complaint no longer counts
 }
 
 // read notes that n bytes came, and says whether they ended a silence.
@@ -67,29 +73,36 @@ const (
 	carryOn step = iota
 	sayAlive
 	giveUp
+	complain
+	failDeaf
 	retire
 	hangUp
 )
 
-// tick advances time. The arguments say whether calls in either direction are under way.
-func (l *liveness) tick(calling, serving bool) step {
+// tick advances time. busy says whether a call is under way, in either direction.
+func (l *liveness) tick(busy bool) step {
 	count := func(n *int, on bool) int {
 		if *n++; !on {
 			*n = 0
 		}
 		return *n
 	}
-	awaiting := calling || l.awaiting.Load()
+	awaiting := busy || l.awaiting.Load()
 	silent := count(&l.silent, !l.heard.Swap(false) && awaiting)
-	owed := count(&l.owed, serving || l.owing.Load())
-	idle := count(&l.idle, !l.used.Swap(false) && !awaiting && !serving)
+	owed := count(&l.owed, busy || l.owing.Load())
+	idle := count(&l.idle, !l.used.Swap(false) && !awaiting)
+	deaf := l.deaf()
 	switch {
 	case silent >= deadTicks:
 		return hangUp
 	case silent == silentTicks:
 		l.mute.Store(true)
 		return giveUp
-	case owed == aliveTicks:
+	case silent > 0 && silent%silentTicks == 0:
+		return complain
+	case deaf:
+		return failDeaf
+	case owed >= aliveTicks:
 		return sayAlive
 	case idle >= retireTicks && l.retired.Load():
 		return hangUp
@@ -99,6 +112,17 @@ func (l *liveness) tick(calling, serving bool) step {
 	default:
 		return carryOn
 	}
+}
+
+// deaf says whether the peer has just complained again, at about the usual interval. Complaints that
+// come all at once are old news, from a pause or a cut that is over.
+func (l *liveness) deaf() bool {
+	left := max(l.complaint-1, 0)
+	if l.complaint = left; !l.complained.Swap(false) {
+		return false
+	}
+	l.complaint = 2 * silentTicks
+	return left > 0 && left < 2*silentTicks-silentTicks/2
 }
 
 func (t *Transport) watch() {
@@ -119,15 +143,19 @@ func (t *Transport) watch() {
 func (c *conn) tick() {
 	c.mu.Lock()
 	c.flush()
-	next := c.live.tick(len(c.calls) > 0, len(c.requests) > 0)
+	next := c.live.tick(len(c.calls) > 0 || len(c.requests) > 0)
 	switch next {
 	case sayAlive:
 		c.enqueue(header{typ: frameAlive})
 	case giveUp:
 		c.failCalls(errSilent)
 		c.wakeWaiters()
-		c.enqueue(header{typ: frameCancel}) // of no call, but owed an answer, which ends the silence
+		fallthrough
+	case complain:
+		c.enqueue(header{typ: frameUnheard}) // it is owed an answer, which ends the silence
 		c.live.awaiting.Store(true)
+	case failDeaf:
+		c.failCalls(errDeaf)
 	case retire:
 		c.retire()
 		c.enqueue(header{typ: frameRetire})

@@ -118,6 +118,9 @@ func (in *inbox) frame(h header, bytes []byte, owned bool) {
 		in.cancelRequest(h.call)
 	case frameCredit:
 		in.creditRequest(h.call, int(binary.LittleEndian.Uint32(bytes)))
+	case frameUnheard:
+		in.live.complained.Store(true)
+		in.live.owing.Store(true)
 	case frameRetire:
 		in.retire()
 	case frameSuperseded:

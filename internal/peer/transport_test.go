@@ -153,15 +153,19 @@ func TestADeadPeerIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 	}
 }
 
-// gate relays connections to target, and holds their bytes while it is locked.
-func gate(t *testing.T, target string) (addr string, lock *sync.RWMutex, connections *atomic.Int32) {
+// gate relays connections to target, and holds their bytes while it is locked: all, or those for target.
+func gate(t *testing.T, target string, bothWays bool) (addr string, lock *sync.RWMutex, connections *atomic.Int32) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
 	lock, connections = new(sync.RWMutex), new(atomic.Int32)
-	relay := func(to, from net.Conn) {
+	back := lock
+	if !bothWays {
+		back = new(sync.RWMutex)
+	}
+	relay := func(to, from net.Conn, lock *sync.RWMutex) {
 		defer to.Close()
 		for b := make([]byte, 4096); ; {
 			n, err := from.Read(b)
@@ -181,8 +185,8 @@ func gate(t *testing.T, target string) (addr string, lock *sync.RWMutex, connect
 			}
 			if far, err := net.Dial("tcp", target); err == nil {
 				connections.Add(1)
-				go relay(near, far)
-				go relay(far, near)
+				go relay(near, far, back)
+				go relay(far, near, lock)
 			}
 		}
 	}()
@@ -192,7 +196,7 @@ func gate(t *testing.T, target string) (addr string, lock *sync.RWMutex, connect
 func TestSilenceFailsCallsButCostsNoNewHandshake(t *testing.T) {
 	t.Parallel()
 	network, a, b := pair(t)
-	addr, lock, connections := gate(t, b.Addr())
+	addr, lock, connections := gate(t, b.Addr(), true)
 	network.Route("b", addr)
 	b.Handle(peer.Forward, echo)
 	for _, first := range []error{peer.ErrNotSent, peer.ErrBroken} { // during the handshake, and after it
@@ -212,6 +216,38 @@ func TestSilenceFailsCallsButCostsNoNewHandshake(t *testing.T) {
 	if n := connections.Load(); n != 1 {
 		t.Errorf("%d connections were made", n)
 	}
+}
+
+func TestAPeerThatCanOnlySendFailsItsCalls(t *testing.T) {
+	t.Parallel()
+	network, a, b := pair(t)
+	addr, lock, _ := gate(t, b.Addr(), false)
+	network.Route("b", addr)
+	b.Handle(peer.Admin, echo)
+	b.Handle(peer.Forward, func(r *peer.Request) (err error) {
+		for err == nil {
+			_, err = r.Write(make([]byte, 4096))
+		}
+		return err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	stream, err := a.Stream(ctx, "b", peer.Forward)
+	if err == nil {
+		_, err = stream.Read(make([]byte, 1))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	lock.Lock()
+	if _, err := io.Copy(io.Discard, stream); !errors.Is(err, peer.ErrBroken) {
+		t.Errorf("the stream ended with %v", err)
+	}
+	lock.Unlock()
+	eventually(t, "b answers again", func() bool {
+		_, err := a.Call(t.Context(), "b", peer.Admin)
+		return err == nil
+	})
 }
 
 func TestAReplacedProcessIsShutOut(t *testing.T) {
