@@ -60,3 +60,13 @@ it held up every other call, and a token of a generation that never comes was a 
 Accepting a later number unseen is right for keys, and would be wrong for the admin token. An operator who once printed
 generation 1000 would hold a token that survives every rotation. A worker that meets a later generation reads the record
 again, and accepts only the exact one.
+
+## A revocation that passed a waiting write
+
+A revocation or a change of limits takes no write turn, so that an open transaction can't hold it up. A request was checked when it arrived. So a
+write that waited for its turn could commit after the revocation had been answered, and after a read had shown that. The checker met it with limits,
+about once in 1,500 episodes under load; earlier runs had seldom had a queue on an episode's tenant.
+
+Checking again when the request gets its turn would only narrow the gap, since its SQL takes time too. Taking the turn would close it for writes, but not
+for reads, and would let a stolen token delay its own revocation. So the check is repeated under the lock that orders the log, and before each part of an answer
+that has no record. It compares two pointers unless the settings have changed.

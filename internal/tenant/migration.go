@@ -13,7 +13,6 @@ import (
 	"paddock/internal/lease"
 	"paddock/internal/migrate"
 	"paddock/internal/pages"
-	"paddock/internal/receipt"
 )
 
 const (
@@ -173,7 +172,7 @@ func (t *tenant) doubtMigrations() {
 // update commits all that fn does as one record with no receipt, or nothing.
 func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script) error) error {
 	_, err := d.sql.Update(ctx, fn, func(w *pages.Writer) (lease.TXID, error) {
-		return t.commit(ctx, d, w, receipt.Key{}, 0, nil)
+		return t.commit(ctx, d, w, nil, nil)
 	})
 	return err
 }

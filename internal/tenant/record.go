@@ -47,12 +47,13 @@ func readRecord(b []byte) (record, error) {
 
 // commit appends a record of w's draft and the request's receipt, and applies it here. It doesn't
 // wait for any disk (C1). The caller has the write turn. After an error nothing is applied.
-func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, key receipt.Key, hash uint64, answer []byte) (lease.TXID, error) {
+// A migration has no request.
+func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attempt, answer []byte) (lease.TXID, error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	var r receipt.Receipt
-	if key.Class != receipt.None {
-		r = receipt.New(key, hash, answer, s.packed)
+	if by != nil && by.Key.Class != receipt.None {
+		r = receipt.New(by.Key, by.hash, answer, s.packed)
 	}
 	record, err := w.Seal(ctx, r.Append(append(s.record[:0], recordFormat)))
 	if err != nil {
@@ -61,7 +62,7 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, key recei
 	if cap(record) <= maxScratch {
 		s.record = record
 	}
-	return t.append(d, record, r, w.Apply)
+	return t.append(d, record, r, by, w.Apply)
 }
 
 // note appends a record that holds only a receipt. It needs no write turn, so it neither waits for
@@ -71,7 +72,7 @@ func (t *tenant) note(ctx context.Context, d *data, r receipt.Receipt) (lease.TX
 		return 0, err
 	}
 	defer t.leaving.release()
-	return t.append(d, r.Append([]byte{recordFormat}), r, d.db.Advance)
+	return t.append(d, r.Append([]byte{recordFormat}), r, nil, d.db.Advance)
 }
 
 // reconfigure is like note, for a record that also changes the settings.
@@ -86,16 +87,22 @@ func (t *tenant) reconfigure(ctx context.Context, d *data, r receipt.Receipt, ch
 	defer t.saving.release()
 	settings := *t.settings.Load()
 	change(&settings)
-	_, err := t.append(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, d.db.Advance)
-	if err == nil {
-		t.configure(change)
-	}
+	_, err := t.append(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, nil, func(txid lease.TXID) {
+		t.configure(change) // before any later record, and before any read shows this one
+		d.db.Advance(txid)
+	})
 	return err
 }
 
-func (t *tenant) append(d *data, record []byte, r receipt.Receipt, apply func(lease.TXID)) (lease.TXID, error) {
+// append refuses a request's record if the settings that it ran under are no longer in force.
+func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, apply func(lease.TXID)) (lease.TXID, error) {
 	d.appending.Lock()
 	defer d.appending.Unlock()
+	if by != nil {
+		if err := by.recheck(); err != nil {
+			return 0, err
+		}
+	}
 	txid := t.tenure.Last() + 1
 	if err := t.tenure.Append(txid, record); err != nil {
 		return 0, err

@@ -25,6 +25,7 @@ type attempt struct {
 	done     func(call.Answer, error)
 	t        *tenant
 	d        *data
+	settings *Settings // that were in force when it was admitted
 	arrived  time.Time
 	deadline time.Time
 	left     time.Duration // of its patience, when its work began; 0 until then
@@ -166,7 +167,7 @@ func (a *attempt) run(ctx context.Context, h *Host) (call.Answer, error) {
 			return call.Answer{}, err
 		}
 	}
-	a.d = a.t.data.Load()
+	a.d, a.settings = a.t.data.Load(), a.t.settings.Load()
 	if err := a.authorize(); err != nil {
 		return call.Answer{}, err
 	}
@@ -175,7 +176,7 @@ func (a *attempt) run(ctx context.Context, h *Host) (call.Answer, error) {
 		return a.administer(ctx)
 	}
 	a.t.touch(a.arrived.Sub(h.started))
-	if limit := a.t.settings.Load().Limits.RequestBytes; limit > 0 && int64(len(a.Body)) > limit {
+	if limit := a.settings.Limits.RequestBytes; limit > 0 && int64(len(a.Body)) > limit {
 		return call.Answer{}, call.Refuse(api.TooLarge, "the request has %d bytes, and the tenant's limit request_bytes is %d", len(a.Body), limit)
 	}
 	if a.Op == call.Cursor {
@@ -208,30 +209,6 @@ func (a *attempt) wake(ctx context.Context, h *Host) error {
 		return err
 	}
 	return a.t.migrate(ctx, nil)
-}
-
-func (a *attempt) authorize() error {
-	switch g := a.Grant; {
-	case g.Admin && g.ID == lease.TenantID{} && a.predatesTenant():
-		return &call.Refusal{Code: api.TenantNotFound, Message: "the tenant was deleted, and another has its name", Route: a.t.tenure.Route()}
-	case g.Admin && (g.ID == lease.TenantID{} || g.ID == a.t.id):
-		return nil
-	case g.Admin:
-		return replication.ErrNoTenant
-	case !a.Op.SQL():
-		return call.Refuse(api.Forbidden, "this call needs the admin token")
-	case g.ID != a.t.id:
-		return call.Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")
-	case g.Epoch < a.t.settings.Load().Epoch:
-		return call.Refuse(api.Unauthorized, "the token was revoked; make a new one")
-	}
-	return nil
-}
-
-// predatesTenant says whether the request may be meant for an earlier tenant of the name, and could
-// harm this one. A tenant that was born under the first lease had none before it.
-func (a *attempt) predatesTenant() bool {
-	return a.t.born > 1 && a.Seen <= a.t.born && a.Op != call.Show && a.Op != call.Export
 }
 
 // refusal turns what ended the attempt into what the router should hear.

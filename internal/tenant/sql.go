@@ -34,6 +34,8 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	answer, txid, err := a.d.sql.Serve(pages.WithWait(stall, stall.waiting), &a.sql, room)
 	if err != nil {
 		err = cmp.Or(context.Cause(stall), err)
+	} else {
+		err = a.mayShow()
 	}
 	return call.Answer{TXID: txid, Route: a.t.tenure.Route(), Body: answer}, err
 }
@@ -45,6 +47,9 @@ func (a *attempt) cursor(ctx context.Context) (call.Answer, error) {
 	body := bytes.Clone(a.Body)
 	next, stop := iter.Pull2(func(yield func([]byte, lease.TXID) bool) {
 		last, err = a.pipeline(ctx, body, nil, func(chunk []byte, txid lease.TXID) error {
+			if err := a.mayShow(); err != nil {
+				return err
+			}
 			if !yield(chunk, txid) {
 				return errNoReader
 			}
@@ -88,7 +93,7 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 
 // Commit implements [engine.Log].
 func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte) (lease.TXID, error) {
-	txid, err := a.t.commit(ctx, a.d, w, a.Key, a.hash, answer)
+	txid, err := a.t.commit(ctx, a.d, w, a, answer)
 	a.doubt = a.doubt || err == nil
 	return txid, err
 }

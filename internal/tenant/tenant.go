@@ -52,7 +52,7 @@ type data struct {
 	sql       *engine.Database
 	book      *receipt.Book
 	opened    time.Time
-	appending sync.Mutex   // keeps the log, the book and the pages in one order
+	appending sync.Mutex   // keeps the log, the book, the pages and the settings in one order
 	booked    lease.TXID   // up to which the book is saved; guarded by tenant.saving
 	users     sync.RWMutex // read-locked by those who may need db after the tenure, such as an export
 }
@@ -181,8 +181,8 @@ func (t *tenant) configure(change func(*Settings)) {
 	old := t.settings.Load()
 	settings := *old
 	if change(&settings); settings != *old {
+		t.data.Load().sql.SetLimits(settings.engineLimits()) // first, so that whoever sees the settings runs under them
 		t.settings.Store(&settings)
-		t.data.Load().sql.SetLimits(settings.engineLimits())
 		t.changed(0)
 	}
 }
