@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,6 +161,27 @@ func TestLongQueryIsNoFailure(t *testing.T) {
 	if visits := f.expect(t, "b"); len(visits) != 1 {
 		t.Fatalf("it was sent %d times", len(visits))
 	}
+}
+
+func TestLongQueryOutlastsALateProbe(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 300*time.Millisecond)
+	a := f.routers["a"]
+	a.learn("acme", onB)
+	var hiccup atomic.Bool
+	a.prober.ping = func(string) bool {
+		if hiccup.Load() {
+			time.Sleep(3 * probeWait)
+		}
+		return true
+	}
+	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+		time.Sleep(2 * time.Second)
+		hiccup.Store(true)
+		time.Sleep(time.Second)
+		return call.Answer{Route: onB, Body: []byte("b")}, nil
+	})
+	f.expect(t, "b")
 }
 
 func TestTheCallersDeadlineShortensAnAttemptsPatience(t *testing.T) {

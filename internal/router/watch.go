@@ -17,6 +17,8 @@ import (
 const (
 	watchEvery = 100 * time.Millisecond // how often a slow attempt's worker is looked at
 	locateWait = time.Second
+	// A worker that is alive this long after the deadline has stopped waiting, and is running the SQL.
+	overrun = 500 * time.Millisecond
 	// deposedEvery is how often SQL that waits for a live worker asks whether that is still the writer.
 	// One that is cut off from its standbys and from storage can't tell.
 	deposedEvery = 2 * time.Second
@@ -96,6 +98,10 @@ func (w *watch) run() {
 	}
 	for askedAt := time.Now(); w.outcome.Load() == nil; {
 		alive := w.prober.answers(w.node)
+		if alive && time.Since(w.deadline) > overrun {
+			<-w.ctx.Done() // from here on only the transport's longer silence ends it, and not one late probe
+			return
+		}
 		if alive && (!w.needsLease || w.late() || time.Since(askedAt) < deposedEvery) {
 			time.Sleep(watchEvery)
 			continue
