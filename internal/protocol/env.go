@@ -65,8 +65,9 @@ type Host interface {
 	Changed(*Tenure)
 	// Hurry asks for a checkpoint.
 	Hurry(*Tenure)
-	// Endangered says that the tenure began with two members' replicas lost, so commits may be missing.
-	Endangered(*Tenure)
+	// Endangered says that two members have lost their replicas, so commits after the checkpoint may be
+	// missing. Each takeover that finds it so says it, before it goes on.
+	Endangered(tenant string, checkpoint lease.TXID)
 	// Stopped says that the tenure is over.
 	Stopped(*Tenure)
 	// Answer ends the wait that Open or Take began.

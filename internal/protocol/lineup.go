@@ -244,9 +244,6 @@ func (t *Tenure) settle(head lease.Head) {
 		t.node.env.Host.Changed(t)
 		return
 	}
-	if t.endangered && !t.served { // only now is it sure that no later lease dropped those replicas
-		t.node.env.Host.Endangered(t)
-	}
 	first := !t.serving()
 	t.stage, t.served, t.committed = settled, true, max(t.committed, t.floor, head.TXID)
 	for _, s := range t.standbys {

@@ -15,6 +15,7 @@ const (
 	markEntry   = 1 // id, lease, base, end, tenant, writer: a replica holds the chain from base to end
 	recordEntry = 2 // id, the position before it, payload: a replica took a record
 	eraseEntry  = 3 // id: a replica was dropped
+	seriesEntry = 4 // first ids: replicas of these series may be missing from the log's end
 )
 
 const (
@@ -30,6 +31,7 @@ type logbook struct {
 	limit Offset
 
 	oldest, synced, end Offset        // oldest <= synced <= end
+	series              Offset        // of the latest series entry
 	unsynced            []unsynced    // by rising offset
 	progressAt          time.Duration // when the disk was last seen idle, or finished an fsync
 
@@ -160,7 +162,7 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 	for _, r := range replicas {
 		live += r.bytes
 	}
-	oldest := l.end
+	oldest := l.series
 	for _, r := range replicas {
 		switch age := l.end - r.oldest(); {
 		case len(r.records) == 0 && age > l.limit/16:

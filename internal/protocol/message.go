@@ -48,7 +48,7 @@ const (
 	Fetch
 	// FetchReply carries some of the Records that follow Base.
 	FetchReply
-	// NoReplica answers Fence: the worker has no trace of replica From.
+	// NoReplica answers Fence: the worker has lost or dropped replica From, or its records after Base.
 	NoReplica
 )
 

@@ -33,6 +33,7 @@ type Node struct {
 	relying  []*Tenure // those that have had an answer waiting since the last tick
 
 	log      logbook
+	ids      minter
 	health   detector
 	fleet    fleet
 	schedule schedule
@@ -59,7 +60,8 @@ func (t *tenant) newest() *replica {
 }
 
 // New starts a node with the replicas found in its log, none of them intact. New entries will
-// start at logEnd. The node's clock starts at 0.
+// start at logEnd. The node's clock starts at 0. It writes an entry, which the caller must put on
+// disk before it gives the node any work.
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
@@ -69,6 +71,10 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 		n.add(f.tenant, f.replica)
 		n.log.oldest = min(n.log.oldest, f.replica.oldest())
 	}
+	if found.series != nil {
+		n.log.oldest = min(n.log.oldest, found.seriesAt)
+	}
+	n.ids = newMinter(&n.log, cfg.Rand, found.series)
 	env.Disk.Release(n.log.oldest)
 	return n
 }
@@ -92,7 +98,7 @@ func (n *Node) add(name string, r *replica) {
 // mint creates an open replica that starts at base, with what prior holds from there to upTo.
 func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Pos, prior *replica, upTo lease.TXID) *replica {
 	r := &replica{
-		id: lease.ReplicaID(n.cfg.Rand.Uint64() | 1), lease: number, writer: writer,
+		id: n.ids.mint(), lease: number, writer: writer,
 		base: base, lowest: math.MaxUint64, synced: base.TXID, link: link{heardAt: n.now},
 	}
 	if prior != nil && prior.tenant == t && prior.holds(base) {
@@ -210,6 +216,7 @@ func (n *Node) SetFleet(workers []Worker, removed []string) {
 func (n *Node) Tick(now time.Duration) {
 	lastTick := n.now
 	n.now = now
+	n.ids.tick(now)
 	n.env.Disk.Sync()
 	if n.health.tick(now, n.log.working(now) && !n.fleet.marooned) {
 		n.hurryReview()

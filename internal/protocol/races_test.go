@@ -129,6 +129,58 @@ func TestLosingTwoDisksIsReported(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatNeverReachedItsDiskIsNotTakenForLost(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.beats = true
+	s.tick(int(3 * seriesLife / TickInterval))
+	s.workers["c"].noSync = true
+	s.open("a").append("one")
+	s.run()
+	s.workers["b"].synced = 0
+	for _, name := range []string{"a", "b", "c", "c"} {
+		s.restart(name)
+	}
+	if expectRecords(t, s.open("a"), "one"); s.workers["a"].endangered {
+		t.Error("a power cut and one lost disk were reported as a possible loss")
+	}
+}
+
+func TestTwoOldDisksAreReported(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.beats = true
+	s.tick(int(seriesLife/TickInterval) + 2)
+	a, b := s.workers["a"], s.workers["b"]
+	oldA, oldB := a.synced, b.synced
+	s.tick(int(seriesLife/TickInterval) + 2)
+	s.workers["c"].noSync = true
+	s.open("a").append("one")
+	s.run()
+	a.synced, b.synced = oldA, oldB
+	for _, name := range []string{"a", "b", "c"} {
+		s.restart(name)
+	}
+	if expectRecords(t, s.open("a")); !a.endangered {
+		t.Error("a commit is missing, and nothing said so")
+	}
+}
+
+func TestALossIsReportedBeforeAHeadHidesIt(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.open("a").append("one")
+	s.run()
+	a := s.workers["a"]
+	a.synced, s.workers["b"].synced = 0, 0
+	for _, name := range []string{"a", "b", "c"} {
+		s.restart(name)
+	}
+	s.watch = func() {
+		if a.tenure != nil && !a.endangered {
+			t.Fatal("a crash now could leave a new head, and no word of the loss")
+		}
+	}
+	expectRecords(t, s.open("a"), "one")
+}
+
 func TestFirstHeadCarriesNoCheckpointThatARetryWouldTakeBack(t *testing.T) {
 	s := newScript(t, "a", "b")
 	s.workers["b"].held = true

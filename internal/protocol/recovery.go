@@ -17,6 +17,9 @@ type Recovery struct {
 	records map[lease.Pos]foundRecord
 	byID    map[lease.ReplicaID]*foundReplica
 	order   []*foundReplica
+
+	series   []lease.ReplicaID // from the last series entry
+	seriesAt Offset
 }
 
 type foundRecord struct {
@@ -32,11 +35,26 @@ type foundReplica struct {
 
 // Add takes the log's next entry.
 func (c *Recovery) Add(ref Ref, entry []byte) error {
+	r := wire.NewReader(entry)
+	if kind := r.Byte(); kind == seriesEntry {
+		c.series, c.seriesAt = nil, ref.Offset
+		for range r.Len() {
+			c.series = append(c.series, lease.ReplicaID(r.Fixed()))
+		}
+	} else {
+		c.addToReplica(ref, kind, r)
+	}
+	if err := r.Close(); err != nil {
+		return fmt.Errorf("log entry at offset %d: %w", ref.Offset, err)
+	}
+	return nil
+}
+
+func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 	if c.byID == nil {
 		c.records, c.byID = map[lease.Pos]foundRecord{}, map[lease.ReplicaID]*foundReplica{}
 	}
-	r := wire.NewReader(entry)
-	kind, id := r.Byte(), lease.ReplicaID(r.Fixed())
+	id := lease.ReplicaID(r.Fixed())
 	f := c.byID[id]
 	if f == nil {
 		f = &foundReplica{replica: &replica{id: id, state: restarted}}
@@ -59,10 +77,6 @@ func (c *Recovery) Add(ref Ref, entry []byte) error {
 	if end.TXID >= f.end.TXID {
 		f.end = end
 	}
-	if err := r.Close(); err != nil {
-		return fmt.Errorf("log entry at offset %d: %w", ref.Offset, err)
-	}
-	return nil
 }
 
 func (c *Recovery) replicas() []*foundReplica {

@@ -75,6 +75,8 @@ func (s *script) restart(name string) {
 	s.starts++
 	w.Node = New(Config{Name: name, Domain: name, Standbys: 2, LogLimit: 1 << 20, Rand: rand.New(rand.NewPCG(s.starts, 0))},
 		Env{w, w, scriptedHeads{w}, w}, &found, Offset(len(w.entries)))
+	w.synced = len(w.entries)
+	w.Synced(Offset(w.synced))
 	var fleet []Worker
 	for _, name := range slices.Sorted(maps.Keys(s.workers)) {
 		fleet = append(fleet, Worker{Name: name, Domain: name, Up: true})
@@ -183,7 +185,7 @@ func (w *scripted) Sync() {
 func (w *scripted) Read(ref Ref) []byte                   { return w.entries[ref.Offset] }
 func (w *scripted) Count(e Event)                         { w.counts[e]++ }
 func (w *scripted) Answer(_ string, t *Tenure, err error) { w.tenure, w.refusal = t, err }
-func (w *scripted) Endangered(*Tenure)                    { w.endangered = true }
+func (w *scripted) Endangered(string, lease.TXID)         { w.endangered = true }
 func (*scripted) Release(Offset)                          {}
 func (*scripted) Opened(*Tenure)                          {}
 func (*scripted) Changed(*Tenure)                         {}

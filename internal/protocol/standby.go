@@ -127,14 +127,20 @@ func (n *Node) onFence(from string, m *Message) {
 
 func (n *Node) fenceReply(m *Message) Message {
 	reply := Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To, End: m.Base}
-	if r := n.byID[m.To]; r != nil {
-		n.fence(r)
-		reply.Kind = FenceReply
-		if r.holds(m.Base) {
-			reply.End = r.end()
+	r := n.byID[m.To]
+	if r == nil {
+		if n.ids.cutShort(m.To) { // it acknowledged nothing, so its log is empty rather than lost
+			reply.Kind = FenceReply
 		}
-		// A replica that lags behind the checkpoint has nothing to add, and can still vouch for that.
-		reply.OK = r.state == fenced && (r.holds(m.Base) || r.last() < m.Base.TXID)
+		return reply
+	}
+	n.fence(r)
+	if r.holds(m.Base) {
+		reply.End = r.end()
+	}
+	// A replica that lags behind the checkpoint has nothing to add, and can still vouch for that.
+	if r.holds(m.Base) || r.last() < m.Base.TXID {
+		reply.Kind, reply.OK = FenceReply, r.state == fenced
 	}
 	return reply
 }

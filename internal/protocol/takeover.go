@@ -41,6 +41,7 @@ const (
 	reading    step = iota // is a takeover called for?
 	claiming               // T1
 	fencing                // T2
+	warning                // two members have lost their replicas, unless a later lease freed them
 	fetching               // T3
 	installing             // T4, T5
 	settling               // no takeover: a head is published as it is, to make it settled
@@ -155,7 +156,7 @@ func (k *takeover) sendFences() {
 			n.send(member.Node, m)
 		}
 	}
-	k.choose()
+	k.weighAnswers()
 }
 
 func (k *takeover) hear(m *Message) {
@@ -164,7 +165,7 @@ func (k *takeover) hear(m *Message) {
 		i := slices.IndexFunc(k.head.Members, func(member lease.Member) bool { return member.Replica == m.From })
 		if i >= 0 && !k.answers[i].heard {
 			k.answers[i] = answerOf(m)
-			k.choose()
+			k.weighAnswers()
 		}
 	case k.step == fetching && m.Kind == FetchReply && m.Base == k.replica.end() && k.replica.state == open:
 		for _, payload := range m.Records {
@@ -196,11 +197,32 @@ func endangered(answers []answer) bool {
 	return empty >= 2 && !answers[0].intact
 }
 
+func (k *takeover) weighAnswers() {
+	switch {
+	case !superseded(k.answers):
+	case endangered(k.answers):
+		k.warn()
+	default:
+		k.choose()
+	}
+}
+
+// warn tells the host that commits may be missing. That can't wait until the new head is settled: this
+// worker may never hear that it is, and the next takeover would find nothing amiss.
+func (k *takeover) warn() {
+	k.step = warning
+	k.node.env.Heads.Read(k.tenant.name, func(state storage.State, err error) {
+		if err != nil || state.Promised > k.lease {
+			k.abandon()
+			return
+		}
+		k.node.env.Host.Endangered(k.tenant.name, k.head.TXID)
+		k.choose()
+	})
+}
+
 // choose is T3: it takes the longest log, keeping what this worker already has of it.
 func (k *takeover) choose() {
-	if !superseded(k.answers) {
-		return
-	}
 	var prior *replica
 	chosen := k.head.TXID
 	for i, a := range k.answers {
@@ -215,7 +237,7 @@ func (k *takeover) choose() {
 		k.abandon()
 		return
 	}
-	k.step, k.chosen = fetching, k.head.Checkpoint()
+	k.step, k.chosen, k.deadline = fetching, k.head.Checkpoint(), k.node.now+fenceTimeout
 	if chosen > k.head.TXID {
 		k.chosen = k.answers[k.source].end
 	}
@@ -241,7 +263,7 @@ func (k *takeover) fetch() {
 func (k *takeover) open() {
 	n := k.node
 	t := &Tenure{node: n, tenant: k.tenant, first: k.lease, lineup: lineup{head: k.head, floor: k.chosen.TXID}}
-	k.tenant.tenure, t.endangered = t, endangered(k.answers)
+	k.tenant.tenure = t
 	k.install(t, k.replica, k.head.Members)
 	switch {
 	case k.need == move:

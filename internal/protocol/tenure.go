@@ -29,12 +29,11 @@ type Tenure struct {
 	own    *replica     // its replica under the current lease; nil once it has stopped
 	lineup
 
-	endangered bool       // its takeover may have missed commits
-	served     bool       // some head of this tenure has been settled
-	committed  lease.TXID // meaningless until served
-	waiters    []waiter
-	stuckAt    time.Duration // when the waiters last moved
-	relying    bool          // it is in Node.relying
+	served    bool       // some head of this tenure has been settled
+	committed lease.TXID // meaningless until served
+	waiters   []waiter
+	stuckAt   time.Duration // when the waiters last moved
+	relying   bool          // it is in Node.relying
 
 	asked, confirmed uint64 // rounds of confirmation (C5)
 	askingStorage    bool

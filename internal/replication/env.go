@@ -110,12 +110,12 @@ func (h host) Hurry(t *protocol.Tenure) {
 	}
 }
 
-func (h host) Endangered(t *protocol.Tenure) {
+func (h host) Endangered(tenant string, checkpoint lease.TXID) {
 	h.metrics.endangered.Inc()
-	h.notify(func(t *Tenure) {
+	h.notices.post(func() {
 		h.cfg.Logger.Error("two workers have lost their copies of a tenant's log, so its latest commits may be missing",
-			"tenant", t.Tenant(), "checkpoint", t.Head().TXID)
-	}, tenureOf(t))
+			"tenant", tenant, "checkpoint", checkpoint)
+	})
 }
 
 func (h host) Stopped(t *protocol.Tenure) {

@@ -69,6 +69,7 @@ type Replicator struct {
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
 	ticking  sync.Once
+	started  func()   // called after each fsync; Start waits for the first
 	openings sync.Map // *opening, by tenant
 
 	guard   // for the rest
@@ -87,7 +88,8 @@ type opening struct {
 // or read ends the process, since a replica that lives must never forget.
 func Start(cfg Config) (*Replicator, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	r := &Replicator{cfg: cfg}
+	started := make(chan struct{})
+	r := &Replicator{cfg: cfg, started: sync.OnceFunc(func() { close(started) })}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 
 	var found protocol.Recovery
@@ -105,6 +107,8 @@ func Start(cfg Config) (*Replicator, error) {
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}}, &found, protocol.Offset(r.log.End()))
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)
+	r.log.Sync()
+	<-started
 
 	cfg.Peers.OnMessages(peer.Replication, r.receive)
 	cfg.Peers.OnMessages(peer.Heartbeat, r.receiveHeartbeats)
@@ -125,6 +129,7 @@ func (r *Replicator) tick() {
 func (r *Replicator) synced(upTo uint64) {
 	r.metrics.syncs.Inc()
 	r.post(func() { r.node.Synced(protocol.Offset(upTo)) })
+	r.started()
 }
 
 func (r *Replicator) fatal(err error) {

@@ -19,6 +19,13 @@ type history struct {
 	name   string
 	shown  []uint64
 	writer map[int]string // by client: where it last had an answer from
+
+	doomed, gone     bool // its deletion has been tried; someone has been told that it is deleted
+	endangered, lost bool // a worker has said that commits may be missing; and some were
+}
+
+func (w *world) history(tenant string) *history {
+	return w.tenants[slices.IndexFunc(w.tenants, func(h *history) bool { return h.name == tenant })]
 }
 
 // An operation is a posting or a read. Its client sends it again until it has an answer.
@@ -27,7 +34,8 @@ type operation struct {
 	history *history
 	posting uint64 // unique; 0 for a read
 	key     receipt.Key
-	known   int // how many postings had been shown to anyone when it began
+	known   int  // how many postings had been shown to anyone when it began
+	gone    bool // the tenant was known to be deleted by then
 	began   time.Duration
 	tries   int
 	done    func()
@@ -45,7 +53,7 @@ func (w *world) startClient(client int) {
 func (w *world) startOperation(client int, h *history, write bool, done func()) {
 	w.clients++
 	w.result.Operations++
-	op := &operation{client: client, history: h, known: len(h.shown), began: w.now, done: done}
+	op := &operation{client: client, history: h, known: len(h.shown), gone: h.gone, began: w.now, done: done}
 	if write {
 		op.posting = uint64(w.result.Operations)
 		op.key = receipt.ClientKey(receipt.Stamped, fmt.Sprint(op.posting), w.now.Milliseconds())
@@ -82,6 +90,9 @@ func (w *world) attempt(op *operation, name string) {
 		w.send(k.name, "", nil, func() {
 			if elsewhere, ok := errors.AsType[*protocol.Elsewhere](err); ok {
 				w.after(w.upTo(20*time.Millisecond), func() { retry(elsewhere.Route.Writer) })
+			} else if errors.Is(err, protocol.ErrNoTenant) {
+				op.history.gone = true
+				w.finish(op, k)
 			} else if err == nil {
 				w.answered(op, k, postings)
 			}
@@ -102,22 +113,41 @@ func (w *world) attempt(op *operation, name string) {
 func (w *world) answered(op *operation, k *worker, postings []uint64) {
 	h := op.history
 	w.logf("%s answers posting %d of %s with %d postings", k.name, op.posting, h.name, len(postings))
+	switch wrong := h.show(op, postings); {
+	case wrong == "" || h.lost:
+	case h.endangered: // the promises are off for this tenant, and the operator has been told
+		h.lost = true
+		w.result.Losses++
+	default:
+		w.fail("%w: %s, about %s: %s", ErrWrong, k.name, h.name, wrong)
+	}
+	w.finish(op, k)
+}
+
+// show adds an answer to what has been shown, or says what is wrong with it.
+func (h *history) show(op *operation, postings []uint64) (wrong string) {
 	switch {
+	case op.gone:
+		return "a deleted tenant answered"
 	case !agree(postings, h.shown):
-		w.fail("%w: %s showed a history of %s that differs from one shown before: a commit was lost", ErrWrong, k.name, h.name)
+		return "a history that differs from one shown before: a commit was lost"
 	case len(postings) < op.known:
-		w.fail("%w: %s showed %d postings of %s after %d had been shown: a stale answer", ErrWrong, k.name, len(postings), h.name, op.known)
+		return fmt.Sprintf("%d postings after %d had been shown: a stale answer", len(postings), op.known)
 	case op.posting != 0 && postings[len(postings)-1] != op.posting:
-		w.fail("%w: %s acknowledged posting %d of %s at another's txid", ErrWrong, k.name, op.posting, h.name)
+		return fmt.Sprintf("posting %d was acknowledged at another's txid", op.posting)
 	}
 	for _, posting := range postings[min(len(h.shown), len(postings)):] {
 		if slices.Contains(h.shown, posting) {
-			w.fail("%w: posting %d of %s was applied twice", ErrWrong, posting, h.name)
+			return fmt.Sprintf("posting %d was applied twice", posting)
 		}
 		h.shown = append(h.shown, posting)
 	}
+	return ""
+}
+
+func (w *world) finish(op *operation, k *worker) {
 	if done := op.done; done != nil {
-		op.done, h.writer[op.client] = nil, k.name
+		op.done, op.history.writer[op.client] = nil, k.name
 		w.clients--
 		done()
 	}

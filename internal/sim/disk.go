@@ -70,12 +70,14 @@ func (d *disk) crash() {
 	d.entries = slices.Clone(d.entries[:safe+d.worker.world.rand.IntN(len(d.entries)-safe+1)])
 }
 
-// age makes the disk empty, old, or damaged in the middle.
+// age makes the disk empty, old, or damaged in the middle. Where two may go bad, it is always empty:
+// a disk that lacks only its last entries looks like a power cut, so nothing could raise the alarm.
 func (d *disk) age() {
-	switch rand := d.worker.world.rand; rand.IntN(3) {
-	case 0:
-		d.entries = nil
-	case 1:
+	rand := d.worker.world.rand
+	switch how := rand.IntN(3); {
+	case how == 0 || d.worker.world.SecondLoss:
+		d.entries, d.old = nil, nil
+	case how == 1:
 		d.entries = slices.Clone(d.old)
 	default:
 		i := rand.IntN(len(d.entries) + 1)

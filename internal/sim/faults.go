@@ -18,6 +18,8 @@ type weather struct {
 	Loss, Repeats, Stragglers                    float64 // shares of all messages
 	Duration, FaultEvery                         time.Duration
 	SingleFault                                  bool // one fault in the whole run, so the time promise applies
+	SecondLoss                                   bool // two workers may lose their disks, which is beyond the fault model
+	LargeRecords                                 bool // some records fill a message
 }
 
 func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -32,9 +34,17 @@ func drawWeather(r *rand.Rand) weather {
 		Jitter: oneOf(r, 0, ms, 20*ms), Fsync: oneOf(r, 0, ms, 30*ms), StorageDelay: oneOf(r, 0, 0, 60*ms),
 		Duration: 15 * time.Second, FaultEvery: oneOf(r, 300*ms, time.Second, 4*time.Second), SingleFault: r.IntN(5) == 0,
 	}
+	switch r.IntN(16) {
+	case 0, 1: // more workers than one has buddies
+		w.Workers, w.Tenants = 12, 6
+	case 2: // more takeovers than may start at once
+		w.Tenants, w.IdleAfter = 40, 5*time.Second
+	}
+	w.LargeRecords = w.LogLimit == 1<<30 && r.IntN(4) == 0
 	w.Domains = oneOf(r, w.Workers, w.Workers, max(w.Workers-1, 2))
 	if !w.SingleFault {
 		w.Loss, w.Repeats, w.Stragglers = oneOf(r, 0, 0, 0.01, 0.1), oneOf(r, 0, 0.05), oneOf(r, 0, 0.02)
+		w.SecondLoss = w.Workers > 2 && r.IntN(6) == 0
 	}
 	return w
 }
@@ -50,8 +60,12 @@ func (w *world) scheduleFaults() {
 	// Each run leaves some kinds out, so that the others come thick enough to meet.
 	kinds := slices.DeleteFunc([]func(time.Duration){
 		w.kill, w.killAll, w.pause, w.isolate, w.cutLink, w.split, w.slowDisk, w.drain, w.loseDisk, w.remove, w.strayClaim,
+		w.brownOut, w.cutOffStores, w.leap, w.delete,
 	}, func(func(time.Duration)) bool { return w.chance(0.4) })
 	kinds = append(kinds, w.move)
+	if w.Workers == 12 { // only an old lease swaps its standbys
+		kinds = append(kinds, w.move, w.leap, w.leap)
+	}
 	var next func()
 	next = func() {
 		if !w.calm {
@@ -102,28 +116,69 @@ func (w *world) killAll(d time.Duration) {
 	}
 }
 
-// loseDisk keeps to the fault model: one worker's disk in a run, and one store's at a time.
+// brownOut slows every worker's disk, and then cuts their power. One may come back with a bad disk.
+func (w *world) brownOut(d time.Duration) {
+	w.logf("FAULT slow every worker's disk")
+	for _, k := range w.workers {
+		k.slowDisk = true
+	}
+	w.after(min(d, time.Second), func() {
+		if w.calm {
+			return
+		}
+		w.logf("FAULT power loss of the workers")
+		for _, k := range w.workers {
+			k.slowDisk = false
+			w.restartAfter(&k.process, w.upTo(time.Second))
+		}
+		for w.chance(0.5) && w.spoil() {
+			k := oneOf(w.rand, w.workers...)
+			w.logf("FAULT lose the disk of %s", k.name)
+			k.ageDisk()
+		}
+	})
+}
+
+// spoil says whether a worker may lose its disk: one in a run, as the fault model has it, or else two.
+func (w *world) spoil() bool {
+	if w.spoiled > 1 || w.spoiled == 1 && !w.SecondLoss {
+		return false
+	}
+	w.spoiled++
+	return true
+}
+
+// loseDisk takes a worker's disk if it may, and one store's at a time.
 func (w *world) loseDisk(d time.Duration) {
 	p := w.victim("lose the disk of")
 	isStore, merging := p.name[0] == 's', func(s *store) bool { return !s.up || !s.core.Merged() }
-	if !p.up || isStore && slices.ContainsFunc(w.stores, merging) || !isStore && w.diskLost {
+	if !p.up || isStore && slices.ContainsFunc(w.stores, merging) || !isStore && !w.spoil() {
 		return
 	}
-	w.diskLost = w.diskLost || !isStore
 	w.restartAfter(p, min(d, time.Second))
 	p.ageDisk()
 }
 
-// remove declares a worker gone for good. It counts as the run's lost disk, and may live on a while.
+// remove declares a worker gone for good. It counts as a lost disk, and may live on a while.
 func (w *world) remove(d time.Duration) {
-	if w.diskLost {
+	if !w.spoil() {
 		return
 	}
 	k := oneOf(w.rand, w.workers...)
 	w.logf("FAULT remove %s", k.name)
-	w.diskLost, w.removed = true, []string{k.name}
+	w.removed = append(w.removed, k.name)
 	w.announceFleet()
 	w.after(d, func() { w.restartAfter(&k.process, 0) })
+}
+
+// leap puts some workers' clocks far ahead, which makes their leases old.
+func (w *world) leap(time.Duration) {
+	for _, k := range w.workers {
+		if w.chance(0.7) {
+			w.logf("FAULT the clock of %s leaps", k.name)
+			k.epoch -= w.upTo(time.Minute)
+		}
+	}
 }
 
 func (w *world) announceFleet() {
@@ -161,16 +216,30 @@ func (w *world) block(from, to *process, d time.Duration) {
 	w.after(d, func() { delete(w.cut, link) })
 }
 
+// sever blocks what a sends to b if ways has bit 1, and what b sends to a if it has bit 2.
+func (w *world) sever(a, b *process, ways int, d time.Duration) {
+	if ways&1 != 0 {
+		w.block(a, b, d)
+	}
+	if ways&2 != 0 {
+		w.block(b, a, d)
+	}
+}
+
 // isolate cuts a node off from all others, in one direction or both. Clients still reach it.
 func (w *world) isolate(d time.Duration) {
 	p, ways := w.victim("isolate"), 1+w.rand.IntN(3)
 	for _, o := range w.processes() {
-		if ways&1 != 0 {
-			w.block(p, o, d)
-		}
-		if ways&2 != 0 {
-			w.block(o, p, d)
-		}
+		w.sever(p, o, ways, d)
+	}
+}
+
+// cutOffStores leaves a worker in reach of the other workers, but of no store.
+func (w *world) cutOffStores(d time.Duration) {
+	k, ways := oneOf(w.rand, w.workers...), 1+w.rand.IntN(3)
+	w.logf("FAULT cut %s off from the stores", k.name)
+	for _, s := range w.stores {
+		w.sever(&k.process, &s.process, ways, d)
 	}
 }
 
@@ -216,6 +285,24 @@ func (w *world) move(time.Duration) {
 func (w *world) strayClaim(time.Duration) {
 	w.withLease("claim", func(k *worker, tenant string, state storage.State) {
 		heads{k}.Claim(tenant, state.Promised+1, func(lease.Head, error) {})
+	})
+}
+
+// delete asks some worker to delete the last tenant, unless that is the only one.
+func (w *world) delete(time.Duration) {
+	k, h := oneOf(w.rand, w.workers...), w.tenants[len(w.tenants)-1]
+	if len(w.tenants) == 1 {
+		return
+	}
+	k.run(func() {
+		k.open(h.name, func(l *ledger, err error) {
+			if err != nil {
+				return
+			}
+			w.logf("FAULT delete %s by %s", h.name, k.name)
+			h.doomed = true
+			l.tenure.Delete(func(err error) { h.gone = h.gone || err == nil })
+		})
 	})
 }
 

@@ -63,6 +63,7 @@ func (l *ledger) txid() lease.TXID { return lease.TXID(len(l.postings)) }
 func (l *ledger) apply(record []byte) {
 	r := wire.NewReader(record)
 	l.postings = append(l.postings, r.Uint())
+	r.Bytes()
 	l.book.Add(l.txid(), receipt.Read(r), l.time())
 }
 
@@ -92,7 +93,11 @@ func (l *ledger) post(op *operation) (lease.TXID, error) {
 		return lease.TXID(binary.LittleEndian.Uint64(first)), err
 	}
 	txid := l.txid() + 1
-	record := receipt.New(op.key, 0, wire.Fixed(nil, txid), nil).Append(wire.Uint(nil, op.posting))
+	var padding []byte
+	if l.worker.world.LargeRecords && op.posting%4 == 0 {
+		padding = make([]byte, 70<<10)
+	}
+	record := receipt.New(op.key, 0, wire.Fixed(nil, txid), nil).Append(wire.Bytes(wire.Uint(nil, op.posting), padding))
 	if err := l.tenure.Append(txid, record); err != nil {
 		return 0, err
 	}

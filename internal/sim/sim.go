@@ -20,6 +20,8 @@ var ErrWrong = errors.New("wrong answer")
 // A Result describes a run.
 type Result struct {
 	Operations, Faults, Takeovers int
+	Swaps                         int    // of a standby for a buddy
+	Losses                        int    // tenants that lost commits, after an alarm, in runs with a second bad disk
 	Digest                        uint64 // of every message sent, to show that a run repeats
 }
 
@@ -34,16 +36,16 @@ type world struct {
 	err    error
 
 	weather
-	workers  []*worker
-	stores   []*store
-	byName   map[string]*process
-	cut      map[[2]string]bool  // from, to
-	files    []map[string][]byte // receipt sections by checkpoint; storage's files are not simulated
-	tenants  []*history
-	clients  int // with an operation under way
-	calm     bool
-	removed  []string
-	diskLost bool // a worker has used up the fault model's one bad disk
+	workers []*worker
+	stores  []*store
+	byName  map[string]*process
+	cut     map[[2]string]bool  // from, to
+	files   []map[string][]byte // receipt sections by checkpoint; storage's files are not simulated
+	tenants []*history
+	clients int // with an operation under way
+	calm    bool
+	removed []string
+	spoiled int // how many times a worker has lost its disk, or been removed
 }
 
 // Run simulates one seed, and returns the first broken promise. With trace, it writes what happens.

@@ -27,6 +27,7 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 				r, err := Run(*first+i, nil)
 				mu.Lock()
 				total.Operations, total.Faults, total.Takeovers = total.Operations+r.Operations, total.Faults+r.Faults, total.Takeovers+r.Takeovers
+				total.Swaps, total.Losses = total.Swaps+r.Swaps, total.Losses+r.Losses
 				if counts(err) {
 					if failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err)); len(failures) >= limit {
 						next.Store(count)
@@ -48,7 +49,8 @@ func TestPromisesHold(t *testing.T) {
 		return
 	}
 	total, failures := search(*seeds, 10, func(err error) bool { return err != nil })
-	t.Logf("%d seeds: %d operations, %d faults, %d takeovers", *seeds, total.Operations, total.Faults, total.Takeovers)
+	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d losses after an alarm",
+		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Losses)
 	for _, err := range failures {
 		t.Errorf("%v (replay it with -trace)", err)
 	}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
+	"paddock/internal/lease"
 	"paddock/internal/protocol"
 )
 
@@ -44,6 +46,8 @@ func (k *worker) boot() {
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k}, found, k.disk.end)
+	k.disk.synced = k.disk.end
+	k.node.Synced(k.disk.end)
 	k.readFleet()
 	k.every(protocol.TickInterval, func() { k.node.Tick(w.now - k.epoch) })
 }
@@ -56,7 +60,10 @@ func (k *worker) readFleet() {
 	k.node.SetFleet(fleet, slices.Clone(k.world.removed))
 }
 
-func (w *world) worker(name string) *worker { return w.workers[name[1]-'0'] }
+func (w *world) worker(name string) *worker {
+	i, _ := strconv.Atoi(name[1:]) // newWorker made the name
+	return w.workers[i]
+}
 
 func (k *worker) Send(to string, m protocol.Message) bool {
 	w, peer, b := k.world, k.world.worker(to), m.Append(nil)
@@ -92,7 +99,14 @@ func (k *worker) Beat(to string, h protocol.Heartbeat) {
 		w.send(to, k.name, nil, func() { k.node.ConnectionRefused(to) })
 		return
 	}
-	w.send(k.name, to, nil, func() { peer.node.ReceiveHeartbeat(k.name, &h) })
+	b := h.Append(nil)
+	w.send(k.name, to, b, func() {
+		var h protocol.Heartbeat
+		if err := h.Decode(b); err != nil {
+			w.fail("%s: %v", to, err)
+		}
+		peer.node.ReceiveHeartbeat(k.name, &h)
+	})
 }
 
 // The host's methods run inside the node, so they put off whatever calls back into it.
@@ -105,7 +119,15 @@ func (k *worker) Opened(t *protocol.Tenure) {
 
 func (k *worker) Changed(*protocol.Tenure) {}
 
-func (k *worker) Endangered(*protocol.Tenure) {}
+// Endangered must never come under the faults that are covered. [world.answered] sees to it that no
+// commit is lost without it.
+func (k *worker) Endangered(tenant string, _ lease.TXID) {
+	w := k.world
+	w.logf("%s says that commits of %s may be missing", k.name, tenant)
+	if w.history(tenant).endangered = true; w.spoiled < 2 {
+		w.fail("a false alarm: %s says that commits of %s may be missing, with %d disks lost", k.name, tenant, w.spoiled)
+	}
+}
 
 func (k *worker) Hurry(t *protocol.Tenure) {
 	k.after(0, func() { t.Data.(*ledger).checkpoint(false) })
@@ -121,7 +143,7 @@ func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
 	if t != nil {
 		l = t.Data.(*ledger)
 	}
-	if errors.Is(err, protocol.ErrNoTenant) {
+	if errors.Is(err, protocol.ErrNoTenant) && !k.world.history(tenant).doomed {
 		k.world.fail("%s says that %s doesn't exist", k.name, tenant)
 	}
 	for _, fn := range k.waiting[tenant] {
