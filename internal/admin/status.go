@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -181,7 +182,13 @@ func (s survey) judgeWorkers(f *findings) {
 
 func (s survey) judgeTenants(f *findings) {
 	var total cluster.Load
+	missed := map[string]bool{}
 	for _, load := range s.loads {
+		for worker, start := range load.Needs {
+			if start == 0 || s.loads[worker].Start != start {
+				missed[worker] = true
+			}
+		}
 		total.Repairing += load.Repairing
 		total.Unprotected += load.Unprotected
 		total.Unsaved += load.Unsaved
@@ -196,6 +203,9 @@ func (s survey) judgeTenants(f *findings) {
 	if total.Repairing > 0 {
 		f.risk("Wait. If it lasts over a minute, start the workers that are down, or remove those that are gone for good.",
 			"Taking over, or replacing a standby, for %s.", count(total.Repairing, "tenant"))
+	} else if len(missed) > 0 {
+		f.risk("Wait. The other workers notice within seconds, and replace them.",
+			"Workers that held tenants when they stopped or restarted: %s.", names(slices.Sorted(maps.Keys(missed))))
 	}
 	if total.Unprotected > 0 {
 		f.risk("Start a worker in another failure domain. Nothing is lost meanwhile, but each commit waits for storage.",

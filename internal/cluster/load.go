@@ -33,6 +33,10 @@ type Load struct {
 	P99Ms       float64      `json:"p99_ms,omitempty"`
 	Hottest     []TenantLoad `json:"hottest,omitempty"` // the busiest few, the busiest first
 
+	// Start names this start of a worker, and Needs the starts of others that hold its tenants' replicas.
+	Start uint64            `json:"start,omitempty"`
+	Needs map[string]uint64 `json:"needs,omitempty"`
+
 	// Filled in by this package.
 	CPU        float64 `json:"cpu"`         // cores in use lately
 	CPUSeconds float64 `json:"cpu_seconds"` // since the process started

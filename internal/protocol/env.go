@@ -85,6 +85,7 @@ const (
 	Failover     Event = "failover"  // took over from a writer that had failed
 	Move         Event = "move"      // took over on request
 	Repair       Event = "repair"    // took over from itself, to change standbys
+	Regroup      Event = "regroup"   // the same, only to have a buddy in a stranger's place
 	Abandoned    Event = "abandoned" // gave up a takeover, to try again later
 	RefusedStale Event = "refused"   // refused a record, a confirmation or an attach from a superseded writer
 	Fenced       Event = "fenced"    // stopped writing, because a later lease exists

@@ -26,7 +26,8 @@ type lineup struct {
 	readyAt     time.Duration // when floor reached two disks
 	installedAt time.Duration
 	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
-	swapping    bool     // this lease does only that: the one before lacked nothing
+	hasty       bool     // this lease went ahead without a standby that was only late, and repaired nothing
+	swapping    bool     // this lease only regroups, or follows a hasty one: no member had failed
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas
 
@@ -72,7 +73,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Version = lease.Version{Lease: own.lease}
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
-	t.installedAt, t.regrouping = t.node.now, false
+	t.installedAt, t.regrouping, t.hasty = t.node.now, false, false
 	for _, m := range before {
 		t.remember(m.Node)
 	}
@@ -97,6 +98,7 @@ func (t *Tenure) recruit(before []lease.Member) {
 func (t *Tenure) askToAttach(s *stream) {
 	t.node.send(s.node, Message{
 		Kind: Attach, Tenant: t.tenant.name, Lease: t.own.lease, To: s.prior, From: t.own.id, Base: t.own.base, End: t.adoptLimit,
+		Round: t.node.health.start,
 	})
 }
 
@@ -128,6 +130,7 @@ func (t *Tenure) gather() bool {
 	if now-t.readyAt <= attachGrace && slices.ContainsFunc(t.standbys, pending) {
 		return false
 	}
+	t.hasty = (!t.served || t.swapping) && slices.ContainsFunc(t.standbys, pending)
 	t.standbys = slices.DeleteFunc(t.standbys, pending)
 	return true
 }
@@ -180,6 +183,11 @@ func (t *Tenure) publish() {
 		}
 		t.stage = proposed
 		t.head.Members = slices.Concat(t.head.Members, t.standbyMembers())
+		for _, s := range t.standbys {
+			if s.replica != 0 { // only a cold head goes ahead without
+				t.own.partners = append(t.own.partners, partner{s.node, s.start})
+			}
+		}
 	}
 	head, c := t.head, t.change
 	if !t.serving() && len(t.standbys) > 0 && !t.closing {

@@ -11,7 +11,7 @@ type Kind byte
 // From a writer to a standby. To is the standby's replica, and From the writer's.
 const (
 	// Attach asks for a new replica of Tenant under Lease that starts at Base (T4). The standby keeps
-	// what its earlier replica To holds, up to End.
+	// what its earlier replica To holds, up to End. Round is the writer's [Heartbeat.Start].
 	Attach Kind = iota + 1
 	// Append carries the Records that follow Base (C1). With none, it asks how far the standby is.
 	Append
@@ -25,7 +25,7 @@ const (
 
 // From a standby to its writer. To is the writer's replica, and From the standby's.
 const (
-	// Attached answers Attach: the new replica's log ends at End.
+	// Attached answers Attach: the new replica's log ends at End. Round is the standby's start.
 	Attached Kind = iota + Gone + 1
 	// Ack says that the log is on disk up to Base. Unless OK, records are missing after End.
 	Ack

@@ -65,7 +65,7 @@ func (t *tenant) newest() *replica {
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
-	n.health = detector{network: env.Network, start: cfg.Rand.Uint64(), able: true, byName: map[string]*peer{}}
+	n.health = detector{network: env.Network, start: cfg.Rand.Uint64() | 1, able: true, byName: map[string]*peer{}}
 	n.health.domainOf = func(peer string) string { return n.fleet.workers[peer].Domain }
 	for _, f := range found.replicas() {
 		n.add(f.tenant, f.replica)
@@ -233,38 +233,4 @@ func (n *Node) Stop() {
 			r.tenure.Stop()
 		}
 	}
-}
-
-// Status is a summary of what a node holds.
-type Status struct {
-	Writing     int   // tenants that it writes
-	StandingBy  int   // tenants that it holds a replica of, but doesn't write
-	Repairing   int   // tenants whose standbys or writer must still be replaced
-	Unprotected int   // tenants that it writes with no standby, so that each commit goes to storage
-	Peers       int   // workers that it exchanges heartbeats with
-	LogBytes    int64 // from the oldest entry still needed to the log's end
-	LogLimit    int64
-}
-
-// Status counts what the node holds. Its cost grows with the number of replicas.
-func (n *Node) Status() Status {
-	s := Status{Peers: len(n.health.peers), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit}
-	for _, r := range n.replicas {
-		switch t := r.tenure; {
-		case t != nil:
-			s.Writing++
-			if len(t.standbys) == 0 {
-				s.Unprotected++
-			}
-			if t.served && (!t.serving() && !t.swapping || t.needsRepair()) {
-				s.Repairing++
-			}
-		case r == r.tenant.newest():
-			s.StandingBy++
-			if r.state != open || r.orphaned || n.down(r.writer) {
-				s.Repairing++
-			}
-		}
-	}
-	return s
 }

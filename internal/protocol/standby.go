@@ -40,10 +40,10 @@ func (n *Node) onAttach(from string, m *Message) {
 			n.fence(older)
 		}
 		r = n.mint(t, m.Lease, from, m.Base, n.byID[m.To], m.End.TXID)
-		r.writerID = m.From
+		r.writerID, r.partners = m.From, []partner{{from, m.Round}}
 		n.health.trust(from)
 	}
-	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end()})
+	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.health.start})
 }
 
 func (n *Node) onAppend(from string, m *Message) {

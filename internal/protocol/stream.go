@@ -15,12 +15,14 @@ type stream struct {
 	peer        *peer           // as of the last review; nil before the first
 	prior       lease.ReplicaID // its replica under the lease before, if any
 	replica     lease.ReplicaID // 0 until it has attached
+	start       uint64          // of the process that holds that replica
 	sent, acked lease.TXID
 	askedAt     time.Duration // when it was first asked to attach
 	heardAt     time.Duration
 	busyAt      time.Duration // when it was last sent a record while it owed no acknowledgement
 	unhurried   bool          // it has been sent an unhurried message since the last probe
 	lost        bool          // it has refused this writer
+	lostAt      time.Duration
 }
 
 func (t *Tenure) standby(node string) *stream {
@@ -69,7 +71,7 @@ func (t *Tenure) hear(from string, m *Message) {
 			t.lose(s)
 			break
 		}
-		s.replica, s.sent, s.heardAt = m.From, m.End.TXID, t.node.now
+		s.replica, s.start, s.sent, s.heardAt = m.From, m.Round, m.End.TXID, t.node.now
 		t.catchUp(s)
 	case m.From != s.replica:
 		return
@@ -102,7 +104,9 @@ func (t *Tenure) onAck(s *stream, m *Message) {
 }
 
 func (t *Tenure) lose(s *stream) {
-	s.lost = true
+	if !s.lost {
+		s.lost, s.lostAt = true, t.node.now
+	}
 	t.node.consider(t.tenant)
 }
 
@@ -128,11 +132,13 @@ func (t *Tenure) fit(s *stream) bool {
 }
 
 // needsRepair says whether a takeover by this same writer would give it better standbys (L1).
-func (t *Tenure) needsRepair() bool {
-	for _, s := range t.standbys {
-		if !t.fit(s) {
-			return true
-		}
-	}
+func (t *Tenure) needsRepair() bool { return !t.allFit() || t.short() }
+
+func (t *Tenure) allFit() bool {
+	return !slices.ContainsFunc(t.standbys, func(s *stream) bool { return !t.fit(s) })
+}
+
+// short says whether the tenure could have more standbys.
+func (t *Tenure) short() bool {
 	return len(t.standbys) < t.node.cfg.Standbys && len(t.node.pick(t.tenant.name, t.head.Members, nil)) > len(t.standbys)
 }

@@ -127,9 +127,13 @@ func (k *takeover) renew(t *Tenure) {
 	for _, s := range t.standbys {
 		t.remember(s.node)
 	}
-	t.floor, t.swapping = max(t.floor, t.committed), t.regrouping && !t.doubted && !t.needsRepair()
+	t.floor, t.swapping = max(t.floor, t.committed), !t.doubted && t.allFit() && (t.hasty || t.regrouping && !t.short())
+	event := Repair
+	if t.regrouping && t.swapping {
+		event = Regroup
+	}
 	k.install(t, k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last()), t.keepers())
-	k.node.env.Host.Count(Repair)
+	k.node.env.Host.Count(event)
 	k.node.env.Host.Changed(t)
 	t.publish()
 }

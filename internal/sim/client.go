@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/lease"
 	"paddock/internal/protocol"
 	"paddock/internal/receipt"
 )
@@ -16,9 +17,10 @@ const promisedWait = 10 * time.Second
 
 // A history is all that clients have been shown of one tenant.
 type history struct {
-	name   string
-	shown  []uint64
-	writer map[int]string // by client: where it last had an answer from
+	name    string
+	shown   []uint64
+	writer  map[int]string // by client: where it last had an answer from
+	settled lease.Version  // the latest head whose publish has succeeded
 
 	doomed, gone     bool // its deletion has been tried; someone has been told that it is deleted
 	endangered, lost bool // a worker has said that commits may be missing; and some were

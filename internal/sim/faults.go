@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ type weather struct {
 	Loss, Repeats, Stragglers                    float64 // shares of all messages
 	Duration, FaultEvery                         time.Duration
 	SingleFault                                  bool // one fault in the whole run, so the time promise applies
+	Healthy                                      bool // not even that one, but many moves
 	SecondLoss                                   bool // two workers may lose their disks, which is beyond the fault model
 	LargeRecords                                 bool // some records fill a message
 }
@@ -42,6 +44,7 @@ func drawWeather(r *rand.Rand) weather {
 	}
 	w.LargeRecords = w.LogLimit == 1<<30 && r.IntN(4) == 0
 	w.Domains = oneOf(r, w.Workers, w.Workers, max(w.Workers-1, 2))
+	w.Healthy = w.SingleFault && w.LogLimit > 8<<10 && r.IntN(3) == 0
 	if !w.SingleFault {
 		w.Loss, w.Repeats, w.Stragglers = oneOf(r, 0, 0, 0.01, 0.1), oneOf(r, 0, 0.05), oneOf(r, 0, 0.02)
 		w.SecondLoss = w.Workers > 2 && r.IntN(6) == 0
@@ -50,9 +53,9 @@ func drawWeather(r *rand.Rand) weather {
 }
 
 func (w *world) scheduleFaults() {
-	if w.SingleFault {
+	if w.SingleFault && !w.Healthy {
 		w.after(w.upTo(2*time.Second), func() {
-			oneOf(w.rand, w.kill, w.pause, w.isolate, w.cutLink, w.slowDisk, w.drain, w.loseDisk)(20 * time.Second)
+			oneOf(w.rand, w.kill, w.pause, w.isolate, w.cutLink, w.slowDisk, w.drain, w.loseDisk, w.cutOffStores)(20 * time.Second)
 			w.result.Faults++
 		})
 		return
@@ -65,6 +68,12 @@ func (w *world) scheduleFaults() {
 	kinds = append(kinds, w.move)
 	if w.Workers == 12 { // only an old lease swaps its standbys
 		kinds = append(kinds, w.move, w.leap, w.leap)
+	}
+	if w.SecondLoss {
+		kinds = append(kinds, w.loseMembers)
+	}
+	if w.Healthy {
+		kinds = []func(time.Duration){w.move}
 	}
 	var next func()
 	next = func() {
@@ -159,6 +168,27 @@ func (w *world) loseDisk(d time.Duration) {
 	p.ageDisk()
 }
 
+// loseMembers empties the disks of two members of a lease, once any third has had time to fall behind.
+func (w *world) loseMembers(d time.Duration) {
+	members := slices.Clone(w.stores[0].table.Get(oneOf(w.rand, w.tenants...).name).Head.Members)
+	if len(members) < 2 || w.spoiled > 0 {
+		return
+	}
+	w.spoiled = 2
+	w.rand.Shuffle(len(members), reflect.Swapper(members))
+	w.logf("FAULT lose the disks of %v", members[:2])
+	for _, lost := range members[:2] {
+		k := w.worker(lost.Node)
+		for _, third := range members[2:] {
+			w.block(&k.process, &w.worker(third.Node).process, 500*time.Millisecond)
+		}
+		w.after(500*time.Millisecond, func() {
+			w.restartAfter(&k.process, min(d, time.Second))
+			k.ageDisk()
+		})
+	}
+}
+
 // remove declares a worker gone for good. It counts as a lost disk, and may live on a while.
 func (w *world) remove(d time.Duration) {
 	if !w.spoil() {
@@ -234,12 +264,17 @@ func (w *world) isolate(d time.Duration) {
 	}
 }
 
-// cutOffStores leaves a worker in reach of the other workers, but of no store.
+// cutOffStores leaves a worker in reach of the other workers, but of no store. If that lasts, the
+// worker is told that it is marooned, as package maroon would tell it.
 func (w *world) cutOffStores(d time.Duration) {
 	k, ways := oneOf(w.rand, w.workers...), 1+w.rand.IntN(3)
 	w.logf("FAULT cut %s off from the stores", k.name)
 	for _, s := range w.stores {
 		w.sever(&k.process, &s.process, ways, d)
+	}
+	if verdict := 1500*time.Millisecond + w.upTo(time.Second); verdict < d {
+		w.after(verdict, func() { k.maroon(!w.calm) })
+		w.after(d+w.upTo(time.Second), func() { k.maroon(false) })
 	}
 }
 
@@ -311,7 +346,7 @@ func (w *world) heal() {
 	w.calm = true
 	clear(w.cut)
 	for _, k := range w.workers {
-		if k.draining = false; k.up && slices.Contains(w.removed, k.name) {
+		if k.draining, k.marooned = false, false; k.up && slices.Contains(w.removed, k.name) {
 			k.crash()
 		}
 	}

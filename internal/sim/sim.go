@@ -60,6 +60,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		w.startClient(i)
 	}
 	w.scheduleFaults()
+	w.poll()
 	w.runFor(w.Duration)
 
 	w.heal()

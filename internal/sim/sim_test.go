@@ -51,6 +51,9 @@ func TestPromisesHold(t *testing.T) {
 	total, failures := search(*seeds, 10, func(err error) bool { return err != nil })
 	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d losses after an alarm",
 		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Losses)
+	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Losses == 0) {
+		t.Error("the seeds no longer reach a swap, or a loss that needs the alarm")
+	}
 	for _, err := range failures {
 		t.Errorf("%v (replay it with -trace)", err)
 	}

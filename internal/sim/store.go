@@ -80,7 +80,10 @@ func (s *store) sync() {
 // heads is a worker's client of the stores. It asks one, and then the others if that one is slow.
 type heads struct{ *worker }
 
-var errTimeout = errors.New("storage timed out")
+var (
+	errTimeout  = errors.New("storage timed out")
+	errMarooned = errors.New("marooned")
+)
 
 func (h heads) call(request quorum.Request, done func(storage.State, error)) {
 	w, life, over := h.world, h.life, false
@@ -92,6 +95,10 @@ func (h heads) call(request quorum.Request, done func(storage.State, error)) {
 			done(state, err)
 		}
 	}
+	if h.marooned {
+		h.after(0, func() { finish(storage.State{}, errMarooned) })
+		return
+	}
 	h.after(3*time.Second, func() { finish(storage.State{}, errTimeout) })
 	var ask func(i int)
 	ask = func(i int) {
@@ -101,6 +108,9 @@ func (h heads) call(request quorum.Request, done func(storage.State, error)) {
 		s := w.stores[i%3]
 		w.send(h.name, s.name, nil, func() {
 			s.core.Call(request, func(a quorum.Answer) {
+				if tenant, head := w.history(request.Name), request.State.Head; a.Result == quorum.OK && head.Compare(tenant.settled) > 0 {
+					tenant.settled = head.Version
+				}
 				w.send(s.name, h.name, nil, func() {
 					switch a.Result {
 					case quorum.OK:

@@ -17,11 +17,13 @@ type worker struct {
 	process
 	domain   string
 	draining bool
+	marooned bool
 	refuses  bool // while it is down, its machine refuses connections instead of ignoring them
 	node     *protocol.Node
 	disk     disk
 	waiting  map[string][]func(*ledger, error) // for Answer
 	held     map[string][]func()               // unhurried messages, by receiver
+	minted   map[lease.ReplicaID]bool          // the replicas of this start that have met another member
 }
 
 func newWorker(w *world, i int) *worker {
@@ -42,6 +44,7 @@ func (k *worker) boot() {
 	k.begin()
 	k.waiting = map[string][]func(*ledger, error){}
 	k.held = map[string][]func(){}
+	k.minted = map[lease.ReplicaID]bool{}
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
@@ -55,9 +58,15 @@ func (k *worker) boot() {
 func (k *worker) readFleet() {
 	var fleet []protocol.Worker
 	for _, o := range k.world.workers {
-		fleet = append(fleet, protocol.Worker{Name: o.name, Domain: o.domain, Up: o.up, Draining: o.draining})
+		fleet = append(fleet, protocol.Worker{Name: o.name, Domain: o.domain, Up: o.up, Draining: o.draining, Marooned: o == k && k.marooned})
 	}
 	k.node.SetFleet(fleet, slices.Clone(k.world.removed))
+}
+
+func (k *worker) maroon(marooned bool) {
+	k.world.logf("%s is marooned: %v", k.name, marooned)
+	k.marooned = marooned
+	k.run(k.readFleet)
 }
 
 func (w *world) worker(name string) *worker {
@@ -69,6 +78,9 @@ func (k *worker) Send(to string, m protocol.Message) bool {
 	w, peer, b := k.world, k.world.worker(to), m.Append(nil)
 	if w.trace != nil {
 		w.logf("%s > %s %+v", k.name, to, m)
+	}
+	if m.Kind == protocol.Attach || m.Kind == protocol.Attached {
+		k.minted[m.From] = true
 	}
 	receive := func() {
 		var m protocol.Message
@@ -152,7 +164,11 @@ func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
 	delete(k.waiting, tenant)
 }
 
-func (k *worker) Count(protocol.Event) {}
+func (k *worker) Count(e protocol.Event) {
+	if e == protocol.Regroup {
+		k.world.result.Swaps++
+	}
+}
 
 func (k *worker) open(tenant string, fn func(*ledger, error)) {
 	k.waiting[tenant] = append(k.waiting[tenant], fn)
