@@ -26,7 +26,7 @@ type lineup struct {
 	readyAt     time.Duration // when floor reached two disks
 	installedAt time.Duration
 	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
-	hasty       bool     // this lease went ahead without a standby that was only late, and repaired nothing
+	hasty       bool     // this lease went ahead without a standby that was only late, and was no repair
 	swapping    bool     // this lease only regroups, or follows a hasty one: no member had failed
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas

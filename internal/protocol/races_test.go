@@ -181,6 +181,48 @@ func TestALossIsReportedBeforeAHeadHidesIt(t *testing.T) {
 	expectRecords(t, s.open("a"), "one")
 }
 
+func TestReplicasThatALaterLeaseFreedAreNotTakenForLost(t *testing.T) {
+	s := newScript(t, "a", "b", "c", "d")
+	head := s.open("a").tenure.Head()
+	slow := s.workers[slices.DeleteFunc([]string{"b", "c", "d"}, func(name string) bool { return head.Rank(name) >= 0 })[0]]
+	slow.Take(testTenant, head.Lease)
+	s.watch = func() { // once it has claimed, its fences are lost
+		slow.held, s.watch, s.queue = true, nil, nil
+	}
+	s.run()
+	s.take(head.Members[1].Node)
+	slow.held = false
+	if s.tick(int(2 * resendInterval / TickInterval)); slow.endangered || slow.counts[Abandoned] != 1 {
+		t.Errorf("reported a loss: %v; gave up %d takeovers, want 1", slow.endangered, slow.counts[Abandoned])
+	}
+}
+
+func TestAStandbyWhoseLogDiffersIsReplaced(t *testing.T) {
+	for _, acknowledges := range []bool{false, true} {
+		s := newScript(t, "a", "b", "c")
+		s.beats = true
+		a, b := s.open("a"), s.workers["b"]
+		s.workers["c"].noSync, b.noSync = true, true
+		commit := a.append("one")
+		s.run()
+		b.replicas[0].records[0].sum++
+		if acknowledges {
+			b.noSync = false
+			b.Sync()
+		} else {
+			a.append("two")
+		}
+		if s.run(); *commit == nil && a.tenure.Head().Lease == 2 {
+			t.Fatal("a record that differs counted towards a commit")
+		}
+		s.workers["c"].noSync, b.noSync = false, false
+		s.tick(int(2 * reviewInterval / TickInterval))
+		if r := b.tenants[testTenant].newest(); *commit != nil || r.lease == 2 || r.end() != a.tenure.own.end() {
+			t.Errorf("the commit gave %v, and the standby ends at %v under lease %d, want %v", *commit, r.end(), r.lease, a.tenure.own.end())
+		}
+	}
+}
+
 func TestFirstHeadCarriesNoCheckpointThatARetryWouldTakeBack(t *testing.T) {
 	s := newScript(t, "a", "b")
 	s.workers["b"].held = true

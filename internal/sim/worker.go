@@ -49,6 +49,11 @@ func (k *worker) boot() {
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k}, found, k.disk.end)
+	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
+		k.crash()
+		k.boot()
+		return
+	}
 	k.disk.synced = k.disk.end
 	k.node.Synced(k.disk.end)
 	k.readFleet()
