@@ -148,7 +148,7 @@ ended within 6 s, and the first dense run missed the window.
 | The old schema, after a migration's call had named no silent worker | 46 reads in 783,508 operations | Workers that were listed as down were neither asked nor named, but were only cut off | They are named. The run was repeated with two longer splits |
 | A move to a deaf worker waited for the cut to heal, and so did its tenant's deletion | Seed 70209 | The earlier fix sent the deadline to the target, which never heard it | The sender keeps it too |
 | 429, 503 and 504 through healthy workers, under one fault | Writes of 8.95 s in a 12 s cut, so we tried 32 s: 38 errors in 335 writes | A worker that reaches its standbys but no store keeps its tenants, and a large write holds the turn | **Not fixed.** It should hand them over when only it lacks storage. That was too large a change for the last hour |
-| Nothing, but an error that commits may be missing | The logs of all three dense runs | Probably a standby whose new replica wasn't on its slow disk yet. That looks like a second emptied disk | Documented |
+| Nothing, but an error that commits may be missing | The logs of all three dense runs | A member whose new replica wasn't on its slow disk yet. That looked like a second emptied disk | [Ids now tell the two apart](alarms.md) |
 
 The fault `partial` cuts a node off from a random set of others, so it seldom picks all the stores and too few workers to cause a
 takeover. A fault shorter than 10 s can't break a bound of 10 s, either. The single faults on separate machines therefore last 12 s.

@@ -85,7 +85,7 @@ heartbeats with 297 of its 299 peers, where the design says about 8. Ordinary ba
 | Choose buddies at the takeover | The whole log would be copied while the tenant waits, and by the thousand in a failover |
 | **Swap one standby at a time, later, by an ordinary repair** | Chosen. It costs a claim and a publish. A worker does two a second at most, 30 s after the takeover |
 
-The simulation has too few workers to reach this. Scratch builds with 2 and 3 buddies passed 13,000 seeds, with over 16,000 swaps. Their first version
+[The simulation](simulation.md) reaches this in its runs of 12 workers. The first version
 counted a swap as a repair in `paddock status`, which would have said "not redundant" for minutes after any failover.
 
 ## At 200,000 a second, the stores

@@ -18,26 +18,29 @@ cover is everything above the log: SQL, pages, files and forwarding. Those have 
 
 ## What makes it find things
 
-- **A seed also draws the weather**: 2 to 5 workers, one or two standbys, a log limit as small as 8 KB, checkpoints every
+- **A seed also draws the weather**: 2 to 5 workers or else 12, up to 40 tenants, one or two standbys, a log limit as small as 8 KB, checkpoints every
   100 ms or every 8 s, and which kinds of fault to leave out. With every kind in every run, the rare ones never meet.
 - **A forced takeover is a fault.** It is what a false suspicion does, and it needs no timeout to pass first.
 - **It ends by demanding that nothing is left.** After the faults, every request must be answered within 10 s, and then
   every worker must hold no replica at all. Both bugs that it found ([takeover.md](takeover.md)) showed first as hangs.
-- **One run in five has a single fault**, and holds every request to the 10 s promise.
+- **One run in five has a single fault**, and holds every request to the 10 s promise. Some of those have only moves, and the
+  status must then say `redundant` throughout. In every run it may say so only when it is so.
+- **Some runs lose a second disk.** A commit may then go missing, but only after the alarm, which no other run may raise ([alarms.md](alarms.md)).
+- **A clock that leaps ahead makes leases old.** With 12 workers, that brings the swaps of standbys for buddies in among the
+  other faults, with the production limits and no 30 s to wait.
 
-A seed is 15 s of faults and takes about 50 ms. With one rule switched off, the first wrong answer came at these seeds:
+A seed is 15 s of faults and takes about 35 ms. With one rule switched off, the first wrong answer came at these seeds:
 
 | Switched off | Seed |
 |---|---|
-| C4 | 1 |
-| Receipts | 5 |
-| The fence at a store | 11 |
-| T2's intact rule | 15 |
-| C5 | 19 |
-| S2 | 25 |
-| The fence at a standby | 29 |
+| Receipts, T2's intact rule, the fence at a standby | 2 |
+| C4 | 3 |
+| The fence at a store | 4 |
+| C5 | 13 |
+| S2 | 106 |
 
-We expected S2 to need thousands of seeds, since it takes a lost disk and a missed write at once.
+S2 takes a lost disk and a missed write at once. It was first caught at seed 25, which was luck: with other faults added, it took
+2,728. One fault now lets a store lag before another loses its disk.
 
 ## Long runs
 
@@ -47,7 +50,7 @@ We expected S2 to need thousands of seeds, since it takes a lost disk and a miss
 | fe92db8 | 100,001 to 120,000 | 8,147,897 | 385,046 | 336,801 | Pass |
 | 51c82f1 | 1 to 100,000 | 40,099,988 | 1,913,366 | 1,698,327 | Pass |
 
-No run has enough workers, or lasts long enough, for a writer to swap a standby for a buddy. So a throwaway build of `9408284`
-had 3 buddies, 5 to 7 workers, and swaps after 200 ms. Its 10,000 seeds passed, with 15,523 swaps.
+The seeds reach 97% of the protocol's statements. The rest is routing hints, checks of a caller's arguments, and the guards against
+logs that differ, which no covered fault can bring about. Those three runs had no swaps, deletions or marooned workers.
 
 On many cores, set `GOGC=1500`: the collector is otherwise the limit.

@@ -38,9 +38,9 @@ func (s *survey) lose(names ...string) {
 	}
 }
 
-// need has w0 share a lease with one start of a worker, while another may be running.
-func (s *survey) need(worker string, needed, running uint64) {
-	s.loads["w0"], s.loads[worker] = cluster.Load{Needs: map[string]uint64{worker: needed}}, cluster.Load{Start: running}
+// need has w0 share a lease with one start of w1, while another may be running.
+func (s *survey) need(needed, running uint64) {
+	s.loads["w0"], s.loads["w1"] = cluster.Load{Needs: map[string]uint64{"w1": needed}}, cluster.Load{Start: running}
 }
 
 func TestStatus(t *testing.T) {
@@ -66,10 +66,10 @@ func TestStatus(t *testing.T) {
 		{func(s *survey) { s.lose("w0", "w1") }, false, 2, "all their workers are down: acme"},
 		{func(s *survey) { s.lose("w1", "w2", "w3") }, false, 2, "1 failure domain"},
 		{func(s *survey) { s.loads["w0"] = cluster.Load{Repairing: 7} }, false, 1, "7 tenants"},
-		{func(s *survey) { s.need("w1", 7, 7) }, true, 0, "All is well"},
-		{func(s *survey) { s.need("w1", 7, 9) }, false, 1, "stopped or restarted: w1"},
-		{func(s *survey) { s.need("w1", 7, 7); s.lose("w1") }, false, 2, "stopped or restarted: w1"},
-		{func(s *survey) { s.need("w1", 0, 7); s.lose("w1") }, false, 2, "stopped or restarted: w1"},
+		{func(s *survey) { s.need(7, 7) }, true, 0, "All is well"},
+		{func(s *survey) { s.need(7, 9) }, false, 1, "stopped or restarted: w1"},
+		{func(s *survey) { s.need(7, 7); s.lose("w1") }, false, 2, "stopped or restarted: w1"},
+		{func(s *survey) { s.need(0, 7); s.lose("w1") }, false, 2, "stopped or restarted: w1"},
 		{func(s *survey) { s.loads["w0"] = cluster.Load{Unprotected: 1} }, false, 1, "no standby for 1 open tenant"},
 		{func(s *survey) { s.loads["w0"] = cluster.Load{Unsaved: 2, LogUsed: 0.9} }, true, 2, "Checkpoints are failing"},
 		{func(s *survey) { s.storage = errors.New("timeout") }, false, 1, "Storage doesn't answer"},

@@ -63,7 +63,7 @@ func (w *world) scheduleFaults() {
 	// Each run leaves some kinds out, so that the others come thick enough to meet.
 	kinds := slices.DeleteFunc([]func(time.Duration){
 		w.kill, w.killAll, w.pause, w.isolate, w.cutLink, w.split, w.slowDisk, w.drain, w.loseDisk, w.remove, w.strayClaim,
-		w.brownOut, w.cutOffStores, w.leap, w.delete,
+		w.brownOut, w.loseLaggard, w.cutOffStores, w.leap, w.delete,
 	}, func(func(time.Duration)) bool { return w.chance(0.4) })
 	kinds = append(kinds, w.move)
 	if w.Workers == 12 { // only an old lease swaps its standbys
@@ -157,9 +157,26 @@ func (w *world) spoil() bool {
 	return true
 }
 
-// loseDisk takes a worker's disk if it may, and one store's at a time.
-func (w *world) loseDisk(d time.Duration) {
-	p := w.victim("lose the disk of")
+func (w *world) loseDisk(d time.Duration) { w.loseDiskOf(w.victim("lose the disk of"), d) }
+
+// loseLaggard lets one store fall behind. Then a second loses its disk, and the third pauses.
+func (w *world) loseLaggard(d time.Duration) {
+	i := w.rand.IntN(3)
+	behind, lost, paused := &w.stores[i].process, &w.stores[(i+1)%3].process, &w.stores[(i+2)%3].process
+	w.logf("FAULT %s lags, and then %s loses its disk and %s pauses", behind.name, lost.name, paused.name)
+	w.sever(behind, lost, 3, d)
+	w.sever(behind, paused, 3, d)
+	w.after(d, func() {
+		if !w.calm {
+			w.loseDiskOf(lost, 0)
+			paused.pause()
+			w.after(d, paused.resume)
+		}
+	})
+}
+
+// loseDiskOf takes a worker's disk if it may, and one store's at a time.
+func (w *world) loseDiskOf(p *process, d time.Duration) {
 	isStore, merging := p.name[0] == 's', func(s *store) bool { return !s.up || !s.core.Merged() }
 	if !p.up || isStore && slices.ContainsFunc(w.stores, merging) || !isStore && !w.spoil() {
 		return

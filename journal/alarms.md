@@ -1,0 +1,50 @@
+# Two signals that operators act on
+
+The error that commits may be missing, and the word `redundant`. Both were wrong in both directions, and the simulation
+now holds both to what is so.
+
+## "Commits may be missing"
+
+A takeover raises it when two members have no trace of their replicas. Three dense runs on ten machines raised it after a power
+loss on slow disks, with only one disk emptied. The guess was a replica that a head named before it was on disk.
+
+The simulation got that fault, and recorded what each crash threw away. In 3,000 seeds there were 291 false alarms. In every
+one, a sound disk had lost the replica's first entry before its fsync, and 45 needed no lost disk at all. No commit was lost
+in any: a replica that isn't on disk has acknowledged nothing.
+
+| Option | |
+|---|---|
+| Name a replica in a head only once it is on disk | Exact, and a few lines. But it adds an fsync to every cold open, failover and move, and a slow standby would be left out. Not built |
+| Give each disk an identity, and put it in replica ids | No wait. But a disk restored from last week's copy keeps its identity, so a real loss would pass in silence |
+| **Draw ids from series, each on disk before it is used** | Chosen. A disk that ended with the id's series may have missed the replica, and any other has lost it. It costs an entry and an fsync at each start, and every 10 s |
+
+A disk set back by less than a series is the same, byte for byte, as one that lost power. So is one that has the replica but not its
+last records. Nothing on that disk could raise the alarm.
+
+One seed in 6,000 then showed the opposite fault. The alarm waited until the new head was settled, since a slow takeover also finds no
+replicas once a later lease has freed them. A worker lost power between sending that head and hearing back. The next takeover found three
+sound replicas, and the loss was never reported. A takeover now asks storage whether it is still the latest, and warns before it goes on.
+
+## "Redundant"
+
+It counted every fenced replica as a repair, so each move made it flicker. It also said yes too early: during a failover whose
+head wasn't settled yet, and after a worker had come back empty but before its peers had heard of it.
+
+| Option | |
+|---|---|
+| Ask twice, and say no only if both agree | Hides the flicker, and makes the early yes more likely |
+| Read every head | Exact, but a scan of all tenants for each poll |
+| **Judge each replica by whether its lease's members are intact** | Chosen. That is what T2 needs, and it holds all through a move. `Attach` and its answer carry each side's start, and the status compares those with the workers that answer it |
+
+A replica that stays fenced for 2 s counts again, since its tenant then has no writer. A lease that began without its second standby,
+which was only late, doesn't count: one intact standby is enough for any one failure.
+
+Four workers on 4 shared cores, with 12 clients that wrote to, moved and put to sleep 60 tenants, about 110 moves a second, for 30 s:
+
+| | Polls | Not redundant |
+|---|---|---|
+| Before | 1,098 | 229 |
+| After | 1,099 | 0 |
+
+One case is left. If no running member of a lease wrote its replica down before a power cut, no worker knows of the tenant. Its next
+takeover needs all three members, and the status can't say so. Only the first option above, or a scan of all heads, would close that.
