@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"paddock/internal/ctxtime"
+	"paddock/internal/fault"
 	"paddock/internal/peer"
 	"paddock/internal/storage"
 )
@@ -194,7 +195,7 @@ func (w *Watch) othersRead(ctx context.Context, name string) bool {
 
 func (w *Watch) conclude(marooned bool, changed func()) {
 	switch {
-	case marooned == w.Marooned():
+	case marooned == w.Marooned() || marooned && fault.Off(fault.Timeouts):
 		return
 	case marooned:
 		w.spell.Load().end()
