@@ -78,3 +78,12 @@ is sealed, since they are kept by name for listing, so that wait grows with the 
 
 A mistake found by reading: only a store with room for files kept its group's map fresh. A full group, the very reason to
 add one, would never have learned that it could drop its slots.
+
+## A worker that reaches only one store
+
+Every call went through one store, which asked its peers, except a listing, for which the worker itself merged two stores' pages. On separate machines, a
+fork under a used name waited 14 s for such a cut to heal, since it lists the earlier tenant's files. The worker wasn't [marooned](marooned.md): its reads worked.
+
+Bounding that one listing would have left the others. Merging at the store would have added a hop to every page. So the worker asks the store that answered for a
+peer's page, when the other two have failed or been silent for half a second.
+Being sure that a file doesn't exist still takes two stores, so such a worker gets a timeout in place of that error.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -157,29 +159,54 @@ func (c *Client) eachRow(ctx context.Context, group []string, q query, yield fun
 	}
 }
 
-// twoPages asks all three stores, and takes the first two answers.
+// twoPages asks all three stores, and takes the first two answers. If only one store answers, it
+// asks that one for a peer's page, so that a listing, like any other call, needs to reach only one.
 func (c *Client) twoPages(ctx context.Context, group []string, q query) (a, b page, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies := make(chan reply, len(group))
+	replies, running := make(chan scanned, len(group)+1), 0
+	start := func(store string, op op) {
+		running++
+		go func() { replies <- askPage(ctx, c.stores.peers, store, op, q) }()
+	}
 	for _, store := range group {
-		go func() {
-			data, err := ask(ctx, c.stores.peers, store, &request{op: opScan, query: q})
-			replies <- reply{data, err}
-		}()
+		start(store, opScan)
 	}
-	var pages []page
-	var failures []error
-	for len(pages) < 2 {
-		got, p := <-replies, page{}
-		if got.err == nil {
-			p, got.err = decodePage(got.data)
+	var first scanned
+	var alone <-chan time.Time // set from the first page until its store has been asked for a second
+	for running > 0 || alone != nil {
+		if running == 0 {
+			alone = time.After(0)
 		}
-		if got.err == nil {
-			pages = append(pages, p)
-		} else if failures = append(failures, got.err); len(failures) == 2 {
-			return a, b, errors.Join(failures...)
+		select {
+		case <-alone:
+			alone = nil
+			start(first.store, opPeerScan)
+		case got := <-replies:
+			switch running--; {
+			case got.err != nil:
+				err = errors.Join(err, got.err)
+			case first.store != "":
+				return first.page, got.page, nil
+			default:
+				first, alone = got, time.After(slowAfter)
+			}
 		}
 	}
-	return pages[0], pages[1], nil
+	return a, b, err
+}
+
+type scanned struct {
+	store string
+	page
+	err error
+}
+
+func askPage(ctx context.Context, peers *peer.Transport, store string, op op, q query) scanned {
+	data, err := ask(ctx, peers, store, &request{op: op, query: q})
+	if err != nil {
+		return scanned{err: err}
+	}
+	p, err := decodePage(data)
+	return scanned{store, p, err}
 }

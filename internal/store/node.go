@@ -95,6 +95,8 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opScan:
 		p, err := n.scan(q.query, slices.Contains(n.Group, from))
 		return p.encode(), err
+	case opPeerScan:
+		return n.peerScan(q.query)
 	case opCopy:
 		return nil, n.fenced(q, func() error { return n.files.keep(q.key(), q.data) })
 	case opErase:
@@ -159,6 +161,21 @@ func (n *node) scan(q query, forPeer bool) (page, error) {
 	}
 	p := n.page(q, func(key string) bool { return wanted[slots.Of(q.table.Name(key))] })
 	return p, n.holds(q) // slots that have left meanwhile may be half forgotten
+}
+
+// peerScan returns the page of whichever peer first has one.
+func (n *node) peerScan(q query) ([]byte, error) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	replies := make(chan scanned, len(n.links))
+	for _, l := range n.links {
+		go func() { replies <- askPage(ctx, n.Peers, l.name, opScan, q) }()
+	}
+	got := <-replies
+	if got.err != nil {
+		got = <-replies
+	}
+	return got.encode(), got.err
 }
 
 func (n *node) holds(q query) error {

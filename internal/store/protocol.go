@@ -29,18 +29,19 @@ const (
 	opRead
 	opScan
 	opStatus
-	opCopy  // from a peer: store a file
-	opErase // from a peer: delete files
-	opFetch // from another store: a whole file
+	opCopy     // from a peer: store a file
+	opErase    // from a peer: delete files
+	opFetch    // from another store: a whole file
+	opPeerScan // opScan at one of the store's peers, for a client that can't reach those
 	ops
 )
 
-var opNames = [ops]string{"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch"}
+var opNames = [ops]string{"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "peer_scan"}
 
 type request struct {
 	op             op
 	head           quorum.Request // opHead
-	query          query          // opScan
+	query          query          // opScan, opPeerScan
 	name           string         // the rest is for calls about files
 	lease          lease.Number
 	moving         bool     // the change comes from the slot's old group, and passed the fence there
@@ -64,7 +65,7 @@ func (q *request) parts() [][]byte {
 	switch q.op {
 	case opHead:
 		b = q.head.Append(b)
-	case opScan:
+	case opScan, opPeerScan:
 		b = q.query.append(b)
 	case opStatus:
 	default:
@@ -85,7 +86,7 @@ func decodeRequest(b []byte) (*request, error) {
 	case opHead:
 		q.head = quorum.ReadRequest(r)
 		q.name = q.head.Name
-	case opScan:
+	case opScan, opPeerScan:
 		q.query = readQuery(r)
 	case opStatus:
 	default:
@@ -106,7 +107,7 @@ func (q *request) check() error {
 		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("-_.", c)
 	}
 	switch head := q.head.State.Head; {
-	case q.op == opScan || q.op == opStatus:
+	case q.op == opScan || q.op == opPeerScan || q.op == opStatus:
 		return nil
 	case q.op >= ops || q.op != opHead && q.op != opDelete && q.op != opErase && len(q.files) != 1:
 		return wire.ErrMalformed

@@ -31,11 +31,12 @@ type rig struct {
 	atOnce  int
 	dir     string
 	network *peertest.Network
+	addrs   map[string]string
 	stops   map[string]func() error
 }
 
 func newRig(t testing.TB, groups ...[]string) *rig {
-	r := &rig{TB: t, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), stops: map[string]func() error{}}
+	r := &rig{TB: t, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
 	for _, name := range slices.Concat(groups...) {
 		r.start(name)
 	}
@@ -66,7 +67,7 @@ func (r *rig) start(name string) {
 		cancel()
 		return running.Wait()
 	}
-	r.stops[name] = stop
+	r.stops[name], r.addrs[name] = stop, cfg.Peers.Addr()
 	r.Cleanup(func() { _ = stop() })
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"paddock/internal/peer/peertest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
@@ -25,6 +26,23 @@ func TestContractWithOneStoreDown(t *testing.T) {
 	r := newRig(t, first)
 	r.stop("b")
 	storagetest.Run(t, r.Client)
+}
+
+func TestAClientThatReachesOnlyOneStoreCanList(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	book := peertest.New(t)
+	book.Route("b", r.addrs["b"])
+	c, err := NewClient(book.Start("lonely"), first)
+	must(t, err)
+	const tenants = 100
+	r.fill(0, tenants) // each write may still be missing from b
+	if entries, err := c.List(t.Context(), "", "", 2*tenants); err != nil || len(entries) != tenants {
+		t.Errorf("listed %d tenants, %v", len(entries), err)
+	}
+	if files, err := c.ListFiles(t.Context(), tenant(tenants-1)); err != nil || len(files) != 1 {
+		t.Errorf("listed the files %q, %v", files, err)
+	}
 }
 
 func TestEveryDiskCanBeLostInTurn(t *testing.T) {
