@@ -57,6 +57,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.StringVar(&o.Dir, "dir", "", "where to save the history, the report and the nodes' logs (default verify-SEED)")
 	f.StringSliceVar(&o.schedule.Kinds, "faults", nil, `the faults to draw from, "none", or "external" if you inject them yourself (default all)`)
 	f.StringSliceVar(&o.schedule.Roles, "roles", nil, "the roles to harm (default all)")
+	f.DurationVar(&o.schedule.Shortest, "shortest-fault", 0, "how long a single fault must last; only one of over 10s can break a bound of 10s")
 	f.DurationVar(&o.schedule.Longest, "longest-fault", 20*time.Second, "how long one fault may last")
 	f.StringSliceVar(&o.off, "off", nil, "safeguards to switch off in a test build, to see the checker notice")
 	f.StringSliceVar(&o.ops, "ops", nil, "the kinds of operation to draw from, as the report names them (default all)")
@@ -108,6 +109,9 @@ it judge the bounds on time too. Give one JSON object for each fault, with times
 func (o *verifyOptions) complete() error {
 	if min(o.Tenants, o.traffic.Rate, o.traffic.Clients, o.Cluster.Workers) < 1 || o.schedule.Longest <= 0 {
 		return errors.New("--tenants, --rate, --clients, --workers and --longest-fault must be positive")
+	}
+	if o.schedule.Shortest < 0 || o.schedule.Shortest > o.schedule.Longest {
+		return errors.New("--shortest-fault must be from 0 to --longest-fault")
 	}
 	if min(o.Episodes, o.schedule.Removals, o.groups) < 0 {
 		return errors.New("--episodes, --remove-workers and --add-groups can't be negative")

@@ -46,6 +46,7 @@ var kinds = []kind{
 	{"isolate", 4, (*strike).isolate, 0},
 	{"one-way", 4, (*strike).oneWay, 0},
 	{"partial", 4, (*strike).partial, 0},
+	{"no-storage", 3, (*strike).noStorage, workersOnly},
 	{"abandon", 1, (*strike).abandon, workersOnly | alone | silences},
 	{"drain", 1, (*strike).drain, workersOnly | alone},
 	{"slow-disk", 2, (*strike).slowDisk, injected},
@@ -106,8 +107,10 @@ func (s *strike) isolate() {
 	s.hold()
 }
 
-func (s *strike) oneWay() {
-	from, to := []string{s.victim.Name}, s.n.Names("")
+func (s *strike) oneWay() { s.cutOneWay(s.n.Names("")) }
+
+func (s *strike) cutOneWay(others []string) {
+	from, to := []string{s.victim.Name}, others
 	if s.detail = "unheard"; s.random.IntN(2) == 0 {
 		from, to, s.detail = to, from, "deaf"
 	}
@@ -122,6 +125,16 @@ func (s *strike) partial() {
 	others = [][]string{others[:1], others[:len(others)/2], s.n.Names(s.n.Node(others[0]).Role, s.victim.Name)}[s.random.IntN(3)]
 	s.detail = "from " + strings.Join(slices.Sorted(slices.Values(others)), ",")
 	defer s.n.Network.Split([]string{s.victim.Name}, others)()
+	s.hold()
+}
+
+// noStorage cuts a worker off from the stores, both ways or one. The other workers still hear it.
+func (s *strike) noStorage() {
+	if s.random.IntN(2) == 0 {
+		s.cutOneWay(s.n.Names("store"))
+		return
+	}
+	defer s.n.Network.Split([]string{s.victim.Name}, s.n.Names("store"))()
 	s.hold()
 }
 

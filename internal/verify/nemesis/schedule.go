@@ -34,6 +34,7 @@ type Schedule struct {
 	Kinds    []string      // empty means all that the build allows
 	Roles    []string      // of the victims; empty means all
 	For      time.Duration // no fault starts after this
+	Shortest time.Duration // how long a fault must last, outside a storm
 	Longest  time.Duration // how long one fault may last
 	Removals int           // how many workers may be removed for good, between the faults
 }
@@ -133,7 +134,7 @@ func (d *drawer) strike(ctx context.Context, k kind) *strike {
 	longest = min(longest, d.Longest)
 	return &strike{
 		kind: k, n: d.n, ctx: ctx, victim: d.n.Node(victims[d.random.IntN(len(victims))]),
-		length: longest/2 + time.Duration(d.random.Int64N(int64(longest/2)+1)),
+		length: max(d.Shortest, longest/2+time.Duration(d.random.Int64N(int64(longest/2)+1))),
 		random: rand.New(rand.NewPCG(d.random.Uint64(), 0)),
 	}
 }
