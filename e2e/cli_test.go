@@ -140,4 +140,6 @@ func TestMistakesInWorkersFlagsAreRefusedAtOnce(t *testing.T) {
 	term.Fails("s3://BUCKET", "fleet plan /dev/stdin --storage books")
 	term.Prints("Planned 3 hosts", "fleet plan /dev/stdin -- --idle-after 10m")
 	term.Fails("own URL", "worker --name w --dir w --secret-file fleet/secret --coordinators c=127.0.0.1:1 --url 127.0.0.1:7400")
+	term.Env = []string{"PADDOCK_URL=http://127.0.0.1:1", "PADDOCK_WORKER_URL=mine"} // the first is for the other commands
+	term.Fails(`is "mine"`, "worker --name w --dir w --secret-file fleet/secret --coordinators c=127.0.0.1:1")
 }

@@ -70,6 +70,9 @@ var rivals = map[string]string{
 	"url": "cluster", "token": "token-file", "token-file": "token", "secret": "secret-file", "secret-file": "secret",
 }
 
+// variable annotates a flag whose usual variable means something else to other commands.
+const variable = "variable"
+
 // readEnvironment fills in the flags that the command line left out. It never overrules that: with
 // PADDOCK_URL set, a command with --cluster would otherwise act on the wrong cluster.
 func readEnvironment(flags *pflag.FlagSet) (err error) {
@@ -77,6 +80,9 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) { given[f.Name] = f.Changed })
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "PADDOCK_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		if own := f.Annotations[variable]; own != nil {
+			name = own[0]
+		}
 		if value := os.Getenv(name); value != "" && !given[f.Name] && !given[rivals[f.Name]] {
 			if bad := flags.Set(f.Name, value); bad != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", name, bad))

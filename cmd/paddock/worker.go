@@ -32,7 +32,8 @@ On SIGTERM it hands its tenants over before it stops.`,
 	node, f := addNodeFlags(cmd, cluster.Worker), cmd.Flags()
 	f.StringVar(&config.Storage, "storage", "", "s3://BUCKET/PREFIX, in place of --stores")
 	f.StringVar(&config.Listen, "listen", ":7400", "the address to listen on for clients")
-	url := f.String("url", "", "the URL at which clients reach this worker directly (default: from --listen and --peer-advertise)")
+	url := f.String("url", "", "the URL at which clients reach this worker directly; in the environment, PADDOCK_WORKER_URL (default: from --listen and --peer-advertise)")
+	f.Lookup("url").Annotations = map[string][]string{variable: {"PADDOCK_WORKER_URL"}}
 	f.StringVar(&config.TLSCert, "tls-cert", "", "a PEM certificate chain, to serve clients with TLS; a renewed file is picked up within a minute")
 	f.StringVar(&config.TLSKey, "tls-key", "", "the PEM key of that certificate")
 	f.Var((*byteSize)(&config.Memory), "memory", "the memory to fit in, such as 2GiB (default: half the machine's, up to 4GiB)")
@@ -48,7 +49,7 @@ On SIGTERM it hands its tenants over before it stops.`,
 			return err
 		}
 		if *url != "" && !workerURL.MatchString(*url) {
-			return fmt.Errorf("--url (or PADDOCK_URL) is %q: give this worker's own URL, like http://10.0.0.1:7400", *url)
+			return fmt.Errorf("--url (or PADDOCK_WORKER_URL) is %q: give this worker's own URL, like http://10.0.0.1:7400", *url)
 		}
 		config.Node.URL = cmp.Or(*url, defaultURL(config))
 		return worker.Run(cmd.Context(), config)
