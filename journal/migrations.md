@@ -72,7 +72,7 @@ Each has a test that failed first, except the last.
 
 | What happened | Cause | Now |
 |---|---|---|
-| A dry run on a worker that couldn't hear took 12 s, as long as the cut | It "takes as long as its data needs", so its waits for the write turn and for storage had no end | They share the request's patience, as SQL's do |
+| A dry run through a worker that couldn't hear took 12 s. On one machine it took 14.0 s behind an open transaction, and 17.9 s behind a large write | It waited for the write turn with no deadline, and then 9 s more for a standby's word. We first blamed reads from storage, but with only those it took 9.0 s | Its waits share one deadline, as SQL's do: 9.0 and 9.2 s |
 | A migration ran twice, after a later one deleted its row. With a trigger that deleted the row, the tenant migrated for ever | Nobody looked at the table after a step | A step fails unless it leaves itself and all before it listed |
 | A tenant took a migration after it was paused or amended | It had read the plan before it waited for an open transaction | It reads the plan in its turn |
 | `add` succeeded with tenants still to go, and no worker named | A worker missed the poll that ended the waiting, and answered the one that was printed | The printed status is the one that ends the waiting |

@@ -88,7 +88,7 @@ func New(cfg Config) *Host {
 		crew:      crew.New(job.serve),
 		opening:   make(semaphore, openWidth),
 		chores:    newQueue(saveWidth, (*tenant).tend),
-		migrating: newQueue(max(1, runtime.GOMAXPROCS(0)/4), (*tenant).migratePaced),
+		migrating: newRollout(runtime.GOMAXPROCS(0)),
 		tenants:   map[string]*tenant{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

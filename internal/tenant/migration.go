@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"time"
 
 	"paddock/api"
@@ -16,6 +17,12 @@ import (
 )
 
 const (
+	// rolloutShare is how much of a worker's threads the migrations of its open tenants may use.
+	rolloutShare = 0.25
+	// A migration whose commit takes longer than promptCommit shows that the cores, the disks or the
+	// network are short, for clients' commits too. Its job then rests strainedRest times its work.
+	promptCommit = 4 * time.Millisecond
+	strainedRest = 3
 	// turnWait is how long a rollout waits for one tenant's write turn before it goes on to the next
 	// tenant. The migration keeps its place in the tenant's own queue.
 	turnWait = 20 * time.Millisecond
@@ -65,9 +72,20 @@ func (t *tenant) awaitsMigration() bool {
 	return behind
 }
 
-// migratePaced is the job of the host's rollout. It rests twice as long as it has worked, so a
-// rollout takes about a twelfth of the cores, and a third of a single one.
-func (t *tenant) migratePaced() {
+// newRollout returns the queue in which open tenants migrate.
+func newRollout(threads int) *queue {
+	width, rest := rolloutPace(threads)
+	return newQueue(width, func(t *tenant) { t.migratePaced(rest) })
+}
+
+// rolloutPace returns the fewest jobs that can use a rollout's share of so many threads, and how long
+// each must rest, as a multiple of its work, to use no more.
+func rolloutPace(threads int) (width int, rest float64) {
+	share := float64(threads) * rolloutShare
+	return int(math.Ceil(share)), math.Ceil(share)/share - 1
+}
+
+func (t *tenant) migratePaced(rest float64) {
 	if ended(t.tenure) || !t.awaitsMigration() {
 		return
 	}
@@ -80,10 +98,20 @@ func (t *tenant) migratePaced() {
 	case <-working:
 		start := time.Now()
 		<-done
-		time.Sleep(min(2*time.Since(start), time.Second))
+		worked, end := time.Since(start), time.Now()
+		if !t.commitsPromptly() {
+			rest = max(rest, strainedRest)
+		}
+		time.Sleep(min(time.Duration(rest*float64(worked)), time.Second) - time.Since(end))
 	case <-done:
 	case <-time.After(turnWait):
 	}
+}
+
+func (t *tenant) commitsPromptly() bool {
+	ctx, cancel := context.WithTimeout(t.host.ctx, promptCommit)
+	defer cancel()
+	return t.tenure.Await(ctx, t.tenure.Last(), false) == nil
 }
 
 // migrate brings the tenant up to the plan. A migration that fails is no error: the tenant stays as

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -158,7 +159,10 @@ func (f *fleet) openUncached(name string) {
 	f.create(name)
 	f.expect(name, "INSERT INTO t WITH RECURSIVE r(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM r LIMIT 4000) SELECT randomblob(2000) FROM r", "")
 	f.admin(name, call.Sleep, "")
-	must(f.workers[1].Serve(f.Context(), request(name, call.PipelineV2, pipeline("", true, "SELECT count(*) FROM sqlite_schema"))))
+	f.eventually("w1 hears that the tenant is cold, and opens it", func() bool {
+		_, err := f.workers[1].Serve(f.Context(), request(name, call.PipelineV2, pipeline("", true, "SELECT count(*) FROM sqlite_schema")))
+		return err == nil
+	})
 }
 
 func TestADryRunGivesUpOnWaitsInTime(t *testing.T) {
@@ -195,4 +199,13 @@ func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
 	f.storage.unreadable.Store(false)
 	f.plan(index)
 	f.expect("a", "SELECT count(*) FROM sqlite_schema WHERE name = 'i'", "1")
+}
+
+func TestARolloutHasTheSameShareOfAnyNumberOfThreads(t *testing.T) {
+	for threads := 1; threads <= 64; threads++ {
+		width, rest := rolloutPace(threads)
+		if busy := float64(width) / (1 + rest); rest < 0 || math.Abs(busy-float64(threads)/4) > 1e-9 {
+			t.Errorf("%d jobs that rest %v times their work keep %v of %d threads busy", width, rest, busy, threads)
+		}
+	}
 }
