@@ -22,12 +22,15 @@ then delete child rows. Instead the script's commits gather in a draft, which be
 1. **Before its next request**, like a cold one. The simplest promise, but the clients then set the pace: with every tenant
    active, all 8,000 migrate within a second or two. Not built.
 2. **From a queue, at a set rate.** The right rate depends on the script, which nobody knows in advance. Not built.
-3. **From a queue, with a share of the CPU.** Chosen. A quarter as many jobs as cores run at once, and each rests twice as long
-   as it worked. A tenant whose write turn is held by an open transaction is passed after 20 ms, and migrates when its turn comes.
+3. **From a queue, with a share of the CPU.** Chosen. Each job rests in proportion to its work, as the next section says.
+   A tenant whose write turn is held by an open transaction is passed after 20 ms, and migrates when its turn comes.
 
 So an open tenant may serve the old schema for some seconds. To give deploy scripts something firm, adding a migration
 returns only once every worker has the plan, and the command waits until no open tenant is left.
 
+## How fast
+
+At first a quarter as many jobs as threads ran at once, each resting for a fixed multiple of its work.
 `paddock bench migrate`: 8,000 open tenants of 1 MB, 5,000 postings a second, 12 cores of a machine whose other cores and
 disk were heavily used. The target is a p99 of 50 ms. Each cell has one figure for each run.
 
@@ -39,8 +42,28 @@ disk were heavily used. The target is a p99 of 50 ms. Each cell has one figure f
 | A column only | as long | 33, 108, 21 | 10, 63, 8 | 1.0 to 1.2 |
 | A column only | twice as long | 33, 44 | 18, 158 | 2.2 |
 
-The noise is as large as the effect, so the longer rest is a cautious choice, not a proven gain. The index puts about 70 KB
+The noise is as large as the effect, so we took the longer rest out of caution. The index puts about 70 KB
 for each tenant into the log that all commits share, and the runs in memory suggest that the disk counts as much as the CPU.
+
+That pace later gave 13 s, and then 46 s once the three workers of one machine divided its cores. Each had believed that it had 12
+threads, so nine jobs had run, on a quarter of the machine. Now three did. A profile showed no waste to remove: it is flat after
+SQLite's own work. So we tried a true quarter, and then one that backs off. The signal is the migration's own commit, which
+needs the same cores, disks and standbys as any client's. If it isn't committed within 4 ms, the job rests three times as long as it worked.
+
+Runs took turns within each setup, on a machine whose other cores and disk were heavily used.
+
+| Setup | Pace | p99 during, ms | p99 before, ms | Time for all, s |
+|---|---|---|---|---|
+| 8 cores, 8,000 tenants, 5,000 a second; runs after the third in memory | Rest twice the work | 24, 14, 29, 14 | 8, 9, 14, 5 | 61, 55, 60, 57 |
+| | Always a quarter | **133**, 20, 11, 12, **61** | 22, 5, 4, 3, 5 | 44, 24, 20, 23, 36 |
+| The same on disk, later | Rest twice the work | 8, 17, 16 | 4, 9, 8 | 41, 60, 61 |
+| | A quarter that backs off: **chosen** | 17, 22, 21 | 11, 9, 10 | 27, 39, 35 |
+| Short of CPU: 4 cores, 4 threads a process, 2,000 tenants, 2,500 a second, in memory | Rest twice the work | 11, 10, 8 | 4, 3, 2 | 14, 15, 12 |
+| | Always a quarter | 30, 29, 32 | 2, 4, 3 | 4, 7, 7 |
+| | A quarter that backs off | 15, 20, 15 | 2, 5, 2 | 6, 9, 6 |
+
+Speed isn't free: the chosen pace adds 4 to 10 ms to the p99. Where every commit takes over 4 ms, as on slow disks, it always
+backs off, and is up to a quarter slower than the old one.
 
 ## Which workers must confirm
 
