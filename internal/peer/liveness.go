@@ -143,7 +143,7 @@ func (t *Transport) watch() {
 func (c *conn) tick() {
 	c.mu.Lock()
 	c.flush()
-	next := c.live.tick(len(c.calls) > 0 || len(c.requests) > 0)
+	next := c.live.tick(c.busy())
 	switch next {
 	case sayAlive:
 		c.enqueue(header{typ: frameAlive})
@@ -169,6 +169,17 @@ func (c *conn) tick() {
 	case hangUp:
 		c.close(errSilent)
 	}
+}
+
+// busy says whether a call is under way for both ends. A handler may outlive a call that the peer
+// has given up, and the peer then owes nothing more. The caller holds mu.
+func (c *conn) busy() bool {
+	for _, r := range c.requests {
+		if r.ctx.Err() == nil {
+			return true
+		}
+	}
+	return len(c.calls) > 0
 }
 
 // retire lets what is under way finish, so that closing an idle connection never breaks a call.

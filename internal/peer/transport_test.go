@@ -250,6 +250,25 @@ func TestAPeerThatCanOnlySendFailsItsCalls(t *testing.T) {
 	})
 }
 
+func TestACallerThatGaveUpIsNotTakenForSilent(t *testing.T) {
+	t.Parallel()
+	_, a, b := pair(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	b.Handle(peer.Forward, func(*peer.Request) error {
+		giveUp()
+		<-t.Context().Done() // as does one that waits for a disk
+		return nil
+	})
+	if _, err := a.Call(ctx, "b", peer.Forward); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the call ended with %v", err)
+	}
+	for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+		if !b.Reachable("a") {
+			t.Fatalf("after %v, b takes a for silent", time.Since(start))
+		}
+	}
+}
+
 func TestAReplacedProcessIsShutOut(t *testing.T) {
 	network := peertest.New(t)
 	a := network.Start("a")
