@@ -54,6 +54,10 @@ takeover.
   second result was given to the *next* request. That could have told the host that a checkpoint was settled when it
   had never been sent.
 
+A later seed found a deadlock. A standby whose log was full accused nobody, and looked down to the other standby, so neither replaced a
+failed writer whose records were what filled it. It now accuses like any other. If *both* standbys are full, each still takes
+the other for down, and the tenant waits for its writer, or for other tenants' checkpoints to make room.
+
 A review found one that 100,000 seeds had not. A lease's first head could carry a checkpoint, fail, and be sent again
 without it. A standby that had settled the first try would have trimmed records that the second try needs. The first head of
 a lease with standbys now carries no new checkpoint.

@@ -136,10 +136,11 @@ func (d *detector) judge(p *peer) {
 
 // tick sends heartbeats, and says whether a watched peer has gone down, come up, restarted or
 // accused another.
-func (d *detector) tick(now time.Duration, able bool) (changed bool) {
-	// A worker that was stalled, or is unable itself, has no grounds to accuse anyone.
-	excuse := now-d.now > ownStall || !able
-	d.now, d.able = now, able
+func (d *detector) tick(now time.Duration, sound, full bool) (changed bool) {
+	// A worker that was stalled, or is unsound itself, has no grounds to accuse anyone. One whose log is
+	// only full must, since a failed writer's records may be what fills it.
+	excuse := now-d.now > ownStall || !sound
+	d.now, d.able = now, sound && !full
 	d.peers = slices.DeleteFunc(d.peers, func(p *peer) bool {
 		idle := !d.watched(p) && now-p.watchingAt > silence
 		if idle {

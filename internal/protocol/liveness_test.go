@@ -14,7 +14,7 @@ func (quietNetwork) Beat(string, Heartbeat) {}
 func noticed(silent int, domainOf func(string) string) time.Duration {
 	d := detector{network: quietNetwork{}, domainOf: domainOf, byName: map[string]*peer{}}
 	for now := time.Duration(0); ; now += TickInterval {
-		d.tick(now, true)
+		d.tick(now, true, false)
 		for i := range 18 {
 			if name := fmt.Sprint(i); d.watch(name).down {
 				return now
@@ -22,6 +22,21 @@ func noticed(silent int, domainOf func(string) string) time.Duration {
 				d.hear(name, &Heartbeat{Able: true})
 			}
 		}
+	}
+}
+
+func TestAStandbyWithAFullLogStillReplacesASilentWriter(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.beats = true
+	a, b := s.open("a"), s.workers["b"]
+	for range 100 {
+		a.append("x")
+	}
+	s.run()
+	a.held, b.log.limit = true, 64
+	s.tick(int(3 * silence / TickInterval))
+	if got := b.counts[Failover] + s.workers["c"].counts[Failover]; got == 0 {
+		t.Error("nobody took over, so the log stays full for good")
 	}
 }
 

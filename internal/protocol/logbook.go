@@ -147,13 +147,15 @@ func (l *logbook) hasRoom(eighths Offset) bool {
 	return l.end-l.oldest < l.limit/8*eighths && l.end-l.synced < maxUnsynced/8*eighths
 }
 
-// working says whether the worker can be relied on to store records.
+// working says whether the disk keeps up.
 func (l *logbook) working(now time.Duration) bool {
 	if l.synced >= l.end {
 		l.progressAt = now
 	}
-	return now-l.progressAt < diskStalled && l.end-l.oldest < l.limit
+	return now-l.progressAt < diskStalled
 }
+
+func (l *logbook) full() bool { return l.end-l.oldest >= l.limit }
 
 // reclaim frees the front of the log. It returns the replicas that hold it back and should be
 // checkpointed. Those that go on holding it back are rewritten at its end, if that frees enough.

@@ -218,7 +218,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.now = now
 	n.ids.tick(now)
 	n.env.Disk.Sync()
-	if n.health.tick(now, n.log.working(now) && !n.fleet.marooned) {
+	if n.health.tick(now, n.log.working(now) && !n.fleet.marooned, n.log.full()) {
 		n.hurryReview()
 	}
 	n.rouseSpares(lastTick)

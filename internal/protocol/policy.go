@@ -185,7 +185,11 @@ func (k *takeover) decide(state storage.State) {
 	if t.tenure != nil && head.Lease > t.tenure.own.lease {
 		n.fence(t.tenure.own)
 	}
-	outdated := slices.ContainsFunc(t.replicas, func(r *replica) bool { return r.outdatedBy(head) })
+	outdated := false
+	for _, r := range t.replicas {
+		r.overtaken = r.outdatedBy(head)
+		outdated = outdated || r.overtaken
+	}
 
 	switch v := k.weigh(state); {
 	case v == wait:

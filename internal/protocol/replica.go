@@ -36,9 +36,10 @@ type replica struct {
 	synced  lease.TXID // base.TXID <= synced <= end().TXID
 	marked  Offset     // the log entry that describes this replica
 
-	tenure   *Tenure        // set while this is the replica that a tenure appends to
-	members  []lease.Member // from a settled head that names it; nil until one is known
-	partners []partner      // a standby's writer; or the writer's standbys, once a head is sent
+	tenure    *Tenure        // set while this is the replica that a tenure appends to
+	members   []lease.Member // from a settled head that names it; nil until one is known
+	partners  []partner      // a standby's writer; or the writer's standbys, once a head is sent
+	overtaken bool           // a head that outdates it has been read, though perhaps not a settled one
 	link
 }
 

@@ -70,8 +70,8 @@ func (n *Node) Status() Status {
 
 // ailing says whether the replica's lease is in need of a repair or a failover.
 func (n *Node) ailing(r *replica) bool {
-	return r.state == restarted ||
-		r.state == fenced && n.now-r.closedAt > handoverTime || r.orphaned && n.now-r.orphanedAt > handoverTime ||
+	leaderless := r.state == fenced && n.now-r.closedAt > handoverTime || r.orphaned && n.now-r.orphanedAt > handoverTime
+	return r.state == restarted || leaderless && !r.overtaken && r == r.tenant.newest() ||
 		slices.ContainsFunc(r.partners, func(p partner) bool { return n.down(p.node) }) ||
 		r.tenure != nil && r.tenure.ailing()
 }
