@@ -46,6 +46,9 @@ there for 9 s. As a standby, it also held requests for a turn to take over that 
 The first version stopped only tenures with no standby or no settled head. Listing the ways to be stuck was the mistake: it now looks at whether answers
 leave. That needs a witness, and a worker may have lost those too. So SQL that has waited 2 s for a live worker also asks a standby who writes.
 
+On separate machines, with four fifths of the other workers lost as well, the verdict came and went three times in 14 s: three witnesses drawn afresh
+each round included a reachable one only half the time. The one that answered is now asked again, and those known to be out of reach are skipped.
+
 ## What is left
 
 The reads that are compared are small. A link that passes those, but is too slow for uploads, maroons nobody. If every worker lacks

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -151,10 +152,12 @@ func (w *Watch) inquire(ctx context.Context, name string, changed func()) {
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
 	var e evidence
+	var witness string
 	for n := 0; n < maxRounds || e > 0; n++ {
 		select {
 		case <-rounds.C:
-			e = e.after(w.othersRead(unanswered, name))
+			witness = w.witness(unanswered, name, witness)
+			e = e.after(witness != "")
 			w.conclude(e.marooned(), changed)
 		case <-unanswered.Done():
 			if ctx.Err() == nil {
@@ -172,25 +175,35 @@ func (w *Watch) reads(ctx context.Context, name string) bool {
 	return err == nil
 }
 
-// othersRead says whether storage promptly answers any of a few other workers.
-func (w *Watch) othersRead(ctx context.Context, name string) bool {
+// witness returns one of a few other workers that storage answers promptly, or "". The one from the
+// round before is asked again, since this worker may be cut off from most others too.
+func (w *Watch) witness(ctx context.Context, name, before string) string {
 	ctx, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
 	all := w.cfg.Witnesses()
-	chosen := rand.Perm(len(all))[:min(len(all), witnessCount)]
-	errs := make(chan error, len(chosen))
-	for _, i := range chosen {
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	if i := slices.Index(all, before); i > 0 {
+		all[0], all[i] = all[i], all[0]
+	}
+	answered, asked := make(chan string, witnessCount), 0
+	for _, node := range all {
+		if asked == witnessCount || !w.cfg.Peers.Reachable(node) {
+			continue
+		}
+		asked++
 		go func() {
-			_, err := w.cfg.Peers.Call(ctx, all[i], peer.Witness, []byte(name))
-			errs <- err
+			if _, err := w.cfg.Peers.Call(ctx, node, peer.Witness, []byte(name)); err != nil {
+				node = ""
+			}
+			answered <- node
 		}()
 	}
-	for range chosen {
-		if <-errs == nil {
-			return true
+	for range asked {
+		if node := <-answered; node != "" {
+			return node
 		}
 	}
-	return false
+	return ""
 }
 
 func (w *Watch) conclude(marooned bool, changed func()) {
