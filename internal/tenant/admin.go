@@ -13,6 +13,7 @@ import (
 	"paddock/internal/call"
 	"paddock/internal/engine"
 	"paddock/internal/lease"
+	"paddock/internal/provision"
 	"paddock/internal/receipt"
 )
 
@@ -77,6 +78,11 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 	})
 	a.doubt = err != nil && !final(classify(err))
 	return answer, err
+}
+
+// allow bounds a step that may have to move so many bytes. For a small tenant that is the request's patience.
+func (a *attempt) allow(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, a.patience()+provision.Allowance(size))
 }
 
 // once gives op a receipt before it answers, so that a late attempt can't undo what came after it.

@@ -47,6 +47,8 @@ func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapsh
 	default:
 		return a.snapshot(ctx)
 	}
+	ctx, cancel := a.allow(ctx, a.d.db.Size())
+	defer cancel()
 	head, err := a.t.checkpoint(ctx) // history is read from storage alone
 	if err == nil {
 		err = a.Confirm(ctx, head.TXID)
@@ -88,7 +90,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 		return call.Answer{}, err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(ctx, a.patience()+provision.Allowance(snapshot.Size()))
+	ctx, cancel := a.allow(ctx, snapshot.Size())
 	defer cancel()
 	cfg, source := &a.t.host.cfg, a.t.settings.Load()
 	settings := Settings{Limits: source.Limits, By: a.signature()}
@@ -131,6 +133,8 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 		return call.Answer{}, err
 	}
 	defer release()
+	ctx, cancel := a.allow(ctx, 2*past.Size()+a.d.db.Size()) // it reads both, and stores one
+	defer cancel()
 	err = a.d.sql.Exclusive(ctx, func(w *pages.Writer) error {
 		if _, _, done, err := a.Recall(ctx); done || err != nil {
 			return err

@@ -61,6 +61,8 @@ func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error
 	if err := h.checkTarget(m.To); err != nil {
 		return call.Answer{}, err
 	}
+	ctx, cancel := a.allow(ctx, warmRounds*a.d.db.Size())
+	defer cancel()
 	return a.t.move(ctx, m.To, pinByHand, a.patience())
 }
 

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/call"
 	"paddock/internal/replication"
 )
@@ -146,5 +148,21 @@ func TestChoose(t *testing.T) {
 	}
 	if want := []string{"500", "30", "0"}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestCallsThatNeedACheckpointGiveUpOnSilentStorage(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.expect("a", "INSERT INTO t VALUES (zeroblob(1)), (randomblob(150000))", "") // more log than a move leaves to its target
+	f.storage.hangs.Store(true)
+	for op, body := range map[call.Op]string{call.Restore: `{"at_txid":1}`, call.Fork: `{"name":"b","at_txid":1}`, call.Move: `{"to":"w1"}`} {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		req := request("a", op, body)
+		req.Patience = leastPatience
+		if _, err := f.workers[0].Serve(ctx, req); api.CodeOf(err) != api.OutcomeUnknown || ctx.Err() != nil {
+			t.Errorf("operation %d gave %v, and its caller's context %v", op, err, ctx.Err())
+		}
+		cancel()
 	}
 }
