@@ -81,3 +81,10 @@ can't end the attempt itself, since it can't tell a wait from a long query.
 
 Time that a request's SQL ran on a writer that then died counts against its 9 seconds, since the router can't know it.
 So a report that has run for 8 seconds gets a 504 when its writer dies, and isn't run again.
+
+## A writer that most workers can't reach
+
+Relays went only through the writer's standbys. With the writer cut off from three of four other workers, it stayed healthy, and took the fourth as its
+only standby. The others still knew the old standbys, which named the same writer but couldn't reach it either, and that ended each round: 9 to 20 requests
+failed in 14 s. While the writer is out of reach, a round now goes on to the homes and to this worker, which reads the head. A peer that keeps saying
+that it hears nothing counts as out of reach too.

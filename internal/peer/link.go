@@ -32,7 +32,7 @@ type link struct {
 	lane lane
 
 	current atomic.Pointer[conn] // open or being dialled
-	suspect atomic.Bool          // the last dial failed or is late, or the connection is silent
+	suspect atomic.Bool          // the last dial failed or is late, or either end hears nothing
 
 	mu      sync.Mutex
 	failure error // of the last dial
@@ -118,7 +118,7 @@ func (l *link) judge(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.current.Load() == c {
-		l.suspect.Store(!c.isOpen() || c.live.mute.Load())
+		l.suspect.Store(!c.isOpen() || c.live.mute.Load() || c.live.unheard.Load())
 	}
 }
 

@@ -39,6 +39,7 @@ type liveness struct {
 	retired  atomic.Bool
 
 	complained atomic.Bool // since the last tick, the peer has said that it hears nothing
+	unheard    atomic.Bool // it keeps saying so
 
 	// Counted in ticks, under the connection's mutex.
 	owed, silent, idle int
@@ -75,6 +76,7 @@ const (
 	giveUp
 	complain
 	failDeaf
+	trustAgain
 	retire
 	hangUp
 )
@@ -101,7 +103,10 @@ func (l *liveness) tick(busy bool) step {
 	case silent > 0 && silent%silentTicks == 0:
 		return complain
 	case deaf:
+		l.unheard.Store(true)
 		return failDeaf
+	case l.complaint == 0 && l.unheard.Swap(false):
+		return trustAgain
 	case owed >= aliveTicks:
 		return sayAlive
 	case idle >= retireTicks && l.retired.Load():
@@ -165,6 +170,8 @@ func (c *conn) tick() {
 	switch next {
 	case giveUp:
 		c.link.t.metrics.silences.Inc()
+		c.link.judge(c)
+	case failDeaf, trustAgain:
 		c.link.judge(c)
 	case hangUp:
 		c.close(errSilent)

@@ -159,8 +159,8 @@ func (t *Transport) OnRefused(notify func(node string)) {
 	t.refused = append(t.refused, notify)
 }
 
-// Reachable is false from when a dial to node fails, or its connection falls silent, until it is
-// heard from again. Asking about such a node makes the transport try it again.
+// Reachable is false from when a dial to node fails, or either end hears nothing, until that
+// is over. Asking about such a node makes the transport try it again.
 func (t *Transport) Reachable(node string) bool {
 	l := t.link(node, mainLane)
 	if !l.suspect.Load() {

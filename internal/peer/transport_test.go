@@ -243,11 +243,12 @@ func TestAPeerThatCanOnlySendFailsItsCalls(t *testing.T) {
 	if _, err := io.Copy(io.Discard, stream); !errors.Is(err, peer.ErrBroken) {
 		t.Errorf("the stream ended with %v", err)
 	}
+	eventually(t, "b is unreachable", func() bool { return !a.Reachable("b") })
 	lock.Unlock()
-	eventually(t, "b answers again", func() bool {
-		_, err := a.Call(t.Context(), "b", peer.Admin)
-		return err == nil
-	})
+	eventually(t, "b is reachable", func() bool { return a.Reachable("b") })
+	if _, err := a.Call(t.Context(), "b", peer.Admin); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestACallerThatGaveUpIsNotTakenForSilent(t *testing.T) {

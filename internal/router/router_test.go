@@ -205,6 +205,28 @@ func TestRelayAroundPartialPartition(t *testing.T) {
 	f.expect(t, "b")
 }
 
+func TestRelayThroughAHomeWhenTheKnownStandbysAreCutOffToo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}, 0)
+	f.routers["a"].SetHomes([]string{"b", "c", "d"})
+	f.expect(t, "b")
+	f.silence("a", "b")
+	f.silence("c", "b")
+	f.expect(t, "b")
+}
+
+func TestAStaleStandbyHidesNoRelay(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	f.on("c", func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{}, call.Elsewhere(lease.Route{Lease: onB.Lease - 1, Writer: "d", Standbys: []string{"c"}})
+	})
+	f.silence("a", "b")
+	f.silence("c", "d")
+	f.expect(t, "b")
+}
+
 // E4: whatever attempts meet, the client hears "not applied" only if none of them can commit.
 func TestVerdictSpeaksForAllAttempts(t *testing.T) {
 	f := newFleet(t, onB, 30*time.Millisecond)

@@ -21,7 +21,7 @@ const (
 )
 
 // A trip is all the attempts of one request. They come in rounds. A round asks the writer, then its
-// standbys, and then, only if none of them knows who writes, the tenant's homes and this worker.
+// standbys, and then, only if none of them knows a writer within reach, the tenant's homes and this worker.
 type trip struct {
 	*Router
 	req      *call.Request
@@ -32,6 +32,7 @@ type trip struct {
 	confirmed bool     // in this round, somebody named a writer that was asked already
 	last      *call.Refusal
 	doubt     bool // some attempt may yet commit
+	relaying  bool // a writer was out of reach, so whoever is asked may pass the request on
 	restamped bool
 	early     error // what ended a first attempt that was made ahead of the first round
 }
@@ -112,7 +113,7 @@ func (t *trip) next() string {
 		return ""
 	}
 	candidates := t.route.Standbys
-	if !t.confirmed {
+	if !t.confirmed || t.cutOff() { // its standbys may be as cut off from it, or out of date
 		candidates = t.fallbacks(t.req.Tenant, t.route)
 	}
 	if t.route.Writer == "" { // any home can find the writer, so a silent one isn't worth a wait
@@ -124,15 +125,18 @@ func (t *trip) next() string {
 	return ""
 }
 
+// cutOff says whether only a relay can reach the writer.
+func (t *trip) cutOff() bool { return t.route.Writer != "" && !t.reachable(t.route.Writer) }
+
 func (t *trip) worthAsking(node string) bool {
 	return node != "" && !slices.Contains(t.asked, node) && t.reachable(node)
 }
 
 func (t *trip) mode(node string) mode {
-	switch {
+	switch t.relaying = t.relaying || t.cutOff(); {
 	case t.last == nil && (t.route.Writer == "" || node == t.route.Writer):
 		return first
-	case t.route.Writer != "" && node != t.route.Writer && !t.reachable(t.route.Writer):
+	case t.relaying:
 		return relay
 	default:
 		return direct
@@ -173,6 +177,8 @@ func (t *trip) follow(route lease.Route) {
 		// An older lease, so ours may be from a head that never settled. Keep the number, so
 		// that two workers who point at each other can't keep a round going.
 		t.route.Writer, t.route.Standbys = route.Writer, route.Standbys
+	case route.Lease == t.route.Lease && (route.Writer != t.route.Writer || len(route.Standbys) > len(t.route.Standbys)):
+		t.route, t.confirmed = route, true // back from an older lease, or told of more standbys
 	default:
 		t.confirmed = true
 	}

@@ -37,7 +37,7 @@ func (r *Router) attempt(ctx context.Context, node string, m mode, req *call.Req
 	}
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.route, w.deadline = ctx, node, req.Tenant, route, deadline
-	w.needsLease = req.Op.SQL() && m != relay
+	w.needsLease = req.Op.SQL() && node == route.Writer // asking about a home would start a rival opening
 	w.timer.Reset(watchEvery)
 	answer, err := r.forward(w.ctx, node, m, req, route)
 	if w.timer.Stop() && answer.Rest == nil {
