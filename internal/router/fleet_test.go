@@ -89,6 +89,13 @@ func (f *fleet) silence(x, y string) {
 	f.gates[y+">"+x].shut()
 }
 
+// sever is silence, and waits until x knows of it.
+func (f *fleet) sever(x, y string) {
+	for f.silence(x, y); f.peers[x].Reachable(y); {
+		f.routers[x].ping(y)
+	}
+}
+
 func (f *fleet) pause(node string) {
 	for _, other := range workers {
 		f.silence(node, other)

@@ -210,8 +210,8 @@ func TestRelayThroughAHomeWhenTheKnownStandbysAreCutOffToo(t *testing.T) {
 	f := newFleet(t, lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}, 0)
 	f.routers["a"].SetHomes([]string{"b", "c", "d"})
 	f.expect(t, "b")
-	f.silence("a", "b")
-	f.silence("c", "b")
+	f.sever("a", "b")
+	f.sever("c", "b")
 	f.expect(t, "b")
 }
 
@@ -222,8 +222,8 @@ func TestAStaleStandbyHidesNoRelay(t *testing.T) {
 	f.on("c", func(context.Context, *call.Request) (call.Answer, error) {
 		return call.Answer{}, call.Elsewhere(lease.Route{Lease: onB.Lease - 1, Writer: "d", Standbys: []string{"c"}})
 	})
-	f.silence("a", "b")
-	f.silence("c", "d")
+	f.sever("a", "b")
+	f.sever("c", "d")
 	f.expect(t, "b")
 }
 
