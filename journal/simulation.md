@@ -49,8 +49,10 @@ S2 takes a lost disk and a missed write at once. It was first caught at seed 25,
 | 50f8184 | 1 to 100,000 | 40,521,762 | 1,913,420 | 1,699,366 | Pass |
 | fe92db8 | 100,001 to 120,000 | 8,147,897 | 385,046 | 336,801 | Pass |
 | 51c82f1 | 1 to 100,000 | 40,099,988 | 1,913,366 | 1,698,327 | Pass |
+| 9a1a364 | 1 to 30,000 | 11,906,000 | 602,955 | 802,817 | [A deadlock](takeover.md#what-the-simulation-found), and three needless `not redundant` |
+| d78b6bf | 1 to 55,000 | 21,789,339 | 1,103,148 | 1,474,327 | Pass, with 3,579 swaps, and the alarm before each of 1,208 losses |
 
 The seeds reach 97% of the protocol's statements. The rest is routing hints, checks of a caller's arguments, and the guards against
-logs that differ, which no covered fault can bring about. Those three runs had no swaps, deletions or marooned workers.
+logs that differ, which no covered fault can bring about. The first three runs had no swaps, deletions or marooned workers.
 
 On many cores, set `GOGC=1500`: the collector is otherwise the limit.
