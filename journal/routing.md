@@ -88,3 +88,9 @@ Relays went only through the writer's standbys. With the writer cut off from thr
 only standby. The others still knew the old standbys, which named the same writer but couldn't reach it either, and that ended each round: 9 to 20 requests
 failed in 14 s. While the writer is out of reach, a round now goes on to the homes and to this worker, which reads the head. A peer that keeps saying
 that it hears nothing counts as out of reach too.
+
+Each of those others reads the head, so a request goes that far only once a second. Doing it in every round, 29 requests for tenants
+that had lost their writer and a standby made 8,077 reads in 9 s, against 2,308.
+
+Asking who writes also opens a tenant that is cold. So a request that waits for a live worker first asks that worker, and goes to others only if it
+holds the lease that was known. Without that, 140 slow reopenings made 293 reads of heads, against 155.

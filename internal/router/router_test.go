@@ -139,6 +139,47 @@ func TestRequestLeavesALiveWriterThatWasDeposedUnawares(t *testing.T) {
 	sameKey(t, f.expect(t, "c"))
 }
 
+// Whoever is asked for the route of a cold tenant opens it.
+func TestAFormerWriterThatIsSlowToReopenGetsNoRival(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	f.routers["a"].learn("acme", onB)
+	for name, r := range f.routers {
+		r.Locate = func(context.Context, string) (lease.Route, error) {
+			if name != "b" {
+				t.Errorf("%s was asked to open it too", name)
+			}
+			return lease.Route{Lease: onB.Lease + 1, Writer: "b"}, nil // claimed, and not yet published
+		}
+	}
+	f.routers["a"].prober.ping = func(string) bool { return true }
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		ctxtime.Sleep(ctx, deposedEvery*3/2)
+		return call.Answer{Route: onB, Body: []byte("b")}, nil
+	})
+	f.expect(t, "b")
+}
+
+// Each home that is asked reads the head, and thousands of tenants may be waiting like this.
+func TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes(t *testing.T) {
+	t.Parallel()
+	const hold = 1500 * time.Millisecond
+	stuck := lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}
+	f := newFleet(t, stuck, hold)
+	f.routers["a"].learn("acme", stuck)
+	f.peers["b"].Close()
+	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil {
+		t.Fatal("it was answered")
+	}
+	asked := map[string]int{}
+	for _, v := range f.visits() {
+		asked[v.node]++
+	}
+	if asked["a"] == 0 || asked["a"] > 3 {
+		t.Errorf("in %v the workers were asked this often: %v", hold, asked)
+	}
+}
+
 func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
 	for _, c := range []struct {
 		attempts   int64

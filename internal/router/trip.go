@@ -20,6 +20,10 @@ const (
 	lastPause  = 128 * time.Millisecond
 )
 
+// searchEvery is how often a request asks beyond the standbys that name a writer out of its reach.
+// Each of those others reads the head.
+const searchEvery = time.Second
+
 // A trip is all the attempts of one request. They come in rounds. A round asks the writer, then its
 // standbys, and then, only if none of them knows a writer within reach, the tenant's homes and this worker.
 type trip struct {
@@ -27,6 +31,7 @@ type trip struct {
 	req      *call.Request
 	deadline time.Time
 	route    lease.Route // the latest that anyone has told
+	searchAt time.Time   // see searchEvery
 
 	asked     []string // in this round
 	confirmed bool     // in this round, somebody named a writer that was asked already
@@ -68,6 +73,9 @@ func (t *trip) rounds(ctx context.Context) (call.Answer, error) {
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
 		if answer, done, err := t.round(ctx); done {
 			return answer, err
+		}
+		if t.searches() {
+			t.searchAt = time.Now().Add(searchEvery)
 		}
 		if !t.wait(ctx, pause/2+rand.N(pause/2)) {
 			return call.Answer{}, t.verdict()
@@ -113,7 +121,7 @@ func (t *trip) next() string {
 		return ""
 	}
 	candidates := t.route.Standbys
-	if !t.confirmed || t.cutOff() { // its standbys may be as cut off from it, or out of date
+	if !t.confirmed || t.searches() { // its standbys may be as cut off from it, or out of date
 		candidates = t.fallbacks(t.req.Tenant, t.route)
 	}
 	if t.route.Writer == "" { // any home can find the writer, so a silent one isn't worth a wait
@@ -127,6 +135,8 @@ func (t *trip) next() string {
 
 // cutOff says whether only a relay can reach the writer.
 func (t *trip) cutOff() bool { return t.route.Writer != "" && !t.reachable(t.route.Writer) }
+
+func (t *trip) searches() bool { return t.cutOff() && time.Now().After(t.searchAt) }
 
 func (t *trip) worthAsking(node string) bool {
 	return node != "" && !slices.Contains(t.asked, node) && t.reachable(node)

@@ -106,6 +106,10 @@ func (w *watch) run() {
 			time.Sleep(watchEvery)
 			continue
 		}
+		if alive && !w.keepsItsLease() {
+			askedAt = time.Now()
+			continue
+		}
 		route := w.successor(w.ctx)
 		if askedAt = time.Now(); (route.Writer != "" || !alive && w.late()) && w.outcome.CompareAndSwap(nil, &route) {
 			w.cancel()
@@ -117,6 +121,19 @@ func (w *watch) run() {
 }
 
 func (w *watch) late() bool { return time.Now().After(w.deadline) }
+
+// keepsItsLease says whether the worker has taken no lease since its route was told, and isn't taking one.
+// The tenant may have slept since, and asking others while it reopens would start a rival opening.
+func (w *watch) keepsItsLease() bool {
+	ctx, cancel := context.WithTimeout(w.ctx, min(locateWait, time.Until(w.deadline)))
+	defer cancel()
+	route, err := w.locate(ctx, w.node, w.tenant)
+	if route.Writer == w.node && route.Lease > w.route.Lease {
+		w.route = route
+		return false
+	}
+	return err == nil
+}
 
 // spread returns the time over which so many waiting attempts take a step, with at most left to spare.
 func spread(attempts int64, left time.Duration) time.Duration {
