@@ -72,7 +72,7 @@ func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error
 func (t *tenant) move(ctx context.Context, to string, pin, patience time.Duration) (answer call.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
-	if err := t.leaving.acquire(ctx); err != nil {
+	if patience, err = t.awaitLeaving(ctx, patience); err != nil {
 		return answer, err
 	}
 	defer t.leaving.release()
@@ -92,6 +92,18 @@ func (t *tenant) move(ctx context.Context, to string, pin, patience time.Duratio
 		return answer, err
 	}
 	return t.handOver(ctx, d, to, pin, patience)
+}
+
+// awaitLeaving waits behind other moves, and returns what is left of the patience, if there is any.
+func (t *tenant) awaitLeaving(ctx context.Context, patience time.Duration) (time.Duration, error) {
+	if patience == 0 {
+		return 0, t.leaving.acquire(ctx)
+	}
+	deadline := time.Now().Add(patience)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := t.leaving.acquire(ctx)
+	return max(time.Until(deadline), leastPatience), err
 }
 
 // warm has the target fetch the pages in use, until only a short tail of the log is left to it.

@@ -166,3 +166,20 @@ func TestCallsThatNeedACheckpointGiveUpOnSilentStorage(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestAMoveWaitsBehindOthersOnlyForItsPatience(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.expect("a", "INSERT INTO t VALUES (zeroblob(5000000))", "") // its size alone would allow a minute
+	w := f.workers[0]
+	leaving := w.lookup("a").leaving
+	leaving <- struct{}{}
+	defer leaving.release()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	req := request("a", call.Move, `{"to":"w1"}`)
+	req.Patience = leastPatience
+	if _, err := w.Serve(ctx, req); err == nil || ctx.Err() != nil {
+		t.Errorf("it gave %v, and its caller's context %v", err, ctx.Err())
+	}
+}
