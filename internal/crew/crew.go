@@ -7,48 +7,30 @@ package crew
 import (
 	"runtime"
 	"sync"
-	"time"
 )
 
 const (
 	maxIdle = 64
 	// stint is how many jobs a member does before it lets other goroutines have its core.
 	stint = 16
-
-	// A crew for short jobs is brisk once a member has done briskJobs back to back. It stays so while
-	// each look finds that many more taken, and none still waiting from before the last look. It then
-	// leaves a line shorter than shortLine to the member at work.
-	briskJobs = 4
-	lookEvery = time.Millisecond
-	shortLine = 32
 )
 
 // A Crew starts its jobs in order. It is safe for concurrent use.
 type Crew[Job any] struct {
-	do        func(Job)
-	shortJobs bool
+	do func(Job)
 
 	mu      sync.Mutex
 	waiting []Job // from next on
 	next    int
-	// called says that a member is on its way. While jobs wait, that is so or the crew is brisk. Whoever
-	// takes a job and leaves others calls the next member, in case that job should block.
+	// called says that a member is on its way, and is always so while jobs wait. Whoever takes a job
+	// and leaves others calls the next member, in case that job should block.
 	called    bool
 	idle      []chan bool // the latest last; false sends one home
 	dismissed bool
-
-	taken    uint64 // jobs so far
-	underWay bool   // the last of them hasn't ended
-	quota    uint64 // what taken must reach by the next look, or before the crew is brisk again
-	brisk    bool
 }
 
 // New returns a crew that calls do for each job.
 func New[Job any](do func(Job)) *Crew[Job] { return &Crew[Job]{do: do} }
-
-// NewForShortJobs is [New] for jobs that seldom block. Under load it keeps them to one member, whose
-// core has their code in its cache. The price is that a slow job may hold up others for 2 ms.
-func NewForShortJobs[Job any](do func(Job)) *Crew[Job] { return &Crew[Job]{do: do, shortJobs: true} }
 
 // Go has the job done soon. It never blocks.
 func (c *Crew[Job]) Go(job Job) {
@@ -64,7 +46,7 @@ func (c *Crew[Job]) Backlog() (jobs int, first Job) {
 	if len(c.waiting) == 0 {
 		return 0, first
 	}
-	return c.line(), c.waiting[c.next]
+	return len(c.waiting) - c.next, c.waiting[c.next]
 }
 
 // Dismiss ends the goroutines that are idle, now or later. Jobs are still done.
@@ -77,10 +59,8 @@ func (c *Crew[Job]) Dismiss() {
 	c.idle, c.dismissed = nil, true
 }
 
-func (c *Crew[Job]) line() int { return len(c.waiting) - c.next }
-
 func (c *Crew[Job]) unlockAndCall() {
-	if line := c.line(); c.called || line == 0 || c.brisk && c.underWay && line < shortLine {
+	if c.called || len(c.waiting) == 0 {
 		c.mu.Unlock()
 		return
 	}
@@ -102,16 +82,12 @@ func (c *Crew[Job]) work() {
 		c.mu.Lock()
 		c.called = false
 		for done := 1; len(c.waiting) > 0; done++ {
-			job, number := c.take()
-			if c.shortJobs && done%briskJobs == 0 && !c.brisk && c.taken >= c.quota {
-				c.setQuota()
-			}
+			job := c.take()
 			c.unlockAndCall()
 			if c.do(job); done%stint == 0 {
 				runtime.Gosched()
 			}
 			c.mu.Lock()
-			c.underWay = c.underWay && c.taken != number
 		}
 		stays := len(c.idle) < maxIdle && !c.dismissed
 		if stays {
@@ -124,27 +100,13 @@ func (c *Crew[Job]) work() {
 	}
 }
 
-func (c *Crew[Job]) setQuota() {
-	c.brisk, c.quota = true, c.taken+uint64(max(c.line(), briskJobs))
-	time.AfterFunc(lookEvery, c.look)
-}
-
-// look ends a brisk spell if jobs have become few or slow, or one has blocked.
-func (c *Crew[Job]) look() {
-	c.mu.Lock()
-	if c.brisk = c.taken >= c.quota; c.brisk {
-		c.setQuota()
-	}
-	c.unlockAndCall()
-}
-
 // take removes the first job. Once half of the slice is spent it moves the rest down, so that the slice never has to be replaced.
-func (c *Crew[Job]) take() (job Job, number uint64) {
-	job, c.taken, c.underWay = c.waiting[c.next], c.taken+1, true
+func (c *Crew[Job]) take() Job {
+	job := c.waiting[c.next]
 	if c.next++; 2*c.next >= len(c.waiting) {
 		left := copy(c.waiting, c.waiting[c.next:])
 		clear(c.waiting[left:])
 		c.waiting, c.next = c.waiting[:left], 0
 	}
-	return job, c.taken
+	return job
 }

@@ -85,7 +85,7 @@ func New(cfg Config) *Host {
 	h := &Host{
 		cfg:       cfg,
 		started:   time.Now(),
-		crew:      crew.NewForShortJobs(job.serve),
+		crew:      crew.New(job.serve),
 		opening:   make(semaphore, openWidth),
 		chores:    newQueue(saveWidth, (*tenant).tend),
 		migrating: newRollout(runtime.GOMAXPROCS(0)),
