@@ -292,3 +292,67 @@ In one run at the peak, `perf` gave the stores 5.0% of all nodes' CPU in the sec
 So 2x for each CPU-second is missed via any, and 3x via writer. We had first believed 2x met, from one trial in which PostgreSQL took 430 µs.
 
 The comparison's climb used to stop after two misses, which PostgreSQL's stalls brought at low rates. It now goes on. We didn't find the cause of those stalls.
+
+## The fourth round: nothing was kept
+
+The aim was 15% less CPU via any. On a shared machine, at 36,709 commits a second and 196 µs, `perf` gave these shares in the second minute:
+
+| | % |
+|---|---|
+| SQL with its pages, and sealing and appending its change | 42 |
+| HTTP, the client's socket and routing | 21 |
+| The three stores | 13 |
+| Peers' sockets and messages | 11 |
+| Writing the log; making its segments, which ends once it is full | 3.5; 1.8 |
+| The workers' checkpoints, of which reading the log back is 1.3 | 3.4 |
+| Go's scheduler; the protocol's periodic review | 2.7; 0.8 |
+
+We expected expiry to explain the 221 µs of a long run. It doesn't. In the seventh minute of another run, the stores' listing and punching of holes took
+0.2% together, and all that the stores did took 9.5%. That run averaged 218 µs, but its shares hardly moved, so a busier host is the likelier cause.
+
+### How we compared
+
+Two clusters of one build, side by side, differed by up to 3%. So a scratch build changed its setting every 125 or 250 ms, in random order, and each worker
+counted its CPU and commits. A figure below is the trimmed mean of the ratios between neighbouring slices, with its standard error. It leaves out the
+stores. For smaller effects each worker or store ran another variant, under `perf`.
+
+### Keeping SQL on one goroutine
+
+The crew calls a helper whenever a job waits, so SQL runs on every thread, between HTTP's work. We let a busy crew leave a short line to the member at work,
+with a timer in case that one blocks. The gain shrank as the bound on that wait became strict.
+
+| Variant, at the peak | Workers' CPU a commit, % |
+|---|---|
+| No helper below 12 or 32 waiting jobs for each member, at any load, and fewer yields | −4.1 ± 1.0; −2.6 ± 1.1; −3.2 ± 0.9; −3.8 ± 0.7 |
+| The same below 128 jobs | +1.6 ± 1.1 |
+| The helper is called, but yields, or sleeps, while others get on | −0.7 ± 0.8; −1.0 ± 0.9 and −2.3 ± 0.8 |
+| No helper below 32 jobs, only while jobs end quickly. A job may wait about 8 ms | −2.6 ± 0.8; −2.4 ± 1.0 |
+| That, and starting jobs only in batches | −2.3 ± 0.8 |
+| That, and writes to a peer 0.8 ms apart | −3.4 ± 0.8 |
+| Waits of about 4 ms at most | −1.6 ± 0.6; −1.9 ± 0.6 |
+| Waits of about 2 ms at most | −0.8 ± 0.6; −1.5 ± 0.7 |
+| **Strictly 2 ms, and only the crew that takes tenants' requests (b200069)** | −0.7 ± 0.5; −0.5 ± 0.6 |
+| The same via writer | +0.6 ± 0.6 |
+| The same at 24,000 a second, where p50 rose from 3.25 to 3.40 ms | −1.1 ± 0.2 |
+
+`paddock bench --cores 8 --clients 512 --warmup 75s --duration 30s`, in turn on an idle machine. Other changes lie between the two commits too.
+
+| | Commits a second | CPU µs a commit | p99 ms |
+|---|---|---|---|
+| baff3ed | 38,513, 38,094, 42,283 | 191.5, 192.3, 173.8 | 30, 30, 27 |
+| b200069 | 38,111, 38,770, 38,965 | 192.4, 189.3, 188.7 | 30, 30, 29 |
+
+That is no gain, so we took the commit back.
+
+### The rest
+
+| Tried | Result |
+|---|---|
+| The program's code in huge pages (`MADV_COLLAPSE`) | −0.3 ± 0.7% |
+| Two threads for each worker | −1.3 ± 1.1%, and a fifth fewer commits |
+| `O_DIRECT` for a store's spare copies; for all its files | A quarter to a third, and over a third, less CPU in writing packs. That is at most 1% of all, and the stores' totals didn't show it |
+| Reading a page without Go's check for nil, which takes the first cache miss alone | 0.1% |
+| Huge pages for the arena | About 0.6%, in one run. [The price](engine-speed.md#what-we-left-out) is as before |
+| Touching the frames that the tenant's last request read, if it still owns them | Nothing. Touching all of each page cost 2% |
+
+Zeroing `changes()` still takes 1.2%. It could be skipped for schemas that never call that function, but a mistake there would show one tenant another's count. Not built.
