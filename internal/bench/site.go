@@ -40,6 +40,8 @@ type Site struct {
 	config  client.Config
 	remove  func() error
 	drivers []Driver
+
+	cpu cpuTally
 }
 
 // Join returns a cluster that is already running. The token must be the admin token. Each worker
@@ -138,9 +140,27 @@ func (s *Site) CPU(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, fmt.Errorf("read the nodes' CPU time: %w", err)
 	}
-	var seconds float64
-	for _, n := range nodes {
-		seconds += n.CPUSeconds
+	return s.cpu.add(nodes), nil
+}
+
+// A cpuTally adds up the nodes' counters. It keeps what a node had used before it died or restarted.
+type cpuTally struct {
+	last    map[string]float64
+	seconds float64
+}
+
+func (t *cpuTally) add(nodes []api.Node) time.Duration {
+	if t.last == nil {
+		t.last = map[string]float64{}
 	}
-	return time.Duration(seconds * float64(time.Second)), nil
+	for _, n := range nodes {
+		if n.CPUSeconds == 0 { // it didn't answer
+			continue
+		}
+		if t.seconds += n.CPUSeconds; n.CPUSeconds >= t.last[n.Name] {
+			t.seconds -= t.last[n.Name]
+		}
+		t.last[n.Name] = n.CPUSeconds
+	}
+	return time.Duration(t.seconds * float64(time.Second))
 }
