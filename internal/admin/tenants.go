@@ -184,7 +184,7 @@ func (t *Tenants) grant(ctx context.Context, name string) (grant call.Grant, _ e
 func (t *Tenants) Revoke(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	_, err := t.change(ctx, name, call.Revoke, nil)
+	_, err := t.change(ctx, time.Now(), name, call.Revoke, nil)
 	return err
 }
 
@@ -208,7 +208,7 @@ func (t *Tenants) Delete(ctx context.Context, name string) error {
 func (t *Tenants) SetLimits(ctx context.Context, name string, limits api.Limits) (api.Tenant, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	return described(t.change(ctx, name, call.SetLimits, limits))
+	return described(t.change(ctx, time.Now(), name, call.SetLimits, limits))
 }
 
 // Move returns once the given worker is the tenant's writer.
@@ -242,16 +242,17 @@ func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (api.Ten
 	if err := CheckName(fork.Name); err != nil {
 		return api.Tenant{}, err
 	}
+	began := time.Now()
 	target, err := t.state(ctx, fork.Name)
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	return described(t.change(ctx, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised}))
+	return described(t.change(ctx, began, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised}))
 }
 
 // Restore brings back the tenant's content at an earlier point, as one new commit.
 func (t *Tenants) Restore(ctx context.Context, name string, at api.Point) (api.Tenant, error) {
-	return described(t.change(ctx, name, call.Restore, at))
+	return described(t.change(ctx, time.Now(), name, call.Restore, at))
 }
 
 // Export returns an answer that is the tenant's SQLite file.
@@ -264,23 +265,40 @@ func (t *Tenants) send(ctx context.Context, name string, op call.Op, body any) (
 	return t.sendTo(ctx, name, lease.TenantID{}, op, body)
 }
 
-// change is for the tenant that has the name now.
-func (t *Tenants) change(ctx context.Context, name string, op call.Op, body any) (call.Answer, error) {
-	head, err := t.head(ctx, name)
+// change is for the tenant that has the name now. All the waits of a call share the storageWait since it
+// began, but the writer's work may take longer.
+func (t *Tenants) change(ctx context.Context, began time.Time, name string, op call.Op, body any) (call.Answer, error) {
+	by := began.Add(storageWait)
+	reading, cancel := context.WithDeadline(ctx, by)
+	defer cancel()
+	head, err := t.head(reading, name)
 	if err != nil && head.Tenant == (lease.TenantID{}) {
 		return call.Answer{}, err
 	}
-	return t.sendTo(ctx, name, head.Tenant, op, body)
+	req, err := order(name, head.Tenant, op, body)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	req.Patience = max(time.Until(by), time.Millisecond)
+	return t.Router.Serve(ctx, req)
 }
 
 func (t *Tenants) sendTo(ctx context.Context, name string, id lease.TenantID, op call.Op, body any) (call.Answer, error) {
+	req, err := order(name, id, op, body)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	return t.Router.Serve(ctx, req)
+}
+
+func order(name string, id lease.TenantID, op call.Op, body any) (*call.Request, error) {
 	encoded, err := json.Marshal(body)
 	if err != nil {
-		return call.Answer{}, api.Errorf(api.BadRequest, "%v", err)
+		return nil, api.Errorf(api.BadRequest, "%v", err)
 	}
 	req := request(name, op, encoded)
 	req.Grant.ID = id
-	return t.Router.Serve(ctx, req)
+	return req, nil
 }
 
 func request(name string, op call.Op, body []byte) *call.Request {

@@ -4,6 +4,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -109,7 +110,7 @@ func (r *Router) Home(name string) string {
 func (r *Router) SetHomes(workers []string) { r.homes.Store(newHomes(workers)) }
 
 // Serve sends the request to the tenant's writer, again and again with the same key, until it has an
-// answer or the time is up (E3). It fills in the request's key, if there is none, and its patience.
+// answer or the time is up (E3). It fills in the request's key and its patience, if it has none.
 //
 // The error is a *call.Refusal that speaks for all the attempts (E4).
 func (r *Router) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
@@ -138,9 +139,7 @@ func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.An
 
 // Ask makes one attempt at one worker, which needn't be the writer. The answer must have no rest.
 func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
-	if req.Patience == 0 {
-		req.Patience = r.Hold
-	}
+	req.Patience = cmp.Or(req.Patience, r.Hold)
 	if node == r.self {
 		return r.Local.Serve(ctx, req)
 	}

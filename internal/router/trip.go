@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -48,8 +49,8 @@ func (r *Router) travel(ctx context.Context, req *call.Request) (call.Answer, er
 }
 
 func (r *Router) newTrip(ctx context.Context, req *call.Request, route lease.Route) trip {
-	t := trip{Router: r, req: req, deadline: time.Now().Add(r.Hold), route: route}
-	req.Patience = r.Hold
+	req.Patience = cmp.Or(req.Patience, r.Hold)
+	t := trip{Router: r, req: req, deadline: time.Now().Add(req.Patience), route: route}
 	if limit, ok := ctx.Deadline(); ok && limit.Before(t.deadline) {
 		t.deadline, req.Patience = limit, time.Until(limit)
 	}
