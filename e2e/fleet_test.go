@@ -240,3 +240,25 @@ func TestDashboard(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }
+
+func TestAWorkerIsListedAsUpOnlyOnceItTakesClients(t *testing.T) {
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	worker, other := s.Node("worker-1"), s.through("worker-0")
+	listedAs := func(state string) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(other.nodes(), func(n api.Node) bool { return n.Name == worker.Name && n.State == state })
+		}
+	}
+	worker.Kill()
+	s.must(os.RemoveAll(worker.Dir))
+	for _, store := range s.Role("store") {
+		store.Pause() // with an empty disk, the worker can't start without them
+	}
+	s.must(worker.Start())
+	waitUntil(t, "the worker is listed as catching up", listedAs(api.NodeCatchingUp))
+	for _, store := range s.Role("store") {
+		store.Resume()
+	}
+	waitUntil(t, "the worker is listed as up", listedAs(api.NodeUp))
+	s.through(worker.Name).admin("GET /healthz", "").is(http.StatusOK)
+}

@@ -57,7 +57,7 @@ func (f *Fleet) loads(ctx context.Context) map[string]cluster.Load {
 }
 
 // Nodes lists the nodes. One that doesn't answer is shown as down, without waiting for its session
-// to expire.
+// to expire, and a worker that takes no clients yet as catching up.
 func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 	members := f.Node.View().Members
 	loads := f.loads(ctx)
@@ -65,6 +65,8 @@ func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 		load, answered := loads[m.Name]
 		if !answered {
 			m.State = cluster.Down
+		} else if load.Starting {
+			m.State = cluster.CatchingUp
 		}
 		node := api.Node{
 			Name: m.Name, Role: string(m.Role), State: string(m.State), URL: m.URL, Domain: m.Domain,

@@ -143,7 +143,7 @@ func (s survey) judgeStorage(f *findings) {
 }
 
 func (s survey) judgeWorkers(f *findings) {
-	var down, silent, marooned, full []string
+	var down, silent, starting, marooned, full []string
 	domains := map[string]bool{}
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
@@ -152,6 +152,8 @@ func (s survey) judgeWorkers(f *findings) {
 			silent = append(silent, m.Name)
 		case !answered:
 			down = append(down, m.Name)
+		case load.Starting:
+			starting = append(starting, m.Name)
 		case load.Marooned:
 			marooned = append(marooned, m.Name)
 		case !m.Draining():
@@ -170,6 +172,9 @@ func (s survey) judgeWorkers(f *findings) {
 	}
 	if len(down) > 0 {
 		f.note("Start each again, or `paddock node remove` one that is gone for good.", "Workers that are down: %s.", names(down))
+	}
+	if len(starting) > 0 {
+		f.note("Wait. If it lasts, read their logs, and check that they reach storage.", "Workers that are still starting: %s.", names(starting))
 	}
 	if len(marooned) > 0 {
 		f.note("Check their network, and their keys if storage is S3. Others have their tenants until then.",

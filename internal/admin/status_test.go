@@ -61,6 +61,7 @@ func TestStatus(t *testing.T) {
 	}{
 		{func(*survey) {}, true, 0, "All is well"},
 		{func(s *survey) { delete(s.loads, "w0") }, false, 1, "stopped answering: w0"},
+		{func(s *survey) { s.loads["w0"] = cluster.Load{Starting: true} }, true, 1, "still starting: w0"},
 		{func(s *survey) { s.lose("w0") }, true, 1, "down: w0"},
 		{func(s *survey) { s.lose("w0", "w2") }, true, 1, "down: w0, w2"},
 		{func(s *survey) { s.lose("w0", "w1") }, false, 2, "all their workers are down: acme"},

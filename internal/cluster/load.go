@@ -28,6 +28,7 @@ type Load struct {
 	Unsaved     int          `json:"unsaved,omitempty"`  // tenants whose checkpoints are failing
 	LogUsed     float64      `json:"log_used,omitempty"` // the share of the log's limit
 	Marooned    bool         `json:"marooned,omitempty"` // others reach storage, and it doesn't
+	Starting    bool         `json:"starting,omitempty"` // a worker that takes no clients yet
 	CommitsPerS float64      `json:"commits_per_s,omitempty"`
 	P50Ms       float64      `json:"p50_ms,omitempty"`
 	P99Ms       float64      `json:"p99_ms,omitempty"`
@@ -49,7 +50,8 @@ type TenantLoad struct {
 	CommitsPerS float64 `json:"commits_per_s"`
 }
 
-// ReportLoad has measure called whenever another node asks for this one's load.
+// ReportLoad has measure called whenever another node asks for this one's load. Until then a
+// worker says that it is starting.
 func (n *Node) ReportLoad(measure func() Load) { n.loads.measure.Store(&measure) }
 
 // Loads asks every member for its load, and leaves out those that don't answer within a second.
@@ -89,10 +91,7 @@ type loadMeter struct {
 type cpuSample struct{ age, used time.Duration }
 
 func (m *loadMeter) serve(r *peer.Request) error {
-	var load Load
-	if measure := m.measure.Load(); measure != nil {
-		load = (*measure)()
-	}
+	load := (*m.measure.Load())()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return err

@@ -208,13 +208,13 @@ func (w *worker) serveClients(context.Context) error {
 		Tenants:   &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet},
 		BodyBytes: w.budget.bodies, TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
-	w.node.ReportLoad(w.load)
 
 	// Listen last: until now a client is better off refused, and trying another worker.
 	listener, err := net.Listen("tcp", w.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	w.node.ReportLoad(w.load) // only now is the worker listed as up
 	go func() {
 		if err := w.server.Serve(listener); err != nil {
 			w.fail(err)
