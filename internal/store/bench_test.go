@@ -83,6 +83,22 @@ func BenchmarkFiles(b *testing.B) {
 	}
 }
 
+// BenchmarkCatchUp empties a store that holds b.N files.
+func BenchmarkCatchUp(b *testing.B) {
+	for _, size := range []int{4 << 10, 64 << 10, 1 << 20} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			r, data := newRig(b, first), storagetest.Bytes(size)
+			r.atOnce = 32
+			r.each(0, b.N, func(ctx context.Context, i int) error { return r.PutFile(ctx, tenant(i), 1, "1-a", data) })
+			r.awaitUp()
+			b.SetBytes(int64(size))
+			b.ResetTimer()
+			r.wipe("a")
+			r.awaitUp()
+		})
+	}
+}
+
 // Run it with -benchtime 2000000x.
 func BenchmarkIdleTenants(b *testing.B) {
 	r := newRig(b, first, second)

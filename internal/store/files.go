@@ -69,12 +69,12 @@ func (f *files) erase(name string, files []string) {
 	}
 }
 
-// keep stores a peer's file, unless it has been deleted since.
+// keep stores a peer's file, unless it has been deleted since. It is durable after the next sync.
 func (f *files) keep(key string, data []byte) error {
-	if err := f.disk.PutSpare(key, data); err != nil && !errors.Is(err, disk.ErrDeleted) {
+	if err := f.disk.PutSpare(key, data); !errors.Is(err, disk.ErrDeleted) {
 		return err
 	}
-	return f.disk.Sync()
+	return nil
 }
 
 // share sends a change to both peers, and waits for the own disk and the quicker of them.
@@ -134,7 +134,7 @@ func (f *files) repair(ctx context.Context) {
 }
 
 // fetch gets a file from a peer, unless the store has a sound copy. It succeeds too if it learns
-// that there is no copy to be had.
+// that there is no copy to be had. It doesn't sync: a pass does that once, and every start makes a pass.
 func (f *files) fetch(ctx context.Context, key string, firstPeer int) error {
 	_, err, _ := f.fetching.Do(key, func() (any, error) {
 		_, own := f.disk.ReadFile(key, 0, disk.Whole)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,9 @@ func (n *node) takePage(l *link, q query) (next string, err error) {
 	p, err := decodePage(reply)
 	if err != nil {
 		return "", err
+	}
+	if l.index == 1 {
+		slices.Reverse(p.rows) // the two peers' passes then share a page, and don't wait for the same files
 	}
 	fetches, ctx := errgroup.WithContext(n.ctx)
 	place := n.heads.table.place.Load()

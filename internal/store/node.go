@@ -98,7 +98,12 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opPeerScan:
 		return n.peerScan(q.query)
 	case opCopy:
-		return nil, n.fenced(q, func() error { return n.files.keep(q.key(), q.data) })
+		return nil, n.fenced(q, func() error {
+			if err := n.files.keep(q.key(), q.data); err != nil {
+				return err
+			}
+			return n.disk.Sync()
+		})
 	case opErase:
 		return nil, n.fenced(q, func() error {
 			n.files.erase(q.name, q.files)
