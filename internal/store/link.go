@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -100,7 +101,7 @@ func (l *link) tell(ctx context.Context, peers *peer.Transport, q *request) erro
 		_, err = ask(ctx, peers, l.name, q)
 		l.backlog.Release(weight)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, storage.ErrStale) { // see node.second
 		l.missed.Add(1)
 	}
 	return err

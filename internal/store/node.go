@@ -98,17 +98,13 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opPeerScan:
 		return n.peerScan(q.query)
 	case opCopy:
-		return nil, n.fenced(q, func() error {
-			if err := n.files.keep(q.key(), q.data); err != nil {
-				return err
-			}
-			return n.disk.Sync()
-		})
+		if err := n.files.keep(q.key(), q.data); err != nil {
+			return nil, err
+		}
+		return nil, n.second(q)
 	case opErase:
-		return nil, n.fenced(q, func() error {
-			n.files.erase(q.name, q.files)
-			return n.disk.Sync()
-		})
+		n.files.erase(q.name, q.files)
+		return nil, n.second(q)
 	case opFetch:
 		return n.disk.ReadFile(q.key(), 0, disk.Whole)
 	default:
@@ -119,14 +115,27 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 // fenced changes files if this store lets the caller's lease. It looks again afterwards: if the slot
 // was sealed meanwhile, its new group may have missed the change (M2).
 func (n *node) fenced(q *request, change func() error) error {
-	if q.moving {
-		return change()
-	}
-	if err := n.heads.admit(n.ctx, quorum.Look, q.name, q.lease); err != nil {
+	if err := n.lets(q); err != nil {
 		return err
 	}
 	if err := change(); err != nil {
 		return err
+	}
+	return n.lets(q)
+}
+
+// second syncs a peer's change, and says whether this store confirms it. The change stays even if the
+// lease is stale: the peer has made it, so a refusal would only leave it to a pass over all its files.
+func (n *node) second(q *request) error {
+	if err := n.disk.Sync(); err != nil {
+		return err
+	}
+	return n.lets(q)
+}
+
+func (n *node) lets(q *request) error {
+	if q.moving {
+		return nil
 	}
 	return n.heads.admit(n.ctx, quorum.Look, q.name, q.lease)
 }

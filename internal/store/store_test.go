@@ -96,6 +96,29 @@ func TestAStoreGetsTheFilesThatItCouldNotTake(t *testing.T) {
 	r.await("the files to arrive", func() bool { return r.largeFiles("c") == 20 })
 }
 
+// A write returns once two stores have it, so the next lease's claim often reaches the third before it.
+func TestAChangeThatAClaimOvertakesCostsNoPass(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, first), t.Context()
+	key, toC := disk.FileKey(tenant(1), "1-a"), newLink(0, "c")
+	if _, err := ask(ctx, r.stores.peers, "c", headRequest(quorum.Request{Op: quorum.Claim, Name: tenant(1), State: storage.State{Promised: 2}})); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		op   op
+		then error
+	}{{opCopy, nil}, {opErase, disk.ErrDeleted}} {
+		q := fileRequest(step.op, key, content(1))
+		q.lease = 1
+		if err := toC.tell(ctx, r.stores.peers, q); !errors.Is(err, storage.ErrStale) || toC.missed.Load() > 0 {
+			t.Errorf("a stale %s gave %v, and %d misses", opNames[step.op], err, toC.missed.Load())
+		}
+		if _, err := ask(ctx, r.stores.peers, "c", fileRequest(opFetch, key, nil)); !errors.Is(err, step.then) {
+			t.Errorf("after a stale %s, a fetch gave %v", opNames[step.op], err)
+		}
+	}
+}
+
 func TestDamagedFilesAreServedByAPeerAndRepaired(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first)
