@@ -38,7 +38,7 @@ Small files stay in Pebble, where they need one fsync instead of two. In `Benchm
 ## The fence
 
 A put first read two stores for the fence, and again afterwards for the seal of a moving slot. Now each of the two stores
-that take the file checks itself before and after, which is the same quorum with no messages of its own. A deletion still
+that take the file checks itself afterwards, and the first also before, which is the same quorum with no messages of its own. A deletion still
 reads two stores first, since it spreads from one.
 
 ## Result

@@ -63,6 +63,35 @@ Missed writes use the same pass. A store counts what a peer hasn't confirmed, an
 when the count changes. A queue of hints would be cheaper after a short cut, but it is lost in a crash and overflows in
 a long one, so the pass was needed anyway.
 
+### Passes that nothing called for
+
+We took a miss to be rare. On separate machines, under load and with no fault, 13 to 87% of the status's answers said that a store was
+"copying from" a peer, and more as the data grew. On one machine it was 1 in 500, so no test saw it.
+
+A write returns once two stores have it. The tenant then moves or sleeps, and the next claim can reach the third store before the file does. That store
+refused the file for its old lease, which counted as a miss, and then read all its peer's heads and files to fetch that very file. A minute's load on one
+machine had eight such refusals, and no other kind of miss.
+
+| Option | Verdict |
+|---|---|
+| Don't count a refusal as a miss | The file would have two copies until the next restart |
+| Send it again, past the fence | A second message, for the same result as the next |
+| **Keep a peer's change whatever its lease, and apply the fence only to the answer** | Chosen. The pass would have brought it anyway, so no store ends up with anything new |
+
+### An emptied store's files
+
+3 GB took 51 s on machines with 2 cores, where the checker allows 30, and 27 s in another run. No core or disk was full. One peer sent a steady 55 to 85 MB/s,
+and the other mostly nothing: the two passes went through the same files in the same order, so one waited for the other's. Each file also synced the index, though a pass does that at its end.
+`BenchmarkCatchUp` on 4 cores, in MB/s, three times in turn:
+
+| Files of | Before | No sync for each | And one pass takes each page backwards |
+|---|---|---|---|
+| 4 KiB | 80 to 89 | 112 to 119 | 115 to 134 |
+| 64 KiB | 256 to 284 | 275 to 301 | 314 to 342 |
+| 1 MiB | 884 to 970 | 899 to 1,023 | 974 to 1,054 |
+
+That benchmark has no slow link, so it hardly shows what the second peer adds.
+
 ## Adding a group
 
 The map is a head like any other, so changing it needed no new protocol, and S2 merges it with every name, so an old
