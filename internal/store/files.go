@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/peer"
@@ -18,8 +18,6 @@ import (
 
 const (
 	transferTimeout = time.Minute
-	transferBytes   = 2 * storage.MaxFile // held in memory by background transfers
-	transfersAtOnce = 64
 	repairsAtOnce   = 4
 )
 
@@ -34,13 +32,13 @@ type files struct {
 
 	wanted   chan string
 	fetching singleflight.Group
-	memory   *semaphore.Weighted
+	taking   sync.Map // the keys that a pass is fetching
 }
 
 func newFiles(cfg Config, d *disk.Disk, links [2]*link, m *metrics) *files {
 	return &files{
 		disk: d, peers: cfg.Peers, links: links, metrics: m, log: cfg.Logger,
-		wanted: make(chan string, 1024), memory: semaphore.NewWeighted(transferBytes),
+		wanted: make(chan string, 1024),
 	}
 }
 
@@ -163,17 +161,4 @@ func (f *files) fetch(ctx context.Context, key string, firstPeer int) error {
 		return nil, unanswered
 	})
 	return err
-}
-
-// transfer runs a background transfer of size bytes in group, once there is memory for it.
-func (f *files) transfer(ctx context.Context, group *errgroup.Group, size int64, run func() error) {
-	weight := max(size, transferBytes/transfersAtOnce)
-	err := f.memory.Acquire(ctx, weight)
-	group.Go(func() error {
-		if err != nil {
-			return err
-		}
-		defer f.memory.Release(weight)
-		return run()
-	})
 }

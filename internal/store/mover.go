@@ -27,8 +27,9 @@ const (
 // A mover brings a new group its share of the slots (M1 to M3). Each step may be repeated, by any
 // store of the group and by several at once, so the choice of who moves only saves work.
 type mover struct {
-	node   *node
-	client *Client
+	node      *node
+	client    *Client
+	transfers transfers
 }
 
 func (m *mover) run() {
@@ -154,7 +155,7 @@ func (m *mover) copyHeads(ctx context.Context, source []string, batch []int) err
 
 // copyFiles brings over files and deletions. copied holds the files that need no second copy.
 func (m *mover) copyFiles(ctx context.Context, source []string, batch []int, sealed bool, copied *sync.Map) error {
-	transfers, ctx := errgroup.WithContext(ctx)
+	copies, ctx := errgroup.WithContext(ctx)
 	var listings errgroup.Group
 	listings.SetLimit(listingsAtOnce)
 	for _, slot := range batch {
@@ -164,15 +165,15 @@ func (m *mover) copyFiles(ctx context.Context, source []string, batch []int, sea
 			return m.client.eachFile(ctx, source, q, func(key string, info disk.FileInfo) {
 				_, own := m.node.disk.Stat(key)
 				if _, done := copied.Load(key); info.DeletedAt != 0 && own == nil {
-					m.node.files.transfer(ctx, transfers, 0, func() error { return m.node.files.delete(m.node.ctx, movedFile(key, nil)) })
+					m.transfers.start(ctx, copies, 0, func() error { return m.node.files.delete(m.node.ctx, movedFile(key, nil)) })
 				} else if info.DeletedAt == 0 && !done && !errors.Is(own, disk.ErrDeleted) {
 					copied.Store(key, nil) // or the move fails
-					m.node.files.transfer(ctx, transfers, info.Size, func() error { return m.copyFile(ctx, source, key) })
+					m.transfers.start(ctx, copies, info.Size, func() error { return m.copyFile(ctx, source, key) })
 				}
 			})
 		})
 	}
-	return errors.Join(listings.Wait(), transfers.Wait())
+	return errors.Join(listings.Wait(), copies.Wait())
 }
 
 func (m *mover) copyFile(ctx context.Context, source []string, key string) error {

@@ -58,7 +58,7 @@ func (n *node) start(work *sync.WaitGroup) {
 		work.Go(func() { n.follow(l) })
 	}
 	if !slices.Equal(n.Group, n.First) {
-		work.Go((&mover{n, newClient(n.Peers, n.First)}).run)
+		work.Go((&mover{n, newClient(n.Peers, n.First), newTransfers(2 * storage.MaxFile)}).run)
 	}
 }
 
