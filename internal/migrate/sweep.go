@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/api"
 	"paddock/internal/storage"
 )
 
@@ -60,8 +61,10 @@ func (f *Fleet) sweep(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-pace.C:
 			waking.Go(func() error {
-				_, err := f.order(ctx, e.Name, Order{})
-				return err
+				if _, err := f.order(ctx, e.Name, Order{}); api.CodeOf(err) != api.TenantNotFound {
+					return err
+				}
+				return nil // it was deleted since it was listed
 			})
 		}
 	})
