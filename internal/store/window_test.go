@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// uploadFor has 32 uploaders share a window, and returns how many uploads began, and the most at once.
+// uploadFor has more uploaders share a window than it can admit, and returns how many uploads began, and the most at once.
 func uploadFor(w *window, span, each time.Duration, fail bool) (count, widest int) {
 	ctx, cancel := context.WithTimeout(context.Background(), span)
 	defer cancel()
@@ -21,7 +21,7 @@ func uploadFor(w *window, span, each time.Duration, fail bool) (count, widest in
 		widest = max(widest, running)
 	}
 	var uploaders sync.WaitGroup
-	for range 32 {
+	for range 2 * widestWindow {
 		uploaders.Go(func() {
 			for ctx.Err() == nil && w.enter(ctx) == nil {
 				began := time.Now()
@@ -41,14 +41,14 @@ func TestUploadsNarrowUnderCongestionAndWidenAfterIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWindow()
-				if _, widest := uploadFor(w, time.Second, 10*time.Millisecond, false); widest != 32 || w.patience() != 0 {
+				if _, widest := uploadFor(w, time.Second, 10*time.Millisecond, false); widest != widestWindow || w.patience() != 0 {
 					t.Errorf("with prompt stores, %d ran at once, with a patience of %s", widest, w.patience())
 				}
 				uploadFor(w, 20*time.Second, time.Second, fail)
 				if count, widest := uploadFor(w, time.Minute, time.Second, fail); count < 15 || count > 30 || widest != 1 || w.patience() == 0 {
 					t.Errorf("in a congested minute, %d began, %d at once, with a patience of %s", count, widest, w.patience())
 				}
-				if _, widest := uploadFor(w, 5*time.Second, 10*time.Millisecond, false); widest != 32 {
+				if _, widest := uploadFor(w, 5*time.Second, 10*time.Millisecond, false); widest != widestWindow {
 					t.Errorf("afterwards only %d ran at once", widest)
 				}
 				if w.running != 0 || w.waiting.Len() != 0 {
