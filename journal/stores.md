@@ -80,17 +80,23 @@ machine had eight such refusals, and no other kind of miss.
 
 ### An emptied store's files
 
-3 GB took 51 s on machines with 2 cores, where the checker allows 30, and 27 s in another run. No core or disk was full. One peer sent a steady 55 to 85 MB/s,
-and the other mostly nothing: the two passes went through the same files in the same order, so one waited for the other's. Each file also synced the index, though a pass does that at its end.
-`BenchmarkCatchUp` on 4 cores, in MB/s, three times in turn:
+3 GB took 51 s on machines with 2 cores, where the checker allows 30. No core or disk was full. One peer sent a steady 55 to 85 MB/s,
+and the other mostly nothing: the two passes went through the same files in the same order, so one waited for the other's.
 
-| Files of | Before | No sync for each | And one pass takes each page backwards |
-|---|---|---|---|
-| 4 KiB | 80 to 89 | 112 to 119 | 115 to 134 |
-| 64 KiB | 256 to 284 | 275 to 301 | 314 to 342 |
-| 1 MiB | 884 to 970 | 899 to 1,023 | 974 to 1,054 |
+We first had one pass take each page backwards, and dropped the sync of the index after each file, since a pass ends with one. `BenchmarkCatchUp`
+gained 5 to 60%, and on the machines 2.7 GB still took 44 s. That benchmark has no slow link. Plain TCP showed that the store's two links carried
+56 and 247 MB/s. The slow pass held the window that both shared, and the fast one waited for its files at the end of every page.
 
-That benchmark has no slow link, so it hardly shows what the second peer adds.
+Now each pass has its own window, and leaves a file that the other is fetching until its own end. With relays of 50 and 250 MB/s before the peers,
+8,000 files of 2 GB in all, on 4 cores, three times in turn:
+
+| | MB/s |
+|---|---|
+| The same order, and one window | 56, 61, 70 |
+| One pass backwards, and no sync for each file | 94, 94, 95 |
+| **A window each, and no waiting for the other** | 259, 266, 264 |
+
+We should have measured the links before the first fix. Four connections carried 100 MB/s over the slow one, but we kept one: that limit was a tunnel's.
 
 ## Adding a group
 
