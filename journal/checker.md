@@ -137,7 +137,7 @@ Comparing the documents with the checker found some gaps, and a build with `-cov
 | The report said "kept" of promises that the run hadn't tried, such as forks at a time with `--url` | It says "not judged" |
 | On separate machines the bounds on time were never judged, since the checker didn't know the faults | `verify check --noted` takes them from a file |
 
-## The last check, on ten machines
+## The check on ten machines
 
 Eighty runs on one machine broke no promise of safety, and the second dense run on ten did. It needed a split that outlasted
 the 8 s after which a worker is listed as down, with a migration in its last seconds. Cuts in the runs on one machine mostly
@@ -147,11 +147,30 @@ ended within 6 s, and the first dense run missed the window.
 |---|---|---|---|
 | The old schema, after a migration's call had named no silent worker | 46 reads in 783,508 operations | Workers that were listed as down were neither asked nor named, but were only cut off | They are named. The run was repeated with two longer splits |
 | A move to a deaf worker waited for the cut to heal, and so did its tenant's deletion | Seed 70209 | The earlier fix sent the deadline to the target, which never heard it | The sender keeps it too |
-| 429, 503 and 504 through healthy workers, under one fault | Writes of 8.95 s in a 12 s cut, so we tried 32 s: 38 errors in 335 writes | A worker that reaches its standbys but no store keeps its tenants, and a large write holds the turn | **Not fixed.** It should hand them over when only it lacks storage. That was too large a change for the last hour |
+| 429, 503 and 504 through healthy workers, under one fault | Writes of 8.95 s in a 12 s cut, so we tried 32 s: 38 errors in 335 writes | A worker that reaches its standbys but no store keeps its tenants, and a large write holds the turn | [It now hands them over](marooned.md) when only it lacks storage |
 | Nothing, but an error that commits may be missing | The logs of all three dense runs | A member whose new replica wasn't on its slow disk yet. That looked like a second emptied disk | [Ids now tell the two apart](alarms.md) |
 
 The fault `partial` cuts a node off from a random set of others, so it seldom picks all the stores and too few workers to cause a
 takeover. A fault shorter than 10 s can't break a bound of 10 s, either. The single faults on separate machines therefore last 12 s.
+
+## The checks on thirteen machines
+
+With one worker to a machine, and more cuts from the stores, no run broke a promise of safety. Five of the seven runs of single faults
+broke a bound on time. [results/verify.md](../results/verify.md#earlier-runs-on-separate-machines) lists them all. The first three of those showed slow forks
+and moves, and errors through healthy workers, and were fixed by `f5cca5b`. The later runs found these:
+
+| What clients saw | How it was found | Cause | Outcome |
+|---|---|---|---|
+| Nine refused connections, just after the cluster was whole again | The record ends a fault as soon as the status allows | A restarted worker was listed as up 0.2 s before it listened | It is listed as catching up until then |
+| A fork took 11 s through a worker that was being cut off | A trial run | Each read of a head had 9 s of its own, and so had the router | All its waits share one limit |
+| `redundant` returned 51 s after a store was emptied, and 44 s after the first fix | Emptying a store late in the run, with 3 GB. Early in the run it takes 3 s | The copies from the two peers waited for each other, so the slower link set the pace | [Each has its own window](stores.md#an-emptied-stores-files). 3 GB then took 28.7 s, over two links of 66 MB/s |
+| "Not redundant" with no fault in force, in 13 to 87% of answers | Asking for the status ten times a second, through a run that passed | A store refused a peer's file once the next lease was claimed, and then searched for it | [It keeps the file](stores.md#passes-that-nothing-called-for). No such answer in 3,322 |
+| Nothing, but a sweep of migrations started again 83 times | The nodes' logs | A tenant was deleted after the sweep had listed it | It passes over that tenant. It still starts again if the deletion leaves an attempt in doubt: 5 times in the last two runs |
+
+The checker's verdict would have shown neither of the last two. It doesn't ask for the status of a cluster that it joins, nor read its logs.
+
+The store that was emptied in the last run had two equal links. So that run doesn't show the gain with unequal ones, which only the test with relays does.
+It does show that the limit of 30 s is now one on data and bandwidth: the copy used about four fifths of what plain TCP got.
 
 ## Wrong guesses
 
