@@ -80,7 +80,7 @@ machine had eight such refusals, and no other kind of miss.
 
 ### An emptied store's files
 
-3 GB took 51 s on machines with 2 cores, where the checker allows 30. No core or disk was full. One peer sent a steady 55 to 85 MB/s,
+3 GB took 51 s on machines with 2 cores, where the checker allows 30. In another run it took 27 s, with no core or disk full. One peer sent a steady 55 to 85 MB/s,
 and the other mostly nothing: the two passes went through the same files in the same order, so one waited for the other's.
 
 We first had one pass take each page backwards, and dropped the sync of the index after each file, since a pass ends with one. `BenchmarkCatchUp`
@@ -96,6 +96,7 @@ Now each pass has its own window, and leaves a file that the other is fetching u
 | One pass backwards, and no sync for each file | 94, 94, 95 |
 | **A window each, and no waiting for the other** | 259, 266, 264 |
 
+The next machines had two links of 66 MB/s, and 3.0 GB took 28.7 s, about 80% of what those carry. So only the relays show the gain on unequal links.
 We should have measured the links before the first fix. Four connections carried 100 MB/s over the slow one, but we kept one: that limit was a tunnel's.
 
 ## Adding a group
