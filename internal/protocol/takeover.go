@@ -127,7 +127,8 @@ func (k *takeover) renew(t *Tenure) {
 	for _, s := range t.standbys {
 		t.remember(s.node)
 	}
-	t.floor, t.swapping = max(t.floor, t.committed), !t.doubted && t.allFit() && (t.hasty || t.regrouping && !t.short())
+	unrivalled := !t.doubted || k.lease == old.lease+1 // its own claim may have raised the doubt
+	t.floor, t.swapping = max(t.floor, t.committed), unrivalled && t.allFit() && (t.hasty || t.regrouping && !t.short())
 	event := Repair
 	if t.regrouping && t.swapping {
 		event = Regroup
