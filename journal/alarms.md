@@ -46,5 +46,9 @@ Four workers on 4 shared cores, with 12 clients that wrote to, moved and put to 
 | Before | 1,098 | 229 |
 | After | 1,099 | 0 |
 
+The first 55,000 seeds of the simulation then passed, but 89994 and 90721 didn't. A writer that took a late standby back had its new claim overtake its
+own publish or read, and saw a higher number. That counted as a rival, and so as a repair, until the new lease was settled. If the writer then
+wins the very next number, there was no rival.
+
 One case is left. If no running member of a lease wrote its replica down before a power cut, no worker knows of the tenant. Its next
 takeover needs all three members, and the status can't say so. Only the first option above, or a scan of all heads, would close that.
