@@ -31,6 +31,15 @@ func TestAdminAPI(t *testing.T) {
 	s.run("admin token rotation", adminRotation) // last, since the cluster's own token stops working
 }
 
+// showComplete waits for an open tenant's second standby. One that is slow to attach joins under the next lease.
+func (s site) showComplete(name string) api.Tenant {
+	tenant := s.show(name)
+	for start := time.Now(); len(tenant.Standbys) == 1 && time.Since(start) < 30*time.Second; tenant = s.show(name) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	return tenant
+}
+
 func tenantLife(s site) {
 	token := s.create("life", "")
 	s.admin("PUT /v1/tenants/life", "").refused(api.AlreadyExists)
@@ -38,11 +47,7 @@ func tenantLife(s site) {
 		s.t.Fatalf("a new tenant that was only looked at is %+v", got)
 	}
 	s.sql(token, "CREATE TABLE t(v)", "INSERT INTO t VALUES ('first')").gives("")
-	before := s.show("life")
-	// A lease starts with one standby if the other is slow to attach.
-	for start := time.Now(); len(before.Standbys) == 1 && time.Since(start) < 30*time.Second; before = s.show("life") {
-		time.Sleep(50 * time.Millisecond)
-	}
+	before := s.showComplete("life")
 	if before.State != api.TenantOpen || len(before.Standbys) != 2 || before.TXID == 0 || before.SizeBytes == 0 {
 		s.t.Fatalf("after a commit it is %+v", before)
 	}
@@ -90,6 +95,8 @@ func tenantListing(s site) {
 func sqlPaths(s site) {
 	token := s.create("v2", "") // the name that is hardest to tell from a path
 	query := statements(nil, "SELECT 7")
+	s.sql(token, "SELECT 7").gives("7")
+	s.showComplete("v2")
 	for _, path := range []string{"/v2/pipeline", "/db/v2/pipeline", "/db/v2/v2/pipeline", "/db/v2/v3/pipeline", "/db/v2//v3/pipeline"} {
 		reply, tenant := s.send(token, "POST "+path, query).gives("7"), s.show("v2")
 		h := reply.header
