@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -32,11 +33,11 @@ func TestAdminAPI(t *testing.T) {
 }
 
 // showComplete waits for an open tenant's second standby. One that is slow to attach joins under the next lease.
-func (s site) showComplete(name string) api.Tenant {
-	tenant := s.show(name)
-	for start := time.Now(); len(tenant.Standbys) == 1 && time.Since(start) < 30*time.Second; tenant = s.show(name) {
-		time.Sleep(50 * time.Millisecond)
-	}
+func (s site) showComplete(name string) (tenant api.Tenant) {
+	waitUntil(s.t, name+" has two standbys", func() bool {
+		tenant = s.show(name)
+		return len(tenant.Standbys) == 2
+	})
 	return tenant
 }
 
@@ -95,15 +96,15 @@ func tenantListing(s site) {
 func sqlPaths(s site) {
 	token := s.create("v2", "") // the name that is hardest to tell from a path
 	query := statements(nil, "SELECT 7")
-	s.sql(token, "SELECT 7").gives("7")
-	s.showComplete("v2")
+	least := s.show("v2").Lease + 1 // the first request wakes it, and all later ones have its complete lease
 	for _, path := range []string{"/v2/pipeline", "/db/v2/pipeline", "/db/v2/v2/pipeline", "/db/v2/v3/pipeline", "/db/v2//v3/pipeline"} {
-		reply, tenant := s.send(token, "POST "+path, query).gives("7"), s.show("v2")
-		h := reply.header
+		h, tenant := s.send(token, "POST "+path, query).gives("7").header, s.showComplete("v2")
+		lease, _ := strconv.ParseUint(h.Get(api.HeaderLease), 10, 64)
 		if h.Get(api.HeaderWriter) != tenant.Writer || h.Get(api.HeaderWriterURL) != s.Node(tenant.Writer).URL ||
-			h.Get(api.HeaderLease) != fmt.Sprint(tenant.Lease) || h.Get(api.HeaderTXID) != fmt.Sprint(tenant.TXID) {
+			lease < least || lease > tenant.Lease || h.Get(api.HeaderTXID) != fmt.Sprint(tenant.TXID) {
 			s.t.Fatalf("%s: the headers are %v, and the tenant is %+v", path, h, tenant)
 		}
+		least = tenant.Lease
 	}
 	s.admin("POST /db/v2/v2/pipeline", query).gives("7")
 	s.admin("POST /db/v2/pipeline", query).refused(api.BadRequest).has("slash")
