@@ -93,16 +93,27 @@ func awaitBucket(t testing.TB, endpoint string) (err error) {
 }
 
 // freePorts picks above the ports of local clusters, and below those of outgoing connections, which
-// could take one in the seconds before the server listens on it.
-func freePorts(t testing.TB, n int) (ports []string) {
+// could take one in the seconds before the server listens on it. So could another test's server, so
+// each test holds the first port of its own block.
+func freePorts(t testing.TB, n int) []string {
 	const lowest, count = 32100, 660
-	for _, i := range rand.Perm(count) {
-		port := strconv.Itoa(lowest + i)
-		if l, err := net.Listen("tcp", "127.0.0.1:"+port); err == nil {
-			l.Close()
-			if ports = append(ports, port); len(ports) == n {
-				return ports
+	for _, block := range rand.Perm(count / (n + 1)) {
+		first := lowest + block*(n+1)
+		claim, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(first))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
+		var ports []string
+		for i := range n {
+			port := strconv.Itoa(first + 1 + i)
+			if l, err := net.Listen("tcp", "127.0.0.1:"+port); err == nil {
+				l.Close()
+				ports = append(ports, port)
 			}
+		}
+		if len(ports) == n {
+			return ports
 		}
 	}
 	t.Fatalf("fewer than %d ports are free from %d on", n, lowest)
