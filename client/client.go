@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/picker"
+	"paddock/internal/clients/picker"
 )
 
 // Config says how to reach a cluster.

@@ -8,8 +8,8 @@ import (
 	"io"
 	"math"
 
-	"paddock/internal/hrana"
-	"paddock/internal/sqltext"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 )
 
 // A Cursor reads a query's rows as they arrive, so a result of any size takes little memory.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"unicode"
 
-	"paddock/internal/hrana"
+	"paddock/internal/base/hrana"
 )
 
 // A DB is one tenant's database. Each of its calls is a transaction of its own, in one round trip.

@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"paddock/api"
-	"paddock/internal/hrana"
+	"paddock/internal/base/hrana"
 )
 
 // Requests on a stream, in Hrana's JSON, that never vary.

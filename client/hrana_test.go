@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"paddock/internal/hrana"
+	"paddock/internal/base/hrana"
 )
 
 func TestValuesSurviveJSON(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/ctxtime"
-	"paddock/internal/mux"
-	"paddock/internal/picker"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/mux"
+	"paddock/internal/clients/picker"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/hrana"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/hrana"
 )
 
 var (

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/mux"
+	"paddock/internal/base/mux"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"context"
 	"unicode/utf8"
 
-	"paddock/internal/hrana"
+	"paddock/internal/base/hrana"
 )
 
 // A Statement is one SQL statement and its arguments. An argument is nil, a number, a bool, a

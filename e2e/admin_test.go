@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 func TestAdminAPI(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"paddock/client"
-	"paddock/internal/bench"
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
-	"paddock/internal/load"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/load"
 )
 
 var crashTenants = flag.Int("crash-tenants", 300, "tenants under load when every process is killed")

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 const windowsDump = "\ufeffPRAGMA foreign_keys=OFF;\r\nBEGIN TRANSACTION;\r\n" +

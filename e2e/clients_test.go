@@ -15,7 +15,7 @@ import (
 
 	"github.com/tursodatabase/libsql-client-go/libsql"
 
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 const jsClients = "../clients/js"

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 func (s site) must(err error) {

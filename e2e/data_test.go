@@ -17,7 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 // fill returns a statement that inserts n rows into a table, with i counting from 1 in the values.

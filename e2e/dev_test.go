@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
-	"paddock/internal/process"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/deploy/process"
 )
 
 // startProgram runs a command line as a user would, until the test ends.

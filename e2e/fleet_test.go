@@ -20,9 +20,9 @@ import (
 
 	"paddock/api"
 	"paddock/client"
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
-	"paddock/internal/token"
+	"paddock/internal/cluster/token"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func (s site) start(n *devcluster.Node) {
@@ -224,7 +224,7 @@ func TestClientsCanUseTLS(t *testing.T) {
 }
 
 func TestDashboard(t *testing.T) {
-	const dir = "../internal/dashboard"
+	const dir = "../internal/worker/front/dashboard"
 	chromium, err := exec.LookPath("chromium")
 	devtest.Need(t, "Chromium", err)
 	needNode(t, dir)

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"paddock/client"
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestGoClient(t *testing.T) {

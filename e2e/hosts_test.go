@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
-	"paddock/internal/process"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/deploy/process"
 )
 
 // Linux answers at every address in 127/8, so each can stand for a host.

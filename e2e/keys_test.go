@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 func TestAKeyAppliesOnceThroughFailoverSleepAndRestart(t *testing.T) {

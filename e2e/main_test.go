@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

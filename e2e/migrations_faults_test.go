@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
-	"paddock/internal/partition"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/lab/partition"
 )
 
 // through returns the site as seen through one worker.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // migrate runs `paddock migrate`, and checks whether it succeeds and that it prints the text.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"paddock/client"
-	"paddock/internal/bench"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/lab/bench"
 )
 
 // Storage is slowed, and the moves start one after another, so one fault finds each at another step.

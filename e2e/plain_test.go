@@ -9,8 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"paddock/internal/devcluster"
-	"paddock/internal/engine/enginetest"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/worker/engine/enginetest"
 )
 
 // One stream of random SQL, through every worker in turn, must get what a connection to plain

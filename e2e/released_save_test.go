@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 var newRelease = flag.String("save-release", "", "save this version's data as testdata/released/`NAME`.tar.gz")

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
-	"paddock/internal/fault"
+	"paddock/internal/base/fault"
+	"paddock/internal/deploy/devcluster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"paddock/client"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 // Sixteen callers are a crowd, so they share a connection to whichever worker writes.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // A site is a cluster seen through plain HTTP, with no retries. Each call goes to the next running

@@ -16,8 +16,8 @@ import (
 
 	"paddock/api"
 	"paddock/client"
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/s3/s3test"
 	"paddock/internal/storage/storagetest"
 )

@@ -19,7 +19,7 @@ variant then differed by up to 0.5% of all CPU.
 
 ## What we kept
 
-**A workspace** (`internal/pages/workspace.go`). Taking a frame for each written page and freeing the old one cost a
+**A workspace** (`internal/worker/pages/workspace.go`). Taking a frame for each written page and freeing the old one cost a
 contended lock, two misses in the table of frames, and a copy into cold memory. Now a request's first 16 pages go into
 memory that all writers share, and applying one overwrites the page's frame, unless a snapshot can see it. The writer's two
 tables are borrowed with it, so an open tenant no longer has its own.

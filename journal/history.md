@@ -7,7 +7,7 @@ head is rewritten at every takeover, so it can't list them. Two million cold ten
 woken, and without anyone scanning them. And deleting is the one step that can't be undone: a `Publish` that failed may
 still win, and a writer that has been replaced may still be running.
 
-The options here were weighed on paper. The model test in `internal/pages` checks the chosen ones, with lost and unheard
+The options here were weighed on paper. The model test in `internal/worker/pages` checks the chosen ones, with lost and unheard
 publishes, sweeps, and visits to random points of the past.
 
 ## Finding a checkpoint

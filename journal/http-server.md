@@ -26,7 +26,7 @@ fasthttp used less CPU in all six pairs: 4 to 58 µs less, and 23 µs at the med
 anything, and was lower in two pairs. With one client the median latency was the same: 1.22, 1.22 and 1.42 ms against 1.20,
 1.26 and 1.18 ms. In a worker's profile, `net/http` spent 6% on parsing the request, and fasthttp 1.4%.
 
-`go test -bench Front -cpu 1 ./internal/httpapi` times HTTP, the token and a forward over TLS to a worker that does nothing,
+`go test -bench Front -cpu 1 ./internal/worker/front/httpapi` times HTTP, the token and a forward over TLS to a worker that does nothing,
 with a 2 KB body. It gave 25.0, 25.6 and 28.7 µs, which includes the client's own read and write. In the real cluster the
 same code, without the transport's loops, was 23% of a worker's profile, or about 45 µs. Socket calls were a third of that.
 So the 25 µs is met on its own, and missed beside the rest of the work.

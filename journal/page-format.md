@@ -6,7 +6,7 @@ A cold 5 GB tenant must commit within 50 ms, so nothing may be read in proportio
 holds 8,000 tenants of 1 MB in 2 GB, so it can't keep them whole in memory. Each of them checkpoints about once a minute,
 and that work counts towards 190 µs of CPU a commit.
 
-Unless a command is given, figures are from `go test ./internal/pages -run xxx -bench .` on a 32-core virtual machine that
+Unless a command is given, figures are from `go test ./internal/worker/pages -run xxx -bench .` on a 32-core virtual machine that
 other work was loading. They are good for comparisons within a run.
 
 ## The index

@@ -51,7 +51,7 @@ So receipts stay beside the pages.
 Clients' keys go into immutable segments in the checkpoints. A stamped key can only be in a segment whose stamps reach
 its own, so a fresh one reads nothing. Plain keys need an index in memory, 8 bytes each, which is why they have a quota.
 
-| `go test ./internal/receipt -bench Posting` | CPU, checkpoints included | In the log | In storage |
+| `go test ./internal/base/receipt -bench Posting` | CPU, checkpoints included | In the log | In storage |
 |---|---|---|---|
 | Made by a worker | 0.9 µs | 92 bytes | none |
 | Stamped | 2.1 µs | 104 bytes | 47 bytes |

@@ -19,7 +19,7 @@ for 20 ms between the read and the write all commit.
 ## Which requests get a receipt
 
 SQLite can say whether a statement writes only once it is prepared, and that depends on the schema. A resent
-`DROP TABLE` fails to prepare, would pass for a read, and would miss its receipt. So `internal/sqltext` judges a
+`DROP TABLE` fails to prepare, would pass for a read, and would miss its receipt. So `internal/base/sqltext` judges a
 request by its text, the same way on every attempt. The VFS is the backstop: it refuses writes outside the turn.
 
 Statements inside a transaction get no receipt, as that would cost each an fsync. At first a `COMMIT` got one only if

@@ -49,7 +49,7 @@ Single switches are near the noise, since stalls (see below) hit some seconds an
   fewer of them batch everything else too. That is probably why spacing peers' writes gained nothing, and we left it
   out. Busy means 2,000 entries a second for each thread, and at least 8,000. A quieter log never waits. The price
   is up to one such gap for each commit above that rate.
-- **Raw socket calls** (`internal/rawconn`). Go hands a thread's work to another if a call lasts 20 µs, and a send on
+- **Raw socket calls** (`internal/base/rawconn`). Go hands a thread's work to another if a call lasts 20 µs, and a send on
   loopback, which also does the receiver's work, often does.
 - **The pool prefers the connection that this core used last.**
 - **Huge pages for Go's heap.** Moving a running worker's memory into huge pages from outside, a part at a time, took
@@ -105,11 +105,11 @@ two timers, and looked in three large maps behind locks. Each worker collected i
 
 | Change | Evidence |
 |---|---|
-| **A crew runs the requests** (`internal/crew`). Whoever finishes one takes the next, and calls for help only in case it blocks | SQL that ran between HTTP requests took 12% longer than SQL that ran back to back |
+| **A crew runs the requests** (`internal/base/crew`). Whoever finishes one takes the next, and calls for help only in case it blocks | SQL that ran between HTTP requests took 12% longer than SQL that ran back to back |
 | **Nobody waits for a commit.** Whoever reads the standby's acknowledgement queues the answer, and a forwarded request has no goroutine at the writer | With the crew, and buffers that are used again: 1.5 KB allocated a commit. With the rest, 1.1 KB in 15 allocations |
 | **A request's context is derived only when it first waits** | Two contexts and a channel less |
 | **Hints are an array of pointers**, eight to a cache line, in place of sharded maps | Tokens and routes: 1.2% of the profile, then 0.7% |
-| **Shapes.** A request that matches an earlier one, but for its values, is compared and not parsed | `go test -bench Decode ./internal/hrana`: 1,679 ns, and 422 with a shape. In the cluster, 4.1% and then 2.2% |
+| **Shapes.** A request that matches an earlier one, but for its values, is compared and not parsed | `go test -bench Decode ./internal/base/hrana`: 1,679 ns, and 422 with a shape. In the cluster, 4.1% and then 2.2% |
 | **A socket's deadline moves only when it is off by a hundredth** | 1.4% of the profile, gone |
 | **One sweep finds clients that hung up** | A trace showed 2,400 goroutines a second for that, in bursts that waited up to 9 ms for a core |
 | **Workers that share a machine divide its cores**, and a busy log's fsyncs are **1 ms apart** | Below |
@@ -222,7 +222,7 @@ headers, and a goroutine that is woken twice.
 | HTTP pipelining | Answers come in order, and fasthttp runs one request at a time. One tenant's query would hold up another's |
 | HTTP/2 | fasthttp has none, and `net/http`'s has a goroutine and headers for each request |
 | A POST with many pipelines | The client must wait to fill it, and its answer waits for the slowest |
-| **An upgraded connection with frames** (`internal/mux`) | Whatever is ready shares one read or write, in any order |
+| **An upgraded connection with frames** (`internal/base/mux`) | Whatever is ready shares one read or write, in any order |
 
 Only the last was built. It decides nothing: a call goes through the same checks and the same router as a POST, and two property tests
 compare the ways. `Router.Start` makes the first attempt with no goroutine if this worker is the writer. No call waits for the connection,

@@ -11,7 +11,7 @@ The commit "Build the engine on C SQLite too, to compare the two" (bd15f61) has 
 the same JSON, pool, authorizer and pages, with a VFS in C that calls back into Go. The C side is conda-forge's
 SQLite 3.54.1. We favoured it: its journal stays in C's memory, memory accounting is off, and it has no memory limit.
 
-`go test ./internal/engine -run '^$' -bench .`, from a request's JSON to its sealed change and its answer. CPU
+`go test ./internal/worker/engine -run '^$' -bench .`, from a request's JSON to its sealed change and its answer. CPU
 microseconds a request, three runs each, all six at once on two cores each of a shared 32-core EPYC.
 
 | Request | Pure Go | C |

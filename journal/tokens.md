@@ -13,7 +13,7 @@ coordinators perhaps down. Tokens must be revocable, must not outlive their tena
 | A JWT with an HMAC | Cheap enough to need no cache. But whatever can check a token can also make one, which rules out checking at a gateway later |
 | **A JWT signed with Ed25519** | What libSQL's own server uses. Too slow to check on each request |
 
-`go test -bench Check ./internal/token`, once, on one core of a busy EPYC machine:
+`go test -bench Check ./internal/cluster/token`, once, on one core of a busy EPYC machine:
 
 | | Time |
 |---|---|

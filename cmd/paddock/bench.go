@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/bench"
-	"paddock/internal/fdtable"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/lab/bench"
 )
 
 // benchFlags are the flags that all benchmarks share.
@@ -82,7 +82,7 @@ func addViaFlag(cmd *cobra.Command, via bench.Via) *bench.Via {
 // becomeGenerator prepares this process to make load, and returns the log for its progress.
 func becomeGenerator(cmd *cobra.Command) *log.Logger {
 	debug.SetGCPercent(400) // its collections delay requests, which counts against the cluster
-	fdtable.Grow()
+	fsutil.GrowFileTable()
 	return log.New(cmd.ErrOrStderr(), "", log.Ltime)
 }
 

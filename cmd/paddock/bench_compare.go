@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/bench"
-	"paddock/internal/bench/compare"
-	"paddock/internal/bench/postgres"
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/compare"
+	"paddock/internal/lab/bench/postgres"
 )
 
 func addPostgresFlags(cmd *cobra.Command, config *postgres.Config) {

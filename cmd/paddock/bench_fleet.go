@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/bench"
-	"paddock/internal/bench/fleet"
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/fleet"
 )
 
 func (b *benchFlags) fleet() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/bench/office"
+	"paddock/internal/lab/bench/office"
 )
 
 func (b *benchFlags) office() *cobra.Command {

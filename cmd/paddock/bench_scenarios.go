@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"paddock/internal/bench"
-	"paddock/internal/bench/scenario"
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/scenario"
 )
 
 func (b *benchFlags) scenarios() []*cobra.Command {

@@ -21,7 +21,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 // A connection holds the flags that say which cluster a command talks to, and how it prints.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/devcluster"
+	"paddock/internal/deploy/devcluster"
 )
 
 func init() { root.AddCommand(newDevCommand()) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/fleet"
+	"paddock/internal/deploy/fleet"
 )
 
 func init() {

@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
-	"paddock/internal/peer"
 )
 
 // nodeFlags are the flags that nodes of every role have.

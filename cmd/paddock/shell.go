@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"paddock/client"
-	"paddock/internal/shell"
+	"paddock/internal/clients/shell"
 )
 
 func init() {

@@ -11,7 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
-	"paddock/internal/ctxtime"
+	"paddock/internal/base/ctxtime"
 )
 
 func init() {

@@ -14,7 +14,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
-	"paddock/internal/durable"
+	"paddock/internal/base/fsutil"
 )
 
 // upload passes send an SQLite file, or standard input for "-", and shows the progress.
@@ -99,7 +99,7 @@ func (conn *connection) tenantExport() *cobra.Command {
 			_, err := io.Copy(cmd.OutOrStdout(), metered)
 			return err
 		}
-		if err := durable.Replace(path, metered); err != nil {
+		if err := fsutil.Replace(path, metered); err != nil {
 			return fmt.Errorf("%s was not written: %w", path, err)
 		}
 		stop()

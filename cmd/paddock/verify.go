@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/fault"
-	"paddock/internal/verify"
-	"paddock/internal/verify/check"
-	"paddock/internal/verify/nemesis"
-	"paddock/internal/verify/workload"
+	"paddock/internal/base/fault"
+	"paddock/internal/lab/verify"
+	"paddock/internal/lab/verify/check"
+	"paddock/internal/lab/verify/nemesis"
+	"paddock/internal/lab/verify/workload"
 )
 
 func init() { root.AddCommand(newVerifyCommand()) }

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"paddock/internal/cluster"
-	"paddock/internal/token"
+	"paddock/internal/cluster/token"
 	"paddock/internal/worker"
 )
 

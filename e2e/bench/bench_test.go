@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"paddock/internal/bench/postgres"
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/lab/bench/postgres"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

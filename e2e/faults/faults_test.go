@@ -12,15 +12,15 @@ import (
 	"testing"
 	"time"
 
-	"paddock/internal/devcluster"
-	"paddock/internal/devcluster/devtest"
-	"paddock/internal/fault"
+	"paddock/internal/base/fault"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/lab/verify"
+	"paddock/internal/lab/verify/check"
+	"paddock/internal/lab/verify/history"
+	"paddock/internal/lab/verify/nemesis"
+	"paddock/internal/lab/verify/workload"
 	"paddock/internal/storage/s3/s3test"
-	"paddock/internal/verify"
-	"paddock/internal/verify/check"
-	"paddock/internal/verify/history"
-	"paddock/internal/verify/nemesis"
-	"paddock/internal/verify/workload"
 )
 
 // A trial is a cluster whose clients' history is checked at the end of the test.

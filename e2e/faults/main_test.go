@@ -4,7 +4,7 @@ package faults
 import (
 	"testing"
 
-	"paddock/internal/devcluster/devtest"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

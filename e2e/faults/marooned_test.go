@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"paddock/internal/verify"
-	"paddock/internal/verify/history"
-	"paddock/internal/verify/workload"
+	"paddock/internal/lab/verify"
+	"paddock/internal/lab/verify/history"
+	"paddock/internal/lab/verify/workload"
 )
 
 // Large writes, forks and cold opens need storage at once, so they can't wait for this fault to heal.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"paddock/internal/verify"
+	"paddock/internal/lab/verify"
 )
 
 // The target gives signs of life while it waits, so the call to it doesn't time out.

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"paddock/internal/devcluster"
-	"paddock/internal/fault"
-	"paddock/internal/verify"
-	"paddock/internal/verify/check"
-	"paddock/internal/verify/history"
-	"paddock/internal/verify/workload"
+	"paddock/internal/base/fault"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/lab/verify"
+	"paddock/internal/lab/verify/check"
+	"paddock/internal/lab/verify/history"
+	"paddock/internal/lab/verify/workload"
 )
 
 // Each attack runs on a sound cluster, which must withstand it, and again for each safeguard that it

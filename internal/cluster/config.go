@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"paddock/internal/peer"
+	"paddock/internal/base/peer"
 )
 
 // Config is what a node of any role needs to join a cluster.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/lease"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 

@@ -8,7 +8,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"paddock/internal/peer"
+	"paddock/internal/base/peer"
 )
 
 // A CoordinatorStatus is what a coordinator says about the etcd server inside it.

@@ -10,9 +10,9 @@ import (
 	"log/slog"
 	"os"
 
-	"paddock/internal/durable"
-	"paddock/internal/fault"
-	"paddock/internal/wire"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/wire"
 )
 
 // All that this package stores or sends is JSON, behind a version and a checksum.
@@ -67,5 +67,5 @@ func (c cache) replace(content []byte) error {
 	if err := fault.Disk(fault.Write); err != nil {
 		return err
 	}
-	return durable.Replace(c.path, bytes.NewReader(content))
+	return fsutil.Replace(c.path, bytes.NewReader(content))
 }

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/peer"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
 )
 
 const (

@@ -20,8 +20,8 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/peer"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
 )
 
 // A Node is this process's place in the cluster.

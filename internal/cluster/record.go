@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 )
 
 // recordName is the name in storage whose head's settings are the record.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/lease"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 

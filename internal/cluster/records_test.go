@@ -9,10 +9,10 @@ import (
 	"sync"
 	"testing"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
-	"paddock/internal/wire"
 )
 
 func config(name, dir string) Config {

@@ -14,8 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/peer"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
 )
 
 // All of Paddock's keys in etcd. Every node watches those under watchedPrefix.

@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
-	"paddock/internal/ctxtime"
-	"paddock/internal/peer"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
-	"paddock/internal/ctxtime"
-	"paddock/internal/peer"
 )
 
 const (

@@ -3,7 +3,7 @@ package storage
 import (
 	"context"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 )
 
 // A Call describes one call to a [Storage].

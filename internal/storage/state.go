@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 
-	"paddock/internal/fault"
-	"paddock/internal/lease"
-	"paddock/internal/wire"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
 )
 
 // Admits says whether a write that carries lease number n gets past the fence.

@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 )
 
 var (

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/lease"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 )
 
 // Update claims name, passes the new lease number and the current head to change, and publishes

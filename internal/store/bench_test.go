@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"paddock/internal/peer"
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 )

@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"paddock/internal/ctxtime"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/store/quorum"
 )
 

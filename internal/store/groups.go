@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/lease"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/lease"
-	"paddock/internal/peer"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"

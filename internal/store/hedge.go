@@ -12,7 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"paddock/internal/peer"
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
 

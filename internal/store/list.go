@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/peer"
+	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/ctxtime"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 )

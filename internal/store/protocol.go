@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"strings"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/slots"
-	"paddock/internal/wire"
 )
 
 const (

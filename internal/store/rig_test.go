@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/peer/peertest"
+	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage/storagetest"
 )
 

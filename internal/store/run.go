@@ -18,8 +18,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/peer"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
 )

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"paddock/internal/peer/peertest"
+	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"time"
 
-	"paddock/internal/ctxtime"
-	"paddock/internal/fault"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/fault"
 	"paddock/internal/store/disk"
 )
 

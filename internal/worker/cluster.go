@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/admin"
+	"paddock/internal/base/lease"
 	"paddock/internal/cluster"
-	"paddock/internal/lease"
-	"paddock/internal/maroon"
-	"paddock/internal/replication"
-	"paddock/internal/token"
+	"paddock/internal/cluster/token"
+	"paddock/internal/storage/maroon"
+	"paddock/internal/worker/front/admin"
+	"paddock/internal/worker/replication"
 )
 
 // followCluster keeps the worker's parts told of the membership, of removed nodes, and of whether it is marooned.

@@ -12,26 +12,26 @@ import (
 	"sync"
 	"time"
 
-	"paddock/internal/admin"
-	"paddock/internal/balance"
-	"paddock/internal/call"
+	"paddock/internal/base/call"
+	"paddock/internal/base/fsutil"
 	"paddock/internal/cluster"
-	"paddock/internal/engine"
-	"paddock/internal/fdtable"
-	"paddock/internal/history"
-	"paddock/internal/httpapi"
-	"paddock/internal/maroon"
-	"paddock/internal/migrate"
-	"paddock/internal/pages"
-	"paddock/internal/provision"
-	"paddock/internal/replication"
-	"paddock/internal/router"
+	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
+	"paddock/internal/storage/maroon"
 	"paddock/internal/storage/metered"
 	"paddock/internal/storage/s3"
 	"paddock/internal/store"
-	"paddock/internal/tenant"
-	"paddock/internal/token"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/front/admin"
+	"paddock/internal/worker/front/httpapi"
+	"paddock/internal/worker/front/router"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/balance"
+	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/provision"
 )
 
 const (
@@ -80,7 +80,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	w.budget.limitRuntime()
 	w.budget.report(w.Node.Logger, w.Node.Metrics)
-	fdtable.Grow()
+	fsutil.GrowFileTable()
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	defer func() { err = errors.Join(err, w.close()) }()
 

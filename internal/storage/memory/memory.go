@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 

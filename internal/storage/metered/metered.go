@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"paddock/internal/ctxtime"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/storage"
 )
 

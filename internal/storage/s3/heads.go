@@ -9,9 +9,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
-	"paddock/internal/wire"
 )
 
 const (

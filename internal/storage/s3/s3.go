@@ -25,7 +25,7 @@ import (
 	"github.com/aws/smithy-go/logging"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"paddock/internal/ctxtime"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/storage"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/s3/s3test"
 	"paddock/internal/storage/storagetest"

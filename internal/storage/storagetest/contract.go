@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"paddock/internal/wire"
+	"paddock/internal/base/wire"
 )
 
 // Any other error would keep the store from starting until an operator came.

@@ -20,9 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"paddock/internal/durable"
-	"paddock/internal/fault"
-	"paddock/internal/wire"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/wire"
 )
 
 // A Table is the first byte of a key in the database.
@@ -68,7 +68,7 @@ type Disk struct {
 func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
 	d := &Disk{dir: dir, space: space{dir: dir}, packs: packs{dir: filepath.Join(dir, packsDir), writing: map[uint64]int{}}}
 	d.failed, d.fail = context.WithCancelCause(context.Background())
-	if err := cmp.Or(os.MkdirAll(d.packs.dir, 0o700), durable.SyncDir(dir), durable.SyncDir(filepath.Dir(dir))); err != nil {
+	if err := cmp.Or(os.MkdirAll(d.packs.dir, 0o700), fsutil.SyncDir(dir), fsutil.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, err
 	}
 	// Peek reads only the names of files, which hold Pebble's format. A later one must not pass for damage.

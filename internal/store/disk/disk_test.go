@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"pgregory.net/rapid"
 
+	"paddock/internal/base/wire"
 	"paddock/internal/storage/storagetest"
-	"paddock/internal/wire"
 )
 
 var must = storagetest.Must

@@ -14,10 +14,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
-	"paddock/internal/fault"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/store/slots"
-	"paddock/internal/wire"
 )
 
 const (

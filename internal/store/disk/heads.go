@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
-	"paddock/internal/wire"
 )
 
 // State returns a name's state, which is zero if the name is unknown.

@@ -12,9 +12,8 @@ import (
 	"sync"
 	"syscall"
 
-	"paddock/internal/durable"
-	"paddock/internal/fault"
-	"paddock/internal/sparse"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/fsutil"
 )
 
 const (
@@ -54,7 +53,7 @@ func (p *packs) reserve(size int) (extent, error) {
 	if e.pack == 0 || e.end() > packBytes {
 		// Random, so that no index, however old, takes a new pack for one that it knew.
 		e.pack, e.offset = max(1, rand.Uint64()), 0
-		if err := errors.Join(os.WriteFile(p.path(e.pack), nil, 0o600), durable.SyncDir(p.dir)); err != nil {
+		if err := errors.Join(os.WriteFile(p.path(e.pack), nil, 0o600), fsutil.SyncDir(p.dir)); err != nil {
 			return extent{}, err
 		}
 	}
@@ -102,7 +101,7 @@ func (p *packs) read(e extent) ([]byte, error) {
 // free may fail, and leave the space for [Disk.Reclaim].
 func (p *packs) free(e extent) {
 	if f, err := os.OpenFile(p.path(e.pack), os.O_WRONLY, 0); err == nil {
-		sparse.Punch(f, e.offset, e.end()-e.offset)
+		fsutil.Punch(f, e.offset, e.end()-e.offset)
 		f.Close()
 	}
 }
@@ -134,7 +133,7 @@ func (d *Disk) writeLarge(data []byte, spare bool, list func(extent)) (err error
 		return err
 	}
 	if spare {
-		sparse.Uncache(f, e.offset, e.end()-e.offset)
+		fsutil.Uncache(f, e.offset, e.end()-e.offset)
 	}
 	list(e)
 	return nil

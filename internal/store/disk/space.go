@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"paddock/internal/fault"
+	"paddock/internal/base/fault"
 )
 
 const (

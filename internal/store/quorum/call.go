@@ -1,7 +1,7 @@
 package quorum
 
 import (
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 

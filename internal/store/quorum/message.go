@@ -1,9 +1,9 @@
 package quorum
 
 import (
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
-	"paddock/internal/wire"
 )
 
 const messageFormat = 1

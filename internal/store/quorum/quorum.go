@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"paddock/internal/fault"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/wire"
 	"paddock/internal/storage"
-	"paddock/internal/wire"
 )
 
 // TickEvery is how often [Store.Tick] is due.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"paddock/internal/lease"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
 	"paddock/internal/store/quorum/quorumtest"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"paddock/internal/wire"
+	"paddock/internal/base/wire"
 )
 
 const (

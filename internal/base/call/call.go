@@ -1,0 +1,110 @@
+// Package call defines the request that travels from any worker to a tenant's writer, and the
+// answer or refusal that comes back.
+package call
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+)
+
+// An Op is what a request asks of the writer.
+type Op byte
+
+// The SQL operations. Their bodies and answers are Hrana's JSON.
+const (
+	PipelineV2 Op = iota + 1
+	PipelineV3
+	Cursor
+)
+
+// The administrative operations. Each answers with an api.Tenant, as JSON, unless it says otherwise.
+const (
+	Show      Op = iota + 16 // opens nothing: a worker that isn't the writer refuses
+	Sleep                    // on a cold tenant it changes nothing
+	Delete                   // the answer is empty
+	Export                   // the answer is an SQLite file
+	Fork                     // the body is a ForkOrder, and the answer describes the new tenant
+	Restore                  // the body is an api.Point
+	Revoke                   // raises the token epoch
+	SetLimits                // the body is an api.Limits
+	Move                     // the body is an api.Move
+	Take                     // makes the worker that gets it the writer: the last step of a move
+	Migrate                  // the body and the answer are package migrate's
+	NewGrant                 // the answer is the Grant of a token made now, as JSON
+)
+
+// SQL says whether the operation is one of Hrana's.
+func (op Op) SQL() bool { return op < Show }
+
+// Pipeline says whether it is one of those whose answer comes whole.
+func (op Op) Pipeline() bool { return op == PipelineV2 || op == PipelineV3 }
+
+// A Grant is what the caller's token allows. The writer checks it on every request.
+type Grant struct {
+	Admin    bool           // Epoch means nothing, and with a zero ID, Request.Seen says which tenant is meant
+	ID       lease.TenantID // must be the tenant's
+	Epoch    uint64         // must not be below the tenant's
+	ReadOnly bool
+}
+
+// A Request is one attempt at one client request.
+type Request struct {
+	Tenant string
+	Op     Op
+	Grant  Grant
+	Key    receipt.Key // the router makes one up if the client sent none
+	// Seen is a lease of the name that the router knew of before any attempt could have run. It keeps
+	// a request that names no tenant's id from a tenant that was created later.
+	Seen lease.Number
+	// Patience is how long the writer may make the request wait in all: for the tenant to open, for
+	// its turn, and for the commit. The time that its own SQL runs doesn't count.
+	Patience time.Duration
+	Body     []byte // valid only until the request has its answer
+	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
+	Room []byte
+}
+
+// A ForkOrder asks for a fork, unless a tenant has been created under the new name since the lease
+// Since. So no attempt makes a fork again that was made and deleted.
+type ForkOrder struct {
+	api.Fork
+	Since lease.Number `json:"since"`
+}
+
+// An Answer is a request's result: a 200. Everything that it reflects is committed (C4).
+type Answer struct {
+	TXID  lease.TXID
+	Route lease.Route
+	Body  []byte // the receiver only reads it
+	// Rest, if not nil, writes what follows Body. The receiver calls either it or
+	// [Answer.Abandon], once. An error means that the answer is cut short.
+	Rest func(io.Writer) error
+}
+
+// Abandon tells the rest of the answer, if there is one, that nobody will read it.
+func (a Answer) Abandon() {
+	if a.Rest != nil {
+		r, w := io.Pipe()
+		_ = r.Close()
+		_ = a.Rest(w)
+	}
+}
+
+// A Server answers the requests of the tenants that it writes.
+type Server interface {
+	// Serve first opens the tenant here, if that is this worker's job. An error that isn't a
+	// *Refusal leaves the outcome unknown.
+	Serve(ctx context.Context, req *Request) (Answer, error)
+}
+
+// A Starter is a Server whose callers needn't wait.
+type Starter interface {
+	Server
+	// Start never blocks. It passes what Serve would return to done, which must not block either.
+	Start(ctx context.Context, req *Request, done func(Answer, error))
+}

@@ -1,0 +1,86 @@
+package call
+
+import (
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/base/wire"
+)
+
+const format = 1
+
+// AppendHeader encodes all of the request but its body, which must follow, onto b.
+func (q *Request) AppendHeader(b []byte) []byte {
+	b = wire.Bytes(append(b, format, byte(q.Op)), q.Tenant)
+	b = wire.Bool(wire.Bool(b, q.Grant.Admin), q.Grant.ReadOnly)
+	b = wire.Uint(append(b, q.Grant.ID[:]...), q.Grant.Epoch)
+	return wire.Int(wire.Uint(q.Key.Append(b), q.Seen), q.Patience)
+}
+
+// Decode sets all of the request but its room from a header and its body. The body points into b.
+func (q *Request) Decode(b []byte) error {
+	r := wire.NewReader(b)
+	r.Version("a forwarded request", format)
+	q.Op, q.Tenant = Op(r.Byte()), r.Text()
+	q.Grant.Admin, q.Grant.ReadOnly = r.Bool(), r.Bool()
+	copy(q.Grant.ID[:], r.Take(len(q.Grant.ID)))
+	q.Grant.Epoch = r.Uint()
+	q.Key, q.Seen = receipt.ReadKey(r), lease.Number(r.Uint())
+	q.Patience, q.Body = time.Duration(r.Int()), r.Rest()
+	if !lease.ValidName(q.Tenant) {
+		r.Fail(wire.ErrMalformed)
+	}
+	return r.Close()
+}
+
+// AppendReplyHeader encodes the result of [Server.Serve] onto b, all but the body, which must follow.
+func AppendReplyHeader(b []byte, a Answer, err error) []byte {
+	b = wire.Bool(append(b, format), err != nil)
+	if err != nil {
+		r := AsRefusal(err)
+		b = wire.Bytes(wire.Bytes(b, r.Code), r.Message)
+		return appendRoute(wire.Int(b, r.Clock), r.Route)
+	}
+	return appendRoute(wire.Uint(b, a.TXID), a.Route)
+}
+
+// DecodeReply decodes a reply's header and its body. The body points into b. Knowing which route to
+// expect only saves memory.
+func DecodeReply(b []byte, expected lease.Route) (Answer, error) {
+	r := wire.NewReader(b)
+	r.Version("a forwarded answer", format)
+	if refused := r.Bool(); refused {
+		refusal := &Refusal{Code: api.Code(r.Text()), Message: r.Text(), Clock: r.Int(), Route: readRoute(r, expected)}
+		if err := r.Close(); err != nil {
+			return Answer{}, err
+		}
+		return Answer{}, refusal
+	}
+	a := Answer{TXID: lease.TXID(r.Uint()), Route: readRoute(r, expected), Body: r.Rest()}
+	return a, r.Close()
+}
+
+func appendRoute(b []byte, route lease.Route) []byte {
+	b = wire.Len(wire.Bytes(wire.Uint(b, route.Lease), route.Writer), len(route.Standbys))
+	for _, standby := range route.Standbys {
+		b = wire.Bytes(b, standby)
+	}
+	return b
+}
+
+func readRoute(r *wire.Reader, expected lease.Route) lease.Route {
+	var room [64]byte
+	if expected.Writer != "" && r.Skip(appendRoute(room[:0], expected)) {
+		return expected
+	}
+	route := lease.Route{Lease: lease.Number(r.Uint()), Writer: r.Text()}
+	if n := r.Len(); n > 0 {
+		route.Standbys = make([]string, n)
+		for i := range route.Standbys {
+			route.Standbys[i] = r.Text()
+		}
+	}
+	return route
+}

@@ -1,0 +1,73 @@
+package call
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+)
+
+var route = lease.Route{Lease: 9, Writer: "a", Standbys: []string{"b", "c"}}
+
+func decodeRequest(b []byte) (*Request, error) {
+	q := new(Request)
+	return q, q.Decode(b)
+}
+
+func FuzzRequest(f *testing.F) {
+	want := &Request{
+		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true},
+		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Seen: 4, Patience: time.Second, Body: []byte("{}"),
+	}
+	seed := append(want.AppendHeader(nil), want.Body...)
+	if got, err := decodeRequest(seed); err != nil || !reflect.DeepEqual(got, want) {
+		f.Fatalf("got %+v, %v; want %+v", got, err, want)
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		first, err := decodeRequest(b)
+		if err != nil {
+			return
+		}
+		second, err := decodeRequest(append(first.AppendHeader(nil), first.Body...))
+		if err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}
+
+func FuzzReply(f *testing.F) {
+	f.Add(append(AppendReplyHeader(nil, Answer{TXID: 5, Route: route}, nil), "{}"...))
+	f.Add(AppendReplyHeader(nil, Answer{}, Elsewhere(route)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		first, refused := DecodeReply(b, lease.Route{})
+		if _, ok := errors.AsType[*Refusal](refused); refused != nil && !ok {
+			return
+		}
+		second, again := DecodeReply(append(AppendReplyHeader(nil, first, refused), first.Body...), route)
+		if !reflect.DeepEqual(first, second) || !reflect.DeepEqual(refused, again) {
+			t.Fatalf("%+v, %v came back as %+v, %v", first, refused, second, again)
+		}
+	})
+}
+
+func TestOnlyRefusalsPromiseThatNothingRan(t *testing.T) {
+	for _, c := range []struct {
+		err      error
+		neverRan bool
+	}{
+		{Elsewhere(route), true},
+		{api.Errorf(api.TooLarge, "too large"), true},
+		{Refuse(api.OutcomeUnknown, "fenced"), false},
+		{errors.New("anything else"), false},
+	} {
+		_, err := DecodeReply(AppendReplyHeader(nil, Answer{}, c.err), route)
+		if got := AsRefusal(err); got.NeverRan() != c.neverRan || !reflect.DeepEqual(got, AsRefusal(c.err)) {
+			t.Errorf("%v arrived as %+v", c.err, got)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package peer
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"paddock/internal/base/wire"
+)
+
+const (
+	// MaxMessage is the largest one-way message, in bytes.
+	MaxMessage = 8 << 20
+	// MaxBody is the largest body of a call, and the largest reply that [Transport.Call] collects.
+	MaxBody = 256 << 20
+
+	// A call with a larger body takes the bulk lane.
+	bulkBody = 256 << 10
+	// A larger reply travels as chunks.
+	chunkSize = 128 << 10
+)
+
+type frameType byte
+
+const (
+	frameMessage frameType = iota
+	frameCall
+	frameCancel     // the caller has gone
+	frameCredit     // the caller has read this many bytes of the reply
+	frameChunk      // a part of a reply
+	frameReply      // the last part
+	frameError      // the handler's error
+	frameReject     // no handler ran, and why
+	frameAlive      // says only that the sender runs
+	frameRetire     // the connection is idle: start nothing new on it
+	frameSuperseded // the sender has met a later process of the receiver's name
+	frameUnheard    // the sender has heard nothing for silentTicks
+
+	frameTypeCount
+)
+
+// A header precedes every payload. Each end numbers its own calls.
+type header struct {
+	size int
+	typ  frameType
+	kind Kind
+	call uint32
+}
+
+const headerSize = 10
+
+func appendFrame(b []byte, h header, parts [][]byte) []byte {
+	b = binary.LittleEndian.AppendUint32(b, uint32(totalSize(parts)))
+	b = binary.LittleEndian.AppendUint32(append(b, byte(h.typ), byte(h.kind)), h.call)
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	return b
+}
+
+// parseHeader decodes the first headerSize bytes of b.
+func parseHeader(b []byte) (header, error) {
+	h := header{int(binary.LittleEndian.Uint32(b)), frameType(b[4]), Kind(b[5]), binary.LittleEndian.Uint32(b[6:])}
+	if h.typ >= frameTypeCount || h.size > MaxBody || h.typ == frameCredit && h.size != 4 {
+		return h, fmt.Errorf("%w: a peer's frame has type %d and %d bytes", wire.ErrMalformed, h.typ, h.size)
+	}
+	return h, nil
+}
+
+func totalSize(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
+}

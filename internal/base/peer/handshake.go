@@ -1,0 +1,131 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"paddock/internal/base/rawconn"
+	"paddock/internal/base/wire"
+)
+
+const protocolVersion = 1
+
+// A hello is the first thing that each end sends inside TLS.
+type hello struct {
+	lane  lane
+	start uint64 // random for each start of a process
+	name  string
+}
+
+func (h hello) encode() []byte {
+	b := wire.Bytes(wire.Fixed([]byte{0, protocolVersion, byte(h.lane)}, h.start), h.name)
+	b[0] = byte(len(b) - 1)
+	return b
+}
+
+func readHello(from io.Reader) (h hello, err error) {
+	var size [1]byte
+	if _, err := io.ReadFull(from, size[:]); err != nil {
+		return h, err
+	}
+	b := make([]byte, size[0])
+	if _, err := io.ReadFull(from, b); err != nil {
+		return h, err
+	}
+	r := wire.NewReader(b)
+	r.Version("the peer protocol", protocolVersion)
+	h = hello{lane(r.Byte()), r.Fixed(), r.Text()}
+	if h.lane >= laneCount {
+		r.Fail(wire.ErrMalformed)
+	}
+	return h, r.Close()
+}
+
+// A channel is an authenticated connection to a peer.
+type channel struct {
+	socket *socket
+	tls    *tls.Conn
+	remote hello
+	began  time.Time // the peer has proved that it was alive after this
+}
+
+// handshake runs TLS in the given role and exchanges hellos. It closes raw if that fails.
+func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.Conn, *tls.Config) *tls.Conn, l lane) (ch channel, err error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { raw.Close() })
+
+	ch.socket, ch.began = &socket{Conn: rawconn.Wrap(raw)}, time.Now()
+	ch.tls = role(ch.socket, t.tls)
+	if _, err = ch.tls.Write(hello{l, t.start, t.name}.encode()); err == nil {
+		ch.remote, err = readHello(ch.tls)
+	}
+	if err == nil {
+		err = checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name)
+	}
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		raw.Close()
+		return ch, fmt.Errorf("handshake with %s: %w", raw.RemoteAddr(), err)
+	}
+	return ch, nil
+}
+
+// write sends b with one system call for each corkSize bytes, where TLS alone would make one for
+// each record of 16 KiB.
+func (ch channel) write(b []byte) error {
+	const recordSize, corkSize = 16 << 10, 256 << 10
+	for len(b) > recordSize {
+		n := min(len(b), corkSize)
+		ch.socket.cork()
+		_, err := ch.tls.Write(b[:n])
+		if err == nil {
+			err = ch.socket.uncork()
+		}
+		if err != nil {
+			return err
+		}
+		b = b[n:]
+	}
+	_, err := ch.tls.Write(b)
+	return err
+}
+
+// A socket can hold back what is written to it.
+type socket struct {
+	net.Conn
+	mu   sync.Mutex // TLS also writes from the reading goroutine, for alerts
+	held *[]byte
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held == nil {
+		return s.Conn.Write(b)
+	}
+	*s.held = append(*s.held, b...)
+	return len(b), nil
+}
+
+func (s *socket) cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = newBuffer()
+}
+
+func (s *socket) uncork() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.Conn.Write(*s.held)
+	freeBuffer(s.held)
+	s.held = nil
+	return err
+}

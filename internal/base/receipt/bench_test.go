@@ -1,0 +1,60 @@
+package receipt
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"paddock/internal/base/lease"
+)
+
+// postingAnswer is what a stock client gets for one posting.
+func postingAnswer(n int) []byte {
+	step := func(affected int, rowID string) string {
+		return fmt.Sprintf(`{"cols":[],"rows":[],"affected_row_count":%d,"last_insert_rowid":%s},`, affected, rowID)
+	}
+	inserted := func(id int) string { return step(1, strconv.Quote(strconv.Itoa(id))) }
+	return []byte(`{"results":[` + strings.Repeat(`{"type":"ok","response":{"type":"store_sql"}},`, 3) +
+		`{"type":"ok","response":{"type":"batch","result":{"step_results":[` +
+		step(0, "null") + inserted(n) + inserted(2*n) + inserted(2*n+1) + step(1, "null") + step(1, "null") + step(0, "null") +
+		`null],"step_errors":[null,null,null,null,null,null,null,null]}}},{"type":"ok","response":{"type":"close"}}],"baton":null,"base_url":null}`)
+}
+
+// BenchmarkPosting times all that one posting's receipt costs, with a checkpoint every 200 postings.
+func BenchmarkPosting(b *testing.B) {
+	var answers [1000][]byte
+	for i := range answers {
+		answers[i] = postingAnswer(7000 + i)
+	}
+	for name, class := range map[string]Class{"made": Made, "stamped": Stamped, "plain": Plain} {
+		b.Run(name, func(b *testing.B) {
+			w, minter, scratch := newWorld(b), NewMinter(), make([]byte, 4096)
+			var record []byte
+			var txid lease.TXID
+			for b.Loop() {
+				txid++
+				w.elapsed += 300
+				key := minter.Begin("t", w.now().Wall)
+				minter.End("t", key)
+				if class != Made {
+					key = ClientKey(class, strconv.Itoa(int(txid)), key.Stamp)
+				}
+				if _, found, err := w.book.Find(context.Background(), key, w.now()); found || err != nil {
+					b.Fatal(found, err)
+				}
+				r := New(key, Hash(key.ID[:]), answers[txid%1000], scratch)
+				record = r.Append(record[:0])
+				if w.book.Add(txid, r, w.now()); txid%200 == 0 {
+					w.checkpoint(txid, true)
+				}
+			}
+			b.ReportMetric(float64(len(answers[0])), "answer-B")
+			b.ReportMetric(float64(len(record)), "log-B")
+			if segments := w.book.shelf(class).segments; len(segments) > 0 {
+				b.ReportMetric(float64(segments[0].stored)/float64(segments[0].keys), "stored-B")
+			}
+		})
+	}
+}

@@ -1,0 +1,125 @@
+package receipt
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+)
+
+// How long receipts are kept at least. A made key's goes sooner if its origin is done with it.
+const (
+	KeepMade    = time.Minute
+	KeepStamped = 10 * time.Minute
+	KeepPlain   = 24 * time.Hour
+)
+
+// MaxSkew is how far apart two nodes' wall clocks may be before a receipt can go early.
+// Even then no request applies twice, unless it has a plain key.
+const MaxSkew = 3 * time.Hour
+
+// One tenant's quota. Past it, new keys of the class that is over are refused.
+const (
+	MaxPlainKeys  = 5_000_000 // each takes 8 bytes of memory while the tenant uses plain keys
+	MaxClassBytes = 2 << 30
+)
+
+// ErrQuota means that the tenant has as many receipts as it may have.
+var ErrQuota = fmt.Errorf("the tenant is at its limit of %d unstamped idempotency keys in %v, or of %d bytes of stored answers",
+	MaxPlainKeys, KeepPlain, MaxClassBytes)
+
+// An ExpiredError means that the key's receipt, if it ever had one, may have been forgotten (E5).
+type ExpiredError struct {
+	Clock int64 // a stamp that a new key could have now
+}
+
+func (*ExpiredError) Error() string {
+	return "this key's stamp is outside the time for which the tenant remembers keys, so an earlier send may have been applied"
+}
+
+// A Time is a reading of a tenant's two clocks, in milliseconds.
+type Time struct {
+	// Open is monotonic, and counts from when the Book was opened. A Book adds the counts of its
+	// predecessors, so it knows for how long it has surely held a receipt.
+	Open int64
+	// Wall is Unix time. It alone sees the time that a tenant was cold, and is trusted to MaxSkew.
+	Wall int64
+}
+
+// passed says whether, at t, keep has surely gone by since then.
+func (t Time) passed(keep time.Duration, then Time) bool {
+	return t.Open-then.Open >= keep.Milliseconds() || t.Wall-then.Wall >= (keep+MaxSkew).Milliseconds()
+}
+
+// A Source reads a section that an earlier [Book.Save] returned.
+type Source func(ctx context.Context, section string) ([]byte, error)
+
+// A Book holds one tenant's receipts: those since the last checkpoint in memory, and older ones in
+// sections of the checkpoints, read when needed. It does no I/O but through its Source, and reads
+// no clock. It is safe for concurrent use.
+type Book struct {
+	source Source
+	before int64 // Time.Open of the predecessors
+
+	mu             sync.Mutex
+	made           origins
+	stamped, plain shelf
+	sections       uint64 // how many segments were ever named
+}
+
+// NewBook returns an empty book.
+func NewBook(source Source) *Book {
+	return &Book{source: source, stamped: shelf{class: Stamped}, plain: shelf{class: Plain}}
+}
+
+func (b *Book) shelf(c Class) *shelf {
+	if c == Plain {
+		return &b.plain
+	}
+	return &b.stamped
+}
+
+func (b *Book) lifetime(now Time) Time { return Time{b.before + now.Open, now.Wall} }
+
+// Add copies in the receipt of the log record txid. Calls come in the order of the log.
+func (b *Book) Add(txid lease.TXID, r Receipt, now Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch r.Key.Class {
+	case Made:
+		b.made.add(txid, r, b.lifetime(now))
+	case Stamped, Plain:
+		b.shelf(r.Key.Class).recent.add(txid, r)
+	}
+}
+
+// Find returns the key's receipt. Only if there is neither a receipt nor an error may the request
+// run. The caller sees to it that no attempt with the same key runs between Find and Add.
+func (b *Book) Find(ctx context.Context, key Key, now Time) (r Receipt, found bool, err error) {
+	if key.Class == None || fault.Off(fault.Receipts) {
+		return Receipt{}, false, nil
+	}
+	if key.Class == Made {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.made.find(key, now.Wall)
+	}
+
+	// The segments and the verdict must be of one moment, or a receipt could expire between them.
+	b.mu.Lock()
+	s := b.shelf(key.Class)
+	r, found = s.recent.find(key.ID)
+	segments, verdict := s.segments, s.admit(key, now.Wall)
+	b.mu.Unlock()
+
+	if !found {
+		if r, found, err = search(ctx, b.source, segments, key); !found {
+			return r, false, cmp.Or(err, verdict)
+		}
+	}
+	return r, true, nil
+}

@@ -1,0 +1,121 @@
+package receipt
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// origins holds the receipts of made keys, by the Minter that made them. Each origin has a horizon
+// of its own, in its own numbers, so a worker whose clock is wrong is neither refused nor gets
+// anybody else refused.
+type origins struct {
+	horizon int64 // the latest stamp of any origin that was forgotten
+	byID    map[uint64]*origin
+}
+
+type origin struct {
+	floor uint64 // the horizon: keys numbered below it never run
+	stamp int64  // the latest of any receipt that it ever had
+	held  []heldReceipt
+}
+
+type heldReceipt struct {
+	seq    uint64
+	txid   lease.TXID
+	at     Time
+	packed []byte
+}
+
+func (o *origins) find(key Key, wall int64) (Receipt, bool, error) {
+	from := o.byID[key.ID.origin()]
+	if from != nil {
+		from.raise(key.Floor)
+		for i := range from.held {
+			if from.held[i].seq == key.ID.seq() {
+				return Receipt{Key: key, packed: from.held[i].packed}, true, nil
+			}
+		}
+	}
+	if key.Stamp <= o.horizon || from != nil && key.ID.seq() < from.floor {
+		return Receipt{}, false, &ExpiredError{Clock: max(wall, o.horizon+1)}
+	}
+	return Receipt{}, false, nil
+}
+
+func (o *origins) add(txid lease.TXID, r Receipt, now Time) {
+	from := o.get(r.Key.ID.origin())
+	from.raise(r.Key.Floor)
+	from.stamp = max(from.stamp, r.Key.Stamp)
+	if seq := r.Key.ID.seq(); seq >= from.floor {
+		from.held = append(from.held, heldReceipt{seq, txid, now, bytes.Clone(r.packed)})
+	}
+}
+
+func (o *origins) get(id uint64) *origin {
+	if o.byID[id] == nil {
+		if o.byID == nil {
+			o.byID = map[uint64]*origin{}
+		}
+		o.byID[id] = new(origin)
+	}
+	return o.byID[id]
+}
+
+func (o *origin) raise(floor uint64) {
+	if floor > o.floor {
+		o.floor = floor
+		o.held = slices.DeleteFunc(o.held, func(h heldReceipt) bool { return h.seq < floor })
+	}
+}
+
+// prune forgets old receipts, and origins that have long been silent.
+func (o *origins) prune(now Time) {
+	for id, from := range o.byID {
+		floor := from.floor
+		for _, h := range from.held {
+			if now.passed(KeepMade, h.at) {
+				floor = max(floor, h.seq+1)
+			}
+		}
+		from.raise(floor)
+		if len(from.held) == 0 && now.Wall-from.stamp > MaxSkew.Milliseconds() {
+			o.horizon = max(o.horizon, from.stamp)
+			delete(o.byID, id)
+		}
+	}
+}
+
+// append encodes all the horizons, and the receipts up to txid.
+func (o *origins) append(b []byte, txid lease.TXID) []byte {
+	b = wire.Len(wire.Int(b, o.horizon), len(o.byID))
+	for _, id := range slices.Sorted(maps.Keys(o.byID)) {
+		from := o.byID[id]
+		held := from.held
+		for len(held) > 0 && held[len(held)-1].txid > txid {
+			held = held[:len(held)-1]
+		}
+		b = wire.Len(wire.Int(wire.Uint(wire.Fixed(b, id), from.floor), from.stamp), len(held))
+		for _, h := range held {
+			b = wire.Bytes(appendTime(wire.Uint(b, h.seq), h.at), h.packed)
+		}
+	}
+	return b
+}
+
+func (o *origins) read(r *wire.Reader) {
+	o.horizon = r.Int()
+	for range r.Len() {
+		from := o.get(r.Fixed())
+		from.floor, from.stamp = r.Uint(), r.Int()
+		for range r.Len() {
+			from.held = append(from.held, heldReceipt{seq: r.Uint(), at: readTime(r), packed: bytes.Clone(r.Bytes())})
+		}
+	}
+}
+
+func appendTime(b []byte, t Time) []byte { return wire.Int(wire.Int(b, t.Open), t.Wall) }
+func readTime(r *wire.Reader) Time       { return Time{r.Int(), r.Int()} }

@@ -1,0 +1,63 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+
+	"paddock/internal/base/wire"
+)
+
+// MaxAnswer is the most that a receipt keeps of an answer, in bytes once packed. With the largest
+// change to pages, it fits in a log record.
+const MaxAnswer = 1_000_000
+
+var (
+	// ErrReused means that the key has a receipt for a different body.
+	ErrReused = errors.New("this key was used before, with a different request")
+	// ErrAnswerLost means that the request ran, and its answer was too large to keep.
+	ErrAnswerLost = fmt.Errorf("this request ran before and was not run again, but its answer was over the %d bytes that are kept for a repeat", MaxAnswer)
+)
+
+// A Receipt is the proof that a request ran (E2).
+type Receipt struct {
+	Key    Key
+	Hash   uint64 // of the body; 0 for a made key, which is never reused
+	packed []byte // the answer; see pack
+}
+
+// New returns the receipt for an answer. It uses scratch for memory if that is large enough.
+func New(key Key, hash uint64, answer, scratch []byte) Receipt {
+	return Receipt{Key: key, Hash: hash, packed: pack(scratch, answer)}
+}
+
+// Answer returns the first answer to a request whose body has the given hash.
+func (r Receipt) Answer(hash uint64) ([]byte, error) {
+	if r.Hash != hash {
+		return nil, ErrReused
+	}
+	return unpack(r.packed)
+}
+
+// Append encodes the receipt onto b. The zero Receipt takes one byte.
+func (r Receipt) Append(b []byte) []byte {
+	b = r.Key.Append(b)
+	switch r.Key.Class {
+	case None:
+		return b
+	case Stamped, Plain:
+		b = wire.Fixed(b, r.Hash)
+	}
+	return wire.Bytes(b, r.packed)
+}
+
+// Read decodes what [Receipt.Append] wrote. The receipt points into the reader's bytes.
+func Read(in *wire.Reader) (r Receipt) {
+	switch r.Key = ReadKey(in); r.Key.Class {
+	case None:
+		return r
+	case Stamped, Plain:
+		r.Hash = in.Fixed()
+	}
+	r.packed = in.Bytes()
+	return r
+}

@@ -1,0 +1,186 @@
+package token
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+)
+
+var (
+	secret = []byte("a secret for tests only")
+	acme   = Claims{Tenant: "acme", Grant: call.Grant{ID: lease.TenantID{1}, Epoch: 4, ReadOnly: true}}
+)
+
+func authority(stored *Ring) *Authority {
+	return New(secret, func(context.Context) (Ring, error) { return *stored, nil })
+}
+
+func issue(t testing.TB, a *Authority, key int, c Claims) string {
+	t.Helper()
+	text, err := a.Issue(key, c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+func expect(t *testing.T, a *Authority, text string, valid bool) {
+	t.Helper()
+	for range 2 { // the second time from the cache
+		if _, err := a.Check(t.Context(), []byte(text)); valid && err != nil || !valid && api.CodeOf(err) != api.Unauthorized {
+			t.Fatalf("%s: got %v, want valid = %v", text, err, valid)
+		}
+	}
+}
+
+func TestClaimsComeBack(t *testing.T) {
+	a := authority(&Ring{})
+	for _, want := range []Claims{acme, {Monitor: true}, {Tenant: "b", Expires: time.Now().Unix() + 3600}} {
+		if got, err := a.Check(t.Context(), []byte(issue(t, a, 0, want))); err != nil || got != want {
+			t.Errorf("got %+v, %v; want %+v", got, err, want)
+		}
+	}
+}
+
+func TestInvalidTokens(t *testing.T) {
+	a, other := authority(&Ring{}), New([]byte("another cluster's secret"), nil)
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodNone, payload{Access: monitor})
+	unsigned.Header["kid"] = "0"
+	none, _ := unsigned.SignedString(jwt.UnsafeAllowNoneSignatureType)
+	mine, theirs := strings.Split(issue(t, a, 0, acme), "."), strings.Split(issue(t, a, 0, Claims{Tenant: "b"}), ".")
+	for _, text := range []string{
+		"", none, other.Admin(0), issue(t, other, 0, acme), a.Admin(0) + "x", a.Admin(1),
+		mine[0] + "." + theirs[1] + "." + mine[2],
+		issue(t, a, 0, Claims{}),
+		issue(t, a, 0, Claims{Tenant: "acme", Expires: time.Now().Unix() - 1}),
+	} {
+		expect(t, a, text, false)
+	}
+}
+
+func TestKeyRotation(t *testing.T) {
+	var ring Ring
+	a := authority(&ring)
+	old, fresh := issue(t, a, 0, acme), issue(t, a, 1, acme)
+	expect(t, a, fresh, true) // before this worker has heard of the key
+	if err := ring.Retire("0"); api.CodeOf(err) != api.Conflict {
+		t.Fatalf("retiring the signing key: %v", err)
+	}
+	ring.Rotate(1)
+	a.SetRing(ring)
+	expect(t, a, old, true)
+	if err := ring.Retire("0"); err != nil {
+		t.Fatal(err)
+	}
+	a.SetRing(ring)
+	expect(t, a, old, false)
+	expect(t, a, fresh, true)
+}
+
+func TestAdminRotation(t *testing.T) {
+	var stored Ring
+	a := authority(&stored)
+	expect(t, a, Admin(secret), true)
+	stored.Admin = 1
+	expect(t, a, a.Admin(1), true) // before this worker has heard of it
+	a.SetRing(stored)
+	expect(t, a, Admin(secret), false)
+}
+
+func TestANewerAdminTokenWaitsOnlyBrieflyForStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a *Authority
+		a = New(secret, func(ctx context.Context) (Ring, error) {
+			if !ctxtime.Sleep(ctx, 3*time.Second) {
+				return Ring{}, ctx.Err()
+			}
+			a.SetRing(Ring{Admin: 1})
+			return Ring{Admin: 1}, nil
+		})
+		start := time.Now()
+		if _, err := a.Check(t.Context(), []byte(a.Admin(1))); api.CodeOf(err) != api.Unavailable || time.Since(start) >= time.Second {
+			t.Errorf("got %v after %s", err, time.Since(start))
+		}
+		time.Sleep(3 * time.Second)
+		expect(t, a, a.Admin(1), true) // the read went on
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestBadTokensBarelyReachStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Int64
+		a := New(secret, func(context.Context) (Ring, error) { reads.Add(1); return Ring{Admin: 1}, nil })
+		a.SetRing(Ring{Admin: 1})
+		other := New([]byte("another cluster's secret"), nil)
+		for _, text := range []string{a.Admin(0), other.Admin(2), issue(t, other, 9, acme)} {
+			expect(t, a, text, false)
+		}
+		if reads.Load() != 0 {
+			t.Fatal("an old or a forged token had storage read")
+		}
+		var clients sync.WaitGroup
+		for i := range 1000 {
+			clients.Go(func() { expect(t, a, a.Admin(2+i), false) })
+			time.Sleep(time.Millisecond)
+		}
+		if clients.Wait(); reads.Load() > 15 {
+			t.Errorf("a second of tokens from the future had storage read %d times", reads.Load())
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestANewerAdminTokenIsNotJudgedByAnEarlierRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored atomic.Int64
+		a := New(secret, func(context.Context) (Ring, error) {
+			defer time.Sleep(50 * time.Millisecond)
+			return Ring{Admin: int(stored.Load())}, nil
+		})
+		go func() { _, _ = a.Check(t.Context(), []byte(a.Admin(9))) }()
+		synctest.Wait()
+		stored.Store(1)
+		expect(t, a, a.Admin(1), true)
+		time.Sleep(time.Minute)
+	})
+}
+
+func FuzzCheck(f *testing.F) {
+	a := authority(&Ring{})
+	tenant := issue(f, a, 0, acme)
+	f.Add(tenant)
+	f.Add(a.Admin(0))
+	f.Fuzz(func(t *testing.T, text string) {
+		claims, err := a.Check(t.Context(), []byte(text))
+		if err == nil && claims != acme && text != a.Admin(0) {
+			t.Fatalf("%q, which was never issued, allows %+v", text, claims)
+		}
+	})
+}
+
+func BenchmarkCheck(b *testing.B) {
+	a := authority(&Ring{})
+	text := issue(b, a, 0, acme)
+	b.Run("cached", func(b *testing.B) {
+		for bytes := []byte(text); b.Loop(); {
+			_, _ = a.Check(b.Context(), bytes)
+		}
+	})
+	b.Run("signature", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = a.verify(text)
+		}
+	})
+}

@@ -1,0 +1,156 @@
+// Package devcluster runs a cluster of real processes on this machine, and can kill, pause, wipe and
+// restart each of them. It is behind `paddock dev`, the benchmarks, the fault tests and the
+// end-to-end tests.
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"paddock/internal/cluster/token"
+	"paddock/internal/deploy/process"
+)
+
+// A Cluster is a set of nodes that share a directory.
+type Cluster struct {
+	Dir        string
+	AdminToken string
+	Nodes      []*Node // workers, stores, coordinators
+
+	layout    *layout
+	lock      *flock.Flock
+	secret    []byte
+	rotations int // of the admin token, as far as is known
+}
+
+// Start starts every node, and returns once the cluster serves. A directory that has been used before
+// keeps its data and its tokens.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	config, err := config.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(config.checkReuse(), os.MkdirAll(filepath.Join(config.Dir, "logs"), 0o700)); err != nil {
+		return nil, err
+	}
+	c := &Cluster{Dir: config.Dir, layout: &layout{Config: config}, lock: flock.New(filepath.Join(config.Dir, "lock"))}
+	if locked, err := c.lock.TryLock(); !locked {
+		return nil, errors.Join(err, fmt.Errorf("a cluster is already running in %s: stop it, or use another directory", c.Dir))
+	}
+	if err := c.start(ctx); err != nil {
+		c.Kill()
+		return nil, errors.Join(err, c.lock.Unlock())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.secret, err = KeepSecret(c.layout.secretFile()); err != nil {
+		return err
+	}
+	c.AdminToken = token.Admin(c.secret)
+	if c.Nodes, err = c.layout.nodes(); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(filepath.Join(c.Dir, ManifestFile)); err != nil {
+		return err
+	}
+	for _, n := range slices.Backward(c.Nodes) {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	if err := c.await(ctx, c.Nodes); err != nil {
+		return err
+	}
+	if !c.layout.SpareStores {
+		if err := c.AddStoreGroups(ctx); err != nil {
+			return err
+		}
+	}
+	return c.writeManifest()
+}
+
+// AddWorker starts one more worker, and returns once it serves. Nothing else may use the cluster's
+// list of nodes meanwhile.
+func (c *Cluster) AddWorker(ctx context.Context) (*Node, error) {
+	n := c.layout.worker(len(c.Role("worker")), c.layout.port())
+	c.Nodes = append(c.Nodes, n)
+	if err := n.Start(); err != nil {
+		return nil, err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return nil, err
+	}
+	return n, c.writeManifest()
+}
+
+// Node returns the node of that name, or nil.
+func (c *Cluster) Node(name string) *Node {
+	if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {
+		return c.Nodes[i]
+	}
+	return nil
+}
+
+// Role returns the nodes that have the role: "worker", "store" or "coordinator".
+func (c *Cluster) Role(role string) []*Node { return withRole(c.Nodes, role) }
+
+func withRole(nodes []*Node, role string) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return n.Role != role })
+}
+
+// URLs returns the workers' URLs.
+func (c *Cluster) URLs() (urls []string) {
+	for _, n := range c.Role("worker") {
+		urls = append(urls, n.URL)
+	}
+	return urls
+}
+
+// CPU returns the processor time that all nodes have used.
+func (c *Cluster) CPU() (total time.Duration) {
+	for _, n := range c.Nodes {
+		total += n.CPU()
+	}
+	return total
+}
+
+// Stop ends all nodes cleanly, and gives up the directory.
+func (c *Cluster) Stop() error {
+	defer c.layout.release()
+	return errors.Join(StopInOrder(c.Nodes), c.lock.Unlock())
+}
+
+// StopInOrder ends nodes cleanly, each role before those that it needs.
+func StopInOrder(nodes []*Node) (err error) {
+	for _, role := range []string{"worker", "store", "coordinator"} {
+		err = errors.Join(err, process.Each(withRole(nodes, role), (*Node).Stop))
+	}
+	return err
+}
+
+// Kill ends all nodes at once, as a crash would. They can be started again.
+func (c *Cluster) Kill() {
+	var wg sync.WaitGroup
+	for _, n := range c.Nodes {
+		wg.Go(n.Kill)
+	}
+	wg.Wait()
+}
+
+// Restart starts the nodes that aren't running, and returns once the cluster serves.
+func (c *Cluster) Restart(ctx context.Context) error {
+	if err := process.Each(c.Nodes, (*Node).Start); err != nil {
+		return err
+	}
+	return errors.Join(c.await(ctx, c.Nodes), c.writeManifest())
+}

@@ -1,0 +1,93 @@
+package devcluster
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"paddock/internal/base/fsutil"
+	"paddock/internal/cluster"
+)
+
+// Defaults of `paddock dev`.
+const (
+	DefaultDir       = ".paddock"
+	DefaultIdleAfter = 2 * time.Minute
+)
+
+const groupSize = 3
+
+// Config describes a cluster. Only Dir is required.
+type Config struct {
+	Binary string // the paddock program; by default, this one
+	Dir    string
+
+	Workers, Stores, Coordinators int // 3 each by default; stores come in threes
+	// SpareStores leaves the stores after the first three unused until [Cluster.AddStoreGroups].
+	SpareStores bool
+
+	Port       int    // the first worker's; 0 picks free ports
+	Storage    string // an S3 URL, in place of stores
+	IdleAfter  time.Duration
+	WorkerArgs []string
+
+	// Advertise is called once for each address at which a node listens for other nodes, and returns
+	// the one that they should dial, such as a proxy's.
+	Advertise func(name, listen string) string
+	// Prepare may change a node's Argv and Env before it first starts.
+	Prepare func(*Node)
+	// Exited hears of a node that ended without being asked to.
+	Exited func(n *Node, how string)
+}
+
+func (c Config) withDefaults() (_ Config, err error) {
+	c.Workers, c.Stores, c.Coordinators = cmp.Or(c.Workers, 3), cmp.Or(c.Stores, groupSize), cmp.Or(c.Coordinators, 3)
+	c.IdleAfter = cmp.Or(c.IdleAfter, DefaultIdleAfter)
+	if c.Storage != "" {
+		c.Stores = 0
+	}
+	if c.Stores%groupSize != 0 {
+		return c, fmt.Errorf("stores come in groups of %d, so there can't be %d", groupSize, c.Stores)
+	}
+	if c.Advertise == nil {
+		c.Advertise = func(_, listen string) string { return listen }
+	}
+	if c.Binary == "" {
+		c.Binary, err = os.Executable()
+	} else {
+		c.Binary, err = filepath.Abs(c.Binary)
+	}
+	if err != nil {
+		return c, err
+	}
+	c.Dir, err = filepath.Abs(c.Dir)
+	return c, err
+}
+
+func (c Config) secretFile() string { return filepath.Join(c.Dir, "secret") }
+
+// KeepSecret returns the cluster secret in a file, which it makes if it is missing.
+func KeepSecret(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		text = []byte(rand.Text() + rand.Text() + "\n")
+		err = fsutil.Replace(path, bytes.NewReader(text))
+	}
+	return cluster.TrimSecret(text), err
+}
+
+// checkReuse refuses a start that would leave out a node of an earlier one, with data on it.
+func (c Config) checkReuse() error {
+	for role, count := range map[string]int{"worker": c.Workers, "store": c.Stores} {
+		if _, err := os.Stat(filepath.Join(c.Dir, nodeName(role, count))); err == nil {
+			return fmt.Errorf("%s was made with more than %d %ss, and tenants may need them all: start it with as many, or use another directory", c.Dir, count, role)
+		}
+	}
+	return nil
+}

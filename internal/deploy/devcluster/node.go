@@ -1,0 +1,25 @@
+package devcluster
+
+import (
+	"errors"
+	"os"
+
+	"paddock/internal/deploy/process"
+)
+
+// A Node is one member of the cluster, running or not.
+type Node struct {
+	process.Process
+	Role       string
+	URL        string // a worker's
+	MetricsURL string // a worker's or a store's
+	Dir        string // its data
+
+	addr string // for other nodes
+}
+
+// Wipe kills the node and empties its directory.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o700))
+}

@@ -1,0 +1,139 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/load"
+	"paddock/internal/lab/partition"
+)
+
+// longestWaitMS is the target for each way that a stampede can start.
+var longestWaitMS = map[string]float64{"kill": 2000, "pause": 3000, "partition": 3000, "maroon": 3000, "cold": 10_000}
+
+// A Stampede is the failure of a worker with many open tenants, three of them hot and one of those
+// large. Every tenant sends a request within the next second. For the fault "cold" nothing fails,
+// and the quiet tenants start cold. For "maroon" the worker loses only the stores, and the second
+// begins when it finds that out.
+type Stampede struct {
+	Fault        string
+	Tenants      int
+	LargeMB      int64
+	StorageDelay time.Duration
+}
+
+// The tenants of a stampede. All but others are on the victim.
+type herd struct{ quiet, hot, others []*bench.Tenant }
+
+// Run implements Scenario.
+func (c Stampede) Run(ctx context.Context, lab bench.Lab) (Report, error) {
+	if longestWaitMS[c.Fault] == 0 {
+		return Report{}, fmt.Errorf("--fault must be kill, pause, partition, maroon or cold, not %q", c.Fault)
+	}
+	network := partition.New()
+	defer network.Close()
+	if c.Fault == "partition" || c.Fault == "maroon" {
+		lab.Cluster.Advertise = network.Advertise
+	}
+	return perform(ctx, withStorageDelay(lab, c.StorageDelay), 4, func(s *stage) error {
+		network.Identify(func(name string) int { return s.Local.Node(name).PID() })
+		victim := s.Local.Node(s.workers()[0])
+		h, err := c.gather(ctx, s, victim)
+		if err != nil {
+			return err
+		}
+		return c.play(ctx, s, h, victim, network)
+	})
+}
+
+func (c Stampede) gather(ctx context.Context, s *stage, victim *devcluster.Node) (h herd, err error) {
+	if h.quiet, err = s.open(ctx, "quiet", c.Tenants, bench.SmallLedger, victim.Name); err != nil {
+		return h, err
+	}
+	small, smallErr := s.open(ctx, "hot", 2, bench.SmallLedger, victim.Name)
+	large, largeErr := s.open(ctx, "large", 1, c.LargeMB*1e6, victim.Name)
+	h.hot = slices.Concat(small, large)
+	h.others, err = s.open(ctx, "other", 1+c.Tenants/8, bench.SmallLedger, s.workers()[1:]...)
+	if err := errors.Join(smallErr, largeErr, err); err != nil {
+		return h, err
+	}
+	s.note("the worker's memory with all open, MB", float64(victim.RSS())/1e6)
+	if c.Fault == "cold" {
+		return h, s.Sleep(ctx, h.quiet)
+	}
+	s.awaitRedundant(ctx)
+	return h, s.Avoid(victim.URL) // a stock client of the victim itself would just see an error
+}
+
+func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster.Node, network *partition.Network) error {
+	d, err := s.begin(bench.ViaAny)
+	if err != nil {
+		return err
+	}
+	bystanders, err := s.Driver(bench.ViaAny) // with connections of their own, as other applications have
+	if err != nil {
+		return err
+	}
+	s.Open("hot", float64(hotRate*len(h.hot)), postToAny(ctx, d, h.hot))
+	s.Open("other", float64(len(h.others)), postToAny(ctx, bystanders, h.others))
+	if c.Fault != "cold" {
+		s.Open("quiet", float64(len(h.quiet))/8, postToAny(ctx, d, h.quiet))
+	}
+	s.Await(ctx, settle)
+
+	s.Log.Printf("the stampede begins: %s", c.Fault)
+	began, order := time.Now(), rand.Perm(len(h.quiet))
+	heal := c.strike(s, victim, network)
+	defer heal()
+	for marooned := 0.0; c.Fault == "maroon" && marooned == 0; time.Sleep(20 * time.Millisecond) {
+		if err := s.addMetrics(ctx, victim, map[string]*float64{"paddock_storage_marooned": &marooned}); err != nil {
+			return err
+		}
+		began = time.Now()
+	}
+	<-s.Each("quiet", len(order), time.Second/time.Duration(len(order)), func(i int) load.Outcome { return d.Post(ctx, h.quiet[order[i]]) })
+	served := s.Second() + 1
+	s.awaitRedundant(ctx)
+	repair := time.Since(began)
+	end := s.Second() + 2
+	s.Await(ctx, end)
+
+	limit := longestWaitMS[c.Fault]
+	if c.StorageDelay > 0 {
+		limit = 10_000
+	}
+	s.atMost("longest wait of a quiet tenant, ms", s.waits(settle-1, end, "quiet").Max, limit)
+	s.atMost("longest wait of a hot tenant, ms", s.waits(settle-1, end, "hot").Max, limit)
+	s.note("others' p99 before, ms", s.waits(1, settle-1, "other").P99)
+	s.atMost("others' p99 until all are served, ms", s.waits(settle, served, "other").P99, 50)
+	s.note("others' p99 until redundant, ms", s.waits(settle, end, "other").P99)
+	s.atMost("redundant again after, s", repair.Seconds(), 30)
+	s.noFailures()
+	return nil
+}
+
+func (c Stampede) strike(s *stage, victim *devcluster.Node, network *partition.Network) (heal func()) {
+	switch c.Fault {
+	case "kill":
+		go victim.Kill() // it returns only once the kernel has freed the process's memory
+	case "pause":
+		victim.Pause()
+		return victim.Resume
+	case "partition", "maroon":
+		var lost []string
+		for _, n := range s.Local.Nodes {
+			if c.Fault == "partition" || n.Role == api.RoleStore {
+				lost = append(lost, n.Name)
+			}
+		}
+		return network.Split([]string{victim.Name}, lost)
+	}
+	return func() {}
+}

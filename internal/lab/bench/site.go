@@ -1,0 +1,166 @@
+// Package bench measures a cluster with the ledger workload, and audits the books afterwards.
+// docs/benchmarks.md says how to run each benchmark.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/client"
+	"paddock/internal/deploy/devcluster"
+)
+
+// retentionS is short, so that a run of minutes includes the expiry of history.
+const retentionS = 120
+
+// maxConns is how many connections a driver may have, so that it fits in 20,000 open files.
+const maxConns = 14_000
+
+// A Lab says how to start clusters for a benchmark.
+type Lab struct {
+	Cluster devcluster.Config // its Dir is ignored
+	Dir     string            // each cluster gets a folder in here; "" means the temporary folder
+	Keep    bool              // leave that folder behind, for its logs
+	Pin     []string          // what goes before a server's command; see [ReserveCores]
+	Log     *log.Logger       // progress
+}
+
+// A Site is a cluster under test.
+type Site struct {
+	Admin *client.Client
+	Local *devcluster.Cluster // nil unless the benchmark started it
+	Log   *log.Logger
+
+	config  client.Config
+	remove  func() error
+	drivers []Driver
+
+	cpu cpuTally
+}
+
+// Join returns a cluster that is already running. The token must be the admin token. Each worker
+// gets an equal share of maxConns, unless the config asks for fewer.
+func Join(config client.Config, progress *log.Logger) (*Site, error) {
+	if share := max(maxConns/max(len(config.URLs), 1), 1); config.MaxConns <= 0 || config.MaxConns > share {
+		config.MaxConns = share
+	}
+	admin, err := client.New(config)
+	return &Site{Admin: admin, Log: progress, config: config}, err
+}
+
+// TempDir makes a folder for one cluster, and returns a function that removes it.
+func (l Lab) TempDir() (dir string, remove func() error, err error) {
+	if l.Dir != "" {
+		if err := os.MkdirAll(l.Dir, 0o755); err != nil {
+			return "", nil, err
+		}
+	}
+	dir, err = os.MkdirTemp(l.Dir, "paddock-bench-")
+	return dir, func() error {
+		if l.Keep {
+			l.Log.Printf("kept %s", dir)
+			return nil
+		}
+		return os.RemoveAll(dir)
+	}, err
+}
+
+// With runs fn on a new, empty cluster.
+func (l Lab) With(ctx context.Context, fn func(*Site) error) (err error) {
+	site, err := l.start(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, site.Close()) }()
+	return fn(site)
+}
+
+func (l Lab) start(ctx context.Context) (*Site, error) {
+	dir, remove, err := l.TempDir()
+	if err != nil {
+		return nil, err
+	}
+	config := l.Cluster
+	config.Dir = dir
+	config.Prepare = func(n *devcluster.Node) { n.Argv = slices.Concat(l.Pin, n.Argv) }
+	config.Exited = func(n *devcluster.Node, how string) {
+		l.Log.Printf("%s ended by itself (%s):\n%s", n.Name, how, n.LogTail(30))
+	}
+	l.Log.Printf("starting a cluster in %s", dir)
+	local, err := devcluster.Start(ctx, config)
+	if err != nil {
+		return nil, errors.Join(err, remove())
+	}
+	site, err := Join(client.Config{URLs: local.URLs(), Token: local.AdminToken}, l.Log)
+	site.Local, site.remove = local, remove
+	if err == nil {
+		err = site.Admin.SetSettings(ctx, api.Settings{RetentionS: retentionS})
+	}
+	if err != nil {
+		return nil, errors.Join(err, site.Close())
+	}
+	return site, nil
+}
+
+// Avoid keeps administration calls, and drivers that are made later, from entering through a worker.
+func (s *Site) Avoid(workerURL string) (err error) {
+	s.config.URLs = slices.DeleteFunc(slices.Clone(s.config.URLs), func(url string) bool { return url == workerURL })
+	s.Admin.Close()
+	s.Admin, err = client.New(s.config)
+	return err
+}
+
+// Close kills the cluster and removes its data, if the benchmark started it.
+func (s *Site) Close() error {
+	for _, d := range s.drivers {
+		d.close()
+	}
+	if s.Admin != nil {
+		s.Admin.Close()
+	}
+	if s.Local == nil {
+		return nil
+	}
+	s.Local.Kill()
+	return s.remove()
+}
+
+// CPU returns the processor time that all nodes have used, stores and coordinators included.
+func (s *Site) CPU(ctx context.Context) (time.Duration, error) {
+	if s.Local != nil {
+		return s.Local.CPU(), nil
+	}
+	nodes, err := s.Admin.Nodes(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("read the nodes' CPU time: %w", err)
+	}
+	return s.cpu.add(nodes), nil
+}
+
+// A cpuTally adds up the nodes' counters. It keeps what a node had used before it died or restarted.
+type cpuTally struct {
+	last    map[string]float64
+	seconds float64
+}
+
+func (t *cpuTally) add(nodes []api.Node) time.Duration {
+	if t.last == nil {
+		t.last = map[string]float64{}
+	}
+	for _, n := range nodes {
+		if n.CPUSeconds == 0 { // it didn't answer
+			continue
+		}
+		if t.seconds += n.CPUSeconds; n.CPUSeconds >= t.last[n.Name] {
+			t.seconds -= t.last[n.Name]
+		}
+		t.last[n.Name] = n.CPUSeconds
+	}
+	return time.Duration(t.seconds * float64(time.Second))
+}

@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/valyala/bytebufferpool"
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+	"paddock/client"
+	"paddock/internal/clients/picker"
+	"paddock/internal/lab/load"
+)
+
+// retryFor bounds a request's attempts.
+const retryFor = 30 * time.Second
+
+// stock stands for many @libsql/client programs behind a load balancer, which picks a healthy
+// worker at random, and tries another if it can't connect.
+type stock struct {
+	keyed   bool
+	workers *picker.Picker
+	pools   map[*picker.Worker]*connPool
+}
+
+func newStock(config client.Config, keyed bool) (*stock, error) {
+	s := &stock{keyed: keyed, workers: picker.New(config.URLs, config.TLS), pools: map[*picker.Worker]*connPool{}}
+	for _, url := range config.URLs {
+		worker := s.workers.Worker(url)
+		pool, err := newConnPool(worker, config.TLS, config.MaxConns)
+		if err != nil {
+			return nil, err
+		}
+		s.pools[worker] = pool
+	}
+	return s, nil
+}
+
+func (s *stock) Post(ctx context.Context, t *Tenant) load.Outcome {
+	body := bytebufferpool.Get()
+	defer bytebufferpool.Put(body)
+	p := t.Book.Next()
+	body.B = appendPosting(body.B, p)
+	o := s.send(ctx, t, body.B, checkPosting)
+	t.Book.Settle(p, Fate(o.Err))
+	return o
+}
+
+func (s *stock) Read(ctx context.Context, t *Tenant) load.Outcome {
+	return s.send(ctx, t, appendRead(nil, RandomAccount()), checkRead)
+}
+
+// send delivers one pipeline, and passes a successful answer to check.
+func (s *stock) send(ctx context.Context, t *Tenant, body []byte, check func([]byte) error) load.Outcome {
+	start, before := time.Now(), t.Writer()
+	var keyHeaders, via string
+	if s.keyed {
+		keyHeaders = fmt.Sprintf("%s: %s\r\n%s: %d\r\n", api.HeaderKey, rand.Text(), api.HeaderStamp, start.UnixMilli())
+	}
+	answer := fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseResponse(answer)
+	inDoubt := false
+	for backoff := 5 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
+		worker := s.workers.Pick("")
+		err := s.pools[worker].exchange(t, keyHeaders, body, answer)
+		if err == nil {
+			worker.Answered()
+		}
+		if err == nil && answer.StatusCode() == http.StatusOK {
+			o := t.outcome(check(answer.Body()), before, string(answer.Header.Peek(api.HeaderWriter)))
+			o.Via = via
+			return o
+		}
+		retry := s.keyed || errors.Is(err, errNotSent)
+		if err != nil {
+			worker.Fail()
+			via = cmp.Or(via, worker.URL)
+			inDoubt = inDoubt || !errors.Is(err, errNotSent)
+		} else {
+			err = refusal(answer)
+			inDoubt = inDoubt || answer.StatusCode() == http.StatusGatewayTimeout
+			retry = retry && answer.StatusCode() >= http.StatusTooManyRequests
+		}
+		if !retry || time.Since(start) > retryFor || ctx.Err() != nil {
+			if inDoubt {
+				err = fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+			}
+			o := t.outcome(err, before, "")
+			o.Via = via
+			return o
+		}
+		time.Sleep(backoff/2 + mathrand.N(backoff/2))
+	}
+}
+
+func refusal(answer *fasthttp.Response) error {
+	var refused api.Error
+	if json.Unmarshal(answer.Body(), &refused) != nil || refused.Code.Status() != answer.StatusCode() {
+		return api.Errorf(WrongAnswer, "status %d: %.1000s", answer.StatusCode(), answer.Body())
+	}
+	return &refused
+}
+
+func (s *stock) close() {
+	s.workers.Close()
+	for _, pool := range s.pools {
+		pool.close()
+	}
+}

@@ -1,0 +1,169 @@
+// Package load sends requests on a schedule and records how long they wait. In an open loop a wait
+// counts from when the request was due, so a stall shows in every request that it delays.
+package load
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxInFlight bounds one stream's outstanding requests, and so its connections. Requests beyond it
+// are sent late, and their waits include that.
+const maxInFlight = 8192
+
+// unsent is the outcome of a request that was over a second late when the run ended.
+var unsent = Outcome{Err: errors.New("the run ended before the request could be sent"), Code: "UNSENT"}
+
+// A Request sends one request and waits for its answer. It must end within a bounded time.
+type Request func() Outcome
+
+// A Generator runs streams of requests, each under a class name, until it is stopped.
+type Generator struct {
+	// Ramp is how long the rates of [Generator.Open] take to rise to the full. Set it before any stream starts.
+	Ramp time.Duration
+
+	start   time.Time
+	stopped atomic.Pointer[time.Time]
+	running sync.WaitGroup
+
+	mu        sync.Mutex
+	recording Recording
+}
+
+// New returns a Generator whose second 0 begins at start. Streams wait for that time.
+func New(start time.Time) *Generator {
+	now := time.Now()
+	return &Generator{start: now.Add(start.Sub(now))} // on the monotonic clock
+}
+
+// Closed starts clients that each send a request as soon as their last one is answered.
+func (g *Generator) Closed(class string, clients int, request Request) {
+	for range clients {
+		g.running.Go(func() {
+			for g.waitUntil(g.start) {
+				g.send(class, time.Now(), request)
+			}
+		})
+	}
+}
+
+// Open starts requests that arrive at random, rate a second on average, however they are answered.
+func (g *Generator) Open(class string, rate float64, request Request) {
+	if rate <= 0 {
+		return
+	}
+	g.running.Go(func() {
+		g.dispatch(class, func() (time.Duration, Request) {
+			return time.Duration(rand.ExpFloat64() / (rate * g.level()) * float64(time.Second)), request
+		})
+	})
+}
+
+// level is the share of the full rates that is due now.
+func (g *Generator) level() float64 {
+	const lowest = 0.02
+	if g.Ramp == 0 {
+		return 1
+	}
+	return min(max(float64(time.Since(g.start))/float64(g.Ramp), lowest), 1)
+}
+
+// Each starts n requests that are due one gap apart. The channel is closed once all are answered.
+func (g *Generator) Each(class string, n int, gap time.Duration, request func(i int) Outcome) <-chan struct{} {
+	done, next := make(chan struct{}), 0
+	g.running.Go(func() {
+		defer close(done)
+		g.dispatch(class, func() (time.Duration, Request) {
+			i := next
+			if next++; i == n {
+				return 0, nil
+			}
+			return gap, func() Outcome { return request(i) }
+		})
+	})
+	return done
+}
+
+// dispatch sends the requests that next returns, each a gap after the last, until one is nil.
+func (g *Generator) dispatch(class string, next func() (time.Duration, Request)) {
+	inFlight := make(chan struct{}, maxInFlight)
+	var sending sync.WaitGroup
+	defer sending.Wait()
+
+	due := g.start.Add(max(time.Since(g.start), 0))
+	for gap, request := next(); request != nil; gap, request = next() {
+		due = due.Add(gap)
+		if !g.waitUntil(due) {
+			late := g.stopped.Load().Sub(due)
+			if late < 0 {
+				return
+			}
+			if late > time.Second {
+				g.record(class, due, unsent)
+				continue
+			}
+		}
+		inFlight <- struct{}{}
+		at := due
+		sending.Go(func() {
+			g.send(class, at, request)
+			<-inFlight
+		})
+	}
+}
+
+// waitUntil reports false, perhaps early, if the generator has stopped.
+func (g *Generator) waitUntil(t time.Time) bool {
+	for g.stopped.Load() == nil {
+		left := time.Until(t)
+		if left <= 0 {
+			return true
+		}
+		// The runtime's timers can be a millisecond late, which would count as the server's time.
+		pause := unix.NsecToTimeval(int64(min(left, 50*time.Millisecond)))
+		_, _ = unix.Select(0, nil, nil, nil, &pause)
+	}
+	return false
+}
+
+func (g *Generator) send(class string, due time.Time, request Request) {
+	g.record(class, due, request())
+}
+
+func (g *Generator) record(class string, due time.Time, o Outcome) {
+	wait := time.Since(due)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.recording.add(class, due.Sub(g.start), wait, o)
+}
+
+// Window is [Recording.Window] for the answers so far.
+func (g *Generator) Window(from, to int, classes ...string) Second {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.recording.Window(from, to, classes...)
+}
+
+// Second returns the number of the current second.
+func (g *Generator) Second() int { return int(max(time.Since(g.start), 0) / time.Second) }
+
+// Await returns when the numbered second begins, or ctx ends.
+func (g *Generator) Await(ctx context.Context, second int) {
+	ctxtime.Sleep(ctx, time.Until(g.start.Add(time.Duration(second)*time.Second)))
+}
+
+// Stop ends the streams, waits for the answers that are outstanding, and returns the recording.
+// It may be called again.
+func (g *Generator) Stop() *Recording {
+	g.stopped.CompareAndSwap(nil, new(time.Now()))
+	g.running.Wait()
+	return &g.recording
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"slices"
+	"sort"
+
+	"paddock/internal/worker/replication/protocol"
+)
+
+// A disk is a worker's log. A crash keeps what was synced, and any part of the rest.
+type disk struct {
+	worker      *worker
+	entries     []entry // by offset
+	old         []entry // an earlier state
+	synced, end protocol.Offset
+	due         protocol.Offset // how far it has been asked to sync
+	syncing     bool
+}
+
+type entry struct {
+	ref  protocol.Ref
+	data []byte
+}
+
+// from returns the index of the first entry at or after the offset.
+func (d *disk) from(offset protocol.Offset) int {
+	return sort.Search(len(d.entries), func(i int) bool { return d.entries[i].ref.Offset >= offset })
+}
+
+func (d *disk) Write(header, payload []byte) protocol.Ref {
+	data := slices.Concat(header, payload)
+	ref := protocol.Ref{Offset: d.end, Size: uint32(len(data))}
+	d.entries, d.end = append(d.entries, entry{ref, data}), ref.End()
+	return ref
+}
+
+func (d *disk) Sync() {
+	d.due = d.end
+	d.sync()
+}
+
+func (d *disk) sync() {
+	if d.syncing || d.synced >= d.due {
+		return
+	}
+	d.syncing = true
+	upTo := d.end
+	d.worker.after(d.worker.syncTime(), func() {
+		d.syncing, d.synced = false, upTo
+		if d.worker.world.chance(0.01) {
+			d.old = slices.Clone(d.entries[:d.from(upTo)])
+		}
+		d.worker.node.Synced(upTo)
+		d.sync()
+	})
+}
+
+func (d *disk) Read(ref protocol.Ref) []byte {
+	if i := d.from(ref.Offset); i < len(d.entries) && d.entries[i].ref == ref {
+		return d.entries[i].data
+	}
+	d.worker.world.fail("%s read log entry %v, which it had released", d.worker.name, ref)
+	return nil
+}
+
+func (d *disk) Release(before protocol.Offset) { d.entries = d.entries[d.from(before):] }
+
+func (d *disk) crash() {
+	safe := d.from(d.synced)
+	d.entries = slices.Clone(d.entries[:safe+d.worker.world.rand.IntN(len(d.entries)-safe+1)])
+}
+
+// age makes the disk empty, old, or damaged in the middle. Where two may go bad, it is always empty:
+// a disk that lacks only its last entries looks like a power cut, so nothing could raise the alarm.
+func (d *disk) age() {
+	rand := d.worker.world.rand
+	switch how := rand.IntN(3); {
+	case how == 0 || d.worker.world.SecondLoss:
+		d.entries, d.old = nil, nil
+	case how == 1:
+		d.entries = slices.Clone(d.old)
+	default:
+		i := rand.IntN(len(d.entries) + 1)
+		d.entries = slices.Delete(d.entries, i, i+rand.IntN(len(d.entries)-i+1))
+	}
+}
+
+func (d *disk) recover() *protocol.Recovery {
+	var found protocol.Recovery
+	d.end = 0
+	for _, e := range d.entries {
+		if err := found.Add(e.ref, e.data); err != nil {
+			d.worker.world.fail("%s: %v", d.worker.name, err)
+		}
+		d.end = e.ref.End()
+	}
+	d.synced, d.due, d.syncing = d.end, d.end, false
+	return &found
+}

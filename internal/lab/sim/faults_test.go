@@ -1,0 +1,22 @@
+//go:build faults
+
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"paddock/internal/base/fault"
+)
+
+func TestCatchesEachRuleSwitchedOff(t *testing.T) {
+	defer fault.Set(fault.Plan{})
+	for _, rule := range []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.T2Intact, fault.S2, fault.Receipts} {
+		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
+		if _, failures := search(5000, 1, func(err error) bool { return errors.Is(err, ErrWrong) }); len(failures) == 0 {
+			t.Errorf("no client was given a wrong answer with %s off", rule)
+		} else {
+			t.Logf("%s off: %v", rule, failures[0])
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/base/wire"
+	"paddock/internal/storage"
+	"paddock/internal/worker/replication/protocol"
+)
+
+// A ledger stands in for a tenant's database on its writer: a list of postings, one for each txid,
+// with a real receipt book. A checkpoint is the list itself, in the head's manifest.
+type ledger struct {
+	worker   *worker
+	tenure   *protocol.Tenure
+	postings []uint64
+	book     *receipt.Book
+	sections map[string][]byte
+
+	openedAt, usedAt time.Duration
+	saving, stopped  bool
+}
+
+func openLedger(k *worker, t *protocol.Tenure) *ledger {
+	w, head := k.world, t.Head()
+	l := &ledger{worker: k, tenure: t, openedAt: w.now, usedAt: w.now, sections: map[string][]byte{}}
+	source := func(_ context.Context, section string) ([]byte, error) { return l.sections[section], nil }
+	l.book = receipt.NewBook(source)
+	var err error
+	if head.Manifest != nil {
+		r := wire.NewReader(head.Manifest)
+		l.sections = w.files[r.Uint()]
+		for r.More() {
+			l.postings = append(l.postings, r.Uint())
+		}
+		l.book, err = receipt.OpenBook(context.Background(), source)
+	}
+	refs, refsErr := t.Refs(head.TXID, t.Last())
+	if err = errors.Join(err, refsErr); err != nil {
+		w.fail("%s opens %s: %v", k.name, t.Tenant(), err)
+	}
+	for _, ref := range refs {
+		l.apply(protocol.Payload(k.disk.Read(ref)))
+	}
+	l.tend()
+	return l
+}
+
+func (l *ledger) time() receipt.Time {
+	w := l.worker.world
+	return receipt.Time{Open: (w.now - l.openedAt).Milliseconds(), Wall: w.now.Milliseconds()}
+}
+
+func (l *ledger) txid() lease.TXID { return lease.TXID(len(l.postings)) }
+
+func (l *ledger) apply(record []byte) {
+	r := wire.NewReader(record)
+	l.postings = append(l.postings, r.Uint())
+	r.Bytes()
+	l.book.Add(l.txid(), receipt.Read(r), l.time())
+}
+
+// serve runs one attempt at an operation. It answers with the list as the operation left it.
+func (l *ledger) serve(op *operation, answer func([]uint64, error)) {
+	l.usedAt = l.worker.world.now
+	upTo := l.txid()
+	if op.posting != 0 {
+		var err error
+		if upTo, err = l.post(op); err != nil {
+			answer(nil, err)
+			return
+		}
+	}
+	postings := l.postings[:upTo]
+	l.tenure.Await(upTo, op.posting == 0, func(err error) { answer(postings, err) })
+}
+
+// post returns the txid of the operation's posting, which it makes unless there is a receipt.
+func (l *ledger) post(op *operation) (lease.TXID, error) {
+	r, found, err := l.book.Find(context.Background(), op.key, l.time())
+	if err != nil {
+		return 0, err
+	}
+	if found {
+		first, err := r.Answer(0)
+		return lease.TXID(binary.LittleEndian.Uint64(first)), err
+	}
+	txid := l.txid() + 1
+	var padding []byte
+	if l.worker.world.LargeRecords && op.posting%4 == 0 {
+		padding = make([]byte, 70<<10)
+	}
+	record := receipt.New(op.key, 0, wire.Fixed(nil, txid), nil).Append(wire.Bytes(wire.Uint(nil, op.posting), padding))
+	if err := l.tenure.Append(txid, record); err != nil {
+		return 0, err
+	}
+	l.apply(record)
+	return txid, nil
+}
+
+// tend checkpoints now and then, and puts the ledger to sleep when it is idle.
+func (l *ledger) tend() {
+	w := l.worker.world
+	l.worker.after(w.upTo(w.CheckpointEvery), func() {
+		if !l.stopped {
+			l.checkpoint(w.now-l.usedAt > w.IdleAfter)
+			l.tend()
+		}
+	})
+}
+
+func (l *ledger) checkpoint(sleep bool) {
+	if l.saving || l.stopped {
+		return
+	}
+	w, txid := l.worker.world, l.txid()
+	saving, err := l.book.Save(context.Background(), txid, l.time())
+	if err != nil {
+		w.fail("%s saves receipts: %v", l.worker.name, err)
+		return
+	}
+	sections := maps.Clone(l.sections)
+	maps.Copy(sections, saving.Sections)
+	content := lease.Content{TXID: txid, Manifest: wire.Len(nil, len(w.files))}
+	w.files = append(w.files, sections)
+	for _, posting := range l.postings {
+		content.Manifest = wire.Uint(content.Manifest, posting)
+	}
+	done := func(err error) {
+		if l.saving = false; err == nil {
+			l.sections = sections
+			saving.Done()
+		}
+	}
+	l.saving = true
+	if sleep {
+		l.tenure.Sleep(content, done)
+		return
+	}
+	// Writing the file takes a while, and storage refuses it if the lease has been superseded.
+	number := l.tenure.Head().Lease
+	heads{l.worker}.Read(l.tenure.Tenant(), func(state storage.State, err error) {
+		switch {
+		case err == nil && state.Promised > number && w.chance(0.5):
+			l.saving = false
+			l.tenure.Doubt()
+		default:
+			l.tenure.Publish(content, done)
+		}
+	})
+}
+
+// agree says whether one list continues the other.
+func agree(a, b []uint64) bool {
+	n := min(len(a), len(b))
+	return slices.Equal(a[:n], b[:n])
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/replication/protocol"
+)
+
+// A worker is a [protocol.Node] with its environment.
+type worker struct {
+	process
+	domain   string
+	draining bool
+	marooned bool
+	refuses  bool // while it is down, its machine refuses connections instead of ignoring them
+	node     *protocol.Node
+	disk     disk
+	waiting  map[string][]func(*ledger, error) // for Answer
+	held     map[string][]func()               // unhurried messages, by receiver
+	minted   map[lease.ReplicaID]bool          // the replicas of this start that have met another member
+}
+
+func newWorker(w *world, i int) *worker {
+	k := &worker{domain: fmt.Sprint("d", i%w.Domains)}
+	k.process = process{world: w, name: fmt.Sprint("w", i), start: k.boot, ageDisk: k.disk.age}
+	k.disk.worker = k
+	k.crash = func() {
+		k.end()
+		k.disk.crash()
+		k.refuses = w.chance(0.7)
+	}
+	w.byName[k.name] = &k.process
+	return k
+}
+
+func (k *worker) boot() {
+	w := k.world
+	k.begin()
+	k.waiting = map[string][]func(*ledger, error){}
+	k.held = map[string][]func(){}
+	k.minted = map[lease.ReplicaID]bool{}
+	found := k.disk.recover()
+	k.node = protocol.New(protocol.Config{
+		Name: k.name, Domain: k.domain, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k}, found, k.disk.end)
+	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
+		k.crash()
+		k.boot()
+		return
+	}
+	k.disk.synced = k.disk.end
+	k.node.Synced(k.disk.end)
+	k.readFleet()
+	k.every(protocol.TickInterval, func() { k.node.Tick(w.now - k.epoch) })
+}
+
+func (k *worker) readFleet() {
+	var fleet []protocol.Worker
+	for _, o := range k.world.workers {
+		fleet = append(fleet, protocol.Worker{Name: o.name, Domain: o.domain, Up: o.up, Draining: o.draining, Marooned: o == k && k.marooned})
+	}
+	k.node.SetFleet(fleet, slices.Clone(k.world.removed))
+}
+
+func (k *worker) maroon(marooned bool) {
+	k.world.logf("%s is marooned: %v", k.name, marooned)
+	k.marooned = marooned
+	k.run(k.readFleet)
+}
+
+func (w *world) worker(name string) *worker {
+	i, _ := strconv.Atoi(name[1:]) // newWorker made the name
+	return w.workers[i]
+}
+
+func (k *worker) Send(to string, m protocol.Message) bool {
+	w, peer, b := k.world, k.world.worker(to), m.Append(nil)
+	if w.trace != nil {
+		w.logf("%s > %s %+v", k.name, to, m)
+	}
+	if m.Kind == protocol.Attach || m.Kind == protocol.Attached {
+		k.minted[m.From] = true
+	}
+	receive := func() {
+		var m protocol.Message
+		if err := m.Decode(b); err != nil {
+			w.fail("%s: %v", to, err)
+		}
+		peer.node.Receive(k.name, &m)
+	}
+	k.held[to] = append(k.held[to], func() { w.send(k.name, to, b, receive) })
+	if m.Unhurried {
+		k.after(w.upTo(200*time.Millisecond), func() { k.flush(to) })
+	} else {
+		k.flush(to)
+	}
+	return true
+}
+
+func (k *worker) flush(to string) {
+	for _, send := range k.held[to] {
+		send()
+	}
+	delete(k.held, to)
+}
+
+func (k *worker) Beat(to string, h protocol.Heartbeat) {
+	w, peer := k.world, k.world.worker(to)
+	if !peer.up && peer.refuses {
+		w.send(to, k.name, nil, func() { k.node.ConnectionRefused(to) })
+		return
+	}
+	b := h.Append(nil)
+	w.send(k.name, to, b, func() {
+		var h protocol.Heartbeat
+		if err := h.Decode(b); err != nil {
+			w.fail("%s: %v", to, err)
+		}
+		peer.node.ReceiveHeartbeat(k.name, &h)
+	})
+}
+
+// The host's methods run inside the node, so they put off whatever calls back into it.
+
+func (k *worker) Opened(t *protocol.Tenure) {
+	k.world.logf("%s opens %s under lease %d at txid %d", k.name, t.Tenant(), t.Head().Lease, t.Last())
+	k.world.result.Takeovers++
+	t.Data = openLedger(k, t)
+}
+
+func (k *worker) Changed(*protocol.Tenure) {}
+
+// Endangered must never come under the faults that are covered. [world.answered] sees to it that no
+// commit is lost without it.
+func (k *worker) Endangered(tenant string, _ lease.TXID) {
+	w := k.world
+	w.logf("%s says that commits of %s may be missing", k.name, tenant)
+	if w.history(tenant).endangered = true; w.spoiled < 2 {
+		w.fail("a false alarm: %s says that commits of %s may be missing, with %d disks lost", k.name, tenant, w.spoiled)
+	}
+}
+
+func (k *worker) Hurry(t *protocol.Tenure) {
+	k.after(0, func() { t.Data.(*ledger).checkpoint(false) })
+}
+
+func (k *worker) Stopped(t *protocol.Tenure) {
+	k.world.logf("%s stops writing %s", k.name, t.Tenant())
+	t.Data.(*ledger).stopped = true
+}
+
+func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
+	var l *ledger
+	if t != nil {
+		l = t.Data.(*ledger)
+	}
+	if errors.Is(err, protocol.ErrNoTenant) && !k.world.history(tenant).doomed {
+		k.world.fail("%s says that %s doesn't exist", k.name, tenant)
+	}
+	for _, fn := range k.waiting[tenant] {
+		k.after(0, func() { fn(l, err) })
+	}
+	delete(k.waiting, tenant)
+}
+
+func (k *worker) Count(e protocol.Event) {
+	if e == protocol.Regroup {
+		k.world.result.Swaps++
+	}
+}
+
+func (k *worker) open(tenant string, fn func(*ledger, error)) {
+	k.waiting[tenant] = append(k.waiting[tenant], fn)
+	k.node.Open(tenant)
+}

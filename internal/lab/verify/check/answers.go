@@ -1,0 +1,119 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+const (
+	streamExpired = "STREAM_EXPIRED"
+	busy          = "SQLITE_BUSY"
+	constraint    = "SQLITE_CONSTRAINT" // some writes ask for this error
+)
+
+// checkAnswers checks what can be judged from one op alone.
+func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
+	var verdict *history.Send // the first answer to the op's key
+	lost := false
+	for i, s := range op.Sends {
+		if s.Garbled {
+			r.fail(Documented, op, "send %d is garbled", i)
+			continue
+		}
+		if declined(op, s) || s.Code == "NODE_NOT_FOUND" && removed(faults, op.To, s.End) ||
+			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
+			continue
+		}
+		if promise, ok := permitted(s); !ok && (s.Code != busy || s.Step != history.Stage || !overtaken(op)) {
+			r.fail(promise, op, "send %d must not get this answer", i)
+		}
+
+		if s.Answered() && (s.Step == history.Write || s.Step == history.Commit) {
+			if verdict == nil {
+				verdict = &op.Sends[i]
+			} else if s.Code != verdict.Code || s.Code != streamExpired && s.Digest != verdict.Digest {
+				r.fail(SameAnswer, op, "send %d got another answer", i)
+			}
+		}
+
+		if lost && s.OK() && s.Step != history.Rollback {
+			r.fail(Atomic, op, "send %d succeeded in a transaction that was lost", i)
+		}
+		lost = lost || s.Code == streamExpired && s.Step != history.Commit
+	}
+}
+
+// checkListing checks the pages of a listing, if the op is one and reached its end.
+func checkListing(r *Report, op *history.Op, books []history.Book) {
+	if len(op.Sends) == 0 || !op.Sends[len(op.Sends)-1].Last {
+		return
+	}
+	var names []string
+	for _, s := range op.Sends {
+		names = append(names, s.Names...)
+	}
+	if !slices.IsSorted(names) || len(slices.Compact(slices.Clone(names))) != len(names) {
+		r.fail(Listed, op, "it has %q", names)
+	}
+	for _, book := range books {
+		if !slices.Contains(names, book.Tenant) {
+			r.fail(Listed, op, "it lacks %s", book.Tenant)
+		}
+	}
+}
+
+// removed says whether the removal of a worker had begun by some time.
+func removed(faults []history.Fault, worker string, by time.Duration) bool {
+	return slices.ContainsFunc(faults, func(f history.Fault) bool {
+		return f.Kind == history.Removed && f.Start <= by && slices.Contains(f.Victims, worker)
+	})
+}
+
+// overtaken says whether the op is a transaction that could write nothing, because another wrote
+// between its read and its first write. As in SQLite, its COMMIT then succeeds, and is empty.
+// Transactions wait their turn, so that may happen only to one that was slow.
+func overtaken(op *history.Op) bool {
+	const keepsItsTurn = 250 * time.Millisecond
+	return op.Deferred && len(op.Sends) > 1 && op.Sends[1].Code == busy && op.Sends[1].End-op.Sends[0].Start >= keepsItsTurn
+}
+
+// permitted says whether the interface allows this kind of answer to this step, and otherwise which
+// promise it breaks.
+func permitted(s history.Send) (Promise, bool) {
+	if s.Status == history.NotSent || s.Status == history.Broken {
+		return "", true
+	}
+	transient := s.Unknown() || retryable(s)
+	switch s.Step {
+	case history.Reuse:
+		return SameAnswer, transient || s.Status == http.StatusUnprocessableEntity
+	case history.Trespass:
+		return OwnData, transient || s.Status == http.StatusForbidden
+	case history.Ghost:
+		return StaysDeleted, transient || s.Status == http.StatusNotFound
+	case history.Admin:
+		// A move may name a worker that is down or draining.
+		return Documented, transient || s.Status/100 == 2 || s.Status == http.StatusConflict
+	case history.Schema:
+		return Migrates, s.OK() || transient
+	case history.Scan: // it may fail part-way, with any error
+		return Documented, s.Status == http.StatusOK || transient
+	case history.List, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
+		return Documented, s.Succeeded() || transient
+	case history.Stage, history.Reread:
+		// One stock client autocommits its next statements after any status but 200.
+		return Atomic, s.OK() || s.Code == streamExpired && s.Status == http.StatusOK
+	case history.Begin, history.Commit, history.Rollback:
+		return Documented, s.OK() || s.Code == streamExpired || transient
+	default:
+		return Documented, s.OK() || s.Code == constraint && s.Step == history.Write || transient
+	}
+}
+
+func retryable(s history.Send) bool {
+	return s.Status == http.StatusServiceUnavailable && s.Code == "UNAVAILABLE" ||
+		s.Status == http.StatusTooManyRequests && s.Code == "OVERLOADED"
+}

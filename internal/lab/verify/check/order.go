@@ -1,0 +1,70 @@
+package check
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+// A span says that, at some moment between start and end, a quantity that never goes down went
+// from one value to another. For a read they are the same.
+type span struct {
+	op         *history.Op
+	start, end time.Duration
+	from, to   uint64
+}
+
+// inversions yields each span that found a lower value than another had left before it started,
+// along with that other.
+func inversions(spans []span) iter.Seq2[span, span] {
+	return func(yield func(late, early span) bool) {
+		ended := slices.Clone(spans)
+		slices.SortFunc(ended, func(a, b span) int { return cmp.Compare(a.end, b.end) })
+		slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+		var highest span
+		for _, s := range spans {
+			for ; len(ended) > 0 && ended[0].end < s.start; ended = ended[1:] {
+				if ended[0].to > highest.to {
+					highest = ended[0]
+				}
+			}
+			if s.from < highest.to && !yield(s, highest) {
+				return
+			}
+		}
+	}
+}
+
+// checkHeaders checks what one tenant's answers said of its txid and its leases.
+func checkHeaders(r *Report, ops []*history.Op) {
+	var txids, leases []span
+	writers := map[uint64]string{}
+	for _, op := range ops {
+		for _, s := range op.Sends {
+			// Any worker may report a lost transaction, and that answer reflects no commit.
+			if s.Writer == "" || !s.Answered() || s.Code == streamExpired || s.Step == history.Ghost {
+				continue
+			}
+			if s.TXID != 0 || s.Step != history.Rollback {
+				txids = append(txids, span{op, s.Start, s.End, s.TXID, s.TXID})
+			}
+			if w, ok := writers[s.Lease]; ok && w != s.Writer {
+				r.fail(OneWriter, op, "lease %d was also %s's", s.Lease, w)
+			}
+			writers[s.Lease] = s.Writer
+			if s.Lease != 0 || s.Step != history.Rollback {
+				leases = append(leases, span{op, s.Start, s.End, s.Lease, s.Lease})
+			}
+		}
+	}
+	r.Leases += len(writers)
+	for late, early := range inversions(txids) {
+		r.fail(TXIDRises, late.op, "it got txid %d after %s got %d", late.from, describe(early.op), early.to)
+	}
+	for late, early := range inversions(leases) {
+		r.fail(Fenced, late.op, "lease %d answered it, after lease %d had answered %s", late.from, early.to, describe(early.op))
+	}
+}

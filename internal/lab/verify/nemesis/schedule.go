@@ -1,0 +1,185 @@
+package nemesis
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/lab/verify/history"
+)
+
+// Faults that hit several nodes.
+const (
+	blackout = "blackout" // every process is killed at once
+	storm    = "storm"    // several faults overlap
+)
+
+// Kinds lists the names of the faults.
+func Kinds() []string {
+	var names []string
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return append(names, blackout, storm)
+}
+
+// A Schedule says which faults to draw.
+type Schedule struct {
+	Seed     uint64
+	Kinds    []string      // empty means all that the build allows
+	Roles    []string      // of the victims; empty means all
+	For      time.Duration // no fault starts after this
+	Shortest time.Duration // how long a fault must last, outside a storm
+	Longest  time.Duration // how long one fault may last
+	Removals int           // how many workers may be removed for good, between the faults
+}
+
+// Run inflicts one fault after another, and stops early if the cluster doesn't recover from one.
+// The seed decides their kinds, victims and lengths, but not what the cluster is doing when they hit.
+// Meanwhile it adds each group of stores after the first.
+func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
+	d, err := n.newDrawer(s)
+	if err != nil {
+		return err
+	}
+	// Changes of membership draw from streams of their own, so a seed without them keeps its faults.
+	var growing sync.WaitGroup
+	defer growing.Wait()
+	growing.Go(func() { n.addGroups(ctx, s, rand.New(rand.NewPCG(s.Seed, 1<<62))) })
+	removals := rand.New(rand.NewPCG(s.Seed, 1<<61))
+
+	for end := time.Now().Add(s.For); time.Now().Before(end) && ctx.Err() == nil; {
+		ctxtime.Sleep(ctx, time.Duration(d.random.Int64N(int64(time.Second))))
+		if !d.next(ctx) || !n.removeSome(ctx, s, removals) {
+			break
+		}
+	}
+	return nil
+}
+
+// Inflict inflicts and records one fault, and says whether the cluster recovered.
+func (n *Nemesis) Inflict(ctx context.Context, kindName, victim string, length time.Duration) bool {
+	k := kinds[slices.IndexFunc(kinds, func(k kind) bool { return k.name == kindName })]
+	return n.single(&strike{kind: k, n: n, ctx: ctx, victim: n.Node(victim), length: length, random: rand.New(rand.NewPCG(0, 0))})
+}
+
+func (n *Nemesis) single(s *strike) bool {
+	return n.Record(s.ctx, history.Fault{Kind: s.name, Victims: []string{s.victim.Name}, Silences: s.is(silences), Skews: s.is(skews)}, func(f *history.Fault) {
+		s.harm(s)
+		if f.Detail = s.detail; s.err != nil {
+			f.Error = s.err.Error()
+		}
+	})
+}
+
+type drawer struct {
+	Schedule
+	n      *Nemesis
+	random *rand.Rand
+	usable []kind // what storms are made of
+	wheel  []string
+}
+
+func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
+	d := &drawer{Schedule: s, n: n, random: rand.New(rand.NewPCG(s.Seed, 1<<63))}
+	for _, name := range s.Kinds {
+		if !slices.Contains(Kinds(), name) {
+			return nil, fmt.Errorf("there is no fault %q: choose from %s", name, strings.Join(Kinds(), ", "))
+		}
+	}
+	add := func(name string, weight int) {
+		if len(s.Kinds) == 0 || slices.Contains(s.Kinds, name) {
+			d.wheel = append(d.wheel, slices.Repeat([]string{name}, weight)...)
+		}
+	}
+	for _, k := range kinds {
+		if !k.is(injected) || n.injectable {
+			d.usable = append(d.usable, k)
+			add(k.name, k.weight)
+		} else if slices.Contains(s.Kinds, k.name) {
+			return nil, errNotInjectable
+		}
+	}
+	add(blackout, 2)
+	add(storm, 6)
+	return d, nil
+}
+
+func (d *drawer) next(ctx context.Context) bool {
+	switch name := d.wheel[d.random.IntN(len(d.wheel))]; name {
+	case blackout:
+		return d.n.Record(ctx, history.Fault{Kind: blackout, Victims: d.n.Names(""), Silences: true, Compound: true}, func(*history.Fault) { d.n.Kill() })
+	case storm:
+		return d.storm(ctx)
+	default:
+		return d.n.single(d.strike(ctx, d.usable[slices.IndexFunc(d.usable, func(k kind) bool { return k.name == name })]))
+	}
+}
+
+func (d *drawer) strike(ctx context.Context, k kind) *strike {
+	// Workers hold most of the protocol, so they are hit twice as often as stores, and those than coordinators.
+	var victims []string
+	for _, node := range d.n.members("") {
+		if k.is(workersOnly) && node.Role == "worker" || !k.is(workersOnly) && (len(d.Roles) == 0 || slices.Contains(d.Roles, node.Role)) {
+			victims = append(victims, slices.Repeat([]string{node.Name}, map[string]int{"worker": 4, "store": 2, "coordinator": 1}[node.Role])...)
+		}
+	}
+	// Some faults end before anyone notices, some during the failover, and some long after.
+	longest := []time.Duration{300 * time.Millisecond, 2 * time.Second, 2 * time.Second, 5 * time.Second, 5 * time.Second, d.Longest}[d.random.IntN(6)]
+	longest = min(longest, d.Longest)
+	return &strike{
+		kind: k, n: d.n, ctx: ctx, victim: d.n.Node(victims[d.random.IntN(len(victims))]),
+		length: max(d.Shortest, longest/2+time.Duration(d.random.Int64N(int64(longest/2)+1))),
+		random: rand.New(rand.NewPCG(d.random.Uint64(), 0)),
+	}
+}
+
+// storm runs a few faults on each of a few nodes at once. At most one of them spoils a disk.
+func (d *drawer) storm(ctx context.Context) bool {
+	lanes := map[string][]*strike{}
+	f := history.Fault{Kind: storm, Silences: true, Compound: true}
+	spoiled := false
+	for range 6 + d.random.IntN(6) {
+		k := d.usable[d.random.IntN(len(d.usable))]
+		if k.is(alone) || k.is(spoilsDisk) && spoiled {
+			continue
+		}
+		spoiled = spoiled || k.is(spoilsDisk)
+		f.Skews = f.Skews || k.is(skews)
+		s := d.strike(ctx, k)
+		s.length = min(s.length, 4*time.Second)
+		if lanes[s.victim.Name] == nil {
+			f.Victims = append(f.Victims, s.victim.Name)
+		}
+		lanes[s.victim.Name] = append(lanes[s.victim.Name], s)
+	}
+	return d.n.Record(ctx, f, func(f *history.Fault) {
+		var wg sync.WaitGroup
+		for _, lane := range lanes {
+			wg.Go(func() { d.n.runLane(lane) })
+		}
+		wg.Wait()
+		for _, victim := range f.Victims {
+			for _, s := range lanes[victim] {
+				f.Detail += "\n      " + s.detail
+			}
+		}
+	})
+}
+
+func (n *Nemesis) runLane(lane []*strike) {
+	for _, s := range lane {
+		ctxtime.Sleep(s.ctx, time.Duration(s.random.Int64N(int64(2*time.Second))))
+		start := n.history.Now()
+		s.harm(s)
+		s.detail = fmt.Sprintf("%.3f s to %.3f s %s %s %s", start.Seconds(), n.history.Now().Seconds(), s.name, s.victim.Name, s.detail)
+		if !s.victim.Running() {
+			n.must(s.victim.Start())
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package workload
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+const (
+	migrating  Kind = "migrate"
+	dryRunning Kind = "dry-run"
+	schemaRead Kind = "schema-read"
+)
+
+const mostMigrations = 1000 // well within the limit on their SQL
+
+// ours fills this run's name into SQL, since the cluster may have an earlier run's migrations.
+func (w *Workload) ours(sql string) string { return strings.ReplaceAll(sql, "RUN", w.prefix) }
+
+// migrationSQL changes both rows and the schema. Only the first adds a table, so that tenants keep
+// the same root pages, and go on sharing connections.
+func (w *Workload) migrationSQL(n int) string {
+	return fmt.Sprintf(w.ours(`CREATE TABLE IF NOT EXISTS "RUN-steps"(place INTEGER PRIMARY KEY, step INTEGER);
+		INSERT INTO "RUN-steps"(step) VALUES(%[1]d);
+		DROP VIEW IF EXISTS "RUN-latest"; CREATE VIEW "RUN-latest" AS SELECT %[1]d AS step;`), n)
+}
+
+// migratedSQL answers with a [history.Send.Migrated].
+var migratedSQL = fmt.Sprintf(`SELECT iif(count(*) = sum(place = step) AND count(*) = (SELECT step FROM "RUN-latest")
+	AND count(*) = (SELECT count(*) FROM libsql_migrations WHERE name LIKE 'RUN-%%'), count(*), %d) FROM "RUN-steps"`, history.Disordered)
+
+func (w *Workload) migrationName(n int) string { return fmt.Sprint(w.prefix, "-", n) }
+
+func (w *Workload) addMigration(n int, sql string) request {
+	return w.admin(http.MethodPost, "migrations", object{"name": w.migrationName(n), "sql": sql})
+}
+
+// addFirstMigration runs before any tenant exists, so that each has the tables that migratedSQL reads.
+func (w *Workload) addFirstMigration(ctx context.Context) error {
+	for w.Disposable {
+		if r, err := w.persist(ctx, w.addMigration(1, w.migrationSQL(1))); err != nil || ctx.Err() != nil || rolledOut(r) {
+			return err
+		}
+	}
+	return nil
+}
+
+// rolledOut says whether the answer promises that no request will see the old schema.
+func rolledOut(r reply) bool {
+	var rollout struct {
+		Waiting *int     `json:"open_waiting"`
+		Silent  []string `json:"silent_workers"`
+	}
+	return r.Succeeded() && json.Unmarshal(r.body, &rollout) == nil && rollout.Waiting != nil && *rollout.Waiting+len(rollout.Silent) == 0
+}
+
+// migrate adds a migration every few seconds. Some fail half-way on every tenant, until they are amended.
+func (w *Workload) migrate(random *rand.Rand) {
+	pause := func() bool { return w.Pause(time.Duration(random.Int64N(int64(6 * time.Second)))) }
+	for n := 2; n <= mostMigrations && pause(); n++ {
+		o := w.newOp(migrating, &tenant{}, Worker{}, random.Uint64())
+		o.Migration = n
+		if sql := w.migrationSQL(n); o.oneIn(4) {
+			if o.rollOut(w.addMigration(n, sql+" INSERT INTO missing VALUES(1);"), n-1) {
+				pause()
+				o.rollOut(w.admin(http.MethodPut, "migrations/"+w.migrationName(n), object{"sql": sql}), n)
+			}
+		} else {
+			o.rollOut(w.addMigration(n, sql), n)
+		}
+		if o.oneIn(5) && pause() {
+			o.rollOut(w.admin(http.MethodPost, "migrations/sweep", object{"per_s": 50}), n)
+		}
+		w.History.Op(o.Op)
+	}
+}
+
+// rollOut repeats a call until the cluster has it, or the run ends, and says which. Once the call has
+// rolled out, this many migrations are in place.
+func (o *op) rollOut(req request, inPlace int) bool {
+	for req.step = history.Migrate; ; {
+		r := o.do(o.anyWorker(), req)
+		if rolledOut(r) {
+			o.Sends[len(o.Sends)-1].Migrated = inPlace
+		}
+		if r.Succeeded() || !o.Pause(200*time.Millisecond) {
+			return r.Succeeded()
+		}
+	}
+}
+
+func (o *op) readSchema() {
+	if !o.Disposable {
+		return
+	}
+	r := o.send(o.home, o.tenant.pipeline(history.Schema, "", 0, execute(statement(o.ours(migratedSQL))), closeStream))
+	if r.OK() {
+		if r.Migrated = history.Disordered; len(r.rows) == 1 && len(r.rows[0]) == 1 {
+			r.Migrated, _ = strconv.Atoi(r.rows[0][0].Value) // 0 is never right either
+		}
+	}
+	o.Sends = append(o.Sends, r.Send)
+}
+
+// dryRun tries SQL that would leave the tenant disordered, if it were kept.
+func (o *op) dryRun() {
+	if !o.Disposable {
+		return
+	}
+	sql := o.ours(`INSERT INTO "RUN-steps"(step) VALUES(0); DELETE FROM fillers;`)
+	o.do(o.home, o.admin(http.MethodPost, "migrations/dry-run", object{"sql": sql, "tenants": []string{o.Tenant}}))
+}

@@ -1,0 +1,186 @@
+// Package workload plays a cluster's clients, and records all that they send and get. It speaks
+// HTTP and Hrana by itself, so that it shares no mistake with the system under test.
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+// A Worker is a node that clients can talk to.
+type Worker struct{ Name, URL string }
+
+// Config says whom the clients talk to, and where they record it.
+type Config struct {
+	URL        string // of any worker
+	AdminToken string
+	Tenants    int
+	Episodes   int  // how many are played at a time, beside the tenants' traffic
+	Disposable bool // the cluster is, so the run may add migrations and templates, which never go away
+	SameClock  bool // the cluster runs on this machine
+	Seed       uint64
+	History    *history.Recorder
+}
+
+// Traffic describes the clients that keep a cluster busy.
+type Traffic struct {
+	Rate    int      // ops per second at most, over all clients
+	Clients int      // per worker
+	Only    []Kind   // empty means every kind
+	Via     []string // the workers that have clients; empty means all
+}
+
+// A Workload is a set of tenants and their clients.
+type Workload struct {
+	Config
+	Workers    []Worker
+	http       *http.Client
+	prefix     string // of the names of this run's tenants and migrations
+	tenants    []*tenant
+	origins    []*origin
+	freedNames chan string // of copies that were deleted
+	lastID     atomic.Uint64
+	links      sync.Map // a *link for each Worker
+
+	ctx     context.Context // ends when no more ops should start
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+type tenant struct {
+	name, token string
+	keys        atomic.Uint64
+	transacting sync.Mutex
+}
+
+// New finds the workers and creates the tenants, under names that no earlier run has used.
+func New(ctx context.Context, c Config) (*Workload, error) {
+	// Keep idle connections for less time than a server would, so that none closes under a request.
+	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}
+	w := &Workload{Config: c, freedNames: make(chan string, 16), http: &http.Client{Transport: transport}}
+	w.prefix = fmt.Sprintf("verify-%08x", rand.Uint32())
+	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.createOrigins} {
+		if err := prepare(ctx); err != nil {
+			return nil, err
+		}
+	}
+	w.ctx, w.stop = context.WithCancel(ctx)
+	return w, nil
+}
+
+// Start starts clients, which go on until [Workload.Stop].
+func (w *Workload) Start(t Traffic) {
+	workers := slices.DeleteFunc(slices.Clone(w.Workers), func(x Worker) bool {
+		return len(t.Via) > 0 && !slices.Contains(t.Via, x.Name)
+	})
+	clients := t.Clients * len(workers)
+	for i := range clients {
+		random := rand.New(rand.NewPCG(w.Seed, uint64(i)))
+		gap := time.Duration(clients) * time.Second / time.Duration(t.Rate)
+		w.running.Go(func() { w.client(workers[i%len(workers)], random, gap, kinds, t.Only) })
+	}
+
+	// These draw from streams of their own, so a seed gives the clients above the same ops with them or without.
+	stream := func(n int) *rand.Rand { return rand.New(rand.NewPCG(w.Seed, 1<<32+uint64(n))) }
+	for i, from := range w.origins {
+		w.running.Go(func() { w.playEpisodes(from, i, stream(i)) })
+	}
+	if w.Disposable {
+		w.running.Go(func() { w.migrate(stream(-1)) })
+	}
+	if w.Episodes > 0 {
+		for i, home := range workers {
+			w.running.Go(func() { w.client(home, stream(-2-i), watchGap, watching, nil) })
+		}
+	}
+}
+
+// client runs one op after another, but doesn't wait long for any. So a worker that is paused or
+// cut off keeps getting requests, also after its tenants have moved on without it.
+func (w *Workload) client(home Worker, random *rand.Rand, gap time.Duration, choices []choice, only []Kind) {
+	const attention = 250 * time.Millisecond
+	for w.ctx.Err() == nil {
+		start, done := time.Now(), make(chan bool, 1)
+		c := draw(random, choices, only)
+		o := w.newOp(c.kind, w.drawTenant(random), home, random.Uint64())
+		o.vary()
+		w.running.Go(func() { o.run(c.run, func() { done <- len(o.Sends) == 0 || o.Sends[0].Status != history.NotSent }) })
+		select {
+		case connected := <-done:
+			if !connected {
+				w.Pause(attention)
+			}
+		case <-time.After(attention):
+		}
+		w.Pause(gap - time.Since(start))
+	}
+}
+
+func draw(random *rand.Rand, choices []choice, only []Kind) choice {
+	var drawn choice
+	total := 0
+	for _, k := range choices {
+		if len(only) == 0 || slices.Contains(only, k.kind) {
+			if total += k.weight; random.IntN(total) < k.weight {
+				drawn = k
+			}
+		}
+	}
+	return drawn
+}
+
+// drawTenant favours the first tenants. The last third wake for one second in five, and so go cold.
+func (w *Workload) drawTenant(random *rand.Rand) *tenant {
+	for {
+		n := len(w.tenants)
+		i := int(float64(n) * math.Pow(random.Float64(), 2))
+		if i < n-n/3 || (int(w.History.Now()/time.Second)+i)%5 == 0 {
+			return w.tenants[i]
+		}
+	}
+}
+
+func (w *Workload) newOp(kind Kind, t *tenant, home Worker, seed uint64) *op {
+	return &op{
+		Op:       history.Op{ID: w.lastID.Add(1), Tenant: t.name, Kind: string(kind)},
+		Workload: w, tenant: t, home: home, random: rand.New(rand.NewPCG(seed, 0)),
+	}
+}
+
+// run runs and records the op. It calls done when its client may move on.
+func (o *op) run(steps func(*op), done func()) {
+	steps(o)
+	done()
+	if o.later != nil {
+		o.Pause(time.Duration(o.random.Int64N(int64(8 * time.Second))))
+		o.later()
+	}
+	if len(o.Sends) > 0 {
+		o.History.Op(o.Op)
+	}
+}
+
+// Pause sleeps, and returns false early if the workload stops.
+func (w *Workload) Pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-w.ctx.Done():
+		return false
+	}
+}
+
+// Stop starts no more ops, and returns when every op has ended.
+func (w *Workload) Stop() {
+	w.stop()
+	w.running.Wait()
+}

@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"paddock/internal/worker/engine/fair"
+)
+
+// admit waits until the request may run: in the write turn, or as one of the tenant's reads.
+func (r *run) admit() error {
+	d, p := r.db, &r.plan
+	if p.open && !r.inTransaction() {
+		if err := r.awaitNewTransaction(); err != nil {
+			return err
+		}
+	}
+	barred := r.req.ReadOnly || r.refusal != nil || (r.lost || r.readOnlyTransaction) && !p.ends
+	switch {
+	case (p.writes || p.commits && r.triedToWrite) && !barred:
+		return r.takeTurn()
+	case r.turn != noTurn:
+		return nil
+	case p.open && p.reads && !p.readOnly && !barred && (r.conn == nil || !r.conn.Reading()):
+		// A deferred transaction is about to pick its snapshot, and could never write once that was
+		// out of date. But it may be only a reader, so it doesn't wait for a writer that stands still.
+		err := d.turn.EnterIfMoving(r.ctx, r.deadline(), reservedIdle)
+		if err == nil {
+			r.turn, r.turnAt = reserved, r.engine.now()
+			return nil
+		}
+		if !errors.Is(err, fair.ErrTimeout) {
+			return d.refusal(&d.turn, err)
+		}
+	}
+	if err := d.reads.Enter(r.ctx, r.deadline()); err != nil {
+		return d.refusal(&d.reads, err)
+	}
+	r.reading = true
+	return nil
+}
+
+var errMustQueue = errors.New("another request has the write turn")
+
+func (r *run) takeTurn() error {
+	if r.turn == noTurn {
+		if !r.db.turn.TryEnter() {
+			return errMustQueue
+		}
+		r.turnAt = r.engine.now()
+	}
+	r.turn = writing
+	return nil
+}
+
+func (r *run) deadline() time.Time {
+	if r.req.Deadline.IsZero() {
+		return time.Now().Add(8 * time.Second)
+	}
+	return r.req.Deadline
+}
+
+// awaitNewTransaction holds back a transaction that a move would only cut short.
+func (r *run) awaitNewTransaction() error {
+	d := r.db
+	d.mu.Lock()
+	resumed, err := d.resumed, d.roomForStream()
+	d.mu.Unlock()
+	if resumed == nil || err != nil {
+		return err
+	}
+	select {
+	case <-resumed:
+		return nil
+	case <-time.After(time.Until(r.deadline())):
+		return ErrClosed
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+}

@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"hash"
+	"sync"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// A baton is what a client holds of its stream. Any worker can read one, at any later time.
+type baton struct {
+	tenant        lease.TenantID
+	inTransaction bool // as far as the client knows
+	lost          bool // and that transaction has been rolled back
+	hasTemp       bool // the client takes it to have temporary tables
+
+	// A stream that the writer holds, if any, and how many requests it has answered.
+	stream, seq uint64
+
+	session sqlite.Session
+	stored  storedSQL // only if the writer doesn't hold the stream
+}
+
+const (
+	batonVersion   = 1
+	signatureBytes = 16
+)
+
+var errBaton = fmt.Errorf("%w: the baton is damaged, or from another tenant or cluster; start a new stream", ErrBadRequest)
+
+// A signer turns batons into text that is good for one tenant name only.
+type signer struct{ macs sync.Pool }
+
+func newSigner(key []byte) *signer {
+	return &signer{sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+}
+
+// sign appends the signature of content to it.
+func (s *signer) sign(tenant string, content []byte) []byte {
+	mac := s.macs.Get().(hash.Hash)
+	defer s.macs.Put(mac)
+	mac.Reset()
+	mac.Write(wire.Bytes(nil, tenant))
+	mac.Write(content)
+	return mac.Sum(content)[:len(content)+signatureBytes]
+}
+
+func (s *signer) encode(tenant string, b *baton) []byte {
+	raw := append(append(make([]byte, 0, 96), batonVersion), b.tenant[:]...)
+	raw = wire.Bool(wire.Bool(wire.Bool(raw, b.inTransaction), b.lost), b.hasTemp)
+	raw = wire.Uint(wire.Uint(raw, b.stream), b.seq)
+	raw = wire.Uint(raw, b.session.Settings)
+	raw = wire.Int(wire.Int(wire.Int(raw, b.session.LastRowID), b.session.Changes), b.session.TotalChanges)
+	raw = wire.Len(raw, len(b.stored))
+	for _, sql := range b.stored {
+		raw = wire.Bytes(wire.Int(raw, int64(sql.id)), sql.text)
+	}
+	return base64.RawURLEncoding.AppendEncode(nil, s.sign(tenant, raw))
+}
+
+func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
+	raw, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	size := len(raw) - signatureBytes
+	if err != nil || size < 0 || !hmac.Equal(s.sign(tenant, raw[:size:size]), raw) {
+		return b, errBaton
+	}
+	r := wire.NewReader(raw[:size])
+	r.Version("a baton", batonVersion)
+	copy(b.tenant[:], r.Take(len(b.tenant)))
+	b.inTransaction, b.lost, b.hasTemp = r.Bool(), r.Bool(), r.Bool()
+	b.stream, b.seq = r.Uint(), r.Uint()
+	b.session = sqlite.Session{Settings: sqlite.Settings(r.Uint()), LastRowID: r.Int(), Changes: r.Int(), TotalChanges: r.Int()}
+	for range r.Len() {
+		b.stored = append(b.stored, storedText{int32(r.Int()), r.Bytes()})
+	}
+	if err := r.Close(); err != nil {
+		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
+	}
+	return b, nil
+}

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/fair"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// maxFullCheckBytes is the largest file whose indexes Check compares with their tables. That takes
+// a random read for each row.
+const maxFullCheckBytes = 256 << 20
+
+// Check has SQLite examine a file before it becomes a tenant or a template. The error quotes SQLite.
+func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error {
+	c := &check{engine: e, ctx: ctx, file: io.NewSectionReader(file, 0, size)}
+	c.task = e.cpu.Start(new(fair.Share), e.now(), false)
+	defer c.task.End()
+
+	limits := Limits{ResultBytes: 1e9, MemoryBytes: 1 << 30}.WithDefaults()
+	sql := "PRAGMA integrity_check(1)"
+	if size > maxFullCheckBytes {
+		sql = "PRAGMA quick_check(1)"
+	}
+	conn, err := e.pool.OpenAlone(sqlite.Binding{
+		Ctx: ctx, Pages: c, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(sqlite.Session), Watcher: c,
+	})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var rows table
+	if _, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows); err != nil {
+		return err
+	}
+	if verdict := rows[0][0]; verdict != "ok" {
+		return fmt.Errorf("%s says: %v", sql, verdict)
+	}
+	return nil
+}
+
+type check struct {
+	engine *Engine
+	ctx    context.Context
+	file   *io.SectionReader
+	task   fair.Task
+}
+
+func (c *check) ReadAt(_ context.Context, p []byte, off int64) (int, error) {
+	return c.file.ReadAt(p, off)
+}
+func (c *check) Size() int64 { return c.file.Size() }
+
+func (c *check) Tick() error {
+	if c.task.Due(c.engine.now()) {
+		c.task.Yield(c.engine.now)
+	}
+	return c.ctx.Err()
+}

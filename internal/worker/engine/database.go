@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine/fair"
+	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages"
+)
+
+// What one tenant may have going on at once.
+const (
+	maxWaitingWrites = 8192 // a hot tenant's backlog after a slow failover
+	maxReads         = 16
+	maxWaitingReads  = 512
+)
+
+// A Database serves one tenant while this worker is its writer.
+type Database struct {
+	engine *Engine
+	name   string
+	id     lease.TenantID
+	serial uint64 // tells it from every other Database of the engine, earlier ones too
+	pages  *pages.DB
+	limits atomic.Pointer[Limits]
+	schema atomic.Pointer[sqlite.Schema] // as last seen; may be nil
+	shapes hrana.Shapes
+
+	turn      fair.Queue // its holder alone uses pages.Writer
+	reads     fair.Queue
+	share     fair.Share
+	active    atomic.Int32 // requests in Serve
+	tempBytes atomic.Int64
+	memory    atomic.Int64 // what its connections take beyond the ordinary
+
+	closed   atomic.Bool
+	evicting atomic.Bool // whoever holds the turn must give it up now
+
+	mu      sync.Mutex
+	streams map[uint64]*stream
+	resumed chan struct{} // not nil from Drain until Resume or Close, which close it
+	drained bool          // Drain holds the turn
+}
+
+// Open returns a Database on a tenant's pages. It does no work and holds no connection.
+func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limits) *Database {
+	d := &Database{
+		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db,
+		turn:  fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
+		reads: fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
+	}
+	d.SetLimits(limits)
+	return d
+}
+
+// SetLimits applies to the requests that arrive from now on.
+func (d *Database) SetLimits(limits Limits) {
+	limits = limits.WithDefaults()
+	d.limits.Store(&limits)
+}
+
+// Busy says whether a request is under way or a stream is held.
+func (d *Database) Busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.active.Load() > 0 || len(d.streams) > 0
+}
+
+// refusal explains why a queue turned a request away.
+func (d *Database) refusal(q *fair.Queue, err error) error {
+	what := "its turn to write (one transaction writes at a time)"
+	if q == &d.reads {
+		what = fmt.Sprintf("a turn to read (the limit is %d reads at a time)", maxReads)
+	}
+	switch {
+	case errors.Is(err, fair.ErrFull):
+		return fmt.Errorf("%w: the request can't wait for %s, as the limit of %d are waiting", ErrOverloaded, what, q.Waiters)
+	case errors.Is(err, fair.ErrTimeout):
+		return fmt.Errorf("%w: the request waited too long for %s", ErrOverloaded, what)
+	case errors.Is(err, fair.ErrClosed):
+		return ErrClosed
+	}
+	return err
+}
+
+// never is a deadline for waits that only a context ends.
+func never() time.Time { return time.Now().Add(time.Hour) }
+
+// Exclusive calls fn in the write turn, ahead of the requests that wait for it. If fn fails, what it
+// drafted is dropped. A change of content must raise SQLite's schema cookie.
+func (d *Database) Exclusive(ctx context.Context, fn func(*pages.Writer) error) error {
+	if err := d.turn.EnterFirst(ctx, never()); err != nil {
+		return d.refusal(&d.turn, err)
+	}
+	defer d.turn.Leave()
+	err := fn(d.pages.Writer())
+	if err != nil {
+		d.pages.Writer().Discard()
+	}
+	return err
+}
+
+// Drain lets the open transactions and the running write finish, or rolls them back once ctx ends.
+// Then it holds the write turn, so nothing commits. Writes and new transactions wait for Resume or
+// Close.
+func (d *Database) Drain(ctx context.Context) {
+	d.mu.Lock()
+	if d.resumed != nil || d.closed.Load() {
+		d.mu.Unlock()
+		return
+	}
+	d.resumed = make(chan struct{})
+	d.mu.Unlock()
+
+	for d.inTransaction() && ctx.Err() == nil {
+		select {
+		case <-time.After(time.Millisecond):
+		case <-ctx.Done():
+		}
+	}
+	err := d.turn.EnterFirst(ctx, never())
+	if err != nil {
+		d.evicting.Store(true)
+		d.checkStreams()
+		err = d.turn.EnterFirst(context.WithoutCancel(ctx), never())
+		d.evicting.Store(false)
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.drained = err == nil
+}
+
+// Resume undoes Drain.
+func (d *Database) Resume() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.resumed != nil {
+		close(d.resumed)
+		d.resumed = nil
+	}
+	if d.drained {
+		d.drained = false
+		d.turn.Leave()
+	}
+}
+
+// Close ends the streams, and fails the requests that run or wait with ErrClosed. It doesn't wait
+// for them.
+func (d *Database) Close() {
+	d.closed.Store(true)
+	d.turn.Close()
+	d.reads.Close()
+	d.Resume()
+	d.checkStreams()
+}
+
+// schemaOf returns the fingerprint of on's pages, from memory if the schema hasn't changed.
+func (d *Database) schemaOf(on sqlite.Binding, room *sqlite.Probe) (*sqlite.Schema, error) {
+	if known := d.schema.Load(); known != nil && on.Version != (sqlite.Version{}) {
+		if fits, err := known.Fits(on.Ctx, on.Pages, room); fits || err != nil {
+			return known, err
+		}
+	}
+	schema, err := sqlite.ReadSchema(on.Ctx, on.Pages, d.serial)
+	if err == nil {
+		d.noteSchema(on, schema)
+	}
+	return &schema, err
+}
+
+// noteSchema remembers the schema of on's pages, unless they are a draft, which may yet be dropped.
+func (d *Database) noteSchema(on sqlite.Binding, schema sqlite.Schema) {
+	if on.Version != (sqlite.Version{}) {
+		d.schema.Store(&schema)
+	}
+}

@@ -1,0 +1,135 @@
+// Package engine answers Hrana requests on the tenants that a worker writes.
+//
+// A request that can write holds its tenant's write turn from looking up its receipt until its one
+// log record is appended, and waits for the commit only after that (C1, E2, E3). Any other request
+// reads a snapshot. Between requests a stream is only its baton, unless it has an open transaction
+// or temporary tables: then the writer holds it, with its connection.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine/fair"
+	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages"
+)
+
+// Config configures an Engine.
+type Config struct {
+	BatonKey []byte // the same on every worker
+	TempDir  string // for sorts, temporary tables and journals that outgrow memory
+	Memory   int64  // bytes for idle connections; 256 MiB if zero
+	Metrics  prometheus.Registerer
+}
+
+// Limits bound what one tenant's SQL may use. A zero field takes its default.
+type Limits = sqlite.Limits
+
+// A Request is one attempt at a pipeline or a cursor.
+type Request struct {
+	Body     []byte
+	Cursor   bool
+	ReadOnly bool      // as the token says
+	Key      []byte    // the same in every attempt (E1); may be nil
+	Deadline time.Time // for waiting in queues; 8 s from now if zero
+	Log      Log
+
+	// Flush, if set, takes the leading chunks of a large cursor that only reads. They are confirmed.
+	Flush func(chunk []byte, txid lease.TXID) error
+}
+
+// A Log is the tenant's log and receipts, as one request sees them.
+type Log interface {
+	// Recall returns the answer in the request's receipt, if there is one, committed or not. It is
+	// called in the write turn before a request may commit anything, and outside it before a
+	// transaction is called lost.
+	Recall(ctx context.Context) (answer []byte, txid lease.TXID, found bool, err error)
+	// Begin says that the request has waited for all that comes before its SQL.
+	Begin()
+	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
+	// applies it. It is called in the write turn. After an error nothing was appended.
+	Commit(ctx context.Context, w *pages.Writer, answer []byte) (lease.TXID, error)
+	// Await returns once txid is committed (C4). Without a Flush, it or Confirm is called only as the
+	// last step of Serve, so the caller of that may do the waiting instead.
+	Await(ctx context.Context, txid lease.TXID) error
+	// Confirm is Await for an answer that has no record of its own (C5).
+	Confirm(ctx context.Context, txid lease.TXID) error
+}
+
+// The reasons for which the engine itself refuses a request, which is then not applied.
+var (
+	ErrBadRequest = errors.New("invalid Hrana request")
+	ErrOverloaded = errors.New("the tenant is overloaded")
+	ErrClosed     = errors.New("the tenant is no longer served here")
+)
+
+// An Engine is what the tenants of one worker share: connections and the CPU.
+type Engine struct {
+	pool    *sqlite.Pool
+	cpu     *fair.CPU
+	crew    *fair.Crew
+	batons  *signer
+	metrics *metrics
+	born    time.Time
+
+	opened  atomic.Uint64 // databases so far
+	streams atomic.Int64  // held, over all tenants
+	stop    context.CancelFunc
+}
+
+// New starts an Engine.
+func New(cfg Config) (*Engine, error) {
+	if len(cfg.BatonKey) == 0 {
+		return nil, errors.New("the engine needs a key to sign batons with")
+	}
+	tempDir := cmp.Or(cfg.TempDir, os.TempDir())
+	if err := os.MkdirAll(tempDir, 0o700); err != nil {
+		return nil, fmt.Errorf("making the folder for SQLite's temporary files: %w", err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	e := &Engine{
+		pool:   sqlite.NewPool(tempDir, cmp.Or(cfg.Memory, 256<<20)),
+		cpu:    fair.NewCPU(runtime.GOMAXPROCS(0)),
+		crew:   fair.NewCrew(),
+		batons: newSigner(cfg.BatonKey),
+		born:   time.Now(),
+		stop:   stop,
+	}
+	e.metrics = newMetrics(cfg.Metrics, e)
+	go e.tend(ctx)
+	return e, nil
+}
+
+// Close frees the idle connections. Close the databases first.
+func (e *Engine) Close() {
+	e.stop()
+	e.crew.Dismiss()
+	e.pool.Trim(time.Now())
+}
+
+// tend ends statements that are stuck, and closes connections that nobody wants, so that idle
+// tenants leave nothing behind.
+func (e *Engine) tend(ctx context.Context) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case now := <-tick:
+			e.pool.Watch(now)
+			e.pool.Trim(now.Add(-time.Minute))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// now reads only the monotonic clock, which is half the cost of time.Now.
+func (e *Engine) now() time.Duration { return time.Since(e.born) }

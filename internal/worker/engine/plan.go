@@ -1,0 +1,103 @@
+package engine
+
+import (
+	"fmt"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+// A plan is what a request may do, going by its text. Every attempt at a request has the same plan,
+// whatever the database holds by then, and so each knows whether to look for a receipt.
+type plan struct {
+	writes   bool // it needs the write turn
+	reads    bool
+	commits  bool // it has a COMMIT or a RELEASE
+	ends     bool // or a ROLLBACK
+	controls bool // it has statements other than queries, which may change the stream
+	unknown  bool // it names SQL that isn't stored
+	stores   bool // it changes the stored SQL
+
+	open     bool // it means to leave a transaction open
+	readOnly bool // which may never write
+
+	refused map[int]*hrana.Error // StoreSQL requests that fail, by index
+}
+
+// maxPlanBytes bounds a request's SQL with each use of a stored text counted. Planning comes before
+// the limit on time, and a short request could otherwise ask for hours of it.
+const maxPlanBytes = 1 << 30
+
+var errPlanTooLarge = fmt.Errorf("%w: with its stored SQL written out it has over %d bytes; send it in parts", ErrBadRequest, maxPlanBytes)
+
+// makePlan also carries out the requests that store SQL, and replaces ids by their texts.
+func (r *run) makePlan() error {
+	p, size := &r.plan, 0
+	*p = plan{open: r.inTransaction(), readOnly: r.readOnlyTransaction}
+	fits := func(sql *hrana.SQL) bool {
+		r.stored.resolve(sql)
+		size += len(sql.Text)
+		return size <= maxPlanBytes
+	}
+	for i := range r.body.Requests {
+		switch req := &r.body.Requests[i]; req.Type {
+		case hrana.Execute, hrana.Batch:
+			for j := range req.Steps {
+				sql := &req.Steps[j].SQL
+				if !fits(sql) {
+					return errPlanTooLarge
+				}
+				p.unknown = p.unknown || !sql.HasText
+				p.add(sqltext.Classify(sql.Text))
+			}
+		case hrana.Sequence:
+			if !fits(&req.SQL) {
+				return errPlanTooLarge
+			}
+			p.unknown = p.unknown || !req.SQL.HasText
+			for stmt, rest := sqltext.Cut(req.SQL.Text); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+				p.add(sqltext.Classify(stmt))
+			}
+		case hrana.Describe:
+			r.stored.resolve(&req.SQL)
+		case hrana.StoreSQL:
+			p.stores = true
+			if err := r.stored.add(req.SQL); err != nil {
+				p.refuse(i, err)
+			}
+		case hrana.CloseSQL:
+			p.stores = true
+			r.stored.remove(req.SQL.ID)
+		case hrana.Close:
+			p.open = false
+			return nil
+		}
+	}
+	return nil
+}
+
+func (p *plan) refuse(index int, err *hrana.Error) {
+	if p.refused == nil {
+		p.refused = map[int]*hrana.Error{}
+	}
+	p.refused[index] = err
+}
+
+func (p *plan) add(kind sqltext.Kind) {
+	p.writes = p.writes || kind.Writes() || kind == sqltext.BeginWrite
+	p.controls = p.controls || kind != sqltext.Query && kind != sqltext.Explain
+	switch kind {
+	case sqltext.Query, sqltext.Pragma:
+		p.reads = true
+	case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly, sqltext.Savepoint:
+		if !p.open {
+			p.open, p.readOnly = true, kind == sqltext.BeginReadOnly
+		}
+	case sqltext.Commit:
+		p.commits, p.ends, p.open = true, true, false
+	case sqltext.Release:
+		p.commits, p.ends = true, true
+	case sqltext.Rollback:
+		p.ends, p.open = true, false
+	}
+}

@@ -1,0 +1,204 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+var (
+	errTransactionLost = sqlite.NewError("STREAM_EXPIRED", "the transaction was rolled back: a statement aborted it, "+
+		"it was silent for 60 s (5 s while others wait), or the tenant was overloaded or changed its writer. "+
+		"Send ROLLBACK, then run it again")
+	errStreamClosed        = sqlite.NewError("STREAM_CLOSED", "an earlier request of this pipeline closed the stream")
+	errReadOnlyToken       = sqlite.NewError("SQLITE_READONLY", "the token is read-only")
+	errReadOnlyTransaction = sqlite.NewError("SQLITE_READONLY", "the transaction is read-only")
+	errBehind              = &hrana.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
+		Message: "database is locked: another transaction has written since this one began to read. " +
+			"Roll back and run it again, best with BEGIN IMMEDIATE"}
+)
+
+// requests answers each request of the body. An error fails them all.
+func (r *run) requests() error {
+	for i := range r.body.Requests {
+		err := r.request(i, &r.body.Requests[i])
+		if own := r.ownFailure(err); own != nil {
+			r.answer.Fail(own)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ownFailure returns err if it is one that belongs in the answer.
+func (r *run) ownFailure(err error) *hrana.Error {
+	if err == nil {
+		return nil
+	}
+	own, ok := errors.AsType[*hrana.Error](err)
+	if ok {
+		r.engine.metrics.errors.WithLabelValues(own.Code).Inc()
+	}
+	return own
+}
+
+func (r *run) request(index int, req *hrana.Request) error {
+	if r.refusal == errStreamClosed {
+		return r.refusal
+	}
+	switch req.Type {
+	case hrana.Execute, hrana.Batch:
+		return r.steps(req)
+	case hrana.Describe:
+		return r.describe(req.SQL)
+	case hrana.GetAutocommit:
+		r.answer.Autocommit(!r.inTransaction())
+		return nil
+	case hrana.Sequence:
+		if err := r.sequence(req.SQL); err != nil {
+			return err
+		}
+	case hrana.StoreSQL:
+		if err := r.plan.refused[index]; err != nil {
+			return err
+		}
+	case hrana.Close:
+		r.closed, r.refusal = true, errStreamClosed
+	}
+	r.answer.Done(req.Type)
+	return nil
+}
+
+func (r *run) steps(req *hrana.Request) error {
+	r.answer.BeginSteps(req.Type)
+	r.outcomes = r.outcomes[:0]
+	for i := range req.Steps {
+		step, outcome := &req.Steps[i], hrana.Skipped
+		if autocommit := !r.inTransaction(); !step.Condition.Holds(r.outcomes, autocommit) {
+			r.exposed = r.exposed || autocommit && sqltext.Classify(step.SQL.Text).Writes()
+			r.answer.SkipStep()
+		} else if effect, err := r.statement(step, r); err == nil {
+			outcome = hrana.Succeeded
+			r.answer.EndStep(effect)
+		} else if own := r.ownFailure(err); own != nil {
+			outcome = hrana.Failed
+			r.answer.FailStep(own)
+		} else {
+			return err
+		}
+		r.outcomes = append(r.outcomes, outcome)
+	}
+	r.answer.EndSteps()
+	return nil
+}
+
+// sequence runs a script up to its first error.
+func (r *run) sequence(sql hrana.SQL) error {
+	if !sql.HasText {
+		return r.unusable(sql)
+	}
+	step := hrana.Step{SQL: sql, SkipRows: true}
+	for text, rest := sqltext.Cut(sql.Text); text != nil; text, rest = sqltext.Cut(rest) {
+		step.SQL.Text = text
+		if _, err := r.statement(&step, noRows{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type noRows struct{}
+
+func (noRows) Begin(hrana.Columns)     {}
+func (noRows) Row([]hrana.Value) error { return nil }
+
+// unusable says why sql can't be handed to SQLite, if it can't.
+func (r *run) unusable(sql hrana.SQL) error {
+	switch {
+	case r.lost:
+		return cmp.Or(r.whyLost, errTransactionLost)
+	case r.refusal != nil:
+		return r.refusal
+	case !sql.HasText:
+		return sqlite.NewError("SQL_NOT_FOUND", fmt.Sprintf("no SQL is stored as %d on this stream", sql.ID))
+	case int64(r.answer.Len()) > r.limits.ResultBytes && sqltext.Classify(sql.Text) != sqltext.Rollback:
+		return r.limits.ResultError() // names of columns fill an answer as well as rows do
+	}
+	return nil
+}
+
+func (r *run) describe(sql hrana.SQL) error {
+	if err := r.unusable(sql); err != nil {
+		return err
+	}
+	was := r.inTransaction()
+	err := r.attach()
+	if err == nil {
+		err = r.conn.Describe(sql.Text, &r.answer)
+	}
+	r.afterCall(was, err != nil)
+	return err
+}
+
+// statement runs one statement.
+func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
+	kind, was := sqltext.Classify(step.SQL.Text), r.inTransaction()
+	if r.lost && kind == sqltext.Rollback {
+		if r.lost = false; r.tempLost {
+			r.loseStream()
+		}
+		rows.Begin(hrana.NoColumns)
+		return effect, nil
+	}
+	if err := r.unusable(step.SQL); err != nil {
+		return effect, err
+	}
+	r.exposed = r.exposed || kind.Writes() && !was
+	r.defines = r.defines || kind == sqltext.Define
+	if err = r.attach(); err == nil {
+		err = r.permits(kind)
+	}
+	if err == nil {
+		effect, err = r.conn.Execute(step, rows)
+	}
+	r.afterCall(was, err != nil && kind != sqltext.Rollback)
+	if !was && r.inTransaction() {
+		r.readOnlyTransaction = kind == sqltext.BeginReadOnly
+	}
+	r.triedToWrite = was && (r.triedToWrite || kind.Writes() && !r.readOnlyTransaction)
+	return effect, err
+}
+
+func (r *run) permits(kind sqltext.Kind) error {
+	switch {
+	case !kind.Writes() && kind != sqltext.BeginWrite:
+		return nil
+	case r.req.ReadOnly:
+		return errReadOnlyToken
+	case r.readOnlyTransaction:
+		return errReadOnlyTransaction
+	case r.snapshot != nil:
+		return errBehind
+	}
+	return nil
+}
+
+// afterCall notices what a call into SQLite did to the connection and its transaction. If SQLite
+// rolled back by itself, the client's next statements must not commit one by one.
+func (r *run) afterCall(wasInTransaction, failed bool) {
+	if r.conn != nil && r.conn.Broken() {
+		r.tempLost = r.conn.Private()
+		r.closeConn()
+	}
+	if wasInTransaction && !r.inTransaction() {
+		r.lost, r.readOnlyTransaction = failed, false
+	}
+	if r.tempLost && !r.lost {
+		r.loseStream()
+	}
+}

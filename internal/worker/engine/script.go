@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages"
+)
+
+// A Script runs Paddock's own SQL, or an operator's, on one stream and in the tenant's sandbox.
+// SQL errors are *hrana.Error.
+type Script struct{ run *run }
+
+// scriptTimeFactor is how many times a request's SQL time a script may take.
+const scriptTimeFactor = 20
+
+// Update calls fn in the write turn. If fn succeeds, commit gets all that it changed as one draft,
+// so it is atomic whatever transactions it used. With a nil commit it is a dry run. Update returns
+// the tenant's txid afterwards, which may not be committed yet.
+func (d *Database) Update(ctx context.Context, fn func(*Script) error, commit func(*pages.Writer) (lease.TXID, error)) (lease.TXID, error) {
+	if err := d.turn.EnterFirst(ctx, never()); err != nil {
+		return 0, d.refusal(&d.turn, err)
+	}
+	r := d.newRun(ctx, &Request{})
+	r.turn = writing
+	defer r.free()
+	defer r.leave()
+	w, err := d.pages.Writer(), r.script(fn)
+	if err == nil && w.Drafted() && commit != nil {
+		_, err = commit(w)
+	}
+	if err != nil || w.Drafted() {
+		r.abandon()
+	}
+	r.detach()
+	return d.pages.TXID(), err
+}
+
+// View calls fn on a snapshot, and returns its txid, which may not be committed yet.
+func (d *Database) View(ctx context.Context, fn func(*Script) error) (lease.TXID, error) {
+	r := d.newRun(ctx, &Request{ReadOnly: true})
+	defer r.free()
+	defer r.leave()
+	r.txid = d.pages.TXID()
+	err := r.script(fn)
+	r.detach()
+	return r.txid, err
+}
+
+var errLeftOpen = sqlite.NewError("SQLITE_ERROR", "the script leaves a transaction open; end it with COMMIT")
+
+func (r *run) script(fn func(*Script) error) error {
+	err := r.metered(func() error {
+		r.timeUpAt += (scriptTimeFactor - 1) * r.limits.SQLTime
+		return fn(&Script{r})
+	})
+	if err == nil && r.inTransaction() {
+		return errLeftOpen
+	}
+	return err
+}
+
+// Exec runs statements up to the first error. They must not leave a transaction open.
+func (s *Script) Exec(sql string) error {
+	err := s.run.sequence(hrana.SQL{Text: []byte(sql), HasText: true})
+	if err == nil && s.run.inTransaction() {
+		return errLeftOpen
+	}
+	return err
+}
+
+// Query runs one statement. Arguments and values are nil, int64, float64, string or []byte, and an
+// argument may be an int too.
+func (s *Script) Query(sql string, args ...any) ([][]any, error) {
+	step := hrana.Step{SQL: hrana.SQL{Text: []byte(sql), HasText: true}, Args: make([]hrana.Arg, len(args))}
+	for i, arg := range args {
+		switch v := &step.Args[i].Value; arg := arg.(type) {
+		case nil:
+		case int:
+			*v = hrana.Value{Type: hrana.Integer, Int: int64(arg)}
+		case int64:
+			*v = hrana.Value{Type: hrana.Integer, Int: arg}
+		case float64:
+			*v = hrana.Value{Type: hrana.Float, Float: arg}
+		case string:
+			*v = hrana.Value{Type: hrana.Text, Bytes: []byte(arg)}
+		case []byte:
+			*v = hrana.Value{Type: hrana.Blob, Bytes: arg}
+		default:
+			return nil, fmt.Errorf("SQLite has no value of type %T", arg)
+		}
+	}
+	var rows table
+	_, err := s.run.statement(&step, &rows)
+	return rows, err
+}
+
+type table [][]any
+
+func (*table) Begin(hrana.Columns) {}
+
+func (t *table) Row(values []hrana.Value) error {
+	row := make([]any, len(values))
+	for i, v := range values {
+		switch v.Type {
+		case hrana.Integer:
+			row[i] = v.Int
+		case hrana.Float:
+			row[i] = v.Float
+		case hrana.Text:
+			row[i] = string(v.Bytes)
+		case hrana.Blob:
+			row[i] = bytes.Clone(v.Bytes)
+		}
+	}
+	*t = append(*t, row)
+	return nil
+}

@@ -1,0 +1,145 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/lease"
+)
+
+// A reply is an answer that may not leave yet.
+type reply struct {
+	body     []byte
+	txid     lease.TXID
+	recorded bool // txid is the request's own record
+}
+
+// Serve answers a request at the end of dst, and returns the last txid that the answer reflects.
+// Any error that isn't from the Log's Await or Confirm means that this attempt was not applied.
+func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte, lease.TXID, error) {
+	d.active.Add(1)
+	defer d.active.Add(-1)
+	r := d.newRun(ctx, req)
+	reply, err := r.serve(dst)
+	r.free()
+	switch {
+	case err != nil:
+	case reply.recorded:
+		err = req.Log.Await(ctx, reply.txid)
+	default:
+		err = req.Log.Confirm(ctx, reply.txid)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return reply.body, reply.txid, nil
+}
+
+func (r *run) serve(dst []byte) (reply, error) {
+	b, err := r.read(r.db.name, &r.db.shapes)
+	if err != nil {
+		return reply{}, err
+	}
+	if len(r.body.Baton) > 0 && b.tenant != r.db.id {
+		return reply{}, errBaton
+	}
+	last, err := r.resume(&b)
+	if last == nil && err == nil {
+		if err = r.makePlan(); err == nil && r.plan.open && b.stream == 0 {
+			last = r.resent()
+		}
+	}
+	if last == nil && err == nil {
+		err = r.admit()
+	}
+	if errors.Is(err, errMustQueue) {
+		return r.queue(dst)
+	}
+	if last != nil || err != nil {
+		r.leave()
+		return r.replay(dst, last), err
+	}
+	return r.proceed(dst)
+}
+
+// A queuedRun is a request that proceeds once it has the write turn, perhaps on another goroutine.
+type queuedRun struct {
+	run   *run
+	reply reply // its body is where to put the answer, until then
+	err   error
+}
+
+func (q *queuedRun) Do() {
+	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
+	q.reply, q.err = q.run.proceed(q.reply.body)
+}
+
+func (r *run) queue(dst []byte) (reply, error) {
+	r.queued = queuedRun{run: r, reply: reply{body: dst}}
+	if refused := r.db.turn.Do(r.ctx, r.deadline(), &r.queued); refused != nil {
+		r.leave()
+		return reply{}, r.db.refusal(&r.db.turn, refused)
+	}
+	return r.queued.reply, r.queued.err
+}
+
+// proceed answers a request that has been admitted.
+func (r *run) proceed(dst []byte) (reply, error) {
+	defer r.leave()
+	if r.mayHaveReceipt() {
+		answer, txid, found, err := r.req.Log.Recall(r.ctx)
+		if found || err != nil {
+			return reply{body: append(dst, answer...), txid: txid}, err
+		}
+	}
+	r.req.Log.Begin()
+	return r.perform(dst)
+}
+
+// mayHaveReceipt says whether an earlier attempt could have left one (E3).
+func (r *run) mayHaveReceipt() bool {
+	return r.orphaned || r.turn == writing && (r.plan.ends || !r.inTransaction())
+}
+
+// needsReceipt says, after the request has run, whether any attempt at it could commit (E2).
+// Statements inside a transaction can't.
+func (r *run) needsReceipt() bool {
+	p := &r.plan
+	return r.turn == writing && (r.db.pages.Writer().Drafted() || r.exposed || p.commits || p.writes && (p.ends || !r.inTransaction()))
+}
+
+// perform runs the request, and appends its record if it needs one.
+func (r *run) perform(dst []byte) (reply, error) {
+	r.txid = r.db.pages.TXID()
+	r.answer.Reset(dst, r.req.Cursor)
+	err := r.metered(r.requests)
+	if err == nil {
+		err = r.holdIfNeeded()
+	}
+	if err != nil {
+		r.abandon()
+		return reply{}, err
+	}
+	out := reply{body: r.answer.Finish(r.nextBaton()), txid: r.txid}
+	if out.recorded = r.needsReceipt(); out.recorded {
+		if out.txid, err = r.req.Log.Commit(r.ctx, r.db.pages.Writer(), out.body[len(dst):]); err != nil {
+			r.abandon()
+			return reply{}, err
+		}
+	}
+	r.detach()
+	if s := r.stream; s != nil && r.held() {
+		s.seq++
+		s.last = exchange{request: xxh3.Hash(r.req.Body)}
+		if answer := out.body[len(dst):]; len(answer) <= maxReplayBytes && !r.flushed {
+			s.last.answer = bytes.Clone(answer)
+		}
+		if r.plan.stores || s.seq == 1 {
+			s.stored = r.stored.clone()
+		}
+	}
+	return out, nil
+}

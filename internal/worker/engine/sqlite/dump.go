@@ -1,0 +1,66 @@
+package sqlite
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"paddock/internal/base/hrana"
+)
+
+// The two statements for which sqlite3's .dump turns writable_schema on. The first declares a
+// virtual table without creating the tables that hold its data, which come next.
+var (
+	dumpedVirtualTable = regexp.MustCompile(`^\s*INSERT INTO sqlite_(?:schema|master)\(type,name,tbl_name,rootpage,sql\)\s*` +
+		`VALUES\('table','(?:[^']|'')*','(?:[^']|'')*',0,'(CREATE VIRTUAL TABLE (?:[^']|'')*)'\);?\s*$`)
+	dumpedSequence = regexp.MustCompile(`^\s*CREATE TABLE IF NOT EXISTS sqlite_sequence\(name,seq\);?\s*$`)
+)
+
+// runDumped carries out a statement that the sandbox refused with err, if it is one of a dump's.
+func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
+	if match := dumpedVirtualTable.FindSubmatch(sql); match != nil {
+		rows.Begin(hrana.NoColumns)
+		return c.declareVirtualTable(match[1])
+	}
+	if dumpedSequence.Match(sql) {
+		rows.Begin(hrana.NoColumns)
+		return c.define(`CREATE TABLE libsql_sequence(id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TABLE libsql_sequence`)
+	}
+	return err
+}
+
+// define changes the schema outside the sandbox, whole or not at all.
+func (c *Conn) define(sql string) error {
+	c.schema = Schema{}
+	c.broken = true // until the sandbox is whole again
+	if _, err := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false); err != nil {
+		return err
+	}
+	if err := c.exec(`SAVEPOINT define;` + sql + `; RELEASE define`); err != nil {
+		return err
+	}
+	_, err := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
+	c.broken = err != nil
+	return err
+}
+
+// declareVirtualTable adds the row to sqlite_schema, once SQLite has agreed that it would create
+// such a table. As in SQLite, the connection doesn't see the table until it reloads the schema.
+func (c *Conn) declareVirtualTable(quoted []byte) error {
+	sql := bytes.ReplaceAll(quoted, []byte("''"), []byte("'"))
+	c.cause = nil
+	s, err := c.prepare(sql)
+	if err != nil {
+		return err
+	}
+	if s.virtualTable == "" || c.guard.usedTemp {
+		return NewError("SQLITE_ERROR", "this row of sqlite_schema declares no new virtual table")
+	}
+	// The view makes SQLite raise the schema's cookie.
+	return c.define(fmt.Sprintf(`
+		CREATE VIEW %[1]s AS SELECT 1; DROP VIEW %[1]s; PRAGMA writable_schema = ON;
+		INSERT INTO sqlite_schema VALUES ('table', %[2]s, %[2]s, 0, %[3]s); PRAGMA writable_schema = OFF`,
+		sqlite3.QuoteIdentifier(s.virtualTable), sqlite3.Quote(s.virtualTable), sqlite3.Quote(string(sql))))
+}

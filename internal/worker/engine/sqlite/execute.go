@@ -1,0 +1,141 @@
+package sqlite
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+// Rows takes a statement's result. The values are valid during the call, and an error ends the
+// statement.
+type Rows interface {
+	Begin(hrana.Columns)
+	Row([]hrana.Value) error
+}
+
+// ErrInDoubt means that a statement failed after it had committed to the draft.
+var ErrInDoubt = errors.New("SQLite failed just after a commit")
+
+// Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
+// error, check Broken.
+func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
+	err = c.safely(func() error {
+		effect, err = c.execute(step, rows)
+		c.finish()
+		return err
+	})
+	if c.broken && c.committed {
+		err = fmt.Errorf("%w: %s", ErrInDoubt, err) //nolint:errorlint // it must not pass for the statement's own
+	}
+	c.committed = false
+	return effect, err
+}
+
+func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
+	s, err := c.prepare(step.SQL.Text)
+	if err != nil {
+		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, err)
+	}
+	if s.pragma.name != "" {
+		if err := c.setSwitch(s.pragma); err != nil {
+			return hrana.Effect{}, err
+		}
+		if query := c.pragmaQuery(s.pragma); query != "" {
+			c.finish()
+			return c.execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(query)}, SkipRows: step.SkipRows}, rows)
+		}
+	}
+	if err := s.bind(step); err != nil {
+		return hrana.Effect{}, err
+	}
+	if s.kind == sqltext.Define {
+		c.schema = Schema{}
+	}
+	if s.checks && c.extended {
+		if err := c.refreshVirtualTables(); err != nil {
+			return hrana.Effect{}, err
+		}
+	}
+	if s.vacuums {
+		c.db.Limit(sqlite3.LIMIT_ATTACHED, 1)
+		defer c.db.Limit(sqlite3.LIMIT_ATTACHED, 0)
+	}
+	if err = c.run(s, rows, step.SkipRows); c.broken {
+		return hrana.Effect{}, cmp.Or(err, c.cause)
+	}
+	if c.guard.usedTemp && s.kind != sqltext.Query {
+		err = cmp.Or(err, c.checkTemp())
+	}
+	if c.count(s); !s.changesRows() {
+		return hrana.Effect{}, err
+	}
+	return hrana.Effect{Affected: c.on.Session.Changes, RowID: c.on.Session.LastRowID, Inserted: s.kind == sqltext.Insert}, err
+}
+
+// run steps through s, and resets it unless that breaks the connection.
+func (c *Conn) run(s *stmt, rows Rows, skipRows bool) error {
+	more := c.step(s.Stmt)
+	if s.width > 0 && s.Status(sqlite3.STMTSTATUS_REPREPARE, false) != s.prepares {
+		s.describe()
+	}
+	rows.Begin(s.columns)
+	for more && (skipRows || c.fail(rows.Row(c.readRow(s))) == nil) {
+		more = c.step(s.Stmt)
+	}
+	if c.cause != nil && s.kind.Writes() {
+		// It may have made all its changes by now, and resetting it would keep them.
+		c.broken = true
+	}
+	if c.broken {
+		return c.cause
+	}
+	err := cmp.Or(c.cause, s.Err())
+	if reset := s.Reset(); err == nil {
+		err = reset
+	}
+	return err
+}
+
+func (c *Conn) readRow(s *stmt) []hrana.Value {
+	c.row = slices.Grow(c.row[:0], s.width)[:s.width]
+	for i := range c.row {
+		switch v := &c.row[i]; s.ColumnType(i) {
+		case sqlite3.INTEGER:
+			*v = hrana.Value{Type: hrana.Integer, Int: s.ColumnInt64(i)}
+		case sqlite3.FLOAT:
+			*v = hrana.Value{Type: hrana.Float, Float: s.ColumnFloat(i)}
+		case sqlite3.TEXT:
+			*v = hrana.Value{Type: hrana.Text, Bytes: s.ColumnRawText(i)}
+		case sqlite3.BLOB:
+			*v = hrana.Value{Type: hrana.Blob, Bytes: s.ColumnRawBlob(i)}
+		default:
+			*v = hrana.Value{}
+		}
+	}
+	return c.row
+}
+
+// Describe answers a request to describe sql, without running it.
+func (c *Conn) Describe(sql []byte, answer *hrana.Answer) error {
+	return c.safely(func() error {
+		s, err := c.prepare(sql)
+		if err == nil && s.pragma.name != "" {
+			if query := c.pragmaQuery(s.pragma); query != "" {
+				c.finish()
+				s, err = c.prepare([]byte(query))
+			}
+		}
+		if err == nil {
+			s.describe()
+			answer.Describe(s.params, s.columns, s.kind == sqltext.Explain, s.ReadOnly())
+		}
+		c.finish()
+		return err
+	})
+}

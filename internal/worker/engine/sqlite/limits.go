@@ -1,0 +1,75 @@
+package sqlite
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"paddock/internal/base/hrana"
+)
+
+// Limits bound what one tenant's SQL may use.
+type Limits struct {
+	DatabaseBytes    int64         // the file
+	ResultBytes      int64         // an answer that isn't streamed, and any one value
+	TransactionBytes int64         // the pages that a transaction changes; also temporary files
+	MemoryBytes      int64         // SQLite's own
+	SQLTime          time.Duration // all the statements of one request
+}
+
+// maxMemoryBytes is the address space that each connection reserves.
+const maxMemoryBytes = 1 << 30
+
+// WithDefaults fills in the limits that are zero.
+func (l Limits) WithDefaults() Limits {
+	return Limits{
+		DatabaseBytes:    cmp.Or(l.DatabaseBytes, 10e9),
+		ResultBytes:      cmp.Or(l.ResultBytes, 32<<20),
+		TransactionBytes: cmp.Or(l.TransactionBytes, 2<<30),
+		MemoryBytes:      min(cmp.Or(l.MemoryBytes, 256<<20), maxMemoryBytes),
+		SQLTime:          cmp.Or(l.SQLTime, 30*time.Second),
+	}
+}
+
+func exceeded(code, what, limit string, value int64, advice string) *hrana.Error {
+	return NewError(code, fmt.Sprintf("%s exceeds the limit %s = %d; %s", what, limit, value, advice))
+}
+
+func (l *Limits) databaseError() *hrana.Error {
+	return exceeded("SQLITE_FULL", "the database", "database_bytes", l.DatabaseBytes, "delete data or raise the limit")
+}
+
+func (l *Limits) transactionError(what string) *hrana.Error {
+	return exceeded("TRANSACTION_TOO_LARGE", what, "transaction_bytes", l.TransactionBytes, "do the work in smaller parts")
+}
+
+func (l *Limits) valueError() *hrana.Error {
+	return exceeded("SQLITE_TOOBIG", "a string, blob or row", "result_bytes", l.ResultBytes, "store it in smaller parts")
+}
+
+// ResultError reports an answer over the limit.
+func (l *Limits) ResultError() *hrana.Error {
+	return exceeded("RESPONSE_TOO_LARGE", "the result", "result_bytes", l.ResultBytes, "fetch fewer rows, or use a cursor")
+}
+
+// MemoryError reports memory use over the limit.
+func (l *Limits) MemoryError() *hrana.Error {
+	return exceeded("SQLITE_NOMEM", "the memory needed", "memory_bytes", l.MemoryBytes, "work on less data at once")
+}
+
+// TimeError reports a request that ran for too long.
+func (l *Limits) TimeError() *hrana.Error {
+	return exceeded("SQL_TIMEOUT", "the request's running time", "sql_time_ms", l.SQLTime.Milliseconds(), "add an index, or do the work in smaller parts")
+}
+
+func (c *Conn) applyLimits() {
+	if c.limits != *c.on.Limits {
+		c.limits = *c.on.Limits
+		c.leash.limit.Store(int64(c.limits.SQLTime))
+		// Below these floors SQLite couldn't read its own schema.
+		c.db.HardHeapLimit(max(c.limits.MemoryBytes, 8<<20))
+		c.db.Limit(sqlite3.LIMIT_LENGTH, int(min(max(c.limits.ResultBytes, 1<<20), maxMemoryBytes)))
+	}
+}

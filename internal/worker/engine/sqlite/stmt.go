@@ -1,0 +1,154 @@
+package sqlite
+
+import (
+	"strconv"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+// A stmt is a prepared statement, with what is known about it.
+type stmt struct {
+	*sqlite3.Stmt
+	kind         sqltext.Kind
+	params       []string         // their names, where they have any
+	byName       map[string][]int // made when first needed
+	width        int
+	columns      hrana.Columns
+	prepares     int    // how often SQLite had prepared it again when columns was encoded
+	pragma       pragma // what the authorizer kept from SQLite
+	ownPragma    string // that its text names; virtual tables run others
+	ownArgument  bool   // the authorizer can't tell an empty argument from none
+	vacuums      bool
+	checks       bool   // the database's integrity, perhaps through a view or a trigger
+	virtualTable string // that it creates
+	asksChanges  bool   // its own text may call changes()
+
+	cached  bool
+	lastUse uint64
+}
+
+func (s *stmt) changesRows() bool { return s.kind == sqltext.Insert || s.kind == sqltext.Modify }
+
+// describe notes the columns. They can change whenever SQLite prepares the statement again.
+func (s *stmt) describe() {
+	columns := make([]hrana.Column, s.ColumnCount())
+	for i := range columns {
+		columns[i] = hrana.Column{Name: s.columnName(i), DeclType: s.ColumnDeclType(i)}
+	}
+	s.width, s.columns = len(columns), hrana.EncodeColumns(columns)
+	s.prepares = s.Status(sqlite3.STMTSTATUS_REPREPARE, false)
+}
+
+// columnName makes up a name where the library refuses to read one of over a megabyte. A column
+// without an alias is named by its whole expression.
+func (s *stmt) columnName(i int) (name string) {
+	defer func() {
+		if recover() != nil {
+			name = "column" + strconv.Itoa(i+1)
+		}
+	}()
+	return s.ColumnName(i)
+}
+
+var (
+	errNoStatement    = NewError("SQL_NO_STATEMENT", "the SQL holds no statement")
+	errManyStatements = NewError("SQL_MANY_STATEMENTS", "the SQL holds more than one statement, or a NUL; send a batch or a sequence")
+)
+
+// prepare returns the statement for sql, and makes it the running one. The caller calls finish.
+func (c *Conn) prepare(sql []byte) (*stmt, error) {
+	if s := c.stmts.get(sql); s != nil {
+		c.guard.running = s
+		return s, nil
+	}
+	s := &stmt{kind: sqltext.Classify(sql)}
+	s.vacuums = s.kind == sqltext.Define && sqltext.Starts(sql, "vacuum")
+	s.asksChanges = s.changesRows() && sqltext.Mentions(sql, "changes")
+	c.guard.running = s
+	if s.kind == sqltext.Define && sqltext.Starts(sql, "create", "virtual") {
+		if err := c.extend(); err != nil {
+			return nil, err
+		}
+	}
+	first, rest := sqltext.Cut(sql)
+	if sqltext.Classify(rest) != sqltext.Empty {
+		return nil, errManyStatements
+	}
+	s.ownPragma, s.ownArgument = sqltext.PragmaOf(first)
+	prepared, tail, err := c.db.Prepare(string(first))
+	switch s.Stmt = prepared; {
+	case err != nil:
+		return nil, err
+	case prepared == nil:
+		return nil, errNoStatement
+	case tail != "":
+		return nil, errManyStatements
+	}
+	s.params = make([]string, s.BindCount())
+	for i := range s.params {
+		s.params[i] = s.BindName(i + 1)
+	}
+	s.describe()
+	// The others run seldom, or do their work while they are prepared.
+	if s.kind != sqltext.Define && s.kind != sqltext.Pragma && s.kind != sqltext.Explain {
+		c.stmts.put(sql, s, c.counters.last)
+	}
+	return s, nil
+}
+
+// finish is done with the running statement, which must have been reset.
+func (c *Conn) finish() {
+	s := c.guard.running
+	c.guard.running = nil
+	if s != nil && !s.cached && !c.broken {
+		_ = s.Close() // only repeats the statement's error
+	}
+}
+
+const (
+	maxCachedStatements = 256
+	maxCachedSQLBytes   = 16 << 10
+)
+
+type stmtCache struct {
+	bySQL map[string]*stmt
+	uses  uint64
+}
+
+func (sc *stmtCache) get(sql []byte) *stmt {
+	s := sc.bySQL[string(sql)]
+	if s != nil {
+		sc.uses++
+		s.lastUse = sc.uses
+	}
+	return s
+}
+
+// put adds s. To make room it drops the statements not used lately, apart from keep.
+func (sc *stmtCache) put(sql []byte, s *stmt, keep *sqlite3.Stmt) {
+	if len(sql) > maxCachedSQLBytes {
+		return
+	}
+	if len(sc.bySQL) >= maxCachedStatements {
+		sc.dropOlder(sc.uses-maxCachedStatements/2, keep)
+	}
+	if sc.bySQL == nil {
+		sc.bySQL = map[string]*stmt{}
+	}
+	sc.uses++
+	sc.bySQL[string(sql)], s.cached, s.lastUse = s, true, sc.uses
+}
+
+func (sc *stmtCache) dropOlder(use uint64, keep *sqlite3.Stmt) {
+	for sql, s := range sc.bySQL {
+		if s.lastUse <= use && s.Stmt != keep {
+			_ = s.Close()
+			delete(sc.bySQL, sql)
+		}
+	}
+}
+
+func (sc *stmtCache) clear() { sc.dropOlder(sc.uses, nil) }

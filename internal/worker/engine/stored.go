@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+const (
+	maxStoredTexts = 256
+	maxStoredBytes = 1 << 20
+	maxBatonSQL    = 8 << 10 // a stream with more stored than this is held by the writer
+)
+
+// storedSQL is the texts that a stream has given ids to.
+type storedSQL []storedText
+
+type storedText struct {
+	id   int32
+	text []byte
+}
+
+func (s storedSQL) index(id int32) int {
+	return slices.IndexFunc(s, func(t storedText) bool { return t.id == id })
+}
+
+// size returns about the bytes that s takes in a baton.
+func (s storedSQL) size() (n int) {
+	for _, t := range s {
+		n += 4 + len(t.text)
+	}
+	return n
+}
+
+// add keeps a reference to sql's text.
+func (s *storedSQL) add(sql hrana.SQL) *hrana.Error {
+	switch {
+	case s.index(sql.ID) >= 0:
+		return sqlite.NewError("SQL_ID_IN_USE", fmt.Sprintf("SQL is already stored as %d; close it first", sql.ID))
+	case len(*s) >= maxStoredTexts:
+		return sqlite.NewError("SQL_STORE_TOO_MANY", fmt.Sprintf("a stream can store %d SQL texts; close some", maxStoredTexts))
+	case s.size()+len(sql.Text) > maxStoredBytes:
+		return sqlite.NewError("SQL_STORE_TOO_LARGE", fmt.Sprintf("a stream can store %d bytes of SQL; close some", maxStoredBytes))
+	}
+	*s = append(*s, storedText{sql.ID, sql.Text})
+	return nil
+}
+
+func (s *storedSQL) remove(id int32) {
+	if i := s.index(id); i >= 0 {
+		*s = slices.Delete(*s, i, i+1)
+	}
+}
+
+// resolve fills in the text that sql names, if there is one.
+func (s storedSQL) resolve(sql *hrana.SQL) {
+	if sql.HasID {
+		if i := s.index(sql.ID); i >= 0 {
+			sql.Text, sql.HasText = s[i].text, true
+		}
+	}
+}
+
+// clone returns a copy that outlives the request.
+func (s storedSQL) clone() storedSQL {
+	c := slices.Clone(s)
+	for i := range c {
+		c[i].text = bytes.Clone(c[i].text)
+	}
+	return c
+}

@@ -1,0 +1,232 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages"
+)
+
+// How long a held stream may be silent.
+const (
+	blockingIdle    = 5 * time.Second  // with the write turn, while others wait for it
+	transactionIdle = 60 * time.Second // in any transaction
+	streamIdle      = 5 * time.Minute
+
+	// A deferred transaction that has only read keeps the turn, in case it writes next. While others
+	// wait, it loses the turn after this much silence, or this long in all, and reads on without it.
+	reservedIdle  = 250 * time.Millisecond
+	reservedTotal = time.Second
+)
+
+const (
+	maxStreams       = 256 // for each tenant
+	maxWorkerStreams = 8192
+	maxReplayBytes   = 1 << 20
+)
+
+// turnState is a stream's claim to the write turn.
+type turnState uint8
+
+const (
+	noTurn   turnState = iota
+	reserved           // it has the turn, but hasn't written
+	writing
+)
+
+// holdings is what a stream occupies at the writer.
+type holdings struct {
+	conn     *sqlite.Conn
+	snapshot *pages.Snapshot // what conn reads, unless that is the pages' Writer
+	turn     turnState
+	turnAt   time.Duration // when it got the turn
+	memory   int64         // its part of Database.memory
+
+	readOnlyTransaction bool
+	triedToWrite        bool // in this transaction, so its COMMIT gets a receipt even if nothing changed
+	defines             bool // it may have changed the schema or its statistics
+}
+
+func (h *holdings) leaveTurn(d *Database) {
+	if h.turn != noTurn {
+		h.turn = noTurn
+		d.turn.Leave()
+	}
+}
+
+func (h *holdings) dropSnapshot() {
+	if h.snapshot != nil {
+		h.snapshot.Release()
+		h.snapshot = nil
+	}
+}
+
+// dropConn rolls back the open transaction, if there is one. The connection must be detached.
+func (h *holdings) dropConn(d *Database) {
+	if h.conn != nil {
+		d.engine.pool.Put(h.conn)
+		h.forgetConn(d)
+	}
+}
+
+func (h *holdings) forgetConn(d *Database) {
+	if h.conn = nil; h.memory != 0 {
+		d.memory.Add(-h.memory)
+		h.memory = 0
+	}
+}
+
+func (h *holdings) release(d *Database) {
+	h.dropConn(d) // in the turn, since it may roll back the pages' Writer
+	h.dropSnapshot()
+	h.leaveTurn(d)
+}
+
+// A stream is one that the writer holds between requests.
+type stream struct {
+	id            uint64
+	opener        []byte // the key of the request that opened it
+	readOnlyToken bool
+	timer         *time.Timer
+	inTransaction bool // guarded by the Database's mutex too
+
+	mu sync.Mutex // held by the request that runs on it, which has the holdings meanwhile
+	holdings
+	stored storedSQL
+	seq    uint64
+	last   exchange
+	lastAt time.Duration
+	gone   bool
+}
+
+// An exchange is a stream's last request and its answer, kept in case it is sent again.
+type exchange struct {
+	request uint64 // a hash of the body
+	answer  []byte // nil if it was too large
+}
+
+// roomForStream says why the tenant can't have another stream, if it can't. The caller holds d.mu.
+func (d *Database) roomForStream() error {
+	switch {
+	case d.closed.Load():
+		return ErrClosed
+	case len(d.streams) >= maxStreams:
+		return fmt.Errorf("%w: it has reached the limit of %d open transactions", ErrOverloaded, maxStreams)
+	case d.engine.streams.Load() >= maxWorkerStreams && len(d.streams) > 0:
+		return fmt.Errorf("%w: its worker has reached the limit of %d open transactions", ErrOverloaded, maxWorkerStreams)
+	}
+	return nil
+}
+
+// newStream returns a stream that is held and locked.
+func (d *Database) newStream(req *Request) (*stream, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.roomForStream(); err != nil {
+		return nil, err
+	}
+	s := &stream{id: rand.Uint64() | 1, opener: bytes.Clone(req.Key), readOnlyToken: req.ReadOnly}
+	s.mu.Lock()
+	s.timer = time.AfterFunc(streamIdle, func() { d.check(s) })
+	if d.streams == nil {
+		d.streams = map[uint64]*stream{}
+	}
+	d.streams[s.id] = s
+	d.engine.streams.Add(1)
+	return s, nil
+}
+
+// lockStream returns the held stream with the given id, locked, or nil.
+func (d *Database) lockStream(id uint64) *stream {
+	d.mu.Lock()
+	s := d.streams[id]
+	d.mu.Unlock()
+	if s == nil {
+		return nil
+	}
+	if s.mu.Lock(); s.gone {
+		s.mu.Unlock()
+		return nil
+	}
+	return s
+}
+
+// openedBy returns the id of the held stream that a request with this key opened, or 0.
+func (d *Database) openedBy(key []byte) uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, s := range d.streams {
+		if len(key) > 0 && bytes.Equal(s.opener, key) {
+			return id
+		}
+	}
+	return 0
+}
+
+// endStream releases a locked stream for good.
+func (d *Database) endStream(s *stream) {
+	s.release(d)
+	s.gone = true
+	s.timer.Stop()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if delete(d.streams, s.id); len(d.streams) == 0 {
+		d.streams = nil
+	}
+	d.engine.streams.Add(-1)
+}
+
+func (d *Database) inTransaction() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.streams {
+		if s.inTransaction {
+			return true
+		}
+	}
+	return false
+}
+
+// checkStreams has every stream checked as soon as it is between requests.
+func (d *Database) checkStreams() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.streams {
+		go d.check(s)
+	}
+}
+
+func (d *Database) check(s *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.gone {
+		d.police(s)
+	}
+}
+
+// police applies the idle rules to a locked stream, and sets the time to apply them again.
+func (d *Database) police(s *stream) {
+	now := d.engine.now()
+	idle, limit := now-s.lastAt, streamIdle
+	if s.inTransaction {
+		limit = transactionIdle
+	}
+	blocks := s.turn != noTurn && d.turn.Contended()
+	evicted := s.turn != noTurn && d.evicting.Load()
+	if s.turn == reserved && (evicted || blocks && (idle >= reservedIdle || now-s.turnAt >= reservedTotal)) {
+		s.leaveTurn(d)
+	}
+	switch {
+	case d.closed.Load(), idle >= limit, s.turn == writing && (evicted || blocks && idle >= blockingIdle):
+		d.engine.metrics.expired.Inc()
+		d.endStream(s)
+	case s.turn == noTurn:
+		s.timer.Reset(limit - idle)
+	default:
+		s.timer.Reset(reservedIdle / 5)
+	}
+}

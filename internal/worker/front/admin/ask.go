@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/peer"
+	"paddock/internal/base/wire"
+	"paddock/internal/cluster"
+)
+
+const (
+	askFormat    = 1
+	askWait      = time.Second
+	maxHandovers = 20
+)
+
+// A question goes from one worker to another, as a version byte and JSON.
+type question struct {
+	Record uint64 `json:"record"`           // a version of the cluster record that the worker must know first
+	Node   string `json:"node,omitempty"`   // whose state is wanted, as the worker sees it
+	Tenant string `json:"tenant,omitempty"` // whose handovers are wanted
+}
+
+type reply struct {
+	State     cluster.State  `json:"state"`
+	Handovers []api.Handover `json:"handovers,omitempty"`
+}
+
+func (f *Fleet) answer(in *peer.Request) error {
+	var q question
+	if err := decode(in.Body, &q); err != nil {
+		return err
+	}
+	if q.Record > f.Records.Current().Version {
+		if _, err := f.Records.Refresh(in.Context()); err != nil {
+			return err
+		}
+	}
+	member, _ := f.Node.View().Member(q.Node)
+	r := reply{State: member.State}
+	if q.Tenant != "" {
+		r.Handovers = f.Recent(q.Tenant)
+	}
+	body, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return in.Reply([]byte{askFormat}, body)
+}
+
+func decode(message []byte, into any) error {
+	r := wire.NewReader(message)
+	r.Version("a message between workers' administrations", askFormat)
+	if err := r.Err(); err != nil {
+		return err
+	}
+	return json.Unmarshal(r.Rest(), into)
+}
+
+func (f *Fleet) ask(ctx context.Context, worker string, q question) (r reply, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	body, err := json.Marshal(q)
+	if err != nil {
+		return r, err
+	}
+	if body, err = f.Node.Peers().Call(ctx, worker, peer.Admin, []byte{askFormat}, body); err != nil {
+		return r, err
+	}
+	err = decode(body, &r)
+	return r, err
+}
+
+// askAll returns the replies of the workers that answer in time.
+func (f *Fleet) askAll(ctx context.Context, q question) []reply {
+	workers := f.Node.View().Workers()
+	replies := make([]reply, len(workers))
+	var wg sync.WaitGroup
+	for i, m := range workers {
+		if m.Up() {
+			wg.Go(func() { replies[i], _ = f.ask(ctx, m.Name, q) })
+		}
+	}
+	wg.Wait()
+	return replies
+}
+
+// announce brings every worker that answers up to this one's cluster record. The others learn from
+// the coordinator, or by polling.
+func (f *Fleet) announce(ctx context.Context) {
+	f.askAll(ctx, question{Record: f.Records.Current().Version})
+}
+
+func (f *Fleet) stateOf(ctx context.Context, worker string) (cluster.State, error) {
+	r, err := f.ask(ctx, worker, question{Record: f.Records.Current().Version, Node: worker})
+	return r.State, err
+}
+
+// Handovers returns a tenant's latest changes of writer, as far as the running workers remember.
+func (f *Fleet) Handovers(ctx context.Context, tenant string) (api.HandoverList, error) {
+	all := []api.Handover{}
+	for _, r := range f.askAll(ctx, question{Tenant: tenant}) {
+		all = append(all, r.Handovers...)
+	}
+	slices.SortFunc(all, func(a, b api.Handover) int { return cmp.Compare(b.Lease, a.Lease) })
+	return api.HandoverList{Handovers: all[:min(len(all), maxHandovers)]}, nil
+}

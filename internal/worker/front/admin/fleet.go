@@ -1,0 +1,206 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
+	"paddock/internal/cluster"
+	"paddock/internal/cluster/token"
+	"paddock/internal/storage"
+	"paddock/internal/store"
+)
+
+const (
+	// DefaultRetention is how much history tenants keep until the operator says otherwise.
+	DefaultRetention = 7 * 24 * time.Hour
+	maxRetention     = 100 * 365 * 24 * time.Hour
+
+	drainPoll = 50 * time.Millisecond
+)
+
+// FleetConfig is what a Fleet needs.
+type FleetConfig struct {
+	Node    *cluster.Node
+	Records *cluster.Records
+	Storage storage.Storage
+	Stores  *store.Client // nil if the storage is S3
+	Tokens  *token.Authority
+	// Recent returns the handovers of a tenant that this worker remembers.
+	Recent func(tenant string) []api.Handover
+}
+
+// A Fleet administers nodes, keys and the cluster's settings.
+type Fleet struct {
+	FleetConfig
+	surveys singleflight.Group
+}
+
+// NewFleet returns a fleet, which at once starts to answer other workers' questions.
+func NewFleet(cfg FleetConfig) *Fleet {
+	f := &Fleet{FleetConfig: cfg}
+	cfg.Node.Peers().Handle(peer.Admin, f.answer)
+	return f
+}
+
+// loads asks every node what it is doing. Callers that come meanwhile share the result.
+func (f *Fleet) loads(ctx context.Context) map[string]cluster.Load {
+	loads, _, _ := f.surveys.Do("", func() (any, error) { return f.Node.Loads(context.WithoutCancel(ctx)) })
+	return loads.(map[string]cluster.Load)
+}
+
+// Nodes lists the nodes. One that doesn't answer is shown as down, without waiting for its session
+// to expire, and a worker that takes no clients yet as catching up.
+func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
+	members := f.Node.View().Members
+	loads := f.loads(ctx)
+	for _, m := range members {
+		load, answered := loads[m.Name]
+		if !answered {
+			m.State = cluster.Down
+		} else if load.Starting {
+			m.State = cluster.CatchingUp
+		}
+		node := api.Node{
+			Name: m.Name, Role: string(m.Role), State: string(m.State), URL: m.URL, Domain: m.Domain,
+			OpenTenants: load.OpenTenants, StandingBy: load.StandingBy, Repairing: load.Repairing, Moving: load.Moving,
+			CommitsPerS: load.CommitsPerS, P50MS: load.P50Ms, P99MS: load.P99Ms, CPUSeconds: load.CPUSeconds, CPUCores: load.CPU,
+		}
+		for _, hot := range load.Hottest {
+			node.Hottest = append(node.Hottest, api.HotTenant(hot))
+		}
+		list.Nodes = append(list.Nodes, node)
+	}
+	return list, nil
+}
+
+func (f *Fleet) worker(name string) (cluster.Member, error) {
+	m, ok := f.Node.View().Member(name)
+	switch {
+	case !ok:
+		return m, api.Errorf(api.NodeNotFound, "there is no node %.100q: `paddock node list` shows them all", name)
+	case m.Role != cluster.Worker:
+		return m, api.Errorf(api.BadRequest, "%s is a %s, not a worker: it holds no tenants, and is replaced by starting another under its name", name, m.Role)
+	}
+	return m, nil
+}
+
+// Drain returns once the worker neither writes nor stands by for any tenant. The drain goes on if
+// the caller leaves.
+func (f *Fleet) Drain(ctx context.Context, name string) error {
+	if _, err := f.worker(name); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(f.Node.View().Workers(), func(m cluster.Member) bool { return m.Name != name && m.State == cluster.Up }) {
+		return api.Errorf(api.Conflict, "no other worker could take the tenants of %s: start or undrain one first", name)
+	}
+	if err := f.setDrain(ctx, name, true); err != nil {
+		return err
+	}
+	for {
+		// Ask the worker itself, since the view stands still while the coordinators are down.
+		state, err := f.stateOf(ctx, name)
+		switch m, _ := f.Node.View().Member(name); {
+		case state == cluster.Drained:
+			return nil
+		case !slices.Contains(f.Records.Current().Draining, name):
+			return api.Errorf(api.Conflict, "the drain of %s was called off", name)
+		case err != nil && !m.Up():
+			return api.Errorf(api.Conflict, "%s is down, so its standbys take over its tenants; it stays drained if it returns", name)
+		}
+		if !ctxtime.Sleep(ctx, drainPoll) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Undrain lets a worker take tenants again.
+func (f *Fleet) Undrain(ctx context.Context, name string) error {
+	if _, err := f.worker(name); err != nil {
+		return err
+	}
+	if err := f.setDrain(ctx, name, false); err != nil {
+		return err
+	}
+	// Wait a moment for the news to reach every worker, so that a move can follow at once through any.
+	behind := func(r reply) bool { return cluster.Member{State: r.State}.Draining() }
+	for start := time.Now(); time.Since(start) < askWait; time.Sleep(drainPoll) {
+		if !slices.ContainsFunc(f.askAll(ctx, question{Node: name}), behind) {
+			break
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) setDrain(ctx context.Context, name string, on bool) error {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	if err := f.Node.SetDrain(ctx, name, on); err != nil {
+		return err
+	}
+	f.announce(ctx)
+	return nil
+}
+
+// AddStores makes three running stores a new group. They then fetch their share of the tenants.
+func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (api.StoreGroup, error) {
+	if f.Stores == nil {
+		return group, api.Errorf(api.Conflict, "this cluster keeps its data in S3, and has no stores")
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(group.Stores)))) != 3 || len(group.Stores) != 3 {
+		return group, api.Errorf(api.BadRequest, "a group is three different stores")
+	}
+	for _, name := range group.Stores {
+		if m, _ := f.Node.View().Member(name); m.Role != cluster.Store || !m.Up() {
+			return group, api.Errorf(api.NodeNotFound, "no store named %.100q is running: start all three first", name)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	err := f.Stores.AddGroup(ctx, group.Stores)
+	if errors.Is(err, store.ErrBadGroup) {
+		err = api.Errorf(api.Conflict, "%v", err)
+	}
+	return group, err
+}
+
+// Retention returns how much history the record asks tenants to keep.
+func Retention(r *cluster.Record) time.Duration { return cmp.Or(r.Retention, DefaultRetention) }
+
+// Settings returns the cluster's settings.
+func (f *Fleet) Settings(ctx context.Context) (api.Settings, error) {
+	record, err := read(ctx, f.Records.Refresh)
+	if err != nil {
+		return api.Settings{}, err
+	}
+	return api.Settings{RetentionS: int64(Retention(record).Seconds())}, nil
+}
+
+// SetSettings replaces the cluster's settings.
+func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.Settings, error) {
+	if limit := int64(maxRetention.Seconds()); s.RetentionS < 1 || s.RetentionS > limit {
+		return s, api.Errorf(api.BadRequest, "retention_s must be from 1 to %d", limit)
+	}
+	return s, f.update(ctx, func(r *cluster.Record) error {
+		r.Retention = time.Duration(s.RetentionS) * time.Second
+		return nil
+	})
+}
+
+// update changes the cluster record, and returns once the workers that answer know of it.
+func (f *Fleet) update(ctx context.Context, change func(*cluster.Record) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	if _, err := f.Records.Update(ctx, change); err != nil {
+		return err
+	}
+	f.announce(ctx)
+	return nil
+}

@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+)
+
+// Remove declares a worker gone for good. Takeovers then count it as having answered with an empty
+// disk. A commit is on two members' disks, so one such member loses nothing, but a second may.
+func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode) (none struct{}, _ error) {
+	record, err := read(ctx, f.Records.Refresh)
+	if err != nil || slices.Contains(record.Removed, name) {
+		return none, err
+	}
+	if err := f.checkRemoval(ctx, name, record.Removed, options); err != nil {
+		return none, err
+	}
+	return none, f.update(ctx, func(r *cluster.Record) error {
+		if slices.Contains(r.Removed, name) {
+			return nil
+		}
+		if !options.AcceptLoss && !slices.Equal(r.Removed, record.Removed) {
+			return api.Errorf(api.Unavailable, "another node was removed meanwhile: try again")
+		}
+		r.Removed = append(r.Removed, name)
+		r.Draining = slices.DeleteFunc(r.Draining, func(draining string) bool { return draining == name })
+		return nil
+	})
+}
+
+func (f *Fleet) checkRemoval(ctx context.Context, name string, removed []string, options api.RemoveNode) error {
+	// A worker that was lost together with the coordinators is known only to storage.
+	_, unknown := f.worker(name)
+	if unknown != nil && api.CodeOf(unknown) != api.NodeNotFound {
+		return unknown
+	}
+	if unknown != nil {
+		enrolled, err := read(ctx, f.Records.Workers)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(enrolled, name) {
+			unknown = nil
+		}
+	}
+	if state, err := f.stateOf(ctx, name); err == nil && state != cluster.Drained {
+		return api.Errorf(api.Conflict, "%s is running: `paddock node drain %[1]s` first, or stop it", name)
+	}
+	if unknown == nil && (len(removed) == 0 || options.AcceptLoss) {
+		return nil
+	}
+	var atRisk []string
+	err := scan(ctx, f.Storage, "", func(e storage.Entry) {
+		if e.Head.Rank(name) < 0 {
+			return
+		}
+		unknown = nil
+		if slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return slices.Contains(removed, m.Node) }) {
+			atRisk = append(atRisk, e.Name)
+		}
+	})
+	if len(atRisk) == 0 || options.AcceptLoss || err != nil {
+		return cmp.Or(err, unknown)
+	}
+	return api.Errorf(api.WouldLoseData, "%s may hold the last copy of recent commits of %s, since another of their workers was "+
+		"removed already. Start it again with its disk, or give up those commits with --accept-loss. The tenants: %s",
+		name, count(len(atRisk), "tenant"), strings.Join(atRisk, ", "))
+}
+
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}

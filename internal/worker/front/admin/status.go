@@ -1,0 +1,253 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/store"
+)
+
+const (
+	probeWait = 3 * time.Second
+	maxNamed  = 5 // nodes or tenants in one problem
+	// fullLog is the share of its limit at which a worker's log is worth a warning.
+	fullLog = 0.8
+)
+
+// A survey is what was found out about the cluster at one moment.
+type survey struct {
+	view    *cluster.View
+	loads   map[string]cluster.Load // of the nodes that answered
+	stores  []store.NodeStatus
+	storage error
+
+	stranded []string // tenants whose members are all down
+	unsure   bool     // the search for those didn't finish
+}
+
+// Status says whether any one more node may fail, what is wrong, and what to do about it.
+func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	defer cancel()
+	s := survey{view: f.Node.View()}
+	var wg sync.WaitGroup
+	wg.Go(func() { s.loads = f.loads(ctx) })
+	wg.Go(func() { _, s.storage = f.Records.Refresh(ctx) })
+	if f.Stores != nil {
+		s.stores, _ = f.Stores.Status(ctx) // if it fails, so does the read above
+	}
+	wg.Wait()
+	s.findStranded(ctx, f.Storage)
+	return s.judge(), nil
+}
+
+// findStranded looks for the tenants that no running worker knows of. That takes a scan of all heads,
+// but there can be some only if workers of several failure domains are down. One that is merely late
+// with its answer doesn't count, nor does a lease without standbys, whose commits are all in storage.
+func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
+	domains := map[string]bool{}
+	for _, m := range s.view.Workers() {
+		if s.gone(m.Name) {
+			domains[m.Domain] = true
+		}
+	}
+	s.unsure = len(domains) > 1 && scan(ctx, heads, "", func(e storage.Entry) {
+		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.gone(m.Node) }) {
+			s.stranded = append(s.stranded, e.Name)
+		}
+	}) != nil
+}
+
+func (s survey) gone(worker string) bool {
+	m, known := s.view.Member(worker)
+	return !s.answered(worker) && (!known || !m.Up())
+}
+
+func (s survey) answered(node string) bool {
+	_, ok := s.loads[node]
+	return ok
+}
+
+// findings collects problems. A risk is one that makes the cluster not redundant.
+type findings struct{ risks, notes []api.Problem }
+
+func (f *findings) risk(do, format string, args ...any) {
+	f.risks = append(f.risks, api.Problem{What: fmt.Sprintf(format, args...), Do: do})
+}
+
+func (f *findings) note(do, format string, args ...any) {
+	f.notes = append(f.notes, api.Problem{What: fmt.Sprintf(format, args...), Do: do})
+}
+
+func (s survey) judge() api.Status {
+	var f findings
+	s.judgeStorage(&f)
+	s.judgeWorkers(&f)
+	s.judgeTenants(&f)
+	s.judgeCoordinators(&f)
+	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
+	switch {
+	case !status.Redundant:
+		status.Summary = "Not redundant: don't stop another node now."
+	case len(f.notes) > 0:
+		status.Summary = "Redundant: any one more node may fail, but something needs a look."
+	default:
+		status.Summary = "All is well: any one node may fail."
+	}
+	return status
+}
+
+func (s survey) judgeStorage(f *findings) {
+	if s.storage != nil {
+		f.risk("Bring it back. Open tenants keep committing until their workers' logs fill, but cold ones can't open and none can fail over.",
+			"Storage doesn't answer (%v).", s.storage)
+	}
+	var down, behind []string
+	owed := map[int]int{}
+	for _, node := range s.stores {
+		// A sound store also calls itself behind while a peer is down, which is said already.
+		m, _ := s.view.Member(node.Name)
+		onlyWaiting := m.State == cluster.Up && slices.ContainsFunc(s.stores, func(peer store.NodeStatus) bool {
+			return peer.Group == node.Group && peer.State == api.NodeDown
+		})
+		switch {
+		case node.State == api.NodeDown:
+			down = append(down, node.Name)
+		case node.State == api.NodeCatchingUp && !onlyWaiting:
+			behind = append(behind, fmt.Sprintf("%s (%s)", node.Name, node.Detail))
+		}
+		owed[node.Group] = node.Owed
+	}
+	if len(down) > 0 {
+		f.risk("Start each again, or start a replacement under the same name with an empty directory.", "Stores that are down: %s.", names(down))
+	}
+	if len(behind) > 0 {
+		f.risk("Wait. A store catches up by itself, once both others of its group are running.", "Stores that are catching up: %s.", names(behind))
+	}
+	slots := 0
+	for _, n := range owed {
+		slots += n
+	}
+	if slots > 0 {
+		f.note("Wait before adding another group.", "A new group of stores has %s still to fetch.", count(slots, "slot"))
+	}
+}
+
+func (s survey) judgeWorkers(f *findings) {
+	var down, silent, starting, marooned, full []string
+	domains := map[string]bool{}
+	for _, m := range s.view.Workers() {
+		load, answered := s.loads[m.Name]
+		switch {
+		case !answered && m.Up():
+			silent = append(silent, m.Name)
+		case !answered:
+			down = append(down, m.Name)
+		case load.Starting:
+			starting = append(starting, m.Name)
+		case load.Marooned:
+			marooned = append(marooned, m.Name)
+		case !m.Draining():
+			domains[m.Domain] = true
+		}
+		if load.LogUsed > fullLog {
+			full = append(full, m.Name)
+		}
+	}
+	if len(silent) > 0 {
+		f.risk("Standbys take over by themselves. Check the machines and their network.", "Workers that have just stopped answering: %s.", names(silent))
+	}
+	if len(domains) < 2 {
+		f.risk("Start or undrain a worker on another machine. Until then each commit waits for storage.",
+			"The workers that take tenants are in %s, so tenants can have no standby.", count(len(domains), "failure domain"))
+	}
+	if len(down) > 0 {
+		f.note("Start each again, or `paddock node remove` one that is gone for good.", "Workers that are down: %s.", names(down))
+	}
+	if len(starting) > 0 {
+		f.note("Wait. If it lasts, read their logs, and check that they reach storage.", "Workers that are still starting: %s.", names(starting))
+	}
+	if len(marooned) > 0 {
+		f.note("Check their network, and their keys if storage is S3. Others have their tenants until then.",
+			"Workers that can't reach storage, though others can: %s.", names(marooned))
+	}
+	if len(full) > 0 {
+		f.note("Check that storage keeps up. A worker whose log is full refuses writes.", "Workers whose logs are nearly full: %s.", names(full))
+	}
+}
+
+func (s survey) judgeTenants(f *findings) {
+	var total cluster.Load
+	missed := map[string]bool{}
+	for _, load := range s.loads {
+		for worker, start := range load.Needs {
+			if start == 0 || s.loads[worker].Start != start {
+				missed[worker] = true
+			}
+		}
+		total.Repairing += load.Repairing
+		total.Unprotected += load.Unprotected
+		total.Unsaved += load.Unsaved
+	}
+	if len(s.stranded) > 0 {
+		f.risk("Start those workers with their disks. If they are gone for good, `paddock node remove` them, which loses the latest commits.",
+			"These tenants can't be served, since all their workers are down: %s.", names(s.stranded))
+	} else if s.unsure {
+		f.note("Start them with their disks. `paddock node remove` says first whether it would lose anything.",
+			"Workers of several failure domains are down, and there are too many tenants to tell whether one had only those.")
+	}
+	if total.Repairing > 0 {
+		f.risk("Wait. If it lasts over a minute, start the workers that are down, or remove those that are gone for good.",
+			"Taking over, or replacing a standby, for %s.", count(total.Repairing, "tenant"))
+	} else if len(missed) > 0 {
+		f.risk("Wait. The other workers notice within seconds, and replace them.",
+			"Workers that held tenants when they stopped or restarted: %s.", names(slices.Sorted(maps.Keys(missed))))
+	}
+	if total.Unprotected > 0 {
+		f.risk("Start a worker in another failure domain. Nothing is lost meanwhile, but each commit waits for storage.",
+			"There is no standby for %s.", count(total.Unprotected, "open tenant"))
+	}
+	if total.Unsaved > 0 {
+		f.note("Check storage, and the workers' logs. The commits are safe on the workers meanwhile.",
+			"Checkpoints are failing for %s.", count(total.Unsaved, "tenant"))
+	}
+}
+
+func (s survey) judgeCoordinators(f *findings) {
+	if !s.view.Live {
+		f.risk("Start a majority of them. Commits, cold opens and failovers go on, but new workers can't join and nothing is rebalanced.",
+			"This worker can't reach the coordinators.")
+		return
+	}
+	all := s.view.WithRole(cluster.Coordinator)
+	var out []string
+	for _, m := range all {
+		if !s.answered(m.Name) || m.State != cluster.Up {
+			out = append(out, m.Name)
+		}
+	}
+	report := f.note
+	if len(all)-len(out)-1 <= len(all)/2 {
+		report = f.risk
+	}
+	if len(out) > 0 {
+		report("Start each again, or start a replacement under the same name with an empty directory.",
+			"Coordinators that are down or catching up: %s.", names(out))
+	}
+}
+
+func names(all []string) string {
+	if len(all) > maxNamed {
+		return fmt.Sprintf("%s and %d more", strings.Join(all[:maxNamed], ", "), len(all)-maxNamed)
+	}
+	return strings.Join(all, ", ")
+}

@@ -1,0 +1,313 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster/token"
+	"paddock/internal/storage"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/front/router"
+	"paddock/internal/worker/pages/sqlitefile"
+	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/provision"
+)
+
+const (
+	maxPage = 1000
+	// maxTokenLife keeps a token's expiry far from overflowing.
+	maxTokenLife = 100 * 365 * 24 * 3600
+)
+
+// maxImport is the largest file that a tenant or a template can start from.
+var maxImport = engine.Limits{}.WithDefaults().DatabaseBytes
+
+// Tenants administers tenants and templates.
+type Tenants struct {
+	Storage     storage.Storage
+	Router      *router.Router
+	Provisioner *provision.Provisioner
+	Fleet       *Fleet
+}
+
+// Create makes an empty tenant, or a copy of a template.
+func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTenant) (api.Tenant, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	if options.Template == "" {
+		head, err := t.Provisioner.Empty(ctx, name, nil)
+		return t.created(ctx, name, head, err)
+	}
+	if err := CheckName(options.Template); err != nil {
+		return api.Tenant{}, err
+	}
+	head, err := t.Provisioner.FromTemplate(ctx, name, options.Template, nil)
+	return t.created(ctx, name, head, err)
+}
+
+// Import makes a tenant of an SQLite file.
+func (t *Tenants) Import(ctx context.Context, name string, file io.Reader) (api.Tenant, error) {
+	head, err := t.Provisioner.FromFile(ctx, name, file, maxImport, nil)
+	return t.created(ctx, name, head, err)
+}
+
+func (t *Tenants) created(ctx context.Context, name string, head lease.Head, err error) (api.Tenant, error) {
+	if errors.Is(err, provision.ErrUnsettled) {
+		switch winner, unsure := t.Show(ctx, name); {
+		case unsure == nil && winner.ID == head.Tenant.String():
+			return winner, nil
+		case unsure == nil:
+			err = provision.ErrExists
+		}
+	}
+	if err != nil {
+		return api.Tenant{}, provisionError(err)
+	}
+	return tenant.Describe(name, head)
+}
+
+func provisionError(err error) error {
+	for cause, code := range map[error]api.Code{
+		provision.ErrExists:     api.AlreadyExists,
+		provision.ErrNoStorage:  api.Unavailable,
+		provision.ErrNoTemplate: api.TemplateNotFound,
+		sqlitefile.ErrInvalid:   api.BadDatabase,
+		sqlitefile.ErrTooLarge:  api.TooLarge,
+	} {
+		if errors.Is(err, cause) {
+			return api.Errorf(code, "%v", err)
+		}
+	}
+	return err
+}
+
+// PutTemplate stores an SQLite file for new tenants to start from.
+func (t *Tenants) PutTemplate(ctx context.Context, name string, file io.Reader) (api.Template, error) {
+	head, err := t.Provisioner.PutTemplate(ctx, name, file, maxImport)
+	if err != nil {
+		return api.Template{}, provisionError(err)
+	}
+	return api.Template{Name: name, SizeBytes: head.Size}, nil
+}
+
+// Templates lists all templates.
+func (t *Tenants) Templates(ctx context.Context) (api.TemplateList, error) {
+	list := api.TemplateList{Templates: []api.Template{}}
+	err := scan(ctx, t.Storage, provision.TemplatePrefix, func(e storage.Entry) {
+		list.Templates = append(list.Templates, api.Template{Name: strings.TrimPrefix(e.Name, provision.TemplatePrefix), SizeBytes: e.Head.Size})
+	})
+	return list, err
+}
+
+// List returns one page of tenants, in order of name.
+func (t *Tenants) List(ctx context.Context, after string, limit int) (api.TenantList, error) {
+	limit = min(limit, maxPage)
+	entries, err := page(ctx, t.Storage, "", after, limit+1)
+	list := api.TenantList{Tenants: []api.TenantEntry{}}
+	if len(entries) > limit {
+		entries, list.Next = entries[:limit], entries[limit-1].Name
+	}
+	for _, e := range entries {
+		entry := api.TenantEntry{Name: e.Name, State: api.TenantOpen, Writer: e.Head.Route().Writer, SizeBytes: e.Head.Size}
+		if e.Head.Cold() {
+			entry.State = api.TenantCold
+		}
+		list.Tenants = append(list.Tenants, entry)
+	}
+	return list, err
+}
+
+func page(ctx context.Context, s storage.Storage, prefix, after string, limit int) ([]storage.Entry, error) {
+	return read(ctx, func(ctx context.Context) ([]storage.Entry, error) { return s.List(ctx, prefix, after, limit) })
+}
+
+func scan(ctx context.Context, s storage.Storage, prefix string, visit func(storage.Entry)) error {
+	for after := ""; ; {
+		entries, err := page(ctx, s, prefix, after, maxPage)
+		for _, e := range entries {
+			visit(e)
+			after = e.Name
+		}
+		if err != nil || len(entries) < maxPage {
+			return err
+		}
+	}
+}
+
+// CreateToken issues a token for the tenant that has the name now.
+func (t *Tenants) CreateToken(ctx context.Context, name string, options api.CreateToken) (api.Token, error) {
+	if options.ExpiresInS < 0 || options.ExpiresInS > maxTokenLife {
+		return api.Token{}, api.Errorf(api.BadRequest, "expires_in_s must be from 1 to %d, or left out for a token that never expires", maxTokenLife)
+	}
+	grant, err := t.grant(ctx, name)
+	if err != nil {
+		return api.Token{}, err
+	}
+	grant.ReadOnly = options.ReadOnly
+	claims := token.Claims{Tenant: name, Grant: grant}
+	if options.ExpiresInS > 0 {
+		claims.Expires = fault.Now().Add(time.Second-1).Unix() + options.ExpiresInS
+	}
+	return t.Fleet.issue(ctx, claims)
+}
+
+// grant returns the tenant's id and token epoch. While it is open, its log may be ahead of its head.
+func (t *Tenants) grant(ctx context.Context, name string) (grant call.Grant, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	head, err := t.coldOrOpen(ctx, name)
+	if err != nil {
+		return grant, err
+	}
+	if head.Cold() {
+		settings, err := tenant.ReadSettings(head.Settings)
+		return call.Grant{ID: head.Tenant, Epoch: settings.Epoch}, err
+	}
+	req := request(name, call.NewGrant, nil)
+	req.Grant.ID, req.Grant.ReadOnly = head.Tenant, true
+	answer, err := t.Router.Serve(ctx, req)
+	if err == nil {
+		err = json.Unmarshal(answer.Body, &grant)
+	}
+	return grant, err
+}
+
+// Revoke ends all the tokens that the tenant has so far.
+func (t *Tenants) Revoke(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	_, err := t.change(ctx, time.Now(), name, call.Revoke, nil)
+	return err
+}
+
+// Delete removes a tenant and its history.
+func (t *Tenants) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	// A tombstone that was only read may yet lose (S3), so a writer must look at that too.
+	head, err := t.head(ctx, name)
+	if err != nil && head.Tenant == (lease.TenantID{}) {
+		return err
+	}
+	_, err = t.sendTo(ctx, name, head.Tenant, call.Delete, nil)
+	if head.Exists() && api.CodeOf(err) == api.TenantNotFound { // an earlier attempt, or somebody else, was quicker
+		return nil
+	}
+	return err
+}
+
+// SetLimits replaces the tenant's own limits.
+func (t *Tenants) SetLimits(ctx context.Context, name string, limits api.Limits) (api.Tenant, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	return described(t.change(ctx, time.Now(), name, call.SetLimits, limits))
+}
+
+// Move returns once the given worker is the tenant's writer.
+func (t *Tenants) Move(ctx context.Context, name string, move api.Move) (api.Tenant, error) {
+	target, err := t.Fleet.worker(move.To)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	if !target.Up() || target.Draining() {
+		return api.Tenant{}, api.Errorf(api.Conflict, "%s is %s, and takes no tenants", target.Name, target.State)
+	}
+	return described(t.send(ctx, name, call.Move, move))
+}
+
+// Sleep returns once the tenant is cold.
+func (t *Tenants) Sleep(ctx context.Context, name string) (api.Tenant, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	head, err := t.coldOrOpen(ctx, name)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	if head.Cold() {
+		return tenant.Describe(name, head)
+	}
+	return described(t.sendTo(ctx, name, head.Tenant, call.Sleep, nil))
+}
+
+// Fork copies a tenant, as it is or was, to a new one.
+func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (api.Tenant, error) {
+	if err := CheckName(fork.Name); err != nil {
+		return api.Tenant{}, err
+	}
+	began := time.Now()
+	target, err := t.state(ctx, fork.Name)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	return described(t.change(ctx, began, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised}))
+}
+
+// Restore brings back the tenant's content at an earlier point, as one new commit.
+func (t *Tenants) Restore(ctx context.Context, name string, at api.Point) (api.Tenant, error) {
+	return described(t.change(ctx, time.Now(), name, call.Restore, at))
+}
+
+// Export returns an answer that is the tenant's SQLite file.
+func (t *Tenants) Export(ctx context.Context, name string) (call.Answer, error) {
+	return t.send(ctx, name, call.Export, nil)
+}
+
+// send leaves it to the router to keep a late attempt from a later tenant of the name.
+func (t *Tenants) send(ctx context.Context, name string, op call.Op, body any) (call.Answer, error) {
+	return t.sendTo(ctx, name, lease.TenantID{}, op, body)
+}
+
+// change is for the tenant that has the name now. All the waits of a call share the storageWait since it
+// began, but the writer's work may take longer.
+func (t *Tenants) change(ctx context.Context, began time.Time, name string, op call.Op, body any) (call.Answer, error) {
+	by := began.Add(storageWait)
+	reading, cancel := context.WithDeadline(ctx, by)
+	defer cancel()
+	head, err := t.head(reading, name)
+	if err != nil && head.Tenant == (lease.TenantID{}) {
+		return call.Answer{}, err
+	}
+	req, err := order(name, head.Tenant, op, body)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	req.Patience = max(time.Until(by), time.Millisecond)
+	return t.Router.Serve(ctx, req)
+}
+
+func (t *Tenants) sendTo(ctx context.Context, name string, id lease.TenantID, op call.Op, body any) (call.Answer, error) {
+	req, err := order(name, id, op, body)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	return t.Router.Serve(ctx, req)
+}
+
+func order(name string, id lease.TenantID, op call.Op, body any) (*call.Request, error) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return nil, api.Errorf(api.BadRequest, "%v", err)
+	}
+	req := request(name, op, encoded)
+	req.Grant.ID = id
+	return req, nil
+}
+
+func request(name string, op call.Op, body []byte) *call.Request {
+	return &call.Request{Tenant: name, Op: op, Grant: call.Grant{Admin: true}, Body: body}
+}
+
+func described(answer call.Answer, err error) (t api.Tenant, _ error) {
+	if err == nil {
+		err = json.Unmarshal(answer.Body, &t)
+	}
+	return t, err
+}

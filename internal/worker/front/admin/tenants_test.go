@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer/peertest"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/worker/front/router"
+)
+
+// A patienceMeter is a writer that only notes how long it may keep a request waiting.
+type patienceMeter struct {
+	call.Starter
+	patience time.Duration
+}
+
+func (m *patienceMeter) Serve(_ context.Context, req *call.Request) (call.Answer, error) {
+	m.patience = req.Patience
+	return call.Answer{Body: []byte("{}")}, nil
+}
+
+func TestTheWaitsOfAForkShareOneLimit(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	heads, writer := memory.New(), &patienceMeter{}
+	if err := heads.Publish(t.Context(), "a", lease.Head{Version: lease.Version{Lease: 1}, Tenant: lease.NewTenantID()}); err != nil {
+		t.Fatal(err)
+	}
+	tenants := Tenants{
+		Router: router.New(router.Config{Peers: peertest.New(t).Start("w"), Local: writer}),
+		Storage: storage.Intercept(heads, func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+			time.Sleep(delay)
+			return run(ctx)
+		}),
+	}
+	_, err := tenants.Fork(t.Context(), "a", api.Fork{Name: "b"})
+	if err != nil || writer.patience <= 0 || writer.patience > storageWait-2*delay {
+		t.Errorf("after two reads of %v, the writer could wait %v: %v", delay, writer.patience, err)
+	}
+}

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/mux"
+	"paddock/internal/cluster/token"
+)
+
+const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
+
+// serveMux turns a connection over to package mux. Its token only opens the door: each call has its own.
+func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
+	if string(x.Request.Header.Peek("Upgrade")) != mux.Protocol {
+		return api.Errorf(api.BadRequest, "%s is only for upgrading to %s", mux.Path, mux.Protocol)
+	}
+	if _, err := s.authenticate(x); err != nil {
+		return err
+	}
+	c := connOf(x)
+	if _, err := io.WriteString(c, upgraded); err == nil {
+		mux.Serve(s.running, c, s.startShared)
+	}
+	x.SetConnectionClose()
+	return nil
+}
+
+// startShared is serveSQL for a call on a shared connection. Usually no goroutine waits for its answer.
+func (s *Server) startShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
+	claims, err := s.Tokens.CheckNow(in.Token)
+	if s.shared.Add(1) > maxConnections {
+		err = api.Errorf(api.Overloaded, "this worker has %d requests under way on shared connections", maxConnections)
+	}
+	if errors.Is(err, token.ErrNewer) {
+		go s.checkShared(ctx, mux.Clone(in), slot)
+		return
+	}
+	s.routeShared(ctx, in, slot, claims, err)
+}
+
+// checkShared waits for storage's word on the token, while the connection's other calls go on.
+func (s *Server) checkShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
+	claims, err := s.Tokens.Check(ctx, in.Token)
+	s.routeShared(ctx, in, slot, claims, err)
+}
+
+// routeShared goes on from the token's check.
+func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, claims token.Claims, err error) {
+	req := spareRequests.Get().(*sqlRequest)
+	if err == nil {
+		err = admit(claims, sqlTarget{in.Tenant, call.PipelineV3}, in.Key, in.Stamp, &req.Request)
+	}
+	if err != nil {
+		s.answerShared(slot, call.Answer{}, err)
+		return
+	}
+	req.body = append(req.body[:0], in.Body...)
+	req.begin()
+	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
+		answer, err = s.conclude(req, answer, err)
+		if s.answerShared(slot, answer, err); err == nil {
+			spareRequests.Put(req)
+		}
+	})
+}
+
+// An answer that may be in its request's memory must be copied before that is used again.
+const _ = uint(mux.MaxCopied - answerRoom)
+
+// answerShared is writeAnswer and refuse for a shared connection. It never blocks.
+func (s *Server) answerShared(slot *mux.Slot, a call.Answer, err error) {
+	s.shared.Add(-1)
+	out := mux.Answer{Status: http.StatusOK, Body: a.Body}
+	if err != nil {
+		r := s.refusal(err)
+		out.Status, out.Stamp = r.Code.Status(), r.Clock
+		out.Body, _ = json.Marshal(r.Unwrap()) // package api's types always encode
+	} else if a.Route.Writer != "" {
+		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
+	}
+	slot.Answer(out)
+}

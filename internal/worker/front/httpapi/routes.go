@@ -1,0 +1,181 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"paddock/api"
+	"paddock/internal/worker/front/admin"
+	"paddock/internal/worker/front/dashboard"
+)
+
+func (s *Server) routes() {
+	s.public("/", s.notFound)
+	s.public("GET /healthz", probe(func() error { return nil }))
+	s.public("GET /readyz", probe(s.Ready))
+	s.public("GET /{$}", mount(http.RedirectHandler("dashboard/", http.StatusFound)))
+	s.public("GET /dashboard/", mount(http.StripPrefix("/dashboard", dashboard.Handler()))) // only code: its data needs a token
+
+	s.monitor("GET /metrics", mount(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{})))
+	s.monitor("GET /v1/status", whole(http.StatusOK, s.Fleet.Status))
+	s.monitor("GET /v1/nodes", whole(http.StatusOK, s.Fleet.Nodes))
+	s.admin("POST /v1/nodes/{node}/drain", done(s.Fleet.Drain))
+	s.admin("DELETE /v1/nodes/{node}/drain", done(s.Fleet.Undrain))
+	s.admin("POST /v1/nodes/{node}/remove", withBody(http.StatusNoContent, s.Fleet.Remove))
+	s.admin("POST /v1/store-groups", withBody(http.StatusAccepted, s.Fleet.AddStores))
+	s.admin("GET /v1/settings", whole(http.StatusOK, s.Fleet.Settings))
+	s.admin("PUT /v1/settings", withBody(http.StatusOK, s.Fleet.SetSettings))
+
+	s.admin("GET /v1/templates", whole(http.StatusOK, s.Tenants.Templates))
+	s.admin("PUT /v1/templates/{name}", s.putTemplate)
+	s.admin("GET /v1/tenants", s.listTenants)
+	s.admin("PUT /v1/tenants/{name}", s.createTenant)
+	s.admin("GET /v1/tenants/{name}", named(s.Tenants.Show))
+	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
+	s.admin("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
+	s.admin("DELETE /v1/tenants/{name}/tokens", done(s.Tenants.Revoke))
+	s.admin("PUT /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.SetLimits))
+	s.admin("POST /v1/tenants/{name}/move", withBody(http.StatusOK, s.Tenants.Move))
+	s.admin("POST /v1/tenants/{name}/sleep", named(s.Tenants.Sleep))
+	s.admin("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
+	s.admin("POST /v1/tenants/{name}/restore", withBody(http.StatusOK, s.Tenants.Restore))
+	s.admin("GET /v1/tenants/{name}/export", s.exportTenant)
+	s.admin("GET /v1/tenants/{name}/handovers", named(s.Fleet.Handovers))
+
+	s.admin("GET /v1/keys", whole(http.StatusOK, s.Fleet.Keys))
+	s.admin("POST /v1/keys", whole(http.StatusOK, s.Fleet.RotateKey))
+	s.admin("DELETE /v1/keys/{id}", named(s.Fleet.RetireKey))
+	s.admin("POST /v1/tokens/admin", whole(http.StatusOK, s.Fleet.RotateAdmin))
+	s.admin("POST /v1/tokens/monitoring", whole(http.StatusOK, s.Fleet.MonitoringToken))
+
+	s.migrationRoutes()
+
+	s.admin("GET /debug/pprof/", mount(http.HandlerFunc(pprof.Index)))
+	s.admin("GET /debug/pprof/profile", mount(http.HandlerFunc(pprof.Profile)))
+	s.admin("GET /debug/pprof/trace", mount(http.HandlerFunc(pprof.Trace)))
+}
+
+func probe(check func() error) handler {
+	return func(w *exchange, _ *http.Request) error {
+		if err := check(); err != nil {
+			return w.reply(http.StatusServiceUnavailable, api.Errorf(api.Unavailable, "%v", err), nil)
+		}
+		return w.reply(http.StatusOK, map[string]bool{"ok": true}, nil)
+	}
+}
+
+// notFound stands in for the mux's own 404 and 405, which aren't JSON.
+func (s *Server) notFound(w *exchange, r *http.Request) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	switch list := strings.Join(allowed, ", "); {
+	case r.Header.Get("Upgrade") == "websocket":
+		return api.Errorf(api.NotFound, "Paddock has no WebSocket: use an http:// or https:// URL")
+	case list != "":
+		w.Header().Set("Allow", list)
+		return api.Errorf(api.MethodNotAllowed, "this path takes %s", list)
+	default:
+		return api.Errorf(api.NotFound, "there is nothing at %.200q", r.URL.Path)
+	}
+}
+
+func (s *Server) listTenants(w *exchange, r *http.Request) error {
+	limit, err := strconv.Atoi(cmp.Or(r.FormValue("limit"), "100"))
+	if err != nil || limit < 1 {
+		return api.Errorf(api.BadRequest, "limit must be a whole number above 0")
+	}
+	list, err := s.Tenants.List(r.Context(), r.FormValue("after"), limit)
+	return w.reply(http.StatusOK, list, err)
+}
+
+func (s *Server) putTemplate(w *exchange, r *http.Request) error {
+	template, err := s.Tenants.PutTemplate(r.Context(), subject(r), r.Body)
+	return w.reply(http.StatusCreated, template, err)
+}
+
+func (s *Server) createTenant(w *exchange, r *http.Request) error {
+	// curl labels any body as a form unless told otherwise, so look at the body too.
+	body := bufio.NewReader(r.Body)
+	start, _ := body.Peek(len(sqliteMagic))
+	if strings.HasPrefix(r.Header.Get("Content-Type"), api.ContentSQLite) || bytes.Equal(start, []byte(sqliteMagic)) {
+		tenant, err := s.Tenants.Import(r.Context(), subject(r), body)
+		return w.reply(http.StatusCreated, tenant, err)
+	}
+	r.Body = io.NopCloser(body)
+	return withBody(http.StatusCreated, s.Tenants.Create)(w, r)
+}
+
+const sqliteMagic = "SQLite format 3\x00"
+
+func (s *Server) exportTenant(w *exchange, r *http.Request) error {
+	answer, err := s.Tenants.Export(r.Context(), subject(r))
+	if err == nil {
+		s.writeAnswer(w.x, api.ContentSQLite, answer)
+	}
+	return err
+}
+
+// subject returns the tenant, template, node or key that a path names.
+func subject(r *http.Request) string {
+	return cmp.Or(r.PathValue("name"), r.PathValue("node"), r.PathValue("id"))
+}
+
+func checkSubject(r *http.Request) error {
+	if name := r.PathValue("name"); name != "" {
+		return admin.CheckName(name)
+	}
+	return nil
+}
+
+// The functions below make handlers of the shapes that package admin's methods have.
+
+func whole[Out any](status int, f func(context.Context) (Out, error)) handler {
+	return func(w *exchange, r *http.Request) error {
+		out, err := f(r.Context())
+		return w.reply(status, out, err)
+	}
+}
+
+func named[Out any](f func(context.Context, string) (Out, error)) handler {
+	return func(w *exchange, r *http.Request) error {
+		out, err := f(r.Context(), subject(r))
+		return w.reply(http.StatusOK, out, err)
+	}
+}
+
+func done(f func(context.Context, string) error) handler {
+	return func(w *exchange, r *http.Request) error {
+		return w.reply(http.StatusNoContent, nil, f(r.Context(), subject(r)))
+	}
+}
+
+func withBody[In, Out any](status int, f func(context.Context, string, In) (Out, error)) handler {
+	return func(w *exchange, r *http.Request) error {
+		var in In
+		if err := w.decode(r, &in); err != nil {
+			return err
+		}
+		out, err := f(r.Context(), subject(r), in)
+		return w.reply(status, out, err)
+	}
+}
+
+func mount(h http.Handler) handler {
+	return func(w *exchange, r *http.Request) error {
+		h.ServeHTTP(w, r)
+		return nil
+	}
+}

@@ -1,0 +1,181 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/receipt"
+	"paddock/internal/cluster/token"
+	"paddock/internal/worker/front/admin"
+)
+
+// smallBody is the size up to which a request's body is pooled, and outside the memory budget. So
+// one tenant's large requests never get another's ordinary ones refused.
+const smallBody = 64 << 10
+
+// answerRoom holds a usual answer without growing.
+const answerRoom = 2 << 10
+
+// An sqlRequest is a request with its memory, which later ones use again.
+type sqlRequest struct {
+	call.Request
+	body []byte
+	room [answerRoom]byte
+
+	began      time.Time
+	resendable bool // the client gave it a key
+}
+
+// begin readies a request that has been admitted and read.
+func (r *sqlRequest) begin() {
+	r.Body, r.Room = r.body, r.room[:0]
+	r.began, r.resendable = time.Now(), r.Key.Class != receipt.None
+}
+
+var spareRequests = sync.Pool{New: func() any { return new(sqlRequest) }}
+
+// An sqlTarget is what an SQL request's path says.
+type sqlTarget struct {
+	tenant []byte  // empty if the path leaves it to the token
+	op     call.Op // 0 for a client's question whether a version is served
+}
+
+var sqlEndpoints = []struct {
+	suffix string
+	op     call.Op
+}{{"/v2/pipeline", call.PipelineV2}, {"/v3/pipeline", call.PipelineV3}, {"/v3/cursor", call.Cursor}, {"/v2", 0}, {"/v3", 0}}
+
+func parseSQLPath(path []byte) (sqlTarget, bool) {
+	for _, endpoint := range sqlEndpoints {
+		if prefix, ok := bytes.CutSuffix(path, []byte(endpoint.suffix)); ok {
+			if len(prefix) == 0 || string(prefix) == "/db" {
+				return sqlTarget{op: endpoint.op}, true
+			}
+			tenant, ok := bytes.CutPrefix(prefix, []byte("/db/"))
+			return sqlTarget{tenant, endpoint.op}, ok
+		}
+	}
+	return sqlTarget{}, false
+}
+
+func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *requestBody) error {
+	if target.op == 0 {
+		return nil
+	}
+	if !x.IsPost() {
+		return api.Errorf(api.MethodNotAllowed, "SQL is sent with POST")
+	}
+	claims, err := s.authenticate(x)
+	if err != nil {
+		return err
+	}
+	req, h := spareRequests.Get().(*sqlRequest), &x.Request.Header
+	if err := admit(claims, target, h.Peek(api.HeaderKey), h.Peek(api.HeaderStamp), &req.Request); err != nil {
+		return err
+	}
+	reserved, err := s.readBody(req, from)
+	defer s.bodyRoom.Add(reserved)
+	if err != nil {
+		return err
+	}
+	req.begin()
+	answer, err := s.Router.Serve(from.conn.ctx, &req.Request)
+	if answer, err = s.conclude(req, answer, err); err != nil {
+		return err
+	}
+	s.writeAnswer(x, api.ContentJSON, answer)
+	if answer.Rest == nil && cap(req.body) <= 2*smallBody {
+		spareRequests.Put(req)
+	}
+	return nil
+}
+
+// admit checks a request's token and key, before its body is read.
+func admit(claims token.Claims, target sqlTarget, key, stamp []byte, req *call.Request) (err error) {
+	*req = call.Request{Tenant: claims.Tenant, Op: target.op, Grant: claims.Grant}
+	switch {
+	case claims.Monitor:
+		return api.Errorf(api.Forbidden, "a monitoring token can't run SQL")
+	case claims.Admin && len(target.tenant) == 0:
+		return api.Errorf(api.BadRequest, "the admin token names no tenant: use the URL /db/TENANT/, with the last slash")
+	case claims.Admin:
+		req.Tenant = string(target.tenant)
+		if err := admin.CheckName(req.Tenant); err != nil {
+			return err
+		}
+	case len(target.tenant) > 0 && string(target.tenant) != claims.Tenant:
+		return api.Errorf(api.Forbidden, "the token is for another tenant")
+	}
+	if len(key) > 0 {
+		req.Key, err = clientKey(string(key), string(stamp))
+	}
+	return err
+}
+
+func clientKey(key, stamp string) (receipt.Key, error) {
+	switch {
+	case len(key) > api.MaxKey:
+		return receipt.Key{}, api.Errorf(api.BadRequest, "%s has %d bytes, and the limit is %d", api.HeaderKey, len(key), api.MaxKey)
+	case stamp == "":
+		return receipt.ClientKey(receipt.Plain, key, fault.Now().UnixMilli()), nil
+	}
+	millis, err := strconv.ParseInt(stamp, 10, 64)
+	if err != nil || millis <= 0 {
+		return receipt.Key{}, api.Errorf(api.BadRequest, "%s must be a time in Unix milliseconds", api.HeaderStamp)
+	}
+	return receipt.ClientKey(receipt.Stamped, key, millis), nil
+}
+
+// readBody reads a whole body, and returns the bytes that it took from bodyRoom.
+func (s *Server) readBody(req *sqlRequest, body *requestBody) (reserved int64, _ error) {
+	tooLarge := func() error {
+		return api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
+	}
+	if body.left > api.MaxRequestBytes {
+		return 0, tooLarge()
+	}
+	// Memory is reserved as the bytes come, so that a client can't hold it by only announcing them.
+	for req.body = req.body[:0]; ; {
+		req.body = slices.Grow(req.body, bytes.MinRead)
+		n, err := body.Read(req.body[len(req.body):min(cap(req.body), len(req.body)+smallBody)])
+		switch req.body = req.body[:len(req.body)+n]; {
+		case len(req.body) > api.MaxRequestBytes:
+			return reserved, tooLarge()
+		case err != nil && !errors.Is(err, io.EOF):
+			return reserved, api.Errorf(api.BadRequest, "reading the request: %v", err)
+		case int64(len(req.body)) >= reserved+smallBody:
+			if reserved += smallBody; s.bodyRoom.Add(-smallBody) < 0 {
+				return reserved, api.Errorf(api.Overloaded, "this worker's memory for large requests is full")
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return reserved, nil
+		}
+	}
+}
+
+// conclude turns what the router made of a request into what the client should hear.
+func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) (call.Answer, error) {
+	s.metrics.latency.Observe(time.Since(req.began).Seconds())
+	if err == nil {
+		return answer, nil
+	}
+	switch r := call.AsRefusal(err); r.Code {
+	case api.Unavailable, api.Overloaded, api.OutcomeUnknown, api.TooLarge:
+		// The refusal speaks only for this send. An earlier one with the client's key may have committed.
+		if body, ok := s.Expire(req.Tenant, req.Body, req.Op == call.Cursor, req.resendable || !r.NeverRan(), r.Message); ok {
+			return call.Answer{Body: body}, nil
+		}
+	}
+	return call.Answer{}, err
+}

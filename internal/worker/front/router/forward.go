@@ -1,0 +1,90 @@
+package router
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+	"paddock/internal/base/wire"
+)
+
+// A mode is a forwarded message's first byte. It says what the sender wants done with the request
+// that follows.
+type mode byte
+
+const (
+	direct mode = iota + 1 // serve it, or say who can
+	first                  // the same, but a route from memory will do, which spares storage a read for each stale hint
+	relay                  // serve it, or pass it on: the sender can't reach the writer (L3)
+	locate                 // only say who writes the tenant
+	ping                   // only show a sign of life; no request follows
+)
+
+// headerRoom holds the header of most requests and replies.
+const headerRoom = 128
+
+// streams says whether an operation's answer may have a rest. Its reply is then one byte that says
+// whether it does, the length of the reply's header and body, those two, and the rest.
+func streams(op call.Op) bool { return op == call.Cursor || op == call.Export }
+
+const streamPrefix = 5
+
+// forward makes one attempt at another worker.
+func (r *Router) forward(ctx context.Context, node string, m mode, req *call.Request, expected lease.Route) (call.Answer, error) {
+	r.forwards.Inc()
+	answer, err := r.exchange(ctx, node, m, req, expected)
+	if errors.Is(err, peer.ErrNotSent) {
+		return answer, call.Refuse(api.Unavailable, "%s can't be reached: %v", node, err)
+	}
+	return answer, err
+}
+
+func (r *Router) exchange(ctx context.Context, node string, m mode, req *call.Request, expected lease.Route) (call.Answer, error) {
+	header := req.AppendHeader(append(make([]byte, 0, headerRoom), byte(m)))
+	if !streams(req.Op) {
+		reply, err := r.Peers.CallInto(ctx, req.Room, node, peer.Forward, header, req.Body)
+		if err != nil {
+			return call.Answer{}, fmt.Errorf("no answer from %s: %w", node, err)
+		}
+		return call.DecodeReply(reply, expected)
+	}
+	kind := peer.Forward
+	if req.Op == call.Export {
+		kind = peer.ForwardBulk
+	}
+	stream, err := r.Peers.Stream(ctx, node, kind, header, req.Body)
+	if err != nil {
+		return call.Answer{}, fmt.Errorf("no answer from %s: %w", node, err)
+	}
+	answer, err := readStream(stream)
+	return then(answer, func() { _ = stream.Close() }), err
+}
+
+func readStream(stream io.Reader) (call.Answer, error) {
+	var prefix [streamPrefix]byte
+	if _, err := io.ReadFull(stream, prefix[:]); err != nil {
+		return call.Answer{}, err
+	}
+	size := binary.LittleEndian.Uint32(prefix[1:])
+	if size > peer.MaxBody {
+		return call.Answer{}, wire.ErrMalformed
+	}
+	reply := make([]byte, size)
+	if _, err := io.ReadFull(stream, reply); err != nil {
+		return call.Answer{}, err
+	}
+	answer, err := call.DecodeReply(reply, lease.Route{})
+	if err == nil && prefix[0] != 0 {
+		answer.Rest = func(w io.Writer) error {
+			_, err := io.Copy(w, stream)
+			return err
+		}
+	}
+	return answer, err
+}

@@ -1,0 +1,148 @@
+package router
+
+import (
+	"encoding/binary"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+	"paddock/internal/base/wire"
+)
+
+// answerRoom holds a usual answer without growing.
+const answerRoom = 2 << 10
+
+// A guest is a request that another worker has forwarded. Nearly all are answered with no goroutine
+// of their own, and those are used again.
+type guest struct {
+	*Router
+	in       *peer.Request
+	mode     mode
+	req      call.Request
+	deadline time.Time    // of a relay
+	known    lease.Number // of the route that was in memory, if it was looked up
+	served   func(call.Answer, error)
+}
+
+func (r *Router) newGuest() *guest {
+	if g, ok := r.guests.Get().(*guest); ok {
+		return g
+	}
+	g := &guest{Router: r, req: call.Request{Room: make([]byte, 0, answerRoom)}}
+	g.served = g.consider
+	return g
+}
+
+// accept serves what exchange sent. It never blocks.
+func (r *Router) accept(in *peer.Request) {
+	if len(in.Body) == 0 {
+		in.HandOver(fail(wire.ErrMalformed))
+		return
+	}
+	if mode(in.Body[0]) == ping {
+		if !in.QuickReply() {
+			in.HandOver(fail(nil))
+		}
+		return
+	}
+	g := r.newGuest()
+	g.in, g.mode, g.known = in, mode(in.Body[0]), 0
+	if err := g.req.Decode(in.Body[1:]); err != nil {
+		in.HandOver(fail(err))
+		return
+	}
+	switch g.mode {
+	case locate:
+		g.slowly(func() (call.Answer, error) {
+			route, err := r.Locate(in.Context(), g.req.Tenant)
+			return call.Answer{Route: route}, err
+		})
+		return
+	case first:
+		route, ok := r.routes.Get(g.req.Tenant)
+		if g.known = route.Lease; ok && route.Writer != r.self {
+			g.reply(call.Answer{}, call.Elsewhere(route))
+			return
+		}
+	case relay:
+		g.deadline = time.Now().Add(g.req.Patience)
+	case direct:
+	default:
+		g.reply(call.Answer{}, call.Refuse(api.Unavailable, "%s runs a release that doesn't know forwarding mode %d", r.self, g.mode))
+		return
+	}
+	r.Local.Start(in.Context(), &g.req, g.served)
+}
+
+func fail(err error) func(*peer.Request) error { return func(*peer.Request) error { return err } }
+
+// consider takes in what this worker made of the request, and replies or relays. It never blocks.
+func (g *guest) consider(answer call.Answer, err error) {
+	route := answer.Route
+	if err != nil {
+		route = lease.Route{}
+		if refusal := call.AsRefusal(err); refusal.Code == api.Unavailable {
+			route = refusal.Route
+		}
+	}
+	if route.Writer != "" && route.Lease > g.known {
+		g.learn(g.req.Tenant, route)
+	}
+	if err == nil || g.mode != relay || route.Writer == "" || route.Writer == g.self || !g.reachable(route.Writer) {
+		g.reply(answer, err)
+		return
+	}
+	g.relay(route)
+}
+
+func (g *guest) relay(route lease.Route) {
+	g.relays.Inc()
+	g.slowly(func() (call.Answer, error) {
+		g.req.Patience = time.Until(g.deadline)
+		return g.attempt(g.in.Context(), route.Writer, direct, &g.req, route, g.deadline)
+	})
+}
+
+// reply never blocks.
+func (g *guest) reply(answer call.Answer, err error) {
+	if err != nil {
+		answer = call.Answer{}
+	}
+	header := call.AppendReplyHeader(make([]byte, 0, headerRoom), answer, err)
+	if streams(g.req.Op) || !g.in.QuickReply(header, answer.Body) {
+		g.slowly(result(answer, err))
+		return
+	}
+	g.in, g.req.Body = nil, nil
+	g.guests.Put(g)
+}
+
+func result(answer call.Answer, err error) func() (call.Answer, error) {
+	return func() (call.Answer, error) { return answer, err }
+}
+
+// slowly replies with what work returns, on a goroutine that may block.
+func (g *guest) slowly(work func() (call.Answer, error)) {
+	g.in.HandOver(func(in *peer.Request) error {
+		answer, err := work()
+		reply := call.AppendReplyHeader(make([]byte, streamPrefix, headerRoom), answer, err)
+		if err != nil {
+			answer = call.Answer{}
+		}
+		if !streams(g.req.Op) {
+			return in.Reply(reply[streamPrefix:], answer.Body)
+		}
+		binary.LittleEndian.PutUint32(reply[1:], uint32(len(reply)-streamPrefix+len(answer.Body)))
+		if answer.Rest == nil {
+			return in.Reply(reply, answer.Body)
+		}
+		reply[0] = 1
+		if _, err := in.Write(append(reply, answer.Body...)); err != nil {
+			answer.Abandon()
+			return err
+		}
+		return answer.Rest(in)
+	})
+}

@@ -1,0 +1,410 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+)
+
+var (
+	onB = lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c", "d"}}
+	onC = lease.Route{Lease: 2, Writer: "c", Standbys: []string{"d"}}
+)
+
+func request() *call.Request {
+	return &call.Request{Tenant: "acme", Op: call.PipelineV2, Body: []byte("{}")}
+}
+
+// expect sends a request through worker a, and checks who answers.
+func (f *fleet) expect(t *testing.T, writer string) []visit {
+	t.Helper()
+	answer, err := f.routers["a"].Serve(t.Context(), request())
+	if err != nil || string(answer.Body) != writer {
+		t.Fatalf("got %q, %v; want an answer from %s", answer.Body, err, writer)
+	}
+	return f.visits()
+}
+
+func refuse(code api.Code) func(context.Context, *call.Request) (call.Answer, error) {
+	return func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{}, call.Refuse(code, "scripted")
+	}
+}
+
+func sameKey(t *testing.T, visits []visit) {
+	t.Helper()
+	for _, v := range visits {
+		if v.Key != visits[0].Key || v.Key.Class != receipt.Made {
+			t.Fatalf("attempts carried keys %v and %v", visits[0].Key, v.Key)
+		}
+	}
+}
+
+func TestKnownRouteTakesOneHop(t *testing.T) {
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	if visits := f.expect(t, "b"); len(visits) != 1 {
+		t.Fatalf("a second request visited %v", visits)
+	}
+	f.setRoute(onC)
+	sameKey(t, f.expect(t, "c"))
+	if visits := f.expect(t, "c"); len(visits) != 1 {
+		t.Fatalf("a request after the move visited %v", visits)
+	}
+}
+
+func TestColdTenantOpensAtTheFirstHomeThatCan(t *testing.T) {
+	homes := newHomes(workers).of("acme")
+	homes = slices.DeleteFunc(homes, func(home string) bool { return home == "a" })
+	for name, fail := range map[string]func(*fleet, string){
+		"dead":     func(f *fleet, node string) { f.peers[node].Close() },
+		"refusing": func(f *fleet, node string) { f.on(node, refuse(api.Unavailable)) },
+		"paused":   (*fleet).pause,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, lease.Route{}, 0)
+			f.routers["a"].SetHomes(homes)
+			fail(f, homes[0])
+			f.expect(t, homes[1])
+		})
+	}
+}
+
+func TestMemberNeedsNoHome(t *testing.T) {
+	f := newFleet(t, onB, 0)
+	f.routers["a"].SetHomes([]string{"c"})
+	f.routers["a"].Member = func(string) lease.Route { return onB }
+	if visits := f.expect(t, "b"); len(visits) != 1 {
+		t.Fatalf("a member's first request visited %v", visits)
+	}
+}
+
+func TestSilentHomeIsPassedOver(t *testing.T) {
+	f := newFleet(t, onB, 0)
+	a := f.routers["a"]
+	a.SetHomes([]string{"c"})
+	past, cancel := context.WithCancel(t.Context())
+	cancel()
+	a.prober.latest["c"] = &probe{verdict: past}
+	if visits := f.expect(t, "b"); slices.ContainsFunc(visits, func(v visit) bool { return v.node == "c" }) {
+		t.Fatalf("the request visited %v", visits)
+	}
+	if f.pause("d"); a.prober.answers("d") {
+		t.Fatal("a paused worker answered")
+	}
+	if !a.prober.silent("d") {
+		t.Fatal("an unanswered probe was forgotten")
+	}
+}
+
+func TestRequestLeavesPausedWriterForItsSuccessor(t *testing.T) {
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		f.pause("b")
+		f.setRoute(onC)
+		<-ctx.Done()
+		return call.Answer{}, ctx.Err()
+	})
+	sameKey(t, f.expect(t, "c"))
+	if !f.peers["a"].Reachable("b") {
+		t.Fatal("the request waited until the transport gave up on the writer")
+	}
+}
+
+func TestRequestLeavesALiveWriterThatWasDeposedUnawares(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		f.setRoute(onC)
+		ctxtime.Sleep(ctx, defaultHold)
+		return call.Answer{}, call.Refuse(api.OutcomeUnknown, "no standby answers")
+	})
+	sameKey(t, f.expect(t, "c"))
+}
+
+// Whoever is asked for the route of a cold tenant opens it.
+func TestAFormerWriterThatIsSlowToReopenGetsNoRival(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	f.routers["a"].learn("acme", onB)
+	for name, r := range f.routers {
+		r.Locate = func(context.Context, string) (lease.Route, error) {
+			if name != "b" {
+				t.Errorf("%s was asked to open it too", name)
+			}
+			return lease.Route{Lease: onB.Lease + 1, Writer: "b"}, nil // claimed, and not yet published
+		}
+	}
+	f.routers["a"].prober.ping = func(string) bool { return true }
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		ctxtime.Sleep(ctx, deposedEvery*3/2)
+		return call.Answer{Route: onB, Body: []byte("b")}, nil
+	})
+	f.expect(t, "b")
+}
+
+// Each home that is asked reads the head, and thousands of tenants may be waiting like this.
+func TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes(t *testing.T) {
+	t.Parallel()
+	const hold = 1500 * time.Millisecond
+	stuck := lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}
+	f := newFleet(t, stuck, hold)
+	f.routers["a"].learn("acme", stuck)
+	f.peers["b"].Close()
+	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil {
+		t.Fatal("it was answered")
+	}
+	asked := map[string]int{}
+	for _, v := range f.visits() {
+		asked[v.node]++
+	}
+	if asked["a"] == 0 || asked["a"] > 3 {
+		t.Errorf("in %v the workers were asked this often: %v", hold, asked)
+	}
+}
+
+func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
+	for _, c := range []struct {
+		attempts   int64
+		left, want time.Duration
+	}{{0, time.Hour, 0}, {100, time.Hour, 100 * crowdGap}, {1e6, time.Hour, maxSpread}, {1e6, time.Millisecond, time.Millisecond}, {1e6, -time.Second, 0}} {
+		if got := spread(c.attempts, c.left); got != c.want {
+			t.Errorf("%d attempts with %s left are spread over %s, want %s", c.attempts, c.left, got, c.want)
+		}
+	}
+}
+
+func TestLongQueryIsNoFailure(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 300*time.Millisecond)
+	f.routers["a"].learn("acme", onB)
+	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+		time.Sleep(2 * time.Second)
+		return call.Answer{Route: onB, Body: []byte("b")}, nil
+	})
+	if visits := f.expect(t, "b"); len(visits) != 1 {
+		t.Fatalf("it was sent %d times", len(visits))
+	}
+}
+
+func TestLongQueryOutlastsALateProbe(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 300*time.Millisecond)
+	a := f.routers["a"]
+	a.learn("acme", onB)
+	var hiccup atomic.Bool
+	a.prober.ping = func(string) bool {
+		if hiccup.Load() {
+			time.Sleep(3 * probeWait)
+		}
+		return true
+	}
+	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+		time.Sleep(2 * time.Second)
+		hiccup.Store(true)
+		time.Sleep(time.Second)
+		return call.Answer{Route: onB, Body: []byte("b")}, nil
+	})
+	f.expect(t, "b")
+}
+
+func TestTheCallersDeadlineShortensAnAttemptsPatience(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	req := request()
+	if _, err := f.routers["a"].Serve(ctx, req); err != nil || req.Patience > time.Minute {
+		t.Fatalf("got %v, with a patience of %s", err, req.Patience)
+	}
+}
+
+func TestRelayAroundPartialPartition(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	f.silence("a", "b")
+	f.silence("c", "b")
+	sameKey(t, f.expect(t, "b"))
+	f.expect(t, "b")
+}
+
+func TestRelayThroughAHomeWhenTheKnownStandbysAreCutOffToo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}, 0)
+	f.routers["a"].SetHomes([]string{"b", "c", "d"})
+	f.expect(t, "b")
+	f.sever("a", "b")
+	f.sever("c", "b")
+	f.expect(t, "b")
+}
+
+func TestAStaleStandbyHidesNoRelay(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	f.on("c", func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{}, call.Elsewhere(lease.Route{Lease: onB.Lease - 1, Writer: "d", Standbys: []string{"c"}})
+	})
+	f.sever("a", "b")
+	f.sever("c", "d")
+	f.expect(t, "b")
+}
+
+// E4: whatever attempts meet, the client hears "not applied" only if none of them can commit.
+func TestVerdictSpeaksForAllAttempts(t *testing.T) {
+	f := newFleet(t, onB, 30*time.Millisecond)
+	codes := []api.Code{api.Unavailable, api.OutcomeUnknown, api.Overloaded, api.Unauthorized, api.KeyExpired, api.TenantNotFound}
+	rapid.Check(t, func(t *rapid.T) {
+		script := rapid.SliceOfN(rapid.SampledFrom(codes), 1, 6).Draw(t, "refusals")
+		var given []api.Code
+		var stamps []int64
+		for _, node := range workers {
+			f.on(node, func(_ context.Context, req *call.Request) (call.Answer, error) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				code := script[min(len(given), len(script)-1)]
+				given, stamps = append(given, code), append(stamps, req.Key.Stamp)
+				return call.Answer{}, &call.Refusal{Code: code, Clock: 7}
+			})
+		}
+		_, err := f.routers["a"].Serve(context.Background(), request())
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		doubtFrom := slices.Index(given, api.OutcomeUnknown)
+		if doubtFrom < 0 {
+			return
+		}
+		if api.CodeOf(err) != api.OutcomeUnknown {
+			t.Fatalf("after %v the client was told %v", given, err)
+		}
+		if len(slices.Compact(stamps[doubtFrom:])) != 1 {
+			t.Fatalf("the stamp changed after an attempt that may commit (E5): %v", stamps)
+		}
+	})
+}
+
+func TestRefusalsWithoutDoubtReachTheClient(t *testing.T) {
+	for _, code := range []api.Code{api.Unavailable, api.Overloaded, api.Unauthorized, api.KeyReused} {
+		f := newFleet(t, onB, time.Second)
+		for _, node := range workers {
+			f.on(node, refuse(code))
+		}
+		if _, err := f.routers["a"].Serve(t.Context(), request()); api.CodeOf(err) != code {
+			t.Errorf("got %v, want %s", err, code)
+		}
+	}
+}
+
+func TestOnlyTheWorkersOwnStampIsCorrected(t *testing.T) {
+	f := newFleet(t, onB, 0)
+	f.on("b", func(_ context.Context, req *call.Request) (call.Answer, error) {
+		if req.Key.Stamp != 7 {
+			return call.Answer{}, &call.Refusal{Code: api.KeyExpired, Clock: 7}
+		}
+		return call.Answer{Route: onB, Body: []byte("b")}, nil
+	})
+	f.expect(t, "b")
+	req := request()
+	req.Key = receipt.ClientKey(receipt.Stamped, "k", 1)
+	if _, err := f.routers["a"].Serve(t.Context(), req); call.AsRefusal(err).Clock != 7 {
+		t.Fatalf("a client's old stamp got %v", err)
+	}
+}
+
+func TestStreamedAnswerArrivesWholeOrFails(t *testing.T) {
+	f := newFleet(t, onB, 0)
+	rest := bytes.Repeat([]byte("row\n"), 1<<20)
+	for _, end := range []error{nil, errors.New("the snapshot was lost")} {
+		f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+			return call.Answer{Route: onB, Body: []byte("head\n"), Rest: func(w io.Writer) error {
+				_, err := w.Write(rest)
+				return errors.Join(err, end)
+			}}, nil
+		})
+		answer, err := f.routers["a"].Serve(t.Context(), &call.Request{Tenant: "acme", Op: call.Cursor})
+		if err != nil || string(answer.Body) != "head\n" {
+			t.Fatalf("got %q, %v", answer.Body, err)
+		}
+		var got bytes.Buffer
+		if err := answer.Rest(&got); (err == nil) != (end == nil) || end == nil && !bytes.Equal(got.Bytes(), rest) {
+			t.Fatalf("got %d bytes and %v, from a stream that ended with %v", got.Len(), err, end)
+		}
+	}
+}
+
+func TestHomesAreEvenAndStable(t *testing.T) {
+	var names []string
+	for i := range 100 {
+		names = append(names, fmt.Sprint("worker-", i))
+	}
+	all, fewer := newHomes(names), newHomes(names[1:])
+	counts := map[string]int{}
+	for i := range 100_000 {
+		tenant := fmt.Sprint("tenant-", i)
+		before := all.of(tenant)
+		counts[before[0]]++
+		left := slices.DeleteFunc(before, func(name string) bool { return name == names[0] })
+		if after := fewer.of(tenant); !slices.Equal(after[:len(left)], left) {
+			t.Fatalf("losing %s moved %s from %v to %v", names[0], tenant, left, after)
+		}
+	}
+	for _, name := range names {
+		if counts[name] < 850 || counts[name] > 1150 {
+			t.Errorf("%s is home to %d tenants, where 1000 is even", name, counts[name])
+		}
+	}
+}
+
+// A worker that can send but not hear never seems silent, and never learns of the request's patience.
+func TestAskEndsEvenIfTheWorkerIgnoresItsPatience(t *testing.T) {
+	f := newFleet(t, onB, 100*time.Millisecond)
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		<-ctx.Done()
+		return call.Answer{}, ctx.Err()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := f.routers["a"].Ask(ctx, "b", request()); err == nil || ctx.Err() != nil {
+		t.Errorf("got %v, with the caller's own context at %v", err, ctx.Err())
+	}
+}
+
+func TestTheSearchForASuccessorEndsWithTheRequestsTime(t *testing.T) {
+	t.Parallel()
+	const hold = 300 * time.Millisecond
+	f := newFleet(t, onB, hold)
+	f.routers["a"].learn("acme", onB)
+	for _, r := range f.routers {
+		r.Locate = func(ctx context.Context, _ string) (lease.Route, error) { // as when storage is down
+			<-ctx.Done()
+			return lease.Route{}, ctx.Err()
+		}
+	}
+	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
+		f.pause("b")
+		<-ctx.Done()
+		return call.Answer{}, ctx.Err()
+	})
+	start := time.Now()
+	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil || time.Since(start) > hold+locateWait*3/4 {
+		t.Fatalf("got %v after %s", err, time.Since(start))
+	}
+}

@@ -1,0 +1,197 @@
+// Package pages holds the databases that a worker has open, each as a file of bytes with snapshots
+// and one writer. It knows nothing of SQL, peers or leases beyond a number to pass to storage.
+//
+// A [DB] is a stored image (see package pagefile) with a table of page versions on top. The table
+// holds every page that has changed since the image, in memory or spilled to the local disk, and
+// caches pages that haven't. The writer turns its draft into a change for the log, and a checkpoint
+// turns the changed pages into the next image.
+package pages
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// PageSize is the unit in which databases are cached, changed and stored.
+const PageSize = pagefile.PageSize
+
+type page = pagefile.Page
+
+var (
+	// ErrUnavailable means that storage didn't answer. Trying again later may work.
+	ErrUnavailable = pagefile.ErrUnavailable
+	// ErrCorrupt means that data doesn't match its checksum.
+	ErrCorrupt = pagefile.ErrCorrupt
+	// ErrFull means that unsaved pages have filled both the memory and the disk that they may use.
+	ErrFull = errors.New("no room for more unsaved pages in this worker's memory or on its disk")
+	// ErrClosed means that the database was closed.
+	ErrClosed = errors.New("the database is closed")
+	// ErrNoSection means that no section has the name.
+	ErrNoSection = errors.New("no such section")
+)
+
+// WithWait returns a context under which a read or an upload calls notify(true) before each wait
+// for storage, and notify(false) afterwards, on the goroutine that waits.
+func WithWait(ctx context.Context, notify func(waiting bool)) context.Context {
+	return pagefile.WithWait(ctx, notify)
+}
+
+// Config sizes a [Cache].
+type Config struct {
+	Storage     storage.Storage
+	Dir         string                // for the disk cache and the spill file, both emptied at the start
+	MemoryBytes int64                 // for pages
+	DiskBytes   int64                 // limits the disk cache, and also the spill file
+	Metrics     prometheus.Registerer // may be nil
+}
+
+// A Cache is the memory and local disk that all of a worker's databases share.
+type Cache struct {
+	store      *pagefile.Store
+	frames     *arena
+	spill      *spillFile
+	readAheads *semaphore.Weighted
+	hand       atomic.Uint64 // of the eviction clock
+
+	mu     sync.RWMutex
+	open   map[uint32]*DB
+	lastID uint32
+	recent map[lease.TenantID]bool // whose files were in use since the last tidying
+	tidier *time.Timer
+
+	loads, spills prometheus.Counter
+}
+
+// NewCache returns an empty cache.
+func NewCache(config Config) (*Cache, error) {
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return nil, fmt.Errorf("set up the page cache in %s: %w", config.Dir, err)
+	}
+	c := &Cache{open: map[uint32]*DB{}, recent: map[lease.TenantID]bool{}, readAheads: semaphore.NewWeighted(workerReadAheads)}
+	var err error
+	if c.store, err = pagefile.NewStore(pagefile.Config{
+		Storage:    config.Storage,
+		CachePath:  filepath.Join(config.Dir, "files"),
+		DiskBytes:  config.DiskBytes,
+		IndexBytes: config.MemoryBytes / 16,
+		Metrics:    config.Metrics,
+	}); err != nil {
+		return nil, err
+	}
+	if c.spill, err = openSpillFile(filepath.Join(config.Dir, "spill"), config.DiskBytes); err != nil {
+		return nil, errors.Join(err, c.store.Close())
+	}
+	if c.frames, err = newArena(config.MemoryBytes); err != nil {
+		return nil, errors.Join(err, c.store.Close(), c.spill.close())
+	}
+	c.register(promauto.With(config.Metrics))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tidier = time.AfterFunc(tidyEvery, c.tidy)
+	return c, nil
+}
+
+func (c *Cache) register(metrics promauto.Factory) {
+	c.loads = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_pages_loads_total", Help: "Pages read that weren't in memory."})
+	c.spills = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_pages_spills_total", Help: "Unsaved pages moved from memory to the local disk."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_memory_bytes", Help: "Pages held in memory."},
+		func() float64 { return float64(c.frames.inUse.Load() * PageSize) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_spilled_bytes", Help: "Unsaved pages held on the local disk."},
+		func() float64 { return float64(c.spill.inUse.Load() * PageSize) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_live_bytes", Help: "Open tenants' pages in storage, compressed, without their history and templates."},
+		func() float64 { return float64(c.liveBytes()) })
+}
+
+func (c *Cache) liveBytes() (bytes int64) {
+	c.mu.RLock()
+	open := slices.Collect(maps.Values(c.open))
+	c.mu.RUnlock()
+	for _, db := range open {
+		db.mu.Lock()
+		bytes += db.base.image.LiveBytes()
+		db.mu.Unlock()
+	}
+	return bytes
+}
+
+// Close closes every database that is still open, and then the cache.
+func (c *Cache) Close() error {
+	c.mu.Lock()
+	open := c.open
+	c.open = nil
+	c.tidier.Stop()
+	c.mu.Unlock()
+	if open == nil {
+		return nil
+	}
+	for _, db := range open {
+		db.Close()
+	}
+	return errors.Join(c.store.Close(), c.spill.close(), c.frames.close())
+}
+
+// Strained says whether unsaved pages are running out of room, so that checkpoints should come
+// early and writers be held back.
+func (c *Cache) Strained() bool {
+	return c.spill.inUse.Load() > c.spill.limit/4*3 || c.frames.strained()
+}
+
+// Files returns the way to the files of the tenant whose head this is, and its manifest.
+func (c *Cache) Files(name string, head lease.Head) (*pagefile.Files, pagefile.Manifest, error) {
+	m, err := pagefile.ParseManifest(head.Manifest)
+	if err != nil {
+		return nil, m, fmt.Errorf("open %s: %w", name, err)
+	}
+	if m.Latest.TXID != head.TXID {
+		return nil, m, fmt.Errorf("%w: the head of %s is at txid %d, but its manifest at %d", ErrCorrupt, name, head.TXID, m.Latest.TXID)
+	}
+	files := c.store.Files(pagefile.Owner{Name: name, ID: head.Tenant}, m.Template)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.used(files)
+	return files, m, nil
+}
+
+func (c *Cache) add(db *DB) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open == nil {
+		return ErrClosed
+	}
+	for db.id == 0 || c.open[db.id] != nil {
+		c.lastID++
+		db.id = c.lastID
+	}
+	c.open[db.id] = db
+	return nil
+}
+
+func (c *Cache) remove(db *DB) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open[db.id] == db {
+		delete(c.open, db.id)
+	}
+}
+
+func (c *Cache) lookup(id uint32) *DB {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.open[id]
+}

@@ -1,0 +1,129 @@
+package pages
+
+import (
+	"fmt"
+	"sync"
+
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/pages/delta"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+const (
+	changeFormat = 1
+	// MaxChange is the largest change, in bytes.
+	MaxChange = 1 << 20
+	// maxDeltaPages is how many pages a change may write, or cut off, and still be sent as deltas.
+	// It bounds what a replay has to fetch.
+	maxDeltaPages = 2048
+
+	// A page whose own delta is longer than smallDelta joins a group of up to maxGroup. When a
+	// b-tree page fills up, SQLite deals its cells and its neighbours' out afresh and renumbers the
+	// pages, so most of such a page's new bytes are in the old version of another.
+	smallDelta = 384
+	maxGroup   = delta.MaxSize / PageSize
+)
+
+// A change is a header, and then either the address of an uploaded catalog or groups of pages. A
+// group is a list of page numbers, and one delta for those pages laid end to end.
+type changeHeader struct {
+	uploaded bool
+	time     int64
+	size     int64
+	sum      uint64 // of the whole database afterwards
+}
+
+func (h changeHeader) append(b []byte) []byte {
+	return wire.Fixed(wire.Int(wire.Int(wire.Bool(append(b, changeFormat), h.uploaded), h.time), h.size), h.sum)
+}
+
+func readChangeHeader(r *wire.Reader) changeHeader {
+	r.Version("a change", changeFormat)
+	h := changeHeader{uploaded: r.Bool(), time: r.Int(), size: r.Int(), sum: r.Fixed()}
+	if h.size < 0 || h.size > pagefile.MaxSize {
+		r.Fail(wire.ErrMalformed)
+	}
+	return h
+}
+
+// ChangeTime returns when a change was made, in Unix microseconds.
+func ChangeTime(change []byte) (int64, error) {
+	r := wire.NewReader(change)
+	h := readChangeHeader(r)
+	if r.Err() != nil {
+		return 0, fmt.Errorf("read a change: %w", r.Err())
+	}
+	return h.time, nil
+}
+
+// A groupCodec has the room that it takes to write or read a change's groups.
+type groupCodec struct {
+	numbers   []uint32 // of the group at hand
+	old, next [delta.MaxSize]byte
+	delta     []byte
+}
+
+var groupCodecs = sync.Pool{New: func() any { return new(groupCodec) }}
+
+// add appends a page to a change, or keeps it for a group that flush appends.
+func (g *groupCodec) add(change []byte, number uint32, old, next *page) []byte {
+	g.delta = delta.Append(g.delta[:0], old[:], next[:])
+	if len(g.delta) <= smallDelta {
+		return g.appendGroup(change, number)
+	}
+	copy(g.old[len(g.numbers)*PageSize:], old[:])
+	copy(g.next[len(g.numbers)*PageSize:], next[:])
+	if g.numbers = append(g.numbers, number); len(g.numbers) == maxGroup {
+		return g.flush(change)
+	}
+	return change
+}
+
+func (g *groupCodec) flush(change []byte) []byte {
+	numbers, n := g.numbers, len(g.numbers)*PageSize
+	if n == 0 {
+		return change
+	}
+	g.delta, g.numbers = delta.AppendThorough(g.delta[:0], g.old[:n], g.next[:n]), numbers[:0]
+	return g.appendGroup(change, numbers...)
+}
+
+func (g *groupCodec) appendGroup(change []byte, numbers ...uint32) []byte {
+	if len(g.delta) == 0 {
+		return change
+	}
+	change = wire.Len(change, len(numbers))
+	for _, number := range numbers {
+		change = wire.Uint(change, number)
+	}
+	return wire.Bytes(change, g.delta)
+}
+
+// read takes one group from a change into g.numbers, and returns its delta. Errors are left in r.
+func (g *groupCodec) read(r *wire.Reader, h changeHeader) []byte {
+	g.numbers = g.numbers[:0]
+	for range r.Len() {
+		number := r.Uint()
+		if number >= uint64(pagefile.Count(h.size)) || len(g.numbers) == maxGroup {
+			r.Fail(wire.ErrMalformed)
+			break
+		}
+		g.numbers = append(g.numbers, uint32(number))
+	}
+	return r.Bytes()
+}
+
+// apply applies the delta of the group that was just read to its pages.
+func (g *groupCodec) apply(groupDelta []byte, pages map[uint32]*page) error {
+	if len(g.numbers) == 1 {
+		return delta.Apply(pages[g.numbers[0]][:], groupDelta, g.old[:])
+	}
+	for i, number := range g.numbers {
+		copy(g.next[i*PageSize:], pages[number][:])
+	}
+	err := delta.Apply(g.next[:len(g.numbers)*PageSize], groupDelta, g.old[:])
+	for i, number := range g.numbers {
+		copy(pages[number][:], g.next[i*PageSize:])
+	}
+	return err
+}

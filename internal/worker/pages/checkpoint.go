@@ -1,0 +1,226 @@
+package pages
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// An archive is a DB's place in its chain of checkpoints.
+//
+// Whoever builds an image holds the turn until the DB has taken that image as its base, or has
+// dropped it. So each image is built on the one before, which is what lets a sweep tell by a file's
+// name alone whether it may still be needed.
+type archive struct {
+	turn  chan struct{}
+	log   Log
+	lease func() lease.Number
+
+	// Guarded by the turn. The manifest moves on when a checkpoint is uploaded, published or not.
+	manifest pagefile.Manifest
+	back     []pagefile.Link // of the latest checkpoint
+
+	// Guarded by db.mu. The map is replaced, never changed.
+	sections map[string][]pagefile.Block
+	swept    uint64 // the oldest checkpoint at the last sweep
+}
+
+func (a *archive) acquire(ctx context.Context) error {
+	if a.lease == nil {
+		return errors.New("the database was opened read-only")
+	}
+	defer pagefile.Waiting(ctx)()
+	select {
+	case a.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: waiting for an earlier upload: %w", ErrUnavailable, ctx.Err())
+	}
+}
+
+func (a *archive) release() { <-a.turn }
+
+func (db *DB) newBuilder(ctx context.Context) *pagefile.Builder {
+	b := db.files.NewBuilder(ctx, db.archive.lease)
+	b.Cache = true
+	return b
+}
+
+// CheckpointOptions are the caller's part in a checkpoint.
+type CheckpointOptions struct {
+	// Retention is how long history is kept.
+	Retention time.Duration
+	// Cold says that the tenant is going to sleep. A small one is then packed into one file, and
+	// the content says when a janitor should expire its history.
+	Cold bool
+	// Sections, if set, is called with the txid that the checkpoint holds, and returns named blobs
+	// to store with it. A nil blob drops that name, and names not mentioned are kept. It must not
+	// wait for a call to Seal to end, since a large one waits for the checkpoint.
+	Sections func(lease.TXID) (map[string][]byte, error)
+}
+
+// Checkpoint stores the database at its last txid while commits go on, and returns the content for
+// a head, without Settings. If nothing is new, it stores nothing.
+//
+// Once it has succeeded, the next checkpoint builds on this one, whether or not it gets published.
+func (db *DB) Checkpoint(ctx context.Context, o CheckpointOptions) (lease.Content, error) {
+	a := &db.archive
+	if err := a.acquire(ctx); err != nil {
+		return lease.Content{}, err
+	}
+	defer a.release()
+	s, changed := db.beginCheckpoint()
+	next, err := db.writeCheckpoint(ctx, s, changed, o)
+	s.Release()
+	if err != nil {
+		db.abandonCheckpoint(changed)
+		return lease.Content{}, fmt.Errorf("checkpoint txid %d: %w", s.TXID(), err)
+	}
+	db.rebase(s.TXID(), next, changed)
+	content := lease.Content{TXID: s.TXID(), Size: s.Size(), Manifest: a.manifest.Bytes()}
+	if o.Cold {
+		content.SweepAt = a.manifest.ExpiresAt(o.Retention)
+	}
+	return content, nil
+}
+
+func (db *DB) beginCheckpoint() (*Snapshot, []uint32) {
+	s := &Snapshot{db: db}
+	db.mu.Lock()
+	s.pin()
+	changed := db.dirty
+	db.dirty, db.cut = nil, db.state.txid
+	db.mu.Unlock()
+	slices.Sort(changed)
+	return s, slices.Compact(changed)
+}
+
+func (db *DB) abandonCheckpoint(changed []uint32) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.dirty, db.cut = append(changed, db.dirty...), db.base.txid
+}
+
+// writeCheckpoint uploads the snapshot, moves the archive on, and returns the new catalog.
+func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32, o CheckpointOptions) (catalog pagefile.Catalog, err error) {
+	a := &db.archive
+	if err := db.Err(); err != nil {
+		return catalog, err
+	}
+	var blobs map[string][]byte
+	if o.Sections != nil {
+		if blobs, err = o.Sections(s.TXID()); err != nil {
+			return catalog, err
+		}
+	}
+	pack := o.Cold && s.base.image.Scattered()
+	if s.TXID() == a.manifest.Latest.TXID && len(blobs) == 0 && !pack {
+		return pagefile.Catalog{Image: s.base.image, Sections: db.sections()}, nil
+	}
+
+	m := db.expired(ctx, o)
+	builder := db.newBuilder(ctx)
+	catalog.Back = pagefile.BackLinks(m.Latest, a.back, m.Oldest.Number)
+	if catalog.Span, err = writeSpan(builder, a.log, m.Latest.TXID, s.TXID()); err != nil {
+		return catalog, err
+	}
+	catalog.Sections = db.writeSections(builder, blobs)
+	if catalog.Image, err = s.writeImage(ctx, builder, changed, pack); err != nil {
+		return catalog, err
+	}
+	block, preload, err := builder.Finish(catalog)
+	if err != nil {
+		return catalog, err
+	}
+	a.manifest, a.back = m.Extend(s.TXID(), s.state.time, block, preload), catalog.Back
+	return catalog, nil
+}
+
+// expired returns the manifest without the history that is due to go. If that can't be worked out
+// now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor.
+func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifest {
+	m, now := db.archive.manifest, fault.Now()
+	if due := m.ExpiresAt(o.Retention); due != 0 && due <= now.Unix() && !o.Cold {
+		if shorter, err := db.files.Expire(ctx, m, now.Add(-o.Retention)); err == nil {
+			return shorter
+		}
+	}
+	return m
+}
+
+func (s *Snapshot) writeImage(ctx context.Context, builder *pagefile.Builder, changed []uint32, pack bool) (*pagefile.Image, error) {
+	image, err := builder.Rewrite(s.base.image, pagefile.Edit{
+		Size: s.Size(), Changed: below(changed, s.Size()), Pack: pack,
+		Read: func(number uint32, dst *page) error { return s.read(ctx, number, dst, false) },
+	})
+	if err != nil || image.Sum == s.state.sum {
+		return image, err
+	}
+	s.db.mu.Lock()
+	defer s.db.mu.Unlock()
+	return nil, s.db.fail(fmt.Errorf("%w: the pages in memory have checksum %016x, but the log says %016x", ErrCorrupt, image.Sum, s.state.sum))
+}
+
+func (db *DB) writeSections(builder *pagefile.Builder, blobs map[string][]byte) map[string][]pagefile.Block {
+	sections := map[string][]pagefile.Block{}
+	maps.Copy(sections, db.sections())
+	for name, blob := range blobs {
+		if blob == nil {
+			delete(sections, name)
+		} else {
+			sections[name] = builder.Add(blob)
+		}
+	}
+	return sections
+}
+
+func (db *DB) sections() map[string][]pagefile.Block {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.archive.sections
+}
+
+// Sections returns the names of the latest checkpoint's sections, in order.
+func (db *DB) Sections() []string { return slices.Sorted(maps.Keys(db.sections())) }
+
+// ReadSection returns one of the latest checkpoint's sections.
+func (db *DB) ReadSection(ctx context.Context, name string) ([]byte, error) {
+	blocks, ok := db.sections()[name]
+	if !ok {
+		return nil, fmt.Errorf("%w: %q", ErrNoSection, name)
+	}
+	return db.files.Read(ctx, blocks...)
+}
+
+// Settled tells the database that a head with this content was published. If that head's history
+// is shorter than at the last sweep, it deletes the files that nothing needs any more (F4).
+func (db *DB) Settled(ctx context.Context, content lease.Content) error {
+	m, err := pagefile.ParseManifest(content.Manifest)
+	if err != nil {
+		return err
+	}
+	db.mu.Lock()
+	due := m.Oldest.Number > db.archive.swept
+	var inUse []pagefile.FileID
+	for _, pin := range db.pins {
+		inUse = append(inUse, pin.base.image.Files()...)
+	}
+	db.mu.Unlock()
+	if !due {
+		return nil
+	}
+	if err := db.files.Sweep(ctx, db.archive.lease(), m, inUse); err != nil {
+		return err
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.archive.swept = max(db.archive.swept, m.Oldest.Number)
+	return nil
+}

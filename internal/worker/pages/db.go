@@ -1,0 +1,234 @@
+package pages
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// A Log yields the changes of the records after one txid and up to another, in order. A record may
+// have an empty change, or be left out if it has none. The bytes are valid during the call.
+type Log func(after, upTo lease.TXID, fn func(txid lease.TXID, change []byte) error) error
+
+// A Source says where a database comes from.
+type Source struct {
+	Name string
+	Head lease.Head
+	// Last is the last record in the log. The changes after the head's checkpoint are replayed.
+	Last lease.TXID
+	// Log is kept: each checkpoint reads its span of history from it.
+	Log Log
+	// Lease returns the number under which to write files. It is nil for a read-only database.
+	Lease func() lease.Number
+}
+
+// A state is what is known of the whole database at one txid.
+type state struct {
+	txid lease.TXID
+	size int64
+	sum  uint64 // see pagefile.Term
+	time int64  // of the last record, in Unix microseconds; it never goes down
+}
+
+// A base is a stored image of the database at one txid.
+type base struct {
+	txid  lease.TXID
+	image *pagefile.Image
+}
+
+// A DB is one tenant's database, as a file of bytes. It is safe for concurrent use, apart from its
+// [Writer].
+//
+// Invariants, under mu:
+//   - Every page that changed after the oldest base in use, whether the DB's or a snapshot's, has
+//     its latest version in current.
+//   - When the file grows, every new page gets a version, so nothing that was cut off shows again.
+type DB struct {
+	cache   *Cache
+	files   *pagefile.Files
+	id      uint32 // within the cache
+	archive archive
+	writer  Writer
+
+	mu      sync.Mutex
+	err     error // why the DB is of no more use
+	state   state
+	changed lease.TXID // the last txid with a change
+	base    base
+	current table
+	dirty   []uint32    // pages that changed after cut, unordered
+	pinned  []uint32    // pages that base holds, but that a snapshot of an older base kept in current
+	saved   []uint32    // pages that were written for base
+	cut     lease.TXID  // the txid of base, or of the checkpoint under way
+	pins    []*Snapshot // oldest first
+	scans   scans
+}
+
+// Open opens a database at the source's last txid. It reads the latest catalog, and the pages that
+// the log's tail changes.
+func (c *Cache) Open(ctx context.Context, source Source) (*DB, error) {
+	files, manifest, err := c.Files(source.Name, source.Head)
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := files.Latest(ctx, manifest)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", source.Name, err)
+	}
+	db := &DB{cache: c, files: files, current: table{}}
+	db.archive = archive{
+		turn: make(chan struct{}, 1), log: source.Log, lease: source.Lease,
+		manifest: manifest, back: catalog.Back, sections: catalog.Sections, swept: manifest.Oldest.Number,
+	}
+	db.writer = Writer{db: db}
+	db.reset(catalog.Image, manifest.Latest.TXID, manifest.Latest.Time)
+	if err := c.add(db); err != nil {
+		return nil, err
+	}
+	if err := db.replay(ctx, source); err != nil {
+		db.Close()
+		return nil, fmt.Errorf("open %s: replay its log: %w", source.Name, err)
+	}
+	return db, nil
+}
+
+// reset makes the database equal to an image. Nobody is reading or writing it yet.
+func (db *DB) reset(image *pagefile.Image, txid lease.TXID, time int64) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.current, db.dirty = db.freeAll(db.current), nil
+	db.state = state{txid: txid, size: image.Size, sum: image.Sum, time: time}
+	db.base, db.cut, db.changed = base{txid, image}, txid, txid
+	db.writer.size, db.writer.draftSize = image.Size, image.Size
+}
+
+// Close frees the database's memory. Reads and writes that come later fail with [ErrClosed].
+func (db *DB) Close() {
+	db.mu.Lock()
+	held := len(db.current) + len(db.writer.pending) + len(db.writer.draft)
+	db.err = ErrClosed
+	db.current, db.dirty = db.freeAll(db.current), nil
+	db.writer.pending, db.writer.draft = db.freeAll(db.writer.pending), db.freeAll(db.writer.draft)
+	for _, pin := range db.pins {
+		pin.saved = db.freeAll(pin.saved)
+	}
+	db.mu.Unlock()
+	db.cache.remove(db)
+	db.cache.trim(held)
+}
+
+// Err returns why the database is of no more use: it was closed, or it lost an unsaved page. In
+// the second case the log still has everything, and the database can be opened afresh.
+func (db *DB) Err() error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.err
+}
+
+// fail is called with db.mu held.
+func (db *DB) fail(err error) error {
+	db.err = cmp.Or(db.err, err)
+	return err
+}
+
+func (db *DB) latest() state {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.state
+}
+
+// TXID returns the last txid that was applied.
+func (db *DB) TXID() lease.TXID { return db.latest().txid }
+
+// Size returns the file's size at that txid.
+func (db *DB) Size() int64 { return db.latest().size }
+
+// DirtyBytes returns the size of the pages that the next checkpoint will write.
+func (db *DB) DirtyBytes() int64 {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return int64(len(db.dirty)) * PageSize
+}
+
+// Advance notes a record that changes no page.
+func (db *DB) Advance(txid lease.TXID) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if txid > db.state.txid {
+		db.state.txid, db.state.time = txid, max(db.state.time, fault.Now().UnixMicro())
+	}
+}
+
+// install makes v the page's latest version. It is called with db.mu held.
+func (db *DB) install(number uint32, v version) {
+	old, ok := db.current[number]
+	if old.txid <= db.cut {
+		db.dirty = append(db.dirty, number)
+	}
+	if v.staged() {
+		v = db.unstage(number, v, &old)
+	}
+	db.current[number] = v
+	if n := len(db.pins); ok && n > 0 {
+		db.pins[n-1].adopt(number, old)
+	} else {
+		db.free(old)
+	}
+}
+
+// rebase makes reads go to a later catalog, and lets go of the memory and local disk that is then unneeded.
+func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
+	db.mu.Lock()
+	old := pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}
+	before := len(db.current)
+	db.dropSettled()
+	db.base, db.archive.sections = base{txid, next.Image}, next.Sections
+	db.saved = slices.Concat(db.pinned, written)
+	db.unspill(db.saved)
+	freed := before - len(db.current)
+	if before > bigTable && freed > before/2 {
+		db.current = shrunk(db.current)
+	}
+	db.mu.Unlock()
+	db.files.Retire(old, next)
+	db.cache.trim(freed + len(written))
+}
+
+// dropSettled frees the pages that were written for the base and haven't changed since. Most are
+// filled for good, and would only make the cache grow with all that was ever written. One that is
+// still read comes back from the disk cache, and then stays. It is called with db.mu held.
+func (db *DB) dropSettled() {
+	for _, number := range db.saved {
+		if v, ok := db.current[number]; ok && v.txid != 0 && db.stored(v) {
+			db.free(v)
+			delete(db.current, number)
+		}
+	}
+}
+
+// unspill frees the spilled copies of pages that the base holds. It is called with db.mu held.
+func (db *DB) unspill(numbers []uint32) {
+	db.pinned = nil
+	for _, number := range numbers {
+		switch v, ok := db.current[number]; {
+		case !ok || v.txid > db.base.txid:
+		case !db.stored(v):
+			db.pinned = append(db.pinned, number)
+		case v.frame == 0:
+			db.free(v)
+			delete(db.current, number)
+		case v.spill != 0:
+			db.cache.spill.free(v.spill)
+			v.spill = 0
+			db.current[number] = v
+		}
+	}
+	slices.Sort(db.pinned)
+	db.pinned = slices.Compact(db.pinned)
+}

@@ -1,0 +1,136 @@
+package pagefile
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// A Catalog describes one checkpoint, or the outcome of one large change.
+type Catalog struct {
+	Image    *Image
+	Sections map[string][]Block // the caller's named blobs
+	Span     []Block            // the changes since the checkpoint before
+	// Back leads to earlier checkpoints, newest first: the one before, and for each power of two
+	// the latest whose number it divides. So any checkpoint is a logarithmic number of steps away.
+	Back []Link
+}
+
+// A Link leads to one checkpoint.
+type Link struct {
+	Number  uint64 // checkpoints count from 0, the tenant's creation
+	TXID    lease.TXID
+	Time    int64 // of the record at TXID, in Unix microseconds
+	Catalog Block // the zero Block for a tenant that was created empty
+}
+
+// BackLinks returns Back for the checkpoint after previous, given previous's own.
+func BackLinks(previous Link, itsBack []Link, oldest uint64) []Link {
+	links := []Link{previous}
+	for _, l := range itsBack {
+		if l.Number > oldest && bits.TrailingZeros64(l.Number) > bits.TrailingZeros64(links[len(links)-1].Number) {
+			links = append(links, l)
+		}
+	}
+	return links
+}
+
+func (l Link) append(b []byte) []byte {
+	return l.Catalog.Append(wire.Int(wire.Uint(wire.Uint(b, l.Number), l.TXID), l.Time))
+}
+
+func readLink(r *wire.Reader) Link {
+	return Link{Number: r.Uint(), TXID: lease.TXID(r.Uint()), Time: r.Int(), Catalog: ReadBlock(r)}
+}
+
+// extents returns the files that hold the catalog's pages and sections, and where in each they end.
+func (c Catalog) extents() map[FileID]uint32 {
+	ends := map[FileID]uint32{}
+	for _, u := range c.Image.files {
+		if u.live > 0 {
+			ends[u.file] = u.pages.end
+		}
+	}
+	for _, blocks := range c.Sections {
+		for _, k := range blocks {
+			ends[k.file] = max(ends[k.file], k.at.end)
+		}
+	}
+	return ends
+}
+
+// Retire frees the disk cache of the tenant's own files that old uses and next doesn't.
+func (f *Files) Retire(old, next Catalog) {
+	used := next.extents()
+	for id, end := range old.extents() {
+		if _, ok := used[id]; !ok && !id.Shared {
+			f.store.disk.forget(f.key(id), extent{0, end + wholeFile}) // a catalog, or dead pages, may follow
+		}
+	}
+}
+
+const catalogFormat = 1
+
+func (c Catalog) bytes() []byte {
+	b := wire.Len(c.Image.append([]byte{catalogFormat}), len(c.Sections))
+	for _, name := range slices.Sorted(maps.Keys(c.Sections)) {
+		b = appendBlocks(wire.Bytes(b, name), c.Sections[name])
+	}
+	b = wire.Len(appendBlocks(b, c.Span), len(c.Back))
+	for _, l := range c.Back {
+		b = l.append(b)
+	}
+	return b
+}
+
+func parseCatalog(b []byte) (Catalog, error) {
+	r := wire.NewReader(b)
+	r.Version("a checkpoint's catalog", catalogFormat)
+	c := Catalog{Image: readImage(r), Sections: map[string][]Block{}}
+	for range r.Len() {
+		name := r.Text()
+		c.Sections[name] = readBlocks(r)
+	}
+	c.Span = readBlocks(r)
+	for range r.Len() {
+		c.Back = append(c.Back, readLink(r))
+	}
+	return c, r.Close()
+}
+
+// Catalog reads a catalog.
+func (f *Files) Catalog(ctx context.Context, k Block) (Catalog, error) {
+	return f.catalog(ctx, k, k.at)
+}
+
+// Latest reads the manifest's latest catalog. If its file is small, the same call to storage
+// brings the pages and sections in it.
+func (f *Files) Latest(ctx context.Context, m Manifest) (Catalog, error) {
+	k := m.Latest.Catalog
+	return f.catalog(ctx, k, extent{min(m.Preload, k.at.start), k.at.end})
+}
+
+func (f *Files) catalog(ctx context.Context, k Block, around extent) (Catalog, error) {
+	if k == (Block{}) {
+		return Catalog{Image: &Image{}}, nil
+	}
+	data, err := f.readBlock(ctx, k, around)
+	if err != nil {
+		return Catalog{}, err
+	}
+	c, err := parseCatalog(data)
+	if err != nil {
+		return Catalog{}, fmt.Errorf("read the catalog in file %s of %s: %w", k.file, f.owner(k.file).Name, err)
+	}
+	if k.file.Shared {
+		for i := range c.Image.files {
+			c.Image.files[i].file.Shared = true
+		}
+	}
+	return c, nil
+}

@@ -1,0 +1,216 @@
+package pagefile
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/lease"
+)
+
+const (
+	// chunkSize is the unit in which files are fetched and cached.
+	chunkSize = 32 << 10
+	// syncChunks is how many chunks are written from one fsync to the next.
+	syncChunks = 32
+)
+
+// A fileKey names a file across tenants. It holds the owner's id, not its name, so that a reused
+// name shares nothing with the tenant that had it before.
+type fileKey struct {
+	owner lease.TenantID
+	file  FileID
+}
+
+type chunkKey struct {
+	fileKey
+	index uint32
+}
+
+func (k fileKey) chunk(offset uint32) chunkKey { return chunkKey{k, offset / chunkSize} }
+
+func chunkStart(offset uint32) uint32 { return offset / chunkSize * chunkSize }
+
+// A diskCache keeps chunks of stored files in the slots of one local file. It promises nothing
+// about the bytes that it returns: a slot may be reused or damaged under a reader, and every
+// reader checks a hash.
+type diskCache struct {
+	file  *os.File
+	limit int // slots
+
+	unsynced atomic.Int64 // chunks
+	syncing  atomic.Bool
+
+	mu    sync.Mutex
+	index map[chunkKey]int
+	slots []diskSlot
+	free  []int
+	hand  int // of the eviction clock
+}
+
+type diskSlot struct {
+	key    chunkKey
+	length uint32 // 0: free, or being written
+	used   bool
+}
+
+func openDiskCache(path string, bytes int64) (*diskCache, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &diskCache{file: file, limit: max(int(bytes/chunkSize), 1), index: map[chunkKey]int{}}, nil
+}
+
+// find returns the slot that holds the file from offset up to end, or to the end of that chunk.
+func (c *diskCache) find(key fileKey, offset, end uint32) (int, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	slot, ok := c.index[key.chunk(offset)]
+	if !ok || c.slots[slot].length < min(end-chunkStart(offset), chunkSize) {
+		return 0, false
+	}
+	c.slots[slot].used = true
+	return slot, true
+}
+
+// read fills dst with the extent, if all of it is cached.
+func (c *diskCache) read(key fileKey, at extent, dst []byte) bool {
+	for offset := at.start; offset < at.end; {
+		slot, ok := c.find(key, offset, at.end)
+		if !ok {
+			return false
+		}
+		next := min(chunkStart(offset)+chunkSize, at.end)
+		if _, err := c.file.ReadAt(dst[offset-at.start:next-at.start], int64(slot)*chunkSize+int64(offset%chunkSize)); err != nil {
+			return false
+		}
+		offset = next
+	}
+	return true
+}
+
+// missing trims the cached chunks off both ends of the extent.
+func (c *diskCache) missing(key fileKey, at extent) extent {
+	cached := func(offset uint32) bool { _, ok := c.find(key, offset, at.end); return ok }
+	for at.start < at.end && cached(at.start) {
+		at.start = min(chunkStart(at.start)+chunkSize, at.end)
+	}
+	for at.start < at.end && cached(at.end-1) {
+		at.end = max(chunkStart(at.end-1), at.start)
+	}
+	return at
+}
+
+// write caches data, which starts at a chunk's start. If the disk refuses, it isn't cached.
+func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
+	for ; len(data) > 0 && fault.Disk(fault.Write) == nil; offset += chunkSize {
+		chunk := data[:min(len(data), chunkSize)]
+		data = data[len(chunk):]
+		slot, ok := c.reserve()
+		if !ok {
+			return
+		}
+		if _, err := c.file.WriteAt(chunk, int64(slot)*chunkSize); err != nil {
+			c.release([]int{slot})
+			return
+		}
+		c.fill(slot, diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true})
+		c.writeBehind()
+	}
+}
+
+// writeBehind sends the cache to the disk a little at a time. It needn't be durable, but the kernel
+// would save it up and write it all at once, and the log's fsyncs would wait behind that.
+func (c *diskCache) writeBehind() {
+	if c.unsynced.Add(1) < syncChunks || c.syncing.Swap(true) {
+		return
+	}
+	c.unsynced.Store(0)
+	go func() {
+		_ = c.file.Sync() // readers check what they get
+		c.syncing.Store(false)
+	}()
+}
+
+func (c *diskCache) reserve() (int, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := len(c.free) - 1; last >= 0 {
+		slot := c.free[last]
+		c.free = c.free[:last]
+		return slot, true
+	}
+	if len(c.slots) < c.limit {
+		c.slots = append(c.slots, diskSlot{})
+		return len(c.slots) - 1, true
+	}
+	for range 2 * len(c.slots) {
+		c.hand = (c.hand + 1) % len(c.slots)
+		if s := &c.slots[c.hand]; s.used {
+			s.used = false
+		} else if s.length > 0 {
+			c.unlink(c.hand)
+			return c.hand, true
+		}
+	}
+	return 0, false
+}
+
+func (c *diskCache) fill(slot int, s diskSlot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old, ok := c.index[s.key]; ok {
+		c.unlink(old)
+		c.free = append(c.free, old)
+	}
+	c.slots[slot], c.index[s.key] = s, slot
+}
+
+func (c *diskCache) unlink(slot int) {
+	delete(c.index, c.slots[slot].key)
+	c.slots[slot] = diskSlot{}
+}
+
+func (c *diskCache) release(slots []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.free = append(c.free, slots...)
+}
+
+// forget frees the chunks that hold the extent.
+func (c *diskCache) forget(key fileKey, at extent) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for offset := chunkStart(at.start); offset < at.end; offset += chunkSize {
+		if slot, ok := c.index[key.chunk(offset)]; ok {
+			c.unlink(slot)
+			c.free = append(c.free, slot)
+		}
+	}
+}
+
+// purge erases from the disk the chunks of the owners that doomed picks.
+func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
+	var slots []int
+	c.mu.Lock()
+	for slot := range c.slots {
+		if s := &c.slots[slot]; s.length > 0 && doomed(s.key.owner) {
+			c.unlink(slot)
+			slots = append(slots, slot)
+		}
+	}
+	c.mu.Unlock()
+	for _, slot := range slots {
+		fsutil.Punch(c.file, int64(slot)*chunkSize, chunkSize)
+	}
+	c.release(slots)
+}
+
+func (c *diskCache) bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(len(c.index)) * chunkSize
+}

@@ -1,0 +1,118 @@
+package pagefile
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// Search returns the last retained checkpoint for which after is false, or the oldest if there is
+// none, and the checkpoint that follows it. next is the zero Link if found is the latest.
+func (f *Files) Search(ctx context.Context, m Manifest, after func(Link) bool) (found, next Link, err error) {
+	beyond := func(l Link) bool { return l.Number > m.Oldest.Number && after(l) }
+	if !beyond(m.Latest) {
+		return m.Latest, Link{}, nil
+	}
+	for next = m.Latest; ; {
+		c, err := f.Catalog(ctx, next.Catalog)
+		if err != nil {
+			return Link{}, Link{}, err
+		}
+		if len(c.Back) == 0 || c.Back[0].Number != next.Number-1 {
+			return Link{}, Link{}, fmt.Errorf("%w: checkpoint %d of %s doesn't lead to the one before", ErrCorrupt, next.Number, f.own.Name)
+		}
+		if !beyond(c.Back[0]) {
+			return c.Back[0], next, nil
+		}
+		for _, l := range c.Back {
+			if beyond(l) {
+				next = l
+			}
+		}
+	}
+}
+
+// ExpiresAt returns when [Files.Expire] is next worth calling, in Unix seconds, or 0 if there is no
+// history to expire. It waits somewhat longer than the retention, so that files go in batches.
+func (m Manifest) ExpiresAt(retention time.Duration) int64 {
+	if m.Oldest.Number == m.Latest.Number {
+		return 0
+	}
+	slack := max(retention/8, min(retention, time.Minute))
+	return time.UnixMicro(m.NextTime).Add(retention+slack).Unix() + 1
+}
+
+// Expire returns m without the history that ended before cutoff.
+func (f *Files) Expire(ctx context.Context, m Manifest, cutoff time.Time) (Manifest, error) {
+	oldest, next, err := f.Search(ctx, m, func(l Link) bool { return l.Time > cutoff.UnixMicro() })
+	if err == nil {
+		m.Oldest, m.NextTime = oldest, next.Time
+	}
+	return m, err
+}
+
+// Sweep deletes the files that m doesn't name and that aren't in use (F4, L5). m must come from a
+// settled head of lease n or an earlier one.
+//
+// Each image of a tenant is built on the one before it, so a file that is older than m.Oldest and
+// that m.Oldest doesn't use is in no later image either.
+func (f *Files) Sweep(ctx context.Context, n lease.Number, m Manifest, inUse []FileID) error {
+	boundary := m.Oldest.Catalog.file
+	if boundary.Shared {
+		boundary = FileID{}
+	}
+	return f.sweep(ctx, n, m, boundary, inUse)
+}
+
+// SweepCold is [Files.Sweep] for a head with no members that lease n itself has settled. No log
+// follows such a head, so what a writer uploaded after the latest checkpoint can go as well.
+func (f *Files) SweepCold(ctx context.Context, n lease.Number, m Manifest) error {
+	if m.Oldest.Number != m.Latest.Number {
+		return f.Sweep(ctx, n, m, nil)
+	}
+	return f.sweep(ctx, n, m, FileID{Lease: n}, nil)
+}
+
+func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary FileID, inUse []FileID) error {
+	c, err := f.Catalog(ctx, m.Oldest.Catalog)
+	if err != nil {
+		return err
+	}
+	named := c.extents()
+	return deleteFiles(ctx, f.store.storage, f.own.Name, n, func(id FileID) bool {
+		_, used := named[id]
+		doomed := id.Compare(boundary) < 0 && !used && id != m.Oldest.Catalog.file && !slices.Contains(inUse, id)
+		if doomed { // a search of the history may have cached it again
+			f.store.disk.forget(f.key(id), extent{0, fileTarget + 2*BlockSize})
+		}
+		return doomed
+	})
+}
+
+// DeleteAll deletes every file that a lease before n wrote. Lease n must have settled a tombstone.
+func DeleteAll(ctx context.Context, s storage.Storage, name string, n lease.Number) error {
+	return deleteFiles(ctx, s, name, n, func(id FileID) bool { return id.Lease < n })
+}
+
+const deleteBatch = 1000
+
+func deleteFiles(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed func(FileID) bool) error {
+	files, err := s.ListFiles(ctx, name)
+	if err != nil {
+		return fmt.Errorf("list the files of %s: %w", name, err)
+	}
+	files = slices.DeleteFunc(files, func(file string) bool {
+		id, ok := parseFileID(file)
+		return !ok || !doomed(id)
+	})
+	for batch := range slices.Chunk(files, deleteBatch) {
+		if err := s.DeleteFiles(ctx, name, n, batch); err != nil {
+			return fmt.Errorf("delete files of %s: %w", name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package pagefile
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/storage"
+)
+
+// A FileID names a file. A lease belongs to one process, which numbers its files upward, so no
+// name is used twice and a tenant's files sort in the order in which they were written.
+type FileID struct {
+	Lease  lease.Number // 0: no file
+	Seq    uint64
+	Shared bool // the file belongs to the tenant's template
+}
+
+func (id FileID) String() string { return fmt.Sprintf("%d-%d", id.Lease, id.Seq) }
+
+// Compare orders files by when they were written.
+func (id FileID) Compare(o FileID) int {
+	return cmp.Or(cmp.Compare(id.Lease, o.Lease), cmp.Compare(id.Seq, o.Seq))
+}
+
+func parseFileID(name string) (FileID, bool) {
+	first, second, _ := strings.Cut(name, "-")
+	n, err1 := strconv.ParseUint(first, 10, 64)
+	seq, err2 := strconv.ParseUint(second, 10, 64)
+	return FileID{Lease: lease.Number(n), Seq: seq}, err1 == nil && err2 == nil
+}
+
+func (id FileID) append(b []byte) []byte {
+	return wire.Bool(wire.Uint(wire.Uint(b, id.Lease), id.Seq), id.Shared)
+}
+
+func readFileID(r *wire.Reader) FileID {
+	return FileID{Lease: lease.Number(r.Uint()), Seq: r.Uint(), Shared: r.Bool()}
+}
+
+// An extent is the bytes of a file from start up to end.
+type extent struct{ start, end uint32 }
+
+func (e extent) len() int { return int(e.end - e.start) }
+
+func (e extent) append(b []byte) []byte { return wire.Uint(wire.Uint(b, e.start), e.end-e.start) }
+
+func readExtent(r *wire.Reader) extent {
+	start, n := r.Uint(), r.Uint()
+	if start > storage.MaxFile || n > storage.MaxFile-start {
+		r.Fail(wire.ErrMalformed)
+		return extent{}
+	}
+	return extent{uint32(start), uint32(start + n)}
+}
+
+// A Block is a compressed, checksummed run of bytes in a file. The zero Block is no block.
+type Block struct {
+	file FileID
+	at   extent
+	hash uint64 // of the stored bytes
+}
+
+// Append encodes the block's address onto b.
+func (k Block) Append(b []byte) []byte { return wire.Fixed(k.at.append(k.file.append(b)), k.hash) }
+
+// ReadBlock decodes what [Block.Append] wrote.
+func ReadBlock(r *wire.Reader) Block { return Block{readFileID(r), readExtent(r), r.Fixed()} }
+
+func appendBlocks(b []byte, blocks []Block) []byte {
+	b = wire.Len(b, len(blocks))
+	for _, k := range blocks {
+		b = k.Append(b)
+	}
+	return b
+}
+
+func readBlocks(r *wire.Reader) (blocks []Block) {
+	for range r.Len() {
+		blocks = append(blocks, ReadBlock(r))
+	}
+	return blocks
+}

@@ -1,0 +1,75 @@
+package pagefile
+
+import (
+	"fmt"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// A Manifest is what a head knows of a tenant's files. Its size depends neither on the tenant's
+// size nor on the length of its history.
+//
+// It names the files of the checkpoint Oldest, and every file written after that one.
+type Manifest struct {
+	Template Owner  // whose files are Shared, if any are
+	Latest   Link   // the head's checkpoint
+	Preload  uint32 // where, in Latest's file, the log ends and what an open needs begins
+	Oldest   Link   // where history begins
+	NextTime int64  // the Time of the checkpoint after Oldest, if there is one
+}
+
+// NewManifest returns the manifest of a tenant that is created at the given time, in Unix
+// microseconds, with the catalog's content.
+func NewManifest(catalog Block, time int64) Manifest {
+	first := Link{Time: time, Catalog: catalog}
+	return Manifest{Latest: first, Oldest: first}
+}
+
+// Instance returns the manifest of a tenant that starts out sharing the files of a template, whose
+// manifest m is.
+func (m Manifest) Instance(template Owner, time int64) Manifest {
+	catalog := m.Latest.Catalog
+	catalog.file.Shared = catalog != Block{}
+	instance := NewManifest(catalog, time)
+	instance.Template = template
+	return instance
+}
+
+// Extend returns the manifest with one more checkpoint.
+func (m Manifest) Extend(txid lease.TXID, time int64, catalog Block, preload uint32) Manifest {
+	if m.Oldest.Number == m.Latest.Number {
+		m.NextTime = time
+	}
+	m.Latest, m.Preload = Link{Number: m.Latest.Number + 1, TXID: txid, Time: time, Catalog: catalog}, preload
+	return m
+}
+
+const manifestFormat = 1
+
+// Bytes encodes the manifest.
+func (m Manifest) Bytes() []byte {
+	b := wire.Bytes(append(make([]byte, 0, 128), manifestFormat), m.Template.Name)
+	if m.Template.Name != "" {
+		b = append(b, m.Template.ID[:]...)
+	}
+	return wire.Int(m.Oldest.append(wire.Uint(m.Latest.append(b), m.Preload)), m.NextTime)
+}
+
+// ParseManifest decodes what [Manifest.Bytes] wrote. No bytes at all stand for an empty database.
+func ParseManifest(b []byte) (m Manifest, err error) {
+	if len(b) == 0 {
+		return m, nil
+	}
+	r := wire.NewReader(b)
+	r.Version("a tenant's manifest", manifestFormat)
+	if m.Template.Name = r.Text(); m.Template.Name != "" {
+		copy(m.Template.ID[:], r.Take(len(m.Template.ID)))
+	}
+	m.Latest, m.Preload = readLink(r), uint32(r.Uint())
+	m.Oldest, m.NextTime = readLink(r), r.Int()
+	if err := r.Close(); err != nil {
+		return Manifest{}, fmt.Errorf("read the manifest: %w", err)
+	}
+	return m, nil
+}

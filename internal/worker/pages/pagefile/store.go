@@ -1,0 +1,109 @@
+package pagefile
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// Storage reads wait in one queue, first come first served. A tenant can have only a small share
+// of its places, so a scan doesn't hold up its neighbours.
+const (
+	workerReads = 512
+	tenantReads = 48
+)
+
+// Config sizes a [Store].
+type Config struct {
+	Storage    storage.Storage
+	CachePath  string // the disk cache's file, which is emptied
+	DiskBytes  int64
+	IndexBytes int64 // memory for index nodes
+	Metrics    prometheus.Registerer
+}
+
+// A Store is one worker's way to all tenants' files: storage, with a disk cache in front of it.
+type Store struct {
+	storage storage.Storage
+	disk    *diskCache
+	nodes   *nodeCache
+	reads   *semaphore.Weighted
+	lastSeq atomic.Uint64
+
+	mu      sync.Mutex
+	flights map[chunkKey]chan struct{} // chunks being fetched; closed when they have arrived
+
+	fetches, fetchedBytes, storedBytes, damaged prometheus.Counter
+}
+
+// NewStore returns a store with an empty cache.
+func NewStore(c Config) (*Store, error) {
+	disk, err := openDiskCache(c.CachePath, c.DiskBytes)
+	if err != nil {
+		return nil, fmt.Errorf("create the disk cache: %w", err)
+	}
+	metrics := promauto.With(c.Metrics)
+	counter := func(name, help string) prometheus.Counter {
+		return metrics.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_disk_cache_bytes", Help: "Stored files cached on this worker's disk."},
+		func() float64 { return float64(disk.bytes()) })
+	return &Store{
+		storage: c.Storage,
+		disk:    disk,
+		nodes:   newNodeCache(c.IndexBytes),
+		reads:   semaphore.NewWeighted(workerReads),
+		flights: map[chunkKey]chan struct{}{},
+
+		fetches:      counter("paddock_pages_fetches_total", "Reads of page files from storage."),
+		fetchedBytes: counter("paddock_pages_fetched_bytes_total", "Bytes of page files read from storage."),
+		storedBytes:  counter("paddock_pages_stored_bytes_total", "Bytes of page files written to storage."),
+		damaged:      counter("paddock_pages_damaged_blocks_total", "Blocks that failed their checksum, in the disk cache or in storage."),
+	}, nil
+}
+
+// Close closes the disk cache.
+func (s *Store) Close() error { return s.disk.file.Close() }
+
+// Purge removes all that is cached of the tenants and templates that doomed picks.
+func (s *Store) Purge(doomed func(lease.TenantID) bool) {
+	s.nodes.purge(doomed)
+	s.disk.purge(doomed)
+}
+
+// An Owner is the name in storage that files lie beneath, and the tenant or template that has it.
+type Owner struct {
+	Name string
+	ID   lease.TenantID
+}
+
+// Files reads and writes the files of one tenant, and reads those of its template.
+type Files struct {
+	store         *Store
+	own, template Owner
+	reads         *semaphore.Weighted
+}
+
+// Files returns the way to one tenant's files.
+func (s *Store) Files(own, template Owner) *Files {
+	return &Files{store: s, own: own, template: template, reads: semaphore.NewWeighted(tenantReads)}
+}
+
+// Owners returns the ids of the tenant and of its template.
+func (f *Files) Owners() (own, template lease.TenantID) { return f.own.ID, f.template.ID }
+
+func (f *Files) owner(id FileID) Owner {
+	if id.Shared {
+		return f.template
+	}
+	return f.own
+}
+
+func (f *Files) key(id FileID) fileKey { return fileKey{f.owner(id).ID, id} }

@@ -1,0 +1,211 @@
+package pages
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// A batch of changes ends at either of these, which bounds a replay's memory.
+const (
+	batchBytes = 8 << 20
+	batchPages = 2 * maxDeltaPages
+)
+
+// A replay applies a log's changes in batches. It fetches all the pages that a batch needs side by
+// side, patches each in place, and hashes each only once, at the end.
+type replay struct {
+	db     *DB
+	groups *groupCodec
+
+	changes []byte           // the batch, each behind its length
+	touched map[uint32]*page // the pages that it writes; nil until they are loaded
+	txid    lease.TXID       // of its last change
+	size    int64            // after that change
+	least   int64            // the least size on the way
+	grown   int64            // bytes added on the way
+}
+
+func (db *DB) replay(ctx context.Context, source Source) error {
+	if source.Last <= source.Head.TXID {
+		return nil
+	}
+	r := &replay{db: db, groups: groupCodecs.Get().(*groupCodec), touched: map[uint32]*page{}}
+	defer groupCodecs.Put(r.groups)
+	r.begin()
+	err := source.Log(source.Head.TXID, source.Last, func(txid lease.TXID, change []byte) error {
+		if err := r.add(ctx, txid, change); err != nil {
+			return fmt.Errorf("at txid %d: %w", txid, err)
+		}
+		return nil
+	})
+	if err == nil {
+		err = r.flush(ctx)
+	}
+	db.Advance(source.Last)
+	return err
+}
+
+func (r *replay) begin() {
+	for _, p := range r.touched {
+		if p != nil {
+			pagePool.Put(p)
+		}
+	}
+	clear(r.touched)
+	r.changes, r.size, r.least, r.grown = r.changes[:0], r.db.Size(), r.db.Size(), 0
+}
+
+func (r *replay) add(ctx context.Context, txid lease.TXID, change []byte) error {
+	if len(change) == 0 {
+		return nil
+	}
+	in := wire.NewReader(change)
+	h := readChangeHeader(in)
+	if h.uploaded {
+		return r.jump(ctx, txid, h, in)
+	}
+	if max(h.size-r.size, r.size-h.size) > (maxDeltaPages+1)*PageSize {
+		in.Fail(wire.ErrMalformed)
+	}
+	for in.More() {
+		r.groups.read(in, h)
+		for _, number := range r.groups.numbers {
+			r.touched[number] = nil
+		}
+	}
+	if err := in.Close(); err != nil {
+		return err
+	}
+	r.changes, r.txid = wire.Bytes(r.changes, change), txid
+	r.grown += max(h.size-r.size, 0)
+	r.size, r.least = h.size, min(r.least, h.size)
+	if len(r.changes) >= batchBytes || len(r.touched)+int(r.grown/PageSize) >= batchPages {
+		return r.flush(ctx)
+	}
+	return nil
+}
+
+// jump replays an uploaded change. Its image holds everything before it, the batch included.
+func (r *replay) jump(ctx context.Context, txid lease.TXID, h changeHeader, in *wire.Reader) error {
+	block := pagefile.ReadBlock(in)
+	if err := in.Close(); err != nil {
+		return err
+	}
+	catalog, err := r.db.files.Catalog(ctx, block)
+	if err != nil {
+		return err
+	}
+	if catalog.Image.Sum != h.sum || catalog.Image.Size != h.size {
+		return fmt.Errorf("%w: the change names another image than it describes", ErrCorrupt)
+	}
+	r.db.reset(catalog.Image, txid, h.time)
+	r.begin()
+	return nil
+}
+
+func (r *replay) flush(ctx context.Context) error {
+	if len(r.changes) == 0 {
+		return nil
+	}
+	defer r.begin()
+	numbers := slices.Sorted(maps.Keys(r.touched))
+	if err := r.load(ctx, numbers); err != nil {
+		return err
+	}
+	h, err := r.patch()
+	if err != nil {
+		return err
+	}
+	return r.apply(ctx, numbers, h)
+}
+
+func (r *replay) load(ctx context.Context, numbers []uint32) error {
+	s := r.db.Snapshot()
+	defer s.Release()
+	if err := r.db.files.Prefetch(ctx, s.base.image, below(numbers, s.base.image.Size)); err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		p := pagePool.Get().(*page)
+		r.touched[number] = p
+		if number >= pagefile.Count(s.Size()) {
+			*p = zeroPage
+		} else if err := s.read(ctx, number, p, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// patch applies the batch's deltas, and returns the last header.
+func (r *replay) patch() (h changeHeader, err error) {
+	size := r.db.Size()
+	for batch := wire.NewReader(r.changes); batch.More() && err == nil; size = h.size {
+		in := wire.NewReader(batch.Bytes())
+		h = readChangeHeader(in)
+		for number := pagefile.Count(h.size); number < pagefile.Count(size); number++ {
+			if p := r.touched[number]; p != nil {
+				*p = zeroPage
+			}
+		}
+		for in.More() && err == nil {
+			err = r.groups.apply(r.groups.read(in, h), r.touched)
+		}
+	}
+	return h, err
+}
+
+// apply puts the patched pages through the writer, and checks the database's checksum.
+func (r *replay) apply(ctx context.Context, numbers []uint32, h changeHeader) error {
+	w := r.db.Writer()
+	// Whole pages only: the changes themselves have zeroed the tail of a last page.
+	if err := w.Truncate(ctx, min(w.size, int64(pagefile.Count(r.least))*PageSize)); err != nil {
+		return err
+	}
+	w.grow(h.size)
+	for _, number := range below(numbers, h.size) {
+		if err := w.put(number, r.touched[number]); err != nil {
+			return err
+		}
+	}
+	w.Commit()
+	sum, err := w.draftSum(ctx)
+	if err != nil {
+		return err
+	}
+	if sum != h.sum {
+		return fmt.Errorf("%w: after txid %d the database's checksum is %016x, but the log says %016x", ErrCorrupt, r.txid, sum, h.sum)
+	}
+	w.drafted, w.sealed.header = true, h
+	w.Apply(r.txid)
+	return nil
+}
+
+// draftSum returns the database's checksum with the draft.
+func (w *Writer) draftSum(ctx context.Context) (uint64, error) {
+	before := w.list()
+	sum, err := w.db.sumBelow(ctx, before, pagefile.Count(w.draftSize))
+	if err != nil {
+		return 0, err
+	}
+	s := w.db.Snapshot()
+	defer s.Release()
+	for _, number := range w.sealed.numbers {
+		var old uint64
+		if number < pagefile.Count(before.size) {
+			if old, err = s.PageHash(ctx, number); err != nil {
+				return 0, err
+			}
+		}
+		w.db.mu.Lock()
+		sum += pagefile.Term(number, w.draft[number].hash-old)
+		w.db.mu.Unlock()
+	}
+	return sum, nil
+}

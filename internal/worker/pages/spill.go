@@ -1,0 +1,88 @@
+package pages
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// A spillFile holds unsaved pages that memory has no room for. It is never synced: the log has all
+// that was committed, and a database that loses a spilled page is opened afresh from there.
+type spillFile struct {
+	file  *os.File
+	limit int64 // slots
+	inUse atomic.Int64
+
+	mu    sync.Mutex
+	slots slotList
+}
+
+func openSpillFile(path string, bytes int64) (*spillFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("create the spill file: %w", err)
+	}
+	limit := min(bytes, pagefile.MaxSize) / PageSize
+	return &spillFile{file: file, limit: limit, slots: slotList{limit: uint32(limit)}}, nil
+}
+
+func (s *spillFile) close() error { return s.file.Close() }
+
+// write returns the page's slot, or 0 if the disk has no room.
+func (s *spillFile) write(p *page) uint32 {
+	if fault.Disk(fault.Write) != nil {
+		return 0
+	}
+	s.mu.Lock()
+	slot := s.slots.take()
+	s.mu.Unlock()
+	if slot == 0 {
+		return 0
+	}
+	s.inUse.Add(1)
+	if _, err := s.file.WriteAt(p[:], int64(slot)*PageSize); err != nil {
+		s.free(slot)
+		return 0
+	}
+	return slot
+}
+
+func (s *spillFile) read(slot uint32, hash uint64, dst *page) error {
+	if _, err := s.file.ReadAt(dst[:], int64(slot)*PageSize); err != nil {
+		return fmt.Errorf("%w: read an unsaved page: %w", ErrCorrupt, err)
+	}
+	if pagefile.Hash(dst) != hash {
+		return fmt.Errorf("%w: an unsaved page in %s fails its checksum", ErrCorrupt, s.file.Name())
+	}
+	return nil
+}
+
+func (s *spillFile) free(slot uint32) {
+	s.inUse.Add(-1)
+	s.mu.Lock()
+	s.slots.put(slot)
+	s.mu.Unlock()
+}
+
+// minHole is the shortest run of free slots that is given back. Each hole may wait for the disk,
+// and scattered slots are soon used again.
+const minHole = 64
+
+// trim gives the disk back once nothing is spilled, and some of it before that if much is free.
+func (s *spillFile) trim() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.slots.last > 0 && len(s.slots.free) == int(s.slots.last) && s.file.Truncate(0) == nil {
+		s.slots = slotList{limit: s.slots.limit}
+	}
+	s.slots.trim(func(first, n uint32) {
+		if n >= minHole {
+			fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize)
+		}
+	})
+}

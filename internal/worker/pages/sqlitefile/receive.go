@@ -1,0 +1,107 @@
+package sqlitefile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"paddock/internal/base/fault"
+)
+
+// A Checker has SQLite check the integrity of a file.
+type Checker func(ctx context.Context, file io.ReaderAt, size int64) error
+
+// A File is a database that was received. It lies in an unnamed temporary file.
+type File struct {
+	*os.File
+	Size int64
+}
+
+// Receive copies a database from body into dir, in bounded memory, and checks that it is whole. A bad
+// header is refused before the rest is read. The caller closes the file.
+func Receive(body io.Reader, maxBytes int64, dir string) (*File, error) {
+	header, err := readHeader(body, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	f, err := createTemp(dir)
+	if err != nil {
+		return nil, fmt.Errorf("make room for the upload: %w", err)
+	}
+	if err := f.fill(header, body, maxBytes); err != nil {
+		_ = f.Close() // nothing in it matters
+		return nil, err
+	}
+	return f, nil
+}
+
+// Check says whether the file's content is sound.
+func (f *File) Check(ctx context.Context, check Checker) error {
+	if err := check(ctx, f, f.Size); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return ctx.Err()
+}
+
+func readHeader(body io.Reader, maxBytes int64) (*Header, error) {
+	var h Header
+	n, err := io.ReadFull(body, h[:])
+	if errors.Is(err, io.EOF) {
+		return nil, invalid("the file is empty")
+	}
+	if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, fmt.Errorf("receive the file: %w", err)
+	}
+	if err := h.check(n); err != nil {
+		return nil, err
+	}
+	if h.size() > maxBytes {
+		return nil, tooLarge(maxBytes)
+	}
+	h.leaveWAL()
+	return &h, nil
+}
+
+func tooLarge(maxBytes int64) error {
+	return fmt.Errorf("%w: the limit on a database's size is %d bytes", ErrTooLarge, maxBytes)
+}
+
+func createTemp(dir string) (*File, error) {
+	if err := errors.Join(fault.Disk(fault.Write), os.MkdirAll(dir, 0o700)); err != nil {
+		return nil, err
+	}
+	f, err := os.CreateTemp(dir, "upload-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(f.Name()); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &File{File: f}, nil
+}
+
+func (f *File) fill(h *Header, body io.Reader, maxBytes int64) error {
+	if _, err := f.Write(h[:]); err != nil {
+		return fmt.Errorf("receive the file: %w", err)
+	}
+	// The wrapper hides the file's ReadFrom, which would copy in small pieces.
+	n, err := io.CopyBuffer(struct{ io.Writer }{f}, io.LimitReader(body, maxBytes), make([]byte, 256<<10))
+	f.Size = n + int64(len(h))
+	switch {
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return invalid("the upload broke off after %d bytes; send it again", f.Size)
+	case err != nil:
+		return fmt.Errorf("receive the file: %w", err)
+	case f.Size > maxBytes:
+		return tooLarge(maxBytes)
+	case f.Size < h.size():
+		return invalid("it has %d bytes, but its header says %d; copy it again, with sqlite3's .backup if it is in use", f.Size, h.size())
+	case h.size() > 0:
+		f.Size = h.size() // SQLite ignores what follows, such as room that it had reserved
+	case f.Size%h.pageSize() != 0:
+		return invalid("its %d bytes are not a whole number of %d-byte pages; copy it again", f.Size, h.pageSize())
+	}
+	return nil
+}

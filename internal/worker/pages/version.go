@@ -1,0 +1,125 @@
+package pages
+
+import (
+	"maps"
+	"math"
+
+	"paddock/internal/base/lease"
+)
+
+// A version is one state of one page. It is in a frame, in the spill file, or in both; a page of
+// zeros needs neither. It has no pointers, so the garbage collector skips the tables.
+type version struct {
+	txid  lease.TXID // that wrote it; 0 if it is the same in every image that is in use
+	hash  uint64
+	frame frame
+	spill uint32
+}
+
+// unapplied is the txid of the writer's versions.
+const unapplied = lease.TXID(math.MaxUint64)
+
+// A table holds versions by page number. The lock of its DB guards it, and their frames.
+type table map[uint32]version
+
+// The methods in this file are called with db.mu held.
+
+// newVersion copies a page into a frame.
+func (db *DB) newVersion(number uint32, txid lease.TXID, hash uint64, p *page) (version, error) {
+	v := version{txid: txid, hash: hash}
+	if hash == 0 {
+		return v, nil
+	}
+	if v.frame = db.cache.frames.take(db.id, number); v.frame == 0 {
+		return v, ErrFull
+	}
+	*db.cache.frames.page(v.frame) = *p
+	return v, nil
+}
+
+var zeroPage page
+
+// resident returns the version's bytes, which are valid while db.mu is held, or nil if they are
+// on the disk.
+func (db *DB) resident(v version) *page {
+	switch {
+	case v.staged():
+		return &db.writer.work.pages[v.frame-1]
+	case v.frame != 0:
+		db.cache.frames.touch(v.frame)
+		return db.cache.frames.page(v.frame)
+	case v.hash == 0:
+		return &zeroPage
+	}
+	return nil
+}
+
+// copyVersion fills dst from the version that t has for a page. If that is on the disk and keep is
+// set, it comes back into memory.
+func (db *DB) copyVersion(t table, number uint32, v version, dst *page, keep bool) error {
+	if p := db.resident(v); p != nil {
+		*dst = *p
+		return nil
+	}
+	db.cache.loads.Inc()
+	if err := db.cache.spill.read(v.spill, v.hash, dst); err != nil {
+		return db.fail(err)
+	}
+	if keep {
+		if back, err := db.newVersion(number, v.txid, v.hash, dst); err == nil {
+			back.spill = v.spill
+			t[number] = back
+		}
+	}
+	return nil
+}
+
+func (db *DB) free(v version) {
+	if v.frame > stagedPages {
+		db.cache.frames.free(v.frame)
+	}
+	if v.spill != 0 {
+		db.cache.spill.free(v.spill)
+	}
+}
+
+func (db *DB) set(t table, number uint32, v version) {
+	db.free(t[number])
+	t[number] = v
+}
+
+// bigTable is the size beyond which a table's memory is worth giving back.
+const bigTable = 256
+
+// emptied returns t with no entries. Their versions must have been freed or moved. A map never
+// shrinks, and walking it costs by its room, so a large one is replaced.
+func emptied(t table) table {
+	if len(t) > stagedPages {
+		return table{}
+	}
+	clear(t)
+	return t
+}
+
+func (db *DB) freeAll(t table) table {
+	for _, v := range t {
+		db.free(v)
+	}
+	return emptied(t)
+}
+
+// stored says whether every reader that may see the version can find it in its own image.
+func (db *DB) stored(v version) bool {
+	oldest := db.base
+	if len(db.pins) > 0 {
+		oldest = db.pins[0].base
+	}
+	return v.txid <= oldest.txid
+}
+
+// shrunk returns a copy of t that has no more room than it needs.
+func shrunk(t table) table {
+	small := make(table, len(t))
+	maps.Copy(small, t)
+	return small
+}

@@ -1,0 +1,236 @@
+package pages
+
+import (
+	"context"
+	"fmt"
+
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// A Writer changes a database. One goroutine at a time may use it.
+//
+// It has two layers above what has been applied. Writes go into the pending layer, which is the
+// open SQLite transaction. [Writer.Commit] moves them into the draft, which gathers all that one
+// request commits. [Writer.Seal] makes the draft into one change for the log, and [Writer.Apply]
+// shows it to readers.
+type Writer struct {
+	db *DB
+
+	// Guarded by db.mu, since eviction reaches the tables. All are nil between requests.
+	pending, draft table
+	work           *workspace
+
+	size      int64 // with the pending layer
+	draftSize int64
+	shrank    bool // since the last Commit
+	drafted   bool
+	sealed    sealed
+}
+
+// Writer returns the database's only writer.
+func (db *DB) Writer() *Writer { return &db.writer }
+
+// Applied returns a snapshot of what lies beneath the writer's layers.
+func (w *Writer) Applied() *Snapshot { return w.db.Snapshot() }
+
+// Size returns the file's size with all that was written.
+func (w *Writer) Size() int64 { return w.size }
+
+// PendingBytes returns the size of the pages in the pending layer.
+func (w *Writer) PendingBytes() int64 {
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	return int64(len(w.pending)) * PageSize
+}
+
+// Drafted says whether anything was committed that hasn't been applied or discarded.
+func (w *Writer) Drafted() bool { return w.drafted }
+
+// ReadAt reads as [io.ReaderAt] does, and sees all that was written.
+func (w *Writer) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	if w.peek(p, offset) {
+		return len(p), nil
+	}
+	return readAt(p, offset, w.size, func(number uint32, dst *page) error { return w.read(ctx, number, dst) })
+}
+
+// peek serves a read that lies within one page, if that is in memory. Each transaction starts with
+// two of the file's header, for which the whole page needn't be copied.
+func (w *Writer) peek(p []byte, offset int64) bool {
+	if offset < 0 || offset+int64(len(p)) > min(w.size, (offset/PageSize+1)*PageSize) {
+		return false
+	}
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	t, v := w.find(uint32(offset / PageSize))
+	if t == nil || w.db.err != nil || v.frame == 0 {
+		return false
+	}
+	copy(p, w.db.resident(v)[offset%PageSize:])
+	return true
+}
+
+func (w *Writer) read(ctx context.Context, number uint32, dst *page) error {
+	db := w.db
+	db.mu.Lock()
+	t, v := w.find(number)
+	if t == nil || db.err != nil {
+		db.mu.Unlock()
+		s := db.Snapshot()
+		defer s.Release()
+		return s.read(ctx, number, dst, true)
+	}
+	err := db.copyVersion(t, number, v, dst, true)
+	db.mu.Unlock()
+	if v.frame == 0 {
+		db.cache.makeRoom()
+	}
+	return err
+}
+
+// find is called with db.mu held.
+func (w *Writer) find(number uint32) (table, version) {
+	if v, ok := w.pending[number]; ok {
+		return w.pending, v
+	}
+	if v, ok := w.draft[number]; ok {
+		return w.draft, v
+	}
+	if v, ok := w.db.current[number]; ok {
+		return w.db.current, v
+	}
+	return nil, version{}
+}
+
+// WriteAt writes into the pending layer. After an error, call [Writer.Rollback].
+func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) error {
+	end := offset + int64(len(p))
+	if offset < 0 || end > pagefile.MaxSize {
+		return fmt.Errorf("write at offset %d, outside the largest database", offset)
+	}
+	if len(p) > 0 && end > w.size {
+		w.grow(end)
+	}
+	for len(p) > 0 {
+		number, within := uint32(offset/PageSize), int(offset%PageSize)
+		n := min(PageSize-within, len(p))
+		var err error
+		if n == PageSize {
+			err = w.put(number, (*page)(p))
+		} else {
+			err = w.patch(ctx, number, within, p[:n])
+		}
+		if err != nil {
+			return err
+		}
+		p, offset = p[n:], offset+int64(n)
+	}
+	return nil
+}
+
+// Truncate sets the file's size in the pending layer. After an error, call [Writer.Rollback].
+func (w *Writer) Truncate(ctx context.Context, size int64) error {
+	if size < 0 || size > pagefile.MaxSize {
+		return fmt.Errorf("truncate to %d bytes, outside the largest database", size)
+	}
+	if size >= w.size {
+		w.grow(size)
+		return nil
+	}
+	w.size, w.shrank = size, true
+	w.db.mu.Lock()
+	w.dropBeyondEnd(w.pending)
+	w.db.mu.Unlock()
+	if within := int(size % PageSize); within > 0 {
+		return w.patch(ctx, uint32(size/PageSize), within, zeroPage[within:])
+	}
+	return nil
+}
+
+// dropBeyondEnd is called with db.mu held.
+func (w *Writer) dropBeyondEnd(t table) {
+	for number, v := range t {
+		if number >= pagefile.Count(w.size) {
+			w.db.free(v)
+			delete(t, number)
+		}
+	}
+}
+
+func (w *Writer) grow(size int64) {
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	w.borrow()
+	for number := pagefile.Count(w.size); number < pagefile.Count(size); number++ {
+		w.pending[number] = version{txid: unapplied}
+	}
+	w.size = size
+}
+
+func (w *Writer) patch(ctx context.Context, number uint32, within int, data []byte) error {
+	p := pagePool.Get().(*page)
+	defer pagePool.Put(p)
+	if err := w.read(ctx, number, p); err != nil {
+		return err
+	}
+	copy(p[within:], data)
+	return w.put(number, p)
+}
+
+func (w *Writer) put(number uint32, p *page) error {
+	db, hash := w.db, pagefile.Hash(p)
+	db.cache.makeRoom()
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if db.err != nil {
+		return db.err
+	}
+	if w.borrow(); w.stage(number, hash, p) {
+		return nil
+	}
+	v, err := db.newVersion(number, unapplied, hash, p)
+	if err == nil {
+		db.set(w.pending, number, v)
+	}
+	return err
+}
+
+// Commit moves the pending layer into the draft. It must not be called between Seal and Apply.
+func (w *Writer) Commit() {
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	w.drafted = w.drafted || len(w.pending) > 0 || w.size != w.draftSize
+	if w.shrank {
+		w.dropBeyondEnd(w.draft)
+	}
+	if len(w.draft) == 0 {
+		w.draft, w.pending = w.pending, w.draft
+	}
+	for number, v := range w.pending {
+		w.db.set(w.draft, number, v)
+	}
+	w.pending, w.draftSize, w.shrank = emptied(w.pending), w.size, false
+}
+
+// Rollback drops the pending layer.
+func (w *Writer) Rollback() {
+	w.db.mu.Lock()
+	held := len(w.pending)
+	w.pending, w.size, w.shrank = w.db.freeAll(w.pending), w.draftSize, false
+	w.giveBack()
+	w.db.mu.Unlock()
+	if held > bigTable {
+		w.db.cache.trim(held)
+	}
+}
+
+// Discard drops the draft, sealed or not, and the pending layer with it.
+func (w *Writer) Discard() {
+	w.db.mu.Lock()
+	held := len(w.draft)
+	w.draft, w.draftSize, w.drafted = w.db.freeAll(w.draft), w.db.state.size, false
+	w.db.mu.Unlock()
+	w.Rollback()
+	w.unseal()
+	w.db.cache.trim(held)
+}

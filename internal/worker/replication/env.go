@@ -1,0 +1,145 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+	"paddock/internal/storage"
+	"paddock/internal/worker/replication/protocol"
+	"paddock/internal/worker/replication/wal"
+)
+
+// The four parts of [protocol.Env]. Their methods run with the replicator's mutex held.
+
+type network struct {
+	peers *peer.Transport
+	buf   []byte
+}
+
+func (n *network) Send(to string, m protocol.Message) bool {
+	n.buf = m.Append(n.buf[:0])
+	if m.Unhurried {
+		return n.peers.SendUnhurried(to, peer.Replication, n.buf)
+	}
+	return n.peers.Send(to, peer.Replication, n.buf)
+}
+
+func (n *network) Beat(to string, h protocol.Heartbeat) {
+	n.buf = h.Append(n.buf[:0])
+	n.peers.Send(to, peer.Heartbeat, n.buf)
+}
+
+type disk struct{ *Replicator }
+
+func ref(offset uint64, contentSize int) protocol.Ref {
+	return protocol.Ref{Offset: protocol.Offset(offset), Size: uint32(wal.Overhead + contentSize)}
+}
+
+func (d disk) Write(header, payload []byte) protocol.Ref {
+	return ref(d.log.Append(header, payload), len(header)+len(payload))
+}
+
+func (d disk) Sync() { d.log.Sync() }
+
+func (d disk) Read(ref protocol.Ref) []byte {
+	entry, err := d.log.Read(uint64(ref.Offset), make([]byte, ref.Size))
+	if err != nil {
+		d.fatal(err)
+	}
+	return entry
+}
+
+func (d disk) Release(before protocol.Offset) { d.log.Release(uint64(before)) }
+
+// storageTimeout bounds one call about a head, so that a worker cut off from storage soon lets
+// another try (L2).
+const storageTimeout = 3 * time.Second
+
+type heads struct{ *Replicator }
+
+func callStorage[T any](r *Replicator, call func(context.Context) (T, error), done func(T, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(r.ctx, storageTimeout)
+		defer cancel()
+		result, err := call(ctx)
+		r.post(func() { done(result, err) })
+	}()
+}
+
+func (h heads) Read(tenant string, done func(storage.State, error)) {
+	callStorage(h.Replicator, func(ctx context.Context) (storage.State, error) { return h.cfg.Storage.Read(ctx, tenant) }, done)
+}
+
+func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {
+	callStorage(h.Replicator, func(ctx context.Context) (lease.Head, error) { return h.cfg.Storage.Claim(ctx, tenant, n) }, done)
+}
+
+func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
+	callStorage(h.Replicator,
+		func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, h.cfg.Storage.Publish(ctx, tenant, head)
+		},
+		func(_ struct{}, err error) { done(err) })
+}
+
+type host struct{ *Replicator }
+
+func tenureOf(t *protocol.Tenure) *Tenure { return t.Data.(*Tenure) }
+
+func (h host) Opened(t *protocol.Tenure) {
+	tenure := &Tenure{replicator: h.Replicator, core: t, done: make(chan struct{})}
+	t.Data = tenure
+	h.Changed(t)
+	h.notify(h.cfg.Opened, tenure)
+}
+
+func (h host) Changed(t *protocol.Tenure) {
+	tenure, head := tenureOf(t), t.Head()
+	tenure.view.Store(&view{head, head.Route()})
+	tenure.last.Store(uint64(t.Last()))
+}
+
+func (h host) Hurry(t *protocol.Tenure) {
+	if tenure := tenureOf(t); h.cfg.Hurry != nil && tenure.hurried.CompareAndSwap(false, true) {
+		h.notices.post(func() {
+			tenure.hurried.Store(false)
+			h.cfg.Hurry(tenure)
+		})
+	}
+}
+
+func (h host) Endangered(tenant string, checkpoint lease.TXID) {
+	h.metrics.endangered.Inc()
+	h.notices.post(func() {
+		h.cfg.Logger.Error("two workers have lost their copies of a tenant's log, so its latest commits may be missing",
+			"tenant", tenant, "checkpoint", checkpoint)
+	})
+}
+
+func (h host) Stopped(t *protocol.Tenure) {
+	close(tenureOf(t).done)
+	h.notify(h.cfg.Stopped, tenureOf(t))
+}
+
+func (h host) notify(callback func(*Tenure), t *Tenure) {
+	if callback != nil {
+		h.notices.post(func() { callback(t) })
+	}
+}
+
+func (h host) Answer(tenant string, t *protocol.Tenure, err error) {
+	waiting, ok := h.openings.LoadAndDelete(tenant)
+	if !ok {
+		return // an earlier answer has served this caller too
+	}
+	o := waiting.(*opening)
+	if o.err = err; t != nil {
+		o.tenure = tenureOf(t)
+	}
+	// Behind the notices, so that a caller never meets a tenure before Opened has.
+	h.notices.post(func() { close(o.done) })
+}
+
+func (h host) Count(e protocol.Event) { h.metrics.events[e].Inc() }

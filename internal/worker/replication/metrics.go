@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"paddock/internal/worker/replication/protocol"
+)
+
+type metrics struct {
+	events            map[protocol.Event]prometheus.Counter
+	syncs, endangered prometheus.Counter
+}
+
+func newMetrics(reg prometheus.Registerer, status func() Status) *metrics {
+	with := promauto.With(reg)
+	takeovers := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "paddock_takeovers_total", Help: "Takeovers by this worker, by what became of them.",
+	}, []string{"kind"})
+	fenced := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "paddock_fenced_total", Help: "Refusals of a superseded lease, by the role that noticed.",
+	}, []string{"at"})
+	m := &metrics{
+		syncs: with.NewCounter(prometheus.CounterOpts{Name: "paddock_log_syncs_total", Help: "Batches fsynced to the log."}),
+		endangered: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_endangered_tenants_total", Help: "Tenants taken over after two members had lost their logs.",
+		}),
+		events: map[protocol.Event]prometheus.Counter{
+			protocol.RefusedStale: fenced.WithLabelValues("standby"),
+			protocol.Fenced:       fenced.WithLabelValues("writer"),
+		},
+	}
+	for _, e := range []protocol.Event{protocol.ColdOpen, protocol.Failover, protocol.Move, protocol.Repair, protocol.Regroup, protocol.Abandoned} {
+		m.events[e] = takeovers.WithLabelValues(string(e))
+	}
+	if reg != nil {
+		reg.MustRegister(statusCollector(status))
+	}
+	return m
+}
+
+// A statusCollector reports one [Status] as several gauges.
+type statusCollector func() Status
+
+func (c statusCollector) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, ch) }
+
+func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
+	s := c()
+	gauge := func(name, help string, value int64) {
+		ch <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, float64(value))
+	}
+	gauge("paddock_leases_writing", "Tenants that this worker writes.", int64(s.Writing))
+	gauge("paddock_leases_standing_by", "Tenants that this worker stands by for.", int64(s.StandingBy))
+	gauge("paddock_leases_repairing", "Tenants whose writer or standbys must still be replaced.", int64(s.Repairing))
+	gauge("paddock_leases_unprotected", "Tenants written with no standby, whose every commit goes to storage.", int64(s.Unprotected))
+	gauge("paddock_heartbeat_peers", "Workers that this one exchanges heartbeats with.", int64(s.Peers))
+	gauge("paddock_log_bytes", "Bytes of the log that no checkpoint has made unnecessary.", s.LogBytes)
+	gauge("paddock_log_limit_bytes", "The size near which the log refuses writes.", s.LogLimit)
+}

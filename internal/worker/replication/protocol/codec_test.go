@@ -1,0 +1,63 @@
+package protocol
+
+import (
+	"bytes"
+	"testing"
+
+	"paddock/internal/base/lease"
+)
+
+func FuzzMessage(f *testing.F) {
+	f.Add((&Message{Kind: Append, To: 7, Base: lease.Pos{TXID: 3, Sum: 9}, Records: [][]byte{[]byte("a"), {}}}).Append(nil))
+	f.Add((&Message{Kind: Settled, Tenant: "acme", Lease: 4, Members: []lease.Member{{Node: "w", Replica: 1}}}).Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var m, again Message
+		if m.Decode(b) != nil {
+			return
+		}
+		if err := again.Decode(m.Append(nil)); err != nil || !bytes.Equal(again.Append(nil), m.Append(nil)) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, err)
+		}
+		// No message may crash a worker, whatever its numbers.
+		s := newScript(t, "a", "b", "c")
+		s.open("a").append("x")
+		s.run()
+		for _, w := range s.workers {
+			for _, r := range w.replicas {
+				m.To = r.id
+			}
+			w.Receive("a", &m)
+		}
+		s.run()
+	})
+}
+
+func FuzzHeartbeat(f *testing.F) {
+	f.Add((&Heartbeat{Start: 5, Able: true, Accuses: []string{"w"}}).Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var h, again Heartbeat
+		if h.Decode(b) != nil {
+			return
+		}
+		if err := again.Decode(h.Append(nil)); err != nil || !bytes.Equal(again.Append(nil), h.Append(nil)) {
+			t.Fatalf("%+v came back as %+v, %v", h, again, err)
+		}
+	})
+}
+
+func FuzzRecovery(f *testing.F) {
+	s := newScript(f, "a", "b")
+	s.open("a").append("x")
+	f.Add(s.workers["a"].entries[0], s.workers["a"].entries[1])
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var found Recovery
+		if found.Add(Ref{0, 1}, first) != nil || found.Add(Ref{1, 1}, second) != nil {
+			return
+		}
+		for _, f := range found.replicas() {
+			if f.replica.state != restarted || f.replica.end() != f.end {
+				t.Fatalf("recovered %+v, which should end at %v", f.replica, f.end)
+			}
+		}
+	})
+}

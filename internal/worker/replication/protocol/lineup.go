@@ -1,0 +1,287 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+const (
+	attachGrace   = 25 * time.Millisecond // how long a ready lease waits for its second standby
+	attachTimeout = time.Second           // how long it waits for its first, before it asks others
+)
+
+// A lineup is the part of a tenure that belongs to its current lease: the members, and the heads
+// that name them (T4, T5).
+type lineup struct {
+	head        lease.Head // settled content, under the current lease and the last seq sent
+	standbys    []*stream
+	floor       lease.TXID // all that an earlier lease may have committed
+	adoptLimit  lease.Pos  // how much of its earlier replica a standby may keep
+	stage       stage
+	readyAt     time.Duration // when floor reached two disks
+	installedAt time.Duration
+	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
+	hasty       bool     // this lease went ahead without a standby that was only late, and was no repair
+	swapping    bool     // this lease only regroups, or follows a hasty one: no member had failed
+	invited     []string // the workers that were asked to attach
+	former      []string // the workers to tell once a head is settled, so that they drop replicas
+
+	change     *change // what the host wants published
+	publishing bool
+	closing    bool // F3: it serves no more
+}
+
+type stage byte
+
+const (
+	attaching stage = iota // the members may still change
+	ready                  // floor is on two disks, and a second standby has a moment to join
+	proposed               // a head was sent, which fixes the members
+	settled
+)
+
+var errBehind = errors.New("with no standby, a checkpoint must hold all that was committed")
+
+// A change is a head that the host has asked for.
+type change struct {
+	content         lease.Content
+	cold, tombstone bool
+	done            func(error)
+}
+
+func (l *lineup) serving() bool { return l.stage == settled }
+
+func (l *lineup) standbyMembers() (members []lease.Member) {
+	for _, s := range l.standbys {
+		members = append(members, lease.Member{Node: s.node, Replica: s.replica})
+	}
+	return members
+}
+
+// wantsNewLease says whether the writer has a reason to take over from itself (T6).
+func (t *Tenure) wantsNewLease() bool { return t.doubted || t.regrouping || t.needsRepair() }
+
+// install makes own the tenure's replica, and starts to attach standbys to it. It prefers the
+// members of the head before, since they already hold the log.
+func (t *Tenure) install(own *replica, before []lease.Member) {
+	t.own, own.tenure, t.doubted, t.adoptLimit = own, t, false, own.end()
+	t.head.Version = lease.Version{Lease: own.lease}
+	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Replica: own.id}}
+	t.stage, t.standbys, t.invited = attaching, nil, nil
+	t.installedAt, t.regrouping, t.hasty = t.node.now, false, false
+	for _, m := range before {
+		t.remember(m.Node)
+	}
+	t.recruit(before)
+}
+
+func (t *Tenure) remember(node string) {
+	if node != t.node.cfg.Name && !slices.Contains(t.former, node) {
+		t.former = append(t.former, node)
+	}
+}
+
+func (t *Tenure) recruit(before []lease.Member) {
+	for _, m := range t.node.pick(t.tenant.name, before, t.invited) {
+		s := &stream{node: m.Node, prior: m.Replica, acked: t.own.base.TXID, askedAt: t.node.now}
+		t.standbys, t.invited = append(t.standbys, s), append(t.invited, m.Node)
+		t.remember(m.Node)
+		t.askToAttach(s)
+	}
+}
+
+func (t *Tenure) askToAttach(s *stream) {
+	t.node.send(s.node, Message{
+		Kind: Attach, Tenant: t.tenant.name, Lease: t.own.lease, To: s.prior, From: t.own.id, Base: t.own.base, End: t.adoptLimit,
+		Round: t.node.health.start,
+	})
+}
+
+// gather says whether the first head can be sent: the chosen log must be on two members' disks, or
+// in the checkpoint (T4).
+func (t *Tenure) gather() bool {
+	now, had := t.node.now, len(t.standbys)
+	t.standbys = slices.DeleteFunc(t.standbys, func(s *stream) bool {
+		return !t.fit(s) || s.replica == 0 && now-s.askedAt >= attachTimeout
+	})
+	if had > 0 && len(t.standbys) == 0 {
+		t.recruit(nil)
+	}
+	if t.change != nil && t.change.cold {
+		return true
+	}
+	if len(t.standbys) == 0 {
+		return true // publish waits for a checkpoint that holds floor
+	}
+	pending := func(s *stream) bool { return s.replica == 0 }
+	joined := slices.ContainsFunc(t.standbys, func(s *stream) bool { return !pending(s) })
+	if !joined || t.quorum() < t.floor {
+		t.stage = attaching
+		return false
+	}
+	if t.stage == attaching {
+		t.stage, t.readyAt = ready, now
+	}
+	if now-t.readyAt <= attachGrace && slices.ContainsFunc(t.standbys, pending) {
+		return false
+	}
+	t.hasty = (!t.served || t.swapping) && slices.ContainsFunc(t.standbys, pending)
+	t.standbys = slices.DeleteFunc(t.standbys, pending)
+	return true
+}
+
+// Publish settles a head with new content: a checkpoint, or other settings. One that fails may
+// still win later.
+func (t *Tenure) Publish(content lease.Content, done func(error)) {
+	t.request(&change{content: content, done: done})
+}
+
+// Sleep stops serving for good, and settles a head with no members (F3).
+func (t *Tenure) Sleep(content lease.Content, done func(error)) {
+	t.request(&change{content: content, cold: true, done: done})
+}
+
+// Delete stops serving for good, and settles a tombstone that is due for clean-up.
+func (t *Tenure) Delete(done func(error)) {
+	t.request(&change{content: lease.Content{TXID: t.Last(), SweepAt: 1}, cold: true, tombstone: true, done: done})
+}
+
+func (t *Tenure) request(c *change) {
+	switch txid := c.content.TXID; {
+	case t.own == nil || t.closing:
+		c.done(ErrStopped)
+	case t.change != nil:
+		c.done(errors.New("another head of this tenant is being published"))
+	case !t.own.covers(txid) || c.cold && txid != t.own.last():
+		c.done(fmt.Errorf("a checkpoint at txid %d doesn't fit the log (%d, %d]", txid, t.own.base.TXID, t.own.last()))
+	default:
+		t.change, t.closing = c, c.cold
+		t.publish()
+	}
+}
+
+func (t *Tenure) endChange(err error) {
+	if c := t.change; c != nil {
+		t.change = nil
+		c.done(err)
+	}
+}
+
+// publish sends the next head, if one is due: a lease's first (T5), or one that the host asked for.
+func (t *Tenure) publish() {
+	if t.publishing || t.serving() && t.change == nil || t.tenant.takeover.claiming() {
+		return
+	}
+	if t.stage < proposed {
+		if !t.gather() {
+			return
+		}
+		t.stage = proposed
+		t.head.Members = slices.Concat(t.head.Members, t.standbyMembers())
+		for _, s := range t.standbys {
+			if s.replica != 0 { // only a cold head goes ahead without
+				t.own.partners = append(t.own.partners, partner{s.node, s.start})
+			}
+		}
+	}
+	head, c := t.head, t.change
+	if !t.serving() && len(t.standbys) > 0 && !t.closing {
+		// A first head is sent again until it settles. If one try carried a checkpoint and the next
+		// didn't, a standby that settled the earlier one would have trimmed too much (F1).
+		c = nil
+	}
+	if c != nil {
+		head.Content, head.Sum, head.Deleted = c.content, t.own.at(c.content.TXID).Sum, c.tombstone
+		if c.cold {
+			head.Members = nil
+		}
+	}
+	if !head.Cold() {
+		head.SweepAt = 0 // only a cold tenant is swept by others
+	}
+	if !t.serving() && max(head.TXID, t.quorum()) < t.floor {
+		if len(t.standbys) == 0 {
+			t.endChange(errBehind)
+			t.node.env.Host.Hurry(t)
+		}
+		return
+	}
+	t.head.Seq++
+	t.publishing = true
+	t.node.env.Heads.Publish(t.tenant.name, head, func(err error) { t.published(head, c, err) })
+}
+
+func (t *Tenure) published(head lease.Head, c *change, err error) {
+	t.publishing = false
+	if t.own == nil {
+		return
+	}
+	if c != nil {
+		t.change = nil // before settle, which may publish again
+		defer c.done(err)
+	}
+	if err == nil {
+		t.settle(head)
+	}
+	switch {
+	case head.Cold():
+		if t.Stop(); err == nil {
+			t.node.learn(t.tenant, head)
+		}
+	case !errors.Is(err, storage.ErrStale) || head.Lease != t.own.lease:
+		if err == nil || t.serving() {
+			t.advance()
+		}
+	case t.serving():
+		t.Doubt()
+		t.publish()
+	default: // this lease can never serve
+		t.Stop()
+	}
+}
+
+// settle acts on a head whose Publish has succeeded.
+func (t *Tenure) settle(head lease.Head) {
+	t.head.Content, t.head.Sum = head.Content, head.Sum
+	if head.Lease != t.own.lease { // a checkpoint from just before the standbys were replaced
+		t.node.env.Host.Changed(t)
+		return
+	}
+	first := !t.serving()
+	t.stage, t.served, t.committed = settled, true, max(t.committed, t.floor, head.TXID)
+	for _, s := range t.standbys {
+		t.remember(s.node)
+	}
+	for _, node := range t.former {
+		t.announce(node, head)
+	}
+	t.former = t.former[:0]
+	if head.Cold() {
+		t.release()
+		return
+	}
+	t.node.learn(t.tenant, head)
+	t.node.env.Host.Changed(t)
+	for _, s := range t.standbys {
+		if s.sent < t.own.base.TXID {
+			t.catchUp(s)
+		}
+	}
+	if len(t.standbys) == 0 && head.TXID < t.own.last() {
+		t.node.env.Host.Hurry(t)
+	}
+	if first {
+		t.askConfirmation()
+		t.node.installed(t.tenant, len(t.standbys) == t.node.cfg.Standbys || !t.needsRepair())
+	}
+}
+
+// announce tells a worker about a settled head, so that it trims (F1) or drops (F2) its replica.
+func (t *Tenure) announce(node string, head lease.Head) {
+	t.node.send(node, Message{Kind: Settled, Tenant: t.tenant.name, Lease: head.Lease, Members: head.Members, Base: head.Checkpoint()})
+}

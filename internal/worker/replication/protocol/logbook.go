@@ -1,0 +1,200 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// The entries in a worker's log. Each stands alone, so the log can be cut at any point from the
+// front, and an entry can be written again further on.
+const (
+	markEntry   = 1 // id, lease, base, end, tenant, writer: a replica holds the chain from base to end
+	recordEntry = 2 // id, the position before it, payload: a replica took a record
+	eraseEntry  = 3 // id: a replica was dropped
+	seriesEntry = 4 // first ids: replicas of these series may be missing from the log's end
+)
+
+const (
+	maxUnsynced = 64 << 20        // bytes that may wait for the disk
+	diskStalled = 2 * time.Second // a disk that finishes no fsync for this long counts as broken
+	maxMoved    = 4 << 20         // bytes rewritten in one review
+	maxBatch    = 128 << 10       // bytes of records in one message, unless one record is larger
+)
+
+// A logbook keeps all replicas in the worker's one log, and the log within its limit.
+type logbook struct {
+	disk  Disk
+	limit Offset
+
+	oldest, synced, end Offset        // oldest <= synced <= end
+	series              Offset        // of the latest series entry
+	unsynced            []unsynced    // by rising offset
+	progressAt          time.Duration // when the disk was last seen idle, or finished an fsync
+
+	// The log before releasable can go once it is synced up to releaseAfter, where the entries that
+	// replace it end.
+	releasable, releaseAfter Offset
+
+	header  []byte
+	touched []*replica
+}
+
+// unsynced says that replica will be on disk up to txid once the log is up to offset.
+type unsynced struct {
+	replica *replica
+	txid    lease.TXID
+	offset  Offset
+}
+
+func (l *logbook) begin(kind byte, r *replica) []byte {
+	return wire.Fixed(append(l.header[:0], kind), r.id)
+}
+
+func (l *logbook) write(header, payload []byte) Ref {
+	defer l.disk.Sync()
+	return l.writeUnhurried(header, payload)
+}
+
+// writeUnhurried leaves the entry for the fsync that the next write or tick asks for.
+func (l *logbook) writeUnhurried(header, payload []byte) Ref {
+	ref := l.disk.Write(header, payload)
+	l.header, l.end = header, ref.End()
+	return ref
+}
+
+func (l *logbook) await(r *replica) {
+	if r.synced < r.last() {
+		l.unsynced = append(l.unsynced, unsynced{r, r.last(), l.end})
+	}
+}
+
+// mark writes down what the replica is and holds.
+func (l *logbook) mark(r *replica) {
+	b := appendPos(appendPos(wire.Uint(l.begin(markEntry, r), r.lease), r.base), r.end())
+	r.marked = l.write(wire.Bytes(wire.Bytes(b, r.tenant.name), r.writer), nil).Offset
+	l.await(r)
+}
+
+func (l *logbook) erase(r *replica) { l.write(l.begin(eraseEntry, r), nil) }
+
+// take adds the next record to a replica.
+func (l *logbook) take(r *replica, payload []byte) {
+	if !r.unhurried {
+		defer l.disk.Sync()
+	}
+	before := r.end()
+	ref := l.writeUnhurried(appendPos(l.begin(recordEntry, r), before), payload)
+	rec := record{ref, next(before, payload).Sum}
+	r.records = append(r.records, rec)
+	r.count(rec)
+	l.await(r)
+}
+
+// Payload returns the record inside a log entry that [Tenure.Refs] pointed to.
+func Payload(entry []byte) []byte {
+	r := wire.NewReader(entry)
+	r.Byte()
+	r.Fixed()
+	readPos(r)
+	return r.Rest()
+}
+
+// batch reads as many of the records after txid as suit one message.
+func (l *logbook) batch(r *replica, after lease.TXID) (payloads [][]byte) {
+	size := uint32(0)
+	for _, rec := range r.after(after) {
+		if size += rec.ref.Size; size > maxBatch && len(payloads) > 0 {
+			break
+		}
+		payloads = append(payloads, Payload(l.disk.Read(rec.ref)))
+	}
+	return payloads
+}
+
+// sync notes the disk's progress, and returns the replicas that now have more on disk.
+func (l *logbook) sync(upTo Offset, now time.Duration) []*replica {
+	l.synced, l.progressAt = max(l.synced, upTo), now
+	done := 0
+	for done < len(l.unsynced) && l.unsynced[done].offset <= upTo {
+		done++
+	}
+	l.touched = l.touched[:0]
+	for i := done - 1; i >= 0; i-- { // backwards, so that each replica rises only once
+		if u := l.unsynced[i]; u.txid > u.replica.synced {
+			u.replica.synced = u.txid
+			l.touched = append(l.touched, u.replica)
+		}
+	}
+	l.unsynced = append(l.unsynced[:0], l.unsynced[done:]...)
+	l.release()
+	return l.touched
+}
+
+func (l *logbook) release() {
+	if l.releasable > l.oldest && l.synced >= l.releaseAfter {
+		l.oldest = l.releasable
+		l.disk.Release(l.oldest)
+	}
+}
+
+// hasRoom says whether the log may grow while it fills less than so many eighths of its limit.
+// Writers stop an eighth before standbys do, so that what was accepted can still commit.
+func (l *logbook) hasRoom(eighths Offset) bool {
+	return l.end-l.oldest < l.limit/8*eighths && l.end-l.synced < maxUnsynced/8*eighths
+}
+
+// working says whether the disk keeps up.
+func (l *logbook) working(now time.Duration) bool {
+	if l.synced >= l.end {
+		l.progressAt = now
+	}
+	return now-l.progressAt < diskStalled
+}
+
+func (l *logbook) full() bool { return l.end-l.oldest >= l.limit }
+
+// reclaim frees the front of the log. It returns the replicas that hold it back and should be
+// checkpointed. Those that go on holding it back are rewritten at its end, if that frees enough.
+func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
+	var live, moved int64
+	for _, r := range replicas {
+		live += r.bytes
+	}
+	oldest := l.series
+	for _, r := range replicas {
+		switch age := l.end - r.oldest(); {
+		case len(r.records) == 0 && age > l.limit/16:
+			l.mark(r)
+		case age > l.limit/4*3 && live < int64(l.limit/2) && moved < maxMoved:
+			moved += r.bytes
+			l.rewrite(r)
+		case age > l.limit/8*3 && age > l.limit/8*3+l.grace(r):
+			lagging = append(lagging, r)
+		}
+		oldest = min(oldest, r.oldest())
+	}
+	if l.releasable <= l.oldest {
+		l.releasable, l.releaseAfter = oldest, l.end
+	}
+	l.release()
+	return lagging
+}
+
+// grace is up to a quarter of the limit, and the same on all of a tenant's members. Without it,
+// tenants that woke together would all be asked for a checkpoint in one review.
+func (l *logbook) grace(r *replica) Offset {
+	return Offset(xxh3.HashString(r.tenant.name)%256) * l.limit / 1024
+}
+
+func (l *logbook) rewrite(r *replica) {
+	for i, rec := range r.records {
+		header := appendPos(l.begin(recordEntry, r), r.at(r.base.TXID+lease.TXID(i)))
+		r.records[i].ref = l.write(header, Payload(l.disk.Read(rec.ref)))
+	}
+	r.setRecords(r.records)
+	l.mark(r)
+}

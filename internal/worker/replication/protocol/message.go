@@ -1,0 +1,133 @@
+package protocol
+
+import (
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// A Kind says what a Message means, and which of its fields are set.
+type Kind byte
+
+// From a writer to a standby. To is the standby's replica, and From the writer's.
+const (
+	// Attach asks for a new replica of Tenant under Lease that starts at Base (T4). The standby keeps
+	// what its earlier replica To holds, up to End. Round is the writer's [Heartbeat.Start].
+	Attach Kind = iota + 1
+	// Append carries the Records that follow Base (C1). With none, it asks how far the standby is.
+	Append
+	// Confirm asks whether the replica is open, for the reads up to Round (C5).
+	Confirm
+	// Settled says that Tenant has a settled head with this Lease, Members and checkpoint Base.
+	Settled
+	// Gone answers Check: this worker doesn't write the tenant.
+	Gone
+)
+
+// From a standby to its writer. To is the writer's replica, and From the standby's.
+const (
+	// Attached answers Attach: the new replica's log ends at End. Round is the standby's start.
+	Attached Kind = iota + Gone + 1
+	// Ack says that the log is on disk up to Base. Unless OK, records are missing after End.
+	Ack
+	// Confirmed answers Confirm, for Round.
+	Confirmed
+	// Refused says that the standby has no open replica for this writer.
+	Refused
+	// Check asks whether the writer still writes Tenant under Lease (L4). OK says that From is open.
+	// If End is set, the standby is short of room, and wants a checkpoint.
+	Check
+)
+
+// Between a worker that takes Tenant over under Lease, and a member of the head that it claimed.
+const (
+	// Fence closes replica To, and asks for its log after the checkpoint Base (T2).
+	Fence Kind = iota + Check + 1
+	// FenceReply says that replica From's log ends at End. OK says that it is intact.
+	FenceReply
+	// Fetch asks replica To for the records that follow Base (T3).
+	Fetch
+	// FetchReply carries some of the Records that follow Base.
+	FetchReply
+	// NoReplica answers Fence: the worker has lost or dropped replica From, or its records after Base.
+	NoReplica
+)
+
+// A Message travels between workers. See [Kind].
+type Message struct {
+	Kind      Kind
+	OK        bool
+	Unhurried bool // nothing waits for it, so it, its fsync and its answer may each wait for company
+	Tenant    string
+	Lease     lease.Number
+	To, From  lease.ReplicaID
+	Base, End lease.Pos
+	Round     uint64
+	Members   []lease.Member
+	Records   [][]byte
+}
+
+// Append encodes the message onto b.
+func (m *Message) Append(b []byte) []byte {
+	b = wire.Bool(wire.Bool(append(b, byte(m.Kind)), m.OK), m.Unhurried)
+	b = wire.Uint(wire.Bytes(b, m.Tenant), m.Lease)
+	b = wire.Fixed(wire.Fixed(b, m.To), m.From)
+	b = wire.Uint(appendPos(appendPos(b, m.Base), m.End), m.Round)
+	b = wire.Len(b, len(m.Members))
+	for _, member := range m.Members {
+		b = wire.Fixed(wire.Bytes(b, member.Node), member.Replica)
+	}
+	b = wire.Len(b, len(m.Records))
+	for _, record := range m.Records {
+		b = wire.Bytes(b, record)
+	}
+	return b
+}
+
+// Decode replaces m with the message in b. Its records point into b.
+func (m *Message) Decode(b []byte) error {
+	r := wire.NewReader(b)
+	*m = Message{
+		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Tenant: r.Text(), Lease: lease.Number(r.Uint()),
+		To: lease.ReplicaID(r.Fixed()), From: lease.ReplicaID(r.Fixed()),
+		Base: readPos(r), End: readPos(r), Round: r.Uint(), Records: m.Records[:0],
+	}
+	for range r.Len() {
+		m.Members = append(m.Members, lease.Member{Node: r.Text(), Replica: lease.ReplicaID(r.Fixed())})
+	}
+	for range r.Len() {
+		m.Records = append(m.Records, r.Bytes())
+	}
+	return r.Close()
+}
+
+func appendPos(b []byte, p lease.Pos) []byte { return wire.Fixed(wire.Uint(b, p.TXID), p.Sum) }
+
+func readPos(r *wire.Reader) lease.Pos { return lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Fixed()} }
+
+// A Heartbeat tells a peer that its sender can work with it.
+type Heartbeat struct {
+	Start    uint64   // differs at each start of the sender
+	Watching bool     // the sender wants heartbeats back
+	Able     bool     // the sender hears the receiver, its own disk works, and it isn't marooned
+	Accuses  []string // the peers that the sender takes for down
+}
+
+// Append encodes the heartbeat onto b.
+func (h *Heartbeat) Append(b []byte) []byte {
+	b = wire.Bool(wire.Bool(wire.Fixed(b, h.Start), h.Watching), h.Able)
+	b = wire.Len(b, len(h.Accuses))
+	for _, name := range h.Accuses {
+		b = wire.Bytes(b, name)
+	}
+	return b
+}
+
+// Decode replaces h with the heartbeat in b.
+func (h *Heartbeat) Decode(b []byte) error {
+	r := wire.NewReader(b)
+	*h = Heartbeat{Start: r.Fixed(), Watching: r.Bool(), Able: r.Bool()}
+	for range r.Len() {
+		h.Accuses = append(h.Accuses, r.Text())
+	}
+	return r.Close()
+}

@@ -1,0 +1,236 @@
+package protocol
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+)
+
+// TickInterval is how often the caller should call [Node.Tick].
+const TickInterval = 25 * time.Millisecond
+
+// Config describes one worker.
+type Config struct {
+	Name, Domain string
+	Standbys     int        // how many to keep for each tenant, at most
+	LogLimit     int64      // bytes between the log's oldest needed entry and its end
+	Rand         *rand.Rand // mints replica ids, so it must differ at each start
+}
+
+// A Node is one worker's share of the protocol. It isn't safe for concurrent use.
+type Node struct {
+	cfg Config
+	env Env
+	now time.Duration // as of the last tick
+
+	tenants  map[string]*tenant
+	replicas []*replica // in an order that depends only on the inputs, unlike the maps
+	byID     map[lease.ReplicaID]*replica
+	relying  []*Tenure // those that have had an answer waiting since the last tick
+
+	log      logbook
+	ids      minter
+	health   detector
+	fleet    fleet
+	schedule schedule
+	round    round
+
+	regroupAt time.Duration // the earliest that it may next replace a standby for not being a buddy
+}
+
+// A tenant is what a worker knows about one name. It is forgotten as soon as all of it is empty.
+type tenant struct {
+	name     string
+	replicas []*replica // by rising lease
+	tenure   *Tenure
+	takeover *takeover
+	turn
+}
+
+// newest returns the replica with the highest lease, or nil.
+func (t *tenant) newest() *replica {
+	if len(t.replicas) == 0 {
+		return nil
+	}
+	return t.replicas[len(t.replicas)-1]
+}
+
+// New starts a node with the replicas found in its log, none of them intact. New entries will
+// start at logEnd. The node's clock starts at 0. It writes an entry, which the caller must put on
+// disk before it gives the node any work.
+func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
+	n := &Node{cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
+	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
+	n.health = detector{network: env.Network, start: cfg.Rand.Uint64() | 1, able: true, byName: map[string]*peer{}}
+	n.health.domainOf = func(peer string) string { return n.fleet.workers[peer].Domain }
+	for _, f := range found.replicas() {
+		n.add(f.tenant, f.replica)
+		n.log.oldest = min(n.log.oldest, f.replica.oldest())
+	}
+	if found.series != nil {
+		n.log.oldest = min(n.log.oldest, found.seriesAt)
+	}
+	n.ids = newMinter(&n.log, cfg.Rand, found.series)
+	env.Disk.Release(n.log.oldest)
+	return n
+}
+
+func (n *Node) tenant(name string) *tenant {
+	t := n.tenants[name]
+	if t == nil {
+		t = &tenant{name: name}
+		n.tenants[name] = t
+	}
+	return t
+}
+
+func (n *Node) add(name string, r *replica) {
+	r.tenant, r.slot = n.tenant(name), len(n.replicas)
+	r.tenant.replicas = append(r.tenant.replicas, r)
+	slices.SortStableFunc(r.tenant.replicas, byLease)
+	n.replicas, n.byID[r.id] = append(n.replicas, r), r
+}
+
+// mint creates an open replica that starts at base, with what prior holds from there to upTo.
+func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Pos, prior *replica, upTo lease.TXID) *replica {
+	r := &replica{
+		id: n.ids.mint(), lease: number, writer: writer,
+		base: base, lowest: math.MaxUint64, synced: base.TXID, link: link{heardAt: n.now},
+	}
+	if prior != nil && prior.tenant == t && prior.holds(base) {
+		r.adopt(prior, upTo)
+	}
+	n.add(t.name, r)
+	n.log.mark(r)
+	return r
+}
+
+// drop forgets a replica that no claim can ever ask for (F2).
+func (n *Node) drop(r *replica) {
+	n.fence(r)
+	n.log.erase(r)
+	last := n.replicas[len(n.replicas)-1]
+	n.replicas[r.slot], last.slot = last, r.slot
+	n.replicas = slices.Delete(n.replicas, len(n.replicas)-1, len(n.replicas))
+	r.tenant.replicas = slices.DeleteFunc(r.tenant.replicas, func(o *replica) bool { return o == r })
+	delete(n.byID, r.id)
+}
+
+// fence closes a replica. If it is the writer's, the writer stops in the same step (T2).
+func (n *Node) fence(r *replica) {
+	if r.state == open {
+		r.state, r.closedAt = fenced, n.now
+	}
+	if r.tenure != nil {
+		n.env.Host.Count(Fenced)
+		r.tenure.Stop()
+	}
+}
+
+// learn applies F1 and F2 to every replica of t, given a head that is known to be settled.
+func (n *Node) learn(t *tenant, head lease.Head) {
+	for _, r := range slices.Clone(t.replicas) {
+		switch {
+		case r.namedBy(head):
+			r.members, r.heardAt = head.Members, n.now
+			if r.trim(head.Checkpoint()) {
+				n.log.mark(r)
+			}
+		case r.outdatedBy(head):
+			if fault.Off(fault.StandbyFence) && r.writer != n.cfg.Name {
+				continue
+			}
+			n.drop(r)
+		}
+	}
+}
+
+// Receive handles a message from another worker.
+func (n *Node) Receive(from string, m *Message) {
+	switch m.Kind {
+	case Attach:
+		n.onAttach(from, m)
+	case Append:
+		n.onAppend(from, m)
+	case Confirm:
+		n.onConfirm(from, m)
+	case Settled:
+		n.onSettled(m)
+	case Gone:
+		n.onGone(m)
+	case Attached, Ack, Confirmed, Refused:
+		if r := n.byID[m.To]; r != nil && r.tenure != nil {
+			r.tenure.hear(from, m)
+		}
+	case Check:
+		n.onCheck(from, m)
+	case Fence:
+		n.onFence(from, m)
+	case Fetch:
+		n.onFetch(from, m)
+	case FenceReply, NoReplica, FetchReply:
+		if t := n.tenants[m.Tenant]; t != nil && t.takeover != nil && t.takeover.lease == m.Lease {
+			t.takeover.hear(m)
+		}
+	}
+}
+
+func (n *Node) send(to string, m Message) bool { return n.env.Network.Send(to, m) }
+
+// Synced says that the log is on disk up to the offset.
+func (n *Node) Synced(upTo Offset) {
+	for _, r := range n.log.sync(upTo, n.now) {
+		switch {
+		case r.tenure != nil:
+			r.tenure.advance()
+		case r.writer != n.cfg.Name:
+			n.ack(r, true)
+		}
+	}
+}
+
+// ReceiveHeartbeat handles a heartbeat from another worker.
+func (n *Node) ReceiveHeartbeat(from string, h *Heartbeat) { n.health.hear(from, h) }
+
+// ConnectionRefused says that nothing listens at the worker's address.
+func (n *Node) ConnectionRefused(worker string) { n.health.refused(worker) }
+
+// Alive says whether the worker seems to be running, and watches it for the next few seconds.
+func (n *Node) Alive(worker string) bool { return !n.down(worker) }
+
+func (n *Node) down(worker string) bool {
+	return worker != n.cfg.Name && (n.fleet.removed[worker] || n.health.watch(worker).down)
+}
+
+// SetFleet gives the node the workers that are known, and the names that were removed for good.
+func (n *Node) SetFleet(workers []Worker, removed []string) {
+	n.fleet = newFleet(n.cfg.Name, n.cfg.Domain, workers, removed)
+	n.hurryReview()
+}
+
+// Tick moves the node's clock, which must be monotonic, and does whatever has become due.
+func (n *Node) Tick(now time.Duration) {
+	lastTick := n.now
+	n.now = now
+	n.ids.tick(now)
+	n.env.Disk.Sync()
+	if n.health.tick(now, n.log.working(now) && !n.fleet.marooned, n.log.full()) {
+		n.hurryReview()
+	}
+	n.rouseSpares(lastTick)
+	n.review()
+	n.tickTakeovers()
+}
+
+// Stop ends every tenure, ahead of the node's own end.
+func (n *Node) Stop() {
+	for _, r := range n.replicas {
+		if r.tenure != nil {
+			r.tenure.Stop()
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// This file decides whether and when to take a tenant over. A wrong decision costs time, never data.
+
+const (
+	secondTurn   = 500 * time.Millisecond // the second standby's wait for the first
+	drainingTurn = time.Second            // added for a worker that is being drained
+	outsiderTurn = 3 * time.Second        // any other worker's wait for both
+	rivalTurn    = 750 * time.Millisecond // how long someone else's claim is given to publish
+)
+
+// A need is a reason to look at a tenant's head, and perhaps to take it over. Later ones go first.
+type need byte
+
+const (
+	none     need = iota
+	repair        // standbys to replace, or replicas to free
+	failover      // the writer has failed
+	request       // someone is waiting for the tenant
+	move          // an order to take it over
+)
+
+// A verdict is what a worker should do about another's lease.
+type verdict byte
+
+const (
+	leave verdict = iota // its writer seems well, or couldn't be replaced from here
+	wait                 // its writer has failed, but it isn't yet this worker's turn
+	act
+)
+
+// judge weighs a lease that has the given members. own is this worker's replica under it, if any.
+func (n *Node) judge(members []lease.Member, own *replica) verdict {
+	writer := n.health.watch(members[0].Node)
+	since, certain, reachable := writer.downAt, writer.refused || n.fleet.removed[writer.name], false
+	switch {
+	case n.down(writer.name):
+	case own != nil && own.orphaned:
+		since, certain, reachable = own.orphanedAt, true, true
+	default:
+		return leave
+	}
+	result, turn, ahead := act, outsiderTurn, time.Duration(0)
+	if len(members) == 1 {
+		turn = 0
+	}
+	for _, m := range members[1:] {
+		switch {
+		case m.Node == n.cfg.Name:
+			turn = ahead
+		case n.fleet.removed[m.Node]:
+		case n.down(m.Node):
+			if !reachable {
+				return leave // T2 couldn't finish
+			}
+		default:
+			ahead = secondTurn
+			if standby := n.health.watch(m.Node); !certain && !slices.Contains(standby.accuses, writer.name) {
+				if standby.heardAt > since+heartbeatInterval {
+					return leave // the fault may be ours
+				}
+				result = wait
+			}
+		}
+	}
+	if n.fleet.draining {
+		turn += drainingTurn
+	}
+	if n.now < since+turn {
+		return wait
+	}
+	return result
+}
+
+// assess says what t needs, going by what this worker already knows. It answers a waiting caller if
+// it can. With again, it should be asked once more at the next tick.
+func (n *Node) assess(t *tenant) (nd need, again bool) {
+	r := t.newest()
+	switch {
+	case t.tenure != nil:
+		if t.tenure.closing {
+			return none, false
+		}
+		n.answer(t, t.tenure, nil)
+		if t.tenure.wantsNewLease() {
+			return repair, false
+		}
+		return none, false
+	case t.order != 0:
+		return move, false
+	case r == nil:
+		return n.asked(t, none), false
+	case r.writer == n.cfg.Name && n.now-r.closedAt < secondTurn && r.state == fenced:
+		return n.asked(t, none), false // whoever fenced us will soon say what became of it
+	case r.writer == n.cfg.Name:
+		return n.asked(t, failover), false
+	}
+	failed := r.orphaned || n.down(r.writer)
+	if failed && r.members == nil {
+		return n.asked(t, failover), false
+	}
+	if failed {
+		switch n.judge(r.members, r) {
+		case act:
+			return n.asked(t, failover), false
+		case wait:
+			if n.fleet.marooned { // its turn would come to nothing
+				n.answer(t, nil, ErrUnavailable)
+			}
+			return none, t.wanted
+		}
+	}
+	if r.state != open {
+		nd = n.asked(t, none)
+	} else if t.wanted {
+		n.answer(t, nil, &Elsewhere{r.route()})
+	}
+	if nd == none && failed && n.now-r.heardAt > outsiderTurn {
+		nd = repair // the lease may have moved on without us (L4)
+	}
+	return nd, false
+}
+
+// route returns the lease's members, as far as a standby has been told.
+func (r *replica) route() lease.Route {
+	route := lease.Head{Version: lease.Version{Lease: r.lease}, Members: r.members}.Route()
+	route.Writer = r.writer
+	return route
+}
+
+// Route returns the route of a tenant that this node writes or stands by for, or else none.
+func (n *Node) Route(name string) lease.Route {
+	t := n.tenants[name]
+	if t == nil {
+		return lease.Route{}
+	}
+	if t.tenure != nil {
+		return t.tenure.Head().Route()
+	}
+	if r := t.newest(); r != nil && r.state == open && r.members != nil {
+		return r.route()
+	}
+	return lease.Route{}
+}
+
+// asked raises a need to request if someone is waiting.
+func (n *Node) asked(t *tenant, otherwise need) need {
+	if t.wanted {
+		return request
+	}
+	return otherwise
+}
+
+// guess returns a number to claim without reading the head first, or 0. It saves a storage call in
+// the cases that come by the thousand: failover and repair.
+func (n *Node) guess(t *tenant, nd need) lease.Number {
+	r := t.newest()
+	switch {
+	case nd == move:
+		return t.order
+	case nd == repair && t.tenure == nil, r == nil, r.state != open, max(t.claimed, t.contested) > r.lease:
+		return 0
+	case t.tenure != nil:
+		if t.tenure.doubted || slices.ContainsFunc(t.tenure.standbys, func(s *stream) bool { return s.lost }) {
+			return 0
+		}
+	case r.members == nil || r.orphaned:
+		return 0
+	}
+	return r.lease + 1
+}
+
+// decide acts on a freshly read head.
+func (k *takeover) decide(state storage.State) {
+	n, t, head := k.node, k.tenant, state.Head
+	promised := max(state.Promised, head.Lease)
+	if t.tenure != nil && head.Lease > t.tenure.own.lease {
+		n.fence(t.tenure.own)
+	}
+	outdated := false
+	for _, r := range t.replicas {
+		r.overtaken = r.outdatedBy(head)
+		outdated = outdated || r.overtaken
+	}
+
+	switch v := k.weigh(state); {
+	case v == wait:
+		n.finish(k, n.jitter(heartbeatInterval))
+	case v == act && k.yields(promised, head):
+		n.finish(k, n.jitter(min(n.now-t.rivalAt+TickInterval, heartbeatInterval)))
+	case v == act:
+		k.claim(max(promised, t.claimed) + 1)
+	case t.tenure == nil && promised == head.Lease && (outdated || head.Deleted):
+		k.settle(head)
+	default:
+		n.finish(k, n.backOff(t))
+	}
+}
+
+// weigh says whether to take over from the head that was read. If not, it answers a waiting caller.
+func (k *takeover) weigh(state storage.State) verdict {
+	n, t, head := k.node, k.tenant, state.Head
+	// Replicas of a takeover that never finished can be freed only by a later head.
+	stranded := t.newest() != nil && (t.newest().lease > head.Lease || state.Promised > head.Lease)
+	switch {
+	case t.tenure != nil:
+		t.tenure.doubted = state.Promised > t.tenure.own.lease
+		if !t.tenure.closing && t.tenure.wantsNewLease() {
+			return act
+		}
+	case head.Lease == 0 && !stranded:
+		n.answer(t, nil, ErrNoTenant)
+	case !head.Exists():
+		if stranded || state.Promised > head.Lease {
+			return act
+		}
+	case head.Cold():
+		if n.fleet.draining {
+			n.answer(t, nil, ErrUnavailable)
+		}
+		if t.wanted || stranded {
+			return act
+		}
+	case head.Rank(n.cfg.Name) == 0:
+		return act
+	default:
+		var own *replica
+		if i := slices.IndexFunc(t.replicas, func(r *replica) bool { return r.namedBy(head) }); i >= 0 {
+			own = t.replicas[i]
+		}
+		v := n.judge(head.Members, own)
+		if v == leave {
+			n.answer(t, nil, &Elsewhere{head.Route()})
+		}
+		if v == leave && stranded && !n.down(head.Members[0].Node) {
+			// Tell the writer that its number is stale. Its next head will free our replicas.
+			n.send(head.Members[0].Node, Message{Kind: Check, Tenant: t.name, Lease: state.Promised})
+		}
+		return v
+	}
+	return leave
+}
+
+// yields says whether someone else has claimed the tenant so lately that they may still publish.
+func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
+	n, t := k.node, k.tenant
+	if promised == head.Lease || promised <= t.claimed {
+		return false
+	}
+	if t.rival != promised {
+		t.rival, t.rivalAt, t.rivalUntil = promised, n.now, n.now+rivalTurn+n.jitter(rivalTurn/2)
+	}
+	return n.now < t.rivalUntil
+}

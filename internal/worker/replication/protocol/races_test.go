@@ -1,0 +1,270 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+func expect(t *testing.T, what string, got *error, want error) {
+	t.Helper()
+	if !errors.Is(*got, want) {
+		t.Errorf("%s: got %v, want %v", what, *got, want)
+	}
+}
+
+func expectRecords(t *testing.T, w *scripted, want ...string) {
+	t.Helper()
+	if w.tenure == nil {
+		t.Fatalf("%s doesn't write the tenant: %v", w.name, w.refusal)
+	}
+	if got := w.records(); !slices.Equal(got, want) {
+		t.Errorf("%s has the log %q, want %q", w.name, got, want)
+	}
+}
+
+func TestCommitNeedsTwoDisks(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	a := s.open("a")
+	s.workers["b"].held, s.workers["c"].held = true, true
+	commit := a.append("one")
+	s.run()
+	expect(t, "on the writer's disk alone", commit, errPending)
+
+	s.workers["c"].held = false
+	s.run()
+	expect(t, "on a standby's too", commit, nil)
+}
+
+func TestZombieIsRefusedEverywhere(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	a := s.open("a")
+	a.append("committed")
+	s.run()
+
+	// The writer pauses. A standby takes over, and its fence never reaches the writer.
+	a.held = true
+	b := s.take("b")
+	s.lose("a")
+	expectRecords(t, b, "committed")
+
+	// The writer wakes and carries on. Nothing it is told reaches it before it has tried everything.
+	write, read, checkpoint := a.append("zombie"), a.await(true), errPending
+	a.tenure.Publish(lease.Content{TXID: a.tenure.Last()}, func(err error) { checkpoint = err })
+	a.held = false
+	s.run()
+
+	expect(t, "its checkpoint", &checkpoint, storage.ErrStale)
+	for _, outcome := range []*error{write, read} {
+		if *outcome == nil {
+			t.Error("the zombie answered a client")
+		}
+	}
+	if got := b.counts[RefusedStale] + s.workers["c"].counts[RefusedStale]; got != 4 {
+		t.Errorf("its standbys counted %d refusals, want a record and a read each", got)
+	}
+	expectRecords(t, b, "committed")
+}
+
+func TestTakeoverFindsACommitThatOnlyTheOtherStandbyHas(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	a := s.open("a")
+	s.workers["b"].held = true
+	commit := a.append("one")
+	s.run()
+	expect(t, "the commit", commit, nil)
+
+	a.held, s.workers["b"].held = true, false
+	s.lose("b")
+	expectRecords(t, s.take("b"), "one")
+}
+
+func TestRestartedWriterCannotVouchForItsLog(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	a := s.open("a")
+	a.noSync = true
+	commit := a.append("one")
+	s.run()
+	expect(t, "on both standbys' disks", commit, nil)
+
+	s.restart("a")
+	s.workers["c"].held = true
+	if s.open("a"); a.tenure != nil {
+		t.Fatal("it took over without hearing from every standby")
+	}
+	s.workers["c"].held = false
+	s.run()
+	expectRecords(t, a, "one")
+}
+
+func TestAdoptedRecordsSurviveAPowerCut(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.open("a").append("one")
+	s.run()
+	s.take("b").append("two")
+	s.run()
+	s.workers["b"].synced = 0 // its disk is lost too
+	for _, name := range []string{"a", "b", "c"} {
+		s.restart(name)
+	}
+	expectRecords(t, s.open("b"), "one", "two")
+	if s.workers["b"].endangered {
+		t.Error("one lost disk was reported as a possible loss")
+	}
+}
+
+func TestLosingTwoDisksIsReported(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.open("a").append("one")
+	s.run()
+	s.workers["a"].synced, s.workers["b"].synced = 0, 0
+	for _, name := range []string{"a", "b", "c"} {
+		s.restart(name)
+	}
+	if expectRecords(t, s.open("a"), "one"); !s.workers["a"].endangered {
+		t.Error("nothing said that commits may be missing")
+	}
+}
+
+func TestAReplicaThatNeverReachedItsDiskIsNotTakenForLost(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.beats = true
+	s.tick(int(3 * seriesLife / TickInterval))
+	s.workers["c"].noSync = true
+	s.open("a").append("one")
+	s.run()
+	s.workers["b"].synced = 0
+	for _, name := range []string{"a", "b", "c", "c"} {
+		s.restart(name)
+	}
+	if expectRecords(t, s.open("a"), "one"); s.workers["a"].endangered {
+		t.Error("a power cut and one lost disk were reported as a possible loss")
+	}
+}
+
+func TestTwoOldDisksAreReported(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.beats = true
+	s.tick(int(seriesLife/TickInterval) + 2)
+	a, b := s.workers["a"], s.workers["b"]
+	oldA, oldB := a.synced, b.synced
+	s.tick(int(seriesLife/TickInterval) + 2)
+	s.workers["c"].noSync = true
+	s.open("a").append("one")
+	s.run()
+	a.synced, b.synced = oldA, oldB
+	for _, name := range []string{"a", "b", "c"} {
+		s.restart(name)
+	}
+	if expectRecords(t, s.open("a")); !a.endangered {
+		t.Error("a commit is missing, and nothing said so")
+	}
+}
+
+func TestALossIsReportedBeforeAHeadHidesIt(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.open("a").append("one")
+	s.run()
+	a := s.workers["a"]
+	a.synced, s.workers["b"].synced = 0, 0
+	for _, name := range []string{"a", "b", "c"} {
+		s.restart(name)
+	}
+	s.watch = func() {
+		if a.tenure != nil && !a.endangered {
+			t.Fatal("a crash now could leave a new head, and no word of the loss")
+		}
+	}
+	expectRecords(t, s.open("a"), "one")
+}
+
+func TestReplicasThatALaterLeaseFreedAreNotTakenForLost(t *testing.T) {
+	s := newScript(t, "a", "b", "c", "d")
+	head := s.open("a").tenure.Head()
+	slow := s.workers[slices.DeleteFunc([]string{"b", "c", "d"}, func(name string) bool { return head.Rank(name) >= 0 })[0]]
+	slow.Take(testTenant, head.Lease)
+	s.watch = func() { // once it has claimed, its fences are lost
+		slow.held, s.watch, s.queue = true, nil, nil
+	}
+	s.run()
+	s.take(head.Members[1].Node)
+	slow.held = false
+	if s.tick(int(2 * resendInterval / TickInterval)); slow.endangered || slow.counts[Abandoned] != 1 {
+		t.Errorf("reported a loss: %v; gave up %d takeovers, want 1", slow.endangered, slow.counts[Abandoned])
+	}
+}
+
+func TestAStandbyWhoseLogDiffersIsReplaced(t *testing.T) {
+	for _, acknowledges := range []bool{false, true} {
+		s := newScript(t, "a", "b", "c")
+		s.beats = true
+		a, b := s.open("a"), s.workers["b"]
+		s.workers["c"].noSync, b.noSync = true, true
+		commit := a.append("one")
+		s.run()
+		b.replicas[0].records[0].sum++
+		if acknowledges {
+			b.noSync = false
+			b.Sync()
+		} else {
+			a.append("two")
+		}
+		if s.run(); *commit == nil && a.tenure.Head().Lease == 2 {
+			t.Fatal("a record that differs counted towards a commit")
+		}
+		s.workers["c"].noSync, b.noSync = false, false
+		s.tick(int(2 * reviewInterval / TickInterval))
+		if r := b.tenants[testTenant].newest(); *commit != nil || r.lease == 2 || r.end() != a.tenure.own.end() {
+			t.Errorf("the commit gave %v, and the standby ends at %v under lease %d, want %v", *commit, r.end(), r.lease, a.tenure.own.end())
+		}
+	}
+}
+
+func TestFirstHeadCarriesNoCheckpointThatARetryWouldTakeBack(t *testing.T) {
+	s := newScript(t, "a", "b")
+	s.workers["b"].held = true
+	a := s.open("a")
+	a.append("one")
+	checkpoint := errPending
+	a.tenure.Publish(lease.Content{TXID: 1}, func(err error) { checkpoint = err })
+	s.workers["b"].held = false
+	s.run()
+	expect(t, "the checkpoint", &checkpoint, nil)
+	if state, _ := s.storage.Read(t.Context(), testTenant); state.Head.TXID != 1 || state.Head.Seq != 1 {
+		t.Errorf("the checkpoint at txid %d came with head %v, want the lease's second", state.Head.TXID, state.Head.Version)
+	}
+}
+
+func TestSleepLeavesNothingBehind(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	a := s.open("a")
+	a.append("one")
+	slept := errPending
+	a.tenure.Sleep(lease.Content{TXID: 1}, func(err error) { slept = err })
+	expect(t, "a read once the cold head is on its way", a.await(true), ErrStopped)
+	s.run()
+	expect(t, "sleep", &slept, nil)
+	for _, w := range s.workers {
+		if w.Tick(TickInterval); len(w.tenants)+len(w.replicas)+len(w.byID) > 0 {
+			t.Errorf("%s still holds %d tenants and %d replicas", w.name, len(w.tenants), len(w.replicas))
+		}
+	}
+}
+
+func TestStandbysAreInOtherDomains(t *testing.T) {
+	s := newScript(t, "a", "b", "c", "d")
+	var fleet []Worker
+	for _, w := range s.workers {
+		w.cfg.Domain = map[string]string{"a": "x", "b": "x", "c": "y", "d": "y"}[w.name]
+		fleet = append(fleet, Worker{Name: w.name, Domain: w.cfg.Domain, Up: true})
+	}
+	for _, w := range s.workers {
+		w.SetFleet(fleet, nil)
+	}
+	if got := s.open("a").tenure.Head().Route().Standbys; len(got) != 1 || got[0] == "b" {
+		t.Errorf("the standbys are %v, want one of c and d", got)
+	}
+}

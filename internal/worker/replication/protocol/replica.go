@@ -1,0 +1,125 @@
+package protocol
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/lease"
+)
+
+type replicaState byte
+
+const (
+	open      replicaState = iota
+	fenced                 // still intact: it holds all that it ever took
+	restarted              // read from disk, which may be old
+)
+
+// A replica is one worker's copy of a tenant's log after the checkpoint, under one lease. Only the
+// index is in memory. Within a lease, every replica's log is a stretch of the writer's.
+type replica struct {
+	tenant *tenant
+	slot   int // its index in Node.replicas
+	id     lease.ReplicaID
+	lease  lease.Number
+	writer string
+	state  replicaState
+
+	base    lease.Pos // records[i] has txid base.TXID+i+1
+	records []record
+	lowest  Offset     // the first of their offsets
+	bytes   int64      // their total size
+	synced  lease.TXID // base.TXID <= synced <= end().TXID
+	marked  Offset     // the log entry that describes this replica
+
+	tenure    *Tenure        // set while this is the replica that a tenure appends to
+	members   []lease.Member // from a settled head that names it; nil until one is known
+	partners  []partner      // a standby's writer; or the writer's standbys, once a head is sent
+	overtaken bool           // a head that outdates it has been read, though perhaps not a settled one
+	link
+}
+
+type record struct {
+	ref Ref
+	sum uint64
+}
+
+// A link is what a standby knows about its writer.
+type link struct {
+	writerID    lease.ReplicaID
+	heardAt     time.Duration // when the writer last showed that it still writes
+	closedAt    time.Duration // when the replica stopped being open
+	orphaned    bool          // the writer has said that it doesn't
+	orphanedAt  time.Duration
+	unhurried   bool // so was every record that awaits its acknowledgement
+	gapReported bool // the writer has been told what is missing
+}
+
+func byLease(a, b *replica) int { return cmp.Compare(a.lease, b.lease) }
+
+// next returns the position of the record that follows p.
+func next(p lease.Pos, payload []byte) lease.Pos {
+	return lease.Pos{TXID: p.TXID + 1, Sum: xxh3.HashSeed(payload, p.Sum)}
+}
+
+func (r *replica) last() lease.TXID { return r.base.TXID + lease.TXID(len(r.records)) }
+
+func (r *replica) end() lease.Pos { return r.at(r.last()) }
+
+func (r *replica) covers(txid lease.TXID) bool { return r.base.TXID <= txid && txid <= r.last() }
+
+// at returns the position of a txid that the replica covers.
+func (r *replica) at(txid lease.TXID) lease.Pos {
+	if txid == r.base.TXID {
+		return r.base
+	}
+	return lease.Pos{TXID: txid, Sum: r.records[txid-r.base.TXID-1].sum}
+}
+
+// holds says whether the replica's log passes through p.
+func (r *replica) holds(p lease.Pos) bool { return r.covers(p.TXID) && r.at(p.TXID) == p }
+
+// after returns the records that follow a txid that the replica covers.
+func (r *replica) after(txid lease.TXID) []record { return r.records[txid-r.base.TXID:] }
+
+func (r *replica) setRecords(records []record) {
+	r.records, r.bytes, r.lowest = records, 0, math.MaxUint64
+	for _, rec := range records {
+		r.count(rec)
+	}
+}
+
+func (r *replica) count(rec record) {
+	r.bytes, r.lowest = r.bytes+int64(rec.ref.Size), min(r.lowest, rec.ref.Offset)
+}
+
+// adopt shares the records that prior, which holds r.base, has up to a txid. Nothing is copied on disk.
+func (r *replica) adopt(prior *replica, upTo lease.TXID) {
+	upTo = max(min(upTo, prior.last()), r.base.TXID)
+	r.setRecords(slices.Clone(prior.after(r.base.TXID)[:upTo-r.base.TXID]))
+}
+
+// trim forgets the records up to a settled checkpoint (F1), or jumps to it if it lags (C2).
+func (r *replica) trim(checkpoint lease.Pos) (changed bool) {
+	if checkpoint.TXID <= r.base.TXID {
+		return false
+	}
+	r.setRecords(slices.Clone(r.after(min(checkpoint.TXID, r.last()))))
+	r.base, r.synced = checkpoint, max(r.synced, checkpoint.TXID)
+	return true
+}
+
+// oldest returns the first offset in the log that the replica needs.
+func (r *replica) oldest() Offset { return min(r.marked, r.lowest) }
+
+func (r *replica) namedBy(head lease.Head) bool {
+	return head.Lease == r.lease && slices.ContainsFunc(head.Members, func(m lease.Member) bool { return m.Replica == r.id })
+}
+
+// outdatedBy says whether the replica may be dropped once head is settled (F2). A lease's members
+// are fixed by its first head, so a head of the same lease that leaves the replica out will do.
+func (r *replica) outdatedBy(head lease.Head) bool { return head.Lease >= r.lease && !r.namedBy(head) }

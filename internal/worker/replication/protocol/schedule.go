@@ -1,0 +1,193 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"paddock/internal/base/lease"
+)
+
+// slots is how many takeovers may run at once, by need. Each need has its own, so that a tenant
+// with a request waiting never queues behind repairs, and repairs pause few tenants at a time.
+var slots = [...]int{repair: 32, failover: 128, request: 1024, move: 64}
+
+// eager is how many of those may have started since the last tick. Takeovers that end within a tick
+// are bound by the CPU, and more of them at once would only delay other tenants' commits. Those that
+// take longer are waiting for storage, and make room for more.
+var eager = [...]int{repair: 8, failover: 8, request: 32, move: 64}
+
+const maxBackOff = 4 * time.Second
+
+// A schedule paces a worker's takeovers. Each tenant counts once, however many requests wait for
+// it, so a quiet tenant waits no longer than a hot one.
+type schedule struct {
+	queues  [len(slots)][]*tenant
+	counts  [len(slots)]int
+	young   [len(slots)]int // how many of counts started since the last tick
+	running []*takeover
+	later   []*tenant // to consider again at the next tick
+}
+
+func (s *schedule) hasRoom(nd need) bool { return s.counts[nd] < slots[nd] && s.young[nd] < eager[nd] }
+
+// A turn is a tenant's place in the schedule, and what earlier attempts have shown.
+type turn struct {
+	wanted bool         // someone waits for an Answer
+	order  lease.Number // the number to claim for a move
+
+	queued    need
+	deferred  bool // it is in schedule.later
+	notBefore time.Duration
+	failures  int
+
+	claimed   lease.Number // the last number that this worker may have won
+	contested lease.Number // the last number that it lost
+
+	rival               lease.Number // someone else's claim, seen before its head
+	rivalAt, rivalUntil time.Duration
+}
+
+// Open makes this worker the tenant's writer if it should be. The outcome goes to [Host.Answer].
+func (n *Node) Open(name string) {
+	t := n.tenant(name)
+	if !t.wanted {
+		t.wanted, t.notBefore = true, min(t.notBefore, n.now+time.Duration(min(t.failures, 4))*TickInterval)
+	}
+	if t.tenure != nil && !t.tenure.closing {
+		n.answer(t, t.tenure, nil)
+	}
+	n.consider(t)
+}
+
+// Take makes this worker the tenant's writer in place of the lease from, and gives up if there is a
+// later one. The outcome goes to [Host.Answer].
+func (n *Node) Take(name string, from lease.Number) {
+	t := n.tenant(name)
+	if t.claimed <= from {
+		t.order, t.notBefore = from+1, 0
+	}
+	n.Open(name)
+}
+
+func (n *Node) answer(t *tenant, tenure *Tenure, err error) {
+	if t.wanted {
+		t.wanted, t.order = false, 0
+		n.env.Host.Answer(t.name, tenure, err)
+	}
+}
+
+// consider gives a tenant its place in the schedule, or forgets it if nothing of it is left.
+func (n *Node) consider(t *tenant) {
+	if t.takeover != nil || n.tenants[t.name] != t {
+		return
+	}
+	s := &n.schedule
+	nd, again := n.assess(t)
+	switch {
+	case again || nd != none && n.now < t.notBefore && t.notBefore < n.now+reviewInterval:
+		n.postpone(t)
+	case nd == none:
+		t.queued, t.failures, t.notBefore = none, 0, 0
+		if len(t.replicas) == 0 && !t.wanted {
+			delete(n.tenants, t.name)
+		}
+	case n.now < t.notBefore: // a review will come first
+	case s.hasRoom(nd):
+		n.start(t, nd)
+	case t.queued != nd:
+		t.queued, s.queues[nd] = nd, append(s.queues[nd], t)
+	}
+}
+
+func (n *Node) start(t *tenant, nd need) {
+	k := &takeover{node: n, tenant: t, need: nd, young: true}
+	number := n.guess(t, nd)
+	t.takeover, t.queued, t.order = k, none, 0
+	n.schedule.counts[nd]++
+	n.schedule.young[nd]++
+	n.schedule.running = append(n.schedule.running, k)
+	if number != 0 {
+		k.claim(number)
+	} else {
+		k.read()
+	}
+}
+
+// finish ends a takeover, gives its slot to the next in line, and rests the tenant for a while.
+func (n *Node) finish(k *takeover, rest time.Duration) {
+	s, t := &n.schedule, k.tenant
+	t.takeover, t.notBefore = nil, n.now+rest
+	s.counts[k.need]--
+	if k.young {
+		s.young[k.need]--
+	}
+	n.admitQueued(k.need)
+	if t.tenure != nil {
+		t.tenure.publish() // a checkpoint may have waited for the claim
+	}
+	n.postpone(t)
+}
+
+func (n *Node) admitQueued(nd need) {
+	for queue := &n.schedule.queues[nd]; len(*queue) > 0 && n.schedule.hasRoom(nd); {
+		first := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		if first.queued == nd {
+			first.queued = none
+			n.consider(first)
+		}
+	}
+}
+
+// postpone considers a tenant at the next tick.
+func (n *Node) postpone(t *tenant) {
+	if !t.deferred {
+		t.deferred, n.schedule.later = true, append(n.schedule.later, t)
+	}
+}
+
+// installed ends the takeover, if there is one, whose lease has now settled or stopped.
+func (n *Node) installed(t *tenant, well bool) {
+	switch k := t.takeover; {
+	case k == nil || k.step != installing:
+		n.postpone(t)
+	case well:
+		t.failures = 0
+		n.finish(k, 0)
+	default:
+		n.finish(k, n.backOff(t))
+	}
+}
+
+func (n *Node) tickTakeovers() {
+	s := &n.schedule
+	s.running = slices.DeleteFunc(s.running, func(k *takeover) bool { return !k.current() })
+	clear(s.young[:])
+	for _, k := range s.running {
+		k.young = false
+	}
+	for _, k := range s.running {
+		if k.current() {
+			k.tick()
+		}
+	}
+	for nd := move; nd > none; nd-- {
+		n.admitQueued(nd)
+	}
+	later := s.later
+	s.later = nil
+	for _, t := range later {
+		t.deferred = false
+		n.consider(t)
+	}
+}
+
+func (n *Node) backOff(t *tenant) time.Duration {
+	t.failures++
+	return n.jitter(min(TickInterval<<min(t.failures, 16), maxBackOff))
+}
+
+// jitter returns between half of d and all of it.
+func (n *Node) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(n.cfg.Rand.Int64N(int64(d/2)+1))
+}

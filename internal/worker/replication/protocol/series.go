@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// A head may name a replica that isn't on disk yet, since a cold open waits for no such fsync. So a
+// worker that has no trace of a replica may have lost its disk, or only its power. The replica's id
+// tells which. Ids come in series, and a series is on disk before it is used. A disk that ended with
+// that series may simply not have got to the replica. Any other has lost something.
+//
+// This decides only whether the operator is told that commits may be missing. No rule depends on it.
+
+const (
+	// seriesLife is how far a disk can be set back before that is told from a power cut.
+	seriesLife = 10 * time.Second
+	seriesSpan = 1 << 33 // a series has the odd numbers from its first id up to so much more
+	maxSeries  = 64      // of earlier starts; each leaves two at most
+)
+
+// A minter makes replica ids. Each series is named by its first id, which is random, so an old disk
+// can't bring an id back.
+type minter struct {
+	log     *logbook
+	rand    *rand.Rand
+	earlier []lease.ReplicaID // the series that earlier starts ended with
+
+	current, next lease.ReplicaID // the same, unless next awaits its fsync
+	used          lease.ReplicaID
+	nextEnd       Offset // where the entry that brought in next ends
+	renewAt       time.Duration
+}
+
+// newMinter uses its first series at once, so the log must be synced before the first id.
+func newMinter(log *logbook, random *rand.Rand, earlier []lease.ReplicaID) minter {
+	m := minter{log: log, rand: random, earlier: earlier[max(len(earlier)-maxSeries, 0):], renewAt: seriesLife}
+	m.current = m.draw()
+	m.next = m.current
+	m.write()
+	return m
+}
+
+func (m *minter) draw() lease.ReplicaID { return lease.ReplicaID(m.rand.Uint64() | 1) }
+
+func (m *minter) mint() lease.ReplicaID {
+	m.used += 2
+	return m.current + m.used
+}
+
+// write leaves its entry for the next fsync.
+func (m *minter) write() {
+	all := slices.Compact(slices.Concat(m.earlier, []lease.ReplicaID{m.current, m.next}))
+	b := wire.Len([]byte{seriesEntry}, len(all))
+	for _, first := range all {
+		b = wire.Fixed(b, first)
+	}
+	m.log.series = m.log.writeUnhurried(b, nil).Offset
+}
+
+func (m *minter) tick(now time.Duration) {
+	switch {
+	case m.next != m.current && m.log.synced >= m.nextEnd:
+		m.current, m.used, m.renewAt = m.next, 0, now+seriesLife
+	case m.next == m.current && now >= m.renewAt:
+		m.next = m.draw()
+		m.write()
+		m.nextEnd = m.log.end
+	case m.log.end-m.log.series > m.log.limit/16: // so that it doesn't hold the log's front back
+		m.write()
+	}
+}
+
+// cutShort says whether an earlier start may have minted the id, and ended before it was on disk.
+func (m *minter) cutShort(id lease.ReplicaID) bool {
+	return slices.ContainsFunc(m.earlier, func(first lease.ReplicaID) bool { return id-first < seriesSpan })
+}

@@ -1,0 +1,152 @@
+package protocol
+
+import (
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+)
+
+// quietLink is how long a writer and a standby go without word of a tenant before they ask.
+const quietLink = 10 * time.Second
+
+// admit is the fence: it returns the replica that a writer's message is for, if that is open and of
+// the message's lease (C2, C5). Otherwise it refuses the writer.
+func (n *Node) admit(from string, m *Message) *replica {
+	r := n.byID[m.To]
+	if r != nil && r.lease == m.Lease && (r.state == open || fault.Off(fault.StandbyFence)) {
+		r.heardAt = n.now
+		return r
+	}
+	n.env.Host.Count(RefusedStale)
+	n.send(from, Message{Kind: Refused, To: m.From})
+	return nil
+}
+
+func (n *Node) onAttach(from string, m *Message) {
+	t := n.tenant(m.Tenant)
+	defer n.consider(t)
+	r := t.newest()
+	superseded := r != nil && (r.lease > m.Lease || r.lease == m.Lease && r.state != open)
+	if superseded {
+		n.env.Host.Count(RefusedStale)
+	}
+	if superseded || n.fleet.draining || !n.log.hasRoom(8) {
+		n.send(from, Message{Kind: Refused, To: m.From})
+		return
+	}
+	if r == nil || r.lease < m.Lease { // a repeated attach never replaces a replica
+		for _, older := range t.replicas {
+			n.fence(older)
+		}
+		r = n.mint(t, m.Lease, from, m.Base, n.byID[m.To], m.End.TXID)
+		r.writerID, r.partners = m.From, []partner{{from, m.Round}}
+		n.health.trust(from)
+	}
+	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.health.start})
+}
+
+func (n *Node) onAppend(from string, m *Message) {
+	r := n.admit(from, m)
+	if r == nil {
+		return
+	}
+	if r.unhurried && !m.Unhurried {
+		n.env.Disk.Sync()
+	}
+	r.unhurried = m.Unhurried && (r.unhurried || r.synced == r.last())
+	switch {
+	case m.Base.TXID > r.last():
+		if !r.gapReported || len(m.Records) == 0 {
+			r.gapReported = true
+			n.ack(r, false)
+		}
+	case r.covers(m.Base.TXID) && !r.holds(m.Base): // the logs differ, so one of them is damaged
+		n.fence(r)
+		n.send(from, Message{Kind: Refused, To: m.From})
+	case r.last()-m.Base.TXID >= lease.TXID(len(m.Records)): // nothing new
+		n.ack(r, true)
+	case n.log.hasRoom(8):
+		r.gapReported = false
+		for _, payload := range m.Records[r.last()-m.Base.TXID:] {
+			n.log.take(r, payload)
+		}
+	}
+}
+
+func (n *Node) ack(r *replica, ok bool) {
+	n.send(r.writer, Message{Kind: Ack, OK: ok, Unhurried: ok && r.unhurried, To: r.writerID, From: r.id, Base: r.at(r.synced), End: r.end()})
+}
+
+func (n *Node) onConfirm(from string, m *Message) {
+	if r := n.admit(from, m); r != nil {
+		n.send(from, Message{Kind: Confirmed, Unhurried: m.Unhurried, To: m.From, From: r.id, Round: m.Round})
+	}
+}
+
+func (n *Node) onSettled(m *Message) {
+	if t := n.tenants[m.Tenant]; t != nil {
+		head := lease.Head{Version: lease.Version{Lease: m.Lease}, Members: m.Members, Sum: m.Base.Sum}
+		head.TXID = m.Base.TXID
+		n.learn(t, head)
+		n.consider(t)
+	}
+}
+
+func (n *Node) onGone(m *Message) {
+	if r := n.byID[m.To]; r != nil && !r.orphaned {
+		r.orphaned, r.orphanedAt = true, n.now
+		n.consider(r.tenant)
+	}
+}
+
+// reviewStandby asks after the writer whenever there is reason to doubt that it still writes (L4).
+func (n *Node) reviewStandby(r *replica) {
+	writer := n.health.watch(r.writer)
+	doubt := r.state != open && n.now-r.closedAt >= reviewInterval || r.members == nil && r.heardAt < n.now
+	if !writer.down && !r.orphaned && (doubt || writer.startedAt > r.heardAt || n.now-r.heardAt > quietLink) {
+		n.check(r, false)
+	}
+}
+
+func (n *Node) check(r *replica, hurry bool) {
+	m := Message{Kind: Check, OK: r.state == open, Tenant: r.tenant.name, Lease: r.lease, From: r.id}
+	if hurry {
+		m.End = r.end()
+	}
+	n.send(r.writer, m)
+}
+
+// onFence closes a replica for a takeover, and reports all that it took, fsynced or not (T2).
+func (n *Node) onFence(from string, m *Message) {
+	n.send(from, n.fenceReply(m))
+	if t := n.tenants[m.Tenant]; t != nil {
+		n.consider(t)
+	}
+}
+
+func (n *Node) fenceReply(m *Message) Message {
+	reply := Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To, End: m.Base}
+	r := n.byID[m.To]
+	if r == nil {
+		if n.ids.cutShort(m.To) { // it acknowledged nothing, so its log is empty rather than lost
+			reply.Kind = FenceReply
+		}
+		return reply
+	}
+	n.fence(r)
+	if r.holds(m.Base) {
+		reply.End = r.end()
+	}
+	// A replica that lags behind the checkpoint has nothing to add, and can still vouch for that.
+	if r.holds(m.Base) || r.last() < m.Base.TXID {
+		reply.Kind, reply.OK = FenceReply, r.state == fenced
+	}
+	return reply
+}
+
+func (n *Node) onFetch(from string, m *Message) {
+	if r := n.byID[m.To]; r != nil && r.holds(m.Base) {
+		n.send(from, Message{Kind: FetchReply, Tenant: m.Tenant, Lease: m.Lease, Base: m.Base, Records: n.log.batch(r, m.Base.TXID)})
+	}
+}

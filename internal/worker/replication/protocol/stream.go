@@ -1,0 +1,144 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+)
+
+// A stream is a writer's view of one standby. Records go out as they are appended while the standby
+// keeps up. Once it lags they are read back from the log, one batch for each acknowledgement.
+type stream struct {
+	node        string
+	peer        *peer           // as of the last review; nil before the first
+	prior       lease.ReplicaID // its replica under the lease before, if any
+	replica     lease.ReplicaID // 0 until it has attached
+	start       uint64          // of the process that holds that replica
+	sent, acked lease.TXID
+	askedAt     time.Duration // when it was first asked to attach
+	heardAt     time.Duration
+	busyAt      time.Duration // when it was last sent a record while it owed no acknowledgement
+	unhurried   bool          // it has been sent an unhurried message since the last probe
+	lost        bool          // it has refused this writer
+	lostAt      time.Duration
+}
+
+func (t *Tenure) standby(node string) *stream {
+	if i := slices.IndexFunc(t.standbys, func(s *stream) bool { return s.node == node }); i >= 0 {
+		return t.standbys[i]
+	}
+	return nil
+}
+
+func (t *Tenure) tell(s *stream, m Message) bool {
+	m.Lease, m.To, m.From = t.own.lease, s.replica, t.own.id
+	s.unhurried = s.unhurried || m.Unhurried
+	return t.node.send(s.node, m)
+}
+
+func (t *Tenure) ship(s *stream, records [][]byte, unhurried bool) {
+	if s.acked == s.sent {
+		s.busyAt = t.node.now
+	}
+	if t.tell(s, Message{Kind: Append, Unhurried: unhurried, Base: t.own.at(s.sent), Records: records}) {
+		s.sent += lease.TXID(len(records))
+	}
+}
+
+// catchUp sends the next batch to a standby that has acknowledged all that it was sent.
+func (t *Tenure) catchUp(s *stream) {
+	if s.sent < t.own.base.TXID { // it must jump to the checkpoint
+		t.announce(s.node, t.head)
+		s.sent = t.own.base.TXID
+	}
+	if s.sent < t.own.last() {
+		t.ship(s, t.node.log.batch(t.own, s.sent), false)
+	}
+}
+
+// hear handles a standby's message about the current lease.
+func (t *Tenure) hear(from string, m *Message) {
+	s := t.standby(from)
+	switch {
+	case s == nil:
+		return
+	case m.Kind == Refused:
+		t.lose(s)
+	case m.Kind == Attached && s.replica == 0:
+		if !t.own.holds(m.End) && m.End.TXID >= t.own.base.TXID {
+			t.lose(s)
+			break
+		}
+		s.replica, s.start, s.sent, s.heardAt = m.From, m.Round, m.End.TXID, t.node.now
+		t.catchUp(s)
+	case m.From != s.replica:
+		return
+	case m.Kind == Confirmed:
+		t.confirmed, s.heardAt = max(t.confirmed, m.Round), t.node.now
+	case m.Kind == Ack:
+		t.onAck(s, m)
+	}
+	if t.own != nil {
+		t.advance()
+	}
+}
+
+func (t *Tenure) onAck(s *stream, m *Message) {
+	if m.Base.TXID > t.own.base.TXID && !t.own.holds(m.Base) {
+		t.lose(s) // it has stored something other than what we appended
+		return
+	}
+	if s.peer != nil && m.Base.TXID > s.acked {
+		s.peer.late = false
+	}
+	s.acked, s.heardAt = max(s.acked, m.Base.TXID), t.node.now
+	s.sent = max(s.sent, s.acked)
+	if !m.OK {
+		s.sent = max(m.End.TXID, s.acked)
+	}
+	if !m.OK || s.acked == s.sent {
+		t.catchUp(s)
+	}
+}
+
+func (t *Tenure) lose(s *stream) {
+	if !s.lost {
+		s.lost, s.lostAt = true, t.node.now
+	}
+	t.node.consider(t.tenant)
+}
+
+// reviewStream asks how far a standby is, if it is behind, has restarted or has long been quiet.
+func (t *Tenure) reviewStream(s *stream) {
+	s.peer = t.node.health.watch(s.node)
+	quiet := t.node.now - s.heardAt
+	behind := s.acked < t.own.last() && t.node.now-max(s.heardAt, s.busyAt) >= reviewInterval/2
+	if s.replica != 0 && !s.lost && !s.peer.down && (behind || s.peer.startedAt > s.heardAt || quiet > quietLink) {
+		t.probe(s)
+	}
+}
+
+// probe asks how far a standby is. That also hurries all that it was sent before.
+func (t *Tenure) probe(s *stream) {
+	s.unhurried = false
+	t.tell(s, Message{Kind: Append, Base: t.own.at(max(s.sent, t.own.base.TXID))})
+}
+
+// fit says whether a standby can stay one.
+func (t *Tenure) fit(s *stream) bool {
+	return !s.lost && (t.node.eligible(s.node) || fault.Off(fault.Timeouts))
+}
+
+// needsRepair says whether a takeover by this same writer would give it better standbys (L1).
+func (t *Tenure) needsRepair() bool { return !t.allFit() || t.short() }
+
+func (t *Tenure) allFit() bool {
+	return !slices.ContainsFunc(t.standbys, func(s *stream) bool { return !t.fit(s) })
+}
+
+// short says whether the tenure could have more standbys.
+func (t *Tenure) short() bool {
+	return len(t.standbys) < t.node.cfg.Standbys && len(t.node.pick(t.tenant.name, t.head.Members, nil)) > len(t.standbys)
+}

@@ -1,0 +1,364 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+const (
+	resendInterval = 200 * time.Millisecond
+	fenceTimeout   = 2 * time.Second // for the old members to answer, and for each fetch
+	installTimeout = 5 * time.Second // for the new members to attach, and the head to settle
+)
+
+// A takeover is one attempt to become a tenant's writer. The same steps serve a cold open, a
+// failover, a move and the replacement of a standby. T4 and T5 are in lineup.go.
+type takeover struct {
+	node   *Node
+	tenant *tenant
+	need   need
+	step   step
+	young  bool // it started since the last tick
+
+	lease   lease.Number // the number claimed
+	head    lease.Head   // the head that the claim returned
+	answers []answer     // by member of head
+	chosen  lease.Pos    // the end of the longest log
+	source  int          // the member that has it
+	replica *replica     // the new writer's
+
+	resendAt, deadline time.Duration
+}
+
+type step byte
+
+const (
+	reading    step = iota // is a takeover called for?
+	claiming               // T1
+	fencing                // T2
+	warning                // two members have lost their replicas, unless a later lease freed them
+	fetching               // T3
+	installing             // T4, T5
+	settling               // no takeover: a head is published as it is, to make it settled
+)
+
+type answer struct {
+	heard, intact, empty bool
+	end                  lease.Pos
+}
+
+func answerOf(m *Message) answer { return answer{true, m.OK, m.Kind == NoReplica, m.End} }
+
+func (k *takeover) claiming() bool { return k != nil && k.step == claiming }
+
+func (k *takeover) current() bool { return k.tenant.takeover == k }
+
+func (k *takeover) read() {
+	k.node.env.Heads.Read(k.tenant.name, func(state storage.State, err error) {
+		switch {
+		case !k.current():
+		case err != nil:
+			k.abandon()
+		default:
+			k.decide(state)
+		}
+	})
+}
+
+// claim is T1. Only one caller wins a number, so nothing is lost by guessing that it is free.
+func (k *takeover) claim(number lease.Number) {
+	k.step, k.lease, k.tenant.claimed = claiming, number, number
+	k.node.env.Heads.Claim(k.tenant.name, number, func(head lease.Head, err error) {
+		switch {
+		case errors.Is(err, storage.ErrStale) && k.need != move:
+			k.tenant.claimed = 0
+			k.tenant.contested = max(k.tenant.contested, number)
+			k.node.finish(k, k.node.jitter(TickInterval))
+		case err != nil:
+			k.abandon()
+		default:
+			k.claimed(head)
+		}
+	})
+}
+
+func (k *takeover) claimed(head lease.Head) {
+	n, t := k.node, k.tenant.tenure
+	k.head = head
+	if t != nil && !t.closing && t.wrote(head) {
+		k.renew(t)
+		return
+	}
+	k.step = fencing
+	if t != nil {
+		n.fence(t.own)
+	}
+	if newest := k.tenant.newest(); newest != nil && newest.lease > k.lease {
+		k.abandon() // a later claim has been attached here meanwhile
+		return
+	}
+	if !head.Exists() || head.Cold() && !k.tenant.wanted {
+		head.Version = lease.Version{Lease: k.lease}
+		head.Deleted = head.Deleted || k.head.Lease == 0
+		k.settle(head)
+		return
+	}
+	k.answers, k.deadline = make([]answer, len(head.Members)), n.now+fenceTimeout
+	k.sendFences()
+}
+
+// wrote says whether head is one of this tenure's.
+func (t *Tenure) wrote(head lease.Head) bool {
+	return head.Lease >= t.first && head.Rank(t.node.cfg.Name) == 0 && head.Lease <= t.own.lease
+}
+
+// renew is T6, a takeover by the writer itself. Fencing its own intact replica meets T2(a), and its own
+// log is the longest. No other lease has served in between, so the tenure carries on. Records that
+// weren't committed count as appended again under the new lease.
+func (k *takeover) renew(t *Tenure) {
+	old := t.own
+	old.tenure = nil
+	k.node.fence(old)
+	for _, s := range t.standbys {
+		t.remember(s.node)
+	}
+	unrivalled := !t.doubted || k.lease == old.lease+1 // its own claim may have raised the doubt
+	t.floor, t.swapping = max(t.floor, t.committed), unrivalled && t.allFit() && (t.hasty || t.regrouping && !t.short())
+	event := Repair
+	if t.regrouping && t.swapping {
+		event = Regroup
+	}
+	k.install(t, k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last()), t.keepers())
+	k.node.env.Host.Count(event)
+	k.node.env.Host.Changed(t)
+	t.publish()
+}
+
+func (k *takeover) install(t *Tenure, own *replica, before []lease.Member) {
+	k.step, k.resendAt, k.deadline = installing, k.node.now+resendInterval, k.node.now+installTimeout
+	t.install(own, before)
+}
+
+// sendFences is T2. A member that was removed for good counts as having an empty disk.
+func (k *takeover) sendFences() {
+	n := k.node
+	k.resendAt = n.now + resendInterval
+	for i, member := range k.head.Members {
+		m := Message{Kind: Fence, Tenant: k.tenant.name, Lease: k.lease, To: member.Replica, Base: k.head.Checkpoint()}
+		switch {
+		case k.answers[i].heard:
+		case member.Node == n.cfg.Name:
+			reply := n.fenceReply(&m)
+			k.answers[i] = answerOf(&reply)
+		case n.fleet.removed[member.Node]:
+			k.answers[i] = answer{heard: true, empty: true}
+		default:
+			n.send(member.Node, m)
+		}
+	}
+	k.weighAnswers()
+}
+
+func (k *takeover) hear(m *Message) {
+	switch {
+	case k.step == fencing && m.Kind != FetchReply:
+		i := slices.IndexFunc(k.head.Members, func(member lease.Member) bool { return member.Replica == m.From })
+		if i >= 0 && !k.answers[i].heard {
+			k.answers[i] = answerOf(m)
+			k.weighAnswers()
+		}
+	case k.step == fetching && m.Kind == FetchReply && m.Base == k.replica.end() && k.replica.state == open:
+		for _, payload := range m.Records {
+			k.node.log.take(k.replica, payload)
+		}
+		k.deadline = k.node.now + fenceTimeout
+		k.fetch()
+	}
+}
+
+// superseded is T2's condition: the old lease can commit nothing more, and all that it did commit
+// is in one of the logs heard of. A member that doesn't answer is never taken for empty.
+func superseded(answers []answer) bool {
+	intact := func(a answer) bool { return a.intact || a.heard && fault.Off(fault.T2Intact) }
+	return len(answers) == 0 || intact(answers[0]) ||
+		!slices.ContainsFunc(answers[1:], func(a answer) bool { return !intact(a) }) ||
+		!slices.ContainsFunc(answers, func(a answer) bool { return !a.heard })
+}
+
+// endangered says whether two members have lost their replicas, which is beyond what T2 covers. No
+// one else can have the commits that those two acknowledged, unless it is the writer, intact.
+func endangered(answers []answer) bool {
+	empty := 0
+	for _, a := range answers {
+		if a.empty {
+			empty++
+		}
+	}
+	return empty >= 2 && !answers[0].intact
+}
+
+func (k *takeover) weighAnswers() {
+	switch {
+	case !superseded(k.answers):
+	case endangered(k.answers):
+		k.warn()
+	default:
+		k.choose()
+	}
+}
+
+// warn tells the host that commits may be missing. That can't wait until the new head is settled: this
+// worker may never hear that it is, and the next takeover would find nothing amiss.
+func (k *takeover) warn() {
+	k.step = warning
+	k.node.env.Heads.Read(k.tenant.name, func(state storage.State, err error) {
+		if err != nil || state.Promised > k.lease {
+			k.abandon()
+			return
+		}
+		k.node.env.Host.Endangered(k.tenant.name, k.head.TXID)
+		k.choose()
+	})
+}
+
+// choose is T3: it takes the longest log, keeping what this worker already has of it.
+func (k *takeover) choose() {
+	var prior *replica
+	chosen := k.head.TXID
+	for i, a := range k.answers {
+		if a.end.TXID > chosen {
+			k.source, chosen = i, a.end.TXID
+		}
+		if k.head.Members[i].Node == k.node.cfg.Name {
+			prior = k.node.byID[k.head.Members[i].Replica]
+		}
+	}
+	if newest := k.tenant.newest(); newest != nil && newest.lease > k.lease {
+		k.abandon()
+		return
+	}
+	k.step, k.chosen, k.deadline = fetching, k.head.Checkpoint(), k.node.now+fenceTimeout
+	if chosen > k.head.TXID {
+		k.chosen = k.answers[k.source].end
+	}
+	k.replica = k.node.mint(k.tenant, k.lease, k.node.cfg.Name, k.head.Checkpoint(), prior, chosen)
+	k.fetch()
+}
+
+func (k *takeover) fetch() {
+	n, end := k.node, k.replica.end()
+	switch {
+	case k.replica.state != open || end.TXID >= k.chosen.TXID && end != k.chosen:
+		k.abandon()
+	case end != k.chosen:
+		from := k.head.Members[k.source]
+		k.resendAt = n.now + resendInterval
+		n.send(from.Node, Message{Kind: Fetch, Tenant: k.tenant.name, Lease: k.lease, To: from.Replica, Base: end})
+	default:
+		k.open()
+	}
+}
+
+// open starts the tenure. The host may load the tenant and run requests while T4 and T5 go on.
+func (k *takeover) open() {
+	n := k.node
+	t := &Tenure{node: n, tenant: k.tenant, first: k.lease, lineup: lineup{head: k.head, floor: k.chosen.TXID}}
+	k.tenant.tenure = t
+	k.install(t, k.replica, k.head.Members)
+	switch {
+	case k.need == move:
+		n.env.Host.Count(Move)
+	case k.head.Cold():
+		n.env.Host.Count(ColdOpen)
+	default:
+		n.env.Host.Count(Failover)
+	}
+	n.env.Host.Opened(t)
+	n.answer(k.tenant, t, nil)
+	t.publish()
+}
+
+// settle publishes a head as it is, so that it can be trusted (S3): to free the replicas that it
+// outdates (L4), or to be sure that a tenant is deleted.
+func (k *takeover) settle(head lease.Head) {
+	k.step = settling
+	k.node.env.Heads.Publish(k.tenant.name, head, func(err error) {
+		if err != nil {
+			k.abandon()
+			return
+		}
+		k.node.learn(k.tenant, head)
+		if head.Deleted {
+			k.node.answer(k.tenant, nil, ErrNoTenant)
+		}
+		k.tenant.failures = 0
+		k.node.finish(k, 0)
+	})
+}
+
+// tick repeats what may have been lost, and gives up on what can't finish (L2).
+func (k *takeover) tick() {
+	n, t := k.node, k.tenant.tenure
+	late, resend := n.now >= k.deadline, n.now >= k.resendAt
+	switch k.step {
+	case fencing:
+		if late || resend && !k.hopeful() {
+			k.abandon()
+		} else if resend {
+			k.sendFences()
+		}
+	case fetching:
+		if late {
+			k.abandon()
+		} else if resend {
+			k.fetch()
+		}
+	case installing:
+		if len(t.standbys) == 0 && t.head.Seq == 0 && n.now-k.deadline < soloPatience {
+			late = false // only the host's checkpoint is missing, which may take a while
+		}
+		if late {
+			t.Stop()
+			return
+		}
+		if resend {
+			k.resendAt = n.now + resendInterval
+			for _, s := range t.standbys {
+				if s.replica == 0 {
+					t.askToAttach(s)
+				}
+			}
+		}
+		if resend || t.stage < proposed {
+			t.publish()
+		}
+	}
+}
+
+// soloPatience extends installTimeout for a writer that has no standby.
+const soloPatience = 30 * time.Second
+
+// hopeful says whether a member that hasn't answered may still do so.
+func (k *takeover) hopeful() bool {
+	for i, a := range k.answers {
+		if !a.heard && !k.node.down(k.head.Members[i].Node) {
+			return true
+		}
+	}
+	return false
+}
+
+func (k *takeover) abandon() {
+	n := k.node
+	if k.replica != nil && n.byID[k.replica.id] != nil { // no head was sent, so none can name it
+		n.drop(k.replica)
+	}
+	n.env.Host.Count(Abandoned)
+	n.answer(k.tenant, nil, ErrUnavailable)
+	n.finish(k, n.backOff(k.tenant))
+}

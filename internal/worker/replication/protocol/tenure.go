@@ -1,0 +1,252 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// maxWaiting bounds a tenure's uncommitted records, and its waiting answers.
+const maxWaiting = 1 << 14
+
+// stuckFor is how long answers may wait before the writer asks storage whether it still has the
+// lease. It is long, since in an overload every tenant waits, and storage would be asked for them all.
+const stuckFor = 5 * time.Second
+
+// A Tenure is one unbroken spell of a worker writing a tenant. It outlasts the takeovers by which
+// the worker replaces its own standbys, so the layers above keep their caches and transactions.
+type Tenure struct {
+	// Data is the host's to use.
+	Data any
+
+	node   *Node
+	tenant *tenant
+	first  lease.Number // the first of its leases
+	own    *replica     // its replica under the current lease; nil once it has stopped
+	lineup
+
+	served    bool       // some head of this tenure has been settled
+	committed lease.TXID // meaningless until served
+	waiters   []waiter
+	stuckAt   time.Duration // when the waiters last moved
+	relying   bool          // it is in Node.relying
+
+	asked, confirmed uint64 // rounds of confirmation (C5)
+	askingStorage    bool
+	doubted          bool // there is a sign that someone else has claimed the tenant
+}
+
+// A waiter is an answer that is held until txid is committed and round is confirmed.
+type waiter struct {
+	txid  lease.TXID
+	round uint64
+	done  func(error)
+}
+
+// Tenant returns the tenant's name.
+func (t *Tenure) Tenant() string { return t.tenant.name }
+
+// Head returns the current lease number and members, with the last settled content.
+func (t *Tenure) Head() lease.Head { return t.head }
+
+// Last returns the txid of the last record, or 0 if the tenure has stopped.
+func (t *Tenure) Last() lease.TXID {
+	if t.own == nil {
+		return 0
+	}
+	return t.own.last()
+}
+
+// Refs locates the records after one txid and up to another. See [Payload].
+func (t *Tenure) Refs(after, upTo lease.TXID) ([]Ref, error) {
+	if t.own == nil {
+		return nil, ErrStopped
+	}
+	if after > upTo || !t.own.covers(after) || !t.own.covers(upTo) {
+		return nil, fmt.Errorf("the log holds txids (%d, %d], not (%d, %d]", t.own.base.TXID, t.own.last(), after, upTo)
+	}
+	refs := make([]Ref, upTo-after)
+	for i, rec := range t.own.after(after)[:len(refs)] {
+		refs[i] = rec.ref
+	}
+	return refs, nil
+}
+
+// Append gives the next record to the writer's own replica, and then to its standbys (C1).
+func (t *Tenure) Append(txid lease.TXID, payload []byte) error {
+	switch {
+	case t.own == nil || t.closing:
+		return ErrStopped
+	case txid != t.own.last()+1 || len(payload) > lease.MaxRecord:
+		return fmt.Errorf("a record of %d bytes with txid %d can't follow txid %d", len(payload), txid, t.own.last())
+	case !t.node.log.hasRoom(7) || txid > max(t.committed, t.floor)+maxWaiting:
+		return ErrBacklog
+	}
+	before := t.own.end()
+	t.node.log.take(t.own, payload)
+	records := [][]byte{payload}
+	for _, s := range t.standbys {
+		if s.replica != 0 && s.sent == before.TXID {
+			t.ship(s, records, t.spare(s))
+		}
+	}
+	if len(t.standbys) == 0 {
+		t.node.env.Host.Hurry(t)
+	}
+	return nil
+}
+
+// Await calls done once txid is committed (C4), or the tenure has stopped. With confirm, it also
+// waits for proof, obtained after this call, that no later lease can have served (C5).
+func (t *Tenure) Await(txid lease.TXID, confirm bool, done func(error)) {
+	switch {
+	case t.own == nil || t.closing && confirm: // once a cold head is sent, no standby can vouch
+		done(ErrStopped)
+		return
+	case len(t.waiters) >= maxWaiting:
+		done(ErrBacklog)
+		return
+	}
+	w := waiter{txid: txid, done: done}
+	if fault.Off(fault.C4) {
+		w.txid = 0
+	}
+	if confirm && !fault.Off(fault.C5) {
+		t.asked++
+		w.round = t.asked
+		t.askConfirmation()
+	}
+	if t.satisfied(w) {
+		done(nil)
+		return
+	}
+	if len(t.waiters) == 0 {
+		t.stuckAt = t.node.now
+	}
+	t.waiters = append(t.waiters, w)
+	t.rely()
+}
+
+func (t *Tenure) satisfied(w waiter) bool {
+	return t.served && w.txid <= t.committed && w.round <= t.confirmed
+}
+
+// quorum returns the last txid that two members have on disk (C3).
+func (t *Tenure) quorum() lease.TXID {
+	best, second := t.own.synced, t.own.base.TXID
+	for _, s := range t.standbys {
+		best, second = max(best, s.acked), max(second, min(best, s.acked))
+	}
+	return second
+}
+
+// advance does whatever the latest acknowledgement allows.
+func (t *Tenure) advance() {
+	if t.serving() {
+		t.committed = max(t.committed, t.quorum())
+	}
+	t.release()
+	t.publish()
+}
+
+func (t *Tenure) release() {
+	t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool {
+		if !t.satisfied(w) {
+			return false
+		}
+		t.stuckAt = t.node.now
+		w.done(nil)
+		return true
+	})
+}
+
+func (t *Tenure) askConfirmation() {
+	if !t.serving() || t.confirmed == t.asked {
+		return
+	}
+	for _, s := range t.standbys {
+		t.tell(s, Message{Kind: Confirm, Unhurried: t.spare(s), Round: t.asked})
+	}
+	if len(t.standbys) > 0 || t.askingStorage {
+		return
+	}
+	own, round := t.own, t.asked
+	t.askingStorage = true
+	t.node.env.Heads.Read(t.tenant.name, func(state storage.State, err error) {
+		t.askingStorage = false
+		switch {
+		case err != nil || t.own != own: // the next review asks again
+		case state.Promised > own.lease:
+			t.Doubt()
+		default:
+			t.confirmed = max(t.confirmed, round)
+			t.release()
+			t.askConfirmation()
+		}
+	})
+}
+
+// Doubt says that storage has refused this lease. The writer keeps serving while it finds out
+// whether someone else is taking over, and otherwise takes over itself (C6).
+func (t *Tenure) Doubt() {
+	if t.own != nil {
+		t.doubted = true
+		t.node.consider(t.tenant)
+	}
+}
+
+// Stop ends the tenure. Its replicas stay until a takeover, which may be this worker's, frees them.
+func (t *Tenure) Stop() {
+	own := t.own
+	if own == nil {
+		return
+	}
+	t.own, own.tenure, t.tenant.tenure = nil, nil, nil
+	t.node.fence(own)
+	t.node.env.Host.Stopped(t)
+	for _, w := range t.waiters {
+		w.done(ErrStopped)
+	}
+	t.waiters = nil
+	t.endChange(ErrStopped)
+	t.node.installed(t.tenant, t.served)
+}
+
+// review recovers from lost messages.
+func (t *Tenure) review() {
+	for _, s := range t.standbys {
+		t.reviewStream(s)
+	}
+	t.askConfirmation()
+	if len(t.standbys) == 0 && t.head.TXID < t.own.last() {
+		t.node.env.Host.Hurry(t)
+	}
+	if len(t.waiters) > 0 && t.serving() && t.node.now-t.stuckAt > stuckFor && !fault.Off(fault.Timeouts) {
+		t.doubted, t.stuckAt = true, t.node.now
+	}
+}
+
+func (n *Node) onCheck(from string, m *Message) {
+	tenant := n.tenants[m.Tenant]
+	if tenant == nil || tenant.tenure == nil {
+		n.send(from, Message{Kind: Gone, To: m.From})
+		return
+	}
+	t := tenant.tenure
+	if t.own.lease < m.Lease {
+		t.Doubt()
+	}
+	if t.serving() {
+		t.announce(from, t.head)
+	}
+	if m.End.TXID > t.head.TXID {
+		n.env.Host.Hurry(t)
+	}
+	if s := t.standby(from); s != nil && s.replica == m.From && !m.OK {
+		t.lose(s)
+	}
+}

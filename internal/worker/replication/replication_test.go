@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer/peertest"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLogSurvivesItsWriter(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	heads, net := memory.New(), peertest.New(t)
+	_, err := storage.Update(ctx, heads, "acme", func(_ lease.Number, h lease.Head) (lease.Head, error) { return h, nil })
+	must(t, err)
+
+	fleet := []Worker{{Name: "a", Domain: "a", Up: true}, {Name: "b", Domain: "b", Up: true}, {Name: "c", Domain: "c", Up: true}}
+	opened, workers := make(chan *Tenure, 16), map[string]*Replicator{}
+	for _, w := range fleet {
+		r, err := Start(Config{
+			Node: w.Name, Domain: w.Domain, Dir: t.TempDir(), LogBytes: 256 << 20, Peers: net.Start(w.Name), Storage: heads,
+			Opened: func(t *Tenure) { opened <- t },
+		})
+		must(t, err)
+		defer r.Close()
+		workers[w.Name] = r
+	}
+	for _, r := range workers {
+		r.SetFleet(fleet, nil)
+	}
+	if _, err := workers["a"].Open(ctx, "nobody"); !errors.Is(err, ErrNoTenant) {
+		t.Errorf("opening an unknown tenant gave %v", err)
+	}
+
+	first, err := workers["a"].Open(ctx, "acme")
+	must(t, err)
+	<-opened
+	record := func(txid lease.TXID) string { return fmt.Sprint(txid, strings.Repeat("x", int(txid)*100)) }
+	for txid := range lease.TXID(300) {
+		must(t, first.Append(txid+1, []byte(record(txid+1))))
+	}
+	must(t, first.Await(ctx, 300, true))
+	must(t, first.Publish(ctx, lease.Content{TXID: 100}))
+	var elsewhere *Elsewhere
+	if _, err := workers["b"].Open(ctx, "acme"); !errors.As(err, &elsewhere) || elsewhere.Route.Writer != "a" {
+		t.Errorf("opening it on another worker gave %v", err)
+	}
+
+	must(t, errors.Join(workers["a"].Close(), workers["a"].cfg.Peers.Close()))
+	if err := first.Append(301, nil); !errors.Is(err, ErrStopped) {
+		t.Errorf("appending after Close gave %v", err)
+	}
+	second := <-opened // nobody asks for it
+	must(t, second.Await(ctx, 300, false))
+	next := second.Head().TXID + 1
+	must(t, second.Records(next-1, second.Last(), func(txid lease.TXID, got []byte) error {
+		if txid != next || string(got) != record(txid) {
+			return fmt.Errorf("got a record of %d bytes as txid %d, want txid %d", len(got), txid, next)
+		}
+		next++
+		return nil
+	}))
+	if second.Head().TXID != 100 || next != 301 {
+		t.Errorf("the new writer has the txids (%d, %d), want (100, 301)", second.Head().TXID, next)
+	}
+}

@@ -1,0 +1,225 @@
+// Package replication runs the lease protocol for one worker: it connects a [protocol.Node] to real
+// sockets, a real log, storage and time, and gives the layers above blocking calls.
+//
+// One mutex guards the node. Nothing waits while it is held: sends and log writes only copy bytes.
+package replication
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+	"paddock/internal/storage"
+	"paddock/internal/worker/replication/protocol"
+	"paddock/internal/worker/replication/wal"
+)
+
+// The protocol's values that callers meet.
+type (
+	// Worker is one member of the fleet.
+	Worker = protocol.Worker
+	// Status is a summary of what the worker holds.
+	Status = protocol.Status
+	// Elsewhere is the error for a tenant that another worker writes.
+	Elsewhere = protocol.Elsewhere
+)
+
+// The protocol's errors.
+var (
+	ErrNoTenant    = protocol.ErrNoTenant
+	ErrUnavailable = protocol.ErrUnavailable
+	ErrStopped     = protocol.ErrStopped
+	ErrBacklog     = protocol.ErrBacklog
+)
+
+// Config describes a worker's replication.
+type Config struct {
+	Node, Domain string
+	Dir          string // the log lives in Dir/log
+	Standbys     int    // for each tenant; 0 means two
+	LogBytes     int64  // the log's limit
+	Peers        *peer.Transport
+	Storage      storage.Storage
+
+	// These are called in order, one at a time, and may call back into the replicator.
+	Opened  func(*Tenure) // a new tenure, asked for or not
+	Stopped func(*Tenure) // a tenure is over
+	Hurry   func(*Tenure) // a checkpoint is wanted: the log is long, or only a checkpoint can commit
+
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// A Replicator is safe for concurrent use.
+type Replicator struct {
+	cfg      Config
+	log      *wal.Log
+	metrics  *metrics
+	notices  *notices
+	ctx      context.Context // ends at Close
+	stop     context.CancelFunc
+	ticking  sync.Once
+	started  func()   // called after each fsync; Start waits for the first
+	openings sync.Map // *opening, by tenant
+
+	guard   // for the rest
+	node    *protocol.Node
+	inbound protocol.Message
+}
+
+// An opening is the wait for one tenant, shared by all its callers.
+type opening struct {
+	done   chan struct{}
+	tenure *Tenure
+	err    error
+}
+
+// Start recovers the worker's log and joins the protocol. From then on, a log that can't be written
+// or read ends the process, since a replica that lives must never forget.
+func Start(cfg Config) (*Replicator, error) {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	started := make(chan struct{})
+	r := &Replicator{cfg: cfg, started: sync.OnceFunc(func() { close(started) })}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+
+	var found protocol.Recovery
+	var err error
+	r.log, err = wal.Open(wal.Config{Dir: filepath.Join(cfg.Dir, "log"), Synced: r.synced, Failed: r.fatal},
+		func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) })
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // documented never to fail
+	r.node = protocol.New(protocol.Config{
+		Name: cfg.Node, Domain: cfg.Domain, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
+		Rand: rand.New(rand.NewChaCha8(seed)),
+	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}}, &found, protocol.Offset(r.log.End()))
+	r.metrics = newMetrics(cfg.Metrics, r.Status)
+	r.notices = newNotices(r.ctx)
+	r.log.Sync()
+	<-started
+
+	cfg.Peers.OnMessages(peer.Replication, r.receive)
+	cfg.Peers.OnMessages(peer.Heartbeat, r.receiveHeartbeats)
+	cfg.Peers.OnRefused(func(node string) { r.do(func() { r.node.ConnectionRefused(node) }) })
+	return r, nil
+}
+
+func (r *Replicator) tick() {
+	start, ticker := time.Now(), time.NewTicker(protocol.TickInterval)
+	defer ticker.Stop()
+	for range ticker.C {
+		if !r.do(func() { r.node.Tick(time.Since(start)) }) {
+			return
+		}
+	}
+}
+
+func (r *Replicator) synced(upTo uint64) {
+	r.metrics.syncs.Inc()
+	r.post(func() { r.node.Synced(protocol.Offset(upTo)) })
+	r.started()
+}
+
+func (r *Replicator) fatal(err error) {
+	r.cfg.Logger.Error("stopping, because the log's disk has failed; repair or empty it, and start again", "error", err)
+	os.Exit(1)
+}
+
+func (r *Replicator) receive(from string, batch [][]byte) {
+	r.do(func() {
+		for _, b := range batch {
+			if err := r.inbound.Decode(b); err != nil {
+				r.cfg.Logger.Warn("dropped a replication message", "from", from, "error", err)
+				continue
+			}
+			r.node.Receive(from, &r.inbound)
+		}
+	})
+}
+
+func (r *Replicator) receiveHeartbeats(from string, batch [][]byte) {
+	var h protocol.Heartbeat
+	if err := h.Decode(batch[len(batch)-1]); err != nil {
+		r.cfg.Logger.Warn("dropped a heartbeat", "from", from, "error", err)
+		return
+	}
+	r.post(func() { r.node.ReceiveHeartbeat(from, &h) })
+}
+
+// SetFleet gives the workers that are known, and the names that were removed for good. The
+// replicator takes nothing over by itself before the first call.
+func (r *Replicator) SetFleet(workers []Worker, removed []string) {
+	r.do(func() { r.node.SetFleet(workers, removed) })
+	r.ticking.Do(func() { go r.tick() })
+}
+
+// Open returns this worker's tenure of the tenant, taking the tenant over if it is cold, or if its
+// writer has failed and this worker is next. Otherwise it fails with [*Elsewhere], [ErrNoTenant] or
+// [ErrUnavailable]. If ctx ends first, the work goes on.
+func (r *Replicator) Open(ctx context.Context, tenant string) (*Tenure, error) {
+	return r.await(ctx, tenant, func() { r.node.Open(tenant) })
+}
+
+// Take takes the tenant over from the given lease, and returns once it serves. It fails if a later
+// lease exists, so an order that arrives late does nothing.
+func (r *Replicator) Take(ctx context.Context, tenant string, from lease.Number) (*Tenure, error) {
+	t, err := r.await(ctx, tenant, func() { r.node.Take(tenant, from) })
+	if err != nil {
+		return nil, err
+	}
+	return t, t.Await(ctx, 0, false)
+}
+
+func (r *Replicator) await(ctx context.Context, tenant string, ask func()) (*Tenure, error) {
+	fresh, _ := r.openings.LoadOrStore(tenant, &opening{done: make(chan struct{})})
+	o := fresh.(*opening)
+	r.post(ask)
+	select {
+	case <-o.done:
+		return o.tenure, o.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-r.ctx.Done():
+		return nil, ErrUnavailable
+	}
+}
+
+// Alive says whether a worker seems to be running. Asking starts a few seconds of heartbeats, so ask
+// only about a worker whose answer is late.
+func (r *Replicator) Alive(node string) (alive bool) {
+	r.do(func() { alive = r.node.Alive(node) })
+	return alive
+}
+
+// Route returns the tenant's route if this worker is one of its members. It is only a hint.
+func (r *Replicator) Route(tenant string) (route lease.Route) {
+	r.do(func() { route = r.node.Route(tenant) })
+	return route
+}
+
+// Status counts what the worker holds.
+func (r *Replicator) Status() (s Status) {
+	r.do(func() { s = r.node.Status() })
+	return s
+}
+
+// Close leaves the protocol as a crash would, and closes the log.
+func (r *Replicator) Close() error {
+	if !r.do(func() { r.node.Stop(); r.closed.Store(true) }) {
+		return nil
+	}
+	r.stop()
+	return r.log.Close()
+}

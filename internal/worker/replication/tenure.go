@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/replication/protocol"
+	"paddock/internal/worker/replication/wal"
+)
+
+// A Tenure is one unbroken spell of this worker writing one tenant. It is safe for concurrent use.
+//
+// A tenure is handed out before its head is settled, so that loading and running can overlap with
+// the takeover. Nothing it reflects may be shown until Await or Then has succeeded.
+type Tenure struct {
+	replicator *Replicator
+	core       *protocol.Tenure
+	done       chan struct{}
+	view       atomic.Pointer[view]
+	last       atomic.Uint64
+	hurried    atomic.Bool // a Hurry notice is waiting
+}
+
+type view struct {
+	head  lease.Head
+	route lease.Route
+}
+
+// Tenant returns the tenant's name.
+func (t *Tenure) Tenant() string { return t.core.Tenant() }
+
+// Head returns the current lease number and members, with the last settled content.
+func (t *Tenure) Head() lease.Head { return t.view.Load().head }
+
+// Route returns the lease's members.
+func (t *Tenure) Route() lease.Route { return t.view.Load().route }
+
+// Last returns the txid of the last record. The tenant's state is Head's content, and then the
+// records up to Last.
+func (t *Tenure) Last() lease.TXID { return lease.TXID(t.last.Load()) }
+
+// Done is closed when the tenure has stopped.
+func (t *Tenure) Done() <-chan struct{} { return t.done }
+
+// Append adds the record with txid Last()+1. It copies the record and never waits. After an error,
+// nothing was appended.
+func (t *Tenure) Append(txid lease.TXID, record []byte) error {
+	err := ErrStopped
+	t.replicator.do(func() {
+		if err = t.core.Append(txid, record); err == nil {
+			t.last.Store(uint64(txid))
+		}
+	})
+	return err
+}
+
+// Records passes fn the records after one txid and up to another, in order. They must follow
+// Head().TXID. A record is valid only during the call.
+func (t *Tenure) Records(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
+	var buf []byte
+	for after < upTo {
+		var refs []protocol.Ref
+		err := ErrStopped
+		t.replicator.do(func() { refs, err = t.core.Refs(after, upTo) })
+		if err != nil {
+			return err
+		}
+		for _, ref := range refs {
+			buf = slices.Grow(buf[:0], int(ref.Size))[:ref.Size]
+			entry, err := t.replicator.log.Read(uint64(ref.Offset), buf)
+			if errors.Is(err, wal.ErrReleased) {
+				break // the record was rewritten further on
+			} else if err != nil {
+				t.replicator.fatal(err)
+			}
+			after++
+			if err := fn(after, protocol.Payload(entry)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Await returns once txid is committed (C3, C4). After an error, it may or may not ever be.
+//
+// With confirm, for an answer with no record of its own, it also waits for proof that no later lease
+// had served when it was called (C5).
+func (t *Tenure) Await(ctx context.Context, txid lease.TXID, confirm bool) error {
+	return t.wait(ctx, func(done func(error)) { t.core.Await(txid, confirm, done) })
+}
+
+// Publish settles a head with new content. One at a time. After an error it may still win (F4).
+func (t *Tenure) Publish(ctx context.Context, content lease.Content) error {
+	return t.wait(ctx, func(done func(error)) { t.core.Publish(content, done) })
+}
+
+// Sleep stops serving for good, and settles a head with no members (F3). The content must hold
+// everything up to Last.
+func (t *Tenure) Sleep(ctx context.Context, content lease.Content) error {
+	return t.wait(ctx, func(done func(error)) { t.core.Sleep(content, done) })
+}
+
+// Delete stops serving for good, and settles a tombstone that is due for clean-up.
+func (t *Tenure) Delete(ctx context.Context) error { return t.wait(ctx, t.core.Delete) }
+
+// Doubt reports that storage has refused this lease's number (C6).
+func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }
+
+// Stop ends the tenure. The next Open takes the tenant over afresh.
+func (t *Tenure) Stop() { t.replicator.do(t.core.Stop) }
+
+func (t *Tenure) wait(ctx context.Context, start func(done func(error))) error {
+	outcome := make(chan error, 1)
+	if !t.replicator.post(func() { start(func(err error) { outcome <- err }) }) {
+		return ErrStopped
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,298 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/wire"
+)
+
+const (
+	magic      = "paddock-log"
+	format     = 1
+	headerSize = 16
+	nameFormat = "%016x.log"
+	// Recycled segments are kept ready up to minSpare, or a quarter of all. Segments are released in
+	// bursts, and one that is removed must soon be written anew.
+	minSpare = 8
+	// A new segment is filled in steps, with a rest after each unless it will soon be needed.
+	fillStep = 512 << 10
+	fillRest = 10 * time.Millisecond
+)
+
+func segmentOf(offset uint64) uint64 { return offset - offset%SegmentSize }
+
+func firstEntry(offset uint64) uint64 { return segmentOf(offset) + headerSize }
+
+// segments keeps the log's files. Its goroutine stays a segment ahead of the writer, so that no
+// commit waits for a file to grow: an fsync that changes no metadata takes half as long.
+type segments struct {
+	dir      string
+	released atomic.Uint64
+	position atomic.Uint64 // of the latest write
+	closed   atomic.Bool
+	current  *os.File // the writer's own copy of files[writing]
+	work     chan struct{}
+	done     chan struct{}
+
+	mu      sync.RWMutex // read-locked while a file is read, so that it isn't recycled meanwhile
+	changed *sync.Cond
+	files   map[uint64]*os.File // by the offset at which they start
+	writing uint64              // the segment that the writer is in
+	next    uint64              // the first segment that isn't ready
+	err     error
+}
+
+// openSegments replays the files. It returns the offset at which to go on, which is in a segment
+// with no entry, so that a torn tail is never appended to.
+func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uint64, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, 0, err
+	}
+	names, err := os.ReadDir(dir) // sorted, and so by offset
+	if err != nil {
+		return nil, 0, err
+	}
+	s := &segments{dir: dir, files: map[uint64]*os.File{}, work: make(chan struct{}, 1), done: make(chan struct{})}
+	s.changed = sync.NewCond(&s.mu)
+	buf := make([]byte, SegmentSize)
+	for _, name := range names {
+		var start uint64
+		if _, err := fmt.Sscanf(name.Name(), nameFormat, &start); err != nil {
+			continue
+		}
+		if err := s.replay(start, buf, replay); err != nil {
+			return nil, 0, errors.Join(fmt.Errorf("%s: %w", name.Name(), err), s.closeFiles())
+		}
+		s.next = start + SegmentSize
+	}
+	// Start past every existing name: a file whose first entry is damaged may hold sound ones further
+	// on, which new entries must not lead into.
+	s.writing = s.next
+	s.position.Store(s.next)
+	go s.maintain()
+	s.signal()
+	return s, firstEntry(s.writing), nil
+}
+
+func (s *segments) path(start uint64) string {
+	return filepath.Join(s.dir, fmt.Sprintf(nameFormat, start))
+}
+
+func (s *segments) replay(start uint64, buf []byte, replay func(uint64, []byte) error) error {
+	f, err := os.OpenFile(s.path(start), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	s.files[start] = f
+	n, err := f.ReadAt(buf, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if n < headerSize || !bytes.HasPrefix(buf, []byte(magic)) {
+		return nil // damaged, which is no worse than an old disk
+	}
+	version, check := buf[len(magic)], buf[len(magic)+1]
+	if version != format && check == ^version {
+		r := wire.NewReader([]byte{version})
+		r.Version("the log", format)
+		return r.Err()
+	}
+	for at := uint64(headerSize); ; {
+		content, ok := parse(buf[at:n], start+at)
+		if !ok {
+			// What the last process wrote may still be only in the kernel's memory.
+			return f.Sync()
+		}
+		if err := replay(start+at, content); err != nil {
+			return err
+		}
+		at += Overhead + uint64(len(content))
+	}
+}
+
+func (s *segments) signal() {
+	select {
+	case s.work <- struct{}{}:
+	default:
+	}
+}
+
+func (s *segments) release(before uint64) {
+	if before = segmentOf(before); s.released.Swap(before) != before {
+		s.signal()
+	}
+}
+
+func (s *segments) readAt(buf []byte, offset uint64) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	f := s.files[segmentOf(offset)]
+	if f == nil {
+		return ErrReleased
+	}
+	_, err := f.ReadAt(buf, int64(offset%SegmentSize))
+	return err
+}
+
+func (s *segments) writeAndSync(data []byte, offset uint64) error {
+	s.position.Store(offset)
+	f, err := s.enter(segmentOf(offset))
+	if err != nil {
+		return err
+	}
+	if err := fault.Disk(fault.Write); err != nil {
+		return err
+	}
+	if _, err := f.WriteAt(data, int64(offset%SegmentSize)); err != nil {
+		return err
+	}
+	if err := fault.Disk(fault.Sync); err != nil {
+		return err
+	}
+	return unix.Fdatasync(int(f.Fd())) // the file's timestamps would cost a second disk write
+}
+
+// enter returns a segment for writing, and waits if it isn't ready yet.
+func (s *segments) enter(start uint64) (*os.File, error) {
+	if start == s.writing && s.current != nil {
+		return s.current, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writing = start
+	s.signal()
+	for s.next <= start && s.err == nil {
+		s.changed.Wait()
+	}
+	if s.current = s.files[start]; s.current == nil {
+		return nil, s.err
+	}
+	return s.current, nil
+}
+
+func (s *segments) maintain() {
+	defer close(s.done)
+	for range s.work {
+		if s.closed.Load() {
+			return
+		}
+		for more := true; more; {
+			var err error
+			if more, err = s.step(); err != nil {
+				s.mu.Lock()
+				s.err = err
+				s.changed.Broadcast()
+				s.mu.Unlock()
+				return
+			}
+		}
+	}
+}
+
+// step recycles or removes the oldest released segment, or else creates the next one if it is due.
+func (s *segments) step() (more bool, err error) {
+	s.mu.Lock()
+	oldest, next, ahead := s.writing, s.next, (s.next-min(s.next, s.writing))/SegmentSize
+	for start := range s.files {
+		oldest = min(oldest, start)
+	}
+	maxAhead := uint64(max(minSpare, len(s.files)/4))
+	var f *os.File
+	if oldest < min(s.released.Load(), s.writing) {
+		f = s.files[oldest]
+		delete(s.files, oldest)
+	}
+	s.mu.Unlock()
+
+	from := filepath.Join(s.dir, "next")
+	switch {
+	case f != nil && (ahead >= maxAhead || !whole(f)):
+		return true, errors.Join(f.Close(), os.Remove(s.path(oldest)))
+	case f != nil:
+		from = s.path(oldest)
+	case ahead >= 2:
+		return false, nil
+	default:
+		if f, err = s.create(from, next); err != nil {
+			return false, err
+		}
+	}
+	if err := errors.Join(os.Rename(from, s.path(next)), fsutil.SyncDir(s.dir)); err != nil {
+		return false, errors.Join(err, f.Close())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files[next], s.next = f, next+SegmentSize
+	s.changed.Broadcast()
+	return true, nil
+}
+
+func header() []byte {
+	b := make([]byte, headerSize)
+	copy(b, append([]byte(magic), format, ^byte(format)))
+	return b
+}
+
+// whole says whether a file is fit to be recycled.
+func whole(f *os.File) bool {
+	b := make([]byte, headerSize)
+	_, errEnd := f.ReadAt(b, SegmentSize-headerSize)
+	_, err := f.ReadAt(b, 0)
+	return errEnd == nil && err == nil && bytes.Equal(b, header())
+}
+
+// create fills a file for the segment at start.
+func (s *segments) create(path string, start uint64) (*os.File, error) {
+	if err := fault.Disk(fault.Write); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// Small writes keep the kernel's cached pages small: it writes back whole ones at each fsync.
+	// Syncing along the way keeps commits from queueing behind one large write.
+	block := append(header(), make([]byte, 16<<10-headerSize)...)
+	for at := 0; at < SegmentSize && err == nil; at += len(block) {
+		_, err = f.Write(block)
+		clear(block[:headerSize])
+		if (at+len(block))%fillStep == 0 && err == nil {
+			if err = f.Sync(); s.position.Load()+SegmentSize/2 < start && !s.closed.Load() {
+				time.Sleep(fillRest)
+			}
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close(), os.Remove(path))
+	}
+	return f, nil
+}
+
+func (s *segments) close() error {
+	s.closed.Store(true)
+	s.signal()
+	<-s.done
+	return s.closeFiles()
+}
+
+func (s *segments) closeFiles() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.files {
+		err = errors.Join(err, f.Close())
+	}
+	clear(s.files)
+	return err
+}

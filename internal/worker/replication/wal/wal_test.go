@@ -1,0 +1,173 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"paddock/internal/base/wire"
+)
+
+type stored struct {
+	offset  uint64
+	content []byte
+}
+
+func (s stored) equal(o stored) bool {
+	return s.offset == o.offset && bytes.Equal(s.content, o.content)
+}
+
+type testLog struct {
+	*Log
+	t      *testing.T
+	synced chan uint64
+	found  []stored
+}
+
+func openLog(t *testing.T, dir string) *testLog {
+	t.Helper()
+	l := &testLog{t: t, synced: make(chan uint64, 1<<16)}
+	var err error
+	l.Log, err = Open(Config{Dir: dir, Synced: func(upTo uint64) { l.synced <- upTo }, Failed: func(err error) { t.Error(err) }},
+		func(offset uint64, entry []byte) error {
+			l.found = append(l.found, stored{offset, bytes.Clone(entry)})
+			return nil
+		})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func (l *testLog) add(r *rand.Rand, count, maxSize int) (added []stored) {
+	for range count {
+		content := bytes.Repeat([]byte{byte(r.Uint32())}, 1+r.IntN(maxSize))
+		added = append(added, stored{l.Append(content[:1], content[1:]), content})
+		l.Sync()
+	}
+	return added
+}
+
+func (l *testLog) sync() {
+	for end := l.End(); <-l.synced < end; {
+		continue
+	}
+}
+
+func (l *testLog) read(s stored) ([]byte, error) {
+	return l.Read(s.offset, make([]byte, Overhead+len(s.content)))
+}
+
+func (l *testLog) mustClose() {
+	if err := l.Close(); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func segmentFile(dir string, offset uint64) string {
+	return filepath.Join(dir, fmt.Sprintf(nameFormat, segmentOf(offset)))
+}
+
+func overwrite(t *testing.T, dir string, offset uint64, b []byte) {
+	t.Helper()
+	f, err := os.OpenFile(segmentFile(dir, offset), os.O_WRONLY, 0)
+	if err == nil {
+		_, err = f.WriteAt(b, int64(offset%SegmentSize))
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEntriesCanBeReadAtOnceAndAfterRestarts(t *testing.T) {
+	dir, r := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	var want []stored
+	for range 3 {
+		l := openLog(t, dir)
+		if !slices.EqualFunc(l.found, want, stored.equal) {
+			t.Fatalf("replayed %d entries, want the %d that were written", len(l.found), len(want))
+		}
+		want = append(want, l.add(r, 200, 200_000)...)
+		for _, s := range want {
+			if got, err := l.read(s); err != nil || !bytes.Equal(got, s.content) {
+				t.Fatalf("entry at %d: %d bytes, %v", s.offset, len(got), err)
+			}
+		}
+		l.mustClose()
+	}
+}
+
+func TestRecycledSegmentsShowNothingOld(t *testing.T) {
+	dir, r := t.TempDir(), rand.New(rand.NewPCG(3, 4))
+	l := openLog(t, dir)
+	first := l.add(r, 1, 10)[0]
+	var last []stored
+	for range 12 {
+		l.Release(l.End())
+		last = l.add(r, 20, 1<<20)
+		l.sync()
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		if _, err := l.read(first); errors.Is(err, ErrReleased) {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("a released entry gave %v", err)
+		}
+	}
+	l.mustClose()
+
+	l = openLog(t, dir)
+	defer l.mustClose()
+	if !slices.EqualFunc(l.found[len(l.found)-len(last):], last, stored.equal) {
+		t.Error("the log doesn't end with the last entries written")
+	}
+}
+
+func TestDamageHidesOnlyTheRestOfItsSegment(t *testing.T) {
+	dir, r := t.TempDir(), rand.New(rand.NewPCG(5, 6))
+	l := openLog(t, dir)
+	written := l.add(r, 60, 1<<20)
+	l.sync()
+	damaged := written[5]
+	overwrite(t, dir, damaged.offset+Overhead, []byte{^damaged.content[0]})
+	if _, err := l.read(damaged); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("reading a damaged entry gave %v", err)
+	}
+	l.mustClose()
+
+	l = openLog(t, dir)
+	defer l.mustClose()
+	want := slices.DeleteFunc(written, func(s stored) bool { return s.offset >= damaged.offset && s.offset < SegmentSize })
+	if len(want) <= 5 || !slices.EqualFunc(l.found, want, stored.equal) {
+		t.Errorf("replayed %d entries, want %d", len(l.found), len(want))
+	}
+}
+
+func TestUnknownVersionIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	l := openLog(t, dir)
+	l.Append([]byte("entry"), nil)
+	l.Sync()
+	l.mustClose()
+	overwrite(t, dir, uint64(len(magic)), []byte{format + 1, ^byte(format + 1)})
+	if _, err := Open(Config{Dir: dir}, nil); !errors.Is(err, wire.ErrVersion) {
+		t.Errorf("opening a later version's log gave %v", err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte("\x01\x00\x00\x00checksum!"), uint64(16))
+	f.Fuzz(func(t *testing.T, b []byte, offset uint64) {
+		if content, ok := parse(b, offset); ok {
+			if _, again := parse(b, offset+1); again || len(content) > len(b)-Overhead {
+				t.Error("an entry must be sound at its own offset alone")
+			}
+		}
+	})
+}

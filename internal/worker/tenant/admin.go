@@ -1,0 +1,187 @@
+package tenant
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/tenant/provision"
+)
+
+// The highest values of the limits sql_time_ms and memory_bytes.
+var (
+	maxSQLTime = 24 * time.Hour
+	maxMemory  = engine.Limits{MemoryBytes: math.MaxInt64}.WithDefaults().MemoryBytes
+)
+
+// administer carries out an operation other than SQL. Any of them may be attempted more than once.
+func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
+	t := a.t
+	switch a.Op {
+	case call.Show:
+		return a.show(ctx)
+	case call.NewGrant:
+		return a.grant(ctx)
+	case call.Export:
+		return a.export(ctx)
+	case call.Sleep:
+		return a.detach(ctx, func(ctx context.Context, _ *attempt) (call.Answer, error) {
+			head, err := t.sleep(ctx, false)
+			if err != nil {
+				return call.Answer{}, err
+			}
+			return describe(t.name, head)
+		})
+	case call.Delete:
+		return a.detach(ctx, func(ctx context.Context, _ *attempt) (call.Answer, error) { return call.Answer{}, t.delete(ctx) })
+	case call.Revoke:
+		return a.detach(ctx, revoke)
+	case call.SetLimits:
+		return a.detach(ctx, withBody(setLimits))
+	case call.Move:
+		return a.detach(ctx, withBody(moveByHand))
+	case call.Fork:
+		return a.detach(ctx, once(withBody(fork)))
+	case call.Restore:
+		return a.detach(ctx, withBody(restore))
+	case call.Migrate:
+		return a.detach(ctx, obey)
+	}
+	return call.Answer{}, call.Refuse(api.BadRequest, "this release of Paddock doesn't know operation %d", a.Op)
+}
+
+type operation func(context.Context, *attempt) (call.Answer, error)
+
+// detach runs op to its end whether or not the caller stays. A second attempt of the same request
+// waits for the first.
+func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error) {
+	req, own := *a.Request, *a
+	req.Body, own.Request = bytes.Clone(a.Body), &req
+	if a.Op != call.Fork && a.Op != call.Restore && a.Op != call.Migrate && a.Op != call.Move {
+		var cancel context.CancelFunc // the others' time grows with the data, as SQL's does
+		ctx, cancel = context.WithDeadline(ctx, a.deadline)
+		defer cancel()
+	}
+	answer, err := share(ctx, a.t, fmt.Sprint(a.Op, a.Key.ID, a.hash), func(ctx context.Context) (call.Answer, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Hour)
+		defer cancel()
+		return op(ctx, &own)
+	})
+	a.doubt = err != nil && !final(classify(err))
+	return answer, err
+}
+
+// allow bounds a step that may have to move so many bytes. For a small tenant that is the request's patience.
+func (a *attempt) allow(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, a.patience()+provision.Allowance(size))
+}
+
+// once gives op a receipt before it answers, so that a late attempt can't undo what came after it.
+// A writer that fails before that leaves op to run again, so op must bear that.
+func once(op operation) operation {
+	return func(ctx context.Context, a *attempt) (call.Answer, error) {
+		body, txid, found, err := a.Recall(ctx)
+		if err == nil && !found {
+			var answer call.Answer
+			if answer, err = op(ctx, a); err == nil {
+				body = answer.Body
+				txid, err = a.t.note(ctx, a.d, receipt.New(a.Key, a.hash, body, nil))
+			}
+		}
+		if err != nil {
+			return call.Answer{}, err
+		}
+		return call.Answer{TXID: txid, Route: a.t.tenure.Route(), Body: body}, a.Confirm(ctx, txid)
+	}
+}
+
+func withBody[Body any](op func(context.Context, *attempt, Body) (call.Answer, error)) operation {
+	return func(ctx context.Context, a *attempt) (call.Answer, error) {
+		var body Body
+		if err := json.Unmarshal(a.Body, &body); err != nil {
+			return call.Answer{}, call.Refuse(api.BadRequest, "the body isn't the JSON that this call takes: %v", err)
+		}
+		return op(ctx, a, body)
+	}
+}
+
+// show describes the tenant as it is now.
+func (a *attempt) show(ctx context.Context) (call.Answer, error) {
+	txid, size, settings := a.d.db.TXID(), a.d.db.Size(), a.t.settings.Load()
+	if err := a.Confirm(ctx, a.t.tenure.Last()); err != nil {
+		return call.Answer{}, err
+	}
+	head := a.t.tenure.Head()
+	head.TXID, head.Size, head.Settings = txid, size, settings.encode()
+	return describe(a.t.name, head)
+}
+
+func describe(name string, head lease.Head) (call.Answer, error) {
+	tenant, err := Describe(name, head)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	body, err := json.Marshal(tenant)
+	return call.Answer{TXID: head.TXID, Route: head.Route(), Body: body}, err
+}
+
+// grant says what a token must carry that is made now.
+func (a *attempt) grant(ctx context.Context) (call.Answer, error) {
+	body, err := json.Marshal(call.Grant{ID: a.t.id, Epoch: a.t.settings.Load().Epoch})
+	return call.Answer{Route: a.t.tenure.Route(), Body: body}, cmp.Or(err, a.Confirm(ctx, a.t.tenure.Last()))
+}
+
+func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
+	return a.reconfigure(ctx, func(s *Settings) { s.Epoch++ })
+}
+
+func setLimits(ctx context.Context, a *attempt, limits api.Limits) (call.Answer, error) {
+	for _, limit := range (&Settings{Limits: limits}).limits() {
+		if *limit < 0 {
+			return call.Answer{}, call.Refuse(api.BadRequest, "a limit can't be negative; 0 stands for the default")
+		}
+	}
+	if limits.RequestBytes > api.MaxRequestBytes || limits.MemoryBytes > maxMemory || limits.SQLTimeMS > maxSQLTime.Milliseconds() {
+		return call.Answer{}, call.Refuse(api.BadRequest, "request_bytes can be at most %d, memory_bytes %d, and sql_time_ms %d",
+			api.MaxRequestBytes, maxMemory, maxSQLTime.Milliseconds())
+	}
+	return a.reconfigure(ctx, func(s *Settings) { s.Limits = limits })
+}
+
+// reconfigure changes the settings once, however often it is attempted. It answers when they are in a
+// settled head too, so that they outlast the workers.
+func (a *attempt) reconfigure(ctx context.Context, change func(*Settings)) (call.Answer, error) {
+	_, _, found, err := a.Recall(ctx)
+	if err == nil && !found {
+		err = a.t.reconfigure(ctx, a.d, receipt.New(a.Key, a.hash, nil, nil), change)
+	}
+	if err != nil {
+		return call.Answer{}, err
+	}
+	if _, err := a.t.checkpoint(ctx); err != nil {
+		return call.Answer{}, err
+	}
+	return a.show(ctx)
+}
+
+func (t *tenant) delete(ctx context.Context) error {
+	if err := t.leaving.acquire(ctx); err != nil {
+		return err
+	}
+	defer t.leaving.release()
+	if err := t.saving.acquire(ctx); err != nil {
+		return err
+	}
+	defer t.saving.release()
+	defer t.host.cfg.Pages.Purge(t.id)
+	return t.tenure.Delete(ctx)
+}

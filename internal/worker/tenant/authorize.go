@@ -1,0 +1,56 @@
+package tenant
+
+import (
+	"errors"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/replication"
+)
+
+var errLimitsChanged = errors.New("the tenant's limits changed while the request ran")
+
+func (a *attempt) authorize() error {
+	switch g := a.Grant; {
+	case g.Admin && g.ID == lease.TenantID{} && a.predatesTenant():
+		return &call.Refusal{Code: api.TenantNotFound, Message: "the tenant was deleted, and another has its name", Route: a.t.tenure.Route()}
+	case g.Admin && (g.ID == lease.TenantID{} || g.ID == a.t.id):
+		return nil
+	case g.Admin:
+		return replication.ErrNoTenant
+	case !a.Op.SQL():
+		return call.Refuse(api.Forbidden, "this call needs the admin token")
+	case g.ID != a.t.id:
+		return call.Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")
+	case g.Epoch < a.t.settings.Load().Epoch:
+		return call.Refuse(api.Unauthorized, "the token was revoked; make a new one")
+	}
+	return nil
+}
+
+// predatesTenant says whether the request may be meant for an earlier tenant of the name, and could
+// harm this one. A tenant that was born under the first lease had none before it.
+func (a *attempt) predatesTenant() bool {
+	return a.t.born > 1 && a.Seen <= a.t.born && a.Op != call.Show && a.Op != call.Export
+}
+
+// recheck comes before a request's record. A change of settings takes no turn, so it may have passed the request.
+func (a *attempt) recheck() error {
+	now := a.t.settings.Load()
+	if now == a.settings {
+		return nil
+	}
+	if a.Op.SQL() && now.Limits != a.settings.Limits {
+		return errLimitsChanged // it will be sent again
+	}
+	return a.authorize()
+}
+
+// mayShow comes before an answer that has no record, which may hold what was written after a revocation.
+func (a *attempt) mayShow() error {
+	if a.doubt || a.t.settings.Load() == a.settings {
+		return nil
+	}
+	return a.authorize()
+}

@@ -1,0 +1,122 @@
+// Package balance evens out the workers' commits, CPU and open tenants.
+//
+// One worker at a time reads everyone's load, and tells those with too much how much to give to whom.
+// They choose the tenants, so the balancer's work doesn't grow with the number of tenants. It keeps
+// nothing that matters: a move is safe whoever asks for it, and a second balancer only wastes a few.
+package balance
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"paddock/internal/base/peer"
+	"paddock/internal/base/wire"
+	"paddock/internal/cluster"
+)
+
+const (
+	round = 5 * time.Second
+	// An order that takes longer is cut short, since the loads that it was based on have changed.
+	orderTimeout = 2 * round
+)
+
+// Config ties the balancer to one worker.
+type Config struct {
+	Node *cluster.Node
+	// Shed carries out an [Order] on this worker, and returns how many tenants it moved.
+	Shed    func(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int)
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// Run takes orders, and gives them while this worker is the elected one, until ctx ends.
+func Run(ctx context.Context, c Config) {
+	moves := promauto.With(c.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "paddock_balancer_moves_total", Help: "Tenants that this worker gave away on the balancer's orders.",
+	})
+	c.Node.Peers().Handle(peer.Balance, func(r *peer.Request) error {
+		o, err := readOrder(r.Body)
+		if err != nil {
+			return err
+		}
+		if moved := c.Shed(r.Context(), o.To, o.CommitsPerS, o.Tenants); moved > 0 {
+			moves.Add(float64(moved))
+			c.Logger.Info("gave tenants away, for balance", "to", o.To, "tenants", moved, "balancer", r.From)
+		}
+		return nil
+	})
+
+	var planner Planner
+	ticker := time.NewTicker(round)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if elected(c.Node.View()) == c.Node.Peers().Name() {
+			c.issue(ctx, planner.Plan(c.candidates(ctx)))
+		} else {
+			planner = Planner{}
+		}
+	}
+}
+
+// elected returns the first worker by name that is up. The coordinator gives all the same view, so
+// they agree. While it is out of reach they might not, and nobody is elected.
+func elected(view *cluster.View) string {
+	i := slices.IndexFunc(view.Members, eligible)
+	if i < 0 || !view.Live {
+		return ""
+	}
+	return view.Members[i].Name
+}
+
+func eligible(m cluster.Member) bool { return m.Role == cluster.Worker && m.State == cluster.Up }
+
+// candidates leaves out the workers that are silent, starting, marooned, or busy recovering from a failure.
+func (c Config) candidates(ctx context.Context) (workers []Worker) {
+	loads, _ := c.Node.Loads(ctx) // fails only when ctx has ended
+	for _, m := range c.Node.View().Members {
+		if load, ok := loads[m.Name]; ok && eligible(m) && load.Unprotected == 0 && !load.Marooned && !load.Starting {
+			workers = append(workers, Worker{m.Name, m.Domain, load})
+		}
+	}
+	return workers
+}
+
+func (c Config) issue(ctx context.Context, orders []Order) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, o := range orders {
+		wg.Go(func() {
+			if _, err := c.Node.Peers().Call(ctx, o.From, peer.Balance, o.encode()); err != nil {
+				c.Logger.Debug("an order wasn't finished", "from", o.From, "to", o.To, "error", err)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+const orderFormat = 1
+
+// encode leaves out From, which is the receiver.
+func (o Order) encode() []byte {
+	return wire.Int(wire.Fixed(wire.Bytes([]byte{orderFormat}, o.To), math.Float64bits(o.CommitsPerS)), o.Tenants)
+}
+
+func readOrder(b []byte) (Order, error) {
+	r := wire.NewReader(b)
+	r.Version("the balancer's order", orderFormat)
+	o := Order{To: r.Text(), CommitsPerS: math.Float64frombits(r.Fixed()), Tenants: int(r.Int())}
+	return o, r.Close()
+}

@@ -1,0 +1,207 @@
+package tenant
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/worker/pages"
+)
+
+const (
+	// A checkpoint costs about as much as replaying a thousand records, so age alone asks for one
+	// rarely. What bounds a failover's work is the log that is left: one tenant's, and all together.
+	// A larger checkpoint would also keep the disks and a core from commits for long enough to be felt.
+	checkpointBytes = 2 << 20
+	backlogBytes    = 256 << 20
+	// retryPause is about how long a tenant waits after a failed checkpoint.
+	retryPause = 2 * time.Second
+)
+
+// errInUse ends an attempt to put an idle tenant to sleep.
+var errInUse = errors.New("the tenant is in use again")
+
+// backlog is what a tenant has yet to checkpoint.
+type backlog struct {
+	unsaved atomic.Int64 // bytes of log
+	limit   int64        // of those, from which a checkpoint is due at once
+	due     moment       // 0 if there is nothing
+	retry   moment       // after a failure, nothing is tried before this; 0 after a success
+}
+
+// changed notes that there is more to checkpoint.
+func (t *tenant) changed(logBytes int) {
+	if t.due.get() == 0 {
+		t.due.set(t.host.now() + jitter(t.host.cfg.CheckpointAfter))
+	}
+	if n := t.unsaved.Add(int64(logBytes)); n >= t.limit && n-int64(logBytes) < t.limit {
+		t.hurry()
+	}
+}
+
+// jitter keeps tenants that woke together, or are equally busy, from checkpointing together.
+func jitter[T ~int64](mean T) T { return mean/2 + rand.N(mean) }
+
+func (t *tenant) hurry() {
+	now := t.host.now()
+	if t.due.set(now); now >= t.retry.get() {
+		t.host.chores.push(t, urgent)
+	}
+}
+
+func (t *tenant) isDue(now time.Duration) bool {
+	due := t.due.get()
+	return due != 0 && due <= now || t.unsaved.Load() >= min(t.limit, t.host.dueBytes.Load())
+}
+
+// dueBytes returns the size of log from which tenants must checkpoint to remove so much excess.
+// The largest go first, since each checkpoint costs about the same.
+func dueBytes(tenants []*tenant, excess int64) int64 {
+	size := int64(backlogBytes)
+	if excess <= 0 {
+		return size
+	}
+	for _, r := range rankBy(tenants, func(t *tenant) float64 { return float64(t.unsaved.Load()) }) {
+		if size, excess = int64(r.score), excess-int64(r.score); excess <= 0 {
+			break
+		}
+	}
+	return max(size, 1)
+}
+
+// tend is the job of the host's chores.
+func (t *tenant) tend() {
+	now := t.host.now()
+	if ended(t.tenure) || now < t.retry.get() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.host.ctx, workTimeout)
+	defer cancel()
+	var err error
+	switch {
+	case t.isIdle(now):
+		_, err = t.sleep(ctx, true)
+	case t.isDue(now):
+		_, err = t.checkpoint(ctx)
+	}
+	if err == nil || errors.Is(err, errInUse) || ended(t.tenure) || t.host.ctx.Err() != nil {
+		return
+	}
+	if t.retry.get() == 0 {
+		t.host.cfg.Logger.Warn("a checkpoint failed, and will be retried", "tenant", t.name, "err", err)
+	}
+	t.retry.set(t.host.now() + jitter(retryPause))
+}
+
+// checkpoint publishes everything so far, and returns a head with that content.
+func (t *tenant) checkpoint(ctx context.Context) (head lease.Head, err error) {
+	err = t.whileSaving(ctx, func(d *data) error {
+		content, err := t.upload(ctx, d, false)
+		if head = t.tenure.Head(); err != nil || same(head.Content, content) {
+			return err
+		}
+		if err := t.tenure.Publish(ctx, content); err != nil {
+			return err
+		}
+		head.Content = content
+		if err := d.db.Settled(ctx, content); err != nil { // F4: only now may files be deleted
+			t.host.cfg.Logger.Debug("files are left for a later clean-up", "tenant", t.name, "err", err)
+		}
+		return nil
+	})
+	return head, err
+}
+
+func same(a, b lease.Content) bool {
+	return a.TXID == b.TXID && bytes.Equal(a.Manifest, b.Manifest) && bytes.Equal(a.Settings, b.Settings)
+}
+
+// whileSaving runs save as the tenant's only checkpoint. The backlog counts as cleared if it succeeds.
+func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error {
+	d, err := t.open(ctx)
+	if err != nil {
+		return err
+	}
+	release, err := d.hold()
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := t.saving.acquire(ctx); err != nil {
+		return err
+	}
+	defer t.saving.release()
+
+	start, unsaved := time.Now(), t.unsaved.Load()
+	t.due.set(0) // before the snapshot, so that any commit which misses it sets a new time
+	err = save(d)
+	if !errors.Is(err, errInUse) {
+		t.host.metrics.checkpoints.observe(start, err)
+	}
+	if err != nil {
+		t.due.set(t.host.now())
+		t.examine(err)
+		return err
+	}
+	t.unsaved.Add(-unsaved)
+	t.retry.set(0)
+	return nil
+}
+
+// upload writes pages, history and receipts to storage, and returns the content that names them.
+func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content, error) {
+	var receipts *receipt.Saving
+	settings := t.settings.Load() // first, so that the level that it mirrors is never ahead of the pages
+	content, err := d.db.Checkpoint(ctx, pages.CheckpointOptions{
+		Retention: t.host.cfg.Retention(),
+		Cold:      cold,
+		Sections: func(txid lease.TXID) (_ map[string][]byte, err error) {
+			if txid == d.booked {
+				return nil, nil
+			}
+			if receipts, err = d.book.Save(ctx, txid, d.now()); err != nil {
+				return nil, err
+			}
+			return receipts.Sections, nil
+		},
+	})
+	if err == nil && receipts != nil {
+		receipts.Done()
+		d.booked = content.TXID
+	}
+	content.Settings = settings.encode()
+	return content, err
+}
+
+// sleep makes the tenant cold (F3), and returns a head like the one that it published.
+func (t *tenant) sleep(ctx context.Context, onlyIfIdle bool) (head lease.Head, err error) {
+	if err := t.leaving.acquire(ctx); err != nil {
+		return head, err
+	}
+	defer t.leaving.release()
+	err = t.whileSaving(ctx, func(d *data) error {
+		// The bulk goes up while writes go on, so they don't suffer if storage is slow or down.
+		if _, err := t.upload(ctx, d, true); err != nil {
+			return err
+		}
+		if onlyIfIdle && !t.isIdle(t.host.now()) {
+			return errInUse
+		}
+		t.quiesce(ctx, d)
+		content, err := t.upload(ctx, d, true)
+		if err == nil {
+			head = lease.Head{Version: t.tenure.Head().Version, Tenant: t.id, Content: content}
+			err = t.tenure.Sleep(ctx, content)
+		}
+		if err != nil {
+			d.sql.Resume() // the tenure may go on; if it doesn't, its log takes nothing more
+		}
+		return err
+	})
+	return head, err
+}

@@ -1,0 +1,112 @@
+// Package history opens a tenant as it was at an earlier txid or time, brings that content back in
+// place, and expires what has outlived the retention.
+package history
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// clockSlack is how far ahead of this machine's clock a time may be and still mean "now".
+const clockSlack = time.Minute
+
+// A Point is a moment in a tenant's history: a txid if one is set, and otherwise a time.
+type Point struct {
+	TXID *lease.TXID
+	Time time.Time
+}
+
+// A RangeError says that a point lies outside a tenant's history, and what lies inside.
+type RangeError struct {
+	OldestTXID, NewestTXID lease.TXID
+	Oldest, Newest         time.Time
+}
+
+func (e *RangeError) Error() string {
+	return fmt.Sprintf("that point is outside the tenant's history, which runs from txid %d to %d, and from %s to %s",
+		e.OldestTXID, e.NewestTXID, e.Oldest.UTC().Format(time.RFC3339Nano), e.Newest.UTC().Format(time.RFC3339Nano))
+}
+
+// A past is the history that one head leads to.
+type past struct {
+	files    *pagefile.Files
+	manifest pagefile.Manifest
+}
+
+// At opens a tenant, read-only, as it was at a point. It reads storage alone, so it sees nothing
+// after the head's checkpoint. The caller closes the database.
+func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, point Point, retention time.Duration) (*pages.DB, error) {
+	files, manifest, err := cache.Files(name, head)
+	if err != nil {
+		return nil, err
+	}
+	p := past{files, manifest}
+	txid, err := p.resolve(ctx, point, retention)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return l.TXID > txid })
+	if err != nil {
+		return nil, err
+	}
+	head.TXID = checkpoint.TXID
+	head.Manifest = pagefile.Manifest{Template: manifest.Template, Latest: checkpoint, Preload: math.MaxUint32, Oldest: checkpoint}.Bytes()
+	return cache.Open(ctx, pages.Source{Name: name, Head: head, Last: txid, Log: log})
+}
+
+// resolve returns the point's txid, if it is within the retention.
+func (p past) resolve(ctx context.Context, point Point, retention time.Duration) (lease.TXID, error) {
+	now := fault.Now().Truncate(time.Microsecond)
+	kept := &RangeError{
+		OldestTXID: p.manifest.Oldest.TXID, Oldest: time.UnixMicro(p.manifest.Oldest.Time),
+		NewestTXID: p.manifest.Latest.TXID, Newest: time.UnixMicro(max(now.UnixMicro(), p.manifest.Latest.Time)),
+	}
+	if cutoff := now.Add(-retention); cutoff.After(kept.Oldest) {
+		txid, err := p.txidAt(ctx, cutoff)
+		if err != nil {
+			return 0, err
+		}
+		kept.OldestTXID, kept.Oldest = txid, cutoff
+	}
+	switch {
+	case point.TXID != nil && kept.OldestTXID <= *point.TXID && *point.TXID <= kept.NewestTXID:
+		return *point.TXID, nil
+	case point.TXID == nil && !point.Time.Before(kept.Oldest) && point.Time.Before(kept.Newest.Add(clockSlack)):
+		return p.txidAt(ctx, point.Time)
+	}
+	return 0, kept
+}
+
+// txidAt returns a txid with the content that the tenant had at a time.
+func (p past) txidAt(ctx context.Context, at time.Time) (lease.TXID, error) {
+	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return l.Time > at.UnixMicro() })
+	if err != nil {
+		return 0, err
+	}
+	found := checkpoint.TXID
+	err = log(found, math.MaxUint64, func(txid lease.TXID, change []byte) error {
+		made, err := pages.ChangeTime(change)
+		if made <= at.UnixMicro() {
+			found = txid
+		}
+		return err
+	})
+	return found, err
+}
+
+// search returns the last checkpoint that isn't after a point, and the log from there to the next.
+func (p past) search(ctx context.Context, after func(pagefile.Link) bool) (pagefile.Link, pages.Log, error) {
+	found, next, err := p.files.Search(ctx, p.manifest, after)
+	if err != nil {
+		return found, nil, err
+	}
+	catalog, err := p.files.Catalog(ctx, next.Catalog)
+	return found, pages.SpanLog(ctx, p.files, catalog.Span), err
+}

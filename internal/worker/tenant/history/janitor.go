@@ -1,0 +1,136 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+const (
+	janitorEvery   = 5 * time.Second
+	janitorBatch   = 1000
+	janitorWorkers = 16
+	tidyTimeout    = 5 * time.Minute
+)
+
+// A Janitor expires the history of cold tenants without waking them, and deletes the files of
+// deleted ones. It asks storage which heads are due, so idle tenants cost it nothing.
+type Janitor struct {
+	Storage   storage.Storage
+	Cache     *pages.Cache
+	Retention func() time.Duration
+	// Active says whether this worker should do the work now. Several janitors at once are safe,
+	// but get in each other's way.
+	Active func() bool
+	Logger *slog.Logger
+}
+
+// Run works until ctx ends.
+func (j *Janitor) Run(ctx context.Context) {
+	for tick := time.Tick(janitorEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		for j.Active() {
+			if tidied := j.Round(ctx); tidied < janitorBatch/2 {
+				break
+			}
+		}
+	}
+}
+
+// Round tidies one batch of the tenants that are due, and returns how many it finished.
+func (j *Janitor) Round(ctx context.Context) int {
+	names, err := j.Storage.Due(ctx, fault.Now().Unix(), janitorBatch)
+	if err != nil && ctx.Err() == nil {
+		j.Logger.Warn("can't list the tenants whose history is due to expire", "error", err)
+	}
+	var group errgroup.Group
+	group.SetLimit(janitorWorkers)
+	var tidied atomic.Int64
+	for _, name := range names {
+		group.Go(func() error {
+			err := j.tidy(ctx, name)
+			if err == nil {
+				tidied.Add(1)
+			} else if !errors.Is(err, errNotDue) && !errors.Is(err, storage.ErrStale) && ctx.Err() == nil {
+				j.Logger.Warn("can't expire a tenant's files; will try again", "tenant", name, "error", err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // they return no errors
+	return int(tidied.Load())
+}
+
+var errNotDue = errors.New("the tenant is open, or has been tidied")
+
+func due(head lease.Head) bool {
+	return head.Cold() && head.SweepAt > 0 && head.SweepAt <= fault.Now().Unix()
+}
+
+// tidy settles a head that no longer names the expired files (F4), deletes them, and only then
+// publishes when to come back. So a janitor that dies on the way leaves the tenant due.
+func (j *Janitor) tidy(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	// Read first, since a claim would disturb a writer.
+	if state, err := j.Storage.Read(ctx, name); err != nil {
+		return err
+	} else if !due(state.Head) {
+		return errNotDue
+	}
+	retention := j.Retention()
+	head, err := storage.Update(ctx, j.Storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		if !due(head) {
+			return head, errNotDue
+		}
+		return j.shorten(ctx, name, head, retention)
+	})
+	if err != nil {
+		return err
+	}
+	if head.SweepAt, err = j.sweep(ctx, name, head, retention); err != nil {
+		return err
+	}
+	head.Seq++
+	return j.Storage.Publish(ctx, name, head)
+}
+
+func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, retention time.Duration) (lease.Head, error) {
+	if head.Deleted {
+		return head, nil
+	}
+	files, manifest, err := j.Cache.Files(name, head)
+	if err != nil {
+		return head, err
+	}
+	manifest, err = files.Expire(ctx, manifest, fault.Now().Add(-retention))
+	head.Manifest = manifest.Bytes()
+	return head, err
+}
+
+// sweep deletes what the settled head doesn't name, and returns when there will be more.
+func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, retention time.Duration) (int64, error) {
+	if head.Deleted {
+		j.Cache.Purge(head.Tenant)
+		return 0, pagefile.DeleteAll(ctx, j.Storage, name, head.Lease)
+	}
+	files, manifest, err := j.Cache.Files(name, head)
+	if err != nil {
+		return 0, err
+	}
+	return manifest.ExpiresAt(retention), files.SweepCold(ctx, head.Lease, manifest)
+}

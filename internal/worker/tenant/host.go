@@ -1,0 +1,178 @@
+// Package tenant runs the tenants that this worker writes. It joins a lease (package replication),
+// a database's pages (package pages), SQLite (package engine) and receipts, and looks after each
+// tenant from its first request until it goes cold or moves away.
+//
+// An open tenant has no goroutine and no timer. One loop surveys them all, and queues the work.
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/crew"
+	"paddock/internal/storage"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// How many tenants may at once be opened, and be checkpointed or put to sleep. Both mostly wait for
+// storage. Each tenant takes one place however many requests it has, so quiet ones wait no longer
+// than hot ones.
+const (
+	openWidth = 128
+	saveWidth = 32
+)
+
+// Config is what a Host needs.
+type Config struct {
+	Node    string
+	Storage storage.Storage
+	Pages   *pages.Cache
+	Engine  *engine.Engine
+	// Ask makes one attempt of a request at the given worker.
+	Ask       func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
+	Retention func() time.Duration // of history
+	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.
+	Planned <-chan struct{}
+
+	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
+	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 3 minutes
+
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// A Host is the [call.Starter] of the tenants that this worker writes. It is safe for concurrent use.
+type Host struct {
+	cfg        Config
+	replicator *replication.Replicator
+	ctx        context.Context // of work that goes on when its caller gives up
+	cancel     context.CancelFunc
+	started    time.Time
+	metrics    *metrics
+
+	crew              *crew.Crew[job]
+	opening           semaphore
+	chores, migrating *queue
+	handovers         handovers
+	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
+
+	fleet    atomic.Pointer[[]replication.Worker]
+	plan     atomic.Pointer[migrate.Plan]
+	load     atomic.Pointer[Load]
+	dueBytes atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
+
+	mu      sync.RWMutex
+	tenants map[string]*tenant
+}
+
+// New returns a host. Give its methods Opened, Stopped and Hurry to a replicator, and that to Attach.
+func New(cfg Config) *Host {
+	cfg.IdleAfter = cmp.Or(cfg.IdleAfter, 2*time.Minute)
+	cfg.CheckpointAfter = cmp.Or(cfg.CheckpointAfter, 3*time.Minute)
+	h := &Host{
+		cfg:       cfg,
+		started:   time.Now(),
+		crew:      crew.New(job.serve),
+		opening:   make(semaphore, openWidth),
+		chores:    newQueue(saveWidth, (*tenant).tend),
+		migrating: newRollout(runtime.GOMAXPROCS(0)),
+		tenants:   map[string]*tenant{},
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.fleet.Store(new([]replication.Worker))
+	h.plan.Store(new(migrate.Plan))
+	h.load.Store(new(Load))
+	h.dueBytes.Store(backlogBytes)
+	h.metrics = newMetrics(cfg.Metrics, h.Load)
+	return h
+}
+
+// Attach must come before the first request.
+func (h *Host) Attach(r *replication.Replicator) {
+	h.replicator = r
+	go h.surveyLoop()
+}
+
+// Close drops every tenant as it is. To hand them over, call [Host.Drain] first.
+func (h *Host) Close() {
+	h.cancel()
+	h.crew.Dismiss()
+	for _, t := range h.all() {
+		h.Stopped(t.tenure)
+	}
+}
+
+// SetFleet gives the workers that are known.
+func (h *Host) SetFleet(workers []replication.Worker) { h.fleet.Store(&workers) }
+
+// Opened takes in a new tenure. Its data is opened only when something needs it.
+func (h *Host) Opened(tenure *replication.Tenure) {
+	t := newTenant(h, tenure)
+	h.handovers.add(t.name, tenure.Route())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if old := h.tenants[t.name]; old != nil {
+		go old.close()
+	}
+	h.tenants[t.name] = t
+}
+
+// Stopped frees all that belongs to a tenure that has ended.
+func (h *Host) Stopped(tenure *replication.Tenure) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if t := h.tenants[tenure.Tenant()]; t != nil && t.tenure == tenure {
+		delete(h.tenants, t.name)
+		go t.close()
+	}
+}
+
+// Hurry has the tenure checkpointed before those that are merely due.
+func (h *Host) Hurry(tenure *replication.Tenure) {
+	if t := h.lookup(tenure.Tenant()); t != nil {
+		t.hurry()
+	}
+}
+
+func (h *Host) lookup(name string) *tenant {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.tenants[name]
+}
+
+func (h *Host) all() []*tenant {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return slices.AppendSeq(make([]*tenant, 0, len(h.tenants)), maps.Values(h.tenants))
+}
+
+// now is the host's monotonic clock. It is never 0.
+func (h *Host) now() time.Duration { return time.Since(h.started) + 1 }
+
+// A moment is a reading of [Host.now] that goroutines share, or 0.
+type moment struct{ atomic.Int64 }
+
+func (m *moment) get() time.Duration   { return time.Duration(m.Load()) }
+func (m *moment) set(at time.Duration) { m.Store(int64(at)) }
+
+func ended(tenure *replication.Tenure) bool {
+	select {
+	case <-tenure.Done():
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,76 @@
+package migrate
+
+import (
+	"context"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/fault"
+)
+
+// Add appends a migration to the plan.
+func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
+	m.Added = fault.Now().UTC().Truncate(time.Second)
+	var heldBy string
+	rollout, err := f.change(ctx, func(p *Plan) error {
+		err := p.add(m)
+		heldBy = p.holder(m.Name)
+		return err
+	})
+	rollout.HeldBy = heldBy
+	return rollout, err
+}
+
+// Amend replaces a migration's SQL for the tenants that haven't taken it, and retries those on
+// which it failed. With no SQL, they take it without any change.
+func (f *Fleet) Amend(ctx context.Context, name string, m api.Migration) (api.Rollout, error) {
+	return f.changeStep(ctx, name, func(s *Step) { s.SQL, s.Attempt = cleanSQL(m.SQL), s.Attempt+1 })
+}
+
+// Retry has the tenants on which a migration failed try again.
+func (f *Fleet) Retry(ctx context.Context, name string) (api.Rollout, error) {
+	return f.changeStep(ctx, name, func(s *Step) { s.Attempt++ })
+}
+
+// Pause keeps a migration, and all after it, from the tenants that haven't begun it.
+func (f *Fleet) Pause(ctx context.Context, name string) (api.Rollout, error) {
+	return f.changeStep(ctx, name, func(s *Step) { s.Paused = true })
+}
+
+// Resume undoes Pause.
+func (f *Fleet) Resume(ctx context.Context, name string) (api.Rollout, error) {
+	return f.changeStep(ctx, name, func(s *Step) { s.Paused = false })
+}
+
+func (f *Fleet) changeStep(ctx context.Context, name string, edit func(*Step)) (api.Rollout, error) {
+	return f.change(ctx, func(p *Plan) error {
+		step, err := p.step(name)
+		if err == nil {
+			edit(step)
+		}
+		return err
+	})
+}
+
+// Skip notes a migration as taken by one tenant without running it, for a tenant that was changed by hand.
+func (f *Fleet) Skip(ctx context.Context, name string, s api.SkipMigration) (api.MigrationResult, error) {
+	plan, err := f.freshPlan(ctx)
+	if err == nil {
+		_, err = plan.step(name)
+	}
+	if err != nil {
+		return api.MigrationResult{}, err
+	}
+	return f.order(ctx, s.Tenant, Order{Skip: name})
+}
+
+// Sweep starts or stops waking the cold tenants that are behind.
+func (f *Fleet) Sweep(ctx context.Context, s api.Sweep) (api.Rollout, error) {
+	if s.PerS != 0 && (s.PerS < minSweepPerS || s.PerS > maxSweepPerS) {
+		return api.Rollout{}, api.Errorf(api.BadRequest, "per_s must be from %v to %v, or 0 to stop the sweep", minSweepPerS, maxSweepPerS)
+	}
+	return f.change(ctx, func(p *Plan) error {
+		p.SweepPerS = s.PerS
+		return nil
+	})
+}

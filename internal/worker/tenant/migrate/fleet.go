@@ -1,0 +1,203 @@
+package migrate
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+)
+
+const (
+	// storageWait bounds one use of storage.
+	storageWait = 9 * time.Second
+	// rolloutWait is how long a change waits for open tenants before it answers.
+	rolloutWait = 5 * time.Second
+	// pollTimeout is how long a worker may take to answer, apart from that.
+	pollTimeout = 2 * time.Second
+)
+
+// Local is the tenants that this worker writes.
+type Local interface {
+	// SetPlan puts a plan in force, unless a later one is.
+	SetPlan(*Plan)
+	// Migrating returns how many tenants wait for their turn, and the progress of those whose heads
+	// don't show it yet.
+	Migrating() (waiting int, unpublished map[string]Progress)
+	// Progress returns what a head mirrors.
+	Progress(lease.Head) Progress
+}
+
+// Config is what a Fleet needs.
+type Config struct {
+	Local   Local
+	Peers   *peer.Transport
+	Records *cluster.Records
+	View    func() *cluster.View
+	Storage storage.Storage
+	Router  call.Server // reaches any tenant
+	Sweeper func() bool // true on about one worker at a time
+	Logger  *slog.Logger
+}
+
+// A Fleet is one worker's share in running migrations everywhere.
+type Fleet struct{ Config }
+
+// New returns a fleet, which from now on keeps cfg.Local's plan current.
+func New(cfg Config) *Fleet {
+	f := &Fleet{cfg}
+	f.Records.OnChange(func(r *cluster.Record) {
+		if _, err := f.adopt(r); err != nil {
+			f.Logger.Error("migrations are on hold on this worker", "err", err)
+		}
+	})
+	f.Peers.Handle(peer.Migrate, f.answerPoll)
+	return f
+}
+
+func (f *Fleet) adopt(r *cluster.Record) (*Plan, error) {
+	plan, err := ReadPlan(r.Migrations)
+	if err == nil {
+		f.Local.SetPlan(plan)
+	}
+	return plan, err
+}
+
+func (f *Fleet) freshPlan(ctx context.Context) (*Plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	r, err := f.Records.Refresh(ctx)
+	if err != nil {
+		return nil, api.Errorf(api.Unavailable, "reading the cluster record: %v", err)
+	}
+	return f.adopt(r)
+}
+
+// change edits the plan, and returns once the workers have it, so that no tenant opens without it.
+func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout, error) {
+	var revision uint64
+	updating, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	_, err := f.Records.Update(updating, func(r *cluster.Record) error {
+		plan, err := ReadPlan(r.Migrations)
+		if err != nil {
+			return err
+		}
+		if err := edit(plan); err != nil {
+			return err
+		}
+		plan.Revision++
+		revision, r.Migrations = plan.Revision, encode(plan)
+		return plan.check()
+	})
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	workers, err := f.workers(updating)
+	if err != nil {
+		return api.Rollout{}, api.Errorf(api.OutcomeUnknown, "the change is stored, but no worker has confirmed it, so send it again: %v", err)
+	}
+	rollout, _ := f.poll(ctx, workers, poll{Revision: revision, Wait: rolloutWait})
+	return rollout, nil
+}
+
+// workers returns all that may serve a tenant with an older plan than the one stored before the call.
+// They come from storage, since the view may lack some.
+func (f *Fleet) workers(ctx context.Context) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	return f.Records.Workers(ctx)
+}
+
+// A poll makes a worker learn of a revision, and asks how its tenants are doing.
+type poll struct {
+	Revision uint64        `json:"revision"`
+	Wait     time.Duration `json:"wait"` // for its open tenants
+	Details  bool          `json:"details"`
+}
+
+type report struct {
+	Waiting     int                 `json:"waiting"`
+	Unpublished map[string]Progress `json:"unpublished"`
+}
+
+// poll asks those of the workers that the view has as up, and sums their reports. The others count as
+// silent: one that is unknown or listed as down may only be cut off, and still serve its tenants.
+func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, unpublished map[string]Progress) {
+	ctx, cancel := context.WithTimeout(ctx, p.Wait+pollTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	var down []string
+	unpublished = map[string]Progress{}
+	for _, name := range workers {
+		worker, known := f.View().Member(name)
+		if !known || !worker.Up() {
+			down = append(down, name)
+			continue
+		}
+		asking.Go(func() {
+			var r report
+			reply, err := f.Peers.Call(ctx, worker.Name, peer.Migrate, encode(p))
+			if err == nil {
+				err = decode(reply, "a report on migrations", &r)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if rollout.OpenWaiting += r.Waiting; err != nil {
+				rollout.Silent = append(rollout.Silent, worker.Name)
+			}
+			maps.Copy(unpublished, r.Unpublished)
+		})
+	}
+	asking.Wait()
+	rollout.Silent = append(rollout.Silent, down...)
+	slices.Sort(rollout.Silent)
+	return rollout, unpublished
+}
+
+func (f *Fleet) answerPoll(req *peer.Request) error {
+	var p poll
+	if err := decode(req.Body, "a poll on migrations", &p); err != nil {
+		return err
+	}
+	plan, err := f.adopt(f.Records.Current())
+	if err == nil && plan.Revision < p.Revision {
+		_, err = f.freshPlan(req.Context())
+	}
+	if err != nil {
+		return err
+	}
+	var r report
+	for deadline := time.Now().Add(p.Wait); ; time.Sleep(50 * time.Millisecond) {
+		if r.Waiting, r.Unpublished = f.Local.Migrating(); r.Waiting == 0 || time.Now().After(deadline) {
+			break
+		}
+	}
+	if !p.Details {
+		r.Unpublished = nil
+	}
+	return req.Reply(encode(r))
+}
+
+// order has a tenant's writer carry out o.
+func (f *Fleet) order(ctx context.Context, tenant string, o Order) (result api.MigrationResult, err error) {
+	if !lease.ValidName(tenant) {
+		return result, api.Errorf(api.BadRequest, "%q can't be a tenant's name", tenant)
+	}
+	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != ""} // so that a dry run's outcome is never unknown
+	answer, err := f.Router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
+	if err == nil {
+		err = json.Unmarshal(answer.Body, &result)
+	}
+	return result, err
+}

@@ -1,0 +1,211 @@
+package tenant
+
+import (
+	"context"
+	"math"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+func step(name, sql string) migrate.Step {
+	return migrate.Step{Migration: api.Migration{Name: name, SQL: sql}}
+}
+
+// plan puts steps in force, and waits for the open tenants.
+func (f *fleet) plan(steps ...migrate.Step) {
+	plan := &migrate.Plan{Revision: f.workers[0].plan.Load().Revision + 10, Steps: steps}
+	for _, w := range f.workers {
+		w.SetPlan(plan)
+	}
+	for _, w := range f.workers {
+		f.eventually("the rollout ends", func() bool {
+			waiting, _ := w.Migrating()
+			return waiting == 0
+		})
+	}
+}
+
+func TestAMigrationIsTakenOnceWhereverTheTenantGoes(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	f.create("open")
+	f.create("cold")
+	before := f.admin("cold", call.Sleep, "")
+	f.plan(step("one", "INSERT INTO t VALUES (1)"), step("two", "BEGIN; UPDATE t SET n = n * 10; COMMIT"))
+	if level := f.admin("open", call.Show, "").Migration; level != 2 {
+		t.Errorf("the open tenant is at level %d", level)
+	}
+	if head := f.head("cold"); !head.Cold() || uint64(head.Lease) != before.Lease {
+		t.Error("the cold tenant was woken")
+	}
+	f.kill(0) // before any checkpoint
+	f.admin("open", call.Fork, `{"name":"fork"}`)
+	f.admin("open", call.Restore, `{"at_txid":1}`)
+	for _, name := range []string{"open", "cold", "fork"} {
+		f.expect(name, "SELECT group_concat(n) FROM t", "10")
+		if level := f.admin(name, call.Sleep, "").Migration; level != 2 {
+			t.Errorf("the head of %s has level %d", name, level)
+		}
+		f.expect(name, "SELECT group_concat(n) FROM t", "10")
+	}
+}
+
+func TestAWriteQueuedBehindARestoreWaitsForTheMigrations(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("cents", "UPDATE t SET n = n * 100"))
+	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE"))))).Baton
+	var queued sync.WaitGroup
+	queued.Go(func() { f.admin("a", call.Restore, `{"at_txid":1}`) })
+	time.Sleep(300 * time.Millisecond)
+	queued.Go(func() { f.expect("a", "INSERT INTO t VALUES (5)", "") })
+	time.Sleep(100 * time.Millisecond)
+	must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "ROLLBACK"))))
+	queued.Wait()
+	f.expect("a", "SELECT count(*) FROM t WHERE n != 5", "0") // if the insert came first after all, the restore undid it
+}
+
+func TestAFailedMigrationChangesNothingAndHoldsBackTheNext(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.expect("a", "INSERT INTO t VALUES (1), (1)", "")
+	unique, later := step("unique", "CREATE TABLE half(n); CREATE UNIQUE INDEX u ON t(n)"), step("later", "CREATE TABLE later(n)")
+	f.plan(unique, later)
+	f.expect("a", "DELETE FROM t", "")
+	f.admin("a", call.Sleep, "")
+	if at := f.workers[0].Progress(f.head("a")); at.Level != 0 || !strings.Contains(at.Failure, "UNIQUE") {
+		t.Errorf("the head has %+v", at)
+	}
+	f.expect("a", "SELECT group_concat(name) FROM sqlite_schema", "t")
+
+	unique.Attempt++
+	f.plan(unique, later)
+	f.expect("a", "SELECT count(*) FROM half, later", "0")
+}
+
+func TestATableRebuildKeepsChildRows(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("schema", `CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
+		INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)`),
+		step("rebuild", `PRAGMA foreign_keys=off; BEGIN; CREATE TABLE q(id INTEGER PRIMARY KEY, x); INSERT INTO q(id) SELECT id FROM p;
+		DROP TABLE p; ALTER TABLE q RENAME TO p; COMMIT`))
+	f.expect("a", "SELECT count(*) FROM c JOIN p WHERE x IS NULL", "1")
+	f.expect("a", "INSERT INTO c VALUES (2)", "FOREIGN KEY constraint failed")
+}
+
+func TestATenantThatSpoilsTheTableStillServes(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.expect("a", "CREATE TABLE libsql_migrations(other)", "")
+	f.plan(step("one", "INSERT INTO t VALUES (1)"))
+	f.admin("a", call.Sleep, "")
+	f.expect("a", "SELECT count(*) FROM t", "0")
+}
+
+func TestAMigrationThatUnlistsOneFails(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("one", "INSERT INTO t VALUES (1)"), step("tidy", "DELETE FROM libsql_migrations WHERE name = 'one'"))
+	f.expect("a", "SELECT count(*) FROM t", "1")
+	f.admin("a", call.Sleep, "")
+	if at := f.workers[0].Progress(f.head("a")); at.Level != 1 || !strings.Contains(at.Failure, "libsql_migrations") {
+		t.Errorf("the head has %+v", at)
+	}
+}
+
+func TestATenantThatKeepsAMigrationUnlistedStillServes(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	one := step("one", "SELECT 1")
+	f.plan(one)
+	f.expect("a", "CREATE TRIGGER forget AFTER INSERT ON libsql_migrations BEGIN DELETE FROM libsql_migrations WHERE name = new.name; END", "")
+	f.plan(one, step("two", "INSERT INTO t VALUES (1)"))
+	f.expect("a", "SELECT count(*) FROM t", "0")
+}
+
+func TestAMigrationThatWaitedForItsTurnFollowsTheLatestPlan(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE"))))).Baton
+	wrong := step("one", "INSERT INTO t VALUES (1)")
+	f.workers[0].SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{wrong}})
+	time.Sleep(2 * surveyEvery)
+	wrong.Paused = true
+	f.workers[0].SetPlan(&migrate.Plan{Revision: 2, Steps: []migrate.Step{wrong}})
+	must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "ROLLBACK"))))
+	f.plan(wrong)
+	f.expect("a", "SELECT count(*) FROM t", "0")
+}
+
+// The status and the sweep go by a cold tenant's head.
+func TestAHeadNeverHasMoreMigrationsThanARestoreLeft(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("one", "INSERT INTO t VALUES (1)"))
+	restored := f.admin("a", call.Restore, `{"at_txid":1}`)
+	if slept := f.admin("a", call.Sleep, ""); slept.TXID == restored.TXID && slept.Migration != 0 {
+		t.Errorf("with no commit since the restore, the head has level %d", slept.Migration)
+	}
+}
+
+// openUncached makes a tenant whose writer, w1, has to fetch the rows of t from storage.
+func (f *fleet) openUncached(name string) {
+	f.create(name)
+	f.expect(name, "INSERT INTO t WITH RECURSIVE r(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM r LIMIT 4000) SELECT randomblob(2000) FROM r", "")
+	f.admin(name, call.Sleep, "")
+	f.eventually("w1 hears that the tenant is cold, and opens it", func() bool {
+		_, err := f.workers[1].Serve(f.Context(), request(name, call.PipelineV2, pipeline("", true, "SELECT count(*) FROM sqlite_schema")))
+		return err == nil
+	})
+}
+
+func TestADryRunGivesUpOnWaitsInTime(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.openUncached("a")
+	refused := func(why string) {
+		t.Helper()
+		req := request("a", call.Migrate, "\x01"+`{"dry_run":"CREATE INDEX i ON t(length(n)) /* `+why+` */"}`)
+		req.Patience = 300 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		if answer, err := f.workers[1].Serve(ctx, req); err == nil || ctx.Err() != nil {
+			t.Errorf("%s: got %s, %v", why, answer.Body, err)
+		}
+	}
+	baton := parse(must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE"))))).Baton
+	f.storage.unreadable.Store(true)
+	f.storage.hangs.Store(true)
+	refused("another has the turn")
+	must(f.send(request("a", call.PipelineV2, pipeline(baton, true, "ROLLBACK"))))
+	refused("storage hangs")
+}
+
+func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.openUncached("a")
+	f.storage.unreadable.Store(true)
+	index := step("index", "CREATE INDEX i ON t(length(n))")
+	f.workers[1].SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{index}})
+	time.Sleep(3 * surveyEvery)
+	if waiting, unpublished := f.workers[1].Migrating(); waiting != 1 || len(unpublished) > 0 {
+		t.Errorf("%d tenants wait, and the progress is %+v", waiting, unpublished)
+	}
+	f.storage.unreadable.Store(false)
+	f.plan(index)
+	f.expect("a", "SELECT count(*) FROM sqlite_schema WHERE name = 'i'", "1")
+}
+
+func TestARolloutHasTheSameShareOfAnyNumberOfThreads(t *testing.T) {
+	for threads := 1; threads <= 64; threads++ {
+		width, rest := rolloutPace(threads)
+		if busy := float64(width) / (1 + rest); rest < 0 || math.Abs(busy-float64(threads)/4) > 1e-9 {
+			t.Errorf("%d jobs that rest %v times their work keep %v of %d threads busy", width, rest, busy, threads)
+		}
+	}
+}

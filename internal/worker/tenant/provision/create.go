@@ -1,0 +1,210 @@
+package provision
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+const (
+	// abandonAfter is when the janitor may take an upload for dead, and delete its files.
+	abandonAfter = 6 * time.Hour
+	// maxTries outlasts rivals that claim the name meanwhile. It is small because two long uploads to
+	// one name would fence each other for ever.
+	maxTries = 6
+	// uploadWait is about how long another creation is given to store its files.
+	uploadWait = 3 * time.Second
+	// patience is how long a creation waits for storage, apart from its [Allowance].
+	patience    = 8 * time.Second
+	slowestRate = 256 << 10
+)
+
+// Allowance returns the time that storing a database of so many bytes may take.
+func Allowance(size int64) time.Duration { return time.Duration(size/slowestRate) * time.Second }
+
+// vacant returns the name's latest lease, if it has no tenant. It claims nothing as a rule, so a name
+// that is taken disturbs no writer.
+func (p *Provisioner) vacant(ctx context.Context, name string) (lease.Number, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	state, err := p.storage.Read(ctx, name)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNoStorage, err)
+	}
+	head := state.Head
+	if head.Exists() {
+		if head, err = p.Settled(ctx, name); err == nil && head.Exists() {
+			err = ErrExists
+		}
+	}
+	return max(state.Promised, head.Lease), err
+}
+
+// A source has the bytes of a new database.
+type source struct {
+	open    func() io.Reader // from the start
+	verdict func() error     // whether they may be used; asked once they are stored
+}
+
+// create publishes a first head with the content. If from isn't nil, the content has no manifest yet.
+func (p *Provisioner) create(ctx context.Context, name string, content lease.Content, from *source) (lease.Head, error) {
+	since, err := p.vacant(ctx, name)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	return p.contend(ctx, name, since, content, from)
+}
+
+// contend creates the tenant unless another was born under the name after the lease since. So a
+// creation whose tenant has been deleted is never made again.
+func (p *Provisioner) contend(ctx context.Context, name string, since lease.Number, content lease.Content, from *source) (lease.Head, error) {
+	wait := patience
+	if from != nil {
+		wait += Allowance(content.Size)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	fresh := lease.Head{Tenant: lease.NewTenantID(), Content: content}
+	for try := 1; ; try++ {
+		head, err := p.try(ctx, name, since, fresh, from)
+		switch {
+		case errors.Is(err, storage.ErrStale) && try < maxTries: // the next try sees whether a refused Publish won after all
+		case errors.Is(err, storage.ErrStale):
+			return fresh, fmt.Errorf("another request is creating %s too: %w", name, err)
+		case err != nil:
+			return fresh, err
+		case head.Tenant != fresh.Tenant:
+			return lease.Head{}, ErrExists
+		default:
+			return head, nil
+		}
+	}
+}
+
+// try returns a settled head of whichever tenant got the name.
+func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, fresh lease.Head, from *source) (lease.Head, error) {
+	taken := func(head lease.Head) bool { return head.Exists() || head.Born > since }
+	state, err := p.awaitRivals(ctx, name)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	if taken(state.Head) {
+		if head, err := p.Settled(ctx, name); err != nil || taken(head) {
+			return head, err
+		}
+	}
+	fresh.Born = state.Promised + 1 // of rivals that saw the same state, at most one gets it
+	head, err := p.storage.Claim(ctx, name, fresh.Born)
+	switch {
+	case err != nil:
+		return head, err
+	case !head.Cold():
+		return head, ErrUnsettled
+	case taken(head): // settle it, whether it is ours from an earlier try or a rival's
+	case from == nil && head.SweepAt == 0:
+		head = fresh
+	default:
+		// First a tombstone, which frees the files of earlier tenants of this name (F4), and leads
+		// the janitor to ours if we die.
+		sweep := lease.Content{SweepAt: fault.Now().Add(abandonAfter).Unix()}
+		head = lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: sweep}
+	}
+	head.Version = lease.Version{Lease: fresh.Born, Seq: 1}
+	if err := p.storage.Publish(ctx, name, head); err != nil || taken(head) {
+		return head, err
+	}
+	return p.replaceTombstone(ctx, name, head, fresh, from)
+}
+
+// awaitRivals returns the name's state once it has a tenant, or nobody seems to be at work on it.
+// A claim undoes all that a rival has done, so creations that didn't wait might all fail.
+func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.State, error) {
+	var rival lease.Number
+	var since time.Time
+	share := 0.5 + rand.Float64()/2 // so that those who wait don't all give up together
+	for pause := 4 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		state, err := p.storage.Read(ctx, name)
+		if state.Promised != rival || since.IsZero() {
+			rival, since = state.Promised, time.Now()
+		}
+		if err != nil || state.Head.Exists() || time.Since(since).Seconds() >= share*due(state).Seconds() {
+			return state, err
+		}
+		ctxtime.Sleep(ctx, pause)
+	}
+}
+
+// due returns how long the holder of a vacant name's latest claim may still be at work.
+func due(state storage.State) time.Duration {
+	switch head := state.Head; {
+	case state.Promised > head.Lease:
+		return rivalWait
+	case head.SweepAt > 1 && head.Seq == 1: // the tombstone that try publishes
+		return uploadWait
+	}
+	return 0
+}
+
+// replaceTombstone does the rest under the lease that settled the tombstone.
+func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombstone, fresh lease.Head, from *source) (_ lease.Head, err error) {
+	n := tombstone.Lease
+	if n > 1 {
+		err = pagefile.DeleteAll(ctx, p.storage, name, n)
+	}
+	if err == nil && from != nil {
+		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, from.open()); err == nil {
+			err = from.verdict()
+		}
+		if err != nil {
+			p.abandon(ctx, name, tombstone)
+		}
+	}
+	if err != nil {
+		return fresh, err
+	}
+	fresh.Version = lease.Version{Lease: n, Seq: tombstone.Seq + 1}
+	return fresh, p.storage.Publish(ctx, name, fresh)
+}
+
+// abandon calls the janitor to the files of an upload that failed. If that fails too, the janitor
+// comes after abandonAfter.
+func (p *Provisioner) abandon(ctx context.Context, name string, tombstone lease.Head) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	tombstone.Seq, tombstone.SweepAt = tombstone.Seq+1, 1
+	_ = p.storage.Publish(ctx, name, tombstone)
+}
+
+// upload stores the database's bytes, and returns their manifest.
+func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, fresh lease.Head, from io.Reader) ([]byte, error) {
+	files, _, err := p.cache.Files(name, fresh)
+	if err != nil {
+		return nil, err
+	}
+	from = bufio.NewReaderSize(from, int(min(fresh.Size, 256<<10)))
+	builder := files.NewBuilder(ctx, func() lease.Number { return n })
+	image, err := builder.Rewrite(&pagefile.Image{}, pagefile.Edit{
+		Size: fresh.Size, Changed: pagefile.Range(0, pagefile.Count(fresh.Size)),
+		Read: func(number uint32, dst *pagefile.Page) error {
+			length := min(fresh.Size-int64(number)*pagefile.PageSize, pagefile.PageSize)
+			clear(dst[length:])
+			_, err := io.ReadFull(from, dst[:length])
+			return err
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	catalog, _, err := builder.Finish(pagefile.Catalog{Image: image})
+	return pagefile.NewManifest(catalog, fault.Now().UnixMicro()).Bytes(), err
+}

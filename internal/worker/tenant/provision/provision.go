@@ -1,0 +1,147 @@
+// Package provision creates tenants and templates: it stores their first content, and publishes
+// their first head.
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/pages/sqlitefile"
+)
+
+// TemplatePrefix is what a template's name in storage starts with.
+const TemplatePrefix = ".template."
+
+const (
+	// maxTemplates bounds the templates' heads kept in memory.
+	maxTemplates = 1024
+	// checkFirst is the size up to which a file is checked before storage hears of it.
+	checkFirst = 16 << 20
+)
+
+var (
+	// ErrExists means that the name is taken.
+	ErrExists = errors.New("that name is taken")
+	// ErrUnsettled means that the name has an open tenant whose lease is being taken over, so that
+	// only its writer can say for sure that it exists. After a creation the outcome is unknown, and the
+	// head has the id that the new tenant would have.
+	ErrUnsettled = errors.New("the tenant is changing hands")
+	// ErrNoStorage means that a creation didn't begin.
+	ErrNoStorage = errors.New("storage doesn't answer")
+	// ErrNoTemplate means that no template has the name.
+	ErrNoTemplate = errors.New("no such template")
+)
+
+// A Provisioner is safe for concurrent use. Each of its ways to create a tenant takes the Settings
+// of the first head, and returns that head once it is settled.
+type Provisioner struct {
+	storage storage.Storage
+	cache   *pages.Cache
+	tempDir string
+	check   sqlitefile.Checker
+
+	mu        sync.Mutex
+	templates map[string]lease.Head // they never change
+}
+
+// New returns a provisioner that keeps uploads in tempDir while check looks at them.
+func New(s storage.Storage, cache *pages.Cache, tempDir string, check sqlitefile.Checker) *Provisioner {
+	return &Provisioner{storage: s, cache: cache, tempDir: tempDir, check: check, templates: map[string]lease.Head{}}
+}
+
+// Empty creates a tenant with an empty database.
+func (p *Provisioner) Empty(ctx context.Context, name string, settings []byte) (lease.Head, error) {
+	manifest := pagefile.NewManifest(pagefile.Block{}, fault.Now().UnixMicro())
+	return p.create(ctx, name, lease.Content{Manifest: manifest.Bytes(), Settings: settings}, nil)
+}
+
+// FromTemplate creates a tenant that shares a template's files, so nothing is copied.
+func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, settings []byte) (lease.Head, error) {
+	head, err := p.template(ctx, template)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	manifest, err := pagefile.ParseManifest(head.Manifest)
+	if err != nil {
+		return lease.Head{}, fmt.Errorf("template %s: %w", template, err)
+	}
+	manifest = manifest.Instance(pagefile.Owner{Name: TemplatePrefix + template, ID: head.Tenant}, fault.Now().UnixMicro())
+	return p.create(ctx, name, lease.Content{Size: head.Size, Manifest: manifest.Bytes(), Settings: settings}, nil)
+}
+
+// FromFile creates a tenant from an SQLite file. A file that isn't sound creates nothing.
+func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader, maxBytes int64, settings []byte) (lease.Head, error) {
+	if _, err := p.vacant(ctx, name); err != nil {
+		return lease.Head{}, err
+	}
+	file, err := sqlitefile.Receive(body, min(maxBytes, pagefile.MaxSize), p.tempDir)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	defer file.Close()
+
+	// Checking takes about as long as storing, so a large file goes through both at once.
+	checking, stop := context.WithCancel(ctx)
+	verdict := sync.OnceValue(func() error { return file.Check(checking, p.check) })
+	defer verdict() //nolint:errcheck // only waits, so that the file isn't closed under the check
+	defer stop()
+	if file.Size > checkFirst {
+		go verdict() //nolint:errcheck // the upload asks again
+	} else if err := verdict(); err != nil {
+		return lease.Head{}, err
+	}
+	return p.create(ctx, name, lease.Content{Size: file.Size, Settings: settings}, &source{
+		open:    func() io.Reader { return io.NewSectionReader(file, 0, file.Size) },
+		verdict: verdict,
+	})
+}
+
+// Fork creates a tenant with a copy of a snapshot, which owes nothing to its source afterwards.
+// The name counts as taken if a tenant was born under it after the lease since, even a deleted one.
+func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte) (lease.Head, error) {
+	if _, err := p.vacant(ctx, name); err != nil {
+		return lease.Head{}, err
+	}
+	return p.contend(ctx, name, since, lease.Content{Size: from.Size(), Settings: settings}, &source{
+		open:    func() io.Reader { return from.Reader(ctx) },
+		verdict: ctx.Err,
+	})
+}
+
+// PutTemplate stores an SQLite file as a template, for good.
+func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.Reader, maxBytes int64) (lease.Head, error) {
+	return p.FromFile(ctx, TemplatePrefix+template, body, maxBytes, nil)
+}
+
+// template returns a template's head. It settles the head first (S3): tenants will depend on its
+// files, which a head that was only read doesn't protect.
+func (p *Provisioner) template(ctx context.Context, template string) (lease.Head, error) {
+	p.mu.Lock()
+	head, ok := p.templates[template]
+	p.mu.Unlock()
+	if ok {
+		return head, nil
+	}
+	head, err := p.Settled(ctx, TemplatePrefix+template)
+	if err != nil {
+		return head, err
+	}
+	if !head.Exists() {
+		return head, fmt.Errorf("%w: %s", ErrNoTemplate, template)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.templates) >= maxTemplates {
+		clear(p.templates)
+	}
+	p.templates[template] = head
+	return head, nil
+}

@@ -1,0 +1,304 @@
+package provision_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/storage/metered"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/pages/sqlitefile"
+	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/provision"
+)
+
+// A site is storage with one worker. Its publishes can be made to lose their replies.
+type site struct {
+	storage.Storage
+	*provision.Provisioner
+	t       *testing.T
+	cache   *pages.Cache
+	publish func(lease.Head) error // the error for a Publish that has in fact won
+}
+
+func newSite(t *testing.T) *site {
+	s := &site{Storage: memory.New(), t: t, publish: func(lease.Head) error { return nil }}
+	s.cache = pagestest.NewCache(t, s)
+	s.Provisioner = provision.New(s, s.cache, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
+	return s
+}
+
+func (s *site) Publish(ctx context.Context, name string, head lease.Head) error {
+	if err := s.Storage.Publish(ctx, name, head); err != nil {
+		return err
+	}
+	return s.publish(head)
+}
+
+func (s *site) must(_ lease.Head, err error) {
+	s.t.Helper()
+	s.ok(err)
+}
+
+func (s *site) ok(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// want opens the tenant on a worker with empty caches.
+func (s *site) want(name string, content []byte) {
+	s.t.Helper()
+	got, err := pagestest.Bytes(s.t.Context(), pagestest.Open(s.t, pagestest.NewCache(s.t, s), s, name).DB)
+	if err != nil || !bytes.Equal(got, content) {
+		s.t.Fatalf("%s has %d bytes that aren't the %d expected: %v", name, len(got), len(content), err)
+	}
+}
+
+func (s *site) wantFiles(name string, n int) {
+	s.t.Helper()
+	if files, err := s.ListFiles(s.t.Context(), name); err != nil || len(files) != n {
+		s.t.Fatalf("%s has the files %v, want %d: %v", name, files, n, err)
+	}
+}
+
+// deleteA deletes the tenant "a".
+func (s *site) deleteA() {
+	s.must(storage.Update(s.t.Context(), s, "a", func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		return lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: lease.Content{SweepAt: 1}}, nil
+	}))
+}
+
+func (s *site) tidy() int {
+	janitor := history.Janitor{Storage: s, Cache: s.cache, Retention: func() time.Duration { return time.Hour }, Logger: slog.Default()}
+	return janitor.Round(s.t.Context())
+}
+
+// database returns a file with a sound header, 512-byte pages, and noise in them.
+func database(seed byte, pages int) []byte {
+	b := make([]byte, pages*512)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b[100:])
+	copy(b, "SQLite format 3\x00\x02\x00\x01\x01")
+	return b
+}
+
+func TestTenantsShareATemplateAndThenPart(t *testing.T) {
+	s, ctx, file := newSite(t), t.Context(), database(1, 2001)
+	s.must(s.PutTemplate(ctx, "ledger", bytes.NewReader(file), 1<<30))
+	if _, err := s.PutTemplate(ctx, "ledger", bytes.NewReader(file), 1<<30); !errors.Is(err, provision.ErrExists) {
+		t.Errorf("a second template of the name: %v", err)
+	}
+	if _, err := s.FromTemplate(ctx, "a", "other", nil); !errors.Is(err, provision.ErrNoTemplate) {
+		t.Errorf("an unknown template: %v", err)
+	}
+	s.must(s.FromTemplate(ctx, "a", "ledger", nil))
+	s.must(s.FromTemplate(ctx, "b", "ledger", nil))
+	s.wantFiles("a", 0)
+
+	a := pagestest.Open(t, s.cache, s, "a")
+	s.ok(a.Write(ctx, []byte("mine"), 9000))
+	s.must(a.Save(ctx, pages.CheckpointOptions{}))
+	changed := bytes.Clone(file)
+	copy(changed[9000:], "mine")
+	s.want("a", changed)
+
+	s.deleteA()
+	s.tidy()
+	s.wantFiles("a", 0)
+	s.wantFiles(provision.TemplatePrefix+"ledger", 1)
+	s.want("b", file)
+}
+
+func TestAForkOutlivesItsSource(t *testing.T) {
+	s, ctx, file := newSite(t), t.Context(), database(2, 40001)
+	s.must(s.FromFile(ctx, "a", bytes.NewReader(file), 1<<30, nil))
+	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil))
+	s.deleteA()
+	if n := s.tidy(); n != 1 || s.tidy() != 0 {
+		t.Errorf("the janitor tidied %d tenants, or came back for more", n)
+	}
+	s.wantFiles("a", 0)
+	s.want("b", file)
+}
+
+func TestAReusedNameInheritsNothing(t *testing.T) {
+	s, ctx := newSite(t), t.Context()
+	first, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), 1<<30, nil)
+	s.ok(err)
+	s.deleteA()
+	second, err := s.Empty(ctx, "a", []byte("settings"))
+	if err != nil || second.Tenant == first.Tenant || string(second.Settings) != "settings" {
+		t.Fatalf("the second head is %+v: %v", second, err)
+	}
+	s.wantFiles("a", 0)
+	s.want("a", nil)
+}
+
+func TestATakenNameDisturbsNobody(t *testing.T) {
+	s, ctx := newSite(t), t.Context()
+	head, err := s.Empty(ctx, "a", nil)
+	s.ok(err)
+	if _, err := s.Empty(ctx, "a", nil); !errors.Is(err, provision.ErrExists) {
+		t.Errorf("got %v", err)
+	}
+	if state, _ := s.Read(ctx, "a"); state.Promised != head.Lease {
+		t.Errorf("lease %d was claimed", state.Promised)
+	}
+}
+
+func TestOneOfManyRivalsCreates(t *testing.T) {
+	s := newSite(t)
+	var rivals sync.WaitGroup
+	winners := make(chan lease.Head, 16)
+	for range cap(winners) {
+		rivals.Go(func() {
+			if head, err := s.Empty(t.Context(), "a", nil); err == nil {
+				winners <- head
+			} else if !errors.Is(err, provision.ErrExists) {
+				t.Error(err)
+			}
+		})
+	}
+	rivals.Wait()
+	if state, _ := s.Read(t.Context(), "a"); len(winners) != 1 || (<-winners).Tenant != state.Head.Tenant {
+		t.Error("not exactly the rival whose head stands was told so")
+	}
+}
+
+func TestRivalsDoNotUndoEachOtherOnSlowStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		p := provision.New(metered.New(s, 200*time.Millisecond, nil), s.cache, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
+		s.must(s.Empty(t.Context(), "a", nil))
+		s.deleteA()
+		var rivals sync.WaitGroup
+		var winners atomic.Int64
+		for i := range 8 {
+			rivals.Go(func() {
+				time.Sleep(time.Duration(i) * 170 * time.Millisecond)
+				if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), 1<<30, nil); err == nil {
+					winners.Add(1)
+				} else if !errors.Is(err, provision.ErrExists) {
+					t.Error(err)
+				}
+			})
+		}
+		if rivals.Wait(); winners.Load() != 1 {
+			t.Errorf("%d won", winners.Load())
+		}
+	})
+}
+
+func TestARefusedPublishThatWonIsASuccess(t *testing.T) {
+	s, file := newSite(t), database(1, 9)
+	refuseOnce := func(head lease.Head) error {
+		if !head.Exists() {
+			return nil
+		}
+		s.publish = func(lease.Head) error { return nil }
+		return storage.ErrStale
+	}
+	s.publish = refuseOnce
+	s.must(s.Empty(t.Context(), "a", nil))
+	s.publish = refuseOnce
+	s.must(s.FromFile(t.Context(), "b", bytes.NewReader(file), 1<<30, nil))
+	s.want("b", file)
+}
+
+func TestACreationThatWonAndWasDeletedIsNotMadeAgain(t *testing.T) {
+	s := newSite(t)
+	s.publish = func(lease.Head) error {
+		s.publish = func(lease.Head) error { return nil }
+		s.deleteA()
+		return storage.ErrStale
+	}
+	s.must(s.Empty(t.Context(), "a", nil))
+	if state, _ := s.Read(t.Context(), "a"); state.Head.Exists() {
+		t.Error("the tenant came back")
+	}
+}
+
+// deaf is storage that never answers a claim, and perhaps no read either.
+type deaf struct {
+	storage.Storage
+	toReads bool
+}
+
+func (d deaf) Read(ctx context.Context, name string) (storage.State, error) {
+	if d.toReads {
+		<-ctx.Done()
+	}
+	return d.Storage.Read(ctx, name)
+}
+
+func (deaf) Claim(ctx context.Context, _ string, _ lease.Number) (lease.Head, error) {
+	<-ctx.Done()
+	return lease.Head{}, ctx.Err()
+}
+
+func TestASmallImportGivesUpOnSilentStorageInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, toReads := range []bool{true, false} {
+			p := provision.New(deaf{memory.New(), toReads}, nil, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
+			start := time.Now()
+			_, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), 1<<30, nil)
+			if err == nil || errors.Is(err, provision.ErrNoStorage) != toReads || time.Since(start) >= 10*time.Second {
+				t.Errorf("got %v after %s", err, time.Since(start))
+			}
+		}
+	})
+}
+
+func TestABadFileCreatesNothing(t *testing.T) {
+	s := newSite(t)
+	if _, err := s.FromFile(t.Context(), "a", strings.NewReader("hello"), 1<<30, nil); !errors.Is(err, sqlitefile.ErrInvalid) {
+		t.Errorf("got %v", err)
+	}
+	if state, _ := s.Read(t.Context(), "a"); state.Promised != 0 {
+		t.Errorf("storage has %+v", state)
+	}
+}
+
+func TestALargeDamagedFileLeavesNothing(t *testing.T) {
+	s := newSite(t)
+	p := provision.New(s, s.cache, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return errors.New("page 7 is never used") })
+	if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 40001)), 1<<30, nil); !errors.Is(err, sqlitefile.ErrInvalid) {
+		t.Errorf("got %v", err)
+	}
+	s.tidy()
+	s.wantFiles("a", 0)
+	s.must(s.Empty(t.Context(), "a", nil))
+}
+
+func TestTheFilesOfAnAbandonedCreationGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newSite(t), t.Context()
+		s.publish = func(head lease.Head) error {
+			s.ok(s.PutFile(ctx, "a", head.Lease, "1-1", []byte("half an upload")))
+			return errors.New("the worker died")
+		}
+		if _, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), 1<<30, nil); err == nil {
+			t.Fatal("it succeeded")
+		}
+		s.publish = func(lease.Head) error { return nil }
+		s.tidy()
+		s.wantFiles("a", 1)
+		time.Sleep(24 * time.Hour)
+		s.tidy()
+		s.wantFiles("a", 0)
+	})
+}

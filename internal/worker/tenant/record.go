@@ -1,0 +1,133 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/pages"
+)
+
+// A log record is a version, a receipt, and a change to the pages, which carries the commit time.
+// Either of the two may be empty. They are one record so that both survive or neither does (E2).
+const recordFormat = 1
+
+// settingsRecord stands in place of the version in a record that has the tenant's new settings after
+// its receipt, and changes no page.
+const settingsRecord = 0x81
+
+// maxScratch is the largest buffer that is kept for reuse.
+const maxScratch = 64 << 10
+
+type scratch struct{ packed, record []byte }
+
+var scratches = sync.Pool{New: func() any { return &scratch{packed: make([]byte, 4<<10)} }}
+
+// A record is a log record, decoded.
+type record struct {
+	receipt  receipt.Receipt
+	change   []byte
+	settings *Settings
+}
+
+func readRecord(b []byte) (record, error) {
+	if len(b) > 0 && b[0] == settingsRecord {
+		in := wire.NewReader(b[1:])
+		r := receipt.Read(in)
+		settings, err := ReadSettings(in.Rest())
+		return record{receipt: r, settings: &settings}, cmp.Or(in.Close(), err)
+	}
+	in := wire.NewReader(b)
+	in.Version("a log record", recordFormat)
+	return record{receipt: receipt.Read(in), change: in.Rest()}, in.Close()
+}
+
+// commit appends a record of w's draft and the request's receipt, and applies it here. It doesn't
+// wait for any disk (C1). The caller has the write turn. After an error nothing is applied.
+// A migration has no request.
+func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attempt, answer []byte) (lease.TXID, error) {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	var r receipt.Receipt
+	if by != nil && by.Key.Class != receipt.None {
+		r = receipt.New(by.Key, by.hash, answer, s.packed)
+	}
+	record, err := w.Seal(ctx, r.Append(append(s.record[:0], recordFormat)))
+	if err != nil {
+		return 0, err
+	}
+	if cap(record) <= maxScratch {
+		s.record = record
+	}
+	return t.append(d, record, r, by, w.Apply)
+}
+
+// note appends a record that holds only a receipt. It needs no write turn, so it neither waits for
+// an open transaction nor ends one.
+func (t *tenant) note(ctx context.Context, d *data, r receipt.Receipt) (lease.TXID, error) {
+	if err := t.leaving.acquire(ctx); err != nil { // those who hold it count on the log to stand still
+		return 0, err
+	}
+	defer t.leaving.release()
+	return t.append(d, r.Append([]byte{recordFormat}), r, nil, d.db.Advance)
+}
+
+// reconfigure is like note, for a record that also changes the settings.
+func (t *tenant) reconfigure(ctx context.Context, d *data, r receipt.Receipt, change func(*Settings)) error {
+	if err := t.leaving.acquire(ctx); err != nil {
+		return err
+	}
+	defer t.leaving.release()
+	if err := t.saving.acquire(ctx); err != nil { // so that a checkpoint has both the record and the settings, or neither
+		return err
+	}
+	defer t.saving.release()
+	settings := *t.settings.Load()
+	change(&settings)
+	_, err := t.append(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, nil, func(txid lease.TXID) {
+		t.configure(change) // before any later record, and before any read shows this one
+		d.db.Advance(txid)
+	})
+	return err
+}
+
+// append refuses a request's record if the settings that it ran under are no longer in force.
+func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, apply func(lease.TXID)) (lease.TXID, error) {
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	if by != nil {
+		if err := by.recheck(); err != nil {
+			return 0, err
+		}
+	}
+	txid := t.tenure.Last() + 1
+	if err := t.tenure.Append(txid, record); err != nil {
+		return 0, err
+	}
+	d.book.Add(txid, r, d.now()) // first, since a checkpoint may begin at any txid that is applied
+	apply(txid)
+	t.commits.Add(1)
+	t.host.metrics.commits.Inc()
+	t.host.metrics.logBytes.Add(float64(len(record)))
+	t.changed(len(record))
+	return txid, nil
+}
+
+// records calls fn for the log records in (after, upTo].
+func (t *tenant) records(after, upTo lease.TXID, fn func(lease.TXID, record) error) error {
+	return t.tenure.Records(after, upTo, func(txid lease.TXID, b []byte) error {
+		r, err := readRecord(b)
+		if err != nil {
+			return err
+		}
+		return fn(txid, r)
+	})
+}
+
+// changes is the tenant's [pages.Log].
+func (t *tenant) changes(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) error {
+	return t.records(after, upTo, func(txid lease.TXID, r record) error { return fn(txid, r.change) })
+}

@@ -1,0 +1,80 @@
+package tenant
+
+import (
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+const settingsFormat = 1
+
+// Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
+type Settings struct {
+	Epoch     uint64 // tokens of an earlier epoch are revoked
+	Limits    api.Limits
+	Migration migrate.Progress
+	// By stands for the request that forked this tenant into being. It tells a second attempt of
+	// that request that the name was taken by the first.
+	By receipt.ID
+}
+
+func (s *Settings) limits() [6]*int64 {
+	l := &s.Limits
+	return [...]*int64{&l.DatabaseBytes, &l.RequestBytes, &l.ResultBytes, &l.TransactionBytes, &l.SQLTimeMS, &l.MemoryBytes}
+}
+
+func (s Settings) encode() []byte {
+	if s == (Settings{}) {
+		return nil
+	}
+	b := wire.Uint([]byte{settingsFormat}, s.Epoch)
+	for _, limit := range s.limits() {
+		b = wire.Int(b, *limit)
+	}
+	return append(s.Migration.Append(b), s.By[:]...)
+}
+
+// ReadSettings decodes the settings of a tenant's head.
+func ReadSettings(b []byte) (s Settings, err error) {
+	if len(b) == 0 {
+		return s, nil
+	}
+	r := wire.NewReader(b)
+	r.Version("a tenant's settings", settingsFormat)
+	s.Epoch = r.Uint()
+	for _, limit := range s.limits() {
+		*limit = r.Int()
+	}
+	s.Migration = migrate.ReadProgress(r)
+	copy(s.By[:], r.Take(len(s.By)))
+	err = r.Close()
+	return s, err
+}
+
+func (s *Settings) engineLimits() engine.Limits {
+	l := s.Limits
+	return engine.Limits{
+		DatabaseBytes: l.DatabaseBytes, ResultBytes: l.ResultBytes, TransactionBytes: l.TransactionBytes,
+		MemoryBytes: l.MemoryBytes, SQLTime: time.Duration(l.SQLTimeMS) * time.Millisecond,
+	}
+}
+
+// Describe returns what a head says about its tenant.
+func Describe(name string, head lease.Head) (api.Tenant, error) {
+	s, err := ReadSettings(head.Settings)
+	route := head.Route()
+	d := api.Tenant{
+		Name: name, ID: head.Tenant.String(), State: api.TenantOpen,
+		Lease: uint64(head.Lease), Writer: route.Writer, Standbys: append([]string{}, route.Standbys...),
+		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level,
+	}
+	if head.Cold() {
+		d.State = api.TenantCold
+	}
+	return d, err
+}

@@ -1,0 +1,116 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// How many moves run at once. The balancer's are in no hurry, and shouldn't be felt.
+const (
+	shedWidth  = 2
+	drainWidth = 32
+)
+
+// Shed moves tenants to another worker: the busiest that together make at most commitsPerS, and then
+// the quietest, until it has moved the given number. It leaves those that came here lately.
+func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int) {
+	now := h.now()
+	free := slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool { return r.t.pinned.get() > now || r.t.moving.Load() })
+	var count atomic.Int64
+	var moves errgroup.Group
+	moves.SetLimit(shedWidth)
+	for _, t := range choose(free, commitsPerS, tenants) {
+		if ctx.Err() != nil || h.checkTarget(to) != nil {
+			break
+		}
+		moves.Go(func() error {
+			_, err := t.move(h.ctx, to, pinByBalancer, 0)
+			if err == nil {
+				count.Add(1)
+			}
+			return err
+		})
+	}
+	if err := moves.Wait(); err != nil {
+		h.cfg.Logger.Info("a move for balance failed", "to", to, "err", err)
+	}
+	return int(count.Load())
+}
+
+// maxShed bounds the tenants that one call moves for their commits.
+const maxShed = 100
+
+// choose picks from candidates, which are ranked by their commits.
+func choose(candidates []ranked, commitsPerS float64, tenants int) (chosen []*tenant) {
+	var rest []*tenant
+	for _, c := range candidates {
+		if c.score > 0 && c.score <= commitsPerS && len(chosen) < maxShed {
+			chosen, commitsPerS = append(chosen, c.t), commitsPerS-c.score
+		} else {
+			rest = append(rest, c.t)
+		}
+	}
+	return append(chosen, rest[len(rest)-min(len(rest), max(0, tenants-len(chosen))):]...)
+}
+
+// Drain returns once this worker writes no tenant. It hands each to another worker, or puts it to
+// sleep if none will take it. The fleet must already show this worker as draining.
+func (h *Host) Drain(ctx context.Context) error {
+	for {
+		tenants := rankBy(h.all(), (*tenant).commitsPerS)
+		if len(tenants) == 0 {
+			return nil
+		}
+		var leaving errgroup.Group
+		leaving.SetLimit(drainWidth)
+		for _, r := range tenants {
+			if ctx.Err() == nil {
+				leaving.Go(func() error { return r.t.leave(ctx) })
+			}
+		}
+		err := leaving.Wait()
+		if !ctxtime.Sleep(ctx, 10*time.Millisecond) {
+			return fmt.Errorf("%d tenants are still here: %w", len(h.all()), cmp.Or(err, ctx.Err()))
+		}
+	}
+}
+
+// leave tries two heirs, and then sleep.
+func (t *tenant) leave(ctx context.Context) error {
+	heirs := t.heirs()
+	for _, heir := range heirs[:min(len(heirs), 2)] {
+		if _, err := t.move(ctx, heir, max(0, t.pinned.get()-t.host.now()), 0); err == nil || ended(t.tenure) {
+			return nil //nolint:nilerr // if the tenure has ended, the tenant has left
+		}
+	}
+	_, err := t.sleep(ctx, false)
+	return err
+}
+
+// heirs returns who could take the tenant: first its standbys, which have its log, then the others.
+func (t *tenant) heirs() []string {
+	h, standbys := t.host, t.tenure.Route().Standbys
+	var near, far []string
+	for _, w := range *h.fleet.Load() {
+		switch {
+		case w.Name == h.cfg.Node || !w.Up || w.Draining:
+		case slices.Contains(standbys, w.Name):
+			near = append(near, w.Name)
+		default:
+			far = append(far, w.Name)
+		}
+	}
+	for _, names := range [][]string{near, far} {
+		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	}
+	return append(near, far...)
+}

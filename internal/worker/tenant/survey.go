@@ -1,0 +1,201 @@
+package tenant
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+)
+
+const (
+	surveyEvery = 250 * time.Millisecond
+	// rateMemory is the time constant of a tenant's rate of commits.
+	rateMemory = 3 * time.Second
+	hottest    = 5
+	// strainRelief is how many of the dirtiest tenants each survey checkpoints while memory is short.
+	strainRelief = 4 * saveWidth
+)
+
+// activity is how much a tenant is used.
+type activity struct {
+	used    moment
+	served  atomic.Bool   // it has had SQL from a client
+	commits atomic.Uint64 // since the last survey
+	rate    atomic.Uint64 // commits per second, as the bits of a float64
+	pinned  moment        // until when the balancer leaves it here
+	moving  atomic.Bool
+}
+
+func (a *activity) touch(now time.Duration) {
+	a.used.set(now)
+	a.served.Store(true)
+}
+
+func (a *activity) commitsPerS() float64 { return math.Float64frombits(a.rate.Load()) }
+
+func (t *tenant) isIdle(now time.Duration) bool {
+	if now-t.used.get() < t.host.cfg.IdleAfter || t.moving.Load() {
+		return false
+	}
+	d := t.data.Load()
+	return d == nil || !d.sql.Busy()
+}
+
+// Load is what a host is doing, as of a moment ago.
+type Load struct {
+	Open               int // tenants
+	Moving             int // tenants being handed over
+	FailingCheckpoints int // tenants whose last checkpoint failed
+	BacklogBytes       int64
+	CommitsPerS        float64
+	Hottest            []api.HotTenant
+}
+
+// Load returns the result of the last survey.
+func (h *Host) Load() Load { return *h.load.Load() }
+
+func (h *Host) surveyLoop() {
+	every := min(surveyEvery, h.cfg.CheckpointAfter)
+	tick := time.NewTicker(every)
+	defer tick.Stop()
+	for last := h.now(); ; {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-tick.C:
+		}
+		now := h.now()
+		h.spread(h.survey(now, now-last), now, every)
+		last = now
+	}
+}
+
+// spread queues the tenants' chores evenly over a span of time. In a burst, checkpoints would take
+// the cores and the disk from commits.
+func (h *Host) spread(due []*tenant, from, span time.Duration) {
+	gap := span / time.Duration(len(due)+1)
+	for _, t := range due {
+		from += gap
+		time.Sleep(from - h.now())
+		h.chores.push(t, routine)
+	}
+}
+
+// survey takes the host's load, queues migrations, and returns the tenants whose chores have come due.
+func (h *Host) survey(now, elapsed time.Duration) (due []*tenant) {
+	tenants := h.all()
+	load, weight := Load{Open: len(tenants)}, 1-math.Exp(-elapsed.Seconds()/rateMemory.Seconds())
+	for _, t := range tenants {
+		retry := t.retry.get()
+		if now >= retry && (t.isDue(now) || t.isIdle(now)) {
+			due = append(due, t)
+		}
+		if t.awaitsMigration() {
+			h.migrating.push(t, routine)
+		}
+		if retry != 0 {
+			load.FailingCheckpoints++
+		}
+		if t.moving.Load() {
+			load.Moving++
+		}
+		load.BacklogBytes += t.unsaved.Load()
+		load.count(t.name, t.sample(elapsed, weight))
+	}
+	h.load.Store(&load)
+	h.dueBytes.Store(dueBytes(tenants, load.BacklogBytes-backlogBytes))
+	if h.cfg.Pages.Strained() {
+		relieve(tenants)
+	}
+	return due
+}
+
+// sample folds the commits of the last elapsed time into the tenant's rate, and returns that.
+func (a *activity) sample(elapsed time.Duration, weight float64) float64 {
+	rate := a.commitsPerS()
+	if rate += weight * (float64(a.commits.Swap(0))/elapsed.Seconds() - rate); rate < 0.01 {
+		rate = 0
+	}
+	a.rate.Store(math.Float64bits(rate))
+	return rate
+}
+
+func (l *Load) count(name string, rate float64) {
+	l.CommitsPerS += rate
+	i := len(l.Hottest)
+	for i > 0 && l.Hottest[i-1].CommitsPerS < rate {
+		i--
+	}
+	if rate > 0 && i < hottest {
+		l.Hottest = slices.Insert(l.Hottest, i, api.HotTenant{Name: name, CommitsPerS: rate})
+		l.Hottest = l.Hottest[:min(len(l.Hottest), hottest)]
+	}
+}
+
+// relieve checkpoints the tenants that hold the most unsaved pages.
+func relieve(tenants []*tenant) {
+	dirtiest := rankBy(tenants, func(t *tenant) float64 {
+		if d := t.data.Load(); d != nil {
+			return float64(d.db.DirtyBytes())
+		}
+		return 0
+	})
+	for _, r := range dirtiest[:min(len(dirtiest), strainRelief)] {
+		if r.score > 0 {
+			r.t.hurry()
+		}
+	}
+}
+
+type ranked struct {
+	t     *tenant
+	score float64
+}
+
+// rankBy returns the tenants with their scores, highest first.
+func rankBy(tenants []*tenant, score func(*tenant) float64) []ranked {
+	list := make([]ranked, len(tenants))
+	for i, t := range tenants {
+		list[i] = ranked{t, score(t)}
+	}
+	slices.SortFunc(list, func(a, b ranked) int { return cmp.Compare(b.score, a.score) })
+	return list
+}
+
+// maxHandovers is enough to remember the whole of a large failover.
+const maxHandovers = 1 << 14
+
+// handovers is a ring of the times that this worker became a writer.
+type handovers struct {
+	mu    sync.Mutex
+	ring  []api.Handover
+	count int
+}
+
+func (h *handovers) add(tenant string, route lease.Route) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.ring) < maxHandovers {
+		h.ring = append(h.ring, api.Handover{})
+	}
+	h.ring[h.count%maxHandovers] = api.Handover{Tenant: tenant, Time: fault.Now(), Lease: uint64(route.Lease), Writer: route.Writer}
+	h.count++
+}
+
+// Handovers returns, in no order, the times that this worker lately became the tenant's writer.
+func (h *Host) Handovers(tenant string) (list []api.Handover) {
+	h.handovers.mu.Lock()
+	defer h.handovers.mu.Unlock()
+	for _, handover := range h.handovers.ring {
+		if handover.Tenant == tenant {
+			list = append(list, handover)
+		}
+	}
+	return list
+}

@@ -1,0 +1,199 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/storage"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/replication"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// workTimeout bounds one opening, checkpoint, move or sleep. It is only there to free what a lost
+// call would hold for ever: work that is cut short and begun again might never finish.
+const workTimeout = 10 * time.Minute
+
+// A tenant is what this worker holds for one tenure.
+type tenant struct {
+	host   *Host
+	tenure *replication.Tenure
+	name   string
+	id     lease.TenantID
+	born   lease.Number
+
+	flights singleflight.Group
+	leaving semaphore // held to move, sleep or delete; taken before saving
+	saving  semaphore // held to checkpoint
+
+	mu       sync.Mutex // orders changes to the next three
+	closed   bool
+	data     atomic.Pointer[data]     // nil until it is needed
+	settings atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
+
+	backlog
+	activity
+	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
+}
+
+// data is a tenant's database, opened.
+type data struct {
+	db        *pages.DB
+	sql       *engine.Database
+	book      *receipt.Book
+	opened    time.Time
+	appending sync.Mutex   // keeps the log, the book, the pages and the settings in one order
+	booked    lease.TXID   // up to which the book is saved; guarded by tenant.saving
+	users     sync.RWMutex // read-locked by those who may need db after the tenure, such as an export
+}
+
+func newTenant(h *Host, tenure *replication.Tenure) *tenant {
+	head := tenure.Head()
+	t := &tenant{
+		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
+		leaving: make(semaphore, 1), saving: make(semaphore, 1),
+	}
+	t.limit = jitter[int64](checkpointBytes)
+	t.used.set(h.now())
+	if tenure.Last() > head.TXID {
+		t.changed(0)
+	}
+	return t
+}
+
+// share runs work, unless the same work is running already, and waits for it until ctx ends. The
+// work goes on regardless.
+func share[T any](ctx context.Context, t *tenant, name string, work func(context.Context) (T, error)) (result T, _ error) {
+	select {
+	case <-ctx.Done():
+		return result, ctx.Err()
+	case r := <-t.flights.DoChan(name, func() (any, error) { return work(t.host.ctx) }):
+		return r.Val.(T), r.Err
+	}
+}
+
+// open returns the tenant's data. The first caller starts to open it.
+func (t *tenant) open(ctx context.Context) (*data, error) {
+	if d := t.data.Load(); d != nil {
+		return d, nil
+	}
+	return share(ctx, t, "open", func(ctx context.Context) (*data, error) {
+		if d := t.data.Load(); d != nil {
+			return d, nil
+		}
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, workTimeout)
+		defer cancel()
+		if err := t.host.opening.acquire(ctx); err != nil {
+			return nil, err
+		}
+		defer t.host.opening.release()
+		d, err := t.read(ctx)
+		t.host.metrics.opens.observe(start, err)
+		if err != nil && !ended(t.tenure) {
+			t.host.cfg.Logger.Warn("can't open a tenant", "tenant", t.name, "err", err)
+		}
+		return d, err
+	})
+}
+
+// read opens the checkpoint, and replays the log after it.
+func (t *tenant) read(ctx context.Context) (*data, error) {
+	head, last := t.tenure.Head(), t.tenure.Last()
+	settings, err := ReadSettings(head.Settings)
+	if err != nil {
+		return nil, err
+	}
+	db, err := t.host.cfg.Pages.Open(ctx, pages.Source{
+		Name: t.name, Head: head, Last: last, Log: t.changes,
+		Lease: func() lease.Number { return t.tenure.Head().Lease },
+	})
+	if err != nil {
+		return nil, err
+	}
+	d := &data{db: db, book: receipt.NewBook(db.ReadSection), opened: time.Now(), booked: head.TXID}
+	if slices.Contains(db.Sections(), receipt.IndexSection) {
+		d.book, err = receipt.OpenBook(ctx, db.ReadSection)
+	}
+	if err == nil && last > head.TXID {
+		err = t.records(head.TXID, last, func(txid lease.TXID, r record) error {
+			d.book.Add(txid, r.receipt, d.now())
+			t.unsaved.Add(int64(len(r.change)))
+			if r.settings != nil {
+				settings = *r.settings
+			}
+			return nil
+		})
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err == nil && t.closed {
+		err = engine.ErrClosed
+	}
+	if err != nil {
+		db.Close()
+		return nil, err
+	}
+	d.sql = t.host.cfg.Engine.Open(t.name, t.id, db, settings.engineLimits())
+	t.settings.Store(&settings)
+	t.data.Store(d)
+	return d, nil
+}
+
+func (d *data) now() receipt.Time {
+	return receipt.Time{Open: time.Since(d.opened).Milliseconds(), Wall: fault.Now().UnixMilli()}
+}
+
+// hold keeps the pages readable until release, even if the tenant moves or sleeps meanwhile.
+func (d *data) hold() (release func(), _ error) {
+	if !d.users.TryRLock() {
+		return nil, engine.ErrClosed
+	}
+	return d.users.RUnlock, nil
+}
+
+func (t *tenant) close() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	if d := t.data.Load(); d != nil {
+		d.sql.Close()
+		d.users.Lock() // for good
+		d.db.Close()
+	}
+}
+
+// configure puts changed settings in force. The next checkpoint publishes them. The data is open.
+func (t *tenant) configure(change func(*Settings)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	old := t.settings.Load()
+	settings := *old
+	if change(&settings); settings != *old {
+		t.data.Load().sql.SetLimits(settings.engineLimits()) // first, so that whoever sees the settings runs under them
+		t.settings.Store(&settings)
+		t.changed(0)
+	}
+}
+
+// examine reacts to an error that may say something about the whole tenant.
+func (t *tenant) examine(err error) {
+	if errors.Is(err, storage.ErrStale) {
+		t.tenure.Doubt()
+	}
+	if d := t.data.Load(); d != nil && d.db.Err() != nil && !ended(t.tenure) {
+		t.host.cfg.Logger.Error("a tenant's pages are damaged here, so it will be opened afresh", "tenant", t.name, "err", d.db.Err())
+		t.tenure.Stop()
+	}
+}
