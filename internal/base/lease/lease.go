@@ -35,6 +35,9 @@ func (id TenantID) String() string { return hex.EncodeToString(id[:]) }
 // A ReplicaID is minted at random by the worker that holds the replica.
 type ReplicaID uint64
 
+// A DirectoryID is given at random to a node's directory when it is first used. It is never 0.
+type DirectoryID uint64
+
 // A Member is one replica named by a head.
 type Member struct {
 	Node    string

@@ -45,9 +45,10 @@ var (
 // Config describes a worker's replication.
 type Config struct {
 	Node, Domain string
-	Dir          string // the log lives in Dir/log
-	Standbys     int    // for each tenant; 0 means two
-	LogBytes     int64  // the log's limit
+	Dir          string            // the log lives in Dir/log
+	Directory    lease.DirectoryID // of Dir
+	Standbys     int               // for each tenant; 0 means two
+	LogBytes     int64             // the log's limit
 	Peers        *peer.Transport
 	Storage      storage.Storage
 
