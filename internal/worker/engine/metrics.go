@@ -29,6 +29,9 @@ func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
 			ConstLabels: prometheus.Labels{"how": how},
 		}, func() float64 { return float64(read()) })
 	}
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "paddock_sql_panics_total", Help: "Statements ended by a bug in Paddock or SQLite. The log has each one's stack.",
+	}, func() float64 { return float64(e.pool.Stats().Panics) })
 	return &metrics{
 		errors: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_sql_errors_total", Help: "Statements that failed, by Hrana code.",

@@ -2,7 +2,6 @@ package sqlite
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -20,14 +19,8 @@ func NewError(code, message string) *hrana.Error {
 // error is from the pages or the Watcher.
 func (c *Conn) safely(call func() error) (err error) {
 	defer func() {
-		// The library panics when its memory or its stack runs out.
 		if p := recover(); p != nil {
-			c.broken = true
-			if c.leash.unhook() {
-				err = c.limits.TimeError()
-			} else if err = c.cause; err == nil {
-				err = c.panicError(p)
-			}
+			err = c.recovered(p)
 		}
 		c.cause = nil
 	}()
@@ -38,13 +31,6 @@ func (c *Conn) safely(call func() error) (err error) {
 		return c.cause
 	}
 	return c.translate(err)
-}
-
-func (c *Conn) panicError(p any) error {
-	if text := fmt.Sprint(p); !strings.Contains(text, "out of memory") {
-		return NewError("SQLITE_ERROR", "the statement is nested too deeply for SQLite's stack; simplify it ("+text+")")
-	}
-	return c.limits.MemoryError()
 }
 
 func (c *Conn) translate(err error) error {

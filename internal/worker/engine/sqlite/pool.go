@@ -35,6 +35,7 @@ type Pool struct {
 type PoolStats struct {
 	Idle, IdleBytes          int64
 	Reused, Reloaded, Opened int64
+	Panics                   int64 // that no limit explains
 }
 
 // NewPool returns a pool whose idle connections take at most maxBytes.
