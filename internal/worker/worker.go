@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
@@ -52,6 +53,7 @@ type worker struct {
 	stores  *store.Client // nil with S3
 	maroon  *maroon.Watch
 	records *cluster.Records
+	clock   *clock.Clock
 
 	pages       *pages.Cache
 	engine      *engine.Engine
@@ -123,6 +125,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	case <-time.After(viewWait):
 		w.Node.Logger.Warn("the coordinators don't answer, so this worker knows of no other yet")
 	}
+	w.clock = w.node.FollowTime()
 	return nil
 }
 
@@ -132,7 +135,7 @@ func (w *worker) openData(context.Context) (err error) {
 		return err
 	}
 	if w.pages, err = pages.NewCache(pages.Config{
-		Storage: w.storage, Dir: filepath.Join(w.Node.Dir, "pages"),
+		Storage: w.storage, Clock: w.clock, Dir: filepath.Join(w.Node.Dir, "pages"),
 		MemoryBytes: w.budget.pages, DiskBytes: w.budget.cacheDisk, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
@@ -148,7 +151,7 @@ func (w *worker) openData(context.Context) (err error) {
 
 func (w *worker) startTenants(context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
-		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine,
+		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},

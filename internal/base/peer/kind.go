@@ -22,6 +22,7 @@ const (
 	Handover
 	Migrate
 	Witness
+	Time
 
 	kindCount
 )

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
@@ -55,6 +56,7 @@ func WithWait(ctx context.Context, notify func(waiting bool)) context.Context {
 // Config sizes a [Cache].
 type Config struct {
 	Storage     storage.Storage
+	Clock       *clock.Clock          // dates commits, and expires history
 	Dir         string                // for the disk cache and the spill file, both emptied at the start
 	MemoryBytes int64                 // for pages
 	DiskBytes   int64                 // limits the disk cache, and also the spill file
@@ -64,6 +66,7 @@ type Config struct {
 // A Cache is the memory and local disk that all of a worker's databases share.
 type Cache struct {
 	store      *pagefile.Store
+	clock      *clock.Clock
 	frames     *arena
 	spill      *spillFile
 	readAheads *semaphore.Weighted
@@ -83,7 +86,7 @@ func NewCache(config Config) (*Cache, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("set up the page cache in %s: %w", config.Dir, err)
 	}
-	c := &Cache{open: map[uint32]*DB{}, recent: map[lease.TenantID]bool{}, readAheads: semaphore.NewWeighted(workerReadAheads)}
+	c := &Cache{clock: config.Clock, open: map[uint32]*DB{}, recent: map[lease.TenantID]bool{}, readAheads: semaphore.NewWeighted(workerReadAheads)}
 	var err error
 	if c.store, err = pagefile.NewStore(pagefile.Config{
 		Storage:    config.Storage,
@@ -145,6 +148,9 @@ func (c *Cache) Close() error {
 	}
 	return errors.Join(c.store.Close(), c.spill.close(), c.frames.close())
 }
+
+// Clock returns the clock that dates commits, and by which history expires.
+func (c *Cache) Clock() *clock.Clock { return c.clock }
 
 // Strained says whether unsaved pages are running out of room, so that checkpoints should come
 // early and writers be held back.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -146,7 +145,7 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 // expired returns the manifest without the history that is due to go. If that can't be worked out
 // now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor.
 func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifest {
-	m, now := db.archive.manifest, fault.Now()
+	m, now := db.archive.manifest, db.cache.clock.Passed()
 	if due := m.ExpiresAt(o.Retention); due != 0 && due <= now.Unix() && !o.Cold {
 		if shorter, err := db.files.Expire(ctx, m, now.Add(-o.Retention)); err == nil {
 			return shorter

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -161,7 +160,7 @@ func (db *DB) Advance(txid lease.TXID) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	if txid > db.state.txid {
-		db.state.txid, db.state.time = txid, max(db.state.time, fault.Now().UnixMicro())
+		db.state.txid, db.state.time = txid, max(db.state.time, db.cache.clock.Now().UnixMicro())
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -26,7 +25,7 @@ func (w *Writer) Seal(ctx context.Context, dst []byte) ([]byte, error) {
 	}
 	w.unseal()
 	before := w.list()
-	w.sealed.header = changeHeader{time: max(before.time, fault.Now().UnixMicro()), size: w.draftSize}
+	w.sealed.header = changeHeader{time: max(before.time, w.db.cache.clock.Now().UnixMicro()), size: w.draftSize}
 	if len(w.sealed.numbers) <= maxDeltaPages && before.size-w.draftSize <= maxDeltaPages*PageSize {
 		change, err := w.appendDeltas(ctx, dst, before)
 		if err != nil || len(change)-len(dst) <= MaxChange {

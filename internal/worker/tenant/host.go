@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/crew"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
@@ -41,6 +42,7 @@ type Config struct {
 	Storage storage.Storage
 	Pages   *pages.Cache
 	Engine  *engine.Engine
+	Clock   *clock.Clock
 	// Ask makes one attempt of a request at the given worker.
 	Ask       func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
 	Retention func() time.Duration // of history

@@ -8,13 +8,12 @@ import (
 	"math"
 	"time"
 
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// clockSlack is how far ahead of this machine's clock a time may be and still mean "now".
+// clockSlack is how far ahead of the clock a time may be and still mean "now".
 const clockSlack = time.Minute
 
 // A Point is a moment in a tenant's history: a txid if one is set, and otherwise a time.
@@ -48,7 +47,7 @@ func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, p
 		return nil, err
 	}
 	p := past{files, manifest}
-	txid, err := p.resolve(ctx, point, retention)
+	txid, err := p.resolve(ctx, point, cache.Clock().Now(), retention)
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +61,8 @@ func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, p
 }
 
 // resolve returns the point's txid, if it is within the retention.
-func (p past) resolve(ctx context.Context, point Point, retention time.Duration) (lease.TXID, error) {
-	now := fault.Now().Truncate(time.Microsecond)
+func (p past) resolve(ctx context.Context, point Point, now time.Time, retention time.Duration) (lease.TXID, error) {
+	now = now.Truncate(time.Microsecond)
 	kept := &RangeError{
 		OldestTXID: p.manifest.Oldest.TXID, Oldest: time.UnixMicro(p.manifest.Oldest.Time),
 		NewestTXID: p.manifest.Latest.TXID, Newest: time.UnixMicro(max(now.UnixMicro(), p.manifest.Latest.Time)),

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
@@ -53,7 +52,7 @@ func (j *Janitor) Run(ctx context.Context) {
 
 // Round tidies one batch of the tenants that are due, and returns how many it finished.
 func (j *Janitor) Round(ctx context.Context) int {
-	names, err := j.Storage.Due(ctx, fault.Now().Unix(), janitorBatch)
+	names, err := j.Storage.Due(ctx, j.dueBy(), janitorBatch)
 	if err != nil && ctx.Err() == nil {
 		j.Logger.Warn("can't list the tenants whose history is due to expire", "error", err)
 	}
@@ -77,8 +76,14 @@ func (j *Janitor) Round(ctx context.Context) int {
 
 var errNotDue = errors.New("the tenant is open, or has been tidied")
 
-func due(head lease.Head) bool {
-	return head.Cold() && head.SweepAt > 0 && head.SweepAt <= fault.Now().Unix()
+// passed is the time by which things expire. No single clock can move it forward.
+func (j *Janitor) passed() time.Time { return j.Cache.Clock().Passed() }
+
+// dueBy is at least 1, the sweep time of a deleted tenant, whose files go whatever the time is.
+func (j *Janitor) dueBy() int64 { return max(j.passed().Unix(), 1) }
+
+func (j *Janitor) due(head lease.Head) bool {
+	return head.Cold() && head.SweepAt > 0 && head.SweepAt <= j.dueBy()
 }
 
 // tidy settles a head that no longer names the expired files (F4), deletes them, and only then
@@ -89,12 +94,12 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 	// Read first, since a claim would disturb a writer.
 	if state, err := j.Storage.Read(ctx, name); err != nil {
 		return err
-	} else if !due(state.Head) {
+	} else if !j.due(state.Head) {
 		return errNotDue
 	}
 	retention := j.Retention()
 	head, err := storage.Update(ctx, j.Storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		if !due(head) {
+		if !j.due(head) {
 			return head, errNotDue
 		}
 		return j.shorten(ctx, name, head, retention)
@@ -117,7 +122,7 @@ func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, ret
 	if err != nil {
 		return head, err
 	}
-	manifest, err = files.Expire(ctx, manifest, fault.Now().Add(-retention))
+	manifest, err = files.Expire(ctx, manifest, j.passed().Add(-retention))
 	head.Manifest = manifest.Bytes()
 	return head, err
 }

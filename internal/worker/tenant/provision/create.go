@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
@@ -116,7 +115,7 @@ func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, 
 	default:
 		// First a tombstone, which frees the files of earlier tenants of this name (F4), and leads
 		// the janitor to ours if we die.
-		sweep := lease.Content{SweepAt: fault.Now().Add(abandonAfter).Unix()}
+		sweep := lease.Content{SweepAt: p.cache.Clock().Now().Add(abandonAfter).Unix()}
 		head = lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: sweep}
 	}
 	head.Version = lease.Version{Lease: fresh.Born, Seq: 1}
@@ -206,5 +205,5 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 		return nil, err
 	}
 	catalog, _, err := builder.Finish(pagefile.Catalog{Image: image})
-	return pagefile.NewManifest(catalog, fault.Now().UnixMicro()).Bytes(), err
+	return pagefile.NewManifest(catalog, p.cache.Clock().Now().UnixMicro()).Bytes(), err
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"sync"
 
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
@@ -59,7 +58,7 @@ func New(s storage.Storage, cache *pages.Cache, tempDir string, check sqlitefile
 
 // Empty creates a tenant with an empty database.
 func (p *Provisioner) Empty(ctx context.Context, name string, settings []byte) (lease.Head, error) {
-	manifest := pagefile.NewManifest(pagefile.Block{}, fault.Now().UnixMicro())
+	manifest := pagefile.NewManifest(pagefile.Block{}, p.cache.Clock().Now().UnixMicro())
 	return p.create(ctx, name, lease.Content{Manifest: manifest.Bytes(), Settings: settings}, nil)
 }
 
@@ -73,7 +72,7 @@ func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, s
 	if err != nil {
 		return lease.Head{}, fmt.Errorf("template %s: %w", template, err)
 	}
-	manifest = manifest.Instance(pagefile.Owner{Name: TemplatePrefix + template, ID: head.Tenant}, fault.Now().UnixMicro())
+	manifest = manifest.Instance(pagefile.Owner{Name: TemplatePrefix + template, ID: head.Tenant}, p.cache.Clock().Now().UnixMicro())
 	return p.create(ctx, name, lease.Content{Size: head.Size, Manifest: manifest.Bytes(), Settings: settings}, nil)
 }
 
