@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"paddock/internal/deploy/fleet"
 )
@@ -26,7 +30,8 @@ func newFleetPlanCommand() *cobra.Command {
 
 If no host is marked as a coordinator, or as a store, the first three are. Both are numbered in the
 order of the list, so add hosts at its end, and put a replacement on the line of the host it replaces.
-Planning again into the same directory keeps the cluster's secret.`,
+Planning again into the same directory keeps the cluster's secret, and --storage, --workers and each of
+the workers' flags, unless it is given again.`,
 		Example: `  paddock fleet plan hosts.txt --out fleet --workers 4
   paddock fleet plan hosts.txt --storage s3://books/paddock -- --idle-after 10m`,
 	}
@@ -34,47 +39,90 @@ Planning again into the same directory keeps the cluster's secret.`,
 	out := cmd.Flags().String("out", "fleet", "the directory to write; it holds the cluster's secret")
 	workers := cmd.Flags().Int("workers", 1, "workers on each host that doesn't say")
 	cmd.Flags().StringVar(&options.Storage, "storage", "", "an s3://BUCKET/PREFIX URL to use in place of stores")
+	unset := cmd.Flags().StringSlice("unset", nil, "workers' flags of the earlier plan to drop, such as idle-after")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dash := cmd.ArgsLenAtDash(); dash != 1 && (dash != -1 || len(args) != 1) {
 			return fmt.Errorf("usage: %s", cmd.UseLine())
 		}
-		options.WorkerArgs = args[1:]
-		if err := checkWorkerFlags(options.WorkerArgs); err != nil {
+		earlier, err := fleet.ReadPlan(*out)
+		if err != nil {
 			return err
 		}
+		if options.WorkerArgs, err = mergeWorkerFlags(earlier.WorkerArgs(), args[1:], *unset); err != nil {
+			return err
+		}
+		options.Storage = cmp.Or(options.Storage, earlier.Storage())
 		if options.Storage != "" && !strings.HasPrefix(options.Storage, "s3://") {
 			return fmt.Errorf("--storage %q should be s3://BUCKET/PREFIX", options.Storage)
 		}
-		configs, err := planFleet(args[0], *workers, options)
+		text, err := os.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		if !cmd.Flags().Changed("workers") {
+			*workers = earlier.Workers(string(text))
+		}
+		hosts, err := fleet.ParseHosts(string(text), *workers)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		configs, err := fleet.Plan(hosts, options)
 		if err != nil {
 			return err
 		}
 		if err := fleet.Write(*out, configs); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), `Planned %d hosts.
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), `Planned %d hosts. The workers' flags: %[3]s
 
 Copy %[2]s/hosts/HOST to each, and run there:
   sudo install -m 640 -g paddock -t /etc/paddock HOST/*
   sudo systemctl enable --now paddock     # or, without the package: paddock fleet run --config HOST --dir DATA
 Then run here:
   paddock status --cluster %[2]s --wait 1m
-`, len(configs), *out)
+`, len(configs), *out, cmp.Or(strings.Join(options.WorkerArgs, " "), "none"))
 		return err
 	}
 	return cmd
 }
 
-func planFleet(path string, workers int, options fleet.Options) ([]fleet.Config, error) {
-	text, err := os.ReadFile(path)
+// mergeWorkerFlags returns the given flags, and those earlier ones that are neither given again nor unset.
+func mergeWorkerFlags(earlier, given, unset []string) ([]string, error) {
+	kept, err := parseWorkerFlags(earlier)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the earlier plan's workers' flags: %w", err)
 	}
-	hosts, err := fleet.ParseHosts(string(text), workers)
+	added, err := parseWorkerFlags(given)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("after --: %w (see `paddock worker --help`)", err)
 	}
-	return fleet.Plan(hosts, options)
+	for _, name := range unset {
+		name = strings.TrimLeft(name, "-")
+		if newWorkerCommand().Flags().Lookup(name) == nil {
+			return nil, fmt.Errorf("--unset: workers have no flag %q", name)
+		}
+		delete(kept, name)
+	}
+	maps.Copy(kept, added)
+	var merged []string
+	for _, name := range slices.Sorted(maps.Keys(kept)) {
+		merged = append(merged, kept[name]...)
+	}
+	return merged, nil
+}
+
+// parseWorkerFlags finds a mistake in flags that workers will be given only later, on other hosts.
+// It returns each flag's uses as --name=value, by name.
+func parseWorkerFlags(args []string) (map[string][]string, error) {
+	flags, uses := newWorkerCommand().Flags(), map[string][]string{}
+	err := flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
+		uses[flag.Name] = append(uses[flag.Name], "--"+flag.Name+"="+value)
+		return flags.Set(flag.Name, value)
+	})
+	if err == nil && flags.NArg() > 0 {
+		err = fmt.Errorf("%q is not a flag", flags.Arg(0))
+	}
+	return uses, err
 }
 
 func newFleetRunCommand() *cobra.Command {

@@ -21,14 +21,18 @@ func init() {
 		Short: "Say whether the cluster is healthy, and what to do if not",
 		Long:  "Say whether the cluster can lose one more node, and what to do if not.",
 		Example: `  paddock status
-  paddock status --wait 5m && systemctl restart paddock`,
+  paddock status --wait 5m && systemctl restart paddock
+  paddock status --wait 5m --redundant && paddock node remove worker-2`,
 	}
-	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for the cluster to be redundant, and fail if it isn't")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long until all is well, with every node up, and fail if it isn't")
+	redundant := cmd.Flags().Bool("redundant", false, "with --wait: wait only until one more node may fail, even if a worker is down")
 	conn := addConnectFlags(cmd)
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		reached := func(s api.Status) bool { return s.Redundant && (*redundant || len(s.Problems) == 0) }
 		stop := showWaiting(cmd, "Waiting")
-		status, err := awaitRedundant(cmd.Context(), c, time.Now().Add(wait))
-		if stop(); err != nil {
+		status, err := awaitStatus(cmd.Context(), c, reached, time.Now().Add(wait))
+		stop()
+		if err != nil {
 			return err
 		}
 		err = conn.print(cmd, status, func(w io.Writer) {
@@ -37,19 +41,19 @@ func init() {
 				fmt.Fprintf(w, "\n- %s\n  %s\n", problem.What, problem.Do)
 			}
 		})
-		if wait > 0 && !status.Redundant {
-			return errors.Join(err, fmt.Errorf("the cluster is not redundant after %s", wait))
+		if wait > 0 && !reached(status) {
+			return errors.Join(err, fmt.Errorf("the cluster still has problems after %s", wait))
 		}
 		return err
 	}))
 }
 
-// awaitRedundant also outlasts a time in which no worker answers, as while a cluster starts.
-func awaitRedundant(ctx context.Context, c *client.Client, deadline time.Time) (api.Status, error) {
+// awaitStatus also outlasts a time in which no worker answers, as while a cluster starts.
+func awaitStatus(ctx context.Context, c *client.Client, reached func(api.Status) bool, deadline time.Time) (api.Status, error) {
 	for {
 		status, err := c.Status(ctx)
 		refused := client.Code(err) != "" && client.Code(err) != api.Unavailable
-		if status.Redundant || refused || time.Now().After(deadline) {
+		if reached(status) || refused || time.Now().After(deadline) {
 			return status, err
 		}
 		if !ctxtime.Sleep(ctx, 250*time.Millisecond) {

@@ -59,18 +59,6 @@ On SIGTERM it hands its tenants over before it stops.`,
 
 var workerURL = regexp.MustCompile(`^https?://[^,\s]+$`)
 
-// checkWorkerFlags finds a mistake in flags that workers will be given only later, on other hosts.
-func checkWorkerFlags(args []string) error {
-	cmd := newWorkerCommand()
-	if err := cmd.ParseFlags(args); err != nil {
-		return fmt.Errorf("after --: %w (see `paddock worker --help`)", err)
-	}
-	if extra := cmd.Flags().Args(); len(extra) > 0 {
-		return fmt.Errorf("after --: %q is not a flag (see `paddock worker --help`)", extra[0])
-	}
-	return nil
-}
-
 func defaultURL(c worker.Config) string {
 	host, _, _ := net.SplitHostPort(c.Node.Advertise) // checked already
 	if c.TLSCert != "" {

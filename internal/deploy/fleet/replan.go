@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"paddock/internal/cluster"
@@ -13,13 +11,11 @@ import (
 // named by their place in the list, and a store on another host starts empty.
 func checkReplan(dir string, configs []Config) error {
 	const anew = "If no cluster runs on the earlier plan, plan into a new directory"
-	hosts, _ := os.ReadDir(filepath.Join(dir, "hosts")) // there are none the first time
-	var earlier []Config
-	for _, host := range hosts {
-		if c, err := readConfig(filepath.Join(dir, "hosts", host.Name())); err == nil {
-			earlier = append(earlier, c)
-		}
+	plan, err := ReadPlan(dir)
+	if err != nil {
+		return err
 	}
+	earlier := plan.configs
 	if was := bucket(earlier); len(earlier) > 0 && was != bucket(configs) {
 		return fmt.Errorf("the plan in %s has --storage %q, and the cluster's data is there. %s", dir, was, anew)
 	}

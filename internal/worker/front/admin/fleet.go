@@ -157,10 +157,16 @@ func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (
 	if len(slices.Compact(slices.Sorted(slices.Values(group.Stores)))) != 3 || len(group.Stores) != 3 {
 		return group, api.Errorf(api.BadRequest, "a group is three different stores")
 	}
+	var stores []cluster.Member
 	for _, name := range group.Stores {
-		if m, _ := f.Node.View().Member(name); m.Role != cluster.Store || !m.Up() {
+		m, _ := f.Node.View().Member(name)
+		if m.Role != cluster.Store || !m.Up() {
 			return group, api.Errorf(api.NodeNotFound, "no store named %.100q is running: start all three first", name)
 		}
+		stores = append(stores, m)
+	}
+	if domain, together := largestDomain(stores); len(together) > 1 {
+		return group, api.Errorf(api.Conflict, "the stores of a group need a failure domain each, and these share %s: %s", domain, names(together))
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()

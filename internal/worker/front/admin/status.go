@@ -29,6 +29,7 @@ type survey struct {
 	loads   map[string]cluster.Load // of the nodes that answered
 	stores  []store.NodeStatus
 	storage error
+	drains  []string // the workers that the operator has drained
 
 	stranded []string // tenants whose members are all down
 	unsure   bool     // the search for those didn't finish
@@ -46,6 +47,7 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 		s.stores, _ = f.Stores.Status(ctx) // if it fails, so does the read above
 	}
 	wg.Wait()
+	s.drains = f.Records.Current().Draining
 	s.findStranded(ctx, f.Storage)
 	return s.judge(), nil
 }
@@ -94,6 +96,7 @@ func (s survey) judge() api.Status {
 	s.judgeWorkers(&f)
 	s.judgeTenants(&f)
 	s.judgeCoordinators(&f)
+	s.judgeDomains(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
 	switch {
 	case !status.Redundant:
@@ -143,7 +146,7 @@ func (s survey) judgeStorage(f *findings) {
 }
 
 func (s survey) judgeWorkers(f *findings) {
-	var down, silent, starting, marooned, full []string
+	var down, silent, starting, stopping, marooned, full []string
 	domains := map[string]bool{}
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
@@ -158,6 +161,8 @@ func (s survey) judgeWorkers(f *findings) {
 			marooned = append(marooned, m.Name)
 		case !m.Draining():
 			domains[m.Domain] = true
+		case !slices.Contains(s.drains, m.Name):
+			stopping = append(stopping, m.Name)
 		}
 		if load.LogUsed > fullLog {
 			full = append(full, m.Name)
@@ -175,6 +180,9 @@ func (s survey) judgeWorkers(f *findings) {
 	}
 	if len(starting) > 0 {
 		f.note("Wait. If it lasts, read their logs, and check that they reach storage.", "Workers that are still starting: %s.", names(starting))
+	}
+	if len(stopping) > 0 {
+		f.note("Wait until they have handed their tenants over, and start them again.", "Workers that are stopping: %s.", names(stopping))
 	}
 	if len(marooned) > 0 {
 		f.note("Check their network, and their keys if storage is S3. Others have their tenants until then.",

@@ -38,6 +38,17 @@ func (s *survey) lose(names ...string) {
 	}
 }
 
+func (s *survey) change(names string, change func(*cluster.Member)) {
+	for i, m := range s.view.Members {
+		if slices.Contains(strings.Fields(names), m.Name) {
+			change(&s.view.Members[i])
+		}
+	}
+}
+
+func inOneRack(m *cluster.Member) { m.Domain = "rack" }
+func draining(m *cluster.Member)  { m.State = cluster.Draining }
+
 // need has w0 share a lease with one start of w1, while another may be running.
 func (s *survey) need(needed, running uint64) {
 	s.loads["w0"], s.loads["w1"] = cluster.Load{Needs: map[string]uint64{"w1": needed}}, cluster.Load{Start: running}
@@ -77,6 +88,14 @@ func TestStatus(t *testing.T) {
 		{func(s *survey) { s.stores[0].State = api.NodeCatchingUp }, false, 1, "catching up: s0"},
 		{func(s *survey) { s.stores[0].State, s.stores[1].State = api.NodeCatchingUp, api.NodeDown }, false, 1, "down: s1"},
 		{func(s *survey) { s.lose("c2") }, false, 1, "c2"},
+		{func(s *survey) { s.change("s0 s1 s2", inOneRack) }, false, 1, "rack, so its loss would lose data: s0, s1, s2"},
+		{func(s *survey) { s.change("s0 s2", inOneRack) }, false, 1, "lose data: s0, s2"},
+		{func(s *survey) { s.change("s0 s2", inOneRack); s.stores[2].Group = 1 }, true, 0, "All is well"},
+		{func(s *survey) { s.change("c1 c2", inOneRack) }, false, 1, "no majority: c1, c2"},
+		{func(s *survey) { s.change("s0 c0 w0 w1", inOneRack) }, true, 0, "All is well"},
+		{func(s *survey) { s.change("w0 w1 w2 w3", inOneRack) }, false, 1, "1 failure domain"},
+		{func(s *survey) { s.change("w0", draining) }, true, 1, "stopping: w0"},
+		{func(s *survey) { s.change("w0", draining); s.drains = []string{"w0"} }, true, 0, "All is well"},
 		{func(s *survey) { s.view.Live = false }, false, 1, "can't reach the coordinators"},
 	} {
 		s := healthy()

@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+func TestWaitingForTheStatusGatesARollingUpgrade(t *testing.T) {
+	s := startSite(t, devcluster.Config{Workers: 4, Stores: 6, SpareStores: true, Prepare: func(n *devcluster.Node) {
+		if n.Name == "store-4" {
+			n.Argv[slices.Index(n.Argv, "--domain")+1] = "store-3"
+		}
+	}})
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}
+	status := "status --url " + s.URLs()[0] + " --token " + s.AdminToken
+	worker := s.Node("worker-3")
+	s.must(worker.Stop())
+	term.Prints("Workers that are down: worker-3", status+" --wait 1m --redundant")
+	term.Fails("still has problems", status+" --wait 300ms")
+	s.must(worker.Start())
+	term.Prints("All is well", status+" --wait 1m")
+	term.Prints("worker-3", "node list --url "+worker.URL+" --token "+s.AdminToken)
+
+	s.admin("POST /v1/store-groups", `{"stores": ["store-3", "store-4", "store-5"]}`).refused(api.Conflict)
+}
+
+func TestPlanningAgainKeepsEveryChoice(t *testing.T) {
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}
+	term.With("a workers=0\nb\nc\nd\n").Prints("Planned", "fleet plan /dev/stdin --workers 2 --storage s3://books -- --idle-after 10m --balance=false")
+	term = term.With("a workers=0\nc\nd\ne\n")
+	for _, step := range []struct{ args, flags string }{
+		{"", "--balance=false --idle-after=10m"},
+		{"-- --memory 1GiB --idle-after 5m", "--balance=false --idle-after=5m --memory=1GiB"},
+		{"--unset balance,memory", "--idle-after=5m"},
+		{"", "--idle-after=5m"}, // and not those of b, whose directory is still there
+	} {
+		term.Prints("flags: "+step.flags+"\n", "fleet plan /dev/stdin "+step.args)
+		text, err := os.ReadFile(filepath.Join(term.Dir, "fleet/hosts/e/host.json"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		want := `"--storage","s3://books","` + strings.ReplaceAll(step.flags, " ", `","`) + `"]`
+		if got := strings.Join(strings.Fields(string(text)), ""); strings.Count(got, want) != 2 {
+			t.Errorf("after %q, the new host lacks two workers with %s:\n%s", step.args, want, text)
+		}
+	}
+	term.Fails(`no flag "idle"`, "fleet plan /dev/stdin --unset idle")
+}
