@@ -14,6 +14,8 @@ const (
 	C4           Rule = "c4"            // answers wait for the commit
 	C5           Rule = "c5"            // reads wait for a standby's confirmation
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
+	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
+	MissingHead  Rule = "missing-head"  // a missing head frees no replica
 	S2           Rule = "s2"            // a store merges from both peers after every start
 	Receipts     Rule = "receipts"      // a repeated key is answered, not run
 	Timeouts     Rule = "timeouts"      // not a safeguard: with it off, a writer never doubts itself
