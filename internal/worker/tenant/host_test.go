@@ -270,6 +270,7 @@ func TestWhatHasAppliedIsNeverRefusedAsOverloaded(t *testing.T) {
 			t.Errorf("operation %d: got %v, want %s", req.Op, err, api.OutcomeUnknown)
 		}
 	}
+	must(f.workers[0].lookup("a").checkpoint(t.Context())) // or the kill may come before any standby has the records
 	f.kill(0)
 	f.expect("a", "SELECT count(*) FROM t", "1")
 }

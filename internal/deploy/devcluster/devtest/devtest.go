@@ -6,20 +6,25 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
 	"paddock/internal/deploy/devcluster"
 )
 
-var buildDir string
+var (
+	buildDir   string
+	buildFlags = []string{"-tags", "faults"}
+)
 
 var build = sync.OnceValues(func() (path string, err error) {
 	if buildDir, err = os.MkdirTemp("", "paddock-test-"); err != nil {
 		return "", err
 	}
 	path = filepath.Join(buildDir, "paddock")
-	if out, err := exec.Command("go", "build", "-tags", "faults", "-o", path, "paddock/cmd/paddock").CombinedOutput(); err != nil {
+	args := slices.Concat([]string{"build", "-o", path}, buildFlags, []string{"paddock/cmd/paddock"})
+	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building paddock: %w\n%s", err, out)
 	}
 	return path, nil
