@@ -188,6 +188,3 @@ func Starts(sql []byte, keywords ...string) bool {
 	}
 	return true
 }
-
-// Mentions says whether the first statement in sql holds a word, which must be in lower case.
-func Mentions(sql []byte, word string) bool { return (&tokens{sql}).finds(word) }

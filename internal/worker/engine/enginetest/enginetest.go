@@ -2,6 +2,7 @@
 package enginetest
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
+	"github.com/ncruces/go-sqlite3/ext/rtree"
 	"pgregory.net/rapid"
 )
 
@@ -17,7 +19,14 @@ import (
 const Schema = `
 	CREATE TABLE parents(id INTEGER PRIMARY KEY, name TEXT, n INTEGER DEFAULT 0 CHECK (n < 5));
 	CREATE TABLE children(id INTEGER PRIMARY KEY AUTOINCREMENT, parent REFERENCES parents ON DELETE CASCADE, note TEXT);
-	CREATE TABLE trail(seen);
+	CREATE TABLE trail(seen DEFAULT (changes()));
+	CREATE TABLE changes(id PRIMARY KEY, n);
+	CREATE VIEW tally AS SELECT changes() AS recent, total_changes() AS total;
+	CREATE TRIGGER tallied INSTEAD OF INSERT ON tally BEGIN
+		INSERT INTO trail SELECT recent FROM tally;
+		UPDATE changes SET n = n + 1 WHERE id = new.recent;
+		INSERT INTO changes SELECT new.recent, 1 WHERE changes() = 0;
+	END;
 	CREATE INDEX by_parent ON children(parent);
 	CREATE TRIGGER adopted AFTER INSERT ON children BEGIN
 		UPDATE parents SET n = n + 1 WHERE id = new.parent;
@@ -29,11 +38,12 @@ var Audit = []string{
 	`SELECT * FROM parents ORDER BY id`,
 	`SELECT * FROM children ORDER BY id`,
 	`SELECT * FROM trail ORDER BY rowid`,
+	`SELECT * FROM changes ORDER BY id`,
 	`SELECT * FROM extra ORDER BY 1`,
 	`SELECT * FROM scratch ORDER BY 1`,
 	`SELECT body FROM search('word') ORDER BY rowid`,
 	`SELECT name, sql FROM sqlite_schema ORDER BY name`,
-	`SELECT last_insert_rowid(), changes()`,
+	`SELECT last_insert_rowid(), changes(), total_changes()`,
 	`SELECT * FROM pragma_foreign_keys, pragma_recursive_triggers, pragma_ignore_check_constraints, pragma_user_version`,
 	`SELECT 'a' LIKE 'A'`,
 	`PRAGMA integrity_check`,
@@ -47,6 +57,10 @@ var (
 		`INSERT INTO children(parent, note) VALUES (#, '@') RETURNING id`,
 		`INSERT OR FAIL INTO parents(id) VALUES (#), (#), (#)`,
 		`INSERT INTO trail VALUES (changes() || last_insert_rowid())`,
+		`INSERT INTO trail DEFAULT VALUES`,
+		`INSERT INTO trail SELECT recent || total FROM tally`,
+		`INSERT INTO tally(recent) VALUES (#) -- changes`,
+		`INSERT INTO tally(recent) SELECT id FROM changes`,
 		`UPDATE parents SET n = n + # WHERE id < #`,
 		`DELETE FROM parents WHERE id = #`,
 		`WITH old AS (SELECT # AS id) DELETE FROM children WHERE id IN old`,
@@ -59,6 +73,7 @@ var (
 		`CREATE VIRTUAL TABLE search USING fts5(body)`, `INSERT INTO search VALUES ('word @ #')`,
 		`PRAGMA foreign_keys = off`, `PRAGMA foreign_keys = on`, `PRAGMA recursive_triggers = on`,
 		`PRAGMA ignore_check_constraints = on`, `PRAGMA case_sensitive_like = on`, `PRAGMA user_version = #`,
+		`PRAGMA foreign_keys = 0x#`, `CREATE TABLE extra AS SELECT changes() AS a`,
 		`ANALYZE`, `VACUUM`,
 	}
 )
@@ -109,15 +124,22 @@ func (p *Plain) Reconnect() {
 	p.conn, err = sqlite3.Open("file:" + p.path + "?_pragma=synchronous(off)&_pragma=trusted_schema(on)")
 	p.must(err)
 	p.must(fts5.Register(p.conn))
+	p.must(rtree.Register(p.conn))
 }
+
+var errNoMemory = errors.New("SQLITE_NOMEM")
 
 // Agrees runs sql, and fails unless the outcome is got: rows as "1,a;2,NULL", or an error that ends
 // with SQLite's message.
 func (p *Plain) Agrees(sql, got string) error {
-	want, err := p.run(sql)
+	want, err := p.Run(sql)
+	if errors.Is(err, errNoMemory) && strings.HasPrefix(got, err.Error()) {
+		return nil
+	}
 	if err != nil {
 		// The library's message has two prefixes.
-		want = strings.SplitN(err.Error(), ": ", 3)[2]
+		parts := strings.SplitN(err.Error(), ": ", 3)
+		want = parts[len(parts)-1]
 	}
 	if got != want && (err == nil || !strings.HasSuffix(got, ": "+want)) {
 		return fmt.Errorf("%s\n got: %.500s\nwant: %.500s", sql, got, want)
@@ -125,11 +147,20 @@ func (p *Plain) Agrees(sql, got string) error {
 	return nil
 }
 
-func (p *Plain) run(sql string) (string, error) {
+// Run returns the rows of sql, as Agrees wants them.
+func (p *Plain) Run(sql string) (result string, err error) {
 	s, _, err := p.conn.Prepare(sql)
 	if err != nil {
 		return "", err
 	}
+	defer func() {
+		// The library panics on SQLITE_NOMEM, which some functions give for NULL.
+		if recover() != nil {
+			result, err = "", errNoMemory
+			defer func() { _ = recover() }()
+			_ = s.Close()
+		}
+	}()
 	var rows []string
 	for s.Step() {
 		cells := make([]string, s.ColumnCount())

@@ -2,8 +2,8 @@
 //
 // A connection's parsed schema and prepared statements are worth far more than its page cache, and
 // most tenants have the same schema. So a [Pool] keeps connections by [Schema], and [Conn.Attach]
-// points one at a tenant's pages for the length of a request. Whatever else a connection remembers
-// is either replaced by the stream's [Session], or gets the connection closed instead of pooled.
+// points one at a tenant's pages for the length of a request. A connection goes back to the pool only
+// if all that it has done is on the short list in sharing.go.
 package sqlite
 
 import (
@@ -66,6 +66,7 @@ type Conn struct {
 	db     *sqlite3.Conn
 	fs     *fileSystem
 	memory reflect.Value // the slice that is the sandbox's memory
+	handle uint64        // where in that memory SQLite keeps the connection
 	leash  leash
 	on     Binding
 
@@ -74,15 +75,15 @@ type Conn struct {
 	version  Version // what db's page cache holds
 	settings Settings
 	limits   Limits
-	counters counters
 	guard    guard
 	stmts    stmtCache
 	row      []hrana.Value
 
-	extended  bool  // has the virtual table modules, which cache one tenant's data
-	broken    bool  // must be closed
-	committed bool  // the running statement has committed to the draft
-	cause     error // why we made the running statement fail
+	extended      bool  // has the virtual table modules, which cache one tenant's data
+	oddCollations bool  // has parsed a schema that names a collation which it lacks
+	broken        bool  // must be closed
+	committed     bool  // the running statement has committed to the draft
+	cause         error // why we made the running statement fail
 
 	idle      *list.Element // the rest belongs to the pool
 	idleSince time.Time
@@ -92,7 +93,8 @@ type Conn struct {
 const setup = `
 	PRAGMA journal_mode = TRUNCATE;
 	PRAGMA synchronous = OFF;
-	PRAGMA cache_size = -4096;`
+	PRAGMA cache_size = -4096;
+	SELECT 1 FROM ` + sharedTables + ` WHERE 0;`
 
 // open returns a connection to on's pages.
 func (p *Pool) open(on Binding, layout layout) (*Conn, error) {
@@ -112,6 +114,7 @@ func (c *Conn) configure() (err error) {
 	}
 	// The library has no call that says how far its memory has grown, and it never shrinks.
 	c.memory = reflect.ValueOf(c.db).Elem().FieldByName("wrp").Elem().FieldByName("Buf")
+	c.handle = reflect.ValueOf(c.db).Elem().FieldByName("handle").Uint()
 	c.attachLeash()
 	c.db.SetInterrupt(interrupt{ctx, c})
 	c.db.Limit(sqlite3.LIMIT_ATTACHED, 0)
@@ -124,7 +127,7 @@ func (c *Conn) configure() (err error) {
 			return err
 		}
 	}
-	return errors.Join(c.db.SetAuthorizer(c.authorize), c.overrideCounters(), c.exec(setup))
+	return errors.Join(c.db.SetAuthorizer(c.authorize), c.exec(setup))
 }
 
 // interrupt turns the library's polling of a context into calls of the Watcher.
@@ -168,6 +171,19 @@ func (c *Conn) exec(sql string) error {
 	return c.db.Exec(sql)
 }
 
+// query runs SQL of our own, and calls row for each row.
+func (c *Conn) query(sql string, row func(*sqlite3.Stmt)) error {
+	defer c.trust()()
+	s, _, err := c.db.Prepare(sql)
+	if err != nil {
+		return err
+	}
+	for s.Step() {
+		row(s)
+	}
+	return s.Close()
+}
+
 // Attach points c at on. schema is that of on.Pages, or was until its statistics changed; Attach
 // returns the one that holds now. While c is Reading, the pages must be the ones it has been
 // reading, and schema is ignored.
@@ -209,12 +225,11 @@ func (c *Conn) loadSchema(owner uint64) error {
 		}
 	}
 	c.stmts.clear()
-	c.counters.last = nil
 	if err := c.exec(`PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema WHERE 0`); err != nil {
 		return err
 	}
 	c.schema = schema
-	return nil
+	return c.noteCollations()
 }
 
 // Detach ends a request. version names what c has been reading, with what it committed. An open

@@ -72,7 +72,8 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if c.guard.usedTemp && s.kind != sqltext.Query {
 		err = cmp.Or(err, c.checkTemp())
 	}
-	if c.count(s); !s.changesRows() {
+	c.count()
+	if !s.changesRows() {
 		return hrana.Effect{}, err
 	}
 	return hrana.Effect{Affected: c.on.Session.Changes, RowID: c.on.Session.LastRowID, Inserted: s.kind == sqltext.Insert}, err

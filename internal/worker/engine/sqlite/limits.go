@@ -69,7 +69,9 @@ func (c *Conn) applyLimits() {
 		c.limits = *c.on.Limits
 		c.leash.limit.Store(int64(c.limits.SQLTime))
 		// Below these floors SQLite couldn't read its own schema.
-		c.db.HardHeapLimit(max(c.limits.MemoryBytes, 8<<20))
+		heap := max(c.limits.MemoryBytes, 8<<20)
+		c.db.HardHeapLimit(heap)
+		c.db.SoftHeapLimit(heap) // or it would stay at the lowest of any tenant so far
 		c.db.Limit(sqlite3.LIMIT_LENGTH, int(min(max(c.limits.ResultBytes, 1<<20), maxMemoryBytes)))
 	}
 }

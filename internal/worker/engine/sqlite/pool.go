@@ -26,7 +26,7 @@ type Pool struct {
 	nearby sync.Pool
 
 	mu       sync.Mutex
-	bySchema map[fingerprint][]*Conn // latest last; the zero fingerprint has those with none
+	bySchema map[fingerprint][]*Conn // latest last
 	byAge    list.List               // oldest first
 	stats    PoolStats
 }
@@ -96,17 +96,12 @@ func (p *Pool) choose(version Version, schema *Schema, near *Conn) *Conn {
 		}
 		return same[len(same)-1]
 	}
-	var spare *Conn
-	if blank := p.bySchema[fingerprint{}]; len(blank) > 0 {
-		spare = blank[len(blank)-1]
-	} else if oldest := p.byAge.Front(); oldest != nil && p.stats.IdleBytes > p.maxBytes/8*7 {
-		if c := oldest.Value.(*Conn); c.Memory() <= maxSpareBytes {
-			spare = c
+	if oldest := p.byAge.Front(); oldest != nil && p.stats.IdleBytes > p.maxBytes/8*7 {
+		c := oldest.Value.(*Conn)
+		if c.Memory() <= maxSpareBytes && c.layout == schema.layout && !c.extended && !c.oddCollations {
+			p.stats.Reloaded++
+			return c
 		}
-	}
-	if spare != nil && spare.layout == schema.layout && !spare.extended {
-		p.stats.Reloaded++
-		return spare
 	}
 	p.stats.Opened++
 	return nil
@@ -171,28 +166,4 @@ func (p *Pool) takeOldest(before time.Time) *Conn {
 	}
 	p.remove(c)
 	return c
-}
-
-// scrub removes the last traces of c's stream that Attach wouldn't, and says whether c is then fit
-// for any other.
-func (c *Conn) scrub() (clean bool) {
-	if c.broken || c.Writing() || c.guard.usedTemp || c.extended && !c.schema.virtual || c.Memory() > maxIdleConnBytes {
-		return false
-	}
-	err := c.safely(func() error {
-		if c.InTransaction() {
-			if err := c.exec(`ROLLBACK`); err != nil {
-				return err
-			}
-		}
-		if c.guard.deferred {
-			c.guard.deferred = false
-			if err := c.exec(`PRAGMA defer_foreign_keys = OFF`); err != nil {
-				return err
-			}
-		}
-		clean = c.forgetChanges() && !c.Reading()
-		return nil
-	})
-	return err == nil && clean
 }

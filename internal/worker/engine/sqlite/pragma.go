@@ -1,10 +1,12 @@
 package sqlite
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/ncruces/go-sqlite3"
 )
 
 type pragma struct{ name, arg string }
@@ -51,11 +53,26 @@ func (p pragma) switchIndex() int {
 	return -1
 }
 
-// on reads the argument as SQLite reads a Boolean.
-func (p pragma) on() bool {
-	n, _ := strconv.ParseUint(p.arg, 10, 8)
-	return n != 0 || slices.Contains([]string{"on", "yes", "true"}, strings.ToLower(p.arg))
+// allTables is the bit with which PRAGMA optimize looks at every table, and not only at those that
+// the connection has queried, for whichever tenant.
+const allTables = 0x10000
+
+// optimizeMask reads the argument of PRAGMA optimize.
+func optimizeMask(arg string) int64 {
+	if arg == "" {
+		return 0xfffe // SQLite's default
+	}
+	base := 10
+	if digits, hex := strings.CutPrefix(strings.ToLower(arg), "0x"); hex {
+		arg, base = digits, 16
+	}
+	whole, _, _ := strings.Cut(arg, ".")
+	mask, _ := strconv.ParseInt(whole, base, 32) // as in SQLite, what isn't a number is 0
+	return mask
 }
+
+// optimizesAll says whether arg is one that pragmaQuery writes.
+func optimizesAll(arg string) bool { return arg == strconv.FormatInt(optimizeMask(arg)|allTables, 10) }
 
 // pragmaQuery returns the query, if any, that gives the result of a PRAGMA that the authorizer
 // kept from SQLite.
@@ -68,6 +85,8 @@ func (c *Conn) pragmaQuery(p pragma) string {
 		return `SELECT 0 AS busy, 0 AS log, 0 AS checkpointed`
 	case p.name == "data_version":
 		return fmt.Sprintf(`SELECT %d AS data_version`, c.on.Version.TXID)
+	case p.name == "optimize":
+		return fmt.Sprintf(`PRAGMA optimize(%d)`, optimizeMask(p.arg)|allTables)
 	case pragmaClasses[p.name] == tunesAndEchoes:
 		return "PRAGMA " + p.name
 	}
@@ -75,14 +94,21 @@ func (c *Conn) pragmaQuery(p pragma) string {
 }
 
 // setSwitch carries out a PRAGMA that sets one of the session's switches, and ignores any other.
-// As in SQLite, foreign_keys can't change inside a transaction.
+// SQLite itself reads the argument, and the session takes on whatever comes of that.
 func (c *Conn) setSwitch(p pragma) error {
 	i := p.switchIndex()
-	if i < 0 || p.name == "foreign_keys" && c.InTransaction() {
+	if i < 0 {
 		return nil
 	}
-	if c.on.Session.Settings &^= 1 << i; p.on() != switches[i].on {
-		c.on.Session.Settings |= 1 << i
+	if err := c.flip(i, sqlite3.Quote(p.arg)); err != nil {
+		return err
 	}
-	return c.applySettings()
+	c.settings &^= 1 << i
+	err := c.query(cmp.Or(switches[i].probe, "PRAGMA "+p.name), func(row *sqlite3.Stmt) {
+		if row.ColumnBool(0) != switches[i].on {
+			c.settings |= 1 << i
+		}
+	})
+	c.on.Session.Settings, c.broken = c.settings, c.broken || err != nil
+	return err
 }

@@ -13,6 +13,7 @@ type guard struct {
 	trusted bool  // our own SQL is running
 	running *stmt // the tenant's statement that is being prepared or run
 
+	marked   bool // it has done something that isn't on the list in sharing.go
 	usedTemp bool // something was created in the temporary database
 	hasTemp  bool // and is still there
 	deferred bool // defer_foreign_keys may be on
@@ -32,6 +33,7 @@ func (c *Conn) authorize(action sqlite3.AuthorizerActionCode, name, arg, databas
 	case s == nil:
 		return sqlite3.AUTH_DENY
 	}
+	c.guard.marked = c.guard.marked || !sharedAction(action, name, database)
 	switch action {
 	case sqlite3.AUTH_ATTACH:
 		if !s.vacuums || name != "" { // plain VACUUM attaches a scratch file
@@ -42,7 +44,10 @@ func (c *Conn) authorize(action sqlite3.AuthorizerActionCode, name, arg, databas
 		s.checks = s.checks || checksIntegrity(name, "pragma_")
 	case sqlite3.AUTH_PRAGMA:
 		s.checks = s.checks || checksIntegrity(name, "")
-		return c.authorizePragma(s, pragma{strings.ToLower(name), arg}, database)
+		p := pragma{strings.ToLower(name), arg}
+		verdict := c.authorizePragma(s, p, database)
+		c.guard.marked = c.guard.marked || verdict == sqlite3.AUTH_OK && !sharedPragma(p)
+		return verdict
 	case sqlite3.AUTH_CREATE_VTABLE:
 		s.virtualTable = name
 	case sqlite3.AUTH_INSERT:
@@ -51,15 +56,15 @@ func (c *Conn) authorize(action sqlite3.AuthorizerActionCode, name, arg, databas
 	return sqlite3.AUTH_OK
 }
 
-// authorizePragma lets through only what leaves nothing behind in the connection. Many PRAGMAs act
-// as soon as they are prepared, so the rest are ignored here and carried out by execute.
+// authorizePragma lets through only what changes no setting. Many PRAGMAs act as soon as they are
+// prepared, so the rest are ignored here and carried out by execute.
 func (c *Conn) authorizePragma(s *stmt, p pragma, database string) sqlite3.AuthorizerReturnCode {
 	class, own := pragmaClasses[p.name], p.name == s.ownPragma
 	sets := p.arg != "" || own && s.ownArgument
 	writes := class == maintains || class == headerField && sets
 	switch {
 	case class == forbidden,
-		writes && (s.kind != sqltext.Define || strings.EqualFold(database, "temp")):
+		writes && (!own || s.kind != sqltext.Define || strings.EqualFold(database, "temp")):
 		_ = c.fail(errPragma)
 		return sqlite3.AUTH_DENY
 	case p.name == "defer_foreign_keys":
@@ -67,6 +72,9 @@ func (c *Conn) authorizePragma(s *stmt, p pragma, database string) sqlite3.Autho
 		return sqlite3.AUTH_OK
 	case p.name == "data_version" && c.extended && !own: // FTS5 asks
 		return sqlite3.AUTH_OK
+	case p.name == "optimize" && !optimizesAll(p.arg):
+		s.pragma = p
+		return sqlite3.AUTH_IGNORE
 	case class == inspects, class == maintains, class == headerField,
 		!sets && (class == tunes || class == tunesAndEchoes || p.switchIndex() >= 0):
 		return sqlite3.AUTH_OK
@@ -79,11 +87,7 @@ func (c *Conn) authorizePragma(s *stmt, p pragma, database string) sqlite3.Autho
 
 // checkTemp finds out whether any temporary table, view or trigger is left.
 func (c *Conn) checkTemp() error {
-	defer c.trust()()
-	s, _, err := c.db.Prepare(`SELECT 1 FROM temp.sqlite_schema WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\'`)
-	if err != nil {
-		return err
-	}
-	c.guard.hasTemp = s.Step()
-	return s.Close()
+	c.guard.hasTemp = false
+	return c.query(`SELECT 1 FROM temp.sqlite_schema WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\' LIMIT 1`,
+		func(*sqlite3.Stmt) { c.guard.hasTemp = true })
 }

@@ -1,10 +1,9 @@
 package sqlite
 
 import (
-	"errors"
+	"encoding/binary"
 	"fmt"
-
-	"github.com/ncruces/go-sqlite3"
+	"strconv"
 )
 
 // A Session is what a stream remembers between statements, outside any transaction. It is small
@@ -22,16 +21,23 @@ type Settings uint32
 
 var switches = []struct {
 	pragma string
-	on     bool // by default
+	on     bool   // by default
+	probe  string // tells its value, if it is no plain flag that the PRAGMA can read
 }{
-	{"foreign_keys", true},
-	{"recursive_triggers", false},
-	{"query_only", false},
-	{"legacy_alter_table", false},
-	{"ignore_check_constraints", false},
-	{"reverse_unordered_selects", false},
-	{"automatic_index", true},
-	{"case_sensitive_like", false},
+	{pragma: "foreign_keys", on: true},
+	{pragma: "recursive_triggers"},
+	{pragma: "query_only"},
+	{pragma: "legacy_alter_table"},
+	{pragma: "ignore_check_constraints"},
+	{pragma: "reverse_unordered_selects"},
+	{pragma: "automatic_index", on: true},
+	{pragma: "case_sensitive_like", probe: `SELECT 'a' NOT LIKE 'A'`}, // replaces the function like
+}
+
+// flip gives a switch a value, in SQL.
+func (c *Conn) flip(i int, value string) error {
+	c.guard.marked = c.guard.marked || switches[i].probe != ""
+	return c.exec(fmt.Sprintf("PRAGMA %s = %s", switches[i].pragma, value))
 }
 
 // applySettings makes the connection's switches the session's.
@@ -39,8 +45,7 @@ func (c *Conn) applySettings() error {
 	want := c.on.Session.Settings
 	for i := 0; i < len(switches) && c.settings != want; i++ {
 		if bit := Settings(1) << i; (c.settings^want)&bit != 0 {
-			s := switches[i]
-			if err := c.exec(fmt.Sprintf("PRAGMA %s = %t", s.pragma, s.on == (want&bit == 0))); err != nil {
+			if err := c.flip(i, strconv.FormatBool(switches[i].on == (want&bit == 0))); err != nil {
 				return err
 			}
 			c.settings ^= bit
@@ -49,54 +54,20 @@ func (c *Conn) applySettings() error {
 	return nil
 }
 
+// Where SQLite's connection keeps its counts of changed rows, which no call can set.
+const changesAt, totalChangesAt = 104, 112
+
+// adoptSession gives the connection the session's switches and counts.
 func (c *Conn) adoptSession() error {
-	c.db.SetLastInsertRowID(c.on.Session.LastRowID)
-	c.counters.total = c.db.TotalChanges()
+	session, fields := c.on.Session, c.memory.Bytes()[c.handle:]
+	c.db.SetLastInsertRowID(session.LastRowID)
+	binary.LittleEndian.PutUint64(fields[changesAt:], uint64(session.Changes))
+	binary.LittleEndian.PutUint64(fields[totalChangesAt:], uint64(session.TotalChanges))
 	return c.applySettings()
 }
 
-// counters maps SQLite's counts of changed rows, which can't be set, onto the session's.
-type counters struct {
-	total int64         // sqlite3_total_changes, as far as the session includes it
-	set   bool          // a statement has set sqlite3_changes since the connection left the pool
-	last  *sqlite3.Stmt // the last cached statement that did
-}
-
-func (c *Conn) overrideCounters() error {
-	changes := func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		if s := c.guard.running; !c.counters.set && s != nil && (s.asksChanges || !s.kind.Writes()) {
-			ctx.ResultInt64(c.on.Session.Changes)
-		} else {
-			ctx.ResultInt64(c.db.Changes()) // which inside a trigger is the trigger's own
-		}
-	}
-	total := func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		ctx.ResultInt64(c.on.Session.TotalChanges + c.db.TotalChanges() - c.counters.total)
-	}
-	return errors.Join(
-		c.db.CreateFunction("changes", 0, sqlite3.INNOCUOUS, changes),
-		c.db.CreateFunction("total_changes", 0, sqlite3.INNOCUOUS, total))
-}
-
 // count brings the session up to date after a statement.
-func (c *Conn) count(s *stmt) {
-	session, total := c.on.Session, c.db.TotalChanges()
-	if s.changesRows() || total != c.counters.total { // virtual tables change rows in other statements too
-		c.counters.set, session.Changes = true, c.db.Changes()
-		if s.cached && s.changesRows() {
-			c.counters.last = s.Stmt
-		}
-	}
-	session.TotalChanges += total - c.counters.total
-	c.counters.total, session.LastRowID = total, c.db.LastInsertRowID()
-}
-
-// forgetChanges zeroes sqlite3_changes, and says whether that worked. Only a statement sets it, so
-// the last one runs again while the connection is detached: it gets no lock, and changes no row.
-func (c *Conn) forgetChanges() bool {
-	c.counters.set = false
-	if c.db.Changes() != 0 && c.counters.last != nil {
-		_ = c.counters.last.Exec()
-	}
-	return c.db.Changes() == 0
+func (c *Conn) count() {
+	session := c.on.Session
+	session.Changes, session.TotalChanges, session.LastRowID = c.db.Changes(), c.db.TotalChanges(), c.db.LastInsertRowID()
 }

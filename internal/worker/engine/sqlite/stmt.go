@@ -24,7 +24,6 @@ type stmt struct {
 	vacuums      bool
 	checks       bool   // the database's integrity, perhaps through a view or a trigger
 	virtualTable string // that it creates
-	asksChanges  bool   // its own text may call changes()
 
 	cached  bool
 	lastUse uint64
@@ -66,7 +65,6 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	}
 	s := &stmt{kind: sqltext.Classify(sql)}
 	s.vacuums = s.kind == sqltext.Define && sqltext.Starts(sql, "vacuum")
-	s.asksChanges = s.changesRows() && sqltext.Mentions(sql, "changes")
 	c.guard.running = s
 	if s.kind == sqltext.Define && sqltext.Starts(sql, "create", "virtual") {
 		if err := c.extend(); err != nil {
@@ -79,7 +77,9 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	}
 	s.ownPragma, s.ownArgument = sqltext.PragmaOf(first)
 	prepared, tail, err := c.db.Prepare(string(first))
-	switch s.Stmt = prepared; {
+	s.Stmt = prepared
+	c.guard.marked = c.guard.marked || err != nil || !sharedText(s.kind, first)
+	switch {
 	case err != nil:
 		return nil, err
 	case prepared == nil:
@@ -94,7 +94,7 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	s.describe()
 	// The others run seldom, or do their work while they are prepared.
 	if s.kind != sqltext.Define && s.kind != sqltext.Pragma && s.kind != sqltext.Explain {
-		c.stmts.put(sql, s, c.counters.last)
+		c.stmts.put(sql, s)
 	}
 	return s, nil
 }
@@ -127,13 +127,13 @@ func (sc *stmtCache) get(sql []byte) *stmt {
 	return s
 }
 
-// put adds s. To make room it drops the statements not used lately, apart from keep.
-func (sc *stmtCache) put(sql []byte, s *stmt, keep *sqlite3.Stmt) {
+// put adds s. To make room it drops the statements not used lately.
+func (sc *stmtCache) put(sql []byte, s *stmt) {
 	if len(sql) > maxCachedSQLBytes {
 		return
 	}
 	if len(sc.bySQL) >= maxCachedStatements {
-		sc.dropOlder(sc.uses-maxCachedStatements/2, keep)
+		sc.dropOlder(sc.uses - maxCachedStatements/2)
 	}
 	if sc.bySQL == nil {
 		sc.bySQL = map[string]*stmt{}
@@ -142,13 +142,13 @@ func (sc *stmtCache) put(sql []byte, s *stmt, keep *sqlite3.Stmt) {
 	sc.bySQL[string(sql)], s.cached, s.lastUse = s, true, sc.uses
 }
 
-func (sc *stmtCache) dropOlder(use uint64, keep *sqlite3.Stmt) {
+func (sc *stmtCache) dropOlder(use uint64) {
 	for sql, s := range sc.bySQL {
-		if s.lastUse <= use && s.Stmt != keep {
+		if s.lastUse <= use {
 			_ = s.Close()
 			delete(sc.bySQL, sql)
 		}
 	}
 }
 
-func (sc *stmtCache) clear() { sc.dropOlder(sc.uses, nil) }
+func (sc *stmtCache) clear() { sc.dropOlder(sc.uses) }

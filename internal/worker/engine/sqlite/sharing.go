@@ -1,0 +1,92 @@
+package sqlite
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"paddock/internal/base/sqltext"
+)
+
+// This file is the list of what a connection may do and still serve another stream. Anything else
+// marks it, and a marked connection is closed when its stream lets go of it.
+//
+//   - Queries, changes of rows and transaction control, once they have been prepared without error.
+//     They may call any function, and use the main database's tables and sharedTables.
+//   - The PRAGMAs in sharedPragmas, and those that never reach SQLite.
+//   - Setting a switch that is a plain flag, which the next stream sets for itself.
+//   - Parsing a schema that names only collations that exist.
+
+// sharedTables are the table-valued functions that SQLite registers when they are first used. Each
+// connection uses them as it opens, so that PRAGMA module_list doesn't tell who else has.
+const sharedTables = `json_each, json_tree, jsonb_each, jsonb_tree`
+
+// sharedPragmas read the schema or the file. defer_foreign_keys is turned off again before pooling.
+var sharedPragmas = strings.Fields(`application_id data_version defer_foreign_keys foreign_key_list freelist_count
+	index_info index_list index_xinfo page_count table_info table_xinfo user_version`)
+
+// sharedText says whether a statement is on the list, as far as its text tells. Naming a PRAGMA's
+// table registers it, even where the authorizer never hears of it.
+func sharedText(kind sqltext.Kind, sql []byte) bool {
+	return kind != sqltext.Define && kind != sqltext.Explain && !bytes.Contains(bytes.ToLower(sql), []byte("pragma_"))
+}
+
+// sharedAction says whether a part of a statement is on the list.
+func sharedAction(action sqlite3.AuthorizerActionCode, name, database string) bool {
+	if strings.EqualFold(database, "temp") {
+		return false
+	}
+	switch action {
+	case sqlite3.AUTH_READ:
+		name = strings.ToLower(name)
+		return !strings.HasPrefix(name, "pragma_") && !strings.HasPrefix(name, "sqlite_temp_")
+	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_FUNCTION,
+		sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE,
+		sqlite3.AUTH_TRANSACTION, sqlite3.AUTH_SAVEPOINT,
+		sqlite3.AUTH_PRAGMA: // sharedPragma judges those that get through
+		return true
+	}
+	return false
+}
+
+// sharedPragma says whether a PRAGMA that reaches SQLite is on the list. Tuning and switches get
+// that far only to be read.
+func sharedPragma(p pragma) bool {
+	class := pragmaClasses[p.name]
+	return class == tunes || class == tunesAndEchoes || p.switchIndex() >= 0 || slices.Contains(sharedPragmas, p.name)
+}
+
+// builtInCollations is how many a new connection has.
+const builtInCollations = 6
+
+// noteCollations follows the parsing of a schema. SQLite keeps the name of each unknown collation
+// there for good, so such a connection can serve that schema only.
+func (c *Conn) noteCollations() error {
+	c.guard.marked = c.guard.marked || c.oddCollations
+	count := 0
+	err := c.query(`PRAGMA collation_list`, func(*sqlite3.Stmt) { count++ })
+	c.oddCollations = count != builtInCollations
+	return err
+}
+
+// scrub ends the transaction that c's stream left open, and says whether c is then fit for any other.
+func (c *Conn) scrub() bool {
+	if c.broken || c.guard.marked || c.Writing() || c.extended && !c.schema.virtual || c.Memory() > maxIdleConnBytes {
+		return false
+	}
+	err := c.safely(func() error {
+		if c.InTransaction() {
+			if err := c.exec(`ROLLBACK`); err != nil {
+				return err
+			}
+		}
+		if !c.guard.deferred {
+			return nil
+		}
+		c.guard.deferred = false
+		return c.exec(`PRAGMA defer_foreign_keys = OFF`)
+	})
+	return err == nil && !c.Reading()
+}
