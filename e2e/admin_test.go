@@ -224,7 +224,7 @@ func batonAndKeyIsolation(s site) {
 
 	baton := bodyOf[siteResults](s.sql(tokens["left"], "BEGIN", "DELETE FROM t").gives("")).Baton
 	commit := statements(baton, "COMMIT")
-	s.send(tokens["right"], "POST /v2/pipeline", commit).refused(api.BadRequest)
+	s.send(tokens["right"], "POST /v2/pipeline", commit).is(http.StatusOK).has("STREAM_EXPIRED").has("from another tenant")
 	s.send(tokens["left"], "POST /v2/pipeline", statements(baton, "ROLLBACK", "SELECT v FROM t")).gives("left")
 
 	// A later tenant of the same name inherits neither receipts nor streams.

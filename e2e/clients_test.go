@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tursodatabase/libsql-client-go/libsql"
 
+	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 )
 
@@ -132,6 +134,16 @@ func goClient(r *clientRig) {
 		}
 	}
 	fails("UNAUTHORIZED")(open(tenant.URL, "wrong").Exec(`SELECT 1`))
+
+	// It adds a ROLLBACK of its own to a script that fails.
+	for code, args := range map[string][]any{"integer overflow": {math.MinInt64}, "TOO_LARGE": {strings.Repeat("x", api.MaxRequestBytes)}} {
+		tx, err := db.Begin()
+		must(nil, err)
+		must(tx.Exec(`INSERT INTO t(note) VALUES ('first half')`))
+		fails(code)(tx.Exec(`DELETE FROM t; SELECT abs(?)`, args...))
+		fails("STREAM_EXPIRED")(tx.Exec(`INSERT INTO t(note) VALUES ('second half')`))
+		fails("STREAM_EXPIRED")(nil, tx.Commit())
+	}
 
 	tx, err := db.Begin()
 	must(nil, err)

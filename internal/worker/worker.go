@@ -207,7 +207,7 @@ func (w *worker) serveClients(context.Context) error {
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Recent: w.host.Handovers,
 	})
 	w.server = httpapi.New(httpapi.Config{
-		Router: w.router, Tokens: tokens, Expire: w.engine.Expire, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
+		Router: w.router, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
 		Tenants:   &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet},
 		BodyBytes: w.budget.bodies, TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})

@@ -71,6 +71,16 @@ test("nothing commits after close() or after SQLite's own rollback", async () =>
   assert.deepEqual(await column(db), []);
 });
 
+test("nothing commits after a statement that is refused unread", async () => {
+  const { db } = await start();
+  const tx = await db.transaction("write");
+  await tx.execute(insert("before"));
+  await assert.rejects(tx.execute(insert("x".repeat(33 << 20))), { code: "STREAM_EXPIRED", message: /request_bytes/ });
+  await assert.rejects(tx.execute(insert("after")));
+  await assert.rejects(tx.commit());
+  assert.deepEqual(await column(db), []);
+});
+
 test("the writer dies in a transaction", async () => {
   const { tenant, db } = await start();
   const retrying = createClient({ url: tenant.writerUrl, authToken: tenant.authToken, fetch: retryingFetch({ workers: [tenant.url] }) });

@@ -45,3 +45,26 @@ test("the writer dies in a transaction, and beside an idle connection", async ()
   assert.deepEqual(await column(db), ["before"]);
   assert.deepEqual(await idle.get("SELECT * FROM pragma_foreign_keys"), { foreign_keys: 0 });
 });
+
+test("whatever refuses a statement in a transaction, the later ones don't commit", async () => {
+  const { db } = await start();
+  const insert = "INSERT INTO t VALUES (?)";
+  const huge = "x".repeat(33 << 20);
+  const refusals: Record<string, () => Promise<unknown>> = {
+    TOO_LARGE: () => db.run(insert, huge),
+    "TOO_LARGE.*request_bytes": () => db.batch([{ sql: insert, args: [huge] }]),
+    UNAUTHORIZED: () => db.run(insert, 1, { requestHeaders: { Authorization: "Bearer expired" } }),
+    BAD_REQUEST: () => db.run(undefined as unknown as string),
+    "BAD_REQUEST.*Paddock-Stamp": () => db.exec("DELETE FROM t", { requestHeaders: { "Idempotency-Key": "k", "Paddock-Stamp": "noon" } }),
+  };
+  for (const [reason, refused] of Object.entries(refusals)) {
+    await db.exec("BEGIN");
+    await db.run(insert, "before");
+    await assert.rejects(refused(), { code: "STREAM_EXPIRED", message: new RegExp(reason) });
+    assert.equal(db.inTransaction, true);
+    await assert.rejects(db.run(insert, "after"), { code: "STREAM_EXPIRED" });
+    await assert.rejects(db.exec("COMMIT"), { code: "STREAM_EXPIRED" });
+    await db.exec("ROLLBACK");
+    assert.deepEqual(await column(db), []);
+  }
+});

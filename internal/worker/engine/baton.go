@@ -8,6 +8,7 @@ import (
 	"hash"
 	"sync"
 
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite"
@@ -61,11 +62,16 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 	for _, sql := range b.stored {
 		raw = wire.Bytes(wire.Int(raw, int64(sql.id)), sql.text)
 	}
-	return base64.RawURLEncoding.AppendEncode(nil, s.sign(tenant, raw))
+	var text []byte
+	if b.inTransaction {
+		text = []byte{byte(hrana.Open)}
+	}
+	return base64.RawURLEncoding.AppendEncode(text, s.sign(tenant, raw))
 }
 
 func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
-	raw, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	mark, signed := hrana.CutMark(text)
+	raw, err := base64.RawURLEncoding.AppendDecode(nil, signed)
 	size := len(raw) - signatureBytes
 	if err != nil || size < 0 || !hmac.Equal(s.sign(tenant, raw[:size:size]), raw) {
 		return b, errBaton
@@ -82,5 +88,24 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	if err := r.Close(); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)
 	}
+	if b.inTransaction {
+		b.obey(mark)
+	}
 	return b, nil
+}
+
+// noStream is the id of a stream that no writer holds. Real ones are odd.
+const noStream = 2
+
+// obey takes on what [hrana.Abort] has told the client since the baton was signed.
+func (b *baton) obey(mark hrana.Mark) {
+	switch mark {
+	case hrana.Aborted:
+		b.lost = true
+	case hrana.RolledBack:
+		b.inTransaction, b.lost, b.stream, b.seq = false, false, 0, 0
+		if b.hasTemp {
+			b.stream = noStream
+		}
+	}
 }

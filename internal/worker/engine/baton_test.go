@@ -13,7 +13,7 @@ import (
 func FuzzBaton(f *testing.F) {
 	s := newSigner([]byte("test"))
 	seed := baton{inTransaction: true, stream: 7, seq: 2, session: sqlite.Session{LastRowID: -1}, stored: storedSQL{{-3, []byte("SELECT 1")}}}
-	raw, _ := base64.RawURLEncoding.AppendDecode(nil, s.encode("acme", &seed))
+	raw, _ := base64.RawURLEncoding.AppendDecode(nil, s.encode("acme", &seed)[1:]) // without its mark
 	f.Add(raw[:len(raw)-signatureBytes])
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if _, err := s.decode("acme", content); err == nil {

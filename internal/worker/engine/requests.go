@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -77,6 +76,7 @@ func (r *run) request(index int, req *hrana.Request) error {
 func (r *run) steps(req *hrana.Request) error {
 	r.answer.BeginSteps(req.Type)
 	r.outcomes = r.outcomes[:0]
+	inherited := r.inTransaction()
 	for i := range req.Steps {
 		step, outcome := &req.Steps[i], hrana.Skipped
 		if autocommit := !r.inTransaction(); !step.Condition.Holds(r.outcomes, autocommit) {
@@ -93,6 +93,7 @@ func (r *run) steps(req *hrana.Request) error {
 		}
 		r.outcomes = append(r.outcomes, outcome)
 	}
+	r.lost = r.lost || inherited && req.RolledBackUnasked(r.outcomes)
 	r.answer.EndSteps()
 	return nil
 }
@@ -121,7 +122,7 @@ func (noRows) Row([]hrana.Value) error { return nil }
 func (r *run) unusable(sql hrana.SQL) error {
 	switch {
 	case r.lost:
-		return cmp.Or(r.whyLost, errTransactionLost)
+		return errTransactionLost
 	case r.refusal != nil:
 		return r.refusal
 	case !sql.HasText:

@@ -29,7 +29,6 @@ type run struct {
 	tempLost bool         // so are its temporary tables, and the stream ends with the transaction
 	closed   bool         // the answer gets no baton
 	refusal  *hrana.Error // of every statement
-	whyLost  *hrana.Error // in place of errTransactionLost
 
 	reading   bool       // it is one of the tenant's reads
 	attached  bool       // conn is attached for this request

@@ -192,26 +192,6 @@ func TestRepeatInsideATransactionCarriesTheLatestTXID(t *testing.T) {
 	}
 }
 
-func TestAnyWorkerCanExpireATransaction(t *testing.T) {
-	tn, front := newTenant(t, newEngine(t), counter), newEngine(t)
-	expire := func(s *stream, sql string, maybeApplied bool) bool {
-		answer, ok := front.Expire(tn.name, s.body(execute(sql)), false, maybeApplied, "no writer")
-		if ok {
-			results, err := s.take(answer)
-			must(t, err)
-			equal(t, results[0].String(), "STREAM_EXPIRED")
-		}
-		return ok
-	}
-	equal(t, expire(tn.stream().script(count), increment, false), false)
-	s := tn.stream().script(`BEGIN;` + increment)
-	equal(t, expire(s, `COMMIT`, true), false)
-	equal(t, expire(s, increment, true), true)
-	wantLost(t, s)
-	equal(t, tn.Busy(), false)
-	s.want(count, "0")
-}
-
 func TestDrain(t *testing.T) {
 	onFakeTime(t, func(t *testing.T, tn *tenant) {
 		drain := func() {

@@ -58,11 +58,12 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 	if err == nil {
 		err = admit(claims, sqlTarget{in.Tenant, call.PipelineV3}, in.Key, in.Stamp, &req.Request)
 	}
+	req.body, req.resendable = append(req.body[:0], in.Body...), len(in.Key) > 0
 	if err != nil {
-		s.answerShared(slot, call.Answer{}, err)
+		answer, err := s.abort(req, call.PipelineV3, nil, err)
+		s.answerShared(slot, answer, err)
 		return
 	}
-	req.body = append(req.body[:0], in.Body...)
 	req.begin()
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		answer, err = s.conclude(req, answer, err)

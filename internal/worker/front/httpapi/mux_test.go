@@ -101,7 +101,7 @@ func TestASharedCallIsTreatedAsItsPOST(t *testing.T) {
 		in := mux.Request[string]{
 			Tenant: oneOf("tenant", "acme", "", "other", "Bad_Name!"), Token: oneOf("token", tokens...),
 			Key: oneOf("key", "k", "", strings.Repeat("k", api.MaxKey+1)), Stamp: oneOf("stamp", "", "1000", "noon"),
-			Body: []byte(oneOf("body", "{}", "in a transaction", strings.Repeat("x", 30_000))),
+			Body: []byte(oneOf("body", "{}", `{"baton":"+b","requests":[{"type":"sequence","sql":"DELETE FROM t"}]}`, strings.Repeat("x", 30_000))),
 		}
 		code := oneOf("refusal", "", "", string(api.Unavailable), string(api.OutcomeUnknown), string(api.KeyExpired))
 		refusal.Lock()

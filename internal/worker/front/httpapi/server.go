@@ -40,9 +40,6 @@ const (
 type Config struct {
 	Router call.Starter
 	Tokens *token.Authority
-	// Expire returns the answer to send in place of a refusal, if the request is inside a
-	// transaction. One stock client would take any status but 200 as leave to autocommit.
-	Expire func(tenant string, body []byte, cursor, maybeApplied bool, why string) ([]byte, bool)
 	URLOf  func(node string) string
 	Ready  func() error // says why a load balancer should send nothing here
 

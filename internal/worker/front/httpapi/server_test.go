@@ -37,7 +37,7 @@ func (f routerFunc) Start(ctx context.Context, req *call.Request, done func(call
 	done(f(ctx, req))
 }
 
-// A rig is a server in front of a make-believe router. A body that says "in a transaction" is.
+// A rig is a server in front of a make-believe router.
 type rig struct {
 	*Server
 	t       testing.TB
@@ -48,9 +48,6 @@ type rig struct {
 func newRig(t testing.TB, serve routerFunc, changes ...func(*Server)) rig {
 	s := New(Config{
 		Router: serve, Tokens: token.New(secret, nil), URLOf: func(node string) string { return "http://" + node },
-		Expire: func(_ string, body []byte, _, maybeApplied bool, _ string) ([]byte, bool) {
-			return fmt.Append(nil, "expired ", maybeApplied), string(body) == "in a transaction"
-		},
 		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 	})
 	for _, change := range changes {
@@ -186,31 +183,11 @@ func TestLargeRequests(t *testing.T) {
 	}
 }
 
-func TestTroubleInsideATransactionComesInBand(t *testing.T) {
-	for code, want := range map[api.Code]string{
-		api.Unavailable: "expired false", api.Overloaded: "expired false", api.OutcomeUnknown: "expired true",
-	} {
-		r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) {
-			return call.Answer{}, call.Refuse(code, "no")
-		})
-		if got := r.post("in a transaction"); got.status != http.StatusOK || got.body != want || got.header.Get(api.HeaderTXID) != "" {
-			t.Errorf("%s inside gave %+v", code, got)
-		}
-		if got := r.post("{}"); got.status != code.Status() {
-			t.Errorf("%s outside gave %+v", code, got)
-		}
-		r.headers = api.HeaderKey + ": sent-before\r\n"
-		if got := r.post("in a transaction"); got.body != "expired true" {
-			t.Errorf("%s with a client's key gave %+v", code, got)
-		}
-	}
-}
-
 // Requests and answers pass through memory that is used again, at both workers and in between.
 func TestForwardedAnswersAreNeverMixedUp(t *testing.T) {
 	network := peertest.New(t)
 	router.New(router.Config{Peers: network.Start("w"), Local: lateEcho{}}).Listen()
-	front := router.New(router.Config{Peers: network.Start("front")})
+	front := router.New(router.Config{Peers: network.Start("front"), Locate: func(context.Context, string) (lease.Route, error) { return lease.Route{}, nil }})
 	front.SetHomes([]string{"w"})
 	r := newRig(t, front.Serve)
 	bearer, _ := r.Tokens.Issue(0, token.Claims{Tenant: "acme"})

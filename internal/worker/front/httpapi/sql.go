@@ -39,7 +39,7 @@ type sqlRequest struct {
 // begin readies a request that has been admitted and read.
 func (r *sqlRequest) begin() {
 	r.Body, r.Room = r.body, r.room[:0]
-	r.began, r.resendable = time.Now(), r.Key.Class != receipt.None
+	r.began = time.Now()
 }
 
 var spareRequests = sync.Pool{New: func() any { return new(sqlRequest) }}
@@ -75,22 +75,9 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reques
 	if !x.IsPost() {
 		return api.Errorf(api.MethodNotAllowed, "SQL is sent with POST")
 	}
-	claims, err := s.authenticate(x)
+	req := spareRequests.Get().(*sqlRequest)
+	answer, err := s.answerSQL(x, target, from, req)
 	if err != nil {
-		return err
-	}
-	req, h := spareRequests.Get().(*sqlRequest), &x.Request.Header
-	if err := admit(claims, target, h.Peek(api.HeaderKey), h.Peek(api.HeaderStamp), &req.Request); err != nil {
-		return err
-	}
-	reserved, err := s.readBody(req, from)
-	defer s.bodyRoom.Add(reserved)
-	if err != nil {
-		return err
-	}
-	req.begin()
-	answer, err := s.Router.Serve(from.conn.ctx, &req.Request)
-	if answer, err = s.conclude(req, answer, err); err != nil {
 		return err
 	}
 	s.writeAnswer(x, api.ContentJSON, answer)
@@ -98,6 +85,27 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reques
 		spareRequests.Put(req)
 	}
 	return nil
+}
+
+func (s *Server) answerSQL(x *fasthttp.RequestCtx, target sqlTarget, from *requestBody, req *sqlRequest) (call.Answer, error) {
+	key := x.Request.Header.Peek(api.HeaderKey)
+	req.body, req.resendable = req.body[:0], len(key) > 0
+	claims, err := s.authenticate(x)
+	if err == nil {
+		err = admit(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
+	}
+	if err != nil {
+		return s.abortUnread(req, target.op, from, err)
+	}
+	reserved, err := s.readBody(req, from)
+	if err != nil {
+		s.bodyRoom.Add(reserved)
+		return s.abortUnread(req, target.op, from, err)
+	}
+	defer s.bodyRoom.Add(reserved)
+	req.begin()
+	answer, err := s.Router.Serve(from.conn.ctx, &req.Request)
+	return s.conclude(req, answer, err)
 }
 
 // admit checks a request's token and key, before its body is read.
@@ -170,12 +178,5 @@ func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) (call.
 	if err == nil {
 		return answer, nil
 	}
-	switch r := call.AsRefusal(err); r.Code {
-	case api.Unavailable, api.Overloaded, api.OutcomeUnknown, api.TooLarge:
-		// The refusal speaks only for this send. An earlier one with the client's key may have committed.
-		if body, ok := s.Expire(req.Tenant, req.Body, req.Op == call.Cursor, req.resendable || !r.NeverRan(), r.Message); ok {
-			return call.Answer{Body: body}, nil
-		}
-	}
-	return call.Answer{}, err
+	return s.abort(req, req.Op, nil, err)
 }

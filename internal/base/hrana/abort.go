@@ -1,0 +1,325 @@
+package hrana
+
+import (
+	"io"
+	"slices"
+
+	"paddock/internal/base/sqltext"
+)
+
+// A Mark is the first byte of a baton that belongs to a transaction. The baton's signature doesn't
+// cover it, so whoever refuses a request can read and change it without any secret.
+type Mark byte
+
+// The marks. None is a letter of URL-safe base64.
+const (
+	Unmarked   Mark = 0
+	Open       Mark = '+' // the client takes the stream to be in a transaction
+	Aborted    Mark = '!' // and has been told that the transaction is lost
+	RolledBack Mark = '~' // and has since sent ROLLBACK, which no writer has seen
+)
+
+// CutMark splits a baton into its mark and its signed part.
+func CutMark(baton []byte) (Mark, []byte) {
+	if len(baton) > 0 {
+		switch mark := Mark(baton[0]); mark {
+		case Open, Aborted, RolledBack:
+			return mark, baton[1:]
+		}
+	}
+	return Unmarked, baton
+}
+
+// RolledBackUnasked says whether a batch that began inside a transaction has ended it by a ROLLBACK
+// that the application may not know of. One stock client adds that to any script, on the condition
+// that a statement fails. The transaction then counts as lost, or its later statements would commit.
+func (r *Request) RolledBackUnasked(outcomes []Outcome) bool {
+	last := len(r.Steps) - 1
+	if last < 1 || outcomes[last] != Succeeded || len(r.Steps[last].Condition) == 0 {
+		return false
+	}
+	firstEnd := slices.IndexFunc(r.Steps, func(step Step) bool {
+		kind := sqltext.Classify(step.SQL.Text)
+		return kind == sqltext.Commit || kind == sqltext.Rollback
+	})
+	return firstEnd == last && sqltext.Classify(r.Steps[last].SQL.Text) == sqltext.Rollback
+}
+
+// HeadBytes is as much of a body as [Abort] needs to find any baton that comes first in it.
+const HeadBytes = 16 << 10
+
+// maxSkippedBytes is more than JavaScript can put into one string.
+const maxSkippedBytes = 2 << 30
+
+// A Refusal is why a request has no answer from its tenant.
+type Refusal struct {
+	Code, Message string
+	MaybeApplied  bool // by this send of the request, or an earlier one
+}
+
+// Abort returns the 200 answer to send in place of a refusal, if the request is inside a transaction.
+// One stock client forgets its baton after any other status, and so commits the transaction's later
+// statements one by one. The answer's baton makes them fail instead, until ROLLBACK.
+//
+// body is the request, or its beginning if rest isn't nil. Abort then reads and drops the rest, since
+// a client that is cut off while it sends never sees the answer.
+//
+// There is no such answer if the request ends the transaction and may have been applied: its
+// sender needs the status, to know that it should ask again.
+func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte, ok bool) {
+	mark, signed := CutMark(leadingBaton(body))
+	if mark != Open && mark != Aborted {
+		return nil, false
+	}
+	a := standIn{
+		mark:    Aborted,
+		refused: ownError(why.Code, why.Message),
+		lost:    ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request was refused with "+why.Code+": "+why.Message),
+	}
+	a.answer.Reset(nil, cursor)
+	var parsed Body
+	if rest == nil && parsed.Decode(body, cursor, nil) == nil {
+		resolveStored(parsed.Requests)
+		if intent := intentOf(parsed.Requests); why.MaybeApplied && intent.mayCommit {
+			if !intent.staysOpen {
+				return nil, false
+			}
+			a.doubt(why)
+		}
+		a.requests(parsed.Requests)
+	} else {
+		if why.MaybeApplied {
+			a.doubt(why)
+		}
+		a.unread(countRequests(body, rest))
+	}
+	if a.closed {
+		return a.answer.Finish(nil), true
+	}
+	return a.answer.Finish(append([]byte{byte(a.mark)}, signed...)), true
+}
+
+// ownError repeats the code in the message, because one stock client shows nothing else.
+func ownError(code, message string) *Error { return &Error{Code: code, Message: code + ": " + message} }
+
+// leadingBaton returns the baton of a body that may be cut short or invalid after it.
+func leadingBaton(body []byte) []byte {
+	d := decoder{scanner: scanner{in: body}}
+	d.word("\uFEFF")
+	for name := range d.fields {
+		if string(name) == "baton" {
+			baton := d.string()
+			if d.err != nil {
+				return nil
+			}
+			return baton
+		}
+		d.skip()
+	}
+	return nil
+}
+
+// An intent is what requests that arrive inside a transaction mean to do with it.
+type intent struct {
+	mayCommit bool
+	staysOpen bool // afterwards, as far as their text shows: a RELEASE usually ends no transaction
+}
+
+func intentOf(requests []Request) intent {
+	in, unknown := intent{staysOpen: true}, false
+	rolledBack := false
+	for _, req := range requests {
+		if req.Type == Close {
+			in.staysOpen = false
+			break
+		}
+		for _, sql := range statementsOf(&req) {
+			unknown = unknown || !sql.HasText
+			switch kind := sqltext.Classify(sql.Text); kind {
+			case sqltext.Commit:
+				in.mayCommit, in.staysOpen = true, false
+			case sqltext.Release:
+				in.mayCommit = true
+			case sqltext.Rollback:
+				rolledBack, in.staysOpen = true, false
+			case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly, sqltext.Savepoint:
+				in.staysOpen = true
+			default:
+				in.mayCommit = in.mayCommit || rolledBack && kind.Writes()
+			}
+		}
+	}
+	if unknown { // only the writer has the text, and the clients that store SQL stop at a status
+		return intent{mayCommit: true}
+	}
+	return in
+}
+
+// resolveStored fills in the SQL that the requests store themselves.
+func resolveStored(requests []Request) {
+	stored := map[int32]SQL{}
+	resolve := func(sql *SQL) {
+		if known, ok := stored[sql.ID]; ok && !sql.HasText {
+			*sql = known
+		}
+	}
+	for i := range requests {
+		switch req := &requests[i]; req.Type {
+		case StoreSQL:
+			stored[req.SQL.ID] = req.SQL
+		case CloseSQL:
+			delete(stored, req.SQL.ID)
+		case Execute, Batch:
+			for j := range req.Steps {
+				resolve(&req.Steps[j].SQL)
+			}
+		}
+	}
+}
+
+func statementsOf(req *Request) (statements []SQL) {
+	for i := range req.Steps {
+		statements = append(statements, req.Steps[i].SQL)
+	}
+	if req.Type != Sequence {
+		return statements
+	}
+	if !req.SQL.HasText {
+		return []SQL{req.SQL}
+	}
+	for text, rest := sqltext.Cut(req.SQL.Text); text != nil; text, rest = sqltext.Cut(rest) {
+		statements = append(statements, SQL{Text: text, HasText: true})
+	}
+	return statements
+}
+
+// A standIn answers requests as a writer would that has lost their transaction, and can run nothing.
+type standIn struct {
+	answer        Answer
+	mark          Mark
+	closed        bool
+	lost, refused *Error // for a statement before the ROLLBACK, and after it
+}
+
+// doubt is for a request that may have committed.
+func (a *standIn) doubt(why Refusal) {
+	a.lost = ownError("OUTCOME_UNKNOWN", "if this request commits, it may have been applied, whole; otherwise its transaction was "+
+		"rolled back. Send ROLLBACK, and read the data to find out. It was refused with "+why.Code+": "+why.Message)
+	a.refused = a.lost
+}
+
+// unread fails n requests whose types aren't known.
+func (a *standIn) unread(n int) {
+	if a.answer.cursor {
+		a.answer.buf = CursorError(a.answer.buf, a.lost.Code, a.lost.Message)
+		return
+	}
+	for range n {
+		a.answer.Fail(a.lost)
+	}
+}
+
+func (a *standIn) requests(requests []Request) {
+	for i := range requests {
+		switch req := &requests[i]; {
+		case a.closed:
+			a.answer.Fail(a.refused)
+		case req.Type == Execute || req.Type == Batch:
+			a.steps(req)
+		case req.Type == Sequence:
+			a.sequence(req)
+		case req.Type == Describe:
+			a.answer.Fail(a.run(SQL{}))
+		case req.Type == GetAutocommit:
+			a.answer.Autocommit(a.mark == RolledBack)
+		default:
+			a.closed = req.Type == Close
+			a.answer.Done(req.Type)
+		}
+	}
+}
+
+func (a *standIn) steps(req *Request) {
+	a.answer.BeginSteps(req.Type)
+	outcomes, inherited := make([]Outcome, len(req.Steps)), a.mark == Aborted
+	for i := range req.Steps {
+		step := &req.Steps[i]
+		if !step.Condition.Holds(outcomes[:i], a.mark == RolledBack) {
+			outcomes[i] = Skipped
+			a.answer.SkipStep()
+		} else if err := a.run(step.SQL); err != nil {
+			outcomes[i] = Failed
+			a.answer.FailStep(err)
+		} else {
+			outcomes[i] = Succeeded
+			a.answer.BeginStep(NoColumns)
+			a.answer.EndStep(Effect{})
+		}
+	}
+	if inherited && req.RolledBackUnasked(outcomes) {
+		a.mark = Aborted
+	}
+	a.answer.EndSteps()
+}
+
+func (a *standIn) sequence(req *Request) {
+	for _, sql := range statementsOf(req) {
+		if err := a.run(sql); err != nil {
+			a.answer.Fail(err)
+			return
+		}
+	}
+	a.answer.Done(Sequence)
+}
+
+// run returns a statement's error. Only the first ROLLBACK has none.
+func (a *standIn) run(sql SQL) *Error {
+	switch {
+	case a.mark == RolledBack:
+		return a.refused
+	case sqltext.Classify(sql.Text) == sqltext.Rollback:
+		a.mark = RolledBack
+		return nil
+	}
+	return a.lost
+}
+
+// maxUnreadRequests bounds the answer to a body that may be anything.
+const maxUnreadRequests = 1024
+
+// countRequests says how many results the sender of a pipeline expects, in constant memory.
+func countRequests(body []byte, rest io.Reader) int {
+	var counter requestCounter
+	_, _ = counter.Write(body)
+	if rest != nil {
+		_, _ = io.CopyN(&counter, rest, maxSkippedBytes) // if the client is gone, nobody reads the answer
+	}
+	return min(max(counter.requests, 1), maxUnreadRequests)
+}
+
+// A requestCounter counts the objects that begin two levels down in the JSON written to it.
+type requestCounter struct {
+	requests, depth   int
+	inString, escaped bool
+}
+
+func (c *requestCounter) Write(p []byte) (int, error) {
+	for _, b := range p {
+		switch {
+		case c.escaped:
+			c.escaped = false
+		case c.inString:
+			c.inString, c.escaped = b != '"', b == '\\'
+		case b == '"':
+			c.inString = true
+		case b == '{' || b == '[':
+			if b == '{' && c.depth == 2 {
+				c.requests++
+			}
+			c.depth++
+		case b == '}' || b == ']':
+			c.depth--
+		}
+	}
+	return len(p), nil
+}

@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"io"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+)
+
+// abort is the way out for every refused SQL request. Inside a transaction it turns the refusal into
+// an answer, for the reason that [hrana.Abort] gives. rest, if not nil, follows req.body.
+func (s *Server) abort(req *sqlRequest, op call.Op, rest io.Reader, err error) (call.Answer, error) {
+	r := call.AsRefusal(err)
+	// A refusal speaks only for this send. An earlier one with the client's key may have committed,
+	// unless the fault lies in the request itself.
+	sentBefore := req.resendable && r.Code != api.BadRequest && (r.Code != api.TooLarge || rest == nil)
+	why := hrana.Refusal{Code: string(r.Code), Message: r.Message, MaybeApplied: sentBefore || !r.NeverRan()}
+	body, ok := hrana.Abort(req.body, rest, op == call.Cursor, why)
+	if !ok {
+		return call.Answer{}, err
+	}
+	return call.Answer{Body: body}, nil
+}
+
+// abortUnread is abort for a request whose body hasn't been read, or not to its end.
+func (s *Server) abortUnread(req *sqlRequest, op call.Op, from *requestBody, err error) (call.Answer, error) {
+	if len(req.body) == 0 {
+		req.body, _ = io.ReadAll(io.LimitReader(from, hrana.HeadBytes)) // what did arrive may hold the baton
+	}
+	if !from.conn.unread.Load() {
+		return s.abort(req, op, nil, err)
+	}
+	return s.abort(req, op, from, err)
+}

@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+	"paddock/internal/cluster/token"
+)
+
+// pipelineOf has two requests, as the serverless client's do.
+func pipelineOf(baton, sql string) string {
+	return fmt.Sprintf(`{"baton":%q,"requests":[{"type":"sequence","sql":%q},{"type":"get_autocommit"}]}`, baton, sql)
+}
+
+// verdict sends a pipeline, and gives its status or, for a 200, its first error and its baton.
+func (r rig) verdict(body string, header ...string) string {
+	req, _ := http.NewRequest(http.MethodPost, "http://"+r.addr+"/db/acme/v3/pipeline", strings.NewReader(body))
+	req.Header.Set("Authorization", "Bearer "+token.Admin(secret))
+	for i := 0; i < len(header); i += 2 {
+		req.Header.Set(header[i], header[i+1])
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err.Error()
+	}
+	defer resp.Body.Close()
+	answer, _ := io.ReadAll(resp.Body)
+	if resp.StatusCode != http.StatusOK {
+		return fmt.Sprint(resp.StatusCode)
+	}
+	reply, err := hrana.DecodeReply(answer)
+	if err != nil || len(reply.Results) != 2 || reply.Results[0].Error == nil || resp.Header.Get(api.HeaderTXID) != "" {
+		return fmt.Sprintf("%.300s %v", answer, err)
+	}
+	return reply.Results[0].Error.Code + " " + reply.Baton
+}
+
+func TestEveryRefusalInsideATransactionComesInBand(t *testing.T) {
+	const write, lost, unknown = "DELETE FROM t", "STREAM_EXPIRED !b", "OUTCOME_UNKNOWN !b"
+	check := func(what, got string, want any) {
+		t.Helper()
+		if got != fmt.Sprint(want) {
+			t.Errorf("%s gave %s, want %v", what, got, want)
+		}
+	}
+	for _, code := range []api.Code{
+		api.Unavailable, api.Overloaded, api.OutcomeUnknown, api.TooLarge, api.BadRequest, api.Unauthorized,
+		api.TenantNotFound, api.KeyReused, api.KeyExpired,
+	} {
+		r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) {
+			return call.Answer{}, call.Refuse(code, "no")
+		})
+		what := string(code)
+		check(what+" outside", r.verdict(pipelineOf("b", write)), code.Status())
+		check(what, r.verdict(pipelineOf("+b", write)), lost)
+		check(what+" with a key", r.verdict(pipelineOf("+b", write), api.HeaderKey, "k"), lost)
+		switch code {
+		case api.OutcomeUnknown:
+			check(what+" of COMMIT", r.verdict(pipelineOf("+b", "COMMIT")), code.Status())
+			check(what+" of RELEASE", r.verdict(pipelineOf("+b", "RELEASE a")), unknown)
+		case api.Unavailable, api.Overloaded:
+			check(what+" of COMMIT", r.verdict(pipelineOf("+b", "COMMIT")), lost)
+			check(what+" of COMMIT with a key", r.verdict(pipelineOf("+b", "COMMIT"), api.HeaderKey, "k"), code.Status())
+		}
+	}
+
+	r := newRig(t, echoLength)
+	large, huge := write+strings.Repeat(" ", 1<<20), write+strings.Repeat(" ", api.MaxRequestBytes)
+	check("a bad token", r.verdict(pipelineOf("+b", write), "Authorization", "Bearer forged"), lost)
+	check("a bad token, with a large body", r.verdict(pipelineOf("+b", large), "Authorization", "Bearer forged"), lost)
+	check("a bad stamp", r.verdict(pipelineOf("+b", write), api.HeaderKey, "k", api.HeaderStamp, "noon"), lost)
+	check("too large a body", r.verdict(pipelineOf("+b", huge), api.HeaderKey, "k"), lost)
+	r.bodyRoom.Store(0)
+	check("no room", r.verdict(pipelineOf("+b", large)), lost)
+	check("no room, with a key", r.verdict(pipelineOf("+b", large), api.HeaderKey, "k"), unknown)
+}
