@@ -1,0 +1,234 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"paddock/api"
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/load"
+)
+
+// MonthEnd has some tenants do heavy work that is within every stated limit, while their neighbours
+// post, and now and then store a document of 1 MB. Nobody sends a request again.
+type MonthEnd struct {
+	Cases    []string // run at the same time
+	Percent  int      // of the usual number of requests, and of the usual time
+	MemoryMB int64    // each worker's budget
+}
+
+// A burden is one kind of heavy work.
+type burden struct {
+	tenants, requests int   // at 100%
+	size              int64 // of each tenant
+	spread            bool  // over all workers, and not only the first
+	mustFinish        bool  // a refusal misses the target
+	request           func(ctx context.Context, m *monthEnd, t *bench.Tenant) error
+}
+
+var burdens = map[string]burden{
+	"snapshots": {tenants: 25, requests: 2500, size: 3e6, request: holdSnapshot},
+	"readers":   {tenants: 1, requests: 120, size: 1e6, request: readSlowly},
+	"sorts":     {tenants: 300, requests: 300, size: 3e6, mustFinish: true, request: report(4)},
+	"uploads":   {tenants: 1, requests: 14, size: 1e6, request: uploadSlowly},
+	"writes":    {tenants: 40, requests: 40, size: 1e6, request: storeLargeDocument},
+	"indexes":   {tenants: 100, requests: 100, size: 17e6, mustFinish: true, request: buildIndex},
+	"reports":   {tenants: 200, requests: 200, size: 3e6, spread: true, mustFinish: true, request: report(24)},
+}
+
+// MonthEndCases returns the names that [MonthEnd] knows.
+func MonthEndCases() []string { return slices.Sorted(maps.Keys(burdens)) }
+
+const (
+	neighbourCount = 30
+	neighbourRate  = 300 // postings a second
+	documentRate   = 1
+	dawdle         = 12 * time.Second // how long slow clients take, at 100%
+)
+
+// A monthEnd is one run.
+type monthEnd struct {
+	*stage
+	MonthEnd
+	heavy map[string][]*bench.Tenant
+}
+
+func (c MonthEnd) scaled(n int) int { return max(1, n*c.Percent/100) }
+
+func (c MonthEnd) dawdle() time.Duration { return dawdle * time.Duration(c.Percent) / 100 }
+
+// Run implements Scenario.
+func (c MonthEnd) Run(ctx context.Context, lab bench.Lab) (Report, error) {
+	unknown := func(name string) bool { return burdens[name].request == nil }
+	if len(c.Cases) == 0 || slices.ContainsFunc(c.Cases, unknown) || c.Percent < 1 {
+		return Report{}, fmt.Errorf("--case must be some of %s, and --percent positive", strings.Join(MonthEndCases(), ", "))
+	}
+	lab.Cluster.WorkerArgs = append([]string{fmt.Sprintf("--memory=%dMB", c.MemoryMB)}, lab.Cluster.WorkerArgs...)
+	return perform(ctx, lab, 3, func(s *stage) error {
+		m := &monthEnd{stage: s, MonthEnd: c, heavy: map[string][]*bench.Tenant{}}
+		neighbours, err := m.gather(ctx)
+		if err != nil {
+			return err
+		}
+		return m.play(ctx, neighbours)
+	})
+}
+
+// gather opens the tenants, and returns the neighbours, which share every worker that has heavy work.
+func (m *monthEnd) gather(ctx context.Context) ([]*bench.Tenant, error) {
+	used := m.workers()[:1]
+	for _, name := range m.Cases {
+		b, workers := burdens[name], m.workers()[:1]
+		if b.spread {
+			workers, used = m.workers(), m.workers()
+		}
+		tenants, err := m.open(ctx, name, m.scaled(b.tenants), b.size, workers...)
+		if err != nil {
+			return nil, err
+		}
+		m.heavy[name] = tenants
+	}
+	return m.open(ctx, "neighbour", neighbourCount, bench.SmallLedger, used...)
+}
+
+func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
+	alone, err := m.reportAlone(ctx)
+	if err != nil {
+		return err
+	}
+	leases, err := m.leases(ctx, m.tenants)
+	if err != nil {
+		return err
+	}
+	noise() // before the clock starts
+	d, err := m.begin(bench.ViaAny)
+	if err != nil {
+		return err
+	}
+	from := 1 + m.scaled(settle-1)
+	m.Open("posting", neighbourRate, postToAny(ctx, d, neighbours[1:]))
+	m.Open("document", documentRate, func() load.Outcome {
+		return bench.Failure(storeDocument(ctx, neighbours[0], m.Local.URLs()[0], 1e6, 0))
+	})
+	cpu := m.Local.CPU()
+	m.Await(ctx, from)
+	busyCores := (m.Local.CPU() - cpu).Seconds() / float64(from)
+
+	took := m.burden(ctx)
+	to := m.Second() + 1
+	m.Await(ctx, to)
+
+	for _, name := range m.Cases {
+		w := m.waits(0, math.MaxInt, name)
+		m.note(name+": finished", float64(w.Succeeded))
+		if burdens[name].mustFinish {
+			m.atMost(name+": failed", float64(w.Failed), 0)
+		} else {
+			m.note(name+": refused", float64(w.Failed))
+		}
+		m.note(name+": all ended after, s", took[name].Seconds())
+	}
+	if alone > 0 {
+		idle := float64(m.cores()) - busyCores
+		done := float64(m.waits(0, math.MaxInt, "reports").Succeeded)
+		m.note("a report alone, s", alone.Seconds())
+		m.atLeast("reports' rate, % of what the idle cores allow", 100*done*alone.Seconds()/idle/took["reports"].Seconds(), 80)
+	}
+	during := m.waits(from, to, "posting")
+	m.note("neighbours' p99 before, ms", m.waits(1, from, "posting").P99)
+	m.atMost("neighbours' p99, ms", during.P99, 20)
+	m.note("neighbours' longest wait, ms", during.Max)
+	m.noFailures("posting", "document")
+	m.atMost("errors other than 429", float64(otherErrors(m.Stop().Errors)), 0)
+	peak, err := m.peakMemory()
+	m.atMost("a worker's peak memory, MB", float64(peak)/1e6, float64(m.MemoryMB))
+	after, leaseErr := m.leases(ctx, m.tenants)
+	m.atMost("takeovers", after-leases, 0)
+	return errors.Join(err, leaseErr)
+}
+
+// burden sends all the heavy requests at once, and returns how long each case took to end.
+func (m *monthEnd) burden(ctx context.Context) map[string]time.Duration {
+	var (
+		mu    sync.Mutex
+		cases sync.WaitGroup
+	)
+	took, start := map[string]time.Duration{}, time.Now()
+	for name, tenants := range m.heavy {
+		b := burdens[name]
+		done := m.Each(name, m.scaled(b.requests), 500*time.Microsecond, func(i int) load.Outcome {
+			return bench.Failure(b.request(ctx, m, tenants[i%len(tenants)]))
+		})
+		cases.Go(func() {
+			<-done
+			mu.Lock()
+			defer mu.Unlock()
+			took[name] = time.Since(start)
+		})
+	}
+	cases.Wait()
+	return took
+}
+
+// reportAlone returns the shortest of three times that a report takes on an idle cluster, if the run has reports.
+func (m *monthEnd) reportAlone(ctx context.Context) (best time.Duration, err error) {
+	for i := 0; i < 3 && m.heavy["reports"] != nil && err == nil; i++ {
+		start := time.Now()
+		err = burdens["reports"].request(ctx, m, m.heavy["reports"][0])
+		best = min(cmp.Or(best, time.Hour), time.Since(start))
+	}
+	return best, err
+}
+
+func otherErrors(errs map[string]load.Errors) (count int64) {
+	for code, e := range errs {
+		if code != string(api.Overloaded) {
+			count += e.Count
+		}
+	}
+	return count
+}
+
+func (s *stage) workerStatus() (all []procfs.ProcStatus, err error) {
+	for _, worker := range s.Local.Role(api.RoleWorker) {
+		process, err := procfs.NewProc(worker.PID())
+		if err != nil {
+			return nil, fmt.Errorf("%s has ended: %w", worker.Name, err)
+		}
+		status, err := process.NewStatus()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, status)
+	}
+	return all, nil
+}
+
+// peakMemory returns the most that any worker has ever had resident, by the kernel's count. A hard cap
+// above that would have killed none.
+func (s *stage) peakMemory() (peak uint64, err error) {
+	all, err := s.workerStatus()
+	for _, status := range all {
+		peak = max(peak, status.VmHWM)
+	}
+	return peak, err
+}
+
+// cores returns how many the workers may run on.
+func (s *stage) cores() int {
+	all, err := s.workerStatus()
+	if err != nil {
+		return 0
+	}
+	return len(all[0].CpusAllowedList)
+}
