@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/bench/scenario"
+	"paddock/internal/lab/ledger"
 )
 
 func (b *benchFlags) scenarios() []*cobra.Command {
@@ -24,6 +25,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 		soak     scenario.Soak
 		migrate  scenario.Migrate
 		crowd    scenario.Crowd
+		large    = scenario.Large{Keys: ledger.UUID4}
 	)
 	const (
 		tenantsHelp = "how many tenants"
@@ -40,6 +42,15 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 		b.scenario("moves", "Move a tenant back and forth while it commits 500 times a second", &moves, func(f *pflag.FlagSet) {
 			f.Int64Var(&moves.SizeMB, "size-mb", 1, "the tenant's size")
 			f.IntVar(&moves.Moves, "moves", 20, "how many moves")
+		}),
+		b.scenario("large", "Open a large tenant with random keys into load, and then fail and move its writer", &large, func(f *pflag.FlagSet) {
+			f.Int64Var(&large.SizeMB, "size-mb", 600, "the tenant's size")
+			f.Var(&large.Keys, "keys", "the ids in four of its six indexes: uuid4, blob or uuid7")
+			f.StringSliceVar(&large.Events, "events", scenario.LargeEvents, "what befalls its writer, in order")
+			f.DurationVar(&large.Steady, "steady", 15*time.Second, "how long to measure before the first event")
+			f.DurationVar(&large.Gap, "gap", 10*time.Second, "how long the cluster is whole between events")
+			f.DurationVar(&large.StorageDelay, "storage-delay", 0, delayHelp)
+			f.StringVar(&large.Files, "files", "", "keep the tenant's first content in this `folder`, for later runs")
 		}),
 		b.scenario("balance", "Add a worker under load, and then make 500 moves in a minute", &balance, func(f *pflag.FlagSet) {
 			f.IntVar(&balance.Tenants, "tenants", 2000, tenantsHelp)

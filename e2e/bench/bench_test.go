@@ -19,6 +19,7 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 	const clean = `(?s)failed requests +≤ 0 +0\n.*books +ok +ok\n`
 	for command, pattern := range map[string]string{
 		"stampede --runs 1 --tenants 100 --large-mb 2":                                              clean,
+		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill":                             clean,
 		"moves --runs 1 --moves 2":                                                                  clean,
 		"restart --runs 1 --tenants 50 --rate 100":                                                  clean,
 		"office --engines sqlite,paddock --sizes-mb 1 --each 0 --tenants 5 --rate 50 --duration 1s": `(?s)bank feed.*mixed, on Paddock`,

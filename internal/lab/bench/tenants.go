@@ -201,15 +201,19 @@ func (s *Site) Place(ctx context.Context, tenants []*Tenant, workers ...string) 
 	return err
 }
 
+// Query returns an audit's way to read the tenant.
+func (s *Site) Query(t *Tenant) ledger.Query {
+	db := s.DB(t)
+	return func(ctx context.Context, sql string) ([]client.Row, error) {
+		result, err := db.Query(ctx, sql)
+		return result.Rows, err
+	}
+}
+
 // Audit checks every tenant's books against what its postings were told.
 func (s *Site) Audit(ctx context.Context, tenants []*Tenant) error {
 	_, err := s.Step(ctx, "auditing books", len(tenants), func(ctx context.Context, i int) error {
-		db := s.DB(tenants[i])
-		err := tenants[i].Book.Audit(ctx, func(ctx context.Context, sql string) ([]client.Row, error) {
-			result, err := db.Query(ctx, sql)
-			return result.Rows, err
-		})
-		if err != nil {
+		if err := tenants[i].Book.Audit(ctx, s.Query(tenants[i])); err != nil {
 			return fmt.Errorf("tenant %s: %w", tenants[i].Name, err)
 		}
 		return nil

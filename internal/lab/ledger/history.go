@@ -41,7 +41,7 @@ func WriteFile(path string, size int64, extra string) error {
 		return err
 	}
 	entries := EntriesIn(size)
-	script := "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;" + Schema + History(entries)
+	script := "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -64000;" + Schema + History(entries)
 	if documents := (size - entries*entryBytes) / documentBytes; documents > 0 {
 		script += fmt.Sprintf(`
 CREATE TABLE documents(id INTEGER PRIMARY KEY, scan BLOB NOT NULL);

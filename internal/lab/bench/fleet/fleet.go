@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 
 	"paddock/internal/lab/bench"
@@ -45,6 +46,7 @@ type Population struct {
 	Grown       int // the first so many get data of their own
 	MeanEntries int // how much: an entry takes about 180 bytes
 	LargestMB   int64
+	Indexed     int // the first so many also get payments, whose sizes follow Zipf's law too, with each kind of key in turn
 }
 
 // Created says what one shard stored.
@@ -77,7 +79,7 @@ func Create(ctx context.Context, site *bench.Site, shard Shard, p Population) (C
 	_, err = site.Step(ctx, "growing tenants", created.Grown, func(ctx context.Context, i int) error {
 		n := p.entries(shard.number(i))
 		entries.Add(n)
-		return grow(ctx, site, shard.name(i), template.History+n)
+		return grow(ctx, site, shard.name(i), template.History+n, p.payments(shard.number(i)))
 	})
 	created.GrownEntries = entries.Load()
 	return created, err
@@ -92,8 +94,16 @@ func (p Population) entries(n int) int64 {
 	return (2 + min(max(int64(usual), largest/int64(n+1)), largest)) &^ 1
 }
 
-// grow adds past entries to a tenant until it has so many, and puts it to sleep.
-func grow(ctx context.Context, site *bench.Site, name string, entries int64) error {
+// payments returns the SQL that gives the nth tenant its payments, if it gets any.
+func (p Population) payments(n int) string {
+	if n >= p.Indexed {
+		return ""
+	}
+	return ledger.Payments{Size: p.LargestMB * 1e6 / int64(n+1), Keys: ledger.KeyKinds[n%len(ledger.KeyKinds)]}.SQL("lines")
+}
+
+// grow adds past entries to a tenant until it has so many, runs the extra SQL, and puts it to sleep.
+func grow(ctx context.Context, site *bench.Site, name string, entries int64, extra string) error {
 	const inOneTransaction = 100_000
 	db := site.Admin.Tenant(name)
 	var has int64
@@ -102,6 +112,14 @@ func grow(ctx context.Context, site *bench.Site, name string, entries int64) err
 	}
 	for missing := (entries - has) &^ 1; missing > 0; missing -= inOneTransaction {
 		if err := db.Script(ctx, "BEGIN;"+ledger.History(min(missing, inOneTransaction))+"COMMIT;"); err != nil {
+			return err
+		}
+	}
+	for statement := range strings.SplitSeq(extra, ";\n") { // one at a time, since a request's time is limited
+		if statement == "" {
+			continue
+		}
+		if err := db.Script(ctx, statement); err != nil {
 			return err
 		}
 	}
