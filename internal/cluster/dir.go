@@ -1,13 +1,22 @@
 package cluster
 
 import (
-	"cmp"
+	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
+
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 )
 
 func lockDir(dir string) (*flock.Flock, error) {
@@ -26,37 +35,88 @@ func (n *Node) cache(name string) cache {
 	return cache{filepath.Join(n.config.Dir, "cluster", name), n.config.Logger}
 }
 
-// ownDir keeps a worker off another's directory. It would drop the log that it found there, so disks
-// attached to the wrong hosts after a power cut would lose every copy of the latest commits.
+// A label says whose a worker's directory is. A store keeps the like in its index, and a coordinator
+// keeps nothing.
+type label struct {
+	Worker    string            `json:"worker"`
+	Directory lease.DirectoryID `json:"directory"`
+	Storage   storage.ID        `json:"storage,omitempty"` // 0 until the worker has reached storage
+}
+
+// A label can't be fetched again, so it is in two files, and twice in each, a block apart. The file
+// beside the log comes first, since it goes wherever the log goes.
+const (
+	labelBlock  = 4096
+	labelCopies = 2
+)
+
+func labelPaths(dir string) []string {
+	return []string{filepath.Join(dir, "log", "label"), filepath.Join(dir, "cluster", "label")}
+}
+
+// readLabel returns the first sound copy, or the zero label if there is no file.
+func readLabel(dir string) (label, error) {
+	var damage error
+	for _, path := range labelPaths(dir) {
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return label{}, err
+		}
+		damage = fmt.Errorf("%s is empty", path)
+		for block := range slices.Chunk(content, labelBlock) {
+			var l label
+			if damage = decode(path, bytes.TrimRight(block, "\x00"), &l); damage == nil {
+				return l, nil
+			}
+		}
+	}
+	return label{}, damage
+}
+
+func (l label) write(dir string) error {
+	block := make([]byte, labelBlock)
+	copy(block, encode(l))
+	for _, path := range labelPaths(dir) {
+		if err := fsutil.Replace(path, bytes.NewReader(bytes.Repeat(block, labelCopies))); err != nil {
+			return err
+		}
+	}
+	return errors.Join(fsutil.SyncDir(dir), fsutil.SyncDir(filepath.Dir(dir)))
+}
+
+// ownDir keeps a worker off another's directory, and gives a directory with no log a new identity.
 func (n *Node) ownDir() error {
-	if n.config.Role != Worker {
-		return nil // a store checks its own index, and a coordinator keeps nothing
+	dir, name := n.config.Dir, n.config.Name
+	if err := os.MkdirAll(filepath.Join(dir, "log"), 0o700); err != nil {
+		return err
 	}
-	if owner := n.cache("worker").first(n.config.Name); owner != n.config.Name {
+	files, err := os.ReadDir(filepath.Join(dir, "log"))
+	if err != nil {
+		return err
+	}
+	n.hadLog = slices.ContainsFunc(files, func(f fs.DirEntry) bool { return strings.HasSuffix(f.Name(), ".log") })
+
+	l, err := readLabel(dir)
+	if err == nil && l.Worker == "" {
+		err = n.cache("worker").read(&l.Worker) // all that release 0.1 wrote
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && n.hadLog {
+		return fmt.Errorf("can't tell whose commits %s holds (%w): if the other workers have their disks, empty it and start again", dir, err)
+	}
+	if l.Worker != "" && l.Worker != name {
 		return fmt.Errorf("%s is the directory of the worker %s, and may hold its commits: run it under that name, or give %s a directory of its own",
-			n.config.Dir, owner, n.config.Name)
+			dir, l.Worker, name)
 	}
-	return nil
+	if l.Directory == 0 || !n.hadLog {
+		l.Directory = 1 + rand.N(lease.DirectoryID(math.MaxUint64))
+	}
+	l.Worker = name
+	n.label = l
+	return l.write(dir) // which also mends a damaged copy
 }
 
-// UseStorage keeps a worker to the storage that its directory began with: an S3 URL, or "" for stores.
-// Under a mistyped prefix it would find no head for its tenants, and drop their logs.
-func (n *Node) UseStorage(location string) error {
-	location, _, _ = strings.Cut(location, "?") // the endpoint may change
-	location = cmp.Or(strings.TrimSuffix(location, "/"), "stores")
-	file := n.cache("storage")
-	if earlier := file.first(location); earlier != location {
-		return fmt.Errorf("%s may hold commits that belong in %s, not in %s: correct --storage or --stores, or if the data has moved, delete %s",
-			n.config.Dir, earlier, location, file.path)
-	}
-	return nil
-}
-
-// first returns the value that was offered first.
-func (c cache) first(offered string) (value string) {
-	if c.load(&value) {
-		return value
-	}
-	c.save(offered)
-	return offered
-}
+// Directory returns the identity of a worker's directory. It is new whenever the log is.
+func (n *Node) Directory() lease.DirectoryID { return n.label.Directory }

@@ -1,31 +1,141 @@
 package cluster
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/storage/storagetest"
 )
+
+var must = storagetest.Must
+
+// visit starts and stops a worker, which leaves a log.
+func visit(t *testing.T, name, dir string) (lease.DirectoryID, error) {
+	n, err := Join(config(name, dir))
+	if err != nil {
+		return 0, err
+	}
+	must(t, os.WriteFile(filepath.Join(dir, "log", "0.log"), nil, 0o600))
+	return n.Directory(), n.Close()
+}
 
 func TestAWorkerRefusesAnothersDirectory(t *testing.T) {
 	dir := t.TempDir()
 	for _, name := range []string{"a", "b", "a"} {
-		n, err := Join(config(name, dir))
-		if err == nil {
-			err = n.Close()
-		}
+		_, err := visit(t, name, dir)
 		if refused := err != nil && strings.Contains(err.Error(), "directory of the worker a"); refused != (name == "b") || err != nil && !refused {
 			t.Fatalf("%s on a's directory: %v", name, err)
 		}
 	}
 }
 
-func TestAWorkerKeepsToItsStorage(t *testing.T) {
-	n := join(t, "a", t.TempDir())
-	if err := n.UseStorage("s3://books/prod?endpoint=http://old"); err != nil {
-		t.Fatal(err)
+func TestALabelOutlastsDamageToThreeCopies(t *testing.T) {
+	const copies = 2 * labelCopies
+	for damaged := range 1 << copies {
+		dir := t.TempDir()
+		first, err := visit(t, "a", dir)
+		must(t, err)
+		for i := range copies {
+			path := labelPaths(dir)[i/labelCopies]
+			content, err := os.ReadFile(path)
+			must(t, err)
+			content[i%labelCopies*labelBlock+3*i] ^= byte(damaged >> i & 1)
+			must(t, os.WriteFile(path, content, 0o600))
+		}
+		if _, err := visit(t, "b", dir); err == nil {
+			t.Errorf("with copies %04b damaged, another worker took the directory", damaged)
+		}
+		again, err := visit(t, "a", dir)
+		if lost := damaged == 1<<copies-1; lost != (err != nil) || !lost && again != first {
+			t.Errorf("with copies %04b damaged: directory %x became %x, %v", damaged, first, again, err)
+		}
 	}
+}
+
+func TestADirectorysIdentityGoesWithItsLog(t *testing.T) {
+	dir := t.TempDir()
+	log, away := filepath.Join(dir, "log"), filepath.Join(dir, "away")
+	first, _ := visit(t, "a", dir)
+	must(t, os.Rename(log, away))
+	without, _ := visit(t, "a", dir)
+	must(t, errors.Join(os.RemoveAll(log), os.Rename(away, log)))
+	back, _ := visit(t, "a", dir)
+	must(t, os.Remove(filepath.Join(log, "0.log")))
+	emptied, _ := visit(t, "a", dir)
+	if without == first || back != first || emptied == first || without == 0 || emptied == 0 {
+		t.Errorf("first %x, without the log %x, with it again %x, with it emptied %x", first, without, back, emptied)
+	}
+}
+
+// unchecked is storage that leaves all checks to the binding.
+type unchecked struct{ storage.Storage }
+
+func (unchecked) Bind(storage.ID) {}
+
+// reach starts a worker on storage, and returns the error of its first call.
+func reach(t *testing.T, name, dir string, s storage.Storage, location string) error {
+	n, err := Join(config(name, dir))
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	b, err := n.UseStorage(unchecked{s}, location)
+	if err != nil {
+		return err
+	}
+	_, err = b.Storage().Read(t.Context(), "acme")
+	if errors.Is(err, storage.ErrWrongStorage) != (b.Wrong() != nil) {
+		t.Errorf("the call gave %v, and the verdict is %v", err, b.Wrong())
+	}
+	return err
+}
+
+func TestAWorkerKeepsToItsStorage(t *testing.T) {
+	dir, own, other := t.TempDir(), memory.New(), memory.New()
+	must(t, reach(t, "a", dir, own, "s3://books/prod?endpoint=http://old"))
+	must(t, reach(t, "a", t.TempDir(), other, "s3://books/prod"))
 	for location, fits := range map[string]bool{"s3://books/prod/?endpoint=http://new": true, "s3://books/prd": false, "s3://books": false, "": false} {
-		if err := n.UseStorage(location); (err == nil) != fits {
+		if err := reach(t, "a", dir, own, location); (err == nil) != fits {
 			t.Errorf("%q: %v", location, err)
 		}
 	}
+	must(t, os.WriteFile(filepath.Join(dir, "cluster", "storage"), []byte("damaged"), 0o600))
+	for _, wrong := range []storage.Storage{memory.New(), other} {
+		if err := reach(t, "a", dir, wrong, "s3://books/prd"); !errors.Is(err, storage.ErrWrongStorage) {
+			t.Errorf("on the wrong storage: %v", err)
+		}
+	}
+	must(t, reach(t, "a", dir, own, "s3://books/prod"))
+}
+
+func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
+	enrolled := func(worker string) storage.Storage {
+		s := memory.New()
+		must(t, s.Publish(t.Context(), enrolmentName(worker), storagetest.Head(1, 1)))
+		return s
+	}
+	dir := t.TempDir()
+	marker := filepath.Join(dir, "cluster", "worker")
+	must(t, errors.Join(os.Mkdir(filepath.Join(dir, "log"), 0o700), os.Mkdir(filepath.Join(dir, "cluster"), 0o700)))
+	must(t, errors.Join(os.WriteFile(filepath.Join(dir, "log", "0.log"), nil, 0o600), os.WriteFile(marker, encode("a")[:4], 0o600)))
+	if err := reach(t, "b", dir, enrolled("b"), ""); err == nil {
+		t.Error("a damaged marker let another worker in")
+	}
+	must(t, os.WriteFile(marker, encode("a"), 0o600))
+
+	newer := memory.New()
+	must(t, reach(t, "a", t.TempDir(), newer, ""))
+	must(t, newer.Publish(t.Context(), enrolmentName("a"), storagetest.Head(1, 1)))
+	for what, s := range map[string]storage.Storage{"empty": memory.New(), "other workers'": enrolled("b"), "newer": newer} {
+		if err := reach(t, "a", dir, s, ""); !errors.Is(err, storage.ErrWrongStorage) {
+			t.Errorf("on %s storage: %v", what, err)
+		}
+	}
+	must(t, reach(t, "a", dir, enrolled("a"), ""))
 }

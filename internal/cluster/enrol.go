@@ -18,6 +18,11 @@ const enrolledPrefix = ".worker."
 
 const enrolledPage = 1000
 
+// enrolmentName hashes a worker's name, since storage's names have no capitals.
+func enrolmentName(worker string) string {
+	return fmt.Sprintf("%s%x", enrolledPrefix, sha256.Sum256([]byte(worker)))
+}
+
 // Enrolled is closed once this worker is in [Records.Workers], and OnChange has since shown a record
 // from storage. Until then the record may be an old copy from the disk.
 func (r *Records) Enrolled() <-chan struct{} { return r.enrolled }
@@ -35,8 +40,7 @@ func (r *Records) enrol() {
 func (r *Records) tryEnrol(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
-	key := fmt.Sprintf("%s%x", enrolledPrefix, sha256.Sum256([]byte(name))) // storage's names have no capitals
-	_, err := storage.Update(ctx, r.storage, key, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	_, err := storage.Update(ctx, r.storage, enrolmentName(name), func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		head.Settings = encode(name)
 		return head, nil
 	})

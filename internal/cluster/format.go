@@ -47,14 +47,19 @@ type cache struct {
 }
 
 func (c cache) load(value any) bool {
-	b, err := os.ReadFile(c.path)
-	if err == nil {
-		err = decode(c.path, b, value)
-	}
+	err := c.read(value)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.log.Warn("ignoring a cache", "error", err)
 	}
 	return err == nil
+}
+
+func (c cache) read(value any) error {
+	b, err := os.ReadFile(c.path)
+	if err != nil {
+		return err
+	}
+	return decode(c.path, b, value)
 }
 
 func (c cache) save(value any) {

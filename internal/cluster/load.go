@@ -34,6 +34,8 @@ type Load struct {
 	P99Ms       float64      `json:"p99_ms,omitempty"`
 	Hottest     []TenantLoad `json:"hottest,omitempty"` // the busiest few, the busiest first
 
+	WrongStorage string `json:"wrong_storage,omitempty"` // why the worker takes its storage for another's
+
 	// Start names this start of a worker, and Needs the starts of others that hold its tenants' replicas.
 	Start uint64            `json:"start,omitempty"`
 	Needs map[string]uint64 `json:"needs,omitempty"`

@@ -28,6 +28,8 @@ import (
 type Node struct {
 	config  Config
 	lock    *flock.Flock
+	label   label // of a worker's directory, as it was at the start
+	hadLog  bool  // and whether that had a log
 	peers   *peer.Transport
 	session *session
 	loads   loadMeter
@@ -65,12 +67,16 @@ func Join(c Config) (*Node, error) {
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}
-	if err := n.ownDir(); err != nil {
-		return nil, errors.Join(err, n.lock.Unlock())
+	var cluster uint64
+	if c.Role == Worker {
+		if err := n.ownDir(); err != nil {
+			return nil, errors.Join(err, n.lock.Unlock())
+		}
+		cluster = peerCluster(n.label.Storage)
 	}
 	n.view.publish(&View{})
 	n.peers, err = peer.Listen(peer.Config{
-		Identity: identity, Listen: c.Listen, Resolve: n.resolve, Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
+		Identity: identity, Cluster: cluster, Listen: c.Listen, Resolve: n.resolve, Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
@@ -81,7 +87,7 @@ func Join(c Config) (*Node, error) {
 
 	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp}
 	if c.Role == Worker {
-		n.self.State = Up
+		n.self.State, n.self.Storage = Up, n.label.Storage
 	}
 	var lastKnown []Member
 	n.synced = n.cache("view").load(&lastKnown)

@@ -3,6 +3,8 @@ package cluster
 import (
 	"slices"
 	"strings"
+
+	"paddock/internal/storage"
 )
 
 // A Role is the job of a node.
@@ -35,6 +37,8 @@ type Member struct {
 	Addr   string `json:"addr"`
 	URL    string `json:"url,omitempty"`
 	State  State  `json:"state"`
+
+	Storage storage.ID `json:"storage,omitempty"` // that a worker's directory belongs to, once it knows
 }
 
 // Up says whether the node is believed to run.

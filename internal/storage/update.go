@@ -16,8 +16,13 @@ import (
 //
 // Update fences no replica. If the head has members, change must return an error.
 func Update(ctx context.Context, s Storage, name string, change func(lease.Number, lease.Head) (lease.Head, error)) (lease.Head, error) {
+	return untilWon(ctx, func() (lease.Head, error) { return updateOnce(ctx, s, name, change) })
+}
+
+// untilWon tries again whenever a rival has got in between.
+func untilWon(ctx context.Context, try func() (lease.Head, error)) (lease.Head, error) {
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		head, err := updateOnce(ctx, s, name, change)
+		head, err := try()
 		if !errors.Is(err, ErrStale) {
 			return head, err
 		}

@@ -34,17 +34,17 @@ type Client struct {
 	refreshing singleflight.Group
 }
 
-var _ storage.Storage = (*Client)(nil)
+var _ storage.Bindable = (*Client)(nil)
 
 // NewClient needs only the names of the first group, where it finds the others when it needs them.
 func NewClient(peers *peer.Transport, first []string) (*Client, error) {
 	if err := slots.CheckGroup(first); err != nil {
 		return nil, err
 	}
-	return newClient(peers, sorted(first)), nil
+	return newClient(&caller{Transport: peers}, sorted(first)), nil
 }
 
-func newClient(peers *peer.Transport, first []string) *Client {
+func newClient(peers *caller, first []string) *Client {
 	c := &Client{stores: &stores{peers: peers}, first: first}
 	c.known.Store(&knownMap{Map: slots.First(first)})
 	return c
@@ -74,7 +74,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 // final says whether asking again, or asking another store, would be of no use.
 func final(err error) bool {
 	return err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, errInvalid) ||
-		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted)
+		errors.Is(err, storage.ErrNoFile) || errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrWrongStorage)
 }
 
 func (c *Client) call(ctx context.Context, q *request) (reply []byte, err error) {

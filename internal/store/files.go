@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 )
@@ -25,7 +24,7 @@ const (
 // used again, so stores need no order among their writes: a deletion wins, and otherwise a copy does.
 type files struct {
 	disk    *disk.Disk
-	peers   *peer.Transport
+	peers   *caller
 	links   [2]*link
 	metrics *metrics
 	log     *slog.Logger
@@ -37,7 +36,7 @@ type files struct {
 
 func newFiles(cfg Config, d *disk.Disk, links [2]*link, m *metrics) *files {
 	return &files{
-		disk: d, peers: cfg.Peers, links: links, metrics: m, log: cfg.Logger,
+		disk: d, peers: cfg.calls, links: links, metrics: m, log: cfg.Logger,
 		wanted: make(chan string, 1024),
 	}
 }

@@ -95,6 +95,9 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 		if err != nil {
 			return fmt.Errorf("%w: start all three stores first: %w", ErrBadGroup, err)
 		}
+		if c.stores.peers.misplaced(r) && known.Group(store) < 0 {
+			return fmt.Errorf("%w: the directory of store %s belongs to other storage", ErrBadGroup, store)
+		}
 		if !slices.Equal(r.Group, stores) || !slices.Equal(r.First, known.Groups[0]) {
 			return fmt.Errorf("%w: store %s was started with group %q and first group %q, not %q and %q",
 				ErrBadGroup, store, r.Group, r.First, stores, known.Groups[0])
@@ -109,6 +112,7 @@ const (
 	Up         = "up"
 	CatchingUp = "catching-up"
 	Down       = "down"
+	Misplaced  = "misplaced" // its directory is another storage's, or its whole group's are empty
 )
 
 // NodeStatus describes one store. Storage is redundant when every store is Up.
@@ -142,6 +146,8 @@ func (c *Client) Status(ctx context.Context) ([]NodeStatus, error) {
 			s := &all[i]
 			if r, err := askReport(short, c.stores.peers, s.Name); err != nil {
 				s.State, s.Detail = Down, "doesn't answer"
+			} else if c.stores.peers.misplaced(r) {
+				s.State = Misplaced
 			} else if r.Trouble != "" {
 				s.State, s.Detail = CatchingUp, r.Trouble
 			}

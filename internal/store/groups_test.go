@@ -51,7 +51,7 @@ func TestAGroupWithNoSlotsNeverSaysThatATenantIsAbsent(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first, second)
 	r.fill(0, 1)
-	misled := newClient(r.network.Start("misled"), second)
+	misled := newClient(&caller{Transport: r.network.Start("misled")}, second)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	if state, err := misled.Read(ctx, tenant(0)); err == nil {

@@ -43,7 +43,7 @@ func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
 		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc,
 		Send: func(to string, msg []byte) {
 			if d.Err() == nil {
-				cfg.Peers.Send(to, peer.StorePeer, msg)
+				cfg.Peers.Send(to, peer.StorePeer, cfg.calls.label(), msg)
 			}
 		},
 	})

@@ -30,7 +30,7 @@ var epoch = time.Now()
 
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
-	peers  *peer.Transport
+	peers  *caller
 	health sync.Map // by name: *health
 }
 
@@ -146,11 +146,11 @@ type race struct {
 	order    []*health
 	replies  chan reply
 
-	started, running     int
-	startedAt, checkedAt int64 // of the latest attempt
-	probed               bool
-	missing, elsewhere   int
-	failure              error
+	started, running          int
+	startedAt, checkedAt      int64 // of the latest attempt
+	probed                    bool
+	missing, elsewhere, wrong int
+	failure                   error
 }
 
 func (r *race) next() {
@@ -197,8 +197,8 @@ func (r *race) check() {
 	}
 }
 
-// settles says whether one store's answer is the group's. Any one store may lack a file, or the
-// latest map, so those answers take two.
+// settles says whether one store's answer is the group's. Any one store may lack a file, the
+// latest map or its own directory, so those answers take two.
 func (r *race) settles(err error) bool {
 	switch {
 	case errors.Is(err, storage.ErrNoFile):
@@ -207,6 +207,10 @@ func (r *race) settles(err error) bool {
 	case errors.Is(err, errElsewhere):
 		r.elsewhere++
 		return r.elsewhere == 2
+	case errors.Is(err, storage.ErrWrongStorage):
+		r.wrong++
+		r.failure = fmt.Errorf("%w: %s", errUnavailable, err.Error())
+		return r.wrong == 2
 	case !final(err):
 		r.failure = err
 	}

@@ -45,6 +45,9 @@ type report struct {
 	Rebuilding bool     `json:"rebuilding,omitempty"`
 	Trouble    string   `json:"trouble,omitempty"` // why it would be unwise to lose another store now
 	Offer      offer    `json:"offer"`             // only for a peer
+
+	Storage storage.ID `json:"storage,omitempty"`
+	Emptied bool       `json:"emptied,omitempty"` // its whole group has lost its slots
 }
 
 // An offer changes whenever a store may have something that the peer who asks has not been sent.
@@ -55,7 +58,7 @@ type offer struct {
 
 func (n *node) report(to string) report {
 	caughtUp, answering := n.caughtUp.Load(), 0
-	r := report{First: n.First, Group: n.Group, Rebuilding: n.rebuilding && !caughtUp}
+	r := report{First: n.First, Group: n.Group, Rebuilding: n.rebuilding && !caughtUp, Storage: n.calls.storage(), Emptied: n.emptied.Load()}
 	for _, l := range n.links {
 		if l.name == to {
 			r.Offer = offer{n.heads.start, n.heads.missed[l.index].Load() + l.missed.Load()}
@@ -84,9 +87,12 @@ func (l *link) inStep() bool {
 	return latest != nil && taken != nil && latest.Offer == *taken
 }
 
-func (l *link) watch(ctx context.Context, peers *peer.Transport) {
+func (l *link) watch(ctx context.Context, peers *caller) {
 	for {
 		r, _ := askReport(ctx, peers, l.name)
+		if r != nil && peers.misplaced(r) && !r.Emptied {
+			r = nil // as good as absent
+		}
 		l.latest.Store(r)
 		if !ctxtime.Sleep(ctx, watchEvery) {
 			return
@@ -95,7 +101,7 @@ func (l *link) watch(ctx context.Context, peers *peer.Transport) {
 }
 
 // tell sends the peer a change to files. If that fails, the peer will come and look for it.
-func (l *link) tell(ctx context.Context, peers *peer.Transport, q *request) error {
+func (l *link) tell(ctx context.Context, peers *caller, q *request) error {
 	err := fmt.Errorf("store %s is too far behind", l.name)
 	if weight := max(int64(len(q.data)), 16<<10); l.backlog.TryAcquire(weight) {
 		_, err = ask(ctx, peers, l.name, q)
@@ -108,7 +114,7 @@ func (l *link) tell(ctx context.Context, peers *peer.Transport, q *request) erro
 }
 
 // ask makes one call to one store.
-func ask(ctx context.Context, peers *peer.Transport, store string, q *request) ([]byte, error) {
+func ask(ctx context.Context, peers *caller, store string, q *request) ([]byte, error) {
 	if _, limited := ctx.Deadline(); !limited {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, transferTimeout)
@@ -118,7 +124,7 @@ func ask(ctx context.Context, peers *peer.Transport, store string, q *request) (
 	if q.length > bulkBytes || q.op == opFetch {
 		kind = peer.StoreBulk
 	}
-	reply, err := peers.Call(ctx, store, kind, q.parts()...)
+	reply, err := peers.Call(ctx, store, kind, append([][]byte{peers.label()}, q.parts()...)...)
 	if err == nil {
 		reply, err = decodeReply(reply)
 	}
@@ -128,7 +134,7 @@ func ask(ctx context.Context, peers *peer.Transport, store string, q *request) (
 	return reply, nil
 }
 
-func askReport(ctx context.Context, peers *peer.Transport, store string) (*report, error) {
+func askReport(ctx context.Context, peers *caller, store string) (*report, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	reply, err := ask(ctx, peers, store, &request{op: opStatus})

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -202,7 +201,7 @@ type scanned struct {
 	err error
 }
 
-func askPage(ctx context.Context, peers *peer.Transport, store string, op op, q query) scanned {
+func askPage(ctx context.Context, peers *caller, store string, op op, q query) scanned {
 	data, err := ask(ctx, peers, store, &request{op: op, query: q})
 	if err != nil {
 		return scanned{err: err}

@@ -64,6 +64,10 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 	if to < 0 {
 		return false, nil
 	}
+	joined, err := m.joinFirstGroup(ctx, len(now.Owned(to)))
+	if !joined {
+		return false, err
+	}
 	if now.head.Version != m.node.heads.table.place.Load().version {
 		if err := m.updateCopy(ctx, now); err != nil {
 			return false, err

@@ -33,10 +33,13 @@ type node struct {
 	links      [2]*link
 	rebuilding bool // it started with no index, since the last one was damaged
 	caughtUp   atomic.Bool
+	joining    sync.Mutex  // held while the directory becomes part of a storage
+	emptied    atomic.Bool // its group owns slots, and has only empty directories
 }
 
 func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuilding bool) (n *node, err error) {
 	n = &node{Config: cfg, ctx: ctx, disk: d, metrics: m, rebuilding: rebuilding}
+	cfg.calls.bound.Store(uint64(d.Storage()))
 	for i, name := range cfg.peers() {
 		n.links[i] = newLink(i, name)
 	}
@@ -54,15 +57,20 @@ func (n *node) start(work *sync.WaitGroup) {
 	work.Go(n.tidy)
 	work.Go(n.scrub)
 	for _, l := range n.links {
-		work.Go(func() { l.watch(n.ctx, n.Peers) })
+		work.Go(func() { l.watch(n.ctx, n.calls) })
 		work.Go(func() { n.follow(l) })
 	}
 	if !slices.Equal(n.Group, n.First) {
-		work.Go((&mover{n, newClient(n.Peers, n.First), newTransfers(2 * storage.MaxFile)}).run)
+		work.Go((&mover{n, newClient(n.calls, n.First), newTransfers(2 * storage.MaxFile)}).run)
 	}
 }
 
-func (n *node) serve(from string, q *request) ([]byte, error) {
+func (n *node) serve(from string, id storage.ID, q *request) ([]byte, error) {
+	if q.op != opStatus {
+		if err := n.admit(from, id); err != nil {
+			return nil, err
+		}
+	}
 	result, err := n.dispatch(from, q)
 	if failure := n.disk.Err(); failure != nil {
 		return nil, failure
@@ -183,7 +191,7 @@ func (n *node) peerScan(q query) ([]byte, error) {
 	defer cancel()
 	replies := make(chan scanned, len(n.links))
 	for _, l := range n.links {
-		go func() { replies <- askPage(ctx, n.Peers, l.name, opScan, q) }()
+		go func() { replies <- askPage(ctx, n.calls, l.name, opScan, q) }()
 	}
 	got := <-replies
 	if got.err != nil {

@@ -61,7 +61,7 @@ func (p *pass) takePage(q *query) error {
 	if room, _ := p.disk.Room(); !room {
 		q.limit = 1 // no use in fetching many files only to drop them
 	}
-	reply, err := ask(p.ctx, p.Peers, p.peer.name, &request{op: opScan, query: *q})
+	reply, err := ask(p.ctx, p.calls, p.peer.name, &request{op: opScan, query: *q})
 	if err != nil {
 		return err
 	}

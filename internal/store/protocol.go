@@ -194,6 +194,7 @@ var (
 // A reply is a version, an index into replyErrors, and then the result or the error's text.
 var replyErrors = []error{
 	nil, errUnavailable, storage.ErrStale, errElsewhere, errInvalid, storage.ErrNoFile, disk.ErrDeleted, disk.ErrDamaged,
+	storage.ErrWrongStorage,
 }
 
 func encodeReply(result []byte, err error) [][]byte {

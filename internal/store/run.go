@@ -33,6 +33,8 @@ type Config struct {
 	CaughtUp func() // optional: the store has all its peers' heads and files
 	Metrics  prometheus.Registerer
 	Logger   *slog.Logger
+
+	calls *caller // over Peers
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -65,6 +67,7 @@ func (cfg *Config) complete() error {
 		cfg.Group = cfg.First
 	}
 	cfg.First, cfg.Group = sorted(cfg.First), sorted(cfg.Group)
+	cfg.calls = &caller{Transport: cfg.Peers}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	if name := cfg.Peers.Name(); !slices.Contains(cfg.Group, name) {
 		return fmt.Errorf("store %s is not in its own group %q", name, cfg.Group)
@@ -110,7 +113,7 @@ func runOnce(ctx context.Context, cfg Config, door *door, metrics *metrics, rebu
 // awaitSoundPeers keeps two stores from giving up their indexes at once, which could lose heads.
 func awaitSoundPeers(ctx context.Context, cfg Config) bool {
 	sound := func(store string) bool {
-		r, err := askReport(ctx, cfg.Peers, store)
+		r, err := askReport(ctx, cfg.calls, store)
 		return err == nil && !r.Rebuilding
 	}
 	for peers := cfg.peers(); !sound(peers[0]) || !sound(peers[1]); {
@@ -140,14 +143,15 @@ func (d *door) receive(from string, batch [][]byte) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.node != nil {
-		d.node.heads.receive(from, batch)
+		d.node.receive(from, batch)
 	}
 }
 
 func (d *door) handle(r *peer.Request) error { return r.Reply(encodeReply(d.serve(r))...) }
 
 func (d *door) serve(r *peer.Request) ([]byte, error) {
-	q, err := decodeRequest(r.Body)
+	id, body := cutLabel(r.Body)
+	q, err := decodeRequest(body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}
@@ -157,7 +161,7 @@ func (d *door) serve(r *peer.Request) ([]byte, error) {
 		if d.node == nil {
 			return nil, errUnavailable
 		}
-		return d.node.serve(r.From, q)
+		return d.node.serve(r.From, id, q)
 	})
 }
 

@@ -25,8 +25,13 @@ func (w *worker) followCluster() {
 		defer mu.Unlock()
 		var fleet []replication.Worker
 		var homes []string
-		for _, m := range w.node.View().Workers() {
-			marooned := m.Name == w.Node.Name && w.maroon.Marooned()
+		view := w.node.View()
+		self, _ := view.Member(w.Node.Name)
+		for _, m := range view.Workers() {
+			if m.Storage != self.Storage {
+				m.State = cluster.Down // the two don't talk
+			}
+			marooned := m.Name == w.Node.Name && w.withoutStorage() != nil
 			fleet = append(fleet, replication.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned})
 			if m.State == cluster.Up {
 				homes = append(homes, m.Name)
@@ -42,7 +47,19 @@ func (w *worker) followCluster() {
 	}
 	w.node.OnView(func(*cluster.View) { tell() })
 	w.records.OnChange(func(*cluster.Record) { tell() })
+	w.binding.OnChange(tell)
 	w.tasks.Go(func() { w.maroon.Run(w.ctx, tell) })
+}
+
+// withoutStorage says why this worker should leave its tenants to others, if it should.
+func (w *worker) withoutStorage() error {
+	if err := w.binding.Wrong(); err != nil {
+		return err
+	}
+	if w.maroon.Marooned() {
+		return maroon.ErrMarooned
+	}
+	return nil
 }
 
 // witnesses returns the workers that can say whether storage answers. Those in this worker's failure
@@ -121,10 +138,7 @@ func (w *worker) ready() error {
 	if self, _ := w.node.View().Member(w.Node.Name); self.State != cluster.Up {
 		return fmt.Errorf("this worker is %s", self.State)
 	}
-	if w.maroon.Marooned() {
-		return maroon.ErrMarooned
-	}
-	return nil
+	return w.withoutStorage()
 }
 
 func (w *worker) load() cluster.Load {
@@ -134,7 +148,7 @@ func (w *worker) load() cluster.Load {
 		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected, Start: replicas.Start, Needs: replicas.Needs,
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
-		Marooned: w.maroon.Marooned(),
+		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
 	}
 	load.P50Ms, load.P99Ms = w.server.Latency()
 	for _, hot := range tenants.Hottest {

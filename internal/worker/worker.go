@@ -51,6 +51,7 @@ type worker struct {
 	node    *cluster.Node
 	storage storage.Storage
 	stores  *store.Client // nil with S3
+	binding *cluster.Binding
 	maroon  *maroon.Watch
 	records *cluster.Records
 	clock   *clock.Clock
@@ -100,30 +101,31 @@ func (w *worker) join(ctx context.Context) (err error) {
 		return err
 	}
 	w.closers = append(w.closers, w.node.Close)
+	var shared storage.Bindable
 	if w.Storage != "" {
-		w.storage, err = s3.Open(ctx, w.Storage)
+		shared, err = s3.Open(ctx, w.Storage)
 	} else {
 		w.stores, err = store.NewClient(w.node.Peers(), w.Node.Stores)
-		w.storage = w.stores
+		shared = w.stores
 	}
 	if err != nil {
 		return err
 	}
-	if err := w.node.UseStorage(w.Storage); err != nil { // only now, so that a bucket that doesn't exist isn't remembered
+	if w.binding, err = w.node.UseStorage(shared, w.Storage); err != nil {
 		return err
 	}
+	select { // before the first call to storage, which a new directory checks against the other workers'
+	case <-w.node.Ready():
+	case <-time.After(viewWait):
+		w.Node.Logger.Warn("the coordinators don't answer, so this worker knows of no other yet")
+	}
 	w.maroon = maroon.New(maroon.Config{
-		Storage: metered.New(w.storage, w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
+		Storage: metered.New(w.binding.Storage(), w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.storage = w.maroon.Storage()
 	if w.records, err = w.node.OpenRecord(ctx, w.storage); err != nil {
 		return err
-	}
-	select {
-	case <-w.node.Ready():
-	case <-time.After(viewWait):
-		w.Node.Logger.Warn("the coordinators don't answer, so this worker knows of no other yet")
 	}
 	w.clock = w.node.FollowTime()
 	return nil
@@ -159,7 +161,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	if w.replicator, err = replication.Start(replication.Config{
-		Node: w.Node.Name, Domain: w.Node.Domain, Dir: w.Node.Dir, Standbys: w.Standbys, LogBytes: w.budget.logDisk,
+		Node: w.Node.Name, Domain: w.Node.Domain, Dir: w.Node.Dir, Directory: w.node.Directory(), Standbys: w.Standbys, LogBytes: w.budget.logDisk,
 		Peers: w.node.Peers(), Storage: w.storage,
 		Opened: w.host.Opened, Stopped: w.host.Stopped, Hurry: w.host.Hurry,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
@@ -207,7 +209,7 @@ func (w *worker) serveClients(context.Context) error {
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Recent: w.host.Handovers,
 	})
 	w.server = httpapi.New(httpapi.Config{
-		Router: w.router, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
+		Router: gate{w.router, w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
 		Tenants:   &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet},
 		BodyBytes: w.budget.bodies, TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})

@@ -17,7 +17,7 @@ func SyncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// Replace makes a private file appear at path with all of content, or leaves path as it was.
+// Replace makes a private file appear at path with all of content, on disk, or leaves path as it was.
 func Replace(path string, content io.Reader) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
@@ -28,5 +28,8 @@ func Replace(path string, content io.Reader) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
 }

@@ -58,7 +58,7 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{bulkLane, 7, "worker-1"}.encode())
+	f.Add(hello{bulkLane, 7, 9, "worker-1"}.encode())
 	f.Add([]byte{1, protocolVersion + 1})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		h, err := readHello(bytes.NewReader(b))

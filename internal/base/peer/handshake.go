@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,17 +14,20 @@ import (
 	"paddock/internal/base/wire"
 )
 
-const protocolVersion = 1
+const protocolVersion = 2
 
 // A hello is the first thing that each end sends inside TLS.
 type hello struct {
-	lane  lane
-	start uint64 // random for each start of a process
-	name  string
+	lane    lane
+	start   uint64 // random for each start of a process
+	cluster uint64 // see [Config]
+	name    string
 }
 
+var errOtherCluster = errors.New("the two workers' directories belong to different storage, or one has not reached its own yet")
+
 func (h hello) encode() []byte {
-	b := wire.Bytes(wire.Fixed([]byte{0, protocolVersion, byte(h.lane)}, h.start), h.name)
+	b := wire.Bytes(wire.Fixed(wire.Fixed([]byte{0, protocolVersion, byte(h.lane)}, h.start), h.cluster), h.name)
 	b[0] = byte(len(b) - 1)
 	return b
 }
@@ -39,7 +43,7 @@ func readHello(from io.Reader) (h hello, err error) {
 	}
 	r := wire.NewReader(b)
 	r.Version("the peer protocol", protocolVersion)
-	h = hello{lane(r.Byte()), r.Fixed(), r.Text()}
+	h = hello{lane(r.Byte()), r.Fixed(), r.Fixed(), r.Text()}
 	if h.lane >= laneCount {
 		r.Fail(wire.ErrMalformed)
 	}
@@ -48,10 +52,10 @@ func readHello(from io.Reader) (h hello, err error) {
 
 // A channel is an authenticated connection to a peer.
 type channel struct {
-	socket *socket
-	tls    *tls.Conn
-	remote hello
-	began  time.Time // the peer has proved that it was alive after this
+	socket        *socket
+	tls           *tls.Conn
+	local, remote hello
+	began         time.Time // the peer has proved that it was alive after this
 }
 
 // handshake runs TLS in the given role and exchanges hellos. It closes raw if that fails.
@@ -62,11 +66,15 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 
 	ch.socket, ch.began = &socket{Conn: rawconn.Wrap(raw)}, time.Now()
 	ch.tls = role(ch.socket, t.tls)
-	if _, err = ch.tls.Write(hello{l, t.start, t.name}.encode()); err == nil {
+	ch.local = hello{l, t.start, t.cluster.Load(), t.name}
+	if _, err = ch.tls.Write(ch.local.encode()); err == nil {
 		ch.remote, err = readHello(ch.tls)
 	}
 	if err == nil {
 		err = checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name)
+	}
+	if err == nil && ch.local.cluster != ch.remote.cluster && min(ch.local.cluster, ch.remote.cluster) != 0 {
+		err = errOtherCluster
 	}
 	if !keep() {
 		err = ctx.Err()

@@ -40,6 +40,8 @@ func (e *RemoteError) Error() string { return e.Message }
 type Config struct {
 	Identity *Identity
 	Listen   string
+	// Nodes whose Cluster differs refuse each other. One whose Cluster is 0 talks to all.
+	Cluster uint64
 	// Resolve is asked for a node's address before every dial. It must not block.
 	Resolve func(node string) (addr string, ok bool)
 	// Superseded, if set, hears that a peer has met a later process of this node's name, and will never
@@ -53,6 +55,7 @@ type Config struct {
 type Transport struct {
 	name     string
 	start    uint64
+	cluster  atomic.Uint64
 	tls      *tls.Config
 	listener net.Listener
 	dialer   net.Dialer
@@ -104,6 +107,7 @@ func Listen(c Config) (*Transport, error) {
 		conns:      map[*conn]struct{}{},
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
+	t.cluster.Store(c.Cluster)
 	go t.accept()
 	go t.watch()
 	return t, nil
@@ -114,6 +118,20 @@ func (t *Transport) Name() string { return t.name }
 
 // Addr returns the address that the transport listens on.
 func (t *Transport) Addr() string { return t.listener.Addr().String() }
+
+// SetCluster changes [Config.Cluster], and closes the connections that the old value allowed.
+func (t *Transport) SetCluster(cluster uint64) {
+	t.cluster.Store(cluster)
+	for _, c := range t.connections() {
+		if t.outdated(c.channel) {
+			c.close(errOtherCluster)
+		}
+	}
+}
+
+func (t *Transport) outdated(ch channel) bool {
+	return ch.remote.cluster != 0 && ch.local.cluster != t.cluster.Load()
+}
 
 // Close breaks every connection, and cancels the handlers that are running.
 func (t *Transport) Close() error {
@@ -233,6 +251,9 @@ func (t *Transport) notifyRefused(node string) {
 func (t *Transport) track(c *conn) (outdated []*conn, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.outdated(c.channel) {
+		return nil, errOtherCluster
+	}
 	replaces, err := t.remotes[c.link.node].starts.admit(c.remote.start, c.began, time.Now())
 	if err := cmp.Or(err, t.ctx.Err()); err != nil {
 		return nil, err

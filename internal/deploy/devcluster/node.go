@@ -23,3 +23,15 @@ func (n *Node) Wipe() error {
 	n.Kill()
 	return errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o700))
 }
+
+// Unmount kills the node and sets its directory aside, so that it next starts on an empty one.
+func (n *Node) Unmount() error {
+	n.Kill()
+	return os.Rename(n.Dir, n.Dir+".unmounted")
+}
+
+// Remount kills the node and gives it back the directory that [Node.Unmount] set aside.
+func (n *Node) Remount() error {
+	n.Kill()
+	return errors.Join(os.RemoveAll(n.Dir), os.Rename(n.Dir+".unmounted", n.Dir))
+}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -46,7 +47,7 @@ func (s *Storage) ReadFile(ctx context.Context, name, file string, offset int64,
 	data, _, err := s.get(ctx, filesFolder(name)+file, byteRange, dst)
 	switch {
 	case missing(err):
-		err = storage.ErrNoFile
+		err = cmp.Or(s.confirm(ctx), storage.ErrNoFile)
 	case err == nil && len(data) != len(dst):
 		err = fmt.Errorf("it has %d bytes at offset %d, not %d", len(data), offset, len(dst))
 	case err == nil:

@@ -16,26 +16,47 @@ import (
 
 const (
 	headsFolder  = "heads/"
-	objectFormat = 1
+	objectFormat = 2
 )
 
 // An object is one version of a name's head object. Its state only grows, so no ETag ever recurs.
 type object struct {
 	storage.State
-	claimant uint64 // random: tells the claim of Promised from a rival's, after a lost reply
-	etag     string // empty if there is no object
+	claimant uint64     // random: tells the claim of Promised from a rival's, after a lost reply
+	storage  storage.ID // that its writer was bound to, or 0
+	etag     string     // empty if there is no object
 }
 
-func (o object) encode() []byte { return o.Append(wire.Fixed([]byte{objectFormat}, o.claimant)) }
+func (o object) encode() []byte {
+	return o.Append(wire.Fixed(wire.Fixed([]byte{objectFormat}, o.storage), o.claimant))
+}
 
 func decodeObject(b []byte) (object, error) {
 	r := wire.NewReader(b)
-	r.Version("a head in S3", objectFormat)
-	o := object{claimant: r.Fixed(), State: storage.ReadState(r)}
+	var o object
+	if !r.Skip([]byte{1}) { // format 1 names no storage
+		r.Version("a head in S3", objectFormat)
+		o.storage = storage.ID(r.Fixed())
+	}
+	o.claimant, o.State = r.Fixed(), storage.ReadState(r)
 	return o, r.Close()
 }
 
+// load returns a name's object, if that or its absence is the word of the right storage.
 func (s *Storage) load(ctx context.Context, name string) (object, error) {
+	o, err := s.fetch(ctx, name)
+	switch {
+	case err != nil:
+		return object{}, err
+	case o.storage != 0 && s.id() != 0 && o.storage != s.id():
+		return object{}, storage.ErrWrongStorage
+	case o.Head.Lease == 0:
+		return o, s.confirm(ctx)
+	}
+	return o, nil
+}
+
+func (s *Storage) fetch(ctx context.Context, name string) (object, error) {
 	data, etag, err := s.get(ctx, headsFolder+name, nil, nil)
 	var o object
 	if err == nil {
@@ -91,11 +112,15 @@ func (s *Storage) replace(ctx context.Context, name string, old, next object) (e
 			return "", err
 		}
 	}
-	c := condition{match: &old.etag}
-	if old.etag == "" {
-		c = condition{noneMatch: aws.String("*")}
+	next.storage = s.id()
+	if old.etag != "" {
+		return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
 	}
-	return s.put(ctx, headsFolder+name, next.encode(), c)
+	etag, err = s.put(ctx, headsFolder+name, next.encode(), condition{noneMatch: aws.String("*")})
+	if err != nil {
+		return "", err
+	}
+	return etag, s.confirm(ctx) // an empty bucket meets that condition too
 }
 
 // Claim implements [storage.Storage].

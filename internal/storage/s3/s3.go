@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -45,9 +46,10 @@ type Storage struct {
 	prefix string
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
 	heads *lru.Cache[string, object]
+	bound atomic.Uint64 // a storage.ID
 }
 
-var _ storage.Storage = (*Storage)(nil)
+var _ storage.Bindable = (*Storage)(nil)
 
 // Open connects to s3://BUCKET[/PREFIX][?endpoint=URL][&region=REGION], with the keys that the AWS
 // SDK finds. It refuses a server that ignores the conditions on writes.
@@ -225,6 +227,12 @@ func (s *Storage) pages(ctx context.Context, folder, prefix, after string, size 
 			}); err != nil {
 				yield(nil, err)
 				return
+			}
+			if len(out.Contents) == 0 {
+				if err := s.confirm(ctx); err != nil {
+					yield(nil, err)
+					return
+				}
 			}
 			keys := make([]string, len(out.Contents))
 			for i, o := range out.Contents {

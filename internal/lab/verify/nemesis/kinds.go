@@ -57,6 +57,7 @@ var kinds = []kind{
 	{"corrupt", 2, (*strike).corrupt, silences | spoilsDisk},
 	{"old-disk", 2, (*strike).oldDisk, silences | spoilsDisk},
 	{"empty-disk", 2, (*strike).emptyDisk, silences | spoilsDisk},
+	{"other-disk", 2, (*strike).otherDisk, silences | spoilsDisk},
 }
 
 // A strike is one fault, with every choice already drawn or seeded.

@@ -17,6 +17,8 @@ import (
 const (
 	blackout = "blackout" // every process is killed at once
 	storm    = "storm"    // several faults overlap
+
+	emptyStorage = "empty-storage" // every store runs on an empty directory for a while
 )
 
 // Kinds lists the names of the faults.
@@ -25,7 +27,7 @@ func Kinds() []string {
 	for _, k := range kinds {
 		names = append(names, k.name)
 	}
-	return append(names, blackout, storm)
+	return append(names, blackout, storm, emptyStorage)
 }
 
 // A Schedule says which faults to draw.
@@ -107,6 +109,12 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 	}
 	add(blackout, 2)
 	add(storm, 6)
+	if len(n.Role("store")) > 0 {
+		add(emptyStorage, 1)
+	}
+	if len(d.wheel) == 0 {
+		return nil, fmt.Errorf("%s needs stores, and this cluster has none", emptyStorage)
+	}
 	return d, nil
 }
 
@@ -116,6 +124,8 @@ func (d *drawer) next(ctx context.Context) bool {
 		return d.n.Record(ctx, history.Fault{Kind: blackout, Victims: d.n.Names(""), Silences: true, Compound: true}, func(*history.Fault) { d.n.Kill() })
 	case storm:
 		return d.storm(ctx)
+	case emptyStorage:
+		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 	default:
 		return d.n.single(d.strike(ctx, d.usable[slices.IndexFunc(d.usable, func(k kind) bool { return k.name == name })]))
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,7 @@ const (
 
 // A survey is what was found out about the cluster at one moment.
 type survey struct {
+	self    string
 	view    *cluster.View
 	loads   map[string]cluster.Load // of the nodes that answered
 	stores  []store.NodeStatus
@@ -39,7 +41,7 @@ type survey struct {
 func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
-	s := survey{view: f.Node.View()}
+	s := survey{self: f.Node.Peers().Name(), view: f.Node.View()}
 	var wg sync.WaitGroup
 	wg.Go(func() { s.loads = f.loads(ctx) })
 	wg.Go(func() { _, s.storage = f.Records.Refresh(ctx) })
@@ -92,6 +94,7 @@ func (f *findings) note(do, format string, args ...any) {
 
 func (s survey) judge() api.Status {
 	var f findings
+	s.judgeIdentities(&f)
 	s.judgeStorage(&f)
 	s.judgeWorkers(&f)
 	s.judgeTenants(&f)
@@ -110,7 +113,7 @@ func (s survey) judge() api.Status {
 }
 
 func (s survey) judgeStorage(f *findings) {
-	if s.storage != nil {
+	if s.storage != nil && !errors.Is(s.storage, storage.ErrWrongStorage) {
 		f.risk("Bring it back. Open tenants keep committing until their workers' logs fill, but cold ones can't open and none can fail over.",
 			"Storage doesn't answer (%v).", s.storage)
 	}
@@ -151,6 +154,7 @@ func (s survey) judgeWorkers(f *findings) {
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
 		switch {
+		case load.WrongStorage != "" || s.foreign(m.Name): // said already
 		case !answered && m.Up():
 			silent = append(silent, m.Name)
 		case !answered:

@@ -1,0 +1,19 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"paddock/internal/lab/verify"
+)
+
+func TestEmptyStorageUnderLoad(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: restless(3)})
+	tr.Start(lightTraffic)
+	for _, restartWorkers := range []bool{false, true} {
+		time.Sleep(500 * time.Millisecond)
+		tr.n.EmptyStorage(t.Context(), restartWorkers, 500*time.Millisecond)
+	}
+	tr.keptEveryPromise()
+}

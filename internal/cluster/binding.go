@@ -1,0 +1,215 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"paddock/internal/storage"
+)
+
+// A Binding keeps a worker to the storage that its directory began with. Anywhere else it would find
+// no head for its tenants, or a stranger's, and would write checkpoints that nobody will read.
+type Binding struct {
+	node     *Node
+	storage  storage.Bindable
+	location string
+
+	checks    singleflight.Group
+	id        storage.ID  // 0 until the directory is bound; only a check uses it
+	confirmed atomic.Bool // a check has passed, and no call has met the wrong storage since
+	wrong     feed[wrongStorage]
+}
+
+// wrongStorage is an error that says why storage isn't this worker's.
+type wrongStorage struct{ why string }
+
+func (e *wrongStorage) Error() string { return e.why }
+func (e *wrongStorage) Unwrap() error { return storage.ErrWrongStorage }
+
+// UseStorage binds a worker to s, whose location is an S3 URL, or "" for stores.
+func (n *Node) UseStorage(s storage.Bindable, location string) (*Binding, error) {
+	location, _, _ = strings.Cut(location, "?") // the endpoint may change
+	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores"), id: n.label.Storage}
+	// An old copy of a bucket has the bucket's identity, so only its location tells it apart.
+	var earlier string
+	if file := n.cache("storage"); file.load(&earlier) && earlier != b.location {
+		return nil, fmt.Errorf("%s may hold commits that belong in %s, not in %s: correct --storage or --stores, or if the data has moved, delete %s",
+			n.config.Dir, earlier, b.location, file.path)
+	}
+	if b.id == 0 && !n.hadLog { // a cached record may be another storage's
+		if err := os.Remove(n.cache("record").path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	s.Bind(b.id)
+	n.ReportLoad(func() Load { return Load{Starting: true, WrongStorage: b.Reason()} })
+	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_storage_wrong", Help: "1 while this worker's storage is empty or another cluster's, so that it serves nothing.",
+	}, func() float64 {
+		if b.Wrong() != nil {
+			return 1
+		}
+		return 0
+	}))
+	return b, nil
+}
+
+// Storage returns storage whose calls fail with [storage.ErrWrongStorage] while it isn't the worker's own.
+func (b *Binding) Storage() storage.Storage { return storage.Intercept(b.storage, b.guard) }
+
+// Wrong returns an error, which says why, from when storage is found to be wrong until it is right again.
+func (b *Binding) Wrong() error {
+	if wrong := b.wrong.current(); wrong != nil {
+		return wrong
+	}
+	return nil
+}
+
+// Reason returns the text of [Binding.Wrong], or "".
+func (b *Binding) Reason() string {
+	if wrong := b.wrong.current(); wrong != nil {
+		return wrong.why
+	}
+	return ""
+}
+
+// OnChange calls notify now, and then whenever [Binding.Wrong] changes.
+func (b *Binding) OnChange(notify func()) { b.wrong.subscribe(func(*wrongStorage) { notify() }) }
+
+func (b *Binding) guard(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+	if !b.confirmed.Load() {
+		if err := b.confirm(ctx); err != nil {
+			return err
+		}
+	}
+	err := run(ctx)
+	if errors.Is(err, storage.ErrWrongStorage) {
+		// The check may pass: then only a later group of stores is wrong, and only its tenants wait.
+		b.confirmed.Store(false)
+		return cmp.Or(b.confirm(ctx), err)
+	}
+	return err
+}
+
+// confirm runs one check for all the calls that wait.
+func (b *Binding) confirm(ctx context.Context) error {
+	select {
+	case result := <-b.checks.DoChan("", func() (any, error) { return nil, b.check() }):
+		return result.Err
+	case <-ctx.Done():
+		return fmt.Errorf("storage gave no answer about its identity: %w", ctx.Err())
+	}
+}
+
+func (b *Binding) check() error {
+	n := b.node
+	ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
+	defer cancel()
+	if b.id == 0 {
+		if err := b.bind(ctx); err != nil {
+			return b.judge(err)
+		}
+	}
+	found, err := storage.ReadIdentity(ctx, b.storage)
+	if errors.Is(err, storage.ErrWrongStorage) || err == nil && found.ID != b.id {
+		err = &wrongStorage{fmt.Sprintf("%v: this worker's directory belongs to the storage %v", storage.ErrWrongStorage, b.id)}
+	}
+	if err != nil {
+		return b.judge(err)
+	}
+	var known string
+	if file := n.cache("storage"); !file.load(&known) {
+		file.save(b.location)
+	}
+	b.confirmed.Store(true)
+	return b.judge(nil)
+}
+
+// judge takes a check's result, and returns it. Storage that doesn't answer leaves the verdict as it was.
+func (b *Binding) judge(result error) error {
+	wrong, _ := errors.AsType[*wrongStorage](result)
+	log := b.node.config.Logger
+	b.wrong.update(func(old *wrongStorage) *wrongStorage {
+		switch {
+		case wrong != nil && old == nil:
+			log.Error("serving nothing, and keeping the log, until storage is right: check --storage, or that the stores have their directories", "why", wrong.why)
+			return wrong
+		case result == nil && old != nil:
+			log.Info("storage is right again")
+			return nil
+		}
+		return old
+	})
+	return result
+}
+
+// bind chooses the directory's storage for good.
+func (b *Binding) bind(ctx context.Context) error {
+	n := b.node
+	view := n.View() // first, so that storage has whatever identity this shows
+	found, err := storage.ReadIdentity(ctx, b.storage)
+	if err == nil {
+		err = view.checkStorage(found.ID)
+	}
+	if err == nil && n.hadLog {
+		err = b.checkInherited(ctx, found)
+	}
+	if err == nil {
+		found, err = storage.Identify(ctx, b.storage)
+	}
+	if err != nil {
+		return err
+	}
+	bound := n.label
+	bound.Storage = found.ID
+	if err := bound.write(n.config.Dir); err != nil {
+		return err
+	}
+	b.id = found.ID
+	b.storage.Bind(b.id)
+	n.peers.SetCluster(peerCluster(b.id))
+	n.change(func() { n.self.Storage = found.ID })
+	signal(n.session.news)
+	return nil
+}
+
+// checkInherited looks for signs that a log of release 0.1, which had no identities, belongs to this storage.
+func (b *Binding) checkInherited(ctx context.Context, found storage.Identity) (err error) {
+	fits := found.Inherited
+	if found.ID == 0 {
+		fits, err = storage.InUse(ctx, b.storage)
+	}
+	var name string
+	if fits && b.node.cache("worker").load(&name) {
+		var enrolment storage.State
+		enrolment, err = b.storage.Read(ctx, enrolmentName(name))
+		fits = enrolment.Head.Exists()
+	}
+	if err == nil && !fits {
+		return &wrongStorage{fmt.Sprintf("%v: this worker has a log, and has never run on it", storage.ErrWrongStorage)}
+	}
+	return err
+}
+
+// checkStorage keeps a new directory from starting a second cluster within a running one.
+func (v *View) checkStorage(found storage.ID) error {
+	bound := slices.DeleteFunc(v.Workers(), func(m Member) bool { return !m.Up() || m.Storage == 0 })
+	if !v.Live || len(bound) == 0 || slices.ContainsFunc(bound, func(m Member) bool { return m.Storage == found }) {
+		return nil
+	}
+	return &wrongStorage{fmt.Sprintf("%v: the worker %s belongs to the storage %v", storage.ErrWrongStorage, bound[0].Name, bound[0].Storage)}
+}
+
+// peerCluster keeps workers of different storage from talking to each other, and those that don't
+// know theirs yet from talking to any that do.
+func peerCluster(id storage.ID) uint64 { return max(uint64(id), 1) }

@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+)
+
+// An ID tells one cluster's storage from any other, and from its own place once that is empty. It
+// is random and never changes. 0 stands for none, and 1 is never used.
+type ID uint64
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// IdentityName is the name whose head's settings are the storage's [Identity].
+const IdentityName = ".identity"
+
+// ErrWrongStorage means that a call reached storage that is empty, or is another cluster's.
+var ErrWrongStorage = errors.New("the storage is empty, or is another cluster's")
+
+// A Bindable is storage that can be held to one identity.
+type Bindable interface {
+	Storage
+	// Bind makes every later call fail with [ErrWrongStorage], unless it reaches the storage that has id.
+	Bind(id ID)
+}
+
+// An Identity is what storage says about itself.
+type Identity struct {
+	ID        ID
+	Inherited bool // it held the data of release 0.1, which had no identities, when it got this one
+}
+
+const identityFormat = 1
+
+// IdentityOf decodes the head of [IdentityName]. With no head, the ID is 0.
+func IdentityOf(head lease.Head) (Identity, error) {
+	if head.Lease == 0 {
+		return Identity{}, nil
+	}
+	r := wire.NewReader(head.Settings)
+	r.Version("the storage's identity", identityFormat)
+	identity := Identity{ID(r.Fixed()), r.Bool()}
+	return identity, r.Close()
+}
+
+// ReadIdentity changes nothing. What it returns may not be settled (S3).
+func ReadIdentity(ctx context.Context, s Storage) (Identity, error) {
+	state, err := s.Read(ctx, IdentityName)
+	if err != nil {
+		return Identity{}, err
+	}
+	return IdentityOf(state.Head)
+}
+
+// Identify returns the settled identity of s, and gives it one if it has none.
+func Identify(ctx context.Context, s Storage) (Identity, error) {
+	head, err := untilWon(ctx, func() (lease.Head, error) {
+		// Most of the workers that start together need no claim, and so upset nobody else's.
+		state, err := s.Read(ctx, IdentityName)
+		if err != nil || state.Head.Lease != 0 && s.Publish(ctx, IdentityName, state.Head) == nil {
+			return state.Head, err
+		}
+		inherited, err := InUse(ctx, s)
+		if err != nil {
+			return lease.Head{}, err
+		}
+		return updateOnce(ctx, s, IdentityName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+			if len(head.Settings) == 0 {
+				id := 2 + rand.N(ID(math.MaxUint64-1))
+				head.Settings = wire.Bool(wire.Fixed([]byte{identityFormat}, id), inherited)
+			}
+			return head, nil
+		})
+	})
+	if err != nil {
+		return Identity{}, err
+	}
+	return IdentityOf(head)
+}
+
+// InUse says whether s has any head but its identity.
+func InUse(ctx context.Context, s Storage) (bool, error) {
+	for _, prefix := range []string{".", ""} {
+		entries, err := s.List(ctx, prefix, "", 2)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			if entry.Name != IdentityName {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}

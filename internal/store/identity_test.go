@@ -1,0 +1,45 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"paddock/internal/storage"
+	"paddock/internal/store/slots"
+)
+
+func TestALaterGroupOnEmptyDirectoriesAnswersNothing(t *testing.T) {
+	r := newRig(t, first, second)
+	identity, err := storage.Identify(t.Context(), r.Client)
+	must(t, err)
+	r.Bind(identity.ID)
+	r.fill(0, 20)
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+
+	restart := func(between func(dir string) error) {
+		for _, store := range second {
+			r.stop(store)
+			must(t, between(r.path(store)))
+		}
+		for _, store := range second {
+			r.start(store)
+		}
+	}
+	restart(func(dir string) error { return os.Rename(dir, dir+".own") })
+	for i := range 20 {
+		moved := r.known.Load().Owner[slots.Of(tenant(i))] == 1
+		if _, err := r.Read(t.Context(), tenant(i)); errors.Is(err, storage.ErrWrongStorage) != moved {
+			t.Fatalf("%s (in the second group: %v): %v", tenant(i), moved, err)
+		}
+	}
+	all, err := r.Status(t.Context())
+	must(t, err)
+	if !slices.ContainsFunc(all, func(s NodeStatus) bool { return s.State == Misplaced }) {
+		t.Errorf("the status is %+v", all)
+	}
+	restart(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".own", dir)) })
+	r.check(20)
+}
