@@ -173,7 +173,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 
 	w.router = router.New(router.Config{
 		Peers: w.node.Peers(), Local: w.host, Locate: w.locate, Member: w.replicator.Route, Domain: w.domainOf,
-		Metrics: w.Node.Metrics,
+		Clock: w.clock, Metrics: w.Node.Metrics,
 	})
 	w.followCluster()
 

@@ -18,8 +18,8 @@ const (
 	KeepPlain   = 24 * time.Hour
 )
 
-// MaxSkew is how far apart two nodes' wall clocks may be before a receipt can go early.
-// Even then no request applies twice, unless it has a plain key.
+// MaxSkew is how wrong the agreed time may be before a receipt can go early.
+// Even then no request applies twice, unless it has a plain key or a new stamp.
 const MaxSkew = 3 * time.Hour
 
 // One tenant's quota. Past it, new keys of the class that is over are refused.
@@ -41,18 +41,31 @@ func (*ExpiredError) Error() string {
 	return "this key's stamp is outside the time for which the tenant remembers keys, so an earlier send may have been applied"
 }
 
-// A Time is a reading of a tenant's two clocks, in milliseconds.
+// A Time is a reading of a tenant's clocks, in milliseconds.
 type Time struct {
 	// Open is monotonic, and counts from when the Book was opened. A Book adds the counts of its
 	// predecessors, so it knows for how long it has surely held a receipt.
 	Open int64
-	// Wall is Unix time. It alone sees the time that a tenant was cold, and is trusted to MaxSkew.
+	// Wall is Unix time, as well as it is known. It alone sees the time that a tenant was cold.
 	Wall int64
+	// Passed is a Unix time that has come by more than one machine's clock. Nothing is forgotten on
+	// Wall's word alone. Passed is 0 while no other machine vouches for Wall.
+	Passed int64
 }
 
-// passed says whether, at t, keep has surely gone by since then.
-func (t Time) passed(keep time.Duration, then Time) bool {
-	return t.Open-then.Open >= keep.Milliseconds() || t.Wall-then.Wall >= (keep+MaxSkew).Milliseconds()
+// A date is when a receipt was taken in. Its wall is 0 if only one clock could have told.
+type date struct{ open, wall int64 }
+
+func (t Time) date() date {
+	if t.Passed == 0 {
+		return date{open: t.Open}
+	}
+	return date{t.Open, t.Wall}
+}
+
+// outlived says whether, at t, keep has surely gone by since then.
+func (t Time) outlived(keep time.Duration, then date) bool {
+	return t.Open-then.open >= keep.Milliseconds() || then.wall != 0 && t.Passed-then.wall >= (keep+MaxSkew).Milliseconds()
 }
 
 // A Source reads a section that an earlier [Book.Save] returned.
@@ -83,7 +96,10 @@ func (b *Book) shelf(c Class) *shelf {
 	return &b.stamped
 }
 
-func (b *Book) lifetime(now Time) Time { return Time{b.before + now.Open, now.Wall} }
+func (b *Book) lifetime(now Time) Time {
+	now.Open += b.before
+	return now
+}
 
 // Add copies in the receipt of the log record txid. Calls come in the order of the log.
 func (b *Book) Add(txid lease.TXID, r Receipt, now Time) {
@@ -109,17 +125,24 @@ func (b *Book) Find(ctx context.Context, key Key, now Time) (r Receipt, found bo
 		return b.made.find(key, now.Wall)
 	}
 
+	// A client's key is one key, whatever stamp each send has or lacks, so both shelves may hold it.
 	// The segments and the verdict must be of one moment, or a receipt could expire between them.
+	var room [32]*segment
+	segments := room[:0]
 	b.mu.Lock()
-	s := b.shelf(key.Class)
-	r, found = s.recent.find(key.ID)
-	segments, verdict := s.segments, s.admit(key, now.Wall)
+	for _, s := range b.shelves() {
+		if r, found = s.recent.find(key.ID); found {
+			b.mu.Unlock()
+			return r, true, nil
+		}
+		segments = s.appendCandidates(segments, key, b.lifetime(now))
+	}
+	verdict := b.shelf(key.Class).admit(key, now.Wall)
 	b.mu.Unlock()
 
+	r, found, err = search(ctx, b.source, segments, key.ID)
 	if !found {
-		if r, found, err = search(ctx, b.source, segments, key); !found {
-			return r, false, cmp.Or(err, verdict)
-		}
+		return r, false, cmp.Or(err, verdict)
 	}
 	return r, true, nil
 }

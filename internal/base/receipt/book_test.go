@@ -18,6 +18,7 @@ import (
 const (
 	epoch = int64(1_800_000_000_000)
 	hour  = int64(time.Hour / time.Millisecond)
+	month = 30 * 24 * hour
 )
 
 // A world is one tenant's book with its log and its stored sections.
@@ -29,6 +30,7 @@ type world struct {
 	saved    lease.TXID
 
 	elapsed, opened, skew int64
+	alone                 bool // no other machine vouches for the writer's clock
 }
 
 func newWorld(t rapid.TB) *world {
@@ -44,7 +46,13 @@ func (w *world) read(_ context.Context, name string) ([]byte, error) {
 	return w.sections[name], nil
 }
 
-func (w *world) now() Time { return Time{w.elapsed - w.opened, epoch + w.elapsed + w.skew} }
+func (w *world) now() Time {
+	now := Time{Open: w.elapsed - w.opened, Wall: epoch + w.elapsed + w.skew}
+	if !w.alone {
+		now.Passed = now.Wall
+	}
+	return now
+}
 
 // send makes one attempt, and returns its answer and whether it ran.
 func (w *world) send(key Key) (answer string, ran bool, err error) {
@@ -186,12 +194,67 @@ func TestADayOfCheckpointsLeavesFewSectionsAndEveryKey(t *testing.T) {
 	}
 }
 
-func TestAFreshStampedKeyReadsNoSegment(t *testing.T) {
+func TestAKeyIsTheSameWhateverItsStamp(t *testing.T) {
+	classes := rapid.SampledFrom([]Class{Stamped, Plain})
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWorld(t)
+		first, _, _ := w.send(ClientKey(classes.Draw(t, "first"), "k", w.now().Wall))
+		for w.elapsed++; w.elapsed < KeepStamped.Milliseconds(); w.elapsed += 100_000 {
+			if rapid.Bool().Draw(t, "checkpoint") {
+				w.checkpoint(lease.TXID(len(w.log)), true)
+			}
+			if rapid.Bool().Draw(t, "reopen") {
+				w.reopen()
+			}
+			stamp := w.now().Wall + rapid.SampledFrom([]int64{0, -month, hour, month}).Draw(t, "skew")
+			if answer, ran, err := w.send(ClientKey(classes.Draw(t, "again"), "k", stamp)); ran || answer != first {
+				t.Fatalf("got %q, %v; the first answer was %q", answer, err, first)
+			}
+		}
+	})
+}
+
+// The writer's clock is wrong for two days, and it stamps the keys that it receives itself.
+func TestOneWrongClockLosesNoReceiptAndBlocksNoKey(t *testing.T) {
+	for _, skew := range []int64{-month, month} {
+		w, minter := newWorld(t), NewMinter()
+		key := func(class Class, text string) Key {
+			if class == Made {
+				return minter.Begin("t", w.now().Wall)
+			}
+			return ClientKey(class, fmt.Sprint(class, text), w.now().Wall)
+		}
+		send := func(text string, wantRan bool, classes ...Class) {
+			for _, class := range classes {
+				if _, ran, err := w.send(key(class, text)); ran != wantRan || err != nil {
+					t.Errorf("skew %d, class %d, key %q: ran is %v, %v", skew, class, text, ran, err)
+				}
+			}
+			w.checkpoint(lease.TXID(len(w.log)), true)
+			w.reopen()
+		}
+		send("before", true, Made, Stamped, Plain)
+		w.skew, w.alone = skew, true
+		send("during", true, Made, Stamped, Plain)
+		w.skew, w.alone = 0, false
+		send("after", true, Made, Stamped, Plain)
+		send("before", false, Stamped, Plain)
+		send("during", false, Stamped, Plain)
+
+		w.skew, w.alone = skew, true
+		w.elapsed += 48 * hour
+		w.checkpoint(lease.TXID(len(w.log)), true)
+		w.skew, w.alone = 0, false
+		send("later", true, Made, Stamped, Plain)
+	}
+}
+
+func TestANewKeyReadsNoSegmentThatHasExpired(t *testing.T) {
 	w := newWorld(t)
-	_, _, _ = w.send(ClientKey(Stamped, "old", w.now().Wall))
+	_, _, _ = w.send(ClientKey(Stamped, "old", epoch))
 	w.checkpoint(1, true)
+	w.elapsed += 4 * hour
 	w.reopen()
-	w.elapsed++
 	clear(w.sections)
 	if _, ran, err := w.send(ClientKey(Stamped, "new", w.now().Wall)); !ran {
 		t.Fatal(err)

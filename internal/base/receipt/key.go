@@ -6,6 +6,7 @@
 package receipt
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -17,7 +18,7 @@ import (
 // A Class says who made a key, and so how long its receipt is kept.
 type Class byte
 
-// The classes of keys. Keys of different classes never match.
+// The classes of keys. A client's text is the same key in either of its classes.
 const (
 	None    Class = iota // no key, and so no receipt
 	Made                 // by the worker that received the request
@@ -42,8 +43,17 @@ func ClientKey(class Class, text string, stamp int64) Key {
 	return Key{Class: class, ID: ID(sum[:len(ID{})]), Stamp: stamp}
 }
 
+// TransactionMark begins the body of a request whose key stands for a whole interactive transaction.
+// Its BEGIN and its COMMIT both carry the key, and its batons differ from run to run.
+const TransactionMark = `{"keyed_transaction":true,`
+
 // Hash returns what a receipt keeps of its request's body.
-func Hash(body []byte) uint64 { return xxh3.Hash(body) }
+func Hash(body []byte) uint64 {
+	if bytes.HasPrefix(body, []byte(TransactionMark)) {
+		body = body[:len(TransactionMark)]
+	}
+	return xxh3.Hash(body)
+}
 
 func madeID(origin, seq uint64) (id ID) {
 	binary.LittleEndian.PutUint64(id[:8], origin)

@@ -26,7 +26,7 @@ type origin struct {
 type heldReceipt struct {
 	seq    uint64
 	txid   lease.TXID
-	at     Time
+	at     date
 	packed []byte
 }
 
@@ -51,7 +51,7 @@ func (o *origins) add(txid lease.TXID, r Receipt, now Time) {
 	from.raise(r.Key.Floor)
 	from.stamp = max(from.stamp, r.Key.Stamp)
 	if seq := r.Key.ID.seq(); seq >= from.floor {
-		from.held = append(from.held, heldReceipt{seq, txid, now, bytes.Clone(r.packed)})
+		from.held = append(from.held, heldReceipt{seq, txid, now.date(), bytes.Clone(r.packed)})
 	}
 }
 
@@ -77,12 +77,12 @@ func (o *origins) prune(now Time) {
 	for id, from := range o.byID {
 		floor := from.floor
 		for _, h := range from.held {
-			if now.passed(KeepMade, h.at) {
+			if now.outlived(KeepMade, h.at) {
 				floor = max(floor, h.seq+1)
 			}
 		}
 		from.raise(floor)
-		if len(from.held) == 0 && now.Wall-from.stamp > MaxSkew.Milliseconds() {
+		if len(from.held) == 0 && now.Passed-from.stamp > MaxSkew.Milliseconds() {
 			o.horizon = max(o.horizon, from.stamp)
 			delete(o.byID, id)
 		}
@@ -100,7 +100,7 @@ func (o *origins) append(b []byte, txid lease.TXID) []byte {
 		}
 		b = wire.Len(wire.Int(wire.Uint(wire.Fixed(b, id), from.floor), from.stamp), len(held))
 		for _, h := range held {
-			b = wire.Bytes(appendTime(wire.Uint(b, h.seq), h.at), h.packed)
+			b = wire.Bytes(appendDate(wire.Uint(b, h.seq), h.at), h.packed)
 		}
 	}
 	return b
@@ -112,10 +112,10 @@ func (o *origins) read(r *wire.Reader) {
 		from := o.get(r.Fixed())
 		from.floor, from.stamp = r.Uint(), r.Int()
 		for range r.Len() {
-			from.held = append(from.held, heldReceipt{seq: r.Uint(), at: readTime(r), packed: bytes.Clone(r.Bytes())})
+			from.held = append(from.held, heldReceipt{seq: r.Uint(), at: readDate(r), packed: bytes.Clone(r.Bytes())})
 		}
 	}
 }
 
-func appendTime(b []byte, t Time) []byte { return wire.Int(wire.Int(b, t.Open), t.Wall) }
-func readTime(r *wire.Reader) Time       { return Time{r.Int(), r.Int()} }
+func appendDate(b []byte, d date) []byte { return wire.Int(wire.Int(b, d.open), d.wall) }
+func readDate(r *wire.Reader) date       { return date{r.Int(), r.Int()} }

@@ -96,14 +96,11 @@ func (v *Saving) shelve(ctx context.Context, s *shelf) error {
 		last := s.segments[from+mergeAt-1]
 		s.segments = slices.Replace(s.segments, from, from+mergeAt, v.cut(entries, last.level+1, last.at)...)
 	}
-	s.segments = append(s.segments, v.cut(upTo(s.recent.entries, v.txid), 0, v.now)...)
+	s.segments = append(s.segments, v.cut(upTo(s.recent.entries, v.txid), 0, v.now.date())...)
 
 	for _, g := range old {
 		if !slices.Contains(s.segments, g) {
 			v.Sections[g.indexSection()], v.Sections[g.entriesSection()] = nil, nil
-		}
-		if s.class == Stamped {
-			g.index.Store(nil) // only late attempts need it again
 		}
 	}
 	return nil
@@ -127,7 +124,7 @@ func mergeable(segments []*segment) (from int, found bool) {
 }
 
 // cut makes new segments of entries.
-func (v *Saving) cut(entries []byte, level int, at Time) (segments []*segment) {
+func (v *Saving) cut(entries []byte, level int, at date) (segments []*segment) {
 	for len(entries) > 0 {
 		g := &segment{number: v.named, level: level, at: at}
 		v.named++

@@ -33,7 +33,7 @@ type segment struct {
 	keys        int
 	raw, stored int   // bytes
 	stamp       int64 // the latest
-	at          Time  // when its last receipt was saved
+	at          date  // when its last receipt was saved
 
 	index atomic.Pointer[[]uint64] // the keys' fingerprints, sorted; nil until needed
 }
@@ -136,12 +136,12 @@ func (g *segment) loadEntries(ctx context.Context, source Source) ([]byte, error
 
 func (g *segment) append(b []byte) []byte {
 	b = wire.Int(wire.Int(wire.Uint(b, g.number), g.level), g.keys)
-	return appendTime(wire.Int(wire.Int(wire.Int(b, g.raw), g.stored), g.stamp), g.at)
+	return appendDate(wire.Int(wire.Int(wire.Int(b, g.raw), g.stored), g.stamp), g.at)
 }
 
 func readSegment(r *wire.Reader) *segment {
 	return &segment{
 		number: r.Uint(), level: int(r.Int()), keys: int(r.Int()),
-		raw: int(r.Int()), stored: int(r.Int()), stamp: r.Int(), at: readTime(r),
+		raw: int(r.Int()), stored: int(r.Int()), stamp: r.Int(), at: readDate(r),
 	}
 }

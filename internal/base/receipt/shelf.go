@@ -42,16 +42,31 @@ func (s *shelf) admit(key Key, wall int64) error {
 	return nil
 }
 
-// prune forgets the segments that are old enough. It spares one with a stamp that isn't, so that a
-// sender whose clock is ahead can't raise the horizon past everybody else's stamps.
+// prune forgets the segments that are old enough. It spares one with a stamp that isn't, so that no
+// clock that is ahead, a sender's or the writer's, can raise the horizon past everybody else's stamps.
 func (s *shelf) prune(now Time) {
 	s.segments = slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool {
-		if !now.passed(s.keep(), g.at) || now.Wall-g.stamp < s.keep().Milliseconds() {
+		if !s.expired(g, now) {
 			return false
 		}
 		s.horizon = max(s.horizon, g.stamp)
 		return true
 	})
+}
+
+func (s *shelf) expired(g *segment, now Time) bool {
+	return now.outlived(s.keep(), g.at) && now.Passed-g.stamp >= s.keep().Milliseconds()
+}
+
+// appendCandidates appends the segments in which to look for the key. It leaves out those that could
+// be forgotten now without refusing it, so a tenant that wakes after days reads none of its old ones.
+func (s *shelf) appendCandidates(segments []*segment, key Key, now Time) []*segment {
+	for _, g := range s.segments {
+		if key.Stamp <= g.stamp || !s.expired(g, now) {
+			segments = append(segments, g)
+		}
+	}
+	return segments
 }
 
 // A run is a list of receipts in the order of the log, with an index. It holds no pointers for the
@@ -100,19 +115,13 @@ func upTo(entries []byte, txid lease.TXID) []byte {
 	return entries[:len(entries)-len(rest)]
 }
 
-// search looks for the key's receipt in segments. A stamped key can only be in a segment whose stamps
-// reach its own, so a fresh one costs no read at all.
-func search(ctx context.Context, source Source, segments []*segment, key Key) (Receipt, bool, error) {
-	if key.Class == Plain {
-		if err := loadIndexes(ctx, source, segments); err != nil {
-			return Receipt{}, false, err
-		}
+// search looks for a key's receipt in segments.
+func search(ctx context.Context, source Source, segments []*segment, id ID) (Receipt, bool, error) {
+	if err := loadIndexes(ctx, source, segments); err != nil {
+		return Receipt{}, false, err
 	}
 	for _, g := range slices.Backward(segments) {
-		if key.Class == Stamped && key.Stamp > g.stamp {
-			continue
-		}
-		if r, found, err := g.find(ctx, source, key.ID); found || err != nil {
+		if r, found, err := g.find(ctx, source, id); found || err != nil {
 			return r, found, err
 		}
 	}

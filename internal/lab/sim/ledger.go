@@ -55,7 +55,7 @@ func openLedger(k *worker, t *protocol.Tenure) *ledger {
 
 func (l *ledger) time() receipt.Time {
 	w := l.worker.world
-	return receipt.Time{Open: (w.now - l.openedAt).Milliseconds(), Wall: w.now.Milliseconds()}
+	return receipt.Time{Open: (w.now - l.openedAt).Milliseconds(), Wall: w.now.Milliseconds(), Passed: w.now.Milliseconds()}
 }
 
 func (l *ledger) txid() lease.TXID { return lease.TXID(len(l.postings)) }

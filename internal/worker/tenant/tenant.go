@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"paddock/internal/base/fault"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/storage"
@@ -52,6 +52,7 @@ type data struct {
 	sql       *engine.Database
 	book      *receipt.Book
 	opened    time.Time
+	clock     *clock.Clock
 	appending sync.Mutex   // keeps the log, the book, the pages and the settings in one order
 	booked    lease.TXID   // up to which the book is saved; guarded by tenant.saving
 	users     sync.RWMutex // read-locked by those who may need db after the tenure, such as an export
@@ -121,7 +122,7 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &data{db: db, book: receipt.NewBook(db.ReadSection), opened: time.Now(), booked: head.TXID}
+	d := &data{db: db, book: receipt.NewBook(db.ReadSection), opened: time.Now(), clock: t.host.cfg.Clock, booked: head.TXID}
 	if slices.Contains(db.Sections(), receipt.IndexSection) {
 		d.book, err = receipt.OpenBook(ctx, db.ReadSection)
 	}
@@ -152,7 +153,9 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 }
 
 func (d *data) now() receipt.Time {
-	return receipt.Time{Open: time.Since(d.opened).Milliseconds(), Wall: fault.Now().UnixMilli()}
+	return receipt.Time{
+		Open: time.Since(d.opened).Milliseconds(), Wall: d.clock.Now().UnixMilli(), Passed: max(d.clock.Passed().UnixMilli(), 0),
+	}
 }
 
 // hold keeps the pages readable until release, even if the tenant moves or sleeps meanwhile.

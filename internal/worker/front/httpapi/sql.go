@@ -13,7 +13,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/fault"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
@@ -135,7 +134,7 @@ func clientKey(key, stamp string) (receipt.Key, error) {
 	case len(key) > api.MaxKey:
 		return receipt.Key{}, api.Errorf(api.BadRequest, "%s has %d bytes, and the limit is %d", api.HeaderKey, len(key), api.MaxKey)
 	case stamp == "":
-		return receipt.ClientKey(receipt.Plain, key, fault.Now().UnixMilli()), nil
+		return receipt.ClientKey(receipt.Plain, key, 0), nil // the router stamps it
 	}
 	millis, err := strconv.ParseInt(stamp, 10, 64)
 	if err != nil || millis <= 0 {

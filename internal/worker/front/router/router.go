@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/fault"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
@@ -42,6 +42,7 @@ type Config struct {
 	// Domain returns a worker's failure domain. Without it, each worker is its own.
 	Domain  func(node string) string
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s
+	Clock   *clock.Clock  // for stamps
 	Metrics prometheus.Registerer
 }
 
@@ -114,10 +115,11 @@ func (r *Router) SetHomes(workers []string) { r.homes.Store(newHomes(workers)) }
 //
 // The error is a *call.Refusal that speaks for all the attempts (E4).
 func (r *Router) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
+	r.stamp(&req.Key)
 	if req.Key.Class != receipt.None {
 		return r.travel(ctx, req)
 	}
-	req.Key = r.minter.Begin(req.Tenant, fault.Now().UnixMilli())
+	req.Key = r.minter.Begin(req.Tenant, r.Clock.Now().UnixMilli())
 	answer, err := r.travel(ctx, req)
 	if answer.Rest != nil {
 		return then(answer, func() { r.minter.End(req.Tenant, req.Key) }), err
@@ -126,9 +128,17 @@ func (r *Router) Serve(ctx context.Context, req *call.Request) (call.Answer, err
 	return answer, err
 }
 
+// stamp dates a key that its client didn't (E5).
+func (r *Router) stamp(key *receipt.Key) {
+	if key.Class == receipt.Plain && key.Stamp == 0 {
+		key.Stamp = r.Clock.Now().UnixMilli()
+	}
+}
+
 // Start implements [call.Starter]. It is Serve, with no goroutine for a keyed request that this worker
 // answers at the first attempt. That is nearly every request of a client that goes to the writer.
 func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	r.stamp(&req.Key)
 	if route, _ := r.routes.Get(req.Tenant); route.Writer == r.self && req.Key.Class != receipt.None {
 		t := r.newTrip(ctx, req, route)
 		t.startHere(ctx, done)
