@@ -23,8 +23,8 @@ drops those receipts at once, so it holds about one for each tenant and worker, 
 postings from one worker, a checkpoint's receipts are under 64 bytes.
 
 When to prune is a separate question from what is safe. A book counts the monotonic time for which it has been open,
-across all its writers, and prunes by that. Only the time spent cold is invisible to it. For that it trusts the wall
-clock, with three hours to spare. `TestExactlyOnceWhateverTheClocksDo` runs random requests, repeats, jumps,
+across all its writers, and prunes by that. Only the time spent cold is invisible to it. For that it trusts the time
+that several machines agree on, with three hours to spare. `TestExactlyOnceWhateverTheClocksDo` runs random requests, repeats, jumps,
 checkpoints and takeovers. It checks both that nothing runs twice and that nothing young is refused.
 
 ## In a table, or beside the pages
@@ -48,8 +48,8 @@ commits and then opens another transaction can't write its row. A restore brings
 A fork or an export takes them along. The tenant's own SQL can delete them. And a full database can't record that a write failed.
 So receipts stay beside the pages.
 
-Clients' keys go into immutable segments in the checkpoints. A stamped key can only be in a segment whose stamps reach
-its own, so a fresh one reads nothing. Plain keys need an index in memory, 8 bytes each, which is why they have a quota.
+Clients' keys go into immutable segments in the checkpoints. Each key needs an index entry in memory, 8 bytes, which
+is why plain keys, kept for a day, have a quota.
 
 | `go test ./internal/base/receipt -bench Posting` | CPU, checkpoints included | In the log | In storage |
 |---|---|---|---|
@@ -67,3 +67,19 @@ its own, so a fresh one reads nothing. Plain keys need an index in memory, 8 byt
   it. Now they have receipts, and a fork's claim of the new name counts only if its source still serves afterwards.
   One gap is left: if a writer dies between making a fork and noting it, and somebody deletes that fork before it was
   acknowledged, the repeat makes it again.
+- "A stamped key can only be in a segment whose stamps reach its own, so a fresh one reads nothing." That holds only for
+  a client that keeps its stamp. One that stamped each send anew was answered from memory before a checkpoint, and ran again after it,
+  which is the worst way to fail: it passes every quick test. Stamped and plain keys also sat on separate shelves that never met.
+  Refusing a changed stamp would need the same search as answering it, so now every client key is looked for in both. To keep a
+  cold open cheap, a segment that could be forgotten without refusing the key is skipped.
+- The writer's own wall clock dated segments, and decided when they had expired. A month ahead, it forgot a day's keys at once,
+  and could raise a horizon a month into the future. A month behind, it dated new segments so that the next writer forgot them.
+  Now nothing is forgotten but by a time that two machines agree has passed, and a segment that was saved while only one clock could be
+  heard has no date at all: it expires by open time alone.
+
+## One exit
+
+C4 and C5 were applied at eleven places, and an operation that forgot them still had its answer sent. Now the engine waits for nothing:
+it returns what its answer rests on. Every outcome goes through `tenant/exit.go`, whose zero value is the strictest proof, and an
+administrative operation is taken to reflect the whole tenant unless it ended the tenure. The one wait left outside is for the content
+of a fork or a restore, which leaves by another way than the answer.

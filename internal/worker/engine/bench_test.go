@@ -59,9 +59,7 @@ func (l *sealingLog) Commit(ctx context.Context, w *pages.Writer, _ []byte) (txi
 func (*sealingLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 	return nil, 0, false, nil
 }
-func (*sealingLog) Begin()                                    {}
-func (*sealingLog) Await(context.Context, lease.TXID) error   { return nil }
-func (*sealingLog) Confirm(context.Context, lease.TXID) error { return nil }
+func (*sealingLog) Begin() {}
 
 func officeSchema() string {
 	var sql strings.Builder
@@ -198,14 +196,6 @@ func BenchmarkOffice(b *testing.B) {
 	}
 }
 
-// slowLog makes each answer wait, as for a standby's fsync.
-type slowLog struct{ *sealingLog }
-
-func (slowLog) Await(context.Context, lease.TXID) error {
-	time.Sleep(time.Millisecond)
-	return nil
-}
-
 // BenchmarkHotTenant has 24 clients for each core post to one tenant.
 func BenchmarkHotTenant(b *testing.B) {
 	tn := &benchTenants(b, 1, 1000, "", none)[0]
@@ -214,11 +204,12 @@ func BenchmarkHotTenant(b *testing.B) {
 	b.ResetTimer()
 	defer reportCPU(b)()
 	b.RunParallel(func(pb *testing.PB) {
-		req, answer := engine.Request{Body: body, Log: slowLog{&tn.log}}, make([]byte, 0, 2048)
+		req, answer := engine.Request{Body: body, Log: &tn.log}, make([]byte, 0, 2048)
 		for pb.Next() {
 			if _, _, err := tn.Serve(b.Context(), &req, answer); err != nil {
 				b.Error(err)
 			}
+			time.Sleep(time.Millisecond) // as for a standby's fsync
 		}
 	})
 }

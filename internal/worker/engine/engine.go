@@ -1,7 +1,7 @@
 // Package engine answers Hrana requests on the tenants that a worker writes.
 //
 // A request that can write holds its tenant's write turn from looking up its receipt until its one
-// log record is appended, and waits for the commit only after that (C1, E2, E3). Any other request
+// log record is appended (C1, E2, E3). Its caller waits for the commit. Any other request
 // reads a snapshot. Between requests a stream is only its baton, unless it has an open transaction
 // or temporary tables: then the writer holds it, with its connection.
 package engine
@@ -44,8 +44,8 @@ type Request struct {
 	Deadline time.Time // for waiting in queues; 8 s from now if zero
 	Log      Log
 
-	// Flush, if set, takes the leading chunks of a large cursor that only reads. They are confirmed.
-	Flush func(chunk []byte, txid lease.TXID) error
+	// Flush, if set, takes the leading chunks of a large cursor that only reads.
+	Flush func(chunk []byte, basis Basis) error
 }
 
 // A Log is the tenant's log and receipts, as one request sees them.
@@ -59,11 +59,6 @@ type Log interface {
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.
 	Commit(ctx context.Context, w *pages.Writer, answer []byte) (lease.TXID, error)
-	// Await returns once txid is committed (C4). Without a Flush, it or Confirm is called only as the
-	// last step of Serve, so the caller of that may do the waiting instead.
-	Await(ctx context.Context, txid lease.TXID) error
-	// Confirm is Await for an answer that has no record of its own (C5).
-	Confirm(ctx context.Context, txid lease.TXID) error
 }
 
 // The reasons for which the engine itself refuses a request, which is then not applied.

@@ -49,7 +49,6 @@ type tenant struct {
 	mu        sync.Mutex
 	receipts  map[string]receipt
 	commitErr error
-	await     func(txid lease.TXID, confirm bool) error
 }
 
 type receipt struct {
@@ -114,16 +113,6 @@ func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte) (l
 		l.receipts[l.key] = receipt{bytes.Clone(answer), txid}
 	}
 	return txid, err
-}
-
-func (l requestLog) Await(_ context.Context, txid lease.TXID) error   { return l.wait(txid, false) }
-func (l requestLog) Confirm(_ context.Context, txid lease.TXID) error { return l.wait(txid, true) }
-
-func (tn *tenant) wait(txid lease.TXID, confirm bool) error {
-	if tn.await == nil {
-		return nil
-	}
-	return tn.await(txid, confirm)
 }
 
 func (tn *tenant) request(key string, body []byte) *engine.Request {
@@ -228,6 +217,7 @@ type stream struct {
 	readOnly bool
 	key      string // of the next request only
 	patience time.Duration
+	basis    engine.Basis // of the last answer
 }
 
 func (tn *tenant) stream() *stream { return &stream{tn: tn} }
@@ -243,10 +233,11 @@ func (s *stream) try(requests ...object) ([]result, error) {
 	if req.ReadOnly, s.key = s.readOnly, ""; s.patience != 0 {
 		req.Deadline = time.Now().Add(s.patience)
 	}
-	answer, _, err := s.tn.Serve(context.Background(), req, nil)
+	answer, basis, err := s.tn.Serve(context.Background(), req, nil)
 	if err != nil {
 		return nil, err
 	}
+	s.basis = basis
 	return s.take(answer)
 }
 

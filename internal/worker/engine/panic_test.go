@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"paddock/internal/base/lease"
 	"paddock/internal/worker/engine"
 )
 
@@ -43,7 +42,7 @@ func TestOnlyABugIsLoggedAndCountedAsAPanic(t *testing.T) {
 	req := tn.request("", []byte(`{"batch":{"steps":[{"stmt":{"sql":"SELECT zeroblob(999) FROM generate_series(1, 5000)"}}]}}`))
 	req.Cursor = true
 	var none []int
-	req.Flush = func(chunk []byte, _ lease.TXID) error { return fmt.Errorf("%d", none[len(chunk)]) }
+	req.Flush = func(chunk []byte, _ engine.Basis) error { return fmt.Errorf("%d", none[len(chunk)]) }
 	answer, _, err := tn.Serve(t.Context(), req, nil)
 	must(t, err)
 	equal(t, bytes.Contains(answer, []byte("SQLITE_INTERNAL")), true)

@@ -66,24 +66,17 @@ func TestRepeatedRequestRunsOnce(t *testing.T) {
 	s.want(count, "2")
 }
 
-func TestAnswerWaitsOutsideTheTurn(t *testing.T) {
+func TestOnlyItsOwnRecordVouchesForAnAnswer(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter)
-	first, unknown := tn.pages.TXID()+1, errors.New("outcome unknown")
-	var confirmed []lease.TXID
-	tn.await = func(txid lease.TXID, confirm bool) error {
-		if confirm {
-			confirmed = append(confirmed, txid)
-		} else if txid == first {
-			tn.stream().want(increment, "")
-			tn.stream().want(count, "2")
-			return unknown
-		}
-		return nil
+	first := tn.pages.TXID() + 1
+	basis := func(s *stream, sql, want string) engine.Basis {
+		s.want(sql, want)
+		return s.basis
 	}
-	_, err := tn.stream().fork("a").try(execute(increment))
-	is(t, err, unknown)
-	tn.stream().fork("a").want(increment, "")
-	equal(t, confirmed, []lease.TXID{first + 1, first})
+	equal(t, basis(tn.stream().fork("a"), increment, ""), engine.Basis{TXID: first, Vouched: true})
+	equal(t, basis(tn.stream(), increment, ""), engine.Basis{TXID: first + 1, Vouched: true})
+	equal(t, basis(tn.stream(), count, "2"), engine.Basis{TXID: first + 1})
+	equal(t, basis(tn.stream().fork("a"), increment, ""), engine.Basis{TXID: first})
 }
 
 func TestRefusedRecordChangesNothing(t *testing.T) {
@@ -101,14 +94,12 @@ func TestRefusedRecordChangesNothing(t *testing.T) {
 
 func TestCursor(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter)
-	confirmed := false
-	tn.await = func(lease.TXID, bool) error { confirmed = true; return nil }
 	cursor := func(steps string) (answer string, chunks int) {
 		var all []byte
 		req := tn.request("", []byte(`{"batch":{"steps":[`+steps+`]}}`))
-		req.Cursor, confirmed = true, false
-		req.Flush = func(chunk []byte, _ lease.TXID) error {
-			equal(t, confirmed, true)
+		req.Cursor = true
+		req.Flush = func(chunk []byte, basis engine.Basis) error {
+			equal(t, basis, engine.Basis{TXID: tn.pages.TXID()})
 			all, chunks = append(all, chunk...), chunks+1
 			return nil
 		}

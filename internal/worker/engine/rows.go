@@ -34,17 +34,12 @@ func (r *run) flush() error {
 	start := r.engine.now()
 	r.task.Pause()
 	r.leaveTurn(r.db)
-	if !r.flushed || r.txid != r.confirmed {
-		if err := r.req.Log.Confirm(r.ctx, r.txid); err != nil {
-			return err
-		}
-	}
 	var baton []byte
 	if !r.flushed {
 		baton = r.nextBaton()
 	}
-	r.flushed, r.confirmed = true, r.txid
-	err := r.req.Flush(r.answer.Chunk(baton), r.txid)
+	r.flushed = true
+	err := r.req.Flush(r.answer.Chunk(baton), Basis{TXID: r.txid})
 	r.timeUpAt += r.engine.now() - start
 	return err
 }

@@ -30,13 +30,12 @@ type run struct {
 	closed   bool         // the answer gets no baton
 	refusal  *hrana.Error // of every statement
 
-	reading   bool       // it is one of the tenant's reads
-	attached  bool       // conn is attached for this request
-	current   bool       // and to the latest pages
-	exposed   bool       // it came to a write outside any transaction
-	flushed   bool       // part of the answer has left
-	confirmed lease.TXID // and was confirmed up to here
-	txid      lease.TXID // the last that it may have seen
+	reading  bool       // it is one of the tenant's reads
+	attached bool       // conn is attached for this request
+	current  bool       // and to the latest pages
+	exposed  bool       // it came to a write outside any transaction
+	flushed  bool       // part of the answer has left
+	txid     lease.TXID // the last that it may have seen
 
 	queued   queuedRun
 	task     fair.Task

@@ -10,32 +10,32 @@ import (
 	"paddock/internal/base/lease"
 )
 
-// A reply is an answer that may not leave yet.
-type reply struct {
-	body     []byte
-	txid     lease.TXID
-	recorded bool // txid is the request's own record
+// A Basis is what an answer rests on. The engine waits for none of it: its caller must, before the
+// answer leaves.
+type Basis struct {
+	TXID lease.TXID // the last that the answer may reflect, which must be committed (C4)
+	// Vouched says that the commit of TXID is proof enough of the lease, since it is the request's own
+	// record. Otherwise a standby must confirm the lease as well (C5).
+	Vouched bool
 }
 
-// Serve answers a request at the end of dst, and returns the last txid that the answer reflects.
-// Any error that isn't from the Log's Await or Confirm means that this attempt was not applied.
-func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte, lease.TXID, error) {
+// A reply is an answer that may not leave yet.
+type reply struct {
+	body []byte
+	Basis
+}
+
+// Serve answers a request at the end of dst. After an error this attempt was not applied.
+func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte, Basis, error) {
 	d.active.Add(1)
 	defer d.active.Add(-1)
 	r := d.newRun(ctx, req)
 	reply, err := r.serve(dst)
 	r.free()
-	switch {
-	case err != nil:
-	case reply.recorded:
-		err = req.Log.Await(ctx, reply.txid)
-	default:
-		err = req.Log.Confirm(ctx, reply.txid)
-	}
 	if err != nil {
-		return nil, 0, err
+		return nil, Basis{}, err
 	}
-	return reply.body, reply.txid, nil
+	return reply.body, reply.Basis, nil
 }
 
 func (r *run) serve(dst []byte) (reply, error) {
@@ -92,7 +92,7 @@ func (r *run) proceed(dst []byte) (reply, error) {
 	if r.mayHaveReceipt() {
 		answer, txid, found, err := r.req.Log.Recall(r.ctx)
 		if found || err != nil {
-			return reply{body: append(dst, answer...), txid: txid}, err
+			return reply{append(dst, answer...), Basis{TXID: txid}}, err
 		}
 	}
 	r.req.Log.Begin()
@@ -123,9 +123,10 @@ func (r *run) perform(dst []byte) (reply, error) {
 		r.abandon()
 		return reply{}, err
 	}
-	out := reply{body: r.answer.Finish(r.nextBaton()), txid: r.txid}
-	if out.recorded = r.needsReceipt(); out.recorded {
-		if out.txid, err = r.req.Log.Commit(r.ctx, r.db.pages.Writer(), out.body[len(dst):]); err != nil {
+	out := reply{r.answer.Finish(r.nextBaton()), Basis{TXID: r.txid}}
+	if r.needsReceipt() {
+		out.Vouched = true
+		if out.TXID, err = r.req.Log.Commit(r.ctx, r.db.pages.Writer(), out.body[len(dst):]); err != nil {
 			r.abandon()
 			return reply{}, err
 		}

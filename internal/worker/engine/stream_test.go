@@ -185,9 +185,9 @@ func TestRepeatInsideATransactionCarriesTheLatestTXID(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter)
 	body := tn.stream().script(`BEGIN TRANSACTION READONLY`).body(execute(count))
 	for range 2 {
-		_, txid, err := tn.Serve(t.Context(), tn.request("key", body), nil)
+		_, basis, err := tn.Serve(t.Context(), tn.request("key", body), nil)
 		must(t, err)
-		equal(t, txid, tn.pages.TXID())
+		equal(t, basis.TXID, tn.pages.TXID())
 		tn.stream().script(increment)
 	}
 }

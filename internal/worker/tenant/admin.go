@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -30,7 +29,7 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 	case call.Show:
 		return a.show(ctx)
 	case call.NewGrant:
-		return a.grant(ctx)
+		return a.grant()
 	case call.Export:
 		return a.export(ctx)
 	case call.Sleep:
@@ -76,7 +75,7 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 		defer cancel()
 		return op(ctx, &own)
 	})
-	a.doubt = err != nil && !final(classify(err))
+	a.doubt = err == nil || !final(classify(err))
 	return answer, err
 }
 
@@ -100,7 +99,7 @@ func once(op operation) operation {
 		if err != nil {
 			return call.Answer{}, err
 		}
-		return call.Answer{TXID: txid, Route: a.t.tenure.Route(), Body: body}, a.Confirm(ctx, txid)
+		return call.Answer{TXID: txid, Route: a.t.tenure.Route(), Body: body}, nil
 	}
 }
 
@@ -117,7 +116,9 @@ func withBody[Body any](op func(context.Context, *attempt, Body) (call.Answer, e
 // show describes the tenant as it is now.
 func (a *attempt) show(ctx context.Context) (call.Answer, error) {
 	txid, size, settings := a.d.db.TXID(), a.d.db.Size(), a.t.settings.Load()
-	if err := a.Confirm(ctx, a.t.tenure.Last()); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, a.patience())
+	defer cancel()
+	if err := a.t.tenure.Await(ctx, 0, false); err != nil { // only a lease's first settled head fixes its members
 		return call.Answer{}, err
 	}
 	head := a.t.tenure.Head()
@@ -135,9 +136,9 @@ func describe(name string, head lease.Head) (call.Answer, error) {
 }
 
 // grant says what a token must carry that is made now.
-func (a *attempt) grant(ctx context.Context) (call.Answer, error) {
+func (a *attempt) grant() (call.Answer, error) {
 	body, err := json.Marshal(call.Grant{ID: a.t.id, Epoch: a.t.settings.Load().Epoch})
-	return call.Answer{Route: a.t.tenure.Route(), Body: body}, cmp.Or(err, a.Confirm(ctx, a.t.tenure.Last()))
+	return call.Answer{Route: a.t.tenure.Route(), Body: body}, err
 }
 
 func revoke(ctx context.Context, a *attempt) (call.Answer, error) {

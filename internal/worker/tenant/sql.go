@@ -5,11 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"iter"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/engine"
@@ -21,59 +19,55 @@ var (
 	errUnmigrated = errors.New("the tenant must take its migrations first")
 )
 
-func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, lease.TXID) error) (call.Answer, error) {
+func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, engine.Basis) error) (outcome, error) {
 	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly,
-		Deadline: a.deadline, Log: a.log(), Flush: flush,
+		Deadline: a.deadline, Log: a, Flush: flush,
 	}
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]
 	}
 	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
-	answer, txid, err := a.d.sql.Serve(pages.WithWait(stall, stall.waiting), &a.sql, room)
+	answer, basis, err := a.d.sql.Serve(pages.WithWait(stall, stall.waiting), &a.sql, room)
 	if err != nil {
-		err = cmp.Or(context.Cause(stall), err)
-	} else {
-		err = a.mayShow()
+		return outcome{}, cmp.Or(context.Cause(stall), err)
 	}
-	return call.Answer{TXID: txid, Route: a.t.tenure.Route(), Body: answer}, err
+	return a.outcomeOf(answer, basis), nil
 }
 
-// cursor runs the request as a coroutine, so that it can return at the first chunk of a long answer.
-func (a *attempt) cursor(ctx context.Context) (call.Answer, error) {
-	var last call.Answer
-	var err error
-	body := bytes.Clone(a.Body)
-	next, stop := iter.Pull2(func(yield func([]byte, lease.TXID) bool) {
-		last, err = a.pipeline(ctx, body, nil, func(chunk []byte, txid lease.TXID) error {
-			if err := a.mayShow(); err != nil {
-				return err
-			}
-			if !yield(chunk, txid) {
+// A coroutine runs a cursor, one part of its answer at a time.
+type coroutine struct {
+	pull  func() (outcome, error, bool)
+	stop  func()
+	ended bool // the last part has been taken
+}
+
+func (c *coroutine) next() (outcome, error) {
+	part, err, _ := c.pull()
+	return part, err
+}
+
+// cursor returns at the first part of a long answer.
+func (a *attempt) cursor(ctx context.Context) (outcome, error) {
+	body, c := bytes.Clone(a.Body), new(coroutine)
+	c.pull, c.stop = iter.Pull2(func(yield func(outcome, error) bool) {
+		last, err := a.pipeline(ctx, body, nil, func(chunk []byte, basis engine.Basis) error {
+			if !yield(a.outcomeOf(chunk, basis), nil) {
 				return errNoReader
 			}
 			return nil
 		})
+		c.ended = true
+		yield(last, err)
 	})
-	first, txid, streams := next()
-	if !streams {
-		return last, err
+	first, err := c.next()
+	if c.ended {
+		c.stop()
+	} else {
+		first.rest = c
 	}
-	return call.Answer{TXID: txid, Route: a.t.tenure.Route(), Body: first, Rest: func(w io.Writer) error {
-		defer stop()
-		for chunk, _, more := next(); more; chunk, _, more = next() {
-			if _, err := w.Write(chunk); err != nil {
-				return err
-			}
-		}
-		if err != nil {
-			r := classify(err)
-			last.Body = hrana.CursorError(nil, string(r.Code), r.Error())
-		}
-		_, err := w.Write(last.Body)
-		return err
-	}}, nil
+	return first, err
 }
 
 // Recall implements [engine.Log]. A repeated answer is labelled with the latest txid, since a
@@ -97,36 +91,3 @@ func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte) (l
 	a.doubt = a.doubt || err == nil
 	return txid, err
 }
-
-// Await implements [engine.Log].
-func (a *attempt) Await(ctx context.Context, txid lease.TXID) error {
-	return a.await(ctx, txid, false)
-}
-
-// Confirm implements [engine.Log].
-func (a *attempt) Confirm(ctx context.Context, txid lease.TXID) error {
-	return a.await(ctx, txid, true)
-}
-
-func (a *attempt) await(ctx context.Context, txid lease.TXID, confirm bool) error {
-	ctx, cancel := context.WithTimeout(ctx, a.patience())
-	defer cancel()
-	return a.t.tenure.Await(ctx, txid, confirm)
-}
-
-func (a *attempt) log() engine.Log {
-	if a.Op.Pipeline() {
-		return pipelineLog{a}
-	}
-	return a
-}
-
-// A pipelineLog leaves the waiting to [attempt.serve], which holds every pipeline's answer.
-type pipelineLog struct{ *attempt }
-
-func (l pipelineLog) Await(context.Context, lease.TXID) error {
-	l.recorded = true
-	return nil
-}
-
-func (pipelineLog) Confirm(context.Context, lease.TXID) error { return nil }

@@ -10,7 +10,7 @@ import (
 
 func TestAWaitThatEndsDoesNotExcuseAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &stallContext{caller: t.Context(), request: &attempt{left: time.Second}}
+		s := &stallContext{caller: t.Context(), request: &attempt{allowance: allowance{left: time.Second}}}
 		defer s.end()
 		s.waiting(true)
 		s.waiting(true)

@@ -1,0 +1,158 @@
+package tenant
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine"
+)
+
+// This file is the only way out of an attempt. Every answer, each later part of a cursor and every
+// final refusal waits here until what it reflects is committed (C4) and the lease is proved (C5).
+
+// A proof is what shows that an answer isn't stale. The zero value is safe for any answer.
+type proof uint8
+
+const (
+	byStandby proof = iota // its txid is committed, and a standby confirms the lease now
+	byCommit               // its txid is committed: see [engine.Basis]
+	byOthers               // it comes from a settled head or through another writer's exit, or reflects no tenant
+)
+
+// An outcome is an answer that may not leave yet.
+type outcome struct {
+	answer call.Answer
+	upTo   lease.TXID // the last that it may reflect
+	proof  proof
+	rest   *coroutine // of a cursor whose answer comes in parts
+}
+
+func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
+	out := outcome{answer: call.Answer{TXID: basis.TXID, Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID}
+	if basis.Vouched {
+		out.proof = byCommit
+	}
+	return out
+}
+
+// administered takes an operation other than SQL to reflect all of the tenant, unless it has ended the tenure.
+func (a *attempt) administered(answer call.Answer, err error) (outcome, error) {
+	moved := a.Op == call.Move && answer.Route.Writer != a.host.cfg.Node
+	warmed := a.Op == call.Take && a.t == nil
+	if err != nil || moved || warmed || a.Op == call.Sleep || a.Op == call.Delete {
+		return outcome{answer: answer, proof: byOthers}, err
+	}
+	return outcome{answer: answer, upTo: a.t.tenure.Last()}, nil
+}
+
+// An exit holds an attempt's outcome while it waits. No goroutine waits with it: whoever learns that
+// it may leave sends it.
+type exit struct {
+	done    func(call.Answer, error)
+	held    outcome
+	release func(error) // attempt.settle, made once
+}
+
+// leave ends an attempt that has run.
+func (a *attempt) leave(out outcome, err error) {
+	a.held = out
+	if err == nil {
+		err = a.mayShow()
+	}
+	switch {
+	case err != nil:
+		a.fail(err)
+	case out.proof == byOthers:
+		a.settle(nil)
+	default:
+		a.t.tenure.Then(out.upTo, out.proof == byStandby, a.patience(), a.release)
+	}
+}
+
+// settle hears whether the held outcome may leave.
+func (a *attempt) settle(err error) {
+	if err != nil {
+		go a.fail(err) // which may call the replicator
+		return
+	}
+	answer, reusable := a.held.answer, a.Op.Pipeline()
+	if a.held.rest != nil {
+		answer.Rest = a.stream
+	}
+	a.done(answer, nil)
+	if reusable {
+		*a = attempt{exit: exit{release: a.release}}
+		spareAttempts.Put(a)
+	}
+}
+
+// stream writes the later parts of a cursor whose first part has left.
+func (a *attempt) stream(w io.Writer) error {
+	rest, cleared := a.held.rest, a.held.upTo
+	defer rest.stop()
+	for !rest.ended {
+		part, err := rest.next()
+		if err == nil {
+			err = a.mayShow()
+		}
+		if err == nil && part.upTo > cleared {
+			cleared, err = part.upTo, a.Confirm(a.caller, part.upTo)
+		}
+		if err != nil {
+			r := classify(err)
+			_, err = w.Write(hrana.CursorError(nil, string(r.Code), r.Error()))
+			return err
+		}
+		if _, err := w.Write(part.answer.Body); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fail drops the held outcome, and refuses the attempt or runs it again.
+func (a *attempt) fail(err error) {
+	if a.held.rest != nil {
+		a.held.rest.stop()
+	}
+	a.held.answer.Abandon()
+	a.held = outcome{}
+	if now := time.Now(); a.t != nil && !a.doubt && ended(a.t.tenure) && now.Before(a.deadline) {
+		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
+		a.left = 0
+		a.host.crew.Go(job{a, now})
+		return
+	}
+	a.done(call.Answer{}, a.refusal(err))
+}
+
+// refusal turns what ended the attempt into what the router should hear.
+func (a *attempt) refusal(err error) *call.Refusal {
+	r := classify(err)
+	if a.t == nil {
+		return r
+	}
+	a.t.examine(err)
+	switch {
+	case a.doubt:
+		r.Code = api.OutcomeUnknown
+	case final(r): // it reflects the tenant's state, as any answer does
+		if err := a.Confirm(a.caller, a.t.tenure.Last()); err != nil {
+			r = classify(err)
+		}
+	}
+	return r
+}
+
+// Confirm waits until txid is committed and a standby has confirmed the lease. Outside this file it is
+// only for what leaves by another way than the answer, as the content of a fork does.
+func (a *attempt) Confirm(ctx context.Context, txid lease.TXID) error {
+	ctx, cancel := context.WithTimeout(ctx, a.patience())
+	defer cancel()
+	return a.t.tenure.Await(ctx, txid, true)
+}
