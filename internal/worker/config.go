@@ -4,9 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
+	"paddock/internal/base/httpconn"
 	"paddock/internal/cluster"
 )
 
@@ -33,8 +33,6 @@ func (c *Config) check() error {
 	switch {
 	case (c.Storage == "") == (len(c.Node.Stores) == 0):
 		return errors.New("give either --stores NAME=HOST:PORT,... or --storage s3://BUCKET/PREFIX")
-	case (c.TLSCert == "") != (c.TLSKey == ""):
-		return errors.New("--tls-cert and --tls-key go together")
 	case c.Standbys < 0 || c.Standbys > 2:
 		return errors.New("--standbys must be 1 or 2")
 	case c.Memory != 0 && c.Memory < minMemory:
@@ -47,31 +45,6 @@ func (c *Config) check() error {
 	return nil
 }
 
-// certificateLife is how long a certificate is served before its files are read again, so that
-// renewing it needs no restart.
-const certificateLife = time.Minute
-
 func (c *Config) clientTLS() (*tls.Config, error) {
-	if c.TLSCert == "" {
-		return nil, nil
-	}
-	first, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-	if err != nil {
-		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-	}
-	var mu sync.Mutex
-	current, loaded := &first, time.Now()
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(loaded) > certificateLife {
-			loaded = time.Now()
-			if renewed, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey); err != nil {
-				c.Node.Logger.Warn("keeping the old TLS certificate", "error", err)
-			} else {
-				current = &renewed
-			}
-		}
-		return current, nil
-	}}, nil
+	return httpconn.LoadTLS(c.TLSCert, c.TLSKey, c.Node.Logger)
 }

@@ -6,6 +6,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/httpconn"
 )
 
 // abort is the way out for every refused SQL request. Inside a transaction it turns the refusal into
@@ -24,11 +25,11 @@ func (s *Server) abort(req *sqlRequest, op call.Op, rest io.Reader, err error) (
 }
 
 // abortUnread is abort for a request whose body hasn't been read, or not to its end.
-func (s *Server) abortUnread(req *sqlRequest, op call.Op, from *requestBody, err error) (call.Answer, error) {
+func (s *Server) abortUnread(req *sqlRequest, op call.Op, from *httpconn.Body, err error) (call.Answer, error) {
 	if len(req.body) == 0 {
 		req.body, _ = io.ReadAll(io.LimitReader(from, hrana.HeadBytes)) // what did arrive may hold the baton
 	}
-	if !from.conn.unread.Load() {
+	if from.Ended() {
 		return s.abort(req, op, nil, err)
 	}
 	return s.abort(req, op, from, err)

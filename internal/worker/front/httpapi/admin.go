@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/httpconn"
 )
 
 const (
@@ -33,8 +34,8 @@ func (w *exchange) Header() http.Header         { return w.header }
 func (w *exchange) WriteHeader(status int)      { w.x.SetStatusCode(status) }
 func (w *exchange) Write(b []byte) (int, error) { return w.x.Write(b) }
 
-func (s *Server) serveOther(x *fasthttp.RequestCtx, body requestBody) error {
-	r, err := http.NewRequestWithContext(body.conn.ctx, string(x.Method()), string(x.URI().RequestURI()), &body)
+func (s *Server) serveOther(x *fasthttp.RequestCtx, body *httpconn.Body) error {
+	r, err := http.NewRequestWithContext(httpconn.Context(x), string(x.Method()), string(x.URI().RequestURI()), body)
 	if err != nil {
 		return api.Errorf(api.BadRequest, "%v", err)
 	}
@@ -80,7 +81,7 @@ func (w *exchange) reply(status int, value any, err error) error {
 	case status == http.StatusNoContent:
 		w.WriteHeader(status)
 	default:
-		writeJSON(w.x, status, value)
+		httpconn.WriteJSON(w.x, status, value)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
 	"paddock/internal/cluster/token"
 )
@@ -25,7 +26,7 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	if _, err := s.authenticate(x); err != nil {
 		return err
 	}
-	c := connOf(x)
+	c := x.Conn()
 	if _, err := io.WriteString(c, upgraded); err == nil {
 		mux.Serve(s.running, c, s.startShared)
 	}
@@ -36,8 +37,8 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 // startShared is serveSQL for a call on a shared connection. Usually no goroutine waits for its answer.
 func (s *Server) startShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
 	claims, err := s.Tokens.CheckNow(in.Token)
-	if s.shared.Add(1) > maxConnections {
-		err = api.Errorf(api.Overloaded, "this worker has %d requests under way on shared connections", maxConnections)
+	if s.shared.Add(1) > httpconn.MaxConnections {
+		err = api.Errorf(api.Overloaded, "this worker has %d requests under way on shared connections", httpconn.MaxConnections)
 	}
 	if errors.Is(err, token.ErrNewer) {
 		go s.checkShared(ctx, mux.Clone(in), slot)
@@ -56,7 +57,7 @@ func (s *Server) checkShared(ctx context.Context, in mux.Request[[]byte], slot *
 func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, claims token.Claims, err error) {
 	req := spareRequests.Get().(*sqlRequest)
 	if err == nil {
-		err = admit(claims, sqlTarget{in.Tenant, call.PipelineV3}, in.Key, in.Stamp, &req.Request)
+		err = admit(claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
 	}
 	req.body, req.resendable = append(req.body[:0], in.Body...), len(in.Key) > 0
 	if err != nil {

@@ -141,7 +141,7 @@ func TestShutdownEndsSharedConnections(t *testing.T) {
 }
 
 func TestSharedAnswersAreNeverMixedUp(t *testing.T) {
-	r := newRig(t, nil, func(s *Server) { s.Router = lateEcho{} })
+	r := newRig(t, nil, func(s *Config) { s.Router = lateEcho{} })
 	shared := r.share()
 	var clients sync.WaitGroup
 	for client := range 8 {
@@ -161,7 +161,7 @@ func TestSharedAnswersAreNeverMixedUp(t *testing.T) {
 
 func TestANewerAdminTokenHoldsUpNoOtherCall(t *testing.T) {
 	reading, rotated := make(chan struct{}), make(chan struct{})
-	r := newRig(t, nil, func(s *Server) {
+	r := newRig(t, nil, func(s *Config) {
 		s.Router = lateEcho{}
 		s.Tokens = token.New(secret, func(context.Context) (token.Ring, error) {
 			close(reading)

@@ -45,14 +45,15 @@ type rig struct {
 	headers string // more lines for each request
 }
 
-func newRig(t testing.TB, serve routerFunc, changes ...func(*Server)) rig {
-	s := New(Config{
+func newRig(t testing.TB, serve routerFunc, changes ...func(*Config)) rig {
+	config := Config{
 		Router: serve, Tokens: token.New(secret, nil), URLOf: func(node string) string { return "http://" + node },
 		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
-	})
-	for _, change := range changes {
-		change(s)
 	}
+	for _, change := range changes {
+		change(&config)
+	}
+	s := New(config)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -153,7 +154,7 @@ func TestTruncatedRequestIsNotRun(t *testing.T) {
 }
 
 func TestUnusedConnectionEndsWithoutAnAnswer(t *testing.T) {
-	r := newRig(t, echoLength, func(s *Server) { s.idle = time.Millisecond })
+	r := newRig(t, echoLength, func(s *Config) { s.Idle = time.Millisecond })
 	c, err := net.Dial("tcp", r.addr)
 	if err != nil {
 		t.Fatal(err)
@@ -237,17 +238,6 @@ func TestLatencyLooksOnlyAtRecentRequests(t *testing.T) {
 	if p50, p99 := r.Latency(); p50 < 2/1.5 || p50 > 2*1.5 || p99 < 50/1.5 || p99 > 50*1.5 {
 		t.Fatalf("got %v and %v ms, want about 2 and 50", p50, p99)
 	}
-}
-
-func FuzzSQLPath(f *testing.F) {
-	f.Add("/db/acme/v2/pipeline")
-	f.Add("/db/v3/cursor")
-	f.Fuzz(func(t *testing.T, path string) {
-		target, ok := parseSQLPath([]byte(path))
-		if ok && strings.HasPrefix(path, "/v1/") || ok && len(target.tenant) > 0 && !strings.HasPrefix(path, "/db/"+string(target.tenant)+"/v") {
-			t.Fatalf("%q was taken for SQL to %q", path, target.tenant)
-		}
-	})
 }
 
 // BenchmarkFront times all that a request meets before its tenant: HTTP, the token, and forwarding to

@@ -13,6 +13,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/httpconn"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
@@ -43,32 +44,10 @@ func (r *sqlRequest) begin() {
 
 var spareRequests = sync.Pool{New: func() any { return new(sqlRequest) }}
 
-// An sqlTarget is what an SQL request's path says.
-type sqlTarget struct {
-	tenant []byte  // empty if the path leaves it to the token
-	op     call.Op // 0 for a client's question whether a version is served
-}
+var ops = [...]call.Op{httpconn.PipelineV2: call.PipelineV2, httpconn.PipelineV3: call.PipelineV3, httpconn.Cursor: call.Cursor}
 
-var sqlEndpoints = []struct {
-	suffix string
-	op     call.Op
-}{{"/v2/pipeline", call.PipelineV2}, {"/v3/pipeline", call.PipelineV3}, {"/v3/cursor", call.Cursor}, {"/v2", 0}, {"/v3", 0}}
-
-func parseSQLPath(path []byte) (sqlTarget, bool) {
-	for _, endpoint := range sqlEndpoints {
-		if prefix, ok := bytes.CutSuffix(path, []byte(endpoint.suffix)); ok {
-			if len(prefix) == 0 || string(prefix) == "/db" {
-				return sqlTarget{op: endpoint.op}, true
-			}
-			tenant, ok := bytes.CutPrefix(prefix, []byte("/db/"))
-			return sqlTarget{tenant, endpoint.op}, ok
-		}
-	}
-	return sqlTarget{}, false
-}
-
-func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *requestBody) error {
-	if target.op == 0 {
+func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *httpconn.Body) error {
+	if !target.RunsSQL() {
 		return nil
 	}
 	if !x.IsPost() {
@@ -86,7 +65,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reques
 	return nil
 }
 
-func (s *Server) answerSQL(x *fasthttp.RequestCtx, target sqlTarget, from *requestBody, req *sqlRequest) (call.Answer, error) {
+func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *httpconn.Body, req *sqlRequest) (call.Answer, error) {
 	key := x.Request.Header.Peek(api.HeaderKey)
 	req.body, req.resendable = req.body[:0], len(key) > 0
 	claims, err := s.authenticate(x)
@@ -94,33 +73,33 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target sqlTarget, from *reque
 		err = admit(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
 	}
 	if err != nil {
-		return s.abortUnread(req, target.op, from, err)
+		return s.abortUnread(req, ops[target.Endpoint], from, err)
 	}
 	reserved, err := s.readBody(req, from)
 	if err != nil {
 		s.bodyRoom.Add(reserved)
-		return s.abortUnread(req, target.op, from, err)
+		return s.abortUnread(req, ops[target.Endpoint], from, err)
 	}
 	defer s.bodyRoom.Add(reserved)
 	req.begin()
-	answer, err := s.Router.Serve(from.conn.ctx, &req.Request)
+	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
 	return s.conclude(req, answer, err)
 }
 
 // admit checks a request's token and key, before its body is read.
-func admit(claims token.Claims, target sqlTarget, key, stamp []byte, req *call.Request) (err error) {
-	*req = call.Request{Tenant: claims.Tenant, Op: target.op, Grant: claims.Grant}
+func admit(claims token.Claims, target httpconn.Target, key, stamp []byte, req *call.Request) (err error) {
+	*req = call.Request{Tenant: claims.Tenant, Op: ops[target.Endpoint], Grant: claims.Grant}
 	switch {
 	case claims.Monitor:
 		return api.Errorf(api.Forbidden, "a monitoring token can't run SQL")
-	case claims.Admin && len(target.tenant) == 0:
+	case claims.Admin && len(target.Tenant) == 0:
 		return api.Errorf(api.BadRequest, "the admin token names no tenant: use the URL /db/TENANT/, with the last slash")
 	case claims.Admin:
-		req.Tenant = string(target.tenant)
+		req.Tenant = string(target.Tenant)
 		if err := admin.CheckName(req.Tenant); err != nil {
 			return err
 		}
-	case len(target.tenant) > 0 && string(target.tenant) != claims.Tenant:
+	case len(target.Tenant) > 0 && string(target.Tenant) != claims.Tenant:
 		return api.Errorf(api.Forbidden, "the token is for another tenant")
 	}
 	if len(key) > 0 {
@@ -144,11 +123,11 @@ func clientKey(key, stamp string) (receipt.Key, error) {
 }
 
 // readBody reads a whole body, and returns the bytes that it took from bodyRoom.
-func (s *Server) readBody(req *sqlRequest, body *requestBody) (reserved int64, _ error) {
+func (s *Server) readBody(req *sqlRequest, body *httpconn.Body) (reserved int64, _ error) {
 	tooLarge := func() error {
 		return api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
 	}
-	if body.left > api.MaxRequestBytes {
+	if body.Left() > api.MaxRequestBytes {
 		return 0, tooLarge()
 	}
 	// Memory is reserved as the bytes come, so that a client can't hold it by only announcing them.

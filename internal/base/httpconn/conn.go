@@ -1,16 +1,12 @@
-package httpapi
+package httpconn
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"paddock/internal/base/call"
 )
 
 const (
@@ -28,6 +24,7 @@ type conn struct {
 	from   *listener
 	ctx    context.Context
 	cancel context.CancelFunc
+	body   Body        // of the current request
 	unread atomic.Bool // the last request's body wasn't read to its end
 
 	reads           atomic.Uint64 // begun, plus those ended: so it is odd during one
@@ -64,6 +61,9 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func connOf(x *fasthttp.RequestCtx) *conn { return x.Conn().(*conn) }
 
+// Context returns a context that ends when the request's client hangs up.
+func Context(x *fasthttp.RequestCtx) context.Context { return connOf(x).ctx }
+
 func (c *conn) Close() error {
 	c.cancel()
 	c.from.open.Delete(c)
@@ -72,60 +72,4 @@ func (c *conn) Close() error {
 		return nil
 	}
 	return c.Conn.Close()
-}
-
-// A requestBody may take any time, as long as it keeps moving. It fails if it is cut short, where
-// fasthttp's just ends.
-type requestBody struct {
-	conn   *conn
-	stream io.Reader // nil if there is no body
-	left   int       // negative if the length wasn't announced
-}
-
-func newRequestBody(x *fasthttp.RequestCtx) requestBody {
-	b := requestBody{connOf(x), x.RequestBodyStream(), x.Request.Header.ContentLength()}
-	b.conn.unread.Store(b.stream != nil && b.left != 0)
-	return b
-}
-
-func (b *requestBody) Read(p []byte) (int, error) {
-	if b.stream == nil {
-		return 0, io.EOF
-	}
-	idle := b.conn.patience
-	b.conn.patience = stallTimeout
-	n, err := b.stream.Read(p)
-	b.conn.patience = idle
-	if b.left -= n; errors.Is(err, io.EOF) {
-		if b.left > 0 {
-			return n, io.ErrUnexpectedEOF
-		}
-		b.conn.unread.Store(false)
-	}
-	return n, err
-}
-
-// An answerBody is a streamed answer, which may likewise take any time. fasthttp has it write itself,
-// cuts the connection if that fails, and closes it in any case.
-type answerBody struct {
-	call.Answer
-	started bool
-}
-
-var _ fasthttp.BodyWriterTo = (*answerBody)(nil)
-
-func (*answerBody) SupportsBodyWriteTo() bool { return true }
-func (*answerBody) Read([]byte) (int, error)  { return 0, errors.ErrUnsupported }
-
-func (b *answerBody) WriteTo(w io.Writer) (int64, error) {
-	b.started = true
-	_, _ = w.Write(b.Body) // if it fails, so will the rest, which must run anyway
-	return 0, b.Rest(w)    // fasthttp doesn't use the count
-}
-
-func (b *answerBody) Close() error {
-	if !b.started {
-		b.Abandon()
-	}
-	return nil
 }

@@ -1,4 +1,4 @@
-package httpapi
+package httpconn
 
 import (
 	"context"

@@ -1,0 +1,77 @@
+package httpconn
+
+import (
+	"errors"
+	"io"
+
+	"github.com/valyala/fasthttp"
+)
+
+// A Body is a request's. It may take any time, as long as it keeps moving. It fails if it is cut short,
+// where fasthttp's just ends. It is valid until the request's handler returns.
+type Body struct {
+	conn   *conn
+	stream io.Reader // nil if there is no body
+	left   int
+}
+
+func newBody(x *fasthttp.RequestCtx) *Body {
+	c := connOf(x)
+	c.body = Body{c, x.RequestBodyStream(), x.Request.Header.ContentLength()}
+	c.unread.Store(c.body.stream != nil && c.body.left != 0)
+	return &c.body
+}
+
+// Left returns how many bytes are still to come, or a negative number if the length wasn't announced.
+func (b *Body) Left() int { return b.left }
+
+// Ended says whether the body has been read to its end.
+func (b *Body) Ended() bool { return !b.conn.unread.Load() }
+
+func (b *Body) Read(p []byte) (int, error) {
+	if b.stream == nil {
+		return 0, io.EOF
+	}
+	idle := b.conn.patience
+	b.conn.patience = stallTimeout
+	n, err := b.stream.Read(p)
+	b.conn.patience = idle
+	b.left -= n
+	if errors.Is(err, io.EOF) {
+		if b.left > 0 {
+			return n, io.ErrUnexpectedEOF
+		}
+		b.conn.unread.Store(false)
+	}
+	return n, err
+}
+
+// Stream gives the answer a body that may likewise take any time. Exactly one of write and abandon is
+// called. If write fails the connection is cut, since a stock client takes a body that ends cleanly
+// for a success.
+func Stream(x *fasthttp.RequestCtx, write func(io.Writer) error, abandon func()) {
+	x.SetBodyStream(&streamedBody{write: write, abandon: abandon}, -1)
+}
+
+type streamedBody struct {
+	write   func(io.Writer) error
+	abandon func()
+	started bool
+}
+
+var _ fasthttp.BodyWriterTo = (*streamedBody)(nil)
+
+func (*streamedBody) SupportsBodyWriteTo() bool { return true }
+func (*streamedBody) Read([]byte) (int, error)  { return 0, errors.ErrUnsupported }
+
+func (b *streamedBody) WriteTo(w io.Writer) (int64, error) {
+	b.started = true
+	return 0, b.write(w) // fasthttp doesn't use the count
+}
+
+func (b *streamedBody) Close() error {
+	if !b.started {
+		b.abandon()
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+// Package httpconn is the HTTP server that workers and the proxy share: its connections, bodies that
+// may take any time, the paths of SQL, and the form of a refusal.
+//
+// The server is fasthttp, for the CPU that it saves on each SQL request.
+package httpconn
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+)
+
+const (
+	// MaxConnections is how many clients a server takes at once.
+	MaxConnections = 100_000
+
+	idleTimeout = 5 * time.Minute // also before the first request, since pools dial ahead
+	maxHeader   = 8 << 10
+)
+
+// Config is what a Server needs.
+type Config struct {
+	// Handle answers a request. If it returns an error, it has written nothing, and Refuse gets the error.
+	Handle func(*fasthttp.RequestCtx, *Body) error
+	Refuse func(*fasthttp.RequestCtx, error)
+	TLS    *tls.Config   // nil for plain HTTP
+	Idle   time.Duration // after which a quiet connection is closed; 0 for the default
+	Logger *slog.Logger
+}
+
+// A Server serves HTTP/1.1.
+type Server struct {
+	config Config
+	http   *fasthttp.Server
+}
+
+// NewServer returns a server that isn't listening yet.
+func NewServer(config Config) *Server {
+	s := &Server{config: config}
+	s.http = &fasthttp.Server{
+		Handler:                      s.handle,
+		ErrorHandler:                 s.malformed,
+		Concurrency:                  MaxConnections,
+		ReadBufferSize:               maxHeader,
+		LazyRequestTime:              true,
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		NoDefaultContentType:         true,
+		CloseOnShutdown:              true,
+		SecureErrorLogMessage:        true, // keeps tokens out of errors
+		Logger:                       slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	return s
+}
+
+// Serve answers requests until [Server.Shutdown].
+func (s *Server) Serve(l net.Listener) error {
+	clients := &listener{Listener: l, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout)}
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	go clients.watch(ctx)
+	return s.http.Serve(clients)
+}
+
+// Shutdown stops listening, and waits for the requests under way until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
+
+func (s *Server) handle(x *fasthttp.RequestCtx) {
+	if err := s.config.Handle(x, newBody(x)); err != nil {
+		s.config.Refuse(x, err)
+	}
+}
+
+func (s *Server) malformed(x *fasthttp.RequestCtx, err error) {
+	if _, quiet := errors.AsType[*net.OpError](err); quiet {
+		_ = x.Conn().Close() // or the client could take the refusal for the answer to its next request
+		return
+	}
+	s.config.Refuse(x, api.Errorf(api.BadRequest, "the request isn't HTTP/1.1 with at most %d bytes of headers: %v", maxHeader, err))
+}
