@@ -52,3 +52,13 @@ wins the very next number, there was no rival.
 
 One case is left. If no running member of a lease wrote its replica down before a power cut, no worker knows of the tenant. Its next
 takeover needs all three members, and the status can't say so. Only the first option above, or a scan of all heads, would close that.
+
+## "Redundant" is not "go ahead"
+
+The status counted workers' failure domains and nobody else's, so three stores on one machine were redundant. It now asks, for each group
+of stores and for the coordinators, whether losing the fullest domain leaves a majority. A lone coordinator is let pass: its loss blocks no tenant.
+
+`status --wait` waited for `redundant`, which rightly comes back while a worker is down. So a rolling upgrade went on past a worker that never
+started, and on to the next, until too few were left. Making a dead worker a risk was rejected: a fleet of 300 always has one, and the word
+would mean nothing. `--wait` now waits for no problems at all, and a worker that is handing over before it stops has become one. That needs no new
+field, so a new command line can gate the upgrade of old workers.

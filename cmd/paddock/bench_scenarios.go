@@ -73,6 +73,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.IntVar(&overload.Tenants, "tenants", bench.Posting.Tenants, tenantsHelp)
 			f.DurationVar(&overload.Duration, "duration", 5*time.Minute, "how long to overload it")
 		}),
+		b.monthEnd(),
 		b.scenario("migrate", "Change the schema of 8,000 open tenants, under load", &migrate, func(f *pflag.FlagSet) {
 			f.IntVar(&migrate.Tenants, "tenants", 8000, tenantsHelp)
 			f.Float64Var(&migrate.Rate, "rate", 5000, rateHelp)
