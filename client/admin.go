@@ -8,31 +8,32 @@ import (
 	"net/url"
 
 	"paddock/api"
+	"paddock/internal/clients/delivery"
 )
 
 // Call makes any administration call, with in as its JSON body unless nil, and decodes the answer
 // into out unless nil. If its outcome is unknown, only a GET is sent again.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
-	return c.call(ctx, &request{method: method, path: path, repeatable: method == http.MethodGet}, in, out)
+	return c.call(ctx, &delivery.Request{Method: method, Path: path, Repeatable: method == http.MethodGet}, in, out)
 }
 
 // repeat is Call for a request that does no harm when applied twice.
 func (c *Client) repeat(ctx context.Context, method, path string, in, out any) error {
-	return c.call(ctx, &request{method: method, path: path, repeatable: true}, in, out)
+	return c.call(ctx, &delivery.Request{Method: method, Path: path, Repeatable: true}, in, out)
 }
 
-func (c *Client) call(ctx context.Context, r *request, in, out any) (err error) {
-	r.token = c.token
+func (c *Client) call(ctx context.Context, r *delivery.Request, in, out any) (err error) {
+	r.Token = c.token
 	if in != nil {
-		if r.body, err = json.Marshal(in); err != nil {
+		if r.Body, err = json.Marshal(in); err != nil {
 			return err
 		}
 	}
-	reply, err := c.send(ctx, r)
+	reply, err := c.sender.Send(ctx, r)
 	if err != nil || out == nil {
 		return err
 	}
-	if err = json.Unmarshal(reply.Body, out); err != nil && r.method != http.MethodGet {
+	if err = json.Unmarshal(reply.Body, out); err != nil && r.Method != http.MethodGet {
 		return fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	return err
@@ -106,12 +107,9 @@ func (c *Client) CreateMonitoringToken(ctx context.Context) (string, error) {
 
 // Metrics returns the metrics of the worker at workerURL, as Prometheus text.
 func (c *Client) Metrics(ctx context.Context, workerURL string) ([]byte, error) {
-	r := &request{method: http.MethodGet, path: "/metrics", token: c.token}
-	reply, failed := c.attempt(ctx, c.workers.Worker(workerURL), r)
-	if failed != nil {
-		return nil, failed.err
-	}
-	return reply.Body, nil
+	r := &delivery.Request{Method: http.MethodGet, Path: "/metrics", Token: c.token}
+	reply, err := c.sender.SendTo(ctx, workerURL, r)
+	return reply.Body, err
 }
 
 // Settings returns the cluster's settings.

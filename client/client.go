@@ -8,18 +8,11 @@ package client
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
-	"fmt"
-	"net"
-	"net/http"
-	"net/url"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"paddock/api"
-	"paddock/internal/clients/picker"
+	"paddock/internal/clients/delivery"
 )
 
 // Config says how to reach a cluster.
@@ -44,52 +37,27 @@ type Config struct {
 type Client struct {
 	token    string
 	retryFor time.Duration
-	http     *http.Client
-	conns    int      // to each worker, at most
-	shared   sync.Map // *sharedConn, by writer's URL
-	workers  *picker.Picker
-	skewMS   atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
+	sender   *delivery.Sender
 }
+
+// crowd is how many calls a writer must have at once before they get a shared connection.
+const crowd = 4
 
 // New returns a Client. It makes no connection yet.
 func New(config Config) (*Client, error) {
-	if len(config.URLs) == 0 {
-		return nil, errors.New("no URL: give at least one worker's, such as http://127.0.0.1:7400")
+	c := &Client{token: strings.TrimSpace(config.Token), retryFor: cmp.Or(config.RetryFor, 30*time.Second)} // a token often comes from a file
+	sender, err := delivery.New(delivery.Config{
+		URLs: config.URLs, TLS: config.TLS, RetryFor: c.retryFor, MaxConns: cmp.Or(config.MaxConns, 256), ShareAt: crowd,
+	})
+	if err != nil {
+		return nil, err
 	}
-	for _, text := range config.URLs {
-		u, err := url.Parse(text)
-		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("%q is not a worker's URL: write it like http://127.0.0.1:7400", text)
-		}
-	}
-	conns := cmp.Or(config.MaxConns, 256)
-	web := &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 15 * time.Second}).DialContext,
-		TLSClientConfig:     config.TLS,
-		MaxIdleConnsPerHost: conns,
-		MaxConnsPerHost:     conns,
-		IdleConnTimeout:     30 * time.Second,
-		DisableCompression:  true,
-	}}
-	// Following a proxy's redirect would turn any call into a GET, which may succeed and do nothing.
-	web.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{
-		token:    strings.TrimSpace(config.Token), // it often comes from a file
-		retryFor: cmp.Or(config.RetryFor, 30*time.Second),
-		http:     web,
-		conns:    conns,
-		workers:  picker.New(config.URLs, config.TLS),
-	}, nil
+	c.sender = sender
+	return c, nil
 }
 
 // Close closes the client's idle connections.
-func (c *Client) Close() {
-	c.http.CloseIdleConnections()
-	c.workers.Close()
-	for _, s := range c.shared.Range {
-		s.(*sharedConn).close()
-	}
-}
+func (c *Client) Close() { c.sender.Close() }
 
 // An Error is a refusal of a whole request, with one of package api's codes, or the failure of a
 // statement, with a code such as "SQLITE_CONSTRAINT" or [TransactionLost].
@@ -104,4 +72,4 @@ func Code(err error) api.Code { return api.CodeOf(err) }
 
 // ErrOutcomeUnknown is in the chain of a call's error when the client gave up on a request that may
 // have been applied. To be able to send such a request again later, use [WithKey].
-var ErrOutcomeUnknown = errors.New("the request may or may not have been applied")
+var ErrOutcomeUnknown = delivery.ErrOutcomeUnknown

@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/clients/delivery"
 )
 
 // A Cursor reads a query's rows as they arrive, so a result of any size takes little memory.
@@ -24,21 +25,20 @@ type Cursor struct {
 	err     error
 }
 
-// Cursor starts one query. Close the cursor when done. A cursor carries no key, so unlike other
-// calls it fails if its worker does, and the caller may start it again.
+// Cursor starts one query. Close the cursor when done. Once its first rows have come, it fails if
+// its worker does, and the caller may start it again.
 func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, error) {
 	body, _, err := appendSteps([]byte(`{"batch":`), []Statement{{sql, args}}, true)
 	if err != nil {
 		return nil, err
 	}
-	r := db.request("/v3/cursor", append(body, '}'))
-	r.streamed = true
-	reply, err := db.client.send(ctx, r)
+	reply, err := db.deliver(ctx, delivery.Cursor, append(body, '}'))
 	if err != nil {
 		return nil, err
 	}
 	db.learn(reply)
-	c := &Cursor{body: reply.stream, lines: bufio.NewScanner(reply.stream), writes: sqltext.Classify([]byte(sql)).Writes()}
+	answer := reply.Open()
+	c := &Cursor{body: answer, lines: bufio.NewScanner(answer), writes: sqltext.Classify([]byte(sql)).Writes()}
 	c.lines.Buffer(make([]byte, 64<<10), math.MaxInt) // the writer limits a row's size
 	for !c.done && c.columns == nil {
 		c.read()

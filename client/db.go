@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"unicode"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/clients/delivery"
 )
 
 // A DB is one tenant's database. Each of its calls is a transaction of its own, in one round trip.
@@ -48,7 +48,7 @@ func (db *DB) WithToken(token string) *DB {
 func (c *Client) newDB(tenant, token string) *DB {
 	db := &DB{client: c, tenant: tenant, token: token}
 	db.run = func(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
-		answer, txid, err := db.send(ctx, "", request, closeRequest)
+		answer, txid, err := db.send(ctx, ordinary, "", request, closeRequest)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -80,11 +80,16 @@ func (db *DB) Batch(ctx context.Context, statements ...Statement) ([]Result, err
 
 type keyInContext struct{}
 
-// WithKey makes one call on a [DB], or one [Tx.Commit], use key in place of a key of the client's
-// own. For 24 hours the same call with the same key, from any process, is not run again, and gets
+// WithKey makes one call on a [DB], [DB.Transact] included, or one [Tx.Commit], use key in place of
+// a key of the client's own. For 24 hours the same call with the same key, from any process, is not run again, and gets
 // the first answer back. A key has up to 128 bytes, no control character, and no space at either end.
 func WithKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, keyInContext{}, key)
+}
+
+func keyOf(ctx context.Context) string {
+	key, _ := ctx.Value(keyInContext{}).(string)
+	return key
 }
 
 var (
@@ -93,15 +98,8 @@ var (
 )
 
 // send sends a pipeline, and returns an answer with a result for each request.
-func (db *DB) send(ctx context.Context, baton string, requests ...[]byte) (answer hrana.Reply, txid uint64, err error) {
-	r := db.request("/v3/pipeline", pipeline(baton, requests))
-	r.repeatable, r.pipeline, r.tenant = true, true, db.tenant
-	if r.key, _ = ctx.Value(keyInContext{}).(string); r.key == "" {
-		db.client.stampKey(r)
-	} else if strings.Trim(r.key, " ") != r.key || strings.ContainsFunc(r.key, unicode.IsControl) {
-		return answer, 0, fmt.Errorf("%w: %q", errBadKey, r.key) // it wouldn't arrive the same by every way
-	}
-	reply, err := db.client.send(ctx, r)
+func (db *DB) send(ctx context.Context, start opening, baton string, requests ...[]byte) (answer hrana.Reply, txid uint64, err error) {
+	reply, err := db.deliver(ctx, delivery.Pipeline, pipeline(start, baton, requests))
 	if err != nil {
 		return answer, 0, err
 	}
@@ -112,15 +110,19 @@ func (db *DB) send(ctx context.Context, baton string, requests ...[]byte) (answe
 	return answer, db.learn(reply), nil
 }
 
-func (db *DB) request(path string, body []byte) *request {
-	if db.tenant != "" {
-		path = "/db/" + url.PathEscape(db.tenant) + path
+func (db *DB) deliver(ctx context.Context, kind delivery.Kind, body []byte) (delivery.Reply, error) {
+	key := keyOf(ctx)
+	if strings.Trim(key, " ") != key || strings.ContainsFunc(key, unicode.IsControl) {
+		return delivery.Reply{}, fmt.Errorf("%w: %q", errBadKey, key) // it wouldn't arrive the same by every way
 	}
-	return &request{method: http.MethodPost, path: path, token: db.token, writer: db.Route().URL, body: body}
+	return db.client.sender.Send(ctx, &delivery.Request{
+		Kind: kind, Method: http.MethodPost, Path: delivery.SQLPath(db.tenant, kind),
+		Tenant: db.tenant, Token: db.token, Writer: db.Route().URL, Key: key, Body: body,
+	})
 }
 
 // learn notes an answer's route, and returns its txid.
-func (db *DB) learn(r reply) uint64 {
+func (db *DB) learn(r delivery.Reply) uint64 {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.route = Route{Writer: r.Writer, URL: r.WriterURL, Lease: r.Lease, TXID: max(r.TXID, db.route.TXID)}

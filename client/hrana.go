@@ -13,19 +13,30 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/receipt"
 )
 
 // Requests on a stream, in Hrana's JSON, that never vary.
 var (
 	closeRequest      = []byte(`{"type":"close"}`)
 	commitRequest     = []byte(`{"type":"execute","stmt":{"sql":"COMMIT"}}`)
+	rollbackRequest   = []byte(`{"type":"execute","stmt":{"sql":"ROLLBACK"}}`)
 	autocommitRequest = []byte(`{"type":"get_autocommit"}`)
 )
 
 var errNotUTF8 = errors.New("text is not valid UTF-8: convert it, or pass bytes as a []byte argument")
 
-func pipeline(baton string, requests [][]byte) []byte {
-	b := append(make([]byte, 0, 128+len(baton)+len(requests[0])), '{')
+// An opening is how a pipeline's body starts.
+type opening string
+
+const (
+	ordinary opening = "{"
+	// keyedTransaction binds the request's key to a whole transaction, and not to the rest of the body.
+	keyedTransaction opening = receipt.TransactionMark
+)
+
+func pipeline(start opening, baton string, requests [][]byte) []byte {
+	b := append(make([]byte, 0, 128+len(baton)+len(requests[0])), start...)
 	if baton != "" {
 		b = append(hrana.AppendString(append(b, `"baton":`...), baton), ',')
 	}
@@ -127,7 +138,7 @@ func sqlError(e *hrana.Error) error {
 }
 
 func resultOf(r *hrana.Reply, txid uint64) Result {
-	result := Result{Columns: r.Columns, Rows: make([]Row, len(r.Rows)), RowsAffected: r.Affected, LastInsertID: r.RowID, TXID: txid}
+	result := Result{Columns: r.Columns, Rows: make([]Row, len(r.Rows)), RowsAffected: r.Affected, LastInsertID: r.RowID, TXID: txid, types: r.Types}
 	for i, values := range r.Rows {
 		result.Rows[i].Values = values
 	}

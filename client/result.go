@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // A Result is what one statement did and returned.
@@ -13,6 +14,8 @@ type Result struct {
 	RowsAffected int64
 	LastInsertID int64
 	TXID         uint64 // the tenant's last commit that the result reflects
+
+	types []string // as the columns were declared
 }
 
 // A Row is one row of a result.
@@ -26,8 +29,8 @@ type Row struct {
 var ErrNoRows = sql.ErrNoRows
 
 // Scan copies the row into dest, one for each column, converting as database/sql does. It takes
-// pointers to int, int64, uint64, float64, bool, string, []byte and any, and every [sql.Scanner].
-// Use a [sql.Null] for a column that may be NULL.
+// pointers to int, int64, uint64, float64, bool, string, []byte, time.Time and any, and every
+// [sql.Scanner]. Use a [sql.Null] for a column that may be NULL.
 func (r Row) Scan(dest ...any) error {
 	if r.err != nil {
 		return r.err
@@ -45,6 +48,12 @@ func (r Row) Scan(dest ...any) error {
 
 func assign(dest, v any) error {
 	switch d := dest.(type) {
+	case *time.Time:
+		return convert(d, asTime(v))
+	case *sql.NullTime:
+		return d.Scan(asTime(v))
+	case *sql.Null[time.Time]:
+		return d.Scan(asTime(v))
 	case sql.Scanner:
 		return d.Scan(v)
 	case *any:

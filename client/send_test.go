@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/clients/delivery"
 )
 
 const executed = `{"results":[{"response":{"result":{"affected_row_count":1}}},{}]}`
@@ -324,7 +325,7 @@ func TestATokenFromAFileWorks(t *testing.T) {
 
 // An errgroup cancels its other calls with the first one's error as the cause.
 func TestACancelledCallIsNotJudgedByItsContextsCause(t *testing.T) {
-	for _, cause := range []error{&net.OpError{Op: "dial", Err: io.EOF}, &tls.CertificateVerificationError{}, errUnsendable, api.Errorf(TransactionLost, "no")} {
+	for _, cause := range []error{&net.OpError{Op: "dial", Err: io.EOF}, &tls.CertificateVerificationError{}, delivery.ErrUnsendable, api.Errorf(TransactionLost, "no")} {
 		ctx, cancel := context.WithCancelCause(t.Context())
 		w := startWorker(t, func(_ http.ResponseWriter, r *http.Request) { cancel(cause); <-r.Context().Done() })
 		_, err := connect(t, 0, w.URL).Tenant("a").Exec(ctx, "x")

@@ -25,12 +25,14 @@ type runner struct {
 	lazy *Session
 }
 
-func (r runner) mustBegin() bool { return r.lazy != nil && r.lazy.unbegun }
+func (r runner) mustBegin() bool { return r.lazy != nil && r.lazy.begin != "" }
 
 // begin begins the transaction, and in the same round trip runs the statements if that succeeded.
 func (r runner) begin(ctx context.Context, wantRows bool, statements ...Statement) ([]Result, error) {
-	results, failedAt, err := r.chain(ctx, append([]Statement{{SQL: "BEGIN IMMEDIATE"}}, statements...), wantRows)
-	if r.lazy.unbegun = len(results) == 0; r.lazy.unbegun && failedAt < 1 {
+	results, failedAt, err := r.chain(ctx, append([]Statement{{SQL: r.lazy.begin}}, statements...), wantRows)
+	if len(results) > 0 {
+		r.lazy.begin = ""
+	} else if failedAt < 1 {
 		r.lazy.ended = cmp.Or(r.lazy.ended, err) // or the rest would commit without these
 	}
 	return results, err

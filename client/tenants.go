@@ -8,13 +8,14 @@ import (
 	"net/url"
 
 	"paddock/api"
+	"paddock/internal/clients/delivery"
 )
 
 func tenantPath(name string) string { return "/v1/tenants/" + url.PathEscape(name) }
 
 // PutTemplate stores an SQLite file that tenants can be created from. A template never changes.
 func (c *Client) PutTemplate(ctx context.Context, name string, file io.Reader) (t api.Template, err error) {
-	err = c.call(ctx, &request{method: http.MethodPut, path: "/v1/templates/" + url.PathEscape(name), file: file}, nil, &t)
+	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: "/v1/templates/" + url.PathEscape(name), Upload: file}, nil, &t)
 	return t, err
 }
 
@@ -38,16 +39,19 @@ func (c *Client) CreateTenantFrom(ctx context.Context, name, template string) (t
 
 // ImportTenant creates a tenant from an SQLite file.
 func (c *Client) ImportTenant(ctx context.Context, name string, file io.Reader) (t api.Tenant, err error) {
-	err = c.call(ctx, &request{method: http.MethodPut, path: tenantPath(name), file: file}, nil, &t)
+	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name), Upload: file}, nil, &t)
 	return t, err
 }
 
 // ExportTenant streams a consistent SQLite file of the tenant, which keeps serving. Close it when done.
 func (c *Client) ExportTenant(ctx context.Context, name string) (io.ReadCloser, error) {
-	reply, err := c.send(ctx, &request{
-		method: http.MethodGet, path: tenantPath(name) + "/export", token: c.token, repeatable: true, streamed: true,
+	reply, err := c.sender.Send(ctx, &delivery.Request{
+		Method: http.MethodGet, Path: tenantPath(name) + "/export", Token: c.token, Repeatable: true, Kind: delivery.Download,
 	})
-	return reply.stream, err
+	if err != nil {
+		return nil, err
+	}
+	return reply.Open(), nil
 }
 
 // ShowTenant describes a tenant, without waking it.

@@ -7,8 +7,12 @@ import (
 	"math"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
@@ -110,5 +114,60 @@ func TestGoClient(t *testing.T) {
 			t.Fatal(err)
 		}
 		holds(t, "0,1,20,21")
+	})
+	t.Run("a transaction with the caller's key applies once", func(t *testing.T) {
+		if err := errors.Join(cluster.Restart(ctx), db.Script(ctx, `CREATE TABLE paid(n); CREATE TABLE parent(id INTEGER PRIMARY KEY);
+			CREATE TABLE child(id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)`)); err != nil {
+			t.Fatal(err)
+		}
+		var calls atomic.Int64
+		transact := func(key, sql string, then func() error) error {
+			ctx := client.WithKey(ctx, key)
+			return db.Transact(ctx, func(tx *client.Tx) error {
+				calls.Add(1)
+				if _, err := tx.Exec(ctx, sql); err != nil {
+					return err
+				}
+				return then()
+			})
+		}
+		const pay = "INSERT INTO paid VALUES (1)"
+		nothing := func() error { return nil }
+		expect := func(what string, err, wantErr error, wantCalls, wantRows int64) {
+			t.Helper()
+			var rows int64
+			readErr := db.QueryRow(ctx, "SELECT count(*) FROM paid").Scan(&rows)
+			if got := calls.Swap(0); !errors.Is(err, wantErr) || readErr != nil || got != wantCalls || rows != wantRows {
+				t.Fatalf("%s: %v after %d calls, and %d rows (%v); want %v, %d and %d", what, err, got, rows, readErr, wantErr, wantCalls, wantRows)
+			}
+		}
+
+		undo := errors.New("undo")
+		expect("undone", transact("first", pay, func() error { return undo }), undo, 1, 0)
+		var rivals errgroup.Group
+		for range 8 {
+			rivals.Go(func() error { return transact("first", pay, nothing) })
+		}
+		expect("eight at once", rivals.Wait(), nil, 1, 1)
+		_, err := c.SleepTenant(ctx, "acme")
+		expect("after a sleep", errors.Join(err, transact("first", pay, nothing)), nil, 0, 1)
+
+		err = transact("second", pay, func() error {
+			if calls.Load() == 1 {
+				cluster.Node(db.Route().Writer).Kill()
+			}
+			return nil
+		})
+		expect("lost before its COMMIT", errors.Join(err, transact("second", pay, nothing)), nil, 2, 2)
+
+		for range 2 {
+			if err := transact("third", "INSERT INTO child VALUES (1)", nothing); client.Code(err) != "SQLITE_CONSTRAINT" {
+				t.Fatalf("a COMMIT that fails gave %v", err)
+			}
+		}
+		if err := transact("one", pay, nothing); client.Code(err) != api.KeyReused {
+			t.Fatalf("a batch's key gave %v", err)
+		}
+		expect("failures", nil, nil, 1, 2)
 	})
 }

@@ -18,9 +18,10 @@ type Reply struct {
 	StepErrors []*Error
 	Error      *Error
 	Columns    []string
-	Rows       [][]any // of nil, int64, float64, string and []byte
-	Row        []any   // in a cursor
-	Ended      bool    // the line ends a cursor's step
+	Types      []string // as the columns were declared
+	Rows       [][]any  // of nil, int64, float64, string and []byte
+	Row        []any    // in a cursor
+	Ended      bool     // the line ends a cursor's step
 	Autocommit bool
 	Effect
 }
@@ -51,7 +52,11 @@ func (d *decoder) reply(r *Reply) {
 		case "error":
 			r.Error = d.optionalError()
 		case "cols":
-			r.Columns = list(d, d.columnName)
+			r.Columns = list(d, func() string {
+				name, declared := d.column()
+				r.Types = append(r.Types, declared)
+				return name
+			})
 		case "rows":
 			r.Rows = list(d, d.row)
 		case "row":
@@ -117,15 +122,18 @@ func (d *decoder) optionalError() *Error {
 	return e
 }
 
-func (d *decoder) columnName() (column string) {
+func (d *decoder) column() (column, declared string) {
 	for name := range d.fields {
-		if string(name) == "name" {
+		switch string(name) {
+		case "name":
 			column = string(d.string())
-		} else {
+		case "decltype":
+			declared = string(d.string())
+		default:
 			d.skip()
 		}
 	}
-	return column
+	return column, declared
 }
 
 func (d *decoder) row() []any { return list(d, d.cell) }

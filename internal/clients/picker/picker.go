@@ -5,6 +5,9 @@
 // slow request is given up only if its worker answers nothing at all, not even a health check,
 // while another worker does. When the whole cluster is slow, or the client is, requests stay where
 // they are: sending them again on new connections would make it slower still.
+//
+// A worker that has lost only its cluster still answers health checks. It is left once another
+// worker reaches the waiting request's tenant, and it doesn't.
 package picker
 
 import (
@@ -31,6 +34,8 @@ var epoch = time.Now()
 type moment struct{ sinceEpoch atomic.Int64 }
 
 func (m *moment) set() { m.sinceEpoch.Store(int64(time.Since(epoch))) }
+
+func (m *moment) clear() { m.sinceEpoch.Store(0) }
 
 func (m *moment) within(d time.Duration) bool {
 	at := time.Duration(m.sinceEpoch.Load())
@@ -68,30 +73,63 @@ func (p *Picker) Worker(url string) *Worker {
 }
 
 // Pick returns the worker at preferred, unless that is empty or has failed. Then it returns one of
-// the given workers at random, and a failed one only if they all have.
+// the given workers at random, or else a writer that an answer has named, and a failed one only if
+// they all have.
 func (p *Picker) Pick(preferred string) *Worker {
 	if preferred != "" {
 		if w := p.Worker(preferred); w.usable() {
 			return w
 		}
 	}
+	return p.other(nil)
+}
+
+// other is Pick with no preference, for a worker other than not if there is one.
+func (p *Picker) other(not *Worker) *Worker {
 	first := rand.IntN(len(p.given))
 	for i := range p.given {
-		if w := p.given[(first+i)%len(p.given)]; w.usable() {
+		if w := p.given[(first+i)%len(p.given)]; w != not && w.usable() {
 			return w
 		}
 	}
-	return p.given[first]
+	var named []*Worker
+	for _, known := range p.known.Range {
+		if w := known.(*Worker); w != not && w.usable() {
+			named = append(named, w)
+		}
+	}
+	if len(named) == 0 {
+		return p.given[first]
+	}
+	return named[rand.IntN(len(named))]
+}
+
+// Reachable reports whether any worker answers. Unless one has lately, it asks them, until ctx ends.
+func (p *Picker) Reachable(ctx context.Context) bool {
+	for !p.heard.within(silence) {
+		for _, known := range p.known.Range {
+			known.(*Worker).check()
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(tick / 5):
+		}
+	}
+	return true
 }
 
 // A Worker is one address that takes requests.
 type Worker struct {
 	URL string // without a trailing slash
 
-	picker   *Picker
-	heard    moment
-	failed   atomic.Bool
-	checking atomic.Bool
+	picker    *Picker
+	heard     moment
+	served    moment
+	outrun    moment // another worker passed a probe that this one didn't
+	failed    atomic.Bool
+	checking  atomic.Bool
+	comparing atomic.Bool
 }
 
 // Answered notes that the worker has sent something, even a refusal.
@@ -99,6 +137,12 @@ func (w *Worker) Answered() {
 	w.heard.set()
 	w.picker.heard.set()
 	w.failed.Store(false)
+}
+
+// Served notes that the worker has brought an answer from a tenant's writer.
+func (w *Worker) Served() {
+	w.served.set()
+	w.outrun.clear()
 }
 
 // Fail makes the Picker avoid the worker until it answers again.
@@ -109,42 +153,7 @@ func (w *Worker) usable() bool {
 		w.check()
 		return false
 	}
-	return true
-}
-
-// Watch calls abandon if the worker stops answering before stop is called.
-func (w *Worker) Watch(abandon func()) (stop func()) {
-	var stopped atomic.Bool
-	start := time.Now()
-	timer := time.AfterFunc(tick, func() {
-		for ; !stopped.Load(); time.Sleep(tick) {
-			if w.deserted(time.Since(start)) {
-				abandon()
-				return
-			}
-		}
-	})
-	return func() {
-		stopped.Store(true)
-		timer.Stop()
-	}
-}
-
-// deserted reports whether a request that has waited so long should leave the worker.
-func (w *Worker) deserted(waited time.Duration) bool {
-	if w.heard.within(tick) {
-		return false
-	}
-	w.check()
-	p := w.picker
-	if !p.heard.within(tick) {
-		p.given[rand.IntN(len(p.given))].check()
-	}
-	limit := patience
-	if p.heard.within(silence - tick) {
-		limit = silence
-	}
-	return waited >= limit && !w.heard.within(limit)
+	return !w.outrun.within(shunFor)
 }
 
 // check starts a health check, unless one is under way or has just ended.

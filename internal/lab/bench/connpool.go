@@ -68,7 +68,7 @@ func newConnPool(w *picker.Worker, config *tls.Config, size int) (*connPool, err
 func (p *connPool) exchange(t *Tenant, headers string, body []byte, answer *fasthttp.Response) error {
 	ctx, abandon := context.WithCancel(context.Background())
 	defer abandon()
-	defer p.worker.Watch(abandon)()
+	defer p.worker.Watch(abandon, nil).Stop()
 	select {
 	case p.inUse <- struct{}{}:
 		defer func() { <-p.inUse }()

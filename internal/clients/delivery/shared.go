@@ -1,4 +1,4 @@
-package client
+package delivery
 
 import (
 	"context"
@@ -11,12 +11,8 @@ import (
 	"paddock/internal/base/mux"
 )
 
-const (
-	// crowd is how many calls a writer must have at once before they get a shared connection.
-	crowd = 4
-	// upgradeEvery spaces the tries for one. A proxy may refuse them all.
-	upgradeEvery = 5 * time.Second
-)
+// upgradeEvery spaces the tries for a shared connection. A load balancer may refuse them all.
+const upgradeEvery = 5 * time.Second
 
 // A sharedConn is the one connection that a writer's pipelines share while it lasts. No call waits
 // for it: until it is there, they go as HTTP requests.
@@ -29,16 +25,16 @@ type sharedConn struct {
 	closes int
 }
 
-func (c *Client) sharedConn(writerURL string) *sharedConn {
-	s, ok := c.shared.Load(writerURL)
+func (s *Sender) sharedConn(writerURL string) *sharedConn {
+	shared, ok := s.shared.Load(writerURL)
 	if !ok {
-		s, _ = c.shared.LoadOrStore(writerURL, new(sharedConn))
+		shared, _ = s.shared.LoadOrStore(writerURL, new(sharedConn))
 	}
-	return s.(*sharedConn)
+	return shared.(*sharedConn)
 }
 
-// get returns the connection. If there is none, it may start to make one.
-func (s *sharedConn) get(upgrade func() *mux.Client) *mux.Client {
+// get returns the connection. If there is none, and so many calls are under way, it starts to make one.
+func (s *sharedConn) get(crowd int64, upgrade func() *mux.Client) *mux.Client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn != nil && s.conn.Retired() {
@@ -71,21 +67,21 @@ func (s *sharedConn) close() {
 }
 
 // upgrade returns a new shared connection, or nil.
-func (c *Client) upgrade(workerURL, token string) *mux.Client {
+func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 	ctx, cancel := context.WithTimeout(context.Background(), upgradeEvery)
 	defer cancel()
-	req, err := (&request{method: http.MethodGet, path: mux.Path, token: token}).build(ctx, workerURL)
+	req, err := (&Request{Method: http.MethodGet, Path: mux.Path, Token: token}).build(ctx, workerURL)
 	if err != nil {
 		return nil
 	}
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", mux.Protocol)
-	resp, err := c.http.Do(req)
+	resp, err := s.http.Do(req)
 	if err != nil {
 		return nil
 	}
 	if socket, ok := resp.Body.(io.ReadWriteCloser); ok && resp.StatusCode == http.StatusSwitchingProtocols {
-		return mux.NewClient(socket, c.conns)
+		return mux.NewClient(socket, s.config.MaxConns)
 	}
 	resp.Body.Close()
 	return nil

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/hrana"
+)
+
+const (
+	firstBackoff = 10 * time.Millisecond
+	maxBackoff   = 500 * time.Millisecond
+)
+
+// A Tx is an interactive transaction. Other writers of the tenant wait for it, so keep it short:
+// after 5 seconds of silence it may be rolled back. It is not safe for concurrent use.
+type Tx struct {
+	runner
+	session *Session
+}
+
+const beginWrite = "BEGIN IMMEDIATE"
+
+// tx returns the session's transaction. Its statements don't carry the caller's key, which is for its COMMIT.
+func (s *Session) tx() *Tx {
+	run := func(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
+		return s.send(WithKey(ctx, ""), ordinary, request)
+	}
+	return &Tx{runner: runner{run: run}, session: s}
+}
+
+// lazyTx returns a transaction that sends begin along with its first statement.
+func (s *Session) lazyTx(begin string) *Tx {
+	tx := s.tx()
+	s.begin, tx.lazy = begin, s
+	return tx
+}
+
+// Begin starts a transaction that may write. End it with Commit or Rollback. Most callers want
+// [DB.Batch] or [DB.Transact] instead.
+func (db *DB) Begin(ctx context.Context) (*Tx, error) {
+	tx := db.Session().tx()
+	if _, err := tx.Exec(ctx, beginWrite); err != nil {
+		tx.session.abandon(ctx)
+		return nil, err
+	}
+	return tx, nil
+}
+
+// Commit commits the transaction.
+func (tx *Tx) Commit(ctx context.Context) error {
+	if tx.mustBegin() && tx.session.ended == nil {
+		return tx.Rollback(ctx) // nothing has run
+	}
+	_, _, err := tx.session.send(ctx, ordinary, commitRequest, closeRequest)
+	return err
+}
+
+// Rollback undoes the transaction. After Commit it does nothing, so it can be deferred.
+func (tx *Tx) Rollback(ctx context.Context) error { return tx.session.Close(ctx) }
+
+// Transact runs fn in a transaction, and commits it unless fn fails. If the transaction is lost to
+// a failover or a move, it runs fn again, so fn must have no other effects. The transaction
+// begins with fn's first statement, which saves a round trip.
+//
+// A key from [WithKey] stands for the whole transaction. Once a Transact with that key has reached
+// its COMMIT, a later one doesn't call fn, and returns what that COMMIT did.
+func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
+	deadline := time.Now().Add(db.client.retryFor)
+	once := db.transactOnce
+	if keyOf(ctx) != "" {
+		once = db.transactWithKey
+	}
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		err := once(ctx, fn)
+		if Code(err) != TransactionLost || time.Now().After(deadline) || !ctxtime.Sleep(ctx, backoff) {
+			return err
+		}
+	}
+}
+
+func (db *DB) transactOnce(ctx context.Context, fn func(*Tx) error) error {
+	tx := db.Session().lazyTx(beginWrite)
+	defer tx.session.abandon(ctx)
+	if err := fn(tx); err != nil {
+		return err
+	}
+	return tx.Commit(ctx)
+}
+
+// transactWithKey sends the key with both BEGIN and COMMIT. The writer looks for its receipt once
+// BEGIN has the write turn, so no other call with the key can commit between that and our COMMIT.
+func (db *DB) transactWithKey(ctx context.Context, fn func(*Tx) error) error {
+	s := db.Session()
+	defer s.abandon(ctx)
+	// Without the random text, the writer would take another call's BEGIN for this one sent again.
+	begin := []byte(`{"type":"execute","stmt":{"sql":"BEGIN IMMEDIATE"},"call":"` + rand.Text() + `"}`)
+	_, _, err := s.send(ctx, keyedTransaction, begin, autocommitRequest)
+	if replayedCommit := s.baton == ""; err != nil || replayedCommit {
+		return err
+	}
+	if err := fn(s.tx()); err != nil {
+		return err
+	}
+	_, _, err = s.send(ctx, keyedTransaction, commitRequest, closeRequest)
+	return err
+}

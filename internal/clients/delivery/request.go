@@ -1,0 +1,141 @@
+package delivery
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"paddock/api"
+	"paddock/internal/base/mux"
+)
+
+// A Kind says what a request asks for.
+type Kind int
+
+// The kinds.
+const (
+	Call     Kind = iota // of the administration API
+	Download             // a Call whose answer may be of any size
+	Pipeline
+	Cursor
+	// Relay is any request on another's behalf. Whatever a worker answers is final, and is no error.
+	Relay
+)
+
+func (k Kind) sql() bool     { return k == Pipeline || k == Cursor }
+func (k Kind) streams() bool { return k != Call && k != Pipeline }
+
+// A Request may take several attempts.
+type Request struct {
+	Kind         Kind
+	Method, Path string
+	Token        string
+	Header       http.Header // further ones, which override the usual
+	Body         []byte
+	Upload       io.Reader // in place of Body; it can be sent only once
+	UploadBytes  int64     // its size, if known
+
+	// Of SQL.
+	Tenant     string // "" for the token's
+	Writer     string // the URL to try first, if known
+	Key, Stamp string // the caller's. Without a key, the Sender makes both.
+
+	// Repeatable says of a request other than SQL that applying it twice does no harm.
+	Repeatable bool
+	// Attempts is set by the Sender.
+	Attempts int
+
+	ownKey bool
+}
+
+// A Reply is an answer, whichever way it came.
+type Reply struct {
+	mux.Answer
+	Header http.Header   // nil if it came on a shared connection
+	Stream io.ReadCloser // in place of Body, if the kind of request streams and the answer is long
+}
+
+// Open returns the body, whether it is streamed or not. Close it when done.
+func (r Reply) Open() io.ReadCloser {
+	if r.Stream != nil {
+		return r.Stream
+	}
+	return io.NopCloser(bytes.NewReader(r.Body))
+}
+
+func (r *Request) build(ctx context.Context, base string) (*http.Request, error) {
+	body, contentType := io.Reader(bytes.NewReader(r.Body)), api.ContentJSON
+	if r.Upload != nil {
+		body = io.NopCloser(r.Upload)
+		if !r.Kind.sql() {
+			contentType = api.ContentSQLite
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, r.Method, base+r.Path, body)
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise net/http resends a keyed request by itself, and reports only its last try (E4).
+	req.GetBody = nil
+	if r.Upload != nil {
+		req.ContentLength = r.UploadBytes
+	}
+	if r.Kind != Relay {
+		req.Header.Set("Content-Type", contentType)
+		req.Header.Set("Authorization", "Bearer "+r.Token)
+	}
+	if r.Key != "" {
+		req.Header.Set(api.HeaderKey, r.Key)
+	}
+	if r.Stamp != "" {
+		req.Header.Set(api.HeaderStamp, r.Stamp)
+	}
+	maps.Copy(req.Header, r.Header)
+	// net/http checks this too, but its error looks like a broken connection's.
+	for name, values := range req.Header {
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(strings.Join(values, "")) {
+			return nil, fmt.Errorf("the header %q has a control character", name)
+		}
+	}
+	return req, nil
+}
+
+// wholeUpTo is the size of an answer that is read whole even if it could stream, so that one which is
+// cut short can be asked for again.
+const wholeUpTo = 1 << 20
+
+func (r *Request) readReply(resp *http.Response) (reply Reply, err error) {
+	h := resp.Header
+	reply = Reply{Header: h, Answer: mux.Answer{Status: resp.StatusCode, Writer: h.Get(api.HeaderWriter), WriterURL: h.Get(api.HeaderWriterURL)}}
+	reply.Stamp, _ = strconv.ParseInt(h.Get(api.HeaderStamp), 10, 64)
+	reply.Lease, _ = strconv.ParseUint(h.Get(api.HeaderLease), 10, 64)
+	reply.TXID, _ = strconv.ParseUint(h.Get(api.HeaderTXID), 10, 64)
+	long := resp.ContentLength < 0 || resp.ContentLength > wholeUpTo
+	if long && r.Kind.streams() && resp.StatusCode == http.StatusOK {
+		reply.Stream = resp.Body
+		return reply, nil
+	}
+	defer resp.Body.Close()
+	reply.Body, err = io.ReadAll(resp.Body)
+	return reply, err
+}
+
+// SQLPath returns the path for a tenant's pipelines or cursors. The tenant "" is the token's.
+func SQLPath(tenant string, kind Kind) string {
+	path := "/v3/pipeline"
+	if kind == Cursor {
+		path = "/v3/cursor"
+	}
+	if tenant == "" {
+		return path
+	}
+	return "/db/" + url.PathEscape(tenant) + path
+}

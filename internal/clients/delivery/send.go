@@ -1,0 +1,219 @@
+package delivery
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/mux"
+	"paddock/internal/clients/picker"
+)
+
+const (
+	firstBackoff = 10 * time.Millisecond
+	maxBackoff   = 500 * time.Millisecond
+)
+
+// ErrUnsendable is in the chain of an error when HTTP can't carry the request.
+var ErrUnsendable = errors.New("the request can't be sent")
+
+var errSilent = errors.New("the worker stopped answering")
+
+// A failure is an attempt that got no successful answer.
+type failure struct {
+	err       error
+	transient bool // another attempt may fare better
+	inDoubt   bool // this attempt may have been applied
+}
+
+func (s *Sender) makeKey(r *Request) {
+	r.Key, r.Stamp, r.ownKey = rand.Text(), strconv.FormatInt(time.Now().UnixMilli()+s.skewMS.Load(), 10), true
+}
+
+// Send makes attempts until one succeeds, one fails for good, or time runs out. With a refusal's
+// error it also returns that refusal's reply.
+func (s *Sender) Send(ctx context.Context, r *Request) (Reply, error) {
+	if r.Kind.sql() && r.Key == "" {
+		s.makeKey(r)
+	}
+	deadline := time.Now().Add(s.config.RetryFor)
+	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
+	inDoubt := false
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		r.Attempts++
+		reply, failed := s.attempt(ctx, s.workers.Pick(r.Writer), r)
+		if failed == nil {
+			return reply, nil
+		}
+		r.Writer = ""
+		inDoubt = inDoubt || failed.inDoubt
+		switch code := api.CodeOf(failed.err); {
+		case inDoubt:
+		case code == api.KeyExpired && r.ownKey && reply.Stamp != 0 && r.Upload == nil:
+			// The key was never run, so our clock is wrong.
+			s.skewMS.Store(reply.Stamp - time.Now().UnixMilli())
+			s.makeKey(r)
+			failed.transient = true
+		case code == api.Overloaded && s.config.PassOverload:
+			failed.transient = false
+		}
+		err := failed.err
+		if failed.transient && (repeatable || !inDoubt) && time.Now().Before(deadline) {
+			if ctxtime.Sleep(ctx, backoff/2+mathrand.N(backoff/2)) {
+				continue
+			}
+			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
+		}
+		if inDoubt && r.Method != http.MethodGet {
+			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+		return reply, err
+	}
+}
+
+// SendTo makes one attempt, at the worker with that URL.
+func (s *Sender) SendTo(ctx context.Context, workerURL string, r *Request) (Reply, error) {
+	reply, failed := s.attempt(ctx, s.workers.Worker(workerURL), r)
+	if failed != nil {
+		return Reply{}, failed.err
+	}
+	return reply, nil
+}
+
+// attempt sends r to one worker, once.
+func (s *Sender) attempt(ctx context.Context, w *picker.Worker, r *Request) (Reply, *failure) {
+	if err := ctx.Err(); err != nil {
+		return Reply{}, &failure{err: err}
+	}
+	watched, cancel := context.WithCancelCause(ctx)
+	watch := w.Watch(func() { cancel(errSilent) }, s.probe(r))
+	release := func() { watch.Stop(); cancel(nil) }
+	reply, err := s.exchange(watched, w, r)
+	if err == nil && reply.Writer != "" {
+		w.Served()
+	}
+	if reply.Stream != nil {
+		watch.Answering()
+		reply.Stream = &stream{reply.Stream, release}
+		return reply, nil
+	}
+	defer release()
+	switch {
+	case err != nil && ctx.Err() != nil: // err may be ctx's cause, which says nothing of this request
+		return Reply{}, &failure{err: ctx.Err(), inDoubt: true}
+	case errors.Is(err, ErrUnsendable):
+		return Reply{}, &failure{err: err}
+	case err != nil:
+		w.Fail()
+		return Reply{}, broken(err)
+	case reply.Status/100 != 2 && r.Kind != Relay:
+		failed := refused(w.URL, reply)
+		failed.transient = failed.transient && r.Upload == nil
+		return reply, failed
+	}
+	return reply, nil
+}
+
+// probe returns a way to find out whether a worker can serve r's tenant, or nil if r is no SQL that
+// could go elsewhere. It runs no statement.
+func (s *Sender) probe(r *Request) picker.Probe {
+	if !r.Kind.sql() || r.Upload != nil {
+		return nil
+	}
+	tenant, token := r.Tenant, r.Token
+	return func(ctx context.Context, w *picker.Worker) bool {
+		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: []byte(`{"requests":[{"type":"close"}]}`)}
+		reply, err := s.post(ctx, w, empty)
+		return err == nil && reply.Writer != ""
+	}
+}
+
+// exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
+func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
+	if r.Kind != Pipeline || r.Upload != nil || w.URL != strings.TrimSuffix(r.Writer, "/") {
+		return s.post(ctx, w, r)
+	}
+	shared, token := s.sharedConn(w.URL), r.Token
+	shared.calls.Add(1)
+	defer shared.calls.Add(-1)
+	conn := shared.get(s.config.ShareAt, func() *mux.Client { return s.upgrade(w.URL, token) })
+	if conn == nil {
+		return s.post(ctx, w, r)
+	}
+	answer, err := conn.Call(ctx, mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Body: r.Body})
+	switch {
+	case err == nil:
+		w.Answered()
+	case errors.Is(err, mux.ErrNotSent):
+		return s.post(ctx, w, r)
+	case errors.Is(err, errSilent):
+		conn.Break(err)
+	}
+	return Reply{Answer: answer}, err
+}
+
+func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
+	req, err := r.build(ctx, w.URL)
+	if err != nil {
+		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
+	}
+	resp, err := s.http.Do(req) //nolint:bodyclose // readReply closes it, or hands it on
+	if err != nil {
+		return Reply{}, err
+	}
+	w.Answered()
+	return r.readReply(resp)
+}
+
+// broken classifies an attempt that got no whole answer.
+func broken(err error) *failure {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return &failure{err: err}
+	}
+	op, ok := errors.AsType[*net.OpError](err)
+	return &failure{err: err, transient: true, inDoubt: !ok || op.Op != "dial"}
+}
+
+// refused classifies an answer that isn't a success.
+func refused(workerURL string, reply Reply) *failure {
+	refusal := &api.Error{}
+	if json.Unmarshal(reply.Body, refusal) != nil || refusal.Code == "" {
+		// A load balancer answered, and can't tell whether the worker got the request.
+		unsure := reply.Status >= http.StatusInternalServerError
+		err := fmt.Errorf("%s answered %d %s, and not as a Paddock worker would", workerURL, reply.Status, http.StatusText(reply.Status))
+		return &failure{err: err, transient: unsure, inDoubt: unsure}
+	}
+	failed := &failure{err: refusal}
+	switch refusal.Code {
+	case api.Unavailable, api.Overloaded:
+		failed.transient = true
+	case api.OutcomeUnknown:
+		failed.transient, failed.inDoubt = true, true
+	case api.AnswerLost: // an earlier call with the caller's key has run
+		failed.inDoubt = true
+	}
+	return failed
+}
+
+// A stream is an answer's body, whose worker is watched until it is closed.
+type stream struct {
+	io.ReadCloser
+	release func()
+}
+
+func (s *stream) Close() error {
+	defer s.release()
+	return s.ReadCloser.Close()
+}

@@ -1,0 +1,89 @@
+// Package delivery gets a request to a cluster, and its answer back, through whichever worker
+// serves. The Go client and the proxy are both built on it.
+//
+// A request with a key is sent again when its worker fails or stops answering, and the writer still
+// applies it at most once. A request that fails was not applied, unless its error is
+// [ErrOutcomeUnknown] (E4).
+package delivery
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/rawconn"
+	"paddock/internal/clients/picker"
+)
+
+// ErrOutcomeUnknown is in the chain of an error when an attempt at the request may have been applied.
+var ErrOutcomeUnknown = errors.New("the request may or may not have been applied")
+
+// Config says how to reach a cluster, and how hard to try.
+type Config struct {
+	URLs     []string
+	TLS      *tls.Config   // for https URLs; nil trusts the system's authorities
+	RetryFor time.Duration // after which no new attempt starts
+	MaxConns int           // to each worker
+	// ShareAt is how many pipelines a writer must have at once before they get a shared connection.
+	ShareAt int64
+	// PassOverload makes OVERLOADED final, unless an earlier attempt is in doubt. It is for a sender
+	// whose callers must hear of overload in order to send less.
+	PassOverload bool
+}
+
+// A Sender talks to one cluster. It is safe for concurrent use.
+type Sender struct {
+	config  Config
+	http    *http.Client
+	shared  sync.Map // *sharedConn, by writer's URL
+	workers *picker.Picker
+	skewMS  atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
+}
+
+// New returns a Sender. It makes no connection yet.
+func New(config Config) (*Sender, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("no URL: give at least one worker's, such as http://127.0.0.1:7400")
+	}
+	for _, text := range config.URLs {
+		u, err := url.Parse(text)
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a worker's URL: write it like http://127.0.0.1:7400", text)
+		}
+	}
+	web := &http.Client{Transport: &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     config.TLS,
+		MaxIdleConnsPerHost: config.MaxConns,
+		MaxConnsPerHost:     config.MaxConns,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}}
+	// Following a load balancer's redirect would turn any call into a GET, which may succeed and do nothing.
+	web.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Sender{config: config, http: web, workers: picker.New(config.URLs, config.TLS)}, nil
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{Timeout: 15 * time.Second}).DialContext(ctx, network, address)
+	return rawconn.Wrap(socket), err
+}
+
+// Reachable reports whether any worker answers, and asks them if none has lately.
+func (s *Sender) Reachable(ctx context.Context) bool { return s.workers.Reachable(ctx) }
+
+// Close closes the idle connections.
+func (s *Sender) Close() {
+	s.http.CloseIdleConnections()
+	s.workers.Close()
+	for _, shared := range s.shared.Range {
+		shared.(*sharedConn).close()
+	}
+}

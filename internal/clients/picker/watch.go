@@ -1,0 +1,111 @@
+package picker
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// suspectAfter is how long a worker may serve nothing, with a request waiting, before it is compared.
+	suspectAfter = 750 * time.Millisecond
+	// headStart is how much longer than another a worker may take over a probe.
+	headStart = 400 * time.Millisecond
+	// shunFor is how long a worker that lost a comparison is avoided, unless it serves meanwhile.
+	shunFor = 5 * time.Second
+)
+
+// A Probe reports whether a worker gets an answer from some tenant's writer.
+type Probe func(context.Context, *Worker) bool
+
+// A Watch looks after one request at one worker.
+type Watch struct {
+	timer     *time.Timer
+	stopped   atomic.Bool
+	answering atomic.Bool
+}
+
+// Watch calls abandon if the worker stops answering, or if another passes the probe while it can't.
+// probe may be nil.
+func (w *Worker) Watch(abandon func(), probe Probe) *Watch {
+	watch, start := new(Watch), time.Now()
+	watch.timer = time.AfterFunc(tick, func() {
+		for ; !watch.stopped.Load(); time.Sleep(tick / 5) {
+			waited := time.Since(start)
+			if w.silent(waited) || probe != nil && !watch.answering.Load() && w.cutOff(waited, probe) {
+				abandon()
+				return
+			}
+		}
+	})
+	return watch
+}
+
+// Answering notes that the answer has begun, so that no other worker could take the request on.
+func (w *Watch) Answering() { w.answering.Store(true) }
+
+// Stop ends the watch.
+func (w *Watch) Stop() {
+	w.stopped.Store(true)
+	w.timer.Stop()
+}
+
+// silent reports whether a request that has waited so long should leave a worker that says nothing.
+func (w *Worker) silent(waited time.Duration) bool {
+	if w.heard.within(tick) {
+		return false
+	}
+	w.check()
+	p := w.picker
+	if !p.heard.within(tick) {
+		p.other(w).check()
+	}
+	limit := patience
+	if p.heard.within(silence - tick) {
+		limit = silence
+	}
+	return waited >= limit && !w.heard.within(limit)
+}
+
+// cutOff reports whether a request that has waited so long should leave a worker that clients reach,
+// but that doesn't reach the rest of its cluster.
+func (w *Worker) cutOff(waited time.Duration, probe Probe) bool {
+	if w.served.within(suspectAfter) {
+		return false
+	}
+	if w.outrun.within(waited) {
+		return true
+	}
+	if waited >= suspectAfter && w.heard.within(2*tick) && w.comparing.CompareAndSwap(false, true) {
+		go w.compare(probe)
+	}
+	return false
+}
+
+// compare runs the probe on w and on another worker. If the tenant is down for both, neither is to blame.
+func (w *Worker) compare(probe Probe) {
+	defer time.AfterFunc(tick, func() { w.comparing.Store(false) })
+	other := w.picker.other(w)
+	if other == w {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), checkFor)
+	defer cancel()
+	go func() {
+		if probe(ctx, w) {
+			w.Served()
+			cancel()
+		}
+	}()
+	if !probe(ctx, other) {
+		return
+	}
+	other.Served()
+	select {
+	case <-ctx.Done():
+	case <-time.After(headStart):
+		if !w.served.within(suspectAfter) {
+			w.outrun.set()
+		}
+	}
+}
