@@ -1,3 +1,5 @@
+import { Workers } from "./workers.js";
+
 /** Options of {@link retryingFetch}. */
 export interface RetryOptions {
   /** Other workers' URLs. A request goes to the next one when a worker doesn't answer. */
@@ -12,19 +14,20 @@ export interface RetryOptions {
 
 const keyHeader = "Idempotency-Key";
 const stampHeader = "Paddock-Stamp";
-const hranaPath = /\/v[23]\/(pipeline|cursor)$/;
+const hranaPath = /(?:\/db(?:\/([^/]+))?)?\/v[23]\/(?:pipeline|cursor)$/;
 
 /**
- * Returns a `fetch` that gives each SQL request an idempotency key, and sends it again until it is
- * answered. Paddock applies it at most once. Other requests pass through.
+ * Returns a `fetch` that gives each SQL request an idempotency key, and sends it to the tenant's
+ * writer, or else through other workers, until it is answered.
+ * Paddock applies it at most once. Other requests pass through.
  *
  * If it gives up, the answer is a 503 or a 4xx only if no send can have applied, and otherwise a 504
  * with the code `OUTCOME_UNKNOWN`.
  */
 export function retryingFetch(options: RetryOptions = {}): typeof fetch {
-  const { workers = [], giveUpAfterMs = 60_000, sendTimeoutMs = 45_000, fetch: send = fetch } = options;
+  const { giveUpAfterMs = 60_000, sendTimeoutMs = 45_000, fetch: send = fetch } = options;
   let skewMs = 0; // the cluster's clock minus ours
-  let worker = 0; // counts failed workers; 0 is the request's own
+  const workers = new Workers(options.workers ?? [], send);
 
   function mintKey(headers: Headers): void {
     headers.set(keyHeader, crypto.randomUUID());
@@ -34,17 +37,26 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   /** Sends once. It reads the whole answer, so that one that is cut short is retried too. */
   async function attempt(request: Request, headers: Headers, body: ArrayBuffer): Promise<Response> {
     const own = new URL(request.url);
-    const at = worker;
-    const origin = [own.origin, ...workers][at % (workers.length + 1)];
-    const signal = AbortSignal.any([request.signal, AbortSignal.timeout(sendTimeoutMs)]);
+    const [workerPath = "", name] = hranaPath.exec(own.pathname) ?? [];
+    const tenant = `${own.origin} ${name ?? headers.get("Authorization") ?? ""}`;
+    const writer = workers.writerOf(tenant);
+    const origin = writer ?? workers.any(own.origin);
+    const watch = workers.watch(origin, own.origin);
+    const signal = AbortSignal.any([request.signal, watch.signal, AbortSignal.timeout(sendTimeoutMs)]);
     try {
-      const response = await send(new URL(own.pathname, origin), { method: "POST", headers, body, signal });
-      if (response.status >= 500) worker = at + 1;
-      return new Response(await response.arrayBuffer(), response);
+      // A load balancer's URL may have a prefix that workers don't know.
+      const response = await send(new URL(writer ? workerPath : own.pathname, origin), { method: "POST", headers, body, signal });
+      const answer = new Response(await response.arrayBuffer(), response);
+      if (response.status >= 500) workers.failed(origin);
+      else workers.answered(origin);
+      if (response.ok) workers.learn(tenant, response.headers.get("Paddock-Writer-Url"), own);
+      return answer;
     } catch (error) {
       request.signal.throwIfAborted();
-      worker = at + 1;
+      workers.failed(origin);
       return outcomeUnknown(String(error));
+    } finally {
+      watch.stop();
     }
   }
 

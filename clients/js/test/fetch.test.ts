@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { retryingFetch, type RetryOptions } from "../src/index.js";
 
 const ok = () => new Response("answer");
@@ -59,4 +60,52 @@ test("replaces an empty key, under which a retry would apply again", async () =>
 
 test("stops when the caller aborts", async () => {
   await assert.rejects(post([drop], {}, { signal: AbortSignal.abort() }), { name: "AbortError" });
+});
+
+/** Two workers, where the answers name b as the writer. While b is paused, it answers nothing. */
+function pair(writerUrl = "http://b", own = "http://a") {
+  const state = { paused: false, slowMs: 0, posts: [] as string[] };
+  const server: typeof fetch = async (input, init) => {
+    const request = new Request(input, init);
+    if (request.method === "POST") state.posts.push(request.url);
+    if (state.paused && request.url.startsWith("http://b")) await setTimeout(2500, undefined, { signal: init?.signal ?? undefined });
+    if (request.method === "POST") await setTimeout(state.slowMs);
+    return new Response("answer", { headers: { "Paddock-Writer-Url": writerUrl } });
+  };
+  const send = retryingFetch({ fetch: server });
+  return { state, query: () => send(`${own}/sql/db/acme/v2/pipeline`, { method: "POST", body: "{}" }) };
+}
+
+const viaOwn = "http://a/sql/db/acme/v2/pipeline";
+const viaWriter = "http://b/db/acme/v2/pipeline";
+
+test("goes to the writer, and leaves it once it is silent", async () => {
+  const { state, query } = pair();
+  await query();
+  await setTimeout(0);
+  await query();
+  state.paused = true;
+  await query();
+  await query();
+  assert.deepEqual(state.posts, [viaOwn, viaWriter, viaWriter, viaOwn, viaOwn]);
+});
+
+test("sends a slow query to a healthy writer once", async () => {
+  const { state, query } = pair();
+  await query();
+  await setTimeout(0);
+  state.slowMs = 1800;
+  await query();
+  assert.deepEqual(state.posts, [viaOwn, viaWriter]);
+});
+
+test("never goes to a writer that it can't reach, or that lacks TLS", async () => {
+  const unreachable = pair();
+  unreachable.state.paused = true;
+  for (const { state, query } of [unreachable, pair("http://b", "https://a")]) {
+    await query();
+    await setTimeout(0);
+    await query();
+    assert.equal(state.posts[0], state.posts[1]);
+  }
 });

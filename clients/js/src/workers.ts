@@ -1,0 +1,127 @@
+const tickMs = 250; // between health checks of a quiet worker
+const silenceMs = 1250; // after which a worker is left for one that answers
+const checkForMs = 5000;
+const maxRoutes = 100_000;
+
+interface Health {
+  heardAt: number;
+  /** When it last failed, or 0 if it has answered since. */
+  failedAt: number;
+  checking: boolean;
+}
+
+/**
+ * Knows each tenant's writer, and which workers to avoid.
+ *
+ * A paused worker keeps its connections open, and a long query is just as silent. So a request is given
+ * up only if its worker answers nothing at all, not even a health check, while another worker does.
+ */
+export class Workers {
+  readonly #health = new Map<string, Health>(); // by origin
+  readonly #writers = new Map<string, string>(); // by tenant, the oldest first
+  readonly #given: string[];
+  readonly #send: typeof fetch;
+
+  constructor(given: string[], send: typeof fetch) {
+    this.#given = given.map((url) => new URL(url).origin);
+    this.#send = send;
+  }
+
+  /** Returns the tenant's writer, if that is known to answer. Its address may not be one that we can reach. */
+  writerOf(tenant: string): string | undefined {
+    const writer = this.#writers.get(tenant);
+    return writer && this.#proven(writer) ? writer : undefined;
+  }
+
+  /** Returns the application's own URL, or else another that hasn't failed, or else the one that failed longest ago. */
+  any(own: string): string {
+    const given = [own, ...this.#given];
+    return (
+      given.find((origin) => this.#usable(origin)) ??
+      [...this.#health.keys()].find((origin) => this.#proven(origin)) ??
+      given.reduce((best, origin) => (this.#of(origin).failedAt < this.#of(best).failedAt ? origin : best))
+    );
+  }
+
+  /** Notes the writer that an answer named, unless going there would give up TLS. */
+  learn(tenant: string, writerUrl: string | null, own: URL): void {
+    if (!writerUrl || !URL.canParse(writerUrl)) return;
+    const writer = new URL(writerUrl);
+    if (own.protocol === "https:" && writer.protocol !== "https:") return;
+    this.#writers.delete(tenant);
+    this.#writers.set(tenant, writer.origin);
+    for (const oldest of this.#writers.keys()) {
+      if (this.#writers.size <= maxRoutes) break;
+      this.#writers.delete(oldest);
+    }
+    if (this.#of(writer.origin).heardAt === -Infinity) this.#check(writer.origin);
+  }
+
+  answered(origin: string): void {
+    Object.assign(this.#of(origin), { heardAt: performance.now(), failedAt: 0 });
+  }
+
+  failed(origin: string): void {
+    this.#of(origin).failedAt = performance.now();
+  }
+
+  /** Returns a signal that aborts if the worker falls silent before `stop` is called. */
+  watch(origin: string, own: string): { signal: AbortSignal; stop: () => void } {
+    const silent = new AbortController();
+    const start = performance.now();
+    const timer = setInterval(() => {
+      if (this.#heardWithin(origin, tickMs)) return;
+      this.#check(origin);
+      const others = [...new Set([own, ...this.#given, ...this.#health.keys()])].filter((other) => other !== origin);
+      const another = others[Math.floor(Math.random() * others.length)];
+      if (another && !others.some((other) => this.#heardWithin(other, tickMs))) this.#check(another);
+      const overdue = performance.now() - start >= silenceMs && !this.#heardWithin(origin, silenceMs);
+      if (overdue && others.some((other) => this.#heardWithin(other, silenceMs - tickMs))) {
+        silent.abort(new Error("the worker stopped answering"));
+      }
+    }, tickMs);
+    return {
+      signal: silent.signal,
+      stop: () => {
+        clearInterval(timer);
+      },
+    };
+  }
+
+  #of(origin: string): Health {
+    const health = this.#health.get(origin) ?? { heardAt: -Infinity, failedAt: 0, checking: false };
+    this.#health.set(origin, health);
+    return health;
+  }
+
+  #heardWithin(origin: string, ms: number): boolean {
+    return performance.now() - this.#of(origin).heardAt < ms;
+  }
+
+  #proven(origin: string): boolean {
+    return this.#usable(origin) && this.#heardWithin(origin, Infinity);
+  }
+
+  /** A worker that failed is avoided for a tick, and then until it passes a health check. */
+  #usable(origin: string): boolean {
+    const { failedAt } = this.#of(origin);
+    if (failedAt && performance.now() - failedAt > tickMs) this.#check(origin);
+    return !failedAt;
+  }
+
+  #check(origin: string): void {
+    const health = this.#of(origin);
+    if (health.checking) return;
+    health.checking = true;
+    void this.#send(new URL("/healthz", origin), { method: "HEAD", signal: AbortSignal.timeout(checkForMs) })
+      .then(
+        () => {
+          this.answered(origin);
+        },
+        () => {
+          this.failed(origin);
+        },
+      )
+      .finally(() => (health.checking = false));
+  }
+}
