@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"database/sql"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,7 @@ const jsClients = "../clients/js"
 // A clientRig gives a stock client tenants that worker-1 writes and worker-0 serves.
 type clientRig struct {
 	site
+	front   string // the URL of a proxy, in place of worker-0's
 	tenants int
 }
 
@@ -39,7 +41,7 @@ func (r *clientRig) newTenant() rigTenant {
 	name := fmt.Sprint("books-", r.tenants)
 	token := r.create(name, "")
 	r.admin("POST /v1/tenants/"+name+"/move", `{"to": "worker-1"}`).is(http.StatusOK)
-	return rigTenant{r.Node("worker-0").URL + "/db/" + name + "/", r.Node("worker-1").URL + "/db/" + name + "/", token}
+	return rigTenant{cmp.Or(r.front, r.Node("worker-0").URL) + "/db/" + name + "/", r.Node("worker-1").URL + "/db/" + name + "/", token}
 }
 
 func (r *clientRig) killWriter() {
@@ -71,7 +73,10 @@ func (r *clientRig) command(dir string, env []string, argv ...string) {
 
 // TestStockClients runs unmodified libSQL clients, each with its writer killed in a transaction.
 func TestStockClients(t *testing.T) {
-	rig := &clientRig{site: startSite(t, devcluster.Config{})}
+	runStockClients(t, &clientRig{site: startSite(t, devcluster.Config{})})
+}
+
+func runStockClients(t *testing.T, rig *clientRig) {
 	for name, test := range map[string]func(*clientRig){
 		"JavaScript":         javaScriptClients,
 		"libsql-client-go":   goClient,

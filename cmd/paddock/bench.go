@@ -75,7 +75,7 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 }
 
 func addViaFlag(cmd *cobra.Command, via bench.Via) *bench.Via {
-	cmd.Flags().Var(&via, "via", "any: a random worker, as @libsql/client sends; keyed: the same with retries; writer: the Go client")
+	cmd.Flags().Var(&via, "via", "any: a random worker, as @libsql/client sends; keyed: the same with retries; proxy: the same through paddock proxy; writer: the Go client")
 	return &via
 }
 

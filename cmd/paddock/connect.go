@@ -46,6 +46,15 @@ func addConnectFlags(cmd *cobra.Command) *connection {
 }
 
 func (c *connection) config() (client.Config, error) {
+	config, err := c.reach()
+	if err == nil && len(c.urls) > 0 && config.Token == "" {
+		err = errors.New("--url needs a token: set PADDOCK_TOKEN, or give --token-file")
+	}
+	return config, err
+}
+
+// reach is config for a command that may have no token of its own.
+func (c *connection) reach() (client.Config, error) {
 	config := client.Config{URLs: c.urls, Token: c.token, RetryFor: 15 * time.Second}
 	if c.tokenFile != "" {
 		token, err := os.ReadFile(c.tokenFile)
@@ -66,9 +75,6 @@ func (c *connection) config() (client.Config, error) {
 	}
 	if len(config.URLs) == 0 {
 		return config, c.readManifest(&config)
-	}
-	if config.Token == "" {
-		return config, errors.New("--url needs a token: set PADDOCK_TOKEN, or give --token-file")
 	}
 	return config, nil
 }

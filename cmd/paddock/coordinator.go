@@ -36,7 +36,7 @@ It holds nothing that must last. To replace one, start another with the same nam
 		if err != nil {
 			return err
 		}
-		if err := metrics.serve(node); err != nil {
+		if err := metrics.serve(node.Metrics, node.Logger); err != nil {
 			return err
 		}
 		withDefaults := func(a coordinator.Address, offset int) coordinator.Address {

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
 	"paddock/internal/base/peer"
@@ -75,8 +73,7 @@ func (n *nodeFlags) config() (cluster.Config, error) {
 
 	c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.Name)
 	slog.SetDefault(c.Logger)
-	c.Metrics = prometheus.NewRegistry()
-	c.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	c.Metrics = newRegistry()
 	return c, err
 }
 

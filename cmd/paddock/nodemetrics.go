@@ -2,17 +2,25 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
-
-	"paddock/internal/cluster"
 )
 
-// A metricsAddress is where a node with no client API serves its metrics. Empty means nowhere.
+// newRegistry returns a registry with the metrics that every process has.
+func newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// A metricsAddress is where a process that checks no tokens serves its metrics. Empty means nowhere.
 type metricsAddress string
 
 func addMetricsFlag(cmd *cobra.Command) *metricsAddress {
@@ -20,7 +28,7 @@ func addMetricsFlag(cmd *cobra.Command) *metricsAddress {
 }
 
 // serve answers until the process ends.
-func (a metricsAddress) serve(c cluster.Config) error {
+func (a metricsAddress) serve(metrics *prometheus.Registry, logger *slog.Logger) error {
 	if a == "" {
 		return nil
 	}
@@ -29,8 +37,8 @@ func (a metricsAddress) serve(c cluster.Config) error {
 		return fmt.Errorf("--metrics-listen: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { c.Logger.Error("no longer serving metrics", "error", server.Serve(listener)) }()
+	go func() { logger.Error("no longer serving metrics", "error", server.Serve(listener)) }()
 	return nil
 }

@@ -39,7 +39,7 @@ data from the other two before it answers.`,
 			return err
 		}
 		names, err := parseNodes("--group", *group, c.Seeds)
-		if err := errors.Join(err, metrics.serve(c)); err != nil {
+		if err := errors.Join(err, metrics.serve(c.Metrics, c.Logger)); err != nil {
 			return err
 		}
 		// A store's live heap is small, and every file passes through it.

@@ -64,6 +64,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.IntVar(&o.Tenants, "tenants", 24, "how many tenants to create")
 	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, limited or have their tokens revoked; 0 also ends scans, listings and migrations")
 	f.BoolVar(&o.Disposable, "disposable", false, "with --url: also add templates, and migrations that all the cluster's tenants take; neither can be taken back")
+	f.BoolVar(&o.Proxy, "proxy", false, "send all SQL through a paddock proxy, where no worker's fault excuses an error")
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
 	f.IntVar(&o.Cluster.Workers, "workers", 4, "how many workers to start")
@@ -152,8 +153,8 @@ func (o *verifyOptions) complete() error {
 	o.schedule.Seed = o.Seed
 	o.Cluster.Workers += o.schedule.Removals
 	o.Cluster.Stores, o.Cluster.SpareStores = 3*(1+o.groups), true
-	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants, %d episodes, disposable %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.Episodes, o.Disposable, o.traffic, o.schedule, o.Off)
+	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants, %d episodes, disposable %t, proxy %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.Episodes, o.Disposable, o.Proxy, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }

@@ -25,13 +25,15 @@ type Via string
 const (
 	ViaAny    Via = "any"    // through a random worker, as @libsql/client sends them, with no retry
 	ViaKeyed  Via = "keyed"  // the same with a stamped key, sent again until it is answered
+	ViaProxy  Via = "proxy"  // as @libsql/client sends them, to a `paddock proxy` on the generator's machine
 	ViaWriter Via = "writer" // with the Go client, straight to the writer
 )
 
 // Set lets a Via be a flag.
 func (v *Via) Set(text string) error {
-	if *v = Via(text); *v != ViaAny && *v != ViaKeyed && *v != ViaWriter {
-		return fmt.Errorf("choose %s, %s or %s", ViaAny, ViaKeyed, ViaWriter)
+	*v = Via(text)
+	if !slices.Contains([]Via{ViaAny, ViaKeyed, ViaProxy, ViaWriter}, *v) {
+		return fmt.Errorf("choose %s, %s, %s or %s", ViaAny, ViaKeyed, ViaProxy, ViaWriter)
 	}
 	return nil
 }
@@ -52,11 +54,14 @@ type Driver interface {
 
 // Driver returns a driver that lasts until the site is closed.
 func (s *Site) Driver(via Via) (d Driver, err error) {
-	if via == ViaWriter {
+	switch via {
+	case ViaWriter:
 		var c *client.Client
 		c, err = client.New(s.config)
 		d = &direct{client: c}
-	} else {
+	case ViaProxy:
+		d, err = s.throughProxy()
+	default:
 		d, err = newStock(s.config, via == ViaKeyed)
 	}
 	if err != nil {

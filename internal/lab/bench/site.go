@@ -40,6 +40,8 @@ type Site struct {
 	config  client.Config
 	remove  func() error
 	drivers []Driver
+	recipe  devcluster.Config // that Local was started from
+	proxy   *devcluster.Proxy // nil until a driver needs it
 
 	cpu cpuTally
 }
@@ -98,7 +100,7 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 		return nil, errors.Join(err, remove())
 	}
 	site, err := Join(client.Config{URLs: local.URLs(), Token: local.AdminToken}, l.Log)
-	site.Local, site.remove = local, remove
+	site.Local, site.recipe, site.remove = local, config, remove
 	if err == nil {
 		err = site.Admin.SetSettings(ctx, api.Settings{RetentionS: retentionS})
 	}
@@ -116,10 +118,33 @@ func (s *Site) Avoid(workerURL string) (err error) {
 	return err
 }
 
+// throughProxy returns a driver for stock clients that point at the site's proxy. With a cluster of the
+// benchmark's own, that runs on the servers' cores.
+func (s *Site) throughProxy() (d Driver, err error) {
+	if s.proxy == nil {
+		s.proxy, err = devcluster.StartProxy(context.Background(), s.recipe, s.config.URLs)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return newStock(client.Config{URLs: []string{s.proxy.URL}, MaxConns: maxConns}, false)
+}
+
+// ProxyCPU returns the processor time that the site's proxy has used, if it has one.
+func (s *Site) ProxyCPU() time.Duration {
+	if s.proxy == nil {
+		return 0
+	}
+	return s.proxy.CPU()
+}
+
 // Close kills the cluster and removes its data, if the benchmark started it.
 func (s *Site) Close() error {
 	for _, d := range s.drivers {
 		d.close()
+	}
+	if s.proxy != nil {
+		s.proxy.Close()
 	}
 	if s.Admin != nil {
 		s.Admin.Close()
@@ -131,16 +156,16 @@ func (s *Site) Close() error {
 	return s.remove()
 }
 
-// CPU returns the processor time that all nodes have used, stores and coordinators included.
+// CPU returns the processor time that all nodes have used, stores, coordinators and the proxy included.
 func (s *Site) CPU(ctx context.Context) (time.Duration, error) {
 	if s.Local != nil {
-		return s.Local.CPU(), nil
+		return s.Local.CPU() + s.ProxyCPU(), nil
 	}
 	nodes, err := s.Admin.Nodes(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("read the nodes' CPU time: %w", err)
 	}
-	return s.cpu.add(nodes), nil
+	return s.cpu.add(nodes) + s.ProxyCPU(), nil
 }
 
 // A cpuTally adds up the nodes' counters. It keeps what a node had used before it died or restarted.

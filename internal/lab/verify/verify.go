@@ -37,6 +37,7 @@ type Config struct {
 	// Episodes and Disposable are as in [workload.Config].
 	Episodes   int
 	Disposable bool
+	Proxy      bool // send all SQL through a `paddock proxy`, which the run starts
 
 	// Either the run starts its own cluster, with some rules perhaps switched off,
 	Cluster devcluster.Config
@@ -58,6 +59,7 @@ type Run struct {
 	*workload.Workload
 	Nemesis *nemesis.Nemesis // nil if the cluster was joined
 	dir     string
+	proxy   *devcluster.Proxy // or nil
 }
 
 // Start starts or joins a cluster, and creates the tenants. It starts no clients and no faults.
@@ -84,6 +86,9 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	if err == nil {
 		r.Workload, err = workload.New(ctx, clients)
 	}
+	if err == nil && c.Proxy {
+		err = r.startProxy(ctx, c)
+	}
 	if err != nil {
 		return nil, errors.Join(err, r.closeCluster(), recorder.Close())
 	}
@@ -104,7 +109,22 @@ func (r *Run) startCluster(ctx context.Context, c Config, clients *workload.Conf
 	return nil
 }
 
+func (r *Run) startProxy(ctx context.Context, c Config) (err error) {
+	var urls []string
+	for _, w := range r.Workers {
+		urls = append(urls, w.URL)
+	}
+	r.proxy, err = devcluster.StartProxy(ctx, devcluster.Config{Binary: c.Cluster.Binary, Dir: filepath.Join(c.Dir, ClusterDir)}, urls)
+	if err == nil {
+		r.Proxy = r.proxy.URL
+	}
+	return err
+}
+
 func (r *Run) closeCluster() error {
+	if r.proxy != nil {
+		r.proxy.Close()
+	}
 	if r.Nemesis == nil {
 		return nil
 	}

@@ -72,6 +72,9 @@ func encode(body object) []byte {
 
 // send sends a request exactly once.
 func (w *Workload) send(to Worker, req request) (r reply) {
+	if w.Proxy != "" && !strings.HasPrefix(req.path, "/v1/") {
+		to, req.shared = Worker{history.Proxy, w.Proxy}, false
+	}
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()
 	status, header, body, err := w.share(to, req)
 	if r.Shared = !errors.Is(err, errNotShared); !r.Shared {

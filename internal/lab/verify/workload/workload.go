@@ -22,6 +22,7 @@ type Worker struct{ Name, URL string }
 // Config says whom the clients talk to, and where they record it.
 type Config struct {
 	URL        string // of any worker
+	Proxy      string // if set, the URL of a proxy, to which all SQL goes in place of a worker
 	AdminToken string
 	Tenants    int
 	Episodes   int  // how many are played at a time, beside the tenants' traffic

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/clients/proxy"
+)
+
+func init() { root.AddCommand(newProxyCommand()) }
+
+func newProxyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "proxy",
+		Short: "Run a proxy, which takes stock clients' requests straight to their writers",
+		Long: `Run a proxy, beside the application or in place of a load balancer. It sends each request straight to
+its tenant's writer, and again through another worker if that one fails. None is applied twice.
+
+It needs no secret and no disk. On SIGTERM it finishes the requests under way.`,
+		Example: `  paddock proxy --url http://db1:7400,http://db2:7400,http://db3:7400
+  paddock proxy                        # for the cluster of 'paddock dev'`,
+		Args: cobra.NoArgs,
+	}
+	var cluster connection
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringSliceVar(&cluster.urls, "url", nil, "some workers' `URLs`, with commas; it learns of the others from their answers")
+	f.StringVar(&cluster.dir, "cluster", "", "without --url, use the cluster in this `folder` of 'paddock dev' or 'paddock fleet plan'")
+	f.StringVar(&cluster.ca, "ca", "", "trust the authority in this PEM `file` for https URLs")
+	listen := f.String("listen", "127.0.0.1:7100", "the address to listen on for clients")
+	cert := f.String("tls-cert", "", "a PEM certificate chain, to serve clients with TLS; a renewed file is picked up within a minute")
+	key := f.String("tls-key", "", "the PEM key of that certificate")
+	metrics := addMetricsFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config := proxy.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+		workers, reachErr := cluster.reach()
+		var tlsErr error
+		config.TLS, tlsErr = httpconn.LoadTLS(*cert, *key, config.Logger)
+		if err := errors.Join(reachErr, tlsErr); err != nil {
+			return err
+		}
+		registry := newRegistry()
+		config.Workers, config.WorkerTLS, config.Metrics = workers.URLs, workers.TLS, registry
+		p, err := proxy.New(config)
+		if err != nil {
+			return err
+		}
+		if err := metrics.serve(registry, config.Logger); err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", *listen)
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		fsutil.GrowFileTable()
+		config.Logger.Info("serving", "address", listener.Addr(), "workers", len(config.Workers))
+		return p.Serve(cmd.Context(), listener)
+	}
+	return cmd
+}

@@ -1,0 +1,116 @@
+// Package proxy gives any stock client the Go client's short path and safe retries. It holds no secret
+// and no state that matters: the workers check each request's token, and routes are only hints.
+package proxy
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+	"paddock/internal/base/hint"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/base/mux"
+	"paddock/internal/clients/delivery"
+)
+
+const (
+	retryFor   = 10 * time.Second // as long as a worker would hold the request
+	maxConns   = 1024             // to each worker
+	maxRoutes  = 1 << 18
+	bodyMemory = 256 << 20 // for the large requests that are kept to be sent again
+	readyWait  = time.Second
+	stopWait   = 45 * time.Second // more than a request's default limit on SQL time
+)
+
+// Config is what a Proxy needs.
+type Config struct {
+	Workers   []string    // URLs of some workers, or of a load balancer
+	WorkerTLS *tls.Config // for https URLs; nil trusts the system's authorities
+	TLS       *tls.Config // for its own clients; nil for plain HTTP
+	Metrics   prometheus.Registerer
+	Logger    *slog.Logger
+}
+
+// A Proxy serves the clients of one cluster.
+type Proxy struct {
+	server   *httpconn.Server
+	sender   *delivery.Sender
+	writers  *hint.Cache[route, string] // their URLs
+	bodyRoom atomic.Int64               // what is left of bodyMemory
+	metrics  *metrics
+}
+
+// A route stands for a tenant: by its name, or by the token if the path has none.
+type route struct{ tenant, token string }
+
+// New returns a proxy that isn't listening yet.
+func New(config Config) (*Proxy, error) {
+	sender, err := delivery.New(delivery.Config{
+		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	p := &Proxy{sender: sender, writers: hint.New[route, string](maxRoutes), metrics: newMetrics(config.Metrics)}
+	p.bodyRoom.Store(bodyMemory)
+	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, TLS: config.TLS, Logger: config.Logger})
+	return p, nil
+}
+
+// Serve answers requests until ctx ends, and then finishes those under way.
+func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
+	defer p.sender.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- p.server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopWait)
+	defer cancel()
+	return p.server.Shutdown(stopping)
+}
+
+func (p *Proxy) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
+	target, err := httpconn.ParseTarget(x.URI())
+	switch {
+	case err != nil:
+		return err
+	case target.RunsSQL() && x.IsPost():
+		return p.serveSQL(x, target, body)
+	}
+	switch string(x.Path()) {
+	case "/healthz":
+		return healthy(x)
+	case "/readyz":
+		return p.ready(x)
+	case "/metrics":
+		return api.Errorf(api.NotFound, "this is a proxy: its own metrics are at --metrics-listen, and each worker's at that worker")
+	case mux.Path:
+		return api.Errorf(api.NotFound, "this is a proxy, which has no shared connections for its own clients")
+	}
+	return p.relay(x, body)
+}
+
+func healthy(x *fasthttp.RequestCtx) error {
+	httpconn.WriteJSON(x, http.StatusOK, map[string]bool{"ok": true})
+	return nil
+}
+
+func (p *Proxy) ready(x *fasthttp.RequestCtx) error {
+	ctx, cancel := context.WithTimeout(httpconn.Context(x), readyWait)
+	defer cancel()
+	if !p.sender.Reachable(ctx) {
+		return api.Errorf(api.Unavailable, "no worker answers this proxy: check --url")
+	}
+	return healthy(x)
+}

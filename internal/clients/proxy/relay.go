@@ -1,0 +1,96 @@
+package proxy
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/clients/delivery"
+)
+
+// ownHeaders describe one connection or one framing of a body, and so aren't passed on.
+var ownHeaders = map[string]bool{
+	"Connection": true, "Content-Length": true, "Date": true, "Expect": true, "Host": true,
+	"Keep-Alive": true, "Te": true, "Trailer": true, "Transfer-Encoding": true,
+}
+
+// relay passes a request other than SQL to any worker, and its answer back.
+func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
+	r := &delivery.Request{
+		Kind: delivery.Relay, Method: string(x.Method()), Path: string(x.URI().RequestURI()),
+		Header: http.Header{}, Repeatable: x.IsGet() || x.IsHead(),
+	}
+	for name, value := range x.Request.Header.All() {
+		if !ownHeaders[string(name)] {
+			r.Header.Add(string(name), string(value))
+		}
+	}
+	if !body.Ended() {
+		upload := &loan{reader: body}
+		defer upload.end()
+		r.Upload, r.UploadBytes = upload, int64(body.Left())
+	}
+	reply, err := p.sender.Send(httpconn.Context(x), r)
+	if err != nil {
+		return err
+	}
+	x.SetStatusCode(reply.Status)
+	for name, values := range reply.Header {
+		for _, value := range values {
+			if !ownHeaders[name] && name != api.HeaderWriterURL {
+				x.Response.Header.Add(name, value)
+			}
+		}
+	}
+	writeBody(x, reply)
+	return nil
+}
+
+// refusalFor returns what a client should hear of an error. It says "not applied" only if no attempt
+// can ever commit (E4).
+func refusalFor(err error) (refusal *api.Error, maybeApplied bool) {
+	refusal, refused := errors.AsType[*api.Error](err)
+	maybeApplied = errors.Is(err, delivery.ErrOutcomeUnknown)
+	switch {
+	case refused && (!maybeApplied || refusal.Code.Status() == http.StatusGatewayTimeout):
+		return refusal, maybeApplied
+	case maybeApplied:
+		return api.Errorf(api.OutcomeUnknown, "%v", err), true
+	case errors.Is(err, delivery.ErrUnsendable):
+		return api.Errorf(api.BadRequest, "%v", err), false
+	}
+	return api.Errorf(api.Unavailable, "the proxy got no answer from a worker: %v", err), false
+}
+
+func (p *Proxy) refuse(x *fasthttp.RequestCtx, err error) {
+	refusal, _ := refusalFor(err)
+	p.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
+	httpconn.WriteRefusal(x, refusal, 0)
+}
+
+// A loan is a request's body, lent to net/http. That may go on reading it after the answer has come,
+// when the connection is no longer ours to read.
+type loan struct {
+	mu     sync.Mutex
+	reader io.Reader
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.reader == nil {
+		return 0, io.ErrClosedPipe
+	}
+	return l.reader.Read(p)
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reader = nil
+}

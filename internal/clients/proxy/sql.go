@@ -1,0 +1,115 @@
+package proxy
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/clients/delivery"
+)
+
+// smallBody is the size up to which a body is outside the budget of memory.
+const smallBody = 64 << 10
+
+func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *httpconn.Body) error {
+	token, _ := httpconn.BearerToken(x) // a worker says what is wrong without one
+	r := &delivery.Request{
+		Kind: delivery.Pipeline, Method: http.MethodPost, Tenant: string(target.Tenant), Token: string(token),
+		Key: string(x.Request.Header.Peek(api.HeaderKey)), Stamp: string(x.Request.Header.Peek(api.HeaderStamp)),
+	}
+	if target.Endpoint == httpconn.Cursor {
+		r.Kind = delivery.Cursor
+	}
+	r.Path = delivery.SQLPath(r.Tenant, r.Kind)
+	sentBefore := r.Key != ""
+
+	var reserved int64
+	var err error
+	r.Body, reserved, err = p.readBody(body)
+	defer p.bodyRoom.Add(reserved)
+	if err != nil {
+		return api.Errorf(api.BadRequest, "reading the request: %v", err)
+	}
+	var unread io.Reader
+	if !body.Ended() {
+		rest := &loan{reader: body}
+		defer rest.end()
+		r.Upload, unread = io.MultiReader(bytes.NewReader(r.Body), rest), rest
+	}
+
+	tenant := route{tenant: r.Tenant}
+	if r.Tenant == "" {
+		tenant.token = r.Token
+	}
+	known, _ := p.writers.Get(tenant)
+	r.Writer = known
+	began := time.Now()
+	reply, err := p.sender.Send(httpconn.Context(x), r)
+	p.metrics.observe(r, time.Since(began))
+	if err == nil {
+		if reply.WriterURL != "" && reply.WriterURL != known {
+			p.writers.Put(tenant, reply.WriterURL)
+		}
+		writeAnswer(x, reply)
+		return nil
+	}
+
+	refusal, maybeApplied := refusalFor(err)
+	why := hrana.Refusal{Code: string(refusal.Code), Message: refusal.Message, MaybeApplied: maybeApplied || sentBefore}
+	p.metrics.refusals.WithLabelValues(why.Code).Inc()
+	if answer, ok := hrana.Abort(r.Body, unread, r.Kind == delivery.Cursor, why); ok {
+		x.SetContentType(api.ContentJSON)
+		x.SetBody(answer)
+		return nil
+	}
+	httpconn.WriteRefusal(x, refusal, reply.Stamp)
+	return nil
+}
+
+// readBody reads a whole body if it can be kept for sending again, and else only its beginning. It
+// returns what it took from bodyRoom. Bodies are never pooled: net/http may still read one after an
+// attempt was given up.
+func (p *Proxy) readBody(body *httpconn.Body) (read []byte, reserved int64, err error) {
+	size := int64(body.Left())
+	if size < 0 {
+		size = api.MaxRequestBytes
+	}
+	if size > smallBody {
+		reserved = size
+		if p.bodyRoom.Add(-size) < 0 || size > api.MaxRequestBytes {
+			p.bodyRoom.Add(size)
+			size, reserved = smallBody, 0
+		}
+	}
+	// Memory follows the bytes that come, not those that are announced.
+	buffer := bytes.NewBuffer(make([]byte, 0, min(size, smallBody)+bytes.MinRead))
+	_, err = buffer.ReadFrom(io.LimitReader(body, size+1))
+	return buffer.Bytes(), reserved, err
+}
+
+// writeAnswer leaves out the writer's URL, so that a client that would go there stays with the proxy.
+func writeAnswer(x *fasthttp.RequestCtx, reply delivery.Reply) {
+	x.SetContentType(api.ContentJSON)
+	if reply.Writer != "" {
+		httpconn.WriteRoute(x, reply.Writer, reply.Lease, reply.TXID)
+	}
+	writeBody(x, reply)
+}
+
+func writeBody(x *fasthttp.RequestCtx, reply delivery.Reply) {
+	if reply.Stream == nil {
+		x.Response.SetBodyRaw(reply.Body)
+		return
+	}
+	httpconn.Stream(x, func(w io.Writer) error {
+		defer reply.Stream.Close()
+		_, err := io.Copy(w, reply.Stream)
+		return err
+	}, func() { reply.Stream.Close() })
+}
