@@ -15,7 +15,7 @@ type Keys string
 // The kinds of id.
 const (
 	UUID4 Keys = "uuid4" // random, as text: each insert meets another leaf of each index
-	Blob  Keys = "blob"  // random, as 16 bytes
+	Blob  Keys = "blob"  // random, as 16 bytes that SQLite draws itself
 	UUID7 Keys = "uuid7" // text that begins with the time, so inserts meet the last leaves
 )
 
@@ -36,17 +36,25 @@ func (k *Keys) String() string { return string(*k) }
 // Type names the flag's value in help.
 func (k *Keys) Type() string { return "kind" }
 
-// sql returns an expression for a new id, made at a time in Unix milliseconds.
-func (k *Keys) sql(ms string) string {
-	const tail = `random() & 0xfff, 0x8000 | random() & 0x3fff, random() & 0xffffffffffff)`
+// sql returns an expression for an id that is made at a time in Unix milliseconds. Its random digits are
+// those of the column "digits", from a place on.
+func (k *Keys) sql(ms string, place int) string {
+	digits := func(skip int) string { return fmt.Sprintf("substr(digits, %d)", place+skip) }
 	switch *k {
 	case Blob:
 		return "randomblob(16)"
 	case UUID7:
-		return fmt.Sprintf(`printf('%%08x-%%04x-7%%03x-%%04x-%%012x', (%[1]s) >> 16, (%[1]s) & 0xffff, %s`, ms, tail)
+		return fmt.Sprintf("printf('%%08x-%%04x-7%%.3s-8%%.3s-%%.12s', (%[1]s) >> 16, (%[1]s) & 0xffff, %s, %s, %s)", ms, digits(0), digits(3), digits(6))
 	}
-	return `printf('%08x-%04x-4%03x-%04x-%012x', random() & 0xffffffff, random() & 0xffff, ` + tail
+	return fmt.Sprintf("printf('%%.8s-%%.4s-4%%.3s-8%%.3s-%%.12s', %s, %s, %s, %s, %s)", digits(0), digits(8), digits(12), digits(15), digits(18))
 }
+
+// What a payment's ids are made of: 40 hexadecimal digits or more.
+const (
+	randomDigits = "lower(hex(randomblob(20)))"
+	// lineDigits follow from a new line's posting, as if the application had sent the ids.
+	lineDigits = `(SELECT substr(replace('xxxx', 'x', substr(memo, 41, 16)), 1 + 8 * (new.amount > 0)) FROM entries WHERE id = new.entry_id)`
+)
 
 // Payments is a table as an ORM makes it: six indexes, four of them on ids. It is added to a
 // database, and from then on gets a row for each that another table gets.
@@ -60,17 +68,21 @@ type Payments struct {
 func (p Payments) past() int64 { return p.Size/paymentBytes | 1 }
 
 func (p Payments) values(ms string) string {
-	id := p.Keys.sql(ms)
-	return fmt.Sprintf(`%[1]s, %[1]s, %[1]s, %[1]s, %[2]s, iif(random() %% 10, 'settled', 'pending'), random() %% 100000, 'Payment ' || (random() & 0xffffff)`, id, ms)
+	return fmt.Sprintf(`%s, %s, %s, %s, %s, iif(random() %% 10, 'settled', 'pending'), random() %% 100000, 'Payment ' || (random() & 0xffffff)`,
+		p.Keys.sql(ms, 1), p.Keys.sql(ms, 3), p.Keys.sql(ms, 5), p.Keys.sql(ms, 7), ms)
 }
 
 // SQL returns the statements that add the table, and have it follow another. They can be run again.
 func (p Payments) SQL(follows string) string {
 	const now = "CAST(unixepoch('subsec') * 1000 AS INTEGER)"
+	digits := randomDigits
+	if follows == "lines" {
+		digits = lineDigits
+	}
 	return fmt.Sprintf(`
 CREATE TABLE IF NOT EXISTS payments(id NOT NULL, invoice_id NOT NULL, customer_id NOT NULL, request_id NOT NULL,
 	created_at INTEGER NOT NULL, status TEXT NOT NULL, amount INTEGER NOT NULL, note TEXT NOT NULL);
-WITH RECURSIVE n(i) AS (SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM payments) UNION ALL SELECT i + 1 FROM n WHERE i < %[1]d)
+WITH RECURSIVE n(i, digits) AS (SELECT 1, %[5]s WHERE NOT EXISTS (SELECT 1 FROM payments) UNION ALL SELECT i + 1, %[5]s FROM n WHERE i < %[1]d)
 INSERT INTO payments SELECT %[2]s FROM n;
 CREATE UNIQUE INDEX IF NOT EXISTS payments_by_id ON payments(id);
 CREATE INDEX IF NOT EXISTS payments_by_invoice ON payments(invoice_id);
@@ -79,8 +91,8 @@ CREATE UNIQUE INDEX IF NOT EXISTS payments_by_request ON payments(request_id);
 CREATE INDEX IF NOT EXISTS payments_by_time ON payments(created_at);
 CREATE INDEX IF NOT EXISTS payments_by_status ON payments(status, created_at);
 DELETE FROM payments WHERE rowid < %[1]d AND rowid %% 8 = 0;
-CREATE TRIGGER IF NOT EXISTS payments_follow AFTER INSERT ON %[3]s BEGIN INSERT INTO payments VALUES (%[4]s); END;
-`, p.past(), p.values(fmt.Sprintf("1700000000000 + i * %d", max(1e10/p.past(), 1))), follows, p.values(now))
+CREATE TRIGGER IF NOT EXISTS payments_follow AFTER INSERT ON %[3]s BEGIN INSERT INTO payments SELECT %[4]s FROM (SELECT %[6]s AS digits); END;
+`, p.past(), p.values(fmt.Sprintf("1700000000000 + i * %d", max(1e10/p.past(), 1))), follows, p.values(now), randomDigits, digits)
 }
 
 // Audit checks that a ledger has a payment for each line after its history, and that every index finds it.
