@@ -69,9 +69,12 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 		b.scenario("noisy", "Let one tenant misbehave beside another", &noisy, func(f *pflag.FlagSet) {
 			f.DurationVar(&noisy.Duration, "duration", 40*time.Second, "how long it misbehaves")
 		}),
-		b.scenario("overload", "Offer twice the peak, and count the failovers", &overload, func(f *pflag.FlagSet) {
+		b.scenario("overload", "Offer several times the peak, and watch goodput, waits and failovers", &overload, func(f *pflag.FlagSet) {
 			f.IntVar(&overload.Tenants, "tenants", bench.Posting.Tenants, tenantsHelp)
 			f.DurationVar(&overload.Duration, "duration", 5*time.Minute, "how long to overload it")
+			f.Float64Var(&overload.Times, "times", 2, "offer so many times the peak")
+			f.Float64Var(&overload.Peak, "peak", 0, "the peak, in commits a second (default measured first)")
+			f.BoolVar(&overload.Kill, "kill", false, "kill one of four workers half-way through")
 		}),
 		b.monthEnd(),
 		b.scenario("migrate", "Change the schema of 8,000 open tenants, under load", &migrate, func(f *pflag.FlagSet) {

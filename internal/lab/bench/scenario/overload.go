@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/lab/bench"
@@ -20,44 +22,96 @@ func (s *stage) peak(ctx context.Context, request load.Request) float64 {
 	return peak
 }
 
-// Overload offers twice the load that the cluster can take, and counts the takeovers that causes.
+// Overload offers several times the load that the cluster can take, from one second to the next.
+// Beside that, a few tenants each post once a second.
 type Overload struct {
 	Tenants  int
 	Duration time.Duration
+	Times    float64
+	Peak     float64 // measured if zero
+	Kill     bool    // a worker, half-way through
 }
+
+const lightTenants, lightRate = 50, 1 // postings a second, each
 
 // Run implements Scenario.
 func (c Overload) Run(ctx context.Context, lab bench.Lab) (Report, error) {
-	return perform(ctx, lab, 3, func(s *stage) error {
+	workers := 3
+	if c.Kill {
+		workers++
+	}
+	return perform(ctx, lab, workers, func(s *stage) error {
 		// Placed, so that the balancer changes no lease.
 		tenants, err := s.open(ctx, "tenant", c.Tenants, bench.SmallLedger, s.workers()...)
 		if err != nil {
 			return err
 		}
-		leases, err := s.leases(ctx, tenants)
+		light, err := s.open(ctx, "light", lightTenants, bench.SmallLedger, s.workers()[1:]...)
 		if err != nil {
 			return err
 		}
-		d, err := s.begin(bench.ViaAny)
-		if err != nil {
-			return err
+		if c.Kill {
+			if err := s.Avoid(s.Local.Node(s.workers()[0]).URL); err != nil {
+				return err
+			}
 		}
-		request := postUnevenly(ctx, d, tenants)
-		rate := 2 * s.peak(ctx, request)
-		from := s.Second() + 1
-		end := from + bench.Seconds(c.Duration)
-		s.Open("post", rate, request)
-		s.Await(ctx, end)
-		footprint, err := s.footprint(ctx)
-		if err != nil {
-			return err
-		}
-		s.note("the workers' memory, MB", footprint.memory/1e6)
-
-		s.note("offered, commits/s", rate)
-		s.note("served, commits/s", float64(s.Stop().Window(from, end).Finished)/float64(end-from))
-		after, err := s.leases(ctx, tenants)
-		s.atMost("takeovers", after-leases, 0)
-		return err
+		return c.play(ctx, s, tenants, light)
 	})
+}
+
+func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Tenant) error {
+	victim := s.Local.Node(s.workers()[0])
+	safe := slices.DeleteFunc(slices.Clone(s.tenants), func(t *bench.Tenant) bool { return c.Kill && t.Writer() == victim.Name })
+	leases, err := s.leases(ctx, safe)
+	if err != nil {
+		return err
+	}
+	d, err := s.Driver(bench.ViaAny)
+	if err != nil {
+		return err
+	}
+	post, peak := postUnevenly(ctx, d, tenants), c.Peak
+	if peak == 0 {
+		peak = s.peak(ctx, post)
+	}
+	others, err := s.begin(bench.ViaAny) // with connections of their own, as other applications have
+	if err != nil {
+		return err
+	}
+	// The generator falls behind once its connections are all in use, so waits count from the send here.
+	var sent, longest atomic.Int64
+	s.Open("post", c.Times*peak, func() load.Outcome {
+		start := time.Now()
+		o := post()
+		sent.Add(1)
+		for wait, known := int64(time.Since(start)), longest.Load(); wait > known && !longest.CompareAndSwap(known, wait); {
+			known = longest.Load()
+		}
+		return o
+	})
+	s.Open("light", lightTenants*lightRate, postToAny(ctx, others, light))
+	end := bench.Seconds(c.Duration)
+	if s.Await(ctx, end/2); c.Kill {
+		go victim.Kill()
+	}
+	s.Await(ctx, end)
+	s.note("sent, times the peak", float64(sent.Load())/float64(end)/peak)
+
+	worst := s.Stop().Window(0, end).Finished
+	for second := range end {
+		worst = min(worst, s.Stop().Window(second, second+1).Finished)
+	}
+	s.atLeast("goodput, % of the peak", 100*float64(s.Stop().Window(0, end).Finished)/float64(end)/peak, 80)
+	s.note("in the worst second, %", 100*float64(worst)/peak)
+	s.atMost("longest wait for an answer or a refusal, ms", bench.MS(time.Duration(longest.Load())), 10_000)
+	s.note("light tenants' p99, ms", s.waits(0, end, "light").P99)
+	s.atMost("light tenants' failed requests", float64(s.waits(0, end, "light").Failed), 0)
+	after, err := s.leases(ctx, safe)
+	s.atMost("healthy writers replaced", after-leases, 0)
+	if !c.Kill && err == nil {
+		var memory uint64
+		memory, err = s.peakMemory()
+		s.note("a worker's peak memory, MB", float64(memory)/1e6)
+	}
+	return err
 }
