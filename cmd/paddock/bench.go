@@ -56,7 +56,7 @@ The last line is always of this form:
 		}
 		return b.withSite(cmd, func(site *bench.Site) error { return b.runPosting(cmd, site, *via, l) })
 	}
-	cmd.AddCommand(b.compare(), b.office(), b.fleet())
+	cmd.AddCommand(b.compare(), b.office(), b.orm(), b.fleet())
 	cmd.AddCommand(b.scenarios()...)
 	root.AddCommand(cmd)
 }

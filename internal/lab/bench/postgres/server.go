@@ -180,9 +180,12 @@ func (c *Cluster) recycleLog(ctx context.Context) error {
 	return c.exec(ctx, c.url, append(fill, "CHECKPOINT")...)
 }
 
+// URL returns the primary's, with its password.
+func (c *Cluster) URL() string { return c.url + "&password=" + c.password }
+
 // Connect returns a connection to the primary.
 func (c *Cluster) Connect(ctx context.Context) (*pgx.Conn, error) {
-	return pgx.Connect(ctx, c.url+"&password="+c.password)
+	return pgx.Connect(ctx, c.URL())
 }
 
 func (c *Cluster) exec(ctx context.Context, url string, statements ...string) error {
