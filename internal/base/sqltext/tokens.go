@@ -85,3 +85,7 @@ func is(token []byte, word string) bool {
 	}
 	return true
 }
+
+// Piece returns the length of the token, space or comment that sql starts with, and whether SQLite
+// passes over it. sql isn't empty.
+func Piece(sql []byte) (n int, blank bool) { return measure(sql) }

@@ -1,0 +1,255 @@
+package migrationfile
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A File is one migration.
+type File struct {
+	Path string
+	Name string
+	SQL  string // as [Up] returns it
+}
+
+var (
+	// undoName matches the files of golang-migrate, sqlx, diesel, Prisma, Postgrator, yoyo and Flyway that undo a migration.
+	undoName = regexp.MustCompile(`(?i:(^|\.)(down|undo|rollback)(\.|$))|^U\d[\d._]*__`)
+	// undoFolder matches the folders in which such files are kept apart, as by Sqitch.
+	undoFolder = regexp.MustCompile(`(?i)^(downs?|undo|rollbacks?|revert)$`)
+	// maybeUndoName matches db-migrate's "-down", and so "0007_scale_down" too.
+	maybeUndoName = regexp.MustCompile(`(?i)^(.*[-_])(down|undo|rollback)$`)
+	// notOnceName matches Flyway's repeatable migrations, baselines and callbacks.
+	notOnceName = regexp.MustCompile(`^(R__|B\d[\d._]*__|(before|after)(Each)?[A-Z][A-Za-z]*(__|$))`)
+	flywayName  = regexp.MustCompile(`^V(\d[\d._]*?)__`)
+	// versionName matches a number, or a date with dashes as diesel writes it.
+	versionName = regexp.MustCompile(`^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+(?:\.\d+)*)(?:[-_.]|$)`)
+	codeFile    = regexp.MustCompile(`\.(go|java|kt|py|rb|rs|php|[cm]?[jt]s)$`)
+)
+
+// Read returns the migrations in some files, or in one folder, in the order of applying. It also
+// returns the files that it left out because they undo a migration.
+func Read(paths ...string) (files []File, leftOut []string, err error) {
+	whole := false // a folder must make its order plain, while files may come in the order given
+	if len(paths) == 1 && isFolder(paths[0]) && ownScript(paths[0]) == "" {
+		whole = true
+		if paths, err = list(paths[0]); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, path := range paths {
+		if isFolder(path) {
+			folder := path
+			if path = ownScript(folder); path == "" {
+				return nil, nil, fmt.Errorf("%s has neither migration.sql nor up.sql; name one folder of migrations, or their files", folder)
+			}
+		}
+		undo, err := undoes(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		if undo {
+			leftOut = append(leftOut, path)
+			continue
+		}
+		file, err := ReadFile(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		files = append(files, file)
+	}
+	switch {
+	case len(files) == 0 && len(leftOut) > 0:
+		return nil, nil, fmt.Errorf("%s undoes a migration; to run it all the same, give it a name of its own with --name", leftOut[0])
+	case len(files) == 0:
+		return nil, nil, errors.New("the folder has no .sql files")
+	}
+	return files, leftOut, order(files, whole)
+}
+
+// ReadFile reads one file, or the folder of one migration, whatever its name says of it.
+func ReadFile(path string) (File, error) {
+	path = cmp.Or(ownScript(path), path)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return File{}, err
+	}
+	file := File{Path: path, Name: nameOf(path)}
+	if file.SQL, err = Up(string(text)); err != nil {
+		return file, fmt.Errorf("%s: %w", path, err)
+	}
+	if flywayName.MatchString(file.Name) && strings.Contains(file.SQL, "${") {
+		return file, fmt.Errorf("%s has a placeholder, ${...}, which only Flyway can fill in; write its value", path)
+	}
+	return file, nil
+}
+
+// nameOf must never change for a file that an earlier release could add, or that would be added twice.
+func nameOf(path string) string {
+	name := stem(path)
+	if name == "migration" || name == "up" {
+		return folderOf(path)
+	}
+	return name
+}
+
+func stem(path string) string { return strings.TrimSuffix(filepath.Base(path), ".sql") }
+
+func folderOf(path string) string {
+	if absolute, err := filepath.Abs(path); err == nil {
+		path = absolute
+	}
+	return filepath.Base(filepath.Dir(path))
+}
+
+func isFolder(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+// ownScript returns the script of a folder that is one migration, as Prisma's and diesel's are, or "".
+func ownScript(folder string) string {
+	for _, name := range []string{"migration.sql", "up.sql"} {
+		if _, err := os.Stat(filepath.Join(folder, name)); err == nil {
+			return filepath.Join(folder, name)
+		}
+	}
+	return ""
+}
+
+// list returns what may be a migration in a folder.
+func list(folder string) (paths []string, _ error) {
+	entries, err := os.ReadDir(folder)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name, path := entry.Name(), filepath.Join(folder, entry.Name())
+		switch {
+		case strings.HasPrefix(name, "."): // an editor's, or the system's
+		case isFolder(path):
+			scripts, _ := filepath.Glob(filepath.Join(path, "*.sql"))
+			if ownScript(path) != "" || version(name) != nil || len(scripts) > 0 && !undoFolder.MatchString(name) {
+				paths = append(paths, path)
+			}
+		case strings.EqualFold(filepath.Ext(name), ".sql"):
+			paths = append(paths, path)
+		case version(name) != nil && codeFile.MatchString(name):
+			return nil, fmt.Errorf("%s is a migration in code, which Paddock can't run; write it as SQL", path)
+		}
+	}
+	return paths, nil
+}
+
+// undoes says whether a file is there to undo a migration. It is an error if the file may be, or isn't
+// meant to run once.
+func undoes(path string) (bool, error) {
+	name := strings.TrimSuffix(stem(path), ".SQL")
+	if undoName.MatchString(name) || undoFolder.MatchString(folderOf(path)) {
+		return true, nil
+	}
+	if notOnceName.MatchString(name) {
+		return false, fmt.Errorf("%s is named as Flyway's repeatable migrations, baselines and callbacks are, "+
+			"but here each runs once on every tenant; if that is right, add it by itself with --name", path)
+	}
+	match := maybeUndoName.FindStringSubmatch(name)
+	if match == nil {
+		return false, nil
+	}
+	for _, twin := range []string{match[1] + "up", match[1] + "UP", match[1][:len(match[1])-1]} {
+		if _, err := os.Stat(filepath.Join(filepath.Dir(path), twin+".sql")); err == nil {
+			return true, nil
+		}
+	}
+	return false, fmt.Errorf("the name of %s suggests that it undoes a migration; if it doesn't, "+
+		"rename it, or add it by itself with --name %s", path, name)
+}
+
+// version returns the numbers that a name starts with, without their leading zeros, or nil.
+func version(name string) (numbers []string) {
+	match := flywayName.FindStringSubmatch(name)
+	if match == nil {
+		match = versionName.FindStringSubmatch(name)
+	}
+	if match == nil {
+		return nil
+	}
+	for number := range strings.FieldsFuncSeq(strings.ReplaceAll(match[1], "-", ""), func(r rune) bool { return r == '.' || r == '_' }) {
+		numbers = append(numbers, strings.TrimLeft(number, "0"))
+	}
+	return numbers
+}
+
+func byVersion(a, b File) int {
+	return slices.CompareFunc(version(a.Name), version(b.Name), func(x, y string) int {
+		return cmp.Or(cmp.Compare(len(x), len(y)), cmp.Compare(x, y))
+	})
+}
+
+// order sorts files as their tool would. A shell puts 10 before 2.
+func order(files []File, whole bool) error {
+	paths := map[string]string{}
+	for _, f := range files {
+		if other, taken := paths[f.Name]; taken {
+			return fmt.Errorf("%s and %s would both be named %s", other, f.Path, f.Name)
+		}
+		paths[f.Name] = f.Path
+	}
+	tags, err := drizzleJournal(filepath.Dir(files[0].Path))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, orderByJournal(files, tags, whole))
+	}
+	if i := slices.IndexFunc(files, func(f File) bool { return version(f.Name) == nil }); i >= 0 {
+		if whole && len(files) > 1 {
+			return fmt.Errorf("the name of %s starts with no number, so its place is unclear; name the files, in their order", files[i].Path)
+		}
+		return nil
+	}
+	slices.SortStableFunc(files, byVersion)
+	for i := 1; whole && i < len(files); i++ {
+		if byVersion(files[i-1], files[i]) == 0 {
+			return fmt.Errorf("%s and %s have the same number; name the files, in their order", files[i-1].Path, files[i].Path)
+		}
+	}
+	return nil
+}
+
+// drizzleJournal returns the names of the migrations that Drizzle would run, in its order.
+func drizzleJournal(folder string) (tags []string, _ error) {
+	path := filepath.Join(folder, "meta", "_journal.json")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var journal struct{ Entries []struct{ Tag string } }
+	if err := json.Unmarshal([]byte(strings.TrimPrefix(string(text), "\uFEFF")), &journal); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, entry := range journal.Entries {
+		tags = append(tags, entry.Tag)
+	}
+	return tags, nil
+}
+
+func orderByJournal(files []File, tags []string, whole bool) error {
+	for _, f := range files {
+		if !slices.Contains(tags, f.Name) {
+			return fmt.Errorf("%s isn't in meta/_journal.json, so Drizzle wouldn't run it; remove it, or add it by itself with --name", f.Path)
+		}
+	}
+	for _, tag := range tags {
+		if whole && !slices.ContainsFunc(files, func(f File) bool { return f.Name == tag }) {
+			return fmt.Errorf("meta/_journal.json lists %s, which has no file", tag)
+		}
+	}
+	slices.SortFunc(files, func(a, b File) int { return slices.Index(tags, a.Name) - slices.Index(tags, b.Name) })
+	return nil
+}
