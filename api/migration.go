@@ -25,9 +25,34 @@ type Sweep struct {
 }
 
 // SkipMigration is the body of POST /v1/migrations/{name}/skip, which records the migration as taken
-// by one tenant without running it. The answer is a MigrationResult for the migrations after it.
+// by one tenant without running it. If it was the tenant's next, the tenant is held before those after it.
+// The answer is a MigrationResult.
 type SkipMigration struct {
 	Tenant string `json:"tenant"`
+}
+
+// A Hold is why a tenant takes no migration until it is released.
+type Hold string
+
+// The holds.
+const (
+	HeldRestore  Hold = "restored" // to before a migration
+	HeldFork     Hold = "forked"   // from before a migration
+	HeldImport   Hold = "imported" // with no word on which it has; it refuses writes
+	HeldSkip     Hold = "skipped"  // it had one migration already, so it may have the next
+	HeldUnlisted Hold = "unlisted" // it lists fewer than release 0.1.0 had counted
+)
+
+// HasNone stands for a migration's name, to say that a database has none of them.
+const HasNone = "none"
+
+// ReleaseMigrations is the body of POST /v1/migrations/release, which has a held tenant take its
+// migrations. The answer is a MigrationResult.
+type ReleaseMigrations struct {
+	Tenant string `json:"tenant"`
+	// Has names the last migration that the tenant has already, or is HasNone. It may be left out if
+	// the tenant lists any.
+	Has string `json:"has,omitempty"`
 }
 
 // DryRun is the body of POST /v1/migrations/dry-run, which runs SQL on some tenants and keeps nothing.
@@ -45,7 +70,8 @@ type DryRunReport struct {
 // A MigrationResult says how one tenant fared.
 type MigrationResult struct {
 	Tenant    string  `json:"tenant"`
-	Migration string  `json:"migration,omitempty"` // the one that failed
+	Migration string  `json:"migration,omitempty"` // the one that failed, or that it is held before
+	Held      Hold    `json:"held,omitempty"`
 	Error     string  `json:"error,omitempty"`
 	MS        float64 `json:"ms,omitempty"` // of a dry run: how long the tenant's writes would wait
 }
@@ -56,14 +82,17 @@ type MigrationStatus struct {
 	Migrations []MigrationProgress `json:"migrations"`
 	Tenants    int                 `json:"tenants"`
 	Failures   []MigrationResult   `json:"failures"` // the first 1,000
+	Held       []MigrationResult   `json:"held"`     // likewise
 	SweepPerS  float64             `json:"sweep_per_s"`
 	Next       string              `json:"next"`
 	Rollout
 }
 
-// MigrationProgress counts the tenants that have taken a migration, and those on which it failed.
+// MigrationProgress counts the tenants that have taken a migration, those on which it failed, and
+// those that are held before it.
 type MigrationProgress struct {
 	Migration
 	Applied int `json:"applied"`
 	Failed  int `json:"failed"`
+	Held    int `json:"held"`
 }

@@ -20,6 +20,7 @@ type Tenant struct {
 	SizeBytes int64    `json:"size_bytes"`
 	Limits    Limits   `json:"limits"`              // only those that differ from the defaults
 	Migration int      `json:"migration,omitempty"` // how many of the fleet's migrations it has taken
+	Held      Hold     `json:"held,omitempty"`      // why it takes no more until it is released
 }
 
 // CreateTenant is the optional body of PUT /v1/tenants/{tenant}.

@@ -39,7 +39,13 @@ func (c *Client) CreateTenantFrom(ctx context.Context, name, template string) (t
 
 // ImportTenant creates a tenant from an SQLite file.
 func (c *Client) ImportTenant(ctx context.Context, name string, file io.Reader) (t api.Tenant, err error) {
-	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name), Upload: file}, nil, &t)
+	return c.ImportMigratedTenant(ctx, name, "", file)
+}
+
+// ImportMigratedTenant is like [Client.ImportTenant], for a file that has the cluster's migrations up
+// to the named one but doesn't list them. [api.HasNone] says that it has none.
+func (c *Client) ImportMigratedTenant(ctx context.Context, name, has string, file io.Reader) (t api.Tenant, err error) {
+	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + "?has=" + url.QueryEscape(has), Upload: file}, nil, &t)
 	return t, err
 }
 

@@ -64,7 +64,9 @@ func TestMigrations(t *testing.T) {
 	s.sql(tokens["open"], "SELECT n FROM t").gives("22")
 	s.sql(tokens["cold"], "SELECT n FROM t").gives("22")
 
-	s.migrate(true, "", "skip", "2-unique", "manual")
+	s.migrate(true, "manual 3-later skipped", "skip", "2-unique", "manual")
+	s.sql(tokens["manual"], "SELECT n FROM t").gives("1")
+	s.migrate(true, "", "release", "manual")
 	s.sql(tokens["manual"], "SELECT n FROM t").gives("2")
 	s.sql(tokens["twins"], "DELETE FROM t WHERE rowid = 2").gives("")
 	s.migrate(true, "3-later 4 0 1", "retry", "2-unique")

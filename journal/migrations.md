@@ -82,6 +82,43 @@ was older than what it had confirmed, and served the old schema.
 
 The price is that a worker which starts while the first group of stores is down runs no SQL, even for tenants of other groups.
 
+## How migrations damaged books, and the three roots
+
+Using the first release as an operator would showed four ways to run `amount * 100` twice or to undo a migration, all with exit 0.
+
+**1. The only memory was a table that the tenant can write.** Dropping it, as `prisma db push` does, replayed everything.
+
+| Option | Trouble |
+|---|---|
+| Refuse writes to the table in SQLite's authorizer | The push then fails half-way, every time. A dump must still be able to create the table, and a tenant must be able to mend a spoilt one. It does nothing for tables that were dropped already. |
+| Ignore the `DROP` | It lies, and SQLite can't ignore a `DELETE`. |
+| Keep the level in the reserved bytes of SQLite's header | `VACUUM` doesn't carry them over. |
+| Trust the level that the head mirrors | A head is published only at checkpoints. Migrate, drop, crash, and it is a level behind. |
+| Log the level in a settings record, right after the migration's and in the same write turn | **Chosen.** The list may raise it, never lowers it, and is rebuilt from it. One more small record for each migration. |
+
+That exposed a race. A checkpoint read the settings and then the pages, and trimmed the log between them. Revocations avoid
+that with the checkpoint's lock, which can't be taken inside the write turn: going to sleep takes the two in the other order.
+So a checkpoint now goes round again if the settings changed while it ran.
+
+**2. "Behind" always meant "due".** A restore, a fork of the past, an unknown import and a skip all leave a tenant behind,
+and none of them is a request to migrate. They now set a hold: a reason, and the level at which it ends by itself. The level
+makes it safe to log the hold *before* the restore's record. If the restore then fails, or undoes no migration, the list
+still has that level and the hold vanishes, so no new kind of record was needed. We considered a row in the list, which
+would be atomic for free, but then a restore wouldn't give exactly the earlier content.
+
+For an import with no list we weighed four defaults. Running everything is the damage itself. Refusing the upload breaks every
+importing program, and wastes gigabytes. A silent hold lets the application write cents into a column of dollars, which the
+release then multiplies. So it is held, answers reads, and refuses writes with the remedy.
+
+The commonest way in has no import flag to help it: a fleet that goose or Prisma has migrated, and then `add` with the same
+folder. So each tool's own table counts too. A bare number could be an unrelated file's, and skipping that silently would be as bad,
+so a number counts only with the tool's mark in the file or its name.
+
+**3. A file was taken for a script.** It may hold its own undoing, come in a shell's order, or be one long comment to SQLite,
+which ends comments only at LF. One reader now serves the command and the API. We first meant to strip `.up` from names, but
+every fleet that had added `1_x.up.sql` would then have taken it again as `1_x`. A renamed file is the same danger, so the same
+row-changing SQL is refused under a second name.
+
 ## What nearly went wrong
 
 - A tenant can drop or redefine the table. If that were an error on opening, the tenant could never send the SQL to mend it.

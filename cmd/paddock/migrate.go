@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,18 +8,16 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/migrationfile"
 )
 
 func init() { root.AddCommand(newMigrateCommand()) }
@@ -40,11 +37,11 @@ A migration is a named SQL script. Each tenant takes it once, whole or not at al
 before it. Open tenants take it now, and cold ones before their next request. A tenant on which it
 fails stays as it was and keeps serving, but takes no later migration until that is resolved.`,
 		Example: `  paddock migrate dry-run 0007_due_dates.sql
-  paddock migrate add migrations/*.sql
+  paddock migrate add migrations
   paddock migrate status`,
 	}
 	m := migrator{addConnectFlags(cmd)}
-	return group(cmd, m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(),
+	return group(cmd, m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(), m.release(),
 		m.signal("pause", "Keep a migration, and all after it, from the tenants that haven't taken it"),
 		m.signal("resume", "Go on with a paused migration"),
 		m.signal("retry", "Have the tenants on which a migration failed try again"))
@@ -54,30 +51,25 @@ func (m migrator) add() *cobra.Command {
 	var name string
 	var paused bool
 	cmd := m.command(&cobra.Command{
-		Use:   "add FILE...",
+		Use:   "add FOLDER|FILE...",
 		Short: "Add migrations, and roll them out",
-		Long: `Add migrations in the order given, and roll them out. Each is named after its file, without ".sql".
-One that exists with the same SQL is left alone, so a deploy script can add a whole folder each time.`,
-		Example: `  paddock migrate add migrations/*.sql
+		Long: `Add migrations, and roll them out. Each is named after its file without ".sql", or after its own
+folder. Numbered ones go in the order of their numbers, and others in the order given. One that exists
+with the same SQL is left alone, so a deploy script can add a whole folder each time.
+
+The layouts of Atlas, dbmate, diesel, Drizzle, Flyway, golang-migrate, goose, Prisma and sqlx work as
+they are. Files and halves of files that undo a migration are left out.`,
+		Example: `  paddock migrate add migrations
   echo 'ALTER TABLE entries ADD COLUMN due INTEGER' | paddock migrate add - --name due-dates`,
-	}, func(cmd *cobra.Command, c *client.Client, files []string) error {
-		if name != "" && len(files) > 1 {
-			return errors.New("--name goes with one file")
-		}
-		migrations := make([]api.Migration, len(files))
-		for i, file := range files {
-			sql, err := readScript(cmd, file)
-			if err != nil {
-				return err
-			}
-			migrations[i] = api.Migration{Name: cmp.Or(name, strings.TrimSuffix(filepath.Base(file), ".sql")), SQL: sql, Paused: paused}
-			if migrations[i].Name == "-" {
-				return errors.New("a migration from standard input needs --name")
-			}
+	}, func(cmd *cobra.Command, c *client.Client, paths []string) error {
+		files, err := readMigrations(cmd, paths, name)
+		if err != nil {
+			return err
 		}
 		var heldBy string
-		for _, migration := range migrations {
+		for _, file := range files {
 			var rollout api.Rollout
+			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused}
 			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, &rollout); err != nil {
 				return err
 			}
@@ -119,12 +111,53 @@ func (m migrator) signal(verb, short string) *cobra.Command {
 
 func (m migrator) skip() *cobra.Command {
 	return m.command(&cobra.Command{
-		Use:     "skip NAME TENANT",
-		Short:   "Count a migration as taken by a tenant that you changed by hand",
+		Use:   "skip NAME TENANT",
+		Short: "Count a migration as taken by a tenant that you changed by hand",
+		Long: `Count a migration as taken by a tenant that has its change already. The tenant may have the next
+one's too, so it is held there: skip that one as well, or go on with 'paddock migrate release'.`,
 		Example: "  paddock migrate skip 0007_due_dates acme",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		return m.change(cmd, c, http.MethodPost, url.PathEscape(args[0])+"/skip", api.SkipMigration{Tenant: args[1]})
 	})
+}
+
+func (m migrator) release() *cobra.Command {
+	var release api.ReleaseMigrations
+	cmd := m.command(&cobra.Command{
+		Use:   "release TENANT",
+		Short: "Have a held tenant take its migrations",
+		Long: `Have a held tenant take its migrations. A tenant is held when it is restored or forked to before a
+migration, when it is imported with no word on which it has, and after a skip.`,
+		Example: "  paddock migrate release acme\n  paddock migrate release acme --has 0007_due_dates",
+	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		release.Tenant = args[0]
+		var result api.MigrationResult
+		if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath+"/release", release, &result); err != nil {
+			return err
+		}
+		if result.Error != "" {
+			return fmt.Errorf("%s is no longer held, but %s failed on it: %s", result.Tenant, result.Migration, printable(result.Error))
+		}
+		return m.printLine(cmd, result, "%s has taken its migrations.", result.Tenant)
+	})
+	addHasFlag(cmd, &release.Has)
+	return cmd
+}
+
+func addHasFlag(cmd *cobra.Command, has *string) {
+	cmd.Flags().StringVar(has, "has", "", "the last `migration` that the database has already, or 'none'")
+}
+
+// heldNote returns what an operator must know of a tenant that was just restored, forked or imported.
+func heldNote(t api.Tenant) string {
+	switch t.Held {
+	case "":
+		return ""
+	case api.HeldImport:
+		return fmt.Sprintf("\nThe file doesn't say which migrations it has, so the tenant takes none, and no write, until you say: "+
+			"`paddock migrate release %s --has NAME`, or --has none.", t.Name)
+	}
+	return fmt.Sprintf("\nIt is from before a migration, and takes none until `paddock migrate release %s`.", t.Name)
 }
 
 func (m migrator) sweep() *cobra.Command {
@@ -165,7 +198,9 @@ they are due. Their writes wait while it runs, as they would for the migration i
 		err = m.print(cmd, report, func(w io.Writer) {
 			fmt.Fprintln(w, "TENANT\tTIME\tRESULT")
 			for _, r := range report.Results {
-				if r.Migration != "" {
+				if r.Held != "" {
+					r.Error = "not tried: held before " + r.Migration
+				} else if r.Migration != "" {
 					r.Error = "stuck at " + r.Migration + ": " + r.Error
 				}
 				fmt.Fprintf(w, "%s\t%.1f ms\t%s\n", r.Tenant, r.MS, cmp.Or(printable(r.Error), "ok"))
@@ -234,16 +269,34 @@ func migrationStatus(ctx context.Context, c *client.Client) (total api.Migration
 		var page api.MigrationStatus
 		err = c.Call(ctx, http.MethodGet, migrationsPath+"?after="+url.QueryEscape(total.Next), nil, &page)
 		total.Tenants, total.Next, total.Failures = total.Tenants+page.Tenants, page.Next, append(total.Failures, page.Failures...)
+		total.Held = append(total.Held, page.Held...)
 		for i := range min(len(page.Migrations), len(total.Migrations)) {
 			total.Migrations[i].Applied += page.Migrations[i].Applied
 			total.Migrations[i].Failed += page.Migrations[i].Failed
+			total.Migrations[i].Held += page.Migrations[i].Held
 		}
 	}
 	return total, err
 }
 
+// shown is how many tenants a status names, of those that are stuck and of those that are held.
+const shown = 20
+
+func printHeld(w io.Writer, held []api.MigrationResult) {
+	if len(held) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nTENANT\tHELD BEFORE\tWHY")
+	for _, h := range held[:min(len(held), shown)] {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", h.Tenant, h.Migration, h.Held)
+	}
+	if len(held) > shown {
+		fmt.Fprintln(w, "... --json lists more")
+	}
+	fmt.Fprintf(w, "\nThese tenants take no migration until you say so: paddock migrate release %s\n", held[0].Tenant)
+}
+
 func printMigrations(w io.Writer, s api.MigrationStatus) {
-	const shown = 20
 	if len(s.Migrations) == 0 {
 		fmt.Fprintln(w, "There are no migrations. `paddock migrate add FILE` adds one.")
 		return
@@ -258,12 +311,13 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 	switch last := s.Migrations[len(s.Migrations)-1]; {
 	case s.SweepPerS > 0:
 		fmt.Fprintf(w, "\nA sweep is waking up to %g cold tenants a second.\n", s.SweepPerS)
-	case last.Applied+len(s.Failures) < s.Tenants && !last.Paused:
+	case last.Applied+len(s.Failures)+len(s.Held) < s.Tenants && !last.Paused:
 		fmt.Fprintln(w, "\nCold tenants migrate before their next request. `paddock migrate sweep` wakes them sooner.")
 	}
 	if len(s.Silent) > 0 {
 		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' schemas and counts may be old: %s\n", strings.Join(s.Silent, ", "))
 	}
+	printHeld(w, s.Held)
 	if len(s.Failures) == 0 {
 		return
 	}
@@ -292,17 +346,33 @@ func printable(text string) string {
 	}, text)
 }
 
-// readScript reads a file of SQL, or standard input for "-".
-func readScript(cmd *cobra.Command, file string) (string, error) {
-	var sql []byte
-	var err error
-	if file == "-" {
-		sql, err = io.ReadAll(cmd.InOrStdin())
-	} else {
-		sql, err = os.ReadFile(file)
+// readMigrations reads all that `migrate add` is given, so that it adds nothing if any of it is unclear.
+func readMigrations(cmd *cobra.Command, paths []string, name string) ([]migrationfile.File, error) {
+	switch {
+	case name != "" && len(paths) > 1:
+		return nil, errors.New("--name goes with one file")
+	case name != "":
+		sql, err := readScript(cmd, paths[0])
+		return []migrationfile.File{{Name: name, SQL: sql}}, err
+	case slices.Contains(paths, "-"):
+		return nil, errors.New("a migration from standard input needs --name")
 	}
-	if err == nil && (!utf8.Valid(sql) || bytes.IndexByte(sql, 0) >= 0) {
-		err = fmt.Errorf("%s isn't UTF-8 text, or has a NUL byte; save it as UTF-8", file)
+	files, leftOut, err := migrationfile.Read(paths...)
+	if err == nil && len(leftOut) > 0 {
+		cmd.PrintErrf("Left out %d that undo a migration, such as %s.\n", len(leftOut), leftOut[0])
 	}
-	return string(sql), err
+	return files, err
+}
+
+// readScript returns the up half of a file, or of standard input for "-".
+func readScript(cmd *cobra.Command, path string) (string, error) {
+	if path != "-" {
+		file, err := migrationfile.ReadFile(path)
+		return file.SQL, err
+	}
+	text, err := io.ReadAll(cmd.InOrStdin())
+	if err != nil {
+		return "", err
+	}
+	return migrationfile.Up(string(text))
 }

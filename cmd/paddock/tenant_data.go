@@ -58,19 +58,25 @@ func checkDatabaseFile(file *os.File) (int64, error) {
 }
 
 func (conn *connection) tenantImport() *cobra.Command {
-	return conn.command(&cobra.Command{
+	var has string
+	cmd := conn.command(&cobra.Command{
 		Use:   "import NAME FILE",
 		Short: "Create a tenant from an SQLite file",
 		Long:  "Create a tenant from an SQLite file, or from standard input if FILE is -. To load SQL text, use `paddock shell`.",
 		Example: `  paddock tenant import acme acme.db
+  paddock tenant import acme acme.db --has 0007_due_dates
   gunzip -c acme.db.gz | paddock tenant import acme -`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		t, err := upload(cmd, args[1], func(file io.Reader) (api.Tenant, error) { return c.ImportTenant(cmd.Context(), args[0], file) })
+		t, err := upload(cmd, args[1], func(file io.Reader) (api.Tenant, error) {
+			return c.ImportMigratedTenant(cmd.Context(), args[0], has, file)
+		})
 		if err != nil {
 			return err
 		}
-		return conn.printLine(cmd, t, "Created %s, of %s.", t.Name, bytesText(t.SizeBytes))
+		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
 	})
+	addHasFlag(cmd, &has)
+	return cmd
 }
 
 func (conn *connection) tenantExport() *cobra.Command {
@@ -175,7 +181,7 @@ func (conn *connection) tenantFork() *cobra.Command {
 		if stop(); err != nil {
 			return err
 		}
-		return conn.printLine(cmd, t, "Created %s from %s.", t.Name, args[0])
+		return conn.printLine(cmd, t, "Created %s from %s.%s", t.Name, args[0], heldNote(t))
 	})
 }
 
@@ -199,6 +205,6 @@ func (conn *connection) tenantRestore() *cobra.Command {
 		if stop(); err != nil {
 			return err
 		}
-		return conn.printLine(cmd, t, "Restored %s. It is now at txid %d.", t.Name, t.TXID)
+		return conn.printLine(cmd, t, "Restored %s. It is now at txid %d.%s", t.Name, t.TXID, heldNote(t))
 	})
 }

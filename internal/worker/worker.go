@@ -210,7 +210,7 @@ func (w *worker) serveClients(context.Context) error {
 	})
 	w.server = httpapi.New(httpapi.Config{
 		Router: gate{w.router, w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
-		Tenants:   &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet},
+		Tenants:   &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations},
 		BodyBytes: w.budget.bodies, TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 

@@ -154,9 +154,20 @@ func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error 
 }
 
 // upload writes pages, history and receipts to storage, and returns the content that names them.
+// It goes on until the settings have stood still, since they must be those of the content's txid.
 func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content, error) {
+	for {
+		settings := t.settings.Load()
+		content, err := t.uploadOnce(ctx, d, cold)
+		if err != nil || settings == t.settings.Load() {
+			content.Settings = settings.encode()
+			return content, err
+		}
+	}
+}
+
+func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Content, error) {
 	var receipts *receipt.Saving
-	settings := t.settings.Load() // first, so that the level that it mirrors is never ahead of the pages
 	content, err := d.db.Checkpoint(ctx, pages.CheckpointOptions{
 		Retention: t.host.cfg.Retention(),
 		Cold:      cold,
@@ -174,7 +185,6 @@ func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content,
 		receipts.Done()
 		d.booked = content.TXID
 	}
-	content.Settings = settings.encode()
 	return content, err
 }
 

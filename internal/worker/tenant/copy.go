@@ -13,6 +13,7 @@ import (
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/provision"
 )
 
@@ -49,6 +50,9 @@ func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapsh
 	}
 	ctx, cancel := a.allow(ctx, a.d.db.Size())
 	defer cancel()
+	if _, err := a.t.plan(ctx); err != nil { // which says what the past is held before
+		return nil, nil, err
+	}
 	head, err := a.t.checkpoint(ctx) // history is read from storage alone
 	if err == nil {
 		err = a.Confirm(ctx, head.TXID)
@@ -69,6 +73,11 @@ func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapsh
 }
 
 func (a *attempt) export(ctx context.Context) (call.Answer, error) {
+	listing, cancel := context.WithTimeout(ctx, a.patience())
+	defer cancel()
+	if err := a.t.completeList(listing, a.d); err != nil {
+		return call.Answer{}, err
+	}
 	snapshot, release, err := a.snapshot(ctx)
 	if err != nil {
 		return call.Answer{}, err
@@ -84,8 +93,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	if !lease.ValidName(f.Name) {
 		return call.Answer{}, call.Refuse(api.BadRequest, "%q can't be a tenant's name", f.Name)
 	}
-	level := a.t.settings.Load().Migration.Level // first, so that it is never ahead of the pages
-	snapshot, release, err := a.snapshotAt(ctx, f.Point)
+	snapshot, at, release, err := a.forkPoint(ctx, f.Point)
 	if err != nil {
 		return call.Answer{}, err
 	}
@@ -93,10 +101,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	ctx, cancel := a.allow(ctx, snapshot.Size())
 	defer cancel()
 	cfg, source := &a.t.host.cfg, a.t.settings.Load()
-	settings := Settings{Limits: source.Limits, By: a.signature()}
-	if f.Point == (api.Point{}) {
-		settings.Migration.Level = level
-	}
+	settings := Settings{Limits: source.Limits, Migration: at, By: a.signature()}
 	provisioner := provision.New(cfg.Storage, cfg.Pages, "", nil)
 	head, err := provisioner.Fork(ctx, f.Name, f.Since, snapshot, settings.encode())
 	if errors.Is(err, provision.ErrExists) {
@@ -106,6 +111,23 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 		return call.Answer{}, err
 	}
 	return describe(f.Name, head)
+}
+
+// forkPoint is like snapshotAt, and also returns the progress that a fork of the snapshot starts with.
+func (a *attempt) forkPoint(ctx context.Context, point api.Point) (_ *pages.Snapshot, _ migrate.Progress, release func(), _ error) {
+	for {
+		at := a.t.settings.Load().Migration
+		snapshot, release, err := a.snapshotAt(ctx, point)
+		switch {
+		case err != nil:
+			return nil, at, nil, err
+		case point != (api.Point{}):
+			return snapshot, a.host.plan.Load().Rewound(at, api.HeldFork), release, nil
+		case at == a.t.settings.Load().Migration:
+			return snapshot, at, release, nil
+		}
+		release() // a restore or a migration came between
+	}
 }
 
 // signature tells the request from any other. Its key alone does so only within the tenant.
@@ -142,10 +164,15 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 		if err := history.Restore(ctx, w, past); err != nil {
 			return err
 		}
-		a.t.doubtMigrations() // the content may be from before one
+		if err := a.t.rewind(a.d); err != nil {
+			return err
+		}
 		_, err := a.Commit(ctx, w, nil)
 		return err
 	})
+	if err == nil {
+		err = a.t.migrate(ctx, nil) // which only reads the list, so that the answer says whether the tenant is held
+	}
 	if err != nil {
 		return call.Answer{}, err
 	}

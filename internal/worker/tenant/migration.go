@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
@@ -114,25 +114,33 @@ func (t *tenant) commitsPromptly() bool {
 	return t.tenure.Await(ctx, t.tenure.Last(), false) == nil
 }
 
-// migrate brings the tenant up to the plan. A migration that fails is no error: the tenant stays as
-// it was, and serves. If working isn't nil, it is signalled when it has the write turn.
-func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
+// plan returns the plan in force, once this worker can trust it.
+func (t *tenant) plan(ctx context.Context) (*migrate.Plan, error) {
 	if planned := t.host.cfg.Planned; planned != nil {
 		select {
 		case <-planned:
 		case <-ctx.Done():
-			return errNoPlan
+			return nil, errNoPlan
 		}
 	}
+	return t.host.plan.Load(), nil
+}
+
+// migrate brings the tenant up to the plan. A migration that fails is no error: the tenant stays as
+// it was, and serves. If working isn't nil, it is signalled when it has the write turn.
+func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 	for {
-		plan := t.host.plan.Load()
+		plan, err := t.plan(ctx)
+		if err != nil {
+			return err
+		}
 		if len(plan.Steps) == 0 {
 			t.migrated.Store(plan)
 		}
 		if t.migrated.Load() == plan {
 			return nil
 		}
-		_, err := share(ctx, t, "migrate", func(ctx context.Context) (struct{}, error) {
+		_, err = share(ctx, t, "migrate", func(ctx context.Context) (struct{}, error) {
 			return struct{}{}, t.catchUp(ctx, working)
 		})
 		if err != nil {
@@ -143,138 +151,141 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 
 func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 	d, err := t.open(ctx)
-	if err != nil {
-		return err
+	for done := false; !done && err == nil; {
+		done, err = t.takeNext(ctx, d, working)
 	}
-	for done := false; !done; {
-		var plan *migrate.Plan
-		var at migrate.Progress
-		var step migrate.Step
-		var taking bool
-		err := t.update(ctx, d, func(s *engine.Script) (err error) {
-			select {
-			case working <- struct{}{}:
-			default:
-			}
-			plan = t.host.plan.Load() // only now, since a step may be paused or amended while the turn is awaited
-			if at, err = plan.Locate(s, t.settings.Load().Migration); err != nil {
-				return err
-			}
-			if step, taking = plan.Next(at); !taking {
-				// Within the write turn, so that a restore can't come between the look and the note.
-				t.configure(func(s *Settings) { s.Migration = at })
-				t.migrated.Store(plan)
-				done = true
-				return nil
-			}
-			return plan.Advance(s, at)
-		})
-		failure, failed := errors.AsType[*hrana.Error](err)
-		switch {
-		case failed && taking:
-			t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", failure)
-			t.host.metrics.migrations.WithLabelValues("failed").Inc()
-			t.configure(func(s *Settings) { s.Migration = at.Fail(step, failure.Message) })
-		case failed: // the tenant's own SQL has spoilt the table; it must still be able to mend that
-			t.configure(func(s *Settings) { s.Migration = plan.Unreadable(failure.Message) })
-			t.migrated.Store(plan)
-			return nil
-		case err != nil:
-			return err
-		case taking:
-			t.host.metrics.migrations.WithLabelValues("ok").Inc()
+	return err
+}
+
+// takeNext takes the tenant's next step, or finds that it has none to take.
+func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{}) (done bool, _ error) {
+	var step migrate.Step
+	var from, to migrate.Progress
+	err := t.update(ctx, d, func(s *engine.Script, plan *migrate.Plan, at migrate.Progress) (err error) {
+		select {
+		case working <- struct{}{}:
+		default:
 		}
+		next, taking := plan.Next(at)
+		if !taking {
+			t.migrated.Store(plan) // within the write turn, so that a restore can't come between the look and the note
+			done = true
+			return nil
+		}
+		step, from = next, at
+		to, err = plan.Advance(s, at)
+		return err
+	}, func() error {
+		if done {
+			return nil
+		}
+		t.host.metrics.migrations.WithLabelValues("ok").Inc()
+		return t.noteProgress(d, from, to)
+	})
+	failure, failed := errors.AsType[*hrana.Error](err)
+	switch {
+	case !failed:
+		return done, err
+	case step.Name != "":
+		t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", failure)
+		t.host.metrics.migrations.WithLabelValues("failed").Inc()
+		return false, t.noteProgress(d, from, from.Fail(step, failure.Message))
 	}
-	return nil
+	// The tenant's own SQL has spoilt the list. It must still be able to mend that.
+	plan, at := t.host.plan.Load(), t.settings.Load().Migration
+	t.migrated.Store(plan)
+	return true, t.noteProgress(d, at, plan.Unreadable(at, failure.Message))
 }
 
-// doubtMigrations makes SQL wait, and the head claim nothing, until the database has been asked again
-// what it has taken. The caller has the write turn.
-func (t *tenant) doubtMigrations() {
-	if len(t.host.plan.Load().Steps) > 0 {
-		t.migrated.Store(nil)
-		t.configure(func(s *Settings) { s.Migration = migrate.Progress{} })
-	}
-}
-
-// update commits all that fn does as one record with no receipt, or nothing.
-func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script) error) error {
-	_, err := d.sql.Update(ctx, fn, func(w *pages.Writer) (lease.TXID, error) {
-		return t.commit(ctx, d, w, nil, nil)
+// update takes the write turn, brings the tenant's progress and its list into agreement, and calls fn.
+// All that they change is one record with no receipt, or nothing. If there is such a record, committed
+// is called after it and still in the turn, unless it is nil.
+func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script, *migrate.Plan, migrate.Progress) error, committed func() error) error {
+	_, err := d.sql.Update(ctx, func(s *engine.Script) error {
+		plan := t.host.plan.Load() // only now, since a step may be paused or amended while the turn is awaited
+		known := t.settings.Load().Migration
+		at, err := plan.Locate(s, known)
+		if err == nil {
+			err = t.noteProgress(d, known, at)
+		}
+		if err != nil {
+			return err
+		}
+		return fn(s, plan, t.settings.Load().Migration)
+	}, func(w *pages.Writer) (lease.TXID, error) {
+		txid, err := t.commit(ctx, d, w, nil, nil)
+		if err == nil && committed != nil {
+			err = committed()
+		}
+		return txid, err
 	})
 	return err
 }
 
-// obey carries out a call.Migrate request.
-func obey(ctx context.Context, a *attempt) (call.Answer, error) {
-	t := a.t
-	order, err := migrate.ReadOrder(a.Body)
-	if err != nil {
-		return call.Answer{}, call.Refuse(api.BadRequest, "%v", err)
+// locate is an update that does nothing more.
+func (t *tenant) locate(ctx context.Context, d *data) error {
+	return t.update(ctx, d, func(*engine.Script, *migrate.Plan, migrate.Progress) error { return nil }, nil)
+}
+
+// noteProgress logs a change of the tenant's progress, unless that is no longer from.
+func (t *tenant) noteProgress(d *data, from, to migrate.Progress) error {
+	if from == to {
+		return nil
 	}
-	var result api.MigrationResult
-	if order.DryRun != "" {
-		result, err = a.dryRun(ctx, order.DryRun)
-	} else {
-		if err = t.migrate(ctx, nil); err == nil && order.Skip != "" {
-			err = t.skip(ctx, a.d, order.Skip)
+	return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) {
+		if s.Migration == from {
+			s.Migration = to
 		}
-		result = t.migrationResult()
-	}
-	if err == nil {
-		err = a.Confirm(ctx, t.tenure.Last())
-	}
-	if err != nil {
-		return call.Answer{}, err
-	}
-	if !t.served.Load() {
-		t.used.set(min(t.used.get(), t.host.now()+sweptIdle-t.host.cfg.IdleAfter))
-	}
-	body, err := json.Marshal(result)
-	return call.Answer{Route: t.tenure.Route(), Body: body}, err
-}
-
-// skip notes a migration as taken without running it, and goes on with those after it.
-func (t *tenant) skip(ctx context.Context, d *data, name string) error {
-	err := t.update(ctx, d, func(s *engine.Script) error {
-		t.migrated.Store(nil)
-		return migrate.Step{Migration: api.Migration{Name: name}}.Take(s)
 	})
-	if failure, failed := errors.AsType[*hrana.Error](err); failed {
-		return call.Refuse(api.Conflict, "noting the migration in libsql_migrations: %s", failure.Message)
+}
+
+// rewind comes before the record of a restore, in its write turn. The tenant's SQL then waits until
+// its list has been read again. If the restore fails after all, the list brings the level back.
+func (t *tenant) rewind(d *data) error {
+	t.migrated.Store(nil)
+	for {
+		at := t.settings.Load().Migration
+		rewound := t.host.plan.Load().Rewound(at, api.HeldRestore)
+		if at == rewound {
+			return nil
+		}
+		if err := t.noteProgress(d, at, rewound); err != nil {
+			return err
+		}
 	}
+}
+
+// completeList puts back what the tenant's own SQL has taken from its list of migrations, for a copy
+// that will have nothing else to go by. It waits for the write turn only if something is missing.
+func (t *tenant) completeList(ctx context.Context, d *data) error {
+	at := t.settings.Load().Migration
+	if at.Level == 0 {
+		return nil
+	}
+	plan, err := t.plan(ctx)
 	if err != nil {
 		return err
 	}
-	return t.migrate(ctx, nil)
-}
-
-func (t *tenant) migrationResult() api.MigrationResult {
-	return t.host.plan.Load().Result(t.name, t.settings.Load().Migration)
-}
-
-// dryRun waits as a request's SQL does: for migrations, its turn and storage, no longer than its patience.
-func (a *attempt) dryRun(ctx context.Context, sql string) (result api.MigrationResult, err error) {
-	a.left = 0 // its work hasn't begun
-	stall := &stallContext{caller: ctx, request: a}
-	defer stall.end()
-	stall.waiting(true)
-	if err = a.t.migrate(stall, nil); err != nil {
-		return result, err
-	}
-	if result = a.t.migrationResult(); result.Error != "" {
-		return result, nil
-	}
-	_, err = a.d.sql.Update(pages.WithWait(stall, stall.waiting), func(s *engine.Script) error {
-		stall.waiting(false)
-		a.Begin()
-		start := time.Now()
-		err := s.Exec(sql)
-		result.MS = time.Since(start).Seconds() * 1000
+	var complete bool
+	_, err = d.sql.View(ctx, func(s *engine.Script) (err error) {
+		complete, err = plan.Complete(s, at)
 		return err
-	}, nil)
-	if failure, failed := errors.AsType[*hrana.Error](err); failed && stall.Err() == nil {
-		result.Error, err = failure.Message, nil
+	})
+	if err == nil && !complete {
+		err = t.locate(ctx, d)
 	}
-	return result, err
+	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt && ctx.Err() == nil {
+		return nil // an import of the copy can't read the list either, and takes no migration
+	}
+	return err
+}
+
+// mayWrite refuses the SQL of an import whose schema nobody has vouched for. Its rows could be in the
+// units of a migration that it has yet to take.
+func (a *attempt) mayWrite() error {
+	if a.Op.SQL() && a.t.settings.Load().Migration.Hold == api.HeldImport {
+		return call.Refuse(api.Conflict, "the tenant was imported from a file that doesn't say which migrations it has; "+
+			"it takes no write until `paddock migrate release %s --has NAME` names the last that it has, or %s", a.Tenant, api.HasNone)
+	}
+	return nil
 }

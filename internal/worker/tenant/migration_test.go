@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -46,6 +48,7 @@ func TestAMigrationIsTakenOnceWhereverTheTenantGoes(t *testing.T) {
 	f.kill(0) // before any checkpoint
 	f.admin("open", call.Fork, `{"name":"fork"}`)
 	f.admin("open", call.Restore, `{"at_txid":1}`)
+	f.order("open", `{"release":{"has":"none"}}`)
 	for _, name := range []string{"open", "cold", "fork"} {
 		f.expect(name, "SELECT group_concat(n) FROM t", "10")
 		if level := f.admin(name, call.Sleep, "").Migration; level != 2 {
@@ -53,6 +56,115 @@ func TestAMigrationIsTakenOnceWhereverTheTenantGoes(t *testing.T) {
 		}
 		f.expect(name, "SELECT group_concat(n) FROM t", "10")
 	}
+}
+
+// order has a tenant's writer carry out a migrate.Order, given as JSON.
+func (f *fleet) order(tenant, order string) {
+	must(f.send(request(tenant, call.Migrate, "\x01"+order)))
+}
+
+func TestThePastIsHeldThroughAFailoverAndASleep(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	f.create("a")
+	steps := []migrate.Step{step("seed", "INSERT INTO t VALUES (7)"), step("cents", "UPDATE t SET n = n * 100")}
+	f.plan(steps[0])
+	before := fmt.Sprint(f.admin("a", call.Show, "").TXID)
+	f.plan(steps...)
+	f.admin("a", call.Fork, `{"name":"fork","at_txid":`+before+`}`)
+	if restored := f.admin("a", call.Restore, `{"at_txid":`+before+`}`); restored.Held != api.HeldRestore || restored.Migration != 1 {
+		t.Errorf("the restore gave %+v", restored)
+	}
+	f.kill(0) // the hold is only in the log
+	f.admin("a", call.Fork, `{"name":"copy"}`)
+	f.plan(append(steps, step("fee", "UPDATE t SET n = n + 1"))...)
+	for _, name := range []string{"a", "fork", "copy"} {
+		f.expect(name, "SELECT n FROM t", "7")
+		f.admin(name, call.Sleep, "")
+		f.expect(name, "UPDATE t SET n = n + 1 RETURNING n", "8")
+		f.order(name, `{"release":{}}`)
+		f.expect(name, "SELECT n FROM t", "801")
+	}
+}
+
+func TestARestoreThatUndoesNoMigrationHoldsNothing(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	seed := step("seed", "INSERT INTO t VALUES (7)")
+	f.plan(seed)
+	after := fmt.Sprint(f.admin("a", call.Show, "").TXID)
+	f.admin("a", call.Restore, `{"at_txid":1}`)
+	if undone := f.admin("a", call.Restore, `{"at_txid":`+after+`}`); undone.Held != "" || undone.Migration != 1 {
+		t.Errorf("undoing the restore gave %+v", undone)
+	}
+	f.plan(seed, step("cents", "UPDATE t SET n = n * 100"))
+	f.expect("a", "SELECT group_concat(n) FROM t", "700")
+}
+
+func TestALateReleaseLeavesALaterHold(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("seed", "INSERT INTO t VALUES (7)"))
+	for _, want := range []string{"1", "0"} {
+		f.admin("a", call.Restore, `{"at_txid":1}`)
+		must(f.send(keyed(request("a", call.Migrate, "\x01"+`{"release":{"has":"none"}}`), "the same")))
+		f.expect("a", "SELECT count(*) FROM t", want)
+	}
+}
+
+func TestATenantThatLosesItsListTakesNothingAgain(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	losses := map[string]string{
+		"drop": "DROP TABLE libsql_migrations", "rename": "ALTER TABLE libsql_migrations RENAME TO old",
+		"delete": "DELETE FROM libsql_migrations WHERE name = 'cents'", "update": "UPDATE libsql_migrations SET name = upper(name)",
+	}
+	for name := range losses {
+		f.create(name)
+	}
+	steps := []migrate.Step{step("seed", "INSERT INTO t VALUES (7)"), step("cents", "UPDATE t SET n = n * 100")}
+	f.plan(steps...)
+	for name, sql := range losses {
+		f.expect(name, sql, "")
+	}
+	f.kill(0) // before any checkpoint
+	for name := range losses {
+		f.admin(name, call.Fork, `{"name":"fork-`+name+`"}`)
+	}
+	f.plan(append(steps, step("fee", "UPDATE t SET n = n + 1"))...)
+	for name := range losses {
+		f.expect(name, "SELECT group_concat(n) FROM t", "701")
+		f.expect("fork-"+name, "SELECT group_concat(n) FROM t", "701")
+		f.expect(name, "SELECT count(*) FROM libsql_migrations WHERE name IN ('seed', 'cents', 'fee')", "3")
+	}
+}
+
+// A checkpoint trims the log, so its head must have the progress that goes with its pages.
+func TestACheckpointThatARestoreOvertakesHasItsHold(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.plan(step("seed", "INSERT INTO t VALUES (7)"))
+	writer := f.workers[0].lookup("a")
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	saving.Go(func() {
+		for ctx.Err() == nil {
+			head, err := writer.checkpoint(t.Context())
+			if err != nil || f.workers[0].Progress(head).Level == 0 {
+				continue
+			}
+			db := must(writer.host.cfg.Pages.Open(t.Context(), pages.Source{Name: "a", Head: head, Last: head.TXID}))
+			if db.Size() <= 2*pages.PageSize {
+				t.Errorf("at txid %d the head counts a migration that its pages lack", head.TXID)
+			}
+			db.Close()
+		}
+	})
+	for range 20 {
+		f.admin("a", call.Restore, `{"at_txid":1}`)
+		f.order("a", `{"release":{"has":"none"}}`)
+	}
+	f.expect("a", "SELECT group_concat(n) FROM t", "7")
 }
 
 func TestAWriteQueuedBehindARestoreWaitsForTheMigrations(t *testing.T) {
@@ -148,9 +260,9 @@ func TestAHeadNeverHasMoreMigrationsThanARestoreLeft(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
 	f.plan(step("one", "INSERT INTO t VALUES (1)"))
-	restored := f.admin("a", call.Restore, `{"at_txid":1}`)
-	if slept := f.admin("a", call.Sleep, ""); slept.TXID == restored.TXID && slept.Migration != 0 {
-		t.Errorf("with no commit since the restore, the head has level %d", slept.Migration)
+	f.admin("a", call.Restore, `{"at_txid":1}`)
+	if slept := f.admin("a", call.Sleep, ""); slept.Migration != 0 {
+		t.Errorf("the head has level %d", slept.Migration)
 	}
 }
 

@@ -81,13 +81,20 @@ func (t *tenant) reconfigure(ctx context.Context, d *data, r receipt.Receipt, ch
 		return err
 	}
 	defer t.leaving.release()
-	if err := t.saving.acquire(ctx); err != nil { // so that a checkpoint has both the record and the settings, or neither
+	if err := t.saving.acquire(ctx); err != nil { // so that a checkpoint has both the receipt and the settings, or neither
 		return err
 	}
 	defer t.saving.release()
+	return t.appendSettings(d, r, change)
+}
+
+// appendSettings appends a record that changes the settings, and puts them in force.
+func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Settings)) error {
+	d.appending.Lock()
+	defer d.appending.Unlock()
 	settings := *t.settings.Load()
 	change(&settings)
-	_, err := t.append(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, nil, func(txid lease.TXID) {
+	_, err := t.appendLocked(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, func(txid lease.TXID) {
 		t.configure(change) // before any later record, and before any read shows this one
 		d.db.Advance(txid)
 	})
@@ -99,10 +106,14 @@ func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, 
 	d.appending.Lock()
 	defer d.appending.Unlock()
 	if by != nil {
-		if err := by.recheck(); err != nil {
+		if err := cmp.Or(by.recheck(), by.mayWrite()); err != nil {
 			return 0, err
 		}
 	}
+	return t.appendLocked(d, record, r, apply)
+}
+
+func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, apply func(lease.TXID)) (lease.TXID, error) {
 	txid := t.tenure.Last() + 1
 	if err := t.tenure.Append(txid, record); err != nil {
 		return 0, err

@@ -11,7 +11,8 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 )
 
-const settingsFormat = 1
+// Version 1 of the settings lacks the end of the progress.
+const settingsFormat = 2
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
@@ -39,18 +40,25 @@ func (s Settings) encode() []byte {
 	return append(s.Migration.Append(b), s.By[:]...)
 }
 
+// FirstSettings returns the settings of a new tenant's head.
+func FirstSettings(at migrate.Progress) []byte { return Settings{Migration: at}.encode() }
+
 // ReadSettings decodes the settings of a tenant's head.
 func ReadSettings(b []byte) (s Settings, err error) {
 	if len(b) == 0 {
 		return s, nil
 	}
 	r := wire.NewReader(b)
-	r.Version("a tenant's settings", settingsFormat)
+	readProgress := migrate.ReadMirror
+	if !r.Skip([]byte{1}) {
+		r.Version("a tenant's settings", settingsFormat)
+		readProgress = migrate.ReadProgress
+	}
 	s.Epoch = r.Uint()
 	for _, limit := range s.limits() {
 		*limit = r.Int()
 	}
-	s.Migration = migrate.ReadProgress(r)
+	s.Migration = readProgress(r)
 	copy(s.By[:], r.Take(len(s.By)))
 	err = r.Close()
 	return s, err
@@ -71,7 +79,7 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 	d := api.Tenant{
 		Name: name, ID: head.Tenant.String(), State: api.TenantOpen,
 		Lease: uint64(head.Lease), Writer: route.Writer, Standbys: append([]string{}, route.Standbys...),
-		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level,
+		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level, Held: s.Migration.Hold,
 	}
 	if head.Cold() {
 		d.State = api.TenantCold

@@ -2,15 +2,16 @@ package check
 
 import (
 	"math"
+	"slices"
 
 	"paddock/internal/lab/verify/history"
 )
 
 // checkMigrations checks how many migrations each request found in place: no fewer than had been
-// rolled out, or than its tenant had shown before.
+// rolled out, or than its tenant had shown before. A tenant that a restore may have left held is excused.
 func checkMigrations(r *Report, ops []history.Op) {
 	var rollouts []span
-	reads := map[string][]span{}
+	reads, holds := map[string][]span{}, holdsOf(ops)
 	for i := range ops {
 		op := &ops[i]
 		for _, s := range op.Sends {
@@ -24,7 +25,9 @@ func checkMigrations(r *Report, ops []history.Op) {
 				if op.Theme != "" { // a restore or a new tenant starts from an older schema
 					seen.to = 0
 				}
-				reads[op.Tenant] = append(reads[op.Tenant], seen)
+				if !holds[op.Tenant].mayCover(s) {
+					reads[op.Tenant] = append(reads[op.Tenant], seen)
+				}
 			}
 		}
 	}
@@ -33,4 +36,34 @@ func checkMigrations(r *Report, ops []history.Op) {
 			r.fail(Migrates, late.op, "it found %d in place, after %s had shown %d", late.from, describe(early.op), early.to)
 		}
 	}
+}
+
+// holds has the calls that may hold one tenant before a migration, and those that have released it.
+type holds struct{ restores, releases []history.Send }
+
+func holdsOf(ops []history.Op) map[string]holds {
+	all := map[string]holds{}
+	for _, op := range ops {
+		h := all[op.Tenant]
+		for _, s := range op.Sends {
+			switch {
+			case s.Step == history.Restore:
+				h.restores = append(h.restores, s)
+			case s.Step == history.Migrate && s.OK():
+				h.releases = append(h.releases, s)
+			}
+		}
+		all[op.Tenant] = h
+	}
+	return all
+}
+
+// mayCover says whether a restore may have come before the read, with no release between them.
+func (h holds) mayCover(read history.Send) bool {
+	return slices.ContainsFunc(h.restores, func(restore history.Send) bool {
+		released := slices.ContainsFunc(h.releases, func(release history.Send) bool {
+			return !restore.Unknown() && restore.End < release.Start && release.End < read.Start
+		})
+		return restore.Start <= read.End && !released
+	})
 }

@@ -16,6 +16,7 @@ import (
 const (
 	migrating  Kind = "migrate"
 	dryRunning Kind = "dry-run"
+	releasing  Kind = "release"
 	schemaRead Kind = "schema-read"
 )
 
@@ -94,6 +95,17 @@ func (o *op) rollOut(req request, inPlace int) bool {
 			return r.Succeeded()
 		}
 	}
+}
+
+// release has the episode's tenant take the migrations that a restore has undone.
+func (o *op) release() {
+	if !o.Disposable {
+		return
+	}
+	req := o.admin(http.MethodPost, "migrations/release", object{"tenant": o.Tenant})
+	req.step = history.Migrate
+	o.do(o.home, req)
+	o.readSchema()
 }
 
 func (o *op) readSchema() {

@@ -43,6 +43,7 @@ var (
 		{Transaction, 10, (*op).transaction},
 		{ReadTransaction, 4, (*op).readTransaction},
 		{restoring, 30, (*op).restore},
+		{releasing, 15, (*op).release},
 		{schemaRead, 10, (*op).readSchema},
 		{Move, 4, (*op).move},
 		{Sleep, 4, (*op).sleep},

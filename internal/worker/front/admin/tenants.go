@@ -18,11 +18,14 @@ import (
 	"paddock/internal/worker/front/router"
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/migrate"
 	"paddock/internal/worker/tenant/provision"
 )
 
 const (
 	maxPage = 1000
+	// examineWait bounds the wait for a new tenant's writer to say whether it is held.
+	examineWait = 3 * time.Second
 	// maxTokenLife keeps a token's expiry far from overflowing.
 	maxTokenLife = 100 * 365 * 24 * 3600
 )
@@ -36,6 +39,7 @@ type Tenants struct {
 	Router      *router.Router
 	Provisioner *provision.Provisioner
 	Fleet       *Fleet
+	Migrations  *migrate.Fleet
 }
 
 // Create makes an empty tenant, or a copy of a template.
@@ -53,10 +57,29 @@ func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTen
 	return t.created(ctx, name, head, err)
 }
 
-// Import makes a tenant of an SQLite file.
-func (t *Tenants) Import(ctx context.Context, name string, file io.Reader) (api.Tenant, error) {
-	head, err := t.Provisioner.FromFile(ctx, name, file, maxImport, nil)
-	return t.created(ctx, name, head, err)
+// Import makes a tenant of an SQLite file. If has isn't empty, it names the last migration that the file has.
+func (t *Tenants) Import(ctx context.Context, name, has string, file io.Reader) (api.Tenant, error) {
+	progress, err := t.Migrations.Import(ctx, has)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	head, err := t.Provisioner.FromFile(ctx, name, file, maxImport, tenant.FirstSettings(progress))
+	imported, err := t.created(ctx, name, head, err)
+	return t.examined(ctx, imported), err
+}
+
+// examined describes a new tenant, which counts as held until its writer has read its list of migrations.
+// If that takes long or fails, the tenant's first request does it.
+func (t *Tenants) examined(ctx context.Context, created api.Tenant) api.Tenant {
+	if created.Held == "" {
+		return created
+	}
+	ctx, cancel := context.WithTimeout(ctx, examineWait)
+	defer cancel()
+	if result, err := t.Migrations.Examine(ctx, created.Name); err == nil {
+		created.Held = result.Held
+	}
+	return created
 }
 
 func (t *Tenants) created(ctx context.Context, name string, head lease.Head, err error) (api.Tenant, error) {
@@ -247,7 +270,8 @@ func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (api.Ten
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	return described(t.change(ctx, began, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised}))
+	forked, err := described(t.change(ctx, began, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised}))
+	return t.examined(ctx, forked), err
 }
 
 // Restore brings back the tenant's content at an earlier point, as one new commit.

@@ -14,6 +14,7 @@ func (s *Server) migrationRoutes() {
 	s.admin("POST /v1/migrations", withBody(http.StatusCreated, unnamed(m.Add)))
 	s.admin("POST /v1/migrations/dry-run", withBody(http.StatusOK, unnamed(m.DryRun)))
 	s.admin("POST /v1/migrations/sweep", withBody(http.StatusOK, unnamed(m.Sweep)))
+	s.admin("POST /v1/migrations/release", withBody(http.StatusOK, unnamed(m.Release)))
 	s.admin("PUT /v1/migrations/{id}", withBody(http.StatusOK, m.Amend))
 	s.admin("POST /v1/migrations/{id}/pause", named(m.Pause))
 	s.admin("POST /v1/migrations/{id}/resume", named(m.Resume))

@@ -111,7 +111,7 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 	body := bufio.NewReader(r.Body)
 	start, _ := body.Peek(len(sqliteMagic))
 	if strings.HasPrefix(r.Header.Get("Content-Type"), api.ContentSQLite) || bytes.Equal(start, []byte(sqliteMagic)) {
-		tenant, err := s.Tenants.Import(r.Context(), subject(r), body)
+		tenant, err := s.Tenants.Import(r.Context(), subject(r), r.URL.Query().Get("has"), body)
 		return w.reply(http.StatusCreated, tenant, err)
 	}
 	r.Body = io.NopCloser(body)

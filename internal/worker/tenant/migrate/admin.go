@@ -24,7 +24,11 @@ func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
 // Amend replaces a migration's SQL for the tenants that haven't taken it, and retries those on
 // which it failed. With no SQL, they take it without any change.
 func (f *Fleet) Amend(ctx context.Context, name string, m api.Migration) (api.Rollout, error) {
-	return f.changeStep(ctx, name, func(s *Step) { s.SQL, s.Attempt = cleanSQL(m.SQL), s.Attempt+1 })
+	sql, err := upHalf(m.SQL)
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	return f.changeStep(ctx, name, func(s *Step) { s.SQL, s.Attempt = sql, s.Attempt+1 })
 }
 
 // Retry has the tenants on which a migration failed try again.
@@ -44,9 +48,9 @@ func (f *Fleet) Resume(ctx context.Context, name string) (api.Rollout, error) {
 
 func (f *Fleet) changeStep(ctx context.Context, name string, edit func(*Step)) (api.Rollout, error) {
 	return f.change(ctx, func(p *Plan) error {
-		step, err := p.step(name)
+		i, err := p.index(name)
 		if err == nil {
-			edit(step)
+			edit(&p.Steps[i])
 		}
 		return err
 	})
@@ -56,12 +60,38 @@ func (f *Fleet) changeStep(ctx context.Context, name string, edit func(*Step)) (
 func (f *Fleet) Skip(ctx context.Context, name string, s api.SkipMigration) (api.MigrationResult, error) {
 	plan, err := f.freshPlan(ctx)
 	if err == nil {
-		_, err = plan.step(name)
+		_, err = plan.index(name)
 	}
 	if err != nil {
 		return api.MigrationResult{}, err
 	}
-	return f.order(ctx, s.Tenant, Order{Skip: name})
+	return f.order(ctx, s.Tenant, Order{Skip: name, Revision: plan.Revision})
+}
+
+// Release has a tenant that is held or stuck go on, after the migrations that it is said to have.
+func (f *Fleet) Release(ctx context.Context, r api.ReleaseMigrations) (api.MigrationResult, error) {
+	plan, err := f.freshPlan(ctx)
+	if err == nil {
+		_, err = plan.Release(Progress{}, r.Has)
+	}
+	if err != nil {
+		return api.MigrationResult{}, err
+	}
+	return f.order(ctx, r.Tenant, Order{Release: &r, Revision: plan.Revision})
+}
+
+// Import returns the progress that an imported database starts with. See [Plan.Imported].
+func (f *Fleet) Import(ctx context.Context, has string) (Progress, error) {
+	plan, err := f.freshPlan(ctx)
+	if err != nil {
+		return Progress{}, err
+	}
+	return plan.Imported(has)
+}
+
+// Examine has a tenant's writer read its list, and says whether that leaves it held. It runs no migration.
+func (f *Fleet) Examine(ctx context.Context, tenant string) (api.MigrationResult, error) {
+	return f.order(ctx, tenant, Order{Examine: true})
 }
 
 // Sweep starts or stops waking the cold tenants that are behind.

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"encoding/json"
 	"log/slog"
 	"maps"
 	"slices"
@@ -187,17 +186,4 @@ func (f *Fleet) answerPoll(req *peer.Request) error {
 		r.Unpublished = nil
 	}
 	return req.Reply(encode(r))
-}
-
-// order has a tenant's writer carry out o.
-func (f *Fleet) order(ctx context.Context, tenant string, o Order) (result api.MigrationResult, err error) {
-	if !lease.ValidName(tenant) {
-		return result, api.Errorf(api.BadRequest, "%q can't be a tenant's name", tenant)
-	}
-	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != ""} // so that a dry run's outcome is never unknown
-	answer, err := f.Router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
-	if err == nil {
-		err = json.Unmarshal(answer.Body, &result)
-	}
-	return result, err
 }

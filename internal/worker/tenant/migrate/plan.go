@@ -1,6 +1,7 @@
 // Package migrate changes the schema of every tenant. The fleet's Plan lives in the cluster record.
-// Each tenant's writer applies what is missing, and notes it in a table of the same database in the
-// same log record, so a migration is taken whole and once wherever the database goes.
+// Each tenant's writer applies what is missing, and lists it in a table of the same database in the
+// same log record, so a migration is taken whole and once wherever the database goes. The tenant's
+// Progress, which its own SQL can't change, stands behind that list.
 package migrate
 
 import (
@@ -11,6 +12,8 @@ import (
 	"strings"
 
 	"paddock/api"
+	"paddock/internal/base/migrationfile"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
 )
 
@@ -63,67 +66,106 @@ func (p *Plan) holder(name string) string {
 
 // Failed says whether a tenant is stuck: its next step failed, and nobody has asked for a retry.
 func (p *Plan) Failed(at Progress) bool {
-	return at.Failure != "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt
+	return at.Failure != "" && at.Hold == "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt
 }
 
-// Result says where a tenant is stuck, if it is.
+// Result says where a tenant is stuck or held, if it is.
 func (p *Plan) Result(tenant string, at Progress) api.MigrationResult {
-	if !p.Failed(at) {
-		return api.MigrationResult{Tenant: tenant}
+	switch {
+	case p.Failed(at):
+		return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Error: at.Failure}
+	case at.Hold != "" && at.Level < len(p.Steps):
+		return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Held: at.Hold}
 	}
-	return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Error: at.Failure}
+	return api.MigrationResult{Tenant: tenant}
 }
 
 // Next returns the step that a tenant should take now, if there is one.
 func (p *Plan) Next(at Progress) (Step, bool) {
-	if released := p.Released(); at.Level < len(released) && !p.Failed(at) {
+	if released := p.Released(); at.Level < len(released) && at.Hold == "" && !p.Failed(at) {
 		return released[at.Level], true
 	}
 	return Step{}, false
 }
 
-func (p *Plan) step(name string) (*Step, error) {
+func (p *Plan) index(name string) (int, error) {
 	if i := slices.IndexFunc(p.Steps, func(s Step) bool { return s.Name == name }); i >= 0 {
-		return &p.Steps[i], nil
+		return i, nil
 	}
-	return nil, api.Errorf(api.NotFound, "no migration is named %q; `paddock migrate status` lists them", name)
+	return 0, api.Errorf(api.NotFound, "no migration is named %q; `paddock migrate status` lists them", name)
 }
 
 // add appends a migration. Adding the same one again changes nothing, so a deploy script may.
-func (p *Plan) add(m api.Migration) error {
-	m.SQL = cleanSQL(m.SQL)
-	if old, err := p.step(m.Name); err == nil {
-		if lf(old.SQL) == lf(m.SQL) {
-			return nil
-		}
-		return api.Errorf(api.AlreadyExists, "migration %s exists with other SQL; add the change under a new name, "+
-			"or use `paddock migrate amend` to replace it for the tenants that haven't taken it", m.Name)
+func (p *Plan) add(m api.Migration) (err error) {
+	if m.SQL, err = upHalf(m.SQL); err != nil {
+		return err
+	}
+	if i, err := p.index(m.Name); err == nil {
+		return p.Steps[i].sameAs(m.SQL)
 	}
 	switch {
-	case !validName.MatchString(m.Name):
-		return api.Errorf(api.BadRequest, "a migration's name is 1 to 128 letters, digits, '_', '.' and '-', and starts with a letter or a digit")
+	case !validName.MatchString(m.Name) || m.Name == api.HasNone:
+		return api.Errorf(api.BadRequest, "a migration's name is 1 to 128 letters, digits, '_', '.' and '-', "+
+			"starts with a letter or a digit, and isn't %q", api.HasNone)
 	case strings.TrimSpace(m.SQL) == "":
 		return api.Errorf(api.BadRequest, "migration %s has no SQL", m.Name)
+	}
+	for _, old := range p.Steps {
+		if sameText(old.SQL, m.SQL) && changesRows(m.SQL) {
+			return api.Errorf(api.AlreadyExists, "%s has the same SQL as %s, so tenants would change their rows twice. "+
+				"If the file was renamed, give it its old name; if it should run again, add a comment to it", m.Name, old.Name)
+		}
 	}
 	p.Steps = append(p.Steps, Step{Migration: m})
 	return nil
 }
 
+// sameAs says why the step's SQL isn't the given, if it isn't.
+func (s Step) sameAs(sql string) error {
+	if sameText(s.SQL, sql) {
+		return nil
+	}
+	if up, err := upHalf(s.SQL); err == nil && sameText(up, sql) {
+		return api.Errorf(api.AlreadyExists, "release 0.1.0 misread migration %s: it kept the file's down half, or its CR line ends. "+
+			"Check the tenants that took it, and give the others the right SQL with `paddock migrate amend`", s.Name)
+	}
+	return api.Errorf(api.AlreadyExists, "migration %s exists with other SQL; add the change under a new name, "+
+		"or use `paddock migrate amend` to replace it for the tenants that haven't taken it", s.Name)
+}
+
+func sameText(a, b string) bool {
+	plain := func(sql string) string { return strings.TrimSpace(strings.ReplaceAll(sql, "\r\n", "\n")) }
+	return plain(a) == plain(b)
+}
+
+func changesRows(sql string) bool {
+	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+		if kind := sqltext.Classify(stmt); kind == sqltext.Insert || kind == sqltext.Modify {
+			return true
+		}
+	}
+	return false
+}
+
+// upHalf returns what tenants should run of a migration's file.
+func upHalf(file string) (string, error) {
+	sql, err := migrationfile.Up(file)
+	if err != nil {
+		return "", api.Errorf(api.BadRequest, "the migration's SQL: %v", err)
+	}
+	return sql, nil
+}
+
 func (p *Plan) check() error {
 	size := 0
 	for _, s := range p.Steps {
-		if size += len(s.SQL); strings.ContainsRune(s.SQL, 0) {
-			return api.Errorf(api.BadRequest, "the SQL of migration %s has a NUL byte; save the file as UTF-8, not UTF-16", s.Name)
-		}
+		size += len(s.SQL)
 	}
 	if size > MaxSQL {
 		return api.Errorf(api.TooLarge, "all migrations together would have %d bytes of SQL, and the limit is %d", size, MaxSQL)
 	}
 	return nil
 }
-
-func cleanSQL(sql string) string { return strings.TrimPrefix(sql, "\uFEFF") }
-func lf(sql string) string       { return strings.ReplaceAll(sql, "\r\n", "\n") }
 
 // encode and decode are the form of the plan and of this package's messages: a version, then JSON.
 func encode(v any) []byte {

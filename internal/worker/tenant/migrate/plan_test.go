@@ -19,17 +19,40 @@ func TestAdd(t *testing.T) {
 		{"one", "SELECT 2;", api.AlreadyExists},
 		{"../two", "SELECT 2;", api.BadRequest},
 		{"two", " \n", api.BadRequest},
+		{"two", "S\x00E\x00", api.BadRequest},
+		{"two", "-- migrate:down\nDROP TABLE t", api.BadRequest},
+		{api.HasNone, "SELECT 2;", api.BadRequest},
 	} {
 		if err := p.add(api.Migration{Name: c.name, SQL: c.sql}); api.CodeOf(err) != c.want {
 			t.Errorf("adding %q as %s gave %v, want %q", c.sql, c.name, err, c.want)
 		}
 	}
-	if len(p.Steps) != 1 || p.Steps[0].SQL != "SELECT 1;\r\n" {
+	if len(p.Steps) != 1 || p.Steps[0].SQL != "SELECT 1;\n" {
 		t.Errorf("the steps are %+v", p.Steps)
 	}
-	for sql, want := range map[string]api.Code{"S\x00E\x00": api.BadRequest, strings.Repeat(";", MaxSQL+1): api.TooLarge} {
-		if p.Steps[0].SQL = sql; api.CodeOf(p.check()) != want {
-			t.Errorf("got %v, want %s", p.check(), want)
+	p.Steps[0].SQL = strings.Repeat(";", MaxSQL+1)
+	if api.CodeOf(p.check()) != api.TooLarge {
+		t.Errorf("got %v", p.check())
+	}
+}
+
+func TestARenamedFileDoesNotChangeRowsAgain(t *testing.T) {
+	p := planOf("1_cents", "UPDATE t SET n = n * 100;", "2_stats", "ANALYZE;")
+	for sql, want := range map[string]api.Code{
+		"UPDATE t SET n = n * 100;\r\n":       api.AlreadyExists,
+		"-- again\nUPDATE t SET n = n * 100;": "",
+		"ANALYZE;":                            "",
+	} {
+		if err := p.add(api.Migration{Name: digest(sql), SQL: sql}); api.CodeOf(err) != want {
+			t.Errorf("%q gave %v", sql, err)
+		}
+	}
+}
+
+func TestAStepThatAnEarlierReleaseMisreadIsNamed(t *testing.T) {
+	for _, file := range []string{"-- +goose Up\nSELECT 1;\n-- +goose Down\nSELECT 2;", "-- one\rSELECT 1;\r"} {
+		if err := planOf("one", file).add(api.Migration{Name: "one", SQL: file}); err == nil || !strings.Contains(err.Error(), "misread") {
+			t.Errorf("%q gave %v", file, err)
 		}
 	}
 }

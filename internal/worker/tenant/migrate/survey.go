@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	listPage    = 1000
-	maxFailures = 1000
-	maxSample   = 1000
+	listPage  = 1000
+	maxNamed  = 1000 // tenants in each of a status's lists
+	maxSample = 1000
 	// surveyTime is how long one call may spend on listing tenants.
 	surveyTime = 4 * time.Second
 )
@@ -61,7 +61,7 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	}
 	rollout, unpublished := f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
 	s := api.MigrationStatus{
-		Migrations: make([]api.MigrationProgress, len(plan.Steps)), Failures: []api.MigrationResult{},
+		Migrations: make([]api.MigrationProgress, len(plan.Steps)), Failures: []api.MigrationResult{}, Held: []api.MigrationResult{},
 		SweepPerS: plan.SweepPerS, Rollout: rollout,
 	}
 	for i, step := range plan.Steps {
@@ -76,25 +76,37 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 		for i := range min(at.Level, len(plan.Steps)) {
 			s.Migrations[i].Applied++
 		}
-		if plan.Failed(at) {
-			if s.Migrations[at.Level].Failed++; len(s.Failures) < maxFailures {
-				s.Failures = append(s.Failures, plan.Result(e.Name, at))
-			}
+		switch result := plan.Result(e.Name, at); {
+		case result.Error != "":
+			s.Migrations[at.Level].Failed++
+			s.Failures = appendFew(s.Failures, result)
+		case result.Held != "":
+			s.Migrations[at.Level].Held++
+			s.Held = appendFew(s.Held, result)
 		}
 	})
 	return s, err
 }
 
+func appendFew(results []api.MigrationResult, r api.MigrationResult) []api.MigrationResult {
+	if len(results) >= maxNamed {
+		return results
+	}
+	return append(results, r)
+}
+
 // DryRun runs SQL on some tenants, after the migrations that they are due, and drops what it changes.
 func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, error) {
-	order, tenants := Order{DryRun: cleanSQL(d.SQL)}, d.Tenants
+	sql, err := upHalf(d.SQL)
+	order, tenants := Order{DryRun: sql}, d.Tenants
 	switch {
+	case err != nil:
+		return api.DryRunReport{}, err
 	case order.DryRun == "":
 		return api.DryRunReport{}, api.Errorf(api.BadRequest, "a dry run needs SQL")
 	case d.Sample < 0 || max(d.Sample, len(tenants)) > maxSample:
 		return api.DryRunReport{}, api.Errorf(api.BadRequest, "a dry run takes 1 to %d tenants", maxSample)
 	case len(tenants) == 0:
-		var err error
 		if tenants, err = f.sample(ctx, cmp.Or(d.Sample, 10)); err != nil {
 			return api.DryRunReport{}, err
 		}

@@ -1,0 +1,38 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+func TestOnlyARestoreThatIsNotReleasedExcusesAnOldSchema(t *testing.T) {
+	restore, release, read := ok(history.Restore, 0), ok(history.Migrate, 0), ok(history.Schema, 0)
+	read.Migrated = 1
+	lost := restore
+	lost.Status = history.Broken
+	for name, c := range map[string]struct {
+		sends  []history.Send
+		broken bool
+	}{
+		"held":                   {[]history.Send{restore, read}, false},
+		"released":               {[]history.Send{restore, release, read}, true},
+		"restored again":         {[]history.Send{restore, release, restore, read}, false},
+		"a restore may be late":  {[]history.Send{lost, release, read}, false},
+		"restored only later on": {[]history.Send{read, restore}, true},
+	} {
+		rollout := ok(history.Migrate, 0)
+		rollout.Migrated = 2
+		ops := []history.Op{{Migration: 2, Sends: []history.Send{rollout}}}
+		for i, s := range c.sends {
+			s.Start, s.End = time.Duration(i+1)*time.Minute, time.Duration(i+1)*time.Minute+time.Second
+			ops = append(ops, history.Op{Tenant: tenant, Role: history.Role{Theme: history.Restoring}, Sends: []history.Send{s}})
+		}
+		r := History(&history.History{})
+		checkMigrations(r, ops)
+		if _, broken := r.Broken[Migrates]; broken != c.broken {
+			t.Errorf("%s: broken is %v", name, broken)
+		}
+	}
+}

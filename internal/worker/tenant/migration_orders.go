@@ -1,0 +1,118 @@
+package tenant
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+var errOldPlan = errors.New("the tenant's writer hasn't heard of the latest migrations yet")
+
+// obey carries out a call.Migrate request.
+func obey(ctx context.Context, a *attempt) (call.Answer, error) {
+	t := a.t
+	order, err := migrate.ReadOrder(a.Body)
+	if err != nil {
+		return call.Answer{}, call.Refuse(api.BadRequest, "%v", err)
+	}
+	plan, err := t.plan(ctx)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	if plan.Revision < order.Revision {
+		return call.Answer{}, errOldPlan
+	}
+	var result api.MigrationResult
+	switch {
+	case order.DryRun != "":
+		result, err = a.dryRun(ctx, order.DryRun)
+	case order.Examine:
+		err = t.locate(ctx, a.d)
+		result = t.migrationResult()
+	default:
+		result, err = a.steer(ctx, order)
+	}
+	if err != nil {
+		return call.Answer{}, err
+	}
+	if !t.served.Load() {
+		t.used.set(min(t.used.get(), t.host.now()+sweptIdle-t.host.cfg.IdleAfter))
+	}
+	body, err := json.Marshal(result)
+	return call.Answer{Route: t.tenure.Route(), Body: body}, err
+}
+
+// steer skips or releases, if the order says so, and then brings the tenant up to the plan.
+func (a *attempt) steer(ctx context.Context, order migrate.Order) (api.MigrationResult, error) {
+	var err error
+	if order.Skip != "" || order.Release != nil {
+		// A late attempt must not release a later hold.
+		_, err = once(func(ctx context.Context, a *attempt) (call.Answer, error) {
+			return call.Answer{}, a.t.override(ctx, a.d, order)
+		})(ctx, a)
+	}
+	if err == nil {
+		err = a.t.migrate(ctx, nil)
+	}
+	return a.t.migrationResult(), err
+}
+
+// override changes the tenant's progress as an operator has ordered. It runs no migration.
+func (t *tenant) override(ctx context.Context, d *data, order migrate.Order) error {
+	err := t.update(ctx, d, func(s *engine.Script, plan *migrate.Plan, at migrate.Progress) error {
+		t.migrated.Store(nil)
+		if order.Release != nil {
+			released, err := plan.Release(at, order.Release.Has)
+			if err != nil {
+				return err
+			}
+			return t.noteProgress(d, at, released)
+		}
+		if err := t.noteProgress(d, at, plan.Skipping(at, order.Skip)); err != nil {
+			return err
+		}
+		return migrate.Skip(s, order.Skip)
+	}, nil)
+	if failure, failed := errors.AsType[*hrana.Error](err); failed {
+		return call.Refuse(api.Conflict, "listing the tenant's migrations in libsql_migrations: %s", failure.Message)
+	}
+	return err
+}
+
+func (t *tenant) migrationResult() api.MigrationResult {
+	return t.host.plan.Load().Result(t.name, t.settings.Load().Migration)
+}
+
+// dryRun waits as a request's SQL does: for migrations, its turn and storage, no longer than its patience.
+func (a *attempt) dryRun(ctx context.Context, sql string) (result api.MigrationResult, err error) {
+	a.left = 0 // its work hasn't begun
+	stall := &stallContext{caller: ctx, request: a}
+	defer stall.end()
+	stall.waiting(true)
+	if err = a.t.migrate(stall, nil); err != nil {
+		return result, err
+	}
+	if result = a.t.migrationResult(); result.Migration != "" {
+		return result, nil
+	}
+	_, err = a.d.sql.Update(pages.WithWait(stall, stall.waiting), func(s *engine.Script) error {
+		stall.waiting(false)
+		a.Begin()
+		start := time.Now()
+		err := s.Exec(sql)
+		result.MS = time.Since(start).Seconds() * 1000
+		return err
+	}, nil)
+	if failure, failed := errors.AsType[*hrana.Error](err); failed && stall.Err() == nil {
+		result.Error, err = failure.Message, nil
+	}
+	return result, err
+}
