@@ -11,6 +11,7 @@ import (
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/bench/compare"
 	"paddock/internal/lab/bench/postgres"
+	"paddock/internal/lab/ledger"
 )
 
 func addPostgresFlags(cmd *cobra.Command, config *postgres.Config) {
@@ -18,8 +19,13 @@ func addPostgresFlags(cmd *cobra.Command, config *postgres.Config) {
 	cmd.Flags().IntVar(&config.WALMB, "postgres-wal-mb", 3072, "the size of the log of each of PostgreSQL's three servers")
 }
 
+func addSchemaFlag(cmd *cobra.Command, layout *ledger.Layout) {
+	cmd.Flags().Var(layout, "schema", "plain: the ledger's 3 tables; pristine: 60; migrated: the same after 20 migrations, with statistics and FTS5; "+
+		"custom: and with columns of each tenant's own")
+}
+
 func (b *benchFlags) compare() *cobra.Command {
-	var config compare.Config
+	config := compare.Config{Layout: ledger.Migrated}
 	var plot string
 	cmd := &cobra.Command{
 		Use:   "compare",
@@ -47,6 +53,7 @@ They take turns on the same cores, each from empty disks, and both sets of books
 	flags.StringSliceVar(&config.Systems, "systems", []string{compare.Postgres, "any", "writer"}, "postgres, and Paddock's ways as in 'paddock bench --via'")
 	flags.IntVar(&config.Runs, "runs", 3, "how many times to run each system")
 	flags.IntVar(&config.Tenants, "tenants", bench.Posting.Tenants, "how many tenants")
+	addSchemaFlag(cmd, &config.Layout)
 	flags.IntVar(&config.Clients, "clients", 512, "Paddock's clients at peak; PostgreSQL has 192, its best")
 	flags.DurationVar(&config.Settle, "settle", 90*time.Second, "load Paddock for this long first, so that its timed checkpoints have begun")
 	flags.DurationVar(&config.Peak, "peak", 4*time.Minute, "measure the peak for this long")

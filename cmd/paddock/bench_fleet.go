@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/bench/fleet"
+	"paddock/internal/lab/ledger"
 )
 
 func (b *benchFlags) fleet() *cobra.Command {
@@ -42,12 +43,13 @@ func (b *benchFlags) shardCommand(cmd *cobra.Command, run func(*bench.Site, flee
 }
 
 func (b *benchFlags) fleetCreate() *cobra.Command {
-	var p fleet.Population
+	p := fleet.Population{Layout: ledger.Plain}
 	cmd := &cobra.Command{Use: "create", Short: "Create this shard's tenants, named tally-0 and so on"}
 	cmd.Flags().IntVar(&p.Tenants, "tenants", 2_000_000, "how many to create from a 1 MB template")
 	cmd.Flags().IntVar(&p.Grown, "grown", 100_000, "how many of them get data of their own")
 	cmd.Flags().IntVar(&p.MeanEntries, "mean-entries", 300, "the mean of that data, in entries of about 180 bytes")
 	cmd.Flags().Int64Var(&p.LargestMB, "largest-mb", 500, "the first tenant gets this much, the second half of it, the third a third, and so on")
+	addSchemaFlag(cmd, &p.Layout)
 	cmd.Flags().IntVar(&p.Indexed, "indexed", 0, "how many of the grown also get a table of that size with six indexes on UUIDs and the like, and two rows of it with each posting")
 	return b.shardCommand(cmd, func(site *bench.Site, shard fleet.Shard) error {
 		created, err := fleet.Create(cmd.Context(), site, shard, p)

@@ -66,23 +66,6 @@ type System struct {
 	Audit func(context.Context) error
 }
 
-// System opens so many small tenants, and returns them as a System.
-func (s *Site) System(ctx context.Context, via Via, tenants int) (System, error) {
-	ledgers, err := s.Ledgers(ctx, "bench", tenants, SmallLedger)
-	if err != nil {
-		return System{}, err
-	}
-	driver, err := s.Driver(via)
-	if err != nil {
-		return System{}, err
-	}
-	return System{
-		Post:  func(ctx context.Context, i int) load.Outcome { return driver.Post(ctx, ledgers[i]) },
-		CPU:   s.CPU,
-		Audit: func(ctx context.Context) error { return s.Audit(ctx, ledgers) },
-	}, s.Wake(ctx, ledgers)
-}
-
 // Waits summarizes requests' waits, in milliseconds.
 type Waits struct {
 	Succeeded int64   `json:"succeeded"`

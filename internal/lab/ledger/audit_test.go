@@ -8,7 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	_ "github.com/ncruces/go-sqlite3/driver"
+	"github.com/ncruces/go-sqlite3/driver"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"paddock/client"
 	"paddock/internal/lab/ledger"
@@ -27,7 +28,7 @@ func openBooks(t *testing.T) books {
 	if err := ledger.WriteFile(path, size, ""); err != nil {
 		t.Fatal(err)
 	}
-	db, err := sql.Open("sqlite3", "file:"+path+"?_pragma=synchronous(off)")
+	db, err := driver.Open("file:"+path+"?_pragma=synchronous(off)", fts5.Register)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/bench/postgres"
+	"paddock/internal/lab/ledger"
 )
 
 // Postgres is the name of the system that the others are compared with.
@@ -31,6 +32,7 @@ type Config struct {
 	Systems  []string // Postgres, or a bench.Via for Paddock
 	Runs     int
 	Tenants  int
+	Layout   ledger.Layout
 	Clients  int           // Paddock's, at peak
 	Settle   time.Duration // of load on Paddock before the peak is measured, so that its timed checkpoints have begun
 	Peak     time.Duration // long enough for checkpoints and compaction
@@ -114,12 +116,12 @@ func (t *trial) onPostgres(ctx context.Context, cluster *postgres.Cluster) error
 	}
 	defer pool.Close()
 	t.Clients, t.Settle = postgresConns, 0 // its checkpoints go by the size of its log
-	t.system, t.err = cluster.System(ctx, pool, t.Tenants, t.History)
+	t.system, t.err = cluster.System(ctx, pool, t.Layout, t.Tenants, t.History)
 	return t.measureAll(ctx)
 }
 
 func (t *trial) onPaddock(ctx context.Context, site *bench.Site) error {
-	t.system, t.err = site.System(ctx, bench.Via(t.run.System), t.Tenants)
+	t.system, t.err = site.SystemOf(ctx, bench.Via(t.run.System), t.Layout, t.Tenants)
 	return t.measureAll(ctx)
 }
 

@@ -46,7 +46,8 @@ type Population struct {
 	Grown       int // the first so many get data of their own
 	MeanEntries int // how much: an entry takes about 180 bytes
 	LargestMB   int64
-	Indexed     int // the first so many also get payments, whose sizes follow Zipf's law too, with each kind of key in turn
+	Layout      ledger.Layout // only the grown have lived through its migrations; the others are pristine
+	Indexed     int           // the first so many also get payments, whose sizes follow Zipf's law too, with each kind of key in turn
 }
 
 // Created says what one shard stored.
@@ -64,11 +65,22 @@ func Create(ctx context.Context, site *bench.Site, shard Shard, p Population) (C
 		return Created{}, errors.New("--tenants and --largest-mb must be at least 1, --grown at least 0, and --mean-entries at least 2")
 	}
 	created := Created{Tenants: shard.share(p.Tenants), Grown: shard.share(min(p.Grown, p.Tenants))}
-	template, err := site.Template(ctx, bench.SmallLedger, "")
+	idle := p.Layout
+	if idle.Migrates() {
+		idle = ledger.Pristine
+	}
+	template, err := site.Template(ctx, bench.SmallLedger, p.Layout.Template())
+	if err != nil {
+		return created, err
+	}
+	idleTemplate, err := site.Template(ctx, bench.SmallLedger, idle.Template())
 	if err != nil {
 		return created, err
 	}
 	took, err := site.Step(ctx, "creating tenants", created.Tenants, func(ctx context.Context, i int) error {
+		if i >= created.Grown {
+			return site.Create(ctx, shard.name(i), idleTemplate)
+		}
 		return site.Create(ctx, shard.name(i), template)
 	})
 	if err != nil {
@@ -77,6 +89,11 @@ func Create(ctx context.Context, site *bench.Site, shard Shard, p Population) (C
 	created.PerSecond = float64(created.Tenants) / took.Seconds()
 	var entries atomic.Int64
 	_, err = site.Step(ctx, "growing tenants", created.Grown, func(ctx context.Context, i int) error {
+		if p.Layout.Migrates() {
+			if err := site.Live(ctx, shard.name(i), p.Layout, shard.number(i)); err != nil {
+				return err
+			}
+		}
 		n := p.entries(shard.number(i))
 		entries.Add(n)
 		return grow(ctx, site, shard.name(i), template.History+n, p.payments(shard.number(i)))

@@ -62,9 +62,9 @@ func (c *Cluster) Pool(ctx context.Context, size int) (*pgxpool.Pool, error) {
 
 // System creates so many ledgers, each with an even number of past entries, and returns them as a
 // System that uses the pool.
-func (c *Cluster) System(ctx context.Context, pool *pgxpool.Pool, tenants int, history int64) (bench.System, error) {
+func (c *Cluster) System(ctx context.Context, pool *pgxpool.Pool, layout ledger.Layout, tenants int, history int64) (bench.System, error) {
 	c.lab.Log.Printf("loading %d tenants of %d entries", tenants, history)
-	err := c.exec(ctx, c.url, fmt.Sprintf(sharedTables, tenants, history), "VACUUM ANALYZE", "CHECKPOINT")
+	err := c.exec(ctx, c.url, fmt.Sprintf(sharedTables, tenants, history)+layout.Postgres(), "VACUUM ANALYZE", "CHECKPOINT")
 	books := make([]*ledger.Book, tenants)
 	for i := range books {
 		books[i] = ledger.NewBook(i, history)
