@@ -12,6 +12,7 @@ import (
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/lab/bench"
+	"paddock/internal/lab/ledger"
 )
 
 // benchFlags are the flags that all benchmarks share.
@@ -35,6 +36,7 @@ The last line is always of this form:
   commits/s=N p50_ms=N p99_ms=N max_ms=N cpu_us_per_commit=N errors=N books=ok`,
 		Example: `  paddock bench --cores 8                    # peak, with the servers on 8 cores
   paddock bench --cores 8 --rate 5000        # latency at a fixed rate
+  paddock bench --cores 8 --schema migrated  # 60 tables, after 20 migrations
   paddock bench --tenants 1 --via writer     # one tenant, with the Go client
   paddock bench --cluster .paddock           # the cluster of 'paddock dev'`,
 		Args: cobra.NoArgs,
@@ -49,12 +51,13 @@ The last line is always of this form:
 	flags.IntVar(&l.Clients, "clients", 192, "in a closed loop, how many clients each wait for an answer")
 	flags.DurationVar(&l.Warmup, "warmup", 5*time.Second, "post for this long before measuring")
 	flags.DurationVar(&l.Duration, "duration", 30*time.Second, "measure for this long")
-	via := addViaFlag(cmd, bench.ViaAny)
+	via, layout := addViaFlag(cmd, bench.ViaAny), ledger.Plain
+	addSchemaFlag(cmd, &layout)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := l.Validate(); err != nil {
 			return err
 		}
-		return b.withSite(cmd, func(site *bench.Site) error { return b.runPosting(cmd, site, *via, l) })
+		return b.withSite(cmd, func(site *bench.Site) error { return b.runPosting(cmd, site, *via, layout, l) })
 	}
 	cmd.AddCommand(b.compare(), b.office(), b.orm(), b.fleet())
 	cmd.AddCommand(b.scenarios()...)
@@ -126,9 +129,9 @@ func (b *benchFlags) withSite(cmd *cobra.Command, fn func(*bench.Site) error) er
 	return withFix(errors.Join(fn(site), site.Close()))
 }
 
-func (b *benchFlags) runPosting(cmd *cobra.Command, site *bench.Site, via bench.Via, l bench.Load) error {
+func (b *benchFlags) runPosting(cmd *cobra.Command, site *bench.Site, via bench.Via, layout ledger.Layout, l bench.Load) error {
 	ctx := cmd.Context()
-	system, err := site.System(ctx, via, l.Tenants)
+	system, err := site.System(ctx, via, layout, l.Tenants)
 	if err != nil {
 		return err
 	}

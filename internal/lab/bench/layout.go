@@ -8,13 +8,8 @@ import (
 	"paddock/internal/lab/load"
 )
 
-// System is SystemOf for the plain layout.
-func (s *Site) System(ctx context.Context, via Via, n int) (System, error) {
-	return s.SystemOf(ctx, via, ledger.Plain, n)
-}
-
-// SystemOf opens so many small tenants of a layout, and returns them as a System.
-func (s *Site) SystemOf(ctx context.Context, via Via, layout ledger.Layout, n int) (System, error) {
+// System opens so many small tenants of a layout, and returns them as a System.
+func (s *Site) System(ctx context.Context, via Via, layout ledger.Layout, n int) (System, error) {
 	tenants, err := s.laidOut(ctx, layout, n)
 	if err != nil {
 		return System{}, err

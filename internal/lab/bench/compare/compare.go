@@ -121,7 +121,7 @@ func (t *trial) onPostgres(ctx context.Context, cluster *postgres.Cluster) error
 }
 
 func (t *trial) onPaddock(ctx context.Context, site *bench.Site) error {
-	t.system, t.err = site.SystemOf(ctx, bench.Via(t.run.System), t.Layout, t.Tenants)
+	t.system, t.err = site.System(ctx, bench.Via(t.run.System), t.Layout, t.Tenants)
 	return t.measureAll(ctx)
 }
 
