@@ -22,7 +22,7 @@ func TestAFlippedBitInTheIndexIsHarmlessOrCalledDamage(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		d.write(func(b *pebble.Batch) { _ = b.Set(smallFiles.key(fmt.Sprint(run)), []byte("content"), nil) })
+		d.write(func(b *pebble.Batch) { _ = b.Set(Due.key(fmt.Sprint(run)), []byte("content"), nil) })
 		if err := errors.Join(d.Sync(), d.Close()); err != nil {
 			t.Fatal(err)
 		}

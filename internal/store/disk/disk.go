@@ -1,5 +1,5 @@
-// Package disk is one store's directory: heads, small files and the list of all files in a Pebble
-// database, and larger files in packs. docs/storage.md describes the format.
+// Package disk is one store's directory: heads and the list of files in a Pebble database, and the
+// files' bytes in packs. They never enter the database, which can't erase on demand. docs/storage.md describes the format.
 package disk
 
 import (
@@ -34,8 +34,10 @@ const (
 	Due   Table = 's' // SweepAt, as eight big-endian bytes, and name: nothing
 	Files Table = 'f' // FileKey: its FileInfo
 
-	smallFiles Table = 'd' // FileKey: the file's bytes
-	identity   Table = 'v' // one key: the directory's format and its owner
+	smallFiles  Table = 'd' // FileKey: the file's bytes; only release 0.1 wrote it
+	holesToMake Table = 'u' // a pack and an offset, as eight big-endian bytes each: the size of a deleted file
+	unsearched  Table = 'p' // the same, for offset 0: nothing. A crash may have left unlisted files in the pack
+	identity    Table = 'v' // one key: the directory's format and its owner
 )
 
 func (t Table) key(k string) []byte { return append(append(make([]byte, 0, 1+len(k)), byte(t)), k...) }
@@ -62,11 +64,15 @@ type Disk struct {
 	growth atomic.Int64
 	failed context.Context
 	fail   context.CancelCauseFunc
+
+	holesOrdered atomic.Bool // since the last round of holes
+	stopHoles    func()
 }
 
 // Open opens or creates a store's directory. owner describes the store, and may never change.
 func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
 	d := &Disk{dir: dir, space: space{dir: dir}, packs: packs{dir: filepath.Join(dir, packsDir), writing: map[uint64]int{}}}
+	d.stopHoles = func() {}
 	d.failed, d.fail = context.WithCancelCause(context.Background())
 	if err := cmp.Or(os.MkdirAll(d.packs.dir, 0o700), fsutil.SyncDir(dir), fsutil.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, err
@@ -88,6 +94,10 @@ func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
 	if err := d.claim(owner); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	if err := d.unloadSmallFiles(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	d.startHoles()
 	return d, nil
 }
 
@@ -134,7 +144,10 @@ func SetIndexAside(dir string) error {
 }
 
 // Close ends all use of the disk.
-func (d *Disk) Close() error { return d.db.Close() }
+func (d *Disk) Close() error {
+	d.stopHoles()
+	return d.db.Close()
+}
 
 // Err returns the failure that ended the disk's use, if there was one.
 func (d *Disk) Err() error { return context.Cause(d.failed) }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"pgregory.net/rapid"
@@ -33,7 +32,7 @@ func TestAReadIsRightOrSaysThatTheFileIsDamaged(t *testing.T) {
 		from := rapid.IntRange(0, len(data)).Draw(t, "from")
 		to := rapid.IntRange(from, len(data)).Draw(t, "to")
 		err, spoiled := d.PutFile(key, data), false
-		if len(data) > smallFile {
+		if len(data) > 0 {
 			at := rapid.IntRange(0, len(data)-1).Draw(t, "flip")
 			info, _ := d.Stat(key)
 			pack, _ := os.OpenFile(d.packs.path(info.pack), os.O_WRONLY, 0)
@@ -51,7 +50,7 @@ func TestAReadIsRightOrSaysThatTheFileIsDamaged(t *testing.T) {
 func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 	d, data := open(t), storagetest.Bytes(2*packSlack+1)
 	var strays []extent
-	stray := func() { must(t, d.writeLarge(data, false, func(e extent) { strays = append(strays, e) })) }
+	stray := func() { must(t, d.writePacked(data, false, func(e extent) { strays = append(strays, e) })) }
 	keys := []string{FileKey("t", "1-a"), FileKey("t", "1-b")}
 	for _, key := range keys {
 		stray()
@@ -62,7 +61,7 @@ func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 	stray()
 	d.packs.last = extent{}
 	late := FileKey("t", "1-late")
-	must(t, d.writeLarge(data, false, func(e extent) { // a file that is not listed yet, in a pack that is full
+	must(t, d.writePacked(data, false, func(e extent) { // a file that is not listed yet, in a pack that is full
 		d.packs.last = extent{}
 		must(t, d.Reclaim())
 		must(t, d.db.Set(Files.key(late), FileInfo{0, e.size, e.pack, e.offset, checksums(data)}.encode(), nil))
@@ -83,7 +82,7 @@ func TestReclaimFreesOnlyWhatNoFileUses(t *testing.T) {
 }
 
 func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
-	d, data := open(t), storagetest.Bytes(smallFile+1)
+	d, data := open(t), storagetest.Bytes(blockSize+1)
 	var extents []extent
 	key := func(i int) string { return FileKey("t", fmt.Sprint("1-", i)) }
 	for i := range 20 {
@@ -95,11 +94,7 @@ func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
 	for i := 0; i < len(extents); i += 2 {
 		d.DeleteFile(key(i), 0)
 	}
-	for making := true; making; time.Sleep(time.Millisecond) {
-		d.packs.holes.mu.Lock()
-		making = len(d.packs.holes.waiting) > 0
-		d.packs.holes.mu.Unlock()
-	}
+	d.makeHoles(t.Context())
 	for i, e := range extents {
 		want := data
 		if i%2 == 0 {

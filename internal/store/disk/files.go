@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// smallFile is the largest file kept in the database, where it needs no fsync of its own.
-	smallFile    = 16 << 10
 	blockSize    = 16 << 10
 	keySeparator = "+" // in no name
 )
@@ -59,7 +57,7 @@ func SplitFileKey(key string) (name, file string) {
 type FileInfo struct {
 	DeletedAt int64 // Unix seconds, or 0
 	Size      int64
-	pack      uint64 // 0 for a small file
+	pack      uint64 // 0 for an empty file
 	offset    int64
 	sums      []byte // a CRC-32C for each block
 }
@@ -130,16 +128,11 @@ func (d *Disk) put(key string, data []byte, spare bool) error {
 	if room, _ := d.Room(); !room {
 		return syscall.ENOSPC
 	}
-	if len(data) <= smallFile {
-		d.replace(key, old, info.Size, func(b *pebble.Batch) {
-			_ = b.Set(Files.key(key), info.encode(), nil)
-			if len(data) > 0 {
-				_ = b.Set(smallFiles.key(key), data, nil)
-			}
-		})
+	if len(data) == 0 {
+		d.replace(key, old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
 		return d.Err()
 	}
-	err = d.writeLarge(data, spare, func(e extent) {
+	err = d.writePacked(data, spare, func(e extent) {
 		info.pack, info.offset = e.pack, e.offset
 		d.replace(key, old, info.Size, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
 	})
@@ -176,9 +169,9 @@ func (d *Disk) read(key string, info FileInfo, offset, length int64) (data []byt
 	size := min(end*blockSize, info.Size) - start
 	if length == 0 {
 		return nil, nil
-	} else if info.pack == 0 {
-		data, _ = d.get(smallFiles, key)
-	} else if data, err = d.packs.read(extent{info.pack, info.offset + start, size}); err != nil {
+	}
+	data, err = d.packs.read(extent{info.pack, info.offset + start, size})
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if int64(len(data)) != size || !bytes.Equal(checksums(data), info.sums[first*crc32.Size:end*crc32.Size]) {
@@ -209,14 +202,14 @@ func (d *Disk) ForgetFile(key string) {
 // replace changes a file's entry, and frees the bytes of the old one. size is that of the new file, if any.
 func (d *Disk) replace(key string, old FileInfo, size int64, change func(*pebble.Batch)) {
 	d.write(func(b *pebble.Batch) {
-		if old.Size > 0 && old.pack == 0 {
-			_ = b.DeleteSized(smallFiles.key(key), uint32(old.Size), nil)
+		if old.pack != 0 {
+			orderHole(b, old.extent())
 		}
 		change(b)
 	})
 	d.growth.Add(min(size, 1) - min(old.Size, 1))
-	if old.pack != 0 && d.Err() == nil {
-		d.packs.freeSoon(old.extent())
+	if old.pack != 0 {
+		d.holesOrdered.Store(true)
 	}
 }
 

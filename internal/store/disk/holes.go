@@ -1,49 +1,95 @@
 package disk
 
 import (
+	"context"
+	"encoding/binary"
+	"os"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/fsutil"
+	"paddock/internal/base/wire"
 )
 
+// A deleted file's bytes are erased by making a hole in its pack. A hole may keep the whole disk busy
+// for a millisecond, and a sweep deletes files by the thousand, so they are made in the background, with
+// rests for others' fsyncs. The database lists those that are still to be made, so a crash loses none.
 const (
+	holesEvery = time.Second
 	// holeRest is how many times as long as a hole took the disk is then left alone.
 	holeRest = 4
-	// With over manyHoles waiting there is no rest, so that the space comes back as fast as it goes.
-	manyHoles = 10_000
+	// restsEnd is how long a round of holes takes rests, so that erasure keeps up with deletion.
+	restsEnd = 10 * time.Second
 )
 
-// holes are the extents of deleted files that still take space. A hole may keep the whole disk busy
-// for a millisecond, and a sweep deletes files by the thousand, so they are made in the background,
-// with rests for others' fsyncs. Those that a store hasn't made when it stops fall to [Disk.Reclaim].
-type holes struct {
-	mu      sync.Mutex
-	waiting []extent // the first is being made
+func (e extent) key() string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.pack), uint64(e.offset)))
 }
 
-// freeSoon is free for an extent that nobody is waiting for.
-func (p *packs) freeSoon(e extent) {
-	p.holes.mu.Lock()
-	defer p.holes.mu.Unlock()
-	if p.holes.waiting = append(p.holes.waiting, e); len(p.holes.waiting) == 1 {
-		go p.makeHoles(e)
+func orderHole(b *pebble.Batch, e extent) {
+	_ = b.Set(holesToMake.key(e.key()), wire.Int(nil, e.size), nil)
+}
+
+func (d *Disk) startHoles() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var making sync.WaitGroup
+	d.stopHoles = func() { cancel(); making.Wait() }
+	d.holesOrdered.Store(true)
+	making.Go(func() {
+		for ctxtime.Sleep(ctx, holesEvery) {
+			if d.holesOrdered.Swap(false) {
+				d.makeHoles(ctx)
+			}
+		}
+	})
+}
+
+// makeHoles makes the holes that are listed now.
+func (d *Disk) makeHoles(ctx context.Context) {
+	byPack := map[uint64][]extent{}
+	for key, value := range d.Scan(holesToMake, "") {
+		e := extent{binary.BigEndian.Uint64([]byte(key)), int64(binary.BigEndian.Uint64([]byte(key[8:]))), wire.NewReader(value).Int()}
+		byPack[e.pack] = append(byPack[e.pack], e)
+	}
+	restUntil := time.Now().Add(restsEnd)
+	for pack, holes := range byPack {
+		if d.Err() != nil || d.packs.punch(ctx, pack, holes, restUntil) != nil {
+			d.holesOrdered.Store(true)
+			continue
+		}
+		d.write(func(b *pebble.Batch) {
+			for _, e := range holes {
+				_ = b.Delete(holesToMake.key(e.key()), nil)
+			}
+		})
 	}
 }
 
-func (p *packs) makeHoles(e extent) {
-	for left := 1; left > 0; e, left = p.holes.next() {
-		start := time.Now()
-		if p.free(e); left <= manyHoles {
-			time.Sleep(holeRest * time.Since(start))
+// punch makes holes, given in order, in one pack, and syncs it. Neighbours become one hole.
+func (p *packs) punch(ctx context.Context, pack uint64, holes []extent, restUntil time.Time) error {
+	f, err := os.OpenFile(p.path(pack), os.O_WRONLY, 0)
+	if os.IsNotExist(err) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for len(holes) > 0 {
+		from, to, began := holes[0].offset, holes[0].offset, time.Now()
+		for len(holes) > 0 && holes[0].offset == to {
+			to, holes = holes[0].end(), holes[1:]
+		}
+		fsutil.Punch(f, from, to-from)
+		if began.Before(restUntil) {
+			time.Sleep(holeRest * time.Since(began))
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
-}
-
-// next takes off the hole that was made, and returns the one after it and how many wait.
-func (h *holes) next() (e extent, left int) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.waiting = h.waiting[1:]; len(h.waiting) > 0 {
-		e = h.waiting[0]
-	}
-	return e, len(h.waiting)
+	return f.Sync()
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,9 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
@@ -24,19 +28,20 @@ const (
 
 var padding [packAlign]byte
 
-// An extent is where a large file is.
+// An extent is where a file is.
 type extent struct {
 	pack         uint64
 	offset, size int64
 }
 
-func (e extent) end() int64 { return e.offset + (e.size+packAlign-1)/packAlign*packAlign }
+func (e extent) end() int64 { return e.offset + aligned(e.size) }
 
-// packs holds large files end to end, which takes under half the CPU of a file and two fsyncs each.
+func aligned(size int64) int64 { return (size + packAlign - 1) / packAlign * packAlign }
+
+// packs holds files end to end, which takes under half the CPU of a file and two fsyncs each.
 // Nothing in a pack ever moves: a deleted file leaves a hole, and the file system has the space back.
 type packs struct {
-	dir   string
-	holes holes
+	dir string
 
 	mu      sync.Mutex
 	last    extent         // the latest one given out; its pack is 0 if the next needs a new one
@@ -98,21 +103,16 @@ func (p *packs) read(e extent) ([]byte, error) {
 	return data, err
 }
 
-// free may fail, and leave the space for [Disk.Reclaim].
-func (p *packs) free(e extent) {
-	if f, err := os.OpenFile(p.path(e.pack), os.O_WRONLY, 0); err == nil {
-		fsutil.Punch(f, e.offset, e.end()-e.offset)
-		f.Close()
-	}
-}
-
-// writeLarge puts data on disk, and only then has list record where it is.
-func (d *Disk) writeLarge(data []byte, spare bool, list func(extent)) (err error) {
+// writePacked puts data on disk, and only then has list record where it is.
+func (d *Disk) writePacked(data []byte, spare bool, list func(extent)) (err error) {
 	e, err := d.packs.reserve(len(data))
 	if err != nil {
 		return err
 	}
 	defer func() { d.packs.release(e, err != nil) }()
+	if e.offset == 0 {
+		d.write(func(b *pebble.Batch) { _ = b.Set(unsearched.key(e.key()), nil, nil) })
+	}
 	f, err := os.OpenFile(d.packs.path(e.pack), os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -129,7 +129,7 @@ func (d *Disk) writeLarge(data []byte, spare bool, list func(extent)) (err error
 		}
 	}
 	if err != nil {
-		d.packs.free(e)
+		fsutil.Punch(f, e.offset, e.end()-e.offset)
 		return err
 	}
 	if spare {
@@ -151,17 +151,27 @@ func (d *Disk) Reclaim() error {
 		}
 	})
 	wasteful := map[uint64][]extent{}
+	var searched []extent
 	for pack, bytes := range used {
 		var stat syscall.Stat_t
+		_, suspect := d.get(unsearched, extent{pack: pack}.key())
+		if suspect {
+			searched = append(searched, extent{pack: pack})
+		}
 		if bytes == 0 && d.Err() == nil {
 			err = errors.Join(err, os.Remove(d.packs.path(pack)))
-		} else if syscall.Stat(d.packs.path(pack), &stat) == nil && stat.Blocks*512 > bytes+packSlack {
+		} else if suspect || syscall.Stat(d.packs.path(pack), &stat) == nil && stat.Blocks*512 > bytes+packSlack {
 			wasteful[pack] = []extent{{pack, packBytes, 0}}
 		}
 	}
 	if len(wasteful) > 0 {
 		d.freeGaps(wasteful)
 	}
+	d.write(func(b *pebble.Batch) {
+		for _, e := range searched {
+			_ = b.Delete(unsearched.key(e.key()), nil)
+		}
+	})
 	return cmp.Or(d.Err(), err)
 }
 
@@ -174,12 +184,16 @@ func (d *Disk) freeGaps(extents map[uint64][]extent) {
 	})
 	for pack, kept := range extents {
 		slices.SortFunc(kept, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+		var gaps []extent
 		from := int64(0)
 		for _, e := range kept {
-			if e.offset > from && d.Err() == nil {
-				d.packs.free(extent{pack, from, e.offset - from})
+			if e.offset > from {
+				gaps = append(gaps, extent{pack, from, e.offset - from})
 			}
 			from = e.end()
+		}
+		if d.Err() == nil {
+			_ = d.packs.punch(context.Background(), pack, gaps, time.Time{}) // the next Reclaim finds what stays, if it is much
 		}
 	}
 }
