@@ -112,7 +112,8 @@ func (a *arena) trim() {
 type slotList struct {
 	limit, last uint32
 	free        []uint32
-	trimmed     int // this many at the front of free hold no memory or disk
+	trimmed     int // this many at the front of free were given back, or weren't worth it
+	erased      int // this many at the front of free hold only zeros
 }
 
 const (
@@ -125,7 +126,7 @@ const (
 func (l *slotList) take() uint32 {
 	if n := len(l.free) - 1; n >= 0 {
 		slot := l.free[n]
-		l.free, l.trimmed = l.free[:n], min(l.trimmed, n)
+		l.free, l.trimmed, l.erased = l.free[:n], min(l.trimmed, n), min(l.erased, n)
 		return slot
 	}
 	if l.last+1 >= l.limit {
@@ -141,6 +142,9 @@ func (l *slotList) put(slot uint32) { l.free = append(l.free, slot) }
 func (l *slotList) trim(release func(first, n uint32)) {
 	if len(l.free)-l.trimmed < spareSlots+trimBatch {
 		return
+	}
+	if l.erased < l.trimmed+trimBatch {
+		l.erased = min(l.erased, l.trimmed) // since the order changes
 	}
 	slices.Sort(l.free[l.trimmed:][:trimBatch])
 	for batch := l.free[l.trimmed:][:trimBatch]; len(batch) > 0; {

@@ -7,9 +7,9 @@ import (
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// tidyEvery is how often the disk cache forgets the tenants that have left. A worker doesn't hear
+// tidyEvery is how often the disk cache and the spill file forget the tenants that have left. A worker doesn't hear
 // when such a tenant is deleted, and its pages mustn't stay on the disk for good.
-const tidyEvery = 15 * time.Minute
+const tidyEvery = 10 * time.Minute
 
 // Purge erases what is cached of a deleted tenant.
 func (c *Cache) Purge(tenant lease.TenantID) {
@@ -37,4 +37,5 @@ func (c *Cache) tidy() {
 	c.tidier.Reset(tidyEvery)
 	c.mu.Unlock()
 	c.store.Purge(func(owner lease.TenantID) bool { return !keep[owner] })
+	c.spill.erase()
 }

@@ -88,7 +88,7 @@ func (s *Snapshot) ReadAt(ctx context.Context, p []byte, offset int64) (int, err
 }
 
 // Reader returns the whole file as a stream, which pushes no other page out of memory.
-func (s *Snapshot) Reader(ctx context.Context) io.Reader {
+func (s *Snapshot) Reader(ctx context.Context) *io.SectionReader {
 	return io.NewSectionReader(stream{ctx, s}, 0, s.state.size)
 }
 

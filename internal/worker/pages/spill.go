@@ -86,3 +86,24 @@ func (s *spillFile) trim() {
 		}
 	})
 }
+
+// erase removes from the disk the pages that free slots still hold.
+func (s *spillFile) erase() {
+	s.trim()
+	for range s.limit {
+		if !s.eraseNext() {
+			return
+		}
+	}
+}
+
+func (s *spillFile) eraseNext() (found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.slots.erased == len(s.slots.free) {
+		return false
+	}
+	fsutil.Punch(s.file, int64(s.slots.free[s.slots.erased])*PageSize, PageSize)
+	s.slots.erased++
+	return true
+}

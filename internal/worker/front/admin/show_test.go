@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/tenant/provision"
 )
 
@@ -50,7 +51,7 @@ func TestWhatIsSaidOfAStrayHeadStaysTrue(t *testing.T) {
 				if c.claimed { // by a worker that then died
 					_, _ = heads.Claim(ctx, "a", 2)
 				}
-				said := says(ctx, &Tenants{Storage: heads, Provisioner: provision.New(heads, nil, "", nil)})
+				said := says(ctx, &Tenants{Storage: heads, Provisioner: provision.New(heads, pagestest.NewCache(t, heads), "", nil)})
 				if head, err := heads.Claim(ctx, "a", 99); err != nil || head.Exists() != said {
 					t.Errorf("%s with %+v said that the tenant exists: %v; a claim then found %+v, %v", call, c, said, head, err)
 				}

@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -47,7 +48,8 @@ type diskCache struct {
 	index map[chunkKey]int
 	slots []diskSlot
 	free  []int
-	hand  int // of the eviction clock
+	dirty []uint32 // by slot: how many of its bytes may not be zeros
+	hand  int      // of the eviction clock
 }
 
 type diskSlot struct {
@@ -113,13 +115,25 @@ func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
 		if !ok {
 			return
 		}
-		if _, err := c.file.WriteAt(chunk, int64(slot)*chunkSize); err != nil {
+		if _, err := c.file.WriteAt(c.cover(slot, chunk), int64(slot)*chunkSize); err != nil {
 			c.release([]int{slot})
 			return
 		}
 		c.fill(slot, diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true})
 		c.writeBehind()
 	}
+}
+
+// cover returns the chunk, with zeros for whatever more a slot, which is the caller's, held before.
+func (c *diskCache) cover(slot int, chunk []byte) []byte {
+	c.mu.Lock()
+	left := int(c.dirty[slot]) - len(chunk)
+	c.dirty[slot] = uint32(len(chunk))
+	c.mu.Unlock()
+	if left <= 0 {
+		return chunk
+	}
+	return slices.Concat(chunk, make([]byte, left))
 }
 
 // writeBehind sends the cache to the disk a little at a time. It needn't be durable, but the kernel
@@ -144,7 +158,7 @@ func (c *diskCache) reserve() (int, bool) {
 		return slot, true
 	}
 	if len(c.slots) < c.limit {
-		c.slots = append(c.slots, diskSlot{})
+		c.slots, c.dirty = append(c.slots, diskSlot{}), append(c.dirty, 0)
 		return len(c.slots) - 1, true
 	}
 	for range 2 * len(c.slots) {
@@ -192,7 +206,7 @@ func (c *diskCache) forget(key fileKey, at extent) {
 	}
 }
 
-// purge erases from the disk the chunks of the owners that doomed picks.
+// purge erases from the disk the chunks of the owners that doomed picks, and whatever free slots hold.
 func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
 	var slots []int
 	c.mu.Lock()
@@ -201,6 +215,15 @@ func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
 			c.unlink(slot)
 			slots = append(slots, slot)
 		}
+	}
+	c.free = slices.DeleteFunc(c.free, func(slot int) bool {
+		if c.dirty[slot] > 0 {
+			slots = append(slots, slot)
+		}
+		return c.dirty[slot] > 0
+	})
+	for _, slot := range slots {
+		c.dirty[slot] = 0
 	}
 	c.mu.Unlock()
 	for _, slot := range slots {

@@ -95,7 +95,10 @@ func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary 
 
 // DeleteAll deletes every file that a lease before n wrote. Lease n must have settled a tombstone.
 func DeleteAll(ctx context.Context, s storage.Storage, name string, n lease.Number) error {
-	return deleteFiles(ctx, s, name, n, func(id FileID) bool { return id.Lease < n })
+	if err := deleteFiles(ctx, s, name, n, func(id FileID) bool { return id.Lease < n }); err != nil {
+		return err
+	}
+	return s.DeleteFiles(ctx, name, n, nil) // finishes deletions that were cut short
 }
 
 const deleteBatch = 1000

@@ -5,11 +5,11 @@ import (
 	"io"
 )
 
-// Export returns the file to give a user for a database of size bytes. That is the database itself,
+// Export returns the file to give a user for a database of size bytes. That is the database, scrubbed,
 // unless it was never written: other programs take a file of no bytes for a failed download.
-func Export(database io.Reader, size int64) io.Reader {
+func Export(database io.ReaderAt, size int64) io.Reader {
 	if size > 0 {
-		return database
+		return Scrubbed(database, size)
 	}
 	return bytes.NewReader(Empty())
 }

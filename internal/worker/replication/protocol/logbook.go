@@ -22,6 +22,7 @@ const (
 	maxUnsynced = 64 << 20        // bytes that may wait for the disk
 	diskStalled = 2 * time.Second // a disk that finishes no fsync for this long counts as broken
 	maxMoved    = 4 << 20         // bytes rewritten in one review
+	turnover    = 5 * time.Minute // no entry stays for much over twice this, however quiet the log is
 	maxBatch    = 128 << 10       // bytes of records in one message, unless one record is larger
 )
 
@@ -38,6 +39,11 @@ type logbook struct {
 	// The log before releasable can go once it is synced up to releaseAfter, where the entries that
 	// replace it end.
 	releasable, releaseAfter Offset
+
+	// What lies before stale has stayed for a turnover. It makes way, so that the entries of deleted
+	// tenants around it can be erased. aging is where the log ended at turnedAt.
+	stale, aging Offset
+	turnedAt     time.Duration
 
 	header  []byte
 	touched []*replica
@@ -164,15 +170,20 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 	for _, r := range replicas {
 		live += r.bytes
 	}
+	if l.progressAt-l.turnedAt >= turnover {
+		l.stale, l.aging, l.turnedAt = l.aging, l.end, l.progressAt
+	}
 	oldest := l.series
 	for _, r := range replicas {
-		switch age := l.end - r.oldest(); {
-		case len(r.records) == 0 && age > l.limit/16:
+		age, stale := l.end-r.oldest(), r.oldest() < l.stale
+		worthMoving := age > l.limit/4*3 && live < int64(l.limit/2) || stale && live < int64(l.limit/4)
+		switch {
+		case len(r.records) == 0 && (age > l.limit/16 || stale):
 			l.mark(r)
-		case age > l.limit/4*3 && live < int64(l.limit/2) && moved < maxMoved:
+		case worthMoving && moved < maxMoved:
 			moved += r.bytes
 			l.rewrite(r)
-		case age > l.limit/8*3 && age > l.limit/8*3+l.grace(r):
+		case stale && !worthMoving, age > l.limit/8*3 && age > l.limit/8*3+l.grace(r):
 			lagging = append(lagging, r)
 		}
 		oldest = min(oldest, r.oldest())

@@ -27,8 +27,9 @@ const (
 	// bursts, and one that is removed must soon be written anew.
 	minSpare = 8
 	// A new segment is filled in steps, with a rest after each unless it will soon be needed.
-	fillStep = 512 << 10
-	fillRest = 10 * time.Millisecond
+	fillStep   = 512 << 10
+	fillRest   = 10 * time.Millisecond
+	writeBlock = 16 << 10
 )
 
 func segmentOf(offset uint64) uint64 { return offset - offset%SegmentSize }
@@ -42,13 +43,13 @@ type segments struct {
 	released atomic.Uint64
 	position atomic.Uint64 // of the latest write
 	closed   atomic.Bool
-	current  *os.File // the writer's own copy of files[writing]
+	current  *segment // the writer's own copy of files[writing]
 	work     chan struct{}
 	done     chan struct{}
 
 	mu      sync.RWMutex // read-locked while a file is read, so that it isn't recycled meanwhile
 	changed *sync.Cond
-	files   map[uint64]*os.File // by the offset at which they start
+	files   map[uint64]*segment // by the offset at which they start
 	writing uint64              // the segment that the writer is in
 	next    uint64              // the first segment that isn't ready
 	err     error
@@ -64,7 +65,7 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 	if err != nil {
 		return nil, 0, err
 	}
-	s := &segments{dir: dir, files: map[uint64]*os.File{}, work: make(chan struct{}, 1), done: make(chan struct{})}
+	s := &segments{dir: dir, files: map[uint64]*segment{}, work: make(chan struct{}, 1), done: make(chan struct{})}
 	s.changed = sync.NewCond(&s.mu)
 	buf := make([]byte, SegmentSize)
 	for _, name := range names {
@@ -95,7 +96,7 @@ func (s *segments) replay(start uint64, buf []byte, replay func(uint64, []byte) 
 	if err != nil {
 		return err
 	}
-	s.files[start] = f
+	s.files[start] = &segment{File: f, written: SegmentSize}
 	n, err := f.ReadAt(buf, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -158,6 +159,7 @@ func (s *segments) writeAndSync(data []byte, offset uint64) error {
 	if _, err := f.WriteAt(data, int64(offset%SegmentSize)); err != nil {
 		return err
 	}
+	f.written = int64(offset%SegmentSize) + int64(len(data))
 	if err := fault.Disk(fault.Sync); err != nil {
 		return err
 	}
@@ -165,7 +167,7 @@ func (s *segments) writeAndSync(data []byte, offset uint64) error {
 }
 
 // enter returns a segment for writing, and waits if it isn't ready yet.
-func (s *segments) enter(start uint64) (*os.File, error) {
+func (s *segments) enter(start uint64) (*segment, error) {
 	if start == s.writing && s.current != nil {
 		return s.current, nil
 	}
@@ -184,20 +186,23 @@ func (s *segments) enter(start uint64) (*os.File, error) {
 
 func (s *segments) maintain() {
 	defer close(s.done)
-	for range s.work {
-		if s.closed.Load() {
-			return
-		}
-		for more := true; more; {
-			var err error
-			if more, err = s.step(); err != nil {
-				s.mu.Lock()
-				s.err = err
-				s.changed.Broadcast()
-				s.mu.Unlock()
-				return
+	erasing := time.Tick(eraseEvery)
+	var err error
+	for err == nil && !s.closed.Load() {
+		select {
+		case <-erasing:
+			err = s.eraseLeftovers()
+		case <-s.work:
+			for more := !s.closed.Load(); more && err == nil; {
+				more, err = s.step()
 			}
 		}
+	}
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.err = err
+		s.changed.Broadcast()
 	}
 }
 
@@ -209,7 +214,7 @@ func (s *segments) step() (more bool, err error) {
 		oldest = min(oldest, start)
 	}
 	maxAhead := uint64(max(minSpare, len(s.files)/4))
-	var f *os.File
+	var f *segment
 	if oldest < min(s.released.Load(), s.writing) {
 		f = s.files[oldest]
 		delete(s.files, oldest)
@@ -218,16 +223,22 @@ func (s *segments) step() (more bool, err error) {
 
 	from := filepath.Join(s.dir, "next")
 	switch {
-	case f != nil && (ahead >= maxAhead || !whole(f)):
+	case f != nil && (ahead >= maxAhead || !whole(f.File)):
 		return true, errors.Join(f.Close(), os.Remove(s.path(oldest)))
 	case f != nil:
-		from = s.path(oldest)
+		// What is left from the use before last could otherwise outlast any number of uses.
+		if err := s.erase(oldest, f); err != nil {
+			return false, errors.Join(err, f.Close())
+		}
+		from, f = s.path(oldest), &segment{File: f.File, written: headerSize, dirty: max(f.written, f.dirty), recycledAt: time.Now()}
 	case ahead >= 2:
 		return false, nil
 	default:
-		if f, err = s.create(from, next); err != nil {
+		file, err := s.create(from, next)
+		if err != nil {
 			return false, err
 		}
+		f = &segment{File: file, written: headerSize}
 	}
 	if err := errors.Join(os.Rename(from, s.path(next)), fsutil.SyncDir(s.dir)); err != nil {
 		return false, errors.Join(err, f.Close())
@@ -264,20 +275,26 @@ func (s *segments) create(path string, start uint64) (*os.File, error) {
 	}
 	// Small writes keep the kernel's cached pages small: it writes back whole ones at each fsync.
 	// Syncing along the way keeps commits from queueing behind one large write.
-	block := append(header(), make([]byte, 16<<10-headerSize)...)
+	block := append(header(), make([]byte, writeBlock-headerSize)...)
 	for at := 0; at < SegmentSize && err == nil; at += len(block) {
 		_, err = f.Write(block)
 		clear(block[:headerSize])
 		if (at+len(block))%fillStep == 0 && err == nil {
-			if err = f.Sync(); s.position.Load()+SegmentSize/2 < start && !s.closed.Load() {
-				time.Sleep(fillRest)
-			}
+			err = f.Sync()
+			s.rest(start)
 		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close(), os.Remove(path))
 	}
 	return f, nil
+}
+
+// rest leaves the disk to commits for a moment, unless they will soon need the segment at start.
+func (s *segments) rest(start uint64) {
+	if s.position.Load()+SegmentSize/2 < start && !s.closed.Load() {
+		time.Sleep(fillRest)
+	}
 }
 
 func (s *segments) close() error {

@@ -57,6 +57,7 @@ type Log struct {
 	sealed  int      // how many of those the flusher has taken
 	due     bool     // the flusher has been asked to take the rest
 	free    []*chunk
+	aged    bool // the next entry begins a new segment
 	closed  bool
 }
 
@@ -91,8 +92,8 @@ func (l *Log) Append(header, payload []byte) (offset uint64) {
 	size := uint64(Overhead + len(header) + len(payload))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.end%SegmentSize+size >= SegmentSize {
-		l.end = firstEntry(l.end + SegmentSize)
+	if l.end%SegmentSize+size >= SegmentSize || l.aged {
+		l.end, l.aged = firstEntry(l.end+SegmentSize), false
 	}
 	offset, l.end = l.end, l.end+size
 	l.entries.Add(1)
@@ -184,10 +185,16 @@ func (l *Log) Release(before uint64) { l.segments.release(before) }
 func (l *Log) flush() {
 	defer close(l.done)
 	pace := newPacer(runtime.GOMAXPROCS(0))
+	segment, entered := segmentOf(l.End()), time.Now()
 	for range l.wake {
 		runtime.Gosched() // so that whoever is runnable joins the batch
-		time.Sleep(pace.delay(time.Now(), l.entries.Load()))
+		now := time.Now()
+		time.Sleep(pace.delay(now, l.entries.Load()))
 		l.mu.Lock()
+		if segmentOf(l.end) != segment {
+			segment, entered = segmentOf(l.end), now
+		}
+		l.aged = now.Sub(entered) >= segmentLife
 		l.sealed, l.due = len(l.pending), false
 		batch, end, closed := l.pending[:l.sealed:l.sealed], l.end, l.closed
 		l.mu.Unlock()

@@ -20,6 +20,7 @@ const (
 	janitorBatch   = 1000
 	janitorWorkers = 16
 	tidyTimeout    = 5 * time.Minute
+	stragglers     = 30 * time.Second
 )
 
 // A Janitor expires the history of cold tenants without waking them, and deletes the files of
@@ -131,11 +132,20 @@ func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, ret
 func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, retention time.Duration) (int64, error) {
 	if head.Deleted {
 		j.Cache.Purge(head.Tenant)
-		return 0, pagefile.DeleteAll(ctx, j.Storage, name, head.Lease)
+		return j.secondVisit(head), pagefile.DeleteAll(ctx, j.Storage, name, head.Lease)
 	}
 	files, manifest, err := j.Cache.Files(name, head)
 	if err != nil {
 		return 0, err
 	}
 	return manifest.ExpiresAt(retention), files.SweepCold(ctx, head.Lease, manifest)
+}
+
+// secondVisit returns when to look at a tombstone's files again, or 0. An upload that was under way at
+// the deletion may land after the first look.
+func (j *Janitor) secondVisit(tombstone lease.Head) int64 {
+	if tombstone.SweepAt != 1 {
+		return 0
+	}
+	return j.Cache.Clock().Now().Add(stragglers).Unix()
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 
 	"paddock/internal/base/lease"
@@ -46,6 +47,8 @@ type Provisioner struct {
 	cache   *pages.Cache
 	tempDir string
 	check   sqlitefile.Checker
+	// Forget, if set, removes the traces of deleted rows from a template's tables, and returns its size.
+	Forget func(ctx context.Context, file *os.File, size int64) (int64, error)
 
 	mu        sync.Mutex
 	templates map[string]lease.Head // they never change
@@ -78,10 +81,7 @@ func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, s
 
 // FromFile creates a tenant from an SQLite file. A file that isn't sound creates nothing.
 func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader, maxBytes int64, settings []byte) (lease.Head, error) {
-	if _, err := p.vacant(ctx, name); err != nil {
-		return lease.Head{}, err
-	}
-	file, err := sqlitefile.Receive(body, min(maxBytes, pagefile.MaxSize), p.tempDir)
+	file, err := p.receive(ctx, name, body, maxBytes)
 	if err != nil {
 		return lease.Head{}, err
 	}
@@ -103,21 +103,44 @@ func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader,
 	})
 }
 
-// Fork creates a tenant with a copy of a snapshot, which owes nothing to its source afterwards.
+func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, maxBytes int64) (*sqlitefile.File, error) {
+	if _, err := p.vacant(ctx, name); err != nil {
+		return nil, err
+	}
+	return sqlitefile.Receive(body, min(maxBytes, pagefile.MaxSize), p.tempDir)
+}
+
+// Fork creates a tenant with a scrubbed copy of a snapshot, which owes nothing to its source afterwards.
 // The name counts as taken if a tenant was born under it after the lease since, even a deleted one.
 func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number, from *pages.Snapshot, settings []byte) (lease.Head, error) {
 	if _, err := p.vacant(ctx, name); err != nil {
 		return lease.Head{}, err
 	}
 	return p.contend(ctx, name, since, lease.Content{Size: from.Size(), Settings: settings}, &source{
-		open:    func() io.Reader { return from.Reader(ctx) },
+		open:    func() io.Reader { return sqlitefile.Scrubbed(from.Reader(ctx), from.Size()) },
 		verdict: ctx.Err,
 	})
 }
 
-// PutTemplate stores an SQLite file as a template, for good.
+// PutTemplate stores an SQLite file as a template, for good, without the remains of its deleted rows.
 func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.Reader, maxBytes int64) (lease.Head, error) {
-	return p.FromFile(ctx, TemplatePrefix+template, body, maxBytes, nil)
+	file, err := p.receive(ctx, TemplatePrefix+template, body, maxBytes)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	defer file.Close()
+	if err := file.Check(ctx, p.check); err != nil {
+		return lease.Head{}, err
+	}
+	if p.Forget != nil {
+		if file.Size, err = p.Forget(ctx, file.File, file.Size); err != nil {
+			return lease.Head{}, fmt.Errorf("%w: can't clear it of deleted rows: %w", sqlitefile.ErrInvalid, err)
+		}
+	}
+	return p.create(ctx, TemplatePrefix+template, lease.Content{Size: file.Size}, &source{
+		open:    func() io.Reader { return sqlitefile.Scrubbed(file, file.Size) },
+		verdict: ctx.Err,
+	})
 }
 
 // template returns a template's head. It settles the head first (S3): tenants will depend on its
