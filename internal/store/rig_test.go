@@ -111,7 +111,7 @@ func (r *rig) largeFiles(store string) (n int) {
 	for _, path := range r.packs(store) {
 		data, _ := os.ReadFile(path) // it may just have been removed
 		for block := range slices.Chunk(data, 4096) {
-			if len(bytes.Trim(block, "\x00")) > 0 {
+			if len(bytes.Trim(block, "\x00")) > 1024 { // not a small file
 				n++
 			}
 		}

@@ -62,12 +62,16 @@ func (s *Storage) DeleteFiles(ctx context.Context, name string, n lease.Number, 
 	if err := s.admit(ctx, name, n); err != nil {
 		return err
 	}
-	return inParallel(ctx, len(files), func(ctx context.Context, i int) error {
+	err := inParallel(ctx, len(files), func(ctx context.Context, i int) error {
 		if err := storage.CheckFile(files[i], 0); err != nil {
 			return err
 		}
-		return s.delete(ctx, filesFolder(name)+files[i])
+		return s.unlink(ctx, filesFolder(name)+files[i])
 	})
+	if err != nil {
+		return err
+	}
+	return s.eraseDeleted(ctx, filesFolder(name)) // with any that an earlier call left
 }
 
 // ListFiles implements [storage.Storage].

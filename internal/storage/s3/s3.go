@@ -47,6 +47,8 @@ type Storage struct {
 	// heads saves the read before a conditional write. An entry that is out of date only costs a try.
 	heads *lru.Cache[string, object]
 	bound atomic.Uint64 // a storage.ID
+	// versioned is set once a deletion has only hidden its object.
+	versioned atomic.Bool
 }
 
 var _ storage.Bindable = (*Storage)(nil)
@@ -206,8 +208,19 @@ func (s *Storage) get(ctx context.Context, key string, byteRange *string, dst []
 }
 
 func (s *Storage) delete(ctx context.Context, key string) error {
+	if err := s.unlink(ctx, key); err != nil {
+		return err
+	}
+	return s.eraseDeleted(ctx, key)
+}
+
+// unlink deletes an object, but not the versions that the bucket may keep of it.
+func (s *Storage) unlink(ctx context.Context, key string) error {
 	return retry(ctx, 0, func(ctx context.Context) error {
-		_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: s.key(key)})
+		out, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: s.key(key)})
+		if err == nil && aws.ToBool(out.DeleteMarker) {
+			s.versioned.Store(true)
+		}
 		return err
 	})
 }

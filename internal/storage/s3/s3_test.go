@@ -57,6 +57,7 @@ func TestOnARealServer(t *testing.T) {
 			}
 		}
 	})
+	t.Run("a bucket with versioning keeps nothing that was deleted", func(t *testing.T) { testVersioning(t, server) })
 	t.Run("refusals at start", func(t *testing.T) {
 		careless := s3test.Proxy(t, server, func(*http.Request) s3test.Fault { return s3test.IgnoreConds })
 		refused(t, s3test.Location(careless, "x"), "ignores If-Match")

@@ -121,7 +121,7 @@ func (d *Disk) put(key string, data []byte, spare bool) error {
 	case err == nil && (old.Size != info.Size || !bytes.Equal(old.sums, info.sums)):
 		return ErrDifferent
 	case err == nil:
-		if _, err := d.read(key, old, 0, old.Size); err == nil {
+		if _, err := d.read(old, 0, old.Size); err == nil {
 			return nil
 		}
 	}
@@ -129,12 +129,12 @@ func (d *Disk) put(key string, data []byte, spare bool) error {
 		return syscall.ENOSPC
 	}
 	if len(data) == 0 {
-		d.replace(key, old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
+		d.replace(old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
 		return d.Err()
 	}
 	err = d.writePacked(data, spare, func(e extent) {
 		info.pack, info.offset = e.pack, e.offset
-		d.replace(key, old, info.Size, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
+		d.replace(old, info.Size, func(b *pebble.Batch) { _ = b.Set(Files.key(key), info.encode(), nil) })
 	})
 	return cmp.Or(err, d.Err())
 }
@@ -154,7 +154,7 @@ func (d *Disk) ReadFile(key string, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 || offset > info.Size-length {
 		return nil, fmt.Errorf("%w: %d bytes at %d of %d", ErrRange, length, offset, info.Size)
 	}
-	data, err := d.read(key, info, offset, length)
+	data, err := d.read(info, offset, length)
 	if err != nil {
 		if _, gone := d.Stat(key); gone != nil {
 			return nil, gone // deleted meanwhile, not damaged
@@ -163,7 +163,7 @@ func (d *Disk) ReadFile(key string, offset, length int64) ([]byte, error) {
 	return data, err
 }
 
-func (d *Disk) read(key string, info FileInfo, offset, length int64) (data []byte, err error) {
+func (d *Disk) read(info FileInfo, offset, length int64) (data []byte, err error) {
 	first, end := offset/blockSize, blocks(offset+length)
 	start := first * blockSize
 	size := min(end*blockSize, info.Size) - start
@@ -188,7 +188,7 @@ func (d *Disk) DeleteFile(key string, at int64) {
 	}
 	defer d.lock(key)()
 	if old, err := d.Stat(key); !errors.Is(err, ErrDeleted) {
-		d.replace(key, old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), FileInfo{DeletedAt: at}.encode(), nil) })
+		d.replace(old, 0, func(b *pebble.Batch) { _ = b.Set(Files.key(key), FileInfo{DeletedAt: at}.encode(), nil) })
 	}
 }
 
@@ -196,11 +196,11 @@ func (d *Disk) DeleteFile(key string, at int64) {
 func (d *Disk) ForgetFile(key string) {
 	defer d.lock(key)()
 	old, _ := d.Stat(key)
-	d.replace(key, old, 0, func(b *pebble.Batch) { _ = b.Delete(Files.key(key), nil) })
+	d.replace(old, 0, func(b *pebble.Batch) { _ = b.Delete(Files.key(key), nil) })
 }
 
 // replace changes a file's entry, and frees the bytes of the old one. size is that of the new file, if any.
-func (d *Disk) replace(key string, old FileInfo, size int64, change func(*pebble.Batch)) {
+func (d *Disk) replace(old FileInfo, size int64, change func(*pebble.Batch)) {
 	d.write(func(b *pebble.Batch) {
 		if old.pack != 0 {
 			orderHole(b, old.extent())

@@ -24,6 +24,7 @@ const (
 	SlowDown          // 503
 	Conflict          // 409, to a conditional write
 	IgnoreConds       // the request's conditions are dropped, and the client gets a 200
+	Deny              // 403
 )
 
 // Sometimes picks a passing fault for about one request in n.
@@ -50,6 +51,8 @@ func Proxy(t testing.TB, endpoint string, pick func(*http.Request) Fault) string
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conditional := r.Header.Get("If-Match") != "" || r.Header.Get("If-None-Match") != ""
 		switch fault := pick(r); {
+		case fault == Deny:
+			refuse(w, http.StatusForbidden, "AccessDenied")
 		case fault == SlowDown:
 			refuse(w, http.StatusServiceUnavailable, "SlowDown")
 		case fault == Conflict && conditional:

@@ -68,7 +68,8 @@ func (s *scrubber) start() error {
 		return err
 	}
 	pageSize := s.header.pageSize()
-	if s.header.check(n) != nil || s.size%pageSize != 0 {
+	isDatabase := s.header.check(n) == nil && s.size%pageSize == 0
+	if !isDatabase {
 		s.plain = io.NewSectionReader(s.file, 0, s.size)
 		return nil
 	}

@@ -1,0 +1,60 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+type version struct{ key, id *string }
+
+// eraseDeleted removes for good the deleted objects whose keys start with prefix. A bucket with
+// versioning only hides them behind a marker.
+func (s *Storage) eraseDeleted(ctx context.Context, prefix string) error {
+	if !s.versioned.Load() {
+		return nil
+	}
+	contents, markers, err := s.deletedVersions(ctx, prefix)
+	for _, versions := range [][]version{contents, markers} { // in this order, so that nothing shows again
+		if err != nil {
+			break
+		}
+		err = inParallel(ctx, len(versions), func(ctx context.Context, i int) error {
+			return retry(ctx, 0, func(ctx context.Context) error {
+				_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: versions[i].key, VersionId: versions[i].id})
+				return err
+			})
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("the bucket keeps versions, so erasing needs the rights s3:ListBucketVersions and s3:DeleteObjectVersion, and no Object Lock: %w", err)
+	}
+	return nil
+}
+
+func (s *Storage) deletedVersions(ctx context.Context, prefix string) (contents, markers []version, _ error) {
+	deleted := map[string]bool{}
+	for pages := s3.NewListObjectVersionsPaginator(s.client, &s3.ListObjectVersionsInput{Bucket: s.bucket, Prefix: s.key(prefix)}); pages.HasMorePages(); {
+		var page *s3.ListObjectVersionsOutput
+		if err := retry(ctx, 0, func(ctx context.Context) (err error) {
+			page, err = pages.NextPage(ctx)
+			return err
+		}); err != nil {
+			return nil, nil, err
+		}
+		for _, v := range page.Versions {
+			contents = append(contents, version{v.Key, v.VersionId})
+		}
+		for _, m := range page.DeleteMarkers {
+			markers = append(markers, version{m.Key, m.VersionId})
+			if aws.ToBool(m.IsLatest) {
+				deleted[aws.ToString(m.Key)] = true
+			}
+		}
+	}
+	exists := func(v version) bool { return !deleted[aws.ToString(v.key)] }
+	return slices.DeleteFunc(contents, exists), slices.DeleteFunc(markers, exists), nil
+}

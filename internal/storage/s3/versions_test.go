@@ -1,0 +1,55 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"paddock/internal/storage/s3/s3test"
+)
+
+// testVersioning leaves the bucket with versioning on.
+func testVersioning(t *testing.T, server string) {
+	s, ctx := open(t, server, "versions"), t.Context()
+	_, err := s.Claim(ctx, "t", 1)
+	must(t, err)
+	must(t, s.PutFile(ctx, "t", 1, "older-than-versioning", []byte("secret")))
+	_, err = s.client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: s.bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	must(t, err)
+	for _, file := range []string{"kept", "sent-twice", "sent-twice", "hidden"} {
+		must(t, s.PutFile(ctx, "t", 1, file, []byte("secret")))
+	}
+	wantVersions := func(want ...string) {
+		t.Helper()
+		out, err := s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: s.bucket, Prefix: s.key(filesFolder("t"))})
+		must(t, err)
+		var got []string
+		for _, v := range out.Versions {
+			got = append(got, aws.ToString(v.Key)[len(*s.key(filesFolder("t"))):])
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("the bucket has versions of %q, want %q", got, want)
+		}
+	}
+	must(t, s.DeleteFiles(ctx, "t", 1, []string{"older-than-versioning", "sent-twice"}))
+	wantVersions("hidden", "kept")
+
+	must(t, s.unlink(ctx, filesFolder("t")+"hidden")) // by a worker that then died
+	wantVersions("hidden", "kept")
+	must(t, open(t, server, "versions").DeleteFiles(ctx, "t", 1, nil))
+	wantVersions("kept")
+
+	denying := s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+		if r.URL.Query().Has("versionId") {
+			return s3test.Deny
+		}
+		return s3test.None
+	})
+	refused(t, s3test.Location(denying, "versions"), "s3:DeleteObjectVersion")
+}
