@@ -100,11 +100,7 @@ func (p payload) keep(room []byte) []byte {
 }
 
 func (in *inbox) frame(h header, bytes []byte, owned bool) {
-	switch h.typ {
-	case frameAlive:
-		return
-	case framePing, frameProbe, frameEcho, frameVitals:
-		in.hearHealth(h.typ, bytes)
+	if h.typ == frameAlive {
 		return
 	}
 	in.live.use()

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -25,7 +26,7 @@ import (
 	"github.com/aws/smithy-go/logging"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"paddock/internal/base/backoff"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/storage"
 )
 
@@ -33,6 +34,7 @@ const (
 	maxConnections = 1024
 	readsAtOnce    = 32 // of one listing's heads
 	cachedHeads    = 32 << 10
+	giveUpAfter    = time.Minute
 	attemptTimeout = 3 * time.Second // at first; it doubles with each attempt that runs out of it
 	slowBytesPerS  = 4 << 20
 )
@@ -119,23 +121,22 @@ func (s *Storage) probe(ctx context.Context) error {
 
 var errConflict = errors.New("the object has changed")
 
-var retries = backoff.Policy{First: 10 * time.Millisecond, Last: time.Second, Budget: time.Minute}
-
 // retry repeats a request of about size bytes, for as long as its failure may pass.
-func retry(ctx context.Context, size int, request func(context.Context) error) (err error) {
+func retry(ctx context.Context, size int, request func(context.Context) error) error {
 	patience := attemptTimeout + time.Duration(size)*time.Second/slowBytesPerS
-	for range retries.Tries(ctx) {
+	for began, pause := time.Now(), 10*time.Millisecond; ; pause = min(2*pause, time.Second) {
 		attempt, cancel := context.WithTimeout(ctx, patience)
-		err = request(attempt)
+		err := request(attempt)
 		if attempt.Err() != nil {
 			patience *= 2
 		}
-		cancel()
-		if !mayPass(err) {
+		if cancel(); !mayPass(err) || time.Since(began) > giveUpAfter {
 			return err
 		}
+		if !ctxtime.Sleep(ctx, mathrand.N(pause)) {
+			return errors.Join(err, ctx.Err())
+		}
 	}
-	return errors.Join(err, ctx.Err())
 }
 
 // mayPass says whether a request failed on the way, or at a server that is busy or in trouble.

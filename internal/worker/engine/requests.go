@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -137,6 +138,10 @@ func (r *run) describe(sql hrana.SQL) error {
 	if err := r.unusable(sql); err != nil {
 		return err
 	}
+	if _, ok := alter.Parse(sql.Text); ok {
+		r.answer.Describe(nil, hrana.NoColumns, false, false)
+		return nil
+	}
 	was := r.inTransaction()
 	err := r.attach()
 	if err == nil {
@@ -165,7 +170,7 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		err = r.permits(kind)
 	}
 	if err == nil {
-		effect, err = r.conn.Execute(step, rows)
+		effect, err = r.execute(kind, step, rows)
 	}
 	r.afterCall(was, err != nil && kind != sqltext.Rollback)
 	if !was && r.inTransaction() {
@@ -173,6 +178,16 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	}
 	r.triedToWrite = was && (r.triedToWrite || kind.Writes() && !r.readOnlyTransaction)
 	return effect, err
+}
+
+func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
+	if kind == sqltext.Define {
+		if change, ok := alter.Parse(step.SQL.Text); ok {
+			rows.Begin(hrana.NoColumns)
+			return hrana.Effect{}, r.conn.AlterColumn(change)
+		}
+	}
+	return r.conn.Execute(step, rows)
 }
 
 func (r *run) permits(kind sqltext.Kind) error {

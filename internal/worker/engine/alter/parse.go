@@ -1,0 +1,146 @@
+package alter
+
+import (
+	"slices"
+	"strings"
+
+	"paddock/internal/base/sqltext"
+)
+
+// A token is a word, a quoted string or name, or a sign, with its place in the SQL.
+type token struct {
+	text     string
+	from, to int
+}
+
+func (t token) is(words ...string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(t.text, word) })
+}
+
+// name returns what the token names, without its quotes.
+func (t token) name() string {
+	switch quote := t.text[:1]; {
+	case len(t.text) < 2:
+	case quote == "[":
+		return t.text[1 : len(t.text)-1]
+	case strings.Contains("\"'`", quote):
+		return strings.ReplaceAll(t.text[1:len(t.text)-1], quote+quote, quote)
+	}
+	return t.text
+}
+
+// sameName compares as SQLite does, which folds only ASCII.
+func sameName(a, b string) bool {
+	fold := func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r - 'A' + 'a'
+		}
+		return r
+	}
+	return strings.Map(fold, a) == strings.Map(fold, b)
+}
+
+func lex(sql string) (tokens []token) {
+	for at, text := 0, []byte(sql); at < len(sql); {
+		n, blank := sqltext.Piece(text[at:])
+		last := len(tokens) - 1
+		switch {
+		case blank:
+		case last >= 0 && tokens[last].to == at && tokens[last].text[0] == sql[at] && strings.Contains("\"'`", sql[at:at+1]):
+			tokens[last].text, tokens[last].to = sql[tokens[last].from:at+n], at+n // a doubled quote
+		default:
+			tokens = append(tokens, token{sql[at : at+n], at, at + n})
+		}
+		at += n
+	}
+	return tokens
+}
+
+// item returns the tokens before the first comma or closing parenthesis that lies outside any
+// parentheses, and whether all that open among them close too.
+func item(tokens []token) (_ []token, balanced bool) {
+	depth := 0
+	for i, t := range tokens {
+		switch {
+		case depth == 0 && t.is(",", ")", ";"):
+			return tokens[:i], true
+		case t.is("("):
+			depth++
+		case t.is(")"):
+			depth--
+		}
+	}
+	return tokens, depth == 0
+}
+
+// A Statement is ALTER TABLE table ALTER COLUMN column TO definition.
+type Statement struct {
+	schema, table, column string
+	name                  string // the column's, afterwards
+	definition            string // which starts with that name
+	hasKey                bool   // the definition says PRIMARY KEY
+}
+
+// Parse returns the statement that sql is. Anything else is SQLite's to run or to refuse.
+func Parse(text []byte) (s Statement, ok bool) {
+	stmt, rest := sqltext.Cut(text)
+	if !sqltext.Starts(stmt, "alter", "table") || sqltext.Classify(rest) != sqltext.Empty {
+		return s, false
+	}
+	sql := string(stmt)
+	t := lex(strings.TrimSuffix(sql, ";"))[2:]
+	if len(t) > 2 && t[1].is(".") {
+		s.schema, t = t[0].name(), t[2:]
+	}
+	if len(t) < 6 || !t[1].is("alter") || !t[2].is("column") || !t[4].is("to") {
+		return s, false
+	}
+	definition, balanced := item(t[5:])
+	if !balanced || len(definition) != len(t[5:]) || definition[0].is(tableConstraints...) {
+		return s, false
+	}
+	s.table, s.column, s.name = t[0].name(), t[3].name(), definition[0].name()
+	s.definition, s.hasKey = span(sql, definition), primaryKey(definition) != nil
+	return s, true
+}
+
+func span(sql string, tokens []token) string { return sql[tokens[0].from:tokens[len(tokens)-1].to] }
+
+var tableConstraints = []string{"constraint", "primary", "unique", "check", "foreign"}
+
+// primaryKey returns that clause of a column's definition, or nil.
+func primaryKey(definition []token) []token {
+	from := slices.IndexFunc(definition, func(t token) bool { return t.is("primary") })
+	if from < 0 {
+		return nil
+	}
+	to := from + 1
+	for to < len(definition) && definition[to].is("key", "asc", "desc", "on", "conflict", "rollback", "abort", "fail", "ignore", "replace", "autoincrement") {
+		to++
+	}
+	return definition[from:to]
+}
+
+// redefine returns a CREATE TABLE with the statement's definition in place of that column's. The
+// column stays the primary key if it was, since drizzle-kit never repeats that.
+func (s Statement) redefine(create string) (_ string, found bool) {
+	t := lex(create)
+	t = t[slices.IndexFunc(t, func(t token) bool { return t.is("(") })+1:]
+	for {
+		old, _ := item(t)
+		if len(old) == 0 || old[0].is(tableConstraints...) {
+			return "", false
+		}
+		if sameName(old[0].name(), s.name) {
+			definition := s.definition
+			if key := primaryKey(old); key != nil && !s.hasKey {
+				definition += " " + span(create, key)
+			}
+			return create[:old[0].from] + definition + create[old[len(old)-1].to:], true
+		}
+		if t = t[len(old):]; len(t) == 0 || !t[0].is(",") {
+			return "", false
+		}
+		t = t[1:]
+	}
+}
