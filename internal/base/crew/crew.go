@@ -39,16 +39,6 @@ func (c *Crew[Job]) Go(job Job) {
 	c.unlockAndCall()
 }
 
-// Backlog returns the number of jobs that wait for a core, and the first of them.
-func (c *Crew[Job]) Backlog() (jobs int, first Job) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.waiting) == 0 {
-		return 0, first
-	}
-	return len(c.waiting) - c.next, c.waiting[c.next]
-}
-
 // Dismiss ends the goroutines that are idle, now or later. Jobs are still done.
 func (c *Crew[Job]) Dismiss() {
 	c.mu.Lock()

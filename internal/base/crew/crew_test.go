@@ -20,8 +20,8 @@ func TestBlockedJobsHoldUpNobody(t *testing.T) {
 				c.Go(release)
 			}
 			synctest.Wait()
-			if waiting, _ := c.Backlog(); started.Load() != (round+1)*jobs || waiting != 0 {
-				t.Errorf("%d jobs have started, and %d wait", started.Load(), waiting)
+			if started.Load() != (round+1)*jobs {
+				t.Errorf("%d jobs have started", started.Load())
 			}
 			close(release)
 			synctest.Wait()

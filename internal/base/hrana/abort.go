@@ -45,6 +45,12 @@ func (r *Request) RolledBackUnasked(outcomes []Outcome) bool {
 	return firstEnd == last && sqltext.Classify(r.Steps[last].SQL.Text) == sqltext.Rollback
 }
 
+// InTransaction says whether a request's baton belongs to a transaction that may still commit.
+func InTransaction(body []byte) bool {
+	mark, _ := CutMark(leadingBaton(body[:min(len(body), HeadBytes)]))
+	return mark == Open
+}
+
 // HeadBytes is as much of a body as [Abort] needs to find any baton that comes first in it.
 const HeadBytes = 16 << 10
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"paddock/internal/base/hrana"
-	"paddock/internal/worker/engine/fair"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -18,7 +18,7 @@ const maxFullCheckBytes = 256 << 20
 // Check has SQLite examine a file before it becomes a tenant or a template. The error quotes SQLite.
 func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	c := &check{engine: e, ctx: ctx, file: io.NewSectionReader(file, 0, size)}
-	c.task = e.cpu.Start(new(fair.Share), e.now(), false)
+	e.cpu.Start(&c.task, new(admit.Share), e.now())
 	defer c.task.End()
 
 	limits := Limits{ResultBytes: 1e9, MemoryBytes: 1 << 30}.WithDefaults()
@@ -47,7 +47,7 @@ type check struct {
 	engine *Engine
 	ctx    context.Context
 	file   *io.SectionReader
-	task   fair.Task
+	task   admit.Task
 }
 
 func (c *check) ReadAt(_ context.Context, p []byte, off int64) (int, error) {
@@ -57,7 +57,9 @@ func (c *check) Size() int64 { return c.file.Size() }
 
 func (c *check) Tick() error {
 	if c.task.Due(c.engine.now()) {
-		c.task.Yield(c.engine.now)
+		if err := c.task.Yield(c.engine.now, c.ctx.Err); err != nil {
+			return err
+		}
 	}
 	return c.ctx.Err()
 }

@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -35,7 +36,7 @@ type Database struct {
 
 	turn      fair.Queue // its holder alone uses pages.Writer
 	reads     fair.Queue
-	share     fair.Share
+	share     admit.Share
 	active    atomic.Int32 // requests in Serve
 	tempBytes atomic.Int64
 	memory    atomic.Int64 // what its connections take beyond the ordinary

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -29,6 +30,11 @@ type Config struct {
 	BatonKey []byte // the same on every worker
 	TempDir  string // for sorts, temporary tables and journals that outgrow memory
 	Memory   int64  // bytes for idle connections; 256 MiB if zero
+	// BusyMemory is for connections in use: half for running statements, and half for held streams.
+	// Idle ones get only what these leave of it. 2 GiB if zero.
+	BusyMemory int64
+	// LongWork, if set, hears when long statements begin to run, and when there are no more.
+	LongWork func(bool)
 	Metrics  prometheus.Registerer
 }
 
@@ -46,6 +52,9 @@ type Request struct {
 
 	// Flush, if set, takes the leading chunks of a large cursor that only reads.
 	Flush func(chunk []byte, basis Basis) error
+
+	task   admit.Task
+	memory *admit.Claim // nil until it needs one
 }
 
 // A Log is the tenant's log and receipts, as one request sees them.
@@ -68,10 +77,13 @@ var (
 	ErrClosed     = errors.New("the tenant is no longer served here")
 )
 
-// An Engine is what the tenants of one worker share: connections and the CPU.
+// An Engine is what the tenants of one worker share: connections, memory and the CPU.
 type Engine struct {
+	cfg     Config
 	pool    *sqlite.Pool
-	cpu     *fair.CPU
+	cpu     *admit.CPU
+	running *admit.Pool // the memory of statements
+	held    *admit.Pool // and of streams and cursors that wait for their clients
 	crew    *fair.Crew
 	batons  *signer
 	metrics *metrics
@@ -92,13 +104,20 @@ func New(cfg Config) (*Engine, error) {
 		return nil, fmt.Errorf("making the folder for SQLite's temporary files: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
+	cfg.Memory, cfg.BusyMemory = cmp.Or(cfg.Memory, 256<<20), cmp.Or(cfg.BusyMemory, 2<<30)
+	if cfg.LongWork == nil {
+		cfg.LongWork = func(bool) {}
+	}
 	e := &Engine{
-		pool:   sqlite.NewPool(tempDir, cmp.Or(cfg.Memory, 256<<20)),
-		cpu:    fair.NewCPU(runtime.GOMAXPROCS(0)),
-		crew:   fair.NewCrew(),
-		batons: newSigner(cfg.BatonKey),
-		born:   time.Now(),
-		stop:   stop,
+		cfg:     cfg,
+		pool:    sqlite.NewPool(tempDir, cfg.Memory),
+		cpu:     admit.NewCPU(runtime.GOMAXPROCS(0), cfg.LongWork),
+		running: admit.NewPool("writer's memory for running statements", cfg.BusyMemory/2),
+		held:    admit.NewPool("writer's memory for open transactions and cursors", cfg.BusyMemory/2),
+		crew:    fair.NewCrew(),
+		batons:  newSigner(cfg.BatonKey),
+		born:    time.Now(),
+		stop:    stop,
 	}
 	e.metrics = newMetrics(cfg.Metrics, e)
 	go e.tend(ctx)
@@ -119,6 +138,7 @@ func (e *Engine) tend(ctx context.Context) {
 		select {
 		case now := <-tick:
 			e.pool.Watch(now)
+			e.makeRoom()
 			e.pool.Trim(now.Add(-time.Minute))
 		case <-ctx.Done():
 			return

@@ -1,35 +1,85 @@
 package engine
 
+import (
+	"time"
+
+	"paddock/internal/worker/admit"
+)
+
+// A meter is what a run has used of its worker.
+type meter struct {
+	timeUpAt  time.Duration
+	inherited int64 // the memory that its connection came with, which the pool had counted
+}
+
+// Stalled says that the request has begun to wait for storage. Any goroutine may call it.
+func (req *Request) Stalled() { req.task.Pause() }
+
 // metered calls fn as a task on the shared CPU, under the limit on time.
 func (r *run) metered(fn func() error) error {
-	now := r.engine.now()
-	r.task, r.timeUpAt = r.engine.cpu.Start(&r.db.share, now, r.turn == noTurn), now+r.limits.SQLTime
-	defer r.task.End()
+	now, task := r.engine.now(), &r.req.task
+	r.timeUpAt = now + r.limits.SQLTime
+	crowded := r.engine.cpu.Start(task, &r.db.share, now)
+	defer task.End()
+	task.Refusable = r.repeatable()
+	if crowded && r.turn == noTurn || len(r.req.Body) > longBody {
+		if err := r.offTheClock(r.yield); err != nil {
+			return err
+		}
+	}
 	return fn()
+}
+
+// longBody is the size of a request that takes over a quantum before SQLite first calls Tick.
+const longBody = 2 << 20
+
+// repeatable says whether the run could be undone and done again, without its client's noticing.
+func (r *run) repeatable() bool { return r.req.Log != nil && r.stream == nil && !r.flushed }
+
+// Tick stops a statement that has to stop, and lets others run beside a long one.
+func (r *run) Tick() error {
+	now := r.engine.now()
+	switch {
+	case now > r.timeUpAt:
+		return r.limits.TimeError()
+	case !r.req.task.Due(now):
+		return nil
+	}
+	if err := r.unwanted(); err != nil {
+		return err
+	}
+	if err := r.countMemory(); err != nil {
+		return err
+	}
+	if err := r.offTheClock(r.claimMemory); err != nil {
+		return err
+	}
+	return r.offTheClock(r.yield)
+}
+
+func (r *run) yield() error { return r.req.task.Yield(r.engine.now, r.unwanted) }
+
+// offTheClock calls a function that waits for others. That doesn't count against the limit on time.
+func (r *run) offTheClock(wait func() error) error {
+	start := r.engine.now()
+	err := wait()
+	r.timeUpAt += r.engine.now() - start
+	return err
+}
+
+// unwanted says why the run must end now, if it must. It also gives up a turn that it only holds in reserve.
+func (r *run) unwanted() error {
+	switch d := r.db; {
+	case d.closed.Load() || r.turn == writing && d.evicting.Load():
+		return ErrClosed
+	case r.turn == reserved && (d.evicting.Load() || r.engine.now()-r.turnAt >= reservedTotal && d.turn.Contended()):
+		r.leaveTurn(d)
+	}
+	return r.ctx.Err()
 }
 
 // ordinaryMemory is what a connection may take without counting towards its tenant's total.
 const ordinaryMemory = 8 << 20
-
-// Tick stops a statement that has to stop, and lets others run beside a long one.
-func (r *run) Tick() error {
-	d, now := r.db, r.engine.now()
-	switch {
-	case now > r.timeUpAt:
-		return r.limits.TimeError()
-	case !r.task.Due(now):
-		return nil
-	case d.closed.Load() || r.turn == writing && d.evicting.Load():
-		return ErrClosed
-	case r.turn == reserved && (d.evicting.Load() || now-r.turnAt >= reservedTotal && d.turn.Contended()):
-		r.leaveTurn(d)
-	}
-	r.task.Yield(r.engine.now)
-	if err := r.countMemory(); err != nil {
-		return err
-	}
-	return r.ctx.Err()
-}
 
 // countMemory fails if the connection has grown, and the tenant's together are now over the limit.
 func (r *run) countMemory() error {
@@ -42,4 +92,12 @@ func (r *run) countMemory() error {
 		return r.limits.MemoryError()
 	}
 	return nil
+}
+
+// claim returns the request's claim on the memory for running statements.
+func (d *Database) claim(req *Request) *admit.Claim {
+	if req.memory == nil {
+		req.memory = d.engine.running.Claim(d.name)
+	}
+	return req.memory
 }

@@ -3,6 +3,8 @@ package engine
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"paddock/internal/worker/admit"
 )
 
 type metrics struct {
@@ -32,6 +34,9 @@ func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
 	with.NewCounterFunc(prometheus.CounterOpts{
 		Name: "paddock_sql_panics_total", Help: "Statements ended by a bug in Paddock or SQLite. The log has each one's stack.",
 	}, func() float64 { return float64(e.pool.Stats().Panics) })
+	admit.Report(registry, "cores", e.cpu)
+	admit.Report(registry, "statements", e.running)
+	admit.Report(registry, "streams", e.held)
 	return &metrics{
 		errors: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_sql_errors_total", Help: "Statements that failed, by Hrana code.",

@@ -19,6 +19,9 @@ func (r *run) holdIfNeeded() (err error) {
 			return fmt.Errorf("%w: %w", ErrOverloaded, err)
 		}
 	}
+	if err := r.keepStream(); err != nil {
+		return err
+	}
 	if r.stream == nil {
 		r.stream, err = r.db.newStream(r.req)
 	}

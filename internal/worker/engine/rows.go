@@ -31,15 +31,17 @@ func (r *run) Row(values []hrana.Value) error {
 
 // flush sends the cursor's lines so far. A slow client holds up nobody, and uses no SQL time.
 func (r *run) flush() error {
-	start := r.engine.now()
-	r.task.Pause()
+	r.req.task.Pause()
 	r.leaveTurn(r.db)
-	var baton []byte
-	if !r.flushed {
-		baton = r.nextBaton()
-	}
-	r.flushed = true
-	err := r.req.Flush(r.answer.Chunk(baton), Basis{TXID: r.txid})
-	r.timeUpAt += r.engine.now() - start
-	return err
+	return r.offTheClock(func() error {
+		if err := r.keepCursor(); err != nil {
+			return err
+		}
+		var baton []byte
+		if !r.flushed {
+			baton = r.nextBaton()
+		}
+		r.flushed, r.req.task.Refusable = true, false
+		return r.req.Flush(r.answer.Chunk(baton), Basis{TXID: r.txid})
+	})
 }

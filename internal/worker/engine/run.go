@@ -3,11 +3,9 @@ package engine
 import (
 	"context"
 	"sync"
-	"time"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
-	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -37,9 +35,8 @@ type run struct {
 	flushed  bool       // part of the answer has left
 	txid     lease.TXID // the last that it may have seen
 
-	queued   queuedRun
-	task     fair.Task
-	timeUpAt time.Duration
+	queued queuedRun
+	meter
 }
 
 // buffers is what a run keeps for the next.
@@ -112,7 +109,9 @@ func (r *run) attach() error {
 func (r *run) connect(on sqlite.Binding) error {
 	schema, err := r.db.schemaOf(on, &r.probe)
 	if err == nil && r.conn == nil {
-		r.conn, err = r.engine.pool.Get(on, schema)
+		if r.conn, err = r.engine.pool.Get(on, schema); err == nil {
+			r.inherited = r.conn.Memory()
+		}
 	}
 	if err != nil {
 		r.attached, r.current = false, false

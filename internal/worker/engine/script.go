@@ -54,6 +54,7 @@ func (d *Database) View(ctx context.Context, fn func(*Script) error) (lease.TXID
 var errLeftOpen = sqlite.NewError("SQLITE_ERROR", "the script leaves a transaction open; end it with COMMIT")
 
 func (r *run) script(fn func(*Script) error) error {
+	defer func() { r.req.memory.Release() }()
 	err := r.metered(func() error {
 		r.timeUpAt += (scriptTimeFactor - 1) * r.limits.SQLTime
 		return fn(&Script{r})

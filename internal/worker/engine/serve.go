@@ -29,13 +29,23 @@ type reply struct {
 func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte, Basis, error) {
 	d.active.Add(1)
 	defer d.active.Add(-1)
-	r := d.newRun(ctx, req)
-	reply, err := r.serve(dst)
-	r.free()
-	if err != nil {
-		return nil, Basis{}, err
+	defer func() { req.memory.Release() }()
+	for need := bodyMemory(req); ; {
+		if err := d.reserve(ctx, req, need); err != nil {
+			return nil, Basis{}, err
+		}
+		r := d.newRun(ctx, req)
+		reply, err := r.serve(dst)
+		r.free()
+		if err == nil {
+			return reply.body, reply.Basis, nil
+		}
+		restart, ok := errors.AsType[*restartError](err)
+		if !ok {
+			return nil, Basis{}, err
+		}
+		need = restart.bytes
 	}
-	return reply.body, reply.Basis, nil
 }
 
 func (r *run) serve(dst []byte) (reply, error) {

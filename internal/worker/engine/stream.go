@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
 )
@@ -24,9 +25,8 @@ const (
 )
 
 const (
-	maxStreams       = 256 // for each tenant
-	maxWorkerStreams = 8192
-	maxReplayBytes   = 1 << 20
+	maxStreams     = 256 // for each tenant
+	maxReplayBytes = 1 << 20
 )
 
 // turnState is a stream's claim to the write turn.
@@ -44,6 +44,7 @@ type holdings struct {
 	snapshot *pages.Snapshot // what conn reads, unless that is the pages' Writer
 	turn     turnState
 	turnAt   time.Duration // when it got the turn
+	kept     *admit.Claim  // its part of the memory for held streams
 	memory   int64         // its part of Database.memory
 
 	readOnlyTransaction bool
@@ -84,6 +85,7 @@ func (h *holdings) release(d *Database) {
 	h.dropConn(d) // in the turn, since it may roll back the pages' Writer
 	h.dropSnapshot()
 	h.leaveTurn(d)
+	h.kept.Release()
 }
 
 // A stream is one that the writer holds between requests.
@@ -116,8 +118,6 @@ func (d *Database) roomForStream() error {
 		return ErrClosed
 	case len(d.streams) >= maxStreams:
 		return fmt.Errorf("%w: it has reached the limit of %d open transactions", ErrOverloaded, maxStreams)
-	case d.engine.streams.Load() >= maxWorkerStreams && len(d.streams) > 0:
-		return fmt.Errorf("%w: its worker has reached the limit of %d open transactions", ErrOverloaded, maxWorkerStreams)
 	}
 	return nil
 }

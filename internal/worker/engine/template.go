@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"paddock/internal/base/hrana"
-	"paddock/internal/worker/engine/fair"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -26,7 +26,7 @@ const forgetting = `
 // deleted rows. It returns the file's new size. After an error the file is of no use.
 func (e *Engine) Forget(ctx context.Context, file *os.File, size int64) (int64, error) {
 	f := &editedFile{check: check{engine: e, ctx: ctx, file: io.NewSectionReader(file, 0, size)}, out: file}
-	f.task = e.cpu.Start(new(fair.Share), e.now(), false)
+	e.cpu.Start(&f.task, new(admit.Share), e.now())
 	defer f.task.End()
 	limits := Limits{MemoryBytes: 1 << 30}.WithDefaults()
 	conn, err := e.pool.OpenAlone(sqlite.Binding{

@@ -122,10 +122,10 @@ func (a *attempt) fail(err error) {
 	}
 	a.held.answer.Abandon()
 	a.held = outcome{}
-	if now := time.Now(); a.t != nil && !a.doubt && ended(a.t.tenure) && now.Before(a.deadline) {
+	if a.t != nil && !a.doubt && ended(a.t.tenure) && time.Now().Before(a.deadline) {
 		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
 		a.left = 0
-		a.host.crew.Go(job{a, now})
+		a.host.crew.Go(a)
 		return
 	}
 	a.done(call.Answer{}, a.refusal(err))

@@ -65,7 +65,7 @@ type Host struct {
 	started    time.Time
 	metrics    *metrics
 
-	crew              *crew.Crew[job]
+	crew              *crew.Crew[*attempt]
 	opening           semaphore
 	chores, migrating *queue
 	handovers         handovers
@@ -87,7 +87,7 @@ func New(cfg Config) *Host {
 	h := &Host{
 		cfg:       cfg,
 		started:   time.Now(),
-		crew:      crew.New(job.serve),
+		crew:      crew.New((*attempt).serve),
 		opening:   make(semaphore, openWidth),
 		chores:    newQueue(saveWidth, (*tenant).tend),
 		migrating: newRollout(runtime.GOMAXPROCS(0)),

@@ -56,6 +56,7 @@ func (s *stallContext) waiting(begins bool) {
 	defer s.mu.Unlock()
 	if begins {
 		s.waits++
+		s.request.sql.Stalled()
 	} else {
 		s.waits--
 	}

@@ -5,15 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"paddock/api"
 	"paddock/internal/base/call"
-)
-
-// Past both of these the worker is out of CPU, and a request is better refused than added to the queue.
-// Either alone may be only a burst, or a pause.
-const (
-	maxBacklog     = 1024
-	maxBacklogWait = 250 * time.Millisecond
 )
 
 // spareAttempts are pipelines that were answered. Nothing refers to one after that.
@@ -22,11 +14,6 @@ var spareAttempts sync.Pool
 // Start implements [call.Starter].
 func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
 	now := time.Now()
-	if req.Op.SQL() && h.swamped(now) {
-		done(call.Answer{}, call.Refuse(api.Overloaded, "%s is out of CPU: over %d requests are waiting for it, the first for over %v",
-			h.cfg.Node, maxBacklog, maxBacklogWait))
-		return
-	}
 	if req.Op == call.Sleep {
 		ctx = context.WithoutCancel(ctx) // it may wake the tenant, and must then put it back
 	}
@@ -37,18 +24,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
 	a.arrived, a.allowance = now, allowance{deadline: now.Add(req.Patience)}
-	h.crew.Go(job{a, now})
-}
-
-// A job is an attempt that waits for a core.
-type job struct {
-	*attempt
-	since time.Time
-}
-
-func (h *Host) swamped(now time.Time) bool {
-	waiting, first := h.crew.Backlog()
-	return waiting > maxBacklog && now.Sub(first.since) > maxBacklogWait
+	h.crew.Go(a)
 }
 
 // A result carries what Start gives to a caller that waits.

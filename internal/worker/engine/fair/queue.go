@@ -1,5 +1,5 @@
-// Package fair makes requests take turns: within a tenant in order of arrival, and between tenants
-// in equal shares of the CPU.
+// Package fair makes one tenant's requests take turns, in order of arrival. Package admit shares a
+// worker between tenants.
 package fair
 
 import (

@@ -43,6 +43,14 @@ func NewPool(tempDir string, maxBytes int64) *Pool {
 	return &Pool{tempDir: tempDir, maxBytes: maxBytes, bySchema: map[fingerprint][]*Conn{}}
 }
 
+// Resize changes the most that the idle connections may take.
+func (p *Pool) Resize(maxBytes int64) {
+	p.mu.Lock()
+	p.maxBytes = maxBytes
+	p.mu.Unlock()
+	p.Trim(time.Time{})
+}
+
 // Stats returns the current counts.
 func (p *Pool) Stats() PoolStats {
 	p.mu.Lock()

@@ -1,0 +1,172 @@
+package admit
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Quantum is how long a task runs before it asks whether another should. Its first needs no slot.
+	Quantum = 2 * time.Millisecond
+	// stuckAfter is how long a task may keep a slot without asking. SQLite sorts for up to 30 ms at a time.
+	stuckAfter = 50 * time.Millisecond
+	// calmAfter is how long a CPU stays busy after its last long task.
+	calmAfter = 2 * time.Second
+)
+
+var errTooManyLong = refusal("%d tenants for each of the writer's cores have long statements running or waiting", maxTenantsPerSlot)
+
+// A CPU gives long tasks a slot for each core, in the order of its [schedule]. It is safe for concurrent use.
+type CPU struct {
+	busy func(bool)
+
+	mu sync.Mutex
+	schedule
+	watched bool      // a goroutine runs watch
+	longAt  time.Time // when a task beyond the first level was last seen
+}
+
+// A Share is one tenant's standing with a CPU. The zero value is ready to use.
+type Share struct {
+	running atomic.Int32 // tasks, with a slot or not
+
+	// Guarded by the CPU's mutex.
+	waiting [levels][]*job // to begin an allotment
+	queued  int            // jobs that wait, to begin an allotment or to resume one
+	long    int            // jobs beyond the first level
+}
+
+// NewCPU returns a CPU for so many cores. It calls busy when long tasks begin, and once they have ended.
+func NewCPU(cores int, busy func(bool)) *CPU {
+	return &CPU{busy: busy, schedule: schedule{slots: cores}}
+}
+
+// Waiting returns the number of tasks that wait for a slot.
+func (c *CPU) Waiting() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.waiting
+}
+
+// A Task is one request's use of a CPU. Times are on the caller's clock.
+type Task struct {
+	// Refusable says that the task may fail in Yield, rather than join too many others.
+	Refusable bool
+
+	cpu   *CPU
+	share *Share
+	since time.Duration // when its quantum began
+	ran   time.Duration
+	job   atomic.Value // a *job, once it has outrun its first quantum
+}
+
+// Start begins t, and says whether its tenant is running more tasks than there are cores.
+func (c *CPU) Start(t *Task, share *Share, now time.Duration) (crowded bool) {
+	t.cpu, t.share, t.since, t.ran = c, share, now, 0
+	return int(share.running.Add(1)) > c.slots
+}
+
+func (t *Task) currentJob() *job {
+	j, _ := t.job.Load().(*job)
+	return j
+}
+
+// Due says whether the task has used its quantum.
+func (t *Task) Due(now time.Duration) bool { return now-t.since >= Quantum }
+
+// Ran returns about how long the task has run in slots.
+func (t *Task) Ran() time.Duration { return t.ran }
+
+// Yield waits for the task's next quantum, or until stop returns an error. clock tells the time.
+func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
+	c, j, now := t.cpu, t.currentJob(), clock()
+	if j == nil {
+		j = &job{share: t.share, left: allotments[0], granted: make(chan struct{}, 1)}
+		t.job.Store(j)
+	}
+	c.mu.Lock()
+	// Without a slot it may have been waiting, for storage or for its client.
+	ran := min(now-t.since, Quantum)
+	if c.release(j) {
+		ran = now - t.since
+	}
+	t.ran += ran
+	admitted := c.charge(j, ran, t.Refusable)
+	if admitted {
+		c.enqueue(j)
+	}
+	c.unlock()
+	if !admitted {
+		return errTooManyLong
+	}
+	defer func() { t.since = clock() }()
+	select {
+	case <-j.granted:
+		runtime.Gosched() // for whatever this thread has made runnable
+		return nil
+	default:
+	}
+	err := await(j.granted, stop)
+	if err != nil {
+		c.mu.Lock()
+		defer c.unlock()
+		if !c.dequeue(j) {
+			<-j.granted
+		}
+	}
+	return err
+}
+
+// Pause gives up the task's slot, while it waits for something else. Any goroutine may call it.
+func (t *Task) Pause() {
+	if j := t.currentJob(); j != nil {
+		t.cpu.mu.Lock()
+		defer t.cpu.unlock()
+		t.cpu.release(j)
+	}
+}
+
+// End ends the task.
+func (t *Task) End() {
+	t.share.running.Add(-1)
+	if j := t.currentJob(); j != nil {
+		t.job.Store((*job)(nil))
+		t.cpu.mu.Lock()
+		defer t.cpu.unlock()
+		t.cpu.release(j)
+		t.cpu.end(j)
+	}
+}
+
+// unlock passes on the free slots.
+func (c *CPU) unlock() {
+	c.grant(func(j *job) { j.granted <- struct{}{} })
+	if !c.watched && (c.waiting > 0 || c.tenants > 0) {
+		c.watched = true
+		go c.watch()
+	}
+	c.mu.Unlock()
+}
+
+// watch runs while there is long work.
+func (c *CPU) watch() {
+	c.busy(true)
+	for c.tend() {
+		time.Sleep(stuckAfter)
+	}
+	c.busy(false)
+	c.mu.Lock()
+	defer c.unlock()
+	c.watched = false
+}
+
+func (c *CPU) tend() (busy bool) {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.evictStuck(); c.waiting > 0 || c.tenants > 0 {
+		c.longAt = time.Now()
+	}
+	return time.Since(c.longAt) < calmAfter
+}

@@ -1,0 +1,115 @@
+package admit
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"paddock/api"
+)
+
+// onCPU runs a test on fake time, with a CPU of two cores.
+func onCPU(t *testing.T, test func(*testing.T, *CPU, *sync.WaitGroup)) {
+	synctest.Test(t, func(t *testing.T) {
+		var busy atomic.Bool
+		var tasks sync.WaitGroup
+		cpu := NewCPU(2, busy.Store)
+		test(t, cpu, &tasks)
+		tasks.Wait()
+		time.Sleep(2 * calmAfter)
+		if synctest.Wait(); busy.Load() || cpu.waiting+cpu.tenants+len(cpu.holders) != 0 {
+			t.Errorf("afterwards it is busy, or has %+v", cpu.schedule)
+		}
+	})
+}
+
+// work runs a task that needs so much time, in pieces, and returns how long that took.
+func work(cpu *CPU, share *Share, need, piece time.Duration) (time.Duration, error) {
+	start, task := time.Now(), Task{Refusable: true}
+	clock := func() time.Duration { return time.Since(start) }
+	cpu.Start(&task, share, 0)
+	defer task.End()
+	for ; need > 0; need -= piece {
+		if err := task.Yield(clock, func() error { return nil }); err != nil {
+			return task.Ran(), err
+		}
+		time.Sleep(piece)
+	}
+	return clock(), nil
+}
+
+func TestReportsEndInTurnAndShortQueriesPassThem(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		const each = 800 * time.Millisecond
+		took := make([]time.Duration, 50)
+		for i := range took {
+			tasks.Go(func() { took[i], _ = work(cpu, new(Share), each, Quantum) })
+		}
+		time.Sleep(6 * time.Second)
+		for _, need := range []time.Duration{4 * time.Millisecond, 80 * time.Millisecond} {
+			if got, _ := work(cpu, new(Share), need, Quantum); got > 3*need {
+				t.Errorf("a query of %v took %v", need, got)
+			}
+		}
+		tasks.Wait()
+		slices.Sort(took)
+		if all := each * 50 / 2; took[49] > all*105/100 || took[24] > all*65/100 {
+			t.Errorf("half had ended after %v and all after %v, and the cores allow %v", took[24], took[49], all)
+		}
+	})
+}
+
+func TestManyTasksGetATenantNoMore(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		for range 3 {
+			noisy := new(Share)
+			for range 16 {
+				tasks.Go(func() { _, _ = work(cpu, noisy, 4*time.Second, 20*time.Millisecond) })
+			}
+		}
+		// An equal share for each tenant would take 20 s, and for each task 245 s.
+		if got, _ := work(cpu, new(Share), 10*time.Second, 20*time.Millisecond); got > 32*time.Second {
+			t.Errorf("a tenant's one task of 10 s took %v", got)
+		}
+	})
+}
+
+func TestStuckTasksDoNotStopOtherTenants(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		stuck := new(Share)
+		for range 8 {
+			tasks.Go(func() { _, _ = work(cpu, stuck, time.Minute, time.Minute) })
+		}
+		time.Sleep(time.Second)
+		if waiting := cpu.Waiting(); waiting != 6 {
+			t.Errorf("%d of its own tasks wait", waiting)
+		}
+		if got, _ := work(cpu, new(Share), time.Second, Quantum); got > 2*time.Second {
+			t.Errorf("a task of 1 s took %v", got)
+		}
+	})
+}
+
+func TestTooMuchLongWorkIsRefusedEarly(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		var finished, refused atomic.Int32
+		for range 3 * 2 * maxTenantsPerSlot {
+			tasks.Go(func() {
+				switch ran, err := work(cpu, new(Share), time.Second, 10*time.Millisecond); {
+				case err == nil:
+					finished.Add(1)
+				case api.CodeOf(err) == api.Overloaded && ran <= 2*allotments[0]:
+					refused.Add(1)
+				default:
+					t.Errorf("after %v: %v", ran, err)
+				}
+			})
+		}
+		if tasks.Wait(); finished.Load() < 2*maxTenantsPerSlot || refused.Load() < 2*maxTenantsPerSlot {
+			t.Errorf("%d finished, and %d were refused", finished.Load(), refused.Load())
+		}
+	})
+}

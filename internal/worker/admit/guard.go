@@ -1,0 +1,124 @@
+package admit
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+)
+
+// SmallBody is the size up to which a body is charged to nobody. So no tenant's large requests can get
+// another's ordinary ones refused.
+const SmallBody = 64 << 10
+
+// A Guard is a [call.Starter] behind a gate. Only SQL has to pass it, since any other call may be the cure.
+type Guard struct {
+	Next call.Starter
+	Gate *Gate
+	// Bodies, if set, is charged for large bodies until they are answered. They have arrived, so they can't wait for it.
+	Bodies *Pool
+	// Patience is that of a request that has none of its own. A wait at the gate comes out of it.
+	Patience time.Duration
+
+	spare sync.Pool // of *pass
+}
+
+// A pass is what one request holds until it is answered.
+type pass struct {
+	guard  *Guard
+	ticket Ticket
+	body   *Claim
+	done   func(call.Answer, error)
+	finish func(call.Answer, error) // p.answer, made once
+}
+
+func (g *Guard) newPass(req *call.Request) (*pass, error) {
+	p, ok := g.spare.Get().(*pass)
+	if !ok {
+		p = &pass{guard: g}
+		p.finish = p.answer
+	}
+	if g.Bodies == nil || len(req.Body) <= SmallBody {
+		return p, nil
+	}
+	p.body = g.Bodies.Claim(req.Tenant)
+	return p, p.body.Grow(int64(len(req.Body)))
+}
+
+// queue calls then once the gate has decided.
+func (p *pass) queue(req *call.Request, then func(error)) {
+	since := time.Now()
+	p.guard.Gate.Enter(req.Tenant, hrana.InTransaction(req.Body), func(t Ticket, err error) {
+		if err != nil {
+			p.body.Release()
+		}
+		p.ticket = t
+		req.Patience = max(cmp.Or(req.Patience, p.guard.Patience)-time.Since(since), time.Millisecond)
+		then(err)
+	})
+}
+
+func (p *pass) leave(served bool) {
+	g := p.guard
+	p.body.Release()
+	ticket := p.ticket
+	p.body, p.done = nil, nil
+	g.spare.Put(p)
+	g.Gate.Leave(ticket, served)
+}
+
+func (p *pass) answer(answer call.Answer, err error) {
+	p.done(answer, err)
+	p.leave(err == nil)
+}
+
+// Start implements [call.Starter].
+func (g *Guard) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	if !req.Op.SQL() {
+		g.Next.Start(ctx, req, done)
+		return
+	}
+	p, err := g.newPass(req)
+	if err != nil {
+		done(call.Answer{}, err)
+		return
+	}
+	var entered bool
+	p.done = done
+	if p.ticket, entered = g.Gate.TryEnter(); entered {
+		g.Next.Start(ctx, req, p.finish)
+		return
+	}
+	p.queue(req, func(err error) {
+		if err != nil {
+			done(call.Answer{}, err)
+		} else {
+			g.Next.Start(ctx, req, p.finish)
+		}
+	})
+}
+
+// Serve implements [call.Server].
+func (g *Guard) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
+	if !req.Op.SQL() {
+		return g.Next.Serve(ctx, req)
+	}
+	p, err := g.newPass(req)
+	if err != nil {
+		return call.Answer{}, err
+	}
+	var entered bool
+	if p.ticket, entered = g.Gate.TryEnter(); !entered {
+		verdict := make(chan error, 1)
+		p.queue(req, func(err error) { verdict <- err })
+		if err := <-verdict; err != nil {
+			return call.Answer{}, err
+		}
+	}
+	answer, err := g.Next.Serve(ctx, req)
+	p.leave(err == nil)
+	return answer, err
+}

@@ -1,0 +1,126 @@
+package admit
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+)
+
+// A server answers one request a millisecond, in order. Those of the tenants "held…" wait 3 s for something else.
+type server struct {
+	call.Server
+	mu      sync.Mutex
+	freeAt  time.Time
+	longest time.Duration // that its queue has been
+}
+
+func (s *server) Start(_ context.Context, req *call.Request, done func(call.Answer, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait := 3 * time.Second
+	if !strings.HasPrefix(req.Tenant, "held") {
+		wait = max(0, time.Until(s.freeAt)) + time.Millisecond
+		s.freeAt, s.longest = time.Now().Add(wait), max(s.longest, wait)
+	}
+	time.AfterFunc(wait, func() { done(call.Answer{}, nil) })
+}
+
+// An outcomes is what became of some tenants' requests.
+type outcomes struct {
+	sync.Mutex
+	served, refused int
+	longest         time.Duration
+}
+
+// offer sends so many requests a second for five seconds, each for one of some tenants.
+func offer(clients *sync.WaitGroup, g *Guard, prefix string, tenants, rate int, op call.Op) *outcomes {
+	o, random := new(outcomes), rand.New(rand.NewPCG(1, uint64(rate)))
+	clients.Go(func() {
+		for range 5 * rate {
+			time.Sleep(time.Second / time.Duration(rate))
+			start := time.Now()
+			clients.Add(1)
+			g.Start(context.Background(), &call.Request{Tenant: fmt.Sprint(prefix, random.IntN(tenants)), Op: op}, func(_ call.Answer, err error) {
+				defer clients.Done()
+				o.Lock()
+				defer o.Unlock()
+				if o.longest = max(o.longest, time.Since(start)); err == nil {
+					o.served++
+				} else if api.CodeOf(err) == api.Overloaded {
+					o.refused++
+				}
+			})
+		}
+	})
+	return o
+}
+
+func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
+	for _, times := range []int{2, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var clients sync.WaitGroup
+			s := new(server)
+			g := &Guard{Next: s, Gate: NewGate(50), Patience: 9 * time.Second}
+			heavy := offer(&clients, g, "heavy", 20, times*1000, call.PipelineV2)
+			time.Sleep(time.Second)
+			if s.mu.Lock(); s.longest > 700*time.Millisecond {
+				t.Errorf("at %d times, the queue behind the gate grew to %v", times, s.longest)
+			}
+			s.longest = 0
+			s.mu.Unlock()
+			light, admin := offer(&clients, g, "light", 20, 50, call.PipelineV2), offer(&clients, g, "heavy", 1, 10, call.Move)
+			clients.Wait()
+			if heavy.served < 4500 || heavy.served+heavy.refused != 5000*times || heavy.longest > 2*time.Second {
+				t.Errorf("at %d times, heavy tenants: %+v", times, heavy)
+			}
+			if light.served != 250 || admin.served != 50 || light.longest > 150*time.Millisecond {
+				t.Errorf("at %d times, light tenants: %+v, and administration: %+v", times, light, admin)
+			}
+			time.Sleep(tick)
+		})
+	}
+}
+
+// As in a failover, or when many reports run.
+func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clients sync.WaitGroup
+		g := &Guard{Next: new(server), Gate: NewGate(50)}
+		held, others := offer(&clients, g, "held", 1000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 200, call.PipelineV2)
+		if clients.Wait(); held.refused > 0 || others.refused > 0 || others.longest > 10*time.Millisecond {
+			t.Errorf("held: %+v, others: %+v", held, others)
+		}
+	})
+}
+
+func TestALargeBodyIsChargedUntilItIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Guard{Next: new(server), Gate: NewGate(50), Bodies: NewPool("test", 4<<20)}
+		send := func(tenant string, size int) (err error) {
+			g.Start(t.Context(), &call.Request{Tenant: tenant, Op: call.Cursor, Body: make([]byte, size)}, func(_ call.Answer, refusal error) {
+				if refusal != nil {
+					err = refusal
+				}
+			})
+			return err
+		}
+		if first, second := send("held", 20<<20), send("held", 20<<20); first != nil || api.CodeOf(second) != api.Overloaded {
+			t.Errorf("two huge bodies: %v and %v", first, second)
+		}
+		if err := send("neighbour", 1<<20); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+		if used := g.Bodies.Used(); used != 0 {
+			t.Errorf("%d bytes are left", used)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package admit
+
+import (
+	"math"
+	"math/bits"
+	"time"
+)
+
+const (
+	classes = 17
+	// tallies is how many counters the tenants are hashed to. Those that collide share a share.
+	tallies  = 1 << 17
+	halfLife = time.Second
+
+	// A queue that hasn't been empty for burstTime is no burst, and is cut to its length.
+	burstTime = 500 * time.Millisecond
+	// burstFactor is how many times its length a queue may hold until then.
+	burstFactor = 4
+	maxWait     = time.Second
+	// underWayBonus is how many classes ahead a request goes whose refusal would waste earlier work.
+	underWayBonus = 4
+)
+
+// A queue orders the requests that wait at a gate. A tenant's class is the logarithm of how many it
+// has lately had admitted. The lowest class goes first and the highest is refused first, so tenants
+// that ask for more than their share get equal shares, and the others get all that they ask for.
+type queue struct {
+	length   int
+	waiting  int
+	classes  [classes][]waiter // oldest first
+	emptyAt  time.Duration     // when it last was
+	tally    []uint16          // made when first needed
+	halvedAt time.Duration
+}
+
+type waiter struct {
+	tally   uint32
+	since   time.Duration
+	verdict func(Ticket, error)
+}
+
+// push adds a request. trim then says which to refuse, perhaps this one.
+func (q *queue) push(tenantHash uint64, underWay bool, now time.Duration, verdict func(Ticket, error)) {
+	if q.waiting == 0 {
+		q.emptyAt = now
+	}
+	q.forget(now)
+	w := waiter{uint32(tenantHash % tallies), now, verdict}
+	class := bits.Len16(q.tally[w.tally])
+	if underWay {
+		class = max(0, class-underWayBonus)
+	}
+	q.tally[w.tally] = min(q.tally[w.tally], math.MaxUint16-1) + 1
+	q.classes[class] = append(q.classes[class], w)
+	q.waiting++
+}
+
+func (q *queue) forget(now time.Duration) {
+	if q.tally == nil {
+		q.tally, q.halvedAt = make([]uint16, tallies), now
+	}
+	if halvings := (now - q.halvedAt) / halfLife; halvings > 0 {
+		for i := range q.tally {
+			q.tally[i] >>= halvings
+		}
+		q.halvedAt = now
+	}
+}
+
+// pop returns the next to admit. The queue must not be empty.
+func (q *queue) pop() waiter {
+	class := 0
+	for len(q.classes[class]) == 0 {
+		class++
+	}
+	return q.takeOldest(class)
+}
+
+func (q *queue) takeOldest(class int) waiter {
+	w := q.classes[class][0]
+	q.classes[class][0] = waiter{}
+	q.classes[class] = q.classes[class][1:]
+	q.waiting--
+	return w
+}
+
+// trim appends those that have to be refused.
+func (q *queue) trim(refused []waiter, now time.Duration) []waiter {
+	length := q.length
+	if now-q.emptyAt < burstTime {
+		length *= burstFactor
+	}
+	for class := classes - 1; class >= 0; class-- {
+		for len(q.classes[class]) > 0 && (q.waiting > length || now-q.classes[class][0].since > maxWait) {
+			w := q.takeOldest(class)
+			q.tally[w.tally] = max(q.tally[w.tally], 1) - 1
+			refused = append(refused, w)
+		}
+	}
+	return refused
+}

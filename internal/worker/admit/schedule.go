@@ -1,0 +1,147 @@
+package admit
+
+import (
+	"slices"
+	"time"
+)
+
+// allotments is how long a job keeps its place at each level. Then it goes to the back of the next
+// level, or of the last one again. So a short job soon ends whatever waits, and long ones end one
+// after another instead of all at the last moment.
+var allotments = [...]time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second}
+
+const levels = len(allotments)
+
+// maxTenantsPerSlot bounds the tenants with jobs beyond the first level. With reports of a second
+// each, the last waits two minutes.
+const maxTenantsPerSlot = 128
+
+// A schedule says which jobs have the slots. The levels take turns, a quantum each. Within a level
+// the tenants take turns, an allotment each.
+type schedule struct {
+	slots   int
+	holders []*job
+	levels  [levels]level
+	last    int // the level that was served last
+	waiting int
+	tenants int // with jobs beyond the first level
+}
+
+type level struct {
+	resuming []*job   // in the middle of their allotments
+	turns    []*Share // next first
+}
+
+// A job is a task that has outrun its free time.
+type job struct {
+	share *Share
+	level int
+	left  time.Duration // of its allotment
+	begun bool          // on that allotment
+	moved bool          // it got its slot since the last call of evictStuck
+
+	granted chan struct{}
+}
+
+// charge counts time that j has run. It fails if j needs the next level, and is refused there.
+func (s *schedule) charge(j *job, ran time.Duration, refusable bool) bool {
+	if j.left -= ran; j.left > 0 {
+		return true
+	}
+	if j.level == 0 {
+		if j.share.long == 0 {
+			if refusable && s.tenants >= maxTenantsPerSlot*s.slots {
+				return false
+			}
+			s.tenants++
+		}
+		j.share.long++
+	}
+	j.level = min(j.level+1, levels-1)
+	j.left, j.begun = allotments[j.level], false
+	return true
+}
+
+// end forgets a job that neither waits nor has a slot.
+func (s *schedule) end(j *job) {
+	if j.level == 0 {
+		return
+	}
+	if j.share.long--; j.share.long == 0 {
+		s.tenants--
+	}
+}
+
+func (s *schedule) enqueue(j *job) {
+	l, own := &s.levels[j.level], &j.share.waiting[j.level]
+	s.waiting++
+	j.share.queued++
+	if j.begun {
+		l.resuming = append(l.resuming, j)
+		return
+	}
+	if *own = append(*own, j); len(*own) == 1 {
+		l.turns = append(l.turns, j.share)
+	}
+}
+
+// dequeue says whether j was still waiting.
+func (s *schedule) dequeue(j *job) bool {
+	l, own := &s.levels[j.level], &j.share.waiting[j.level]
+	if !remove(&l.resuming, j) {
+		if !remove(own, j) {
+			return false
+		}
+		if len(*own) == 0 {
+			remove(&l.turns, j.share)
+		}
+	}
+	s.waiting--
+	j.share.queued--
+	return true
+}
+
+// release takes back j's slot, and says whether it had one.
+func (s *schedule) release(j *job) bool { return remove(&s.holders, j) }
+
+// grant deals out the free slots.
+func (s *schedule) grant(wake func(*job)) {
+	for s.waiting > 0 && len(s.holders) < s.slots {
+		s.last = (s.last + 1) % levels
+		if j := s.next(s.last); j != nil {
+			s.dequeue(j)
+			if !j.begun && remove(&s.levels[j.level].turns, j.share) {
+				s.levels[j.level].turns = append(s.levels[j.level].turns, j.share)
+			}
+			j.begun, j.moved, s.holders = true, true, append(s.holders, j)
+			wake(j)
+		}
+	}
+}
+
+func (s *schedule) next(level int) *job {
+	switch l := &s.levels[level]; {
+	case len(l.resuming) > 0:
+		return l.resuming[0]
+	case len(l.turns) > 0:
+		return l.turns[0].waiting[level][0]
+	}
+	return nil
+}
+
+// evictStuck takes the slots of the jobs that have kept theirs since its last call. They are inside
+// one call that can't be interrupted, and go on without. A tenant that holds up only itself keeps them.
+func (s *schedule) evictStuck() {
+	s.holders = slices.DeleteFunc(s.holders, func(j *job) bool { return !j.moved && s.waiting > j.share.queued })
+	for _, j := range s.holders {
+		j.moved = false
+	}
+}
+
+func remove[T comparable](list *[]T, item T) (found bool) {
+	at := slices.Index(*list, item)
+	if at >= 0 {
+		*list = slices.Delete(*list, at, at+1)
+	}
+	return at >= 0
+}

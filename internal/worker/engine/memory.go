@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"paddock/internal/worker/admit"
+)
+
+// This file charges runs and held streams for their memory. A statement's needs show only as it
+// runs, so it claims them as it grows. If it can't, it lets go of everything and starts again once
+// they are free, so that those who wait hold nothing.
+
+const (
+	// freeMemory is what a run may take without a claim.
+	freeMemory = 512 << 10
+	// bodyCopies is how often a large body is in memory again: decoded, bound, as a row, and in its log record.
+	bodyCopies = 4
+	// A run pays for what its connection came with once it has run for so long.
+	inheritFor = 100 * time.Millisecond
+	// A run that has come so far waits where it is, rather than start again.
+	restartWithin = 250 * time.Millisecond
+
+	memoryPatience = 2 * time.Minute
+	cursorPatience = 5 * time.Second
+)
+
+// A restartError ends a run that will be made again, once it has so many bytes.
+type restartError struct{ bytes int64 }
+
+func (*restartError) Error() string { return "the request needs more memory than is free" }
+
+func bodyMemory(req *Request) int64 {
+	if len(req.Body) <= admit.SmallBody {
+		return 0
+	}
+	return bodyCopies * int64(len(req.Body))
+}
+
+// reserve waits until the request has so many bytes, before it holds anything else.
+func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error {
+	if bytes == 0 {
+		return nil
+	}
+	start, claim := time.Now(), d.claim(req)
+	claim.Release()
+	err := claim.Await(bytes, memoryPatience, func() error {
+		if d.closed.Load() {
+			return ErrClosed
+		}
+		return ctx.Err()
+	})
+	if !req.Deadline.IsZero() {
+		req.Deadline = req.Deadline.Add(time.Since(start))
+	}
+	d.engine.makeRoom()
+	return err
+}
+
+// claimMemory claims what the running statement has come to use.
+func (r *run) claimMemory() error {
+	ran, paid := r.req.task.Ran(), r.kept.Bytes()
+	if ran < inheritFor {
+		paid = max(paid, r.inherited)
+	}
+	// Sorts keep the ends of their files in memory, and an answer is copied as it grows.
+	sql := max(0, r.conn.Memory()-paid)
+	need := max(sql+sql/4, bodyMemory(r.req)) + 2*int64(r.answer.Len())
+	if need <= max(freeMemory, r.req.memory.Bytes()) {
+		return nil
+	}
+	defer r.engine.makeRoom()
+	claim := r.db.claim(r.req)
+	switch {
+	case claim.Grow(need) == nil:
+		return nil
+	case r.repeatable() && ran < restartWithin:
+		return &restartError{2 * need}
+	}
+	r.req.task.Pause()
+	return claim.Await(need+need/4, memoryPatience, r.unwanted)
+}
+
+// keptMemory is what the run holds while it waits for its client.
+func (r *run) keptMemory() int64 {
+	bytes := int64(r.stored.size() + min(r.answer.Len(), maxReplayBytes))
+	if r.conn != nil {
+		bytes += r.conn.Memory()
+	}
+	if r.kept == nil {
+		r.kept = r.engine.held.Claim(r.db.name)
+	}
+	return bytes
+}
+
+// keepStream claims the memory of a stream that the writer is about to hold.
+func (r *run) keepStream() error {
+	defer r.engine.makeRoom()
+	bytes := r.keptMemory()
+	return r.kept.Keep(bytes)
+}
+
+// keepCursor moves a cursor's memory out of the pool for running statements, where a slow reader
+// would hold up others. Only its first chunk can still be refused.
+func (r *run) keepCursor() (err error) {
+	defer r.engine.makeRoom()
+	switch bytes := r.keptMemory() + 2*int64(r.answer.Len()) + bodyMemory(r.req); {
+	case bytes <= r.kept.Bytes():
+	case r.flushed:
+		r.kept.Force(bytes)
+	case r.kept.Keep(bytes) != nil:
+		err = r.kept.Await(bytes, cursorPatience, r.unwanted)
+	}
+	r.req.memory.Release()
+	return err
+}
+
+// makeRoom has idle connections give way to those in use.
+func (e *Engine) makeRoom() {
+	left := e.cfg.BusyMemory - e.running.Used() - e.held.Used()
+	e.pool.Resize(min(e.cfg.Memory, max(left, e.cfg.BusyMemory/16)))
+}

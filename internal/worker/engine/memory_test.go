@@ -1,0 +1,81 @@
+package engine_test
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/worker/engine"
+)
+
+func newSmallEngine(t *testing.T, busyMemory int64) *engine.Engine {
+	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), BusyMemory: busyMemory})
+	must(t, err)
+	t.Cleanup(e.Close)
+	return e
+}
+
+// There is memory for only one of these at a time, so most are undone and run again.
+func TestStatementsShortOfMemoryAllEndAndApplyOnce(t *testing.T) {
+	e := newSmallEngine(t, 2<<20)
+	var tenants sync.WaitGroup
+	for range 8 {
+		tn := newTenant(t, e, counter)
+		tenants.Go(func() {
+			sort := execute(`SELECT count(*) FROM (SELECT DISTINCT hex(zeroblob(100)) || value FROM generate_series(1, 20000))`)
+			results, err := tn.stream().try(execute(increment), sort, execute(count))
+			if err != nil || results[1].String() != "20000" || results[2].String() != "1" {
+				t.Errorf("got %v, %v", results, err)
+			}
+		})
+	}
+	tenants.Wait()
+}
+
+func TestOpenTransactionsAreRefusedToWhoeverHasMost(t *testing.T) {
+	e := newSmallEngine(t, 32<<20)
+	greedy, neighbour := newTenant(t, e, counter), newTenant(t, e, counter)
+	neighbour.name = "neighbour"
+	neighbour.moveTo(e)
+	fill := func() (open []*stream) {
+		for {
+			s := greedy.stream()
+			if _, err := s.try(execute(`BEGIN TRANSACTION READONLY`), execute(count)); err != nil {
+				equal(t, api.CodeOf(err), api.Overloaded)
+				return open
+			}
+			open = append(open, s)
+		}
+	}
+	open := fill()
+	equal(t, len(open) > 1 && len(open) < 100, true)
+	neighbour.stream().script(`BEGIN;`+increment).script(`COMMIT`).want(count, "1")
+	for _, s := range open {
+		s.want(count, "0")
+		s.send(closeStream)
+	}
+	equal(t, len(fill()), len(open))
+}
+
+func TestWaitingForACoreIsNotSQLTime(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	e := newEngine(t)
+	runtime.GOMAXPROCS(2)
+	const report, tenants = `SELECT count(*) FROM generate_series(1, 500000)`, 40
+	start := time.Now()
+	newTenant(t, e, counter).stream().want(report, "500000")
+	limit := time.Since(start) * tenants / 2
+	var reports sync.WaitGroup
+	for range tenants {
+		tn := newTenant(t, e, counter)
+		tn.SetLimits(engine.Limits{SQLTime: limit})
+		reports.Go(func() {
+			if results, err := tn.stream().try(execute(report)); err != nil || results[0].String() != "500000" {
+				t.Errorf("got %v, %v", results, err)
+			}
+		})
+	}
+	reports.Wait()
+}
