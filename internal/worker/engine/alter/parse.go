@@ -23,11 +23,13 @@ func (t token) name() string {
 	case len(t.text) < 2:
 	case quote == "[":
 		return t.text[1 : len(t.text)-1]
-	case strings.Contains("\"'`", quote):
+	case isQuote(quote[0]):
 		return strings.ReplaceAll(t.text[1:len(t.text)-1], quote+quote, quote)
 	}
 	return t.text
 }
+
+func isQuote(c byte) bool { return c == '"' || c == '\'' || c == '`' }
 
 // sameName compares as SQLite does, which folds only ASCII.
 func sameName(a, b string) bool {
@@ -46,7 +48,7 @@ func lex(sql string) (tokens []token) {
 		last := len(tokens) - 1
 		switch {
 		case blank:
-		case last >= 0 && tokens[last].to == at && tokens[last].text[0] == sql[at] && strings.Contains("\"'`", sql[at:at+1]):
+		case last >= 0 && tokens[last].to == at && tokens[last].text[0] == sql[at] && isQuote(sql[at]):
 			tokens[last].text, tokens[last].to = sql[tokens[last].from:at+n], at+n // a doubled quote
 		default:
 			tokens = append(tokens, token{sql[at : at+n], at, at + n})
