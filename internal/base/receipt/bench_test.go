@@ -1,11 +1,15 @@
 package receipt
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 )
@@ -55,6 +59,59 @@ func BenchmarkPosting(b *testing.B) {
 			if segments := w.book.shelf(class).segments; len(segments) > 0 {
 				b.ReportMetric(float64(segments[0].stored)/float64(segments[0].keys), "stored-B")
 			}
+		})
+	}
+}
+
+// BenchmarkPlainKeys times a posting's receipt at 500 a second, once so many are held, with a checkpoint
+// every 3,500. It also reports the book's memory, and what a new writer reads before its first answer.
+func BenchmarkPlainKeys(b *testing.B) {
+	w, scratch, answer := newWorld(b), make([]byte, 4096), postingAnswer(7000)
+	var txid lease.TXID
+	post := func(b *testing.B) {
+		txid++
+		w.elapsed += 2
+		key := ClientKey(Plain, strconv.Itoa(int(txid)), w.now().Wall)
+		if _, found, err := w.book.Find(context.Background(), key, w.now()); found || err != nil {
+			b.Fatal(found, err)
+		}
+		if w.book.Add(txid, New(key, Hash(key.ID[:]), answer, scratch), w.now()); txid%3500 == 0 {
+			w.checkpoint(txid, true)
+		}
+	}
+	heap := func() float64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc)
+	}
+	for _, held := range []lease.TXID{0, 1_000_000, 4_600_000, 15_000_000, 46_000_000} {
+		b.Run(fmt.Sprint(held), func(b *testing.B) {
+			for txid < held {
+				post(b)
+			}
+			for b.Loop() {
+				post(b)
+			}
+			w.checkpoint(txid, true)
+			var read atomic.Int64
+			start := time.Now()
+			book, err := OpenBook(b.Context(), func(_ context.Context, name string) ([]byte, error) {
+				read.Add(int64(len(w.sections[name])))
+				return bytes.Clone(w.sections[name]), nil
+			})
+			if err == nil {
+				_, _, err = book.Find(b.Context(), ClientKey(Plain, "new", w.now().Wall), w.now())
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+			b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
+			b.ReportMetric(float64(read.Load())/1e6, "open-MB")
+			with := heap()
+			runtime.KeepAlive(book)
+			b.ReportMetric((with-heap())/1e6, "heap-MB")
+			b.ReportMetric(float64(len(w.sections)), "sections")
 		})
 	}
 }
