@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/threads"
 	"paddock/internal/clients/proxy"
 )
 
@@ -60,6 +61,7 @@ It needs no secret and no disk. On SIGTERM it finishes the requests under way.`,
 			return fmt.Errorf("--listen: %w", err)
 		}
 		fsutil.GrowFileTable()
+		go threads.FollowLoad(cmd.Context())
 		config.Logger.Info("serving", "address", listener.Addr(), "workers", len(config.Workers))
 		return p.Serve(cmd.Context(), listener)
 	}
