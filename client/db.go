@@ -115,9 +115,10 @@ func (db *DB) deliver(ctx context.Context, kind delivery.Kind, body []byte) (del
 	if strings.Trim(key, " ") != key || strings.ContainsFunc(key, unicode.IsControl) {
 		return delivery.Reply{}, fmt.Errorf("%w: %q", errBadKey, key) // it wouldn't arrive the same by every way
 	}
+	route := db.Route()
 	return db.client.sender.Send(ctx, &delivery.Request{
 		Kind: kind, Method: http.MethodPost, Path: delivery.SQLPath(db.tenant, kind),
-		Tenant: db.tenant, Token: db.token, Writer: db.Route().URL, Key: key, Body: body,
+		Tenant: db.tenant, Token: db.token, Writer: route.URL, Lease: route.Lease, Key: key, Body: body,
 	})
 }
 

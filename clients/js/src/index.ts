@@ -1,4 +1,4 @@
-import { Workers } from "./workers.js";
+import { remember, Workers } from "./workers.js";
 
 /** Options of {@link retryingFetch}. */
 export interface RetryOptions {
@@ -14,6 +14,8 @@ export interface RetryOptions {
 
 const keyHeader = "Idempotency-Key";
 const stampHeader = "Paddock-Stamp";
+const adminToken = /^Bearer +paddock-admin-/i;
+const noStatements = JSON.stringify({ requests: [{ type: "close" }] });
 const hranaPath = /(?:\/db(?:\/([^/]+))?)?\/v[23]\/(?:pipeline|cursor)$/;
 
 /**
@@ -28,6 +30,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   const { giveUpAfterMs = 60_000, sendTimeoutMs = 45_000, fetch: send = fetch } = options;
   let skewMs = 0; // the cluster's clock minus ours
   const workers = new Workers(options.workers ?? [], send);
+  const leases = new Map<string, string>(); // of the tenants that the admin token has reached
 
   function mintKey(headers: Headers): void {
     headers.set(keyHeader, crypto.randomUUID());
@@ -35,10 +38,9 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   }
 
   /** Sends once. It reads the whole answer, so that one that is cut short is retried too. */
-  async function attempt(request: Request, headers: Headers, body: ArrayBuffer): Promise<Response> {
-    const own = new URL(request.url);
+  async function attempt(request: Request, own: URL, headers: Headers, body: ArrayBuffer | string): Promise<Response> {
     const [workerPath = "", name] = hranaPath.exec(own.pathname) ?? [];
-    const tenant = `${own.origin} ${name ?? headers.get("Authorization") ?? ""}`;
+    const tenant = `${own.origin} ${name?.split("@")[0] ?? headers.get("Authorization") ?? ""}`;
     const writer = workers.writerOf(tenant);
     const origin = writer ?? workers.any(own.origin);
     const watch = workers.watch(origin, own.origin);
@@ -60,18 +62,15 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     }
   }
 
-  return async (input, init) => {
-    const request = new Request(input, init);
-    if (request.method !== "POST" || !hranaPath.test(new URL(request.url).pathname)) return send(request);
-    const body = await request.arrayBuffer();
-    const headers = new Headers(request.headers);
+  /** Makes attempts until one is answered, or time runs out. */
+  async function deliver(request: Request, url: URL, body: ArrayBuffer | string, headers = new Headers(request.headers)): Promise<Response> {
     const ownKey = !headers.get(keyHeader); // Paddock takes an empty one for none
     if (ownKey) mintKey(headers);
 
     const deadline = performance.now() + giveUpAfterMs;
     let inDoubt = false;
     for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, 2000)) {
-      const response = await attempt(request, headers, body);
+      const response = await attempt(request, url, headers, body);
       if (response.status < 500 && response.status !== 429) {
         return inDoubt && !response.ok ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
       }
@@ -92,6 +91,38 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
       await new Promise((resolve) => setTimeout(resolve, waitMs));
       request.signal.throwIfAborted();
     }
+  }
+
+  /**
+   * The admin token works on a later tenant of the same name, which would apply a resent request again.
+   * So every send names a lease from before the first, and such a tenant refuses it.
+   */
+  async function deliverToOneTenant(request: Request, name: string, body: ArrayBuffer): Promise<Response> {
+    const url = new URL(request.url);
+    const at = (path: string) => new URL(url.pathname.replace(/[^/]+\/(v[23]\/\w+)$/, path), url);
+    const tenant = `${url.origin} ${name}`;
+    const known = leases.get(tenant);
+    if (known) {
+      const response = await deliver(request, at(`${name}@${known}/$1`), body);
+      if (response.status !== 404) return response;
+    }
+    const headers = new Headers(request.headers);
+    headers.delete(keyHeader);
+    const now = await deliver(request, at(`${name}/v2/pipeline`), noStatements, headers);
+    const lease = now.headers.get("Paddock-Lease");
+    if (!lease) return now;
+    remember(leases, tenant, lease);
+    return deliver(request, at(`${name}@${lease}/$1`), body);
+  }
+
+  return async (input, init) => {
+    const request = new Request(input, init);
+    const url = new URL(request.url);
+    const [sqlPath, name] = hranaPath.exec(url.pathname) ?? [];
+    if (request.method !== "POST" || !sqlPath) return send(request);
+    const body = await request.arrayBuffer();
+    const byNameOnly = name && !name.includes("@") && adminToken.test(request.headers.get("Authorization") ?? "");
+    return byNameOnly ? deliverToOneTenant(request, name, body) : deliver(request, url, body);
   };
 }
 

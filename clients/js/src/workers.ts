@@ -1,7 +1,14 @@
 const tickMs = 250; // between health checks of a quiet worker
 const silenceMs = 1250; // after which a worker is left for one that answers
 const checkForMs = 5000;
-const maxRoutes = 100_000;
+const maxTenants = 100_000;
+
+/** Notes something about a tenant, and forgets the one that was noted longest ago if there are too many. */
+export function remember(notes: Map<string, string>, tenant: string, note: string): void {
+  notes.delete(tenant);
+  notes.set(tenant, note);
+  if (notes.size > maxTenants) notes.delete(notes.keys().next().value ?? "");
+}
 
 interface Health {
   heardAt: number;
@@ -18,7 +25,7 @@ interface Health {
  */
 export class Workers {
   readonly #health = new Map<string, Health>(); // by origin
-  readonly #writers = new Map<string, string>(); // by tenant, the oldest first
+  readonly #writers = new Map<string, string>(); // by tenant
   readonly #given: string[];
   readonly #send: typeof fetch;
 
@@ -48,12 +55,7 @@ export class Workers {
     if (!writerUrl || !URL.canParse(writerUrl)) return;
     const writer = new URL(writerUrl);
     if (own.protocol === "https:" && writer.protocol !== "https:") return;
-    this.#writers.delete(tenant);
-    this.#writers.set(tenant, writer.origin);
-    for (const oldest of this.#writers.keys()) {
-      if (this.#writers.size <= maxRoutes) break;
-      this.#writers.delete(oldest);
-    }
+    remember(this.#writers, tenant, writer.origin);
     if (this.#of(writer.origin).heardAt === -Infinity) this.#check(writer.origin);
   }
 

@@ -109,3 +109,13 @@ test("never goes to a writer that it can't reach, or that lacks TLS", async () =
     assert.equal(state.posts[0], state.posts[1]);
   }
 });
+
+test("with the admin token, never resends to a later tenant of the name", async () => {
+  const leased = (lease: string) => () => new Response("answer", { headers: { "Paddock-Lease": lease } });
+  const { response, sends } = await post([leased("7"), drop, refuse(404, "TENANT_NOT_FOUND"), ok], {}, { headers: { Authorization: "Bearer paddock-admin-0-x" } });
+  assert.equal(response.status, 504);
+  assert.deepEqual(
+    sends.map((send) => new URL(send.url).pathname),
+    ["/db/acme/v2/pipeline", "/db/acme@7/v2/pipeline", "/db/acme@7/v2/pipeline"],
+  );
+});

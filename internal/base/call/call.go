@@ -61,6 +61,8 @@ type Request struct {
 	// Seen is a lease of the name that the router knew of before any attempt could have run. It keeps
 	// a request that names no tenant's id from a tenant that was created later.
 	Seen lease.Number
+	// Meant, if not 0, is a lease that the client knew of. It does the same for all of the client's sends.
+	Meant lease.Number
 	// Patience is how long the writer may make the request wait in all: for the tenant to open, for
 	// its turn, and for the commit. The time that its own SQL runs doesn't count.
 	Patience time.Duration

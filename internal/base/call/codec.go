@@ -16,7 +16,7 @@ func (q *Request) AppendHeader(b []byte) []byte {
 	b = wire.Bytes(append(b, format, byte(q.Op)), q.Tenant)
 	b = wire.Bool(wire.Bool(b, q.Grant.Admin), q.Grant.ReadOnly)
 	b = wire.Uint(append(b, q.Grant.ID[:]...), q.Grant.Epoch)
-	return wire.Int(wire.Uint(q.Key.Append(b), q.Seen), q.Patience)
+	return wire.Int(wire.Uint(wire.Uint(q.Key.Append(b), q.Seen), q.Meant), q.Patience)
 }
 
 // Decode sets all of the request but its room from a header and its body. The body points into b.
@@ -27,7 +27,7 @@ func (q *Request) Decode(b []byte) error {
 	q.Grant.Admin, q.Grant.ReadOnly = r.Bool(), r.Bool()
 	copy(q.Grant.ID[:], r.Take(len(q.Grant.ID)))
 	q.Grant.Epoch = r.Uint()
-	q.Key, q.Seen = receipt.ReadKey(r), lease.Number(r.Uint())
+	q.Key, q.Seen, q.Meant = receipt.ReadKey(r), lease.Number(r.Uint()), lease.Number(r.Uint())
 	q.Patience, q.Body = time.Duration(r.Int()), r.Rest()
 	if !lease.ValidName(q.Tenant) {
 		r.Fail(wire.ErrMalformed)

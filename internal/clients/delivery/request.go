@@ -46,6 +46,7 @@ type Request struct {
 	// Of SQL.
 	Tenant     string // "" for the token's
 	Writer     string // the URL to try first, if known
+	Lease      uint64 // the tenant's, in an earlier answer; 0 if there was none
 	Key, Stamp string // the caller's. Without a key, the Sender makes both.
 
 	// Repeatable says of a request other than SQL that applying it twice does no harm.
@@ -53,7 +54,8 @@ type Request struct {
 	// Attempts is set by the Sender.
 	Attempts int
 
-	ownKey bool
+	ownKey   bool
+	harmless bool // it changes nothing
 }
 
 // A Reply is an answer, whichever way it came.

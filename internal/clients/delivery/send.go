@@ -45,6 +45,13 @@ func (s *Sender) makeKey(r *Request) {
 // Send makes attempts until one succeeds, one fails for good, or time runs out. With a refusal's
 // error it also returns that refusal's reply.
 func (s *Sender) Send(ctx context.Context, r *Request) (Reply, error) {
+	if r.mayReachNamesake() {
+		return s.sendToOneTenant(ctx, r)
+	}
+	return s.retry(ctx, r)
+}
+
+func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	if r.Kind.sql() && r.Key == "" {
 		s.makeKey(r)
 	}
@@ -76,7 +83,7 @@ func (s *Sender) Send(ctx context.Context, r *Request) (Reply, error) {
 			}
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
-		if inDoubt && r.Method != http.MethodGet {
+		if inDoubt && r.Method != http.MethodGet && !r.harmless {
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 		return reply, err
@@ -134,7 +141,7 @@ func (s *Sender) probe(r *Request) picker.Probe {
 	}
 	tenant, token := r.Tenant, r.Token
 	return func(ctx context.Context, w *picker.Worker) bool {
-		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: []byte(`{"requests":[{"type":"close"}]}`)}
+		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: noStatements}
 		reply, err := s.post(ctx, w, empty)
 		return err == nil && reply.Writer != ""
 	}

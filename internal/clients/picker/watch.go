@@ -9,8 +9,9 @@ import (
 const (
 	// suspectAfter is how long a worker may serve nothing, with a request waiting, before it is compared.
 	suspectAfter = 750 * time.Millisecond
-	// headStart is how much longer than another a worker may take over a probe.
-	headStart = 400 * time.Millisecond
+	// A worker loses a comparison only if its probe takes probeFor, and grace longer than the other's.
+	probeFor = 400 * time.Millisecond
+	grace    = 100 * time.Millisecond
 	// shunFor is how long a worker that lost a comparison is avoided, unless it serves meanwhile.
 	shunFor = 5 * time.Second
 )
@@ -89,6 +90,7 @@ func (w *Worker) compare(probe Probe) {
 	if other == w {
 		return
 	}
+	start := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), checkFor)
 	defer cancel()
 	go func() {
@@ -103,7 +105,7 @@ func (w *Worker) compare(probe Probe) {
 	other.Served()
 	select {
 	case <-ctx.Done():
-	case <-time.After(headStart):
+	case <-time.After(max(grace, probeFor-time.Since(start))):
 		if !w.served.within(suspectAfter) {
 			w.outrun.set()
 		}

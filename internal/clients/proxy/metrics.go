@@ -37,7 +37,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 
 func (m *metrics) observe(r *delivery.Request, took time.Duration) {
 	m.latency.Observe(took.Seconds())
-	m.resends.Add(float64(r.Attempts - 1))
+	m.resends.Add(float64(max(r.Attempts-1, 0)))
 	if r.Upload != nil {
 		m.unkept.Inc()
 	}

@@ -43,13 +43,19 @@ type Config struct {
 type Proxy struct {
 	server   *httpconn.Server
 	sender   *delivery.Sender
-	writers  *hint.Cache[route, string] // their URLs
-	bodyRoom atomic.Int64               // what is left of bodyMemory
+	routes   *hint.Cache[tenantKey, route]
+	bodyRoom atomic.Int64 // what is left of bodyMemory
 	metrics  *metrics
 }
 
-// A route stands for a tenant: by its name, or by the token if the path has none.
-type route struct{ tenant, token string }
+// A tenantKey stands for a tenant: by its name, or by the token if the path has none.
+type tenantKey struct{ name, token string }
+
+// A route is what the tenant's last answer said of it.
+type route struct {
+	writerURL string
+	lease     uint64
+}
 
 // New returns a proxy that isn't listening yet.
 func New(config Config) (*Proxy, error) {
@@ -59,7 +65,7 @@ func New(config Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{sender: sender, writers: hint.New[route, string](maxRoutes), metrics: newMetrics(config.Metrics)}
+	p := &Proxy{sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
 	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, TLS: config.TLS, Logger: config.Logger})
 	return p, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -43,18 +44,19 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 		r.Upload, unread = io.MultiReader(bytes.NewReader(r.Body), rest), rest
 	}
 
-	tenant := route{tenant: r.Tenant}
-	if r.Tenant == "" {
+	var tenant tenantKey
+	tenant.name, _, _ = strings.Cut(r.Tenant, api.LeaseSeparator)
+	if tenant.name == "" {
 		tenant.token = r.Token
 	}
-	known, _ := p.writers.Get(tenant)
-	r.Writer = known
+	known, _ := p.routes.Get(tenant)
+	r.Writer, r.Lease = known.writerURL, known.lease
 	began := time.Now()
 	reply, err := p.sender.Send(httpconn.Context(x), r)
 	p.metrics.observe(r, time.Since(began))
 	if err == nil {
-		if reply.WriterURL != "" && reply.WriterURL != known {
-			p.writers.Put(tenant, reply.WriterURL)
+		if now := (route{reply.WriterURL, reply.Lease}); reply.Writer != "" && now != known {
+			p.routes.Put(tenant, now)
 		}
 		writeAnswer(x, reply)
 		return nil

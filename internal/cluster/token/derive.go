@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"paddock/api"
 )
 
-const adminPrefix = "paddock-admin-"
+const adminPrefix = api.AdminTokenPrefix
 
 // Admin returns a cluster's first admin token.
 func Admin(secret []byte) string { return AdminAt(secret, 0) }

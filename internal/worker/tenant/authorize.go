@@ -13,6 +13,8 @@ var errLimitsChanged = errors.New("the tenant's limits changed while the request
 
 func (a *attempt) authorize() error {
 	switch g := a.Grant; {
+	case a.Meant != 0 && a.Meant < a.t.born:
+		return call.Refuse(api.TenantNotFound, "the tenant that had lease %d was deleted, and another has its name", a.Meant)
 	case g.Admin && g.ID == lease.TenantID{} && a.predatesTenant():
 		return &call.Refusal{Code: api.TenantNotFound, Message: "the tenant was deleted, and another has its name", Route: a.t.tenure.Route()}
 	case g.Admin && (g.ID == lease.TenantID{} || g.ID == a.t.id):

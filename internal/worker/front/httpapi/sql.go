@@ -14,6 +14,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
@@ -89,7 +90,10 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 // admit checks a request's token and key, before its body is read.
 func admit(claims token.Claims, target httpconn.Target, key, stamp []byte, req *call.Request) (err error) {
 	*req = call.Request{Tenant: claims.Tenant, Op: ops[target.Endpoint], Grant: claims.Grant}
+	target.Tenant, req.Meant, err = cutLease(target.Tenant)
 	switch {
+	case err != nil:
+		return err
 	case claims.Monitor:
 		return api.Errorf(api.Forbidden, "a monitoring token can't run SQL")
 	case claims.Admin && len(target.Tenant) == 0:
@@ -106,6 +110,19 @@ func admit(claims token.Claims, target httpconn.Target, key, stamp []byte, req *
 		req.Key, err = clientKey(string(key), string(stamp))
 	}
 	return err
+}
+
+// cutLease splits "acme@7" into a tenant's name and a lease, which is 0 if there is none.
+func cutLease(tenant []byte) ([]byte, lease.Number, error) {
+	name, digits, found := bytes.Cut(tenant, []byte(api.LeaseSeparator))
+	if !found {
+		return name, 0, nil
+	}
+	number, err := strconv.ParseUint(string(digits), 10, 64)
+	if err != nil || number == 0 {
+		return nil, 0, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease number", tenant, api.LeaseSeparator)
+	}
+	return name, lease.Number(number), nil
 }
 
 func clientKey(key, stamp string) (receipt.Key, error) {
