@@ -62,6 +62,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.StringSliceVar(&o.off, "off", nil, "safeguards to switch off in a test build, to see the checker notice")
 	f.StringSliceVar(&o.ops, "ops", nil, "the kinds of operation to draw from, as the report names them (default all)")
 	f.IntVar(&o.Tenants, "tenants", 24, "how many tenants to create")
+	f.Int64Var(&o.LargeMB, "large-mb", 12, "give three of them up to so much of a table with six indexes on UUIDs and the like, which each write adds to")
 	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, limited or have their tokens revoked; 0 also ends scans, listings and migrations")
 	f.BoolVar(&o.Disposable, "disposable", false, "with --url: also add templates, and migrations that all the cluster's tenants take; neither can be taken back")
 	f.BoolVar(&o.Proxy, "proxy", false, "send all SQL through a paddock proxy, where no worker's fault excuses an error")
@@ -153,8 +154,8 @@ func (o *verifyOptions) complete() error {
 	o.schedule.Seed = o.Seed
 	o.Cluster.Workers += o.schedule.Removals
 	o.Cluster.Stores, o.Cluster.SpareStores = 3*(1+o.groups), true
-	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants, %d episodes, disposable %t, proxy %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.Episodes, o.Disposable, o.Proxy, o.traffic, o.schedule, o.Off)
+	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }

@@ -34,7 +34,8 @@ type Config struct {
 	Seed    uint64
 	Setup   string // recorded with the history, to say how to repeat it
 	Tenants int
-	// Episodes and Disposable are as in [workload.Config].
+	// These three are as in [workload.Config].
+	LargeMB    int64
 	Episodes   int
 	Disposable bool
 	Proxy      bool // send all SQL through a `paddock proxy`, which the run starts
@@ -78,7 +79,7 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	r := &Run{dir: c.Dir}
 	clients := workload.Config{
 		URL: c.URL, AdminToken: c.AdminToken, Seed: c.Seed, History: recorder,
-		Tenants: c.Tenants, Episodes: c.Episodes, Disposable: c.Disposable, SameClock: c.URL == "",
+		Tenants: c.Tenants, LargeMB: c.LargeMB, Episodes: c.Episodes, Disposable: c.Disposable, SameClock: c.URL == "",
 	}
 	if c.URL == "" {
 		err = r.startCluster(ctx, c, &clients)

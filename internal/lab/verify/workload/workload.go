@@ -25,9 +25,10 @@ type Config struct {
 	Proxy      string // if set, the URL of a proxy, to which all SQL goes in place of a worker
 	AdminToken string
 	Tenants    int
-	Episodes   int  // how many are played at a time, beside the tenants' traffic
-	Disposable bool // the cluster is, so the run may add migrations and templates, which never go away
-	SameClock  bool // the cluster runs on this machine
+	LargeMB    int64 // the first tenant also has so much of indexed payments, the second half of it, and the third a third
+	Episodes   int   // how many are played at a time, beside the tenants' traffic
+	Disposable bool  // the cluster is, so the run may add migrations and templates, which never go away
+	SameClock  bool  // the cluster runs on this machine
 	Seed       uint64
 	History    *history.Recorder
 }
@@ -69,7 +70,7 @@ func New(ctx context.Context, c Config) (*Workload, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}
 	w := &Workload{Config: c, freedNames: make(chan string, 16), http: &http.Client{Transport: transport}}
 	w.prefix = fmt.Sprintf("verify-%08x", rand.Uint32())
-	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.createOrigins} {
+	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.addPayments, w.createOrigins} {
 		if err := prepare(ctx); err != nil {
 			return nil, err
 		}
