@@ -40,6 +40,7 @@ type Node struct {
 	announcedRecord, writtenRecord atomic.Uint64
 
 	recordNews chan struct{} // announcedRecord has changed
+	vitalsNews chan struct{} // the health table has ended a window
 	changed    chan struct{} // the view needs building again
 	ready      chan struct{}
 	markReady  func()
@@ -64,6 +65,7 @@ func Join(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: c, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
+	n.vitalsNews = make(chan struct{}, 1)
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}
@@ -76,7 +78,8 @@ func Join(c Config) (*Node, error) {
 	}
 	n.view.publish(&View{})
 	n.peers, err = peer.Listen(peer.Config{
-		Identity: identity, Cluster: cluster, Listen: c.Listen, Resolve: n.resolve, Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
+		Identity: identity, Cluster: cluster, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf, Superseded: n.superseded,
+		Metrics: c.Metrics, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
@@ -101,6 +104,10 @@ func Join(c Config) (*Node, error) {
 	n.tasks.Go(n.session.run)
 	n.tasks.Go(n.keepView)
 	n.tasks.Go(n.saveViews)
+	if c.Role != Coordinator { // no commit waits for one
+		n.registerVitals()
+		n.tasks.Go(n.takeVitals)
+	}
 	return n, nil
 }
 
@@ -215,6 +222,7 @@ func (n *Node) rebuild() {
 		view.Members = slices.DeleteFunc(view.Members, func(m Member) bool {
 			return m.Role == Coordinator && !m.Up() && !slices.Contains(n.config.Coordinators, m.Name) // no longer wanted
 		})
+		takeOutSlow(view.Members)
 		if view.Live == old.Live && slices.Equal(view.Members, old.Members) {
 			return old
 		}

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
 )
@@ -34,6 +35,8 @@ const (
 	leaveTimeout = 500 * time.Millisecond
 	warnAfter    = 3 * time.Second // a cluster's start, or a change of leader, takes less
 )
+
+var reconnects = backoff.Policy{First: 20 * time.Millisecond, Last: time.Second}
 
 var errExpired = errors.New("the session has expired")
 
@@ -76,8 +79,8 @@ func (s *session) run() {
 			n.config.Logger.Warn("can't reach the coordinator; carrying on with the last known members", "error", err)
 			warnAt = time.Time{}
 		}
-		pause := min(time.Duration(failures)*20*time.Millisecond, time.Second)
-		if !ctxtime.Sleep(n.ctx, rand.N(pause)) {
+		// Each server gets a few tries before the pause grows.
+		if !ctxtime.Sleep(n.ctx, reconnects.Pause(1+failures/(4*len(servers)))) {
 			return
 		}
 	}

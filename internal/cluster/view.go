@@ -24,6 +24,7 @@ type State string
 const (
 	Up         State = "up"
 	CatchingUp State = "catching-up"
+	Slow       State = "slow" // a worker that is given no tenants, and still stands by. Only views have it
 	Draining   State = "draining"
 	Drained    State = "drained"
 	Down       State = "down"
@@ -39,6 +40,9 @@ type Member struct {
 	State  State  `json:"state"`
 
 	Storage storage.ID `json:"storage,omitempty"` // that a worker's directory belongs to, once it knows
+
+	Slow     string `json:"slow,omitempty"`      // why a worker takes itself for slow
+	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier
 }
 
 // Up says whether the node is believed to run.

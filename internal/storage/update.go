@@ -3,10 +3,9 @@ package storage
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
-	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/lease"
 )
 
@@ -20,16 +19,14 @@ func Update(ctx context.Context, s Storage, name string, change func(lease.Numbe
 }
 
 // untilWon tries again whenever a rival has got in between.
-func untilWon(ctx context.Context, try func() (lease.Head, error)) (lease.Head, error) {
-	for pause := 5 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		head, err := try()
+func untilWon(ctx context.Context, try func() (lease.Head, error)) (head lease.Head, err error) {
+	for range (backoff.Policy{First: 5 * time.Millisecond, Last: time.Second}).Tries(ctx) {
+		head, err = try()
 		if !errors.Is(err, ErrStale) {
 			return head, err
 		}
-		if !ctxtime.Sleep(ctx, rand.N(pause)) {
-			return lease.Head{}, errors.Join(err, ctx.Err())
-		}
 	}
+	return lease.Head{}, errors.Join(err, ctx.Err())
 }
 
 func updateOnce(ctx context.Context, s Storage, name string, change func(lease.Number, lease.Head) (lease.Head, error)) (lease.Head, error) {

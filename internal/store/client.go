@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
@@ -19,11 +20,9 @@ import (
 	"paddock/internal/store/slots"
 )
 
-const (
-	callTimeout = 30 * time.Second
-	firstPause  = 5 * time.Millisecond
-	lastPause   = 250 * time.Millisecond
-)
+const callTimeout = 30 * time.Second
+
+var retries = backoff.Policy{First: 8 * time.Millisecond, Last: 320 * time.Millisecond}
 
 // A Client is the storage that a cluster's stores make up. A call is tried again until it has an
 // answer, its context ends, or 30 seconds have passed. An upload that has begun may take 30 more.
@@ -54,7 +53,7 @@ func newClient(peers *caller, first []string) *Client {
 func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+	for failures := 1; ; failures++ {
 		known := c.known.Load()
 		err := try(ctx, known.Map)
 		if final(err) {
@@ -65,7 +64,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *slots.Map
 				continue
 			}
 		}
-		if !ctxtime.Sleep(ctx, pause/2+rand.N(pause)) {
+		if !ctxtime.Sleep(ctx, retries.Pause(failures)) {
 			return fmt.Errorf("storage gave no answer (%s): %w", err.Error(), ctx.Err())
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
@@ -23,6 +24,7 @@ type heads struct {
 	table   *table
 	start   uint64
 	metrics *metrics
+	health  *health.Table
 	dirty   chan struct{}
 
 	// Copies of what the core knows, so that a probe never waits behind calls.
@@ -38,7 +40,7 @@ func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
 	if err := t.setPlace(d.State(quorum.MapName).Head); err != nil {
 		return nil, err
 	}
-	h := &heads{table: t, start: rand.Uint64(), metrics: m, dirty: make(chan struct{}, 1)}
+	h := &heads{table: t, start: rand.Uint64(), metrics: m, health: cfg.Peers.Health(), dirty: make(chan struct{}, 1)}
 	h.core = quorum.New(quorum.Config{
 		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc,
 		Send: func(to string, msg []byte) {
@@ -78,7 +80,9 @@ func (h *heads) sync(ctx context.Context) {
 		h.mu.Lock()
 		mark, needed := h.core.Unsynced()
 		h.mu.Unlock()
+		began := time.Now()
 		if needed && h.table.disk.Sync() == nil {
+			h.health.Waited(health.Disk, time.Since(began))
 			h.metrics.syncs.Inc()
 			h.with(func(core *quorum.Store) { core.Synced(mark) })
 		}

@@ -12,8 +12,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
+	"paddock/internal/store/slots"
 )
 
 const (
@@ -30,12 +33,12 @@ var epoch = time.Now()
 
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
-	peers  *caller
-	health sync.Map // by name: *health
+	peers     *caller
+	standings sync.Map // by name: *standing
 }
 
-// health is what a client has seen of one store. Times count from epoch.
-type health struct {
+// A standing is what a client has seen of one store. Times count from epoch.
+type standing struct {
 	name      string
 	heardAt   atomic.Int64
 	shunnedAt atomic.Int64 // 0 unless calls try the other stores first
@@ -45,12 +48,12 @@ type health struct {
 
 func now() int64 { return int64(time.Since(epoch)) }
 
-func (s *stores) of(name string) *health {
-	entry, ok := s.health.Load(name)
+func (s *stores) of(name string) *standing {
+	entry, ok := s.standings.Load(name)
 	if !ok {
-		entry, _ = s.health.LoadOrStore(name, &health{name: name, uploads: newWindow()})
+		entry, _ = s.standings.LoadOrStore(name, &standing{name: name, uploads: newWindow()})
 	}
-	return entry.(*health)
+	return entry.(*standing)
 }
 
 // allowance is how long a store may take over a call before it counts as slow.
@@ -59,26 +62,39 @@ func (q *request) allowance() time.Duration {
 }
 
 // order returns a group's stores as a call about name tries them. A name keeps to one store, whose
-// cache then has its files.
-func (s *stores) order(group []string, name string) []*health {
+// cache then has its files, unless that one is slow or has failed.
+func (s *stores) order(group []string, name string) []*standing {
 	first := int(xxhash.Sum64String(name) >> 32 % uint64(len(group)))
-	var well, shunned []*health
+	var well, slow, shunned []*standing
+	waits := s.waits(group)
 	for i := range group {
-		h := s.of(group[(first+i)%len(group)])
-		at := h.shunnedAt.Load()
-		if at == 0 {
+		i = (first + i) % len(group)
+		h := s.of(group[i])
+		switch at := h.shunnedAt.Load(); {
+		case at != 0:
+			shunned = append(shunned, h)
+			if now()-at > int64(shunFor) {
+				s.probe(h)
+			}
+		case health.Exceeds(waits[i], max(waits[(i+1)%len(group)], waits[(i+2)%len(group)])):
+			slow = append(slow, h)
+			s.peers.Probe(h.name, timing.Heartbeat) // or nothing would say that it has recovered
+		default:
 			well = append(well, h)
-			continue
-		}
-		if shunned = append(shunned, h); now()-at > int64(shunFor) {
-			s.probe(h)
 		}
 	}
-	return slices.Concat(well, shunned)
+	return slices.Concat(well, slow, shunned)
+}
+
+func (s *stores) waits(group []string) (waits [slots.GroupSize]time.Duration) {
+	for i, name := range group {
+		waits[i] = s.peers.Health().Wait(name, s.peers.Now())
+	}
+	return waits
 }
 
 // probe asks in the background whether a store can answer calls.
-func (s *stores) probe(h *health) {
+func (s *stores) probe(h *standing) {
 	if !h.probing.CompareAndSwap(false, true) {
 		return
 	}
@@ -143,7 +159,7 @@ type race struct {
 	ctx      context.Context
 	q        *request
 	patience time.Duration
-	order    []*health
+	order    []*standing
 	replies  chan reply
 
 	started, running          int

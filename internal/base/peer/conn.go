@@ -25,12 +25,14 @@ type conn struct {
 	closed  chan struct{}
 	wake    chan struct{} // tells the writer that the queue is due
 	live    liveness
+	counted Traffic // by [Transport.Traffic]
 
 	mu       sync.Mutex
 	cause    error         // why it closed
 	queue    *[]byte       // whole frames, or nil
 	due      bool          // the writer has been told of them
 	room     chan struct{} // if anyone waits: closed when it is worth looking again
+	pings    pings
 	lastCall uint32
 	calls    map[uint32]*call    // ours, awaiting replies
 	requests map[uint32]*Request // the peer's, being handled
@@ -212,6 +214,9 @@ func (c *conn) writeLoop() error {
 func (c *conn) takeQueue() *[]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.queue != nil {
+		c.addPings()
+	}
 	batch := c.queue
 	c.queue, c.due = nil, false
 	c.live.wrote()

@@ -34,6 +34,10 @@ const (
 	frameRetire     // the connection is idle: start nothing new on it
 	frameSuperseded // the sender has met a later process of the receiver's name
 	frameUnheard    // the sender has heard nothing for silentTicks
+	framePing       // the sender's time, to be echoed with the next write
+	frameProbe      // the same, at once
+	frameEcho       // a ping's time, and how long the sender kept it
+	frameVitals     // the sender's latest
 
 	frameTypeCount
 )

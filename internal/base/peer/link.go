@@ -4,11 +4,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"paddock/internal/base/backoff"
 )
 
 const (
@@ -20,10 +21,9 @@ const (
 	handshakeTimeout = 30 * time.Second
 	dialPatience     = silentTicks * tick
 	suspectPatience  = tick
-
-	minRedialPause = 10 * time.Millisecond
-	maxRedialPause = 400 * time.Millisecond
 )
+
+var redials = backoff.Policy{First: 10 * time.Millisecond, Last: 400 * time.Millisecond}
 
 // A link is one lane to one peer. It picks the connection that new messages and calls use.
 type link struct {
@@ -34,10 +34,10 @@ type link struct {
 	current atomic.Pointer[conn] // open or being dialled
 	suspect atomic.Bool          // the last dial failed or is late, or either end hears nothing
 
-	mu      sync.Mutex
-	failure error // of the last dial
-	pause   time.Duration
-	retryAt time.Time
+	mu       sync.Mutex
+	failure  error // of the last dial
+	failures int   // in a row
+	retryAt  time.Time
 }
 
 // connection returns the current connection, or starts to dial one. Soon after a failed dial it
@@ -109,7 +109,7 @@ func (l *link) dial() (channel, error) {
 func (l *link) reached() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.failure, l.pause, l.retryAt = nil, 0, time.Time{}
+	l.failure, l.failures, l.retryAt = nil, 0, time.Time{}
 	l.suspect.Store(false)
 }
 
@@ -131,8 +131,8 @@ func (l *link) failed(c *conn, err error) {
 	if l.failure == nil && l.t.ctx.Err() == nil {
 		l.t.log.Warn("can't reach a node", "peer", l.node, "error", err)
 	}
-	l.failure, l.pause = err, min(max(2*l.pause, minRedialPause), maxRedialPause)
-	l.retryAt = time.Now().Add(l.pause/2 + rand.N(l.pause/2))
+	l.failure, l.failures = err, l.failures+1
+	l.retryAt = time.Now().Add(redials.Pause(l.failures))
 	l.suspect.Store(true)
 }
 

@@ -139,6 +139,7 @@ func (t *Transport) watch() {
 			for _, c := range t.connections() {
 				c.tick()
 			}
+			t.health.Review(t.Now())
 		case <-t.ctx.Done():
 			return
 		}

@@ -100,7 +100,11 @@ func (p payload) keep(room []byte) []byte {
 }
 
 func (in *inbox) frame(h header, bytes []byte, owned bool) {
-	if h.typ == frameAlive {
+	switch h.typ {
+	case frameAlive:
+		return
+	case framePing, frameProbe, frameEcho, frameVitals:
+		in.hearHealth(h.typ, bytes)
 		return
 	}
 	in.live.use()

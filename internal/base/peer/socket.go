@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,4 +24,18 @@ func tuneSocket(_, _ string, socket syscall.RawConn) error {
 		)
 	})
 	return cmp.Or(controlErr, err)
+}
+
+// socketTraffic returns the kernel's counts for one connection.
+func socketTraffic(conn net.Conn) (Traffic, error) {
+	socket, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return Traffic{}, err
+	}
+	var info *unix.TCPInfo
+	controlErr := socket.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	if err := cmp.Or(controlErr, err); err != nil {
+		return Traffic{}, err
+	}
+	return Traffic{Bytes: info.Bytes_acked + info.Bytes_received, Packets: uint64(info.Data_segs_out), Resent: uint64(info.Total_retrans)}, nil
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/crew"
+	"paddock/internal/base/health"
 )
 
 var (
@@ -44,6 +45,8 @@ type Config struct {
 	Cluster uint64
 	// Resolve is asked for a node's address before every dial. It must not block.
 	Resolve func(node string) (addr string, ok bool)
+	// Domain, if set, returns a node's failure domain. It must not block.
+	Domain func(node string) string
 	// Superseded, if set, hears that a peer has met a later process of this node's name, and will never
 	// talk to this one again.
 	Superseded func()
@@ -62,6 +65,10 @@ type Transport struct {
 	resolve  func(string) (string, bool)
 	log      *slog.Logger
 	metrics  metrics
+
+	started time.Time
+	health  *health.Table
+	traffic Traffic
 
 	superseded func()
 
@@ -103,6 +110,8 @@ func Listen(c Config) (*Transport, error) {
 		metrics:    newMetrics(c.Metrics),
 		crew:       crew.New((*Request).run),
 		remotes:    map[string]*remote{},
+		started:    time.Now(),
+		health:     health.New(c.Identity.name, c.Domain),
 		superseded: c.Superseded,
 		conns:      map[*conn]struct{}{},
 	}

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -26,7 +25,7 @@ import (
 	"github.com/aws/smithy-go/logging"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/backoff"
 	"paddock/internal/storage"
 )
 
@@ -34,7 +33,6 @@ const (
 	maxConnections = 1024
 	readsAtOnce    = 32 // of one listing's heads
 	cachedHeads    = 32 << 10
-	giveUpAfter    = time.Minute
 	attemptTimeout = 3 * time.Second // at first; it doubles with each attempt that runs out of it
 	slowBytesPerS  = 4 << 20
 )
@@ -121,22 +119,23 @@ func (s *Storage) probe(ctx context.Context) error {
 
 var errConflict = errors.New("the object has changed")
 
+var retries = backoff.Policy{First: 10 * time.Millisecond, Last: time.Second, Budget: time.Minute}
+
 // retry repeats a request of about size bytes, for as long as its failure may pass.
-func retry(ctx context.Context, size int, request func(context.Context) error) error {
+func retry(ctx context.Context, size int, request func(context.Context) error) (err error) {
 	patience := attemptTimeout + time.Duration(size)*time.Second/slowBytesPerS
-	for began, pause := time.Now(), 10*time.Millisecond; ; pause = min(2*pause, time.Second) {
+	for range retries.Tries(ctx) {
 		attempt, cancel := context.WithTimeout(ctx, patience)
-		err := request(attempt)
+		err = request(attempt)
 		if attempt.Err() != nil {
 			patience *= 2
 		}
-		if cancel(); !mayPass(err) || time.Since(began) > giveUpAfter {
+		cancel()
+		if !mayPass(err) {
 			return err
 		}
-		if !ctxtime.Sleep(ctx, mathrand.N(pause)) {
-			return errors.Join(err, ctx.Err())
-		}
 	}
+	return errors.Join(err, ctx.Err())
 }
 
 // mayPass says whether a request failed on the way, or at a server that is busy or in trouble.

@@ -18,18 +18,20 @@ type Worker struct {
 	Name, Domain string
 	Up, Draining bool
 	Marooned     bool // others reach storage, and it doesn't; a worker knows this only of itself
+	Slow         bool // it is out of service for being slow, and is a standby only for want of another
 }
 
 type fleet struct {
 	workers map[string]Worker
 	removed map[string]bool
+	slow    map[string]bool
 	buddies []string
 
 	draining, marooned bool // this worker is
 }
 
 func newFleet(self, domain string, workers []Worker, removed []string) fleet {
-	f := fleet{workers: make(map[string]Worker, len(workers)), removed: map[string]bool{}}
+	f := fleet{workers: make(map[string]Worker, len(workers)), removed: map[string]bool{}, slow: map[string]bool{}}
 	for _, name := range removed {
 		f.removed[name] = true
 	}
@@ -41,6 +43,9 @@ func newFleet(self, domain string, workers []Worker, removed []string) fleet {
 	var candidates []candidate
 	for _, w := range workers {
 		f.workers[w.Name] = w
+		if w.Slow {
+			f.slow[w.Name] = true
+		}
 		if w.Name != self && w.Domain != domain && !w.Draining && !f.removed[w.Name] {
 			// The score is the same from both sides, so most buddies are mutual and share a connection.
 			candidates = append(candidates, candidate{Worker: w, score: xxh3.HashString(min(self, w.Name) + " " + max(self, w.Name))})
@@ -72,22 +77,24 @@ func (n *Node) eligible(worker string) bool {
 }
 
 // pick chooses standbys for a tenant, each in a failure domain of its own: first from the preferred
-// members, standbys before their writer, and then from the buddies.
+// members, standbys before their writer, and then from the buddies. Slow workers come last.
 func (n *Node) pick(tenant string, preferred []lease.Member, except []string) (picked []lease.Member) {
 	domains := []string{n.cfg.Domain}
-	offer := func(m lease.Member) {
+	offer := func(m lease.Member, slow bool) {
 		w, known := n.fleet.workers[m.Node]
-		if known && len(picked) < n.cfg.Standbys && m.Node != n.cfg.Name &&
+		if known && w.Slow == slow && len(picked) < n.cfg.Standbys && m.Node != n.cfg.Name &&
 			!slices.Contains(domains, w.Domain) && !slices.Contains(except, m.Node) && n.eligible(m.Node) {
 			picked, domains = append(picked, m), append(domains, w.Domain)
 		}
 	}
-	for i := range preferred {
-		offer(preferred[(i+1)%len(preferred)])
-	}
 	buddies, hash := n.fleet.buddies, xxh3.HashString(tenant)
-	for i := range buddies {
-		offer(lease.Member{Node: buddies[(hash%uint64(len(buddies))+uint64(i))%uint64(len(buddies))]})
+	for _, slow := range []bool{false, true} {
+		for i := range preferred {
+			offer(preferred[(i+1)%len(preferred)], slow)
+		}
+		for i := range buddies {
+			offer(lease.Member{Node: buddies[(hash%uint64(len(buddies))+uint64(i))%uint64(len(buddies))]}, slow)
+		}
 	}
 	return picked
 }

@@ -3,12 +3,15 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
 )
 
 const (
-	heartbeatInterval = 250 * time.Millisecond
-	silence           = time.Second            // a peer unheard for this long is taken for down
-	stormSilence      = 5 * time.Second        // the same, while many peers are late at once
+	heartbeatInterval = timing.Heartbeat
+	silence           = timing.Silence         // a peer unheard for this long is taken for down
+	stormSilence      = timing.StormSilence    // the same, while many peers are late at once
 	ownStall          = 400 * time.Millisecond // a gap between ticks that shows this worker was stalled
 	watchFor          = 5 * time.Second        // how long interest in a peer lasts
 )
@@ -121,8 +124,7 @@ func (d *detector) noteStorm() {
 			late = append(late, d.domainOf(p.name))
 		}
 	}
-	slices.Sort(late)
-	if len(late) >= max(stormPeers, len(d.peers)/3) && len(slices.Compact(late)) >= stormDomains {
+	if len(late) >= max(stormPeers, len(d.peers)/3) && health.Domains(late) >= stormDomains {
 		d.stormUntil = d.now + stormSilence
 	}
 }

@@ -9,10 +9,18 @@ import (
 // is [Message.Unhurried], and shares the packets and fsyncs of other tenants. That nearly halves
 // the messages of a worker whose traffic is too thin to batch. It changes only when things happen.
 
+// firstStandby returns the one that commits count on. The tenure must have a standby.
+func (t *Tenure) firstStandby() *stream {
+	if t.node.fleet.slow[t.standbys[0].node] {
+		return t.standbys[len(t.standbys)-1]
+	}
+	return t.standbys[0]
+}
+
 // spare says whether the tenure can expect to commit without s.
 func (t *Tenure) spare(s *stream) bool {
-	first, log := t.standbys[0], &t.node.log
-	return s != first && t.serving() && !first.lost && first.sent == t.own.last() &&
+	first, log := t.firstStandby(), &t.node.log
+	return s != first && !t.node.fleet.slow[t.node.cfg.Name] && t.serving() && !first.lost && first.sent == t.own.last() &&
 		first.peer != nil && !first.peer.down && !first.peer.late && t.node.now-log.progressAt <= TickInterval
 }
 
@@ -23,11 +31,27 @@ func (t *Tenure) rely() {
 	}
 }
 
+// Relying says whether an answer may be waiting for a first standby alone, so that [Node.Nudge] is wanted.
+func (n *Node) Relying() bool { return len(n.relying) > 0 }
+
+// Nudge calls on the spares of the tenures whose answers haven't moved since the last nudge. The caller
+// spaces its nudges by how long a commit should take. Without any, a tick does the same, but later.
+func (n *Node) Nudge() {
+	n.rouseSparesOf(func(t *Tenure) bool { return t.nudged })
+	for _, t := range n.relying {
+		t.nudged = true
+	}
+}
+
 // rouseSpares calls on the spares of the tenures whose answers haven't moved for a whole tick.
 func (n *Node) rouseSpares(lastTick time.Duration) {
+	n.rouseSparesOf(func(t *Tenure) bool { return t.stuckAt < lastTick })
+}
+
+func (n *Node) rouseSparesOf(stuck func(*Tenure) bool) {
 	n.relying = slices.DeleteFunc(n.relying, func(t *Tenure) bool {
 		waiting := len(t.waiters) > 0 && t.own != nil && len(t.standbys) > 1
-		late := waiting && t.stuckAt < lastTick
+		late := waiting && stuck(t)
 		if late {
 			t.rouseSpares()
 		}
@@ -37,7 +61,7 @@ func (n *Node) rouseSpares(lastTick time.Duration) {
 }
 
 func (t *Tenure) rouseSpares() {
-	if first := t.standbys[0]; first.peer != nil {
+	if first := t.firstStandby(); first.peer != nil {
 		first.peer.late = true
 	}
 	for _, s := range t.standbys {

@@ -34,6 +34,7 @@ type Tenure struct {
 	waiters   []waiter
 	stuckAt   time.Duration // when the waiters last moved
 	relying   bool          // it is in Node.relying
+	nudged    bool          // there has been a nudge since the waiters last moved
 
 	asked, confirmed uint64 // rounds of confirmation (C5)
 	askingStorage    bool
@@ -125,7 +126,7 @@ func (t *Tenure) Await(txid lease.TXID, confirm bool, done func(error)) {
 		return
 	}
 	if len(t.waiters) == 0 {
-		t.stuckAt = t.node.now
+		t.stuckAt, t.nudged = t.node.now, false
 	}
 	t.waiters = append(t.waiters, w)
 	t.rely()
@@ -158,7 +159,7 @@ func (t *Tenure) release() {
 		if !t.satisfied(w) {
 			return false
 		}
-		t.stuckAt = t.node.now
+		t.stuckAt, t.nudged = t.node.now, false
 		w.done(nil)
 		return true
 	})

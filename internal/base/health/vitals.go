@@ -1,0 +1,87 @@
+package health
+
+import (
+	"math"
+	"time"
+
+	"paddock/internal/base/wire"
+)
+
+// A Resource is something that a commit waits for.
+type Resource int
+
+// The resources.
+const (
+	CPU   Resource = iota // a goroutine that is due waits for a core
+	Disk                  // a write waits for its fsync
+	Links                 // a message waits for its answer
+
+	resources
+)
+
+// Resources lists them all.
+var Resources = [resources]Resource{CPU, Disk, Links}
+
+func (r Resource) String() string { return [...]string{"cpu", "disk", "links"}[r] }
+
+// Vitals are what a node has measured of itself over one [Window].
+type Vitals struct {
+	Wait [resources]time.Duration // 0 where there was too little to measure
+	Loss float64                  // the share of its packets that it had to send again
+
+	// What it asked of the resources.
+	Cores               float64 // the share of its cores that it used
+	Syncs               float64 // a second
+	DiskBytes, NetBytes float64 // a second
+}
+
+func (v *Vitals) rates() []*float64 {
+	return []*float64{&v.Loss, &v.Cores, &v.Syncs, &v.DiskBytes, &v.NetBytes}
+}
+
+// Append encodes the vitals onto b.
+func (v Vitals) Append(b []byte) []byte {
+	for _, wait := range v.Wait {
+		b = wire.Int(b, wait)
+	}
+	for _, rate := range v.rates() {
+		b = wire.Uint(b, math.Float32bits(float32(*rate)))
+	}
+	return b
+}
+
+// ReadVitals decodes what [Vitals.Append] wrote.
+func ReadVitals(b []byte) (v Vitals, _ error) {
+	r := wire.NewReader(b)
+	for i := range v.Wait {
+		v.Wait[i] = time.Duration(r.Int())
+	}
+	for _, rate := range v.rates() {
+		*rate = float64(math.Float32frombits(uint32(r.Uint())))
+	}
+	return v, r.Close()
+}
+
+// longestSample keeps one stall from speaking for a whole window.
+const longestSample = 100 * time.Millisecond
+
+// waits sums up samples as their root mean square. That follows the tail, which is what sets a p99,
+// far better than the mean, and needs no histogram.
+type waits struct {
+	count   int
+	squares float64
+}
+
+func (w *waits) add(wait time.Duration) {
+	sample := float64(min(wait, longestSample))
+	w.count, w.squares = w.count+1, w.squares+sample*sample
+}
+
+// take returns the figure, or 0 with fewer samples than least, and starts afresh.
+func (w *waits) take(least int) (wait time.Duration) {
+	if w.count >= least {
+		wait = max(time.Duration(math.Sqrt(w.squares/float64(w.count))), 1)
+	}
+	*w = waits{}
+	return wait
+}

@@ -1,0 +1,125 @@
+package peer
+
+import (
+	"time"
+
+	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
+	"paddock/internal/base/wire"
+)
+
+// A connection times its round trips for no extra packet. A ping rides with whatever is being written,
+// and its echo with whatever the peer next writes, saying how long it was kept. So do a node's vitals.
+// Only a probe, which is a ping that somebody waits for, is sent and answered at once.
+
+const (
+	pingEvery = 25 * time.Millisecond
+	// An echo that has waited longer is dropped, since the two ends' clocks run at different rates.
+	longestKept = time.Second
+)
+
+// pings is guarded by the connection's mutex.
+type pings struct {
+	sentAt  time.Duration
+	owed    bool
+	stamp   time.Duration // of the ping that is owed an echo, by the peer's clock
+	heardAt time.Duration
+	told    *health.Vitals
+}
+
+// Now returns the time as the health table counts it.
+func (t *Transport) Now() time.Duration { return time.Since(t.started) }
+
+// Health returns the process's one table.
+func (t *Transport) Health() *health.Table { return t.health }
+
+// Probe asks a node for a sign of life, unless it gave one, or was asked, within gap. It returns how long
+// the node has owed one, and never blocks.
+func (t *Transport) Probe(node string, gap time.Duration) (silence time.Duration) {
+	now := t.Now()
+	if t.health.Probe(node, gap, now) {
+		if c, err := t.link(node, mainLane).connection(); err == nil {
+			c.probe(now)
+		}
+	}
+	return t.health.Silence(node, now)
+}
+
+// Late says whether a node has left a probe unanswered for longer than a healthy one would. Asking sends one.
+func (t *Transport) Late(node string) bool { return t.Probe(node, timing.Probe/2) > timing.Probe }
+
+// Congested is [health.Table.Congested].
+func (t *Transport) Congested() bool { return t.health.Congested(t.Now()) }
+
+func (c *conn) probe(now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.live.awaiting.Store(true)
+	c.enqueue(header{typ: frameProbe}, wire.Int(nil, now))
+}
+
+// addPings adds what is due to a queue that is about to be written. The caller holds mu.
+func (c *conn) addPings() {
+	t, p := c.link.t, &c.pings
+	now := t.Now()
+	var room [20]byte
+	if p.owed && now-p.heardAt < longestKept {
+		c.hold(header{typ: frameEcho}, [][]byte{wire.Int(wire.Int(room[:0], p.stamp), now-p.heardAt)})
+	}
+	p.owed = false
+	if now-p.sentAt >= pingEvery {
+		p.sentAt = now
+		c.hold(header{typ: framePing}, [][]byte{wire.Int(room[:0], now)})
+	}
+	if vitals := t.health.Vitals(); vitals != p.told {
+		p.told = vitals
+		c.hold(header{typ: frameVitals}, [][]byte{vitals.Append(nil)})
+	}
+}
+
+// hearHealth takes a frame that only feeds the health table. One that is malformed says nothing.
+func (c *conn) hearHealth(typ frameType, payload []byte) {
+	t := c.link.t
+	now, r := t.Now(), wire.NewReader(payload)
+	switch typ {
+	case frameVitals:
+		if vitals, err := health.ReadVitals(payload); err == nil {
+			t.health.Told(c.link.node, vitals, now)
+		}
+	case frameEcho:
+		if roundTrip := now - time.Duration(r.Int()) - time.Duration(r.Int()); r.Close() == nil {
+			t.health.Answered(c.link.node, max(roundTrip, 0), now)
+		}
+	default:
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		// Of the pings that a stall delivers together, the first has waited for all of it.
+		if p := &c.pings; !p.owed || now-p.heardAt > pingEvery {
+			p.owed, p.stamp, p.heardAt = true, time.Duration(r.Int()), now
+		}
+		if typ == frameProbe {
+			c.enqueue(header{typ: frameAlive})
+		}
+	}
+}
+
+// Traffic is what a transport has sent and received since it started.
+type Traffic struct {
+	Bytes           uint64
+	Packets, Resent uint64 // sent
+}
+
+// Traffic asks the kernel about each connection. It is for one caller, about once a second.
+func (t *Transport) Traffic() Traffic {
+	for _, c := range t.connections() {
+		now, err := socketTraffic(c.socket.raw)
+		if err != nil {
+			continue // it has just closed
+		}
+		t.traffic.Bytes += now.Bytes - c.counted.Bytes
+		t.traffic.Packets += uint64(uint32(now.Packets - c.counted.Packets)) // the kernel's counters wrap
+		t.traffic.Resent += uint64(uint32(now.Resent - c.counted.Resent))
+		c.counted = now
+	}
+	return t.traffic
+}

@@ -1,0 +1,39 @@
+// Package timing derives the times of a failover from the promise that a request waits at most ten seconds.
+// None of them keeps data safe: a wrong one costs only time.
+package timing
+
+import "time"
+
+const (
+	// Promise is the longest that a failover or a move may delay a request.
+	Promise = 10 * time.Second
+	// Hold is how long a request waits for a writer. The rest is for its last attempt's way back.
+	Hold = Promise * 9 / 10
+
+	// Silence is how long a worker goes unheard before it is taken for down.
+	Silence = Promise / 10
+	// Heartbeat is short enough that one or two late ones accuse nobody.
+	Heartbeat = Silence / 4
+	// StormSilence stands in for Silence while many workers are late at once.
+	StormSilence = Promise / 2
+	// Probe is how long a healthy node may take to answer one.
+	Probe = Silence / 8
+
+	// SecondTurn is the second standby's wait for the first to take over.
+	SecondTurn = Silence / 2
+	// ReluctantTurn is added for a worker that is draining or slow.
+	ReluctantTurn = Silence
+	// OutsiderTurn is any other worker's wait for both standbys.
+	OutsiderTurn = 3 * Silence
+	// RivalTurn is how long someone else's claim is given to publish.
+	RivalTurn = Silence * 3 / 4
+	// StorageCall bounds one call about a head, so that a worker cut off from storage lets another try.
+	StorageCall = 3 * Silence
+)
+
+// These don't compile unless a request outlasts a failover in a storm, and one by an outsider, each
+// with a rival's claim in the way, and with one call to storage that hangs where there is no storm.
+const (
+	_ = uint64(Hold - (StormSilence + SecondTurn + ReluctantTurn + RivalTurn))
+	_ = uint64(Hold - (Silence + OutsiderTurn + ReluctantTurn + RivalTurn + StorageCall))
+)

@@ -1,0 +1,84 @@
+package slow
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/health"
+)
+
+// A capped disk, a short quota or a lossy link all look well once they have nothing to do. So a worker
+// that is out keeps the resource that failed it as busy as its peers keep theirs, and is judged on that.
+
+const (
+	rehearsalStep = 10 * time.Millisecond
+	probedPeers   = 8
+	leastSyncs    = 10.0 // a second
+)
+
+func (w *watch) rehearse(ctx context.Context, r health.Resource) {
+	act := [...]func(context.Context, health.Vitals) error{health.CPU: spin, health.Disk: w.sync, health.Links: w.probe}[r]
+	for ctx.Err() == nil {
+		window, cancel := context.WithTimeout(ctx, health.Window)
+		if err := act(window, w.typical()); err != nil {
+			w.Logger.Warn("can't try out whether this worker is still slow", "error", err)
+			<-window.Done()
+		}
+		cancel()
+	}
+}
+
+func spin(ctx context.Context, typical health.Vitals) error {
+	work := time.Duration(min(typical.Cores, 0.5) * float64(rehearsalStep))
+	var threads sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		threads.Go(func() {
+			for ctxtime.Sleep(ctx, rehearsalStep-work) {
+				for end := time.Now().Add(work); time.Now().Before(end); {
+					runtime.Gosched() // whatever else is due goes first
+				}
+			}
+		})
+	}
+	threads.Wait()
+	return nil
+}
+
+func (w *watch) sync(ctx context.Context, typical health.Vitals) error {
+	file, err := os.OpenFile(filepath.Join(w.TempDir, "rehearsal"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	pace := time.NewTicker(time.Duration(float64(time.Second) / max(typical.Syncs, leastSyncs)))
+	defer pace.Stop()
+	block := make([]byte, 4096)
+	for ctx.Err() == nil {
+		<-pace.C
+		began := time.Now()
+		_, err := file.WriteAt(block, 0)
+		if err := errors.Join(err, fault.Disk(fault.Sync), syscall.Fdatasync(int(file.Fd()))); err != nil {
+			return err
+		}
+		w.Node.Peers().Health().Waited(health.Disk, time.Since(began))
+	}
+	return nil
+}
+
+func (w *watch) probe(ctx context.Context, _ health.Vitals) error {
+	others := w.others()
+	for ctxtime.Sleep(ctx, rehearsalStep) {
+		for _, node := range others[:min(len(others), probedPeers)] {
+			w.Node.Peers().Probe(node, rehearsalStep/2)
+		}
+	}
+	return nil
+}
