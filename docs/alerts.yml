@@ -43,6 +43,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't reach storage, so others have its tenants. Check its network, and its keys for S3."
 
+      - alert: PaddockWrongStorage
+        expr: paddock_storage_wrong == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} serves nothing: its storage is empty, or another cluster's. Check --storage, or the stores' mounts."
+
+      - alert: PaddockWorkerSlow
+        expr: paddock_slow == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than the other workers, which have its tenants. `paddock status` names the cause."
+
       - alert: PaddockLogNearlyFull
         expr: paddock_log_bytes / paddock_log_limit_bytes > 0.8
         for: 2m
