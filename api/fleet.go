@@ -11,6 +11,7 @@ const (
 const (
 	NodeUp         = "up"
 	NodeCatchingUp = "catching-up"
+	NodeSlow       = "slow" // a worker that has given its tenants to faster ones
 	NodeDraining   = "draining"
 	NodeDrained    = "drained"
 	NodeDown       = "down"
@@ -26,6 +27,7 @@ type Node struct {
 	Name        string      `json:"name"`
 	Role        string      `json:"role"`
 	State       string      `json:"state"`
+	Slow        string      `json:"slow,omitempty"` // why it is far slower than its peers, if it is
 	URL         string      `json:"url"`
 	Domain      string      `json:"domain"`
 	OpenTenants int         `json:"open_tenants"`

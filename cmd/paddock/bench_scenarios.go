@@ -24,6 +24,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 		overload scenario.Overload
 		soak     scenario.Soak
 		migrate  scenario.Migrate
+		slow     = scenario.Slow{Via: bench.ViaWriter}
 		crowd    scenario.Crowd
 		large    = scenario.Large{Keys: ledger.UUID4}
 	)
@@ -51,6 +52,14 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.DurationVar(&large.Gap, "gap", 10*time.Second, "how long the cluster is whole between events")
 			f.DurationVar(&large.StorageDelay, "storage-delay", 0, delayHelp)
 			f.StringVar(&large.Files, "files", "", "keep the tenant's first content in this `folder`, for later runs")
+		}),
+		b.scenario("slow", "Make one worker of ten slow, and compare p99 with the healthy cluster's", &slow, func(f *pflag.FlagSet) {
+			f.StringVar(&slow.Fault, "fault", "delay", "delay (20 ms), far (400 ms), loss (3%), cpu (half), none, or disk (10 ms an fsync; needs a build with -tags faults)")
+			f.IntVar(&slow.Tenants, "tenants", 2000, tenantsHelp)
+			f.Float64Var(&slow.Rate, "rate", 2000, rateHelp)
+			f.Var(&slow.Via, "via", "how requests reach tenants: any, keyed or writer")
+			f.IntVar(&slow.Seconds, "seconds", 20, "how long to measure each p99")
+			f.BoolVar(&slow.Return, "return", true, "then heal the worker, and wait until it has its share back")
 		}),
 		b.scenario("balance", "Add a worker under load, and then make 500 moves in a minute", &balance, func(f *pflag.FlagSet) {
 			f.IntVar(&balance.Tenants, "tenants", 2000, tenantsHelp)

@@ -143,12 +143,12 @@ func (b *Binding) judge(result error) error {
 		switch {
 		case wrong != nil && old == nil:
 			log.Error("serving nothing, and keeping the log, until storage is right: check --storage, or that the stores have their directories", "why", wrong.why)
-			return wrong
 		case result == nil && old != nil:
 			log.Info("storage is right again")
-			return nil
+		default:
+			return old
 		}
-		return old
+		return wrong
 	})
 	return result
 }

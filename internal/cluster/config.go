@@ -31,6 +31,8 @@ type Config struct {
 	Stores       []string          // the names of the first group
 	Seeds        map[string]string // addresses of those nodes, used until the view has them
 
+	StayAtWork bool // never say that this node is slow
+
 	Metrics *prometheus.Registry
 	Logger  *slog.Logger
 }

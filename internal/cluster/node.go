@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
 )
 
@@ -40,7 +41,6 @@ type Node struct {
 	announcedRecord, writtenRecord atomic.Uint64
 
 	recordNews chan struct{} // announcedRecord has changed
-	vitalsNews chan struct{} // the health table has ended a window
 	changed    chan struct{} // the view needs building again
 	ready      chan struct{}
 	markReady  func()
@@ -51,6 +51,7 @@ type Node struct {
 
 	mu     sync.Mutex
 	self   Member
+	slowAt health.Resource // if self is slow
 	roster *roster
 	live   bool
 	synced bool // the roster has been filled from the coordinator or the cache
@@ -65,7 +66,6 @@ func Join(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: c, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
-	n.vitalsNews = make(chan struct{}, 1)
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}

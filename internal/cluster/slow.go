@@ -7,32 +7,51 @@ import (
 	"paddock/internal/base/health"
 )
 
-// A worker judges for itself whether it is slow, and announces that. Every node then works out from
-// the same announcements which of those workers are out, so nobody has to be asked or elected.
+// A node judges for itself whether it is slow, and announces that. Every node then works out from
+// the same announcements which workers are out, so nobody has to be asked or elected.
 
-// SetSlow announces why this worker is slow, or with "" that it isn't. It returns the worker as
-// the view then has it.
-func (n *Node) SetSlow(why string) Member {
-	view := n.View()
-	if why != "" && !view.Live {
-		return n.member() // the others wouldn't hear of it, and too many might go out
-	}
-	turn := uint64(1)
-	for _, m := range view.Members {
-		turn = max(turn, m.SlowTurn+1)
-	}
-	n.change(func() {
-		switch {
-		case why == "":
-			n.self.Slow, n.self.SlowTurn = "", 0
-		case n.self.Slow == "":
-			n.self.Slow, n.self.SlowTurn = why, turn
+// Fellows returns the nodes that this one is compared with: those of its role that are at work in other
+// failure domains.
+func (n *Node) Fellows() (names []string) {
+	for _, m := range n.View().Members {
+		if m.Role == n.config.Role && m.State == Up && m.Domain != n.config.Domain {
+			names = append(names, m.Name)
 		}
-	})
+	}
+	return names
+}
+
+// Typical returns the typical vitals of the node's fellows.
+func (n *Node) Typical() health.Vitals {
+	return health.Typical(n.peers.Health().VitalsOf(n.Fellows(), n.peers.Now()))
+}
+
+// SlowAt returns the resource for which this node last announced that it is slow.
+func (n *Node) SlowAt() health.Resource {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.slowAt
+}
+
+func (n *Node) judgeSelf(judge *health.Judge) {
+	self, view := n.member(), n.View()
+	finding := judge.Observe(*n.peers.Health().Vitals(), n.Typical(), n.peers.Now())
+	var turn uint64
+	switch {
+	case (finding.Why == "") == (self.Slow == ""):
+		return
+	case finding.Why == "":
+		n.config.Logger.Info("no longer slow")
+	case n.config.StayAtWork || !view.Live: // unless the others hear of it, too many might go out
+		return
+	default:
+		n.config.Logger.Warn("this node is slow", "why", finding.Why)
+		for _, m := range view.Members {
+			turn = max(turn, m.SlowTurn+1)
+		}
+	}
+	n.change(func() { n.self.Slow, n.self.SlowTurn, n.slowAt = finding.Why, turn, finding.Resource })
 	signal(n.session.news)
-	n.rebuild()
-	self, _ := n.View().Member(n.config.Name)
-	return self
 }
 
 // takeOutSlow gives the state [Slow] to the workers that say they are slow, those that said so first

@@ -41,7 +41,7 @@ type Member struct {
 
 	Storage storage.ID `json:"storage,omitempty"` // that a worker's directory belongs to, once it knows
 
-	Slow     string `json:"slow,omitempty"`      // why a worker takes itself for slow
+	Slow     string `json:"slow,omitempty"`      // why the node takes itself for slow
 	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier
 }
 

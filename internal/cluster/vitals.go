@@ -45,6 +45,7 @@ func (u usage) since(before usage) health.Vitals {
 // takeVitals tells the health table how long the process waits for a core, and what it uses.
 func (n *Node) takeVitals() {
 	table, before := n.peers.Health(), n.usage()
+	judge := health.Judge{Probation: n.config.Role == Worker}
 	ticker := time.NewTicker(pulse)
 	defer ticker.Stop()
 	for {
@@ -58,13 +59,10 @@ func (n *Node) takeVitals() {
 			now := n.usage()
 			table.EndWindow(now.since(before), length)
 			before = now
-			signal(n.vitalsNews)
+			n.judgeSelf(&judge)
 		}
 	}
 }
-
-// NewVitals gives a signal, to one receiver, whenever the health table has this node's vitals for another window.
-func (n *Node) NewVitals() <-chan struct{} { return n.vitalsNews }
 
 func (n *Node) domainOf(node string) string {
 	m, _ := n.View().Member(node)

@@ -32,7 +32,9 @@ func (w *worker) followCluster() {
 				m.State = cluster.Down // the two don't talk
 			}
 			marooned := m.Name == w.Node.Name && w.withoutStorage() != nil
-			fleet = append(fleet, replication.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned})
+			fleet = append(fleet, replication.Worker{
+				Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned, Slow: m.State == cluster.Slow,
+			})
 			if m.State == cluster.Up {
 				homes = append(homes, m.Name)
 			}

@@ -28,6 +28,7 @@ import (
 	"paddock/internal/worker/front/router"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
+	"paddock/internal/worker/slow"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/balance"
 	"paddock/internal/worker/tenant/history"
@@ -97,6 +98,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 }
 
 func (w *worker) join(ctx context.Context) (err error) {
+	w.Node.StayAtWork = !w.Balance // it would never get its tenants back
 	if w.node, err = cluster.Join(w.Node); err != nil {
 		return err
 	}
@@ -192,6 +194,11 @@ func (w *worker) startChores(context.Context) error {
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	if w.Balance {
+		w.tasks.Go(func() {
+			slow.Run(w.ctx, slow.Config{
+				Node: w.node, Evict: w.host.Evict, TempDir: filepath.Join(w.Node.Dir, "temp"), Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+			})
+		})
 		w.tasks.Go(func() {
 			balance.Run(w.ctx, balance.Config{Node: w.node, Shed: w.host.Shed, Metrics: w.Node.Metrics, Logger: w.Node.Logger})
 		})

@@ -22,7 +22,7 @@ const (
 
 // A node that is out must be well for this long. That is longer if it was let back in only lately.
 const (
-	probation       = 40 * time.Second
+	firstProbation  = 40 * time.Second
 	secondProbation = 80 * time.Second
 	lately          = 10 * time.Minute
 )
@@ -39,8 +39,12 @@ type Finding struct {
 	Why      string // in words for an operator; empty if nothing was found
 }
 
-// A Judge decides whether its own node is slow, by comparing it with its peers. Its zero value is ready.
+// A Judge decides whether its own node is slow, by comparing it with its peers.
 type Judge struct {
+	// Probation keeps the node slow until it has been well for a while. That is for a node whose work
+	// is dear to move.
+	Probation bool
+
 	recent  uint8   // a bit for each of the last windows, set if it was slow
 	latest  Finding // of the last such window
 	slow    bool
@@ -56,10 +60,7 @@ func (j *Judge) Observe(own, typical Vitals, now time.Duration) Finding {
 	}
 	switch count := bits.OnesCount8(j.recent); {
 	case count >= slowWindows || j.slow && count >= relapseAfter:
-		j.slow, j.wellAt = true, now+probation
-		if now < j.waryEnd {
-			j.wellAt = now + secondProbation
-		}
+		j.slow, j.wellAt = true, now+j.probation(now)
 	case j.slow && now >= j.wellAt:
 		j.slow, j.waryEnd = false, now+lately
 	}
@@ -67,6 +68,17 @@ func (j *Judge) Observe(own, typical Vitals, now time.Duration) Finding {
 		return Finding{}
 	}
 	return j.latest
+}
+
+func (j *Judge) probation(now time.Duration) time.Duration {
+	switch {
+	case !j.Probation:
+		return 0
+	case now < j.waryEnd:
+		return secondProbation
+	default:
+		return firstProbation
+	}
 }
 
 // Typical returns the median of each figure, over the nodes that have it.
@@ -114,11 +126,11 @@ func diagnose(own, typical Vitals) Finding {
 	for _, r := range Resources {
 		if !overused[r] && Exceeds(own.Wait[r], typical.Wait[r]) {
 			const step = 100 * time.Microsecond
-			return Finding{r, fmt.Sprintf(what[r]+", against %v on other workers", own.Wait[r].Round(step), typical.Wait[r].Round(step))}
+			return Finding{r, fmt.Sprintf(what[r]+", against %v on its peers", own.Wait[r].Round(step), typical.Wait[r].Round(step))}
 		}
 	}
 	if !overused[Links] && typical.Wait[Links] > 0 && own.Loss > slowFactor*typical.Loss+slowLoss {
-		return Finding{Links, fmt.Sprintf("it loses %.1f%% of its packets, against %.1f%% on other workers", 100*own.Loss, 100*typical.Loss)}
+		return Finding{Links, fmt.Sprintf("it loses %.1f%% of its packets, against %.1f%% on its peers", 100*own.Loss, 100*typical.Loss)}
 	}
 	return Finding{}
 }

@@ -109,6 +109,25 @@ func (p *Process) Pause() { p.current().signal(syscall.SIGSTOP) }
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.current().signal(syscall.SIGCONT) }
 
+// Stutter takes half of the process's time from it, 25 ms at a stretch, until stop is called.
+func (p *Process) Stutter() (stop func()) {
+	const stretch = 25 * time.Millisecond
+	var stopped atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		for !stopped.Load() {
+			p.Pause()
+			time.Sleep(stretch)
+			p.Resume()
+			time.Sleep(stretch)
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		running.Wait()
+	}
+}
+
 // Kill ends the process as a crash would, and returns once it is gone.
 func (p *Process) Kill() {
 	if r := p.current(); r != nil {

@@ -90,7 +90,12 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 	}
 	config := l.Cluster
 	config.Dir = dir
-	config.Prepare = func(n *devcluster.Node) { n.Argv = slices.Concat(l.Pin, n.Argv) }
+	config.Prepare = func(n *devcluster.Node) {
+		n.Argv = slices.Concat(l.Pin, n.Argv)
+		if l.Cluster.Prepare != nil {
+			l.Cluster.Prepare(n)
+		}
+	}
 	config.Exited = func(n *devcluster.Node, how string) {
 		l.Log.Printf("%s ended by itself (%s):\n%s", n.Name, how, n.LogTail(30))
 	}

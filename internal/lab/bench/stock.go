@@ -23,25 +23,37 @@ import (
 // retryFor bounds a request's attempts.
 const retryFor = 30 * time.Second
 
-// stock stands for many @libsql/client programs behind a load balancer, which picks a healthy
+// stock stands for many @libsql/client programs behind a load balancer, which picks a ready
 // worker at random, and tries another if it can't connect.
 type stock struct {
 	keyed   bool
 	workers *picker.Picker
 	pools   map[*picker.Worker]*connPool
+	*readiness
 }
 
 func newStock(config client.Config, keyed bool) (*stock, error) {
 	s := &stock{keyed: keyed, workers: picker.New(config.URLs, config.TLS), pools: map[*picker.Worker]*connPool{}}
+	var urls []string
 	for _, url := range config.URLs {
 		worker := s.workers.Worker(url)
 		pool, err := newConnPool(worker, config.TLS, config.MaxConns)
 		if err != nil {
 			return nil, err
 		}
-		s.pools[worker] = pool
+		s.pools[worker], urls = pool, append(urls, worker.URL)
 	}
+	s.readiness = watchReadiness(config, urls)
 	return s, nil
+}
+
+// pick takes a worker that isn't ready only if hardly any is.
+func (s *stock) pick() *picker.Worker {
+	worker := s.workers.Pick("")
+	for tries := 0; tries < 16 && !s.ready(worker.URL); tries++ {
+		worker = s.workers.Pick("")
+	}
+	return worker
 }
 
 func (s *stock) Post(ctx context.Context, t *Tenant) load.Outcome {
@@ -69,7 +81,7 @@ func (s *stock) send(ctx context.Context, t *Tenant, body []byte, check func([]b
 	defer fasthttp.ReleaseResponse(answer)
 	inDoubt := false
 	for backoff := 5 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
-		worker := s.workers.Pick("")
+		worker := s.pick()
 		err := s.pools[worker].exchange(t, keyHeaders, body, answer)
 		if err == nil {
 			worker.Answered()
@@ -110,6 +122,7 @@ func refusal(answer *fasthttp.Response) error {
 }
 
 func (s *stock) close() {
+	s.stop()
 	s.workers.Close()
 	for _, pool := range s.pools {
 		pool.close()

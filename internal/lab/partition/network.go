@@ -20,6 +20,7 @@ type Network struct {
 	mu     sync.Mutex
 	healed *sync.Cond
 	cuts   map[link]int // how many cuts are in force, since they may overlap
+	lags   map[string]Lag
 	nodes  []string
 	pid    func(node string) int
 }
@@ -29,7 +30,7 @@ type link struct{ from, to string }
 
 // New returns a network with no relays and no cuts.
 func New() *Network {
-	n := &Network{cuts: map[link]int{}, pid: func(string) int { return 0 }}
+	n := &Network{cuts: map[link]int{}, lags: map[string]Lag{}, pid: func(string) int { return 0 }}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.healed = sync.NewCond(&n.mu)
 	return n

@@ -88,17 +88,19 @@ func (r *relay) serve(caller net.Conn) {
 	defer context.AfterFunc(n.ctx, func() { target.Close() })()
 	var replies sync.WaitGroup
 	replies.Go(func() {
-		pump(caller, target, back)
+		n.pump(caller, target, back, func() string { return r.node })
 		r.mirror() // if the node died, refuse before the caller learns of it and dials again
 		caller.Close()
 	})
-	pump(target, caller, there)
+	n.pump(target, caller, there, from)
 	target.Close()
 	replies.Wait()
 }
 
 // pump copies until either side ends. The end of the stream waits for the link too.
-func pump(dst, src net.Conn, awaitLink func()) {
+func (n *Network) pump(dst, src net.Conn, awaitLink func(), sender func() string) {
+	line := delayLine{dst: dst}
+	defer line.close()
 	buf := make([]byte, 64<<10)
 	for {
 		size, err := src.Read(buf)
@@ -106,7 +108,7 @@ func pump(dst, src net.Conn, awaitLink func()) {
 		if err != nil {
 			return
 		}
-		if _, err := dst.Write(buf[:size]); err != nil {
+		if err := line.write(buf[:size], n.delay(sender)); err != nil {
 			return
 		}
 	}

@@ -24,12 +24,12 @@ const (
 	leastSyncs    = 10.0 // a second
 )
 
-func (w *watch) rehearse(ctx context.Context, r health.Resource) {
-	act := [...]func(context.Context, health.Vitals) error{health.CPU: spin, health.Disk: w.sync, health.Links: w.probe}[r]
+func (c Config) rehearse(ctx context.Context, r health.Resource) {
+	act := [...]func(context.Context, health.Vitals) error{health.CPU: spin, health.Disk: c.sync, health.Links: c.probe}[r]
 	for ctx.Err() == nil {
 		window, cancel := context.WithTimeout(ctx, health.Window)
-		if err := act(window, w.typical()); err != nil {
-			w.Logger.Warn("can't try out whether this worker is still slow", "error", err)
+		if err := act(window, c.Node.Typical()); err != nil {
+			c.Logger.Warn("can't try out whether this worker is still slow", "error", err)
 			<-window.Done()
 		}
 		cancel()
@@ -52,8 +52,8 @@ func spin(ctx context.Context, typical health.Vitals) error {
 	return nil
 }
 
-func (w *watch) sync(ctx context.Context, typical health.Vitals) error {
-	file, err := os.OpenFile(filepath.Join(w.TempDir, "rehearsal"), os.O_WRONLY|os.O_CREATE, 0o600)
+func (c Config) sync(ctx context.Context, typical health.Vitals) error {
+	file, err := os.OpenFile(filepath.Join(c.TempDir, "rehearsal"), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -68,16 +68,16 @@ func (w *watch) sync(ctx context.Context, typical health.Vitals) error {
 		if err := errors.Join(err, fault.Disk(fault.Sync), syscall.Fdatasync(int(file.Fd()))); err != nil {
 			return err
 		}
-		w.Node.Peers().Health().Waited(health.Disk, time.Since(began))
+		c.Node.Peers().Health().Waited(health.Disk, time.Since(began))
 	}
 	return nil
 }
 
-func (w *watch) probe(ctx context.Context, _ health.Vitals) error {
-	others := w.others()
+func (c Config) probe(ctx context.Context, _ health.Vitals) error {
+	others := c.Node.Fellows()
 	for ctxtime.Sleep(ctx, rehearsalStep) {
 		for _, node := range others[:min(len(others), probedPeers)] {
-			w.Node.Peers().Probe(node, rehearsalStep/2)
+			c.Node.Peers().Probe(node, rehearsalStep/2)
 		}
 	}
 	return nil

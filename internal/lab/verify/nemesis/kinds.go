@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/lab/partition"
 	"paddock/internal/lab/verify/check"
 )
 
@@ -47,6 +48,8 @@ var kinds = []kind{
 	{"one-way", 4, (*strike).oneWay, 0},
 	{"partial", 4, (*strike).partial, 0},
 	{"no-storage", 3, (*strike).noStorage, workersOnly},
+	{"slow-net", 2, (*strike).slowNet, 0},
+	{"slow-cpu", 1, (*strike).slowCPU, 0},
 	{"abandon", 1, (*strike).abandon, workersOnly | alone | silences},
 	{"drain", 1, (*strike).drain, workersOnly | alone},
 	{"slow-disk", 2, (*strike).slowDisk, injected},
@@ -136,6 +139,18 @@ func (s *strike) noStorage() {
 		return
 	}
 	defer s.n.Network.Split([]string{s.victim.Name}, s.n.Names("store"))()
+	s.hold()
+}
+
+func (s *strike) slowNet() {
+	lag := []partition.Lag{{Delay: 20 * time.Millisecond}, {Delay: 400 * time.Millisecond}, {Loss: 0.03}}[s.random.IntN(3)]
+	s.detail = fmt.Sprintf("%v of delay, %g%% lost", lag.Delay, 100*lag.Loss)
+	defer s.n.Network.Slow(s.victim.Name, lag)()
+	s.hold()
+}
+
+func (s *strike) slowCPU() {
+	defer s.victim.Stutter()()
 	s.hold()
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/verify/check"
@@ -152,9 +153,9 @@ func (n *Nemesis) addGroup(ctx context.Context, stores []string) error {
 		return err
 	}
 	return n.onAnyWorker(ctx, func(ctx context.Context, via *devcluster.Node) error {
-		var status struct{ Problems []any }
+		var status api.Status
 		body, err := n.get(ctx, via, "/v1/status", &status)
-		if err == nil && len(status.Problems) > 0 {
+		if err == nil && slices.ContainsFunc(status.Problems, func(p api.Problem) bool { return !strings.Contains(p.What, "that are slow") }) {
 			return fmt.Errorf("%s says %s", via.Name, body)
 		}
 		return err

@@ -54,11 +54,12 @@ func (n *Nemesis) recover(ctx context.Context, victims []string, recovered func(
 	}
 }
 
-// whole returns nil if every node is up and the cluster is redundant.
+// whole returns nil if every node is up and the cluster is redundant. A worker that has been slow needn't
+// be back at work, since its probation is meant to outlast the next few faults.
 func (n *Nemesis) whole(ctx context.Context) error {
 	workers := n.members("worker")
 	for _, w := range workers {
-		if _, err := n.Call(ctx, http.MethodGet, w.URL+"/readyz"); err != nil {
+		if _, err := n.Call(ctx, http.MethodGet, w.URL+"/readyz"); err != nil && !strings.Contains(err.Error(), "this worker is slow") {
 			return err
 		}
 	}
@@ -70,7 +71,10 @@ func (n *Nemesis) whole(ctx context.Context) error {
 		return err
 	}
 	for _, node := range n.members("") {
-		if !slices.Contains(list.Nodes, struct{ Name, State string }{node.Name, "up"}) {
+		listed := func(state string) bool {
+			return slices.Contains(list.Nodes, struct{ Name, State string }{node.Name, state})
+		}
+		if !listed("up") && !listed("slow") {
 			return fmt.Errorf("%s doesn't list %s as up: %v", via.Name, node.Name, list.Nodes)
 		}
 	}

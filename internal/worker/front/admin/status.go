@@ -100,6 +100,7 @@ func (s survey) judge() api.Status {
 	s.judgeTenants(&f)
 	s.judgeCoordinators(&f)
 	s.judgeDomains(&f)
+	s.judgeSpeed(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
 	switch {
 	case !status.Redundant:

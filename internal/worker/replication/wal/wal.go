@@ -38,6 +38,8 @@ type Config struct {
 	Dir string
 	// Synced reports that everything before the offset is on disk.
 	Synced func(upTo uint64)
+	// Timed, if set, hears how long each write took with its fsync.
+	Timed func(time.Duration)
 	// Failed reports that a write or an fsync has failed. Nothing is synced afterwards, since the
 	// kernel may have dropped the data: the process should end.
 	Failed func(error)
@@ -199,11 +201,15 @@ func (l *Log) flush() {
 		batch, end, closed := l.pending[:l.sealed:l.sealed], l.end, l.closed
 		l.mu.Unlock()
 
+		began := time.Now()
 		for _, c := range batch {
 			if err := l.segments.writeAndSync(c.data, c.offset); err != nil {
 				l.cfg.Failed(fmt.Errorf("write the log in %s: %w", l.cfg.Dir, err))
 				return
 			}
+		}
+		if len(batch) > 0 && l.cfg.Timed != nil {
+			l.cfg.Timed(time.Since(began))
 		}
 		l.recycle(batch)
 		if closed {

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{name: string, commits_per_s: number}} HotTenant
- * @typedef {{name: string, role: string, state: string, url: string, domain: string,
+ * @typedef {{name: string, role: string, state: string, slow?: string, url: string, domain: string,
  *   open_tenants: number, standing_by: number, commits_per_s: number, p50_ms: number, p99_ms: number,
  *   cpu_cores: number, repairing: number, moving: number, hottest?: HotTenant[]}} ClusterNode
  * @typedef {{redundant: boolean, summary: string, problems: {what: string, do: string}[]}} Status

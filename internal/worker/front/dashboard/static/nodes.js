@@ -5,7 +5,7 @@ import { badge, card, h, hint, number, table } from "./dom.js";
 /** The table stays short whatever the cluster's size. The map above it shows every node. */
 const maxRows = 24;
 
-const states = ["down", "catching-up", "draining", "drained", "up"];
+const states = ["down", "catching-up", "slow", "draining", "drained", "up"];
 const roles = ["worker", "store", "coordinator"];
 const collator = new Intl.Collator("en", { numeric: true });
 
@@ -28,7 +28,7 @@ const measure = (title, value, allRoles = false) => ({
 /** @type {{title: string, numeric?: boolean, cell: (node: ClusterNode) => Node | string, order: Order}[]} */
 const columns = [
   { title: "Node", cell: (node) => node.name, order: byName },
-  { title: "State", cell: (node) => badge(node.state), order: troubleFirst },
+  { title: "State", cell: (node) => h("span", {}, badge(node.state), node.slow ? ` ${node.slow}` : ""), order: troubleFirst },
   { title: "Domain", cell: (node) => node.domain, order: (a, b) => collator.compare(a.domain, b.domain) },
   measure("Writing", (node) => node.open_tenants),
   measure("Standing by", (node) => node.standing_by),
