@@ -32,9 +32,13 @@ func TestOnlyABugIsLoggedAndCountedAsAPanic(t *testing.T) {
 	}
 
 	tn := newTenant(t, e, counter)
-	deep := tn.stream().want(`SELECT `+strings.Repeat("1+", 990)+`1`, "SQLITE_ERROR")
-	equal(t, strings.Contains(deep.Error.Message, "nested too deeply"), true)
-	tn.stream().want(`SELECT :`+strings.Repeat("a", 2<<20), "SQLITE_TOOBIG")
+	var chain strings.Builder // of columns, each of which SQLite compiles inside the one before
+	for i := range 100 {
+		fmt.Fprintf(&chain, `c%d AS (c%d%s), `, i, i+1, strings.Repeat("+1", 200))
+	}
+	deep := tn.stream().want(`CREATE TABLE chain(`+chain.String()+`c100)`, "SQLITE_ERROR")
+	equal(t, deep.Error.Message, "SQLITE_ERROR: the statement is nested too deeply for SQLite's stack; simplify it")
+	tn.stream().want(`SELECT :`+strings.Repeat("a", 2<<20), "ARGS_INVALID")
 	equal(t, log.String(), "")
 	equal(t, panics(), 0)
 

@@ -223,13 +223,19 @@ func TestReadOnly(t *testing.T) {
 	}
 }
 
-func TestDeepExpressionFailsAlone(t *testing.T) {
+func TestSQLitesOwnLimitsHold(t *testing.T) {
 	s := newTenant(t, newEngine(t), notes).stream()
-	s.want(`SELECT 1`+strings.Repeat(`+1`, 200), "201")
-	if got := s.run(`SELECT 1` + strings.Repeat(`+1`, 900)).String(); got != "901" && got != "SQLITE_ERROR" {
-		t.Fatal(got)
+	terms := func(count int) string {
+		return `INSERT INTO notes(body) SELECT NULL` + strings.Repeat(` UNION ALL SELECT NULL`, count-1)
 	}
-	s.want(`SELECT count(*) FROM notes`, "0")
+	equal(t, s.want(terms(500), "").Response.Result.Affected, 500)
+	equal(t, s.run(terms(501)).Error.Message, "too many terms in compound SELECT")
+	s.want(`SELECT 1`+strings.Repeat(` UNION SELECT 1`, 499)+` ORDER BY 1`, "1")
+	s.want(`SELECT 1`+strings.Repeat(`+1`, 999), "1000")
+	s.want(`SELECT `+strings.Repeat(`abs(`, 500)+`1`+strings.Repeat(`)`, 500), "1")
+	s.want(`SELECT count(*) FROM notes WHERE id = 1`+strings.Repeat(` OR body IS NULL`, 990), "500")
+	s.want(`SELECT json_valid(?)`, "1", strings.Repeat(`[`, 1000)+strings.Repeat(`]`, 1000))
+	equal(t, s.run(`SELECT 1`+strings.Repeat(`+1`, 1000)).Error.Message, "Expression tree is too large (maximum depth 1000)")
 }
 
 func TestDumpWithVirtualTableLoads(t *testing.T) {

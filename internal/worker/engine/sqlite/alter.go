@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"strconv"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine/alter"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // AlterColumn runs the many statements of an ALTER COLUMN as one: whole or not at all, and with no
@@ -42,8 +41,8 @@ const foreignKeysOff Settings = 1
 
 func (c *Conn) enforceForeignKeys(on bool) error {
 	return c.safely(func() error {
-		_, err := c.db.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
-		return err
+		c.db.Set(core.ForeignKeys, on)
+		return nil
 	})
 }
 

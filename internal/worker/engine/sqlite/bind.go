@@ -3,7 +3,6 @@ package sqlite
 import (
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
@@ -20,7 +19,7 @@ func (s *stmt) bind(step *hrana.Step) error {
 		return argsError("the statement has %d parameters, but got %d arguments", len(s.params), len(step.Args))
 	}
 	for i := range step.Args {
-		if err := s.bindValue(i, &step.Args[i].Value); err != nil {
+		if err := s.Bind(i, &step.Args[i].Value); err != nil {
 			return err
 		}
 	}
@@ -35,7 +34,7 @@ func (s *stmt) bind(step *hrana.Step) error {
 		return err
 	}
 	if i := slices.Index(bound, false); i >= 0 && s.kind != sqltext.Explain {
-		return argsError("parameter %d %s has no argument", i+1, s.params[i])
+		return argsError("parameter %d %.100s has no argument", i+1, s.params[i])
 	}
 	return nil
 }
@@ -58,25 +57,11 @@ func (s *stmt) bindNamed(args []hrana.Arg, bound []bool) error {
 			return argsError("the statement has no parameter named %.100q", arg.Name)
 		}
 		for _, i := range params {
-			if err := s.bindValue(i, &arg.Value); err != nil {
+			if err := s.Bind(i, &arg.Value); err != nil {
 				return err
 			}
 			bound[i] = true
 		}
 	}
 	return nil
-}
-
-func (s *stmt) bindValue(index int, v *hrana.Value) error {
-	switch v.Type {
-	case hrana.Integer:
-		return s.BindInt64(index+1, v.Int)
-	case hrana.Float:
-		return s.BindFloat(index+1, v.Float)
-	case hrana.Text:
-		return s.BindText(index+1, unsafe.String(unsafe.SliceData(v.Bytes), len(v.Bytes))) // BindRawText copies it twice
-	case hrana.Blob:
-		return s.BindBlob(index+1, v.Bytes)
-	}
-	return s.BindNull(index + 1)
 }

@@ -9,17 +9,14 @@ package sqlite
 import (
 	"container/list"
 	"context"
-	"errors"
-	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // Pages is a database file to read.
@@ -54,7 +51,11 @@ type Binding struct {
 	TempBytes *atomic.Int64 // in the temporary files of all the tenant's connections
 	Session   *Session
 	Watcher   Watcher
+	Chance    Chance // nil leaves the time, random numbers and new rowids to SQLite
 }
+
+// A Chance decides what would otherwise differ between two runs of the same statements.
+type Chance = core.Chance
 
 // A Watcher is called before each row, and about every thousand steps of SQLite's machine. It may
 // block. An error ends the statement.
@@ -62,13 +63,12 @@ type Watcher interface{ Tick() error }
 
 // A Conn is one SQLite connection, with a memory of its own. One goroutine uses it at a time.
 type Conn struct {
-	pool   *Pool
-	db     *sqlite3.Conn
-	fs     *fileSystem
-	memory reflect.Value // the slice that is the sandbox's memory
-	handle uint64        // where in that memory SQLite keeps the connection
-	leash  leash
-	on     Binding
+	pool    *Pool
+	db      *core.Conn
+	main    mainFile
+	journal scratchFile
+	leash   leash
+	on      Binding
 
 	schema   Schema  // what db has parsed; zero if unknown
 	layout   layout  // of the only kind of file that db can open
@@ -99,7 +99,7 @@ const setup = `
 // open returns a connection to on's pages.
 func (p *Pool) open(on Binding, layout layout) (*Conn, error) {
 	c := &Conn{pool: p, on: on, layout: layout}
-	c.fs = mount(c, p.tempDir)
+	c.main.conn, c.journal.conn = c, c
 	if err := c.safely(c.configure); err != nil {
 		c.Close()
 		return nil, err
@@ -108,39 +108,27 @@ func (p *Pool) open(on Binding, layout layout) (*Conn, error) {
 }
 
 func (c *Conn) configure() (err error) {
-	ctx := sqlite3.WithMaxMemory(context.Background(), maxMemoryBytes)
-	if c.db, err = sqlite3.OpenContext(ctx, "file:main?vfs="+c.fs.name); err != nil {
+	c.db, err = core.Open((*host)(c))
+	if err != nil {
 		return err
 	}
-	// The library has no call that says how far its memory has grown, and it never shrinks.
-	c.memory = reflect.ValueOf(c.db).Elem().FieldByName("wrp").Elem().FieldByName("Buf")
-	c.handle = reflect.ValueOf(c.db).Elem().FieldByName("handle").Uint()
 	c.attachLeash()
-	c.db.SetInterrupt(interrupt{ctx, c})
-	c.db.Limit(sqlite3.LIMIT_ATTACHED, 0)
-	for _, option := range []sqlite3.DBConfig{
-		sqlite3.DBCONFIG_DEFENSIVE,
-		// These three are on in stock SQLite, and existing schemas rely on them.
-		sqlite3.DBCONFIG_TRUSTED_SCHEMA, sqlite3.DBCONFIG_DQS_DDL, sqlite3.DBCONFIG_DQS_DML,
-	} {
-		if _, err := c.db.Config(option, true); err != nil {
-			return err
-		}
+	c.db.LimitAttached(0)
+	// The last three are on in stock SQLite, and existing schemas rely on them.
+	for _, option := range []core.Option{core.Defensive, core.TrustedSchema, core.QuotedStringsDDL, core.QuotedStringsDML} {
+		c.db.Set(option, true)
 	}
-	return errors.Join(c.db.SetAuthorizer(c.authorize), c.exec(setup))
+	return c.exec(setup)
 }
 
-// interrupt turns the library's polling of a context into calls of the Watcher.
-type interrupt struct {
-	context.Context
-	conn *Conn
-}
+// A host is a Conn as SQLite sees it.
+type host Conn
 
-func (i interrupt) Err() error {
-	inside := i.conn.leash.slacken()
-	err := i.conn.tick()
-	i.conn.leash.tighten(inside)
-	return err
+func (h *host) Chance() core.Chance { return h.on.Chance }
+
+func (h *host) Progress() bool {
+	defer h.leash.tighten(h.leash.slacken())
+	return (*Conn)(h).tick() == nil
 }
 
 func (c *Conn) tick() error {
@@ -171,17 +159,25 @@ func (c *Conn) exec(sql string) error {
 	return c.db.Exec(sql)
 }
 
-// query runs SQL of our own, and calls row for each row.
-func (c *Conn) query(sql string, row func(*sqlite3.Stmt)) error {
+// query runs SQL of our own, and returns the first column of its rows. Text is cloned.
+func (c *Conn) query(sql string) ([]hrana.Value, error) {
 	defer c.trust()()
-	s, _, err := c.db.Prepare(sql)
+	s, _, err := c.db.Prepare([]byte(sql))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for s.Step() {
-		row(s)
+	defer s.Close()
+	var values []hrana.Value
+	for {
+		more, err := s.Step()
+		if !more {
+			return values, err
+		}
+		var row [1]hrana.Value
+		s.ReadRow(row[:])
+		row[0].Bytes = slices.Clone(row[0].Bytes)
+		values = append(values, row[0])
 	}
-	return s.Close()
 }
 
 // Attach points c at on. schema is that of on.Pages, or was until its statistics changed; Attach
@@ -195,9 +191,7 @@ func (c *Conn) Attach(on Binding, schema Schema) (Schema, error) {
 			return nil
 		}
 		if c.version != on.Version || on.Version == (Version{}) {
-			if _, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE); err != nil {
-				return err
-			}
+			c.db.DropCache()
 			c.version = on.Version
 		}
 		if c.schema.sum != schema.sum {
@@ -243,13 +237,13 @@ func (c *Conn) Detach(version Version) {
 }
 
 // InTransaction says whether a transaction has begun and not ended.
-func (c *Conn) InTransaction() bool { return !c.db.GetAutocommit() }
+func (c *Conn) InTransaction() bool { return c.db.InTransaction() }
 
 // Reading says whether the open transaction has seen any page.
-func (c *Conn) Reading() bool { return c.fs.main.reading() }
+func (c *Conn) Reading() bool { return c.main.reading() }
 
 // Writing says whether the open transaction has the right to write.
-func (c *Conn) Writing() bool { return c.fs.main.writing() }
+func (c *Conn) Writing() bool { return c.main.writing() }
 
 // Private says whether c holds temporary tables, and so belongs to its stream.
 func (c *Conn) Private() bool { return c.guard.hasTemp }
@@ -261,22 +255,16 @@ func (c *Conn) Broken() bool { return c.broken }
 func (c *Conn) Break() { c.broken = true }
 
 // Memory returns the bytes that c occupies.
-func (c *Conn) Memory() int64 { return int64(c.memory.Len()) }
+func (c *Conn) Memory() int64 { return c.db.Memory() }
 
 // Close rolls back the open transaction and frees c.
 func (c *Conn) Close() {
 	if c.Writing() {
 		c.on.Draft.Rollback()
 	}
-	// From here on SQLite reaches no page, so finalizing a statement can't commit it.
-	c.on, c.fs.main.lock, c.guard.running = Binding{}, 0, nil
-	// The first try is all that a connection needs if it panicked in the middle of a call.
-	if c.db != nil && c.safely(c.db.Close) != nil {
-		for _, stmt := range slices.Collect(c.db.Stmts()) {
-			_ = c.safely(stmt.Close)
-		}
-		_ = c.safely(c.db.Close)
-	}
-	c.fs.unmount()
+	c.on, c.main.lock = Binding{}, core.Unlocked
 	c.pool.leashes.Delete(&c.leash)
+	if c.db != nil {
+		c.db.Close()
+	}
 }

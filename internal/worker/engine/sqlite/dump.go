@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-
-	"github.com/ncruces/go-sqlite3"
+	"strings"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // The two statements for which sqlite3's .dump turns writable_schema on. The first declares a
@@ -35,15 +35,13 @@ func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
 func (c *Conn) define(sql string) error {
 	c.schema = Schema{}
 	c.broken = true // until the sandbox is whole again
-	if _, err := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false); err != nil {
-		return err
-	}
+	c.db.Set(core.Defensive, false)
 	if err := c.exec(`SAVEPOINT define;` + sql + `; RELEASE define`); err != nil {
 		return err
 	}
-	_, err := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
-	c.broken = err != nil
-	return err
+	c.db.Set(core.Defensive, true)
+	c.broken = false
+	return nil
 }
 
 // declareVirtualTable adds the row to sqlite_schema, once SQLite has agreed that it would create
@@ -62,5 +60,8 @@ func (c *Conn) declareVirtualTable(quoted []byte) error {
 	return c.define(fmt.Sprintf(`
 		CREATE VIEW %[1]s AS SELECT 1; DROP VIEW %[1]s; PRAGMA writable_schema = ON;
 		INSERT INTO sqlite_schema VALUES ('table', %[2]s, %[2]s, 0, %[3]s); PRAGMA writable_schema = OFF`,
-		sqlite3.QuoteIdentifier(s.virtualTable), sqlite3.Quote(s.virtualTable), sqlite3.Quote(string(sql))))
+		quote(`"`, s.virtualTable), quote(`'`, s.virtualTable), quote(`'`, string(sql))))
 }
+
+// quote writes text between marks, as a name or a string in SQL.
+func quote(mark, text string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }

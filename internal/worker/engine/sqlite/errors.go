@@ -2,11 +2,11 @@ package sqlite
 
 import (
 	"errors"
+	"runtime/debug"
 	"strings"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // NewError returns an error of our own. Its message repeats the code, because one stock client
@@ -18,6 +18,7 @@ func NewError(code, message string) *hrana.Error {
 // safely calls into SQLite. What the statement did wrong comes back as a *hrana.Error; any other
 // error is from the pages or the Watcher.
 func (c *Conn) safely(call func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if p := recover(); p != nil {
 			err = c.recovered(p)
@@ -34,24 +35,24 @@ func (c *Conn) safely(call func() error) (err error) {
 }
 
 func (c *Conn) translate(err error) error {
-	var code sqlite3.ExtendedErrorCode
-	if !errors.As(err, &code) {
+	own, is := errors.AsType[*core.Error](err)
+	if !is {
 		return err
 	}
-	if code.Code() == sqlite3.TOOBIG {
+	code, detail := own.Code&0xff, own.Code>>8
+	switch code {
+	case core.TooBig:
 		return c.limits.valueError()
-	}
-	// The library puts the code's description before SQLite's message.
-	message, cut := strings.CutPrefix(err.Error(), code.Error()+": ")
-	if !cut {
-		message = strings.TrimPrefix(message, "sqlite3: ")
+	case core.NoMemory:
+		c.broken = true // only closing it gives the memory back
+		return c.limits.MemoryError()
 	}
 	name := "ERROR"
-	if int(code.Code()) < len(codeNames) {
-		name = codeNames[code.Code()]
+	if code < len(codeNames) {
+		name = codeNames[code]
 	}
-	e := &hrana.Error{Code: "SQLITE_" + name, Message: message}
-	if detail := int(code >> 8); code.Code() == sqlite3.CONSTRAINT && detail > 0 && detail <= len(constraintNames) {
+	e := &hrana.Error{Code: "SQLITE_" + name, Message: own.Message}
+	if code == core.Constraint && detail > 0 && detail <= len(constraintNames) {
 		e.Extended = e.Code + "_" + constraintNames[detail-1]
 	}
 	return e

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 )
@@ -63,8 +61,8 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		}
 	}
 	if s.vacuums {
-		c.db.Limit(sqlite3.LIMIT_ATTACHED, 1)
-		defer c.db.Limit(sqlite3.LIMIT_ATTACHED, 0)
+		c.db.LimitAttached(1)
+		defer c.db.LimitAttached(0)
 	}
 	if err = c.run(s, rows, step.SkipRows); c.broken {
 		return hrana.Effect{}, cmp.Or(err, c.cause)
@@ -81,13 +79,13 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 
 // run steps through s, and resets it unless that breaks the connection.
 func (c *Conn) run(s *stmt, rows Rows, skipRows bool) error {
-	more := c.step(s.Stmt)
-	if s.width > 0 && s.Status(sqlite3.STMTSTATUS_REPREPARE, false) != s.prepares {
+	more, err := c.step(s.Stmt)
+	if s.width > 0 && s.Prepares() != s.prepares {
 		s.describe()
 	}
 	rows.Begin(s.columns)
 	for more && (skipRows || c.fail(rows.Row(c.readRow(s))) == nil) {
-		more = c.step(s.Stmt)
+		more, err = c.step(s.Stmt)
 	}
 	if c.cause != nil && s.kind.Writes() {
 		// It may have made all its changes by now, and resetting it would keep them.
@@ -96,29 +94,13 @@ func (c *Conn) run(s *stmt, rows Rows, skipRows bool) error {
 	if c.broken {
 		return c.cause
 	}
-	err := cmp.Or(c.cause, s.Err())
-	if reset := s.Reset(); err == nil {
-		err = reset
-	}
-	return err
+	reset := s.Reset()
+	return cmp.Or(c.cause, err, reset)
 }
 
 func (c *Conn) readRow(s *stmt) []hrana.Value {
 	c.row = slices.Grow(c.row[:0], s.width)[:s.width]
-	for i := range c.row {
-		switch v := &c.row[i]; s.ColumnType(i) {
-		case sqlite3.INTEGER:
-			*v = hrana.Value{Type: hrana.Integer, Int: s.ColumnInt64(i)}
-		case sqlite3.FLOAT:
-			*v = hrana.Value{Type: hrana.Float, Float: s.ColumnFloat(i)}
-		case sqlite3.TEXT:
-			*v = hrana.Value{Type: hrana.Text, Bytes: s.ColumnRawText(i)}
-		case sqlite3.BLOB:
-			*v = hrana.Value{Type: hrana.Blob, Bytes: s.ColumnRawBlob(i)}
-		default:
-			*v = hrana.Value{}
-		}
-	}
+	s.ReadRow(c.row)
 	return c.row
 }
 

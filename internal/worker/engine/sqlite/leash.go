@@ -2,14 +2,13 @@ package sqlite
 
 import (
 	"errors"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
-	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // A leash ends a call that SQLite can't interrupt, such as instr() on two huge strings, which may
@@ -30,13 +29,15 @@ const pulled = -1 << 62
 
 var errPulled = errors.New("the statement overran its time in a call that can't be interrupted")
 
-// step is Step on the leash.
-func (c *Conn) step(s *sqlite3.Stmt) bool {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+// step asks the Watcher, and then runs s up to its next row, on the leash.
+func (c *Conn) step(s *core.Stmt) (more bool, err error) {
+	if err := c.tick(); err != nil {
+		return false, err
+	}
 	c.leash.state.Add(1)
-	more := s.Step()
+	more, err = s.Step()
 	c.leash.cross()
-	return more
+	return more, err
 }
 
 // cross steps into or out of SQLite.
@@ -69,7 +70,7 @@ func (l *leash) unhook() (wasPulled bool) {
 	if l.state.Swap(0) >= 0 {
 		return false
 	}
-	_ = unix.Mprotect(l.memory, unix.PROT_READ|unix.PROT_WRITE) // at worst, closing panics too
+	_ = unix.Mprotect(l.memory, unix.PROT_READ|unix.PROT_WRITE) // the connection is about to be closed in any case
 	return true
 }
 
@@ -87,7 +88,7 @@ func (l *leash) watch(now time.Time) {
 
 // attachLeash finds the sandbox's memory, which never moves.
 func (c *Conn) attachLeash() {
-	c.leash.memory = unsafe.Slice((*byte)(c.memory.UnsafePointer()), c.memory.Cap())
+	c.leash.memory = c.db.AddressSpace()
 	c.pool.leashes.Store(&c.leash, nil)
 }
 

@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // Limits bound what one tenant's SQL may use.
@@ -19,16 +18,13 @@ type Limits struct {
 	SQLTime          time.Duration // all the statements of one request
 }
 
-// maxMemoryBytes is the address space that each connection reserves.
-const maxMemoryBytes = 1 << 30
-
 // WithDefaults fills in the limits that are zero.
 func (l Limits) WithDefaults() Limits {
 	return Limits{
 		DatabaseBytes:    cmp.Or(l.DatabaseBytes, 10e9),
 		ResultBytes:      cmp.Or(l.ResultBytes, 32<<20),
 		TransactionBytes: cmp.Or(l.TransactionBytes, 2<<30),
-		MemoryBytes:      min(cmp.Or(l.MemoryBytes, 256<<20), maxMemoryBytes),
+		MemoryBytes:      min(cmp.Or(l.MemoryBytes, 256<<20), core.MaxMemory),
 		SQLTime:          cmp.Or(l.SQLTime, 30*time.Second),
 	}
 }
@@ -69,9 +65,7 @@ func (c *Conn) applyLimits() {
 		c.limits = *c.on.Limits
 		c.leash.limit.Store(int64(c.limits.SQLTime))
 		// Below these floors SQLite couldn't read its own schema.
-		heap := max(c.limits.MemoryBytes, 8<<20)
-		c.db.HardHeapLimit(heap)
-		c.db.SoftHeapLimit(heap) // or it would stay at the lowest of any tenant so far
-		c.db.Limit(sqlite3.LIMIT_LENGTH, int(min(max(c.limits.ResultBytes, 1<<20), maxMemoryBytes)))
+		c.db.LimitHeap(max(c.limits.MemoryBytes, 8<<20))
+		c.db.LimitLength(int32(min(max(c.limits.ResultBytes, 1<<20), core.MaxMemory)))
 	}
 }

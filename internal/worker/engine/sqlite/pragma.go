@@ -1,12 +1,9 @@
 package sqlite
 
 import (
-	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
-
-	"github.com/ncruces/go-sqlite3"
 )
 
 type pragma struct{ name, arg string }
@@ -94,21 +91,15 @@ func (c *Conn) pragmaQuery(p pragma) string {
 }
 
 // setSwitch carries out a PRAGMA that sets one of the session's switches, and ignores any other.
-// SQLite itself reads the argument, and the session takes on whatever comes of that.
+// As in SQLite, foreign_keys can't change inside a transaction.
 func (c *Conn) setSwitch(p pragma) error {
 	i := p.switchIndex()
-	if i < 0 {
+	if i < 0 || p.name == "foreign_keys" && c.InTransaction() {
 		return nil
 	}
-	if err := c.flip(i, sqlite3.Quote(p.arg)); err != nil {
-		return err
+	c.on.Session.Settings &^= 1 << i
+	if c.db.Boolean(p.arg) != switches[i].on {
+		c.on.Session.Settings |= 1 << i
 	}
-	c.settings &^= 1 << i
-	err := c.query(cmp.Or(switches[i].probe, "PRAGMA "+p.name), func(row *sqlite3.Stmt) {
-		if row.ColumnBool(0) != switches[i].on {
-			c.settings |= 1 << i
-		}
-	})
-	c.on.Session.Settings, c.broken = c.settings, c.broken || err != nil
-	return err
+	return c.applySettings()
 }

@@ -3,9 +3,8 @@ package sqlite
 import (
 	"strings"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // A guard is what the authorizer knows, and what it has seen.
@@ -24,41 +23,42 @@ var (
 	errPragma = NewError("SQLITE_AUTH", "this PRAGMA is not allowed here")
 )
 
-// authorize is asked about each part of each statement that SQLite prepares, its own included.
-func (c *Conn) authorize(action sqlite3.AuthorizerActionCode, name, arg, database, _ string) sqlite3.AuthorizerReturnCode {
+// Authorize is asked about each part of each statement that SQLite prepares, its own included.
+func (h *host) Authorize(action core.Action, name, arg, database string) core.Verdict {
+	c := (*Conn)(h)
 	s := c.guard.running
 	switch {
 	case c.guard.trusted:
-		return sqlite3.AUTH_OK
+		return core.Allow
 	case s == nil:
-		return sqlite3.AUTH_DENY
+		return core.Deny
 	}
 	c.guard.marked = c.guard.marked || !sharedAction(action, name, database)
 	switch action {
-	case sqlite3.AUTH_ATTACH:
+	case core.Attach:
 		if !s.vacuums || name != "" { // plain VACUUM attaches a scratch file
 			_ = c.fail(errAttach)
-			return sqlite3.AUTH_DENY
+			return core.Deny
 		}
-	case sqlite3.AUTH_READ:
+	case core.Read:
 		s.checks = s.checks || checksIntegrity(name, "pragma_")
-	case sqlite3.AUTH_PRAGMA:
+	case core.Pragma:
 		s.checks = s.checks || checksIntegrity(name, "")
-		p := pragma{strings.ToLower(name), arg}
+		p := pragma{strings.ToLower(strings.Clone(name)), strings.Clone(arg)}
 		verdict := c.authorizePragma(s, p, database)
-		c.guard.marked = c.guard.marked || verdict == sqlite3.AUTH_OK && !sharedPragma(p)
+		c.guard.marked = c.guard.marked || verdict == core.Allow && !sharedPragma(p)
 		return verdict
-	case sqlite3.AUTH_CREATE_VTABLE:
-		s.virtualTable = name
-	case sqlite3.AUTH_INSERT:
+	case core.CreateVirtualTable:
+		s.virtualTable = strings.Clone(name)
+	case core.Insert:
 		c.guard.usedTemp = c.guard.usedTemp || database == "temp"
 	}
-	return sqlite3.AUTH_OK
+	return core.Allow
 }
 
 // authorizePragma lets through only what changes no setting. Many PRAGMAs act as soon as they are
 // prepared, so the rest are ignored here and carried out by execute.
-func (c *Conn) authorizePragma(s *stmt, p pragma, database string) sqlite3.AuthorizerReturnCode {
+func (c *Conn) authorizePragma(s *stmt, p pragma, database string) core.Verdict {
 	class, own := pragmaClasses[p.name], p.name == s.ownPragma
 	sets := p.arg != "" || own && s.ownArgument
 	writes := class == maintains || class == headerField && sets
@@ -66,28 +66,28 @@ func (c *Conn) authorizePragma(s *stmt, p pragma, database string) sqlite3.Autho
 	case class == forbidden,
 		writes && (!own || s.kind != sqltext.Define || strings.EqualFold(database, "temp")):
 		_ = c.fail(errPragma)
-		return sqlite3.AUTH_DENY
+		return core.Deny
 	case p.name == "defer_foreign_keys":
 		c.guard.deferred = true
-		return sqlite3.AUTH_OK
+		return core.Allow
 	case p.name == "data_version" && c.extended && !own: // FTS5 asks
-		return sqlite3.AUTH_OK
+		return core.Allow
 	case p.name == "optimize" && !optimizesAll(p.arg):
 		s.pragma = p
-		return sqlite3.AUTH_IGNORE
+		return core.Ignore
 	case class == inspects, class == maintains, class == headerField,
 		!sets && (class == tunes || class == tunesAndEchoes || p.switchIndex() >= 0):
-		return sqlite3.AUTH_OK
+		return core.Allow
 	}
 	if s.kind == sqltext.Pragma {
 		s.pragma = p
 	}
-	return sqlite3.AUTH_IGNORE
+	return core.Ignore
 }
 
 // checkTemp finds out whether any temporary table, view or trigger is left.
 func (c *Conn) checkTemp() error {
-	c.guard.hasTemp = false
-	return c.query(`SELECT 1 FROM temp.sqlite_schema WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\' LIMIT 1`,
-		func(*sqlite3.Stmt) { c.guard.hasTemp = true })
+	found, err := c.query(`SELECT 1 FROM temp.sqlite_schema WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\' LIMIT 1`)
+	c.guard.hasTemp = len(found) > 0
+	return err
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ncruces/go-sqlite3/vfs"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 const (
@@ -20,8 +20,7 @@ var scratchMemory = sync.Pool{New: func() any { return new([scratchMemoryBytes]b
 // A scratchFile is a journal, a sort or a temporary database. Its end is in memory, so SQLite's many
 // small appends reach the disk in large pieces, if at all.
 type scratchFile struct {
-	volatile
-	fs    *fileSystem
+	conn  *Conn
 	total *atomic.Int64 // that its size counts towards; nil for the journal
 
 	disk   *os.File // unlinked; it has the first
@@ -32,10 +31,11 @@ type scratchFile struct {
 	borrowed *[scratchMemoryBytes]byte
 }
 
-func (*scratchFile) Lock(vfs.LockLevel) error   { return nil }
-func (*scratchFile) Unlock(vfs.LockLevel) error { return nil }
-func (f *scratchFile) Size() (int64, error)     { return f.size(), nil }
-func (f *scratchFile) Close() error             { return f.Truncate(0) }
+func (*scratchFile) Lock(core.Lock) error   { return nil }
+func (*scratchFile) Unlock(core.Lock)       {}
+func (*scratchFile) Committed()             {}
+func (f *scratchFile) Size() (int64, error) { return f.size(), nil }
+func (f *scratchFile) Close() error         { return f.Truncate(0) }
 
 func (f *scratchFile) size() int64 { return f.stored + int64(len(f.tail)) }
 
@@ -73,14 +73,14 @@ func (f *scratchFile) WriteAt(p []byte, off int64) (n int, err error) {
 		n, err = f.disk.WriteAt(front, off)
 	}
 	if err != nil {
-		return n, f.fs.conn.abort(err)
+		return n, f.conn.abort(err)
 	}
 	return n + copy(f.from(off), p[n:]), nil
 }
 
 // grow adds zeros up to size.
 func (f *scratchFile) grow(size int64) error {
-	growth, limits := size-f.size(), &f.fs.conn.limits
+	growth, limits := size-f.size(), &f.conn.limits
 	if f.count(growth) > limits.TransactionBytes {
 		f.count(-growth)
 		return limits.transactionError("the temporary space needed")
@@ -111,7 +111,7 @@ func (f *scratchFile) count(bytes int64) int64 {
 // spill moves the tail to the disk, and makes the file there so long.
 func (f *scratchFile) spill(size int64) (err error) {
 	if f.disk == nil {
-		if f.disk, err = os.CreateTemp(f.fs.tempDir, "scratch-"); err != nil {
+		if f.disk, err = os.CreateTemp(f.conn.pool.tempDir, "scratch-"); err != nil {
 			return err
 		}
 		err = os.Remove(f.disk.Name())

@@ -12,11 +12,11 @@ import (
 )
 
 func TestScratchFileIsAFile(t *testing.T) {
-	fs := &fileSystem{conn: &Conn{limits: Limits{}.WithDefaults()}, tempDir: t.TempDir()}
+	conn := &Conn{limits: Limits{}.WithDefaults(), pool: NewPool(t.TempDir(), 0)}
 	noise := make([]byte, 2*scratchMemoryBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	rapid.Check(t, func(t *rapid.T) {
-		f, want := &scratchFile{fs: fs}, []byte{}
+		f, want := &scratchFile{conn: conn}, []byte{}
 		if rapid.Bool().Draw(t, "counted") {
 			f.total = new(atomic.Int64)
 		}

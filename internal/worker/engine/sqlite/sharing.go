@@ -5,9 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // This file is the list of what a connection may do and still serve another stream. Anything else
@@ -16,7 +15,7 @@ import (
 //   - Queries, changes of rows and transaction control, once they have been prepared without error.
 //     They may call any function, and use the main database's tables and sharedTables.
 //   - The PRAGMAs in sharedPragmas, and those that never reach SQLite.
-//   - Setting a switch that is a plain flag, which the next stream sets for itself.
+//   - Setting a switch, which the next stream sets for itself.
 //   - Parsing a schema that names only collations that exist.
 
 // sharedTables are the table-valued functions that SQLite registers when they are first used. Each
@@ -34,18 +33,18 @@ func sharedText(kind sqltext.Kind, sql []byte) bool {
 }
 
 // sharedAction says whether a part of a statement is on the list.
-func sharedAction(action sqlite3.AuthorizerActionCode, name, database string) bool {
+func sharedAction(action core.Action, name, database string) bool {
 	if strings.EqualFold(database, "temp") {
 		return false
 	}
 	switch action {
-	case sqlite3.AUTH_READ:
+	case core.Read:
 		name = strings.ToLower(name)
 		return !strings.HasPrefix(name, "pragma_") && !strings.HasPrefix(name, "sqlite_temp_")
-	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_FUNCTION,
-		sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE,
-		sqlite3.AUTH_TRANSACTION, sqlite3.AUTH_SAVEPOINT,
-		sqlite3.AUTH_PRAGMA: // sharedPragma judges those that get through
+	case core.Select, core.Recursive, core.Function,
+		core.Insert, core.Update, core.Delete,
+		core.Transaction, core.Savepoint,
+		core.Pragma: // sharedPragma judges those that get through
 		return true
 	}
 	return false
@@ -65,9 +64,8 @@ const builtInCollations = 6
 // there for good, so such a connection can serve that schema only.
 func (c *Conn) noteCollations() error {
 	c.guard.marked = c.guard.marked || c.oddCollations
-	count := 0
-	err := c.query(`PRAGMA collation_list`, func(*sqlite3.Stmt) { count++ })
-	c.oddCollations = count != builtInCollations
+	names, err := c.query(`PRAGMA collation_list`)
+	c.oddCollations = len(names) != builtInCollations
 	return err
 }
 

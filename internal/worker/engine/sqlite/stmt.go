@@ -1,17 +1,14 @@
 package sqlite
 
 import (
-	"strconv"
-
-	"github.com/ncruces/go-sqlite3"
-
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // A stmt is a prepared statement, with what is known about it.
 type stmt struct {
-	*sqlite3.Stmt
+	*core.Stmt
 	kind         sqltext.Kind
 	params       []string         // their names, where they have any
 	byName       map[string][]int // made when first needed
@@ -33,23 +30,8 @@ func (s *stmt) changesRows() bool { return s.kind == sqltext.Insert || s.kind ==
 
 // describe notes the columns. They can change whenever SQLite prepares the statement again.
 func (s *stmt) describe() {
-	columns := make([]hrana.Column, s.ColumnCount())
-	for i := range columns {
-		columns[i] = hrana.Column{Name: s.columnName(i), DeclType: s.ColumnDeclType(i)}
-	}
-	s.width, s.columns = len(columns), hrana.EncodeColumns(columns)
-	s.prepares = s.Status(sqlite3.STMTSTATUS_REPREPARE, false)
-}
-
-// columnName makes up a name where the library refuses to read one of over a megabyte. A column
-// without an alias is named by its whole expression.
-func (s *stmt) columnName(i int) (name string) {
-	defer func() {
-		if recover() != nil {
-			name = "column" + strconv.Itoa(i+1)
-		}
-	}()
-	return s.ColumnName(i)
+	columns := s.Columns()
+	s.width, s.columns, s.prepares = len(columns), hrana.EncodeColumns(columns), s.Prepares()
 }
 
 var (
@@ -76,7 +58,7 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 		return nil, errManyStatements
 	}
 	s.ownPragma, s.ownArgument = sqltext.PragmaOf(first)
-	prepared, tail, err := c.db.Prepare(string(first))
+	prepared, tail, err := c.db.Prepare(first)
 	s.Stmt = prepared
 	c.guard.marked = c.guard.marked || err != nil || !sharedText(s.kind, first)
 	switch {
@@ -84,13 +66,10 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 		return nil, err
 	case prepared == nil:
 		return nil, errNoStatement
-	case tail != "":
+	case tail > 0:
 		return nil, errManyStatements
 	}
-	s.params = make([]string, s.BindCount())
-	for i := range s.params {
-		s.params[i] = s.BindName(i + 1)
-	}
+	s.params = s.Params()
 	s.describe()
 	// The others run seldom, or do their work while they are prepared.
 	if s.kind != sqltext.Define && s.kind != sqltext.Pragma && s.kind != sqltext.Explain {
@@ -103,8 +82,8 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 func (c *Conn) finish() {
 	s := c.guard.running
 	c.guard.running = nil
-	if s != nil && !s.cached && !c.broken {
-		_ = s.Close() // only repeats the statement's error
+	if s != nil && s.Stmt != nil && !s.cached && !c.broken {
+		s.Close()
 	}
 }
 
@@ -145,7 +124,7 @@ func (sc *stmtCache) put(sql []byte, s *stmt) {
 func (sc *stmtCache) dropOlder(use uint64) {
 	for sql, s := range sc.bySQL {
 		if s.lastUse <= use {
-			_ = s.Close()
+			s.Close()
 			delete(sc.bySQL, sql)
 		}
 	}

@@ -3,73 +3,25 @@ package sqlite
 import (
 	"errors"
 	"io"
-	"strconv"
-	"sync/atomic"
 
-	"github.com/ncruces/go-sqlite3"
-	"github.com/ncruces/go-sqlite3/vfs"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
-// A fileSystem is all that one connection can open: its tenant's pages, a journal, and scratch
-// files. It ignores names, so no name leads anywhere else.
-type fileSystem struct {
-	name    string
-	conn    *Conn
-	main    mainFile
-	journal scratchFile
-
-	tempDir string
-}
-
-var mounts atomic.Uint64
-
-// mount gives each connection a VFS of its own, since nothing else tells whose a scratch file is.
-func mount(c *Conn, tempDir string) *fileSystem {
-	fs := &fileSystem{name: "paddock" + strconv.FormatUint(mounts.Add(1), 36), conn: c, tempDir: tempDir}
-	fs.main.conn, fs.journal.fs = c, fs
-	vfs.Register(fs.name, fs)
-	return fs
-}
-
-func (fs *fileSystem) unmount() { vfs.Unregister(fs.name) }
-
-func (fs *fileSystem) Open(name string, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
-	switch {
-	case name == "":
-		return &scratchFile{fs: fs, total: fs.conn.on.TempBytes}, flags, nil
-	case flags&vfs.OPEN_MAIN_DB != 0 && fs.conn.db == nil:
-		return &fs.main, flags, nil
-	case flags&vfs.OPEN_MAIN_JOURNAL != 0:
-		return &fs.journal, flags, nil
+// Open returns all that a connection can open: its tenant's pages, a journal, and scratch files.
+func (h *host) Open(kind core.FileKind) core.File {
+	switch kind {
+	case core.MainFile:
+		return &h.main
+	case core.JournalFile:
+		return &h.journal
 	}
-	return nil, flags, sqlite3.CANTOPEN
-}
-
-func (*fileSystem) Delete(string, bool) error                   { return nil }
-func (*fileSystem) Access(string, vfs.AccessFlag) (bool, error) { return false, nil }
-func (*fileSystem) FullPathname(name string) (string, error)    { return name, nil }
-
-// volatile has the methods of a file that no crash can leave behind.
-type volatile struct{}
-
-func (volatile) Sync(vfs.SyncFlag) error { return nil }
-func (volatile) SectorSize() int         { return 512 }
-
-// CheckReservedLock says yes, so that SQLite never takes its open journal for a crashed writer's.
-func (volatile) CheckReservedLock() (bool, error) { return true, nil }
-
-// DeviceCharacteristics lets SQLite keep the journal open between transactions. It must not claim
-// atomic batches, with which SQLite stops counting changes in the header.
-func (volatile) DeviceCharacteristics() vfs.DeviceCharacteristic {
-	return vfs.IOCAP_UNDELETABLE_WHEN_OPEN | vfs.IOCAP_POWERSAFE_OVERWRITE | vfs.IOCAP_SAFE_APPEND |
-		vfs.IOCAP_SEQUENTIAL | vfs.IOCAP_SUBPAGE_READ
+	return &scratchFile{conn: (*Conn)(h), total: h.on.TempBytes}
 }
 
 // mainFile is the database: whatever pages the connection is attached to.
 type mainFile struct {
-	volatile
 	conn      *Conn
-	lock      vfs.LockLevel
+	lock      core.Lock
 	reads     uint
 	startSize int64 // when the transaction began to write
 	written   int64 // since then; a page may count several times
@@ -77,39 +29,37 @@ type mainFile struct {
 
 var errDetached = errors.New("the connection has no database")
 
-func (f *mainFile) reading() bool { return f.lock >= vfs.LOCK_SHARED }
-func (f *mainFile) writing() bool { return f.lock >= vfs.LOCK_RESERVED }
+func (f *mainFile) reading() bool { return f.lock >= core.Shared }
+func (f *mainFile) writing() bool { return f.lock >= core.Reserved }
 
 func (f *mainFile) Close() error { return nil }
 
-func (f *mainFile) Lock(lock vfs.LockLevel) error {
+func (f *mainFile) Lock(lock core.Lock) error {
 	on := &f.conn.on
 	switch {
 	case on.Pages == nil:
-		return sqlite3.BUSY
-	case lock >= vfs.LOCK_RESERVED && on.Draft == nil:
-		return sqlite3.READONLY
-	case lock >= vfs.LOCK_RESERVED && !f.writing():
+		return &core.Error{Code: core.Busy}
+	case lock >= core.Reserved && on.Draft == nil:
+		return &core.Error{Code: core.ReadOnly}
+	case lock >= core.Reserved && !f.writing():
 		f.startSize, f.written = on.Pages.Size(), 0
 	}
 	f.lock = max(f.lock, lock)
 	return nil
 }
 
-func (f *mainFile) Unlock(lock vfs.LockLevel) error {
+func (f *mainFile) Unlock(lock core.Lock) {
 	if f.writing() {
 		f.conn.on.Draft.Rollback()
 	}
 	f.lock = min(f.lock, lock)
-	return nil
 }
 
-func (f *mainFile) CommitPhaseTwo() error {
+func (f *mainFile) Committed() {
 	if f.writing() {
 		f.conn.on.Draft.Commit()
 		f.conn.committed = true
 	}
-	return nil
 }
 
 func (f *mainFile) Size() (int64, error) {
@@ -146,7 +96,7 @@ func (f *mainFile) WriteAt(p []byte, off int64) (int, error) {
 		return 0, errDetached
 	case growth > 0 && f.startSize+growth > c.limits.DatabaseBytes:
 		return 0, c.abort(c.limits.databaseError())
-	case growth+c.fs.journal.size() > c.limits.TransactionBytes:
+	case growth+c.journal.size() > c.limits.TransactionBytes:
 		return 0, c.abort(c.limits.transactionError("the transaction"))
 	}
 	defer c.leash.tighten(c.leash.slacken())

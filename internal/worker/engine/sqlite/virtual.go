@@ -1,12 +1,7 @@
 package sqlite
 
 import (
-	"cmp"
-	"errors"
 	"strings"
-
-	"github.com/ncruces/go-sqlite3/ext/fts5"
-	"github.com/ncruces/go-sqlite3/ext/rtree"
 )
 
 // extend registers the virtual table modules, which cost too much to give to every connection.
@@ -16,7 +11,7 @@ func (c *Conn) extend() error {
 	}
 	c.extended = true
 	defer c.trust()()
-	return errors.Join(fts5.Register(c.db), rtree.Register(c.db))
+	return c.db.AddVirtualTables()
 }
 
 // checksIntegrity says whether name is that of a PRAGMA that does, behind the prefix.
@@ -29,16 +24,16 @@ func checksIntegrity(name, prefix string) bool {
 //
 // The queries run as part of the tenant's statement, since a table's content may be any view.
 func (c *Conn) refreshVirtualTables() error {
-	queries, _, err := c.db.Prepare(`SELECT format('SELECT 1 FROM main."%w"', name) FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0`)
+	queries, err := c.query(`SELECT format('SELECT 1 FROM main."%w"', name) FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0`)
 	if err != nil {
 		return err
 	}
-	for queries.Step() {
+	for _, sql := range queries {
 		// What is wrong with a table is for the check to say.
-		if query, _, err := c.db.Prepare(queries.ColumnText(0)); err == nil {
-			c.step(query)
-			_ = query.Close()
+		if query, _, err := c.db.Prepare(sql.Bytes); err == nil {
+			_, _ = c.step(query)
+			query.Close()
 		}
 	}
-	return cmp.Or(queries.Close(), c.cause)
+	return c.cause
 }

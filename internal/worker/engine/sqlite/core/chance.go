@@ -1,0 +1,66 @@
+package core
+
+import (
+	"crypto/rand"
+	"time"
+)
+
+// A Chance decides what would otherwise differ between two runs of the same statements.
+type Chance interface {
+	// Now is the time for the date functions.
+	Now() time.Time
+	// Random fills p for random() and randomblob().
+	Random(p []byte)
+	// NewRowID may replace the rowid that SQLite proposes for a new row of the table with this root
+	// page in the main database. SQLite's own stands if a row has the other already.
+	NewRowID(root uint32, proposed int64) int64
+}
+
+// seed starts SQLite's own generator.
+func (m *machine) seed(_, size, out int32) int32 {
+	_, _ = rand.Read(m.bytes(out, size)) // never fails
+	return size
+}
+
+func (m *machine) random(size, out int32) {
+	if chance := m.host.Chance(); chance != nil {
+		chance.Random(m.bytes(out, size))
+		return
+	}
+	m.Xsqlite3_randomness(size, out)
+}
+
+func (m *machine) currentTime(_, out int32) int32 {
+	const unixEpoch = 210_866_760_000_000 // in milliseconds from the first Julian day
+	now := time.Now()
+	if chance := m.host.Chance(); chance != nil {
+		now = chance.Now()
+	}
+	m.set64(out, unixEpoch+now.UnixMilli())
+	return ok
+}
+
+// newRowID ends OP_NewRowid. With AUTOINCREMENT, sequence is the register that counts for the table,
+// and m.lastSequence what it held before.
+func (m *machine) newRowID(op, cursor, sequence int32, proposed int64) int64 {
+	chance, btCursor := m.host.Chance(), m.get32(cursor+cursorBtCursor)
+	if chance == nil || m.get32(btCursor+btCursorBtree) != m.mainBtree() {
+		return proposed
+	}
+	chosen := chance.NewRowID(uint32(m.get32(btCursor+btCursorRoot)), proposed)
+	if chosen == proposed {
+		return proposed
+	}
+	m.set32(cursor+cursorSeekResult, 0)
+	distance := m.push()
+	code := m._sqlite3BtreeTableMoveto(btCursor, chosen, 0, distance)
+	free := code == ok && m.get32(distance) != 0
+	m.pop()
+	if !free {
+		return proposed // the insert seeks again, and meets the error if there was one
+	}
+	if m.get32(op+opP3) != 0 {
+		m.set64(sequence, max(m.lastSequence, chosen))
+	}
+	return chosen
+}

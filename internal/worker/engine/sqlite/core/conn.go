@@ -1,0 +1,193 @@
+// Package core is Paddock's build of SQLite, and a thin interface to it.
+//
+// sqlite3.go is generated: it is SQLite as translated to Go by the module go-sqlite3-wasm, with the
+// hooks that gen/edits.go lists. The other files are those hooks, and the interface. Some of them read
+// and write SQLite's structures, at the offsets in layout.go.
+//
+// A call may panic with [ErrTooDeep] or [ErrNoMemory], or with whatever the [Host] panics with. The
+// connection is then good only for closing.
+package core
+
+import (
+	"runtime"
+	"strings"
+)
+
+//go:generate go run ./gen
+
+// A Host is all that a connection can reach.
+type Host interface {
+	// Open returns a file of the given kind.
+	Open(FileKind) File
+	// Progress is called about every thousand steps of SQLite's virtual machine. False ends the statement.
+	Progress() bool
+	// Authorize is asked about each part of each statement that SQLite prepares. The strings are valid
+	// during the call.
+	Authorize(action Action, name, arg, database string) Verdict
+	// Chance returns what replaces SQLite's own clock and choices, or nil.
+	Chance() Chance
+}
+
+// An Action is a part of a statement: https://sqlite.org/c3ref/c_alter_table.html.
+type Action int32
+
+// The actions that Paddock tells apart.
+const (
+	Delete             Action = 9
+	Insert             Action = 18
+	Pragma             Action = 19
+	Read               Action = 20
+	Select             Action = 21
+	Transaction        Action = 22
+	Update             Action = 23
+	Attach             Action = 24
+	CreateVirtualTable Action = 29
+	Function           Action = 31
+	Savepoint          Action = 32
+	Recursive          Action = 33
+)
+
+// A Verdict is the answer to an Action.
+type Verdict int32
+
+// The verdicts.
+const (
+	Allow Verdict = iota
+	Deny
+	Ignore
+)
+
+// A Conn is a connection to the host's main file. One goroutine uses it at a time.
+type Conn struct{ m machine }
+
+// Open returns a new connection.
+func Open(host Host) (*Conn, error) {
+	c := &Conn{}
+	m := &c.m
+	m.host = host
+	if err := m.start(); err != nil {
+		return nil, err
+	}
+	const readWrite, create, extendedCodes = 0x2, 0x4, 0x2000000
+	name, out := m.newString("main"), m.push()
+	code := m.Xsqlite3_open_v2(name, out, readWrite|create|extendedCodes, 0)
+	m.db = m.get32(out)
+	m.pop()
+	m.Xsqlite3_free(name)
+	if err := m.check(code); err != nil {
+		c.Close()
+		return nil, err
+	}
+	m.Xsqlite3_progress_handler_go(m.db, 1000)
+	m.Xsqlite3_set_authorizer_go(m.db, 1)
+	m.addBase64()
+	return c, nil
+}
+
+// Close frees the connection, in whatever state it is. It runs none of SQLite's code, so nothing is
+// committed or rolled back.
+func (c *Conn) Close() {
+	for _, f := range c.m.files {
+		if f != nil {
+			_ = f.Close() // nobody needs its content
+		}
+	}
+	c.m.files = nil
+	c.m.stop()
+}
+
+// Memory returns the bytes that the connection has used so far. That never falls.
+func (c *Conn) Memory() int64 { return int64(len(c.m.memory)) - int64(c.m.stackMark-stackAt) - dataAt }
+
+// AddressSpace returns all that the connection's memory may grow into.
+func (c *Conn) AddressSpace() []byte { return c.m.memory[:MaxMemory] }
+
+func (m *machine) progress(int32) int32 {
+	// Go would let a neighbour's short request wait 10 ms for the core.
+	m.progresses++
+	if m.progresses%16 == 0 {
+		runtime.Gosched()
+	}
+	return bit(!m.host.Progress())
+}
+
+func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {
+	return int32(m.host.Authorize(Action(action), m.peekString(name), m.peekString(arg), m.peekString(database)))
+}
+
+func bit(b bool) int32 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// An Error is SQLite's own.
+type Error struct {
+	Code    int // extended: https://sqlite.org/rescode.html
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// SQLite's result codes, as far as they matter here.
+const (
+	ok         = 0
+	Busy       = 5
+	NoMemory   = 7
+	ReadOnly   = 8
+	ioError    = 10
+	notFound   = 12
+	cantOpen   = 14
+	TooBig     = 18
+	Constraint = 19
+	row        = 100
+	done       = 101
+)
+
+// check returns the error for a call's result.
+func (m *machine) check(code int32) error {
+	if code == ok {
+		return nil
+	}
+	message := m.Xsqlite3_errmsg(m.db)
+	if m.Xsqlite3_errcode(m.db) != code {
+		message = m.Xsqlite3_errstr(code)
+	}
+	return &Error{Code: int(code), Message: strings.Clone(m.peekString(message))}
+}
+
+// Exec runs statements up to the first error.
+func (c *Conn) Exec(sql string) error {
+	m := &c.m
+	text := m.newString(sql)
+	code := m.Xsqlite3_exec(m.db, text, 0, 0, 0)
+	m.Xsqlite3_free(text)
+	return m.check(code)
+}
+
+// InTransaction says whether a transaction has begun and not ended.
+func (c *Conn) InTransaction() bool { return c.m.Xsqlite3_get_autocommit(c.m.db) == 0 }
+
+// Counts are what last_insert_rowid(), changes() and total_changes() return.
+type Counts struct{ LastRowID, Changes, TotalChanges int64 }
+
+// Counts returns the connection's.
+func (c *Conn) Counts() Counts {
+	m := &c.m
+	return Counts{m.Xsqlite3_last_insert_rowid(m.db), m.get64(m.db + dbChanges), m.get64(m.db + dbTotalChanges)}
+}
+
+// SetCounts replaces them.
+func (c *Conn) SetCounts(counts Counts) {
+	m := &c.m
+	m.Xsqlite3_set_last_insert_rowid(m.db, counts.LastRowID)
+	m.set64(m.db+dbChanges, counts.Changes)
+	m.set64(m.db+dbTotalChanges, counts.TotalChanges)
+}
+
+// DropCache forgets the pages that the connection has read. It must not be reading.
+func (c *Conn) DropCache() {
+	const resetCache = 42
+	c.m.Xsqlite3_file_control(c.m.db, 0, resetCache, 0)
+}

@@ -1,0 +1,96 @@
+package core
+
+import (
+	"bytes"
+	"encoding/base64"
+
+	"github.com/ncruces/go-sqlite3-wasm/v6/fts5"
+	"github.com/ncruces/go-sqlite3-wasm/v6/rtree"
+)
+
+// AddVirtualTables registers FTS5 and R*Tree, which are libraries that link to the machine.
+func (c *Conn) AddVirtualTables() error {
+	m := &c.m
+	text := fts5.New(m.link(fts5.DylinkInfo()))
+	text.X__wasm_apply_data_relocs()
+	if err := m.check(text.Xsqlite3_extension_init(m.db, 0, 0)); err != nil {
+		return err
+	}
+	boxes := rtree.New(m.link(rtree.DylinkInfo()))
+	boxes.X__wasm_apply_data_relocs()
+	return m.check(boxes.Xsqlite3_extension_init(m.db, 0, 0))
+}
+
+// link makes room for a library's data and function pointers.
+func (m *machine) link(dataSize, dataAlignment, tableSize, _ int64) *linkage {
+	l := &linkage{machine: m, dataAt: m.Xmemalign(int32(dataAlignment), int32(dataSize)), tableAt: int32(len(m.table))}
+	if l.dataAt == 0 {
+		panic(ErrNoMemory)
+	}
+	clear(m.bytes(l.dataAt, int32(dataSize)))
+	m.table = append(m.table, make([]any, tableSize)...)
+	return l
+}
+
+// A linkage is what a library imports.
+type linkage struct {
+	*machine
+	callbacks
+	dataAt, tableAt int32
+}
+
+// callbacks are for tokenizers and functions written in Go, of which there are none.
+type callbacks interface {
+	Xgo_destroy(int32)
+	Xgo_fts5_create(_, _, _, _ int32) int32
+	Xgo_fts5_function(_, _, _, _, _ int32)
+	Xgo_fts5_token(_, _, _, _, _, _ int32) int32
+	Xgo_fts5_tokenize(_, _, _, _, _, _, _, _ int32) int32
+}
+
+//revive:disable:var-naming The libraries choose these names.
+
+func (l *linkage) X__indirect_function_table() *[]any { return &l.table }
+func (l *linkage) X__stack_pointer() *int32           { return &l.stackPointer }
+func (l *linkage) X__memory_base() *int32             { return &l.dataAt }
+func (l *linkage) X__table_base() *int32              { return &l.tableAt }
+func (l *linkage) Xmemory() fts5.Memory               { return l }
+func (l *linkage) Slice() *[]byte                     { return &l.memory }
+func (l *linkage) Grow(pages, _ int64) int64          { return l.grow(pages) }
+
+//revive:enable:var-naming
+
+// addBase64 registers the one function that is written in Go.
+func (m *machine) addBase64() {
+	const deterministic, anyHandle = 0x800, 1
+	name := m.newString("base64")
+	m.Xsqlite3_create_function_go(m.db, name, 1, deterministic, anyHandle)
+	m.Xsqlite3_free(name)
+}
+
+// base64Function encodes a blob, or decodes as much of a text as is valid.
+func (m *machine) base64Function(context, _, _, args int32) {
+	arg := m.get32(args)
+	switch m.Xsqlite3_value_type(arg) {
+	case nullType:
+	case blobType:
+		blob := m.bytes(m.Xsqlite3_value_blob(arg), m.Xsqlite3_value_bytes(arg))
+		size := base64.StdEncoding.EncodedLen(len(blob))
+		text := m.allocate(size + 1)
+		room := m.bytes(text, int32(size+1))
+		base64.StdEncoding.Encode(room, blob)
+		room[size] = 0
+		m.Xsqlite3_result_text_go(context, text, int64(size))
+	case textType:
+		text := m.bytes(m.Xsqlite3_value_text(arg), m.Xsqlite3_value_bytes(arg))
+		text = bytes.TrimRight(bytes.Trim(text, " \t\n\v\f\r"), "=")
+		room := base64.RawStdEncoding.DecodedLen(len(text))
+		blob := m.allocate(room + 1)
+		size, _ := base64.RawStdEncoding.Decode(m.bytes(blob, int32(room)), text)
+		m.Xsqlite3_result_blob_go(context, blob, int64(size))
+	default:
+		message := m.newString("base64: accepts only blob or text")
+		m.Xsqlite3_result_error(context, message, -1)
+		m.Xsqlite3_free(message)
+	}
+}

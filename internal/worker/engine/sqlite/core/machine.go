@@ -1,0 +1,159 @@
+package core
+
+import (
+	_ "embed"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A machine is one instance of SQLite, with a memory of its own. Its generated methods are SQLite's
+// functions, whose pointers are offsets into that memory:
+//
+//	0          nothing
+//	dataAt     constants and globals, then the first piece of the heap
+//	stackAt    the stack, which grows down from heapAt
+//	heapAt     the rest of the heap, which grows up
+type machine struct {
+	memory       []byte // its capacity is reserved, and it never moves
+	stackPointer int32
+	stackMark    int32 // the stack has never been below this
+	table        []any // what function pointers index
+
+	host       Host
+	db         int32 // the connection
+	files      []File
+	progresses uint8
+
+	likeRules    int32 // see SetCaseSensitiveLike
+	lastSequence int64 // see newRowID
+}
+
+const (
+	wasmPage = 64 << 10
+
+	dataAt  = wasmPage
+	stackAt = 5 * wasmPage
+	heapAt  = stackAt + 16*wasmPage
+
+	// stackSpare is kept free for the frame that finds the stack full, and for those of extensions,
+	// which don't check.
+	stackSpare = 2 * wasmPage
+
+	// MaxMemory is how far a connection's memory can grow.
+	MaxMemory = 1 << 30
+)
+
+//go:embed sqlite3.dat
+var initialData string
+
+// ErrTooDeep is what a call panics with when SQLite's stack is full.
+var ErrTooDeep = errors.New("SQLite's stack is full")
+
+func (m *machine) start() error {
+	reserved, err := unix.Mmap(-1, 0, MaxMemory, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return fmt.Errorf("reserving memory for SQLite: %w", err)
+	}
+	m.memory = reserved[:0]
+	if m.grow(heapAt/wasmPage) < 0 {
+		m.stop()
+		return errors.New("the system has no memory for SQLite")
+	}
+	copy(m.memory[dataAt:], initialData)
+	m.stackPointer, m.stackMark, m.table = heapAt, heapAt, m.functionTable()
+	m.___wasm_init_memory()
+	m.X_initialize()
+	return nil
+}
+
+func (m *machine) stop() {
+	_ = unix.Munmap(m.memory[:cap(m.memory)]) // fails only for a range that isn't mapped
+	m.memory = nil
+}
+
+// grow adds to the memory, and returns how many pages it had, or -1.
+func (m *machine) grow(pages int64) int64 {
+	old := int64(len(m.memory))
+	size := old + pages*wasmPage
+	if size > MaxMemory || unix.Mprotect(m.memory[old:size], unix.PROT_READ|unix.PROT_WRITE) != nil {
+		return -1
+	}
+	m.memory = m.memory[:size]
+	return old / wasmPage
+}
+
+// enter returns the stack pointer to a function that needs a frame.
+func (m *machine) enter() int32 {
+	if m.stackPointer < m.stackMark {
+		m.lowerMark()
+	}
+	return m.stackPointer
+}
+
+//go:noinline
+func (m *machine) lowerMark() {
+	if m.stackPointer < stackAt+stackSpare {
+		panic(ErrTooDeep)
+	}
+	m.stackMark = max(m.stackPointer-wasmPage/4, stackAt+stackSpare)
+}
+
+const pushBytes = 64
+
+// push takes pushBytes of zeros from the stack, until pop is called.
+func (m *machine) push() int32 {
+	m.stackPointer = m.enter() - pushBytes
+	clear(m.bytes(m.stackPointer, pushBytes))
+	return m.stackPointer
+}
+
+func (m *machine) pop() { m.stackPointer += pushBytes }
+
+func (m *machine) bytes(at, size int32) []byte {
+	return m.memory[uint32(at):len(m.memory)][:uint32(size):uint32(size)]
+}
+
+func (m *machine) get32(at int32) int32 {
+	return int32(binary.LittleEndian.Uint32(m.memory[uint32(at):]))
+}
+func (m *machine) get64(at int32) int64 {
+	return int64(binary.LittleEndian.Uint64(m.memory[uint32(at):]))
+}
+func (m *machine) set32(at, v int32) { binary.LittleEndian.PutUint32(m.memory[uint32(at):], uint32(v)) }
+func (m *machine) set64(at int32, v int64) {
+	binary.LittleEndian.PutUint64(m.memory[uint32(at):], uint64(v))
+}
+
+// peekString returns the C string at a place, without copying it. Null is the empty string.
+func (m *machine) peekString(at int32) string {
+	if at == 0 {
+		return ""
+	}
+	return unsafe.String(&m.memory[uint32(at)], m._strlen(at))
+}
+
+// ErrNoMemory is what a call panics with when SQLite's heap has no room for its arguments.
+var ErrNoMemory = errors.New("SQLite's heap is full")
+
+// allocate returns room on SQLite's heap, for Xsqlite3_free to free.
+func (m *machine) allocate(size int) int32 {
+	at := m.Xsqlite3_malloc64(int64(size))
+	if at == 0 {
+		panic(ErrNoMemory)
+	}
+	return at
+}
+
+// newString copies text to the heap, as a C string.
+func (m *machine) newString(text string) int32 {
+	at := m.allocate(len(text) + 1)
+	room := m.bytes(at, int32(len(text)+1))
+	room[copy(room, text)] = 0
+	return at
+}
+
+func borrow(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }

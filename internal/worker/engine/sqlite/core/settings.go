@@ -1,0 +1,62 @@
+package core
+
+// An Option is one of sqlite3_db_config's.
+type Option int32
+
+// The options that Paddock sets.
+const (
+	ForeignKeys      Option = 1002
+	Defensive        Option = 1010
+	QuotedStringsDML Option = 1013
+	QuotedStringsDDL Option = 1014
+	TrustedSchema    Option = 1017
+)
+
+// Set turns an option on or off.
+func (c *Conn) Set(option Option, on bool) {
+	m := &c.m
+	args := m.push()
+	m.set32(args, bit(on))
+	m.Xsqlite3_db_config(m.db, int32(option), args)
+	m.pop()
+}
+
+// LimitAttached bounds the databases that may be attached.
+func (c *Conn) LimitAttached(count int32) { c.m.Xsqlite3_limit(c.m.db, 7, count) }
+
+// LimitLength bounds the bytes of a string, blob or row.
+func (c *Conn) LimitLength(bytes int32) { c.m.Xsqlite3_limit(c.m.db, 0, bytes) }
+
+// LimitHeap bounds the bytes that SQLite may allocate.
+func (c *Conn) LimitHeap(bytes int64) {
+	c.m.Xsqlite3_hard_heap_limit64(bytes)
+	c.m.Xsqlite3_soft_heap_limit64(bytes) // or it would stay at the lowest so far
+}
+
+// Boolean reads the argument of a PRAGMA that is a switch.
+func (c *Conn) Boolean(arg string) bool {
+	m := &c.m
+	text := m.newString(arg)
+	defer m.Xsqlite3_free(text)
+	return m._sqlite3GetBoolean(text, 0) != 0
+}
+
+// SetCaseSensitiveLike does what the PRAGMA does, in a way that can be undone. The PRAGMA replaces
+// like() by a function that isn't marked deterministic, so that a schema which uses it in an index or
+// a generated column no longer parses. This changes the function in place.
+func (c *Conn) SetCaseSensitiveLike(on bool) {
+	m := &c.m
+	if m.likeRules == 0 {
+		m.likeRules = m.newString("%_\x00\x00")
+	}
+	const ignoresCaseAt, caseSensitive, utf8 = 3, 0x8, 1
+	m.memory[m.likeRules+ignoresCaseAt] = byte(bit(!on))
+	name := m.newString("like")
+	for _, args := range []int32{2, 3} {
+		function := m._sqlite3FindFunction(m.db, name, args, utf8, 0)
+		m.set32(function+functionData, m.likeRules)
+		m.set32(function+functionFlags, m.get32(function+functionFlags)&^caseSensitive|bit(on)*caseSensitive)
+	}
+	m.Xsqlite3_free(name)
+	m._sqlite3ExpirePreparedStatements(m.db, 0)
+}

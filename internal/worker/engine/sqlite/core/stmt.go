@@ -1,0 +1,124 @@
+package core
+
+import (
+	"strings"
+
+	"paddock/internal/base/hrana"
+)
+
+// A Stmt is a prepared statement.
+type Stmt struct {
+	m  *machine
+	at int32
+}
+
+// Prepare returns the first statement in sql, or nil if there is none, and how many bytes follow it.
+func (c *Conn) Prepare(sql []byte) (s *Stmt, rest int, err error) {
+	m := &c.m
+	text, out := m.newString(borrow(sql)), m.push()
+	code := m.Xsqlite3_prepare_v3(m.db, text, int32(len(sql)+1), 0, out, out+4)
+	at, tail := m.get32(out), m.get32(out+4)
+	m.pop()
+	m.Xsqlite3_free(text)
+	if code != ok || at == 0 {
+		return nil, 0, m.check(code)
+	}
+	return &Stmt{m: m, at: at}, len(sql) - int(tail-text), nil
+}
+
+// Close frees the statement.
+func (s *Stmt) Close() { s.m.Xsqlite3_finalize(s.at) }
+
+// Step runs up to the next row, and says whether there is one.
+func (s *Stmt) Step() (bool, error) {
+	code := s.m.Xsqlite3_step(s.at)
+	if code == row || code == done {
+		return code == row, nil
+	}
+	return false, s.m.check(code)
+}
+
+// Reset ends the statement's run.
+func (s *Stmt) Reset() error { return s.m.check(s.m.Xsqlite3_reset(s.at)) }
+
+// ReadOnly says whether the statement makes no change.
+func (s *Stmt) ReadOnly() bool { return s.m.Xsqlite3_stmt_readonly(s.at) != 0 }
+
+// Prepares counts how often SQLite has prepared the statement again by itself.
+func (s *Stmt) Prepares() int {
+	const reprepare = 5
+	return int(s.m.Xsqlite3_stmt_status(s.at, reprepare, 0))
+}
+
+// Params returns the names of the parameters. Those without one have the empty string.
+func (s *Stmt) Params() []string {
+	m := s.m
+	names := make([]string, m.Xsqlite3_bind_parameter_count(s.at))
+	for i := range names {
+		names[i] = strings.Clone(m.peekString(m.Xsqlite3_bind_parameter_name(s.at, int32(i+1))))
+	}
+	return names
+}
+
+// Columns describes the result.
+func (s *Stmt) Columns() []hrana.Column {
+	m := s.m
+	columns := make([]hrana.Column, m.Xsqlite3_column_count(s.at))
+	for i := range columns {
+		columns[i].Name = strings.Clone(m.peekString(m.Xsqlite3_column_name(s.at, int32(i))))
+		columns[i].DeclType = strings.Clone(m.peekString(m.Xsqlite3_column_decltype(s.at, int32(i))))
+	}
+	return columns
+}
+
+// Bind gives a value to a parameter, counted from 0.
+func (s *Stmt) Bind(index int, v *hrana.Value) error {
+	m, param := s.m, int32(index+1)
+	switch v.Type {
+	case hrana.Integer:
+		return m.check(m.Xsqlite3_bind_int64(s.at, param, v.Int))
+	case hrana.Float:
+		return m.check(m.Xsqlite3_bind_double(s.at, param, v.Float))
+	case hrana.Text:
+		return m.check(m.Xsqlite3_bind_text_go(s.at, param, m.newString(borrow(v.Bytes)), int64(len(v.Bytes))))
+	case hrana.Blob:
+		return m.check(m.Xsqlite3_bind_blob_go(s.at, param, m.newString(borrow(v.Bytes)), int64(len(v.Bytes))))
+	}
+	return m.check(m.Xsqlite3_bind_null(s.at, param))
+}
+
+// SQLite's types of value.
+const (
+	integerType = 1
+	floatType   = 2
+	textType    = 3
+	blobType    = 4
+	nullType    = 5
+)
+
+// ReadRow fills values from the first columns of the current row. They are valid until the next call.
+func (s *Stmt) ReadRow(values []hrana.Value) {
+	m := s.m
+	for i := range values {
+		switch v, column := &values[i], int32(i); m.Xsqlite3_column_type(s.at, column) {
+		case integerType:
+			*v = hrana.Value{Type: hrana.Integer, Int: m.Xsqlite3_column_int64(s.at, column)}
+		case floatType:
+			*v = hrana.Value{Type: hrana.Float, Float: m.Xsqlite3_column_double(s.at, column)}
+		case textType:
+			*v = hrana.Value{Type: hrana.Text, Bytes: s.columnBytes(column, m.Xsqlite3_column_text(s.at, column))}
+		case blobType:
+			*v = hrana.Value{Type: hrana.Blob, Bytes: s.columnBytes(column, m.Xsqlite3_column_blob(s.at, column))}
+		default:
+			*v = hrana.Value{}
+		}
+	}
+}
+
+func (s *Stmt) columnBytes(column, at int32) []byte {
+	m := s.m
+	if at == 0 && m.Xsqlite3_errcode(m.db) == NoMemory {
+		panic(ErrNoMemory)
+	}
+	return m.bytes(at, m.Xsqlite3_column_bytes(s.at, column))
+}
