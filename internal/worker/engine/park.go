@@ -71,13 +71,13 @@ func (r *run) leave() {
 func (r *run) shed() {
 	switch {
 	case r.conn != nil && r.conn.Writing():
-	case r.conn == nil || !r.conn.Reading():
+	case !r.hasRead():
 		r.dropSnapshot()
 		r.leaveTurn(r.db)
 		if r.conn != nil && !r.conn.InTransaction() && !r.conn.Private() {
 			r.dropConn(r.db)
 		}
-	case r.readOnlyTransaction || !r.snapshot.Current():
+	case r.tx.readOnly || !r.snapshot.Current():
 		r.leaveTurn(r.db)
 	default:
 		r.turn = min(r.turn, reserved)

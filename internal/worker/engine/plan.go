@@ -33,7 +33,7 @@ var errPlanTooLarge = fmt.Errorf("%w: with its stored SQL written out it has ove
 // makePlan also carries out the requests that store SQL, and replaces ids by their texts.
 func (r *run) makePlan() error {
 	p, size := &r.plan, 0
-	*p = plan{open: r.inTransaction(), readOnly: r.readOnlyTransaction}
+	*p = plan{open: r.inTransaction(), readOnly: r.tx.readOnly}
 	fits := func(sql *hrana.SQL) bool {
 		r.stored.resolve(sql)
 		size += len(sql.Text)

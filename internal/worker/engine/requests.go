@@ -14,12 +14,7 @@ var (
 	errTransactionLost = sqlite.NewError("STREAM_EXPIRED", "the transaction was rolled back: a statement aborted it, "+
 		"it was silent for 60 s (5 s while others wait), or the tenant was overloaded or changed its writer. "+
 		"Send ROLLBACK, then run it again")
-	errStreamClosed        = sqlite.NewError("STREAM_CLOSED", "an earlier request of this pipeline closed the stream")
-	errReadOnlyToken       = sqlite.NewError("SQLITE_READONLY", "the token is read-only")
-	errReadOnlyTransaction = sqlite.NewError("SQLITE_READONLY", "the transaction is read-only")
-	errBehind              = &hrana.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
-		Message: "database is locked: another transaction has written since this one began to read. " +
-			"Roll back and run it again, best with BEGIN IMMEDIATE"}
+	errStreamClosed = sqlite.NewError("STREAM_CLOSED", "an earlier request of this pipeline closed the stream")
 )
 
 // requests answers each request of the body. An error fails them all.
@@ -149,72 +144,4 @@ func (r *run) describe(sql hrana.SQL) error {
 	}
 	r.afterCall(was, err != nil)
 	return err
-}
-
-// statement runs one statement.
-func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
-	kind, was := sqltext.Classify(step.SQL.Text), r.inTransaction()
-	if r.lost && kind == sqltext.Rollback {
-		if r.lost = false; r.tempLost {
-			r.loseStream()
-		}
-		rows.Begin(hrana.NoColumns)
-		return effect, nil
-	}
-	if err := r.unusable(step.SQL); err != nil {
-		return effect, err
-	}
-	r.exposed = r.exposed || kind.Writes() && !was
-	r.defines = r.defines || kind == sqltext.Define
-	if err = r.attach(); err == nil {
-		err = r.permits(kind)
-	}
-	if err == nil {
-		effect, err = r.execute(kind, step, rows)
-	}
-	r.afterCall(was, err != nil && kind != sqltext.Rollback)
-	if !was && r.inTransaction() {
-		r.readOnlyTransaction = kind == sqltext.BeginReadOnly
-	}
-	r.triedToWrite = was && (r.triedToWrite || kind.Writes() && !r.readOnlyTransaction)
-	return effect, err
-}
-
-func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
-	if kind == sqltext.Define {
-		if change, ok := alter.Parse(step.SQL.Text); ok {
-			rows.Begin(hrana.NoColumns)
-			return hrana.Effect{}, r.conn.AlterColumn(change)
-		}
-	}
-	return r.conn.Execute(step, rows)
-}
-
-func (r *run) permits(kind sqltext.Kind) error {
-	switch {
-	case !kind.Writes() && kind != sqltext.BeginWrite:
-		return nil
-	case r.req.ReadOnly:
-		return errReadOnlyToken
-	case r.readOnlyTransaction:
-		return errReadOnlyTransaction
-	case r.snapshot != nil:
-		return errBehind
-	}
-	return nil
-}
-
-// afterCall notices what a call into SQLite did to the connection and its transaction. If SQLite
-// rolled back by itself, the client's next statements must not commit one by one.
-func (r *run) afterCall(wasInTransaction, failed bool) {
-	if r.conn != nil && r.conn.Broken() {
-		r.tempLost = r.conn.Private()
-		r.closeConn()
-	}
-	if wasInTransaction && !r.inTransaction() {
-		r.lost, r.readOnlyTransaction = failed, false
-	}
-	if r.tempLost && !r.lost {
-		r.loseStream()
-	}
 }

@@ -9,6 +9,17 @@ import (
 	"paddock/internal/worker/engine/sqlite"
 )
 
+// standing is how a run's stream stands with its client.
+type standing struct {
+	stream   *stream // locked, if the writer holds it
+	session  sqlite.Session
+	orphaned bool         // the baton names a stream that the writer doesn't hold, or no longer in that state
+	lost     bool         // the client's transaction is rolled back, and it hasn't said ROLLBACK yet
+	tempLost bool         // so are its temporary tables, and the stream ends with the transaction
+	closed   bool         // the answer gets no baton
+	refusal  *hrana.Error // of every statement
+}
+
 // read decodes the request, and takes on the part of its stream that the baton carries.
 func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 	if err := r.body.Decode(r.req.Body, r.req.Cursor, known); err != nil {
@@ -51,7 +62,8 @@ func (r *run) resume(b *baton) (*exchange, error) {
 		s.mu.Unlock()
 	}
 	r.orphaned = true
-	if r.lost, r.tempLost = b.inTransaction, b.hasTemp; !r.lost {
+	r.lost, r.tempLost = b.inTransaction, b.hasTemp
+	if !r.lost {
 		r.loseStream()
 	}
 	return nil, nil

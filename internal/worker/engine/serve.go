@@ -6,18 +6,7 @@ import (
 	"errors"
 
 	"github.com/zeebo/xxh3"
-
-	"paddock/internal/base/lease"
 )
-
-// A Basis is what an answer rests on. The engine waits for none of it: its caller must, before the
-// answer leaves.
-type Basis struct {
-	TXID lease.TXID // the last that the answer may reflect, which must be committed (C4)
-	// Vouched says that the commit of TXID is proof enough of the lease, since it is the request's own
-	// record. Otherwise a standby must confirm the lease as well (C5).
-	Vouched bool
-}
 
 // A reply is an answer that may not leave yet.
 type reply struct {
@@ -75,27 +64,6 @@ func (r *run) serve(dst []byte) (reply, error) {
 	return r.proceed(dst)
 }
 
-// A queuedRun is a request that proceeds once it has the write turn, perhaps on another goroutine.
-type queuedRun struct {
-	run   *run
-	reply reply // its body is where to put the answer, until then
-	err   error
-}
-
-func (q *queuedRun) Do() {
-	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
-	q.reply, q.err = q.run.proceed(q.reply.body)
-}
-
-func (r *run) queue(dst []byte) (reply, error) {
-	r.queued = queuedRun{run: r, reply: reply{body: dst}}
-	if refused := r.db.turn.Do(r.ctx, r.deadline(), &r.queued); refused != nil {
-		r.leave()
-		return reply{}, r.db.refusal(&r.db.turn, refused)
-	}
-	return r.queued.reply, r.queued.err
-}
-
 // proceed answers a request that has been admitted.
 func (r *run) proceed(dst []byte) (reply, error) {
 	defer r.leave()
@@ -107,18 +75,6 @@ func (r *run) proceed(dst []byte) (reply, error) {
 	}
 	r.req.Log.Begin()
 	return r.perform(dst)
-}
-
-// mayHaveReceipt says whether an earlier attempt could have left one (E3).
-func (r *run) mayHaveReceipt() bool {
-	return r.orphaned || r.turn == writing && (r.plan.ends || !r.inTransaction())
-}
-
-// needsReceipt says, after the request has run, whether any attempt at it could commit (E2).
-// Statements inside a transaction can't.
-func (r *run) needsReceipt() bool {
-	p := &r.plan
-	return r.turn == writing && (r.db.pages.Writer().Drafted() || r.exposed || p.commits || p.writes && (p.ends || !r.inTransaction()))
 }
 
 // perform runs the request, and appends its record if it needs one.

@@ -47,9 +47,8 @@ type holdings struct {
 	kept     *admit.Claim  // its part of the memory for held streams
 	memory   int64         // its part of Database.memory
 
-	readOnlyTransaction bool
-	triedToWrite        bool // in this transaction, so its COMMIT gets a receipt even if nothing changed
-	defines             bool // it may have changed the schema or its statistics
+	tx      transaction
+	defines bool // it may have changed the schema or its statistics
 }
 
 func (h *holdings) leaveTurn(d *Database) {
@@ -75,7 +74,8 @@ func (h *holdings) dropConn(d *Database) {
 }
 
 func (h *holdings) forgetConn(d *Database) {
-	if h.conn = nil; h.memory != 0 {
+	h.conn = nil
+	if h.memory != 0 {
 		d.memory.Add(-h.memory)
 		h.memory = 0
 	}

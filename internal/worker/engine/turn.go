@@ -15,13 +15,13 @@ func (r *run) admit() error {
 			return err
 		}
 	}
-	barred := r.req.ReadOnly || r.refusal != nil || (r.lost || r.readOnlyTransaction) && !p.ends
+	barred := r.req.ReadOnly || r.refusal != nil || (r.lost || r.tx.readOnly) && !p.ends
 	switch {
-	case (p.writes || p.commits && r.triedToWrite) && !barred:
+	case (p.writes || p.commits && r.tx.triedToWrite) && !barred:
 		return r.takeTurn()
 	case r.turn != noTurn:
 		return nil
-	case p.open && p.reads && !p.readOnly && !barred && (r.conn == nil || !r.conn.Reading()):
+	case p.open && p.reads && !p.readOnly && !barred && !r.hasRead():
 		// A deferred transaction is about to pick its snapshot, and could never write once that was
 		// out of date. But it may be only a reader, so it doesn't wait for a writer that stands still.
 		err := d.turn.EnterIfMoving(r.ctx, r.deadline(), reservedIdle)
@@ -77,4 +77,25 @@ func (r *run) awaitNewTransaction() error {
 	case <-r.ctx.Done():
 		return r.ctx.Err()
 	}
+}
+
+// A queuedRun is a request that proceeds once it has the write turn, perhaps on another goroutine.
+type queuedRun struct {
+	run   *run
+	reply reply // its body is where to put the answer, until then
+	err   error
+}
+
+func (q *queuedRun) Do() {
+	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
+	q.reply, q.err = q.run.proceed(q.reply.body)
+}
+
+func (r *run) queue(dst []byte) (reply, error) {
+	r.queued = queuedRun{run: r, reply: reply{body: dst}}
+	if refused := r.db.turn.Do(r.ctx, r.deadline(), &r.queued); refused != nil {
+		r.leave()
+		return reply{}, r.db.refusal(&r.db.turn, refused)
+	}
+	return r.queued.reply, r.queued.err
 }

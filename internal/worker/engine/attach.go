@@ -1,0 +1,110 @@
+package engine
+
+import "paddock/internal/worker/engine/sqlite"
+
+// An attachment is how a run's connection stands to the tenant's pages.
+type attachment uint8
+
+const (
+	detached attachment = iota
+	pinned              // to its transaction's snapshot, so a statement after that needs other pages
+	current             // to pages that will do for the rest of the request
+)
+
+// attach gives the run a connection on the right pages for its next statement.
+func (r *run) attach() error {
+	// A transaction that has read stays on its snapshot, and can't write if that is out of date.
+	hasRead := r.hasRead()
+	if r.attachment == current || r.attachment == pinned && hasRead {
+		return nil
+	}
+	switch {
+	case r.turn == writing && !r.behind():
+		r.dropSnapshot()
+	case !hasRead:
+		r.dropSnapshot()
+		r.snapshot = r.db.pages.Snapshot()
+		r.txid = r.snapshot.TXID()
+	}
+	return r.bind()
+}
+
+func (r *run) hasRead() bool { return r.conn != nil && r.conn.Reading() }
+
+// behind says whether the open transaction has read pages other than the latest.
+func (r *run) behind() bool { return r.hasRead() && r.snapshot != nil && !r.snapshot.Current() }
+
+// bind attaches the connection to the run's snapshot, or without one to the pages' Writer.
+func (r *run) bind() error {
+	d := r.db
+	on := sqlite.Binding{Ctx: r.ctx, Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Version: r.version()}
+	if w := d.pages.Writer(); r.snapshot == nil {
+		on.Pages, on.Draft = w, w
+		if w.Drafted() {
+			on.Version = sqlite.Version{}
+		}
+	} else {
+		on.Pages = r.snapshot
+	}
+	r.attachment = current
+	if !r.hasRead() {
+		return r.connect(on)
+	}
+	if r.snapshot != nil {
+		r.attachment = pinned
+	}
+	_, err := r.conn.Attach(on, sqlite.Schema{})
+	return err
+}
+
+// connect attaches a connection that is reading nothing, or gets one.
+func (r *run) connect(on sqlite.Binding) error {
+	schema, err := r.db.schemaOf(on, &r.probe)
+	if err == nil && r.conn == nil {
+		if r.conn, err = r.engine.pool.Get(on, schema); err == nil {
+			r.inherited = r.conn.Memory()
+		}
+	}
+	if err != nil {
+		r.attachment = detached
+		return err
+	}
+	loaded, err := r.conn.Attach(on, *schema)
+	if err == nil && loaded != *schema {
+		r.db.noteSchema(on, loaded)
+	}
+	return err
+}
+
+// version names the pages that the run reads, once it has no draft.
+func (r *run) version() sqlite.Version {
+	if r.snapshot != nil {
+		return sqlite.Version{Database: r.db.serial, TXID: r.snapshot.TXID()}
+	}
+	return sqlite.Version{Database: r.db.serial, TXID: r.db.pages.TXID()}
+}
+
+// detach ends the run's use of its connection, after its draft is applied.
+func (r *run) detach() {
+	if r.defines && (r.conn == nil || !r.conn.Writing()) {
+		r.defines = false
+		r.db.schema.Store(nil)
+	}
+	if r.attachment == detached {
+		return
+	}
+	if r.snapshot == nil && r.conn.Reading() && !r.conn.Writing() {
+		r.snapshot = r.db.pages.Snapshot() // the same pages, but they stay when the turn is given up
+	}
+	r.conn.Detach(r.version())
+	r.attachment = detached
+}
+
+// closeConn rolls back the open transaction, with no help from SQLite.
+func (r *run) closeConn() {
+	if r.conn != nil {
+		r.conn.Close()
+		r.forgetConn(r.db)
+	}
+	r.attachment, r.tx = detached, transaction{}
+}
