@@ -126,3 +126,8 @@ func Bytes(ctx context.Context, db *pages.DB) ([]byte, error) {
 	_, err := io.ReadFull(s.Reader(ctx), all)
 	return all, err
 }
+
+// Source returns what a successor would open the database from, read-only.
+func (t *Tenant) Source() pages.Source {
+	return pages.Source{Name: t.Name, Head: t.head, Last: t.last, Log: t.records}
+}
