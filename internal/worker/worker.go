@@ -150,6 +150,7 @@ func (w *worker) openData(context.Context) (err error) {
 		return err
 	}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.engine.Check)
+	w.provisioner.Forget = w.engine.Forget
 	return nil
 }
 
