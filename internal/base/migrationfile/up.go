@@ -38,7 +38,7 @@ var toolMarkers = []struct {
 }
 
 func markerOf(comment string, ownLine bool) marker {
-	text := strings.ToLower(strings.TrimSpace(strings.TrimLeft(comment, "-")))
+	text := strings.ToLower(strings.Join(strings.Fields(strings.TrimLeft(comment, "-")), " "))
 	for _, m := range toolMarkers {
 		if m.text.MatchString(text) {
 			return m.is
@@ -98,6 +98,8 @@ func (r *upReader) take(piece string, blank bool) (err error) {
 	case r.section == down:
 	case unclosed(piece):
 		err = fmt.Errorf("%.1s opens a comment or a quotation that never ends", piece)
+	case !blank && !strings.ContainsAny(piece[:1], "'\"`[") && strings.ContainsFunc(piece, unicode.IsSpace):
+		err = fmt.Errorf("%+q has a non-breaking or other special space, which SQLite takes for a letter; use plain spaces", piece)
 	case !blank && r.doubt != "":
 		err = fmt.Errorf("the SQL after %q may be there to undo the migration; remove that SQL, or reword the comment", r.doubt)
 	case !blank:
