@@ -76,6 +76,9 @@ func (t *Task) currentJob() *job {
 // Due says whether the task has used its quantum.
 func (t *Task) Due(now time.Duration) bool { return now-t.since >= Quantum }
 
+// Since returns how long ago the task's quantum began.
+func (t *Task) Since(now time.Duration) time.Duration { return now - t.since }
+
 // Ran returns about how long the task has run in slots.
 func (t *Task) Ran() time.Duration { return t.ran }
 

@@ -9,6 +9,7 @@ import (
 // A meter is what a run has used of its worker.
 type meter struct {
 	timeUpAt  time.Duration
+	ticks     int
 	inherited int64 // the memory that its connection came with, which the pool had counted
 }
 
@@ -39,7 +40,7 @@ func (r *run) repeatable() bool { return r.req.Log != nil && r.stream == nil && 
 // Tick stops a statement that has to stop, and lets others run beside a long one.
 func (r *run) Tick() error {
 	now := r.engine.now()
-	switch {
+	switch r.ticks++; {
 	case now > r.timeUpAt:
 		return r.limits.TimeError()
 	case !r.req.task.Due(now):
@@ -54,8 +55,18 @@ func (r *run) Tick() error {
 	if err := r.offTheClock(r.claimMemory); err != nil {
 		return err
 	}
+	if r.ticks < freeTicks && r.req.task.Since(now) < freeTime {
+		return nil
+	}
 	return r.offTheClock(r.yield)
 }
+
+// A run that has done this little was most likely kept from its core, or waited for storage. It
+// shouldn't queue behind long ones for that.
+const (
+	freeTicks = 64
+	freeTime  = 100 * time.Millisecond
+)
 
 func (r *run) yield() error { return r.req.task.Yield(r.engine.now, r.unwanted) }
 
