@@ -68,7 +68,8 @@ func (h Head) Route() Route {
 	return r
 }
 
-const headFormat = 1
+// Format 1 lacks the members' directories.
+const headFormat = 2
 
 // Append encodes the head onto b.
 func (h Head) Append(b []byte) []byte {
@@ -77,7 +78,7 @@ func (h Head) Append(b []byte) []byte {
 	b = wire.Bool(wire.Uint(append(b, h.Tenant[:]...), h.Born), h.Deleted)
 	b = wire.Len(b, len(h.Members))
 	for _, m := range h.Members {
-		b = wire.Fixed(wire.Bytes(b, m.Node), m.Replica)
+		b = wire.Fixed(wire.Fixed(wire.Bytes(b, m.Node), m.Directory), m.Replica)
 	}
 	b = wire.Fixed(wire.Uint(b, h.TXID), h.Sum)
 	b = wire.Int(wire.Int(b, h.Size), h.SweepAt)
@@ -86,12 +87,20 @@ func (h Head) Append(b []byte) []byte {
 
 // ReadHead decodes what [Head.Append] wrote. The head shares no memory with r.
 func ReadHead(r *wire.Reader) (h Head) {
-	r.Version("a tenant's head", headFormat)
+	first := r.Skip([]byte{1})
+	if !first {
+		r.Version("a tenant's head", headFormat)
+	}
 	h.Lease, h.Seq = Number(r.Uint()), r.Uint()
 	copy(h.Tenant[:], r.Take(len(h.Tenant)))
 	h.Born, h.Deleted = Number(r.Uint()), r.Bool()
 	for range r.Len() {
-		h.Members = append(h.Members, Member{r.Text(), ReplicaID(r.Fixed())})
+		m := Member{Node: r.Text()}
+		if !first {
+			m.Directory = DirectoryID(r.Fixed())
+		}
+		m.Replica = ReplicaID(r.Fixed())
+		h.Members = append(h.Members, m)
 	}
 	h.TXID, h.Sum = TXID(r.Uint()), r.Fixed()
 	h.Size, h.SweepAt = r.Int(), r.Int()

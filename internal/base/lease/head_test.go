@@ -11,7 +11,7 @@ import (
 
 var sample = Head{
 	Version: Version{Lease: 7, Seq: 2}, Tenant: TenantID{1, 2, 3}, Born: 4, Sum: 99,
-	Members: []Member{{"worker-0", 11}, {"worker-1", 12}},
+	Members: []Member{{"worker-0", 21, 11}, {"worker-1", 22, 12}},
 	Content: Content{TXID: 1 << 40, Size: 4096, Manifest: []byte("files"), Settings: []byte("limits"), SweepAt: 1800000000},
 }
 
@@ -34,6 +34,16 @@ func TestHeadIsReadWholeOrRefused(t *testing.T) {
 	b[0]++
 	if _, err := decode(b); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("a later version gave %v", err)
+	}
+}
+
+func TestMembersOfFormat1GoByName(t *testing.T) {
+	head, err := decode([]byte("\x01\x07\x02" + "sixteen-byte-id!" + "\x04\x00" + "\x01\x02w0\x0b\x00\x00\x00\x00\x00\x00\x00" + "\x05loghash!\x00\x00\x00\x00"))
+	if err != nil || head.TXID != 5 || !reflect.DeepEqual(head.Members, []Member{{Node: "w0", Replica: 11}}) {
+		t.Fatalf("got %+v, %v", head, err)
+	}
+	if !head.Members[0].In(33) || sample.Members[0].In(33) || !sample.Members[0].In(21) {
+		t.Error("a member must be in its own directory only, or in any if it names none")
 	}
 }
 

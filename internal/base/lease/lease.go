@@ -40,9 +40,14 @@ type DirectoryID uint64
 
 // A Member is one replica named by a head.
 type Member struct {
-	Node    string
-	Replica ReplicaID
+	Node      string
+	Directory DirectoryID // 0 in a head of format 1
+	Replica   ReplicaID
 }
+
+// In says whether the member is kept in the directory that its node has now. A member from before
+// directories had identities goes by its name alone.
+func (m Member) In(directory DirectoryID) bool { return m.Directory == 0 || m.Directory == directory }
 
 // A Route says where a tenant was last known to be served. It is only ever a hint.
 type Route struct {

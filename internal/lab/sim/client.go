@@ -23,6 +23,7 @@ type history struct {
 	settled lease.Version  // the latest head whose publish has succeeded
 
 	doomed, gone     bool // its deletion has been tried; someone has been told that it is deleted
+	accepted         bool // the operator has accepted a loss
 	endangered, lost bool // a worker has said that commits may be missing; and some were
 }
 

@@ -4,14 +4,17 @@ import (
 	"slices"
 	"sort"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/worker/replication/protocol"
 )
 
 // A disk is a worker's log. A crash keeps what was synced, and any part of the rest.
 type disk struct {
 	worker      *worker
-	entries     []entry // by offset
-	old         []entry // an earlier state
+	id          lease.DirectoryID
+	replicas    []lease.ReplicaID // that have met another member since the log was last emptied
+	entries     []entry           // by offset
+	old         []entry           // an earlier state
 	synced, end protocol.Offset
 	due         protocol.Offset // how far it has been asked to sync
 	syncing     bool
@@ -71,12 +74,15 @@ func (d *disk) crash() {
 }
 
 // age makes the disk empty, old, or damaged in the middle. Where two may go bad, it is always empty:
-// a disk that lacks only its last entries looks like a power cut, so nothing could raise the alarm.
+// a disk that lacks only its last entries looks like a power cut, so nothing could tell.
 func (d *disk) age() {
 	rand := d.worker.world.rand
 	switch how := rand.IntN(3); {
-	case how == 0 || d.worker.world.SecondLoss:
-		d.entries, d.old = nil, nil
+	case how == 0 || d.worker.world.SecondLoss || d.worker.world.Strangers:
+		d.entries, d.old, d.replicas = nil, nil, nil
+		if rand.IntN(4) > 0 { // otherwise only the log was deleted
+			d.id = d.worker.world.newDirectory()
+		}
 	case how == 1:
 		d.entries = slices.Clone(d.old)
 	default:

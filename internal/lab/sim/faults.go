@@ -21,6 +21,7 @@ type weather struct {
 	SingleFault                                  bool // one fault in the whole run, so the time promise applies
 	Healthy                                      bool // not even that one, but many moves
 	SecondLoss                                   bool // two workers may lose their disks, which is beyond the fault model
+	Strangers                                    bool // any workers may start with other directories, and later with their own
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -48,6 +49,7 @@ func drawWeather(r *rand.Rand) weather {
 	if !w.SingleFault {
 		w.Loss, w.Repeats, w.Stragglers = oneOf(r, 0, 0, 0.01, 0.1), oneOf(r, 0, 0.05), oneOf(r, 0, 0.02)
 		w.SecondLoss = w.Workers > 2 && r.IntN(6) == 0
+		w.Strangers = r.IntN(6) == 0
 	}
 	return w
 }
@@ -63,7 +65,7 @@ func (w *world) scheduleFaults() {
 	// Each run leaves some kinds out, so that the others come thick enough to meet.
 	kinds := slices.DeleteFunc([]func(time.Duration){
 		w.kill, w.killAll, w.pause, w.isolate, w.cutLink, w.split, w.slowDisk, w.drain, w.loseDisk, w.remove, w.strayClaim,
-		w.brownOut, w.loseLaggard, w.cutOffStores, w.leap, w.delete,
+		w.brownOut, w.loseLaggard, w.cutOffStores, w.leap, w.delete, w.misplaceStorage,
 	}, func(func(time.Duration)) bool { return w.chance(0.4) })
 	kinds = append(kinds, w.move)
 	if w.Workers == 12 { // only an old lease swaps its standbys
@@ -71,6 +73,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.SecondLoss {
 		kinds = append(kinds, w.loseMembers)
+	}
+	if w.Strangers {
+		kinds = append(kinds, w.swapDirectories, w.swapDirectories)
 	}
 	if w.Healthy {
 		kinds = []func(time.Duration){w.move}
@@ -363,7 +368,8 @@ func (w *world) heal() {
 	w.calm = true
 	clear(w.cut)
 	for _, k := range w.workers {
-		if k.draining, k.marooned = false, false; k.up && slices.Contains(w.removed, k.name) {
+		k.draining, k.marooned = false, false
+		if k.up && (k.astray || slices.Contains(w.removed, k.name)) {
 			k.crash()
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"paddock/internal/storage"
 )
 
 // ErrWrong marks a broken promise of safety, as opposed to one of time.
@@ -21,7 +23,8 @@ var ErrWrong = errors.New("wrong answer")
 type Result struct {
 	Operations, Faults, Takeovers int
 	Swaps                         int    // of a standby for a buddy
-	Losses                        int    // tenants that lost commits, after an alarm, in runs with a second bad disk
+	Losses                        int    // tenants that lost commits, once the operator had accepted that
+	Returns                       int    // of a directory that a tenant waited for
 	Digest                        uint64 // of every message sent, to show that a run repeats
 }
 
@@ -36,21 +39,23 @@ type world struct {
 	err    error
 
 	weather
-	workers []*worker
-	stores  []*store
-	byName  map[string]*process
-	cut     map[[2]string]bool  // from, to
-	files   []map[string][]byte // receipt sections by checkpoint; storage's files are not simulated
-	tenants []*history
-	clients int // with an operation under way
-	calm    bool
-	removed []string
-	spoiled int // how many times a worker has lost its disk, or been removed
+	workers   []*worker
+	stores    []*store
+	byName    map[string]*process
+	cut       map[[2]string]bool  // from, to
+	files     []map[string][]byte // receipt sections by checkpoint; storage's files are not simulated
+	tenants   []*history
+	clients   int // with an operation under way
+	calm      bool
+	removed   []string
+	spoiled   int                      // how many times a worker has lost its disk, or been removed
+	strangers int                      // how many times a worker has started with another directory, and kept its own
+	elsewhere map[string]storage.State // the wrong storage, which has no heads
 }
 
 // Run simulates one seed, and returns the first broken promise. With trace, it writes what happens.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, elsewhere: map[string]storage.State{}}
 	w.weather = drawWeather(w.rand)
 	w.logf("%+v", w.weather)
 	w.build()
@@ -64,6 +69,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	w.runFor(w.Duration)
 
 	w.heal()
+	w.mendLosses()
 	w.expect("every request is answered", promisedWait, func() bool { return w.clients == 0 })
 	for _, h := range w.tenants {
 		w.startOperation(w.Clients, h, false, func() {})

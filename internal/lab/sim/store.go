@@ -99,6 +99,10 @@ func (h heads) call(request quorum.Request, done func(storage.State, error)) {
 		h.after(0, func() { finish(storage.State{}, errMarooned) })
 		return
 	}
+	if h.astray {
+		h.after(time.Millisecond, func() { finish(w.callElsewhere(request)) })
+		return
+	}
 	h.after(3*time.Second, func() { finish(storage.State{}, errTimeout) })
 	var ask func(i int)
 	ask = func(i int) {

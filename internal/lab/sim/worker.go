@@ -21,6 +21,8 @@ type worker struct {
 	refuses  bool // while it is down, its machine refuses connections instead of ignoring them
 	node     *protocol.Node
 	disk     disk
+	spare    disk                              // a directory that isn't mounted
+	astray   bool                              // this start was given the wrong storage
 	waiting  map[string][]func(*ledger, error) // for Answer
 	held     map[string][]func()               // unhurried messages, by receiver
 	minted   map[lease.ReplicaID]bool          // the replicas of this start that have met another member
@@ -29,10 +31,12 @@ type worker struct {
 func newWorker(w *world, i int) *worker {
 	k := &worker{domain: fmt.Sprint("d", i%w.Domains)}
 	k.process = process{world: w, name: fmt.Sprint("w", i), start: k.boot, ageDisk: k.disk.age}
-	k.disk.worker = k
+	k.disk.worker, k.disk.id = k, w.newDirectory()
+	k.spare.worker, k.spare.id = k, w.newDirectory()
 	k.crash = func() {
 		k.end()
 		k.disk.crash()
+		k.astray = false
 		k.refuses = w.chance(0.7)
 	}
 	w.byName[k.name] = &k.process
@@ -47,7 +51,7 @@ func (k *worker) boot() {
 	k.minted = map[lease.ReplicaID]bool{}
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
-		Name: k.name, Domain: k.domain, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k}, found, k.disk.end)
 	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
 		k.crash()
@@ -86,6 +90,7 @@ func (k *worker) Send(to string, m protocol.Message) bool {
 	}
 	if m.Kind == protocol.Attach || m.Kind == protocol.Attached {
 		k.minted[m.From] = true
+		k.disk.replicas = append(k.disk.replicas, m.From)
 	}
 	receive := func() {
 		var m protocol.Message
@@ -136,13 +141,22 @@ func (k *worker) Opened(t *protocol.Tenure) {
 
 func (k *worker) Changed(*protocol.Tenure) {}
 
-// Endangered must never come under the faults that are covered. [world.answered] sees to it that no
-// commit is lost without it.
-func (k *worker) Endangered(tenant string, _ lease.TXID) {
+// Waits must never come under the faults that are covered.
+func (k *worker) Waits(loss *protocol.Loss) {
 	w := k.world
+	w.logf("%s says of %s: %v", k.name, loss.Tenant, loss)
+	if len(loss.Members) == 0 && !k.astray || len(loss.Members) > 0 && w.spoiled+w.strangers < 2 {
+		w.fail("a false alarm: with %d disks lost, %s says of %s: %w", w.spoiled, k.name, loss.Tenant, loss)
+	}
+}
+
+// Endangered needs the operator's consent. [world.answered] sees to it that no commit is lost without it.
+func (k *worker) Endangered(tenant string, _ lease.TXID) {
+	w, h := k.world, k.world.history(tenant)
 	w.logf("%s says that commits of %s may be missing", k.name, tenant)
-	if w.history(tenant).endangered = true; w.spoiled < 2 {
-		w.fail("a false alarm: %s says that commits of %s may be missing, with %d disks lost", k.name, tenant, w.spoiled)
+	h.endangered = true
+	if !h.accepted && len(w.removed) < 2 {
+		w.fail("%w: %s gives up commits of %s without consent", ErrWrong, k.name, tenant)
 	}
 }
 
@@ -159,6 +173,9 @@ func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
 	var l *ledger
 	if t != nil {
 		l = t.Data.(*ledger)
+	}
+	if errors.Is(err, protocol.ErrNoTenant) && k.astray {
+		err = protocol.ErrUnavailable // only storage's identity can tell, which isn't simulated
 	}
 	if errors.Is(err, protocol.ErrNoTenant) && !k.world.history(tenant).doomed {
 		k.world.fail("%s says that %s doesn't exist", k.name, tenant)

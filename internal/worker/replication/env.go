@@ -110,10 +110,14 @@ func (h host) Hurry(t *protocol.Tenure) {
 	}
 }
 
+func (h host) Waits(loss *Loss) {
+	h.notices.post(func() { h.cfg.Logger.Error("not serving a tenant", "tenant", loss.Tenant, "error", loss) })
+}
+
 func (h host) Endangered(tenant string, checkpoint lease.TXID) {
 	h.metrics.endangered.Inc()
 	h.notices.post(func() {
-		h.cfg.Logger.Error("two workers have lost their copies of a tenant's log, so its latest commits may be missing",
+		h.cfg.Logger.Error("going on after an accepted loss, so a tenant's latest commits may be missing",
 			"tenant", tenant, "checkpoint", checkpoint)
 	})
 }

@@ -23,7 +23,7 @@ func newMetrics(reg prometheus.Registerer, status func() Status) *metrics {
 	m := &metrics{
 		syncs: with.NewCounter(prometheus.CounterOpts{Name: "paddock_log_syncs_total", Help: "Batches fsynced to the log."}),
 		endangered: with.NewCounter(prometheus.CounterOpts{
-			Name: "paddock_endangered_tenants_total", Help: "Tenants taken over after two members had lost their logs.",
+			Name: "paddock_endangered_tenants_total", Help: "Tenants taken over after the operator accepted a loss.",
 		}),
 		events: map[protocol.Event]prometheus.Counter{
 			protocol.RefusedStale: fenced.WithLabelValues("standby"),
@@ -53,6 +53,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	gauge("paddock_leases_standing_by", "Tenants that this worker stands by for.", int64(s.StandingBy))
 	gauge("paddock_leases_repairing", "Tenants whose writer or standbys must still be replaced.", int64(s.Repairing))
 	gauge("paddock_leases_unprotected", "Tenants written with no standby, whose every commit goes to storage.", int64(s.Unprotected))
+	gauge("paddock_leases_waiting", "Tenants that wait for a lost directory or head to return, or for the operator.", int64(len(s.Waiting)))
 	gauge("paddock_heartbeat_peers", "Workers that this one exchanges heartbeats with.", int64(s.Peers))
 	gauge("paddock_log_bytes", "Bytes of the log that no checkpoint has made unnecessary.", s.LogBytes)
 	gauge("paddock_log_limit_bytes", "The size near which the log refuses writes.", s.LogLimit)

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	crand "crypto/rand"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
@@ -32,6 +34,8 @@ type (
 	Status = protocol.Status
 	// Elsewhere is the error for a tenant that another worker writes.
 	Elsewhere = protocol.Elsewhere
+	// Loss is the error for a tenant that waits, since to go on could lose commits.
+	Loss = protocol.Loss
 )
 
 // The protocol's errors.
@@ -103,7 +107,7 @@ func Start(cfg Config) (*Replicator, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
-		Name: cfg.Node, Domain: cfg.Domain, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
+		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}}, &found, protocol.Offset(r.log.End()))
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
@@ -167,8 +171,8 @@ func (r *Replicator) SetFleet(workers []Worker, removed []string) {
 }
 
 // Open returns this worker's tenure of the tenant, taking the tenant over if it is cold, or if its
-// writer has failed and this worker is next. Otherwise it fails with [*Elsewhere], [ErrNoTenant] or
-// [ErrUnavailable]. If ctx ends first, the work goes on.
+// writer has failed and this worker is next. Otherwise it fails with [*Elsewhere], [*Loss],
+// [ErrNoTenant] or [ErrUnavailable]. If ctx ends first, the work goes on.
 func (r *Replicator) Open(ctx context.Context, tenant string) (*Tenure, error) {
 	return r.await(ctx, tenant, func() { r.node.Open(tenant) })
 }
@@ -181,6 +185,33 @@ func (r *Replicator) Take(ctx context.Context, tenant string, from lease.Number)
 		return nil, err
 	}
 	return t, t.Await(ctx, 0, false)
+}
+
+// AcceptLoss opens a tenant that waits with what is left of it, and returns once it serves or is gone.
+// It reports false, and does no more than Open, for a tenant that doesn't wait.
+func (r *Replicator) AcceptLoss(ctx context.Context, tenant string) (waited bool, _ error) {
+	for {
+		var t *Tenure
+		var err error
+		if waited {
+			t, err = r.await(ctx, tenant, func() { r.node.AcceptLoss(tenant) })
+		} else {
+			t, err = r.Open(ctx, tenant)
+		}
+		if err == nil {
+			err = t.Await(ctx, 0, false)
+		}
+		_, elsewhere := errors.AsType[*Elsewhere](err)
+		if err == nil || elsewhere || errors.Is(err, ErrNoTenant) {
+			return waited, nil
+		}
+		if _, ok := errors.AsType[*Loss](err); ok {
+			waited = true
+		}
+		if !ctxtime.Sleep(ctx, protocol.TickInterval) {
+			return waited, err
+		}
+	}
 }
 
 func (r *Replicator) await(ctx context.Context, tenant string, ask func()) (*Tenure, error) {

@@ -65,8 +65,10 @@ type Host interface {
 	Changed(*Tenure)
 	// Hurry asks for a checkpoint.
 	Hurry(*Tenure)
-	// Endangered says that two members have lost their replicas, so commits after the checkpoint may be
-	// missing. Each takeover that finds it so says it, before it goes on.
+	// Waits says that a tenant has begun to wait, since to go on could lose commits.
+	Waits(*Loss)
+	// Endangered says that a takeover goes on despite a loss that the operator has accepted, so commits
+	// after the checkpoint may be missing.
 	Endangered(tenant string, checkpoint lease.TXID)
 	// Stopped says that the tenure is over.
 	Stopped(*Tenure)

@@ -58,7 +58,7 @@ func (l *lineup) serving() bool { return l.stage == settled }
 
 func (l *lineup) standbyMembers() (members []lease.Member) {
 	for _, s := range l.standbys {
-		members = append(members, lease.Member{Node: s.node, Replica: s.replica})
+		members = append(members, lease.Member{Node: s.node, Directory: s.directory, Replica: s.replica})
 	}
 	return members
 }
@@ -71,7 +71,7 @@ func (t *Tenure) wantsNewLease() bool { return t.doubted || t.regrouping || t.ne
 func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.own, own.tenure, t.doubted, t.adoptLimit = own, t, false, own.end()
 	t.head.Version = lease.Version{Lease: own.lease}
-	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Replica: own.id}}
+	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
 	t.installedAt, t.regrouping, t.hasty = t.node.now, false, false
 	for _, m := range before {

@@ -18,6 +18,7 @@ const (
 	// Confirm asks whether the replica is open, for the reads up to Round (C5).
 	Confirm
 	// Settled says that Tenant has a settled head with this Lease, Members and checkpoint Base.
+	// The members come without their directories.
 	Settled
 	// Gone answers Check: this worker doesn't write the tenant.
 	Gone
@@ -62,6 +63,7 @@ type Message struct {
 	To, From  lease.ReplicaID
 	Base, End lease.Pos
 	Round     uint64
+	Directory lease.DirectoryID // the sender's, in Attached and in the answers to Fence
 	Members   []lease.Member
 	Records   [][]byte
 }
@@ -72,7 +74,7 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(wire.Bytes(b, m.Tenant), m.Lease)
 	b = wire.Fixed(wire.Fixed(b, m.To), m.From)
 	b = wire.Uint(appendPos(appendPos(b, m.Base), m.End), m.Round)
-	b = wire.Len(b, len(m.Members))
+	b = wire.Len(wire.Uint(b, m.Directory), len(m.Members))
 	for _, member := range m.Members {
 		b = wire.Fixed(wire.Bytes(b, member.Node), member.Replica)
 	}
@@ -89,7 +91,7 @@ func (m *Message) Decode(b []byte) error {
 	*m = Message{
 		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Tenant: r.Text(), Lease: lease.Number(r.Uint()),
 		To: lease.ReplicaID(r.Fixed()), From: lease.ReplicaID(r.Fixed()),
-		Base: readPos(r), End: readPos(r), Round: r.Uint(), Records: m.Records[:0],
+		Base: readPos(r), End: readPos(r), Round: r.Uint(), Directory: lease.DirectoryID(r.Uint()), Records: m.Records[:0],
 	}
 	for range r.Len() {
 		m.Members = append(m.Members, lease.Member{Node: r.Text(), Replica: lease.ReplicaID(r.Fixed())})

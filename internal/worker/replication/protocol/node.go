@@ -16,9 +16,10 @@ const TickInterval = 25 * time.Millisecond
 // Config describes one worker.
 type Config struct {
 	Name, Domain string
-	Standbys     int        // how many to keep for each tenant, at most
-	LogLimit     int64      // bytes between the log's oldest needed entry and its end
-	Rand         *rand.Rand // mints replica ids, so it must differ at each start
+	Directory    lease.DirectoryID // that holds its log
+	Standbys     int               // how many to keep for each tenant, at most
+	LogLimit     int64             // bytes between the log's oldest needed entry and its end
+	Rand         *rand.Rand        // mints replica ids, so it must differ at each start
 }
 
 // A Node is one worker's share of the protocol. It isn't safe for concurrent use.
@@ -31,6 +32,7 @@ type Node struct {
 	replicas []*replica // in an order that depends only on the inputs, unlike the maps
 	byID     map[lease.ReplicaID]*replica
 	relying  []*Tenure // those that have had an answer waiting since the last tick
+	waiting  []*tenant // those that had a loss at the last review, or have had one since
 
 	log      logbook
 	ids      minter
@@ -48,6 +50,7 @@ type tenant struct {
 	replicas []*replica // by rising lease
 	tenure   *Tenure
 	takeover *takeover
+	lossState
 	turn
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -96,6 +97,8 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 		return none, false
 	case t.order != 0:
 		return move, false
+	case t.loss != nil:
+		return n.assessLoss(t), false
 	case r == nil:
 		return n.asked(t, none), false
 	case r.writer == n.cfg.Name && n.now-r.closedAt < secondTurn && r.state == fenced:
@@ -166,7 +169,7 @@ func (n *Node) guess(t *tenant, nd need) lease.Number {
 	switch {
 	case nd == move:
 		return t.order
-	case nd == repair && t.tenure == nil, r == nil, r.state != open, max(t.claimed, t.contested) > r.lease:
+	case nd == repair && t.tenure == nil, t.loss != nil, r == nil, r.state != open, max(t.claimed, t.contested) > r.lease:
 		return 0
 	case t.tenure != nil:
 		if t.tenure.doubted || slices.ContainsFunc(t.tenure.standbys, func(s *stream) bool { return s.lost }) {
@@ -182,6 +185,14 @@ func (n *Node) guess(t *tenant, nd need) lease.Number {
 func (k *takeover) decide(state storage.State) {
 	n, t, head := k.node, k.tenant, state.Head
 	promised := max(state.Promised, head.Lease)
+	if k.known.forgottenBy(promised, head) {
+		if t.accepted {
+			k.claim(max(promised, k.known.claimed, t.claimed) + 1)
+		} else {
+			k.wait(nil)
+		}
+		return
+	}
 	if t.tenure != nil && head.Lease > t.tenure.own.lease {
 		n.fence(t.tenure.own)
 	}
@@ -191,7 +202,11 @@ func (k *takeover) decide(state storage.State) {
 		outdated = outdated || r.overtaken
 	}
 
-	switch v := k.weigh(state); {
+	v := k.weigh(state)
+	if v == leave {
+		t.loss = nil
+	}
+	switch {
 	case v == wait:
 		n.finish(k, n.jitter(heartbeatInterval))
 	case v == act && k.yields(promised, head):
@@ -216,7 +231,7 @@ func (k *takeover) weigh(state storage.State) verdict {
 		if !t.tenure.closing && t.tenure.wantsNewLease() {
 			return act
 		}
-	case head.Lease == 0 && !stranded:
+	case head.Lease == 0 && (!stranded || !fault.Off(fault.MissingHead)):
 		n.answer(t, nil, ErrNoTenant)
 	case !head.Exists():
 		if stranded || state.Promised > head.Lease {

@@ -116,19 +116,6 @@ func TestAdoptedRecordsSurviveAPowerCut(t *testing.T) {
 	}
 }
 
-func TestLosingTwoDisksIsReported(t *testing.T) {
-	s := newScript(t, "a", "b", "c")
-	s.open("a").append("one")
-	s.run()
-	s.workers["a"].synced, s.workers["b"].synced = 0, 0
-	for _, name := range []string{"a", "b", "c"} {
-		s.restart(name)
-	}
-	if expectRecords(t, s.open("a"), "one"); !s.workers["a"].endangered {
-		t.Error("nothing said that commits may be missing")
-	}
-}
-
 func TestAReplicaThatNeverReachedItsDiskIsNotTakenForLost(t *testing.T) {
 	s := newScript(t, "a", "b", "c")
 	s.beats = true
@@ -145,42 +132,6 @@ func TestAReplicaThatNeverReachedItsDiskIsNotTakenForLost(t *testing.T) {
 	}
 }
 
-func TestTwoOldDisksAreReported(t *testing.T) {
-	s := newScript(t, "a", "b", "c")
-	s.beats = true
-	s.tick(int(seriesLife/TickInterval) + 2)
-	a, b := s.workers["a"], s.workers["b"]
-	oldA, oldB := a.synced, b.synced
-	s.tick(int(seriesLife/TickInterval) + 2)
-	s.workers["c"].noSync = true
-	s.open("a").append("one")
-	s.run()
-	a.synced, b.synced = oldA, oldB
-	for _, name := range []string{"a", "b", "c"} {
-		s.restart(name)
-	}
-	if expectRecords(t, s.open("a")); !a.endangered {
-		t.Error("a commit is missing, and nothing said so")
-	}
-}
-
-func TestALossIsReportedBeforeAHeadHidesIt(t *testing.T) {
-	s := newScript(t, "a", "b", "c")
-	s.open("a").append("one")
-	s.run()
-	a := s.workers["a"]
-	a.synced, s.workers["b"].synced = 0, 0
-	for _, name := range []string{"a", "b", "c"} {
-		s.restart(name)
-	}
-	s.watch = func() {
-		if a.tenure != nil && !a.endangered {
-			t.Fatal("a crash now could leave a new head, and no word of the loss")
-		}
-	}
-	expectRecords(t, s.open("a"), "one")
-}
-
 func TestReplicasThatALaterLeaseFreedAreNotTakenForLost(t *testing.T) {
 	s := newScript(t, "a", "b", "c", "d")
 	head := s.open("a").tenure.Head()
@@ -192,7 +143,7 @@ func TestReplicasThatALaterLeaseFreedAreNotTakenForLost(t *testing.T) {
 	s.run()
 	s.take(head.Members[1].Node)
 	slow.held = false
-	if s.tick(int(2 * resendInterval / TickInterval)); slow.endangered || slow.counts[Abandoned] != 1 {
+	if s.tick(int(2 * resendInterval / TickInterval)); slow.endangered || slow.Status().Waiting != nil || slow.counts[Abandoned] != 1 {
 		t.Errorf("reported a loss: %v; gave up %d takeovers, want 1", slow.endangered, slow.counts[Abandoned])
 	}
 }

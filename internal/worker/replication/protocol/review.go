@@ -49,6 +49,7 @@ func (n *Node) startRound() {
 		pace = max(pace, hurriedPace)
 	}
 	n.round = round{left: len(n.replicas), pace: pace, startAt: n.now + reviewInterval}
+	n.reviewLosses()
 	for _, name := range n.fleet.buddies {
 		n.health.watch(name)
 	}

@@ -71,7 +71,7 @@ func (n *Node) Take(name string, from lease.Number) {
 
 func (n *Node) answer(t *tenant, tenure *Tenure, err error) {
 	if t.wanted {
-		t.wanted, t.order = false, 0
+		t.wanted, t.order, t.accepted = false, 0, false
 		n.env.Host.Answer(t.name, tenure, err)
 	}
 }
@@ -88,7 +88,7 @@ func (n *Node) consider(t *tenant) {
 		n.postpone(t)
 	case nd == none:
 		t.queued, t.failures, t.notBefore = none, 0, 0
-		if len(t.replicas) == 0 && !t.wanted {
+		if len(t.replicas) == 0 && !t.wanted && t.loss == nil {
 			delete(n.tenants, t.name)
 		}
 	case n.now < t.notBefore: // a review will come first
@@ -100,7 +100,7 @@ func (n *Node) consider(t *tenant) {
 }
 
 func (n *Node) start(t *tenant, nd need) {
-	k := &takeover{node: n, tenant: t, need: nd, young: true}
+	k := &takeover{node: n, tenant: t, need: nd, young: true, known: t.known()}
 	number := n.guess(t, nd)
 	t.takeover, t.queued, t.order = k, none, 0
 	n.schedule.counts[nd]++

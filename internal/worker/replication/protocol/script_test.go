@@ -38,6 +38,7 @@ type scripted struct {
 	name       string
 	held       bool // it is paused: what is meant for it waits
 	noSync     bool
+	directory  lease.DirectoryID
 	entries    [][]byte
 	synced     int
 	hurried    []string // the receivers of its messages that weren't unhurried
@@ -53,7 +54,7 @@ func newScript(t testing.TB, names ...string) *script {
 		t.Fatal(err)
 	}
 	for _, name := range names {
-		s.workers[name] = &scripted{script: s, name: name, counts: map[Event]int{}}
+		s.workers[name] = &scripted{script: s, name: name, directory: lease.DirectoryID(name[0]), counts: map[Event]int{}}
 	}
 	for _, name := range names {
 		s.restart(name)
@@ -73,7 +74,7 @@ func (s *script) restart(name string) {
 		}
 	}
 	s.starts++
-	w.Node = New(Config{Name: name, Domain: name, Standbys: 2, LogLimit: 1 << 20, Rand: rand.New(rand.NewPCG(s.starts, 0))},
+	w.Node = New(Config{Name: name, Domain: name, Directory: w.directory, Standbys: 2, LogLimit: 1 << 20, Rand: rand.New(rand.NewPCG(s.starts, 0))},
 		Env{w, w, scriptedHeads{w}, w}, &found, Offset(len(w.entries)))
 	w.synced = len(w.entries)
 	w.Synced(Offset(w.synced))
@@ -186,6 +187,7 @@ func (w *scripted) Read(ref Ref) []byte                   { return w.entries[ref
 func (w *scripted) Count(e Event)                         { w.counts[e]++ }
 func (w *scripted) Answer(_ string, t *Tenure, err error) { w.tenure, w.refusal = t, err }
 func (w *scripted) Endangered(string, lease.TXID)         { w.endangered = true }
+func (*scripted) Waits(*Loss)                             {}
 func (*scripted) Release(Offset)                          {}
 func (*scripted) Opened(*Tenure)                          {}
 func (*scripted) Changed(*Tenure)                         {}

@@ -14,7 +14,7 @@ import (
 // tells which. Ids come in series, and a series is on disk before it is used. A disk that ended with
 // that series may simply not have got to the replica. Any other has lost something.
 //
-// This decides only whether the operator is told that commits may be missing. No rule depends on it.
+// T2(c) counts only the second kind as lost. Otherwise a power cut could make a tenant wait for the operator.
 
 const (
 	// seriesLife is how far a disk can be set back before that is told from a power cut.

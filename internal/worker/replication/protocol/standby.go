@@ -42,8 +42,9 @@ func (n *Node) onAttach(from string, m *Message) {
 		r = n.mint(t, m.Lease, from, m.Base, n.byID[m.To], m.End.TXID)
 		r.writerID, r.partners = m.From, []partner{{from, m.Round}}
 		n.health.trust(from)
+		t.loss = nil // its writer has got past T2
 	}
-	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.health.start})
+	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.health.start, Directory: n.cfg.Directory})
 }
 
 func (n *Node) onAppend(from string, m *Message) {
@@ -89,6 +90,9 @@ func (n *Node) onSettled(m *Message) {
 		head := lease.Head{Version: lease.Version{Lease: m.Lease}, Members: m.Members, Sum: m.Base.Sum}
 		head.TXID = m.Base.TXID
 		n.learn(t, head)
+		if t.loss != nil && head.Lease > t.loss.Lease {
+			t.loss = nil
+		}
 		n.consider(t)
 	}
 }
@@ -126,7 +130,7 @@ func (n *Node) onFence(from string, m *Message) {
 }
 
 func (n *Node) fenceReply(m *Message) Message {
-	reply := Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To, End: m.Base}
+	reply := Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To, End: m.Base, Directory: n.cfg.Directory}
 	r := n.byID[m.To]
 	if r == nil {
 		if n.ids.cutShort(m.To) { // it acknowledged nothing, so its log is empty rather than lost

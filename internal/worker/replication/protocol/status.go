@@ -29,6 +29,8 @@ type Status struct {
 	LogBytes    int64 // from the oldest entry still needed to the log's end
 	LogLimit    int64
 
+	Waiting []string // tenants that wait because of a [Loss]
+
 	// Start differs at each start of the worker, and is never 0. Needs has the Start of each worker that
 	// shares a lease with this one, or 0 if there are several. Unless those are the ones now running,
 	// a repair is due that this worker may not know of yet.
@@ -41,6 +43,11 @@ func (n *Node) Status() Status {
 	s := Status{
 		Peers: len(n.health.peers), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
 		Start: n.health.start, Needs: map[string]uint64{},
+	}
+	for _, t := range n.waiting {
+		if t.loss != nil {
+			s.Waiting = append(s.Waiting, t.name)
+		}
 	}
 	for _, r := range n.replicas {
 		for _, p := range r.partners {

@@ -12,10 +12,11 @@ import (
 // keeps up. Once it lags they are read back from the log, one batch for each acknowledgement.
 type stream struct {
 	node        string
-	peer        *peer           // as of the last review; nil before the first
-	prior       lease.ReplicaID // its replica under the lease before, if any
-	replica     lease.ReplicaID // 0 until it has attached
-	start       uint64          // of the process that holds that replica
+	peer        *peer             // as of the last review; nil before the first
+	prior       lease.ReplicaID   // its replica under the lease before, if any
+	replica     lease.ReplicaID   // 0 until it has attached
+	directory   lease.DirectoryID // that holds that replica
+	start       uint64            // of the process that holds that replica
 	sent, acked lease.TXID
 	askedAt     time.Duration // when it was first asked to attach
 	heardAt     time.Duration
@@ -71,7 +72,8 @@ func (t *Tenure) hear(from string, m *Message) {
 			t.lose(s)
 			break
 		}
-		s.replica, s.start, s.sent, s.heardAt = m.From, m.Round, m.End.TXID, t.node.now
+		s.replica, s.directory, s.start = m.From, m.Directory, m.Round
+		s.sent, s.heardAt = m.End.TXID, t.node.now
 		t.catchUp(s)
 	case m.From != s.replica:
 		return

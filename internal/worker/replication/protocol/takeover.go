@@ -23,7 +23,8 @@ type takeover struct {
 	tenant *tenant
 	need   need
 	step   step
-	young  bool // it started since the last tick
+	young  bool  // it started since the last tick
+	known  known // when it started
 
 	lease   lease.Number // the number claimed
 	head    lease.Head   // the head that the claim returned
@@ -41,18 +42,22 @@ const (
 	reading    step = iota // is a takeover called for?
 	claiming               // T1
 	fencing                // T2
-	warning                // two members have lost their replicas, unless a later lease freed them
+	doubting               // two members have lost their replicas, unless a later lease freed them
 	fetching               // T3
 	installing             // T4, T5
 	settling               // no takeover: a head is published as it is, to make it settled
 )
 
 type answer struct {
-	heard, intact, empty bool
-	end                  lease.Pos
+	heard, intact, lost bool
+	end                 lease.Pos
 }
 
-func answerOf(m *Message) answer { return answer{true, m.OK, m.Kind == NoReplica, m.End} }
+// answerOf reads the answer that came under a member's name. Another directory can't vouch for the member.
+func answerOf(member lease.Member, m *Message) answer {
+	own := member.In(m.Directory)
+	return answer{heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica, end: m.End}
+}
 
 func (k *takeover) claiming() bool { return k != nil && k.step == claiming }
 
@@ -90,7 +95,9 @@ func (k *takeover) claim(number lease.Number) {
 func (k *takeover) claimed(head lease.Head) {
 	n, t := k.node, k.tenant.tenure
 	k.head = head
-	if t != nil && !t.closing && t.wrote(head) {
+	forgotten := k.known.forgottenBy(k.lease, head)
+	if t != nil && !t.closing && t.wrote(head) && !forgotten {
+		k.tenant.loss = nil
 		k.renew(t)
 		return
 	}
@@ -100,6 +107,17 @@ func (k *takeover) claimed(head lease.Head) {
 	}
 	if newest := k.tenant.newest(); newest != nil && newest.lease > k.lease {
 		k.abandon() // a later claim has been attached here meanwhile
+		return
+	}
+	switch {
+	case forgotten && !k.tenant.accepted:
+		k.wait(nil)
+		return
+	case forgotten:
+		n.env.Host.Endangered(k.tenant.name, head.TXID)
+	case head.Lease == 0 && !fault.Off(fault.MissingHead): // a tombstone would free other workers' replicas
+		n.answer(k.tenant, nil, ErrNoTenant)
+		n.finish(k, 0)
 		return
 	}
 	if !head.Exists() || head.Cold() && !k.tenant.wanted {
@@ -114,7 +132,8 @@ func (k *takeover) claimed(head lease.Head) {
 
 // wrote says whether head is one of this tenure's.
 func (t *Tenure) wrote(head lease.Head) bool {
-	return head.Lease >= t.first && head.Rank(t.node.cfg.Name) == 0 && head.Lease <= t.own.lease
+	self := t.node.cfg
+	return t.first <= head.Lease && head.Lease <= t.own.lease && head.Rank(self.Name) == 0 && head.Members[0].In(self.Directory)
 }
 
 // renew is T6, a takeover by the writer itself. Fencing its own intact replica meets T2(a), and its own
@@ -144,7 +163,7 @@ func (k *takeover) install(t *Tenure, own *replica, before []lease.Member) {
 	t.install(own, before)
 }
 
-// sendFences is T2. A member that was removed for good counts as having an empty disk.
+// sendFences is T2. A member that was removed for good counts as lost.
 func (k *takeover) sendFences() {
 	n := k.node
 	k.resendAt = n.now + resendInterval
@@ -154,9 +173,9 @@ func (k *takeover) sendFences() {
 		case k.answers[i].heard:
 		case member.Node == n.cfg.Name:
 			reply := n.fenceReply(&m)
-			k.answers[i] = answerOf(&reply)
+			k.answers[i] = answerOf(member, &reply)
 		case n.fleet.removed[member.Node]:
-			k.answers[i] = answer{heard: true, empty: true}
+			k.answers[i] = answer{heard: true, lost: true}
 		default:
 			n.send(member.Node, m)
 		}
@@ -169,7 +188,7 @@ func (k *takeover) hear(m *Message) {
 	case k.step == fencing && m.Kind != FetchReply:
 		i := slices.IndexFunc(k.head.Members, func(member lease.Member) bool { return member.Replica == m.From })
 		if i >= 0 && !k.answers[i].heard {
-			k.answers[i] = answerOf(m)
+			k.answers[i] = answerOf(k.head.Members[i], m)
 			k.weighAnswers()
 		}
 	case k.step == fetching && m.Kind == FetchReply && m.Base == k.replica.end() && k.replica.state == open:
@@ -190,44 +209,19 @@ func superseded(answers []answer) bool {
 		!slices.ContainsFunc(answers, func(a answer) bool { return !a.heard })
 }
 
-// endangered says whether two members have lost their replicas, which is beyond what T2 covers. No
-// one else can have the commits that those two acknowledged, unless it is the writer, intact.
-func endangered(answers []answer) bool {
-	empty := 0
-	for _, a := range answers {
-		if a.empty {
-			empty++
-		}
-	}
-	return empty >= 2 && !answers[0].intact
-}
-
 func (k *takeover) weighAnswers() {
 	switch {
 	case !superseded(k.answers):
-	case endangered(k.answers):
-		k.warn()
+	case len(k.lost()) >= 2 && !k.answers[0].intact && !fault.Off(fault.T2Lost):
+		k.confirmLoss()
 	default:
 		k.choose()
 	}
 }
 
-// warn tells the host that commits may be missing. That can't wait until the new head is settled: this
-// worker may never hear that it is, and the next takeover would find nothing amiss.
-func (k *takeover) warn() {
-	k.step = warning
-	k.node.env.Heads.Read(k.tenant.name, func(state storage.State, err error) {
-		if err != nil || state.Promised > k.lease {
-			k.abandon()
-			return
-		}
-		k.node.env.Host.Endangered(k.tenant.name, k.head.TXID)
-		k.choose()
-	})
-}
-
 // choose is T3: it takes the longest log, keeping what this worker already has of it.
 func (k *takeover) choose() {
+	k.tenant.loss = nil
 	var prior *replica
 	chosen := k.head.TXID
 	for i, a := range k.answers {
@@ -296,7 +290,7 @@ func (k *takeover) settle(head lease.Head) {
 		if head.Deleted {
 			k.node.answer(k.tenant, nil, ErrNoTenant)
 		}
-		k.tenant.failures = 0
+		k.tenant.failures, k.tenant.loss = 0, nil
 		k.node.finish(k, 0)
 	})
 }
