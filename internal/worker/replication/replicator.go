@@ -247,6 +247,9 @@ func (r *Replicator) Status() (s Status) {
 	return s
 }
 
+// Waiting returns the tenants that this worker knows to wait because of a [Loss].
+func (r *Replicator) Waiting() []string { return r.Status().Waiting }
+
 // Close leaves the protocol as a crash would, and closes the log.
 func (r *Replicator) Close() error {
 	if !r.do(func() { r.node.Stop(); r.closed.Store(true) }) {

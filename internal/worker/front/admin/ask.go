@@ -25,11 +25,18 @@ type question struct {
 	Record uint64 `json:"record"`           // a version of the cluster record that the worker must know first
 	Node   string `json:"node,omitempty"`   // whose state is wanted, as the worker sees it
 	Tenant string `json:"tenant,omitempty"` // whose handovers are wanted
+
+	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
+	AcceptLoss string `json:"accept_loss,omitempty"` // of this tenant
 }
 
 type reply struct {
 	State     cluster.State  `json:"state"`
 	Handovers []api.Handover `json:"handovers,omitempty"`
+	Waiting   []string       `json:"waiting,omitempty"`
+	Waited    bool           `json:"waited,omitempty"`
+
+	From string `json:"-"` // empty if no reply came
 }
 
 func (f *Fleet) answer(in *peer.Request) error {
@@ -47,6 +54,15 @@ func (f *Fleet) answer(in *peer.Request) error {
 	if q.Tenant != "" {
 		r.Handovers = f.Recent(q.Tenant)
 	}
+	if q.Waiting {
+		r.Waiting = f.Replicas.Waiting()
+	}
+	if q.AcceptLoss != "" {
+		var err error
+		if r.Waited, err = f.Replicas.AcceptLoss(in.Context(), q.AcceptLoss); err != nil {
+			return err
+		}
+	}
 	body, err := json.Marshal(r)
 	if err != nil {
 		return err
@@ -63,8 +79,12 @@ func decode(message []byte, into any) error {
 	return json.Unmarshal(r.Rest(), into)
 }
 
-func (f *Fleet) ask(ctx context.Context, worker string, q question) (r reply, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, askWait)
+func (f *Fleet) ask(ctx context.Context, worker string, q question) (reply, error) {
+	return f.askWithin(ctx, askWait, worker, q)
+}
+
+func (f *Fleet) askWithin(ctx context.Context, wait time.Duration, worker string, q question) (r reply, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	body, err := json.Marshal(q)
 	if err != nil {
@@ -73,6 +93,7 @@ func (f *Fleet) ask(ctx context.Context, worker string, q question) (r reply, _ 
 	if body, err = f.Node.Peers().Call(ctx, worker, peer.Admin, []byte{askFormat}, body); err != nil {
 		return r, err
 	}
+	r.From = worker
 	err = decode(body, &r)
 	return r, err
 }

@@ -28,11 +28,12 @@ const (
 
 // FleetConfig is what a Fleet needs.
 type FleetConfig struct {
-	Node    *cluster.Node
-	Records *cluster.Records
-	Storage storage.Storage
-	Stores  *store.Client // nil if the storage is S3
-	Tokens  *token.Authority
+	Node     *cluster.Node
+	Records  *cluster.Records
+	Storage  storage.Storage
+	Stores   *store.Client // nil if the storage is S3
+	Tokens   *token.Authority
+	Replicas Replicas
 	// Recent returns the handovers of a tenant that this worker remembers.
 	Recent func(tenant string) []api.Handover
 }
@@ -41,6 +42,7 @@ type FleetConfig struct {
 type Fleet struct {
 	FleetConfig
 	surveys singleflight.Group
+	search  lossSearch
 }
 
 // NewFleet returns a fleet, which at once starts to answer other workers' questions.

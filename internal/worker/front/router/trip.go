@@ -37,8 +37,9 @@ type trip struct {
 	asked     []string // in this round
 	confirmed bool     // in this round, somebody named a writer that was asked already
 	last      *call.Refusal
-	doubt     bool // some attempt may yet commit
-	relaying  bool // a writer was out of reach, so whoever is asked may pass the request on
+	reason    string // from the last refusal that did more than name another worker
+	doubt     bool   // some attempt may yet commit
+	relaying  bool   // a writer was out of reach, so whoever is asked may pass the request on
 	restamped bool
 	early     error // what ended a first attempt that was made ahead of the first round
 }
@@ -160,6 +161,8 @@ func (t *trip) goOn(r *call.Refusal) bool {
 	t.doubt = t.doubt || !r.NeverRan()
 	if r.Route.Writer != "" {
 		t.follow(r.Route)
+	} else {
+		t.reason = r.Message
 	}
 	switch r.Code {
 	case api.Unavailable, api.OutcomeUnknown:
@@ -240,7 +243,7 @@ func (t *trip) verdict() *call.Refusal {
 	case r.Route.Writer != "" && !t.reachable(r.Route.Writer):
 		return call.Refuse(api.Unavailable, "the tenant's writer, %s, can't be reached, and no standby has taken over", r.Route.Writer)
 	case r.Code == api.Unavailable || r.Code == api.OutcomeUnknown:
-		return call.Refuse(api.Unavailable, "no writer could take the request in time: %s", r.Message)
+		return call.Refuse(api.Unavailable, "no writer could take the request in time: %s", cmp.Or(t.reason, r.Message))
 	default:
 		return r
 	}

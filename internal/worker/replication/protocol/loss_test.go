@@ -126,6 +126,7 @@ func TestAHeadWithoutDirectoriesMatchesByName(t *testing.T) {
 	restore := s.swap("a", "b")
 	expectWait(t, s.open("a"), "a", "b")
 	restore("a")
+	s.tick(int(2 * rivalTurn / TickInterval))
 	expectRecords(t, s.open("a"), "one")
 }
 

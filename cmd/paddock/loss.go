@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"paddock/api"
+	"paddock/client"
+)
+
+func init() {
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "accept-loss [TENANT]",
+		Short: "Let tenants that wait for a lost directory go on without it",
+		Long: `Let tenants that wait go on with what is left of them.
+
+A tenant waits when two of its workers have come back without their directories, or when storage has
+lost its head. Bring back what is missing if you can, and it goes on by itself with nothing lost.
+
+Otherwise this gives up its commits since the last checkpoint, unless a third worker has them. First
+stop for good any worker that still runs on a former directory. The workers keep their names.`,
+		Example: `  paddock accept-loss acme
+  paddock accept-loss --all`,
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "every tenant that waits")
+	addYesFlag(cmd)
+	conn := addConnectFlags(cmd)
+	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, tenants []string) error {
+		if all == (len(tenants) > 0) {
+			return errors.New("name a tenant, or else give --all")
+		}
+		if err := confirm(cmd, "Acknowledged commits may be lost for good.", "accept"); err != nil {
+			return err
+		}
+		stop := showWaiting(cmd, "Opening the tenants")
+		accepted, err := c.AcceptLoss(cmd.Context(), api.AcceptLoss{Tenants: tenants, All: all})
+		stop()
+		if err != nil {
+			return err
+		}
+		return conn.print(cmd, accepted, func(w io.Writer) {
+			if len(accepted.Tenants) == 0 {
+				fmt.Fprintln(w, "No tenant was waiting, so nothing was given up.")
+				return
+			}
+			fmt.Fprintln(w, "These tenants no longer wait, and may lack their latest commits:")
+			for _, name := range accepted.Tenants {
+				fmt.Fprintln(w, name)
+			}
+		})
+	}))
+}
