@@ -3,42 +3,34 @@ package e2e
 import (
 	"net/http"
 	"os"
-	"slices"
+	"path/filepath"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/storage/s3/s3test"
 )
 
-// unmount kills the workers, and starts them on empty directories. It returns a function that gives one its own again.
-func (s site) unmount(workers ...*devcluster.Node) (mount func(*devcluster.Node)) {
+// unmountWorkers starts every worker again, on an empty directory.
+func (s site) unmountWorkers() {
 	s.t.Helper()
-	all := s.Role(api.RoleWorker)
-	for _, n := range all {
+	workers := s.Role(api.RoleWorker)
+	for _, n := range workers {
 		n.Pause() // so that none takes over meanwhile
 	}
-	for _, n := range all {
-		n.Kill()
+	for _, n := range workers {
+		s.must(os.RemoveAll(n.Dir + ".unmounted"))
+		s.must(n.Unmount())
 	}
-	aside := s.t.TempDir()
-	for _, n := range all {
-		if slices.Contains(workers, n) {
-			s.must(os.Rename(n.Dir, aside+"/"+n.Name))
-		}
+	for _, n := range workers {
 		s.must(n.Start())
 	}
 	s.must(s.WaitReady(s.t.Context()))
-	return func(n *devcluster.Node) {
-		n.Kill()
-		s.must(os.RemoveAll(n.Dir))
-		s.must(os.Rename(aside+"/"+n.Name, n.Dir))
-		s.start(n)
-	}
 }
 
 func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
-	workers := s.Role(api.RoleWorker)
 	tokens := s.counters(2)
 	sleep := func() {
 		for name := range tokens {
@@ -47,16 +39,18 @@ func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
 	}
 	sleep()
 	s.run("cold tenants need no worker's directory", func(s site) {
-		s.unmount(workers...)
+		s.unmountWorkers()
 		s.awaitStatus(true, "All is well")
 		s.sql(tokens["counter-0"], "UPDATE counter SET n = 1 RETURNING n").gives("1")
 	})
 	s.run("an open tenant waits until the directories return", func(s site) {
-		mount := s.unmount(workers...)
+		s.unmountWorkers()
 		s.awaitStatus(false, "storage their heads: counter-0.") // before anyone has asked for it
 		s.sql(tokens["counter-0"], "SELECT n FROM counter").refused(api.Unavailable).has("paddock accept-loss counter-0")
-		mount(workers[0])
-		mount(workers[1])
+		for _, n := range s.Role(api.RoleWorker)[:2] {
+			s.must(n.Remount())
+			s.start(n)
+		}
 		s.sql(tokens["counter-0"], "SELECT n FROM counter").gives("1")
 		s.awaitStatus(true, "All is well")
 	})
@@ -65,7 +59,7 @@ func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
 		s.sql(tokens["counter-0"], "UPDATE counter SET n = 2").gives("")
 		s.sql(tokens["counter-1"], "UPDATE counter SET n = 2").gives("")
 		s.admin("POST /v1/accept-loss", `{"all": true}`).is(http.StatusOK).has(`"tenants":[]`) // and it covers no later loss
-		s.unmount(workers...)
+		s.unmountWorkers()
 		s.admin("POST /v1/accept-loss", `{}`).refused(api.BadRequest)
 		s.admin("POST /v1/accept-loss", `{"tenants": ["nobody"]}`).refused(api.TenantNotFound)
 		s.admin("POST /v1/accept-loss", `{"tenants": ["counter-1"]}`).is(http.StatusOK).has(`"tenants":["counter-1"]`)
@@ -75,4 +69,30 @@ func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
 		s.sql(tokens["counter-1"], "SELECT n FROM counter").gives("0")
 		s.awaitStatus(true, "All is well")
 	})
+}
+
+func TestASecondClusterOnALiveBucketTakesNoOpenTenant(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{
+		Storage: s3test.Location(s3test.Start(t), "books"), Coordinators: 1,
+		Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) },
+	}
+	first := startSite(t, config)
+	token := first.counters(1)["counter-0"]
+	const add = "UPDATE counter SET n = n + 1 RETURNING n"
+	first.sql(token, add).gives("1")
+
+	secret, err := os.ReadFile(filepath.Join(first.Dir, "secret"))
+	first.must(err)
+	config.Dir = t.TempDir()
+	first.must(os.WriteFile(filepath.Join(config.Dir, "secret"), secret, 0o600))
+	second := startSite(t, config)
+	second.sql(token, add).refused(api.Unavailable).has("accept-loss")
+	second.awaitStatus(false, "counter-0")
+	second.Kill()
+
+	first.sql(token, add).gives("2")
+	first.Kill()
+	first.must(first.Restart(t.Context()))
+	first.sql(token, add).gives("3")
 }

@@ -164,6 +164,7 @@ func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
 	if cold <= len(counts)/2 { // such copies are rare
 		t.Errorf("only %d of %d tenants stayed cold", cold, len(counts))
 	}
+	s.admin("POST /v1/accept-loss", `{"all": true}`).is(http.StatusOK)
 	s.checkCounters(tokens, counts)
 	s.admin("GET /v1/tenants/deleted", "").is(http.StatusNotFound)
 }

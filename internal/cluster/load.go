@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 )
 
@@ -35,6 +36,9 @@ type Load struct {
 	Hottest     []TenantLoad `json:"hottest,omitempty"` // the busiest few, the busiest first
 
 	WrongStorage string `json:"wrong_storage,omitempty"` // why the worker takes its storage for another's
+
+	Directory lease.DirectoryID `json:"directory,omitempty"` // a worker's
+	Waiting   []string          `json:"waiting,omitempty"`   // some of the tenants that wait because of a loss
 
 	// Start names this start of a worker, and Needs the starts of others that hold its tenants' replicas.
 	Start uint64            `json:"start,omitempty"`

@@ -143,6 +143,9 @@ func (w *worker) ready() error {
 	return w.withoutStorage()
 }
 
+// maxWaitingNamed keeps a load small when every tenant waits.
+const maxWaitingNamed = 100
+
 func (w *worker) load() cluster.Load {
 	replicas, tenants := w.replicator.Status(), w.host.Load()
 	load := cluster.Load{
@@ -151,6 +154,7 @@ func (w *worker) load() cluster.Load {
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
+		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
 	}
 	load.P50Ms, load.P99Ms = w.server.Latency()
 	for _, hot := range tenants.Hottest {

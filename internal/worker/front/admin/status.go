@@ -35,6 +35,7 @@ type survey struct {
 
 	stranded []string // tenants whose members are all down
 	unsure   bool     // the search for those didn't finish
+	losses   losses
 }
 
 // Status says whether any one more node may fail, what is wrong, and what to do about it.
@@ -51,6 +52,7 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	wg.Wait()
 	s.drains = f.Records.Current().Draining
 	s.findStranded(ctx, f.Storage)
+	s.losses = f.findLosses(ctx, s)
 	return s.judge(), nil
 }
 
@@ -96,6 +98,7 @@ func (s survey) judge() api.Status {
 	var f findings
 	s.judgeIdentities(&f)
 	s.judgeStorage(&f)
+	s.losses.judge(&f)
 	s.judgeWorkers(&f)
 	s.judgeTenants(&f)
 	s.judgeCoordinators(&f)
