@@ -215,6 +215,7 @@ func (w *worker) serveClients(context.Context) error {
 	tokens := w.followKeys()
 	fleet := admin.NewFleet(admin.FleetConfig{
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Recent: w.host.Handovers,
+		Replicas: w.replicator,
 	})
 	w.server = httpapi.New(httpapi.Config{
 		Router: gate{w.router, w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
