@@ -153,7 +153,7 @@ func BenchmarkPosting(b *testing.B) {
 		own     func(tenant int) string
 	}{
 		{"one tenant", 1, "", none},
-		{"4000 tenants", 4000, "", none},
+		{"8000 tenants", 8000, "", none},
 		{"4000 tenants of 60 tables", 4000, officeSchema(), none},
 		{"2000 schemas", 2000, "", ownTable},
 		{"2000 schemas of 60 tables", 2000, officeSchema(), ownTable},
@@ -161,6 +161,25 @@ func BenchmarkPosting(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			tenants := benchTenants(b, c.tenants, ledger.EntriesIn(1e6), c.schema, c.own)
 			measure(b, tenants, postings(tenants[0].stream(), 256)...)
+		})
+	}
+}
+
+// BenchmarkLayouts runs postings, and then a query that the planner has to think about, on tenants that
+// came by their 60 tables in different ways.
+func BenchmarkLayouts(b *testing.B) {
+	for _, layout := range []ledger.Layout{ledger.Pristine, ledger.Migrated, ledger.Custom} {
+		b.Run(string(layout), func(b *testing.B) {
+			life := none
+			if layout.Migrates() {
+				life = layout.Life
+			}
+			tenants := benchTenants(b, 2000, ledger.EntriesIn(1e6), layout.Template(), life)
+			s := tenants[0].stream()
+			b.Run("posting", func(b *testing.B) { measure(b, tenants, postings(s, 256)...) })
+			b.Run("query", func(b *testing.B) {
+				measure(b, tenants, s.body(execute(`SELECT number, total FROM invoices WHERE contact_id = ? AND status = ? LIMIT 5`, 1, "sent"), closeStream))
+			})
 		})
 	}
 }
