@@ -28,27 +28,39 @@ In a profile of the second line, JSON takes 5 µs, and fetching pages that aren'
 
 ## What a connection remembers
 
-Sharing is safe only if all of it is accounted for.
+Sharing is safe only if all of it is accounted for. We first kept a table of known state, and scrubbed each entry. It missed these:
 
-| State | What happens to it |
+| Left behind by | Seen by the next tenant as |
+|---|---|
+| `PRAGMA case_sensitive_like`, even when turned off again | `SQLITE_CORRUPT`: `like()` was no longer deterministic, so a generated column that used it didn't parse |
+| Parsing a schema with an unknown collation | Its name, in `collation_list` |
+| Planning any query | Which tables were queried, in `PRAGMA optimize(3)` |
+| Using `json_each` or a `pragma_` table | Its name, in `module_list` |
+| Naming the `temp` database | A row in `database_list` |
+| A low `memory_bytes` | `soft_heap_limit`, which SQLite only ever lowered |
+
+The last three came from reading SQLite for more of the same kind. So the rule is now the other way round: `sqlite/sharing.go` lists what a
+connection may do and still be shared, and anything else gets it closed. The cost falls on schema changes and rarer PRAGMAs, which open
+a new connection.
+
+| State that remains | What happens to it |
 |---|---|
 | Page cache | Dropped unless the open database and its txid are the same. SQLite's own check, a counter in the header, is equal across copies of a template |
-| Parsed schema, statistics | The pool's key: SHA-256 of `sqlite_schema`, `sqlite_stat*` and header fields, taken from the same pages as the parse |
+| Parsed schema, statistics, virtual tables | See [schemas.md](schemas.md) |
 | Page size, encoding, vacuum mode | Fixed for a connection's life |
 | Bound values | Every parameter must be bound on every run |
-| `last_insert_rowid()`, eight PRAGMAs | Set from the stream's baton |
-| Other PRAGMAs | Never reach SQLite. Many act when *prepared*, even for `describe`, so the authorizer stops them |
-| `total_changes()` | Our own function, from the baton |
-| `changes()` | Zeroed before pooling, and checked |
-| Temporary objects | The connection stays with its stream, and is then closed |
-| Virtual tables | The key includes the open database, and the connection is never reloaded for another |
+| `last_insert_rowid()`, `changes()`, `total_changes()`, eight PRAGMAs | Set from the stream's baton |
+| Other PRAGMAs that set something | Never reach SQLite. Many act when *prepared*, even for `describe`, so the authorizer stops them |
+| The planner's marks on tables | Even a plain query leaves them, so `PRAGMA optimize` is told to ignore them |
 
 `TestTenantsBehaveLikeSeparateDatabases` runs random SQL on tenants that share connections and on separate plain
-databases, compares every answer, and searches each file for the other tenants' bytes.
+databases, compares every answer, and searches each file for the other tenants' bytes. `surface_test.go` does the same for every PRAGMA,
+function and module that SQLite lists, and after each asks a neighbour all that a connection can tell.
 
-`changes()` was the hard one. SQLite has no call to set it, and a function of ours can't stand in, since triggers use
-it to see what their own last statement did. So the last statement runs again with no database attached: it fails to
-get its lock, and on the way out sets the count to zero. That costs about 0.8 µs.
+`changes()` was the hard one, as SQLite has no call to set it. At first a function of ours stood in, guessed from the statement's text whether
+it was asked by the statement or by a trigger, and the last statement ran again with no database to zero the real count. The guess was
+wrong for a table named `changes`, for views and for defaults. Now we write the two counters in SQLite's structure, which is less code and
+exact. After a transaction that wrote to FTS5, `changes()` counts FTS5's own last statement, as plain SQLite 3.54.1 does.
 
 ## What timing tells
 
