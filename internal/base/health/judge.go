@@ -48,7 +48,8 @@ type Judge struct {
 	recent  uint8   // a bit for each of the last windows, set if it was slow
 	latest  Finding // of the last such window
 	slow    bool
-	wellAt  time.Duration // if slow, when its probation ends
+	term    time.Duration // if slow, how long it must be well
+	wellAt  time.Duration // and when that would be over
 	waryEnd time.Duration // until when another eviction counts as a second one
 }
 
@@ -60,7 +61,10 @@ func (j *Judge) Observe(own, typical Vitals, now time.Duration) Finding {
 	}
 	switch count := bits.OnesCount8(j.recent); {
 	case count >= slowWindows || j.slow && count >= relapseAfter:
-		j.slow, j.wellAt = true, now+j.probation(now)
+		if !j.slow {
+			j.slow, j.term = true, j.probation(now)
+		}
+		j.wellAt = now + j.term
 	case j.slow && now >= j.wellAt:
 		j.slow, j.waryEnd = false, now+lately
 	}

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestSlowWorkersLeaveTwoThirdsAtWorkInTwoDomains(t *testing.T) {
+	random, evictions := rand.New(rand.NewPCG(1, 1)), 0
+	for range 2000 {
+		members := make([]Member, 1+random.IntN(12))
+		for i := range members {
+			members[i] = Member{Role: Worker, Domain: fmt.Sprint(random.IntN(3)), State: []State{Up, Up, Up, Up, Drained, Down}[random.IntN(6)]}
+			if random.IntN(2) == 0 {
+				members[i].Slow, members[i].SlowTurn = "slow", random.Uint64N(100)
+			}
+		}
+		takeOutSlow(members)
+		count, domains := map[State]int{}, map[string]bool{}
+		for _, m := range members {
+			count[m.State]++
+			if m.State == Up {
+				domains[m.Domain] = true
+			}
+			if m.State == Slow && m.Slow == "" {
+				t.Fatalf("a worker that is well is out: %+v", members)
+			}
+		}
+		if evictions += count[Slow]; count[Slow] > 0 && (3*count[Up] < 2*(len(members)-count[Down]) || len(domains) < 2) {
+			t.Fatalf("too many are out: %+v", members)
+		}
+	}
+	if evictions < 500 {
+		t.Errorf("only %d went out", evictions)
+	}
+}
+
+func TestAWorkerThatIsOutStaysOutWhenAnotherTurnsSlow(t *testing.T) {
+	members := []Member{
+		{Role: Worker, State: Up, Domain: "a", Slow: "later", SlowTurn: 2},
+		{Role: Worker, State: Up, Domain: "b", Slow: "earlier", SlowTurn: 1},
+		{Role: Worker, State: Up, Domain: "c"},
+	}
+	takeOutSlow(members)
+	if members[0].State != Up || members[1].State != Slow {
+		t.Errorf("%+v", members)
+	}
+}
