@@ -25,6 +25,7 @@ var ErrInDoubt = errors.New("SQLite failed just after a commit")
 func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
 	err = c.safely(func() error {
 		effect, err = c.execute(step, rows)
+		c.guard.selected = c.guard.running != nil && c.guard.running.selects
 		c.finish()
 		return err
 	})
@@ -34,6 +35,9 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	c.committed = false
 	return effect, err
 }
+
+// Selected says whether the last statement had a SELECT anywhere, its triggers included.
+func (c *Conn) Selected() bool { return c.guard.selected }
 
 func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	s, err := c.prepare(step.SQL.Text)

@@ -9,8 +9,9 @@ import (
 
 // A guard is what the authorizer knows, and what it has seen.
 type guard struct {
-	trusted bool  // our own SQL is running
-	running *stmt // the tenant's statement that is being prepared or run
+	trusted  bool  // our own SQL is running
+	running  *stmt // the tenant's statement that is being prepared or run
+	selected bool  // the last one that ran has a SELECT
 
 	marked   bool // it has done something that isn't on the list in sharing.go
 	usedTemp bool // something was created in the temporary database
@@ -40,6 +41,8 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 			_ = c.fail(errAttach)
 			return core.Deny
 		}
+	case core.Select:
+		s.selects = true
 	case core.Read:
 		s.checks = s.checks || checksIntegrity(name, "pragma_")
 	case core.Pragma:

@@ -14,6 +14,9 @@ type Chance interface {
 	// NewRowID may replace the rowid that SQLite proposes for a new row of the table with this root
 	// page in the main database. SQLite's own stands if a row has the other already.
 	NewRowID(root uint32, proposed int64) int64
+	// Wrote hears of each row or index entry that is put into the main database or deleted from it,
+	// but for SQLite's own counters. Of an index entry, key is the size. The content may be cut short.
+	Wrote(root uint32, key int64, content []byte)
 }
 
 // seed starts SQLite's own generator.
@@ -63,4 +66,34 @@ func (m *machine) newRowID(op, cursor, sequence int32, proposed int64) int64 {
 		m.set64(sequence, max(m.lastSequence, chosen))
 	}
 	return chosen
+}
+
+// insertRow is OP_Insert's call of sqlite3BtreeInsert. Only a statement's own rows name their table.
+func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int32 {
+	if m.memory[uint32(op+opP4Type)] == p4Table {
+		m.wrote(btCursor, m.get64(payload+payloadKeySize), m.get32(payload+payloadData), m.get32(payload+payloadDataSize))
+	}
+	return m._sqlite3BtreeInsert(btCursor, payload, flags, seekResult)
+}
+
+// insertKey is OP_IdxInsert's, which also makes the rows of a table WITHOUT ROWID.
+func (m *machine) insertKey(btCursor, payload, flags, seekResult int32) int32 {
+	size := m.get64(payload + payloadKeySize)
+	m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
+	return m._sqlite3BtreeInsert(btCursor, payload, flags, seekResult)
+}
+
+// deleteRow is OP_Delete's call of sqlite3BtreeDelete.
+func (m *machine) deleteRow(btCursor, flags int32) int32 {
+	if m.host.Chance() != nil && m.memory[uint32(btCursor+btCursorState)] == cursorValid {
+		key := m._sqlite3BtreeIntegerKey(btCursor) // which parses the cell
+		m.wrote(btCursor, key, m.get32(btCursor+btCursorPayload), m.get32(btCursor+btCursorLocalSize)&0xffff)
+	}
+	return m._sqlite3BtreeDelete(btCursor, flags)
+}
+
+func (m *machine) wrote(btCursor int32, key int64, content, size int32) {
+	if chance := m.host.Chance(); chance != nil && m.get32(btCursor+btCursorBtree) == m.mainBtree() {
+		chance.Wrote(uint32(m.get32(btCursor+btCursorRoot)), key, m.bytes(content, size))
+	}
 }

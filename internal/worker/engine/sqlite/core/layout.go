@@ -17,13 +17,25 @@ const (
 	functionData  = 8
 
 	// VdbeOp
-	opP3 = 12
+	opP4Type = 1
+	opP3     = 12
+	p4Table  = 251 // a value of the first
 
 	// VdbeCursor and BtCursor
-	cursorSeekResult = 28
-	cursorBtCursor   = 36
-	btCursorBtree    = 8
-	btCursorRoot     = 64
+	cursorSeekResult  = 28
+	cursorBtCursor    = 36
+	btCursorBtree     = 8
+	btCursorRoot      = 64
+	btCursorPayload   = 40
+	btCursorLocalSize = 48
+	btCursorState     = 0
+	cursorValid       = 0 // a value of the last
+
+	// BtreePayload
+	payloadKey      = 0
+	payloadKeySize  = 8
+	payloadData     = 16
+	payloadDataSize = 28
 )
 
 func (m *machine) mainBtree() int32 { return m.get32(m.get32(m.db+dbDatabases) + databaseBtree) }

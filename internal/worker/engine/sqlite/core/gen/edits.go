@@ -42,6 +42,10 @@ var patches = []patch{
 	// OP_NewRowid, where it has read the counter of an AUTOINCREMENT table, and where it has its result.
 	{"_sqlite3VdbeExec", "v37 = t1783\n", "v37 = t1783\nm.lastSequence = v37\n"},
 	{"_sqlite3VdbeExec", "l372:\n", "l372:\nv37 = m.newRowID(v5, v4, v1, v37)\n"},
+	// OP_Insert, OP_IdxInsert and OP_Delete.
+	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1757,", "m.insertRow(v5, t1757,"},
+	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1446,", "m.insertKey(t1446,"},
+	{"_sqlite3VdbeExec", "m._sqlite3BtreeDelete(t1649,", "m.deleteRow(t1649,"},
 	{"_malloc", "m.memImp.Grow(int64(v1), maxMem)", "m.grow(int64(v1))"},
 }
 
