@@ -130,6 +130,12 @@ func goClient(r *clientRig) {
 	db := open(tenant.URL, tenant.Token)
 	must(db.Exec(`CREATE TABLE t(note TEXT, scan BLOB, at datetime); INSERT INTO t VALUES ('before', x'01', '2024-05-06 07:08:09')`))
 
+	var infinite float64
+	must(nil, db.QueryRow("SELECT -1e999").Scan(&infinite))
+	if !math.IsInf(infinite, -1) {
+		t.Errorf("an infinity came back as %v", infinite)
+	}
+
 	// It shows only an error's text, so that must hold the code.
 	fails := func(code string) func(any, error) {
 		return func(_ any, err error) {

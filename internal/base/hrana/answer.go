@@ -179,7 +179,7 @@ func (a *Answer) Row(values []Value) {
 		b = append(comma(b), '[')
 	}
 	for i := range values {
-		b = appendValue(comma(b), &values[i])
+		b = appendResult(comma(b), &values[i])
 	}
 	b = append(b, ']')
 	if a.buf = b; a.cursor {

@@ -57,6 +57,18 @@ func comma(b []byte) []byte {
 	return append(b, ',')
 }
 
+// appendResult is appendValue for an answer. JSON has no infinity, and text is the only form of one that
+// every stock client can read: see journal/ordinary-sql.md. Ours know it by the last field.
+func appendResult(b []byte, v *Value) []byte {
+	switch {
+	case v.Type != Float || !math.IsInf(v.Float, 0):
+		return appendValue(b, v)
+	case v.Float > 0:
+		return append(b, `{"type":"text","value":"Infinity","infinite":true}`...)
+	}
+	return append(b, `{"type":"text","value":"-Infinity","infinite":true}`...)
+}
+
 func appendValue(b []byte, v *Value) []byte {
 	switch v.Type {
 	case Integer:
