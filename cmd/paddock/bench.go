@@ -78,7 +78,8 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 }
 
 func addViaFlag(cmd *cobra.Command, via bench.Via) *bench.Via {
-	cmd.Flags().Var(&via, "via", "any: a random worker, as @libsql/client sends; keyed: the same with retries; proxy: the same through paddock proxy; writer: the Go client")
+	cmd.Flags().Var(&via, "via", "any: a random worker, as @libsql/client sends; keyed: the same with retries; plain: and no stamp; "+
+		"proxy: the same through paddock proxy; writer: the Go client")
 	return &via
 }
 

@@ -25,6 +25,7 @@ type Via string
 const (
 	ViaAny    Via = "any"    // through a random worker, as @libsql/client sends them, with no retry
 	ViaKeyed  Via = "keyed"  // the same with a stamped key, sent again until it is answered
+	ViaPlain  Via = "plain"  // likewise, with a key that has no stamp, and so is kept for a day
 	ViaProxy  Via = "proxy"  // as @libsql/client sends them, to a `paddock proxy` on the generator's machine
 	ViaWriter Via = "writer" // with the Go client, straight to the writer
 )
@@ -32,8 +33,8 @@ const (
 // Set lets a Via be a flag.
 func (v *Via) Set(text string) error {
 	*v = Via(text)
-	if !slices.Contains([]Via{ViaAny, ViaKeyed, ViaProxy, ViaWriter}, *v) {
-		return fmt.Errorf("choose %s, %s, %s or %s", ViaAny, ViaKeyed, ViaProxy, ViaWriter)
+	if !slices.Contains([]Via{ViaAny, ViaKeyed, ViaPlain, ViaProxy, ViaWriter}, *v) {
+		return fmt.Errorf("choose %s, %s, %s, %s or %s", ViaAny, ViaKeyed, ViaPlain, ViaProxy, ViaWriter)
 	}
 	return nil
 }
@@ -62,7 +63,7 @@ func (s *Site) Driver(via Via) (d Driver, err error) {
 	case ViaProxy:
 		d, err = s.throughProxy()
 	default:
-		d, err = newStock(s.config, via == ViaKeyed)
+		d, err = newStock(s.config, via)
 	}
 	if err != nil {
 		return nil, err

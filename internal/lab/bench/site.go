@@ -132,7 +132,7 @@ func (s *Site) throughProxy() (d Driver, err error) {
 			return nil, err
 		}
 	}
-	return newStock(client.Config{URLs: []string{s.proxy.URL}, MaxConns: maxConns}, false)
+	return newStock(client.Config{URLs: []string{s.proxy.URL}, MaxConns: maxConns}, ViaAny)
 }
 
 // ProxyCPU returns the processor time that the site's proxy has used, if it has one.

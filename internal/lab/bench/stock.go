@@ -26,14 +26,14 @@ const retryFor = 30 * time.Second
 // stock stands for many @libsql/client programs behind a load balancer, which picks a ready
 // worker at random, and tries another if it can't connect.
 type stock struct {
-	keyed   bool
+	via     Via
 	workers *picker.Picker
 	pools   map[*picker.Worker]*connPool
 	*readiness
 }
 
-func newStock(config client.Config, keyed bool) (*stock, error) {
-	s := &stock{keyed: keyed, workers: picker.New(config.URLs, config.TLS), pools: map[*picker.Worker]*connPool{}}
+func newStock(config client.Config, via Via) (*stock, error) {
+	s := &stock{via: via, workers: picker.New(config.URLs, config.TLS), pools: map[*picker.Worker]*connPool{}}
 	var urls []string
 	for _, url := range config.URLs {
 		worker := s.workers.Worker(url)
@@ -74,8 +74,11 @@ func (s *stock) Read(ctx context.Context, t *Tenant) load.Outcome {
 func (s *stock) send(ctx context.Context, t *Tenant, body []byte, check func([]byte) error) load.Outcome {
 	start, before := time.Now(), t.Writer()
 	var keyHeaders, via string
-	if s.keyed {
+	switch s.via {
+	case ViaKeyed:
 		keyHeaders = fmt.Sprintf("%s: %s\r\n%s: %d\r\n", api.HeaderKey, rand.Text(), api.HeaderStamp, start.UnixMilli())
+	case ViaPlain:
+		keyHeaders = fmt.Sprintf("%s: %s\r\n", api.HeaderKey, rand.Text())
 	}
 	answer := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(answer)
@@ -91,7 +94,7 @@ func (s *stock) send(ctx context.Context, t *Tenant, body []byte, check func([]b
 			o.Via = via
 			return o
 		}
-		retry := s.keyed || errors.Is(err, errNotSent)
+		retry := keyHeaders != "" || errors.Is(err, errNotSent)
 		if err != nil {
 			worker.Fail()
 			via = cmp.Or(via, worker.URL)
