@@ -145,7 +145,8 @@ func (w *worker) openData(context.Context) (err error) {
 		return err
 	}
 	if w.engine, err = engine.New(engine.Config{
-		BatonKey: token.BatonKey(w.Node.Secret), TempDir: temp, Memory: w.budget.connections, Metrics: w.Node.Metrics,
+		BatonKey: token.BatonKey(w.Node.Secret), TempDir: temp,
+		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, LongWork: w.budget.addThreads, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
 	}
@@ -175,7 +176,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 	w.closers = append(w.closers, func() error { w.host.Close(); return w.replicator.Close() })
 
 	w.router = router.New(router.Config{
-		Peers: w.node.Peers(), Local: w.host, Locate: w.locate, Member: w.replicator.Route, Domain: w.domainOf,
+		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.locate, Member: w.replicator.Route, Domain: w.domainOf,
 		Clock: w.clock, Metrics: w.Node.Metrics,
 	})
 	w.followCluster()
@@ -218,9 +219,11 @@ func (w *worker) serveClients(context.Context) error {
 		Replicas: w.replicator,
 	})
 	w.server = httpapi.New(httpapi.Config{
-		Router: gate{w.router, w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
-		Tenants:   &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations},
-		BodyBytes: w.budget.bodies, TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
+		Tenants: &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations},
+		Bodies:  w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
+		Spool:   w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: filepath.Join(w.Node.Dir, "temp"),
+		TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.

@@ -29,8 +29,5 @@ func (s *Server) abortUnread(req *sqlRequest, op call.Op, from *httpconn.Body, e
 	if len(req.body) == 0 {
 		req.body, _ = io.ReadAll(io.LimitReader(from, hrana.HeadBytes)) // what did arrive may hold the baton
 	}
-	if from.Ended() {
-		return s.abort(req, op, nil, err)
-	}
-	return s.abort(req, op, from, err)
+	return s.abort(req, op, req.rest(from), err)
 }

@@ -77,7 +77,7 @@ func TestEveryRefusalInsideATransactionComesInBand(t *testing.T) {
 	check("a bad token, with a large body", r.verdict(pipelineOf("+b", large), "Authorization", "Bearer forged"), lost)
 	check("a bad stamp", r.verdict(pipelineOf("+b", write), api.HeaderKey, "k", api.HeaderStamp, "noon"), lost)
 	check("too large a body", r.verdict(pipelineOf("+b", huge), api.HeaderKey, "k"), lost)
-	r.bodyRoom.Store(0)
+	r.fillSpool()
 	check("no room", r.verdict(pipelineOf("+b", large)), lost)
 	check("no room, with a key", r.verdict(pipelineOf("+b", large), api.HeaderKey, "k"), unknown)
 }

@@ -57,7 +57,7 @@ func (s *Server) checkShared(ctx context.Context, in mux.Request[[]byte], slot *
 func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, claims token.Claims, err error) {
 	req := spareRequests.Get().(*sqlRequest)
 	if err == nil {
-		err = admit(claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
+		err = authorize(claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
 	}
 	req.body, req.resendable = append(req.body[:0], in.Body...), len(in.Key) > 0
 	if err != nil {

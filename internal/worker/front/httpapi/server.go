@@ -23,6 +23,7 @@ import (
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
 	"paddock/internal/cluster/token"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/tenant/migrate"
 )
@@ -38,21 +39,23 @@ type Config struct {
 	Fleet      *admin.Fleet
 	Migrations *migrate.Fleet
 
-	BodyBytes int64         // the memory for large SQL requests' bodies, all together
-	TLS       *tls.Config   // nil for plain HTTP
-	Idle      time.Duration // after which a quiet connection is closed; 0 for the default
-	Metrics   *prometheus.Registry
-	Logger    *slog.Logger
+	Bodies   *admit.Pool // the memory for large SQL requests, while they are served
+	Spool    *admit.Pool // the disk for them and for large answers, while they travel
+	SpoolDir string
+
+	TLS     *tls.Config   // nil for plain HTTP
+	Idle    time.Duration // after which a quiet connection is closed; 0 for the default
+	Metrics *prometheus.Registry
+	Logger  *slog.Logger
 }
 
 // A Server serves one worker's clients.
 type Server struct {
 	Config
-	http     *httpconn.Server
-	mux      *http.ServeMux
-	bodyRoom atomic.Int64 // what is left of BodyBytes
-	shared   atomic.Int64 // calls under way on shared connections
-	metrics  *metrics
+	http    *httpconn.Server
+	mux     *http.ServeMux
+	shared  atomic.Int64 // calls under way on shared connections
+	metrics *metrics
 
 	running context.Context // until Shutdown
 	stop    context.CancelFunc
@@ -61,7 +64,6 @@ type Server struct {
 // New returns a server that isn't listening yet.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), metrics: newMetrics(cfg.Metrics)}
-	s.bodyRoom.Store(max(cfg.BodyBytes, api.MaxRequestBytes))
 	s.running, s.stop = context.WithCancel(context.Background())
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_http_shared_calls", Help: "SQL requests under way on the Go client's shared connections.",

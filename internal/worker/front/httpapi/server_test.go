@@ -22,6 +22,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/cluster/token"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/router"
 )
 
@@ -48,6 +49,7 @@ type rig struct {
 func newRig(t testing.TB, serve routerFunc, changes ...func(*Config)) rig {
 	config := Config{
 		Router: serve, Tokens: token.New(secret, nil), URLOf: func(node string) string { return "http://" + node },
+		Bodies: admit.NewPool("memory", 4<<20), Spool: admit.NewPool("disk", 128<<20), SpoolDir: t.TempDir(),
 		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, change := range changes {
@@ -94,6 +96,14 @@ func (r rig) finish(c net.Conn) outcome {
 }
 
 func (r rig) post(body string) outcome { return r.finish(r.begin(len(body), body)) }
+
+// fillSpool has other tenants take all of the disk for large bodies.
+func (r rig) fillSpool() {
+	r.Spool.Claim("other").Force(128 << 20)
+	if err := r.Spool.Claim("another").Grow(1); err != nil {
+		r.t.Fatal(err)
+	}
+}
 
 func echoLength(_ context.Context, req *call.Request) (call.Answer, error) {
 	return call.Answer{TXID: 3, Route: lease.Route{Lease: 2, Writer: "w"}, Body: fmt.Append(nil, len(req.Body))}, nil
@@ -175,8 +185,8 @@ func TestLargeRequests(t *testing.T) {
 			t.Fatalf("the largest request gave %+v", got)
 		}
 	}
-	r.bodyRoom.Store(0)
-	if got := r.post(strings.Repeat(" ", smallBody+1)); got.status != http.StatusTooManyRequests || got.header.Get("Retry-After") == "" {
+	r.fillSpool()
+	if got := r.post(strings.Repeat(" ", 2*admit.SmallBody)); got.status != http.StatusTooManyRequests || got.header.Get("Retry-After") == "" {
 		t.Fatalf("with no room, a large request gave %+v", got)
 	}
 	if got := r.post("{}"); got.status != http.StatusOK {

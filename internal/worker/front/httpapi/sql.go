@@ -2,9 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"errors"
-	"io"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,12 +14,9 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
 	"paddock/internal/cluster/token"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/admin"
 )
-
-// smallBody is the size up to which a request's body is pooled, and outside the memory budget. So
-// one tenant's large requests never get another's ordinary ones refused.
-const smallBody = 64 << 10
 
 // answerRoom holds a usual answer without growing.
 const answerRoom = 2 << 10
@@ -30,6 +24,7 @@ const answerRoom = 2 << 10
 // An sqlRequest is a request with its memory, which later ones use again.
 type sqlRequest struct {
 	call.Request
+	upload
 	body []byte
 	room [answerRoom]byte
 
@@ -60,7 +55,12 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 		return err
 	}
 	s.writeAnswer(x, api.ContentJSON, answer)
-	if answer.Rest == nil && cap(req.body) <= 2*smallBody {
+	if answer.Rest == nil && len(answer.Body) > smallAnswer {
+		if err := s.spoolAnswer(x, req.Tenant, answer.Body); err != nil {
+			s.Logger.Warn("sending a large answer from memory", "error", err)
+		}
+	}
+	if answer.Rest == nil && cap(req.body) <= 2*admit.SmallBody {
 		spareRequests.Put(req)
 	}
 	return nil
@@ -71,24 +71,22 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	req.body, req.resendable = req.body[:0], len(key) > 0
 	claims, err := s.authenticate(x)
 	if err == nil {
-		err = admit(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
+		err = authorize(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
+	}
+	defer req.release()
+	if err == nil {
+		err = s.readBody(httpconn.Context(x), req, from)
 	}
 	if err != nil {
 		return s.abortUnread(req, ops[target.Endpoint], from, err)
 	}
-	reserved, err := s.readBody(req, from)
-	if err != nil {
-		s.bodyRoom.Add(reserved)
-		return s.abortUnread(req, ops[target.Endpoint], from, err)
-	}
-	defer s.bodyRoom.Add(reserved)
 	req.begin()
 	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
 	return s.conclude(req, answer, err)
 }
 
-// admit checks a request's token and key, before its body is read.
-func admit(claims token.Claims, target httpconn.Target, key, stamp []byte, req *call.Request) (err error) {
+// authorize checks a request's token and key, before its body is read.
+func authorize(claims token.Claims, target httpconn.Target, key, stamp []byte, req *call.Request) (err error) {
 	*req = call.Request{Tenant: claims.Tenant, Op: ops[target.Endpoint], Grant: claims.Grant}
 	target.Tenant, req.Meant, err = cutLease(target.Tenant)
 	switch {
@@ -137,34 +135,6 @@ func clientKey(key, stamp string) (receipt.Key, error) {
 		return receipt.Key{}, api.Errorf(api.BadRequest, "%s must be a time in Unix milliseconds", api.HeaderStamp)
 	}
 	return receipt.ClientKey(receipt.Stamped, key, millis), nil
-}
-
-// readBody reads a whole body, and returns the bytes that it took from bodyRoom.
-func (s *Server) readBody(req *sqlRequest, body *httpconn.Body) (reserved int64, _ error) {
-	tooLarge := func() error {
-		return api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
-	}
-	if body.Left() > api.MaxRequestBytes {
-		return 0, tooLarge()
-	}
-	// Memory is reserved as the bytes come, so that a client can't hold it by only announcing them.
-	for req.body = req.body[:0]; ; {
-		req.body = slices.Grow(req.body, bytes.MinRead)
-		n, err := body.Read(req.body[len(req.body):min(cap(req.body), len(req.body)+smallBody)])
-		switch req.body = req.body[:len(req.body)+n]; {
-		case len(req.body) > api.MaxRequestBytes:
-			return reserved, tooLarge()
-		case err != nil && !errors.Is(err, io.EOF):
-			return reserved, api.Errorf(api.BadRequest, "reading the request: %v", err)
-		case int64(len(req.body)) >= reserved+smallBody:
-			if reserved += smallBody; s.bodyRoom.Add(-smallBody) < 0 {
-				return reserved, api.Errorf(api.Overloaded, "this worker's memory for large requests is full")
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			return reserved, nil
-		}
-	}
 }
 
 // conclude turns what the router made of a request into what the client should hear.

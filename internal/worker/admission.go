@@ -1,0 +1,49 @@
+package worker
+
+import (
+	"runtime"
+
+	"paddock/internal/base/call"
+	"paddock/internal/worker/admit"
+)
+
+// requestsPerCore is how many SQL requests a worker keeps under way for its clients. That is about
+// 50 ms of work: enough for full batches, and too little to delay a heartbeat.
+const requestsPerCore = 256
+
+// pool returns a pool of bytes that shows in the metrics.
+func (w *worker) pool(metric, name string, size int64) *admit.Pool {
+	p := admit.NewPool(name, size)
+	admit.Report(w.Node.Metrics, metric, p)
+	return p
+}
+
+func (w *worker) newGate(metric string, limit int) *admit.Gate {
+	g := admit.NewGate(limit * w.budget.cores)
+	admit.Report(w.Node.Metrics, metric, g)
+	return g
+}
+
+// guardFront admits the requests of this worker's clients.
+func (w *worker) guardFront(next call.Starter) call.Starter {
+	return &admit.Guard{Next: next, Gate: w.newGate("receiving", requestsPerCore), Patience: w.router.Hold}
+}
+
+// guardWriter admits the requests for this worker's tenants. Its gate is the wider one, since a
+// refusal costs less before the request is forwarded. It closes when many workers send to one.
+func (w *worker) guardWriter(next call.Starter) call.Starter {
+	return &admit.Guard{
+		Next: next, Gate: w.newGate("writing", 2*requestsPerCore),
+		Bodies: w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
+	}
+}
+
+// addThreads gives long statements threads of their own, while there are any. Go's scheduler looks at
+// the network only when a thread has nothing to run, but the kernel's interrupts at once.
+func (b budget) addThreads(busy bool) {
+	threads := b.cores
+	if busy {
+		threads *= 2
+	}
+	runtime.GOMAXPROCS(threads)
+}

@@ -1,0 +1,162 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/worker/admit"
+)
+
+// Large bodies and answers are on the disk for as long as they travel, so that a slow client holds no memory.
+
+const (
+	// smallAnswer is the size up to which an answer is sent from memory. A socket's buffer takes that at once.
+	smallAnswer = 256 << 10
+	// spoolStep is how much of a body is claimed at a time. A client can't hold more by only announcing it.
+	spoolStep = 1 << 20
+	// bodyPatience is how long a body that has arrived may wait for memory. It counts as part of its travel.
+	bodyPatience = time.Minute
+)
+
+var errTooLarge = api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
+
+// A spoolFile has no name, so it ends with its descriptor.
+type spoolFile struct {
+	*os.File
+	claim *admit.Claim
+}
+
+func (s *Server) newSpoolFile(tenant string) (*spoolFile, error) {
+	f, err := os.CreateTemp(s.SpoolDir, "spool-")
+	if err != nil {
+		return nil, err
+	}
+	_ = os.Remove(f.Name()) // if it stays, the next start empties the folder
+	return &spoolFile{f, s.Spool.Claim(tenant)}, nil
+}
+
+func (f *spoolFile) Close() error {
+	f.claim.Release()
+	return f.File.Close()
+}
+
+// An upload is what a request's body holds. Both are nil for a small one.
+type upload struct {
+	file   *spoolFile // has what follows the request's body, until that is whole
+	memory *admit.Claim
+}
+
+func (u *upload) release() {
+	if u.memory.Release(); u.file != nil {
+		_ = u.file.Close() // it has no name, so nothing is lost
+	}
+	*u = upload{}
+}
+
+// rest returns what follows the part of a refused body that is in memory, or nil if nothing does.
+func (u *upload) rest(from *httpconn.Body) io.Reader {
+	switch {
+	case u.file != nil:
+		return io.MultiReader(io.NewSectionReader(u.file, 0, math.MaxInt64), from)
+	case from.Ended():
+		return nil
+	}
+	return from
+}
+
+// readBody reads a whole body into req. After an error, req has at most its beginning.
+func (s *Server) readBody(ctx context.Context, req *sqlRequest, from *httpconn.Body) error {
+	if from.Left() > api.MaxRequestBytes {
+		return errTooLarge
+	}
+	if err := s.Spool.Check(req.Tenant); err != nil {
+		return err
+	}
+	for len(req.body) <= admit.SmallBody {
+		req.body = slices.Grow(req.body, bytes.MinRead)
+		n, err := from.Read(req.body[len(req.body):cap(req.body)])
+		req.body = req.body[:len(req.body)+n]
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return unreadable(err)
+		}
+	}
+	return s.readLargeBody(ctx, req, from)
+}
+
+func (s *Server) readLargeBody(ctx context.Context, req *sqlRequest, from *httpconn.Body) (err error) {
+	if req.file, err = s.newSpoolFile(req.Tenant); err != nil {
+		return diskError(err)
+	}
+	spooled, err := req.file.fill(from, int64(api.MaxRequestBytes-len(req.body)))
+	if err != nil {
+		return err
+	}
+	memory, size := s.Bodies.Claim(req.Tenant), int64(len(req.body))+spooled
+	if err := memory.Await(size, bodyPatience, ctx.Err); err != nil {
+		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", bodyPatience)
+	}
+	whole := make([]byte, size)
+	if _, err := req.file.ReadAt(whole[copy(whole, req.body):], 0); err != nil {
+		memory.Release()
+		return diskError(err)
+	}
+	req.release()
+	req.body, req.memory = whole, memory
+	return nil
+}
+
+// fill copies a body's rest, which may have up to limit bytes.
+func (f *spoolFile) fill(from io.Reader, limit int64) (size int64, _ error) {
+	for buffer := make([]byte, 32<<10); ; {
+		n, err := from.Read(buffer)
+		if _, err := f.Write(buffer[:n]); err != nil {
+			return size, diskError(err)
+		}
+		size += int64(n)
+		switch {
+		case size > limit:
+			return size, errTooLarge
+		case errors.Is(err, io.EOF):
+			return size, nil
+		case err != nil:
+			return size, unreadable(err)
+		}
+		if err := f.claim.Grow((size/spoolStep + 1) * spoolStep); err != nil {
+			return size, err
+		}
+	}
+}
+
+func unreadable(err error) error { return api.Errorf(api.BadRequest, "reading the request: %v", err) }
+
+func diskError(err error) error {
+	return api.Errorf(api.Unavailable, "this worker's disk can't hold a large request: %v", err)
+}
+
+// spoolAnswer has a large answer sent from the disk. It is too late to refuse one, so a tenant may go
+// over its share. Its next requests are then refused.
+func (s *Server) spoolAnswer(x *fasthttp.RequestCtx, tenant string, answer []byte) error {
+	file, err := s.newSpoolFile(tenant)
+	if err != nil {
+		return err
+	}
+	file.claim.Force(int64(len(answer)))
+	if _, err := file.WriteAt(answer, 0); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	x.SetBodyStream(struct{ io.ReadCloser }{file}, len(answer)) // fasthttp closes it
+	return nil
+}
