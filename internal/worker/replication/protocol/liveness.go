@@ -100,7 +100,8 @@ func (d *detector) hear(name string, h *Heartbeat) {
 		p.watchingAt = d.now
 	}
 	if h.Able {
-		p.ableAt, p.refused = d.now, false
+		// Dated back, or a peer that has gone deaf would get one silence of its own and then one of ours.
+		p.ableAt, p.refused = max(p.ableAt, d.now-h.Unheard), false
 		d.judge(p)
 	}
 	if fresh {
@@ -178,5 +179,6 @@ func (d *detector) accused() (names []string) {
 
 func (d *detector) beat(p *peer, accused []string) {
 	able := d.able && d.now-p.heardAt < silence
-	d.network.Beat(p.name, Heartbeat{Start: d.start, Watching: d.watched(p), Able: able, Accuses: accused})
+	overdue := max(d.now-p.heardAt-heartbeatInterval, 0)
+	d.network.Beat(p.name, Heartbeat{Start: d.start, Watching: d.watched(p), Able: able, Unheard: overdue, Accuses: accused})
 }

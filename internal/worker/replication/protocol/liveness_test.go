@@ -50,3 +50,43 @@ func TestManySilentPeersAreGivenLonger(t *testing.T) {
 		t.Errorf("the peers of one silent host were taken for down after %v", got)
 	}
 }
+
+// beatsTo delivers heartbeats at once, while hears says so.
+type beatsTo struct {
+	Network
+	from  string
+	to    *detector
+	hears func() bool
+	sent  []Heartbeat
+}
+
+func (b *beatsTo) Beat(_ string, h Heartbeat) { b.sent = append(b.sent, h) }
+
+func (b *beatsTo) deliver() {
+	sent := b.sent
+	b.sent = nil
+	for _, h := range sent {
+		if b.hears() {
+			b.to.hear(b.from, &h)
+		}
+	}
+}
+
+func TestADeafPeerIsNoticedAlmostAsSoonAsASilentOne(t *testing.T) {
+	const deafFrom = 3 * time.Second
+	var now time.Duration
+	same := func(peer string) string { return peer }
+	a, b := &detector{domainOf: same, byName: map[string]*peer{}}, &detector{domainOf: same, byName: map[string]*peer{}}
+	ab := &beatsTo{from: "a", to: b, hears: func() bool { return now < deafFrom }}
+	ba := &beatsTo{from: "b", to: a, hears: func() bool { return true }}
+	for a.network, b.network = ab, ba; !a.watch("b").down; now += TickInterval {
+		b.watch("a")
+		a.tick(now, true, false)
+		b.tick(now, true, false)
+		ab.deliver()
+		ba.deliver()
+	}
+	if took := now - deafFrom; took < silence-heartbeatInterval || took > silence+heartbeatInterval {
+		t.Errorf("it was taken for down after %v", took)
+	}
+}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
@@ -108,16 +110,17 @@ func readPos(r *wire.Reader) lease.Pos { return lease.Pos{TXID: lease.TXID(r.Uin
 
 // A Heartbeat tells a peer that its sender can work with it.
 type Heartbeat struct {
-	Start    uint64   // differs at each start of the sender
-	Watching bool     // the sender wants heartbeats back
-	Able     bool     // the sender hears the receiver, its own disk works, and it isn't marooned
-	Accuses  []string // the peers that the sender takes for down
+	Start    uint64        // differs at each start of the sender
+	Watching bool          // the sender wants heartbeats back
+	Able     bool          // the sender hears the receiver, its own disk works, and it isn't marooned
+	Unheard  time.Duration // if Able, for how long the receiver's next heartbeat is overdue there
+	Accuses  []string      // the peers that the sender takes for down
 }
 
 // Append encodes the heartbeat onto b.
 func (h *Heartbeat) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Fixed(b, h.Start), h.Watching), h.Able)
-	b = wire.Len(b, len(h.Accuses))
+	b = wire.Len(wire.Int(b, h.Unheard), len(h.Accuses))
 	for _, name := range h.Accuses {
 		b = wire.Bytes(b, name)
 	}
@@ -127,7 +130,7 @@ func (h *Heartbeat) Append(b []byte) []byte {
 // Decode replaces h with the heartbeat in b.
 func (h *Heartbeat) Decode(b []byte) error {
 	r := wire.NewReader(b)
-	*h = Heartbeat{Start: r.Fixed(), Watching: r.Bool(), Able: r.Bool()}
+	*h = Heartbeat{Start: r.Fixed(), Watching: r.Bool(), Able: r.Bool(), Unheard: time.Duration(r.Int())}
 	for range r.Len() {
 		h.Accuses = append(h.Accuses, r.Text())
 	}
