@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,12 @@ import (
 )
 
 func init() { root.AddCommand(newProxyCommand()) }
+
+// A proxy keeps only a few megabytes, so by default it would collect garbage several times a second.
+const (
+	proxyGCPercent = 800
+	proxyMemory    = 1 << 30 // at which it collects, whatever it keeps
+)
 
 func newProxyCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -61,6 +68,8 @@ It needs no secret and no disk. On SIGTERM it finishes the requests under way.`,
 			return fmt.Errorf("--listen: %w", err)
 		}
 		fsutil.GrowFileTable()
+		debug.SetGCPercent(proxyGCPercent)
+		debug.SetMemoryLimit(proxyMemory)
 		go threads.FollowLoad(cmd.Context())
 		config.Logger.Info("serving", "address", listener.Addr(), "workers", len(config.Workers))
 		return p.Serve(cmd.Context(), listener)
