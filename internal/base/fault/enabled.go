@@ -47,6 +47,8 @@ func Disk(op DiskOp) error {
 		return syscall.ENOSPC
 	case op == Sync && p.SyncFails:
 		return syscall.EIO
+	case op == Read:
+		time.Sleep(p.ReadDelay)
 	case op == Sync:
 		time.Sleep(p.SyncDelay)
 	}

@@ -26,6 +26,7 @@ type DiskOp string
 
 // The disk steps.
 const (
+	Read  DiskOp = "read"
 	Write DiskOp = "write"
 	Sync  DiskOp = "sync"
 )
@@ -35,6 +36,7 @@ const (
 type Plan struct {
 	Off       []Rule        `json:"off"`
 	SyncDelay time.Duration `json:"sync_delay"`
+	ReadDelay time.Duration `json:"read_delay"` // of a worker's log
 	SyncFails bool          `json:"sync_fails"`
 	DiskFull  bool          `json:"disk_full"`
 	ClockSkew time.Duration `json:"clock_skew"`

@@ -21,27 +21,39 @@ func must(t *testing.T, err error) {
 	}
 }
 
+type testFleet struct {
+	workers map[string]*Replicator
+	opened  chan *Tenure
+}
+
+func startFleet(t *testing.T, names []string, tenants ...string) testFleet {
+	heads, net := memory.New(), peertest.New(t)
+	for _, tenant := range tenants {
+		_, err := storage.Update(t.Context(), heads, tenant, func(_ lease.Number, h lease.Head) (lease.Head, error) { return h, nil })
+		must(t, err)
+	}
+	f := testFleet{map[string]*Replicator{}, make(chan *Tenure, 16)}
+	var fleet []Worker
+	for _, name := range names {
+		r, err := Start(Config{
+			Node: name, Domain: name, Dir: t.TempDir(), LogBytes: 256 << 20, Peers: net.Start(name), Storage: heads,
+			Opened: func(t *Tenure) { f.opened <- t },
+		})
+		must(t, err)
+		t.Cleanup(func() { must(t, r.Close()) })
+		f.workers[name], fleet = r, append(fleet, Worker{Name: name, Domain: name, Up: true})
+	}
+	for _, r := range f.workers {
+		r.SetFleet(fleet, nil)
+	}
+	return f
+}
+
 func TestLogSurvivesItsWriter(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	heads, net := memory.New(), peertest.New(t)
-	_, err := storage.Update(ctx, heads, "acme", func(_ lease.Number, h lease.Head) (lease.Head, error) { return h, nil })
-	must(t, err)
-
-	fleet := []Worker{{Name: "a", Domain: "a", Up: true}, {Name: "b", Domain: "b", Up: true}, {Name: "c", Domain: "c", Up: true}}
-	opened, workers := make(chan *Tenure, 16), map[string]*Replicator{}
-	for _, w := range fleet {
-		r, err := Start(Config{
-			Node: w.Name, Domain: w.Domain, Dir: t.TempDir(), LogBytes: 256 << 20, Peers: net.Start(w.Name), Storage: heads,
-			Opened: func(t *Tenure) { opened <- t },
-		})
-		must(t, err)
-		defer r.Close()
-		workers[w.Name] = r
-	}
-	for _, r := range workers {
-		r.SetFleet(fleet, nil)
-	}
+	f := startFleet(t, []string{"a", "b", "c"}, "acme")
+	workers, opened := f.workers, f.opened
 	if _, err := workers["a"].Open(ctx, "nobody"); !errors.Is(err, ErrNoTenant) {
 		t.Errorf("opening an unknown tenant gave %v", err)
 	}

@@ -143,6 +143,9 @@ func (s *segments) readAt(buf []byte, offset uint64) error {
 	if f == nil {
 		return ErrReleased
 	}
+	if err := fault.Disk(fault.Read); err != nil {
+		return err
+	}
 	_, err := f.ReadAt(buf, int64(offset%SegmentSize))
 	return err
 }
