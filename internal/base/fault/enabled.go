@@ -39,7 +39,7 @@ func init() {
 // Off says whether a test has switched the rule off.
 func Off(r Rule) bool { return slices.Contains(plan.Load().Off, r) }
 
-// Disk is called before each write and fsync of a node's own disk. A test may delay or fail it.
+// Disk is called before each read, write and fsync of a node's own disk. A test may delay or fail it.
 func Disk(op DiskOp) error {
 	p := plan.Load()
 	switch {

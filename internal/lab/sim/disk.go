@@ -58,12 +58,42 @@ func (d *disk) sync() {
 	})
 }
 
-func (d *disk) Read(ref protocol.Ref) []byte {
+// Read takes as long as an fsync. On a slow disk it may give only the first entries.
+func (d *disk) Read(refs []protocol.Ref, done func([][]byte)) {
+	k := d.worker
+	for _, ref := range refs {
+		d.mustRead(ref)
+	}
+	delay := k.syncTime()
+	if k.slowDisk && len(refs) > 0 {
+		refs = refs[:1+k.world.rand.IntN(len(refs))]
+	}
+	k.after(delay, func() {
+		var entries [][]byte
+		for _, ref := range refs {
+			entry := d.read(ref)
+			if entry == nil {
+				break
+			}
+			entries = append(entries, entry)
+		}
+		done(entries)
+	})
+}
+
+func (d *disk) read(ref protocol.Ref) []byte {
 	if i := d.from(ref.Offset); i < len(d.entries) && d.entries[i].ref == ref {
 		return d.entries[i].data
 	}
-	d.worker.world.fail("%s read log entry %v, which it had released", d.worker.name, ref)
 	return nil
+}
+
+func (d *disk) mustRead(ref protocol.Ref) []byte {
+	entry := d.read(ref)
+	if entry == nil {
+		d.worker.world.fail("%s read log entry %v, which it had released", d.worker.name, ref)
+	}
+	return entry
 }
 
 func (d *disk) Release(before protocol.Offset) { d.entries = d.entries[d.from(before):] }

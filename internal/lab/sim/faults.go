@@ -65,7 +65,7 @@ func (w *world) scheduleFaults() {
 	// Each run leaves some kinds out, so that the others come thick enough to meet.
 	kinds := slices.DeleteFunc([]func(time.Duration){
 		w.kill, w.killAll, w.pause, w.isolate, w.cutLink, w.split, w.slowDisk, w.drain, w.loseDisk, w.remove, w.strayClaim,
-		w.brownOut, w.loseLaggard, w.cutOffStores, w.leap, w.delete, w.misplaceStorage,
+		w.brownOut, w.loseLaggard, w.cutOffStores, w.leap, w.delete, w.misplaceStorage, w.depose,
 	}, func(func(time.Duration)) bool { return w.chance(0.4) })
 	kinds = append(kinds, w.move)
 	if w.Workers == 12 { // only an old lease swaps its standbys
@@ -336,6 +336,27 @@ func (w *world) withLease(what string, fn func(k *worker, tenant string, state s
 // move orders a takeover without warning the writer, which is also what a false suspicion does.
 func (w *world) move(time.Duration) {
 	w.withLease("move", func(k *worker, tenant string, state storage.State) { k.node.Take(tenant, state.Promised) })
+}
+
+// depose cuts a writer off and replaces it. A client then writes to its successor, and reads from it.
+func (w *world) depose(d time.Duration) {
+	h := oneOf(w.rand, w.tenants...)
+	head := w.stores[0].table.Get(h.name).Head
+	if len(head.Members) < 2 {
+		return
+	}
+	old, next := w.worker(head.Members[0].Node), w.worker(head.Members[1].Node)
+	w.logf("FAULT %s replaces %s as the writer of %s", next.name, old.name, h.name)
+	for _, o := range w.processes() {
+		w.sever(&old.process, o, 3, d)
+	}
+	next.run(func() { next.node.Take(h.name, head.Lease) })
+	client := 2*w.Clients + 1
+	h.writer[client] = next.name
+	w.startOperation(client, h, true, func() {
+		h.writer[client] = old.name
+		w.startOperation(client, h, false, func() {})
+	})
 }
 
 // strayClaim is a takeover that dies after its first step.

@@ -47,7 +47,7 @@ func openLedger(k *worker, t *protocol.Tenure) *ledger {
 		w.fail("%s opens %s: %v", k.name, t.Tenant(), err)
 	}
 	for _, ref := range refs {
-		l.apply(protocol.Payload(k.disk.Read(ref)))
+		l.apply(protocol.Payload(k.disk.mustRead(ref)))
 	}
 	l.tend()
 	return l

@@ -2,10 +2,10 @@ package replication
 
 import (
 	"context"
-	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
 	"paddock/internal/worker/replication/wal"
@@ -43,25 +43,20 @@ func (d disk) Write(header, payload []byte) protocol.Ref {
 
 func (d disk) Sync() { d.log.Sync() }
 
-func (d disk) Read(ref protocol.Ref) []byte {
-	entry, err := d.log.Read(uint64(ref.Offset), make([]byte, ref.Size))
-	if err != nil {
-		d.fatal(err)
-	}
-	return entry
+func (d disk) Read(refs []protocol.Ref, done func([][]byte)) {
+	go func() {
+		entries := d.readSome(refs)
+		d.post(func() { done(entries) })
+	}()
 }
 
 func (d disk) Release(before protocol.Offset) { d.log.Release(uint64(before)) }
-
-// storageTimeout bounds one call about a head, so that a worker cut off from storage soon lets
-// another try (L2).
-const storageTimeout = 3 * time.Second
 
 type heads struct{ *Replicator }
 
 func callStorage[T any](r *Replicator, call func(context.Context) (T, error), done func(T, error)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(r.ctx, storageTimeout)
+		ctx, cancel := context.WithTimeout(r.ctx, timing.StorageCall)
 		defer cancel()
 		result, err := call(ctx)
 		r.post(func() { done(result, err) })

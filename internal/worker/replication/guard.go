@@ -14,7 +14,26 @@ type guard struct {
 
 	inbox sync.Mutex
 	left  []func()
-	spare []func() // guarded by mu
+
+	// Guarded by mu.
+	spare       []func()
+	first, last *errand
+}
+
+// An errand is work that was found under the mutex, and is done once that is released.
+type errand struct {
+	run  func()
+	next *errand
+}
+
+// afterwards has the errand run by the mutex's holder, which the caller is.
+func (g *guard) afterwards(e *errand) {
+	if g.first == nil {
+		g.first = e
+	} else {
+		g.last.next = e
+	}
+	g.last = e
 }
 
 // do runs fn, unless the guard is closed.
@@ -41,11 +60,18 @@ func (g *guard) post(fn func()) (posted bool) {
 // maxShares is how many batches of others' work a caller runs before it passes the rest on.
 const maxShares = 4
 
-// unlock runs what was left, and releases the mutex.
+// unlock runs what was left, releases the mutex, and runs the errands.
 func (g *guard) unlock() {
 	for share := 1; ; share++ {
 		g.drain()
+		errands := g.first
+		g.first, g.last = nil, nil
 		g.mu.Unlock()
+		for errands != nil {
+			e := errands
+			errands, e.next = e.next, nil
+			e.run()
+		}
 		if !g.waiting() {
 			return
 		}

@@ -9,8 +9,7 @@ import (
 )
 
 // Then is [Tenure.Await] with no goroutine to park and wake. It calls done once, perhaps before it
-// returns. done may be called with the replicator's mutex held, so it must neither block nor call
-// the replicator.
+// returns. done runs on whichever goroutine learns the outcome, so it must not block.
 func (t *Tenure) Then(txid lease.TXID, confirm bool, timeout time.Duration, done func(error)) {
 	if t.replicator.closed.Load() {
 		done(ErrStopped)
@@ -33,6 +32,8 @@ type hold struct {
 	done    func(error) // for the timer to call, or for whoever stops it
 	timer   *time.Timer
 	begin   func()
+	outcome error
+	reply   errand
 }
 
 var holds sync.Pool
@@ -40,12 +41,17 @@ var holds sync.Pool
 func newHold() *hold {
 	h := new(hold)
 	h.timer = time.AfterFunc(time.Hour, func() { h.done(context.DeadlineExceeded) })
-	settled := func(err error) {
-		if done := h.done; h.timer.Stop() {
+	h.reply.run = func() {
+		done, err := h.done, h.outcome
+		if h.timer.Stop() {
 			h.tenure, h.done = nil, nil
 			holds.Put(h)
 			done(err)
 		}
+	}
+	settled := func(err error) {
+		h.outcome = err
+		h.tenure.replicator.afterwards(&h.reply)
 	}
 	h.begin = func() { h.tenure.core.Await(h.txid, h.confirm, settled) }
 	return h

@@ -49,6 +49,21 @@ func startFleet(t *testing.T, names []string, tenants ...string) testFleet {
 	return f
 }
 
+func TestAnAnswerLeavesOutsideTheMutex(t *testing.T) {
+	a := startFleet(t, []string{"a", "b"}, "acme").workers["a"]
+	tenure, err := a.Open(t.Context(), "acme")
+	must(t, err)
+	must(t, tenure.Append(1, []byte("one")))
+	writing := make(chan int)
+	tenure.Then(1, true, time.Minute, func(error) {
+		status := a.Status() // which takes the mutex
+		go func() { writing <- status.Writing }()
+	})
+	if got := <-writing; got != 1 {
+		t.Errorf("it writes %d tenants", got)
+	}
+}
+
 func TestLogSurvivesItsWriter(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

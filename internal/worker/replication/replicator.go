@@ -1,7 +1,8 @@
 // Package replication runs the lease protocol for one worker: it connects a [protocol.Node] to real
 // sockets, a real log, storage and time, and gives the layers above blocking calls.
 //
-// One mutex guards the node. Nothing waits while it is held: sends and log writes only copy bytes.
+// One mutex guards the node. Nothing waits while it is held: sends and log writes only copy bytes,
+// and reads of the log, calls to storage and answers to clients all happen outside it.
 package replication
 
 import (
@@ -74,8 +75,9 @@ type Replicator struct {
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
 	ticking  sync.Once
-	started  func()   // called after each fsync; Start waits for the first
-	openings sync.Map // *opening, by tenant
+	started  func()        // called after each fsync; Start waits for the first
+	readers  chan struct{} // a place for each read of the log that the protocol has under way
+	openings sync.Map      // *opening, by tenant
 
 	guard   // for the rest
 	node    *protocol.Node
@@ -94,7 +96,7 @@ type opening struct {
 func Start(cfg Config) (*Replicator, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	started := make(chan struct{})
-	r := &Replicator{cfg: cfg, started: sync.OnceFunc(func() { close(started) })}
+	r := &Replicator{cfg: cfg, readers: make(chan struct{}, maxReaders), started: sync.OnceFunc(func() { close(started) })}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 
 	var found protocol.Recovery

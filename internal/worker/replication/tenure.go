@@ -2,13 +2,10 @@ package replication
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync/atomic"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/replication/protocol"
-	"paddock/internal/worker/replication/wal"
 )
 
 // A Tenure is one unbroken spell of this worker writing one tenant. It is safe for concurrent use.
@@ -68,18 +65,19 @@ func (t *Tenure) Records(after, upTo lease.TXID, fn func(lease.TXID, []byte) err
 		if err != nil {
 			return err
 		}
-		for _, ref := range refs {
-			buf = slices.Grow(buf[:0], int(ref.Size))[:ref.Size]
-			entry, err := t.replicator.log.Read(uint64(ref.Offset), buf)
-			if errors.Is(err, wal.ErrReleased) {
-				break // the record was rewritten further on
-			} else if err != nil {
-				t.replicator.fatal(err)
+		for len(refs) > 0 {
+			var entries [][]byte
+			entries, buf = t.replicator.readRun(refs, buf)
+			if len(entries) == 0 {
+				break // the records were rewritten further on
 			}
-			after++
-			if err := fn(after, protocol.Payload(entry)); err != nil {
-				return err
+			for _, entry := range entries {
+				after++
+				if err := fn(after, protocol.Payload(entry)); err != nil {
+					return err
+				}
 			}
+			refs = refs[len(entries):]
 		}
 	}
 	return nil

@@ -173,8 +173,8 @@ func (s *strike) inject(change func(*fault.Plan)) {
 
 func (s *strike) slowDisk() {
 	delay := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}[s.random.IntN(3)]
-	s.detail = fmt.Sprint(delay, " per fsync")
-	s.inject(func(p *fault.Plan) { p.SyncDelay = delay })
+	s.detail = fmt.Sprint(delay, " per fsync, and a tenth of that per read")
+	s.inject(func(p *fault.Plan) { p.SyncDelay, p.ReadDelay = delay, delay/10 })
 }
 
 func (s *strike) fullDisk() { s.inject(func(p *fault.Plan) { p.DiskFull = true }) }

@@ -44,8 +44,10 @@ type Disk interface {
 	Write(header, payload []byte) Ref
 	// Sync starts to put all that was written on disk.
 	Sync()
-	// Read returns an entry. If it can't, the process must end: an intact replica never forgets.
-	Read(Ref) []byte
+	// Read calls done, some time later, with the first of the entries: all of them, unless the disk is
+	// slow or one has been released meanwhile. If it fails, the process must end, since an intact replica
+	// never forgets.
+	Read(refs []Ref, done func(entries [][]byte))
 	// Release says that no entry before the offset is needed any more.
 	Release(before Offset)
 }

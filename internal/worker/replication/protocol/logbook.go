@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -21,7 +22,7 @@ const (
 const (
 	maxUnsynced = 64 << 20        // bytes that may wait for the disk
 	diskStalled = 2 * time.Second // a disk that finishes no fsync for this long counts as broken
-	maxMoved    = 4 << 20         // bytes rewritten in one review
+	maxMoved    = 4 << 20         // bytes that are being rewritten at once
 	turnover    = 5 * time.Minute // no entry stays for much over twice this, however quiet the log is
 	maxBatch    = 128 << 10       // bytes of records in one message, unless one record is larger
 )
@@ -85,7 +86,10 @@ func (l *logbook) mark(r *replica) {
 	l.await(r)
 }
 
-func (l *logbook) erase(r *replica) { l.write(l.begin(eraseEntry, r), nil) }
+func (l *logbook) erase(r *replica) {
+	r.erased = true
+	l.write(l.begin(eraseEntry, r), nil)
+}
 
 // take adds the next record to a replica.
 func (l *logbook) take(r *replica, payload []byte) {
@@ -109,16 +113,27 @@ func Payload(entry []byte) []byte {
 	return r.Rest()
 }
 
-// batch reads as many of the records after txid as suit one message.
-func (l *logbook) batch(r *replica, after lease.TXID) (payloads [][]byte) {
+// batch locates as many of the records as suit one message.
+func batch(records []record) (refs []Ref) {
 	size := uint32(0)
-	for _, rec := range r.after(after) {
-		if size += rec.ref.Size; size > maxBatch && len(payloads) > 0 {
+	for _, rec := range records {
+		size += rec.ref.Size
+		if size > maxBatch && len(refs) > 0 {
 			break
 		}
-		payloads = append(payloads, Payload(l.disk.Read(rec.ref)))
+		refs = append(refs, rec.ref)
 	}
-	return payloads
+	return refs
+}
+
+// read is [Disk.Read] for the payloads of records. Anything may have happened by the time it calls done.
+func (l *logbook) read(refs []Ref, done func(payloads [][]byte)) {
+	l.disk.Read(refs, func(entries [][]byte) {
+		for i, entry := range entries {
+			entries[i] = Payload(entry)
+		}
+		done(entries)
+	})
 }
 
 // sync notes the disk's progress, and returns the replicas that now have more on disk.
@@ -178,11 +193,13 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 		age, stale := l.end-r.oldest(), r.oldest() < l.stale
 		worthMoving := age > l.limit/4*3 && live < int64(l.limit/2) || stale && live < int64(l.limit/4)
 		switch {
+		case r.rewriting:
+			moved += r.bytes
 		case len(r.records) == 0 && (age > l.limit/16 || stale):
 			l.mark(r)
 		case worthMoving && moved < maxMoved:
 			moved += r.bytes
-			l.rewrite(r)
+			l.rewrite(r, l.end)
 		case stale && !worthMoving, age > l.limit/8*3 && age > l.limit/8*3+l.grace(r):
 			lagging = append(lagging, r)
 		}
@@ -201,11 +218,26 @@ func (l *logbook) grace(r *replica) Offset {
 	return Offset(xxh3.HashString(r.tenant.name)%256) * l.limit / 1024
 }
 
-func (l *logbook) rewrite(r *replica) {
-	for i, rec := range r.records {
-		header := appendPos(l.begin(recordEntry, r), r.at(r.base.TXID+lease.TXID(i)))
-		r.records[i].ref = l.write(header, Payload(l.disk.Read(rec.ref)))
+// rewrite writes again, a batch at a time, those of a replica's records that lie before the offset.
+func (l *logbook) rewrite(r *replica, before Offset) {
+	first := slices.IndexFunc(r.records, func(rec record) bool { return rec.ref.Offset < before })
+	r.rewriting = first >= 0
+	if !r.rewriting {
+		r.setRecords(r.records)
+		l.mark(r)
+		return
 	}
-	r.setRecords(r.records)
-	l.mark(r)
+	txid := r.base.TXID + lease.TXID(first)
+	l.read(batch(r.records[first:]), func(payloads [][]byte) {
+		if r.erased {
+			return
+		}
+		for _, payload := range payloads {
+			if txid >= r.base.TXID { // otherwise it was trimmed meanwhile
+				r.after(txid)[0].ref = l.write(appendPos(l.begin(recordEntry, r), r.at(txid)), payload)
+			}
+			txid++
+		}
+		l.rewrite(r, before)
+	})
 }

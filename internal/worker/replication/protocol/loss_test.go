@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage/memory"
 )
 
@@ -126,7 +127,7 @@ func TestAHeadWithoutDirectoriesMatchesByName(t *testing.T) {
 	restore := s.swap("a", "b")
 	expectWait(t, s.open("a"), "a", "b")
 	restore("a")
-	s.tick(int(2 * rivalTurn / TickInterval))
+	s.tick(int(2 * timing.RivalTurn / TickInterval))
 	expectRecords(t, s.open("a"), "one")
 }
 

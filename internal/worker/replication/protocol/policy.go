@@ -6,17 +6,11 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
 // This file decides whether and when to take a tenant over. A wrong decision costs time, never data.
-
-const (
-	secondTurn   = 500 * time.Millisecond // the second standby's wait for the first
-	drainingTurn = time.Second            // added for a worker that is being drained
-	outsiderTurn = 3 * time.Second        // any other worker's wait for both
-	rivalTurn    = 750 * time.Millisecond // how long someone else's claim is given to publish
-)
 
 // A need is a reason to look at a tenant's head, and perhaps to take it over. Later ones go first.
 type need byte
@@ -49,7 +43,7 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 	default:
 		return leave
 	}
-	result, turn, ahead := act, outsiderTurn, time.Duration(0)
+	result, turn, ahead := act, timing.OutsiderTurn, time.Duration(0)
 	if len(members) == 1 {
 		turn = 0
 	}
@@ -63,7 +57,7 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 				return leave // T2 couldn't finish
 			}
 		default:
-			ahead = secondTurn
+			ahead = timing.SecondTurn
 			if standby := n.health.watch(m.Node); !certain && !slices.Contains(standby.accuses, writer.name) {
 				if standby.heardAt > since+heartbeatInterval {
 					return leave // the fault may be ours
@@ -72,8 +66,8 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 			}
 		}
 	}
-	if n.fleet.draining {
-		turn += drainingTurn
+	if n.fleet.draining || n.fleet.slow[n.cfg.Name] {
+		turn += timing.ReluctantTurn
 	}
 	if n.now < since+turn {
 		return wait
@@ -101,7 +95,7 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 		return n.assessLoss(t), false
 	case r == nil:
 		return n.asked(t, none), false
-	case r.writer == n.cfg.Name && n.now-r.closedAt < secondTurn && r.state == fenced:
+	case r.writer == n.cfg.Name && n.now-r.closedAt < timing.SecondTurn && r.state == fenced:
 		return n.asked(t, none), false // whoever fenced us will soon say what became of it
 	case r.writer == n.cfg.Name:
 		return n.asked(t, failover), false
@@ -126,7 +120,7 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 	} else if t.wanted {
 		n.answer(t, nil, &Elsewhere{r.route()})
 	}
-	if nd == none && failed && n.now-r.heardAt > outsiderTurn {
+	if nd == none && failed && n.now-r.heardAt > timing.OutsiderTurn {
 		nd = repair // the lease may have moved on without us (L4)
 	}
 	return nd, false
@@ -271,7 +265,7 @@ func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
 		return false
 	}
 	if t.rival != promised {
-		t.rival, t.rivalAt, t.rivalUntil = promised, n.now, n.now+rivalTurn+n.jitter(rivalTurn/2)
+		t.rival, t.rivalAt, t.rivalUntil = promised, n.now, n.now+timing.RivalTurn+n.jitter(timing.RivalTurn/2)
 	}
 	return n.now < t.rivalUntil
 }

@@ -36,6 +36,9 @@ type replica struct {
 	synced  lease.TXID // base.TXID <= synced <= end().TXID
 	marked  Offset     // the log entry that describes this replica
 
+	erased              bool // it was dropped
+	rewriting, fetching bool // its records are being read: to be written again, or for a takeover
+
 	tenure    *Tenure        // set while this is the replica that a tenure appends to
 	members   []lease.Member // from a settled head that names it; nil until one is known
 	partners  []partner      // a standby's writer; or the writer's standbys, once a head is sent

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/lease"
 )
 
@@ -16,7 +17,7 @@ var slots = [...]int{repair: 32, failover: 128, request: 1024, move: 64}
 // take longer are waiting for storage, and make room for more.
 var eager = [...]int{repair: 8, failover: 8, request: 32, move: 64}
 
-const maxBackOff = 4 * time.Second
+var retries = backoff.Policy{First: 2 * TickInterval, Last: 4 * time.Second}
 
 // A schedule paces a worker's takeovers. Each tenant counts once, however many requests wait for
 // it, so a quiet tenant waits no longer than a hot one.
@@ -184,7 +185,7 @@ func (n *Node) tickTakeovers() {
 
 func (n *Node) backOff(t *tenant) time.Duration {
 	t.failures++
-	return n.jitter(min(TickInterval<<min(t.failures, 16), maxBackOff))
+	return retries.Draw(t.failures, n.cfg.Rand.Int64N)
 }
 
 // jitter returns between half of d and all of it.

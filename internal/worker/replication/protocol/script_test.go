@@ -139,7 +139,7 @@ func (w *scripted) records() (records []string) {
 		w.script.t.Fatal(err)
 	}
 	for _, ref := range refs {
-		records = append(records, string(Payload(w.Read(ref))))
+		records = append(records, string(Payload(w.entries[ref.Offset])))
 	}
 	return records
 }
@@ -183,7 +183,14 @@ func (w *scripted) Sync() {
 	})
 }
 
-func (w *scripted) Read(ref Ref) []byte                   { return w.entries[ref.Offset] }
+func (w *scripted) Read(refs []Ref, done func([][]byte)) {
+	var entries [][]byte
+	for _, ref := range refs {
+		entries = append(entries, w.entries[ref.Offset])
+	}
+	w.later(func() { done(entries) })
+}
+
 func (w *scripted) Count(e Event)                         { w.counts[e]++ }
 func (w *scripted) Answer(_ string, t *Tenure, err error) { w.tenure, w.refusal = t, err }
 func (w *scripted) Endangered(string, lease.TXID)         { w.endangered = true }

@@ -149,8 +149,16 @@ func (n *Node) fenceReply(m *Message) Message {
 	return reply
 }
 
+// onFetch reads one batch at a time. The takeover asks again for what it isn't sent.
 func (n *Node) onFetch(from string, m *Message) {
-	if r := n.byID[m.To]; r != nil && r.holds(m.Base) {
-		n.send(from, Message{Kind: FetchReply, Tenant: m.Tenant, Lease: m.Lease, Base: m.Base, Records: n.log.batch(r, m.Base.TXID)})
+	r := n.byID[m.To]
+	if r == nil || !r.holds(m.Base) || r.fetching {
+		return
 	}
+	r.fetching = true
+	reply := Message{Kind: FetchReply, Tenant: m.Tenant, Lease: m.Lease, Base: m.Base}
+	n.log.read(batch(r.after(m.Base.TXID)), func(payloads [][]byte) {
+		r.fetching, reply.Records = false, payloads
+		n.send(from, reply)
+	})
 }

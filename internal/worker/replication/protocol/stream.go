@@ -18,6 +18,7 @@ type stream struct {
 	directory   lease.DirectoryID // that holds that replica
 	start       uint64            // of the process that holds that replica
 	sent, acked lease.TXID
+	reading     *tail         // set while a batch is being read for it
 	askedAt     time.Duration // when it was first asked to attach
 	heardAt     time.Duration
 	busyAt      time.Duration // when it was last sent a record while it owed no acknowledgement
@@ -54,8 +55,37 @@ func (t *Tenure) catchUp(s *stream) {
 		t.announce(s.node, t.head)
 		s.sent = t.own.base.TXID
 	}
-	if s.sent < t.own.last() {
-		t.ship(s, t.node.log.batch(t.own, s.sent), false)
+	if s.sent == t.own.last() || s.reading != nil {
+		return
+	}
+	own, after, refs := t.own, s.sent, batch(t.own.after(s.sent))
+	tail := &tail{upTo: after + lease.TXID(len(refs))}
+	s.reading = tail
+	t.node.log.read(refs, func(payloads [][]byte) {
+		s.reading = nil
+		switch {
+		case t.own != own || t.standby(s.node) != s:
+		case s.sent != after || after < own.base.TXID || len(payloads) == 0:
+			t.catchUp(s)
+		case len(payloads) < len(refs):
+			t.ship(s, payloads, false)
+		default:
+			t.ship(s, append(payloads, tail.payloads...), false)
+		}
+	})
+}
+
+// A tail keeps the records that are appended while the log's last batch is being read. Without it,
+// the standby of a busy tenant would always be one read behind.
+type tail struct {
+	upTo     lease.TXID
+	payloads [][]byte
+	size     int
+}
+
+func (t *tail) offer(txid lease.TXID, payload []byte) {
+	if txid == t.upTo+1 && t.size+len(payload) <= 4*maxBatch {
+		t.upTo, t.size, t.payloads = txid, t.size+len(payload), append(t.payloads, slices.Clone(payload))
 	}
 }
 

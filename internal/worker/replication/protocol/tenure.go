@@ -93,6 +93,8 @@ func (t *Tenure) Append(txid lease.TXID, payload []byte) error {
 	for _, s := range t.standbys {
 		if s.replica != 0 && s.sent == before.TXID {
 			t.ship(s, records, t.spare(s))
+		} else if s.reading != nil {
+			s.reading.offer(txid, payload)
 		}
 	}
 	if len(t.standbys) == 0 {

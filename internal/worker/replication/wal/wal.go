@@ -154,31 +154,39 @@ func parse(b []byte, offset uint64) (content []byte, ok bool) {
 	return content, xxh3.HashSeed(content, offset) == binary.LittleEndian.Uint64(b[4:])
 }
 
-// Read returns the content of the entry at offset. buf must be as long as the entry, Overhead
-// included, and the result points into it.
-func (l *Log) Read(offset uint64, buf []byte) ([]byte, error) {
-	if !l.readPending(offset, buf) {
-		if err := l.segments.readAt(buf, offset); err != nil {
+// Read returns the contents of the entries at the offsets, which rise within one segment. buf must
+// reach from the first to the end of the last, and the results point into it.
+func (l *Log) Read(offsets []uint64, buf []byte) ([][]byte, error) {
+	first := offsets[0]
+	if inFile := l.readPending(first, buf); len(inFile) > 0 {
+		if err := l.segments.readAt(inFile, first); err != nil {
 			return nil, err
 		}
 	}
-	content, ok := parse(buf, offset)
-	if !ok {
-		return nil, fmt.Errorf("%w at offset %d of %s", ErrCorrupt, offset, l.cfg.Dir)
+	contents := make([][]byte, len(offsets))
+	for i, offset := range offsets {
+		content, ok := parse(buf[offset-first:], offset)
+		if !ok {
+			return nil, fmt.Errorf("%w at offset %d of %s", ErrCorrupt, offset, l.cfg.Dir)
+		}
+		contents[i] = content
 	}
-	return content, nil
+	return contents, nil
 }
 
-func (l *Log) readPending(offset uint64, buf []byte) bool {
+// readPending fills the end of buf with what may not be in the files yet, and returns the rest.
+func (l *Log) readPending(offset uint64, buf []byte) (inFile []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	end := offset + uint64(len(buf))
+	fileEnd := end
 	for _, c := range l.pending {
-		if offset >= c.offset && offset < c.offset+uint64(len(c.data)) {
-			copy(buf, c.data[offset-c.offset:])
-			return true
+		if from := max(offset, c.offset); from < min(end, c.offset+uint64(len(c.data))) {
+			copy(buf[from-offset:], c.data[from-c.offset:])
+			fileEnd = min(fileEnd, from)
 		}
 	}
-	return false
+	return buf[:fileEnd-offset]
 }
 
 // Release lets the log reuse the segments that end before the offset. It doesn't wait.

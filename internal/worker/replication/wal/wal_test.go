@@ -61,7 +61,11 @@ func (l *testLog) sync() {
 }
 
 func (l *testLog) read(s stored) ([]byte, error) {
-	return l.Read(s.offset, make([]byte, Overhead+len(s.content)))
+	contents, err := l.Read([]uint64{s.offset}, make([]byte, Overhead+len(s.content)))
+	if err != nil {
+		return nil, err
+	}
+	return contents[0], nil
 }
 
 func (l *testLog) mustClose() {
