@@ -38,6 +38,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.StringVar(&stampede.Fault, "fault", "kill", "kill, pause or partition the worker; maroon, to cut it off from the stores; or cold, for tenants that all wake")
 			f.IntVar(&stampede.Tenants, "tenants", 8000, "how many quiet tenants the worker writes")
 			f.Int64Var(&stampede.LargeMB, "large-mb", 1000, "the size of the large hot tenant")
+			f.Float64Var(&stampede.OfficeRate, "office-rate", 0, "also send the other workers so many requests a second of the office's mix")
 			f.DurationVar(&stampede.StorageDelay, "storage-delay", 0, delayHelp)
 		}),
 		b.scenario("moves", "Move a tenant back and forth while it commits 500 times a second", &moves, func(f *pflag.FlagSet) {

@@ -22,31 +22,59 @@ type Mix struct {
 // zipf returns a number below n. The chance of i is about proportional to 1/(i+1).
 func zipf(n int) int { return min(int(math.Pow(float64(n+1), rand.Float64()))-1, n-1) }
 
+// Offices are small tenants with the office's schema.
+type Offices struct {
+	Tenants []*bench.Tenant
+	Scale   int // as in [Config]
+}
+
+// Create makes n cold offices.
+func Create(ctx context.Context, site *bench.Site, prefix string, n, scale int) (Offices, error) {
+	template, err := paddockTemplate(ctx, site, ledger.EntriesIn(bench.SmallLedger))
+	if err != nil {
+		return Offices{}, err
+	}
+	tenants, err := site.Tenants(ctx, prefix, n, template)
+	return Offices{tenants, scale}, err
+}
+
+func (o Offices) reach(site *bench.Site) []office {
+	offices := make([]office, len(o.Tenants))
+	for i, t := range o.Tenants {
+		offices[i] = office{paddockDB{site.DB(t)}, t.Book, o.Scale}
+	}
+	return offices
+}
+
+// Offer sends all kinds of request, rate a second in all. Each kind is a class of its own.
+func (o Offices) Offer(ctx context.Context, site *bench.Site, g *load.Generator, rate float64) {
+	offices := o.reach(site)
+	for _, k := range kinds {
+		g.Open(k.name, k.share*rate, func() load.Outcome { return bench.Failure(k.run(offices[zipf(len(offices))], ctx)) })
+	}
+}
+
+// Audit checks the offices' books.
+func (o Offices) Audit(ctx context.Context, site *bench.Site) error {
+	offices := o.reach(site)
+	_, err := site.Step(ctx, "auditing books", len(offices), func(ctx context.Context, i int) error { return offices[i].audit(ctx) })
+	return err
+}
+
 func (r *runner) mix(ctx context.Context, site *bench.Site) error {
 	const warmup = 5
 	if r.Mix.Tenants < 1 {
 		return nil
 	}
-	template, err := paddockTemplate(ctx, site, ledger.EntriesIn(bench.SmallLedger))
+	offices, err := Create(ctx, site, "mixed", r.Mix.Tenants, r.Scale)
 	if err != nil {
 		return err
 	}
-	tenants, err := site.Tenants(ctx, "mixed", r.Mix.Tenants, template)
-	if err != nil {
+	if err := site.Wake(ctx, offices.Tenants); err != nil {
 		return err
 	}
-	if err := site.Wake(ctx, tenants); err != nil {
-		return err
-	}
-	offices := make([]office, len(tenants))
-	for i, t := range tenants {
-		offices[i] = office{paddockDB{site.DB(t)}, t.Book, r.Scale}
-	}
-
 	g := load.New(time.Now())
-	for _, k := range kinds {
-		g.Open(k.name, k.share*r.Mix.Rate, func() load.Outcome { return bench.Failure(k.run(offices[zipf(len(offices))], ctx)) })
-	}
+	offices.Offer(ctx, site, g, r.Mix.Rate)
 	end := warmup + bench.Seconds(r.Mix.Duration)
 	g.Await(ctx, end)
 	recording := g.Stop()
@@ -54,6 +82,5 @@ func (r *runner) mix(ctx context.Context, site *bench.Site) error {
 	for class := range recording.Classes {
 		r.Mixed[class] = bench.Summarize(recording.Window(warmup, end, class))
 	}
-	_, err = site.Step(ctx, "auditing books", len(offices), func(ctx context.Context, i int) error { return offices[i].audit(ctx) })
-	return errors.Join(err, bench.CheckAnswers(recording))
+	return errors.Join(offices.Audit(ctx, site), bench.CheckAnswers(recording))
 }

@@ -11,12 +11,13 @@ import (
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/office"
 	"paddock/internal/lab/load"
 	"paddock/internal/lab/partition"
 )
 
 // longestWaitMS is the target for each way that a stampede can start.
-var longestWaitMS = map[string]float64{"kill": 2000, "pause": 3000, "partition": 3000, "maroon": 3000, "cold": 10_000}
+var longestWaitMS = map[string]float64{"kill": 1000, "pause": 2000, "partition": 3000, "maroon": 3000, "cold": 10_000}
 
 // A Stampede is the failure of a worker with many open tenants, three of them hot and one of those
 // large. Every tenant sends a request within the next second. For the fault "cold" nothing fails,
@@ -27,10 +28,14 @@ type Stampede struct {
 	Tenants      int
 	LargeMB      int64
 	StorageDelay time.Duration
+	OfficeRate   float64 // requests a second of the office's mix, to more tenants of the other workers
 }
 
 // The tenants of a stampede. All but others are on the victim.
-type herd struct{ quiet, hot, others []*bench.Tenant }
+type herd struct {
+	quiet, hot, others []*bench.Tenant
+	offices            office.Offices
+}
 
 // Run implements Scenario.
 func (c Stampede) Run(ctx context.Context, lab bench.Lab) (Report, error) {
@@ -64,6 +69,14 @@ func (c Stampede) gather(ctx context.Context, s *stage, victim *devcluster.Node)
 	if err := errors.Join(smallErr, largeErr, err); err != nil {
 		return h, err
 	}
+	if c.OfficeRate > 0 {
+		if h.offices, err = office.Create(ctx, s.Site, "office", len(h.others), 1); err != nil {
+			return h, err
+		}
+		if err := errors.Join(s.Place(ctx, h.offices.Tenants, s.workers()[1:]...), s.Wake(ctx, h.offices.Tenants)); err != nil {
+			return h, err
+		}
+	}
 	s.note("the worker's memory with all open, MB", float64(victim.RSS())/1e6)
 	if c.Fault == "cold" {
 		return h, s.Sleep(ctx, h.quiet)
@@ -83,6 +96,7 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	}
 	s.Open("hot", float64(hotRate*len(h.hot)), postToAny(ctx, d, h.hot))
 	s.Open("other", float64(len(h.others)), postToAny(ctx, bystanders, h.others))
+	h.offices.Offer(ctx, s.Site, s.Generator, c.OfficeRate)
 	if c.Fault != "cold" {
 		s.Open("quiet", float64(len(h.quiet))/8, postToAny(ctx, d, h.quiet))
 	}
@@ -112,11 +126,11 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	s.atMost("longest wait of a quiet tenant, ms", s.waits(settle-1, end, "quiet").Max, limit)
 	s.atMost("longest wait of a hot tenant, ms", s.waits(settle-1, end, "hot").Max, limit)
 	s.note("others' p99 before, ms", s.waits(1, settle-1, "other").P99)
-	s.atMost("others' p99 until all are served, ms", s.waits(settle, served, "other").P99, 50)
+	s.atMost("others' p99 until all are served, ms", s.waits(settle, served, "other").P99, 25)
 	s.note("others' p99 until redundant, ms", s.waits(settle, end, "other").P99)
 	s.atMost("redundant again after, s", repair.Seconds(), 30)
 	s.noFailures()
-	return nil
+	return h.offices.Audit(ctx, s.Site)
 }
 
 func (c Stampede) strike(s *stage, victim *devcluster.Node, network *partition.Network) (heal func()) {
