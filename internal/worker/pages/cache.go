@@ -53,11 +53,14 @@ func WithWait(ctx context.Context, notify func(waiting bool)) context.Context {
 	return pagefile.WithWait(ctx, notify)
 }
 
+// maxBulkBytes on their way at once make 2 GB a second from storage that takes 50 ms.
+const maxBulkBytes = 96 << 20
+
 // Config sizes a [Cache].
 type Config struct {
 	Storage     storage.Storage
 	Clock       *clock.Clock          // dates commits, and expires history
-	Dir         string                // for the disk cache and the spill file, both emptied at the start
+	Dir         string                // for the disk cache, which outlasts a short stop, and the spill file
 	MemoryBytes int64                 // for pages
 	DiskBytes   int64                 // limits the disk cache, and also the spill file
 	Metrics     prometheus.Registerer // may be nil
@@ -70,28 +73,34 @@ type Cache struct {
 	frames     *arena
 	spill      *spillFile
 	readAheads *semaphore.Weighted
+	tidied     string        // a file whose time is that of the last tidying
 	hand       atomic.Uint64 // of the eviction clock
 
-	mu     sync.RWMutex
-	open   map[uint32]*DB
-	lastID uint32
-	recent map[lease.TenantID]bool // whose files were in use since the last tidying
-	tidier *time.Timer
+	mu        sync.RWMutex
+	open      map[uint32]*DB
+	lastID    uint32
+	recent    map[lease.TenantID]bool // whose files were in use since the last tidying
+	tidier    *time.Timer
+	followers map[lease.TenantID]*follower
 
-	loads, spills prometheus.Counter
+	loads, spills, adoptions prometheus.Counter
 }
 
-// NewCache returns an empty cache.
+// NewCache returns a cache with no open database.
 func NewCache(config Config) (*Cache, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("set up the page cache in %s: %w", config.Dir, err)
 	}
 	c := &Cache{clock: config.Clock, open: map[uint32]*DB{}, recent: map[lease.TenantID]bool{}, readAheads: semaphore.NewWeighted(workerReadAheads)}
+	c.followers, c.tidied = map[lease.TenantID]*follower{}, filepath.Join(config.Dir, "tidied")
+	firstTidy, keep := c.resumeTidying()
 	var err error
 	if c.store, err = pagefile.NewStore(pagefile.Config{
 		Storage:    config.Storage,
 		CachePath:  filepath.Join(config.Dir, "files"),
+		KeepCache:  keep,
 		DiskBytes:  config.DiskBytes,
+		BulkBytes:  min(config.MemoryBytes/8, maxBulkBytes),
 		IndexBytes: config.MemoryBytes / 16,
 		Metrics:    config.Metrics,
 	}); err != nil {
@@ -103,16 +112,22 @@ func NewCache(config Config) (*Cache, error) {
 	if c.frames, err = newArena(config.MemoryBytes); err != nil {
 		return nil, errors.Join(err, c.store.Close(), c.spill.close())
 	}
+	if !keep {
+		c.markTidied()
+	}
 	c.register(promauto.With(config.Metrics))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.tidier = time.AfterFunc(tidyEvery, c.tidy)
+	c.tidier = time.AfterFunc(firstTidy, c.tidy)
 	return c, nil
 }
 
 func (c *Cache) register(metrics promauto.Factory) {
 	c.loads = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_pages_loads_total", Help: "Pages read that weren't in memory."})
 	c.spills = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_pages_spills_total", Help: "Unsaved pages moved from memory to the local disk."})
+	c.adoptions = metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_pages_warm_opens_total", Help: "Tenants opened from pages that this worker had kept up to date."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_followed_tenants", Help: "Other workers' tenants that this worker keeps warm."},
+		func() float64 { return float64(len(c.followed())) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_memory_bytes", Help: "Pages held in memory."},
 		func() float64 { return float64(c.frames.inUse.Load() * PageSize) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_spilled_bytes", Help: "Unsaved pages held on the local disk."},
@@ -127,7 +142,9 @@ func (c *Cache) liveBytes() (bytes int64) {
 	c.mu.RUnlock()
 	for _, db := range open {
 		db.mu.Lock()
-		bytes += db.base.image.LiveBytes()
+		if db.archive.lease != nil {
+			bytes += db.base.image.LiveBytes()
+		}
 		db.mu.Unlock()
 	}
 	return bytes
@@ -135,6 +152,9 @@ func (c *Cache) liveBytes() (bytes int64) {
 
 // Close closes every database that is still open, and then the cache.
 func (c *Cache) Close() error {
+	for _, tenant := range c.followed() {
+		c.unfollow(tenant)
+	}
 	c.mu.Lock()
 	open := c.open
 	c.open = nil

@@ -71,7 +71,23 @@ type DB struct {
 
 // Open opens a database at the source's last txid. It reads the latest catalog, and the pages that
 // the log's tail changes.
-func (c *Cache) Open(ctx context.Context, source Source) (*DB, error) {
+func (c *Cache) Open(ctx context.Context, source Source) (db *DB, err error) {
+	if source.Lease != nil {
+		db = c.adopt(source)
+	}
+	if db == nil {
+		if db, err = c.openCheckpoint(ctx, source); err != nil {
+			return nil, err
+		}
+	}
+	if err := db.replay(ctx, source.Log, source.Last); err != nil {
+		db.Close()
+		return nil, fmt.Errorf("open %s: replay its log: %w", source.Name, err)
+	}
+	return db, nil
+}
+
+func (c *Cache) openCheckpoint(ctx context.Context, source Source) (*DB, error) {
 	files, manifest, err := c.Files(source.Name, source.Head)
 	if err != nil {
 		return nil, err
@@ -87,14 +103,7 @@ func (c *Cache) Open(ctx context.Context, source Source) (*DB, error) {
 	}
 	db.writer = Writer{db: db}
 	db.reset(catalog.Image, manifest.Latest.TXID, manifest.Latest.Time)
-	if err := c.add(db); err != nil {
-		return nil, err
-	}
-	if err := db.replay(ctx, source); err != nil {
-		db.Close()
-		return nil, fmt.Errorf("open %s: replay its log: %w", source.Name, err)
-	}
-	return db, nil
+	return db, c.add(db)
 }
 
 // reset makes the database equal to an image. Nobody is reading or writing it yet.
@@ -118,6 +127,7 @@ func (db *DB) Close() {
 		pin.saved = db.freeAll(pin.saved)
 	}
 	db.mu.Unlock()
+	db.files.Close()
 	db.cache.remove(db)
 	db.cache.trim(held)
 }

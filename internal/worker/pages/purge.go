@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"os"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -11,8 +12,32 @@ import (
 // when such a tenant is deleted, and its pages mustn't stay on the disk for good.
 const tidyEvery = 10 * time.Minute
 
+// A disk cache that an earlier process left is kept if that had tidied it within keepFor. Its tenants
+// then have until the next tidying is due, and at least returnFor, to come back. So however often a
+// worker restarts, what belongs to a tenant that has left stays for under half an hour of its running.
+const (
+	keepFor   = 15 * time.Minute
+	returnFor = 4 * time.Minute
+)
+
+// resumeTidying says whether to keep the disk cache, and when to tidy first.
+func (c *Cache) resumeTidying() (first time.Duration, keep bool) {
+	mark, err := os.Stat(c.tidied)
+	if err != nil || time.Since(mark.ModTime()).Abs() > keepFor {
+		return tidyEvery, false
+	}
+	return max(tidyEvery-time.Since(mark.ModTime()).Abs(), returnFor), true
+}
+
+// markTidied reports no error, since without the mark the next process only starts with an empty cache.
+func (c *Cache) markTidied() {
+	_ = os.WriteFile(c.tidied, nil, 0o600)
+	_ = os.Chtimes(c.tidied, time.Time{}, time.Now())
+}
+
 // Purge erases what is cached of a deleted tenant.
 func (c *Cache) Purge(tenant lease.TenantID) {
+	c.unfollow(tenant)
 	c.store.Purge(func(owner lease.TenantID) bool { return owner == tenant })
 }
 
@@ -38,4 +63,5 @@ func (c *Cache) tidy() {
 	c.mu.Unlock()
 	c.store.Purge(func(owner lease.TenantID) bool { return !keep[owner] })
 	c.spill.erase()
+	c.markTidied()
 }

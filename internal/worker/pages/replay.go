@@ -31,14 +31,16 @@ type replay struct {
 	grown   int64            // bytes added on the way
 }
 
-func (db *DB) replay(ctx context.Context, source Source) error {
-	if source.Last <= source.Head.TXID {
+// replay applies the log's changes, from where the database is up to last.
+func (db *DB) replay(ctx context.Context, log Log, last lease.TXID) error {
+	after := db.TXID()
+	if last <= after {
 		return nil
 	}
 	r := &replay{db: db, groups: groupCodecs.Get().(*groupCodec), touched: map[uint32]*page{}}
 	defer groupCodecs.Put(r.groups)
 	r.begin()
-	err := source.Log(source.Head.TXID, source.Last, func(txid lease.TXID, change []byte) error {
+	err := log(after, last, func(txid lease.TXID, change []byte) error {
 		if err := r.add(ctx, txid, change); err != nil {
 			return fmt.Errorf("at txid %d: %w", txid, err)
 		}
@@ -47,7 +49,7 @@ func (db *DB) replay(ctx context.Context, source Source) error {
 	if err == nil {
 		err = r.flush(ctx)
 	}
-	db.Advance(source.Last)
+	db.Advance(last)
 	return err
 }
 

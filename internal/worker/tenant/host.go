@@ -2,7 +2,8 @@
 // a database's pages (package pages), SQLite (package engine) and receipts, and looks after each
 // tenant from its first request until it goes cold or moves away.
 //
-// An open tenant has no goroutine and no timer. One loop surveys them all, and queues the work.
+// An open tenant has no goroutine and no timer, unless it keeps standbys warm.
+// One loop surveys them all, and queues the work.
 package tenant
 
 import (

@@ -337,7 +337,7 @@ func FuzzDecoders(f *testing.F) {
 		f.Fatalf("got %+v, want %+v", got, settings)
 	}
 	f.Add(settings.encode())
-	f.Add(offer{takeOver: true, pin: time.Minute, hotPages: []byte{1}}.encode())
+	f.Add(offer{takeOver: true, pin: time.Minute, hints: []byte{1}}.encode())
 	f.Add(receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), 2, []byte("answer"), nil).Append([]byte{recordFormat}))
 	f.Add(append(receipt.Receipt{}.Append([]byte{settingsRecord}), settings.encode()...))
 	f.Fuzz(func(t *testing.T, b []byte) {

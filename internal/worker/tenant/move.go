@@ -3,6 +3,7 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,26 +31,29 @@ const (
 	pinByBalancer = time.Minute
 )
 
+var errSuperseded = errors.New("this worker has a later lease of the tenant")
+
 // An offer is the body of a call.Take request. A move makes one or more to warm the target, and a
-// last one to have it take over.
+// last one to have it take over. Standbys are kept warm with them too.
 type offer struct {
 	takeOver bool
+	follow   bool
 	pin      time.Duration
 	head     lease.Head
-	hotPages []byte
+	hints    []byte // a lead if follow is set, and otherwise the hot pages
 }
 
 const offerFormat = 1
 
 func (o offer) encode() []byte {
-	b := wire.Int(wire.Bool([]byte{offerFormat}, o.takeOver), o.pin)
-	return append(o.head.Append(b), o.hotPages...)
+	b := wire.Int(wire.Bool(wire.Bool([]byte{offerFormat}, o.takeOver), o.follow), o.pin)
+	return append(o.head.Append(b), o.hints...)
 }
 
 func readOffer(b []byte) (offer, error) {
 	r := wire.NewReader(b)
 	r.Version("the offer of a tenant", offerFormat)
-	return offer{r.Bool(), time.Duration(r.Int()), lease.ReadHead(r), r.Rest()}, r.Close()
+	return offer{r.Bool(), r.Bool(), time.Duration(r.Int()), lease.ReadHead(r), r.Rest()}, r.Close()
 }
 
 func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error) {
@@ -108,13 +112,24 @@ func (t *tenant) awaitLeaving(ctx context.Context, patience time.Duration) (time
 
 // warm has the target fetch the pages in use, until only a short tail of the log is left to it.
 func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Duration) error {
-	for round := 1; ; round++ {
-		if t.unsaved.Load() > shortTail {
-			if _, err := t.checkpoint(ctx); err != nil {
-				return err
-			}
+	target, demanding := &leader{node: to}, t.isDemanding(d)
+	if demanding { // first, since the copy of its files takes longer than a checkpoint lasts
+		if err := t.leadClosely(ctx, d, target, patience); err != nil {
+			return err
 		}
-		_, err := t.offer(ctx, to, patience, offer{head: t.tenure.Head(), hotPages: d.db.HotPages()})
+	}
+	for round := 1; ; round++ {
+		var err error
+		if t.unsaved.Load() > shortTail {
+			_, err = t.checkpoint(ctx)
+		}
+		switch {
+		case err != nil:
+		case demanding:
+			err = t.leadClosely(ctx, d, target, patience)
+		default:
+			_, err = t.offer(ctx, to, patience, offer{head: t.tenure.Head(), hints: d.db.HotPages()})
+		}
 		if err != nil || t.unsaved.Load() <= shortTail || round == warmRounds {
 			return err
 		}
@@ -176,8 +191,12 @@ func (h *Host) receive(ctx context.Context, a *attempt) (call.Answer, error) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()
+	if o.follow {
+		progress, err := h.follow(ctx, a.Tenant, o)
+		return call.Answer{Body: progress}, err
+	}
 	if !o.takeOver {
-		return call.Answer{}, h.cfg.Pages.Warm(ctx, a.Tenant, o.head, o.hotPages)
+		return call.Answer{}, h.cfg.Pages.Warm(ctx, a.Tenant, o.head, o.hints)
 	}
 	h.successors.Delete(a.Tenant) // it may be coming straight back
 	if _, err := h.replicator.Take(ctx, a.Tenant, o.head.Lease); err != nil {

@@ -24,12 +24,13 @@ const (
 
 // activity is how much a tenant is used.
 type activity struct {
-	used    moment
-	served  atomic.Bool   // it has had SQL from a client
-	commits atomic.Uint64 // since the last survey
-	rate    atomic.Uint64 // commits per second, as the bits of a float64
-	pinned  moment        // until when the balancer leaves it here
-	moving  atomic.Bool
+	used      moment
+	served    atomic.Bool   // it has had SQL from a client
+	commits   atomic.Uint64 // since the last survey
+	rate      atomic.Uint64 // commits per second, as the bits of a float64
+	pinned    moment        // until when the balancer leaves it here
+	moving    atomic.Bool
+	demanding atomic.Bool // so its standbys are kept warm
 }
 
 func (a *activity) touch(now time.Duration) {
@@ -98,6 +99,9 @@ func (h *Host) survey(now, elapsed time.Duration) (due []*tenant) {
 		}
 		if t.awaitsMigration() {
 			h.migrating.push(t, routine)
+		}
+		if d := t.data.Load(); d != nil && now-t.used.get() <= elapsed {
+			t.isDemanding(d)
 		}
 		if retry != 0 {
 			load.FailingCheckpoints++

@@ -38,18 +38,20 @@ func chunkStart(offset uint32) uint32 { return offset / chunkSize * chunkSize }
 // about the bytes that it returns: a slot may be reused or damaged under a reader, and every
 // reader checks a hash.
 type diskCache struct {
-	file  *os.File
-	limit int // slots
+	file    *os.File
+	entries *os.File // see diskindex.go
+	limit   int      // slots
 
 	unsynced atomic.Int64 // chunks
 	syncing  atomic.Bool
 
-	mu    sync.Mutex
-	index map[chunkKey]int
-	slots []diskSlot
-	free  []int
-	dirty []uint32 // by slot: how many of its bytes may not be zeros
-	hand  int      // of the eviction clock
+	mu     sync.Mutex
+	index  map[chunkKey]int
+	chunks map[fileKey]int // how many are in the index
+	slots  []diskSlot
+	free   []int
+	dirty  []uint32 // by slot: how many of its bytes may not be zeros
+	hand   int      // of the eviction clock
 }
 
 type diskSlot struct {
@@ -58,12 +60,13 @@ type diskSlot struct {
 	used   bool
 }
 
-func openDiskCache(path string, bytes int64) (*diskCache, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return &diskCache{file: file, limit: max(int(bytes/chunkSize), 1), index: map[chunkKey]int{}}, nil
+// share is the most that is fetched for one tenant without its asking.
+func (c *diskCache) share() int64 { return int64(c.limit) * chunkSize / 2 }
+
+func (c *diskCache) hasSome(key fileKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.chunks[key] > 0
 }
 
 // find returns the slot that holds the file from offset up to end, or to the end of that chunk.
@@ -119,7 +122,11 @@ func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
 			c.release([]int{slot})
 			return
 		}
-		c.fill(slot, diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true})
+		filled := diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true}
+		c.describe(slot, filled)
+		c.mu.Lock()
+		c.link(slot, filled)
+		c.mu.Unlock()
 		c.writeBehind()
 	}
 }
@@ -173,19 +180,28 @@ func (c *diskCache) reserve() (int, bool) {
 	return 0, false
 }
 
-func (c *diskCache) fill(slot int, s diskSlot) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// link and unlink are called with c.mu held.
+func (c *diskCache) link(slot int, s diskSlot) {
 	if old, ok := c.index[s.key]; ok {
+		if c.slots[old].length > s.length {
+			c.free = append(c.free, slot)
+			return
+		}
 		c.unlink(old)
 		c.free = append(c.free, old)
 	}
 	c.slots[slot], c.index[s.key] = s, slot
+	c.chunks[s.key.fileKey]++
 }
 
 func (c *diskCache) unlink(slot int) {
-	delete(c.index, c.slots[slot].key)
+	key := c.slots[slot].key
 	c.slots[slot] = diskSlot{}
+	delete(c.index, key)
+	c.chunks[key.fileKey]--
+	if c.chunks[key.fileKey] == 0 {
+		delete(c.chunks, key.fileKey)
+	}
 }
 
 func (c *diskCache) release(slots []int) {
@@ -227,6 +243,7 @@ func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
 	}
 	c.mu.Unlock()
 	for _, slot := range slots {
+		c.describe(slot, diskSlot{})
 		fsutil.Punch(c.file, int64(slot)*chunkSize, chunkSize)
 	}
 	c.release(slots)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -16,16 +17,18 @@ import (
 // Storage reads wait in one queue, first come first served. A tenant can have only a small share
 // of its places, so a scan doesn't hold up its neighbours.
 const (
-	workerReads = 512
-	tenantReads = 48
+	workerReads = 1024
+	tenantReads = 256 // 500 commits a second that each miss eight pages, on storage that takes 30 ms, need half
 )
 
 // Config sizes a [Store].
 type Config struct {
 	Storage    storage.Storage
-	CachePath  string // the disk cache's file, which is emptied
+	CachePath  string // the disk cache's file
+	KeepCache  bool   // use what an earlier process left there, rather than empty it
 	DiskBytes  int64
 	IndexBytes int64 // memory for index nodes
+	BulkBytes  int64 // memory for whole files on their way
 	Metrics    prometheus.Registerer
 }
 
@@ -35,6 +38,8 @@ type Store struct {
 	disk    *diskCache
 	nodes   *nodeCache
 	reads   *semaphore.Weighted
+	bulk    *semaphore.Weighted // calls for whole files
+	copying *rate.Limiter
 	lastSeq atomic.Uint64
 
 	mu      sync.Mutex
@@ -43,9 +48,9 @@ type Store struct {
 	fetches, fetchedBytes, storedBytes, damaged prometheus.Counter
 }
 
-// NewStore returns a store with an empty cache.
+// NewStore returns a store.
 func NewStore(c Config) (*Store, error) {
-	disk, err := openDiskCache(c.CachePath, c.DiskBytes)
+	disk, err := openDiskCache(c.CachePath, c.DiskBytes, c.KeepCache)
 	if err != nil {
 		return nil, fmt.Errorf("create the disk cache: %w", err)
 	}
@@ -60,6 +65,8 @@ func NewStore(c Config) (*Store, error) {
 		disk:    disk,
 		nodes:   newNodeCache(c.IndexBytes),
 		reads:   semaphore.NewWeighted(workerReads),
+		bulk:    semaphore.NewWeighted(max(c.BulkBytes/maxFetch, 1)),
+		copying: rate.NewLimiter(copyRate, 2*maxFetch),
 		flights: map[chunkKey]chan struct{}{},
 
 		fetches:      counter("paddock_pages_fetches_total", "Reads of page files from storage."),
@@ -70,7 +77,7 @@ func NewStore(c Config) (*Store, error) {
 }
 
 // Close closes the disk cache.
-func (s *Store) Close() error { return s.disk.file.Close() }
+func (s *Store) Close() error { return s.disk.close() }
 
 // Purge removes all that is cached of the tenants and templates that doomed picks.
 func (s *Store) Purge(doomed func(lease.TenantID) bool) {
@@ -89,6 +96,7 @@ type Files struct {
 	store         *Store
 	own, template Owner
 	reads         *semaphore.Weighted
+	misses        misses
 }
 
 // Files returns the way to one tenant's files.

@@ -1,0 +1,175 @@
+package pagefile
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/base/wire"
+)
+
+// This file fetches whole files: for a tenant that misses often, and for a worker that may soon write it.
+// journal/large-tenants.md has the measurements.
+
+const (
+	// A miss is a fetch of up to smallFetch. Larger ones belong to a scan, which reads ahead by itself.
+	smallFetch = 4 * chunkSize
+	// A streak of misses ends after streakGap without one.
+	streakGap = 5 * time.Second
+	// A file is fetched whole after fileMisses in one streak, which have cost more calls than that does.
+	// After tenantMisses, the tenant's reads are taken for random, and one miss is enough.
+	fileMisses   = 16
+	tenantMisses = 128
+	// stallMemory is how long after a fetch more are expected.
+	stallMemory = 500 * time.Millisecond
+
+	// copyRate bounds the bytes a second that a worker fetches for tenants that it doesn't write, and
+	// copyWidth how many calls make up one such copy. Its own tenants' commits share the disk with that.
+	copyRate  = 256 << 20
+	copyWidth = 8
+)
+
+// misses is a tenant's record of fetches.
+type misses struct {
+	lastFetch atomic.Pointer[time.Time]
+	stopped   atomic.Bool
+
+	mu        sync.Mutex
+	lastMiss  time.Time
+	streak    int
+	byFile    map[FileID]int  // in this streak
+	bulk      map[FileID]bool // each file is fetched whole once at most, even if it is then evicted
+	bulkBytes int64
+}
+
+// noteFetch is told of each fetch of the extent at. around is the part of the file that holds pages.
+func (f *Files) noteFetch(id FileID, at, around extent) {
+	m, now := &f.misses, time.Now()
+	m.lastFetch.Store(&now)
+	if at.len() > smallFetch || around.len() <= wholeFile {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now.Sub(m.lastMiss) > streakGap {
+		m.streak, m.byFile = 0, map[FileID]int{}
+	}
+	m.lastMiss = now
+	m.streak++
+	m.byFile[id]++
+	often := m.byFile[id] >= fileMisses || m.streak >= tenantMisses
+	if !often || m.bulk[id] || m.bulkBytes+int64(around.len()) > f.store.disk.share() {
+		return
+	}
+	if m.bulk == nil {
+		m.bulk = map[FileID]bool{}
+	}
+	m.bulk[id] = true
+	m.bulkBytes += int64(around.len())
+	go f.fetchWhole(id, around)
+}
+
+// fetchWhole reports no error: if it fails, so will the tenant's own reads.
+func (f *Files) fetchWhole(id FileID, whole extent) {
+	ctx := context.Background()
+	for _, piece := range pieces(whole) {
+		if f.misses.stopped.Load() || f.store.bulk.Acquire(ctx, 1) != nil {
+			return
+		}
+		go func() {
+			defer f.store.bulk.Release(1)
+			_ = f.prefetch(ctx, id, piece, piece)
+		}()
+	}
+}
+
+// pieces cuts an extent into calls.
+func pieces(whole extent) (cut []extent) {
+	for start := chunkStart(whole.start); start < whole.end; start += maxFetch {
+		cut = append(cut, extent{start, min(start+maxFetch, whole.end)})
+	}
+	return cut
+}
+
+// Close ends the fetching that nobody waits for.
+func (f *Files) Close() { f.misses.stopped.Store(true) }
+
+// Stalling says whether a read has had to go to storage in the last moment.
+func (f *Files) Stalling() bool {
+	last := f.misses.lastFetch.Load()
+	return last != nil && time.Since(*last) < stallMemory
+}
+
+// MissesOften says whether the tenant's latest streak of misses was a long one.
+func (f *Files) MissesOften() bool {
+	f.misses.mu.Lock()
+	defer f.misses.mu.Unlock()
+	return f.misses.streak >= tenantMisses
+}
+
+// Unused is the files of a catalog that a tenant's writer has had no use for.
+type Unused map[FileID]bool
+
+// Unused returns the catalog's files of which the disk cache has nothing.
+func (f *Files) Unused(c Catalog) Unused {
+	unused := Unused{}
+	for id := range c.extents() {
+		if !f.store.disk.hasSome(f.key(id)) {
+			unused[id] = true
+		}
+	}
+	return unused
+}
+
+// Append encodes u onto b.
+func (u Unused) Append(b []byte) []byte {
+	b = wire.Len(b, len(u))
+	for id := range u {
+		b = id.append(b)
+	}
+	return b
+}
+
+// ReadUnused decodes what [Unused.Append] wrote.
+func ReadUnused(r *wire.Reader) Unused {
+	u := Unused{}
+	for range r.Len() {
+		u[readFileID(r)] = true
+	}
+	return u
+}
+
+// Copy brings the catalog's other files into the disk cache, at leisure. It takes the newest first,
+// and stops at one tenant's share of the cache.
+func (f *Files) Copy(ctx context.Context, c Catalog, except Unused) error {
+	ends, room := c.extents(), f.store.disk.share()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(copyWidth)
+	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(ends), FileID.Compare)) {
+		if except[id] {
+			continue
+		}
+		room -= int64(ends[id])
+		if room < 0 {
+			break
+		}
+		for _, piece := range pieces(extent{0, ends[id]}) {
+			lacking := f.store.disk.missing(f.key(id), piece)
+			if lacking.len() == 0 {
+				continue
+			}
+			group.Go(func() error {
+				if err := f.store.copying.WaitN(ctx, lacking.len()); err != nil {
+					return err
+				}
+				return f.prefetch(ctx, id, lacking, lacking)
+			})
+		}
+	}
+	return group.Wait()
+}
