@@ -23,11 +23,17 @@ groups:
         annotations:
           summary: "{{ $value }} tenants lack a writer or a standby. Start a worker in another failure domain."
 
+      - alert: PaddockTenantsWait
+        expr: paddock_leases_waiting > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Tenants wait for a lost directory or head. `paddock status` names them, and says what to do."
+
       - alert: PaddockCommitsMayBeLost
         expr: increase(paddock_endangered_tenants_total[1h]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Two workers of one lease lost their disks. The log of {{ $labels.instance }} names the tenants."
+          summary: "A loss was accepted. The log of {{ $labels.instance }} names the tenants."
 
       - alert: PaddockCheckpointsFailing
         expr: sum(paddock_checkpoint_failing_tenants) > 0

@@ -1,6 +1,6 @@
 # Two signals that operators act on
 
-The error that commits may be missing, and the word `redundant`. Both were wrong in both directions, and the simulation
+The error that commits may be missing, which has since become [a wait](lost-directories.md), and the word `redundant`. Both were wrong in both directions, and the simulation
 now holds both to what is so.
 
 ## "Commits may be missing"

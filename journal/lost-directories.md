@@ -55,4 +55,4 @@ worker would need no such record, but 300 emptied workers would read 2 million h
 
 It restarts any workers on other directories, which join new leases and are then taken away again, and on a storage with no heads.
 Afterwards an operator brings directories back, one at a time, and accepts a loss only if two disks were destroyed. With either
-rule switched off, the first or the second seed shows a client a wrong answer.
+rule switched off, one of the first 20 seeds shows a client a wrong answer.
