@@ -3,8 +3,68 @@ run:
   build-tags: [faults]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, gocritic, intrange, misspell, modernize, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, intrange, misspell, modernize, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
   settings:
+    depguard: # Imports run down the table in docs/architecture.md.
+      rules:
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base]
+          deny: [{pkg: paddock/}]
+        storage:
+          files: ["**/internal/storage/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/storage]
+          deny: [{pkg: paddock/}]
+        cluster:
+          files: ["**/internal/cluster/**", "**/internal/coordinator/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/storage$, paddock/internal/cluster]
+          deny: [{pkg: paddock/}]
+        store:
+          files: ["**/internal/store/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/storage, paddock/internal/store]
+          deny: [{pkg: paddock/}]
+        worker:
+          files: ["**/internal/worker/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/storage, paddock/internal/store$, paddock/internal/cluster, paddock/internal/worker]
+          deny: [{pkg: paddock/}]
+        replication:
+          files: ["**/internal/worker/replication/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/storage$, paddock/internal/worker/replication]
+          deny: [{pkg: paddock/}]
+        pages:
+          files: ["**/internal/worker/pages/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/storage, paddock/internal/worker/pages, paddock/internal/worker/admit]
+          deny: [{pkg: paddock/}]
+        engine:
+          files: ["**/internal/worker/engine/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/internal/worker/pages, paddock/internal/worker/admit, paddock/internal/worker/engine]
+          deny: [{pkg: paddock/}]
+        tenant:
+          files: ["**/internal/worker/tenant/**", "!$test"]
+          list-mode: lax
+          deny: [{pkg: paddock/internal/worker/front}]
+        clients:
+          files: ["**/client/*.go", "**/internal/clients/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/client, paddock/internal/clients]
+          deny: [{pkg: paddock/}]
+        deploy:
+          files: ["**/internal/deploy/**", "!$test"]
+          list-mode: lax
+          allow: [paddock/api, paddock/internal/base, paddock/client, paddock/internal/cluster, paddock/internal/deploy]
+          deny: [{pkg: paddock/}]
+        decisions:
+          files: ["**/internal/worker/replication/protocol/*.go", "**/internal/store/quorum/*.go", "**/internal/base/health/*.go", "!$test"]
+          list-mode: lax
+          deny: [{pkg: net}, {pkg: os}, {pkg: syscall}]
     misspell:
       ignore-rules: [cancelled, cancelling, labelled]
   exclusions:
