@@ -1,11 +1,11 @@
 package mux
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"os"
-	"slices"
 )
 
 // MaxCopied is the largest body that [Slot.Answer] is sure to copy.
@@ -101,25 +101,38 @@ func (s *server) occupy(slot *Slot) (wasFree bool) {
 
 // Answer ends the call. It never blocks. A long answer goes in parts, so that others can pass it.
 func (s *Slot) Answer(a Answer) {
-	head := a.appendHead(make([]byte, 0, headRoom))
 	if len(a.Body) > MaxCopied {
-		go s.sendParts(slices.Clone(head), a.Body)
+		go s.AnswerFrom(a, bytes.NewReader(a.Body))
 		return
 	}
+	head := a.appendHead(make([]byte, 0, headRoom))
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
 	s.finish(head, a.Body)
 }
 
-func (s *Slot) sendParts(head, body []byte) {
+// AnswerFrom is Answer with a body that it reads as the client takes it. It returns once that is done.
+// If the body can't be read, it ends the connection.
+func (s *Slot) AnswerFrom(a Answer, body io.Reader) {
+	head, part := a.appendHead(nil), make([]byte, MaxCopied)
+	for ended := false; !ended; head = nil {
+		n, err := body.Read(part)
+		if err != nil && !errors.Is(err, io.EOF) {
+			s.server.close(err)
+		}
+		ended = err != nil
+		s.sendPart(head, part[:n], ended)
+	}
+}
+
+func (s *Slot) sendPart(head, part []byte, last bool) {
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
-	for part := range slices.Chunk(body, MaxCopied) {
-		s.server.awaitRoom()
+	if s.server.awaitRoom(); last {
+		s.finish(head, part)
+	} else {
 		s.server.send(kindPart, s.number, head, part)
-		head = nil
 	}
-	s.finish(nil, nil)
 }
 
 // finish is called with the link's mutex held.

@@ -10,7 +10,10 @@ const (
 	classes = 17
 	// tallies is how many counters the tenants are hashed to. Those that collide share a share.
 	tallies  = 1 << 17
-	halfLife = time.Second
+	halfLife = 2 * time.Second
+	// What a request adds to its tenant's tally. One that is refused counts a little, which tells a
+	// tenant that asks for ten times its share from one that asks for just that.
+	admittedWeight, refusedWeight = 4, 1
 
 	// A queue that hasn't been empty for burstTime is no burst, and is cut to its length.
 	burstTime = 500 * time.Millisecond
@@ -50,7 +53,7 @@ func (q *queue) push(tenantHash uint64, underWay bool, now time.Duration, verdic
 	if underWay {
 		class = max(0, class-underWayBonus)
 	}
-	q.tally[w.tally] = min(q.tally[w.tally], math.MaxUint16-1) + 1
+	q.tally[w.tally] = min(q.tally[w.tally], math.MaxUint16-admittedWeight) + admittedWeight
 	q.classes[class] = append(q.classes[class], w)
 	q.waiting++
 }
@@ -93,7 +96,7 @@ func (q *queue) trim(refused []waiter, now time.Duration) []waiter {
 	for class := classes - 1; class >= 0; class-- {
 		for len(q.classes[class]) > 0 && (q.waiting > length || now-q.classes[class][0].since > maxWait) {
 			w := q.takeOldest(class)
-			q.tally[w.tally] = max(q.tally[w.tally], 1) - 1
+			q.tally[w.tally] -= min(q.tally[w.tally], admittedWeight-refusedWeight)
 			refused = append(refused, w)
 		}
 	}

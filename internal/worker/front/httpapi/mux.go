@@ -59,16 +59,19 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 	if err == nil {
 		err = authorize(claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
 	}
+	if err == nil {
+		err = s.Spool.Check(req.Tenant)
+	}
 	req.body, req.resendable = append(req.body[:0], in.Body...), len(in.Key) > 0
 	if err != nil {
 		answer, err := s.abort(req, call.PipelineV3, nil, err)
-		s.answerShared(slot, answer, err)
+		s.answerShared(slot, req.Tenant, answer, err)
 		return
 	}
 	req.begin()
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		answer, err = s.conclude(req, answer, err)
-		if s.answerShared(slot, answer, err); err == nil {
+		if s.answerShared(slot, req.Tenant, answer, err); err == nil {
 			spareRequests.Put(req)
 		}
 	})
@@ -78,7 +81,7 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 const _ = uint(mux.MaxCopied - answerRoom)
 
 // answerShared is writeAnswer and refuse for a shared connection. It never blocks.
-func (s *Server) answerShared(slot *mux.Slot, a call.Answer, err error) {
+func (s *Server) answerShared(slot *mux.Slot, tenant string, a call.Answer, err error) {
 	s.shared.Add(-1)
 	out := mux.Answer{Status: http.StatusOK, Body: a.Body}
 	if err != nil {
@@ -88,5 +91,16 @@ func (s *Server) answerShared(slot *mux.Slot, a call.Answer, err error) {
 	} else if a.Route.Writer != "" {
 		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
 	}
-	slot.Answer(out)
+	if len(out.Body) > smallAnswer {
+		go s.answerFromSpool(slot, tenant, out)
+	} else {
+		slot.Answer(out)
+	}
+}
+
+func (s *Server) answerFromSpool(slot *mux.Slot, tenant string, out mux.Answer) {
+	body := s.spoolAnswer(tenant, out.Body)
+	defer body.Close()
+	out.Body = nil
+	slot.AnswerFrom(out, body)
 }

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"paddock/api"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/worker/admit"
@@ -146,17 +144,17 @@ func diskError(err error) error {
 	return api.Errorf(api.Unavailable, "this worker's disk can't hold a large request: %v", err)
 }
 
-// spoolAnswer has a large answer sent from the disk. It is too late to refuse one, so a tenant may go
-// over its share. Its next requests are then refused.
-func (s *Server) spoolAnswer(x *fasthttp.RequestCtx, tenant string, answer []byte) error {
+// spoolAnswer moves a large answer to the disk, or leaves it in memory if that fails. It is too late to
+// refuse one, so a tenant may go over its share. Its next requests are then refused.
+func (s *Server) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
 	file, err := s.newSpoolFile(tenant)
-	if err != nil {
-		return err
+	if err == nil {
+		file.claim.Force(int64(len(answer)))
+		if _, err = file.WriteAt(answer, 0); err == nil {
+			return struct{ io.ReadCloser }{file} // no more than a reader, so that nobody takes its descriptor
+		}
+		err = errors.Join(err, file.Close())
 	}
-	file.claim.Force(int64(len(answer)))
-	if _, err := file.WriteAt(answer, 0); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	x.SetBodyStream(struct{ io.ReadCloser }{file}, len(answer)) // fasthttp closes it
-	return nil
+	s.Logger.Warn("sending a large answer from memory", "error", err)
+	return io.NopCloser(bytes.NewReader(answer))
 }

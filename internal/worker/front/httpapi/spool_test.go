@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/mux"
+	"paddock/internal/cluster/token"
 )
 
 func (r rig) awaitSpool(ready func(used int64) bool) {
@@ -50,4 +53,21 @@ func TestSlowClientsHoldNoMemory(t *testing.T) {
 	}
 	unread.Close()
 	r.awaitSpool(func(used int64) bool { return used == 0 })
+}
+
+func TestALargeSharedAnswerComesWholeFromTheSpool(t *testing.T) {
+	want := strings.Repeat("0123456789", smallAnswer)
+	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{TXID: 3, Route: lease.Route{Writer: "w"}, Body: []byte(want)}, nil
+	})
+	shared, request := r.share(), mux.Request[string]{Tenant: "acme", Token: token.Admin(secret)}
+	if got, err := shared.Call(t.Context(), request); err != nil || got.TXID != 3 || string(got.Body) != want {
+		t.Fatalf("got %d bytes of txid %d: %v", len(got.Body), got.TXID, err)
+	}
+	r.awaitSpool(func(used int64) bool { return used == 0 })
+
+	r.Spool.Claim("acme").Force(100 << 20) // answers that it hasn't read
+	if got, _ := shared.Call(t.Context(), request); got.Status != http.StatusTooManyRequests || r.post("{}").status != got.Status {
+		t.Errorf("over its share of the disk, a tenant got %d", got.Status)
+	}
 }

@@ -56,9 +56,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	}
 	s.writeAnswer(x, api.ContentJSON, answer)
 	if answer.Rest == nil && len(answer.Body) > smallAnswer {
-		if err := s.spoolAnswer(x, req.Tenant, answer.Body); err != nil {
-			s.Logger.Warn("sending a large answer from memory", "error", err)
-		}
+		x.SetBodyStream(s.spoolAnswer(req.Tenant, answer.Body), len(answer.Body)) // fasthttp closes it
 	}
 	if answer.Rest == nil && cap(req.body) <= 2*admit.SmallBody {
 		spareRequests.Put(req)
