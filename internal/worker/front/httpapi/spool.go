@@ -28,6 +28,9 @@ const (
 
 var errTooLarge = api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
 
+// errNoRoomForAnswer is for the requests that were already under way when their tenant went over its share.
+var errNoRoomForAnswer = api.Errorf(api.OutcomeUnknown, "the request ran, but its answer was dropped: the tenant's unread answers fill its share of this worker's disk")
+
 // A spoolFile has no name, so it ends with its descriptor.
 type spoolFile struct {
 	*os.File
@@ -144,8 +147,8 @@ func diskError(err error) error {
 	return api.Errorf(api.Unavailable, "this worker's disk can't hold a large request: %v", err)
 }
 
-// spoolAnswer moves a large answer to the disk, or leaves it in memory if that fails. It is too late to
-// refuse one, so a tenant may go over its share. Its next requests are then refused.
+// spoolAnswer moves a large answer to the disk, or leaves it in memory if that fails. It may take
+// its tenant over its share, whose next requests are then refused.
 func (s *Server) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
 	file, err := s.newSpoolFile(tenant)
 	if err == nil {

@@ -71,3 +71,14 @@ func TestALargeSharedAnswerComesWholeFromTheSpool(t *testing.T) {
 		t.Errorf("over its share of the disk, a tenant got %d", got.Status)
 	}
 }
+
+func TestUnreadAnswersCannotFillTheDisk(t *testing.T) {
+	var r rig
+	r = newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
+		r.Spool.Claim(req.Tenant).Force(100 << 20) // other answers came meanwhile
+		return call.Answer{Body: make([]byte, 2*smallAnswer)}, nil
+	})
+	if got := r.post("{}"); got.status != http.StatusGatewayTimeout {
+		t.Errorf("got %d", got.status)
+	}
+}

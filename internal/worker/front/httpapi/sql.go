@@ -138,6 +138,9 @@ func clientKey(key, stamp string) (receipt.Key, error) {
 // conclude turns what the router made of a request into what the client should hear.
 func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) (call.Answer, error) {
 	s.metrics.latency.Observe(time.Since(req.began).Seconds())
+	if err == nil && answer.Rest == nil && len(answer.Body) > smallAnswer && s.Spool.Check(req.Tenant) != nil {
+		err = errNoRoomForAnswer
+	}
 	if err == nil {
 		return answer, nil
 	}
