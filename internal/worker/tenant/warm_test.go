@@ -1,0 +1,72 @@
+package tenant
+
+import (
+	"fmt"
+	"testing"
+
+	"paddock/internal/base/call"
+)
+
+// scatter makes "a" demanding, and then has it checkpoint and change pages all over again.
+func (f *fleet) scatter() {
+	f.expect("a", `CREATE TABLE wide AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1500)
+		SELECT 10 AS n, randomblob(3500) AS filler FROM n`, "")
+	f.expect("a", "UPDATE wide SET n = n + 1", "")
+	t := f.workers[0].lookup("a")
+	f.eventually("the tenant counts as demanding", func() bool { return f.sql("a", "SELECT 1") == "1" && t.demanding.Load() })
+	must(t.checkpoint(f.Context()))
+	f.expect("a", "UPDATE wide SET n = n + 1", "")
+}
+
+// isWarm asks a worker how far it has followed w0's tenant "a", by a lead with no changes.
+func (f *fleet) isWarm(node string, changesToo bool) bool {
+	t := f.workers[0].lookup("a")
+	l := &leader{node: node}
+	err := t.lead(f.Context(), t.data.Load(), l, 0, 0)
+	return err == nil && l.progress.Copied && (!changesToo || l.progress.TXID == t.tenure.Last())
+}
+
+func TestAWarmStandbyTakesOverWithoutReadingAFile(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.scatter()
+	standbys := f.head("a").Route().Standbys
+	f.eventually("the standbys are warm", func() bool { return f.isWarm(standbys[0], true) && f.isWarm(standbys[1], false) })
+	f.storage.unreadable.Store(true)
+	f.kill(0)
+	f.expect("a", "UPDATE wide SET n = n + 1", "")
+	f.expect("a", "SELECT sum(n) FROM wide", "19500")
+}
+
+func TestAMoveOfADemandingTenantWarmsAStranger(t *testing.T) {
+	f := newFleet(t, 5, Config{})
+	f.create("a")
+	f.scatter()
+	defer f.write()()
+	f.ask.Store(new(func(o offer, send func()) {
+		if o.takeOver {
+			f.storage.unreadable.Store(true)
+		}
+		send()
+	}))
+	for i, w := range f.workers[:4] {
+		if to := fmt.Sprint("w", i); f.head("a").Rank(to) < 0 {
+			f.admin("a", call.Move, `{"to":"`+w.cfg.Node+`"}`)
+			break
+		}
+	}
+	f.expect("a", "SELECT sum(n) FROM wide", "18000")
+	f.expect("a", "PRAGMA integrity_check", "ok")
+	if f.workers[0].lookup("a") != nil && !ended(f.workers[0].lookup("a").tenure) {
+		t.Error("the tenant didn't move")
+	}
+}
+
+func TestASmallTenantCostsItsStandbysOnlyTheLog(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.ask.Store(new(func(offer, func()) { t.Error("a standby was sent an offer") }))
+	f.create("a")
+	finish := f.write()
+	f.eventually("a survey has seen it commit", func() bool { return f.workers[0].Load().CommitsPerS > 0 })
+	finish()
+}
