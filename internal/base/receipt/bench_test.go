@@ -56,8 +56,8 @@ func BenchmarkPosting(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(answers[0])), "answer-B")
 			b.ReportMetric(float64(len(record)), "log-B")
-			if segments := w.book.shelf(class).segments; len(segments) > 0 {
-				b.ReportMetric(float64(segments[0].stored)/float64(segments[0].keys), "stored-B")
+			if s := w.book.shelf(class); s.keys > 0 {
+				b.ReportMetric(float64(s.stored)/float64(s.keys), "stored-B")
 			}
 		})
 	}

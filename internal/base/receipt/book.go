@@ -24,8 +24,8 @@ const MaxSkew = 3 * time.Hour
 
 // One tenant's quota. Past it, new keys of the class that is over are refused.
 const (
-	MaxPlainKeys  = 5_000_000 // each takes 8 bytes of memory while the tenant uses plain keys
-	MaxClassBytes = 2 << 30
+	MaxPlainKeys  = 50_000_000 // a day of 500 a second, and some slack; each takes 4.25 bytes of memory
+	MaxClassBytes = 8 << 30
 )
 
 // ErrQuota means that the tenant has as many receipts as it may have.
@@ -63,6 +63,14 @@ func (t Time) date() date {
 	return date{t.Open, t.Wall}
 }
 
+// later returns a date that is outlived only when both are.
+func (d date) later(other date) date {
+	if d.wall == 0 || other.wall == 0 {
+		return date{open: max(d.open, other.open)}
+	}
+	return date{max(d.open, other.open), max(d.wall, other.wall)}
+}
+
 // outlived says whether, at t, keep has surely gone by since then.
 func (t Time) outlived(keep time.Duration, then date) bool {
 	return t.Open-then.open >= keep.Milliseconds() || then.wall != 0 && t.Passed-then.wall >= (keep+MaxSkew).Milliseconds()
@@ -81,7 +89,7 @@ type Book struct {
 	mu             sync.Mutex
 	made           origins
 	stamped, plain shelf
-	sections       uint64 // how many segments were ever named
+	sections       uint64 // how many segments and tables were ever named
 }
 
 // NewBook returns an empty book.
@@ -126,21 +134,20 @@ func (b *Book) Find(ctx context.Context, key Key, now Time) (r Receipt, found bo
 	}
 
 	// A client's key is one key, whatever stamp each send has or lacks, so both shelves may hold it.
-	// The segments and the verdict must be of one moment, or a receipt could expire between them.
-	var room [32]*segment
-	segments := room[:0]
+	// The volumes and the verdict must be of one moment, or a receipt could expire between them.
+	volumes := make([]*volume, 0, usualVolumes)
 	b.mu.Lock()
 	for _, s := range b.shelves() {
 		if r, found = s.recent.find(key.ID); found {
 			b.mu.Unlock()
 			return r, true, nil
 		}
-		segments = s.appendCandidates(segments, key, b.lifetime(now))
+		volumes = s.appendCandidates(volumes, key, b.lifetime(now))
 	}
 	verdict := b.shelf(key.Class).admit(key, now.Wall)
 	b.mu.Unlock()
 
-	r, found, err = search(ctx, b.source, segments, key.ID)
+	r, found, err = search(ctx, b.source, volumes, key.ID)
 	if !found {
 		return r, false, cmp.Or(err, verdict)
 	}

@@ -282,7 +282,7 @@ func TestQuota(t *testing.T) {
 	old := ClientKey(Plain, "old", epoch)
 	_, _, _ = w.send(old)
 	w.checkpoint(1, true)
-	w.book.plain.segments[0].keys = MaxPlainKeys
+	w.book.plain.keys = MaxPlainKeys
 	if _, _, err := w.send(ClientKey(Plain, "new", epoch)); !errors.Is(err, ErrQuota) {
 		t.Errorf("a new key got %v", err)
 	}

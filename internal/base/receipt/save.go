@@ -13,10 +13,14 @@ import (
 const IndexSection = "receipts"
 
 const (
-	bookFormat = 1
+	// Version 1 lists only segments, each a loose volume.
+	bookFormat = 2
 	// mergeAt is how many segments of one level make one of the next. It is above the number of
 	// checkpoints that a stamped key outlives, so only hot tenants ever rewrite those.
 	mergeAt = 14
+	// bindAt is how many loose volumes a shelf may have before the oldest are bound. Those then merge
+	// no more, so the latest stay loose. A tenant with few keys never gets so many.
+	bindAt = maxSlots + mergeAt
 )
 
 // OpenBook returns the book that was last saved to source. It reads only the IndexSection.
@@ -26,14 +30,20 @@ func OpenBook(ctx context.Context, source Source) (*Book, error) {
 		return nil, err
 	}
 	b, in := NewBook(source), wire.NewReader(section)
-	in.Version("a tenant's receipts", bookFormat)
+	read := readLooseVolume
+	if !in.Skip([]byte{1}) {
+		in.Version("a tenant's receipts", bookFormat)
+		read = readVolume
+	}
 	b.before, b.sections = in.Int(), in.Uint()
 	b.made.read(in)
 	for _, s := range b.shelves() {
 		s.horizon = in.Int()
-		for range in.Len() {
-			s.segments = append(s.segments, readSegment(in))
+		volumes := make([]volume, in.Len())
+		for i := range volumes {
+			volumes[i] = read(in)
 		}
+		s.setVolumes(volumes)
 	}
 	if err := in.Close(); err != nil {
 		return nil, fmt.Errorf("section %s: %w", IndexSection, err)
@@ -71,50 +81,90 @@ func (b *Book) Save(ctx context.Context, txid lease.TXID, now Time) (*Saving, er
 		if err := v.shelve(ctx, s); err != nil {
 			return nil, err
 		}
-		shelves = wire.Len(wire.Int(shelves, s.horizon), len(s.segments))
-		for _, g := range s.segments {
-			shelves = g.append(shelves)
+		shelves = wire.Len(wire.Int(shelves, s.horizon), len(s.volumes))
+		for _, volume := range s.volumes {
+			shelves = volume.append(shelves)
 		}
 	}
 	v.Sections[IndexSection] = slices.Concat(wire.Uint(wire.Int([]byte{bookFormat}, v.now.Open), v.named), made, shelves)
 	return v, nil
 }
 
-// shelve prunes s, merges some of its segments, and turns its recent receipts into new ones.
-func (v *Saving) shelve(ctx context.Context, s *shelf) error {
-	old := s.segments
-	s.prune(v.now)
-	if from, found := mergeable(s.segments); found {
-		var entries []byte
-		for _, g := range s.segments[from : from+mergeAt] {
-			more, err := g.loadEntries(ctx, v.book.source)
-			if err != nil {
-				return err
-			}
-			entries = append(entries, more...)
-		}
-		last := s.segments[from+mergeAt-1]
-		s.segments = slices.Replace(s.segments, from, from+mergeAt, v.cut(entries, last.level+1, last.at)...)
+// shelve prunes s, merges and binds some of its segments, and turns its recent receipts into new ones.
+func (v *Saving) shelve(ctx context.Context, s *shelf) (err error) {
+	old, volumes := s.sections(), s.prune(v.now)
+	firstLoose := len(volumes)
+	for firstLoose > 0 && !volumes[firstLoose-1].bound {
+		firstLoose--
 	}
-	s.segments = append(s.segments, v.cut(upTo(s.recent.entries, v.txid), 0, v.now.date())...)
+	bound, loose := slices.Clip(volumes[:firstLoose]), volumes[firstLoose:]
+	if len(loose) >= bindAt {
+		volume, err := v.bind(ctx, loose[:maxSlots])
+		if err != nil {
+			return err
+		}
+		bound, loose = append(bound, volume), loose[maxSlots:]
+	}
+	if loose, err = v.merge(ctx, loose); err != nil {
+		return err
+	}
+	s.setVolumes(slices.Concat(bound, loose, v.cut(upTo(s.recent.entries, v.txid), 0, v.now.date())))
 
-	for _, g := range old {
-		if !slices.Contains(s.segments, g) {
-			v.Sections[g.indexSection()], v.Sections[g.entriesSection()] = nil, nil
+	kept := s.sections()
+	for name := range old {
+		if !kept[name] {
+			v.Sections[name] = nil
 		}
 	}
 	return nil
 }
 
+// bind makes one volume of loose ones.
+func (v *Saving) bind(ctx context.Context, loose []volume) (_ volume, err error) {
+	segments, slots := make([]*segment, len(loose)), make([][]uint64, len(loose))
+	for i := range loose {
+		segments[i] = loose[i].segments[0]
+		if slots[i], err = segments[i].loadFingerprints(ctx, v.book.source); err != nil {
+			return volume{}, err
+		}
+	}
+	bound := newVolume(segments...)
+	bound.number, bound.bound = v.name(), true
+	t, stored := newTable(slots...)
+	bound.table.Store(t)
+	v.Sections[bound.indexSection()] = stored
+	return bound, nil
+}
+
+// merge replaces mergeAt of the loose volumes by one, if it can.
+func (v *Saving) merge(ctx context.Context, loose []volume) ([]volume, error) {
+	from, found := mergeable(loose)
+	if !found {
+		return loose, nil
+	}
+	var entries []byte
+	var last *segment
+	for _, volume := range loose[from : from+mergeAt] {
+		last = volume.segments[0]
+		more, err := last.loadEntries(ctx, v.book.source)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, more...)
+	}
+	return slices.Replace(loose, from, from+mergeAt, v.cut(entries, last.level+1, last.at)...), nil
+}
+
 // mergeable finds mergeAt neighbours of one level that fit in one segment.
-func mergeable(segments []*segment) (from int, found bool) {
+func mergeable(loose []volume) (from int, found bool) {
 	size := 0
-	for i, g := range segments {
-		if g.level != segments[from].level {
+	for i := range loose {
+		g := loose[i].segments[0]
+		if g.level != loose[from].segments[0].level {
 			from, size = i, 0
 		}
 		for size += g.raw; size > segmentBytes && from < i; from++ {
-			size -= segments[from].raw
+			size -= loose[from].segments[0].raw
 		}
 		if i-from+1 == mergeAt {
 			return from, true
@@ -123,15 +173,23 @@ func mergeable(segments []*segment) (from int, found bool) {
 	return 0, false
 }
 
-// cut makes new segments of entries.
-func (v *Saving) cut(entries []byte, level int, at date) (segments []*segment) {
+// cut makes new segments of entries, each a loose volume.
+func (v *Saving) cut(entries []byte, level int, at date) (volumes []volume) {
 	for len(entries) > 0 {
-		g := &segment{number: v.named, level: level, at: at}
-		v.named++
-		entries = g.fill(entries, v.Sections)
-		segments = append(segments, g)
+		g := &segment{number: v.name(), level: level, at: at}
+		fingerprints, rest := g.fill(entries, v.Sections)
+		loose := newVolume(g)
+		t, _ := newTable(fingerprints)
+		loose.table.Store(t)
+		volumes, entries = append(volumes, loose), rest
 	}
-	return segments
+	return volumes
+}
+
+// name returns a number that no section has had.
+func (v *Saving) name() uint64 {
+	v.named++
+	return v.named - 1
 }
 
 // Done says that the sections are stored, so the book can free the receipts that they hold.
@@ -141,6 +199,8 @@ func (v *Saving) Done() {
 	defer b.mu.Unlock()
 	b.sections = v.named
 	for i, s := range b.shelves() {
-		s.horizon, s.segments, s.recent = v.shelves[i].horizon, v.shelves[i].segments, s.recent.after(v.txid)
+		recent := s.recent.after(v.txid)
+		*s = v.shelves[i]
+		s.recent = recent
 	}
 }

@@ -3,12 +3,10 @@ package receipt
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
-	"sync/atomic"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/wire"
 )
@@ -25,8 +23,8 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*segmentBytes), zstd.WithDecoderConcurrency(2))
 )
 
-// A segment is a saved, immutable run of receipts. It has two sections: the receipts, and an index
-// that is enough to tell that a key isn't among them.
+// A segment is a saved, immutable run of receipts. It has a section of the receipts, and while its
+// volume is loose, one of their keys' fingerprints.
 type segment struct {
 	number      uint64
 	level       int // how often its receipts were merged
@@ -34,42 +32,39 @@ type segment struct {
 	raw, stored int   // bytes
 	stamp       int64 // the latest
 	at          date  // when its last receipt was saved
-
-	index atomic.Pointer[[]uint64] // the keys' fingerprints, sorted; nil until needed
 }
 
 func (id ID) fingerprint() uint64 { return id.origin() }
 
-func (g *segment) entriesSection() string { return "r" + strconv.FormatUint(g.number, 36) }
-func (g *segment) indexSection() string   { return "k" + strconv.FormatUint(g.number, 36) }
+func (g *segment) entriesSection() string      { return "r" + strconv.FormatUint(g.number, 36) }
+func (g *segment) fingerprintsSection() string { return "k" + strconv.FormatUint(g.number, 36) }
 
-// fill takes up to segmentBytes of entries into g, adds its sections to out, and returns the rest.
-func (g *segment) fill(entries []byte, out map[string][]byte) (rest []byte) {
-	var index []uint64
+// RarelyRead says whether a section is read only for a key that is sent again. Such sections have
+// most of a book's bytes, and aren't worth fetching ahead.
+func RarelyRead(section string) bool {
+	return strings.HasPrefix(section, "r") && section != IndexSection
+}
+
+// fill takes up to segmentBytes of entries into g, and adds its sections to out. It returns its
+// fingerprints, and the rest of the entries.
+func (g *segment) fill(entries []byte, out map[string][]byte) (fingerprints []uint64, rest []byte) {
 	for rest = entries; len(rest) > 0 && g.raw < segmentBytes; g.raw = len(entries) - len(rest) {
 		in := wire.NewReader(rest)
 		_, r := readEntry(in)
-		index, g.stamp = append(index, r.Key.ID.fingerprint()), max(g.stamp, r.Key.Stamp)
+		fingerprints, g.stamp = append(fingerprints, r.Key.ID.fingerprint()), max(g.stamp, r.Key.Stamp)
 		rest = in.Rest()
 	}
-	slices.Sort(index)
-	g.index.Store(&index)
-
-	encoded := append(make([]byte, 0, 1+8*len(index)), segmentFormat)
-	for _, f := range index {
+	encoded := append(make([]byte, 0, 1+8*len(fingerprints)), segmentFormat)
+	for _, f := range fingerprints {
 		encoded = wire.Fixed(encoded, f)
 	}
 	compressed := compressor.EncodeAll(entries[:g.raw], []byte{segmentFormat})
-	out[g.indexSection()], out[g.entriesSection()] = encoded, compressed
-	g.keys, g.stored = len(index), len(encoded)+len(compressed)
-	return rest
+	out[g.fingerprintsSection()], out[g.entriesSection()] = encoded, compressed
+	g.keys, g.stored = len(fingerprints), len(encoded)+len(compressed)
+	return fingerprints, rest
 }
 
 func (g *segment) find(ctx context.Context, source Source, id ID) (Receipt, bool, error) {
-	index, err := g.loadIndex(ctx, source)
-	if _, likely := slices.BinarySearch(index, id.fingerprint()); !likely {
-		return Receipt{}, false, err
-	}
 	entries, err := g.loadEntries(ctx, source)
 	if err != nil {
 		return Receipt{}, false, err
@@ -83,43 +78,23 @@ func (g *segment) find(ctx context.Context, source Source, id ID) (Receipt, bool
 	return Receipt{}, false, in.Close()
 }
 
-func (g *segment) loadIndex(ctx context.Context, source Source) ([]uint64, error) {
-	if index := g.index.Load(); index != nil {
-		return *index, nil
-	}
-	section, err := source(ctx, g.indexSection())
+func (g *segment) loadFingerprints(ctx context.Context, source Source) ([]uint64, error) {
+	section, err := source(ctx, g.fingerprintsSection())
 	if err != nil {
 		return nil, err
 	}
-	in, index := wire.NewReader(section), make([]uint64, 0, len(section)/8)
+	in, fingerprints := wire.NewReader(section), make([]uint64, 0, len(section)/8)
 	in.Version("an index of receipts", segmentFormat)
 	for in.More() {
-		index = append(index, in.Fixed())
+		fingerprints = append(fingerprints, in.Fixed())
 	}
-	if len(index) != g.keys {
+	if len(fingerprints) != g.keys {
 		in.Fail(wire.ErrMalformed)
 	}
 	if err := in.Close(); err != nil {
-		return nil, fmt.Errorf("section %s: %w", g.indexSection(), err)
+		return nil, fmt.Errorf("section %s: %w", g.fingerprintsSection(), err)
 	}
-	g.index.Store(&index)
-	return index, nil
-}
-
-// loadIndexes reads the missing indexes side by side.
-func loadIndexes(ctx context.Context, source Source, segments []*segment) error {
-	if !slices.ContainsFunc(segments, func(g *segment) bool { return g.index.Load() == nil }) {
-		return nil
-	}
-	var loads errgroup.Group
-	loads.SetLimit(16)
-	for _, g := range segments {
-		loads.Go(func() error {
-			_, err := g.loadIndex(ctx, source)
-			return err
-		})
-	}
-	return loads.Wait()
+	return fingerprints, nil
 }
 
 func (g *segment) loadEntries(ctx context.Context, source Source) ([]byte, error) {

@@ -1,8 +1,6 @@
 package receipt
 
 import (
-	"context"
-	"slices"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -14,10 +12,32 @@ const maxAhead = 24 * time.Hour
 
 // A shelf holds the receipts of one class of client keys.
 type shelf struct {
-	class    Class
-	horizon  int64 // the latest stamp of any receipt that was forgotten
-	recent   run
-	segments []*segment // oldest first; replaced, never changed in place
+	class        Class
+	horizon      int64 // the latest stamp of any receipt that was forgotten
+	recent       run
+	volumes      []volume // oldest first, so the bound before the loose; replaced, never changed in place
+	keys, stored int      // of their segments together
+}
+
+func (s *shelf) setVolumes(volumes []volume) {
+	s.volumes, s.keys, s.stored = volumes, 0, 0
+	for _, v := range volumes {
+		for _, g := range v.segments {
+			s.keys, s.stored = s.keys+g.keys, s.stored+g.stored
+		}
+	}
+}
+
+// sections returns the names of all that the shelf has stored.
+func (s *shelf) sections() map[string]bool {
+	names := map[string]bool{}
+	for _, v := range s.volumes {
+		names[v.indexSection()] = true
+		for _, g := range v.segments {
+			names[g.entriesSection()] = true
+		}
+	}
+	return names
 }
 
 func (s *shelf) keep() time.Duration {
@@ -32,10 +52,7 @@ func (s *shelf) admit(key Key, wall int64) error {
 	if key.Stamp <= s.horizon || key.Stamp > max(wall, s.horizon)+maxAhead.Milliseconds() {
 		return &ExpiredError{Clock: max(wall, s.horizon+1)}
 	}
-	keys, size := len(s.recent.offsets), len(s.recent.entries)
-	for _, g := range s.segments {
-		keys, size = keys+g.keys, size+g.stored
-	}
+	keys, size := s.keys+len(s.recent.offsets), s.stored+len(s.recent.entries)
 	if size >= MaxClassBytes || s.class == Plain && keys >= MaxPlainKeys {
 		return ErrQuota
 	}
@@ -44,29 +61,33 @@ func (s *shelf) admit(key Key, wall int64) error {
 
 // prune forgets the segments that are old enough. It spares one with a stamp that isn't, so that no
 // clock that is ahead, a sender's or the writer's, can raise the horizon past everybody else's stamps.
-func (s *shelf) prune(now Time) {
-	s.segments = slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool {
-		if !s.expired(g, now) {
-			return false
+// It returns the volumes that are left. A bound one loses its segments in order.
+func (s *shelf) prune(now Time) (left []volume) {
+	for _, v := range s.volumes {
+		for len(v.segments) > 0 && s.expired(v.segments[0].at, v.segments[0].stamp, now) {
+			s.horizon = max(s.horizon, v.segments[0].stamp)
+			v.segments, v.first = v.segments[1:], v.first+1
 		}
-		s.horizon = max(s.horizon, g.stamp)
-		return true
-	})
-}
-
-func (s *shelf) expired(g *segment, now Time) bool {
-	return now.outlived(s.keep(), g.at) && now.Passed-g.stamp >= s.keep().Milliseconds()
-}
-
-// appendCandidates appends the segments in which to look for the key. It leaves out those that could
-// be forgotten now without refusing it, so a tenant that wakes after days reads none of its old ones.
-func (s *shelf) appendCandidates(segments []*segment, key Key, now Time) []*segment {
-	for _, g := range s.segments {
-		if key.Stamp <= g.stamp || !s.expired(g, now) {
-			segments = append(segments, g)
+		if len(v.segments) > 0 {
+			left = append(left, v)
 		}
 	}
-	return segments
+	return left
+}
+
+func (s *shelf) expired(at date, stamp int64, now Time) bool {
+	return now.outlived(s.keep(), at) && now.Passed-stamp >= s.keep().Milliseconds()
+}
+
+// appendCandidates appends the volumes in which to look for the key. It leaves out those that could
+// be forgotten now without refusing it, so a tenant that wakes after days reads none of its old ones.
+func (s *shelf) appendCandidates(volumes []*volume, key Key, now Time) []*volume {
+	for i := range s.volumes {
+		if v := &s.volumes[i]; key.Stamp <= v.stamp || !s.expired(v.at, v.stamp, now) {
+			volumes = append(volumes, v)
+		}
+	}
+	return volumes
 }
 
 // A run is a list of receipts in the order of the log, with an index. It holds no pointers for the
@@ -113,17 +134,4 @@ func upTo(entries []byte, txid lease.TXID) []byte {
 		rest = in.Rest()
 	}
 	return entries[:len(entries)-len(rest)]
-}
-
-// search looks for a key's receipt in segments.
-func search(ctx context.Context, source Source, segments []*segment, id ID) (Receipt, bool, error) {
-	if err := loadIndexes(ctx, source, segments); err != nil {
-		return Receipt{}, false, err
-	}
-	for _, g := range slices.Backward(segments) {
-		if r, found, err := g.find(ctx, source, id); found || err != nil {
-			return r, found, err
-		}
-	}
-	return Receipt{}, false, nil
 }
