@@ -44,6 +44,10 @@ func (s intercepted) Publish(ctx context.Context, name string, head lease.Head) 
 	return s.around(ctx, Call{"publish", name, 0}, func(ctx context.Context) error { return s.inner.Publish(ctx, name, head) })
 }
 
+func (s intercepted) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
+	return s.around(ctx, Call{"reopen", name, 0}, func(ctx context.Context) error { return s.inner.Reopen(ctx, name, cold, head) })
+}
+
 func (s intercepted) List(ctx context.Context, prefix, after string, limit int) ([]Entry, error) {
 	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) ([]Entry, error) { return s.inner.List(ctx, prefix, after, limit) })
 }

@@ -32,6 +32,16 @@ func (s State) Publish(head lease.Head) (State, bool) {
 	return s.Merge(State{Promised: head.Lease, Head: head}), true
 }
 
+// Reopen returns the state after [Storage.Reopen], and whether that is allowed.
+func (s State) Reopen(cold lease.Version, head lease.Head) (State, bool) {
+	free := s.Head.Version == cold && s.Promised < head.Lease
+	repeated := s.Head.Lease == head.Lease && !s.Head.Cold() && s.Head.Members[0] == head.Members[0]
+	if !free && !repeated && !fault.Off(fault.T7) {
+		return s, false
+	}
+	return s.Publish(head)
+}
+
 // Merge returns the higher promise and the later head of the two states.
 func (s State) Merge(o State) State {
 	s.Promised = max(s.Promised, o.Promised)

@@ -46,6 +46,10 @@ type Storage interface {
 	// Publish succeeds only if head.Lease is not below the promised number, and keeps the later of
 	// the two heads. A head whose Publish has succeeded is settled: no later claim misses it.
 	Publish(ctx context.Context, name string, head lease.Head) error
+	// Reopen is Claim and Publish in one step, for a head with members. It succeeds only if the name's
+	// head has the version cold and head.Lease is above the promised number, or if an earlier call with
+	// the same writer has. Storage that needs two steps anyway returns [errors.ErrUnsupported].
+	Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error
 
 	// List returns, in order, up to limit names after the given one that start with prefix and whose
 	// heads exist. An empty prefix leaves out Paddock's own names. Fewer than limit means the end.

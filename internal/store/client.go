@@ -112,6 +112,11 @@ func (c *Client) Publish(ctx context.Context, name string, head lease.Head) erro
 	return err
 }
 
+// Reopen is not for stores, whose claim is the first phase of Paxos.
+func (*Client) Reopen(context.Context, string, lease.Version, lease.Head) error {
+	return errors.ErrUnsupported
+}
+
 // PutFile implements [storage.Storage].
 func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error {
 	q := &request{op: opPut, name: name, lease: n, files: []string{file}, data: data}

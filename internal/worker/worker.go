@@ -166,7 +166,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 	})
 	if w.replicator, err = replication.Start(replication.Config{
 		Node: w.Node.Name, Domain: w.Node.Domain, Dir: w.Node.Dir, Directory: w.node.Directory(), Standbys: w.Standbys, LogBytes: w.budget.logDisk,
-		Peers: w.node.Peers(), Storage: w.storage,
+		Peers: w.node.Peers(), Storage: w.storage, Reopens: w.stores == nil,
 		Opened: w.host.Opened, Stopped: w.host.Stopped, Hurry: w.host.Hurry,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}); err != nil {

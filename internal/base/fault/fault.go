@@ -16,6 +16,7 @@ const (
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
 	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica
+	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read
 	S2           Rule = "s2"            // a store merges from both peers after every start
 	Receipts     Rule = "receipts"      // a repeated key is answered, not run
 	Timeouts     Rule = "timeouts"      // not a safeguard: with it off, a writer never doubts itself

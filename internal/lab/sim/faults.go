@@ -22,6 +22,7 @@ type weather struct {
 	Healthy                                      bool // not even that one, but many moves
 	SecondLoss                                   bool // two workers may lose their disks, which is beyond the fault model
 	Strangers                                    bool // any workers may start with other directories, and later with their own
+	Bucket                                       bool // storage is like S3
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -43,6 +44,7 @@ func drawWeather(r *rand.Rand) weather {
 	case 2: // more takeovers than may start at once
 		w.Tenants, w.IdleAfter = 40, 5*time.Second
 	}
+	w.Bucket = r.IntN(3) == 0
 	w.LargeRecords = w.LogLimit == 1<<30 && r.IntN(4) == 0
 	w.Domains = oneOf(r, w.Workers, w.Workers, max(w.Workers-1, 2))
 	w.Healthy = w.SingleFault && w.LogLimit > 8<<10 && r.IntN(3) == 0
@@ -192,7 +194,7 @@ func (w *world) loseDiskOf(p *process, d time.Duration) {
 
 // loseMembers empties the disks of two members of a lease, once any third has had time to fall behind.
 func (w *world) loseMembers(d time.Duration) {
-	members := slices.Clone(w.stores[0].table.Get(oneOf(w.rand, w.tenants...).name).Head.Members)
+	members := slices.Clone(w.heads(oneOf(w.rand, w.tenants...).name)[0].Members)
 	if len(members) < 2 || w.spoiled > 0 {
 		return
 	}
@@ -341,7 +343,7 @@ func (w *world) move(time.Duration) {
 // depose cuts a writer off and replaces it. A client then writes to its successor, and reads from it.
 func (w *world) depose(d time.Duration) {
 	h := oneOf(w.rand, w.tenants...)
-	head := w.stores[0].table.Get(h.name).Head
+	head := w.heads(h.name)[0]
 	if len(head.Members) < 2 {
 		return
 	}

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/storage"
-	"paddock/internal/store/quorum"
 	"paddock/internal/worker/replication/protocol"
 )
 
@@ -55,22 +53,6 @@ func (w *world) misplaceStorage(d time.Duration) {
 	}
 }
 
-func (w *world) callElsewhere(request quorum.Request) (storage.State, error) {
-	state, ok := w.elsewhere[request.Name], true
-	switch request.Op {
-	case quorum.Claim:
-		state, ok = state.Claim(request.State.Promised)
-	case quorum.Publish:
-		state, ok = state.Publish(request.State.Head)
-	default:
-	}
-	if !ok {
-		return state, storage.ErrStale
-	}
-	w.elsewhere[request.Name] = state
-	return state, nil
-}
-
 // mendLosses plays the operator, once the faults have ended, until no head has lost two members.
 func (w *world) mendLosses() {
 	// To bring one directory back takes another away, so the other tenants get time for their repairs.
@@ -93,8 +75,7 @@ func (w *world) mendLosses() {
 
 // lostBy returns the members that are lost, of the worst head that a claim may return.
 func (w *world) lostBy(h *history) (worst []lease.Member) {
-	for _, s := range w.stores {
-		head := s.table.Get(h.name).Head
+	for _, head := range w.heads(h.name) {
 		lost := slices.DeleteFunc(slices.Clone(head.Members), func(m lease.Member) bool {
 			k := w.worker(m.Node)
 			return m.In(k.disk.id) && slices.Contains(k.disk.replicas, m.Replica) && !slices.Contains(w.removed, k.name)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 
@@ -48,14 +49,15 @@ type world struct {
 	clients   int // with an operation under way
 	calm      bool
 	removed   []string
-	spoiled   int                      // how many times a worker has lost its disk, or been removed
-	strangers int                      // how many times a worker has started with another directory, and kept its own
-	elsewhere map[string]storage.State // the wrong storage, which has no heads
+	spoiled   int    // how many times a worker has lost its disk, or been removed
+	strangers int    // how many times a worker has started with another directory, and kept its own
+	bucket    bucket // which the stores only pass calls to, if the weather says so
+	elsewhere bucket // the wrong storage, which has no heads
 }
 
 // Run simulates one seed, and returns the first broken promise. With trace, it writes what happens.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, elsewhere: map[string]storage.State{}}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, bucket: bucket{}, elsewhere: bucket{}}
 	w.weather = drawWeather(w.rand)
 	w.logf("%+v", w.weather)
 	w.build()
@@ -93,8 +95,11 @@ func (w *world) build() {
 	for i := range w.Tenants {
 		h := &history{name: fmt.Sprint("t", i), writer: map[int]string{}}
 		w.tenants = append(w.tenants, h)
+		created := storage.State{Promised: 1, Head: lease.Head{Version: lease.Version{Lease: 1}}}
+		w.bucket[h.name] = object{State: created}
 		for _, s := range w.stores {
-			s.create(h.name)
+			s.table.Put(h.name, storage.State{}, created)
+			s.table.Sync()
 		}
 	}
 	for _, s := range w.stores {

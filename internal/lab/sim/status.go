@@ -48,8 +48,8 @@ func (w *world) poll() {
 		return
 	}
 	for _, h := range w.tenants {
-		for _, s := range w.stores {
-			if head := s.table.Get(h.name).Head; head.Compare(h.settled) >= 0 && w.fragile(head) {
+		for _, head := range w.heads(h.name) {
+			if head.Compare(h.settled) >= 0 && w.fragile(head) {
 				w.fail("the status says redundant, but a claim of %s may return %v with %v", h.name, head.Version, head.Members)
 			}
 		}

@@ -32,11 +32,6 @@ func newStore(w *world, i int) *store {
 	return s
 }
 
-func (s *store) create(tenant string) {
-	s.table.Put(tenant, storage.State{}, storage.State{Promised: 1, Head: lease.Head{Version: lease.Version{Lease: 1}}})
-	s.table.Sync()
-}
-
 func (s *store) boot() {
 	w := s.world
 	s.begin()
@@ -85,7 +80,7 @@ var (
 	errMarooned = errors.New("marooned")
 )
 
-func (h heads) call(request quorum.Request, done func(storage.State, error)) {
+func (h heads) call(request headCall, done func(storage.State, error)) {
 	w, life, over := h.world, h.life, false
 	finish := func(state storage.State, err error) {
 		if !over && h.life == life {
@@ -99,8 +94,16 @@ func (h heads) call(request quorum.Request, done func(storage.State, error)) {
 		h.after(0, func() { finish(storage.State{}, errMarooned) })
 		return
 	}
+	hear := func(a quorum.Answer) {
+		switch a.Result {
+		case quorum.OK:
+			finish(a.State, nil)
+		case quorum.Stale:
+			finish(a.State, storage.ErrStale)
+		}
+	}
 	if h.astray {
-		h.after(time.Millisecond, func() { finish(w.callElsewhere(request)) })
+		h.after(time.Millisecond, func() { hear(w.elsewhere.call(request)) })
 		return
 	}
 	h.after(3*time.Second, func() { finish(storage.State{}, errTimeout) })
@@ -111,20 +114,12 @@ func (h heads) call(request quorum.Request, done func(storage.State, error)) {
 		}
 		s := w.stores[i%3]
 		w.send(h.name, s.name, nil, func() {
-			s.core.Call(request, func(a quorum.Answer) {
+			s.serve(request, func(a quorum.Answer) {
 				if tenant, head := w.history(request.Name), request.State.Head; a.Result == quorum.OK && head.Compare(tenant.settled) > 0 {
 					tenant.settled = head.Version
 				}
-				w.send(s.name, h.name, nil, func() {
-					switch a.Result {
-					case quorum.OK:
-						finish(a.State, nil)
-					case quorum.Stale:
-						finish(a.State, storage.ErrStale)
-					}
-				})
+				w.send(s.name, h.name, nil, func() { hear(a) })
 			})
-			s.sync()
 		})
 		h.after(50*time.Millisecond, func() { ask(i + 1) })
 	}
@@ -132,16 +127,27 @@ func (h heads) call(request quorum.Request, done func(storage.State, error)) {
 	h.after(w.upTo(w.StorageDelay), func() { ask(first) })
 }
 
+func (s *store) serve(request headCall, answer func(quorum.Answer)) {
+	if s.world.Bucket {
+		answer(s.world.bucket.call(request))
+		return
+	}
+	s.core.Call(request.Request, answer)
+	s.sync()
+}
+
 func (h heads) Read(tenant string, done func(storage.State, error)) {
-	h.call(quorum.Request{Op: quorum.Read, Name: tenant}, done)
+	h.call(headCall{Request: quorum.Request{Op: quorum.Read, Name: tenant}}, done)
 }
 
 func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {
-	h.call(quorum.Request{Op: quorum.Claim, Name: tenant, State: storage.State{Promised: n}, Claimant: h.world.rand.Uint64()},
-		func(state storage.State, err error) { done(state.Head, err) })
+	h.call(headCall{Request: quorum.ClaimOf(tenant, n, h.world.rand.Uint64())}, func(state storage.State, err error) { done(state.Head, err) })
 }
 
 func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
-	h.call(quorum.Request{Op: quorum.Publish, Name: tenant, State: storage.State{Head: head}},
-		func(_ storage.State, err error) { done(err) })
+	h.Reopen(tenant, lease.Version{}, head, done)
+}
+
+func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
+	h.call(headCall{quorum.PublishOf(tenant, head), cold}, func(_ storage.State, err error) { done(err) })
 }

@@ -51,7 +51,8 @@ func (k *worker) boot() {
 	k.minted = map[lease.ReplicaID]bool{}
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
-		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit,
+		Reopens: w.Bucket, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k}, found, k.disk.end)
 	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
 		k.crash()
@@ -181,7 +182,11 @@ func (k *worker) Answer(tenant string, t *protocol.Tenure, err error) {
 		k.world.fail("%s says that %s doesn't exist", k.name, tenant)
 	}
 	for _, fn := range k.waiting[tenant] {
-		k.after(0, func() { fn(l, err) })
+		if t != nil && t.Unclaimed() {
+			k.after(0, func() { t.Await(0, false, func(err error) { k.after(0, func() { fn(l, err) }) }) })
+		} else {
+			k.after(0, func() { fn(l, err) })
+		}
 	}
 	delete(k.waiting, tenant)
 }

@@ -48,9 +48,18 @@ func (s *Storage) Claim(ctx context.Context, name string, n lease.Number) (lease
 
 // Publish implements [storage.Storage].
 func (s *Storage) Publish(ctx context.Context, name string, head lease.Head) error {
+	return s.change(ctx, name, func(old storage.State) (storage.State, bool) { return old.Publish(head) })
+}
+
+// Reopen implements [storage.Storage].
+func (s *Storage) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
+	return s.change(ctx, name, func(old storage.State) (storage.State, bool) { return old.Reopen(cold, head) })
+}
+
+func (s *Storage) change(ctx context.Context, name string, rule func(storage.State) (storage.State, bool)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next, ok := s.states[name].Publish(head)
+	next, ok := rule(s.states[name])
 	if err := verdict(ctx, ok); err != nil {
 		return err
 	}

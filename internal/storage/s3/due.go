@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +14,8 @@ import (
 const dueFolder = "due/"
 
 // A reminder is an empty object whose key sorts by SweepAt. It is written before the head that sets
-// that time, and removed by Due once no head can have it.
+// that time, and removed by Due once the time has come and the head has another. A tenant that wakes
+// and sleeps again mostly has the same time as before, and needs no second reminder.
 type reminder struct {
 	at      int64
 	name    string
@@ -32,6 +34,16 @@ func parseReminder(key string) (r reminder, ok bool) {
 // spent says that the head has another time, and that the reminder's own head can't still arrive.
 func (r reminder) spent(s storage.State) bool {
 	return s.Head.SweepAt != r.at && (s.Head.Compare(r.version) >= 0 || s.Promised > r.version.Lease)
+}
+
+// remind writes the reminder that a head needs, unless it is the one that exists. It returns the time
+// of the one that exists afterwards.
+func (s *Storage) remind(ctx context.Context, name string, exists int64, head lease.Head) (int64, error) {
+	if head.SweepAt <= 0 || head.SweepAt == exists {
+		return exists, nil
+	}
+	_, err := s.put(ctx, dueFolder+reminder{head.SweepAt, name, head.Version}.key(), nil, condition{})
+	return head.SweepAt, err
 }
 
 // Due implements [storage.Storage].
@@ -74,9 +86,24 @@ func (s *Storage) sift(ctx context.Context, reminders []reminder) ([]bool, error
 		if err != nil {
 			return err
 		}
-		if current[i] = o.Head.SweepAt == r.at; r.spent(o.State) {
-			return s.delete(ctx, dueFolder+r.key())
+		current[i] = o.Head.SweepAt == r.at
+		if !r.spent(o.State) {
+			return nil
 		}
-		return nil
+		return s.discard(ctx, r, o)
 	})
+}
+
+// discard removes a spent reminder, once no later head can rely on it.
+func (s *Storage) discard(ctx context.Context, r reminder, o object) error {
+	if o.reminded == r.at {
+		next := o
+		next.reminded = 0
+		if _, err := s.replace(ctx, r.name, o, next); errors.Is(err, errConflict) {
+			return nil // the next call looks again
+		} else if err != nil {
+			return err
+		}
+	}
+	return s.delete(ctx, dueFolder+r.key())
 }

@@ -19,26 +19,32 @@ const (
 	objectFormat = 2
 )
 
-// An object is one version of a name's head object. Its state only grows, so no ETag ever recurs.
+// An object is one version of a name's head object. Its state only grows, and reminded changes without
+// it only to 0, so no ETag ever recurs.
 type object struct {
 	storage.State
 	claimant uint64     // random: tells the claim of Promised from a rival's, after a lost reply
 	storage  storage.ID // that its writer was bound to, or 0
+	reminded int64      // a sweep time whose reminder exists, or 0. It outlasts the heads of an open tenant
 	etag     string     // empty if there is no object
 }
 
 func (o object) encode() []byte {
-	return o.Append(wire.Fixed(wire.Fixed([]byte{objectFormat}, o.storage), o.claimant))
+	return o.Append(wire.Fixed(wire.Int(wire.Fixed([]byte{objectFormat}, o.storage), o.reminded), o.claimant))
 }
 
 func decodeObject(b []byte) (object, error) {
 	r := wire.NewReader(b)
 	var o object
-	if !r.Skip([]byte{1}) { // format 1 names no storage
+	first := r.Skip([]byte{1}) // format 1 names no storage and no reminder
+	if !first {
 		r.Version("a head in S3", objectFormat)
-		o.storage = storage.ID(r.Fixed())
+		o.storage, o.reminded = storage.ID(r.Fixed()), r.Int()
 	}
 	o.claimant, o.State = r.Fixed(), storage.ReadState(r)
+	if first {
+		o.reminded = o.Head.SweepAt
+	}
 	return o, r.Close()
 }
 
@@ -95,7 +101,10 @@ func (s *Storage) swap(ctx context.Context, name string, change func(object) (ob
 		case unchanged && cached:
 			continue // only the bucket can say that no later number was promised
 		case !unchanged:
-			if next.etag, err = s.replace(ctx, name, old, next); errors.Is(err, errConflict) {
+			if next.reminded, err = s.remind(ctx, name, old.reminded, next.Head); err == nil {
+				next.etag, err = s.replace(ctx, name, old, next)
+			}
+			if errors.Is(err, errConflict) {
 				continue
 			} else if err != nil {
 				return object{}, fmt.Errorf("writing the head of %s: %w", name, err)
@@ -107,11 +116,6 @@ func (s *Storage) swap(ctx context.Context, name string, change func(object) (ob
 }
 
 func (s *Storage) replace(ctx context.Context, name string, old, next object) (etag string, err error) {
-	if at := next.Head.SweepAt; at > 0 && at != old.Head.SweepAt {
-		if _, err := s.put(ctx, dueFolder+reminder{at, name, next.Head.Version}.key(), nil, condition{}); err != nil {
-			return "", err
-		}
-	}
 	next.storage = s.id()
 	if old.etag != "" {
 		return s.put(ctx, headsFolder+name, next.encode(), condition{match: &old.etag})
@@ -138,9 +142,19 @@ func (s *Storage) Claim(ctx context.Context, name string, n lease.Number) (lease
 
 // Publish implements [storage.Storage].
 func (s *Storage) Publish(ctx context.Context, name string, head lease.Head) error {
+	return s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Publish(head) })
+}
+
+// Reopen implements [storage.Storage].
+func (s *Storage) Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error {
+	return s.publish(ctx, name, func(old storage.State) (storage.State, bool) { return old.Reopen(cold, head) })
+}
+
+func (s *Storage) publish(ctx context.Context, name string, rule func(storage.State) (storage.State, bool)) error {
 	_, err := s.swap(ctx, name, func(o object) (_ object, allowed bool) {
-		old := o.Promised
-		if o.State, allowed = o.Publish(head); o.Promised != old {
+		promised := o.Promised
+		o.State, allowed = rule(o.State)
+		if o.Promised != promised {
 			o.claimant = 0
 		}
 		return o, allowed

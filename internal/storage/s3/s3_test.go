@@ -46,6 +46,39 @@ func TestOnARealServer(t *testing.T) {
 			must(t, err)
 		}
 	})
+	t.Run("a tenant that wakes and sleeps again takes a write each way, and stays due", func(t *testing.T) {
+		var puts atomic.Int32
+		s := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			if r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "probes") {
+				puts.Add(1)
+			}
+			return s3test.None
+		}), "again")
+		janitor, ctx := open(t, server, "again"), t.Context()
+		cold := lease.Head{Version: lease.Version{Lease: 1}, Content: lease.Content{SweepAt: 100}}
+		must(t, s.Publish(ctx, "t", cold))
+		for _, dueWhileOpen := range []bool{false, true, false} {
+			puts.Store(0)
+			awake := storagetest.Head(cold.Lease+1, 0)
+			must(t, s.Reopen(ctx, "t", cold.Version, awake))
+			must(t, s.Reopen(ctx, "t", cold.Version, awake))
+			rival := storagetest.Head(awake.Lease, 1)
+			rival.Members[0].Replica++
+			if err := janitor.Reopen(ctx, "t", cold.Version, rival); !errors.Is(err, storage.ErrStale) {
+				t.Fatalf("a rival got %v", err)
+			}
+			if dueWhileOpen {
+				if names, err := janitor.Due(ctx, 100, 10); err != nil || names != nil {
+					t.Fatalf("while it is open, %v are due: %v", names, err)
+				}
+			}
+			cold.Version = lease.Version{Lease: awake.Lease, Seq: 1}
+			must(t, s.Publish(ctx, "t", cold))
+			if names, err := janitor.Due(ctx, 100, 10); err != nil || len(names) != 1 || !dueWhileOpen && puts.Load() != 2 {
+				t.Fatalf("after %d writes, %v are due: %v", puts.Load(), names, err)
+			}
+		}
+	})
 	t.Run("a cached head settles nothing", func(t *testing.T) {
 		zombie, successor := open(t, server, "cache"), open(t, server, "cache")
 		must(t, zombie.Publish(t.Context(), "t", storagetest.Head(1, 1)))

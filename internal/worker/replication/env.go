@@ -72,11 +72,15 @@ func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)
 }
 
 func (h heads) Publish(tenant string, head lease.Head, done func(error)) {
-	callStorage(h.Replicator,
-		func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, h.cfg.Storage.Publish(ctx, tenant, head)
-		},
-		func(_ struct{}, err error) { done(err) })
+	h.write(func(ctx context.Context) error { return h.cfg.Storage.Publish(ctx, tenant, head) }, done)
+}
+
+func (h heads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
+	h.write(func(ctx context.Context) error { return h.cfg.Storage.Reopen(ctx, tenant, cold, head) }, done)
+}
+
+func (h heads) write(call func(context.Context) error, done func(error)) {
+	callStorage(h.Replicator, func(ctx context.Context) (struct{}, error) { return struct{}{}, call(ctx) }, func(_ struct{}, err error) { done(err) })
 }
 
 type host struct{ *Replicator }
@@ -84,7 +88,7 @@ type host struct{ *Replicator }
 func tenureOf(t *protocol.Tenure) *Tenure { return t.Data.(*Tenure) }
 
 func (h host) Opened(t *protocol.Tenure) {
-	tenure := &Tenure{replicator: h.Replicator, core: t, done: make(chan struct{})}
+	tenure := &Tenure{replicator: h.Replicator, core: t, unclaimed: t.Unclaimed(), done: make(chan struct{})}
 	t.Data = tenure
 	h.Changed(t)
 	h.notify(h.cfg.Opened, tenure)

@@ -56,6 +56,7 @@ type Config struct {
 	LogBytes     int64             // the log's limit
 	Peers        *peer.Transport
 	Storage      storage.Storage
+	Reopens      bool // Storage supports Reopen
 
 	// These are called in order, one at a time, and may call back into the replicator.
 	Opened  func(*Tenure) // a new tenure, asked for or not
@@ -110,7 +111,8 @@ func Start(cfg Config) (*Replicator, error) {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
-		Rand: rand.New(rand.NewChaCha8(seed)),
+		Reopens: cfg.Reopens,
+		Rand:    rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}}, &found, protocol.Offset(r.log.End()))
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)

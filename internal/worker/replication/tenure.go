@@ -16,6 +16,7 @@ type Tenure struct {
 	replicator *Replicator
 	core       *protocol.Tenure
 	done       chan struct{}
+	unclaimed  bool // when it began
 	view       atomic.Pointer[view]
 	last       atomic.Uint64
 	hurried    atomic.Bool // a Hurry notice is waiting
@@ -89,6 +90,15 @@ func (t *Tenure) Records(after, upTo lease.TXID, fn func(lease.TXID, []byte) err
 // had served when it was called (C5).
 func (t *Tenure) Await(ctx context.Context, txid lease.TXID, confirm bool) error {
 	return t.wait(ctx, func(done func(error)) { t.core.Await(txid, confirm, done) })
+}
+
+// AwaitClaim returns once the lease's number is this worker's alone. Nothing may be appended or
+// stored before that (T7).
+func (t *Tenure) AwaitClaim(ctx context.Context) error {
+	if !t.unclaimed {
+		return nil
+	}
+	return t.Await(ctx, 0, false)
 }
 
 // Publish settles a head with new content. One at a time. After an error it may still win (F4).

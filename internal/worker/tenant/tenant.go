@@ -136,6 +136,9 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 			return nil
 		})
 	}
+	if err == nil {
+		err = t.tenure.AwaitClaim(ctx)
+	}
 
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -57,11 +57,13 @@ type Heads interface {
 	Read(tenant string, done func(storage.State, error))
 	Claim(tenant string, n lease.Number, done func(lease.Head, error))
 	Publish(tenant string, head lease.Head, done func(error))
+	Reopen(tenant string, cold lease.Version, head lease.Head, done func(error))
 }
 
 // Host is the layer that runs tenants on top of their logs.
 type Host interface {
-	// Opened announces a new tenure. It may append at once; nothing commits until its head is settled.
+	// Opened announces a new tenure. It may append at once, unless it is [Tenure.Unclaimed]. Nothing
+	// commits until its head is settled.
 	Opened(*Tenure)
 	// Changed says that the tenure's Head has changed.
 	Changed(*Tenure)

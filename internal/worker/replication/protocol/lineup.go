@@ -155,6 +155,8 @@ func (t *Tenure) request(c *change) {
 	switch txid := c.content.TXID; {
 	case t.own == nil || t.closing:
 		c.done(ErrStopped)
+	case t.Unclaimed():
+		c.done(ErrUnavailable)
 	case t.change != nil:
 		c.done(errors.New("another head of this tenant is being published"))
 	case !t.own.covers(txid) || c.cold && txid != t.own.last():
@@ -213,7 +215,12 @@ func (t *Tenure) publish() {
 	}
 	t.head.Seq++
 	t.publishing = true
-	t.node.env.Heads.Publish(t.tenant.name, head, func(err error) { t.published(head, c, err) })
+	done := func(err error) { t.published(head, c, err) }
+	if t.Unclaimed() {
+		t.node.env.Heads.Reopen(t.tenant.name, t.reopens, head, done)
+	} else {
+		t.node.env.Heads.Publish(t.tenant.name, head, done)
+	}
 }
 
 func (t *Tenure) published(head lease.Head, c *change, err error) {

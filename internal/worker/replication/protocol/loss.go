@@ -55,13 +55,20 @@ func (n *Node) AcceptLoss(name string) {
 }
 
 // known is the least that storage must know of a tenant, going by this worker's replicas.
-type known struct{ claimed, settled lease.Number }
+type known struct {
+	highest  lease.Number // of any replica
+	promised lease.Number // less than that if the replica may be of a reopening that failed (T7)
+	settled  lease.Number
+}
 
 func (t *tenant) known() (k known) {
 	for _, r := range t.replicas {
-		k.claimed = r.lease
+		k.highest, k.promised = r.lease, max(k.promised, r.lease-1)
 		if r.members != nil {
 			k.settled = r.lease
+		}
+		if r.members != nil || len(r.records) > 0 {
+			k.promised = r.lease
 		}
 	}
 	return k
@@ -69,8 +76,8 @@ func (t *tenant) known() (k known) {
 
 // forgottenBy says whether storage has lost the head, or has gone back to an older state.
 func (k known) forgottenBy(promised lease.Number, head lease.Head) bool {
-	missing := k.claimed > 0 && head.Lease == 0
-	return (missing || promised < k.claimed || head.Lease < k.settled) && !fault.Off(fault.MissingHead)
+	missing := k.highest > 0 && head.Lease == 0
+	return (missing || promised < k.promised || head.Lease < k.settled) && !fault.Off(fault.MissingHead)
 }
 
 // lost returns the members that have answered without their replicas.

@@ -18,6 +18,7 @@ type Config struct {
 	Name, Domain string
 	Directory    lease.DirectoryID // that holds its log
 	Standbys     int               // how many to keep for each tenant, at most
+	Reopens      bool              // storage can claim and publish in one step (T7)
 	LogLimit     int64             // bytes between the log's oldest needed entry and its end
 	Rand         *rand.Rand        // mints replica ids, so it must differ at each start
 }

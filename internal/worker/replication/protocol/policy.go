@@ -181,7 +181,7 @@ func (k *takeover) decide(state storage.State) {
 	promised := max(state.Promised, head.Lease)
 	if k.known.forgottenBy(promised, head) {
 		if t.accepted {
-			k.claim(max(promised, k.known.claimed, t.claimed) + 1)
+			k.claim(max(promised, k.known.highest, t.claimed) + 1)
 		} else {
 			k.wait(nil)
 		}
@@ -205,8 +205,10 @@ func (k *takeover) decide(state storage.State) {
 		n.finish(k, n.jitter(heartbeatInterval))
 	case v == act && k.yields(promised, head):
 		n.finish(k, n.jitter(min(n.now-t.rivalAt+TickInterval, heartbeatInterval)))
+	case v == act && n.cfg.Reopens && head.Exists() && head.Cold() && promised == head.Lease && len(t.replicas) == 0:
+		k.reopen(head)
 	case v == act:
-		k.claim(max(promised, t.claimed) + 1)
+		k.claim(max(promised, k.known.highest, t.claimed) + 1)
 	case t.tenure == nil && promised == head.Lease && (outdated || head.Deleted):
 		k.settle(head)
 	default:

@@ -214,3 +214,7 @@ func (h scriptedHeads) Claim(tenant string, n lease.Number, done func(lease.Head
 func (h scriptedHeads) Publish(tenant string, head lease.Head, done func(error)) {
 	h.w.later(func() { done(h.w.script.storage.Publish(context.Background(), tenant, head)) })
 }
+
+func (h scriptedHeads) Reopen(tenant string, cold lease.Version, head lease.Head, done func(error)) {
+	h.w.later(func() { done(h.w.script.storage.Reopen(context.Background(), tenant, cold, head)) })
+}

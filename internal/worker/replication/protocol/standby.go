@@ -26,8 +26,17 @@ func (n *Node) admit(from string, m *Message) *replica {
 func (n *Node) onAttach(from string, m *Message) {
 	t := n.tenant(m.Tenant)
 	defer n.consider(t)
-	r := t.newest()
-	superseded := r != nil && (r.lease > m.Lease || r.lease == m.Lease && r.state != open)
+	// Rivals may try one number (T7). Each gets a replica of its own, until one is known to have won.
+	var r *replica
+	superseded := false
+	for _, held := range t.replicas {
+		switch {
+		case held.lease == m.Lease && held.writer == from:
+			r, superseded = held, superseded || held.state != open || held.writerID != m.From
+		case held.lease > m.Lease, held.lease == m.Lease && held.members != nil:
+			superseded = true
+		}
+	}
 	if superseded {
 		n.env.Host.Count(RefusedStale)
 	}
@@ -35,9 +44,11 @@ func (n *Node) onAttach(from string, m *Message) {
 		n.send(from, Message{Kind: Refused, To: m.From})
 		return
 	}
-	if r == nil || r.lease < m.Lease { // a repeated attach never replaces a replica
-		for _, older := range t.replicas {
-			n.fence(older)
+	if r == nil { // a repeated attach never replaces a replica
+		for _, held := range t.replicas {
+			if held.lease < m.Lease {
+				n.fence(held)
+			}
 		}
 		r = n.mint(t, m.Lease, from, m.Base, n.byID[m.To], m.End.TXID)
 		r.writerID, r.partners = m.From, []partner{{from, m.Round}}

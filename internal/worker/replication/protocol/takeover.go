@@ -26,12 +26,13 @@ type takeover struct {
 	young  bool  // it started since the last tick
 	known  known // when it started
 
-	lease   lease.Number // the number claimed
-	head    lease.Head   // the head that the claim returned
-	answers []answer     // by member of head
-	chosen  lease.Pos    // the end of the longest log
-	source  int          // the member that has it
-	replica *replica     // the new writer's
+	lease     lease.Number // the number claimed
+	head      lease.Head   // the head that the claim returned
+	unclaimed bool         // the number and the head were only read (T7)
+	answers   []answer     // by member of head
+	chosen    lease.Pos    // the end of the longest log
+	source    int          // the member that has it
+	replica   *replica     // the new writer's
 
 	resendAt, deadline time.Duration
 }
@@ -128,6 +129,12 @@ func (k *takeover) claimed(head lease.Head) {
 	}
 	k.answers, k.deadline = make([]answer, len(head.Members)), n.now+fenceTimeout
 	k.sendFences()
+}
+
+// reopen is T7: a cold tenant has nobody to fence, so the lease's first head can be its claim too.
+func (k *takeover) reopen(cold lease.Head) {
+	k.lease, k.head, k.unclaimed = cold.Lease+1, cold, true
+	k.choose()
 }
 
 // wrote says whether head is one of this tenure's.
@@ -262,6 +269,9 @@ func (k *takeover) fetch() {
 func (k *takeover) open() {
 	n := k.node
 	t := &Tenure{node: n, tenant: k.tenant, first: k.lease, lineup: lineup{head: k.head, floor: k.chosen.TXID}}
+	if k.unclaimed {
+		t.reopens = k.head.Version
+	}
 	k.tenant.tenure = t
 	k.install(t, k.replica, k.head.Members)
 	switch {

@@ -29,8 +29,9 @@ type Tenure struct {
 	own    *replica     // its replica under the current lease; nil once it has stopped
 	lineup
 
-	served    bool       // some head of this tenure has been settled
-	committed lease.TXID // meaningless until served
+	reopens   lease.Version // of the cold head that its first is conditional on, if any (T7)
+	served    bool          // some head of this tenure has been settled
+	committed lease.TXID    // meaningless until served
 	waiters   []waiter
 	stuckAt   time.Duration // when the waiters last moved
 	relying   bool          // it is in Node.relying
@@ -50,6 +51,10 @@ type waiter struct {
 
 // Tenant returns the tenant's name.
 func (t *Tenure) Tenant() string { return t.tenant.name }
+
+// Unclaimed says whether a rival may yet win the lease's number. Until Await has succeeded, the host
+// must then only read: nothing may be appended, published or stored under that number (T7).
+func (t *Tenure) Unclaimed() bool { return t.reopens.Lease != 0 && !t.served }
 
 // Head returns the current lease number and members, with the last settled content.
 func (t *Tenure) Head() lease.Head { return t.head }
@@ -82,6 +87,8 @@ func (t *Tenure) Append(txid lease.TXID, payload []byte) error {
 	switch {
 	case t.own == nil || t.closing:
 		return ErrStopped
+	case t.Unclaimed():
+		return ErrUnavailable
 	case txid != t.own.last()+1 || len(payload) > lease.MaxRecord:
 		return fmt.Errorf("a record of %d bytes with txid %d can't follow txid %d", len(payload), txid, t.own.last())
 	case !t.node.log.hasRoom(7) || txid > max(t.committed, t.floor)+maxWaiting:
