@@ -61,13 +61,13 @@ type known struct {
 	settled  lease.Number
 }
 
-func (t *tenant) known() (k known) {
+func (n *Node) known(t *tenant) (k known) {
 	for _, r := range t.replicas {
 		k.highest, k.promised = r.lease, max(k.promised, r.lease-1)
 		if r.members != nil {
 			k.settled = r.lease
 		}
-		if r.members != nil || len(r.records) > 0 {
+		if !n.cfg.Reopens || r.members != nil || len(r.records) > 0 {
 			k.promised = r.lease
 		}
 	}

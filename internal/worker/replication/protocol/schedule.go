@@ -101,7 +101,7 @@ func (n *Node) consider(t *tenant) {
 }
 
 func (n *Node) start(t *tenant, nd need) {
-	k := &takeover{node: n, tenant: t, need: nd, young: true, known: t.known()}
+	k := &takeover{node: n, tenant: t, need: nd, young: true, known: n.known(t)}
 	number := n.guess(t, nd)
 	t.takeover, t.queued, t.order = k, none, 0
 	n.schedule.counts[nd]++
