@@ -191,7 +191,7 @@ func (f *follower) startCopy(files *pagefile.Files, manifest pagefile.Manifest, 
 		if next.catalog.Image != nil {
 			files.Retire(next.catalog, catalog)
 		}
-		next.catalog, next.err = catalog, files.Copy(ctx, catalog, unused)
+		next.catalog, next.err = catalog, files.Copy(ctx, neededToServe(catalog), unused)
 	}()
 }
 

@@ -3,9 +3,11 @@ package pages
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -53,6 +55,13 @@ func parseHotPages(list []byte) (numbers []uint32, err error) {
 	return numbers, r.Close()
 }
 
+// neededToServe leaves out the sections that a new writer is unlikely to read.
+func neededToServe(c pagefile.Catalog) pagefile.Catalog {
+	c.Sections = maps.Clone(c.Sections)
+	maps.DeleteFunc(c.Sections, func(name string, _ []pagefile.Block) bool { return receipt.RarelyRead(name) })
+	return c
+}
+
 // Warm fetches a head's catalog, sections and hot pages into the disk cache, so that opening it
 // waits for storage hardly at all. A small database is fetched whole. hot may be nil.
 func (c *Cache) Warm(ctx context.Context, name string, head lease.Head, hot []byte) error {
@@ -71,7 +80,7 @@ func (c *Cache) Warm(ctx context.Context, name string, head lease.Head, hot []by
 	if catalog.Image.Size <= warmWhole {
 		numbers = pagefile.Range(0, pagefile.Count(catalog.Image.Size))
 	}
-	for _, blocks := range catalog.Sections {
+	for _, blocks := range neededToServe(catalog).Sections {
 		if err := files.PrefetchBlocks(ctx, blocks); err != nil {
 			return err
 		}
