@@ -27,7 +27,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
 			continue
 		}
-		if promise, ok := permitted(s); !ok && (s.Code != busy || s.Step != history.Stage || !overtaken(op)) {
+		if promise, ok := permitted(s); !ok && !conflicted(op, s) {
 			r.fail(promise, op, "send %d must not get this answer", i)
 		}
 
@@ -72,12 +72,18 @@ func removed(faults []history.Fault, worker string, by time.Duration) bool {
 	})
 }
 
+// conflicted says whether the send rightly failed because of another transaction.
+func conflicted(op *history.Op, s history.Send) bool {
+	return s.Code == busy && (s.Step == history.Stage && overtaken(op) || s.Step == history.Commit && op.Concurrent)
+}
+
 // overtaken says whether the op is a transaction that could write nothing, because another wrote
 // between its read and its first write. As in SQLite, its COMMIT then succeeds, and is empty.
-// Transactions wait their turn, so that may happen only to one that was slow.
+// Transactions wait their turn, so that may happen only to one that was slow, or was taken for a reader.
 func overtaken(op *history.Op) bool {
 	const keepsItsTurn = 250 * time.Millisecond
-	return op.Deferred && len(op.Sends) > 1 && op.Sends[1].Code == busy && op.Sends[1].End-op.Sends[0].Start >= keepsItsTurn
+	return op.Deferred && len(op.Sends) > 1 && op.Sends[1].Code == busy &&
+		(op.Surprising || op.Sends[1].End-op.Sends[0].Start >= keepsItsTurn)
 }
 
 // permitted says whether the interface allows this kind of answer to this step, and otherwise which
@@ -103,7 +109,7 @@ func permitted(s history.Send) (Promise, bool) {
 		return Documented, s.Status == http.StatusOK || transient
 	case history.List, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
 		return Documented, s.Succeeded() || transient
-	case history.Stage, history.Reread:
+	case history.Stage, history.Slip, history.Reread:
 		// One stock client autocommits its next statements after any status but 200.
 		return Atomic, s.OK() || s.Code == streamExpired && s.Status == http.StatusOK
 	case history.Begin, history.Commit, history.Rollback:

@@ -28,6 +28,9 @@ func checkBook(r *Report, book history.Book, ops []*history.Op) {
 	if book.Integrity != "ok" || book.Last != whole {
 		r.failf(Whole, "%s: integrity_check says %q, and its marks add up to %+v, but it holds %+v", book.Tenant, book.Integrity, whole, book.Last)
 	}
+	if book.Misfiled > 0 {
+		r.failf(Serializable, "%s: %d slips differ from what their clients were told", book.Tenant, book.Misfiled)
+	}
 
 	for _, op := range ops {
 		places := l.places[op.ID]
@@ -157,7 +160,11 @@ func (l *ledger) checkSights(op *history.Op, places []int) {
 			}
 		}
 	}
-	if staged > 0 && len(places) > 0 && places[len(places)-1]+1 != before.Length {
+	switch {
+	case len(places) == 0:
+	case op.Concurrent && before.Owner != "" && places[0] != before.Length-staged:
+		l.fail(Serializable, op, "it saw length %d, but committed at %v", before.Length-staged, places)
+	case staged > 0 && places[len(places)-1]+1 != before.Length:
 		l.fail(Isolated, op, "it wrote up to length %d, but committed at %v", before.Length, places)
 	}
 }

@@ -25,6 +25,7 @@ const (
 	Stable       Promise = "no answer shows a commit that later disappears"
 	Linearizable Promise = "each tenant's history agrees with real time"
 	Isolated     Promise = "a transaction sees no other's writes"
+	Serializable Promise = "a concurrent transaction commits only with what it saw"
 	SameAnswer   Promise = "a repeated key gets the first answer, or 422 with another body"
 	TXIDRises    Promise = "Paddock-Txid never goes down"
 	OneWriter    Promise = "a lease number has one writer"
@@ -54,7 +55,7 @@ const (
 // Safety and Timing list the promises in the order of a report.
 var (
 	Safety = []Promise{
-		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, SameAnswer, TXIDRises, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
+		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
 		Documented, Restores, Reborn, Revokes, Limited, Migrates, Listed, OnTime, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}

@@ -82,7 +82,7 @@ func newReport(h *history.History) *Report {
 // triedBy names the step that must succeed for a promise to be put to the test. Any run tests the others.
 var triedBy = map[Promise]history.Step{
 	Restores: history.Restore, Reborn: history.Creation, Revokes: history.Revoke, Limited: history.Limit,
-	Migrates: history.Schema, Listed: history.List, OnTime: history.Timed,
+	Migrates: history.Schema, Listed: history.List, OnTime: history.Timed, Serializable: history.Slip,
 }
 
 func unjudged(h *history.History) []Promise {

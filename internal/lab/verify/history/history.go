@@ -36,9 +36,13 @@ type Op struct {
 	Key    string `json:"key,omitempty"`   // sent with each Write and Commit
 	Parts  int    `json:"parts,omitempty"` // how many marks it appends, if it commits
 	// Deferred says that it began a transaction as a reader, which other writers may overtake.
-	Deferred bool          `json:"deferred,omitempty"`
-	To       string        `json:"to,omitempty"` // the worker that a move names
-	At       time.Duration `json:"at,omitempty"` // the time that a fork names
+	Deferred bool `json:"deferred,omitempty"`
+	// Surprising says that it began as transactions do that only read, so it may be overtaken at once.
+	Surprising bool `json:"surprising,omitempty"`
+	// Concurrent says that it began with BEGIN CONCURRENT, so its COMMIT may meet a conflict.
+	Concurrent bool          `json:"concurrent,omitempty"`
+	To         string        `json:"to,omitempty"` // the worker that a move names
+	At         time.Duration `json:"at,omitempty"` // the time that a fork names
 	// Migration is the number, from 1, of the migration that it adds. Such an op has no tenant.
 	Migration int `json:"migration,omitempty"`
 	Role
@@ -54,6 +58,7 @@ const (
 	Write    Step = "write"    // one request that appends all of the op's marks, or none
 	Begin    Step = "begin"    // opens a transaction, and reads
 	Stage    Step = "stage"    // appends a mark inside the transaction
+	Slip     Step = "slip"     // appends a mark inside the transaction, or signs for one, and sees nothing of the book
 	Reread   Step = "reread"   // reads again in a transaction that hasn't written
 	Commit   Step = "commit"   // ends the transaction
 	Rollback Step = "rollback" // ends it by ROLLBACK, or by closing the stream
@@ -138,6 +143,8 @@ type Book struct {
 	Last      Sight  `json:"last"`
 	Integrity string `json:"integrity"`       // the answer to PRAGMA integrity_check
 	Error     string `json:"error,omitempty"` // why it couldn't be read
+	// Misfiled counts the slips whose rowid, random number or time isn't the one that their client was told.
+	Misfiled int `json:"misfiled,omitempty"`
 }
 
 // A Log is what one node's log showed at the end. Only a run's own cluster has them.

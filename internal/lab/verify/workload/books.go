@@ -142,6 +142,13 @@ func (w *Workload) readBook(ctx context.Context, t *tenant, book *history.Book) 
 		}
 	}
 
+	if r, err = query(0, misfiledSQL); err != nil {
+		return err
+	}
+	if book.Misfiled, err = strconv.Atoi(r.rows[0][0].Value); err != nil {
+		return err
+	}
+
 	r, err = query(0, "PRAGMA integrity_check")
 	for _, row := range r.rows {
 		book.Integrity += row[0].Value

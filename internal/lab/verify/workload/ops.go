@@ -26,6 +26,8 @@ const (
 	IdleStream      Kind = "idle-stream" // a write, and much later a read on the same stream
 	Transaction     Kind = "transaction"
 	ReadTransaction Kind = "read-transaction"
+	Glance          Kind = "glance" // a transaction that could write, and only reads
+	Concurrent      Kind = "concurrent"
 	Trespass        Kind = "trespass"
 	Vacuum          Kind = "vacuum"
 	Move            Kind = "move"
@@ -52,6 +54,8 @@ var kinds = []choice{
 	{IdleStream, 100, (*op).idleStream},
 	{Transaction, 600, (*op).transaction},
 	{ReadTransaction, 100, (*op).readTransaction},
+	{Glance, 300, (*op).glance},
+	{Concurrent, 700, (*op).concurrent},
 	{Trespass, 30, (*op).trespass},
 	{Vacuum, 2, (*op).vacuum},
 	{Move, 15, (*op).move},

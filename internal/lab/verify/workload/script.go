@@ -45,7 +45,7 @@ func (c Client) Write() history.Send {
 func (c Client) Transact(meanwhile func()) history.Send {
 	return c.run(Transaction, func(o *op) {
 		o.Parts = 2
-		s, _ := o.begin("BEGIN IMMEDIATE")
+		s, _ := o.begin("BEGIN IMMEDIATE", readSQL)
 		s.roams = false
 		s.step(history.Stage, 1, execute(o.append(0, 1, neverFails)))
 		meanwhile()

@@ -12,7 +12,10 @@ import (
 // Appending a mark changes three tables, so a page from the wrong moment shows as a disagreement
 // between them. The fillers are replaced in turn, which frees and reuses pages, and each can be
 // recomputed from its mark.
-const schema = `
+//
+// A slip appends a mark without showing its client the book, so concurrent transactions can all commit. The
+// client is told the slip's rowid, random number and time, and writes them back as its signature.
+var schema = `
 CREATE TABLE IF NOT EXISTS book(owner TEXT PRIMARY KEY, length INTEGER NOT NULL, chain INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS marks(place INTEGER PRIMARY KEY, mark INTEGER NOT NULL, size INTEGER NOT NULL, chain INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS fillers(slot INTEGER PRIMARY KEY, mark INTEGER NOT NULL, size INTEGER NOT NULL, body TEXT NOT NULL);
@@ -21,7 +24,14 @@ CREATE TRIGGER IF NOT EXISTS append AFTER INSERT ON marks BEGIN
   UPDATE book SET length = length + 1, chain = new.chain;
   DELETE FROM fillers WHERE slot = new.place % 16;
   INSERT INTO fillers VALUES(new.place % 16, new.mark, new.size, replace(hex(zeroblob(new.size)), '00', printf('%08x', new.mark)));
+END;
+CREATE TABLE IF NOT EXISTS slips(id INTEGER PRIMARY KEY, mark INTEGER NOT NULL, size INTEGER NOT NULL,
+  luck TEXT DEFAULT (random() || strftime(' %f', 'now')), signed TEXT);
+CREATE TRIGGER IF NOT EXISTS slip AFTER INSERT ON slips BEGIN
+  INSERT INTO marks SELECT length + 1, new.mark, new.size, (chain * ` + chainFactor + ` + new.mark) % ` + chainModulus + ` FROM book;
 END;`
+
+var chainFactor, chainModulus = strconv.Itoa(history.ChainFactor), strconv.Itoa(history.ChainModulus)
 
 const (
 	soundFiller = `body = replace(hex(zeroblob(fillers.size)), '00', printf('%08x', fillers.mark))`
@@ -34,13 +44,20 @@ const (
 	thoroughSQL = `WITH audit(owner, length, chain, damaged) AS (` + auditSQL + `)
 		SELECT owner, length, chain, damaged OR (SELECT integrity_check FROM pragma_integrity_check) != 'ok' FROM audit`
 
+	// glanceSQL is readSQL in another shape, with which nearly all transactions only read.
+	glanceSQL = readSQL + ` LIMIT 1`
+
+	slipSQL     = `INSERT INTO slips(mark, size) VALUES (?, ?) RETURNING id, luck`
+	signSQL     = `UPDATE slips SET signed = ?2 || ' ' || ?3 WHERE id = ?1`
+	misfiledSQL = `SELECT count(*) FROM slips WHERE signed IS NOT mark || ' ' || luck`
+
 	marksSQL = `SELECT mark FROM marks WHERE place > ? ORDER BY place LIMIT 20000`
 )
 
 // appendSQL takes a mark, the filler's size, a number n and the mark's note. It fails if n divides the book's
 // length. It answers with the columns of a history.Sight, and then the mark and the note.
-var appendSQL = fmt.Sprintf(`INSERT INTO marks(mark, size, chain)
-	SELECT ?1, iif(length %% ?3 = 0, NULL, ?2), (chain * %d + ?1) %% %d FROM book
+var appendSQL = fmt.Sprintf(`INSERT INTO marks
+	SELECT length + 1, ?1, iif(length %% ?3 = 0, NULL, ?2), (chain * %d + ?1) %% %d FROM book
 	RETURNING (SELECT owner FROM book), place, chain, 0, mark, ?4`, history.ChainFactor, history.ChainModulus)
 
 // noteOf returns a text or a blob that only this mark's request carries. It comes back in the answer, so a

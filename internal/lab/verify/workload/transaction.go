@@ -15,9 +15,9 @@ type stream struct {
 	roams bool // each request goes to any worker, as behind a load balancer
 }
 
-func (o *op) begin(sql string) (*stream, bool) {
+func (o *op) begin(sql, read string) (*stream, bool) {
 	s := &stream{op: o}
-	r := s.step(history.Begin, 1, batch(chain(statement(sql), statement(readSQL))))
+	r := s.step(history.Begin, 1, batch(chain(statement(sql), statement(read))))
 	s.roams = o.oneIn(5)
 	return s, r.OK()
 }
@@ -54,17 +54,69 @@ func (o *op) transaction() {
 	}()
 
 	o.Parts, o.Deferred = 2+o.random.IntN(2), o.oneIn(2)
-	s, ok := o.begin(map[bool]string{false: "BEGIN IMMEDIATE", true: "BEGIN"}[o.Deferred])
-	if !ok {
+	begin, read := "BEGIN IMMEDIATE", readSQL
+	if o.Deferred {
+		begin = "BEGIN"
+	}
+	o.Surprising = o.Deferred && o.oneIn(30)
+	if o.Surprising {
+		read = glanceSQL
+	}
+	if s, ok := o.begin(begin, read); ok && s.stageAll(s.stage) {
+		s.end()
+	}
+}
+
+// concurrent may read the book or not, and may see it as it appends or not. Only a transaction that does
+// neither can commit after another has.
+func (o *op) concurrent() {
+	o.Parts, o.Concurrent = 1+o.random.IntN(3), true
+	if o.oneIn(2) {
+		s := &stream{op: o, roams: o.oneIn(5)}
+		if s.step(history.Begin, 0, execute(statement("BEGIN CONCURRENT"))).OK() && s.stageAll(s.slip) {
+			s.end()
+		}
 		return
 	}
-	for part := range o.Parts {
-		if s.step(history.Stage, 1, execute(o.append(part, o.fillerSize(), neverFails))).Status != http.StatusOK {
-			return
+	s, ok := o.begin("BEGIN CONCURRENT", readSQL)
+	stage := s.stage
+	if o.oneIn(2) {
+		stage = s.slip
+	}
+	if ok && s.stageAll(stage) {
+		s.end()
+	}
+}
+
+// stageAll appends the op's marks, and says whether its client would go on.
+func (s *stream) stageAll(stage func(part int) reply) bool {
+	for part := range s.Parts {
+		if stage(part).Status != http.StatusOK {
+			return false
 		}
 		s.dawdle()
 	}
+	return true
+}
 
+func (s *stream) stage(part int) reply {
+	return s.step(history.Stage, 1, execute(s.append(part, s.fillerSize(), neverFails)))
+}
+
+func (s *stream) slip(part int) reply {
+	mark := uint64(s.Mark(part))
+	r := s.step(history.Slip, 0, execute(statement(slipSQL, mark, s.fillerSize())))
+	if !r.OK() || len(r.rows) != 1 || len(r.rows[0]) != 2 {
+		return r // if it commits all the same, the slip is unsigned
+	}
+	id, luck := r.rows[0][0], r.rows[0][1]
+	sign := statement(signSQL, mark)
+	sign["args"] = []value{id, sign["args"].([]value)[0], luck}
+	return s.step(history.Slip, 0, execute(sign))
+}
+
+func (s *stream) end() {
+	o := s.op
 	commit := []object{execute(statement("COMMIT")), closeStream}
 	switch o.random.IntN(10) {
 	case 0:
@@ -81,8 +133,12 @@ func (o *op) transaction() {
 	}
 }
 
-func (o *op) readTransaction() {
-	s, ok := o.begin("BEGIN TRANSACTION READONLY")
+func (o *op) readTransaction() { o.readTwice("BEGIN TRANSACTION READONLY") }
+
+func (o *op) glance() { o.readTwice("BEGIN") }
+
+func (o *op) readTwice(begin string) {
+	s, ok := o.begin(begin, glanceSQL)
 	if !ok {
 		return
 	}

@@ -1,0 +1,54 @@
+package check
+
+import (
+	"testing"
+
+	"paddock/internal/lab/verify/history"
+)
+
+// overlapped returns a sound history with a concurrent transaction, op 5, during which op 6 commits.
+// The transaction reads the book first if it is given a sight.
+func overlapped(saw ...history.Sight) *history.History {
+	h := sound()
+	h.Ops = append(h.Ops,
+		history.Op{ID: 5, Tenant: tenant, Parts: 1, Concurrent: true, Sends: []history.Send{
+			ok(history.Begin, 40, saw...), ok(history.Slip, 41), ok(history.Slip, 43), ok(history.Commit, 44),
+		}},
+		history.Op{ID: 6, Tenant: tenant, Parts: 1, Sends: []history.Send{ok(history.Write, 42, sight(4, 12, 13, 16, 24))}},
+	)
+	h.Books[0] = book(4, 12, 13, 16, 24, 20)
+	return h
+}
+
+func TestConcurrentTransactionsAreJudged(t *testing.T) {
+	type H = *history.History
+	const concurrent, other = 4, 5
+	sighted := func() H { return overlapped(sight(4, 12, 13, 16)) }
+	conflict := func(h H) { h.Ops[concurrent].Sends[3].Code = busy }
+	absent := func(h H) { h.Books[0] = book(4, 12, 13, 16, 24) }
+	superseded := func(h H) { h.Ops[other].Sends[0].Lease = 2 }
+	lost := func(h H) { refuse(&h.Ops[concurrent].Sends[3], 200, streamExpired) }
+	for name, c := range map[string]struct {
+		history H
+		changes []func(H)
+		want    []Promise
+	}{
+		"blind one commits after another":    {overlapped(), nil, nil},
+		"reader commits after another":       {sighted(), nil, []Promise{Serializable}},
+		"reader meets a conflict":            {sighted(), []func(H){conflict, absent}, nil},
+		"conflict applies":                   {overlapped(), []func(H){conflict}, []Promise{NotApplied}},
+		"commit is lost":                     {overlapped(), []func(H){absent}, []Promise{Durable}},
+		"slip isn't what its client saw":     {overlapped(), []func(H){func(h H) { h.Books[0].Misfiled = 1 }}, []Promise{Serializable}},
+		"ordinary one meets a conflict":      {sighted(), []func(H){conflict, absent, func(h H) { h.Ops[concurrent].Concurrent = false }}, []Promise{Documented}},
+		"old lease answers from a snapshot":  {overlapped(), []func(H){superseded, lost, absent}, nil},
+		"old lease answers the commit":       {overlapped(), []func(H){superseded}, []Promise{Fenced}},
+		"old lease gives the first snapshot": {overlapped(), []func(H){superseded, lost, absent, func(h H) { h.Ops[concurrent].Sends[1] = ok(history.Slip, 43) }}, []Promise{Fenced}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, change := range c.changes {
+				change(c.history)
+			}
+			wantBroken(t, c.history, c.want...)
+		})
+	}
+}
