@@ -79,6 +79,11 @@ type Limits struct {
 	TransactionBytes int64 `json:"transaction_bytes,omitempty"`
 	SQLTimeMS        int64 `json:"sql_time_ms,omitempty"`
 	MemoryBytes      int64 `json:"memory_bytes,omitempty"`
+	// Concurrent lifts the limit of one writing transaction at a time: BEGIN and BEGIN IMMEDIATE then act as
+	// BEGIN CONCURRENT. That gives an ORM on a busy tenant ten times the transactions, or more. It is off because
+	// a COMMIT may then fail and need a retry, and rowids may commit out of order. Turn it on once the
+	// application bears both. See journal/transactions.md.
+	Concurrent bool `json:"concurrent,omitempty"`
 }
 
 // MaxRequestBytes is the highest value of Limits.RequestBytes.

@@ -90,12 +90,14 @@ func parseMS(text string) (int64, error) {
 func msText(ms int64) string { return (time.Duration(ms) * time.Millisecond).String() }
 
 func (conn *connection) tenantLimits() *cobra.Command {
+	var concurrent bool
 	cmd := conn.command(&cobra.Command{
 		Use:   "limits TENANT",
 		Short: "Show or change a tenant's own limits",
 		Long:  "Show or change a tenant's own limits. A value of 0 brings back the default.",
 		Example: `  paddock tenant limits acme
-  paddock tenant limits acme --database 50GB --sql-time 2m`,
+  paddock tenant limits acme --database 50GB --sql-time 2m
+  paddock tenant limits acme --concurrent`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		t, err := c.ShowTenant(cmd.Context(), args[0])
 		if err != nil {
@@ -110,6 +112,9 @@ func (conn *connection) tenantLimits() *cobra.Command {
 				}
 			}
 		}
+		if cmd.Flag("concurrent").Changed {
+			wanted.Concurrent, given = concurrent, true
+		}
 		if given {
 			if t, err = c.SetLimits(cmd.Context(), t.Name, wanted); err != nil {
 				return err
@@ -123,10 +128,12 @@ func (conn *connection) tenantLimits() *cobra.Command {
 				}
 				fmt.Fprintf(w, "%s\t%s\n", l.flag, text)
 			}
+			fmt.Fprintf(w, "concurrent\t%t\n", t.Limits.Concurrent)
 		})
 	})
 	for _, l := range limits {
 		cmd.Flags().String(l.flag, "", "limit "+l.help)
 	}
+	cmd.Flags().BoolVar(&concurrent, "concurrent", false, "run BEGIN and BEGIN IMMEDIATE as BEGIN CONCURRENT, whose COMMIT may need a retry")
 	return cmd
 }

@@ -7,7 +7,7 @@ type attachment uint8
 
 const (
 	detached attachment = iota
-	pinned              // to its transaction's snapshot, so a statement after that needs other pages
+	pinned              // to pages that will do only for a transaction that has read them
 	current             // to pages that will do for the rest of the request
 )
 
@@ -31,27 +31,39 @@ func (r *run) attach() error {
 
 func (r *run) hasRead() bool { return r.conn != nil && r.conn.Reading() }
 
-// behind says whether the open transaction has read pages other than the latest.
-func (r *run) behind() bool { return r.hasRead() && r.snapshot != nil && !r.snapshot.Current() }
+// behind says whether the open transaction has read pages other than the latest, or written to an overlay.
+func (r *run) behind() bool {
+	return r.hasRead() && r.snapshot != nil && (r.conn.Writing() || !r.snapshot.Current())
+}
 
 // bind attaches the connection to the run's snapshot, or without one to the pages' Writer.
 func (r *run) bind() error {
 	d := r.db
 	on := sqlite.Binding{Ctx: r.ctx, Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Version: r.version()}
-	if w := d.pages.Writer(); r.snapshot == nil {
+	switch w, o := d.pages.Writer(), r.tx.overlay; {
+	case r.snapshot == nil:
 		on.Pages, on.Draft = w, w
 		if w.Drafted() {
 			on.Version = sqlite.Version{}
 		}
-	} else {
+	case o != nil:
+		if r.conn == nil || !r.conn.Writing() {
+			o.over(r.snapshot)
+		}
+		on.Pages, on.Draft = o, o
+	default:
 		on.Pages = r.snapshot
 	}
+	r.chance.numbers = d.rowIDs.Load()
+	if r.tx.transcript != nil || r.chance.numbers != nil {
+		on.Chance = &r.chance
+	}
 	r.attachment = current
+	if r.snapshot != nil && (r.hasRead() || r.tx.concurrent()) {
+		r.attachment = pinned
+	}
 	if !r.hasRead() {
 		return r.connect(on)
-	}
-	if r.snapshot != nil {
-		r.attachment = pinned
 	}
 	_, err := r.conn.Attach(on, sqlite.Schema{})
 	return err
@@ -106,5 +118,6 @@ func (r *run) closeConn() {
 		r.conn.Close()
 		r.forgetConn(r.db)
 	}
-	r.attachment, r.tx = detached, transaction{}
+	r.attachment = detached
+	r.tx.end(r.db)
 }

@@ -33,6 +33,8 @@ type Database struct {
 	limits atomic.Pointer[Limits]
 	schema atomic.Pointer[sqlite.Schema] // as last seen; may be nil
 	shapes hrana.Shapes
+	habits habits
+	rowIDs atomic.Pointer[rowIDs] // nil until its first concurrent transaction
 
 	turn      fair.Queue // its holder alone uses pages.Writer
 	reads     fair.Queue

@@ -43,12 +43,13 @@ type Limits = sqlite.Limits
 
 // A Request is one attempt at a pipeline or a cursor.
 type Request struct {
-	Body     []byte
-	Cursor   bool
-	ReadOnly bool      // as the token says
-	Key      []byte    // the same in every attempt (E1); may be nil
-	Deadline time.Time // for waiting in queues; 8 s from now if zero
-	Log      Log
+	Body       []byte
+	Cursor     bool
+	ReadOnly   bool      // as the token says
+	Concurrent bool      // the tenant's setting: any BEGIN but an exclusive one is concurrent
+	Key        []byte    // the same in every attempt (E1); may be nil
+	Deadline   time.Time // for waiting in queues; 8 s from now if zero
+	Log        Log
 
 	// Flush, if set, takes the leading chunks of a large cursor that only reads.
 	Flush func(chunk []byte, basis Basis) error

@@ -212,12 +212,13 @@ func (r result) String() string {
 
 // A stream is a client that keeps its baton.
 type stream struct {
-	tn       *tenant
-	baton    *string
-	readOnly bool
-	key      string // of the next request only
-	patience time.Duration
-	basis    engine.Basis // of the last answer
+	tn         *tenant
+	baton      *string
+	readOnly   bool
+	concurrent bool   // by the tenant's setting
+	key        string // of the next request only
+	patience   time.Duration
+	basis      engine.Basis // of the last answer
 }
 
 func (tn *tenant) stream() *stream { return &stream{tn: tn} }
@@ -233,6 +234,7 @@ func (s *stream) try(requests ...object) ([]result, error) {
 	if req.ReadOnly, s.key = s.readOnly, ""; s.patience != 0 {
 		req.Deadline = time.Now().Add(s.patience)
 	}
+	req.Concurrent = s.concurrent
 	answer, basis, err := s.tn.Serve(context.Background(), req, nil)
 	if err != nil {
 		return nil, err

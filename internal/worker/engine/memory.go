@@ -64,7 +64,7 @@ func (r *run) claimMemory() error {
 		paid = max(paid, r.inherited)
 	}
 	// Sorts keep the ends of their files in memory, and an answer is copied as it grows.
-	sql := max(0, r.conn.Memory()-paid)
+	sql := max(0, r.footprint()-paid)
 	need := max(sql+sql/4, bodyMemory(r.req)) + 2*int64(r.answer.Len())
 	if need <= max(freeMemory, r.req.memory.Bytes()) {
 		return nil
@@ -85,7 +85,7 @@ func (r *run) claimMemory() error {
 func (r *run) keptMemory() int64 {
 	bytes := int64(r.stored.size() + min(r.answer.Len(), maxReplayBytes))
 	if r.conn != nil {
-		bytes += r.conn.Memory()
+		bytes += r.footprint()
 	}
 	if r.kept == nil {
 		r.kept = r.engine.held.Claim(r.db.name)

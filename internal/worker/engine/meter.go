@@ -92,9 +92,12 @@ func (r *run) unwanted() error {
 // ordinaryMemory is what a connection may take without counting towards its tenant's total.
 const ordinaryMemory = 8 << 20
 
+// footprint returns the memory of the run's connection and its transaction.
+func (r *run) footprint() int64 { return r.conn.Memory() + r.tx.memory() }
+
 // countMemory fails if the connection has grown, and the tenant's together are now over the limit.
 func (r *run) countMemory() error {
-	growth := max(0, r.conn.Memory()-ordinaryMemory) - r.memory
+	growth := max(0, r.footprint()-ordinaryMemory) - r.memory
 	if growth == 0 {
 		return nil
 	}

@@ -69,15 +69,21 @@ func (r *run) leave() {
 
 // shed keeps only the holdings that a held stream's state depends on.
 func (r *run) shed() {
+	if r.plan.habit != 0 && r.inTransaction() {
+		r.tx.habit = r.plan.habit
+	}
+	if t := r.tx.transcript; t != nil && !r.tx.triedToWrite && t.full(r.limits) {
+		r.tx.makeOrdinary(r.db)
+	}
 	switch {
-	case r.conn != nil && r.conn.Writing():
+	case r.tx.keepsTurn, r.conn != nil && r.conn.Writing() && r.snapshot == nil:
 	case !r.hasRead():
 		r.dropSnapshot()
 		r.leaveTurn(r.db)
 		if r.conn != nil && !r.conn.InTransaction() && !r.conn.Private() {
 			r.dropConn(r.db)
 		}
-	case r.tx.readOnly || !r.snapshot.Current():
+	case r.tx.readOnly || r.tx.concurrent() || !r.snapshot.Current():
 		r.leaveTurn(r.db)
 	default:
 		r.turn = min(r.turn, reserved)

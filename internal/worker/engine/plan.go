@@ -18,8 +18,13 @@ type plan struct {
 	unknown  bool // it names SQL that isn't stored
 	stores   bool // it changes the stored SQL
 
-	open     bool // it means to leave a transaction open
-	readOnly bool // which may never write
+	open       bool   // it means to leave a transaction open
+	readOnly   bool   // which may never write
+	concurrent bool   // or writes to an overlay, without the turn
+	drafts     bool   // which it has done, or may do here
+	tunes      bool   // it has a PRAGMA outside a transaction, whose effect a transcript would lack
+	firstRead  []byte // in the transaction
+	habit      uint64 // its shape, if it takes a deferred transaction's snapshot
 
 	refused map[int]*hrana.Error // StoreSQL requests that fail, by index
 }
@@ -33,7 +38,10 @@ var errPlanTooLarge = fmt.Errorf("%w: with its stored SQL written out it has ove
 // makePlan also carries out the requests that store SQL, and replaces ids by their texts.
 func (r *run) makePlan() error {
 	p, size := &r.plan, 0
-	*p = plan{open: r.inTransaction(), readOnly: r.tx.readOnly}
+	*p = plan{open: r.inTransaction(), readOnly: r.tx.readOnly, concurrent: r.tx.concurrent(), drafts: r.tx.concurrent() && r.tx.triedToWrite}
+	defer func() {
+		p.writes = p.writes || p.drafts && (p.tunes || r.tx.transcript != nil && r.tx.transcript.full(r.limits))
+	}()
 	fits := func(sql *hrana.SQL) bool {
 		r.stored.resolve(sql)
 		size += len(sql.Text)
@@ -48,7 +56,7 @@ func (r *run) makePlan() error {
 					return errPlanTooLarge
 				}
 				p.unknown = p.unknown || !sql.HasText
-				p.add(sqltext.Classify(sql.Text))
+				p.add(r.req, sql.Text, len(req.Steps[j].Condition) > 0)
 			}
 		case hrana.Sequence:
 			if !fits(&req.SQL) {
@@ -56,7 +64,7 @@ func (r *run) makePlan() error {
 			}
 			p.unknown = p.unknown || !req.SQL.HasText
 			for stmt, rest := sqltext.Cut(req.SQL.Text); stmt != nil; stmt, rest = sqltext.Cut(rest) {
-				p.add(sqltext.Classify(stmt))
+				p.add(r.req, stmt, false)
 			}
 		case hrana.Describe:
 			r.stored.resolve(&req.SQL)
@@ -83,15 +91,26 @@ func (p *plan) refuse(index int, err *hrana.Error) {
 	p.refused[index] = err
 }
 
-func (p *plan) add(kind sqltext.Kind) {
-	p.writes = p.writes || kind.Writes() || kind == sqltext.BeginWrite
+func (p *plan) add(req *Request, sql []byte, conditional bool) {
+	kind := sqltext.Classify(sql)
+	concurrent := req.beginsConcurrent(kind, sql)
+	switch {
+	case p.open && p.concurrent && changesRows(kind):
+		p.drafts = true
+	case kind.Writes(), kind == sqltext.BeginWrite && !concurrent, kind == sqltext.Commit && p.drafts:
+		p.writes = true
+	}
 	p.controls = p.controls || kind != sqltext.Query && kind != sqltext.Explain
 	switch kind {
 	case sqltext.Query, sqltext.Pragma:
-		p.reads = true
+		p.reads, p.tunes = true, p.tunes || kind == sqltext.Pragma && !p.open
+		if p.open && p.firstRead == nil {
+			p.firstRead = sql
+		}
 	case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly, sqltext.Savepoint:
 		if !p.open {
-			p.open, p.readOnly = true, kind == sqltext.BeginReadOnly
+			// Writes go without the turn only after a BEGIN that is sure to take effect.
+			p.open, p.readOnly, p.concurrent = true, kind == sqltext.BeginReadOnly, concurrent && !conditional && !p.ends
 		}
 	case sqltext.Commit:
 		p.commits, p.ends, p.open = true, true, false

@@ -137,6 +137,10 @@ func (r *run) describe(sql hrana.SQL) error {
 		r.answer.Describe(nil, hrana.NoColumns, false, false)
 		return nil
 	}
+	if r.req.beginsConcurrent(sqltext.Classify(sql.Text), sql.Text) {
+		sql.Text = sqltext.AsDeferred(sql.Text)
+	}
+	r.look()
 	was := r.inTransaction()
 	err := r.attach()
 	if err == nil {

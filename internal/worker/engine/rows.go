@@ -42,6 +42,6 @@ func (r *run) flush() error {
 			baton = r.nextBaton()
 		}
 		r.flushed, r.req.task.Refusable = true, false
-		return r.req.Flush(r.answer.Chunk(baton), Basis{TXID: r.txid})
+		return r.req.Flush(r.answer.Chunk(baton), r.basis())
 	})
 }

@@ -24,6 +24,7 @@ type run struct {
 	exposure
 	meter
 
+	chance  chance
 	reading bool // it is one of the tenant's reads
 	queued  queuedRun
 }

@@ -79,7 +79,7 @@ func (r *run) proceed(dst []byte) (reply, error) {
 
 // perform runs the request, and appends its record if it needs one.
 func (r *run) perform(dst []byte) (reply, error) {
-	r.txid = r.db.pages.TXID()
+	r.startExposure()
 	r.answer.Reset(dst, r.req.Cursor)
 	err := r.metered(r.requests)
 	if err == nil {
@@ -89,7 +89,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 		r.abandon()
 		return reply{}, err
 	}
-	out := reply{r.answer.Finish(r.nextBaton()), Basis{TXID: r.txid}}
+	out := reply{r.answer.Finish(r.nextBaton()), r.basis()}
 	if r.needsReceipt() {
 		out.Vouched = true
 		if out.TXID, err = r.req.Log.Commit(r.ctx, r.db.pages.Writer(), out.body[len(dst):]); err != nil {
@@ -97,6 +97,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 			return reply{}, err
 		}
 	}
+	r.noteProof(out.Basis)
 	r.detach()
 	if s := r.stream; s != nil && r.held() {
 		s.seq++

@@ -17,7 +17,15 @@ var (
 
 // statement runs one statement.
 func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
-	kind, was := sqltext.Classify(step.SQL.Text), r.inTransaction()
+	kind, was, session := sqltext.Classify(step.SQL.Text), r.inTransaction(), r.session
+	concurrent := r.req.beginsConcurrent(kind, step.SQL.Text)
+	if concurrent || kind == sqltext.BeginWrite && r.tx.concurrent() {
+		step = asDeferred(step)
+		kind = sqltext.Classify(step.SQL.Text)
+	}
+	if kind != sqltext.Begin && kind != sqltext.BeginWrite {
+		r.look()
+	}
 	if r.lost && kind == sqltext.Rollback {
 		r.lost = false
 		if r.tempLost {
@@ -31,21 +39,43 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	}
 	r.exposed = r.exposed || kind.Writes() && !was
 	r.defines = r.defines || kind == sqltext.Define
-	if err = r.attach(); err == nil {
-		err = r.permits(kind)
+	if kind.Writes() || kind == sqltext.Commit || kind == sqltext.Rollback {
+		r.noteHabit(kind.Writes())
 	}
-	if err == nil {
+	if err = r.prepareFor(kind); err == nil {
 		effect, err = r.execute(kind, step, rows)
+	}
+	if err != nil {
+		r.look()
 	}
 	r.afterCall(was, err != nil && kind != sqltext.Rollback)
 	switch {
 	case r.lost || !r.inTransaction():
 	case !was:
-		r.tx.readOnly = kind == sqltext.BeginReadOnly
+		r.begin(kind, concurrent, step.SQL.Text, session)
 	case kind.Writes() && !r.tx.readOnly:
 		r.tx.triedToWrite = true
 	}
 	return effect, err
+}
+
+func asDeferred(begin *hrana.Step) *hrana.Step {
+	deferred := *begin
+	deferred.SQL.Text = sqltext.AsDeferred(begin.SQL.Text)
+	return &deferred
+}
+
+// prepareFor puts the connection on the pages for a statement, and says why it may not run, if so.
+func (r *run) prepareFor(kind sqltext.Kind) error {
+	if err := r.attach(); err != nil {
+		return err
+	}
+	if r.mustCatchUp(kind) {
+		if err := r.catchUp(); err != nil {
+			return err
+		}
+	}
+	return r.permits(kind)
 }
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
@@ -55,17 +85,24 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 			return hrana.Effect{}, r.conn.AlterColumn(change)
 		}
 	}
+	if r.tx.transcript != nil && kind != sqltext.Commit && kind != sqltext.Rollback {
+		return r.record(step, rows)
+	}
 	return r.conn.Execute(step, rows)
 }
 
 func (r *run) permits(kind sqltext.Kind) error {
 	switch {
+	case kind == sqltext.Commit && r.tx.concurrent() && r.conn.Writing():
+		return errBehind // the plan gives a COMMIT the turn, and so a chance to catch up
 	case !kind.Writes() && kind != sqltext.BeginWrite:
 		return nil
 	case r.req.ReadOnly:
 		return errReadOnlyToken
 	case r.tx.readOnly:
 		return errReadOnlyTransaction
+	case r.tx.concurrent() && changesRows(kind):
+		return nil
 	case r.snapshot != nil:
 		return errBehind
 	}
@@ -80,9 +117,12 @@ func (r *run) afterCall(wasInTransaction, failed bool) {
 		r.closeConn()
 	}
 	if wasInTransaction && !r.inTransaction() {
-		r.lost, r.tx = failed, transaction{}
+		r.lost = failed
+		r.tx.end(r.db)
 	}
 	if r.tempLost && !r.lost {
 		r.loseStream()
 	}
 }
+
+func changesRows(kind sqltext.Kind) bool { return kind == sqltext.Insert || kind == sqltext.Modify }

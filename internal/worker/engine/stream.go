@@ -83,6 +83,7 @@ func (h *holdings) forgetConn(d *Database) {
 
 func (h *holdings) release(d *Database) {
 	h.dropConn(d) // in the turn, since it may roll back the pages' Writer
+	h.tx.end(d)
 	h.dropSnapshot()
 	h.leaveTurn(d)
 	h.kept.Release()

@@ -1,10 +1,88 @@
 package engine
 
+import (
+	"paddock/internal/base/lease"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
 // A transaction is what the engine knows of a stream's open transaction. Outside one it is zero.
+//
+// One that may write, and hasn't yet done so in the write turn, keeps a transcript. With that it can
+// catch up: move from its snapshot to the latest pages, if its client couldn't have told the difference.
+// A deferred transaction does that at its first write. A concurrent one writes to an overlay
+// meanwhile, and does it at its COMMIT.
 type transaction struct {
 	readOnly     bool
-	triedToWrite bool // so its COMMIT gets a receipt even if nothing changed
+	triedToWrite bool   // so its COMMIT gets a receipt even if nothing changed
+	keepsTurn    bool   // it was concurrent, and has caught up
+	habit        uint64 // the shape of its first query, if it is deferred and hasn't written
+
+	proved bool       // its client has had an answer since it took its snapshot (C7)
+	txid   lease.TXID // of that snapshot
+
+	transcript *transcript
+	overlay    *overlay
+}
+
+func (t *transaction) concurrent() bool { return t.overlay != nil }
+
+// memory returns the bytes that it holds outside SQLite.
+func (t *transaction) memory() (bytes int64) {
+	if t.transcript != nil {
+		bytes += t.transcript.bytes
+	}
+	if t.overlay != nil {
+		bytes += t.overlay.PendingBytes()
+	}
+	return bytes
+}
+
+// makeOrdinary ends its chance to catch up. Nothing may be pending in its overlay.
+func (t *transaction) makeOrdinary(d *Database) {
+	if t.overlay != nil {
+		d.rowIDs.Load().leave()
+	}
+	t.transcript, t.overlay = nil, nil
+}
+
+func (t *transaction) end(d *Database) {
+	t.makeOrdinary(d)
+	*t = transaction{}
 }
 
 // inTransaction says whether the client takes the stream to be in a transaction.
 func (r *run) inTransaction() bool { return r.lost || r.conn != nil && r.conn.InTransaction() }
+
+// beginsConcurrent says whether a statement asks for a concurrent transaction, or the tenant's setting makes it one.
+func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
+	if kind != sqltext.Begin && kind != sqltext.BeginWrite {
+		return false
+	}
+	mode := sqltext.ModeOf(sql)
+	return mode == sqltext.Concurrent || req.Concurrent && !req.ReadOnly && mode != sqltext.Exclusive
+}
+
+// begin notes the transaction that a statement has begun, from the given session.
+func (r *run) begin(kind sqltext.Kind, concurrent bool, sql []byte, session sqlite.Session) {
+	r.tx.readOnly = kind == sqltext.BeginReadOnly
+	endsInTheTurn := r.turn == writing && !r.plan.open
+	if kind == sqltext.BeginWrite || r.tx.readOnly || r.req.ReadOnly || r.plan.tunes || endsInTheTurn || !concurrent && !r.plan.open {
+		return
+	}
+	r.tx.transcript = newTranscript(sql, session)
+	if concurrent {
+		r.db.rowIDs.CompareAndSwap(nil, newRowIDs())
+		r.db.rowIDs.Load().join()
+		r.tx.overlay = new(overlay)
+	}
+	r.attachment = pinned // the next statement needs another binding
+}
+
+// noteHabit teaches the tenant whether transactions that begin as this one did go on to write.
+func (r *run) noteHabit(wrote bool) {
+	if r.tx.habit != 0 {
+		r.db.habits.note(r.tx.habit, wrote)
+		r.tx.habit = 0
+	}
+}

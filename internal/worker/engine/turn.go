@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/fair"
 )
 
@@ -17,13 +18,17 @@ func (r *run) admit() error {
 	}
 	barred := r.req.ReadOnly || r.refusal != nil || (r.lost || r.tx.readOnly) && !p.ends
 	switch {
-	case (p.writes || p.commits && r.tx.triedToWrite) && !barred:
+	case (p.writes || p.commits && r.tx.triedToWrite && !r.tx.concurrent()) && !barred:
 		return r.takeTurn()
 	case r.turn != noTurn:
 		return nil
-	case p.open && p.reads && !p.readOnly && !barred && !r.hasRead():
-		// A deferred transaction is about to pick its snapshot, and could never write once that was
+	case p.open && p.reads && !p.readOnly && !p.concurrent && !barred && !r.hasRead():
+		// A deferred transaction is about to pick its snapshot, and may be unable to write once that is
 		// out of date. But it may be only a reader, so it doesn't wait for a writer that stands still.
+		p.habit = sqltext.Shape(p.firstRead)
+		if d.habits.onlyReads(p.habit) {
+			break
+		}
 		err := d.turn.EnterIfMoving(r.ctx, r.deadline(), reservedIdle)
 		if err == nil {
 			r.turn, r.turnAt = reserved, r.engine.now()

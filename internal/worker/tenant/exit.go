@@ -34,10 +34,26 @@ type outcome struct {
 
 func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 	out := outcome{answer: call.Answer{TXID: basis.TXID, Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID}
-	if basis.Vouched {
+	switch {
+	case basis.Vouched && a.doubt: // by its own record
 		out.proof = byCommit
+	case basis.Vouched: // by its snapshot, which may be older than what its client has seen on other streams
+		out.proof, out.answer.TXID = byCommit, max(basis.TXID, lease.TXID(a.t.shown.Load()))
+	case basis.TXID == 0:
+		out.upTo, out.answer.TXID = a.last, a.last
 	}
 	return out
+}
+
+// provedByLog says whether a record has committed that was appended after the request arrived, which proves the
+// lease as a confirmation does (C5). The one after a.last may have been on its way already.
+func (a *attempt) provedByLog() bool { return a.Op.SQL() && lease.TXID(a.t.shown.Load()) > a.last+1 }
+
+// noteShown keeps the highest txid that an answer has waited for.
+func (t *tenant) noteShown(txid lease.TXID) {
+	for old := t.shown.Load(); old < uint64(txid) && !t.shown.CompareAndSwap(old, uint64(txid)); {
+		old = t.shown.Load()
+	}
 }
 
 // administered takes an operation other than SQL to reflect all of the tenant, unless it has ended the tenure.
@@ -70,7 +86,7 @@ func (a *attempt) leave(out outcome, err error) {
 	case out.proof == byOthers:
 		a.settle(nil)
 	default:
-		a.t.tenure.Then(out.upTo, out.proof == byStandby, a.patience(), a.release)
+		a.t.tenure.Then(out.upTo, out.proof == byStandby && !a.provedByLog(), a.patience(), a.release)
 	}
 }
 
@@ -79,6 +95,9 @@ func (a *attempt) settle(err error) {
 	if err != nil {
 		go a.fail(err) // which may call the replicator
 		return
+	}
+	if a.held.proof != byOthers {
+		a.t.noteShown(a.held.upTo)
 	}
 	answer, reusable := a.held.answer, a.Op.Pipeline()
 	if a.held.rest != nil {

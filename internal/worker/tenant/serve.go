@@ -26,7 +26,8 @@ type attempt struct {
 
 	t        *tenant
 	d        *data
-	settings *Settings // that were in force when it was admitted
+	settings *Settings  // that were in force when it was admitted
+	last     lease.TXID // of the log by then
 
 	allowance
 	exit
@@ -50,7 +51,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 			return outcome{}, err
 		}
 	}
-	a.d, a.settings = a.t.data.Load(), a.t.settings.Load()
+	a.d, a.settings, a.last = a.t.data.Load(), a.t.settings.Load(), a.t.tenure.Last()
 	if err := a.authorize(); err != nil {
 		return outcome{}, err
 	}

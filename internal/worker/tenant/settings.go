@@ -11,7 +11,7 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 )
 
-// Version 1 of the settings lacks the end of the progress.
+// Version 1 of the settings lacks the end of the progress, and Limits.Concurrent.
 const settingsFormat = 2
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
@@ -37,7 +37,7 @@ func (s Settings) encode() []byte {
 	for _, limit := range s.limits() {
 		b = wire.Int(b, *limit)
 	}
-	return append(s.Migration.Append(b), s.By[:]...)
+	return wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent)
 }
 
 // FirstSettings returns the settings of a new tenant's head.
@@ -50,7 +50,8 @@ func ReadSettings(b []byte) (s Settings, err error) {
 	}
 	r := wire.NewReader(b)
 	readProgress := migrate.ReadMirror
-	if !r.Skip([]byte{1}) {
+	first := r.Skip([]byte{1})
+	if !first {
 		r.Version("a tenant's settings", settingsFormat)
 		readProgress = migrate.ReadProgress
 	}
@@ -60,6 +61,7 @@ func ReadSettings(b []byte) (s Settings, err error) {
 	}
 	s.Migration = readProgress(r)
 	copy(s.By[:], r.Take(len(s.By)))
+	s.Limits.Concurrent = !first && r.Bool()
 	err = r.Close()
 	return s, err
 }

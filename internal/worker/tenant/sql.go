@@ -22,7 +22,9 @@ var (
 func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, engine.Basis) error) (outcome, error) {
 	a.sql = engine.Request{
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly,
-		Deadline: a.deadline, Log: a, Flush: flush,
+		// A key that stands for a whole transaction would keep a conflict as its answer for good.
+		Concurrent: a.settings.Limits.Concurrent && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
+		Deadline:   a.deadline, Log: a, Flush: flush,
 	}
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]

@@ -15,7 +15,8 @@ type Chance interface {
 	// page in the main database. SQLite's own stands if a row has the other already.
 	NewRowID(root uint32, proposed int64) int64
 	// Wrote hears of each row or index entry that is put into the main database or deleted from it,
-	// but for SQLite's own counters. Of an index entry, key is the size. The content may be cut short.
+	// but for SQLite's own counters and whole tables that are copied.
+	// Of an index entry, key is the size. The content may be cut short.
 	Wrote(root uint32, key int64, content []byte)
 }
 
@@ -68,9 +69,12 @@ func (m *machine) newRowID(op, cursor, sequence int32, proposed int64) int64 {
 	return chosen
 }
 
+// preformatted is the flag of an insert that copies a whole table. Its payload is not set.
+const preformatted = 0x80
+
 // insertRow is OP_Insert's call of sqlite3BtreeInsert. Only a statement's own rows name their table.
 func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int32 {
-	if m.memory[uint32(op+opP4Type)] == p4Table {
+	if m.memory[uint32(op+opP4Type)] == p4Table && flags&preformatted == 0 {
 		m.wrote(btCursor, m.get64(payload+payloadKeySize), m.get32(payload+payloadData), m.get32(payload+payloadDataSize))
 	}
 	return m._sqlite3BtreeInsert(btCursor, payload, flags, seekResult)
@@ -78,8 +82,9 @@ func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int3
 
 // insertKey is OP_IdxInsert's, which also makes the rows of a table WITHOUT ROWID.
 func (m *machine) insertKey(btCursor, payload, flags, seekResult int32) int32 {
-	size := m.get64(payload + payloadKeySize)
-	m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
+	if size := m.get64(payload + payloadKeySize); flags&preformatted == 0 {
+		m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
+	}
 	return m._sqlite3BtreeInsert(btCursor, payload, flags, seekResult)
 }
 

@@ -1,0 +1,126 @@
+package engine
+
+import (
+	"errors"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+var (
+	errConflict = &hrana.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
+		Message: "database is locked: this concurrent transaction conflicts with one that committed first. " +
+			"Nothing of it was applied. Send ROLLBACK, then run it again"}
+	rollback = hrana.Step{SQL: hrana.SQL{Text: []byte("ROLLBACK"), HasText: true}}
+)
+
+// mustCatchUp says whether the transaction leaves its snapshot for a statement of this kind.
+func (r *run) mustCatchUp(kind sqltext.Kind) bool {
+	t := &r.tx
+	if t.transcript == nil || r.turn != writing {
+		return false
+	}
+	return kind.Writes() || t.triedToWrite && kind != sqltext.Rollback && (kind == sqltext.Commit || t.transcript.full(r.limits))
+}
+
+// catchUp makes the transaction an ordinary one on the latest pages, by running it again there. That is
+// serializable: it holds the turn from here to its end, and its client has seen just what it would have
+// seen had it held the turn all along.
+//
+// If the client has seen something else, a concurrent transaction is rolled back. A deferred one goes back
+// to its snapshot, where it can only read, as in SQLite.
+func (r *run) catchUp() error {
+	t := r.tx.transcript
+	r.tx.keepsTurn = r.tx.concurrent()
+	if !r.behind() {
+		r.tx.makeOrdinary(r.db)
+		return nil
+	}
+	r.shown, r.tx.proved = latest, false
+	old, concurrent := r.snapshot, r.tx.concurrent()
+	defer r.tx.makeOrdinary(r.db) // not before the rowids that it reserved are written
+	r.timeUpAt += t.spent
+	if err := r.rewind(); err != nil {
+		return err
+	}
+	r.snapshot = nil
+	same, err := r.rerun(t)
+	if same {
+		old.Release()
+		return nil
+	}
+	if err == nil {
+		err = r.rewind()
+	}
+	r.snapshot = old
+	switch {
+	case err != nil:
+		return err
+	case concurrent:
+		return errConflict
+	}
+	if same, err = r.rerun(t); !same && err == nil {
+		err = errors.Join(errBehind, r.rewind())
+	}
+	return err
+}
+
+// rewind rolls back the transaction in SQLite, and detaches the connection.
+func (r *run) rewind() error {
+	if r.conn.InTransaction() {
+		if _, err := r.conn.Execute(&rollback, noRows{}); err != nil {
+			r.conn.Break()
+			return err
+		}
+	}
+	r.conn.Detach(sqlite.Version{})
+	r.attachment = detached
+	return nil
+}
+
+// rerun runs a transcript on the run's pages, and says whether its client would have seen the same. After an
+// error the connection is broken.
+func (r *run) rerun(t *transcript) (same bool, err error) {
+	r.session = t.session
+	if err = r.bind(); err == nil {
+		_, err = r.conn.Execute(&t.begin, noRows{})
+	}
+	if err != nil {
+		r.conn.Break()
+		return false, err
+	}
+	// A subquery inside a write may decide otherwise now, as it would have had the transaction come later.
+	// But not if rowids are out of order: the highest would then be another's, where SQLite's is one's own.
+	var outOfOrder, decidedOtherwise bool
+	for _, e := range t.entries {
+		again := &take{entry: e, again: true, rows: noRows{}}
+		seen, wrote, _, err := r.play(again)
+		if _, own := errors.AsType[*hrana.Error](err); err != nil && !own || r.conn.Broken() {
+			r.conn.Break()
+			return false, err
+		}
+		outOfOrder, decidedOtherwise = outOfOrder || again.outOfOrder, decidedOtherwise || wrote != e.wrote
+		if seen != e.seen || outOfOrder && decidedOtherwise || !r.conn.InTransaction() {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// record runs a statement, and adds it to the transaction's transcript.
+func (r *run) record(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
+	t, start := r.tx.transcript, r.req.task.Ran()
+	first := &take{entry: t.add(step), rows: rows}
+	first.entry.seen, first.entry.wrote, effect, err = r.play(first)
+	t.bytes, t.spent = t.bytes+8*first.newRows, t.spent+r.req.task.Ran()-start
+	return effect, err
+}
+
+func (r *run) play(t *take) (seen, wrote digest, effect hrana.Effect, err error) {
+	r.chance.take = t
+	effect, err = r.conn.Execute(&t.step, t)
+	r.chance.take = nil
+	seen, wrote = t.finish(effect, err, r.conn.Selected())
+	return seen, wrote, effect, err
+}

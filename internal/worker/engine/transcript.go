@@ -1,0 +1,159 @@
+package engine
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"math"
+	mathrand "math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// maxTranscriptBytes is the size from which a transaction takes the write turn, or can't catch up any more.
+const maxTranscriptBytes = 4 << 20
+
+// A transcript is what a transaction has done on its snapshot, and what its client has seen of that. It is
+// enough to run the transaction again on later pages, and to tell whether the client could notice.
+type transcript struct {
+	begin   hrana.Step
+	session sqlite.Session // before that
+	entries []*entry
+	bytes   int64
+	spent   time.Duration // on its statements
+}
+
+// An entry is one statement of a transcript, with all that chance gave it.
+type entry struct {
+	step   hrana.Step
+	at     time.Time
+	seed   *[32]byte          // of its random bytes; nil if it took none
+	rowIDs map[uint32][]int64 // of its new rows, by table
+	seen   digest             // a hash of its outcome
+	wrote  digest             // and of the rows that it wrote, if it has a subquery
+}
+
+type digest = xxh3.Uint128
+
+func newTranscript(begin []byte, session sqlite.Session) *transcript {
+	return &transcript{begin: hrana.Step{SQL: hrana.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, bytes: int64(len(begin))}
+}
+
+func (t *transcript) full(limits *Limits) bool {
+	return t.bytes > maxTranscriptBytes || t.spent > limits.SQLTime
+}
+
+// add copies step, whose memory is its request's.
+func (t *transcript) add(step *hrana.Step) *entry {
+	const overhead = 256
+	keep := func(b []byte) []byte {
+		t.bytes += int64(len(b))
+		return bytes.Clone(b)
+	}
+	keepArgs := func(args []hrana.Arg) []hrana.Arg {
+		args = slices.Clone(args)
+		for i := range args {
+			args[i].Name, args[i].Bytes = keep(args[i].Name), keep(args[i].Bytes)
+			t.bytes += overhead / 4
+		}
+		return args
+	}
+	e := &entry{at: time.Now(), step: hrana.Step{
+		SQL: hrana.SQL{Text: keep(step.SQL.Text), HasText: true}, Args: keepArgs(step.Args), NamedArgs: keepArgs(step.NamedArgs), SkipRows: step.SkipRows,
+	}}
+	t.entries, t.bytes = append(t.entries, e), t.bytes+overhead
+	return e
+}
+
+// A take is one run of an entry, the first or a later one. It stands between SQLite and the answer, and
+// gives the statement the same time, random bytes and rowids in each.
+type take struct {
+	*entry
+	again bool
+	rows  sqlite.Rows // of the answer
+
+	stream      *mathrand.ChaCha8
+	used        map[uint32]int // of rowIDs, by table
+	newRows     int64
+	outOfOrder  bool // a row got a rowid below one that its table had
+	seen, wrote xxh3.Hasher
+	scratch     []byte
+}
+
+func (t *take) random(p []byte) {
+	if t.seed == nil {
+		t.seed = new([32]byte)
+		_, _ = rand.Read(t.seed[:]) // it never fails
+	}
+	if t.stream == nil {
+		t.stream = mathrand.NewChaCha8(*t.seed)
+	}
+	_, _ = t.stream.Read(p)
+}
+
+func (t *take) newRowID(numbers *rowIDs, table uint32, proposed int64) int64 {
+	switch given := t.rowIDs[table]; {
+	case !t.again:
+		if t.rowIDs == nil {
+			t.rowIDs = map[uint32][]int64{}
+		}
+		id := numbers.reserve(table, proposed)
+		t.rowIDs[table], t.newRows = append(given, id), t.newRows+1
+		return id
+	case t.used[table] == len(given):
+		return numbers.take(table, proposed)
+	default:
+		if t.used == nil {
+			t.used = map[uint32]int{}
+		}
+		id := given[t.used[table]]
+		t.used[table]++
+		t.outOfOrder = t.outOfOrder || id < proposed
+		numbers.claim(table, id)
+		return id
+	}
+}
+
+func (t *take) noteWrite(table uint32, rowID int64, record []byte) {
+	t.scratch = wire.Len(wire.Int(wire.Uint(t.scratch[:0], uint64(table)), rowID), len(record))
+	_, _ = t.wrote.Write(t.scratch)
+	_, _ = t.wrote.Write(record)
+}
+
+func (t *take) Begin(columns hrana.Columns) {
+	_, _ = t.seen.WriteString(string(columns))
+	t.rows.Begin(columns)
+}
+
+func (t *take) Row(values []hrana.Value) error {
+	for i := range values {
+		v := &values[i]
+		t.scratch = wire.Len(wire.Int(append(t.scratch[:0], byte(v.Type)), v.Int), len(v.Bytes))
+		_, _ = t.seen.Write(binary.LittleEndian.AppendUint64(t.scratch, math.Float64bits(v.Float)))
+		_, _ = t.seen.Write(v.Bytes)
+	}
+	return t.rows.Row(values)
+}
+
+// finish returns the hashes of what the client sees of the statement, and of what a subquery may have decided.
+func (t *take) finish(effect hrana.Effect, err error, subqueried bool) (seen, wrote digest) {
+	t.scratch = wire.Int(t.scratch[:0], effect.Affected)
+	if effect.Inserted {
+		t.scratch = wire.Int(t.scratch, effect.RowID)
+	}
+	if own, ok := errors.AsType[*hrana.Error](err); ok {
+		t.scratch = wire.Bytes(wire.Bytes(t.scratch[:0], own.Code), own.Message)
+	}
+	_, _ = t.seen.Write(wire.Bool(t.scratch, err != nil))
+	if subqueried {
+		wrote = t.wrote.Sum128()
+	}
+	return t.seen.Sum128(), wrote
+}
