@@ -4,8 +4,9 @@
 // hooks that gen/edits.go lists. The other files are those hooks, and the interface. Some of them read
 // and write SQLite's structures, at the offsets in layout.go.
 //
-// A call may panic with [ErrTooDeep] or [ErrNoMemory], or with whatever the [Host] panics with. The
-// connection is then good only for closing.
+// A call may panic with [ErrTooDeep] or [ErrNoMemory], or with whatever the [Host] panics with. A bug
+// in SQLite may cause a fault, so the caller must have set debug.SetPanicOnFault. After any panic the
+// connection is good only for closing.
 package core
 
 import (
@@ -92,7 +93,6 @@ func (c *Conn) Close() {
 			_ = f.Close() // nobody needs its content
 		}
 	}
-	c.m.files = nil
 	c.m.stop()
 }
 

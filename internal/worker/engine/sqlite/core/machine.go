@@ -17,8 +17,10 @@ import (
 //	dataAt     constants and globals, then the first piece of the heap
 //	stackAt    the stack, which grows down from heapAt
 //	heapAt     the rest of the heap, which grows up
+//	above that addresses that fault, as far as any pointer can reach
 type machine struct {
-	memory       []byte // its capacity is reserved, and it never moves
+	base         unsafe.Pointer // of memory, which never moves
+	memory       []byte         // its capacity is all that is reserved
 	stackPointer int32
 	stackMark    int32 // the stack has never been below this
 	table        []any // what function pointers index
@@ -45,6 +47,9 @@ const (
 
 	// MaxMemory is how far a connection's memory can grow.
 	MaxMemory = 1 << 30
+	// reach covers every address that the generated code can form: 32 bits, plus a constant below
+	// 2^20, plus the size of the value. So it needs no checks of its own.
+	reach = 1<<32 + 1<<21
 )
 
 //go:embed sqlite3.dat
@@ -54,11 +59,11 @@ var initialData string
 var ErrTooDeep = errors.New("SQLite's stack is full")
 
 func (m *machine) start() error {
-	reserved, err := unix.Mmap(-1, 0, MaxMemory, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	reserved, err := unix.Mmap(-1, 0, reach, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		return fmt.Errorf("reserving memory for SQLite: %w", err)
 	}
-	m.memory = reserved[:0]
+	m.base, m.memory = unsafe.Pointer(&reserved[0]), reserved[:0]
 	if m.grow(heapAt/wasmPage) < 0 {
 		m.stop()
 		return errors.New("the system has no memory for SQLite")
@@ -72,7 +77,7 @@ func (m *machine) start() error {
 
 func (m *machine) stop() {
 	_ = unix.Munmap(m.memory[:cap(m.memory)]) // fails only for a range that isn't mapped
-	m.memory = nil
+	*m = machine{}                            // so that a late call fails on nil, and reaches no other connection's memory
 }
 
 // grow adds to the memory, and returns how many pages it had, or -1.

@@ -50,6 +50,7 @@ var patches = []patch{
 }
 
 var (
+	translated   = regexp.MustCompile(`^\((v0\b|\))`) // as the helpers that were written by hand are not
 	methodName   = regexp.MustCompile(`\bm\.\w+`)
 	importedCall = regexp.MustCompile(`(?:return )?m\._env\.X(\w+)\(.*\)`)
 	tableEntries = regexp.MustCompile(`m\.elements = \[\]\[\]any\{\{(.*)\}\}`)
@@ -81,6 +82,9 @@ func edit(functions []function) ([]function, error) {
 		}
 		f.rest = importedCall.ReplaceAllString(f.rest, `panic("SQLite called $1, which this build lacks")`)
 		f.rest = methodName.ReplaceAllStringFunc(everywhere.Replace(f.rest), redirect)
+		if translated.MatchString(f.rest) {
+			f.rest = unchecked(f.rest)
+		}
 	}
 	if unmet != 0 {
 		return nil, fmt.Errorf("%d hooks or patches don't fit this version of %s", unmet, upstream)

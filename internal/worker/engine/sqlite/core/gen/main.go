@@ -1,7 +1,7 @@
 // Gen writes package core's copy of SQLite. Run it with go generate, in that package's folder.
 //
 // Its input is the module go-sqlite3-wasm: SQLite compiled to WebAssembly and translated to Go. The
-// changes are all in edits.go.
+// changes are in edits.go and access.go.
 package main
 
 import (
@@ -25,11 +25,11 @@ package core
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"time"
 	"unsafe"
-	"encoding/binary"
 )
 
 const unalignedOK, big = true, false
