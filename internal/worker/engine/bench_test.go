@@ -5,11 +5,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/lab/ledger"
@@ -95,9 +98,15 @@ func benchTenants(b *testing.B, count int, entries int64, schema string, own fun
 	source.Head.Content, err = template.pages.Checkpoint(b.Context(), pages.CheckpointOptions{})
 	must(b, err)
 	tenants := make([]benchTenant, count)
+	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
 	for i := range tenants {
-		tenants[i] = open(own(i))
+		group.Go(func() error {
+			tenants[i] = open(own(i))
+			return nil
+		})
 	}
+	must(b, group.Wait())
 	return tenants
 }
 

@@ -23,7 +23,7 @@ func TestTenantsBehaveLikeSeparateDatabases(t *testing.T) {
 		e := engines.Draw(rt, "engine")
 		var twins []*twin
 		for i := range 3 {
-			tw := &twin{tenant: newTenant(t, e, enginetest.Schema), plain: enginetest.NewPlain(t), secret: fmt.Sprint("secret", i)}
+			tw := &twin{tenant: newTenant(t, e, shifted(i, enginetest.Schema)), plain: enginetest.NewPlain(t), secret: fmt.Sprint("secret", i)}
 			tw.t, tw.client = rt, tw.stream()
 			defer tw.Close()
 			twins = append(twins, tw)

@@ -23,14 +23,14 @@ const Schema = `
 	CREATE TABLE changes(id PRIMARY KEY, n);
 	CREATE VIEW tally AS SELECT changes() AS recent, total_changes() AS total;
 	CREATE TRIGGER tallied INSTEAD OF INSERT ON tally BEGIN
-		INSERT INTO trail SELECT recent FROM tally;
+		INSERT INTO trail(seen) SELECT recent FROM tally;
 		UPDATE changes SET n = n + 1 WHERE id = new.recent;
 		INSERT INTO changes SELECT new.recent, 1 WHERE changes() = 0;
 	END;
 	CREATE INDEX by_parent ON children(parent);
 	CREATE TRIGGER adopted AFTER INSERT ON children BEGIN
 		UPDATE parents SET n = n + 1 WHERE id = new.parent;
-		INSERT INTO trail VALUES (changes());
+		INSERT INTO trail(seen) VALUES (changes());
 	END;`
 
 // Audit reads everything that Statements can change.
@@ -56,9 +56,9 @@ var (
 		`INSERT OR REPLACE INTO parents(id, name) VALUES (#, '@' || hex(zeroblob(#00)))`,
 		`INSERT INTO children(parent, note) VALUES (#, '@') RETURNING id`,
 		`INSERT OR FAIL INTO parents(id) VALUES (#), (#), (#)`,
-		`INSERT INTO trail VALUES (changes() || last_insert_rowid())`,
+		`INSERT INTO trail(seen) VALUES (changes() || last_insert_rowid())`,
 		`INSERT INTO trail DEFAULT VALUES`,
-		`INSERT INTO trail SELECT recent || total FROM tally`,
+		`INSERT INTO trail(seen) SELECT recent || total FROM tally`,
 		`INSERT INTO tally(recent) VALUES (#) -- changes`,
 		`INSERT INTO tally(recent) SELECT id FROM changes`,
 		`UPDATE parents SET n = n + # WHERE id < #`,
@@ -74,6 +74,9 @@ var (
 		`PRAGMA foreign_keys = off`, `PRAGMA foreign_keys = on`, `PRAGMA recursive_triggers = on`,
 		`PRAGMA ignore_check_constraints = on`, `PRAGMA case_sensitive_like = on`, `PRAGMA user_version = #`,
 		`PRAGMA foreign_keys = 0x#`, `CREATE TABLE extra AS SELECT changes() AS a`,
+		`ALTER TABLE trail ADD own# DEFAULT #`, `CREATE INDEX by_note# ON children(note)`, `DELETE FROM trail`,
+		`CREATE TABLE extra(a DEFAULT # REFERENCES parents ON DELETE CASCADE)`,
+		`CREATE TRIGGER traced AFTER DELETE ON children BEGIN INSERT INTO trail(seen) VALUES ('@'); END`,
 		`ANALYZE`, `VACUUM`,
 	}
 )
@@ -106,7 +109,7 @@ type Plain struct {
 func NewPlain(t testing.TB) *Plain {
 	p := &Plain{t: t, path: filepath.Join(t.TempDir(), "plain.db")}
 	p.Reconnect()
-	p.must(p.conn.Exec(Schema))
+	p.Exec(Schema)
 	t.Cleanup(func() { p.must(p.conn.Close()) })
 	return p
 }
@@ -116,6 +119,9 @@ func (p *Plain) must(err error) {
 		p.t.Fatal(err)
 	}
 }
+
+// Exec runs a script.
+func (p *Plain) Exec(sql string) { p.must(p.conn.Exec(sql)) }
 
 // Reconnect does what closing a stream and opening another does.
 func (p *Plain) Reconnect() {
@@ -131,8 +137,8 @@ var errNoMemory = errors.New("SQLITE_NOMEM")
 
 // Agrees runs sql, and fails unless the outcome is got: rows as "1,a;2,NULL", or an error that ends
 // with SQLite's message.
-func (p *Plain) Agrees(sql, got string) error {
-	want, err := p.Run(sql)
+func (p *Plain) Agrees(sql, got string, args ...int) error {
+	want, err := p.Run(sql, args...)
 	if errors.Is(err, errNoMemory) && strings.HasPrefix(got, err.Error()) {
 		return nil
 	}
@@ -148,7 +154,7 @@ func (p *Plain) Agrees(sql, got string) error {
 }
 
 // Run returns the rows of sql, as Agrees wants them.
-func (p *Plain) Run(sql string) (result string, err error) {
+func (p *Plain) Run(sql string, args ...int) (result string, err error) {
 	s, _, err := p.conn.Prepare(sql)
 	if err != nil {
 		return "", err
@@ -161,6 +167,9 @@ func (p *Plain) Run(sql string) (result string, err error) {
 			_ = s.Close()
 		}
 	}()
+	for i, arg := range args {
+		p.must(s.BindInt(i+1, arg))
+	}
 	var rows []string
 	for s.Step() {
 		cells := make([]string, s.ColumnCount())

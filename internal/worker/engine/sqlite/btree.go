@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
+	"unsafe"
 )
 
-// maxSchemaPages bounds the work of a fingerprint. A larger schema isn't shared.
+// maxSchemaPages bounds the work of reading a schema or statistics. A larger schema isn't shared.
 const maxSchemaPages = 2048
 
 // btrees reads tables straight from a file, as https://sqlite.org/fileformat2.html describes them.
@@ -43,8 +45,13 @@ func (t *btrees) page(number uint32) []byte {
 	return page[:size-int(t.layout.reserved)]
 }
 
-// scan visits the rows under a page in order.
-func (t *btrees) scan(number uint32, visit func(row []byte)) {
+// rowids is a range of them, with both ends.
+type rowids struct{ first, last int64 }
+
+var allRowids = rowids{math.MinInt64, math.MaxInt64}
+
+// scan visits the wanted rows under a page, in order. The rows stay valid.
+func (t *btrees) scan(number uint32, wanted rowids, visit func(rowid int64, row []byte)) {
 	page := t.page(number)
 	if page == nil {
 		return
@@ -59,18 +66,57 @@ func (t *btrees) scan(number uint32, visit func(row []byte)) {
 	}
 	t.unreadable = kind != interiorTablePage && kind != leafTablePage || 2*cells > len(pointers)
 	for i := 0; i < cells && !t.unreadable; i++ {
-		switch at := int(binary.BigEndian.Uint16(pointers[2*i:])); {
-		case at+4 > len(page):
+		at := int(binary.BigEndian.Uint16(pointers[2*i:]))
+		if at+4 > len(page) {
 			t.unreadable = true
+			return
+		}
+		// A cell starts with a child page or the size of a row, and goes on with the last rowid in that.
+		cell, start := page[at:], 4
+		if kind == leafTablePage {
+			_, start = varint(cell)
+		}
+		key, _ := varint(cell[start:])
+		switch rowid := int64(key); {
+		case rowid < wanted.first:
+			continue
 		case kind == interiorTablePage:
-			t.scan(binary.BigEndian.Uint32(page[at:]), visit)
-		default:
-			visit(t.payload(page[at:], uint64(len(page))))
+			t.scan(binary.BigEndian.Uint32(cell), wanted, visit)
+		case rowid <= wanted.last:
+			visit(rowid, t.payload(cell, uint64(len(page))))
+		}
+		if int64(key) >= wanted.last {
+			return
 		}
 	}
 	if kind == interiorTablePage {
-		t.scan(binary.BigEndian.Uint32(head[8:]), visit)
+		t.scan(binary.BigEndian.Uint32(head[8:]), wanted, visit)
 	}
+}
+
+// A record is a row's first columns, each as the bytes that are stored. They are borrowed from the row.
+type record [6]string
+
+func decode(row []byte) (columns record) {
+	headerSize, n := varint(row)
+	if headerSize < uint64(n) || headerSize > uint64(len(row)) {
+		return columns
+	}
+	types, body := row[n:headerSize], unsafe.String(unsafe.SliceData(row), len(row))[headerSize:]
+	for i := range columns {
+		serial, n := varint(types)
+		size := min(serialSize(serial), uint64(len(body)))
+		types, columns[i], body = types[n:], body[:size], body[size:]
+	}
+	return columns
+}
+
+// serialSize returns the bytes that a record's column of the given serial type takes.
+func serialSize(serial uint64) uint64 {
+	if serial >= 12 {
+		return (serial - 12) / 2
+	}
+	return [12]uint64{1: 1, 2: 2, 3: 3, 4: 4, 5: 6, 6: 8, 7: 8}[serial]
 }
 
 // payload returns the row in a leaf's cell, with what overflowed to other pages.

@@ -79,11 +79,12 @@ type Conn struct {
 	stmts    stmtCache
 	row      []hrana.Value
 
-	extended      bool  // has the virtual table modules, which cache one tenant's data
-	oddCollations bool  // has parsed a schema that names a collation which it lacks
-	broken        bool  // must be closed
-	committed     bool  // the running statement has committed to the draft
-	cause         error // why we made the running statement fail
+	whole               bool  // SQLite has read the schema itself: see parse.go
+	extended            bool  // has FTS5 and R*Tree
+	modules, collations int   // how many it has without any tenant's doing
+	broken              bool  // must be closed
+	committed           bool  // the running statement has committed to the draft
+	cause               error // why we made the running statement fail
 
 	idle      *list.Element // the rest belongs to the pool
 	idleSince time.Time
@@ -97,28 +98,32 @@ const setup = `
 	SELECT 1 FROM ` + sharedTables + ` WHERE 0;`
 
 // open returns a connection to on's pages.
-func (p *Pool) open(on Binding, layout layout) (*Conn, error) {
-	c := &Conn{pool: p, on: on, layout: layout}
+func (p *Pool) open(on Binding, schema *Schema) (*Conn, error) {
+	c := &Conn{pool: p, on: on, layout: schema.layout}
 	c.main.conn, c.journal.conn = c, c
-	if err := c.safely(c.configure); err != nil {
+	if err := c.safely(func() error { return c.configure(schema) }); err != nil {
 		c.Close()
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *Conn) configure() (err error) {
+func (c *Conn) configure(schema *Schema) (err error) {
 	c.db, err = core.Open((*host)(c))
 	if err != nil {
 		return err
 	}
 	c.attachLeash()
+	c.db.Reset(schema.catalog) // since setting up parses the schema
 	c.db.LimitAttached(0)
 	// The last three are on in stock SQLite, and existing schemas rely on them.
 	for _, option := range []core.Option{core.Defensive, core.TrustedSchema, core.QuotedStringsDDL, core.QuotedStringsDML} {
 		c.db.Set(option, true)
 	}
-	return c.exec(setup)
+	c.collations = c.db.Collations()
+	err = c.exec(setup)
+	c.modules = c.db.Modules()
+	return err
 }
 
 // A host is a Conn as SQLite sees it.
@@ -180,8 +185,8 @@ func (c *Conn) query(sql string) ([]hrana.Value, error) {
 	}
 }
 
-// Attach points c at on. schema is that of on.Pages, or was until its statistics changed; Attach
-// returns the one that holds now. While c is Reading, the pages must be the ones it has been
+// Attach points c at on. schema is that of on.Pages, and is returned.
+// While c is Reading, the pages must be the ones it has been
 // reading, and schema is ignored.
 func (c *Conn) Attach(on Binding, schema Schema) (Schema, error) {
 	c.on = on
@@ -194,36 +199,13 @@ func (c *Conn) Attach(on Binding, schema Schema) (Schema, error) {
 			c.db.DropCache()
 			c.version = on.Version
 		}
-		if c.schema.sum != schema.sum {
-			if err := c.loadSchema(schema.owner); err != nil {
-				return err
-			}
-			schema = c.schema
+		if err := c.useSchema(&schema); err != nil {
+			return err
 		}
 		return c.adoptSession()
 	})
 	c.broken = c.broken || err != nil
 	return schema, err
-}
-
-// loadSchema parses the schema and takes its fingerprint from the same pages, so that the two
-// can't disagree.
-func (c *Conn) loadSchema(owner uint64) error {
-	schema, err := ReadSchema(c.on.Ctx, c.on.Pages, owner)
-	if err != nil {
-		return err
-	}
-	if schema.virtual {
-		if err := c.extend(); err != nil {
-			return err
-		}
-	}
-	c.stmts.clear()
-	if err := c.exec(`PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema WHERE 0`); err != nil {
-		return err
-	}
-	c.schema = schema
-	return c.noteCollations()
 }
 
 // Detach ends a request. version names what c has been reading, with what it committed. An open

@@ -18,11 +18,14 @@ var (
 func (c *Conn) recovered(p any) error {
 	c.broken = true
 	err, _ := p.(error)
+	own, _ := p.(*core.Error)
 	switch {
 	case c.leash.unhook():
 		return c.limits.TimeError()
 	case c.cause != nil:
 		return c.cause
+	case own != nil:
+		return c.translate(own)
 	case errors.Is(err, core.ErrNoMemory):
 		return c.limits.MemoryError()
 	case errors.Is(err, core.ErrTooDeep):

@@ -70,7 +70,7 @@ func (p *Pool) Get(on Binding, schema *Schema) (*Conn, error) {
 	if c != nil {
 		return c, nil
 	}
-	return p.open(on, schema.layout)
+	return p.open(on, schema)
 }
 
 // OpenAlone returns a new connection, attached to on, that has seen no other database. The caller
@@ -80,7 +80,7 @@ func (p *Pool) OpenAlone(on Binding) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := p.open(on, schema.layout)
+	c, err := p.open(on, &schema)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (p *Pool) choose(version Version, schema *Schema, near *Conn) *Conn {
 	}
 	if oldest := p.byAge.Front(); oldest != nil && p.stats.IdleBytes > p.maxBytes/8*7 {
 		c := oldest.Value.(*Conn)
-		if c.Memory() <= maxSpareBytes && c.layout == schema.layout && !c.extended && !c.oddCollations {
+		if c.Memory() <= maxSpareBytes && c.layout == schema.layout && c.extended == schema.virtual && !c.whole && schema.catalog != nil && c.db.Collations() == c.collations {
 			p.stats.Reloaded++
 			return c
 		}

@@ -50,6 +50,10 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 		p := pragma{strings.ToLower(strings.Clone(name)), strings.Clone(arg)}
 		verdict := c.authorizePragma(s, p, database)
 		c.guard.marked = c.guard.marked || verdict == core.Allow && !sharedPragma(p)
+		if c.guard.marked && !c.whole && s.Stmt != nil { // a virtual table's own, and too late for parseWhole
+			_ = c.fail(errPragma)
+			return core.Deny
+		}
 		return verdict
 	case core.CreateVirtualTable:
 		s.virtualTable = strings.Clone(name)

@@ -1,33 +1,40 @@
 package sqlite
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"math"
+	"slices"
+	"sync/atomic"
 
+	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
-// A Schema is a fingerprint of everything that SQLite keeps when it parses a database's schema.
-// Databases with the same fingerprint can share prepared statements.
+// A Schema is one database's sqlite_schema, at one time.
 type Schema struct {
-	sum     fingerprint
+	sum     fingerprint // of what it says, and not of where its tables lie
 	cookie  uint32
 	layout  layout
-	virtual bool   // has virtual tables, so no other database has this sum
-	owner   uint64 // the Version.Database that it was read from
+	virtual bool // it may have virtual tables
+
+	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
+	statistics *statistics   // nil if it has none
 }
 
 type fingerprint [sha256.Size]byte
 
 // A layout is what a connection learns from a file's header once, and keeps for good.
 type layout struct {
-	pageSize                int
-	reserved, encoding      byte
-	autoVacuum, incremental bool
+	pageSize                   int
+	reserved, format, encoding byte
+	autoVacuum, incremental    bool
 }
 
 const headerBytes = 100
@@ -49,6 +56,7 @@ func (h *header) layout() layout {
 	return layout{
 		pageSize:    int(h[16])<<8 | int(h[17])<<16,
 		reserved:    h[20],
+		format:      h[47],
 		encoding:    max(h[59], 1),
 		autoVacuum:  binary.BigEndian.Uint32(h[52:]) != 0,
 		incremental: h[67] != 0,
@@ -66,75 +74,70 @@ func (s *Schema) Fits(ctx context.Context, pages Pages, room *Probe) (bool, erro
 	return err == nil && h.cookie() == s.cookie && h.layout() == s.layout, err
 }
 
-// ReadSchema takes the fingerprint of the database that Version.Database calls owner. It reads the
-// b-trees itself, as that is many times cheaper than having SQLite parse them.
-func ReadSchema(ctx context.Context, pages Pages, owner uint64) (Schema, error) {
+// ReadSchema reads the b-tree itself, as that is many times cheaper than having SQLite parse it.
+func ReadSchema(ctx context.Context, pages Pages, _ uint64) (Schema, error) {
 	var h header
 	if err := readHeader(ctx, pages, &h); err != nil {
 		return Schema{}, err
 	}
-	s := Schema{cookie: h.cookie(), layout: h.layout(), owner: owner}
+	s := Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}}
 	sum := sha256.New()
-	sum.Write([]byte{h[16], h[17], h[20]})
-	sum.Write(h[40:60]) // the cookie, the schema format, the cache size, auto-vacuum and the encoding
-	sum.Write(h[64:68])
-	add := func(row []byte) {
-		sum.Write(wire.Len(nil, len(row)))
-		sum.Write(row)
-	}
+	sum.Write(fmt.Append(nil, s.layout))
 
 	file := btrees{ctx: ctx, pages: pages, layout: s.layout, budget: maxSchemaPages}
-	var statistics []uint32
-	if pages.Size() > 0 {
-		file.scan(1, func(row []byte) {
-			add(row)
-			switch kind, name, root := schemaRow(row); {
-			case kind == "table" && root == 0:
-				s.virtual = true
-			case kind == "table" && bytes.HasPrefix(bytes.ToLower(name), []byte("sqlite_stat")):
-				statistics = append(statistics, root)
+	understood := s.layout.encoding == utf8
+	var said []byte
+	if pages.Size() > 0 && understood {
+		file.scan(1, allRowids, func(_ int64, row []byte) {
+			columns := decode(row)
+			understood = s.add(columns) && understood
+			said = said[:0]
+			for _, i := range []int{kindColumn, nameColumn, tableColumn, sqlColumn} {
+				said = append(wire.Len(said, len(columns[i])), columns[i]...)
 			}
+			sum.Write(said)
 		})
 	}
-	for _, root := range statistics {
-		add(nil)
-		file.scan(root, add)
-	}
-	if file.unreadable {
-		s.virtual = true // assume the worst, and let SQLite judge the file
-	}
-	if s.virtual {
-		add(wire.Fixed(nil, owner))
+	if file.unreadable || !understood {
+		// Assume the worst, and let SQLite judge the file.
+		s.virtual, s.catalog, s.statistics = true, nil, nil
+		sum.Write(wire.Fixed(nil, readings.Add(1)))
 	}
 	sum.Sum(s.sum[:0])
 	return s, file.err
 }
 
-// schemaRow picks three columns out of a row of sqlite_schema. It drops zero bytes, which makes
-// ASCII of the UTF-16 that matters here.
-func schemaRow(row []byte) (kind string, name []byte, root uint32) {
-	headerSize, n := varint(row)
-	if headerSize < uint64(n) || headerSize > uint64(len(row)) {
-		return "", nil, 0
-	}
-	types, body := row[n:headerSize], row[headerSize:]
-	var columns [4][]byte
-	for i := range columns {
-		serial, n := varint(types)
-		size := min(serialSize(serial), uint64(len(body)))
-		types, columns[i], body = types[n:], body[:size], body[size:]
-	}
-	for _, b := range columns[3] {
-		root = root<<8 | uint32(b)
-	}
-	ascii := func(b []byte) []byte { return bytes.ReplaceAll(b, []byte{0}, nil) }
-	return string(ascii(columns[0])), ascii(columns[1]), root
-}
+var readings atomic.Uint64
 
-// serialSize returns the bytes that a record's column of the given serial type takes.
-func serialSize(serial uint64) uint64 {
-	if serial >= 12 {
-		return (serial - 12) / 2
+const utf8 = 1 // as a layout's encoding
+
+// The columns of sqlite_schema.
+const (
+	kindColumn = iota
+	nameColumn
+	tableColumn
+	rootColumn
+	sqlColumn
+)
+
+// add takes a row of sqlite_schema, and says whether it is as SQLite writes them.
+func (s *Schema) add(row record) bool {
+	var root uint64
+	for _, b := range []byte(row[rootColumn]) {
+		root = root<<8 | uint64(b)
 	}
-	return [12]uint64{1: 1, 2: 2, 3: 3, 4: 4, 5: 6, 6: 8, 7: 8}[serial]
+	kind, name, sql := row[kindColumn], row[nameColumn], row[sqlColumn]
+	s.catalog.Objects = append(s.catalog.Objects, core.NewObject(kind, name, row[tableColumn], sql))
+	s.catalog.Roots = append(s.catalog.Roots, uint32(root))
+
+	virtual := kind == "table" && sqltext.Starts([]byte(sql), "create", "virtual")
+	s.virtual = s.virtual || virtual
+	if which := slices.Index([]string{"sqlite_stat1", "sqlite_stat4"}, name); which >= 0 && kind == "table" {
+		s.statistics = cmp.Or(s.statistics, new(statistics))
+		s.statistics.roots[which], s.catalog.Analyzed = uint32(root), true
+	}
+	if virtual || kind == "view" || kind == "trigger" {
+		return root == 0
+	}
+	return (kind == "table" || kind == "index") && root > 1 && root <= math.MaxUint32
 }

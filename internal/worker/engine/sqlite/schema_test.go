@@ -57,16 +57,15 @@ func TestWhoSharesAFingerprint(t *testing.T) {
 		a, b   string
 		shared bool
 	}{
-		"other rows":            {table + one, table + two, true},
-		"large schema":          {large("a"), large("a"), true},
-		"same statistics":       {table + one + `ANALYZE;` + one, table + one + `ANALYZE;` + two, true},
-		"roots kept in front":   {autoVacuum + table + `CREATE TABLE u(a)`, autoVacuum + table + grow + `CREATE TABLE u(a)`, true},
-		"end of a long row":     {large("a"), large("b"), false},
-		"other root pages":      {table + `CREATE TABLE u(a)`, table + grow + `CREATE TABLE u(a)`, false},
-		"other cookie":          {table, table + `VACUUM`, false},
-		"other samples":         {table + one + `ANALYZE`, table + two + `ANALYZE`, false},
-		"other samples, UTF-16": {utf16 + table + one + `ANALYZE`, utf16 + table + two + `ANALYZE`, false},
-		"virtual table":         {`CREATE VIRTUAL TABLE t USING fts5(a)`, `CREATE VIRTUAL TABLE t USING fts5(a)`, false},
+		"other rows":        {table + one, table + two, true},
+		"large schema":      {large("a"), large("a"), true},
+		"other statistics":  {table + one + `ANALYZE`, table + two + `ANALYZE`, true},
+		"other root pages":  {table + `CREATE TABLE u(a)`, table + grow + `CREATE TABLE u(a)`, true},
+		"other cookie":      {table, table + `VACUUM`, true},
+		"virtual table":     {`CREATE VIRTUAL TABLE t USING fts5(a)`, `CREATE VIRTUAL TABLE t USING fts5(a)`, true},
+		"other vacuum mode": {autoVacuum + table, table, false},
+		"end of a long row": {large("a"), large("b"), false},
+		"UTF-16":            {utf16 + table, utf16 + table, false},
 	} {
 		a, errA := ReadSchema(t.Context(), fileOf(t, c.a), 1)
 		b, errB := ReadSchema(t.Context(), fileOf(t, c.b), 2)

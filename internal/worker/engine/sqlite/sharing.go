@@ -1,7 +1,6 @@
 package sqlite
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -12,25 +11,27 @@ import (
 // This file is the list of what a connection may do and still serve another stream. Anything else
 // marks it, and a marked connection is closed when its stream lets go of it.
 //
-//   - Queries, changes of rows and transaction control, once they have been prepared without error.
-//     They may call any function, and use the main database's tables and sharedTables.
+//   - Queries, changes of rows and transaction control. They may call any function,
+//     and use the main database's tables and sharedTables.
 //   - The PRAGMAs in sharedPragmas, and those that never reach SQLite.
 //   - Setting a switch, which the next stream sets for itself.
-//   - Parsing a schema that names only collations that exist.
+//   - Parsing a schema. If that names a collation which doesn't exist, it must be the last one.
 
 // sharedTables are the table-valued functions that SQLite registers when they are first used. Each
-// connection uses them as it opens, so that PRAGMA module_list doesn't tell who else has.
-const sharedTables = `json_each, json_tree, jsonb_each, jsonb_tree`
+// connection uses them as it opens, so that PRAGMA module_list doesn't tell who else has. The
+// prefix keeps a tenant's tables of these names out of the way.
+const sharedTables = `temp.json_each, temp.json_tree, temp.jsonb_each, temp.jsonb_tree`
 
 // sharedPragmas read the schema or the file. defer_foreign_keys is turned off again before pooling.
 var sharedPragmas = strings.Fields(`application_id data_version defer_foreign_keys foreign_key_list freelist_count
 	index_info index_list index_xinfo page_count table_info table_xinfo user_version`)
 
-// sharedText says whether a statement is on the list, as far as its text tells. Naming a PRAGMA's
-// table registers it, even where the authorizer never hears of it.
-func sharedText(kind sqltext.Kind, sql []byte) bool {
-	return kind != sqltext.Define && kind != sqltext.Explain && !bytes.Contains(bytes.ToLower(sql), []byte("pragma_"))
-}
+// sharedKind says whether a statement may be on the list.
+func sharedKind(kind sqltext.Kind) bool { return kind != sqltext.Define && kind != sqltext.Explain }
+
+// marked says whether c has done anything that isn't on the list. Naming a PRAGMA's table registers a
+// module, even where the authorizer never hears of it.
+func (c *Conn) marked() bool { return c.guard.marked || c.db.Modules() != c.modules }
 
 // sharedAction says whether a part of a statement is on the list.
 func sharedAction(action core.Action, name, database string) bool {
@@ -39,8 +40,7 @@ func sharedAction(action core.Action, name, database string) bool {
 	}
 	switch action {
 	case core.Read:
-		name = strings.ToLower(name)
-		return !strings.HasPrefix(name, "pragma_") && !strings.HasPrefix(name, "sqlite_temp_")
+		return !strings.HasPrefix(strings.ToLower(name), "sqlite_temp_")
 	case core.Select, core.Recursive, core.Function,
 		core.Insert, core.Update, core.Delete,
 		core.Transaction, core.Savepoint,
@@ -57,21 +57,9 @@ func sharedPragma(p pragma) bool {
 	return class == tunes || class == tunesAndEchoes || p.switchIndex() >= 0 || slices.Contains(sharedPragmas, p.name)
 }
 
-// builtInCollations is how many a new connection has.
-const builtInCollations = 6
-
-// noteCollations follows the parsing of a schema. SQLite keeps the name of each unknown collation
-// there for good, so such a connection can serve that schema only.
-func (c *Conn) noteCollations() error {
-	c.guard.marked = c.guard.marked || c.oddCollations
-	names, err := c.query(`PRAGMA collation_list`)
-	c.oddCollations = len(names) != builtInCollations
-	return err
-}
-
 // scrub ends the transaction that c's stream left open, and says whether c is then fit for any other.
 func (c *Conn) scrub() bool {
-	if c.broken || c.guard.marked || c.Writing() || c.extended && !c.schema.virtual || c.Memory() > maxIdleConnBytes {
+	if c.broken || c.marked() || c.Writing() || c.extended && !c.schema.virtual || c.Memory() > maxIdleConnBytes {
 		return false
 	}
 	err := c.safely(func() error {

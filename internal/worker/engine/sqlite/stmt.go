@@ -23,8 +23,9 @@ type stmt struct {
 	checks       bool   // the database's integrity, perhaps through a view or a trigger
 	virtualTable string // that it creates
 
-	cached  bool
-	lastUse uint64
+	cached     bool
+	plannedFor *statistics // if its plan is fluid
+	lastUse    uint64
 }
 
 func (s *stmt) changesRows() bool { return s.kind == sqltext.Insert || s.kind == sqltext.Modify }
@@ -42,39 +43,59 @@ var (
 
 // prepare returns the statement for sql, and makes it the running one. The caller calls finish.
 func (c *Conn) prepare(sql []byte) (*stmt, error) {
-	if s := c.stmts.get(sql); s != nil {
+	if s := c.cached(sql); s != nil {
 		c.guard.running = s
 		return s, nil
-	}
-	s := &stmt{kind: sqltext.Classify(sql)}
-	s.vacuums = s.kind == sqltext.Define && sqltext.Starts(sql, "vacuum")
-	c.guard.running = s
-	if s.kind == sqltext.Define && sqltext.Starts(sql, "create", "virtual") {
-		if err := c.extend(); err != nil {
-			return nil, err
-		}
 	}
 	first, rest := sqltext.Cut(sql)
 	if sqltext.Classify(rest) != sqltext.Empty {
 		return nil, errManyStatements
 	}
-	s.ownPragma, s.ownArgument = sqltext.PragmaOf(first)
-	prepared, tail, err := c.db.Prepare(first)
+	kind := sqltext.Classify(first)
+	c.guard.marked = c.guard.marked || !sharedKind(kind)
+	s, err := c.compile(first, kind)
+	if c.marked() && !c.whole { // only compiling it has shown that
+		c.finish()
+		c.cause = nil
+		s, err = c.compile(first, kind)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.params = s.Params()
+	s.describe()
+	// The others run seldom, or do their work while they are prepared.
+	if sharedKind(kind) && kind != sqltext.Pragma {
+		c.cache(sql, s)
+	}
+	return s, nil
+}
+
+// compile has SQLite prepare one statement, on the whole schema if c is marked.
+func (c *Conn) compile(sql []byte, kind sqltext.Kind) (*stmt, error) {
+	s := &stmt{kind: kind}
+	s.vacuums = kind == sqltext.Define && sqltext.Starts(sql, "vacuum")
+	s.ownPragma, s.ownArgument = sqltext.PragmaOf(sql)
+	c.guard.running = s
+	if c.marked() && !c.whole {
+		if err := c.parseWhole(); err != nil {
+			return nil, err
+		}
+	}
+	if kind == sqltext.Define && sqltext.Starts(sql, "create", "virtual") {
+		if err := c.extend(); err != nil {
+			return nil, err
+		}
+	}
+	prepared, rest, err := c.db.Prepare(sql)
 	s.Stmt = prepared
-	c.guard.marked = c.guard.marked || err != nil || !sharedText(s.kind, first)
 	switch {
 	case err != nil:
 		return nil, err
 	case prepared == nil:
 		return nil, errNoStatement
-	case tail > 0:
+	case rest > 0:
 		return nil, errManyStatements
-	}
-	s.params = s.Params()
-	s.describe()
-	// The others run seldom, or do their work while they are prepared.
-	if s.kind != sqltext.Define && s.kind != sqltext.Pragma && s.kind != sqltext.Explain {
-		c.stmts.put(sql, s)
 	}
 	return s, nil
 }
@@ -87,48 +108,3 @@ func (c *Conn) finish() {
 		s.Close()
 	}
 }
-
-const (
-	maxCachedStatements = 256
-	maxCachedSQLBytes   = 16 << 10
-)
-
-type stmtCache struct {
-	bySQL map[string]*stmt
-	uses  uint64
-}
-
-func (sc *stmtCache) get(sql []byte) *stmt {
-	s := sc.bySQL[string(sql)]
-	if s != nil {
-		sc.uses++
-		s.lastUse = sc.uses
-	}
-	return s
-}
-
-// put adds s. To make room it drops the statements not used lately.
-func (sc *stmtCache) put(sql []byte, s *stmt) {
-	if len(sql) > maxCachedSQLBytes {
-		return
-	}
-	if len(sc.bySQL) >= maxCachedStatements {
-		sc.dropOlder(sc.uses - maxCachedStatements/2)
-	}
-	if sc.bySQL == nil {
-		sc.bySQL = map[string]*stmt{}
-	}
-	sc.uses++
-	sc.bySQL[string(sql)], s.cached, s.lastUse = s, true, sc.uses
-}
-
-func (sc *stmtCache) dropOlder(use uint64) {
-	for sql, s := range sc.bySQL {
-		if s.lastUse <= use {
-			s.Close()
-			delete(sc.bySQL, sql)
-		}
-	}
-}
-
-func (sc *stmtCache) clear() { sc.dropOlder(sc.uses) }

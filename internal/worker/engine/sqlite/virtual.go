@@ -11,7 +11,10 @@ func (c *Conn) extend() error {
 	}
 	c.extended = true
 	defer c.trust()()
-	return c.db.AddVirtualTables()
+	before := c.db.Modules()
+	err := c.db.AddVirtualTables()
+	c.modules += c.db.Modules() - before
+	return err
 }
 
 // checksIntegrity says whether name is that of a PRAGMA that does, behind the prefix.

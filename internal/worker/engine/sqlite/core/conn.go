@@ -4,8 +4,8 @@
 // hooks that gen/edits.go lists. The other files are those hooks, and the interface. Some of them read
 // and write SQLite's structures, at the offsets in layout.go.
 //
-// A call may panic with [ErrTooDeep] or [ErrNoMemory], or with whatever the [Host] panics with. A bug
-// in SQLite may cause a fault, so the caller must have set debug.SetPanicOnFault. After any panic the
+// A call may panic with [ErrTooDeep], [ErrNoMemory], an *[Error], or whatever the [Host] panics with.
+// A bug in SQLite may cause a fault, so the caller must have set debug.SetPanicOnFault. After any panic the
 // connection is good only for closing.
 package core
 
@@ -25,6 +25,8 @@ type Host interface {
 	// Authorize is asked about each part of each statement that SQLite prepares. The strings are valid
 	// during the call.
 	Authorize(action Action, name, arg, database string) Verdict
+	// Statistics returns those of a table, whose name is folded, in the current [Catalog]'s database.
+	Statistics(table string) Statistics
 	// Chance returns what replaces SQLite's own clock and choices, or nil.
 	Chance() Chance
 }
@@ -66,6 +68,7 @@ func Open(host Host) (*Conn, error) {
 	c := &Conn{}
 	m := &c.m
 	m.host = host
+	m.parsed = parsed{names: map[string]bool{}, parents: map[string]bool{}, tables: map[int32]*estimates{}}
 	if err := m.start(); err != nil {
 		return nil, err
 	}
@@ -108,7 +111,7 @@ func (m *machine) progress(int32) int32 {
 	if m.progresses%16 == 0 {
 		runtime.Gosched()
 	}
-	return bit(!m.host.Progress())
+	return bit((m.parsed.catalog == nil || !m.parsing()) && !m.host.Progress()) // a table is parsed whole or not at all
 }
 
 func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {

@@ -5,21 +5,97 @@ package core
 // tenants with plain SQLite fail if one is wrong.
 const (
 	// sqlite3
-	dbDatabases    = 16 // aDb, whose first is the main one
-	dbChanges      = 104
-	dbTotalChanges = 112
+	dbDatabases      = 16 // aDb, whose first is the main one
+	dbFlags          = 24 // mDbFlags
+	dbChanges        = 104
+	dbTotalChanges   = 112
+	dbInitBusy       = 189
+	dbModuleCount    = 408
+	dbCollationCount = 452
 
 	// Db
-	databaseBtree = 4
+	databaseName   = 0
+	databaseBtree  = 4
+	databaseSchema = 12
+
+	// Schema
+	schemaCookie      = 0
+	schemaTables      = 8
+	schemaIndexes     = 24
+	schemaForeignKeys = 56
+	schemaFlags       = 78
+	schemaLoaded      = 1 // one of those
+
+	// InitData
+	initDB      = 0
+	initMessage = 4
+	initCode    = 12
+	initMaxPage = 24
+
+	// Table
+	tableName                        = 0
+	tableIndexes                     = 8
+	tableRoot                        = 20
+	tableFlags                       = 28
+	hasStat1, withoutRowID, hasStat4 = 0x10, 0x80, 0x2000 // some of those
+	tableRows                        = 38
+	defaultRows                      = 200 // a million, as a LogEst
+	tableRowSize                     = 40
+	tableKind                        = 43
+	ordinaryTable, virtualTable      = 0, 1 // two of those
+
+	// Index
+	indexName          = 0
+	indexNext          = 20
+	indexRowSize       = 48
+	indexKeyColumns    = 50
+	indexColumns       = 52
+	indexFlags         = 55
+	indexHasStat1      = 0x80 // one of those
+	indexSampleCount   = 60
+	indexSampleRoom    = 64
+	indexSampleColumns = 68
+	indexAverages      = 72
+	indexSamples       = 76
+	indexExactCounts   = 80
+
+	// IndexSample
+	sampleKey     = 0
+	sampleKeySize = 4
+	sampleCounts  = 8 // three arrays
+	sampleSize    = 20
+
+	// FKey
+	keyChild      = 0
+	keyParentName = 8
+	keyNext       = 12 // of the same parent
+	keyPrevious   = 16
+
+	// WhereLoopBuilder, WhereInfo, WhereLoop and SrcList
+	builderQuery     = 0
+	builderLoop      = 8
+	querySources     = 4
+	loopSource       = 16
+	firstSourceTable = 16
+	sourceSize       = 48
+
+	// Vdbe
+	stmtOps           = 104
+	stmtOpCount       = 108
+	stmtFlags         = 152
+	stmtWeighedParams = 220 // expmask
 
 	// FuncDef
 	functionFlags = 4
 	functionData  = 8
 
 	// VdbeOp
-	opP4Type = 1
-	opP3     = 12
-	p4Table  = 251 // a value of the first
+	opP4Type      = 1
+	opP3          = 12
+	opP4          = 16
+	opSize        = 20
+	p4Table       = 251 // a value of the first
+	opTransaction = 2   // an opcode
 
 	// VdbeCursor and BtCursor
 	cursorSeekResult  = 28
@@ -39,3 +115,5 @@ const (
 )
 
 func (m *machine) mainBtree() int32 { return m.get32(m.get32(m.db+dbDatabases) + databaseBtree) }
+
+func (m *machine) mainSchema() int32 { return m.get32(m.get32(m.db+dbDatabases) + databaseSchema) }

@@ -30,6 +30,9 @@ type machine struct {
 	files      []File
 	progresses uint8
 
+	parsed   parsed
+	compiled Compiled // of the statement that is being prepared
+
 	likeRules    int32 // see SetCaseSensitiveLike
 	lastSequence int64 // see newRowID
 }
@@ -122,6 +125,8 @@ func (m *machine) bytes(at, size int32) []byte {
 	return m.memory[uint32(at):len(m.memory)][:uint32(size):uint32(size)]
 }
 
+func (m *machine) get16(at int32) uint16    { return binary.LittleEndian.Uint16(m.memory[uint32(at):]) }
+func (m *machine) set16(at int32, v uint16) { binary.LittleEndian.PutUint16(m.memory[uint32(at):], v) }
 func (m *machine) get32(at int32) int32 {
 	return int32(binary.LittleEndian.Uint32(m.memory[uint32(at):]))
 }
@@ -150,6 +155,12 @@ func (m *machine) allocate(size int) int32 {
 	if at == 0 {
 		panic(ErrNoMemory)
 	}
+	return at
+}
+
+func (m *machine) allocateZeros(size int) int32 {
+	at := m.allocate(size)
+	clear(m.bytes(at, int32(size)))
 	return at
 }
 

@@ -8,6 +8,7 @@ import (
 
 // A Stmt is a prepared statement.
 type Stmt struct {
+	Compiled
 	m  *machine
 	at int32
 }
@@ -15,6 +16,7 @@ type Stmt struct {
 // Prepare returns the first statement in sql, or nil if there is none, and how many bytes follow it.
 func (c *Conn) Prepare(sql []byte) (s *Stmt, rest int, err error) {
 	m := &c.m
+	m.compiled = Compiled{}
 	text, out := m.newString(borrow(sql)), m.push()
 	code := m.Xsqlite3_prepare_v3(m.db, text, int32(len(sql)+1), 0, out, out+4)
 	at, tail := m.get32(out), m.get32(out+4)
@@ -23,7 +25,7 @@ func (c *Conn) Prepare(sql []byte) (s *Stmt, rest int, err error) {
 	if code != ok || at == 0 {
 		return nil, 0, m.check(code)
 	}
-	return &Stmt{m: m, at: at}, len(sql) - int(tail-text), nil
+	return &Stmt{Compiled: m.compiled, m: m, at: at}, len(sql) - int(tail-text), nil
 }
 
 // Close frees the statement.

@@ -31,6 +31,15 @@ var hooks = map[string]string{
 	"_go_progress_handler":       "progress",
 	"_go_authorizer":             "authorize",
 	"_go_func":                   "base64Function",
+
+	"_sqlite3HashFind":        "find",
+	"_sqlite3SchemaClear":     "clearSchema",
+	"_btreeCursor":            "openCursor",
+	"_sqlite3BtreeClearTable": "clearTable",
+	"_sqlite3BtreeBeginTrans": "beginTransaction",
+	"_sqlite3AnalysisLoad":    "readAllStatistics",
+	"_whereLoopAddBtree":      "planTable",
+	"_resolveP2Values":        "finishProgram",
 }
 
 // A patch replaces text that occurs once in a function.
@@ -46,6 +55,8 @@ var patches = []patch{
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1757,", "m.insertRow(v5, t1757,"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1446,", "m.insertKey(t1446,"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeDelete(t1649,", "m.deleteRow(t1649,"},
+	{"_sqlite3InitOne", "m.Xsqlite3_exec(", "m.readSchemaRows("},
+	{"_sqlite3Prepare", "m._sqlite3BtreeGetMeta(", "m.readCookie("},
 	{"_malloc", "m.memImp.Grow(int64(v1), maxMem)", "m.grow(int64(v1))"},
 }
 

@@ -1,0 +1,199 @@
+package core
+
+import "github.com/zeebo/xxh3"
+
+// With a catalog, SQLite doesn't read statistics either. A table gets those of the current database
+// just before the planner weighs the ways to search it, and [Compiled] tells the caller that it did.
+
+// Statistics are a table's rows in sqlite_stat1 and sqlite_stat4.
+type Statistics struct {
+	Summaries []Summary
+	Samples   []Sample
+}
+
+// A Summary is a row of sqlite_stat1. Index is empty in the row of a table that has none.
+type Summary struct{ Index, Counts string }
+
+// A Sample is a row of sqlite_stat4.
+type Sample struct{ Index, Equal, Less, DistinctLess, Key string }
+
+// Compiled is what came to light while a statement was prepared with a catalog.
+type Compiled struct {
+	Virtual bool   // it uses one of the schema's virtual tables
+	Planned bool   // statistics could change its plan; they can't for a search by rowid or by a unique key
+	Plan    uint64 // a hash of its programs, the same on every connection
+}
+
+// estimates is what statistics change in a table.
+type estimates struct {
+	of *Catalog // whose statistics it has; nil for none
+
+	rowSize uint16 // these two as they are without any
+	indexes []indexDefaults
+}
+
+type indexDefaults struct {
+	at             int32
+	rowSize, flags uint16
+}
+
+func (m *machine) defaultEstimates(table int32) *estimates {
+	e := &estimates{rowSize: m.get16(table + tableRowSize)}
+	for index := m.get32(table + tableIndexes); index != 0; index = m.get32(index + indexNext) {
+		e.indexes = append(e.indexes, indexDefaults{index, m.get16(index + indexRowSize), m.get16(index + indexFlags)})
+	}
+	return e
+}
+
+// readAllStatistics is how SQLite ends the parsing of a schema.
+func (m *machine) readAllStatistics(db, database int32) int32 {
+	if m.parsed.catalog != nil {
+		return ok
+	}
+	return m._sqlite3AnalysisLoad(db, database)
+}
+
+// planTable lists the ways to search one table of a query.
+func (m *machine) planTable(builder int32, prerequisites int64) int32 {
+	sources := m.get32(m.get32(builder+builderQuery) + querySources)
+	position := int32(m.memory[m.get32(builder+builderLoop)+loopSource])
+	table := m.get32(sources + sourceSize*position + firstSourceTable)
+	if e := m.parsed.tables[table]; e != nil {
+		m.compiled.Planned = true
+		m.estimate(table, e)
+	}
+	return m._whereLoopAddBtree(builder, prerequisites)
+}
+
+// estimate gives a table the statistics of the current catalog's database, as sqlite3AnalysisLoad would.
+func (m *machine) estimate(table int32, e *estimates) {
+	of := m.parsed.catalog
+	if !of.Analyzed {
+		of = nil
+	}
+	if e.of == of {
+		return
+	}
+	e.of = of
+	var statistics Statistics
+	if of != nil {
+		statistics = m.host.Statistics(Fold(m.peekString(m.get32(table + tableName))))
+	}
+
+	m.set16(table+tableRows, defaultRows)
+	m.set16(table+tableRowSize, e.rowSize)
+	m.set32(table+tableFlags, m.get32(table+tableFlags)&^(hasStat1|hasStat4))
+	for _, index := range e.indexes {
+		m._sqlite3DeleteIndexSamples(m.db, index.at)
+		m.set16(index.at+indexRowSize, index.rowSize)
+		m.set16(index.at+indexFlags, index.flags)
+	}
+	for _, summary := range statistics.Summaries {
+		if summary.Index == "" || m.indexNamed(table, e, summary.Index) != 0 {
+			m.addSummary(table, summary)
+		}
+	}
+	for _, index := range e.indexes {
+		if m.get16(index.at+indexFlags)&indexHasStat1 == 0 {
+			m._sqlite3DefaultRowEst(index.at)
+		}
+	}
+	for samples := statistics.Samples; len(samples) > 0; {
+		count := 1
+		for count < len(samples) && samples[count].Index == samples[0].Index {
+			count++
+		}
+		m.addSamples(table, m.indexNamed(table, e, samples[0].Index), samples[:count])
+		samples = samples[count:]
+	}
+	for _, index := range e.indexes {
+		m.Xsqlite3_free(m.get32(index.at + indexExactCounts))
+		m.set32(index.at+indexExactCounts, 0)
+	}
+}
+
+// indexNamed returns one of a table's indexes, or 0. The key of a table WITHOUT ROWID has the table's name.
+func (m *machine) indexNamed(table int32, e *estimates, name string) int32 {
+	name = Fold(name)
+	if name == Fold(m.peekString(m.get32(table+tableName))) {
+		return m._sqlite3PrimaryKeyIndex(table)
+	}
+	for _, index := range e.indexes {
+		if name == Fold(m.peekString(m.get32(index.at+indexName))) {
+			return index.at
+		}
+	}
+	return 0
+}
+
+func (m *machine) addSummary(table int32, summary Summary) {
+	const rowAt = 16
+	state := m.push()
+	m.set32(state, m.db)
+	m.set32(state+4, m.get32(m.get32(m.db+dbDatabases)+databaseName))
+	text := m.newRow(state+rowAt, m.peekString(m.get32(table+tableName)), summary.Index, summary.Counts)
+	if summary.Index == "" {
+		m.set32(state+rowAt+4, 0)
+	}
+	m._analysisLoader(state, 3, state+rowAt, 0)
+	m.Xsqlite3_free(text)
+	m.pop()
+}
+
+// addSamples lays out an index's samples as SQLite does: in one allocation, but for their keys.
+func (m *machine) addSamples(table, index int32, samples []Sample) {
+	if index == 0 || m.get32(index+indexSamples) != 0 {
+		return
+	}
+	columns := int32(m.get16(index + indexColumns))
+	if m.get32(table+tableFlags)&withoutRowID != 0 && index == m._sqlite3PrimaryKeyIndex(table) {
+		columns = int32(m.get16(index + indexKeyColumns))
+	}
+	count, countsSize := int32(len(samples)), 8*columns
+	headsSize := (count*sampleSize + 7) &^ 7
+	sample := m.allocateZeros(int(headsSize) + int(countsSize)*(1+3*len(samples)))
+	counts := sample + headsSize
+	m.set32(table+tableFlags, m.get32(table+tableFlags)|hasStat4)
+	m.set32(index+indexSamples, sample)
+	m.set32(index+indexSampleCount, count)
+	m.set32(index+indexSampleRoom, count)
+	m.set32(index+indexSampleColumns, columns)
+	m.set32(index+indexAverages, counts)
+
+	texts := m.push()
+	for _, s := range samples {
+		text := m.newRow(texts, s.Equal, s.Less, s.DistinctLess)
+		for i := range int32(3) {
+			counts += countsSize
+			m.set32(sample+sampleCounts+4*i, counts)
+			m._decodeIntArray(m.get32(texts+4*i), columns, counts, 0, 0)
+		}
+		m.Xsqlite3_free(text)
+		key := m.allocateZeros(len(s.Key) + 8) // SQLite may read past a damaged one
+		copy(m.bytes(key, int32(len(s.Key))), s.Key)
+		m.set32(sample+sampleKey, key)
+		m.set32(sample+sampleKeySize, int32(len(s.Key)))
+		sample += sampleSize
+	}
+	m.pop()
+	m._initAvgEq(index)
+}
+
+// finishProgram is called for each program of a statement: its own, and each trigger's.
+func (m *machine) finishProgram(stmt, out int32) {
+	if m.parsed.catalog != nil && m.parsed.catalog.Analyzed && !m.parsing() {
+		first := m.get32(stmt + stmtOps)
+		for op := first; op < first+opSize*m.get32(stmt+stmtOpCount); op += opSize {
+			if m.memory[op] != opTransaction { // whose cookie is the connection's own
+				m.compiled.Plan = xxh3.HashSeed(m.bytes(op, opP4), m.compiled.Plan)
+			}
+		}
+	}
+	m._resolveP2Values(stmt, out)
+}
+
+// WeighsArguments says whether SQLite prepares the statement again when it gets other arguments.
+func (s *Stmt) WeighsArguments() bool { return s.m.get32(s.at+stmtWeighedParams) != 0 }
+
+// Expire makes SQLite prepare the statement again before it next runs.
+func (s *Stmt) Expire() { s.m.set16(s.at+stmtFlags, s.m.get16(s.at+stmtFlags)&^3|1) }

@@ -1,0 +1,58 @@
+package sqlite
+
+// A connection parses a schema in one of two ways. Usually it takes from a catalog only the tables that
+// its statements name, and that serves every tenant in which those are the same. A statement that isn't
+// on the list in sharing.go, or a schema that has no catalog, needs SQLite to parse the whole of it.
+
+// useSchema makes what c has parsed agree with schema.
+func (c *Conn) useSchema(schema *Schema) error {
+	switch {
+	case c.whole && c.schema.sum == schema.sum && c.schema.cookie == schema.cookie:
+		return nil
+	case c.whole || schema.catalog == nil:
+		c.whole = true
+		return c.reset(schema)
+	case c.schema.catalog == schema.catalog:
+		return nil
+	case c.schema.sum == schema.sum || c.db.Collations() == c.collations && c.extended == schema.virtual && c.db.Fits(schema.catalog):
+		c.disconnectVirtualTables()
+		c.db.Use(schema.catalog)
+		c.schema = *schema
+		return nil
+	}
+	return c.reset(schema)
+}
+
+// reset forgets all that c has parsed and prepared.
+func (c *Conn) reset(schema *Schema) error {
+	c.guard.marked = c.guard.marked || c.db.Collations() != c.collations // their names would outlast it
+	c.stmts.clear()
+	c.schema = *schema
+	if c.whole {
+		c.db.Reset(nil)
+	} else {
+		c.db.Reset(schema.catalog)
+	}
+	if schema.virtual {
+		return c.extend()
+	}
+	return nil
+}
+
+// parseWhole has SQLite read the schema itself, from now on. That may be in the middle of a transaction.
+func (c *Conn) parseWhole() error {
+	defer c.trust()()
+	c.stmts.clear()
+	c.whole = true
+	err := c.db.ParseWhole()
+	c.broken = c.broken || err != nil
+	return err
+}
+
+// disconnectVirtualTables comes before another tenant's turn, as they keep settings and data in memory.
+func (c *Conn) disconnectVirtualTables() {
+	if c.db.Connected() {
+		c.stmts.drop(func(s *stmt) bool { return s.Virtual })
+		c.db.DisconnectVirtualTables()
+	}
+}

@@ -1,0 +1,102 @@
+package sqlite
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"paddock/internal/worker/engine/sqlite/core"
+)
+
+// statistics is what is known of one database's sqlite_stat1 and sqlite_stat4. Nothing is read until
+// the planner asks about a table.
+type statistics struct {
+	roots [2]uint32 // 0 if absent
+	spans [2]atomic.Pointer[map[string]span]
+
+	mu    sync.Mutex
+	plans map[uint64]uint64 // the plan that they give each statement, by a hash of its SQL
+}
+
+// A span is where one table's rows lie among all the others. ANALYZE writes them one after another.
+type span struct {
+	rowids
+	count int
+}
+
+// plan returns the plan that a statement got last time.
+func (s *statistics) plan(sql uint64) (plan uint64, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	plan, known = s.plans[sql]
+	return plan, known
+}
+
+func (s *statistics) notePlan(sql, plan uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.plans == nil || len(s.plans) >= maxCachedStatements {
+		s.plans = map[uint64]uint64{}
+	}
+	s.plans[sql] = plan
+}
+
+// Statistics reads a table's from the attached database. If that fails, so does the statement.
+func (h *host) Statistics(table string) (found core.Statistics) {
+	defer h.leash.tighten(h.leash.slacken())
+	file := btrees{ctx: h.on.Ctx, pages: h.on.Pages, layout: h.layout, budget: maxSchemaPages}
+	known := h.schema.statistics
+	for _, row := range known.rows(&file, 0, table) {
+		found.Summaries = append(found.Summaries, core.Summary{Index: row[1], Counts: row[2]})
+	}
+	for _, row := range known.rows(&file, 1, table) {
+		found.Samples = append(found.Samples, core.Sample{Index: row[1], Equal: row[2], Less: row[3], DistinctLess: row[4], Key: row[5]})
+	}
+	_ = (*Conn)(h).abort(file.err)
+	return found
+}
+
+// rows returns a table's from sqlite_stat1 (0) or sqlite_stat4 (1).
+func (s *statistics) rows(file *btrees, which int, table string) []record {
+	if s.roots[which] == 0 {
+		return nil
+	}
+	if spans := s.spans[which].Load(); spans != nil {
+		span := (*spans)[table]
+		if rows := span.read(file, s.roots[which], table); len(rows) == span.count {
+			return rows
+		}
+	}
+	// This is the first question, or the rows have changed.
+	spans := findSpans(file, s.roots[which])
+	if !file.unreadable {
+		s.spans[which].Store(&spans)
+	}
+	return spans[table].read(file, s.roots[which], table)
+}
+
+func findSpans(file *btrees, root uint32) map[string]span {
+	spans := map[string]span{}
+	file.scan(root, allRowids, func(rowid int64, row []byte) {
+		table := core.Fold(decode(row)[0])
+		span, seen := spans[table]
+		if !seen {
+			span.first = rowid
+		}
+		span.last, span.count = rowid, span.count+1
+		spans[table] = span
+	})
+	return spans
+}
+
+func (s span) read(file *btrees, root uint32, table string) []record {
+	if s.count == 0 {
+		return nil
+	}
+	rows := make([]record, 0, s.count)
+	file.scan(root, s.rowids, func(_ int64, row []byte) {
+		if columns := decode(row); columns[0] == table || core.Fold(columns[0]) == table {
+			rows = append(rows, columns)
+		}
+	})
+	return rows
+}
