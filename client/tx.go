@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/hrana"
 )
@@ -20,6 +21,10 @@ type Tx struct {
 	runner
 	session *Session
 }
+
+// TransactionConflict is the code of a transaction that applied nothing because another got in its way.
+// [DB.Transact] runs such a transaction again.
+const TransactionConflict api.Code = "SQLITE_BUSY"
 
 const beginWrite = "BEGIN IMMEDIATE"
 
@@ -62,8 +67,8 @@ func (tx *Tx) Commit(ctx context.Context) error {
 func (tx *Tx) Rollback(ctx context.Context) error { return tx.session.Close(ctx) }
 
 // Transact runs fn in a transaction, and commits it unless fn fails. If the transaction is lost to
-// a failover or a move, it runs fn again, so fn must have no other effects. The transaction
-// begins with fn's first statement, which saves a round trip.
+// a failover or a move, or on a concurrent tenant meets a conflict, it runs fn again, so fn must have no
+// other effects. The transaction begins with fn's first statement, which saves a round trip.
 //
 // A key from [WithKey] stands for the whole transaction. Once a Transact with that key has reached
 // its COMMIT, a later one doesn't call fn, and returns what that COMMIT did.
@@ -75,7 +80,8 @@ func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		err := once(ctx, fn)
-		if Code(err) != TransactionLost || time.Now().After(deadline) || !ctxtime.Sleep(ctx, backoff) {
+		again := Code(err) == TransactionLost || Code(err) == TransactionConflict
+		if !again || time.Now().After(deadline) || !ctxtime.Sleep(ctx, backoff) {
 			return err
 		}
 	}

@@ -96,10 +96,15 @@ func javaScriptClients(r *clientRig) {
 	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
-		if req.URL.Path == "/kill" {
+		switch req.URL.Path {
+		case "/kill":
 			r.killWriter()
-		} else if err := json.NewEncoder(w).Encode(r.newTenant()); err != nil {
-			r.t.Error(err)
+		case "/concurrent":
+			r.admin(fmt.Sprintf("PUT /v1/tenants/books-%d/limits", r.tenants), `{"concurrent": true}`).is(http.StatusOK)
+		default:
+			if err := json.NewEncoder(w).Encode(r.newTenant()); err != nil {
+				r.t.Error(err)
+			}
 		}
 	}))
 	defer control.Close()

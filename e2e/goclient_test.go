@@ -40,6 +40,25 @@ func TestGoClient(t *testing.T) {
 		}
 	}
 
+	t.Run("Transact runs again after a conflict", func(t *testing.T) {
+		_, err := c.CreateTenant(ctx, "busy")
+		_, limitErr := c.SetLimits(ctx, "busy", api.Limits{Concurrent: true})
+		_, sleepErr := c.SleepTenant(ctx, "busy") // so that the setting comes from storage
+		busy, runs, n := c.Tenant("busy"), 0, 0
+		err = errors.Join(err, limitErr, sleepErr, busy.Script(ctx, "CREATE TABLE t(n); INSERT INTO t VALUES (1)"), busy.Transact(ctx, func(tx *client.Tx) error {
+			runs++
+			err := tx.QueryRow(ctx, "SELECT n FROM t").Scan(&n)
+			_, updateErr := tx.Exec(ctx, "UPDATE t SET n = ?", n+1)
+			if runs == 1 {
+				err = errors.Join(err, busy.Script(ctx, "UPDATE t SET n = 10"))
+			}
+			return errors.Join(err, updateErr)
+		}), busy.QueryRow(ctx, "SELECT n FROM t").Scan(&n))
+		if err != nil || runs != 2 || n != 11 {
+			t.Fatalf("%d runs left %d: %v", runs, n, err)
+		}
+	})
+
 	t.Run("values come back exactly", func(t *testing.T) {
 		values := []any{nil, int64(math.MinInt64), 0.1, math.Inf(1), "", "a\x00<é>", []byte{}, []byte{0, 255}}
 		result, err := db.Query(ctx, "SELECT ?, ?, ?, ?, ?, ?, ?, ?", values...)

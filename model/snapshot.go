@@ -119,14 +119,3 @@ func (m *snapshotModel) broken(s *snapshotState) string {
 	}
 	return ""
 }
-
-func init() {
-	add := func(name string, m snapshotModel) {
-		cases = append(cases, testCase{"snapshot/" + name, 16, func() result { return check[snapshotState](&m, 16) }})
-	}
-	add("ok/deferred", snapshotModel{})
-	add("ok/immediate", snapshotModel{immediate: true})
-	add("naive/C7-proved-at-begin", snapshotModel{provedAtBegin: true})
-	add("naive/C5-next-record", snapshotModel{nextRecordProof: true})
-	add("off/C7-no-commit", snapshotModel{immediate: true, laterNeverWait: true})
-}

@@ -7,6 +7,8 @@ export interface Tenant {
   writerUrl: string;
   /** Kills the writer with SIGKILL, and starts it again. */
   killWriter(): Promise<void>;
+  /** Makes its transactions concurrent. */
+  makeConcurrent(): Promise<void>;
 }
 
 async function control(path: string): Promise<Response> {
@@ -17,11 +19,14 @@ async function control(path: string): Promise<Response> {
 }
 
 export async function newTenant(): Promise<Tenant> {
-  const tenant = (await (await control("/tenant")).json()) as Omit<Tenant, "killWriter">;
+  const tenant = (await (await control("/tenant")).json()) as Omit<Tenant, "killWriter" | "makeConcurrent">;
   return {
     ...tenant,
     async killWriter() {
       await control("/kill");
+    },
+    async makeConcurrent() {
+      await control("/concurrent");
     },
   };
 }
