@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // A node's roles.
 const (
 	RoleWorker      = "worker"
@@ -60,6 +62,8 @@ type Status struct {
 	Redundant bool      `json:"redundant"` // any one more node may fail
 	Summary   string    `json:"summary"`
 	Problems  []Problem `json:"problems"`
+	// LastBackup is when the latest backup began that has finished. It is zero if there is none.
+	LastBackup time.Time `json:"last_backup,omitzero"`
 }
 
 // A Problem is something that is wrong, or is being repaired.

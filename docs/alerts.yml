@@ -108,3 +108,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Requests are refused as overload. Find the tenant on the dashboard, or add workers.
+
+      - alert: PaddockBackupOverdue
+        expr: min(paddock_backup_age_seconds) > min(paddock_backup_due_seconds > 0) or min(paddock_backup_age_seconds) > 36 * 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The last backup is {{ $value | humanizeDuration }} old, or there is none. Check `paddock backup run`."

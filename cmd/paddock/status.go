@@ -37,6 +37,9 @@ func init() {
 		}
 		err = conn.print(cmd, status, func(w io.Writer) {
 			fmt.Fprintln(w, status.Summary)
+			if !status.LastBackup.IsZero() {
+				fmt.Fprintf(w, "The last backup is %s old.\n", time.Since(status.LastBackup).Round(time.Second))
+			}
 			for _, problem := range status.Problems {
 				fmt.Fprintf(w, "\n- %s\n  %s\n", problem.What, problem.Do)
 			}

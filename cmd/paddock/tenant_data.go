@@ -99,20 +99,25 @@ func (conn *connection) tenantExport() *cobra.Command {
 			return err
 		}
 		defer export.Close()
-		metered, stop := showReading(cmd, "Exporting", export, 0)
-		defer stop()
-		if path == "-" {
-			_, err := io.Copy(cmd.OutOrStdout(), metered)
-			return err
-		}
-		if err := fsutil.Replace(path, metered); err != nil {
-			return fmt.Errorf("%s was not written: %w", path, err)
-		}
-		stop()
-		return conn.printDone(cmd, "Wrote %s, of %s.", path, bytesText(metered.read.Load()))
+		return conn.writeExport(cmd, export, path)
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
 	return cmd
+}
+
+// writeExport writes an SQLite file to path, or to standard output for "-".
+func (conn *connection) writeExport(cmd *cobra.Command, export io.Reader, path string) error {
+	metered, stop := showReading(cmd, "Exporting", export, 0)
+	defer stop()
+	if path == "-" {
+		_, err := io.Copy(cmd.OutOrStdout(), metered)
+		return err
+	}
+	if err := fsutil.Replace(path, metered); err != nil {
+		return fmt.Errorf("%s was not written: %w", path, err)
+	}
+	stop()
+	return conn.printDone(cmd, "Wrote %s, of %s.", path, bytesText(metered.read.Load()))
 }
 
 // untilHangUp lets a command clean up when its terminal closes. Under nohup it goes on.

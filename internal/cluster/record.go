@@ -20,6 +20,21 @@ type Record struct {
 	Retention  time.Duration `json:"retention,omitempty"`  // of tenants' history; 0 for the default
 	Keys       []byte        `json:"keys,omitempty"`       // encoded by package token
 	Migrations []byte        `json:"migrations,omitempty"` // encoded by package migrate
+
+	Backup    Backup `json:"backup,omitzero"`
+	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
+}
+
+// Adopt takes on all of another cluster's record, apart from what concerns that cluster's own nodes and backups.
+func (r *Record) Adopt(from Record) {
+	from.Version, from.Removed, from.Draining, from.Backup, from.Restoring = r.Version, r.Removed, r.Draining, r.Backup, r.Restoring
+	*r = from
+}
+
+// Portable returns the part of the record that another cluster would adopt.
+func (r *Record) Portable() (portable Record) {
+	portable.Adopt(*r)
+	return portable
 }
 
 func readRecord(head lease.Head) (*Record, error) {

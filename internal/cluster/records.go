@@ -58,6 +58,7 @@ func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, err
 	n.tasks.Go(r.follow)
 	if n.config.Role == Worker {
 		n.tasks.Go(r.enrol)
+		r.reportBackups(n.config.Metrics)
 	}
 	return r, nil
 }

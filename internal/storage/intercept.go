@@ -68,6 +68,6 @@ func (s intercepted) DeleteFiles(ctx context.Context, name string, n lease.Numbe
 	return s.around(ctx, Call{"delete_files", name, 0}, func(ctx context.Context) error { return s.inner.DeleteFiles(ctx, name, n, files) })
 }
 
-func (s intercepted) ListFiles(ctx context.Context, name string) ([]string, error) {
-	return get(ctx, s, Call{"list_files", name, 0}, func(ctx context.Context) ([]string, error) { return s.inner.ListFiles(ctx, name) })
+func (s intercepted) ListFiles(ctx context.Context, name string) ([]File, error) {
+	return get(ctx, s, Call{"list_files", name, 0}, func(ctx context.Context) ([]File, error) { return s.inner.ListFiles(ctx, name) })
 }

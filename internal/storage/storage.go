@@ -32,6 +32,12 @@ type Entry struct {
 	Head lease.Head
 }
 
+// A File is one in a listing.
+type File struct {
+	Name string
+	Size int64
+}
+
 // Storage is safe for concurrent use. Any error other than those above leaves the outcome unknown.
 //
 // A name is a tenant's, or starts with a dot and belongs to Paddock: ".cluster", ".template.NAME".
@@ -64,6 +70,6 @@ type Storage interface {
 	ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error
 	// DeleteFiles removes files, missing or not. It is refused if n is below the promised number.
 	DeleteFiles(ctx context.Context, name string, n lease.Number, files []string) error
-	// ListFiles returns the names of all files beneath name.
-	ListFiles(ctx context.Context, name string) ([]string, error)
+	// ListFiles returns all files beneath name.
+	ListFiles(ctx context.Context, name string) ([]File, error)
 }

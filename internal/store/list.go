@@ -59,14 +59,14 @@ func (c *Client) Due(ctx context.Context, now int64, limit int) ([]string, error
 }
 
 // ListFiles implements [storage.Storage].
-func (c *Client) ListFiles(ctx context.Context, name string) (files []string, err error) {
+func (c *Client) ListFiles(ctx context.Context, name string) (files []storage.File, err error) {
 	slot := slots.Of(name)
 	err = c.retry(ctx, func(ctx context.Context, m *slots.Map) error {
 		files = nil
 		q := prefixQuery(disk.Files, disk.FileKey(name, ""), []int{slot})
 		return c.eachFile(ctx, m.Groups[m.Owner[slot]], q, func(key string, info disk.FileInfo) {
 			if _, file := disk.SplitFileKey(key); info.DeletedAt == 0 {
-				files = append(files, file)
+				files = append(files, storage.File{Name: file, Size: info.Size})
 			}
 		})
 	})

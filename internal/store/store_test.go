@@ -41,7 +41,7 @@ func TestAClientThatReachesOnlyOneStoreCanList(t *testing.T) {
 		t.Errorf("listed %d tenants, %v", len(entries), err)
 	}
 	if files, err := c.ListFiles(t.Context(), tenant(tenants-1)); err != nil || len(files) != 1 {
-		t.Errorf("listed the files %q, %v", files, err)
+		t.Errorf("listed the files %v, %v", files, err)
 	}
 }
 

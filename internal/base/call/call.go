@@ -24,18 +24,19 @@ const (
 
 // The administrative operations. Each answers with an api.Tenant, as JSON, unless it says otherwise.
 const (
-	Show      Op = iota + 16 // opens nothing: a worker that isn't the writer refuses
-	Sleep                    // on a cold tenant it changes nothing
-	Delete                   // the answer is empty
-	Export                   // the answer is an SQLite file
-	Fork                     // the body is a ForkOrder, and the answer describes the new tenant
-	Restore                  // the body is an api.Point
-	Revoke                   // raises the token epoch
-	SetLimits                // the body is an api.Limits
-	Move                     // the body is an api.Move
-	Take                     // makes the worker that gets it the writer: the last step of a move
-	Migrate                  // the body and the answer are package migrate's
-	NewGrant                 // the answer is the Grant of a token made now, as JSON
+	Show       Op = iota + 16 // opens nothing: a worker that isn't the writer refuses
+	Sleep                     // on a cold tenant it changes nothing
+	Delete                    // the answer is empty
+	Export                    // the answer is an SQLite file
+	Fork                      // the body is a ForkOrder, and the answer describes the new tenant
+	Restore                   // the body is an api.Point
+	Revoke                    // raises the token epoch
+	SetLimits                 // the body is an api.Limits
+	Move                      // the body is an api.Move
+	Take                      // makes the worker that gets it the writer: the last step of a move
+	Migrate                   // the body and the answer are package migrate's
+	NewGrant                  // the answer is the Grant of a token made now, as JSON
+	Checkpoint                // stores every acknowledged commit; like Show, it opens nothing, and its answer is empty
 )
 
 // SQL says whether the operation is one of Hrana's.
@@ -43,6 +44,9 @@ func (op Op) SQL() bool { return op < Show }
 
 // Pipeline says whether it is one of those whose answer comes whole.
 func (op Op) Pipeline() bool { return op == PipelineV2 || op == PipelineV3 }
+
+// OpensNothing says whether a worker that isn't the writer refuses it.
+func (op Op) OpensNothing() bool { return op == Show || op == Checkpoint }
 
 // A Grant is what the caller's token allows. The writer checks it on every request.
 type Grant struct {

@@ -25,10 +25,9 @@ type Cluster struct {
 	AdminToken string
 	Nodes      []*Node // workers, stores, coordinators
 
-	layout    *layout
-	lock      *flock.Flock
-	secret    []byte
-	rotations int // of the admin token, as far as is known
+	layout *layout
+	lock   *flock.Flock
+	secret []byte
 }
 
 // Start starts every node, and returns once the cluster serves. A directory that has been used before

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -78,6 +79,8 @@ func (c *Cluster) sees(ctx context.Context, worker *Node, nodes []*Node) error {
 	return nil
 }
 
+var currentGeneration = regexp.MustCompile(`admin-token --generation (\d+)`)
+
 // probes keeps no connection, since the workers come and go.
 var probes = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
@@ -92,11 +95,11 @@ func (c *Cluster) get(ctx context.Context, worker *Node, path string, answer any
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusUnauthorized { // the admin token was rotated: the next try has the next
-		c.rotations++
-		c.AdminToken = token.AdminAt(c.secret, c.rotations)
-	}
 	body, err := io.ReadAll(response.Body)
+	if named := currentGeneration.FindSubmatch(body); named != nil { // the admin token was rotated: the next try has the new one
+		generation, _ := strconv.Atoi(string(named[1]))
+		c.AdminToken = token.AdminAt(c.secret, generation)
+	}
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s answers %s with %s: %s", worker.Name, path, response.Status, body)
 	}

@@ -137,10 +137,13 @@ func (s *Storage) DeleteFiles(ctx context.Context, name string, n lease.Number, 
 }
 
 // ListFiles implements [storage.Storage].
-func (s *Storage) ListFiles(ctx context.Context, name string) ([]string, error) {
+func (s *Storage) ListFiles(ctx context.Context, name string) (files []storage.File, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Sorted(maps.Keys(s.files[name])), ctx.Err()
+	for _, file := range slices.Sorted(maps.Keys(s.files[name])) {
+		files = append(files, storage.File{Name: file, Size: int64(len(s.files[name][file]))})
+	}
+	return files, ctx.Err()
 }
 
 // verdict is the error of a write that the fence did or didn't allow.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
@@ -75,12 +76,14 @@ func (s *Storage) DeleteFiles(ctx context.Context, name string, n lease.Number, 
 }
 
 // ListFiles implements [storage.Storage].
-func (s *Storage) ListFiles(ctx context.Context, name string) (files []string, _ error) {
-	for page, err := range s.pages(ctx, filesFolder(name), "", "", 1000) {
+func (s *Storage) ListFiles(ctx context.Context, name string) (files []storage.File, _ error) {
+	for page, err := range s.objects(ctx, filesFolder(name), "", 1000) {
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, page...)
+		for _, o := range page {
+			files = append(files, storage.File{Name: path.Base(aws.ToString(o.Key)), Size: aws.ToInt64(o.Size)})
+		}
 	}
 	return files, nil
 }

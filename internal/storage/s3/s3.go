@@ -21,6 +21,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -54,6 +55,17 @@ var _ storage.Bindable = (*Storage)(nil)
 // Open connects to s3://BUCKET[/PREFIX][?endpoint=URL][&region=REGION], with the keys that the AWS
 // SDK finds. It refuses a server that ignores the conditions on writes.
 func Open(ctx context.Context, location string) (*Storage, error) {
+	s, err := connect(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.probe(ctx); err != nil {
+		return nil, fmt.Errorf("can't use bucket %s: %w", *s.bucket, err)
+	}
+	return s, nil
+}
+
+func connect(ctx context.Context, location string) (*Storage, error) {
 	u, err := parse(location)
 	if err != nil {
 		return nil, err
@@ -77,9 +89,6 @@ func Open(ctx context.Context, location string) (*Storage, error) {
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})
-	if err := s.probe(ctx); err != nil {
-		return nil, fmt.Errorf("can't use bucket %s: %w", u.Host, err)
-	}
 	return s, nil
 }
 
@@ -227,9 +236,28 @@ func (s *Storage) unlink(ctx context.Context, key string) error {
 // pages yields, without the folder, the keys in it that start with prefix and follow after.
 func (s *Storage) pages(ctx context.Context, folder, prefix, after string, size int) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
-		in := &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: s.key(folder + prefix), MaxKeys: aws.Int32(int32(min(max(size, 1), 1000)))}
+		start := ""
 		if after >= prefix && after != "" {
-			in.StartAfter = s.key(folder + after)
+			start = folder + after
+		}
+		for page, err := range s.objects(ctx, folder+prefix, start, size) {
+			keys := make([]string, len(page))
+			for i, o := range page {
+				keys[i] = strings.TrimPrefix(aws.ToString(o.Key), *s.key(folder))
+			}
+			if !yield(keys, err) {
+				return
+			}
+		}
+	}
+}
+
+// objects yields, a page at a time, the objects whose keys start with prefix and follow after.
+func (s *Storage) objects(ctx context.Context, prefix, after string, size int) iter.Seq2[[]types.Object, error] {
+	return func(yield func([]types.Object, error) bool) {
+		in := &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: s.key(prefix), MaxKeys: aws.Int32(int32(min(max(size, 1), 1000)))}
+		if after != "" {
+			in.StartAfter = s.key(after)
 		}
 		for {
 			var out *s3.ListObjectsV2Output
@@ -246,11 +274,7 @@ func (s *Storage) pages(ctx context.Context, folder, prefix, after string, size 
 					return
 				}
 			}
-			keys := make([]string, len(out.Contents))
-			for i, o := range out.Contents {
-				keys[i] = strings.TrimPrefix(aws.ToString(o.Key), *s.key(folder))
-			}
-			if !yield(keys, nil) || !aws.ToBool(out.IsTruncated) {
+			if !yield(out.Contents, nil) || !aws.ToBool(out.IsTruncated) {
 				return
 			}
 			in.ContinuationToken, in.StartAfter = out.NextContinuationToken, nil

@@ -71,6 +71,13 @@ func sorted(names []string, err error) ([]string, error) {
 	return slices.Sorted(slices.Values(names)), err
 }
 
+func fileNames(files []storage.File, err error) (names []string, _ error) {
+	for _, file := range files {
+		names = append(names, file.Name)
+	}
+	return sorted(names, err)
+}
+
 func fencing(t *testing.T, s storage.Storage) {
 	ctx, name := t.Context(), "fencing"
 	want(t, storage.State{})(s.Read(ctx, name))
@@ -192,9 +199,9 @@ func files(t *testing.T, s storage.Storage) {
 			t.Errorf("file name %q was taken", bad)
 		}
 	}
-	want(t, names)(sorted(s.ListFiles(ctx, name)))
+	want(t, names)(fileNames(s.ListFiles(ctx, name)))
 	Must(t, s.DeleteFiles(ctx, name, 1, append([]string{"1-never"}, names[2:]...)))
-	want(t, names[:2])(sorted(s.ListFiles(ctx, name)))
+	want(t, names[:2])(fileNames(s.ListFiles(ctx, name)))
 	for _, file := range names[2:] {
 		wantErr(t, s.ReadFile(ctx, name, file, 0, make([]byte, 1)), storage.ErrNoFile)
 	}
@@ -206,9 +213,9 @@ func fileFencing(t *testing.T, s storage.Storage) {
 	want(t, lease.Head{})(s.Claim(ctx, name, 2))
 	wantErr(t, s.PutFile(ctx, name, 1, "1-b", Bytes(10)), storage.ErrStale)
 	wantErr(t, s.DeleteFiles(ctx, name, 1, []string{"1-a"}), storage.ErrStale)
-	want(t, []string{"1-a"})(s.ListFiles(ctx, name))
+	want(t, []storage.File{{Name: "1-a", Size: 10}})(s.ListFiles(ctx, name))
 	Must(t, s.DeleteFiles(ctx, name, 2, []string{"1-a"}))
-	want(t, []string(nil))(sorted(s.ListFiles(ctx, name)))
+	want(t, []string(nil))(fileNames(s.ListFiles(ctx, name)))
 }
 
 func due(t *testing.T, s storage.Storage) {

@@ -30,6 +30,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 		return a.show(ctx)
 	case call.NewGrant:
 		return a.grant()
+	case call.Checkpoint:
+		return a.detach(ctx, flush)
 	case call.Export:
 		return a.export(ctx)
 	case call.Sleep:
@@ -139,6 +141,11 @@ func describe(name string, head lease.Head) (call.Answer, error) {
 func (a *attempt) grant() (call.Answer, error) {
 	body, err := json.Marshal(call.Grant{ID: a.t.id, Epoch: a.t.settings.Load().Epoch})
 	return call.Answer{Route: a.t.tenure.Route(), Body: body}, err
+}
+
+func flush(ctx context.Context, a *attempt) (call.Answer, error) {
+	head, err := a.t.checkpoint(ctx)
+	return call.Answer{TXID: head.TXID, Route: a.t.tenure.Route()}, err
 }
 
 func revoke(ctx context.Context, a *attempt) (call.Answer, error) {

@@ -82,7 +82,7 @@ func (a *attempt) wake(ctx context.Context) error {
 	defer cancel()
 	for a.t == nil || ended(a.t.tenure) {
 		a.t = nil
-		if a.Op == call.Show {
+		if a.Op.OpensNothing() {
 			return call.Refuse(api.Unavailable, "%s doesn't write this tenant", h.cfg.Node)
 		}
 		if route, moved := h.successors.Load(a.Tenant); moved {

@@ -31,6 +31,17 @@ var Env = []string{
 	"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
 }
 
+// Any test that can start a server has Env, and so has every program that it runs. Otherwise one that
+// forgot it would use the developer's own keys, or ask the machine's metadata service for some.
+func init() {
+	for _, setting := range Env {
+		name, value, _ := strings.Cut(setting, "=")
+		if err := os.Setenv(name, value); err != nil {
+			panic(err)
+		}
+	}
+}
+
 // Location returns the storage URL of a prefix in the server's bucket.
 func Location(endpoint, prefix string) string {
 	return fmt.Sprintf("s3://%s/%s?endpoint=%s", bucket, prefix, endpoint)

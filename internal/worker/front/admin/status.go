@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -36,6 +37,8 @@ type survey struct {
 	stranded []string // tenants whose members are all down
 	unsure   bool     // the search for those didn't finish
 	losses   losses
+	record   cluster.Record
+	now      time.Time
 }
 
 // Status says whether any one more node may fail, what is wrong, and what to do about it.
@@ -53,7 +56,10 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	s.drains = f.Records.Current().Draining
 	s.findStranded(ctx, f.Storage)
 	s.losses = f.findLosses(ctx, s)
-	return s.judge(), nil
+	s.record, s.now = *f.Records.Current(), fault.Now()
+	status := s.judge()
+	status.LastBackup = s.record.Backup.Time
+	return status, nil
 }
 
 // findStranded looks for the tenants that no running worker knows of. That takes a scan of all heads,
@@ -104,6 +110,7 @@ func (s survey) judge() api.Status {
 	s.judgeCoordinators(&f)
 	s.judgeDomains(&f)
 	s.judgeSpeed(&f)
+	s.judgeBackup(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
 	switch {
 	case !status.Redundant:

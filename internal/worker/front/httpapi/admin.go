@@ -129,6 +129,10 @@ func (s *Server) guard(monitors bool, h handler) handler {
 }
 
 // audited says whether a call changes something, or gives out tenants' data.
+// A backup or a restore counts once, by its calls about the cluster, and not for each name.
 func audited(r *http.Request) bool {
+	if strings.Contains(r.Pattern, " /v1/backup/") {
+		return r.PathValue("stored") == "" && r.URL.Query().Get("after") == ""
+	}
 	return r.Method != http.MethodGet || strings.HasSuffix(r.Pattern, "/export") || strings.Contains(r.Pattern, "/debug/")
 }

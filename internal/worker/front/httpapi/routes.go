@@ -59,6 +59,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tokens/monitoring", whole(http.StatusOK, s.Fleet.MonitoringToken))
 
 	s.migrationRoutes()
+	s.backupRoutes()
 
 	s.admin("GET /debug/pprof/", mount(http.HandlerFunc(pprof.Index)))
 	s.admin("GET /debug/pprof/profile", mount(http.HandlerFunc(pprof.Profile)))
@@ -131,7 +132,7 @@ func (s *Server) exportTenant(w *exchange, r *http.Request) error {
 
 // subject returns the tenant, template, node or key that a path names.
 func subject(r *http.Request) string {
-	return cmp.Or(r.PathValue("name"), r.PathValue("node"), r.PathValue("id"))
+	return cmp.Or(r.PathValue("name"), r.PathValue("node"), r.PathValue("id"), r.PathValue("stored"))
 }
 
 func checkSubject(r *http.Request) error {

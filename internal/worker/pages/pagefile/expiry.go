@@ -104,18 +104,28 @@ func DeleteAll(ctx context.Context, s storage.Storage, name string, n lease.Numb
 const deleteBatch = 1000
 
 func deleteFiles(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed func(FileID) bool) error {
-	files, err := s.ListFiles(ctx, name)
+	listed, err := s.ListFiles(ctx, name)
 	if err != nil {
 		return fmt.Errorf("list the files of %s: %w", name, err)
 	}
-	files = slices.DeleteFunc(files, func(file string) bool {
-		id, ok := parseFileID(file)
-		return !ok || !doomed(id)
-	})
+	var files []string
+	for _, file := range listed {
+		if id, ok := parseFileID(file.Name); ok && doomed(id) {
+			files = append(files, file.Name)
+		}
+	}
 	for batch := range slices.Chunk(files, deleteBatch) {
 		if err := s.DeleteFiles(ctx, name, n, batch); err != nil {
 			return fmt.Errorf("delete files of %s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+// WrittenBy returns the lease that wrote a file of that name, or 0 if none of Paddock's has it.
+func WrittenBy(file string) lease.Number {
+	if id, ok := parseFileID(file); ok {
+		return id.Lease
+	}
+	return 0
 }

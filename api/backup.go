@@ -1,0 +1,41 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// The calls under /v1/backup give and take storage's content as it is stored. `paddock backup` uses them.
+
+// A Stored is a tenant or a template as storage holds it.
+type Stored struct {
+	Name  string       `json:"name"`
+	Head  []byte       `json:"head"`            // in the format of docs/formats.md
+	Files []StoredFile `json:"files,omitempty"` // left out of a list
+}
+
+// A StoredFile is one of the immutable files beneath a name.
+type StoredFile struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+	Hash uint64 `json:"hash,omitempty,string"` // XXH3-64, in a backup
+}
+
+// A StoredList is a page of names, in order. The page after the last is empty.
+type StoredList struct {
+	Names []Stored `json:"names"`
+}
+
+// A StoredCluster is what a cluster keeps beside its tenants and templates.
+type StoredCluster struct {
+	Storage string          `json:"storage"` // its identity
+	Record  json.RawMessage `json:"record"`  // keys, migrations and settings; no secret
+}
+
+// A BackupNote tells the cluster of a backup that has finished, for its status.
+type BackupNote struct {
+	// Time is when it began. It has every commit that was acknowledged by then.
+	Time time.Time `json:"time"`
+	// DueS is how many seconds after Time the next should have finished, or 0 if none is planned.
+	DueS int64 `json:"due_s,omitempty"`
+}

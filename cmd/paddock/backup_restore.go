@@ -1,0 +1,152 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"paddock/api"
+	"paddock/internal/backup"
+)
+
+// snapshotCommand completes a command that reads one snapshot of a place.
+func (conn *connection) snapshotCommand(cmd *cobra.Command, run func(*cobra.Command, backup.Place, *backup.Snapshot, []string) error) *cobra.Command {
+	id := cmd.Flags().String("snapshot", "", "the snapshot's `id`, from 'paddock backup list' (default the latest)")
+	return conn.placeCommand(cmd, func(cmd *cobra.Command, place backup.Place, args []string) error {
+		s, err := backup.Load(cmd.Context(), place, *id)
+		if err != nil {
+			return err
+		}
+		return run(cmd, place, s, args)
+	})
+}
+
+// copyCommand completes a command that takes one tenant, its second argument, out of a snapshot.
+func (conn *connection) copyCommand(cmd *cobra.Command, run func(*cobra.Command, backup.Copy, []string) error) *cobra.Command {
+	point := addPointFlags(cmd)
+	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, args []string) error {
+		at, err := point()
+		if err != nil {
+			return err
+		}
+		r, err := backup.NewReader(cmd.Context(), place, s)
+		if err != nil {
+			return err
+		}
+		return errors.Join(r.Read(cmd.Context(), args[0], at, func(c backup.Copy) error { return run(cmd, c, args) }), r.Close())
+	})
+}
+
+func (conn *connection) backupCheck() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "check PLACE",
+		Short:   "Read a snapshot's every file, with no cluster",
+		Example: "  paddock backup check /mnt/backups --pages",
+	}
+	pages := cmd.Flags().Bool("pages", false, "also put together every page of every tenant, which takes time in proportion to their full sizes")
+	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, _ []string) error {
+		r, err := backup.NewReader(cmd.Context(), place, s)
+		if err != nil {
+			return err
+		}
+		stop := showWaiting(cmd, "Checking")
+		problems, err := r.Check(cmd.Context(), *pages)
+		stop()
+		if err := errors.Join(err, r.Close()); err != nil {
+			return err
+		}
+		for _, name := range s.Missed {
+			problems = append(problems, backup.Problem{Name: name, What: "it couldn't be read when the snapshot was taken"})
+		}
+		tenants, bytes := s.Size()
+		err = conn.print(cmd, map[string]any{"snapshot": s.ID, "tenants": tenants, "bytes": bytes, "problems": append([]backup.Problem{}, problems...)}, func(w io.Writer) {
+			for _, p := range problems {
+				fmt.Fprintf(w, "%s\t%s\n", p.Name, p.What)
+			}
+			if len(problems) == 0 {
+				fmt.Fprintf(w, "Snapshot %s is sound: %d tenants, %s.\n", s.ID, tenants, bytesText(bytes))
+			}
+		})
+		if len(problems) > 0 {
+			return fmt.Errorf("snapshot %s can't bring back %d of its names whole: back up to a new, empty place", s.ID, len(problems))
+		}
+		return err
+	})
+}
+
+func (conn *connection) backupExport() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "export PLACE TENANT FILE",
+		Short:   "Write one tenant of a snapshot to an SQLite file, with no cluster",
+		Example: "  paddock backup export /mnt/backups acme acme.db --at-time 24h",
+	}
+	force := cmd.Flags().Bool("force", false, "replace FILE if it exists")
+	return conn.copyCommand(cmd, func(cmd *cobra.Command, tenant backup.Copy, args []string) error {
+		if err := checkExportTarget(args[1], *force); err != nil {
+			return err
+		}
+		return conn.writeExport(cmd, tenant, args[1])
+	})
+}
+
+func (conn *connection) backupRestore() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore PLACE TENANT",
+		Short: "Create one tenant from a snapshot",
+		Long: `Create one tenant from a snapshot, in this or any other cluster, with its content and limits. It is a new
+tenant, as after an import: it needs new tokens, and its history starts again.`,
+		Example: `  paddock backup restore /mnt/backups acme
+  paddock backup restore /mnt/backups acme --as acme-monday --at-time 2027-01-04T18:00:00Z`,
+	}
+	as := cmd.Flags().String("as", "", "the new tenant's `name` (default its old one, which must be free)")
+	var has string
+	addHasFlag(cmd, &has)
+	return conn.copyCommand(cmd, func(cmd *cobra.Command, tenant backup.Copy, args []string) error {
+		c, err := conn.client()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		name := cmp.Or(*as, args[0])
+		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
+		t, err := c.ImportMigratedTenant(cmd.Context(), name, has, metered)
+		stop()
+		if err == nil && tenant.Limits != (api.Limits{}) {
+			t, err = c.SetLimits(cmd.Context(), name, tenant.Limits)
+		}
+		if err != nil {
+			return err
+		}
+		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
+	})
+}
+
+func (conn *connection) backupRestoreCluster() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore-cluster PLACE",
+		Short: "Fill a new, empty cluster from a snapshot",
+		Long: `Fill a new, empty cluster with a snapshot's tenants, templates, migrations, keys and settings. If it has the old
+cluster's secret, the tenants' tokens work. It prints a new admin token, and every other one ends.
+If it is interrupted, run it again.`,
+		Example: "  paddock backup restore-cluster s3://backups/books",
+	}
+	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, _ []string) error {
+		cluster, err := conn.backupCluster()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		stop := showWaiting(cmd, "Restoring")
+		token, err := backup.Restore(cmd.Context(), cluster, place, s)
+		stop()
+		if err != nil {
+			return err
+		}
+		tenants, _ := s.Size()
+		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place. Its admin token is now:\n", tenants, s.ID)
+		return conn.printToken(cmd, token)
+	})
+}

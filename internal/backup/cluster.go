@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"paddock/api"
+	"paddock/client"
+	"paddock/internal/clients/delivery"
+)
+
+const (
+	namesAtOnce = 32
+	filesAtOnce = 4 // of one name
+	// bytesAtOnce bounds the files on their way, and so the memory that they take here and on workers.
+	bytesAtOnce = 96 << 20
+	retryFor    = time.Minute
+)
+
+// A Cluster is a running cluster, as a backup reads or fills it.
+type Cluster struct {
+	sender *delivery.Sender
+	token  string
+}
+
+// Connect needs the admin token.
+func Connect(config client.Config) (*Cluster, error) {
+	sender, err := delivery.New(delivery.Config{URLs: config.URLs, TLS: config.TLS, RetryFor: retryFor, MaxConns: namesAtOnce * filesAtOnce})
+	return &Cluster{sender, config.Token}, err
+}
+
+// Close closes the idle connections.
+func (c *Cluster) Close() { c.sender.Close() }
+
+// send makes one of the calls under /v1/backup, all of which may be repeated.
+func (c *Cluster) send(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	reply, err := c.sender.Send(ctx, &delivery.Request{Method: method, Path: "/v1/backup/" + path, Token: c.token, Body: body, Repeatable: true})
+	return reply.Body, err
+}
+
+func get[T any](ctx context.Context, c *Cluster, path string) (out T, _ error) {
+	body, err := c.send(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return out, err
+	}
+	return out, json.Unmarshal(body, &out)
+}
+
+func (c *Cluster) put(ctx context.Context, path string, in any) error {
+	body, err := json.Marshal(in)
+	if err == nil {
+		_, err = c.send(ctx, http.MethodPut, path, body)
+	}
+	return err
+}
+
+func namePath(name string) string { return "names/" + url.PathEscape(name) }
+
+func filePath(name, file string) string { return namePath(name) + "/files/" + url.PathEscape(file) }
+
+func (c *Cluster) readFile(ctx context.Context, name string, file api.StoredFile) ([]byte, error) {
+	return c.send(ctx, http.MethodGet, fmt.Sprint(filePath(name, file.Name), "?size=", file.Size), nil)
+}
+
+// A budget bounds the bytes of the files that are on their way.
+type budget struct{ *semaphore.Weighted }
+
+func newBudget() budget { return budget{semaphore.NewWeighted(bytesAtOnce)} }
+
+// each runs move for the files side by side, and stops at the first error.
+func (b budget) each(ctx context.Context, files []api.StoredFile, move func(context.Context, *api.StoredFile) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(filesAtOnce)
+	for i := range files {
+		group.Go(func() error {
+			size := min(files[i].Size, bytesAtOnce)
+			if err := b.Acquire(ctx, size); err != nil {
+				return err
+			}
+			defer b.Release(size)
+			return move(ctx, &files[i])
+		})
+	}
+	return group.Wait()
+}

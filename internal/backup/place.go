@@ -1,0 +1,95 @@
+// Package backup copies a whole cluster to a directory or a bucket, and brings tenants or the cluster back.
+//
+// Storage's files never change, so a backup is those files, each copied once, and snapshots that say which
+// head and files each name had. docs/backups.md has the layout.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"paddock/internal/base/fsutil"
+	"paddock/internal/storage/s3"
+)
+
+// A Place holds a backup's objects. Keys have slashes between their folders.
+type Place interface {
+	// Put returns once the whole object is durable.
+	Put(ctx context.Context, key string, data []byte) error
+	// Get returns [fs.ErrNotExist] for an object that is missing.
+	Get(ctx context.Context, key string) ([]byte, error)
+	Delete(ctx context.Context, key string) error
+	List(ctx context.Context, folder string, visit func(key string, written time.Time) error) error
+}
+
+// OpenPlace takes an s3:// URL, or a directory. That must exist: one that doesn't may be a disk that isn't mounted.
+func OpenPlace(ctx context.Context, location string) (Place, error) {
+	if strings.Contains(location, "://") {
+		return s3.OpenBucket(ctx, location)
+	}
+	if info, err := os.Stat(location); err != nil || !info.IsDir() {
+		return nil, fmt.Errorf("%s is not a directory: create or mount it, or give s3://BUCKET/PREFIX", location)
+	}
+	return &directory{root: filepath.Clean(location)}, nil
+}
+
+type directory struct {
+	root    string
+	folders sync.Map // that are known to be on disk
+}
+
+func (d *directory) Put(_ context.Context, key string, data []byte) error {
+	path := filepath.Join(d.root, key)
+	if err := d.makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return fsutil.Replace(path, bytes.NewReader(data))
+}
+
+func (d *directory) makeFolder(path string) error {
+	if _, known := d.folders.Load(path); known || path == d.root {
+		return nil
+	}
+	if err := d.makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := fsutil.SyncDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	d.folders.Store(path, true)
+	return nil
+}
+
+func (d *directory) Get(_ context.Context, key string) ([]byte, error) {
+	return fs.ReadFile(os.DirFS(d.root), key)
+}
+
+func (d *directory) Delete(_ context.Context, key string) error {
+	return os.RemoveAll(filepath.Join(d.root, key))
+}
+
+func (d *directory) List(_ context.Context, folder string, visit func(string, time.Time) error) error {
+	return fs.WalkDir(os.DirFS(d.root), folder, func(key string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				return visit(key, info.ModTime())
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}

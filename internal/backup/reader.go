@@ -1,0 +1,162 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/sqlitefile"
+	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/history"
+)
+
+const (
+	pagesMemory = 256 << 20
+	// anyAge lets a point be as old as the history that the snapshot has.
+	anyAge = time.Duration(math.MaxInt64 / 2)
+)
+
+// A Reader opens the tenants of a snapshot, with no cluster.
+type Reader struct {
+	place    Place
+	snapshot *Snapshot
+	files    *files
+	cache    *pages.Cache
+}
+
+// NewReader keeps the files of the tenants that are open in the temporary folder.
+func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
+	dir, err := os.MkdirTemp("", "paddock-backup-")
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{place: place, snapshot: s, files: &files{place: place, dir: dir}}
+	for template, err := range s.Templates.entries(ctx, place) {
+		if err != nil {
+			return nil, errors.Join(err, os.RemoveAll(dir))
+		}
+		r.files.add(template)
+	}
+	r.cache, err = pages.NewCache(pages.Config{Storage: r.files, Dir: dir, MemoryBytes: pagesMemory, DiskBytes: pagesMemory})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	return r, nil
+}
+
+// Close removes what the Reader put on disk.
+func (r *Reader) Close() error { return errors.Join(r.cache.Close(), os.RemoveAll(r.files.dir)) }
+
+// A Copy is a tenant as an SQLite file.
+type Copy struct {
+	io.Reader
+	Size   int64
+	Limits api.Limits
+}
+
+// Read passes use a tenant as the snapshot has it, or as it was at an earlier point of its history.
+func (r *Reader) Read(ctx context.Context, name string, at api.Point, use func(Copy) error) error {
+	e, err := r.snapshot.Tenants.find(ctx, r.place, name)
+	if err != nil {
+		return err
+	}
+	return r.read(ctx, e, at, use)
+}
+
+func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy) error) error {
+	settings, err := tenant.ReadSettings(e.head.Settings)
+	if err != nil {
+		return err
+	}
+	point := history.Point{TXID: &e.head.TXID}
+	if at.AtTXID != nil {
+		point.TXID = new(lease.TXID(*at.AtTXID))
+	} else if at.AtTime != nil {
+		point = history.Point{Time: *at.AtTime}
+	}
+	if at.AtTime != nil && at.AtTime.After(r.snapshot.Time) {
+		return fmt.Errorf("the snapshot was taken at %s, before that time", r.snapshot.Time.Format(time.RFC3339))
+	}
+	r.files.add(e)
+	defer r.files.remove(e.Name)
+	db, err := history.At(ctx, r.cache, e.Name, e.head, point, anyAge)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	content := db.Snapshot()
+	defer content.Release()
+	return use(Copy{sqlitefile.Scrubbed(content.Reader(ctx), content.Size()), content.Size(), settings.Limits})
+}
+
+// files serves a snapshot's files as storage would. Reading pages calls nothing else of storage. A file
+// is checked as a whole when it is first read, and then kept on the local disk while its tenant is open.
+type files struct {
+	storage.Storage
+	place Place
+	dir   string
+	names sync.Map // *openName
+}
+
+type openName struct {
+	entry
+	copies sync.Map // for each file, a func() (path string, err error) that runs once
+}
+
+func (f *files) add(e entry) { f.names.Store(e.Name, &openName{entry: e}) }
+
+func (f *files) remove(name string) {
+	open, _ := f.names.LoadAndDelete(name)
+	for _, local := range open.(*openName).copies.Range {
+		if path, err := local.(func() (string, error))(); err == nil {
+			_ = os.Remove(path) // or else the Reader's Close does
+		}
+	}
+}
+
+func (f *files) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
+	found, ok := f.names.Load(name)
+	if !ok {
+		return fmt.Errorf("%w: the snapshot lacks %s", storage.ErrNoFile, name)
+	}
+	open := found.(*openName)
+	local, _ := open.copies.LoadOrStore(file, sync.OnceValues(func() (string, error) { return f.fetch(context.WithoutCancel(ctx), open.entry, file) }))
+	path, err := local.(func() (string, error))()
+	if err != nil {
+		return err
+	}
+	source, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	_, err = source.ReadAt(dst, offset)
+	return err
+}
+
+func (f *files) fetch(ctx context.Context, e entry, file string) (path string, _ error) {
+	i := slices.IndexFunc(e.Files, func(listed api.StoredFile) bool { return listed.Name == file })
+	if i < 0 {
+		return "", fmt.Errorf("%w: the snapshot lacks file %s of %s", storage.ErrNoFile, file, e.Name)
+	}
+	data, err := e.readFile(ctx, f.place, e.Files[i])
+	if err != nil {
+		return "", err
+	}
+	local, err := os.CreateTemp(f.dir, "file-")
+	if err != nil {
+		return "", err
+	}
+	_, err = local.Write(data)
+	return local.Name(), errors.Join(err, local.Close())
+}

@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"paddock/internal/base/fault"
+)
+
+// A Backup is the latest that has finished.
+type Backup struct {
+	Time time.Time     `json:"time"`          // when it began
+	Due  time.Duration `json:"due,omitempty"` // the age by which the next should have finished; 0 if none is planned
+}
+
+func (r *Records) reportBackups(registry prometheus.Registerer) {
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_backup_age_seconds", Help: "Since the start of the latest backup that finished; +Inf if there is none.",
+	}, func() float64 {
+		if last := r.Current().Backup.Time; !last.IsZero() {
+			return fault.Now().Sub(last).Seconds()
+		}
+		return math.Inf(1)
+	})
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_backup_due_seconds", Help: "The age at which a continuous backup is overdue; 0 if none runs.",
+	}, func() float64 { return r.Current().Backup.Due.Seconds() })
+}

@@ -1,0 +1,53 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+)
+
+// A Bucket holds plain objects beneath a prefix, with no fence. Backups use one.
+type Bucket struct{ s *Storage }
+
+// OpenBucket is [Open] for plain objects. It writes nothing, so keys that can only read will do for reading.
+func OpenBucket(ctx context.Context, location string) (Bucket, error) {
+	s, err := connect(ctx, location)
+	return Bucket{s}, err
+}
+
+// Put stores an object.
+func (b Bucket) Put(ctx context.Context, key string, data []byte) error {
+	_, err := b.s.put(ctx, key, data, condition{})
+	return err
+}
+
+// Get returns an object, or [fs.ErrNotExist].
+func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
+	data, _, err := b.s.get(ctx, key, nil, nil)
+	if missing(err) {
+		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+	}
+	return data, err
+}
+
+// Delete removes an object. A bucket with versioning keeps its versions.
+func (b Bucket) Delete(ctx context.Context, key string) error { return b.s.unlink(ctx, key) }
+
+// List calls visit with the key of each object beneath a folder, and when it was written.
+func (b Bucket) List(ctx context.Context, folder string, visit func(key string, written time.Time) error) error {
+	for page, err := range b.s.objects(ctx, folder+"/", "", 1000) {
+		if err != nil {
+			return err
+		}
+		for _, o := range page {
+			if err := visit(strings.TrimPrefix(aws.ToString(o.Key), b.s.prefix), aws.ToTime(o.LastModified)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/provision"
+)
+
+// flushWait bounds an open tenant's checkpoint for a backup.
+const flushWait = time.Minute
+
+// checkStored refuses a name that is neither a tenant's nor a template's.
+func checkStored(name string) error {
+	return CheckName(strings.TrimPrefix(name, provision.TemplatePrefix))
+}
+
+// ListStored returns a page of the tenants' heads, or of the templates'.
+func (t *Tenants) ListStored(ctx context.Context, templates bool, after string) (api.StoredList, error) {
+	prefix := ""
+	if templates {
+		prefix = provision.TemplatePrefix
+	}
+	entries, err := page(ctx, t.Storage, prefix, after, maxPage)
+	list := api.StoredList{Names: []api.Stored{}}
+	for _, e := range entries {
+		list.Names = append(list.Names, api.Stored{Name: e.Name, Head: e.Head.Append(nil)})
+	}
+	return list, err
+}
+
+// Capture returns a head that holds every commit acknowledged so far, and files among which are all that
+// it names. A cold tenant stays cold.
+func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) {
+	if err := checkStored(name); err != nil {
+		return api.Stored{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushWait)
+	defer cancel()
+	head, err := t.flushed(ctx, name)
+	for err == nil {
+		var files []storage.File
+		files, err = read(ctx, func(ctx context.Context) ([]storage.File, error) { return t.Storage.ListFiles(ctx, name) })
+		if err != nil {
+			break
+		}
+		listed := head
+		head, err = t.head(ctx, name)
+		if err == nil && keepsFilesOf(head, listed) {
+			stored := api.Stored{Name: name, Head: listed.Append(nil)}
+			for _, f := range files {
+				stored.Files = append(stored.Files, api.StoredFile{Name: f.Name, Size: f.Size})
+			}
+			return stored, nil
+		}
+	}
+	return api.Stored{}, err
+}
+
+// keepsFilesOf says whether no file that the earlier head names can have been deleted yet (F4).
+func keepsFilesOf(later, earlier lease.Head) bool {
+	now, nowErr := pagefile.ParseManifest(later.Manifest)
+	then, thenErr := pagefile.ParseManifest(earlier.Manifest)
+	return later.Tenant == earlier.Tenant && now.Oldest == then.Oldest && errors.Join(nowErr, thenErr) == nil
+}
+
+// flushed returns the name's head, after a checkpoint if it is open.
+func (t *Tenants) flushed(ctx context.Context, name string) (lease.Head, error) {
+	for giveUp := time.Now().Add(storageWait); ; {
+		head, err := t.head(ctx, name)
+		if err != nil || head.Cold() {
+			return head, err
+		}
+		req := request(name, call.Checkpoint, nil)
+		req.Grant.ID, req.Patience = head.Tenant, flushWait
+		_, err = t.Router.Ask(ctx, head.Route().Writer, req)
+		if err == nil {
+			return t.head(ctx, name)
+		}
+		if time.Now().After(giveUp) || !ctxtime.Sleep(ctx, showPause) {
+			return head, api.Errorf(api.Conflict, "%s, which writes %s, made no checkpoint: %v", head.Route().Writer, name, err)
+		}
+	}
+}
+
+// ReadStored returns the first size bytes of a file.
+func (t *Tenants) ReadStored(ctx context.Context, name, file string, size int) ([]byte, error) {
+	if err := errors.Join(checkStored(name), storage.CheckFile(file, size)); err != nil || size < 0 {
+		return nil, api.Errorf(api.BadRequest, "there can be no file %.200q of %d bytes beneath %.80q", file, size, name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageWait+provision.Allowance(int64(size)))
+	defer cancel()
+	data := make([]byte, size)
+	switch err := t.Storage.ReadFile(ctx, name, file, 0, data); {
+	case errors.Is(err, storage.ErrNoFile):
+		return nil, api.Errorf(api.NotFound, "%v", err)
+	case err != nil:
+		return nil, noStorage(err)
+	}
+	return data, nil
+}
+
+// Stored returns what the cluster keeps beside its tenants and templates.
+func (f *Fleet) Stored(ctx context.Context) (api.StoredCluster, error) {
+	return read(ctx, func(ctx context.Context) (api.StoredCluster, error) {
+		record, recordErr := f.Records.Refresh(ctx)
+		identity, identityErr := storage.ReadIdentity(ctx, f.Storage)
+		if err := errors.Join(recordErr, identityErr); err != nil {
+			return api.StoredCluster{}, err
+		}
+		encoded, err := json.Marshal(record.Portable())
+		return api.StoredCluster{Storage: identity.ID.String(), Record: encoded}, err
+	})
+}
+
+// NoteBackup records a finished backup.
+func (f *Fleet) NoteBackup(ctx context.Context, note api.BackupNote) (api.BackupNote, error) {
+	if note.Time.IsZero() || note.DueS < 0 || note.DueS > maxTokenLife {
+		return note, api.Errorf(api.BadRequest, "a backup needs a time, and due_s from 0 to %d", maxTokenLife)
+	}
+	return note, f.update(ctx, func(r *cluster.Record) error {
+		r.Backup = cluster.Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}
+		return nil
+	})
+}
+
+func (s survey) judgeBackup(f *findings) {
+	if s.record.Restoring != "" {
+		f.note("Let it finish. If it was interrupted, run the same `paddock backup restore-cluster` again.", "A restore from a backup has not finished.")
+	}
+	if age := s.now.Sub(s.record.Backup.Time); s.record.Backup.Due > 0 && age > s.record.Backup.Due {
+		f.note("Check that `paddock backup run --every` is running, and read its log. To stop backing up, run it once without --every.",
+			"The last backup is %s old, and overdue.", age.Round(time.Second))
+	}
+}

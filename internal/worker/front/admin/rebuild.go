@@ -1,0 +1,146 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/cluster"
+	"paddock/internal/cluster/token"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/provision"
+)
+
+// This file fills a new cluster from a backup. Every step may be repeated.
+
+// BeginRebuild takes on a backup's keys, migrations and settings, before any tenant can need them. The admin
+// token stays as it is until the end.
+func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.StoredCluster) (struct{}, error) {
+	var saved cluster.Record
+	if err := json.Unmarshal(from.Record, &saved); err != nil {
+		return struct{}{}, api.Errorf(api.BadRequest, "the backup's cluster record can't be read: %v", err)
+	}
+	ring, err := token.ParseRing(saved.Keys)
+	if err != nil {
+		return struct{}{}, api.Errorf(api.BadRequest, "%v", err)
+	}
+	tenants, tenantsErr := page(ctx, f.Storage, "", "", 1)
+	templates, templatesErr := page(ctx, f.Storage, provision.TemplatePrefix, "", 1)
+	if err := errors.Join(tenantsErr, templatesErr); err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, f.update(ctx, func(r *cluster.Record) error {
+		if r.Restoring == backup {
+			return nil
+		}
+		if len(tenants)+len(templates) > 0 || len(r.Migrations) > 0 {
+			return api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations: restore a whole backup into a new one, or restore single tenants")
+		}
+		own, err := token.ParseRing(r.Keys)
+		if err != nil {
+			return err
+		}
+		ring.Admin = own.Admin
+		r.Adopt(saved)
+		r.Restoring = backup
+		r.Keys, err = json.Marshal(ring)
+		return err
+	})
+}
+
+// FinishRebuild returns a new admin token. Its generation is a random one, since any that follows the
+// backup's may belong to a token that the lost cluster made and then ended.
+func (f *Fleet) FinishRebuild(ctx context.Context) (api.Token, error) {
+	generation := 1<<20 + rand.IntN(1<<30)
+	err := f.update(ctx, func(r *cluster.Record) error {
+		ring, err := token.ParseRing(r.Keys)
+		if err != nil {
+			return err
+		}
+		if r.Restoring != "" {
+			ring.Admin += generation
+		}
+		generation, r.Restoring = ring.Admin, ""
+		r.Keys, err = json.Marshal(ring)
+		return err
+	})
+	return api.Token{Token: f.Tokens.Admin(generation)}, err
+}
+
+// stateForRebuild returns the name's state, if a restore is under way.
+func (t *Tenants) stateForRebuild(ctx context.Context, name string) (storage.State, error) {
+	if err := checkStored(name); err != nil {
+		return storage.State{}, err
+	}
+	if t.Fleet.Records.Current().Restoring == "" {
+		if record, err := read(ctx, t.Fleet.Records.Refresh); err != nil {
+			return storage.State{}, err
+		} else if record.Restoring == "" {
+			return storage.State{}, api.Errorf(api.Conflict, "no restore from a backup has begun")
+		}
+	}
+	return t.state(ctx, name)
+}
+
+// WriteStored stores one of a backup's files, unless its name has a head already.
+func (t *Tenants) WriteStored(ctx context.Context, name, file string, body io.Reader) error {
+	state, err := t.stateForRebuild(ctx, name)
+	if err != nil || state.Head.Lease != 0 {
+		return err // PublishStored says whose head that is
+	}
+	data, err := io.ReadAll(io.LimitReader(body, storage.MaxFile+1))
+	if err := errors.Join(err, storage.CheckFile(file, len(data))); err != nil {
+		return api.Errorf(api.BadRequest, "%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageWait+provision.Allowance(int64(len(data))))
+	defer cancel()
+	return t.Storage.PutFile(ctx, name, max(state.Promised, 1), file, data)
+}
+
+// PublishStored makes a backup's tenant appear, cold, once its files are stored.
+func (t *Tenants) PublishStored(ctx context.Context, name string, stored api.Stored) (struct{}, error) {
+	in := wire.NewReader(stored.Head)
+	head := lease.ReadHead(in)
+	if err := in.Close(); err != nil || !head.Exists() {
+		return struct{}{}, api.Errorf(api.BadRequest, "that is no tenant's head: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	state, err := t.stateForRebuild(ctx, name)
+	if err != nil {
+		return struct{}{}, err
+	}
+	found := state.Head
+	if found.Lease == 0 {
+		// Files are named after their leases, and no name may be used again.
+		n := max(state.Promised, head.Lease) + 1
+		for _, file := range stored.Files {
+			n = max(n, pagefile.WrittenBy(file.Name)+1)
+		}
+		found, err = t.Storage.Claim(ctx, name, n)
+		if err == nil && found.Lease == 0 {
+			return struct{}{}, t.Storage.Publish(ctx, name, asCold(head, n))
+		}
+	}
+	if err == nil && found.Tenant != head.Tenant {
+		err = api.Errorf(api.AlreadyExists, "another tenant named %s was created during the restore", name)
+	} else if err == nil && found.Cold() {
+		_, err = t.Provisioner.Settled(ctx, name) // an earlier try may have reached only one store
+	}
+	return struct{}{}, err
+}
+
+func asCold(head lease.Head, n lease.Number) lease.Head {
+	if !head.Cold() {
+		const now = 2 // any time but 1, which marks a deletion: the janitor works out the real one
+		head.Members, head.SweepAt = nil, now
+	}
+	head.Version = lease.Version{Lease: n, Seq: 1}
+	return head
+}

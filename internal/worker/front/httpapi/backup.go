@@ -1,0 +1,43 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+
+	"paddock/api"
+)
+
+func (s *Server) backupRoutes() {
+	s.admin("GET /v1/backup/cluster", whole(http.StatusOK, s.Fleet.Stored))
+	s.admin("GET /v1/backup/names", s.listStored)
+	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
+	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored)
+	s.admin("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
+
+	s.admin("PUT /v1/backup/restores/{id}", withBody(http.StatusNoContent, s.Fleet.BeginRebuild))
+	s.admin("PUT /v1/backup/names/{stored}/files/{file}", s.writeStored)
+	s.admin("PUT /v1/backup/names/{stored}", withBody(http.StatusNoContent, s.Tenants.PublishStored))
+	s.admin("POST /v1/backup/restores/finish", whole(http.StatusOK, s.Fleet.FinishRebuild))
+}
+
+func (s *Server) listStored(w *exchange, r *http.Request) error {
+	list, err := s.Tenants.ListStored(r.Context(), r.FormValue("of") == "templates", r.FormValue("after"))
+	return w.reply(http.StatusOK, list, err)
+}
+
+func (s *Server) readStored(w *exchange, r *http.Request) error {
+	size, err := strconv.Atoi(r.FormValue("size"))
+	if err != nil {
+		return api.Errorf(api.BadRequest, "size must be the file's, in bytes")
+	}
+	data, err := s.Tenants.ReadStored(r.Context(), subject(r), r.PathValue("file"), size)
+	if err == nil {
+		w.x.SetContentType("application/octet-stream")
+		w.x.Response.SetBodyRaw(data)
+	}
+	return err
+}
+
+func (s *Server) writeStored(w *exchange, r *http.Request) error {
+	return w.reply(http.StatusNoContent, nil, s.Tenants.WriteStored(r.Context(), subject(r), r.PathValue("file"), r.Body))
+}
