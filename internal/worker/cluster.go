@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"paddock/api"
-	"paddock/internal/base/lease"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage/maroon"
@@ -108,27 +106,11 @@ func (w *worker) elected(chore string) func() bool {
 	return func() bool { return w.router.Home(chore) == w.Node.Name }
 }
 
-func (w *worker) locate(ctx context.Context, tenant string) (lease.Route, error) {
-	tenure, err := w.replicator.Open(ctx, tenant)
-	if elsewhere, ok := errors.AsType[*replication.Elsewhere](err); ok {
-		return elsewhere.Route, nil
-	}
-	if err != nil {
-		return lease.Route{}, api.Errorf(api.Unavailable, "%v", err)
-	}
-	return tenure.Route(), nil
-}
-
 func (w *worker) retention() time.Duration { return admin.Retention(w.records.Current()) }
 
 func (w *worker) urlOf(node string) string {
 	m, _ := w.node.View().Member(node)
 	return m.URL
-}
-
-func (w *worker) domainOf(node string) string {
-	m, _ := w.node.View().Member(node)
-	return m.Domain
 }
 
 func (w *worker) ready() error {

@@ -176,7 +176,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 	w.closers = append(w.closers, func() error { w.host.Close(); return w.replicator.Close() })
 
 	w.router = router.New(router.Config{
-		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.locate, Member: w.replicator.Route, Domain: w.domainOf,
+		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
 		Clock: w.clock, Metrics: w.Node.Metrics,
 	})
 	w.followCluster()

@@ -19,6 +19,7 @@ const (
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read
 	S2           Rule = "s2"            // a store merges from both peers after every start
 	Receipts     Rule = "receipts"      // a repeated key is answered, not run
+	E4           Rule = "e4"            // after an attempt that may commit, no refusal says "not applied"
 	Timeouts     Rule = "timeouts"      // not a safeguard: with it off, a writer never doubts itself
 )
 

@@ -232,11 +232,20 @@ func (r *Replicator) await(ctx context.Context, tenant string, ask func()) (*Ten
 	}
 }
 
-// Alive says whether a worker seems to be running. Asking starts a few seconds of heartbeats, so ask
-// only about a worker whose answer is late.
-func (r *Replicator) Alive(node string) (alive bool) {
-	r.do(func() { alive = r.node.Alive(node) })
-	return alive
+// Locate says who writes the tenant, and opens nothing. The route has no writer if the tenant is cold,
+// or its writer has failed.
+func (r *Replicator) Locate(ctx context.Context, tenant string) (lease.Route, error) {
+	var route lease.Route
+	err := r.wait(ctx, func(done func(error)) {
+		r.node.Locate(tenant, func(found lease.Route, err error) {
+			route = found
+			done(err)
+		})
+	})
+	if err != nil {
+		return lease.Route{}, err
+	}
+	return route, nil
 }
 
 // Route returns the tenant's route if this worker is one of its members. It is only a hint.

@@ -89,7 +89,7 @@ func (t *Tenure) Records(after, upTo lease.TXID, fn func(lease.TXID, []byte) err
 // With confirm, for an answer with no record of its own, it also waits for proof that no later lease
 // had served when it was called (C5).
 func (t *Tenure) Await(ctx context.Context, txid lease.TXID, confirm bool) error {
-	return t.wait(ctx, func(done func(error)) { t.core.Await(txid, confirm, done) })
+	return t.replicator.wait(ctx, func(done func(error)) { t.core.Await(txid, confirm, done) })
 }
 
 // AwaitClaim returns once the lease's number is this worker's alone. Nothing may be appended or
@@ -103,17 +103,17 @@ func (t *Tenure) AwaitClaim(ctx context.Context) error {
 
 // Publish settles a head with new content. One at a time. After an error it may still win (F4).
 func (t *Tenure) Publish(ctx context.Context, content lease.Content) error {
-	return t.wait(ctx, func(done func(error)) { t.core.Publish(content, done) })
+	return t.replicator.wait(ctx, func(done func(error)) { t.core.Publish(content, done) })
 }
 
 // Sleep stops serving for good, and settles a head with no members (F3). The content must hold
 // everything up to Last.
 func (t *Tenure) Sleep(ctx context.Context, content lease.Content) error {
-	return t.wait(ctx, func(done func(error)) { t.core.Sleep(content, done) })
+	return t.replicator.wait(ctx, func(done func(error)) { t.core.Sleep(content, done) })
 }
 
 // Delete stops serving for good, and settles a tombstone that is due for clean-up.
-func (t *Tenure) Delete(ctx context.Context) error { return t.wait(ctx, t.core.Delete) }
+func (t *Tenure) Delete(ctx context.Context) error { return t.replicator.wait(ctx, t.core.Delete) }
 
 // Doubt reports that storage has refused this lease's number (C6).
 func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }
@@ -121,9 +121,10 @@ func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }
 // Stop ends the tenure. The next Open takes the tenant over afresh.
 func (t *Tenure) Stop() { t.replicator.do(t.core.Stop) }
 
-func (t *Tenure) wait(ctx context.Context, start func(done func(error))) error {
+// wait starts something under the mutex, and returns its outcome.
+func (r *Replicator) wait(ctx context.Context, start func(done func(error))) error {
 	outcome := make(chan error, 1)
-	if !t.replicator.post(func() { start(func(err error) { outcome <- err }) }) {
+	if !r.post(func() { start(func(err error) { outcome <- err }) }) {
 		return ErrStopped
 	}
 	select {

@@ -132,10 +132,7 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 		Opened: w.Opened, Stopped: w.Stopped, Hurry: w.Hurry,
 	}))
 	w.Attach(replicator)
-	w.router = router.New(router.Config{Peers: peers, Local: w.Host, Locate: func(ctx context.Context, tenant string) (lease.Route, error) {
-		answer, err := w.Serve(ctx, request(tenant, call.PipelineV2, `{"requests":[]}`))
-		return answer.Route, err
-	}})
+	w.router = router.New(router.Config{Peers: peers, Local: w.Host, Locate: replicator.Locate})
 	w.router.Listen()
 	w.kill = sync.OnceFunc(func() {
 		_, _ = peers.Close(), replicator.Close()

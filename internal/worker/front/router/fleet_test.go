@@ -92,7 +92,8 @@ func (f *fleet) silence(x, y string) {
 // sever is silence, and waits until x knows of it.
 func (f *fleet) sever(x, y string) {
 	for f.silence(x, y); f.peers[x].Reachable(y); {
-		f.routers[x].ping(y)
+		f.peers[x].Late(y)
+		time.Sleep(time.Millisecond)
 	}
 }
 

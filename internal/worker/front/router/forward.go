@@ -12,19 +12,11 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
+	"paddock/internal/worker/front/router/routing"
 )
 
-// A mode is a forwarded message's first byte. It says what the sender wants done with the request
-// that follows.
-type mode byte
-
-const (
-	direct mode = iota + 1 // serve it, or say who can
-	first                  // the same, but a route from memory will do, which spares storage a read for each stale hint
-	relay                  // serve it, or pass it on: the sender can't reach the writer (L3)
-	locate                 // only say who writes the tenant
-	ping                   // only show a sign of life; no request follows
-)
+// A forwarded message starts with a [routing.Mode], or else with locate, which only asks who writes the tenant.
+const locate routing.Mode = 0x80
 
 // headerRoom holds the header of most requests and replies.
 const headerRoom = 128
@@ -36,7 +28,7 @@ func streams(op call.Op) bool { return op == call.Cursor || op == call.Export }
 const streamPrefix = 5
 
 // forward makes one attempt at another worker.
-func (r *Router) forward(ctx context.Context, node string, m mode, req *call.Request, expected lease.Route) (call.Answer, error) {
+func (r *Router) forward(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route) (call.Answer, error) {
 	r.forwards.Inc()
 	answer, err := r.exchange(ctx, node, m, req, expected)
 	if errors.Is(err, peer.ErrNotSent) {
@@ -45,7 +37,7 @@ func (r *Router) forward(ctx context.Context, node string, m mode, req *call.Req
 	return answer, err
 }
 
-func (r *Router) exchange(ctx context.Context, node string, m mode, req *call.Request, expected lease.Route) (call.Answer, error) {
+func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route) (call.Answer, error) {
 	header := req.AppendHeader(append(make([]byte, 0, headerRoom), byte(m)))
 	if !streams(req.Op) {
 		reply, err := r.Peers.CallInto(ctx, req.Room, node, peer.Forward, header, req.Body)

@@ -6,9 +6,9 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
+	"paddock/internal/worker/front/router/routing"
 )
 
 // answerRoom holds a usual answer without growing.
@@ -19,10 +19,9 @@ const answerRoom = 2 << 10
 type guest struct {
 	*Router
 	in       *peer.Request
-	mode     mode
+	mode     routing.Mode
 	req      call.Request
-	deadline time.Time    // of a relay
-	known    lease.Number // of the route that was in memory, if it was looked up
+	deadline time.Duration // of a relay
 	served   func(call.Answer, error)
 }
 
@@ -41,14 +40,8 @@ func (r *Router) accept(in *peer.Request) {
 		in.HandOver(fail(wire.ErrMalformed))
 		return
 	}
-	if mode(in.Body[0]) == ping {
-		if !in.QuickReply() {
-			in.HandOver(fail(nil))
-		}
-		return
-	}
 	g := r.newGuest()
-	g.in, g.mode, g.known = in, mode(in.Body[0]), 0
+	g.in, g.mode = in, routing.Mode(in.Body[0])
 	if err := g.req.Decode(in.Body[1:]); err != nil {
 		in.HandOver(fail(err))
 		return
@@ -60,17 +53,15 @@ func (r *Router) accept(in *peer.Request) {
 			return call.Answer{Route: route}, err
 		})
 		return
-	case first:
-		route, ok := r.routes.Get(g.req.Tenant)
-		if g.known = route.Lease; ok && route.Writer != r.self {
-			g.reply(call.Answer{}, call.Elsewhere(route))
-			return
-		}
-	case relay:
-		g.deadline = time.Now().Add(g.req.Patience)
-	case direct:
+	case routing.Relay:
+		g.deadline = r.Peers.Now() + g.req.Patience
+	case routing.First, routing.Direct:
 	default:
-		g.reply(call.Answer{}, call.Refuse(api.Unavailable, "%s runs a release that doesn't know forwarding mode %d", r.self, g.mode))
+		g.reply(call.Answer{}, call.Refuse(api.Unavailable, "%s runs a release that doesn't know forwarding mode %d", r.table.Self, g.mode))
+		return
+	}
+	if refusal := r.table.Redirect(g.req.Tenant, g.mode); refusal != nil {
+		g.reply(call.Answer{}, refusal)
 		return
 	}
 	r.Local.Start(in.Context(), &g.req, g.served)
@@ -80,28 +71,15 @@ func fail(err error) func(*peer.Request) error { return func(*peer.Request) erro
 
 // consider takes in what this worker made of the request, and replies or relays. It never blocks.
 func (g *guest) consider(answer call.Answer, err error) {
-	route := answer.Route
-	if err != nil {
-		route = lease.Route{}
-		if refusal := call.AsRefusal(err); refusal.Code == api.Unavailable {
-			route = refusal.Route
-		}
-	}
-	if route.Writer != "" && route.Lease > g.known {
-		g.learn(g.req.Tenant, route)
-	}
-	if err == nil || g.mode != relay || route.Writer == "" || route.Writer == g.self || !g.reachable(route.Writer) {
+	route, relay := g.table.Tried(g.req.Tenant, g.mode, answer.Route, err)
+	if !relay {
 		g.reply(answer, err)
 		return
 	}
-	g.relay(route)
-}
-
-func (g *guest) relay(route lease.Route) {
 	g.relays.Inc()
 	g.slowly(func() (call.Answer, error) {
-		g.req.Patience = time.Until(g.deadline)
-		return g.attempt(g.in.Context(), route.Writer, direct, &g.req, route, g.deadline)
+		g.req.Patience = g.deadline - g.Peers.Now()
+		return g.attempt(g.in.Context(), routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: g.deadline}, &g.req)
 	})
 }
 

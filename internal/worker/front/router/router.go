@@ -1,12 +1,13 @@
 // Package router takes a request from the worker that received it to the tenant's writer, wherever
 // that is, and holds it through failovers and moves. Everything that it knows is only a hint: the
-// worker that gets a request decides whether it may answer.
+// worker that gets a request decides whether it may answer. Package routing makes the decisions.
 package router
 
 import (
 	"cmp"
 	"context"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,11 +21,11 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/timing"
+	"paddock/internal/worker/front/router/routing"
 )
 
 const (
-	// defaultHold leaves a second of the promised ten for the last attempt's way back.
-	defaultHold = 9 * time.Second
 	// maxHeld bounds the requests that wait for another round of attempts.
 	maxHeld   = 50_000
 	maxRoutes = 1 << 18
@@ -34,13 +35,11 @@ const (
 type Config struct {
 	Peers *peer.Transport
 	Local call.Starter // this worker's tenants
-	// Locate returns the tenant's route. If the tenant is cold, or its writer has failed, it opens
-	// the tenant here or waits for whoever is doing so.
+	// Locate says who writes the tenant, and opens nothing. The route has no writer if the tenant is
+	// cold, or its writer has failed.
 	Locate func(ctx context.Context, tenant string) (lease.Route, error)
 	// Member, if set, returns the route of a tenant that this worker writes or stands by for, or else none.
-	Member func(tenant string) lease.Route
-	// Domain returns a worker's failure domain. Without it, each worker is its own.
-	Domain  func(node string) string
+	Member  func(tenant string) lease.Route
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s
 	Clock   *clock.Clock  // for stamps
 	Metrics prometheus.Registerer
@@ -49,48 +48,45 @@ type Config struct {
 // A Router is a [call.Starter] for every tenant of the cluster. It is safe for concurrent use.
 type Router struct {
 	Config
-	self       string
-	homes      atomic.Pointer[homes]
-	routes     *hint.Cache[string, lease.Route]
-	minter     *receipt.Minter
-	prober     prober
-	congestion congestion
-	watches    sync.Pool
-	guests     sync.Pool
-	held       atomic.Int64
-	resting    atomic.Int64 // watches, between two searches for a successor
+	table   routing.Table
+	minter  *receipt.Minter
+	watches sync.Pool
+	guests  sync.Pool
+	held    atomic.Int64
+	resting atomic.Int64 // watches, between two searches for a successor
 
 	forwards, relays, resends prometheus.Counter
 }
 
 // New returns a router with no homes.
 func New(cfg Config) *Router {
-	if cfg.Hold == 0 {
-		cfg.Hold = defaultHold
-	}
-	if cfg.Domain == nil {
-		cfg.Domain = func(node string) string { return node }
-	}
+	cfg.Hold = cmp.Or(cfg.Hold, timing.Hold)
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	r := &Router{
-		Config:     cfg,
-		self:       cfg.Peers.Name(),
-		routes:     hint.New[string, lease.Route](maxRoutes),
-		minter:     receipt.NewMinter(),
-		congestion: congestion{troubled: map[string]time.Time{}},
-		forwards:   counter("paddock_router_forwards_total", "Attempts sent to another worker."),
-		relays:     counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
-		resends:    counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
+		Config: cfg,
+		table: routing.Table{
+			Self: cfg.Peers.Name(), Peers: peers{cfg.Peers}, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold, Random: rand.Int64N,
+		},
+		minter:   receipt.NewMinter(),
+		forwards: counter("paddock_router_forwards_total", "Attempts sent to another worker."),
+		relays:   counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
+		resends:  counter("paddock_router_resends_total", "Attempts made after one whose outcome is unknown."),
 	}
-	r.prober = prober{ping: r.ping, latest: map[string]*probe{}}
 	r.SetHomes(nil)
 	held := func() float64 { return float64(r.held.Load()) }
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_router_held_requests", Help: "Requests that are waiting for their tenant to have a writer.",
 	}, held)
 	return r
+}
+
+// peers is a transport as [routing.Peers].
+type peers struct{ *peer.Transport }
+
+func (p peers) KnownLate(node string) bool {
+	return p.Health().Silence(node, p.Now()) > timing.Probe && p.Late(node) // a probe again, in case it is back
 }
 
 // Listen starts to serve the requests that other workers forward.
@@ -101,14 +97,14 @@ func (r *Router) Listen() {
 
 // Home returns the first home of a name, or "" if there is none.
 func (r *Router) Home(name string) string {
-	if homes := r.homes.Load().of(name); len(homes) > 0 {
+	if homes := r.table.Homes(name); len(homes) > 0 {
 		return homes[0]
 	}
 	return ""
 }
 
 // SetHomes gives the workers that may open cold tenants: those that are up and not draining.
-func (r *Router) SetHomes(workers []string) { r.homes.Store(newHomes(workers)) }
+func (r *Router) SetHomes(workers []string) { r.table.SetHomes(workers) }
 
 // Serve sends the request to the tenant's writer, again and again with the same key, until it has an
 // answer or the time is up (E3). It fills in the request's key and its patience, if it has none.
@@ -139,9 +135,8 @@ func (r *Router) stamp(key *receipt.Key) {
 // answers at the first attempt. That is nearly every request of a client that goes to the writer.
 func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
 	r.stamp(&req.Key)
-	if route, _ := r.routes.Get(req.Tenant); route.Writer == r.self && req.Key.Class != receipt.None {
-		t := r.newTrip(ctx, req, route)
-		t.startHere(ctx, done)
+	if route, _ := r.table.Routes.Get(req.Tenant); route.Writer == r.table.Self && req.Key.Class != receipt.None {
+		r.startHere(ctx, req, route, done)
 		return
 	}
 	go func() { done(r.Serve(ctx, req)) }()
@@ -150,30 +145,23 @@ func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.An
 // Ask makes one attempt at one worker, which needn't be the writer. The answer must have no rest.
 func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 	req.Patience = cmp.Or(req.Patience, r.Hold)
-	if node == r.self {
+	if node == r.table.Self {
 		return r.Local.Serve(ctx, req)
 	}
 	// The worker keeps to the patience, if it hears of it. One that can only send never seems silent.
 	ctx, cancel := context.WithTimeout(ctx, req.Patience+r.Hold/20)
 	defer cancel()
-	return r.forward(ctx, node, direct, req, lease.Route{})
+	return r.forward(ctx, node, routing.Direct, req, lease.Route{})
 }
 
 // recall returns the route that this worker knows without asking another, if any.
 func (r *Router) recall(tenant string) lease.Route {
-	route, ok := r.routes.Get(tenant)
+	route, ok := r.table.Routes.Get(tenant)
 	if !ok && r.Member != nil {
 		route = r.Member(tenant)
-		r.learn(tenant, route)
+		r.table.Learn(tenant, route)
 	}
 	return route
-}
-
-// learn remembers a route, unless a later one is known.
-func (r *Router) learn(tenant string, route lease.Route) {
-	if known, _ := r.routes.Get(tenant); route.Lease > known.Lease {
-		r.routes.Put(tenant, route)
-	}
 }
 
 // then calls done once the answer is complete: now, or after its rest has been written.

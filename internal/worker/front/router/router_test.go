@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -18,6 +17,8 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/timing"
+	"paddock/internal/worker/front/router/routing"
 )
 
 var (
@@ -68,7 +69,9 @@ func TestKnownRouteTakesOneHop(t *testing.T) {
 }
 
 func TestColdTenantOpensAtTheFirstHomeThatCan(t *testing.T) {
-	homes := newHomes(workers).of("acme")
+	var table routing.Table
+	table.SetHomes(workers)
+	homes := table.Homes("acme")
 	homes = slices.DeleteFunc(homes, func(home string) bool { return home == "a" })
 	for name, fail := range map[string]func(*fleet, string){
 		"dead":     func(f *fleet, node string) { f.peers[node].Close() },
@@ -98,19 +101,22 @@ func TestSilentHomeIsPassedOver(t *testing.T) {
 	f := newFleet(t, onB, 0)
 	a := f.routers["a"]
 	a.SetHomes([]string{"c"})
-	past, cancel := context.WithCancel(t.Context())
-	cancel()
-	a.prober.latest["c"] = &probe{verdict: past}
+	f.silence("a", "c")
+	for !f.peers["a"].Late("c") {
+		time.Sleep(time.Millisecond)
+	}
 	if visits := f.expect(t, "b"); slices.ContainsFunc(visits, func(v visit) bool { return v.node == "c" }) {
 		t.Fatalf("the request visited %v", visits)
 	}
-	if f.pause("d"); a.prober.answers("d") {
-		t.Fatal("a paused worker answered")
-	}
-	if !a.prober.silent("d") {
-		t.Fatal("an unanswered probe was forgotten")
-	}
 }
+
+// hiccups makes every worker late for as long as it is set.
+type hiccups struct {
+	routing.Peers
+	late *atomic.Bool
+}
+
+func (h hiccups) Late(node string) bool { return h.late.Load() || h.Peers.Late(node) }
 
 func TestRequestLeavesPausedWriterForItsSuccessor(t *testing.T) {
 	f := newFleet(t, onB, 0)
@@ -133,32 +139,29 @@ func TestRequestLeavesALiveWriterThatWasDeposedUnawares(t *testing.T) {
 	f.expect(t, "b")
 	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
 		f.setRoute(onC)
-		ctxtime.Sleep(ctx, defaultHold)
+		ctxtime.Sleep(ctx, timing.Hold)
 		return call.Answer{}, call.Refuse(api.OutcomeUnknown, "no standby answers")
 	})
 	sameKey(t, f.expect(t, "c"))
 }
 
-// Whoever is asked for the route of a cold tenant opens it.
 func TestAFormerWriterThatIsSlowToReopenGetsNoRival(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, onB, 0)
-	f.routers["a"].learn("acme", onB)
-	for name, r := range f.routers {
-		r.Locate = func(context.Context, string) (lease.Route, error) {
-			if name != "b" {
-				t.Errorf("%s was asked to open it too", name)
-			}
-			return lease.Route{Lease: onB.Lease + 1, Writer: "b"}, nil // claimed, and not yet published
-		}
-	}
-	f.routers["a"].prober.ping = func(string) bool { return true }
+	f := newFleet(t, lease.Route{}, 0) // the others find the tenant cold
+	f.routers["a"].table.Learn("acme", onB)
 	f.on("b", func(ctx context.Context, _ *call.Request) (call.Answer, error) {
-		ctxtime.Sleep(ctx, deposedEvery*3/2)
+		ctxtime.Sleep(ctx, 3*time.Second)
 		return call.Answer{Route: onB, Body: []byte("b")}, nil
 	})
-	f.expect(t, "b")
+	f.routers["a"].table.Peers = neverLate{f.routers["a"].table.Peers}
+	if visits := f.expect(t, "b"); len(visits) != 1 {
+		t.Errorf("the request visited %v", visits)
+	}
 }
+
+type neverLate struct{ routing.Peers }
+
+func (neverLate) Late(string) bool { return false }
 
 // Each home that is asked reads the head, and thousands of tenants may be waiting like this.
 func TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes(t *testing.T) {
@@ -166,7 +169,7 @@ func TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes(t *testing.T) {
 	const hold = 1500 * time.Millisecond
 	stuck := lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}
 	f := newFleet(t, stuck, hold)
-	f.routers["a"].learn("acme", stuck)
+	f.routers["a"].table.Learn("acme", stuck)
 	f.peers["b"].Close()
 	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil {
 		t.Fatal("it was answered")
@@ -194,7 +197,7 @@ func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
 func TestLongQueryIsNoFailure(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, onB, 300*time.Millisecond)
-	f.routers["a"].learn("acme", onB)
+	f.routers["a"].table.Learn("acme", onB)
 	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
 		time.Sleep(2 * time.Second)
 		return call.Answer{Route: onB, Body: []byte("b")}, nil
@@ -208,14 +211,9 @@ func TestLongQueryOutlastsALateProbe(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, onB, 300*time.Millisecond)
 	a := f.routers["a"]
-	a.learn("acme", onB)
+	a.table.Learn("acme", onB)
 	var hiccup atomic.Bool
-	a.prober.ping = func(string) bool {
-		if hiccup.Load() {
-			time.Sleep(3 * probeWait)
-		}
-		return true
-	}
+	a.table.Peers = hiccups{neverLate{a.table.Peers}, &hiccup}
 	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
 		time.Sleep(2 * time.Second)
 		hiccup.Store(true)
@@ -350,29 +348,6 @@ func TestStreamedAnswerArrivesWholeOrFails(t *testing.T) {
 	}
 }
 
-func TestHomesAreEvenAndStable(t *testing.T) {
-	var names []string
-	for i := range 100 {
-		names = append(names, fmt.Sprint("worker-", i))
-	}
-	all, fewer := newHomes(names), newHomes(names[1:])
-	counts := map[string]int{}
-	for i := range 100_000 {
-		tenant := fmt.Sprint("tenant-", i)
-		before := all.of(tenant)
-		counts[before[0]]++
-		left := slices.DeleteFunc(before, func(name string) bool { return name == names[0] })
-		if after := fewer.of(tenant); !slices.Equal(after[:len(left)], left) {
-			t.Fatalf("losing %s moved %s from %v to %v", names[0], tenant, left, after)
-		}
-	}
-	for _, name := range names {
-		if counts[name] < 850 || counts[name] > 1150 {
-			t.Errorf("%s is home to %d tenants, where 1000 is even", name, counts[name])
-		}
-	}
-}
-
 // A worker that can send but not hear never seems silent, and never learns of the request's patience.
 func TestAskEndsEvenIfTheWorkerIgnoresItsPatience(t *testing.T) {
 	f := newFleet(t, onB, 100*time.Millisecond)
@@ -391,7 +366,7 @@ func TestTheSearchForASuccessorEndsWithTheRequestsTime(t *testing.T) {
 	t.Parallel()
 	const hold = 300 * time.Millisecond
 	f := newFleet(t, onB, hold)
-	f.routers["a"].learn("acme", onB)
+	f.routers["a"].table.Learn("acme", onB)
 	for _, r := range f.routers {
 		r.Locate = func(ctx context.Context, _ string) (lease.Route, error) { // as when storage is down
 			<-ctx.Done()
@@ -404,7 +379,7 @@ func TestTheSearchForASuccessorEndsWithTheRequestsTime(t *testing.T) {
 		return call.Answer{}, ctx.Err()
 	})
 	start := time.Now()
-	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil || time.Since(start) > hold+locateWait*3/4 {
+	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil || time.Since(start) > hold+750*time.Millisecond {
 		t.Fatalf("got %v after %s", err, time.Since(start))
 	}
 }

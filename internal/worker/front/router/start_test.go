@@ -46,7 +46,7 @@ func TestStartMakesTheSameAttemptsAsServe(t *testing.T) {
 					return call.Answer{Route: lease.Route{Lease: 3, Writer: node}, Body: []byte(node)}, nil
 				})
 			}
-			a.routes.Put("acme", here)
+			a.table.Routes.Put("acme", here)
 			req := request()
 			req.Key = receipt.ClientKey(class, "k", 1000)
 			answer, err := send(context.Background(), req)

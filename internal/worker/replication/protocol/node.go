@@ -35,6 +35,8 @@ type Node struct {
 	relying  []*Tenure // those that have had an answer waiting since the last tick
 	waiting  []*tenant // those that had a loss at the last review, or have had one since
 
+	locating map[string][]func(lease.Route, error) // by tenant, while its head is being read
+
 	log      logbook
 	ids      minter
 	health   detector
@@ -68,6 +70,7 @@ func (t *tenant) newest() *replica {
 // disk before it gives the node any work.
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
+	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
 	n.health = detector{network: env.Network, start: cfg.Rand.Uint64() | 1, able: true, byName: map[string]*peer{}}
 	n.health.domainOf = func(peer string) string { return n.fleet.workers[peer].Domain }
@@ -202,9 +205,6 @@ func (n *Node) ReceiveHeartbeat(from string, h *Heartbeat) { n.health.hear(from,
 
 // ConnectionRefused says that nothing listens at the worker's address.
 func (n *Node) ConnectionRefused(worker string) { n.health.refused(worker) }
-
-// Alive says whether the worker seems to be running, and watches it for the next few seconds.
-func (n *Node) Alive(worker string) bool { return !n.down(worker) }
 
 func (n *Node) down(worker string) bool {
 	return worker != n.cfg.Name && (n.fleet.removed[worker] || n.health.watch(worker).down)

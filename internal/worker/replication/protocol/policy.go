@@ -243,11 +243,7 @@ func (k *takeover) weigh(state storage.State) verdict {
 	case head.Rank(n.cfg.Name) == 0:
 		return act
 	default:
-		var own *replica
-		if i := slices.IndexFunc(t.replicas, func(r *replica) bool { return r.namedBy(head) }); i >= 0 {
-			own = t.replicas[i]
-		}
-		v := n.judge(head.Members, own)
+		v := n.judge(head.Members, t.replicaOf(head))
 		if v == leave {
 			n.answer(t, nil, &Elsewhere{head.Route()})
 		}

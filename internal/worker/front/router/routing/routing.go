@@ -1,0 +1,100 @@
+// Package routing makes a worker's decisions about a request for a tenant that it may not write: whom
+// to ask, how long to wait for them, and what the client may be told in the end (E3, E4, L3).
+//
+// It has no goroutine, socket or clock. Package router carries its decisions out, and so does the
+// simulation. Times are readings of one monotonic clock.
+package routing
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hint"
+	"paddock/internal/base/lease"
+)
+
+// Peers says how the other workers seem. No method may block.
+type Peers interface {
+	// Reachable is false while a message to the worker would be dropped.
+	Reachable(node string) bool
+	// Late says whether the worker has left a probe unanswered for too long. Asking sends one.
+	Late(node string) bool
+	// KnownLate is Late, but sends no first probe.
+	KnownLate(node string) bool
+	// Congested says that many workers are late at once, so that it is the network that is slow. To ask
+	// others would then start connections, heartbeats and reads of heads, and slow it more.
+	Congested() bool
+}
+
+// A Table is what one worker knows of where tenants are. All of it is only a hint. It is safe for
+// concurrent use, if Peers and Random are.
+type Table struct {
+	Self   string
+	Peers  Peers
+	Routes *hint.Cache[string, lease.Route]
+	Hold   time.Duration     // how long a request may wait in all
+	Random func(int64) int64 // like rand.Int64N
+
+	homes atomic.Pointer[homes]
+}
+
+// SetHomes gives the workers that may open cold tenants. It must come before any other call.
+func (t *Table) SetHomes(workers []string) { t.homes.Store(newHomes(workers)) }
+
+// Homes returns a name's homes, best first.
+func (t *Table) Homes(name string) []string { return t.homes.Load().of(name) }
+
+// Learn remembers a route, unless a later one is known.
+func (t *Table) Learn(tenant string, route lease.Route) {
+	if known, _ := t.Routes.Get(tenant); route.Lease > known.Lease {
+		t.Routes.Put(tenant, route)
+	}
+}
+
+// fallbacks returns who can find or replace the route's writer, best first.
+func (t *Table) fallbacks(tenant string, route lease.Route) []string {
+	return slices.Concat(route.Standbys, t.Homes(tenant), []string{t.Self})
+}
+
+func (t *Table) reachable(node string) bool { return node == t.Self || t.Peers.Reachable(node) }
+
+// A Mode says what the sender of an attempt wants done with it.
+type Mode byte
+
+// The modes.
+const (
+	Direct Mode = iota + 1 // serve it, or say who can
+	First                  // the same, but a route from memory will do, which spares storage a read for each stale hint
+	Relay                  // serve it, or pass it on: the sender can't reach the writer (L3)
+)
+
+// Redirect returns the refusal of a forwarded attempt that this worker needn't even try, or nil.
+func (t *Table) Redirect(tenant string, mode Mode) *call.Refusal {
+	if mode != First {
+		return nil
+	}
+	if route, ok := t.Routes.Get(tenant); ok && route.Writer != t.Self {
+		return call.Elsewhere(route)
+	}
+	return nil
+}
+
+// Tried takes in what this worker made of a forwarded attempt. If the attempt is to be passed on, it
+// returns the route to take.
+func (t *Table) Tried(tenant string, mode Mode, answer lease.Route, err error) (route lease.Route, relay bool) {
+	route = answer
+	if err != nil {
+		route = lease.Route{}
+		if refusal := call.AsRefusal(err); refusal.Code == api.Unavailable {
+			route = refusal.Route
+		}
+	}
+	if route.Writer == "" {
+		return route, false
+	}
+	t.Learn(tenant, route)
+	return route, err != nil && mode == Relay && route.Writer != t.Self && t.reachable(route.Writer)
+}

@@ -1,0 +1,74 @@
+package routing
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/hint"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
+)
+
+type fakePeers struct {
+	late      string
+	congested bool
+}
+
+func (fakePeers) Reachable(string) bool        { return true }
+func (p fakePeers) Late(node string) bool      { return node == p.late }
+func (p fakePeers) KnownLate(node string) bool { return node == p.late }
+func (p fakePeers) Congested() bool            { return p.congested }
+
+func newTable(peers fakePeers, homes ...string) *Table {
+	t := &Table{Self: "a", Peers: peers, Routes: hint.New[string, lease.Route](8), Hold: timing.Hold, Random: rand.Int64N}
+	t.SetHomes(homes)
+	return t
+}
+
+func request() *call.Request {
+	return &call.Request{Tenant: "acme", Op: call.PipelineV2, Patience: timing.Hold}
+}
+
+var onB = lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c", "d"}}
+
+func TestASilentHomeIsNotAsked(t *testing.T) {
+	for late, want := range map[string]string{"": "c", "c": "a"} {
+		trip := newTable(fakePeers{late: late}, "c").NewTrip(request(), lease.Route{}, 0)
+		if got := trip.Next(0).Node; got != want {
+			t.Errorf("with %q late, it asks %q, want %q", late, got, want)
+		}
+	}
+}
+
+func TestWhenAWatchGivesUp(t *testing.T) {
+	onC := lease.Route{Lease: 2, Writer: "c"}
+	for name, c := range map[string]struct {
+		peers fakePeers
+		now   time.Duration
+		told  lease.Route
+		err   error
+		want  ActionKind
+	}{
+		"a slow query":                     {now: time.Second, told: onC, want: Wait},
+		"a live writer that was deposed":   {now: deposedEvery, told: onC, want: GiveUp},
+		"a live writer that reopens":       {now: deposedEvery, want: Wait},
+		"a query that outlasts the hold":   {now: timing.Promise, told: onC, want: Trust},
+		"a silent writer that others hear": {peers: fakePeers{late: "b"}, told: onB, want: Wait},
+		"a silent writer that has failed":  {peers: fakePeers{late: "b"}, want: GiveUp},
+		"a silent writer, and no word":     {peers: fakePeers{late: "b"}, err: errors.New("timeout"), want: Wait},
+		"a silent writer, and no time":     {peers: fakePeers{late: "b"}, now: timing.Hold, told: onB, want: GiveUp},
+		"a slow network":                   {peers: fakePeers{late: "b", congested: true}, told: onC, want: Wait},
+	} {
+		w := newTable(c.peers).NewWatch("b", request(), onB, 0, timing.Hold)
+		action := w.Look(c.now)
+		if action.Kind == Locate && action.Node == "c" {
+			action = w.Located(c.told, c.err)
+		}
+		if action.Kind != c.want {
+			t.Errorf("%s: got %+v, want kind %d", name, action, c.want)
+		}
+	}
+}

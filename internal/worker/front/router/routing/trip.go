@@ -1,0 +1,230 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/backoff"
+	"paddock/internal/base/call"
+	"paddock/internal/base/fault"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+)
+
+// pauses are between rounds. They are each request's retry budget: about ten rounds a second, however
+// long the trouble lasts.
+var pauses = backoff.Policy{First: 2 * time.Millisecond, Last: 128 * time.Millisecond}
+
+// searchEvery is how often a request asks beyond the standbys that name a writer out of its reach.
+// Each of those others reads the head.
+const searchEvery = time.Second
+
+// A Trip is all the attempts of one request. They come in rounds. A round asks the writer, then its
+// standbys, and then, only if none of them knows a writer within reach, the tenant's homes and this worker.
+//
+// Its caller takes the step that Next returns, and tells it how each attempt ends.
+type Trip struct {
+	table         *Table
+	req           *call.Request
+	now, deadline time.Duration
+	route         lease.Route   // the latest that anyone has told
+	searchAt      time.Duration // see searchEvery
+	rounds        int           // that have ended
+
+	asking    string
+	asked     []string // in this round
+	confirmed bool     // in this round, somebody named a writer that was asked already
+	last      *call.Refusal
+	reason    string // from the last refusal that did more than name another worker
+	hopeless  bool   // no other attempt could do better than the last
+	doubt     bool   // some attempt may yet commit
+	relaying  bool   // a writer was out of reach, so whoever is asked may pass the request on
+	restamped bool
+}
+
+// An Attempt is one sending of a request.
+type Attempt struct {
+	Node     string
+	Mode     Mode
+	Route    lease.Route // as far as it is known
+	Deadline time.Duration
+}
+
+// A Step is an attempt, or else a pause. With neither, the trip ends with its [Trip.Verdict].
+type Step struct {
+	Attempt
+	Pause time.Duration
+}
+
+// NewTrip returns the trip of a request that has a key and its patience. The trip keeps that patience,
+// and the request's Seen, up to date for each attempt.
+func (t *Table) NewTrip(req *call.Request, route lease.Route, now time.Duration) Trip {
+	return Trip{table: t, req: req, deadline: now + req.Patience, route: route}
+}
+
+// Next returns the next step.
+func (t *Trip) Next(now time.Duration) Step {
+	t.now = now
+	if t.last != nil || t.rounds > 0 {
+		t.req.Patience = t.deadline - now
+		if t.hopeless || t.req.Patience <= t.table.Hold/100 {
+			return Step{}
+		}
+	}
+	t.asking = t.next()
+	if t.asking == "" {
+		return t.endRound()
+	}
+	if !t.doubt {
+		t.req.Seen = t.route.Lease
+	}
+	return Step{Attempt: Attempt{Node: t.asking, Mode: t.mode(t.asking), Route: t.route, Deadline: t.deadline}}
+}
+
+func (t *Trip) endRound() Step {
+	if t.searches() {
+		t.searchAt = t.now + searchEvery
+	}
+	t.asked, t.confirmed = t.asked[:0], false
+	t.rounds++
+	return Step{Pause: pauses.Draw(t.rounds, t.table.Random)}
+}
+
+// Refused takes in why the last attempt has no answer.
+func (t *Trip) Refused(r *call.Refusal) {
+	t.asked = append(t.asked, t.asking)
+	t.hopeless = !t.goOn(r)
+}
+
+// Answered ends the trip, with the route that its answer came by.
+func (t *Trip) Answered(route lease.Route) {
+	switch {
+	case route.Writer == "": // it went cold, or was deleted
+		t.table.Routes.Delete(t.req.Tenant)
+	case t.last != nil || route.Lease != t.route.Lease:
+		t.table.Routes.Put(t.req.Tenant, route)
+	}
+}
+
+// InDoubt says whether some attempt may yet commit.
+func (t *Trip) InDoubt() bool { return t.doubt }
+
+// next returns the next worker to ask in this round, or "".
+func (t *Trip) next() string {
+	if t.worthAsking(t.route.Writer) {
+		return t.route.Writer
+	}
+	if t.route.Writer != "" && t.table.Peers.Congested() {
+		return ""
+	}
+	candidates := t.route.Standbys
+	if !t.confirmed || t.searches() { // its standbys may be as cut off from it, or out of date
+		candidates = t.table.fallbacks(t.req.Tenant, t.route)
+	}
+	for _, node := range candidates {
+		// With no writer known, any home can find one, so a silent one isn't worth a wait.
+		if t.worthAsking(node) && (t.route.Writer != "" || node == t.table.Self || !t.table.Peers.KnownLate(node)) {
+			return node
+		}
+	}
+	return ""
+}
+
+// cutOff says whether only a relay can reach the writer.
+func (t *Trip) cutOff() bool { return t.route.Writer != "" && !t.table.reachable(t.route.Writer) }
+
+func (t *Trip) searches() bool { return t.cutOff() && t.now >= t.searchAt }
+
+func (t *Trip) worthAsking(node string) bool {
+	return node != "" && !slices.Contains(t.asked, node) && t.table.reachable(node)
+}
+
+func (t *Trip) mode(node string) Mode {
+	t.relaying = t.relaying || t.cutOff()
+	switch {
+	case t.last == nil && (t.route.Writer == "" || node == t.route.Writer):
+		return First
+	case t.relaying:
+		return Relay
+	default:
+		return Direct
+	}
+}
+
+// goOn takes in a refusal, and says whether another attempt could do better.
+func (t *Trip) goOn(r *call.Refusal) bool {
+	t.last = r
+	t.doubt = t.doubt || !r.NeverRan() && !fault.Off(fault.E4)
+	if r.Route.Writer != "" {
+		t.follow(r.Route)
+	} else {
+		t.reason = r.Message
+	}
+	switch r.Code {
+	case api.Unavailable, api.OutcomeUnknown:
+		return true
+	case api.Overloaded:
+		t.confirmed = true
+		return t.doubt // only the writer can end the doubt
+	case api.TenantNotFound:
+		if r.Route.Writer == "" || t.doubt {
+			return false
+		}
+		t.last = call.Elsewhere(r.Route) // the name was used again, and no attempt has run on an earlier tenant
+		return true
+	case api.KeyExpired:
+		return t.restamp(r.Clock)
+	default:
+		return false
+	}
+}
+
+func (t *Trip) follow(route lease.Route) {
+	switch {
+	case route.Lease > t.route.Lease:
+		t.route, t.asked, t.confirmed = route, t.asked[:0], false
+	case t.worthAsking(route.Writer):
+		// An older lease, so ours may be from a head that never settled. Keep the number, so
+		// that two workers who point at each other can't keep a round going.
+		t.route.Writer, t.route.Standbys = route.Writer, route.Standbys
+	case route.Lease == t.route.Lease && (route.Writer != t.route.Writer || len(route.Standbys) > len(t.route.Standbys)):
+		t.route, t.confirmed = route, true // back from an older lease, or told of more standbys
+	default:
+		t.confirmed = true
+	}
+}
+
+// restamp corrects a stamp that came from this worker's wrong clock. That is safe, despite E5,
+// while no attempt has run.
+func (t *Trip) restamp(clock int64) bool {
+	if t.doubt || t.restamped || t.req.Key.Class == receipt.Stamped {
+		return false
+	}
+	t.req.Key.Stamp, t.restamped, t.asked = clock, true, t.asked[:0]
+	return true
+}
+
+// Verdict says "not applied" only if no attempt can ever commit (E4).
+func (t *Trip) Verdict() *call.Refusal {
+	r := t.last
+	switch {
+	case r == nil:
+		return call.Refuse(api.Unavailable, "no worker can be reached")
+	case t.doubt && t.matters(r):
+		return &call.Refusal{Code: api.OutcomeUnknown, Message: "the request may or may not have been applied: " + r.Message}
+	case r.Route.Writer != "" && !t.table.reachable(r.Route.Writer):
+		return call.Refuse(api.Unavailable, "the tenant's writer, %s, can't be reached, and no standby has taken over", r.Route.Writer)
+	case r.Code == api.Unavailable || r.Code == api.OutcomeUnknown:
+		return call.Refuse(api.Unavailable, "no writer could take the request in time: %s", cmp.Or(t.reason, r.Message))
+	default:
+		return r
+	}
+}
+
+// matters says whether an attempt in doubt could make the refusal untrue.
+func (t *Trip) matters(r *call.Refusal) bool {
+	deleted := t.req.Op == call.Delete && r.Code == api.TenantNotFound
+	return !deleted && !t.req.Grant.ReadOnly && t.req.Op != call.Export
+}

@@ -1,0 +1,107 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
+)
+
+const (
+	// WatchAfter is how long an attempt goes unanswered before it gets a watch.
+	WatchAfter = 100 * time.Millisecond
+	// lookEvery is just enough for one look's probe to be late at the next.
+	lookEvery  = timing.Probe + 5*time.Millisecond
+	locateWait = 500 * time.Millisecond
+	// A worker that is alive this long after the deadline has stopped waiting, and is running the SQL.
+	overrun = 500 * time.Millisecond
+	// deposedEvery is how often SQL that waits for a live worker asks whether that is still the writer.
+	// One that is cut off from its standbys and from storage can't tell.
+	deposedEvery = 2 * time.Second
+)
+
+// A Watch looks after one slow attempt at another worker. It waits for as long as that worker is
+// alive, since a long query is no failure. While the worker is silent, and now and then otherwise, it
+// asks another who writes the tenant, and gives up as soon as that shows a better place for the request.
+type Watch struct {
+	table        *Table
+	node, tenant string
+	route        lease.Route
+	deadline     time.Duration
+	needsLease   bool // node can't answer once another writes the tenant
+
+	askedAt time.Duration
+	silent  bool // node was, at the last look
+}
+
+// NewWatch returns the watch of an attempt that goes to node, by the given route.
+func (t *Table) NewWatch(node string, req *call.Request, route lease.Route, now, deadline time.Duration) Watch {
+	return Watch{
+		table: t, node: node, tenant: req.Tenant, route: route, deadline: deadline,
+		needsLease: req.Op.SQL() && node == route.Writer, askedAt: now,
+	}
+}
+
+// An Action is what to do next about a slow attempt.
+type Action struct {
+	Kind ActionKind
+	Node string        // to ask
+	Time time.Duration // to wait, or to give Node
+}
+
+// An ActionKind says what an Action means.
+type ActionKind byte
+
+// The kinds of action.
+const (
+	Wait   ActionKind = iota // and then look again
+	Locate                   // ask who writes the tenant, and pass the answer to [Watch.Located]
+	GiveUp                   // end the attempt with [Watch.Refusal]
+	Trust                    // look no more: only the transport's longer silence ends the attempt now
+)
+
+// Look says what to do while the attempt has no answer.
+func (w *Watch) Look(now time.Duration) Action {
+	peers, left := w.table.Peers, w.deadline-now
+	w.silent = peers.Late(w.node)
+	switch {
+	case w.silent && left <= 0:
+		return Action{Kind: GiveUp}
+	case left < -overrun:
+		return Action{Kind: Trust}
+	case left <= 0, !w.silent && (!w.needsLease || now-w.askedAt < deposedEvery), peers.Congested():
+		return Action{Kind: Wait, Time: lookEvery}
+	}
+	w.askedAt = now
+	others := w.table.fallbacks(w.tenant, w.route)
+	i := slices.IndexFunc(others, func(node string) bool {
+		return node == w.table.Self || node != w.node && peers.Reachable(node) && !peers.Late(node)
+	})
+	return Action{Kind: Locate, Node: others[i], Time: min(locateWait, left)}
+}
+
+// Located takes in the answer to a Locate. A route with no writer says that the tenant is cold, or
+// that its writer has failed: a request would then have it taken over, which asking didn't.
+func (w *Watch) Located(route lease.Route, err error) Action {
+	succeeded := route.Writer != "" && route.Writer != w.node && route.Lease > w.route.Lease
+	if err != nil || !succeeded && (route.Writer != "" || !w.silent) {
+		return Action{Kind: Wait, Time: WatchAfter}
+	}
+	w.route = route
+	return Action{Kind: GiveUp}
+}
+
+// Refusal speaks for an attempt that was given up, and that ended with err.
+func (w *Watch) Refusal(err error) *call.Refusal {
+	refusal := &call.Refusal{Code: api.OutcomeUnknown, Message: w.node + " didn't answer"}
+	if w.route.Writer != w.node {
+		refusal.Route = w.route
+	}
+	if err != nil && call.AsRefusal(err).NeverRan() {
+		refusal.Code = api.Unavailable
+	}
+	return refusal
+}
