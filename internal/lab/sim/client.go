@@ -19,6 +19,7 @@ const promisedWait = 10 * time.Second
 type history struct {
 	name    string
 	shown   []uint64
+	refused []uint64       // the postings that a client was told weren't applied
 	writer  map[int]string // by client: where it last had an answer from
 	settled lease.Version  // the latest head whose publish has succeeded
 
@@ -54,6 +55,10 @@ func (w *world) startClient(client int) {
 }
 
 func (w *world) startOperation(client int, h *history, write bool, done func()) {
+	w.attempt(w.newOperation(client, h, write, done), h.writer[client])
+}
+
+func (w *world) newOperation(client int, h *history, write bool, done func()) *operation {
 	w.clients++
 	w.result.Operations++
 	op := &operation{client: client, history: h, known: len(h.shown), gone: h.gone, began: w.now, done: done}
@@ -66,7 +71,7 @@ func (w *world) startOperation(client int, h *history, write bool, done func()) 
 			binary.LittleEndian.PutUint64(op.key.ID[8:], op.posting)
 		}
 	}
-	w.attempt(op, h.writer[client])
+	return op
 }
 
 // attempt sends the operation to a worker, or to any if none is named.
@@ -142,6 +147,9 @@ func (h *history) show(op *operation, postings []uint64) (wrong string) {
 	for _, posting := range postings[min(len(h.shown), len(postings)):] {
 		if slices.Contains(h.shown, posting) {
 			return fmt.Sprintf("posting %d was applied twice", posting)
+		}
+		if slices.Contains(h.refused, posting) {
+			return fmt.Sprintf("posting %d was applied, and its client was told that it wasn't", posting)
 		}
 		h.shown = append(h.shown, posting)
 	}

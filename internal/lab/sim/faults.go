@@ -13,6 +13,7 @@ import (
 // The weather is what a seed decides before its run: the cluster's shape, and how hostile it is.
 type weather struct {
 	Workers, Domains, Standbys, Tenants, Clients int
+	StockClients                                 int // whose requests go through the workers' routers
 	LogLimit                                     int64
 	CheckpointEvery, IdleAfter, Think            time.Duration
 	Jitter, Fsync, StorageDelay                  time.Duration
@@ -45,6 +46,7 @@ func drawWeather(r *rand.Rand) weather {
 		w.Tenants, w.IdleAfter = 40, 5*time.Second
 	}
 	w.Bucket = r.IntN(3) == 0
+	w.StockClients = oneOf(r, 0, 1, 3)
 	w.LargeRecords = w.LogLimit == 1<<30 && r.IntN(4) == 0
 	w.Domains = oneOf(r, w.Workers, w.Workers, max(w.Workers-1, 2))
 	w.Healthy = w.SingleFault && w.LogLimit > 8<<10 && r.IntN(3) == 0
@@ -106,6 +108,7 @@ func (w *world) processes() (all []*process) {
 func (w *world) victim(what string) *process {
 	p := oneOf(w.rand, w.processes()...)
 	w.logf("FAULT %s %s", what, p.name)
+	w.victims = append(w.victims, p.name)
 	return p
 }
 

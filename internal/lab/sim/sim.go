@@ -1,5 +1,5 @@
-// Package sim runs Paddock's production decision code (the lease protocol, the stores' quorum and
-// the receipt book) on a fake network, fake disks and fake time, under faults drawn from a seed.
+// Package sim runs Paddock's production decision code (the lease protocol, routing, the stores'
+// quorum and the receipt book) on a fake network, fake disks and fake time, under faults drawn from a seed.
 // It checks what clients are told against the promises. A seed always gives the same run.
 package sim
 
@@ -23,6 +23,7 @@ var ErrWrong = errors.New("wrong answer")
 // A Result describes a run.
 type Result struct {
 	Operations, Faults, Takeovers int
+	Relays                        int
 	Swaps                         int    // of a standby for a buddy
 	Losses                        int    // tenants that lost commits, once the operator had accepted that
 	Returns                       int    // of a directory that a tenant waited for
@@ -48,6 +49,7 @@ type world struct {
 	tenants   []*history
 	clients   int // with an operation under way
 	calm      bool
+	victims   []string // the nodes that a fault has hit
 	removed   []string
 	spoiled   int    // how many times a worker has lost its disk, or been removed
 	strangers int    // how many times a worker has started with another directory, and kept its own
@@ -65,6 +67,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	w.runFor(time.Second)
 	for i := range w.Clients {
 		w.startClient(i)
+	}
+	for i := range w.StockClients {
+		w.startStockClient(100 + 2*i) // even, so with keys as a worker makes them
 	}
 	w.scheduleFaults()
 	w.poll()
@@ -162,10 +167,10 @@ func (w *world) upTo(d time.Duration) time.Duration {
 
 // send delivers a message, unless the weather or a partition gets in the way. A client has no
 // process, and the empty name.
-func (w *world) send(from, to string, content []byte, deliver func()) {
+func (w *world) send(from, to string, content []byte, deliver func()) (arrives bool) {
 	w.result.Digest = xxh3.HashSeed(content, w.result.Digest+uint64(w.now))
 	if w.cut[[2]string{from, to}] || !w.calm && w.chance(w.Loss) {
-		return
+		return false
 	}
 	delay := 100*time.Microsecond + w.upTo(w.Jitter)
 	if !w.calm && w.chance(w.Stragglers) {
@@ -182,6 +187,7 @@ func (w *world) send(from, to string, content []byte, deliver func()) {
 	if !w.calm && w.chance(w.Repeats) {
 		w.after(delay+w.upTo(2*time.Second), arrive)
 	}
+	return true
 }
 
 type event struct {

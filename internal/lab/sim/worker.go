@@ -20,6 +20,7 @@ type worker struct {
 	marooned bool
 	refuses  bool // while it is down, its machine refuses connections instead of ignoring them
 	node     *protocol.Node
+	router   router
 	disk     disk
 	spare    disk                              // a directory that isn't mounted
 	astray   bool                              // this start was given the wrong storage
@@ -46,6 +47,7 @@ func newWorker(w *world, i int) *worker {
 func (k *worker) boot() {
 	w := k.world
 	k.begin()
+	k.router = newRouter(k)
 	k.waiting = map[string][]func(*ledger, error){}
 	k.held = map[string][]func(){}
 	k.minted = map[lease.ReplicaID]bool{}
@@ -67,9 +69,14 @@ func (k *worker) boot() {
 
 func (k *worker) readFleet() {
 	var fleet []protocol.Worker
+	var homes []string
 	for _, o := range k.world.workers {
 		fleet = append(fleet, protocol.Worker{Name: o.name, Domain: o.domain, Up: o.up, Draining: o.draining, Marooned: o == k && k.marooned})
+		if o.up && !o.draining {
+			homes = append(homes, o.name)
+		}
 	}
+	k.router.table.SetHomes(homes)
 	k.node.SetFleet(fleet, slices.Clone(k.world.removed))
 }
 

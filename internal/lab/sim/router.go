@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hint"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
+	"paddock/internal/worker/front/router/routing"
+	"paddock/internal/worker/replication/protocol"
+)
+
+// A router carries out the decisions of package routing for one start of a worker. Its times are the
+// world's, since a clock that leaps only makes requests give up early.
+type router struct {
+	calls
+	table *routing.Table
+}
+
+// An outcome is an answer or a refusal.
+type outcome struct {
+	postings []uint64
+	route    lease.Route
+	err      error
+}
+
+func newRouter(k *worker) router {
+	c := calls{worker: k, probes: map[string]*probing{}}
+	return router{c, &routing.Table{
+		Self: k.name, Peers: c, Routes: hint.New[string, lease.Route](4096), Hold: timing.Hold, Random: k.world.rand.Int64N,
+	}}
+}
+
+// startStockClient sends each operation once, to any worker, and believes what that says.
+func (w *world) startStockClient(client int) {
+	if w.calm {
+		return
+	}
+	k, h := oneOf(w.rand, w.workers...), oneOf(w.rand, w.tenants...)
+	op := w.newOperation(client, h, w.chance(0.6), func() { w.after(w.upTo(w.Think), func() { w.startStockClient(client) }) })
+	hangUp := func(why string) {
+		if op.done != nil && w.SingleFault && !slices.Contains(w.victims, k.name) {
+			w.fail("one fault, of another node, made %s fail a request to %s: %s", k.name, h.name, why)
+		}
+		w.finish(op, k)
+	}
+	w.after(promisedWait, func() { hangUp("no answer") })
+	k.run(func() {
+		k.router.travel(op, func(o outcome) {
+			if o.err == nil {
+				w.answered(op, k, o.postings)
+				return
+			}
+			w.logf("%s refuses posting %d of %s: %v", k.name, op.posting, h.name, o.err)
+			if op.posting != 0 && call.AsRefusal(o.err).NeverRan() {
+				h.refused = append(h.refused, op.posting)
+				if slices.Contains(h.shown, op.posting) && !h.lost {
+					w.fail("%w: %s says that posting %d of %s wasn't applied, and it has been shown", ErrWrong, k.name, op.posting, h.name)
+				}
+			}
+			if api.CodeOf(o.err) == api.Overloaded {
+				w.finish(op, k)
+			}
+			hangUp(o.err.Error())
+		})
+	})
+}
+
+func (r router) travel(op *operation, done func(outcome)) {
+	k, w, name := r.worker, r.worker.world, op.history.name
+	route, known := r.table.Routes.Get(name)
+	if !known {
+		route = k.node.Route(name)
+	}
+	req := &call.Request{Tenant: name, Op: call.PipelineV2, Key: op.key, Patience: timing.Hold}
+	trip := r.table.NewTrip(req, route, w.now)
+	var next func()
+	next = func() {
+		switch step := trip.Next(w.now); {
+		case step.Node != "":
+			w.logf("%s sends posting %d of %s: %+v", k.name, op.posting, name, step.Attempt)
+			r.attempt(op, step.Attempt, *req, func(o outcome) {
+				if o.err == nil {
+					trip.Answered(o.route)
+					done(o)
+					return
+				}
+				trip.Refused(call.AsRefusal(o.err))
+				next()
+			})
+		case step.Pause > 0:
+			k.after(step.Pause, next)
+		default:
+			done(outcome{err: trip.Verdict()})
+		}
+	}
+	next()
+}
+
+func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done func(outcome)) {
+	k, w := r.worker, r.worker.world
+	if a.Node == k.name {
+		r.serve(op, req.Patience, done)
+		return
+	}
+	over := false
+	finish := func(o outcome) {
+		if !over {
+			over = true
+			done(o)
+		}
+	}
+	r.call(a.Node, func(peer *worker, reply func(outcome)) { peer.router.accept(op, a.Mode, req, reply) }, finish)
+
+	watch := r.table.NewWatch(a.Node, &req, a.Route, w.now, a.Deadline)
+	var act func(routing.Action)
+	act = func(action routing.Action) {
+		if over {
+			return
+		}
+		switch action.Kind {
+		case routing.Wait:
+			k.after(action.Time, func() {
+				if !over {
+					act(watch.Look(w.now))
+				}
+			})
+		case routing.Locate:
+			r.locate(action, req.Tenant, func(o outcome) { act(watch.Located(o.route, o.err)) })
+		case routing.GiveUp:
+			finish(outcome{err: watch.Refusal(nil)})
+		case routing.Trust:
+		}
+	}
+	act(routing.Action{Kind: routing.Wait, Time: routing.WatchAfter})
+}
+
+func (r router) locate(action routing.Action, tenant string, done func(outcome)) {
+	finish := r.within(action.Time, func() error { return errTimeout }, done)
+	ask := func(k *worker, reply func(outcome)) {
+		k.node.Locate(tenant, func(route lease.Route, err error) { reply(outcome{route: route, err: err}) })
+	}
+	if action.Node == r.worker.name {
+		ask(r.worker, finish)
+	} else {
+		r.call(action.Node, ask, finish)
+	}
+}
+
+// within returns a function that passes its first outcome to done, outside the node. If none comes in
+// time, done gets the error that late returns.
+func (r router) within(d time.Duration, late func() error, done func(outcome)) func(outcome) {
+	over := false
+	finish := func(o outcome) {
+		if !over {
+			over = true
+			r.worker.after(0, func() { done(o) })
+		}
+	}
+	r.worker.after(d, func() { finish(outcome{err: late()}) })
+	return finish
+}
+
+func (r router) accept(op *operation, mode routing.Mode, req call.Request, reply func(outcome)) {
+	w := r.worker.world
+	if refusal := r.table.Redirect(req.Tenant, mode); refusal != nil {
+		reply(outcome{err: refusal})
+		return
+	}
+	deadline := w.now + req.Patience
+	r.serve(op, req.Patience, func(o outcome) {
+		route, relay := r.table.Tried(req.Tenant, mode, o.route, o.err)
+		if !relay {
+			reply(o)
+			return
+		}
+		w.result.Relays++
+		req.Patience = deadline - w.now
+		r.attempt(op, routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: deadline}, req, reply)
+	})
+}
+
+// serve stands in for package tenant: it opens the tenant, runs the operation, and says truly whether it may commit.
+func (r router) serve(op *operation, patience time.Duration, done func(outcome)) {
+	expired, recorded := false, false
+	refuse := func(err error) error {
+		elsewhere, moved := errors.AsType[*protocol.Elsewhere](err)
+		switch {
+		case recorded:
+			return call.Refuse(api.OutcomeUnknown, "%v", err)
+		case moved:
+			return call.Elsewhere(elsewhere.Route)
+		case errors.Is(err, protocol.ErrNoTenant):
+			return call.Refuse(api.TenantNotFound, "%v", err)
+		case errors.Is(err, protocol.ErrBacklog):
+			return call.Refuse(api.Overloaded, "%v", err)
+		}
+		return call.Refuse(api.Unavailable, "%v", err)
+	}
+	finish := r.within(max(patience, 0), func() error {
+		expired = true
+		return refuse(errTimeout)
+	}, done)
+	r.worker.open(op.history.name, func(l *ledger, err error) {
+		if err != nil || expired {
+			finish(outcome{err: refuse(err)})
+			return
+		}
+		l.serve(op, func(postings []uint64, err error) {
+			if err != nil {
+				recorded = slices.Contains(l.postings, op.posting)
+				err = refuse(err)
+			}
+			finish(outcome{postings, l.tenure.Head().Route(), err})
+		})
+		recorded = slices.Contains(l.postings, op.posting)
+	})
+}
