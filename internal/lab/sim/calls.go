@@ -27,7 +27,7 @@ type probing struct {
 	refused bool
 }
 
-func (c calls) probe(node string) *probing {
+func (c calls) probe(node string) {
 	k, w := c.worker, c.worker.world
 	p := c.probes[node]
 	if p == nil {
@@ -35,7 +35,7 @@ func (c calls) probe(node string) *probing {
 		c.probes[node] = p
 	}
 	if w.now-p.sentAt < timing.Probe/2 {
-		return p
+		return
 	}
 	if !p.owing {
 		p.owing, p.since = true, w.now
@@ -47,7 +47,6 @@ func (c calls) probe(node string) *probing {
 	w.send(k.name, node, nil, func() {
 		w.send(node, k.name, nil, func() { p.owing, p.refused = false, false })
 	})
-	return p
 }
 
 func (c calls) owes(node string, d time.Duration) bool {
