@@ -42,7 +42,7 @@ On SIGTERM it hands its tenants over before it stops.`,
 	f.BoolVar(&config.Balance, "balance", true, "take part in evening out the workers' loads")
 	f.IntVar(&config.Standbys, "standbys", 2, "standbys for each tenant that this worker writes: 1 or 2")
 	f.DurationVar(&config.IdleAfter, "idle-after", 2*time.Minute, "a tenant with no request for this long goes cold")
-	f.DurationVar(&config.CheckpointAfter, "checkpoint-after", 3*time.Minute, "a commit reaches shared storage within about this long, or sooner if there is much log")
+	f.DurationVar(&config.CheckpointAfter, "checkpoint-after", 10*time.Minute, "a commit reaches shared storage within about this long, or sooner if there is much log")
 	f.DurationVar(&config.StorageDelay, "storage-delay", 0, "add this to every storage call, to try out slower storage")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Node, err = node.config(); err != nil {

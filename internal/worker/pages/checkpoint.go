@@ -59,6 +59,8 @@ type CheckpointOptions struct {
 	// Cold says that the tenant is going to sleep. A small one is then packed into one file, and
 	// the content says when a janitor should expire its history.
 	Cold bool
+	// Busy says that the worker has little CPU to spare, so that the checkpoint compresses less.
+	Busy bool
 	// Sections, if set, is called with the txid that the checkpoint holds, and returns named blobs
 	// to store with it. A nil blob drops that name, and names not mentioned are kept. It must not
 	// wait for a call to Seal to end, since a large one waits for the checkpoint.
@@ -126,12 +128,14 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 
 	m := db.expired(ctx, o)
 	builder := db.newBuilder(ctx)
+	builder.Tight = !o.Busy
+	patch := !o.Cold || len(changed) > maxWholeAtSleep
 	catalog.Back = pagefile.BackLinks(m.Latest, a.back, m.Oldest.Number)
 	if catalog.Span, err = writeSpan(builder, a.log, m.Latest.TXID, s.TXID()); err != nil {
 		return catalog, err
 	}
 	catalog.Sections = db.writeSections(builder, blobs)
-	if catalog.Image, err = s.writeImage(ctx, builder, changed, pack); err != nil {
+	if catalog.Image, err = s.writeImage(ctx, builder, changed, patch, pack); err != nil {
 		return catalog, err
 	}
 	block, preload, err := builder.Finish(catalog)
@@ -141,6 +145,10 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 	a.manifest, a.back = m.Extend(s.TXID(), s.state.time, block, preload), catalog.Back
 	return catalog, nil
 }
+
+// maxWholeAtSleep is the most changed pages that are worth storing whole, so that a cold open finds them
+// in the file that it reads first. They are the likeliest to change next.
+const maxWholeAtSleep = 512
 
 // expired returns the manifest without the history that is due to go. If that can't be worked out
 // now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor.
@@ -154,9 +162,9 @@ func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifes
 	return m
 }
 
-func (s *Snapshot) writeImage(ctx context.Context, builder *pagefile.Builder, changed []uint32, pack bool) (*pagefile.Image, error) {
+func (s *Snapshot) writeImage(ctx context.Context, builder *pagefile.Builder, changed []uint32, patch, pack bool) (*pagefile.Image, error) {
 	image, err := builder.Rewrite(s.base.image, pagefile.Edit{
-		Size: s.Size(), Changed: below(changed, s.Size()), Pack: pack,
+		Size: s.Size(), Changed: below(changed, s.Size()), Patch: patch, Pack: pack,
 		Read: func(number uint32, dst *page) error { return s.read(ctx, number, dst, false) },
 	})
 	if err != nil || image.Sum == s.state.sum {

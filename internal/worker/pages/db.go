@@ -196,10 +196,11 @@ func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
 	db.mu.Lock()
 	old := pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}
 	before := len(db.current)
-	db.dropSettled()
+	db.dropSettled(db.saved, txid)
 	db.base, db.archive.sections = base{txid, next.Image}, next.Sections
 	db.saved = slices.Concat(db.pinned, written)
 	db.unspill(db.saved)
+	db.dropSettled(written, txid-min(txid, settledAfter))
 	freed := before - len(db.current)
 	if before > bigTable && freed > before/2 {
 		db.current = shrunk(db.current)
@@ -209,12 +210,15 @@ func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
 	db.cache.trim(freed + len(written))
 }
 
-// dropSettled frees the pages that were written for the base and haven't changed since. Most are
+// A page has settled if it hasn't changed for settledAfter records, or from one checkpoint to the next.
+const settledAfter = 256
+
+// dropSettled frees those of the pages that are stored, and haven't changed after a txid. Most are
 // filled for good, and would only make the cache grow with all that was ever written. One that is
 // still read comes back from the disk cache, and then stays. It is called with db.mu held.
-func (db *DB) dropSettled() {
-	for _, number := range db.saved {
-		if v, ok := db.current[number]; ok && v.txid != 0 && db.stored(v) {
+func (db *DB) dropSettled(numbers []uint32, upTo lease.TXID) {
+	for _, number := range numbers {
+		if v, ok := db.current[number]; ok && v.txid != 0 && v.txid <= upTo && db.stored(v) {
 			db.free(v)
 			delete(db.current, number)
 		}

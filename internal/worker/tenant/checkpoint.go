@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// A larger checkpoint would also keep the disks and a core from commits for long enough to be felt.
 	checkpointBytes = 2 << 20
 	backlogBytes    = 256 << 20
+	// From busyRate commits a second for each core, a worker's CPU is worth more than storage. Compressing
+	// less then saves about 10 µs of each commit, and stores a third more.
+	busyRate = 1500
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
 )
@@ -171,6 +175,7 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 	content, err := d.db.Checkpoint(ctx, pages.CheckpointOptions{
 		Retention: t.host.cfg.Retention(),
 		Cold:      cold,
+		Busy:      t.host.Load().CommitsPerS > busyRate*float64(runtime.GOMAXPROCS(0)),
 		Sections: func(txid lease.TXID) (_ map[string][]byte, err error) {
 			if txid == d.booked {
 				return nil, nil

@@ -51,7 +51,7 @@ type Config struct {
 	Planned <-chan struct{}
 
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
-	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 3 minutes
+	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
 
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -84,7 +84,7 @@ type Host struct {
 // New returns a host. Give its methods Opened, Stopped and Hurry to a replicator, and that to Attach.
 func New(cfg Config) *Host {
 	cfg.IdleAfter = cmp.Or(cfg.IdleAfter, 2*time.Minute)
-	cfg.CheckpointAfter = cmp.Or(cfg.CheckpointAfter, 3*time.Minute)
+	cfg.CheckpointAfter = cmp.Or(cfg.CheckpointAfter, 10*time.Minute)
 	h := &Host{
 		cfg:       cfg,
 		started:   time.Now(),

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
@@ -13,7 +12,7 @@ import (
 )
 
 const (
-	fileFormat = 1
+	fileFormat = 2
 	// fileTarget is the size at which a file is closed and the next begins.
 	fileTarget = 16 << 20
 	// BlockSize is how many bytes [Builder.Add] puts in one block.
@@ -33,87 +32,66 @@ var fileBuffers bufferPool
 type Builder struct {
 	// Cache says whether what is written goes into the disk cache too.
 	Cache bool
+	// Tight spends several times the CPU on pages and the log, for about a third fewer bytes.
+	Tight bool
 
 	files   *Files
 	lease   func() lease.Number
 	ctx     context.Context
 	uploads *errgroup.Group
+	stream  stream
+}
 
-	file   FileID
-	buf    *[]byte // nil between files
-	logEnd uint32  // in this file
+// A stream is a run of files, of which one at a time is being written.
+type stream struct {
+	builder *Builder
+	file    FileID
+	buf     *[]byte // nil between files
+	logEnd  uint32  // in this file
 }
 
 // NewBuilder starts a catalog. current returns the lease number, which may rise meanwhile.
 func (f *Files) NewBuilder(ctx context.Context, current func() lease.Number) *Builder {
 	b := &Builder{files: f, lease: current}
+	b.stream.builder = b
 	b.uploads, b.ctx = errgroup.WithContext(ctx)
 	b.uploads.SetLimit(uploads)
 	return b
 }
 
-// reserve returns room for n more bytes at the end of the current file, or of a new one.
-func (b *Builder) reserve(n int) []byte {
-	if b.buf != nil && len(*b.buf) >= fileTarget {
-		b.flush()
+func (s *stream) full() bool { return s.buf != nil && len(*s.buf) >= fileTarget }
+
+// write adds data to the current file, however full that is, or to a new one if there is none.
+func (s *stream) write(data []byte, compress codec) extent {
+	if s.buf == nil {
+		s.file = FileID{Lease: s.builder.lease(), Seq: s.builder.files.store.lastSeq.Add(1)}
+		s.buf, s.logEnd = fileBuffers.get(0), 0
+		*s.buf = append(*s.buf, fileFormat)
 	}
-	if b.buf == nil {
-		b.file = FileID{Lease: b.lease(), Seq: b.files.store.lastSeq.Add(1)}
-		b.buf, b.logEnd = fileBuffers.get(0), 0
-		*b.buf = append(*b.buf, fileFormat)
-	}
-	if used := len(*b.buf); cap(*b.buf)-used < n {
+	start, most := len(*s.buf), maxEncoded(len(data))
+	if cap(*s.buf)-start < most {
 		// Not append, which clears the new room in one go: a collection that begins meanwhile keeps
 		// every other goroutine stopped until that ends.
-		grown := make([]byte, used, min(2*used, fileTarget)+n)
-		copy(grown, *b.buf)
-		*b.buf = grown
+		grown := make([]byte, start, min(2*start, max(start, fileTarget))+most)
+		copy(grown, *s.buf)
+		*s.buf = grown
 	}
-	return (*b.buf)[len(*b.buf):][:n]
+	*s.buf = compress(*s.buf, data)
+	return extent{uint32(start), uint32(len(*s.buf))}
 }
 
-// commit keeps the first n bytes of what reserve returned.
-func (b *Builder) commit(n int) extent {
-	start := len(*b.buf)
-	*b.buf = (*b.buf)[:start+n]
-	return extent{uint32(start), uint32(start + n)}
+func (s *stream) block(data []byte, compress codec) Block {
+	at := s.write(data, compress)
+	return Block{s.file, at, xxh3.Hash((*s.buf)[at.start:at.end])}
 }
 
-func (b *Builder) compress(data []byte) extent {
-	return b.commit(len(s2.Encode(b.reserve(s2.MaxEncodedLen(len(data))), data)))
-}
-
-func (b *Builder) block(data []byte) Block {
-	at := b.compress(data)
-	return Block{b.file, at, xxh3.Hash((*b.buf)[at.start:at.end])}
-}
-
-// AddLog stores one piece of a span. All pieces come first, and then [Builder.EndLog].
-func (b *Builder) AddLog(piece []byte) Block {
-	k := b.block(piece)
-	b.logEnd = k.at.end
-	return k
-}
-
-// EndLog ends the span.
-func (b *Builder) EndLog() {
-	if b.logEnd > sharedLog {
-		b.flush()
+// flush starts to upload the current file, if there is one.
+func (s *stream) flush() {
+	if s.buf == nil {
+		return
 	}
-}
-
-// Add stores data of any length.
-func (b *Builder) Add(data []byte) []Block {
-	var blocks []Block
-	for piece := range slices.Chunk(data, BlockSize) {
-		blocks = append(blocks, b.block(piece))
-	}
-	return blocks
-}
-
-func (b *Builder) flush() {
-	f, id, buf, logEnd := b.files, b.file, b.buf, b.logEnd
-	b.buf = nil
+	b, f, id, buf, logEnd := s.builder, s.builder.files, s.file, s.buf, s.logEnd
+	s.buf = nil
 	defer Waiting(b.ctx)()
 	b.uploads.Go(func() error {
 		if err := f.store.storage.PutFile(b.ctx, f.own.Name, b.lease(), id.String(), *buf); err != nil {
@@ -128,10 +106,47 @@ func (b *Builder) flush() {
 	})
 }
 
+func (b *Builder) codec() codec {
+	if b.Tight {
+		return tight
+	}
+	return quick
+}
+
+func (b *Builder) block(data []byte, compress codec) Block {
+	if b.stream.full() {
+		b.stream.flush()
+	}
+	return b.stream.block(data, compress)
+}
+
+// AddLog stores one piece of a span. All pieces come first, and then [Builder.EndLog].
+func (b *Builder) AddLog(piece []byte) Block {
+	k := b.block(piece, b.codec())
+	b.stream.logEnd = k.at.end
+	return k
+}
+
+// EndLog ends the span.
+func (b *Builder) EndLog() {
+	if b.stream.logEnd > sharedLog {
+		b.stream.flush()
+	}
+}
+
+// Add stores data of any length.
+func (b *Builder) Add(data []byte) []Block {
+	var blocks []Block
+	for piece := range slices.Chunk(data, BlockSize) {
+		blocks = append(blocks, b.block(piece, quick))
+	}
+	return blocks
+}
+
 // Finish stores the catalog and waits until every file is durable. preload is for the [Manifest].
 func (b *Builder) Finish(c Catalog) (catalog Block, preload uint32, err error) {
-	catalog = b.block(c.bytes())
-	b.flush()
+	catalog = b.block(c.bytes(), quick)
+	b.stream.flush()
 	defer Waiting(b.ctx)()
-	return catalog, b.logEnd, b.uploads.Wait()
+	return catalog, b.stream.logEnd, b.uploads.Wait()
 }

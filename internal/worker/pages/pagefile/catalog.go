@@ -74,7 +74,8 @@ func (f *Files) Retire(old, next Catalog) {
 	}
 }
 
-const catalogFormat = 1
+// Format 1 has no patches.
+const catalogFormat = 2
 
 func (c Catalog) bytes() []byte {
 	b := wire.Len(c.Image.append([]byte{catalogFormat}), len(c.Sections))
@@ -90,8 +91,11 @@ func (c Catalog) bytes() []byte {
 
 func parseCatalog(b []byte) (Catalog, error) {
 	r := wire.NewReader(b)
-	r.Version("a checkpoint's catalog", catalogFormat)
-	c := Catalog{Image: readImage(r), Sections: map[string][]Block{}}
+	first := r.Skip([]byte{1})
+	if !first {
+		r.Version("a checkpoint's catalog", catalogFormat)
+	}
+	c := Catalog{Image: readImage(r, !first), Sections: map[string][]Block{}}
 	for range r.Len() {
 		name := r.Text()
 		c.Sections[name] = readBlocks(r)

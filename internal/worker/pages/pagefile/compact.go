@@ -6,9 +6,11 @@ import (
 )
 
 const (
-	// A file with fewer live bytes than smallFile is worth merging, once there are over maxSmall.
-	smallFile = fileTarget / 4
-	maxSmall  = 8
+	// An image may have spareFiles files, and one more for each bytesPerFile that is live in them. Beyond
+	// that, those with fewer live bytes than smallFile are merged.
+	spareFiles   = 8
+	bytesPerFile = 2 << 20
+	smallFile    = fileTarget / 4
 	// An image may keep half its live bytes as garbage, or garbageFloor if that is more.
 	garbageFloor = 256 << 10
 	// mostlyGarbage is the share of live bytes below which a file is cheap to empty.
@@ -67,8 +69,9 @@ func chooseVictims(files []usage, pack bool) map[int]bool {
 	// Each move then about doubles the file that a page is in, so a page moves few times.
 	slices.SortFunc(own, func(a, b int) int { return cmp.Compare(files[a].live, files[b].live) })
 	small, _ := slices.BinarySearchFunc(own, smallFile, func(slot, n int) int { return cmp.Compare(files[slot].live, n) })
+	excess := len(own) - spareFiles - live/bytesPerFile
 	for i, slot := range own[:small] {
-		tooMany := small > maxSmall && i < maxSmall/2
+		tooMany := excess > 0 && i < excess+spareFiles/2-1
 		if pack || moved < moveBudget && (tooMany || files[slot].live <= moved) {
 			take(slot)
 		}

@@ -164,40 +164,18 @@ func (f *Files) Prefetch(ctx context.Context, im *Image, numbers []uint32) error
 	for len(numbers) > 0 {
 		n, _ := slices.BinarySearch(numbers, (numbers[0]/fanout+1)*fanout)
 		ofLeaf := numbers[:n]
-		if numbers = numbers[n:]; len(numbers) == 0 {
-			return cmp.Or(f.prefetchLeaf(ctx, im, ofLeaf), group.Wait())
+		fetch := func() error {
+			return f.prefetchLeaf(ctx, im, ofLeaf[0]/fanout, func(number uint32, _ ref) bool {
+				_, wanted := slices.BinarySearch(ofLeaf, number)
+				return wanted
+			})
 		}
-		group.Go(func() error { return f.prefetchLeaf(ctx, im, ofLeaf) })
+		if numbers = numbers[n:]; len(numbers) == 0 {
+			return cmp.Or(fetch(), group.Wait())
+		}
+		group.Go(fetch)
 	}
 	return group.Wait()
-}
-
-func (f *Files) prefetchLeaf(ctx context.Context, im *Image, numbers []uint32) error {
-	leaf, err := f.leaf(ctx, im, numbers[0]/fanout)
-	if err != nil {
-		return err
-	}
-	refs := make([]ref, 0, len(numbers))
-	for _, number := range numbers {
-		if r := refAt(leaf, number); r.hash != 0 {
-			refs = append(refs, r)
-		}
-	}
-	slices.SortFunc(refs, func(a, b ref) int { return cmp.Compare(a.place, b.place) })
-	for len(refs) > 0 {
-		first, at := refs[0], refs[0].extent()
-		for len(refs) > 0 && refs[0].slot() == first.slot() && refs[0].extent().start <= at.end+maxGap && at.len() < maxFetch {
-			at.end, refs = max(at.end, refs[0].extent().end), refs[1:]
-		}
-		u, err := im.usage(first)
-		if err != nil {
-			return err
-		}
-		if err := f.prefetch(ctx, u.file, at, u.pages); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (f *Files) prefetch(ctx context.Context, id FileID, at, around extent) error {

@@ -15,44 +15,47 @@ type nodeKey struct {
 // A nodeCache keeps recently used index nodes in two generations. When the young one is full, the
 // old one is dropped whole.
 type nodeCache struct {
-	limit int // nodes per generation
+	limit int // bytes in a generation
 
 	mu         sync.Mutex
-	young, old map[nodeKey]*Page
+	youngBytes int
+	young, old map[nodeKey]node
 }
 
 func newNodeCache(bytes int64) *nodeCache {
-	return &nodeCache{limit: max(int(bytes/PageSize/2), 1), young: map[nodeKey]*Page{}}
+	return &nodeCache{limit: max(int(bytes/2), nodeSize), young: map[nodeKey]node{}}
 }
 
-func (c *nodeCache) get(key nodeKey) *Page {
+func (c *nodeCache) get(key nodeKey) node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	node := c.young[key]
-	if node == nil {
-		if node = c.old[key]; node != nil {
-			c.add(key, node)
+	n := c.young[key]
+	if n == nil {
+		if n = c.old[key]; n != nil {
+			c.add(key, n)
 		}
 	}
-	return node
+	return n
 }
 
-func (c *nodeCache) put(key nodeKey, node *Page) {
+func (c *nodeCache) put(key nodeKey, n node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.add(key, node)
+	c.add(key, n)
 }
 
-func (c *nodeCache) add(key nodeKey, node *Page) {
-	if len(c.young) >= c.limit {
-		c.young, c.old = map[nodeKey]*Page{}, c.young
+func (c *nodeCache) add(key nodeKey, n node) {
+	if c.youngBytes >= c.limit {
+		c.young, c.old, c.youngBytes = map[nodeKey]node{}, c.young, 0
 	}
-	c.young[key] = node
+	c.youngBytes += cap(n) - cap(c.young[key])
+	c.young[key] = n
 }
 
 func (c *nodeCache) remove(key nodeKey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.youngBytes -= cap(c.young[key])
 	delete(c.young, key)
 	delete(c.old, key)
 }
@@ -60,7 +63,7 @@ func (c *nodeCache) remove(key nodeKey) {
 func (c *nodeCache) purge(doomed func(lease.TenantID) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	belongs := func(key nodeKey, _ *Page) bool { return doomed(key.tenant) }
+	belongs := func(key nodeKey, _ node) bool { return doomed(key.tenant) }
 	maps.DeleteFunc(c.young, belongs)
 	maps.DeleteFunc(c.old, belongs)
 }

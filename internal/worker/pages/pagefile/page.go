@@ -4,15 +4,14 @@
 // A head's [Manifest] points to the latest [Catalog]. The catalog holds an [Image] of the database,
 // the caller's sections, the span of the log since the catalog before, and links to earlier ones.
 // An image maps pages to blocks through two levels of index nodes, so finding a page takes the same
-// few reads at any size and after any number of checkpoints. docs/formats.md has the bytes.
+// few reads at any size and after any number of checkpoints. A page or a node is stored whole, and then
+// as up to two patches, which are read side by side. docs/formats.md has the bytes.
 package pagefile
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 )
 
@@ -51,29 +50,6 @@ func Range(first, end uint32) []uint32 {
 		numbers = append(numbers, number)
 	}
 	return numbers
-}
-
-var errChecksum = errors.New("checksum mismatch")
-
-func decodePage(dst *Page, stored []byte, hash uint64) error {
-	if n, err := s2.DecodedLen(stored); err != nil || n != PageSize {
-		return errChecksum
-	}
-	if _, err := s2.Decode(dst[:], stored); err != nil || Hash(dst) != hash {
-		return errChecksum
-	}
-	return nil
-}
-
-func decodeBlock(stored []byte, hash uint64) ([]byte, error) {
-	if xxh3.Hash(stored) != hash {
-		return nil, errChecksum
-	}
-	data, err := s2.Decode(nil, stored)
-	if err != nil {
-		return nil, fmt.Errorf("decompress: %w", err)
-	}
-	return data, nil
 }
 
 // A bufferPool recycles byte slices of varying length.

@@ -3,6 +3,9 @@ package pagefile
 import (
 	"context"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // An Edit is the difference between an image and the next.
@@ -11,9 +14,15 @@ type Edit struct {
 	Changed []uint32 // ascending, below Size, and including every page that wasn't there before
 	// Read fills dst with a changed page. It is called in ascending order.
 	Read func(number uint32, dst *Page) error
+	// Patch stores only what has changed in a page, until that adds up.
+	Patch bool
 	// Pack moves the pages of all small files into the new one.
 	Pack bool
 }
+
+// manyPages is the size of an edit from which its whole pages get files of their own. They outlive its
+// patches and its index nodes, and would keep all that garbage.
+const manyPages = 1024
 
 // A rewrite copies the paths from an image's top to the pages that change or move.
 type rewrite struct {
@@ -21,52 +30,75 @@ type rewrite struct {
 	base, next *Image
 	edit       Edit
 	victims    map[int]bool // slots of the files that are being emptied
-	slot       int          // of the file being written, or -1
 	leaf       uint32       // being rewritten
 	page       Page
+	patcher    *patcher
+
+	wholePages, rest *output // the same, in a small edit
 }
+
+var patchers = sync.Pool{New: func() any { return new(patcher) }}
 
 // Rewrite stores the edit's pages and returns the image with them. On the way it moves the live
 // pages out of a few files, so that an image has few files, and little garbage in them.
 func (b *Builder) Rewrite(base *Image, e Edit) (*Image, error) {
-	w := &rewrite{Builder: b, base: base, edit: e, victims: chooseVictims(base.files, e.Pack), slot: -1}
+	w := &rewrite{Builder: b, base: base, edit: e, victims: chooseVictims(base.files, e.Pack), patcher: patchers.Get().(*patcher)}
+	defer patchers.Put(w.patcher)
+	w.patcher.compress = b.Tight
 	w.next = &Image{Size: e.Size, Sum: base.Sum, branches: slices.Clone(base.branches), files: slices.Clone(base.files)}
-	if err := w.prefetchVictims(); err != nil {
+	w.rest = &output{stream: &b.stream, image: w.next, slot: noSlot}
+	w.wholePages = w.rest
+	if e.Patch && len(e.Changed) >= manyPages {
+		w.wholePages = &output{stream: &stream{builder: b}, image: w.next, slot: noSlot}
+	}
+	moving, err := w.prefetchVictims()
+	if err != nil {
 		return nil, err
 	}
-	for leaves := w.leaves(); len(leaves) > 0; {
+	for leaves := w.leaves(moving); len(leaves) > 0; {
 		n, _ := slices.BinarySearch(leaves, (leaves[0]/fanout+1)*fanout)
 		if err := w.rewriteBranch(leaves[:n]); err != nil {
 			return nil, err
 		}
 		leaves = leaves[n:]
 	}
+	w.rest.endUsage()
+	if w.wholePages != w.rest {
+		w.wholePages.endUsage()
+		w.wholePages.flush()
+	}
 	w.trim()
 	return w.next, nil
 }
 
-func (w *rewrite) prefetchVictims() error {
+// prefetchVictims brings all that will move into the disk cache, and returns the leaves that lead to it.
+func (w *rewrite) prefetchVictims() (leaves []uint32, _ error) {
 	for slot := range w.victims {
-		u := w.base.files[slot]
-		for start := u.pages.start; start < u.pages.end; start += maxFetch {
-			if err := w.files.prefetch(w.ctx, u.file, extent{start, min(start+maxFetch, u.pages.end)}, u.pages); err != nil {
-				return err
-			}
+		its, err := w.files.leavesOf(w.ctx, w.base.files[slot])
+		if err != nil {
+			return nil, err
 		}
+		leaves = append(leaves, its...)
 	}
-	return nil
+	slices.Sort(leaves)
+	leaves = slices.Compact(leaves)
+	defer Waiting(w.ctx)()
+	group, ctx := errgroup.WithContext(WithWait(w.ctx, nil))
+	group.SetLimit(prefetchers)
+	for _, i := range leaves {
+		group.Go(func() error {
+			return w.files.prefetchLeaf(ctx, w.base, i, func(_ uint32, r ref) bool { return w.moves(r) })
+		})
+	}
+	return leaves, group.Wait()
 }
 
-// leaves returns those with pages that change, move or are cut off.
-func (w *rewrite) leaves() []uint32 {
-	var leaves []uint32
+// leaves adds to those with pages that move the ones with pages that change or are cut off.
+func (w *rewrite) leaves(leaves []uint32) []uint32 {
 	for _, number := range w.edit.Changed {
 		if len(leaves) == 0 || leaves[len(leaves)-1] != number/fanout {
 			leaves = append(leaves, number/fanout)
 		}
-	}
-	for slot := range w.victims {
-		leaves = append(leaves, w.base.files[slot].leaves...)
 	}
 	for number := Count(w.edit.Size); number < Count(w.base.Size); number += fanout - number%fanout {
 		leaves = append(leaves, number/fanout)
@@ -77,16 +109,16 @@ func (w *rewrite) leaves() []uint32 {
 
 func (w *rewrite) rewriteBranch(leaves []uint32) error {
 	i := leaves[0] / fanout
-	r, err := w.rewriteNode(w.base.branch(i), func(branch *Page) error {
+	r, err := w.rewriteNode(w.base.branch(i), func(branch node) error {
 		for _, w.leaf = range leaves {
 			if w.ctx.Err() != nil {
 				return context.Cause(w.ctx)
 			}
-			r, err := w.rewriteNode(refAt(branch, w.leaf), w.rewritePages)
+			r, err := w.rewriteNode(branch.ref(w.leaf), w.rewritePages)
 			if err != nil {
 				return err
 			}
-			setRef(branch, w.leaf, r)
+			branch.set(w.leaf, r)
 		}
 		return nil
 	})
@@ -97,99 +129,135 @@ func (w *rewrite) rewriteBranch(leaves []uint32) error {
 	return err
 }
 
+var nodeBuffers bufferPool
+
 // rewriteNode lets change edit a copy of an index node, and stores the copy if it has to.
-func (w *rewrite) rewriteNode(old ref, change func(*Page) error) (ref, error) {
+func (w *rewrite) rewriteNode(old ref, change func(node) error) (ref, error) {
 	before, err := w.files.node(w.ctx, w.base, old)
 	if err != nil {
 		return ref{}, err
 	}
-	node := *before
-	if err := change(&node); err != nil {
+	buf := nodeBuffers.get(nodeSize)
+	defer nodeBuffers.put(buf)
+	n := node(*buf)
+	clear(n[copy(n, before):])
+	if err := change(n); err != nil {
 		return ref{}, err
 	}
-	hash := Hash(&node)
-	if hash == old.hash && !w.moves(old) {
-		return old, nil
+	r, err := w.replace(old, n)
+	if err == nil && r.hash != old.hash {
+		w.files.store.nodes.remove(nodeKey{w.files.own.ID, old.hash})
+		if w.wholePages != w.rest { // so busy a tenant will soon read it
+			w.files.store.nodes.put(nodeKey{w.files.own.ID, r.hash}, slices.Clone(n.trimmed()))
+		}
 	}
-	w.files.store.nodes.remove(nodeKey{w.files.own.ID, old.hash})
-	w.drop(old)
-	return w.store(&node, hash), nil
+	w.release(old, r)
+	return r, err
 }
 
-func (w *rewrite) rewritePages(leaf *Page) error {
+func (w *rewrite) rewritePages(leaf node) error {
 	for i := range uint32(fanout) {
-		number, old := w.leaf*fanout+i, refAt(leaf, i)
+		number, old := w.leaf*fanout+i, leaf.ref(i)
 		r, err := w.rewritePage(number, old)
 		if err != nil {
 			return err
 		}
 		if r != old {
-			w.drop(old)
+			w.release(old, r)
 			w.next.Sum += Term(number, r.hash-old.hash)
-			setRef(leaf, i, r)
+			leaf.set(i, r)
 		}
 	}
 	return nil
 }
 
-func (w *rewrite) rewritePage(number uint32, old ref) (r ref, err error) {
+func (w *rewrite) rewritePage(number uint32, old ref) (ref, error) {
 	if number >= Count(w.edit.Size) {
 		return ref{}, nil
 	}
-	if len(w.edit.Changed) > 0 && w.edit.Changed[0] == number {
-		w.edit.Changed = w.edit.Changed[1:]
-		if err := w.edit.Read(number, &w.page); err != nil {
-			return ref{}, err
+	if len(w.edit.Changed) == 0 || w.edit.Changed[0] != number {
+		return w.move(old, PageSize)
+	}
+	w.edit.Changed = w.edit.Changed[1:]
+	if err := w.edit.Read(number, &w.page); err != nil {
+		return ref{}, err
+	}
+	return w.replace(old, w.page[:])
+}
+
+// replace stores the next version of a page or a node. It never waits for storage to make a patch.
+func (w *rewrite) replace(old ref, version []byte) (ref, error) {
+	r, p := ref{hash: hashOf(version)}, w.patcher
+	switch {
+	case r.hash == 0:
+		return r, nil
+	case r.hash == old.hash:
+		return w.move(old, len(version))
+	case !w.edit.Patch || old.hash == 0 || w.victims[old.places[0].slot()]:
+		return w.storeWhole(r.hash, version), nil
+	case !w.files.assembleCached(w.base, old, p.last[:len(version)], &p.assembly):
+		return w.storeWhole(r.hash, version), nil
+	}
+	patch, follows := p.next(old, version)
+	if follows == 0 {
+		return w.storeWhole(r.hash, version), nil
+	}
+	copy(r.places[:], old.places[:follows])
+	w.movePatches(&r)
+	r.places[follows] = w.rest.add(w.leaf, patch, verbatim)
+	return r, nil
+}
+
+func (w *rewrite) storeWhole(hash uint64, version []byte) ref {
+	out, compress := w.wholePages, w.codec()
+	if len(version) == nodeSize {
+		out, version = w.rest, node(version).trimmed()
+	}
+	if maxEncoded(len(version)) > maxPlaceLen {
+		compress = tight // which has no trouble with the high bits of places
+	}
+	return ref{hash: hash, places: [3]place{out.add(w.leaf, version, compress)}}
+}
+
+func (w *rewrite) moves(r ref) bool {
+	return len(w.victims) > 0 && slices.ContainsFunc(r.pieces(), func(p place) bool { return w.victims[p.slot()] })
+}
+
+// move takes a page or a node that hasn't changed out of the files that are being emptied.
+func (w *rewrite) move(r ref, size int) (ref, error) {
+	if !w.moves(r) {
+		return r, nil
+	}
+	version := w.patcher.last[:size]
+	if err := w.files.assemble(w.ctx, w.base, r, version, &w.patcher.assembly); err != nil {
+		return ref{}, err
+	}
+	switch {
+	case !w.victims[r.places[0].slot()]:
+		w.movePatches(&r)
+	case len(r.pieces()) > 1:
+		return w.storeWhole(r.hash, version), nil
+	default:
+		r.places[0] = w.wholePages.add(w.leaf, w.patcher.stored[0], verbatim)
+	}
+	return r, nil
+}
+
+// movePatches copies those in the files that are being emptied. The patcher has them.
+func (w *rewrite) movePatches(r *ref) {
+	for i, p := range r.pieces() {
+		if i > 0 && w.victims[p.slot()] {
+			r.places[i] = w.rest.add(w.leaf, w.patcher.stored[i], verbatim)
 		}
-		if hash := Hash(&w.page); hash != old.hash {
-			return w.store(&w.page, hash), nil
+	}
+}
+
+// release accounts for the pieces that old has and next doesn't.
+func (w *rewrite) release(old, next ref) {
+	for i, p := range old.pieces() {
+		if p != next.places[i] && p.slot() < len(w.next.files) {
+			w.next.files[p.slot()].live -= p.len()
 		}
-	}
-	if !w.moves(old) {
-		return old, nil
-	}
-	err = w.files.readRef(w.ctx, w.base, old, &w.page, func(stored []byte) {
-		r = w.record(old.hash, w.commit(copy(w.reserve(len(stored)), stored)))
-	})
-	return r, err
-}
-
-func (w *rewrite) moves(r ref) bool { return r.hash != 0 && w.victims[r.slot()] }
-
-func (w *rewrite) store(page *Page, hash uint64) ref {
-	if hash == 0 {
-		return ref{}
-	}
-	return w.record(hash, w.compress(page[:]))
-}
-
-// record accounts for what was just written to the current file.
-func (w *rewrite) record(hash uint64, at extent) ref {
-	if w.slot < 0 || w.next.files[w.slot].file != w.file {
-		w.slot = w.freeSlot()
-		w.next.files[w.slot] = usage{file: w.file, pages: at}
-	}
-	u := &w.next.files[w.slot]
-	u.pages.end = at.end
-	u.live += at.len()
-	if len(u.leaves) == 0 || u.leaves[len(u.leaves)-1] != w.leaf {
-		u.leaves = append(u.leaves, w.leaf)
-	}
-	return newRef(hash, w.slot, at)
-}
-
-// freeSlot returns a slot that was already free in the base, so that no ref can mean two files.
-func (w *rewrite) freeSlot() int {
-	slot := slices.IndexFunc(w.next.files, func(u usage) bool { return u.file == FileID{} })
-	if slot < 0 {
-		slot, w.next.files = len(w.next.files), append(w.next.files, usage{})
-	}
-	return slot
-}
-
-func (w *rewrite) drop(r ref) {
-	if r.hash != 0 && r.slot() < len(w.next.files) {
-		w.next.files[r.slot()].live -= r.extent().len()
 	}
 }
 

@@ -23,8 +23,11 @@ const (
 	maxUnsynced = 64 << 20        // bytes that may wait for the disk
 	diskStalled = 2 * time.Second // a disk that finishes no fsync for this long counts as broken
 	maxMoved    = 4 << 20         // bytes that are being rewritten at once
-	turnover    = 5 * time.Minute // no entry stays for much over twice this, however quiet the log is
 	maxBatch    = 128 << 10       // bytes of records in one message, unless one record is larger
+
+	// No entry stays for much over twice the turnover, however quiet the log is. By default checkpoints
+	// come sooner, so that few records have to be moved.
+	turnover = 15 * time.Minute
 )
 
 // A logbook keeps all replicas in the worker's one log, and the log within its limit.
