@@ -55,7 +55,7 @@ func (r *run) bind() error {
 		on.Pages = r.snapshot
 	}
 	r.chance.numbers = d.rowIDs.Load()
-	if r.tx.transcript != nil || r.chance.numbers != nil {
+	if r.tx.transcript != nil || r.chance.numbers != nil || r.chance.stream != nil {
 		on.Chance = &r.chance
 	}
 	r.attachment = current

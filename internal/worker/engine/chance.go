@@ -2,13 +2,15 @@ package engine
 
 import (
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"time"
 )
 
 // chance is a run's [sqlite.Chance]. For a statement of a transcript it defers to that one's take.
 type chance struct {
 	take    *take
-	numbers *rowIDs // nil until the tenant has had a concurrent transaction
+	stream  *mathrand.ChaCha8 // of random bytes, if the run has been rehearsed
+	numbers *rowIDs           // nil until the tenant has had a concurrent transaction
 }
 
 func (c *chance) Now() time.Time {
@@ -19,9 +21,12 @@ func (c *chance) Now() time.Time {
 }
 
 func (c *chance) Random(p []byte) {
-	if c.take != nil {
+	switch {
+	case c.take != nil:
 		c.take.random(p)
-	} else {
+	case c.stream != nil:
+		_, _ = c.stream.Read(p)
+	default:
 		_, _ = rand.Read(p) // it never fails
 	}
 }

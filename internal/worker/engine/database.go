@@ -36,12 +36,13 @@ type Database struct {
 	habits habits
 	rowIDs atomic.Pointer[rowIDs] // nil until its first concurrent transaction
 
-	turn      fair.Queue // its holder alone uses pages.Writer
-	reads     fair.Queue
-	share     admit.Share
-	active    atomic.Int32 // requests in Serve
-	tempBytes atomic.Int64
-	memory    atomic.Int64 // what its connections take beyond the ordinary
+	turn       fair.Queue // its holder alone uses pages.Writer
+	reads      fair.Queue
+	rehearsals fair.Queue
+	share      admit.Share
+	active     atomic.Int32 // requests in Serve
+	tempBytes  atomic.Int64
+	memory     atomic.Int64 // what its connections take beyond the ordinary
 
 	closed   atomic.Bool
 	evicting atomic.Bool // whoever holds the turn must give it up now
@@ -56,8 +57,9 @@ type Database struct {
 func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limits) *Database {
 	d := &Database{
 		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db,
-		turn:  fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
-		reads: fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
+		turn:       fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
+		rehearsals: fair.Queue{Holders: maxRehearsals, Waiters: maxWaitingWrites},
+		reads:      fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
 	}
 	d.SetLimits(limits)
 	return d
@@ -161,6 +163,7 @@ func (d *Database) Close() {
 	d.closed.Store(true)
 	d.turn.Close()
 	d.reads.Close()
+	d.rehearsals.Close()
 	d.Resume()
 	d.checkStreams()
 }

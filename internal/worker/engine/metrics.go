@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	errors  *prometheus.CounterVec
-	expired prometheus.Counter
+	errors              *prometheus.CounterVec
+	expired, rehearsals prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
@@ -41,6 +41,9 @@ func newMetrics(registry prometheus.Registerer, e *Engine) *metrics {
 		errors: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "paddock_sql_errors_total", Help: "Statements that failed, by Hrana code.",
 		}, []string{"code"}),
+		rehearsals: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_sql_rehearsals_total", Help: "Writes that first ran on a snapshot, to fetch their pages outside the write turn.",
+		}),
 		expired: with.NewCounter(prometheus.CounterOpts{
 			Name: "paddock_sql_streams_expired_total", Help: "Held streams ended by a timeout or a change of writer.",
 		}),

@@ -49,6 +49,9 @@ var errMustQueue = errors.New("another request has the write turn")
 
 func (r *run) takeTurn() error {
 	if r.turn == noTurn {
+		if r.worthRehearsing() {
+			r.rehearse()
+		}
 		if !r.db.turn.TryEnter() {
 			return errMustQueue
 		}

@@ -53,8 +53,9 @@ func WithWait(ctx context.Context, notify func(waiting bool)) context.Context {
 	return pagefile.WithWait(ctx, notify)
 }
 
-// maxBulkBytes on their way at once make 2 GB a second from storage that takes 50 ms.
-const maxBulkBytes = 96 << 20
+// maxBulkBytes on their way at once make 800 MB a second from storage that takes 40 ms. More would
+// only delay the reads that someone waits for.
+const maxBulkBytes = 32 << 20
 
 // Config sizes a [Cache].
 type Config struct {

@@ -125,6 +125,7 @@ type follower struct {
 type fileCopy struct {
 	cancel context.CancelFunc
 	done   chan struct{}
+	unused int // files that it leaves out
 
 	// Set before done is closed.
 	catalog pagefile.Catalog // the latest that could be read, of this head or an earlier one
@@ -154,6 +155,8 @@ func (c *Cache) Follow(ctx context.Context, name string, head lease.Head, encode
 		f.head = head
 		f.closeDB()
 		f.startCopy(files, manifest, l.unused)
+	} else if len(l.unused) < f.copy.unused {
+		f.startCopy(files, manifest, l.unused)
 	}
 	select {
 	case <-f.copy.done:
@@ -173,7 +176,7 @@ func (c *Cache) Follow(ctx context.Context, name string, head lease.Head, encode
 // startCopy ends the copy before, and frees the disk cache of the files that only that one needed.
 func (f *follower) startCopy(files *pagefile.Files, manifest pagefile.Manifest, unused pagefile.Unused) {
 	ctx, cancel := context.WithCancel(f.ctx)
-	before, next := f.copy, &fileCopy{cancel: cancel, done: make(chan struct{})}
+	before, next := f.copy, &fileCopy{cancel: cancel, done: make(chan struct{}), unused: len(unused)}
 	f.copy = next
 	go func() {
 		defer close(next.done)

@@ -86,7 +86,7 @@ func (t *tenant) isDemanding(d *data) bool {
 
 // keepWarm leads whichever worker is the standby of that rank, until the tenure ends.
 func (t *tenant) keepWarm(d *data, rank int) {
-	var l leader
+	l := leader{sentAt: time.Now()}
 	for pause := time.Duration(0); ; {
 		select {
 		case <-t.tenure.Done():
@@ -102,12 +102,14 @@ func (t *tenant) keepWarm(d *data, rank int) {
 			continue
 		}
 		if l.node != standbys[rank] {
-			l = leader{node: standbys[rank]}
+			l = leader{node: standbys[rank], sentAt: l.sentAt}
 		}
 		if rank == 0 {
 			upTo = t.tenure.Last()
 		}
-		if l.follows(head) && l.progress.Copied && l.progress.TXID >= upTo && time.Since(l.sentAt) < pages.FollowFor/4 {
+		current := l.follows(head) && l.progress.Copied && l.progress.TXID >= upTo
+		writerFirst := l.head.Lease == 0 && d.db.Stalling() // both would fetch from the same store
+		if (current || writerFirst) && time.Since(l.sentAt) < pages.FollowFor/4 {
 			continue
 		}
 		before := l.progress

@@ -18,7 +18,7 @@ import (
 // of its places, so a scan doesn't hold up its neighbours.
 const (
 	workerReads = 1024
-	tenantReads = 256 // 500 commits a second that each miss eight pages, on storage that takes 30 ms, need half
+	tenantReads = 320 // one for each rehearsal of a write, and some for whole files
 )
 
 // Config sizes a [Store].

@@ -1,0 +1,145 @@
+package engine
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"time"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/admit"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// While a tenant's pages come from storage, a write first rehearses: it runs on a snapshot, outside the
+// write turn, and is rolled back. Many do so side by side, and each then finds its pages at hand, so
+// the turn doesn't stand still for storage. Nothing else comes of a rehearsal, whether it fails or not.
+
+const (
+	// maxRehearsals at once keep up with 500 commits a second that each wait 40 ms a dozen times.
+	maxRehearsals = 256
+	// A rehearsal is cut short by either of these. The request then reads the rest in the turn.
+	rehearsalTicks = 256
+	rehearsalBytes = 1 << 20
+)
+
+var (
+	errRehearsed = errors.New("the rehearsal has gone on for long enough")
+	begin        = hrana.Step{SQL: hrana.SQL{Text: []byte("BEGIN"), HasText: true}}
+)
+
+// A rehearsal is a run's first time through its statements.
+type rehearsal struct {
+	ctx     context.Context
+	conn    *sqlite.Conn
+	pages   overlay
+	session sqlite.Session
+	chance  chance
+	ticks   int
+}
+
+// worthRehearsing is asked by a request that needs the write turn.
+func (r *run) worthRehearsing() bool {
+	return r.db.pages.Stalling() && r.conn == nil && !r.lost && len(r.req.Body) <= admit.SmallBody
+}
+
+func (r *run) rehearse() {
+	d := r.db
+	if d.rehearsals.Enter(r.ctx, r.deadline()) != nil {
+		return
+	}
+	defer d.rehearsals.Leave()
+	if !d.pages.Stalling() { // any more
+		return
+	}
+	memory := r.engine.running.Claim(d.name)
+	defer memory.Release()
+	if memory.Await(rehearsalBytes/2, time.Until(r.deadline()), r.ctx.Err) != nil {
+		return
+	}
+	ctx, cancel := context.WithDeadline(r.ctx, r.deadline())
+	defer cancel()
+	snapshot := d.pages.Snapshot()
+	defer snapshot.Release()
+
+	// Both runs draw the same random numbers, since keys may be made of them.
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // it never fails
+	h := &rehearsal{ctx: ctx, session: r.session, chance: chance{stream: mathrand.NewChaCha8(seed)}}
+	r.chance.stream = mathrand.NewChaCha8(seed)
+	h.pages.over(snapshot)
+	limits := Limits{
+		DatabaseBytes: r.limits.DatabaseBytes, SQLTime: r.limits.SQLTime,
+		ResultBytes: rehearsalBytes, TransactionBytes: rehearsalBytes, MemoryBytes: rehearsalBytes,
+	}
+	on := sqlite.Binding{
+		Ctx: ctx, Pages: &h.pages, Draft: &h.pages, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()},
+		Limits: &limits, TempBytes: &d.tempBytes, Session: &h.session, Watcher: h, Chance: &h.chance,
+	}
+	schema, err := d.schemaOf(on, &r.probe)
+	if err == nil {
+		h.conn, err = r.engine.pool.Get(on, schema)
+	}
+	if err != nil {
+		return
+	}
+	r.engine.metrics.rehearsals.Inc()
+	if _, err := h.conn.Attach(on, *schema); err == nil && h.execute(&begin) {
+		h.requests(r.body.Requests)
+	}
+	if !h.conn.Broken() && h.conn.InTransaction() {
+		h.execute(&rollback)
+	}
+	h.conn.Detach(sqlite.Version{})
+	r.engine.pool.Put(h.conn)
+}
+
+// requests runs the statements in one transaction, whatever their conditions, until one fails.
+func (h *rehearsal) requests(requests []hrana.Request) {
+	for i := range requests {
+		req := &requests[i]
+		switch req.Type {
+		case hrana.Execute, hrana.Batch:
+			for j := range req.Steps {
+				if !h.statement(&req.Steps[j]) {
+					return
+				}
+			}
+		case hrana.Sequence:
+			for text, rest := sqltext.Cut(req.SQL.Text); text != nil; text, rest = sqltext.Cut(rest) {
+				if !h.statement(&hrana.Step{SQL: hrana.SQL{Text: text, HasText: true}}) {
+					return
+				}
+			}
+		case hrana.Close:
+			return
+		}
+	}
+}
+
+// statement runs only what reads or changes rows, and says whether to go on.
+func (h *rehearsal) statement(step *hrana.Step) bool {
+	switch sqltext.Classify(step.SQL.Text) {
+	case sqltext.Query, sqltext.Insert, sqltext.Modify:
+		return h.conn.InTransaction() && h.execute(step)
+	case sqltext.Define:
+		return false
+	}
+	return true
+}
+
+func (h *rehearsal) execute(step *hrana.Step) bool {
+	_, err := h.conn.Execute(step, noRows{})
+	return err == nil && !h.conn.Broken()
+}
+
+// Tick implements [sqlite.Watcher].
+func (h *rehearsal) Tick() error {
+	h.ticks++
+	if h.ticks > rehearsalTicks {
+		return errRehearsed
+	}
+	return h.ctx.Err()
+}

@@ -1,0 +1,90 @@
+package engine_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
+)
+
+const storageCall = 30 * time.Millisecond
+
+// storedRows returns 5 MB of rows by random keys, in storage.
+func storedRows(t *testing.T) *pagestest.Tenant {
+	s := memory.New()
+	stored := pagestest.Open(t, pagestest.NewCache(t, s), s, "acme")
+	newTenantOn(t, newEngine(t), stored.DB, `CREATE TABLE t(id PRIMARY KEY, filler) WITHOUT ROWID; CREATE TABLE counter AS SELECT 0 AS n;
+		WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 7000) INSERT INTO t SELECT randomblob(8), randomblob(700) FROM n`)
+	_, err := stored.Save(t.Context(), pages.CheckpointOptions{Retention: time.Hour})
+	must(t, err)
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what runs in the background
+	return stored
+}
+
+// coldTenant opens them on slow storage. Its share of the disk cache is too small to fetch them whole.
+func coldTenant(t *testing.T, stored *pagestest.Tenant) *tenant {
+	slow := storage.Intercept(stored.Storage, func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+		time.Sleep(storageCall)
+		return run(ctx)
+	})
+	cache, err := pages.NewCache(pages.Config{Storage: slow, Dir: t.TempDir(), MemoryBytes: 64 << 20, DiskBytes: 8 << 20})
+	must(t, err)
+	t.Cleanup(func() { must(t, cache.Close()) })
+	db, err := cache.Open(t.Context(), stored.Source())
+	must(t, err)
+	return newTenantOn(t, newEngine(t), db, "SELECT 1")
+}
+
+func TestWritesWaitForStorageSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writers = 100
+		tn := coldTenant(t, storedRows(t))
+		start := time.Now()
+		var all sync.WaitGroup
+		for range writers {
+			all.Go(func() {
+				tn.stream().script(`BEGIN; INSERT INTO t VALUES (randomblob(8), 'new'); UPDATE counter SET n = n + 1; COMMIT`)
+			})
+		}
+		all.Wait()
+		if calls := time.Since(start) / storageCall; calls > writers/4 {
+			t.Errorf("%d writes took as long as %d calls to storage in turn", writers, calls)
+		}
+		tn.stream().want(`SELECT n, (SELECT count(*) FROM t WHERE filler = 'new') FROM counter`, fmt.Sprint(writers, ",", writers))
+	})
+}
+
+// Each request is rehearsed, and must still do just what it does otherwise.
+func TestARehearsalLeavesNoTrace(t *testing.T) {
+	const insert = `INSERT INTO t VALUES (randomblob(8), 'new');`
+	scripts := []string{
+		`UPDATE counter SET n = n + 1; COMMIT; UPDATE counter SET n = n + 1`,
+		`UPDATE counter SET n = n + 1; INSERT OR ROLLBACK INTO t SELECT * FROM t LIMIT 1; UPDATE counter SET n = n + 1`,
+		`SAVEPOINT a; ` + insert + ` RELEASE a; PRAGMA foreign_keys = OFF; ` + insert,
+		`CREATE TEMP TABLE more AS SELECT 5 AS n; UPDATE counter SET n = (SELECT n FROM more)`,
+		`UPDATE counter SET n = length(randomblob(1500000))`,
+		`UPDATE t SET filler = 'new' WHERE id < x'40' AND length(filler) = 0; UPDATE counter SET n = (SELECT count(*) FROM t)`,
+		strings.Repeat(insert, 400),
+	}
+	synctest.Test(t, func(t *testing.T) {
+		stored := storedRows(t)
+		for _, sql := range scripts {
+			outcome := func(quietFor time.Duration) string {
+				tn := coldTenant(t, stored)
+				time.Sleep(quietFor)
+				equal(t, tn.pages.Stalling(), quietFor == 0)
+				return fmt.Sprint(tn.stream().send(object{"type": "sequence", "sql": sql},
+					execute(`SELECT n, total_changes(), (SELECT count(*) FROM t WHERE filler = 'new') FROM counter`), closeStream))
+			}
+			equal(t, outcome(0), outcome(time.Minute))
+		}
+	})
+}
