@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/migrate"
 )
@@ -138,32 +140,27 @@ func TestATenantThatLosesItsListTakesNothingAgain(t *testing.T) {
 }
 
 // A checkpoint trims the log, so its head must have the progress that goes with its pages.
-func TestACheckpointThatARestoreOvertakesHasItsHold(t *testing.T) {
+func TestACheckpointThatAMigrationOvertakesCountsIt(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
-	f.plan(step("seed", "INSERT INTO t VALUES (7)"))
 	writer := f.workers[0].lookup("a")
+	blocking, overtaken := make(chan struct{}), make(chan struct{})
 	var saving sync.WaitGroup
-	defer saving.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	saving.Go(func() {
-		for ctx.Err() == nil {
-			head, err := writer.checkpoint(t.Context())
-			if err != nil || f.workers[0].Progress(head).Level == 0 {
-				continue
-			}
-			db := must(writer.host.cfg.Pages.Open(t.Context(), pages.Source{Name: "a", Head: head, Last: head.TXID}))
-			if db.Size() <= 2*pages.PageSize {
-				t.Errorf("at txid %d the head counts a migration that its pages lack", head.TXID)
-			}
-			db.Close()
-		}
+	saving.Go(func() { // the next checkpoint waits behind this one
+		_, _ = writer.data.Load().db.Checkpoint(t.Context(), pages.CheckpointOptions{Sections: func(lease.TXID) (map[string][]byte, error) {
+			close(blocking)
+			<-overtaken
+			return nil, errors.New("never mind")
+		}})
 	})
-	for range 20 {
-		f.admin("a", call.Restore, `{"at_txid":1}`)
-		f.order("a", `{"release":{"has":"none"}}`)
-	}
+	<-blocking
+	saving.Go(func() { must(writer.checkpoint(t.Context())) })
+	time.Sleep(100 * time.Millisecond) // until it waits; if it comes later, the result is the same
+	f.plan(step("seed", "INSERT INTO t VALUES (7)"))
+	f.expect("a", "DROP TABLE libsql_migrations", "")
+	close(overtaken)
+	saving.Wait()
+	f.kill(0)
 	f.expect("a", "SELECT group_concat(n) FROM t", "7")
 }
 
