@@ -39,7 +39,8 @@ Removing a second member has always asked for consent, so a lease that has lost 
 
 A replica shows that storage once promised its lease, and one that has heard of a settled head shows that too. Storage that knows
 less has lost something. The worker then claims nothing, publishes nothing and drops nothing. That also catches a bucket
-restored from an older copy, as long as a member looks first.
+restored from an older copy, as long as a member looks first. On S3 an empty replica proves one lease less, since it may be left from
+[a reopening](s3-writes.md) that failed.
 
 No worker publishes a tombstone for a missing head any more, since that would free other workers' replicas too. The price is one
 case that used to clean itself up: a create whose head reached one store, was opened, and then vanished. That name now waits for

@@ -92,5 +92,32 @@ that it hears nothing counts as out of reach too.
 Each of those others reads the head, so a request goes that far only once a second. Doing it in every round, 29 requests for tenants
 that had lost their writer and a standby made 8,077 reads in 9 s, against 2,308.
 
-Asking who writes also opens a tenant that is cold. So a request that waits for a live worker first asks that worker, and goes to others only if it
-holds the lease that was known. Without that, 140 slow reopenings made 293 reads of heads, against 155.
+Asking who writes also opened a tenant that was cold. So a request that waited for a live worker first asked that worker, and went to others only if it
+held the lease that was known. Without that, 140 slow reopenings made 293 reads of heads, against 155.
+
+## Asking who writes opens nothing
+
+That last rule, and the watch's question to its own worker, existed only because the look-up was an open. It now answers from
+memory or from one read of the head, and has a third answer: no live writer. A watch whose worker is silent then gives up, and the
+request itself goes on to a standby or the next home. So a waiting request still puts its tenant first in a stampede. A watch whose
+worker is alive ignores that answer, so a slow reopening gets no rival.
+
+`searchEvery` stays. It paces requests, which do open tenants, and not look-ups.
+
+## The decisions as a state machine
+
+The router mixed its decisions with timers, contexts and sockets, so the simulation had a client of its own and never ran E4. Package
+`routing` now has a `Trip`, which returns an attempt, a pause or the end, and a `Watch`, which says wait, ask, give up or trust.
+Both take the time as an argument. The router's own prober and its judge of congestion went, in favour of the transport's table.
+
+| Option | |
+|---|---|
+| One event loop for all of a worker's requests, like the protocol's node | Exact replay, but every request would cross one mutex or channel. Not built |
+| **A value for each request, driven by the goroutine that has it** | Chosen. The usual path allocates no more than before |
+
+The old prober blocked until a probe was answered or late. Nothing may block now, so looks are 130 ms apart: just enough for one look's
+probe to be late at the next.
+
+The simulation keeps its old clients, which go to any worker and so make far more rival opens than a router would. Beside them,
+stock clients send once and believe what they are told. It checks that a posting said not to be applied never shows up, and that one
+fault of another node fails no request. With E4 switched off, seed 75 finds a lie. With it on, we found no fault in the router.
