@@ -115,6 +115,15 @@ func report(copies int) func(context.Context, *monthEnd, *bench.Tenant) error {
 	}
 }
 
+// makeBlob takes 30 MB in one call, which nothing can interrupt.
+func makeBlob(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
+	reply, err := m.send(ctx, t, pipelineOf("", closeStream, "SELECT length(randomblob(30000000)) = 30000000"))
+	if err != nil {
+		return err
+	}
+	return holds(reply, 0)
+}
+
 func buildIndex(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 	_, err := m.send(ctx, t, pipelineOf("", closeStream, "CREATE INDEX entries_by_memo ON entries(memo, ref)"))
 	return err

@@ -40,6 +40,7 @@ var burdens = map[string]burden{
 	"snapshots": {tenants: 25, requests: 2500, size: 3e6, request: holdSnapshot},
 	"readers":   {tenants: 1, requests: 120, size: 1e6, request: readSlowly},
 	"sorts":     {tenants: 300, requests: 300, size: 3e6, mustFinish: true, request: report(4)},
+	"blobs":     {tenants: 100, requests: 100, size: 1e6, mustFinish: true, request: makeBlob},
 	"uploads":   {tenants: 1, requests: 14, size: 1e6, request: uploadSlowly},
 	"writes":    {tenants: 40, requests: 40, size: 1e6, request: storeLargeDocument},
 	"indexes":   {tenants: 100, requests: 100, size: 17e6, mustFinish: true, request: buildIndex},
