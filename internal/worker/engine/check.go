@@ -55,6 +55,8 @@ func (c *check) ReadAt(_ context.Context, p []byte, off int64) (int, error) {
 }
 func (c *check) Size() int64 { return c.file.Size() }
 
+func (*check) Grow(int64) error { return nil }
+
 func (c *check) Tick() error {
 	if c.task.Due(c.engine.now()) {
 		if err := c.task.Yield(c.engine.now, c.ctx.Err); err != nil {

@@ -57,14 +57,14 @@ func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error
 	return err
 }
 
-// claimMemory claims what the running statement has come to use.
-func (r *run) claimMemory() error {
+// claimMemory claims what the running statement has come to use, and so many bytes more.
+func (r *run) claimMemory(more int64) error {
 	ran, paid := r.req.task.Ran(), r.kept.Bytes()
 	if ran < inheritFor {
 		paid = max(paid, r.inherited)
 	}
 	// Sorts keep the ends of their files in memory, and an answer is copied as it grows.
-	sql := max(0, r.footprint()-paid)
+	sql := max(0, r.footprint()+more-paid)
 	need := max(sql+sql/4, bodyMemory(r.req)) + 2*int64(r.answer.Len())
 	if need <= max(freeMemory, r.req.memory.Bytes()) {
 		return nil
@@ -75,7 +75,7 @@ func (r *run) claimMemory() error {
 	case claim.Grow(need) == nil:
 		return nil
 	case r.repeatable() && ran < restartWithin:
-		return &restartError{2 * need}
+		return &restartError{need + min(need, ordinaryMemory)}
 	}
 	r.req.task.Pause()
 	return claim.Await(need+need/4, memoryPatience, r.unwanted)

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"testing"
@@ -78,4 +79,32 @@ func TestWaitingForACoreIsNotSQLTime(t *testing.T) {
 		})
 	}
 	reports.Wait()
+}
+
+func TestOneCallClaimsItsMemoryBeforeItTakesIt(t *testing.T) {
+	e := newSmallEngine(t, 2<<20)
+	const blob = `SELECT length(randomblob(5e6))`
+	// A script that doesn't end keeps the only claim that may be of any size.
+	holder, held, release := newTenant(t, e, counter), make(chan bool), make(chan bool)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	requests.Go(func() {
+		_, err := holder.View(t.Context(), func(s *engine.Script) error {
+			_, err := s.Query(blob)
+			close(held)
+			<-release
+			return err
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	<-held
+	tn := newTenant(t, e, counter)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, _, err := tn.Serve(ctx, tn.request("", tn.stream().body(execute(blob))), nil)
+	close(release)
+	is(t, err, context.DeadlineExceeded)
+	tn.stream().want(blob, "5000000")
 }

@@ -23,7 +23,7 @@ func (r *run) metered(fn func() error) error {
 	crowded := r.engine.cpu.Start(task, &r.db.share, now)
 	defer task.End()
 	task.Refusable = r.repeatable()
-	if crowded && r.turn == noTurn || len(r.req.Body) > longBody {
+	if crowded && r.turn == noTurn || len(r.req.Body) > longBytes {
 		if err := r.offTheClock(r.yield); err != nil {
 			return err
 		}
@@ -31,8 +31,8 @@ func (r *run) metered(fn func() error) error {
 	return fn()
 }
 
-// longBody is the size of a request that takes over a quantum before SQLite first calls Tick.
-const longBody = 2 << 20
+// longBytes is how many take over a quantum to decode or to fill, with no call of Tick meanwhile.
+const longBytes = 2 << 20
 
 // repeatable says whether the run could be undone and done again, without its client's noticing.
 func (r *run) repeatable() bool { return r.req.Log != nil && r.stream == nil && !r.flushed }
@@ -52,13 +52,23 @@ func (r *run) Tick() error {
 	if err := r.countMemory(); err != nil {
 		return err
 	}
-	if err := r.offTheClock(r.claimMemory); err != nil {
+	if err := r.offTheClock(func() error { return r.claimMemory(0) }); err != nil {
 		return err
 	}
 	if r.ticks < freeTicks && r.req.task.Since(now) < freeTime {
 		return nil
 	}
 	return r.offTheClock(r.yield)
+}
+
+// Grow claims memory before SQLite takes it. To fill a large piece takes long, so that needs a core too.
+func (r *run) Grow(bytes int64) error {
+	return r.offTheClock(func() error {
+		if err := r.claimMemory(bytes); err != nil || bytes <= longBytes {
+			return err
+		}
+		return r.yield()
+	})
 }
 
 // A run that has done this little was most likely kept from its core, or waited for storage. It

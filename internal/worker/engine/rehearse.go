@@ -143,3 +143,6 @@ func (h *rehearsal) Tick() error {
 	}
 	return h.ctx.Err()
 }
+
+// Grow implements [sqlite.Watcher]. The rehearsal's own limits bound its memory.
+func (*rehearsal) Grow(int64) error { return nil }

@@ -57,9 +57,13 @@ type Binding struct {
 // A Chance decides what would otherwise differ between two runs of the same statements.
 type Chance = core.Chance
 
-// A Watcher is called before each row, and about every thousand steps of SQLite's machine. It may
-// block. An error ends the statement.
-type Watcher interface{ Tick() error }
+// A Watcher follows a running statement. It may block, and an error ends the statement.
+type Watcher interface {
+	// Tick is called before each row, and about every thousand steps of SQLite's machine.
+	Tick() error
+	// Grow is called before the connection takes so many more bytes. An error breaks the connection.
+	Grow(bytes int64) error
+}
 
 // A Conn is one SQLite connection, with a memory of its own. One goroutine uses it at a time.
 type Conn struct {
@@ -136,13 +140,23 @@ func (h *host) Progress() bool {
 	return (*Conn)(h).tick() == nil
 }
 
+func (h *host) Grow(bytes int64) bool {
+	defer h.leash.tighten(h.leash.slacken())
+	c := (*Conn)(h)
+	return !c.stoppable() || c.fail(c.on.Watcher.Grow(bytes)) == nil
+}
+
 func (c *Conn) tick() error {
-	// SQLite may ask once more after a commit, when it is too late to stop.
-	s := c.guard.running
-	if c.guard.trusted || s == nil || s.kind == sqltext.Rollback || c.committed {
+	if !c.stoppable() {
 		return nil
 	}
 	return c.fail(c.on.Watcher.Tick())
+}
+
+// stoppable says whether a statement of the tenant's is running. After its commit it is too late to stop one.
+func (c *Conn) stoppable() bool {
+	s := c.guard.running
+	return !c.guard.trusted && s != nil && s.kind != sqltext.Rollback && !c.committed
 }
 
 // fail notes why the running statement is about to fail, if err isn't nil, and returns err.

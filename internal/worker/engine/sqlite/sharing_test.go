@@ -10,7 +10,8 @@ import (
 
 type patient struct{}
 
-func (patient) Tick() error { return nil }
+func (patient) Tick() error      { return nil }
+func (patient) Grow(int64) error { return nil }
 
 type texts []string
 

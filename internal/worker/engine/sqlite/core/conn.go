@@ -22,6 +22,8 @@ type Host interface {
 	Open(FileKind) File
 	// Progress is called about every thousand steps of SQLite's virtual machine. False ends the statement.
 	Progress() bool
+	// Grow is asked before the memory grows by so many bytes. False makes the call panic with [ErrNoMemory].
+	Grow(bytes int64) bool
 	// Authorize is asked about each part of each statement that SQLite prepares. The strings are valid
 	// during the call.
 	Authorize(action Action, name, arg, database string) Verdict

@@ -87,6 +87,9 @@ func (m *machine) stop() {
 func (m *machine) grow(pages int64) int64 {
 	old := int64(len(m.memory))
 	size := old + pages*wasmPage
+	if old > 0 && pages > 0 && size <= MaxMemory && !m.host.Grow(size-old) {
+		panic(ErrNoMemory) // SQLite would go on without some of what it asks for
+	}
 	if size > MaxMemory || unix.Mprotect(m.memory[old:size], unix.PROT_READ|unix.PROT_WRITE) != nil {
 		return -1
 	}
