@@ -21,7 +21,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
 )
 
@@ -51,7 +50,6 @@ type Node struct {
 
 	mu     sync.Mutex
 	self   Member
-	slowAt health.Resource // if self is slow
 	roster *roster
 	live   bool
 	synced bool // the roster has been filled from the coordinator or the cache

@@ -26,31 +26,24 @@ func (n *Node) Typical() health.Vitals {
 	return health.Typical(n.peers.Health().VitalsOf(n.Fellows(), n.peers.Now()))
 }
 
-// SlowAt returns the resource for which this node last announced that it is slow.
-func (n *Node) SlowAt() health.Resource {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.slowAt
-}
-
 func (n *Node) judgeSelf(judge *health.Judge) {
 	self, view := n.member(), n.View()
-	finding := judge.Observe(*n.peers.Health().Vitals(), n.Typical(), n.peers.Now())
+	why := judge.Observe(*n.peers.Health().Vitals(), n.Typical(), n.peers.Now())
 	var turn uint64
 	switch {
-	case (finding.Why == "") == (self.Slow == ""):
+	case (why == "") == (self.Slow == ""):
 		return
-	case finding.Why == "":
+	case why == "":
 		n.config.Logger.Info("no longer slow")
 	case n.config.StayAtWork || !view.Live: // unless the others hear of it, too many might go out
 		return
 	default:
-		n.config.Logger.Warn("this node is slow", "why", finding.Why)
+		n.config.Logger.Warn("this node is slow", "why", why)
 		for _, m := range view.Members {
 			turn = max(turn, m.SlowTurn+1)
 		}
 	}
-	n.change(func() { n.self.Slow, n.self.SlowTurn, n.slowAt = finding.Why, turn, finding.Resource })
+	n.change(func() { n.self.Slow, n.self.SlowTurn = why, turn })
 	signal(n.session.news)
 }
 

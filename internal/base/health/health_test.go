@@ -25,7 +25,7 @@ func TestDiagnosis(t *testing.T) {
 		want         string
 	}{
 		"well":                          {well, well, ""},
-		"a slow disk":                   {slowDisk, well, "its fsyncs take 10ms, against 500µs"},
+		"a slow disk":                   {slowDisk, well, "its fsyncs take 10ms against its peers' 500µs"},
 		"a slow link":                   {well.with(func(v *Vitals) { v.Wait[Links] = 22 * ms }), well, "round trips"},
 		"a lossy link":                  {well.with(func(v *Vitals) { v.Loss = 0.03 }), well, "loses 3.0%"},
 		"half its CPU":                  {well.with(func(v *Vitals) { v.Wait = [resources]time.Duration{9 * ms, 9 * ms, 9 * ms} }), well, "for a core"},
@@ -38,7 +38,7 @@ func TestDiagnosis(t *testing.T) {
 		"a tenant takes all its fsyncs": {slowDisk, well.with(func(v *Vitals) { v.Syncs = 40 }), ""},
 		"a tenant fills its link":       {well.with(func(v *Vitals) { v.Wait[Links], v.Loss, v.NetBytes = 50*ms, 0.05, 100e6 }), well, ""},
 	} {
-		if got := diagnose(c.own, c.typical).Why; !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+		if got := diagnose(c.own, c.typical, selfInflicted(c.own, c.typical)); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}
@@ -52,7 +52,7 @@ func changes(seconds int, limps func(second int) bool) (at []int) {
 		if limps(second) {
 			own = slowDisk
 		}
-		if slow := j.Observe(own, well, time.Duration(second)*time.Second).Why != ""; slow != out {
+		if slow := j.Observe(own, well, time.Duration(second)*time.Second) != ""; slow != out {
 			out, at = slow, append(at, second)
 		}
 	}

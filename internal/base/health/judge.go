@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"math/bits"
+	"strings"
 	"time"
 )
 
@@ -33,31 +34,29 @@ const (
 	busy     = 0.6 // if the typical node is, there is no room for another's tenants
 )
 
-// A Finding says that a node waits far longer for a resource than its peers do.
-type Finding struct {
-	Resource Resource
-	Why      string // in words for an operator; empty if nothing was found
-}
-
 // A Judge decides whether its own node is slow, by comparing it with its peers.
 type Judge struct {
 	// Probation keeps the node slow until it has been well for a while. That is for a node whose work
 	// is dear to move.
 	Probation bool
 
-	recent  uint8   // a bit for each of the last windows, set if it was slow
-	latest  Finding // of the last such window
+	recent  uint8  // a bit for each of the last windows, set if it was slow
+	latest  string // why the last such window was
 	slow    bool
 	term    time.Duration // if slow, how long it must be well
 	wellAt  time.Duration // and when that would be over
 	waryEnd time.Duration // until when another eviction counts as a second one
 }
 
-// Observe takes one window's vitals, and returns the verdict.
-func (j *Judge) Observe(own, typical Vitals, now time.Duration) Finding {
+// Observe takes one window's vitals, and returns why the node is slow, in words for an operator, or "".
+func (j *Judge) Observe(own, typical Vitals, now time.Duration) string {
 	j.recent = j.recent << 1 & (1<<windows - 1)
-	if f := diagnose(own, typical); f.Why != "" {
-		j.recent, j.latest = j.recent|1, f
+	var excused [resources]bool
+	if !j.slow { // or what it does to try itself out would excuse it
+		excused = selfInflicted(own, typical)
+	}
+	if why := diagnose(own, typical, excused); why != "" {
+		j.recent, j.latest = j.recent|1, why
 	}
 	switch count := bits.OnesCount8(j.recent); {
 	case count >= slowWindows || j.slow && count >= relapseAfter:
@@ -69,7 +68,7 @@ func (j *Judge) Observe(own, typical Vitals, now time.Duration) Finding {
 		j.slow, j.waryEnd = false, now+lately
 	}
 	if !j.slow {
-		return Finding{}
+		return ""
 	}
 	return j.latest
 }
@@ -114,27 +113,42 @@ func Exceeds(wait, typical time.Duration) bool {
 	return typical > 0 && wait > max(slowFactor*typical, typical+slowExcess)
 }
 
-// diagnose judges one window. A node that asks far more of a resource than its peers do is to blame
-// for its waits itself: its tenants would only slow down the next one.
-func diagnose(own, typical Vitals) Finding {
+// selfInflicted says for which resources a node asks far more than its peers do. It is to blame for
+// those waits itself, and its tenants would only slow down the next node.
+func selfInflicted(own, typical Vitals) [resources]bool {
 	const heavyTraffic = 16 << 20 // bytes a second
-	if typical.Cores > busy || own.Cores > min(strained, 1.5*typical.Cores+0.2) {
-		return Finding{} // and with the CPU short, every other wait is longer too
+	if own.Cores > min(strained, 1.5*typical.Cores+0.2) {
+		return [resources]bool{true, true, true} // with the CPU short, every wait is longer
 	}
 	saturated := own.Syncs*own.Wait[Disk].Seconds() > 0.5
-	overused := [resources]bool{
+	return [resources]bool{
 		Disk:  own.DiskBytes > 2*typical.DiskBytes+heavyTraffic || saturated && own.Syncs > 1.5*typical.Syncs,
 		Links: own.NetBytes > 2*typical.NetBytes+heavyTraffic,
 	}
-	what := [resources]string{CPU: "it waits %v for a core", Disk: "its fsyncs take %v", Links: "its round trips take %v"}
+}
+
+// diagnose says why a node was slow in one window, if it was.
+func diagnose(own, typical Vitals, excused [resources]bool) string {
+	if typical.Cores > busy {
+		return ""
+	}
+	var symptoms []string
+	slow := false
+	what := [resources]string{CPU: "its waits for a core", Disk: "its fsyncs", Links: "its round trips"}
 	for _, r := range Resources {
-		if !overused[r] && Exceeds(own.Wait[r], typical.Wait[r]) {
+		exceeds := !excused[r] && Exceeds(own.Wait[r], typical.Wait[r])
+		slow = slow || exceeds
+		// A machine that loses its CPU shows that most in its fsyncs, which wait for it several times.
+		if exceeds || r == CPU && typical.Wait[r] > 0 && own.Wait[r] > 2*typical.Wait[r] {
 			const step = 100 * time.Microsecond
-			return Finding{r, fmt.Sprintf(what[r]+", against %v on its peers", own.Wait[r].Round(step), typical.Wait[r].Round(step))}
+			symptoms = append(symptoms, fmt.Sprintf("%s take %v against its peers' %v", what[r], own.Wait[r].Round(step), typical.Wait[r].Round(step)))
 		}
 	}
-	if !overused[Links] && typical.Wait[Links] > 0 && own.Loss > slowFactor*typical.Loss+slowLoss {
-		return Finding{Links, fmt.Sprintf("it loses %.1f%% of its packets, against %.1f%% on its peers", 100*own.Loss, 100*typical.Loss)}
+	if !excused[Links] && typical.Wait[Links] > 0 && own.Loss > slowFactor*typical.Loss+slowLoss {
+		slow, symptoms = true, append(symptoms, fmt.Sprintf("it loses %.1f%% of its packets against its peers' %.1f%%", 100*own.Loss, 100*typical.Loss))
 	}
-	return Finding{}
+	if !slow {
+		return ""
+	}
+	return strings.Join(symptoms, "; ")
 }

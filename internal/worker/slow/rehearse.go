@@ -16,40 +16,39 @@ import (
 )
 
 // A capped disk, a short quota or a lossy link all look well once they have nothing to do. So a worker
-// that is out keeps the resource that failed it as busy as its peers keep theirs, and is judged on that.
+// that is out keeps its own about as busy as its peers keep theirs, and is judged on that.
 
 const (
 	rehearsalStep = 10 * time.Millisecond
-	probedPeers   = 8
+	probedPeers   = 4
 	leastSyncs    = 10.0 // a second
 )
 
-func (c Config) rehearse(ctx context.Context, r health.Resource) {
-	act := [...]func(context.Context, health.Vitals) error{health.CPU: spin, health.Disk: c.sync, health.Links: c.probe}[r]
+func (c Config) rehearse(ctx context.Context) {
 	for ctx.Err() == nil {
+		typical := c.Node.Typical()
 		window, cancel := context.WithTimeout(ctx, health.Window)
-		if err := act(window, c.Node.Typical()); err != nil {
-			c.Logger.Warn("can't try out whether this worker is still slow", "error", err)
-			<-window.Done()
+		var acts sync.WaitGroup
+		acts.Go(func() { c.probe(window) })
+		for range runtime.GOMAXPROCS(0) {
+			acts.Go(func() { spin(window, typical.Cores/2) }) // probes and fsyncs make up the rest
 		}
+		if err := c.sync(window, typical); err != nil {
+			c.Logger.Warn("can't try out whether the disk is slow", "error", err)
+		}
+		acts.Wait()
 		cancel()
 	}
 }
 
-func spin(ctx context.Context, typical health.Vitals) error {
-	work := time.Duration(min(typical.Cores, 0.5) * float64(rehearsalStep))
-	var threads sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		threads.Go(func() {
-			for ctxtime.Sleep(ctx, rehearsalStep-work) {
-				for end := time.Now().Add(work); time.Now().Before(end); {
-					runtime.Gosched() // whatever else is due goes first
-				}
-			}
-		})
+// spin uses a share of one core.
+func spin(ctx context.Context, share float64) {
+	work := time.Duration(min(share, 0.5) * float64(rehearsalStep))
+	for ctxtime.Sleep(ctx, rehearsalStep-work) {
+		for end := time.Now().Add(work); time.Now().Before(end); {
+			runtime.Gosched() // whatever else is due goes first
+		}
 	}
-	threads.Wait()
-	return nil
 }
 
 func (c Config) sync(ctx context.Context, typical health.Vitals) error {
@@ -73,12 +72,11 @@ func (c Config) sync(ctx context.Context, typical health.Vitals) error {
 	return nil
 }
 
-func (c Config) probe(ctx context.Context, _ health.Vitals) error {
+func (c Config) probe(ctx context.Context) {
 	others := c.Node.Fellows()
 	for ctxtime.Sleep(ctx, rehearsalStep) {
 		for _, node := range others[:min(len(others), probedPeers)] {
 			c.Node.Peers().Probe(node, rehearsalStep/2)
 		}
 	}
-	return nil
 }
