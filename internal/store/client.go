@@ -125,7 +125,7 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	}
 	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
 		group := m.Groups[m.Owner[slots.Of(name)]]
-		w := c.stores.of(group[0]).uploads
+		w := c.stores.uploads(group)
 		if err := w.enter(patience); err != nil {
 			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,45 +15,37 @@ import (
 	"paddock/internal/base/peer"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
-	"paddock/internal/store/slots"
 )
 
 const (
 	// A store that has been silent for checkEvery is probed. If it stays silent as long again, the
 	// call goes to the next store too. So a busy group gets no extra work, and a paused store costs 50 ms.
 	checkEvery = 25 * time.Millisecond
+	probeWait  = checkEvery * 4 / 5 // so that the next check has a verdict
 	// A store that answers, but not this call, may have a slow disk.
 	slowAfter     = 500 * time.Millisecond
 	slowBytesPerS = 16 << 20
-	shunFor       = 2 * time.Second
 )
-
-var epoch = time.Now()
 
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
-	peers     *caller
-	standings sync.Map // by name: *standing
+	peers   *caller
+	windows sync.Map // by a group's first store: *window
 }
 
-// A standing is what a client has seen of one store. Times count from epoch.
-type standing struct {
-	name      string
-	heardAt   atomic.Int64
-	shunnedAt atomic.Int64 // 0 unless calls try the other stores first
-	probing   atomic.Bool
-	uploads   *window // its group's, if it is the first there
-}
-
-func now() int64 { return int64(time.Since(epoch)) }
-
-func (s *stores) of(name string) *standing {
-	entry, ok := s.standings.Load(name)
+func (s *stores) uploads(group []string) *window {
+	w, ok := s.windows.Load(group[0])
 	if !ok {
-		entry, _ = s.standings.LoadOrStore(name, &standing{name: name, uploads: newWindow()})
+		w, _ = s.windows.LoadOrStore(group[0], newWindow())
 	}
-	return entry.(*standing)
+	return w.(*window)
 }
+
+func (s *stores) standing(store string, group []string) health.Standing {
+	return s.peers.Health().Standing(store, group, probeWait, s.peers.Now())
+}
+
+func (s *stores) noteFailure(store string) { s.peers.Health().CallFailed(store, s.peers.Now()) }
 
 // allowance is how long a store may take over a call before it counts as slow.
 func (q *request) allowance() time.Duration {
@@ -63,53 +54,26 @@ func (q *request) allowance() time.Duration {
 
 // order returns a group's stores as a call about name tries them. A name keeps to one store, whose
 // cache then has its files, unless that one is slow or has failed.
-func (s *stores) order(group []string, name string) []*standing {
+func (s *stores) order(group []string, name string) []string {
+	type ranked struct {
+		store string
+		health.Standing
+	}
 	first := int(xxhash.Sum64String(name) >> 32 % uint64(len(group)))
-	var well, slow, shunned []*standing
-	waits := s.waits(group)
-	for i := range group {
-		i = (first + i) % len(group)
-		h := s.of(group[i])
-		switch at := h.shunnedAt.Load(); {
-		case at != 0:
-			shunned = append(shunned, h)
-			if now()-at > int64(shunFor) {
-				s.probe(h)
-			}
-		case health.Exceeds(waits[i], max(waits[(i+1)%len(group)], waits[(i+2)%len(group)])):
-			slow = append(slow, h)
-			s.peers.Probe(h.name, timing.Heartbeat) // or nothing would say that it has recovered
-		default:
-			well = append(well, h)
+	all := make([]ranked, len(group))
+	for i := range all {
+		store := group[(first+i)%len(group)]
+		all[i] = ranked{store, s.standing(store, group)}
+		if all[i].Standing != health.Well {
+			s.peers.Probe(store, timing.Heartbeat) // or nothing would say that it has recovered
 		}
 	}
-	return slices.Concat(well, slow, shunned)
-}
-
-func (s *stores) waits(group []string) (waits [slots.GroupSize]time.Duration) {
-	for i, name := range group {
-		waits[i] = s.peers.Health().Wait(name, s.peers.Now())
+	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Compare(a.Standing, b.Standing) })
+	order := make([]string, len(all))
+	for i, r := range all {
+		order[i] = r.store
 	}
-	return waits
-}
-
-// probe asks in the background whether a store can answer calls.
-func (s *stores) probe(h *standing) {
-	if !h.probing.CompareAndSwap(false, true) {
-		return
-	}
-	go func() {
-		defer h.probing.Store(false)
-		r, err := askReport(context.Background(), s.peers, h.name)
-		if err != nil || !r.Able {
-			h.shunnedAt.Store(now())
-			return
-		}
-		h.heardAt.Store(now())
-		if at := h.shunnedAt.Load(); now()-at > int64(shunFor) {
-			h.shunnedAt.CompareAndSwap(at, 0)
-		}
-	}()
+	return order
 }
 
 // race tries a call once at each store of a group, as far as needed, and returns the first final
@@ -135,7 +99,7 @@ func (s *stores) raceAfter(ctx context.Context, group []string, q *request, pati
 		case <-timer.C:
 			r.check()
 			// Thousands of calls in a busy store's queue must not all keep waking to look at it.
-			timer.Reset(max(checkEvery, time.Duration(now()-r.startedAt)/2))
+			timer.Reset(max(checkEvery, time.Since(r.startedAt)/2))
 		case got := <-r.replies:
 			if r.running--; r.settles(got.err) {
 				return got.data, got.err
@@ -159,12 +123,11 @@ type race struct {
 	ctx      context.Context
 	q        *request
 	patience time.Duration
-	order    []*standing
+	order    []string
 	replies  chan reply
 
 	started, running          int
-	startedAt, checkedAt      int64 // of the latest attempt
-	probed                    bool
+	startedAt                 time.Time // of the latest attempt
 	missing, elsewhere, wrong int
 	failure                   error
 }
@@ -173,15 +136,12 @@ func (r *race) next() {
 	if r.started == len(r.order) {
 		return
 	}
-	h := r.order[r.started]
-	r.started, r.running, r.startedAt, r.probed = r.started+1, r.running+1, now(), false
-	r.checkedAt = r.startedAt
+	store := r.order[r.started]
+	r.started, r.running, r.startedAt = r.started+1, r.running+1, time.Now()
 	go func() {
-		data, err := ask(r.ctx, r.stores.peers, h.name, r.q)
-		if err == nil && r.q.op != opRead { // a store that is cut off from its peers still reads files
-			h.heardAt.Store(now())
-		} else if r.ctx.Err() == nil && (errors.Is(err, peer.ErrNotSent) || errors.Is(err, peer.ErrBroken)) {
-			h.shunnedAt.Store(now())
+		data, err := ask(r.ctx, r.stores.peers, store, r.q)
+		if r.ctx.Err() == nil && (errors.Is(err, peer.ErrNotSent) || errors.Is(err, peer.ErrBroken)) {
+			r.stores.noteFailure(store)
 		}
 		r.replies <- reply{data, err}
 	}()
@@ -193,24 +153,18 @@ func (r *race) check() {
 	if r.started == len(r.order) {
 		return
 	}
-	h, next, at := r.order[r.started-1], r.order[r.started], now()
-	silent := h.heardAt.Load() < r.checkedAt
-	gone := silent && r.probed
-	slow := time.Duration(at-r.startedAt) > r.q.allowance()
-	nextIsWell := next.shunnedAt.Load() == 0
-	if gone || slow {
-		h.shunnedAt.Store(at)
-		if time.Duration(at-r.startedAt) >= r.patience && (nextIsWell || gone && next.heardAt.Load() >= r.checkedAt) {
-			r.next()
-			return
-		}
+	s, store, next, waited := r.stores, r.order[r.started-1], r.order[r.started], time.Since(r.startedAt)
+	if waited > r.q.allowance() {
+		s.noteFailure(store)
 	}
-	if r.checkedAt, r.probed = at, silent; silent {
-		r.stores.probe(h)
-		if !nextIsWell {
-			r.stores.probe(next)
-		}
+	own, other := s.standing(store, r.order), s.standing(next, r.order)
+	givenUp := own == health.Absent || waited > r.q.allowance()
+	if givenUp && other < own && waited >= r.patience {
+		r.next()
+		return
 	}
+	s.peers.Probe(store, checkEvery)
+	s.peers.Probe(next, checkEvery) // if neither answers, the trouble is this worker's
 }
 
 // settles says whether one store's answer is the group's. Any one store may lack a file, the

@@ -87,13 +87,15 @@ func (l *link) inStep() bool {
 	return latest != nil && taken != nil && latest.Offer == *taken
 }
 
-func (l *link) watch(ctx context.Context, peers *caller) {
+// watch follows the peer's reports, and calls heard after each.
+func (l *link) watch(ctx context.Context, peers *caller, heard func()) {
 	for {
 		r, _ := askReport(ctx, peers, l.name)
 		if r != nil && peers.misplaced(r) && !r.Emptied {
 			r = nil // as good as absent
 		}
 		l.latest.Store(r)
+		heard()
 		if !ctxtime.Sleep(ctx, watchEvery) {
 			return
 		}

@@ -57,7 +57,7 @@ func (n *node) start(work *sync.WaitGroup) {
 	work.Go(n.tidy)
 	work.Go(n.scrub)
 	for _, l := range n.links {
-		work.Go(func() { l.watch(n.ctx, n.calls) })
+		work.Go(func() { l.watch(n.ctx, n.calls, func() { n.Peers.Health().SetAble(n.report("").Able) }) })
 		work.Go(func() { n.follow(l) })
 	}
 	if !slices.Equal(n.Group, n.First) {

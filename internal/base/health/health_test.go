@@ -104,12 +104,31 @@ func TestWaitersShareAProbe(t *testing.T) {
 			probes++
 		}
 	}
-	if silence := table.Silence("b", 5*time.Second); probes < 5 || probes > 25 || silence != 5*time.Second {
-		t.Errorf("%d probes, and a silence of %v", probes, silence)
+	if absent := table.Absent("b", 4*time.Second, 5*time.Second); probes < 5 || probes > 25 || !absent {
+		t.Errorf("%d probes; absent: %v", probes, absent)
 	}
 	table.Answered("b", ms, 5*time.Second)
-	if table.Silence("b", 6*time.Second) != 0 || table.Probe("b", 50*ms, 5*time.Second+ms) {
+	if table.Absent("b", 0, 6*time.Second) || table.Probe("b", 50*ms, 5*time.Second+ms) {
 		t.Error("an answer didn't end the silence")
+	}
+}
+
+func TestStandings(t *testing.T) {
+	table, group := New("self", nil), []string{"well", "slow", "failed", "silent", "unable"}
+	for _, node := range group {
+		table.Answered(node, ms, 0)
+	}
+	table.EndWindow(Vitals{}, Window)
+	table.Told("slow", slowDisk, 0)
+	table.CallFailed("failed", 0)
+	table.Probe("silent", 0, 0)
+	table.Told("unable", Vitals{Unable: true}, 0)
+	for now, want := range map[time.Duration][]Standing{time.Second: {Well, Slow, Failed, Absent, Absent}, time.Minute: {Well, Well, Well, Absent, Absent}} {
+		for i, node := range group {
+			if got := table.Standing(node, group, 50*ms, now); got != want[i] {
+				t.Errorf("%s after %v: got %d, want %d", node, now, got, want[i])
+			}
+		}
 	}
 }
 

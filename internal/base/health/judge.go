@@ -108,8 +108,8 @@ func Typical(nodes []Vitals) (typical Vitals) {
 	return typical
 }
 
-// Exceeds says whether a wait is slow beside the typical one, if both are known.
-func Exceeds(wait, typical time.Duration) bool {
+// exceeds says whether a wait is slow beside the typical one, if both are known.
+func exceeds(wait, typical time.Duration) bool {
 	return typical > 0 && wait > max(slowFactor*typical, typical+slowExcess)
 }
 
@@ -136,10 +136,10 @@ func diagnose(own, typical Vitals, excused [resources]bool) string {
 	slow := false
 	what := [resources]string{CPU: "its waits for a core", Disk: "its fsyncs", Links: "its round trips"}
 	for _, r := range Resources {
-		exceeds := !excused[r] && Exceeds(own.Wait[r], typical.Wait[r])
-		slow = slow || exceeds
+		over := !excused[r] && exceeds(own.Wait[r], typical.Wait[r])
+		slow = slow || over
 		// A machine that loses its CPU shows that most in its fsyncs, which wait for it several times.
-		if exceeds || r == CPU && typical.Wait[r] > 0 && own.Wait[r] > 2*typical.Wait[r] {
+		if over || r == CPU && typical.Wait[r] > 0 && own.Wait[r] > 2*typical.Wait[r] {
 			const step = 100 * time.Microsecond
 			symptoms = append(symptoms, fmt.Sprintf("%s take %v against its peers' %v", what[r], own.Wait[r].Round(step), typical.Wait[r].Round(step)))
 		}

@@ -50,6 +50,8 @@ type peer struct {
 	roundTrips waits         // in this window
 	link       time.Duration // their figure in the last window that had any
 
+	failedAt time.Duration
+
 	told   Vitals
 	toldAt time.Duration
 }
@@ -71,7 +73,7 @@ func New(self string, domainOf func(node string) string) *Table {
 func (t *Table) peer(node string) *peer {
 	p := t.peers[node]
 	if p == nil {
-		p = &peer{probedAt: longAgo, answeredAt: longAgo, toldAt: longAgo}
+		p = &peer{probedAt: longAgo, answeredAt: longAgo, toldAt: longAgo, failedAt: longAgo}
 		t.peers[node] = p
 	}
 	return p
@@ -124,6 +126,7 @@ func (t *Table) Waited(r Resource, wait time.Duration) {
 func (t *Table) EndWindow(v Vitals, length time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	v.Unable = t.Vitals().Unable
 	v.Syncs = float64(t.own[Disk].count) / length.Seconds()
 	v.Wait[CPU], v.Wait[Disk] = t.own[CPU].take(fewestSamples), t.own[Disk].take(fewestSamples)
 	var links []time.Duration
@@ -140,7 +143,7 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 	t.vitals.Store(&v)
 }
 
-// Vitals returns this process's latest. The pointer changes with each window.
+// Vitals returns this process's latest. The pointer changes whenever they do.
 func (t *Table) Vitals() *Vitals { return t.vitals.Load() }
 
 // VitalsOf returns the recent vitals of those of the nodes that have sent any.
@@ -155,29 +158,12 @@ func (t *Table) VitalsOf(nodes []string, now time.Duration) (all []Vitals) {
 	return all
 }
 
-// Silence returns how long the node has left a probe unanswered, or 0.
-func (t *Table) Silence(node string, now time.Duration) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.peer(node).silence(now)
-}
-
+// silence returns how long the node has left a probe unanswered, or 0.
 func (p *peer) silence(now time.Duration) time.Duration {
 	if !p.owing {
 		return 0
 	}
 	return now - p.askedAt
-}
-
-// Wait returns about how long a durable write at the node takes from here, or 0 if that isn't known.
-func (t *Table) Wait(node string, now time.Duration) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	p := t.peer(node)
-	if now-p.answeredAt >= fresh {
-		return 0
-	}
-	return p.link + p.told.Wait[CPU] + p.told.Wait[Disk]
 }
 
 // Review looks at all nodes together. It is due a few times a second.

@@ -26,6 +26,8 @@ func (r Resource) String() string { return [...]string{"cpu", "disk", "links"}[r
 
 // Vitals are what a node has measured of itself over one [Window].
 type Vitals struct {
+	Unable bool // it runs, but can't do its job. This alone is told at once
+
 	Wait [resources]time.Duration // 0 where there was too little to measure
 	Loss float64                  // the share of its packets that it had to send again
 
@@ -41,6 +43,7 @@ func (v *Vitals) rates() []*float64 {
 
 // Append encodes the vitals onto b.
 func (v Vitals) Append(b []byte) []byte {
+	b = wire.Bool(b, v.Unable)
 	for _, wait := range v.Wait {
 		b = wire.Int(b, wait)
 	}
@@ -53,6 +56,7 @@ func (v Vitals) Append(b []byte) []byte {
 // ReadVitals decodes what [Vitals.Append] wrote.
 func ReadVitals(b []byte) (v Vitals, _ error) {
 	r := wire.NewReader(b)
+	v.Unable = r.Bool()
 	for i := range v.Wait {
 		v.Wait[i] = time.Duration(r.Int())
 	}

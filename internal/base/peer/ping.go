@@ -33,20 +33,23 @@ func (t *Transport) Now() time.Duration { return time.Since(t.started) }
 // Health returns the process's one table.
 func (t *Transport) Health() *health.Table { return t.health }
 
-// Probe asks a node for a sign of life, unless it gave one, or was asked, within gap. It returns how long
-// the node has owed one, and never blocks.
-func (t *Transport) Probe(node string, gap time.Duration) (silence time.Duration) {
+// Probe asks a node for a sign of life, unless it gave one, or was asked, within gap. It never blocks.
+func (t *Transport) Probe(node string, gap time.Duration) {
 	now := t.Now()
-	if t.health.Probe(node, gap, now) {
-		if c, err := t.link(node, mainLane).connection(); err == nil {
-			c.probe(now)
-		}
+	if !t.health.Probe(node, gap, now) {
+		return
 	}
-	return t.health.Silence(node, now)
+	if c, err := t.link(node, mainLane).connection(); err == nil {
+		c.probe(now)
+	}
 }
 
-// Late says whether a node has left a probe unanswered for longer than a healthy one would. Asking sends one.
-func (t *Transport) Late(node string) bool { return t.Probe(node, timing.Probe/2) > timing.Probe }
+// Late says whether a node has left a probe unanswered for longer than a healthy one would, or says
+// that it can't do its job. Asking sends a probe.
+func (t *Transport) Late(node string) bool {
+	t.Probe(node, timing.Probe/2)
+	return t.health.Absent(node, timing.Probe, t.Now())
+}
 
 // Congested is [health.Table.Congested].
 func (t *Transport) Congested() bool { return t.health.Congested(t.Now()) }

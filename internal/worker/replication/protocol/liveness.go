@@ -30,6 +30,7 @@ type detector struct {
 
 	now, beatAt, stormUntil time.Duration
 	able                    bool // this worker's own disk works, and it isn't marooned
+	sound                   bool // the same, even if its log is full
 	accusing                int  // how many peers the last heartbeats accused
 	changed                 bool
 }
@@ -49,6 +50,9 @@ type peer struct {
 
 	watchedAt, watchingAt time.Duration // when we last cared about it, and it about us
 }
+
+// Sound says whether, as of the last tick, the worker's disk works and it isn't marooned.
+func (n *Node) Sound() bool { return n.health.sound }
 
 const longAgo = -time.Hour
 
@@ -143,7 +147,7 @@ func (d *detector) tick(now time.Duration, sound, full bool) (changed bool) {
 	// A worker that was stalled, or is unsound itself, has no grounds to accuse anyone. One whose log is
 	// only full must, since a failed writer's records may be what fills it.
 	excuse := now-d.now > ownStall || !sound
-	d.now, d.able = now, sound && !full
+	d.now, d.able, d.sound = now, sound && !full, sound
 	d.peers = slices.DeleteFunc(d.peers, func(p *peer) bool {
 		idle := !d.watched(p) && now-p.watchingAt > silence
 		if idle {

@@ -20,7 +20,7 @@ func (t *Tenure) firstStandby() *stream {
 // spare says whether the tenure can expect to commit without s.
 func (t *Tenure) spare(s *stream) bool {
 	first, log := t.firstStandby(), &t.node.log
-	return s != first && !t.node.fleet.slow[t.node.cfg.Name] && t.serving() && !first.lost && first.sent == t.own.last() &&
+	return s != first && !t.node.fleet.slow[t.node.cfg.Name] && t.serving() && !first.lost && first.sent >= s.sent &&
 		first.peer != nil && !first.peer.down && !first.peer.late && t.node.now-log.progressAt <= TickInterval
 }
 

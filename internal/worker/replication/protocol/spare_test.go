@@ -78,3 +78,28 @@ func TestAWriterWithASlowDiskHasNoSpare(t *testing.T) {
 		t.Fatal(*write)
 	}
 }
+
+func TestTwoNudgesRouseTheSpareWithoutATick(t *testing.T) {
+	s, writer, first, _ := withSpare(t)
+	first.held = true
+	write := writer.append("x")
+	for i := range 2 {
+		s.run()
+		if !errors.Is(*write, errPending) || !writer.Relying() {
+			t.Fatalf("after %d nudges: %v", i, *write)
+		}
+		writer.Nudge()
+	}
+	if s.run(); *write != nil || writer.Relying() {
+		t.Fatal(*write)
+	}
+}
+
+func TestASlowFirstStandbyBecomesTheSpare(t *testing.T) {
+	s, writer, first, spare := withSpare(t)
+	writer.fleet.slow[first.name], first.held = true, true
+	write := writer.append("x")
+	if s.run(); *write != nil || !slices.Equal(writer.hurried, []string{spare.name}) {
+		t.Fatalf("got %v, and hurried %v", *write, writer.hurried)
+	}
+}

@@ -1,0 +1,82 @@
+package health
+
+import (
+	"time"
+
+	"paddock/internal/base/timing"
+)
+
+// failedFor is how long a failed call counts against a node.
+const failedFor = 2 * timing.Silence
+
+// A Standing says how good a node is to ask, among others that could answer as well. Lower is better.
+type Standing int
+
+// The standings.
+const (
+	Well   Standing = iota
+	Slow            // far slower than each of the others
+	Failed          // it has just broken a call, or held one too long
+	Absent          // see [Table.Absent]
+)
+
+// SetAble says whether this process can do its job, which its next vitals tell the others.
+func (t *Table) SetAble(able bool) {
+	if t.Vitals().Unable != able {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	v := *t.Vitals()
+	v.Unable = !able
+	t.vitals.Store(&v)
+}
+
+// Absent says whether the node has left a probe unanswered for longer than patience, or says that it
+// can't do its job. Only more probes can end that.
+func (t *Table) Absent(node string, patience, now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peer(node).absent(patience, now)
+}
+
+func (p *peer) absent(patience, now time.Duration) bool {
+	return p.silence(now) > patience || p.told.Unable
+}
+
+// CallFailed notes that the node has broken a call, or has held one too long.
+func (t *Table) CallFailed(node string, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(node).failedAt = now
+}
+
+// Standing compares a node with the rest of its group.
+func (t *Table) Standing(node string, group []string, patience, now time.Duration) Standing {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var others time.Duration
+	for _, other := range group {
+		if other != node {
+			others = max(others, t.peer(other).wait(now))
+		}
+	}
+	switch p := t.peer(node); {
+	case p.absent(patience, now):
+		return Absent
+	case now-p.failedAt < failedFor:
+		return Failed
+	case exceeds(p.wait(now), others):
+		return Slow
+	default:
+		return Well
+	}
+}
+
+// wait returns about how long a durable write at the node takes from here, or 0 if that isn't known.
+func (p *peer) wait(now time.Duration) time.Duration {
+	if now-p.answeredAt >= fresh {
+		return 0
+	}
+	return p.link + p.told.Wait[CPU] + p.told.Wait[Disk]
+}
