@@ -110,6 +110,9 @@ func (s *Sender) attempt(ctx context.Context, w *picker.Worker, r *Request) (Rep
 	reply, err := s.exchange(watched, w, r)
 	if err == nil && reply.Writer != "" {
 		w.Served()
+		if w.URL == strings.TrimSuffix(r.Writer, "/") && reply.WriterURL != r.Writer {
+			w.Doubt() // it has lost this tenant
+		}
 	}
 	if reply.Stream != nil {
 		watch.Answering()

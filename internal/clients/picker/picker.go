@@ -72,7 +72,7 @@ func (p *Picker) Worker(url string) *Worker {
 	return w.(*Worker)
 }
 
-// Pick returns the worker at preferred, unless that is empty or has failed. Then it returns one of
+// Pick returns the worker at preferred, unless that is empty, has failed or isn't ready. Then it returns one of
 // the given workers at random, or else a writer that an answer has named, and a failed one only if
 // they all have.
 func (p *Picker) Pick(preferred string) *Worker {
@@ -130,6 +130,9 @@ type Worker struct {
 	failed    atomic.Bool
 	checking  atomic.Bool
 	comparing atomic.Bool
+
+	unready     atomic.Bool // it fails /readyz
+	askingReady atomic.Bool
 }
 
 // Answered notes that the worker has sent something, even a refusal.
@@ -153,6 +156,10 @@ func (w *Worker) usable() bool {
 		w.check()
 		return false
 	}
+	if w.unready.Load() {
+		w.Doubt()
+		return false
+	}
 	return !w.outrun.within(shunFor)
 }
 
@@ -163,15 +170,36 @@ func (w *Worker) check() {
 	}
 	go func() {
 		defer time.AfterFunc(tick, func() { w.checking.Store(false) })
-		ctx, cancel := context.WithTimeout(context.Background(), checkFor)
-		defer cancel()
-		req, err := http.NewRequestWithContext(ctx, http.MethodHead, w.URL+"/healthz", nil)
-		if err != nil {
-			return
-		}
-		if resp, err := w.picker.checks.Do(req); err == nil {
-			resp.Body.Close()
+		if w.head("/healthz") != 0 {
 			w.Answered()
 		}
 	}()
+}
+
+// Doubt has the worker asked whether it is ready, at most twice a second. One that is slow or draining
+// gives all its tenants away, and it would cost a request to each to learn that.
+func (w *Worker) Doubt() {
+	if w.askingReady.Load() || !w.askingReady.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer time.AfterFunc(2*tick, func() { w.askingReady.Store(false) })
+		w.unready.Store(w.head("/readyz") == http.StatusServiceUnavailable)
+	}()
+}
+
+// head returns the status of a path, or 0 if there is no answer.
+func (w *Worker) head(path string) int {
+	ctx, cancel := context.WithTimeout(context.Background(), checkFor)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, w.URL+path, nil)
+	if err != nil {
+		return 0
+	}
+	resp, err := w.picker.checks.Do(req)
+	if err != nil {
+		return 0
+	}
+	resp.Body.Close()
+	return resp.StatusCode
 }

@@ -32,6 +32,7 @@ func (w *Worker) Watch(abandon func(), probe Probe) *Watch {
 	watch, start := new(Watch), time.Now()
 	watch.timer = time.AfterFunc(tick, func() {
 		for ; !watch.stopped.Load(); time.Sleep(tick / 5) {
+			w.Doubt()
 			waited := time.Since(start)
 			if w.silent(waited) || probe != nil && !watch.answering.Load() && w.cutOff(waited, probe) {
 				abandon()

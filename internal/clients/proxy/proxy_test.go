@@ -31,7 +31,7 @@ type worker struct {
 func startWorker(t *testing.T, handlers ...http.HandlerFunc) *worker {
 	w := &worker{}
 	w.Server = httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/healthz" || r.URL.Path == "/v1/mux" {
+		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" || r.URL.Path == "/v1/mux" {
 			return
 		}
 		body, _ := io.ReadAll(r.Body)
