@@ -86,7 +86,7 @@ func New(cfg Config) *Router {
 type peers struct{ *peer.Transport }
 
 func (p peers) KnownLate(node string) bool {
-	return p.Health().Silence(node, p.Now()) > timing.Probe && p.Late(node) // a probe again, in case it is back
+	return p.Health().Absent(node, timing.Probe, p.Now()) && p.Late(node) // a probe again, in case it is back
 }
 
 // Listen starts to serve the requests that other workers forward.
