@@ -53,6 +53,10 @@ func newHold() *hold {
 		h.outcome = err
 		h.tenure.replicator.afterwards(&h.reply)
 	}
-	h.begin = func() { h.tenure.core.Await(h.txid, h.confirm, settled) }
+	h.begin = func() {
+		t := h.tenure // h may be in use again once Await returns
+		t.core.Await(h.txid, h.confirm, settled)
+		t.replicator.armNudge()
+	}
 	return h
 }

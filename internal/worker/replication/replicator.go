@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
@@ -83,6 +84,7 @@ type Replicator struct {
 	guard   // for the rest
 	node    *protocol.Node
 	inbound protocol.Message
+	nudger  nudger
 }
 
 // An opening is the wait for one tenant, shared by all its callers.
@@ -102,7 +104,7 @@ func Start(cfg Config) (*Replicator, error) {
 
 	var found protocol.Recovery
 	var err error
-	r.log, err = wal.Open(wal.Config{Dir: filepath.Join(cfg.Dir, "log"), Synced: r.synced, Failed: r.fatal},
+	r.log, err = wal.Open(wal.Config{Dir: filepath.Join(cfg.Dir, "log"), Synced: r.synced, Timed: r.timed, Failed: r.fatal},
 		func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) })
 	if err != nil {
 		return nil, err
@@ -129,7 +131,10 @@ func (r *Replicator) tick() {
 	start, ticker := time.Now(), time.NewTicker(protocol.TickInterval)
 	defer ticker.Stop()
 	for range ticker.C {
-		if !r.do(func() { r.node.Tick(time.Since(start)) }) {
+		if !r.do(func() {
+			r.node.Tick(time.Since(start))
+			r.cfg.Peers.Health().SetAble(r.node.Sound())
+		}) {
 			return
 		}
 	}
@@ -140,6 +145,8 @@ func (r *Replicator) synced(upTo uint64) {
 	r.post(func() { r.node.Synced(protocol.Offset(upTo)) })
 	r.started()
 }
+
+func (r *Replicator) timed(sync time.Duration) { r.cfg.Peers.Health().Waited(health.Disk, sync) }
 
 func (r *Replicator) fatal(err error) {
 	r.cfg.Logger.Error("stopping, because the log's disk has failed; repair or empty it, and start again", "error", err)
