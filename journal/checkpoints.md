@@ -48,6 +48,9 @@ tenant had about 40. So rare checkpoints win, and age is the wrong thing to boun
 The price is the first item: up to 4.5 minutes of commits are on three workers' disks and not yet in storage, where it was 1.5.
 `--checkpoint-after` shortens that.
 
+The interval has since become 10 minutes, so up to 15. With 40,000 active tenants, checkpoints were most of the writes to S3, and at one commit a
+second the longer interval also stores a quarter fewer bytes ([stored-bytes.md](stored-bytes.md)). The limits on the log's size are the same, and so is the longest replay.
+
 ## Wrong guess
 
 We expected failover time to be the limit. Opening a tenant costs the same with 20 records behind it or 400: the lease,

@@ -34,8 +34,9 @@ Since keys sort by pack and offset, neighbours become one hole.
 
 Erasing a dropped replica's entries in place would be prompt, but a torn write there would hide the rest of a live
 segment. Zeroing every released segment would double what a busy log writes. So only a quiet log pays: a spare is zeroed once
-it has waited two minutes, and a busy log overwrites it sooner. The longest path is 5 minutes in the current segment, 10 until the
-live entries around it have moved, 3 as a spare, and 6 at the unused end of a reused segment.
+it has waited two minutes, and a busy log overwrites it sooner. The longest path is 5 minutes in the current segment, 30 until the
+live entries around it have moved, 3 as a spare, and 6 at the unused end of a reused segment. Live entries first moved after 5 to 10 minutes. Once checkpoints
+came every 10, that would have copied two fifths of all records, so it is now 15 to 30.
 
 ## Copies
 

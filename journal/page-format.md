@@ -9,6 +9,8 @@ and that work counts towards 190 µs of CPU a commit.
 Unless a command is given, figures are from `go test ./internal/worker/pages -run xxx -bench .` on a 32-core virtual machine that
 other work was loading. They are good for comparisons within a run.
 
+Pages have since got patches, and checkpoints Zstandard: see [stored-bytes.md](stored-bytes.md).
+
 ## The index
 
 1. **Sorted runs, as in an LSM tree.** Each checkpoint is a run with its own index, and a lookup tries the runs in turn.

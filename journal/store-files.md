@@ -32,7 +32,7 @@ hole punched where a file was gives the space back at once, and nothing ever mov
 they would be written at least twice, claims would wait behind them in its log, and one bad byte would cost the whole
 index instead of one file.
 
-Small files stay in Pebble, where they need one fsync instead of two. In `BenchmarkFiles`, a put on all three stores costs
+Small files stayed in Pebble, until [erasure](erasure.md) ruled that out. There they needed one fsync instead of two. In `BenchmarkFiles`, a put on all three stores costs
 837 µs of CPU at 16,384 bytes and 1,557 µs at one byte more. With a file each, that byte made it 3,989 µs.
 
 ## The fence
