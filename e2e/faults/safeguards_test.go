@@ -28,6 +28,8 @@ func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", map[fault.Rule][]check.Promise{fault.StoreFence: {check.Durable}}},
 		{"standby-forgets", standbyForgets, "1h", map[fault.Rule][]check.Promise{fault.T2Intact: {check.Durable}}},
 		{"store-forgets", storeForgets, "1h", map[fault.Rule][]check.Promise{fault.S2: {check.Durable}}},
+		{"deposed-writer-gives-snapshot", deposedWriterGivesSnapshot, "1h", map[fault.Rule][]check.Promise{fault.C5: {check.Fenced}}},
+		{"transactions-overlap", transactionsOverlap, "1h", map[fault.Rule][]check.Promise{fault.Conflicts: {check.Serializable}}},
 		{"keys-repeat", keysRepeat, "1h", map[fault.Rule][]check.Promise{fault.Receipts: {check.Once}}},
 	}
 	for _, attack := range attacks {
@@ -142,5 +144,25 @@ func storeForgets(tr *trial) {
 
 func keysRepeat(tr *trial) {
 	tr.Start(workload.Traffic{Rate: 200, Clients: 2, Only: []workload.Kind{workload.KeyedWrite}})
+	tr.Pause(2 * time.Second)
+}
+
+// deposedWriterGivesSnapshot replaces the writer between a transaction's BEGIN and its first statement.
+func deposedWriterGivesSnapshot(tr *trial) {
+	tr.script(func() {
+		begun, deposed, ended := make(chan struct{}), make(chan struct{}), make(chan history.Send, 1)
+		go func() { ended <- tr.Client(0, firstWriter).Concurrent(func() { close(begun); <-deposed }) }()
+		<-begun
+		_, heal := depose(tr)
+		close(deposed)
+		defer tempt(func() history.Send { return <-ended })()
+		for _, h := range heal {
+			h()
+		}
+	})
+}
+
+func transactionsOverlap(tr *trial) {
+	tr.Start(workload.Traffic{Rate: 400, Clients: 3, Only: []workload.Kind{workload.Concurrent}})
 	tr.Pause(2 * time.Second)
 }

@@ -20,6 +20,7 @@ const (
 	S2           Rule = "s2"            // a store merges from both peers after every start
 	Receipts     Rule = "receipts"      // a repeated key is answered, not run
 	E4           Rule = "e4"            // after an attempt that may commit, no refusal says "not applied"
+	Conflicts    Rule = "conflicts"     // a transaction that catches up must get the answers that it got before
 	Timeouts     Rule = "timeouts"      // not a safeguard: with it off, a writer never doubts itself
 )
 

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
+	"paddock/internal/base/fault"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
@@ -21,7 +23,7 @@ func (r *run) mustCatchUp(kind sqltext.Kind) bool {
 	if t.transcript == nil || r.turn != writing {
 		return false
 	}
-	return kind.Writes() || t.triedToWrite && kind != sqltext.Rollback && (kind == sqltext.Commit || t.transcript.full(r.limits))
+	return kind.Writes() || r.plan.hot && t.concurrent() || t.triedToWrite && kind != sqltext.Rollback && (kind == sqltext.Commit || t.transcript.full(r.limits))
 }
 
 // catchUp makes the transaction an ordinary one on the latest pages, by running it again there. That is
@@ -45,8 +47,8 @@ func (r *run) catchUp() error {
 		return err
 	}
 	r.snapshot = nil
-	same, err := r.rerun(t)
-	if same {
+	culprit, err := r.rerun(t)
+	if culprit == 0 && err == nil {
 		old.Release()
 		return nil
 	}
@@ -58,9 +60,10 @@ func (r *run) catchUp() error {
 	case err != nil:
 		return err
 	case concurrent:
+		r.db.hotspots.blame(culprit)
 		return errConflict
 	}
-	if same, err = r.rerun(t); !same && err == nil {
+	if culprit, err = r.rerun(t); culprit != 0 {
 		err = errors.Join(errBehind, r.rewind())
 	}
 	return err
@@ -79,33 +82,50 @@ func (r *run) rewind() error {
 	return nil
 }
 
-// rerun runs a transcript on the run's pages, and says whether its client would have seen the same. After an
-// error the connection is broken.
-func (r *run) rerun(t *transcript) (same bool, err error) {
+// rerun runs a transcript on the run's pages. Unless its client would have seen the same, it returns the shape
+// of the statement that is to blame. After an error the connection is broken.
+func (r *run) rerun(t *transcript) (culprit uint64, err error) {
 	r.session = t.session
 	if err = r.bind(); err == nil {
 		_, err = r.conn.Execute(&t.begin, noRows{})
 	}
 	if err != nil {
 		r.conn.Break()
-		return false, err
+		return 0, err
 	}
 	// A subquery inside a write may decide otherwise now, as it would have had the transaction come later.
 	// But not if rowids are out of order: the highest would then be another's, where SQLite's is one's own.
-	var outOfOrder, decidedOtherwise bool
+	decidedOtherwise := false
 	for _, e := range t.entries {
 		again := &take{entry: e, again: true, rows: noRows{}}
 		seen, wrote, _, err := r.play(again)
 		if _, own := errors.AsType[*hrana.Error](err); err != nil && !own || r.conn.Broken() {
 			r.conn.Break()
-			return false, err
+			return 0, cmp.Or(err, error(errConflict))
 		}
-		outOfOrder, decidedOtherwise = outOfOrder || again.outOfOrder, decidedOtherwise || wrote != e.wrote
-		if seen != e.seen || outOfOrder && decidedOtherwise || !r.conn.InTransaction() {
-			return false, nil
+		if again.outOfOrder && r.tx.disorder == 0 {
+			r.tx.disorder = sqltext.Shape(e.step.SQL.Text)
+		}
+		decidedOtherwise = decidedOtherwise || wrote != e.wrote
+		switch {
+		case seen != e.seen && !fault.Off(fault.Conflicts), !r.conn.InTransaction():
+			return sqltext.Shape(e.step.SQL.Text), nil
+		case decidedOtherwise && r.tx.disorder != 0:
+			return r.tx.disorder, nil
 		}
 	}
-	return true, nil
+	return 0, nil
+}
+
+// checkOrder comes after a statement of a transaction that has caught up. If that left rowids out of order,
+// a write with a subquery is a conflict, since there is no first run to compare it with.
+func (r *run) checkOrder(kind sqltext.Kind) error {
+	if r.tx.disorder == 0 || !kind.Writes() || !r.conn.Selected() {
+		return nil
+	}
+	r.db.hotspots.blame(r.tx.disorder)
+	r.shown = latest
+	return cmp.Or(r.rewind(), error(errConflict))
 }
 
 // record runs a statement, and adds it to the transaction's transcript.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -175,6 +176,46 @@ func TestASettingMakesTransactionsConcurrent(t *testing.T) {
 		_, err := other.try(execute(increment))
 		is(t, err, engine.ErrOverloaded)
 		s.want(`ROLLBACK`, "")
+	})
+}
+
+func TestAStatementThatKeepsConflictingTakesTheTurn(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		tn.stream().script(bank)
+		var conflicts atomic.Int64
+		var clients sync.WaitGroup
+		start := time.Now()
+		for range 10 {
+			clients.Go(func() {
+				for committed := 0; committed < 30; {
+					s := tn.stream()
+					s.concurrent = true
+					s.script(`BEGIN; INSERT INTO entries DEFAULT VALUES`)
+					time.Sleep(9 * time.Millisecond)
+					s.run(increment + ` RETURNING n`)
+					time.Sleep(time.Millisecond)
+					if s.send(execute(`COMMIT`), closeStream)[0].Error == nil {
+						committed++
+					} else {
+						conflicts.Add(1)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		tn.stream().want(`SELECT n, (SELECT count(*) FROM entries) FROM counter`, "300,300")
+		if took := time.Since(start); conflicts.Load() > 20 || took > 400*time.Millisecond { // one at a time takes 3 s
+			t.Errorf("%d conflicts, in %v", conflicts.Load(), took)
+		}
+	})
+}
+
+func TestNoSubqueryMistakesAnothersRowForTheLatest(t *testing.T) {
+	atBank(t, func(_ *testing.T, tn *tenant) {
+		s := tn.concurrent().script(`INSERT INTO entries(memo) VALUES ('mine')`)
+		tn.stream().script(`INSERT INTO entries(memo) VALUES ('theirs')`)
+		s.script(`CREATE TABLE extra(a)`).wantConflict(`INSERT INTO lines(entry) SELECT max(id) FROM entries RETURNING entry`)
+		s.want(`SELECT group_concat(memo), (SELECT count(*) FROM lines) FROM entries`, "theirs,0")
 	})
 }
 

@@ -25,16 +25,17 @@ const (
 
 // A Database serves one tenant while this worker is its writer.
 type Database struct {
-	engine *Engine
-	name   string
-	id     lease.TenantID
-	serial uint64 // tells it from every other Database of the engine, earlier ones too
-	pages  *pages.DB
-	limits atomic.Pointer[Limits]
-	schema atomic.Pointer[sqlite.Schema] // as last seen; may be nil
-	shapes hrana.Shapes
-	habits habits
-	rowIDs atomic.Pointer[rowIDs] // nil until its first concurrent transaction
+	engine   *Engine
+	name     string
+	id       lease.TenantID
+	serial   uint64 // tells it from every other Database of the engine, earlier ones too
+	pages    *pages.DB
+	limits   atomic.Pointer[Limits]
+	schema   atomic.Pointer[sqlite.Schema] // as last seen; may be nil
+	shapes   hrana.Shapes
+	habits   habits
+	hotspots hotspots
+	rowIDs   atomic.Pointer[rowIDs] // nil until its first concurrent transaction
 
 	turn       fair.Queue // its holder alone uses pages.Writer
 	reads      fair.Queue

@@ -7,8 +7,8 @@ import (
 	"paddock/internal/base/sqltext"
 )
 
-// A plan is what a request may do, going by its text. Every attempt at a request has the same plan,
-// whatever the database holds by then, and so each knows whether to look for a receipt.
+// A plan is what a request may do, going by its text. Every attempt at a request that could commit takes
+// the turn, whatever the database holds by then, and so each knows to look for a receipt.
 type plan struct {
 	writes   bool // it needs the write turn
 	reads    bool
@@ -23,6 +23,7 @@ type plan struct {
 	concurrent bool   // or writes to an overlay, without the turn
 	drafts     bool   // which it has done, or may do here
 	tunes      bool   // it has a PRAGMA outside a transaction, whose effect a transcript would lack
+	hot        bool   // that has a statement over which others have conflicted
 	firstRead  []byte // in the transaction
 	habit      uint64 // its shape, if it takes a deferred transaction's snapshot
 
@@ -39,9 +40,7 @@ var errPlanTooLarge = fmt.Errorf("%w: with its stored SQL written out it has ove
 func (r *run) makePlan() error {
 	p, size := &r.plan, 0
 	*p = plan{open: r.inTransaction(), readOnly: r.tx.readOnly, concurrent: r.tx.concurrent(), drafts: r.tx.concurrent() && r.tx.triedToWrite}
-	defer func() {
-		p.writes = p.writes || p.drafts && (p.tunes || r.tx.transcript != nil && r.tx.transcript.full(r.limits))
-	}()
+	defer r.planCatchUp()
 	fits := func(sql *hrana.SQL) bool {
 		r.stored.resolve(sql)
 		size += len(sql.Text)
@@ -56,7 +55,7 @@ func (r *run) makePlan() error {
 					return errPlanTooLarge
 				}
 				p.unknown = p.unknown || !sql.HasText
-				p.add(r.req, sql.Text, len(req.Steps[j].Condition) > 0)
+				r.planStatement(sql.Text, len(req.Steps[j].Condition) > 0)
 			}
 		case hrana.Sequence:
 			if !fits(&req.SQL) {
@@ -64,7 +63,7 @@ func (r *run) makePlan() error {
 			}
 			p.unknown = p.unknown || !req.SQL.HasText
 			for stmt, rest := sqltext.Cut(req.SQL.Text); stmt != nil; stmt, rest = sqltext.Cut(rest) {
-				p.add(r.req, stmt, false)
+				r.planStatement(stmt, false)
 			}
 		case hrana.Describe:
 			r.stored.resolve(&req.SQL)
@@ -84,6 +83,14 @@ func (r *run) makePlan() error {
 	return nil
 }
 
+// planCatchUp gives the turn to a concurrent transaction that shouldn't go on without it.
+func (r *run) planCatchUp() {
+	p := &r.plan
+	full := r.tx.transcript != nil && r.tx.transcript.full(r.limits)
+	p.hot = p.hot && p.open
+	p.writes = p.writes || p.hot || p.drafts && (p.tunes || full)
+}
+
 func (p *plan) refuse(index int, err *hrana.Error) {
 	if p.refused == nil {
 		p.refused = map[int]*hrana.Error{}
@@ -91,9 +98,12 @@ func (p *plan) refuse(index int, err *hrana.Error) {
 	p.refused[index] = err
 }
 
-func (p *plan) add(req *Request, sql []byte, conditional bool) {
-	kind := sqltext.Classify(sql)
-	concurrent := req.beginsConcurrent(kind, sql)
+func (r *run) planStatement(sql []byte, conditional bool) {
+	p, kind := &r.plan, sqltext.Classify(sql)
+	concurrent := r.req.beginsConcurrent(kind, sql)
+	if r.req.Concurrent && p.open && p.concurrent && r.db.hotspots.use(sql) {
+		p.hot = true
+	}
 	switch {
 	case p.open && p.concurrent && changesRows(kind):
 		p.drafts = true

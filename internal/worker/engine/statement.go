@@ -45,6 +45,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	if err = r.prepareFor(kind); err == nil {
 		effect, err = r.execute(kind, step, rows)
 	}
+	if err == nil {
+		err = r.checkOrder(kind)
+	}
 	if err != nil {
 		r.look()
 	}

@@ -14,9 +14,11 @@ import (
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
 	readOnly     bool
-	triedToWrite bool   // so its COMMIT gets a receipt even if nothing changed
-	keepsTurn    bool   // it was concurrent, and has caught up
-	habit        uint64 // the shape of its first query, if it is deferred and hasn't written
+	triedToWrite bool // so its COMMIT gets a receipt even if nothing changed
+	keepsTurn    bool // it was concurrent, and has caught up
+	// disorder is then the shape of the statement that gave a row a rowid out of order, if one did.
+	disorder uint64
+	habit    uint64 // the shape of its first query, if it is deferred and hasn't written
 
 	proved bool       // its client has had an answer since it took its snapshot (C7)
 	txid   lease.TXID // of that snapshot

@@ -54,6 +54,18 @@ func (c Client) Transact(meanwhile func()) history.Send {
 	})
 }
 
+// Concurrent begins a concurrent transaction, calls meanwhile, and only then takes its snapshot, appends a mark and commits.
+func (c Client) Concurrent(meanwhile func()) history.Send {
+	return c.run(Concurrent, func(o *op) {
+		o.Parts, o.Concurrent = 1, true
+		s := &stream{op: o}
+		s.step(history.Begin, 0, execute(statement("BEGIN CONCURRENT")))
+		meanwhile()
+		s.slip(0)
+		s.step(history.Commit, 0, execute(statement("COMMIT")), closeStream)
+	})
+}
+
 // Fork forks the tenant, reads the fork and deletes it, calls meanwhile, and looks for the fork again.
 func (c Client) Fork(meanwhile func()) history.Send {
 	return c.run(Fork, func(o *op) {
