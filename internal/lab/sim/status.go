@@ -43,6 +43,9 @@ func (w *world) poll() {
 	w.after(w.upTo(400*time.Millisecond), w.poll)
 	if !w.saysRedundant() {
 		if w.Healthy {
+			for _, k := range w.workers {
+				w.logf("%s reports %+v", k.name, k.node.Status())
+			}
 			w.fail("the status says not redundant, and nothing has failed")
 		}
 		return
