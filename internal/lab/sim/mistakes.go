@@ -61,8 +61,11 @@ func (w *world) mendLosses() {
 		return
 	}
 	w.runFor(pause) // for messages still on their way
-	for end := w.now + 5*time.Minute; w.err == nil; w.runFor(pause) {
-		i := slices.IndexFunc(w.tenants, func(h *history) bool { return len(w.lostBy(h)) >= 2 })
+	waits := func(h *history) bool { return len(w.lostBy(h)) >= 2 }
+	for i, end := 0, w.now+5*time.Minute; w.err == nil; w.runFor(pause) {
+		if !waits(w.tenants[i]) { // one tenant at a time, since two may need one worker's different directories
+			i = slices.IndexFunc(w.tenants, waits)
+		}
 		if i < 0 {
 			return
 		}

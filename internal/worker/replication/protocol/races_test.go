@@ -189,6 +189,18 @@ func TestFirstHeadCarriesNoCheckpointThatARetryWouldTakeBack(t *testing.T) {
 	}
 }
 
+func TestWordOfAStaleNumberCostsNoStandbyThatIsStillAttaching(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	s.workers["b"].held, s.workers["c"].held = true, true
+	a := s.open("a")
+	a.Receive("b", &Message{Kind: Check, Tenant: testTenant, Lease: a.tenure.Head().Lease})
+	s.workers["b"].held, s.workers["c"].held = false, false
+	s.run()
+	if got := a.tenure.Head().Route().Standbys; len(got) != 2 {
+		t.Errorf("the standbys are %v", got)
+	}
+}
+
 func TestSleepLeavesNothingBehind(t *testing.T) {
 	s := newScript(t, "a", "b", "c")
 	a := s.open("a")

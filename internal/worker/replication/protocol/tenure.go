@@ -256,7 +256,7 @@ func (n *Node) onCheck(from string, m *Message) {
 	if m.End.TXID > t.head.TXID {
 		n.env.Host.Hurry(t)
 	}
-	if s := t.standby(from); s != nil && s.replica == m.From && !m.OK {
+	if s := t.standby(from); s != nil && s.replica != 0 && s.replica == m.From && !m.OK {
 		t.lose(s)
 	}
 }
