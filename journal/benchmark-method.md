@@ -25,6 +25,16 @@ So each system runs alone, from empty disks, and whole turns alternate.
 To check that PostgreSQL is set up well, it was compared with a separate, earlier tuning run on the same kind of machine:
 17,159 commits a second at 387 µs each here, on a shared machine and without huge pages, against 18,276 at 379 µs.
 
+## Tenants that have lived
+
+The headline came from 8,000 copies of one three-table template, which is the best case for sharing connections, and no fleet stays
+like that. `--schema migrated` has each tenant take 20 migrations between random amounts of growth. One of them rebuilds `accounts`, so
+that a table of the posting moves too: otherwise a design that shares by the tables in use would pass without facing the problem.
+`pristine` has the same text, and the migrations add no index that the posting writes, so any gap between them is the engine's.
+
+The migrations are the tenant's own SQL, in one transaction. The cluster's own would stay for good in a cluster that was only joined, and
+couldn't be spaced by growth. Tenants sleep before they are measured, or the run would pay for the migrations' checkpoints.
+
 ## Telling a fault's victims from the rest
 
 A histogram for each second and writer would be exact, but at 1,000 writers, 600 seconds and 20 shards it is 12 million

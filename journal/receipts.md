@@ -48,14 +48,56 @@ commits and then opens another transaction can't write its row. A restore brings
 A fork or an export takes them along. The tenant's own SQL can delete them. And a full database can't record that a write failed.
 So receipts stay beside the pages.
 
-Clients' keys go into immutable segments in the checkpoints. Each key needs an index entry in memory, 8 bytes, which
+Clients' keys go into immutable segments in the checkpoints. Each key needs an index entry in memory, which
 is why plain keys, kept for a day, have a quota.
 
 | `go test ./internal/base/receipt -bench Posting` | CPU, checkpoints included | In the log | In storage |
 |---|---|---|---|
 | Made by a worker | 0.9 µs | 92 bytes | none |
 | Stamped | 2.1 µs | 104 bytes | 47 bytes |
-| Plain, a day's worth held | 6.0 µs | 104 bytes | 47 bytes |
+| Plain, a day's worth held at three a second | 6.0 µs | 104 bytes | 47 bytes |
+
+## A day of plain keys
+
+A new key must be shown to be in none of the segments. That was a binary search in each, and a busy tenant's segments stop merging
+at about 48,000 keys. So a commit went from 131 µs to 632 with 4.6 million held, and the quota had to be 5 million: under three hours of a hot tenant.
+
+| Option | Why not, or why |
+|---|---|
+| A Bloom or fuse filter for each segment | Still 900 probes for a day, and their false hits add up. |
+| One table for the whole day | One probe. But it can't be stored a piece at a time, so a new writer must build it from 43 million keys. |
+| Indexes left on disk, read by block | No memory. But after a failover each commit waits for storage, in the write turn. |
+| A 16-bit fuse filter for each run of segments | Half the memory. But it can't say which segment, and a key in 3,000 would be a false hit that reads megabytes. |
+| A hash table for each run of 32 segments, searched as it is stored | **Chosen.** 4.25 bytes a key, written once, and about 60 tables for a day. By calculation one key in 130,000 is a false hit, which reads one segment. |
+
+Only the last was built. `go test ./internal/base/receipt -bench PlainKeys`, µs for all that a receipt costs, one run each on a busy machine:
+
+| Keys held | Before | With tables | And their misses overlapped | Memory before, MB | Now |
+|---|---|---|---|---|---|
+| Few | 5.7 | 5.3 | 6.9 | 1.6 | 0.9 |
+| 1 million | 15.4 | 13.1 | 7.8 | 9.6 | 5.2 |
+| 4.6 million | 42.6 | 16.0 | 6.1 | 38.5 | 20.4 |
+| 15 million | over the quota | 17.6 | 10.1 | | 64.8 |
+| 43 million | over the quota | | 12.1 | | 190 |
+
+We expected the processor to overlap the misses of 50 independent tables by itself. It didn't: each scan ends in a branch on what it read,
+and 45% of the profile sat there. A loop that only touches each bucket first removed most of that.
+
+On real processes the old search cost several times the microbenchmark's figure, probably since SQL cools the caches between two searches.
+The table has `paddock bench --tenants 1 --via plain --clients 64`, in CPU µs a commit, three runs in turn on a virtual machine whose host
+was busy. To get there in seconds, a scratch build added 100 keys to each commit until the tenant was full.
+
+| | Few keys | 4.5 million | Ratio in each run |
+|---|---|---|---|
+| Before | 413, 490, 494 | 818, 689, 767 | 1.98, 1.41, 1.55 |
+| Now | 605, 316, 480 | 617, 365, 520 | 1.02, 1.15, 1.08 |
+
+On another busy machine, with data in memory and no such help, twelve runs of 40 s took one tenant to 4.9 million keys at 263 to 422 µs, with no
+trend. One run there, filled to 44 million with empty answers, cost 261 µs. Its writer, at 1.1 GB resident, was then killed, and the next keyed
+write was answered in 351 ms. Slow storage will take longer over those 190 MB.
+
+The memory is bounded for each tenant, by its quota, and not for a worker. Warming fetches the tables ahead, but not the
+receipts, which are 2 GB for such a day.
 
 ## Wrong guesses
 
