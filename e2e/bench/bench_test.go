@@ -20,6 +20,7 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 	for command, pattern := range map[string]string{
 		"stampede --runs 1 --tenants 100 --large-mb 2":                                              clean,
 		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill":                             clean,
+		"orm --modes concurrent --duration 1s --rate 0":                                             `concurrent +20 clients(?s).*books=ok`,
 		"moves --runs 1 --moves 2":                                                                  clean,
 		"restart --runs 1 --tenants 50 --rate 100":                                                  clean,
 		"office --engines sqlite,paddock --sizes-mb 1 --each 0 --tenants 5 --rate 50 --duration 1s": `(?s)bank feed.*mixed, on Paddock`,

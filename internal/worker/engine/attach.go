@@ -100,6 +100,9 @@ func (r *run) version() sqlite.Version {
 func (r *run) detach() {
 	if r.defines && (r.conn == nil || !r.conn.Writing()) {
 		r.defines = false
+		if numbers := r.db.rowIDs.Load(); numbers != nil {
+			numbers.forget()
+		}
 		r.db.schema.Store(nil)
 	}
 	if r.attachment == detached {

@@ -104,6 +104,10 @@ func TestConcurrentTransactionsKeepTheirRowIDs(t *testing.T) {
 		// Alone, one that is rolled back leaves no gap.
 		post(tn.concurrent(), "5").want(`ROLLBACK`, "")
 		post(tn.stream(), "5").want(`PRAGMA integrity_check`, "ok")
+
+		// A new table starts from 1, though it has an old one's root page.
+		a.script(`DROP TABLE lines; CREATE TABLE fresh(id INTEGER PRIMARY KEY)`)
+		tn.concurrent().script(`INSERT INTO fresh DEFAULT VALUES`).script(`COMMIT`).want(`SELECT id FROM fresh`, "1")
 	})
 }
 

@@ -36,6 +36,14 @@ func (n *rowIDs) leave() {
 	}
 }
 
+// forget follows a change of schema, after which a root page may be another table's.
+func (n *rowIDs) forget() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.reserved)
+	clear(n.written)
+}
+
 // reserve returns the rowid for a concurrent transaction's row, for which SQLite proposes one.
 func (n *rowIDs) reserve(table uint32, proposed int64) int64 {
 	n.mu.Lock()

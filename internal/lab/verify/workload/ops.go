@@ -225,6 +225,12 @@ func (o *op) maybeReplay(req request) {
 		return
 	}
 	o.later = func() {
+		switch o.ID % 4 { // a key is the same with a new stamp, or with none
+		case 1:
+			req.stamp = strconv.FormatInt(time.Now().UnixMilli(), 10)
+		case 2:
+			req.stamp = ""
+		}
 		o.do(o.anyWorker(), req)
 		if req.step == history.Write && o.oneIn(4) {
 			// Its mark is one that the op doesn't have, so the checker sees it if it applies.
