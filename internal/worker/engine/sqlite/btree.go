@@ -17,7 +17,8 @@ type btrees struct {
 	ctx    context.Context
 	pages  Pages
 	layout layout
-	budget int // pages left to read
+	budget int    // pages left to read
+	room   []byte // for the first of them; may be nil
 
 	unreadable bool  // the file made no sense, or the budget ran out
 	err        error // from pages
@@ -35,7 +36,11 @@ func (t *btrees) page(number uint32) []byte {
 		t.unreadable = true
 		return nil
 	}
-	page := make([]byte, size)
+	if len(t.room) < size {
+		t.room = make([]byte, size)
+	}
+	page := t.room[:size]
+	t.room = t.room[size:]
 	if n, err := t.pages.ReadAt(t.ctx, page, int64(number-1)*int64(size)); n < size {
 		if t.unreadable = true; !errors.Is(err, io.EOF) {
 			t.err = err

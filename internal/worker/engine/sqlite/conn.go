@@ -74,14 +74,15 @@ type Conn struct {
 	leash   leash
 	on      Binding
 
-	schema   Schema  // what db has parsed; zero if unknown
-	layout   layout  // of the only kind of file that db can open
-	version  Version // what db's page cache holds
-	settings Settings
-	limits   Limits
-	guard    guard
-	stmts    stmtCache
-	row      []hrana.Value
+	schema         Schema  // what db has parsed; zero if unknown
+	layout         layout  // of the only kind of file that db can open
+	version        Version // what db's page cache holds
+	settings       Settings
+	limits         Limits
+	guard          guard
+	stmts          stmtCache
+	statisticsRoom statisticsRoom
+	row            []hrana.Value
 
 	whole               bool  // SQLite has read the schema itself: see parse.go
 	extended            bool  // has FTS5 and R*Tree
@@ -91,6 +92,7 @@ type Conn struct {
 	cause               error // why we made the running statement fail
 
 	idle      *list.Element // the rest belongs to the pool
+	borrowed  bool          // it has its schema for one request, so far
 	idleSince time.Time
 	idleBytes int64
 }

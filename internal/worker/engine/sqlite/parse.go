@@ -4,6 +4,11 @@ package sqlite
 // its statements name, and that serves every tenant in which those are the same. A statement that isn't
 // on the list in sharing.go, or a schema that has no catalog, needs SQLite to parse the whole of it.
 
+// canTake says whether c may be given another tenant's schema that has another sum.
+func (c *Conn) canTake(schema *Schema) bool {
+	return !c.whole && schema.catalog != nil && c.layout == schema.layout && c.extended == schema.virtual && c.db.Collations() == c.collations
+}
+
 // useSchema makes what c has parsed agree with schema.
 func (c *Conn) useSchema(schema *Schema) error {
 	switch {
@@ -14,7 +19,7 @@ func (c *Conn) useSchema(schema *Schema) error {
 		return c.reset(schema)
 	case c.schema.catalog == schema.catalog:
 		return nil
-	case c.schema.sum == schema.sum || c.db.Collations() == c.collations && c.extended == schema.virtual && c.db.Fits(schema.catalog):
+	case c.schema.sum == schema.sum || c.canTake(schema) && c.db.Fits(schema.catalog):
 		c.disconnectVirtualTables()
 		c.db.Use(schema.catalog)
 		c.schema = *schema

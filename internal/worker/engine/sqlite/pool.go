@@ -28,6 +28,7 @@ type Pool struct {
 	mu       sync.Mutex
 	bySchema map[fingerprint][]*Conn // latest last
 	byAge    list.List               // oldest first
+	gets     int64
 	stats    PoolStats
 }
 
@@ -59,18 +60,34 @@ func (p *Pool) Stats() PoolStats {
 }
 
 // Get returns the connection that is cheapest to attach to on, whose schema is given.
-func (p *Pool) Get(on Binding, schema *Schema) (*Conn, error) {
+func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
 	near, _ := p.nearby.Get().(*Conn)
 	p.mu.Lock()
-	c := p.choose(on.Version, schema, near)
+	frequent := p.noteGet(schema)
+	c := p.withSchema(on.Version, schema, near)
+	hit := c != nil
+	if !hit {
+		c = p.spare(schema, frequent, near)
+	}
+	switch {
+	case hit:
+		p.stats.Reused++
+	case c != nil:
+		p.stats.Reloaded++
+	default:
+		p.stats.Opened++
+	}
 	if c != nil {
 		p.remove(c)
 	}
 	p.mu.Unlock()
-	if c != nil {
-		return c, nil
+	if c == nil {
+		c, err = p.open(on, schema)
 	}
-	return p.open(on, schema)
+	if err == nil {
+		c.borrowed = !hit && !frequent
+	}
+	return c, err
 }
 
 // OpenAlone returns a new connection, attached to on, that has seen no other database. The caller
@@ -91,28 +108,58 @@ func (p *Pool) OpenAlone(on Binding) (*Conn, error) {
 	return c, nil
 }
 
-func (p *Pool) choose(version Version, schema *Schema, near *Conn) *Conn {
-	if same := p.bySchema[schema.sum]; len(same) > 0 {
-		p.stats.Reused++
-		for _, c := range same[max(0, len(same)-8):] {
-			if c.version == version { // its page cache is good too
-				return c
-			}
-		}
-		if near != nil && near.idle != nil && near.schema.sum == schema.sum {
-			return near
-		}
-		return same[len(same)-1]
+// noteGet says whether a database asks so often that a connection of its own would still be there.
+func (p *Pool) noteGet(schema *Schema) (frequent bool) {
+	p.gets++
+	frequent = *schema.lastGet != 0 && p.gets-*schema.lastGet < p.maxBytes/maxSpareBytes
+	*schema.lastGet = p.gets
+	return frequent
+}
+
+// latest is how many of the connections that were last put back are worth looking through.
+const latest = 8
+
+// withSchema returns a connection that last served this schema, or nil.
+func (p *Pool) withSchema(version Version, schema *Schema, near *Conn) *Conn {
+	same := p.bySchema[schema.sum]
+	if len(same) == 0 {
+		return nil
 	}
-	if oldest := p.byAge.Front(); oldest != nil && p.stats.IdleBytes > p.maxBytes/8*7 {
-		c := oldest.Value.(*Conn)
-		if c.Memory() <= maxSpareBytes && c.layout == schema.layout && c.extended == schema.virtual && !c.whole && schema.catalog != nil && c.db.Collations() == c.collations {
-			p.stats.Reloaded++
+	for _, c := range same[max(0, len(same)-latest):] {
+		if c.version == version { // its page cache is good too
 			return c
 		}
 	}
-	p.stats.Opened++
-	return nil
+	if near != nil && near.idle != nil && near.schema.sum == schema.sum {
+		return near
+	}
+	return same[len(same)-1]
+}
+
+// spare returns a connection that may be given another schema, or nil if a new one is better.
+//
+// A schema that is seldom used would be evicted before its next request. All of those borrow the same few
+// connections, which stay in the CPU's cache, and leave the rest to the frequent ones.
+func (p *Pool) spare(schema *Schema, frequent bool, near *Conn) *Conn {
+	if !frequent {
+		if near != nil && near.idle != nil && near.borrowed && near.canTake(schema) {
+			return near
+		}
+		for e, i := p.byAge.Back(), 0; e != nil && i < 4*latest; e, i = e.Prev(), i+1 {
+			if c := e.Value.(*Conn); c.borrowed && c.canTake(schema) {
+				return c
+			}
+		}
+	}
+	oldest := p.byAge.Front()
+	if oldest == nil || p.stats.IdleBytes <= p.maxBytes/8*7 {
+		return nil
+	}
+	c := oldest.Value.(*Conn)
+	if c.Memory() > maxSpareBytes || !c.canTake(schema) {
+		return nil
+	}
+	return c
 }
 
 func (p *Pool) remove(c *Conn) {

@@ -25,6 +25,7 @@ type Schema struct {
 	virtual bool // it may have virtual tables
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
+	lastGet    *int64        // the pool's count of requests when it last served one for this; guarded by its mutex
 	statistics *statistics   // nil if it has none
 }
 
@@ -80,7 +81,7 @@ func ReadSchema(ctx context.Context, pages Pages, _ uint64) (Schema, error) {
 	if err := readHeader(ctx, pages, &h); err != nil {
 		return Schema{}, err
 	}
-	s := Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}}
+	s := Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}, lastGet: new(int64)}
 	sum := sha256.New()
 	sum.Write(fmt.Append(nil, s.layout))
 

@@ -40,29 +40,49 @@ func (s *statistics) notePlan(sql, plan uint64) {
 	s.plans[sql] = plan
 }
 
+// statisticsRoom is what a connection reads statistics into.
+type statisticsRoom struct {
+	pages []byte
+	rows  []record
+	found core.Statistics
+}
+
+// statisticsPages is how many pages a table's statistics usually take to find and read.
+const statisticsPages = 8
+
 // Statistics reads a table's from the attached database. If that fails, so does the statement.
-func (h *host) Statistics(table string) (found core.Statistics) {
+func (h *host) Statistics(table string) core.Statistics {
 	defer h.leash.tighten(h.leash.slacken())
-	file := btrees{ctx: h.on.Ctx, pages: h.on.Pages, layout: h.layout, budget: maxSchemaPages}
-	known := h.schema.statistics
-	for _, row := range known.rows(&file, 0, table) {
+	room, known := &h.statisticsRoom, h.schema.statistics
+	if room.pages == nil {
+		room.pages = make([]byte, statisticsPages*4096)
+	}
+	file := btrees{ctx: h.on.Ctx, pages: h.on.Pages, layout: h.layout, budget: maxSchemaPages, room: room.pages}
+	found := core.Statistics{Summaries: room.found.Summaries[:0], Samples: room.found.Samples[:0]}
+	room.rows = known.rows(room.rows, &file, 0, table)
+	for _, row := range room.rows {
 		found.Summaries = append(found.Summaries, core.Summary{Index: row[1], Counts: row[2]})
 	}
-	for _, row := range known.rows(&file, 1, table) {
+	room.rows = known.rows(room.rows, &file, 1, table)
+	for _, row := range room.rows {
 		found.Samples = append(found.Samples, core.Sample{Index: row[1], Equal: row[2], Less: row[3], DistinctLess: row[4], Key: row[5]})
+	}
+	room.found = found
+	if maxSchemaPages-file.budget > statisticsPages {
+		*room = statisticsRoom{pages: room.pages} // or it would keep the other pages alive
 	}
 	_ = (*Conn)(h).abort(file.err)
 	return found
 }
 
-// rows returns a table's from sqlite_stat1 (0) or sqlite_stat4 (1).
-func (s *statistics) rows(file *btrees, which int, table string) []record {
+// rows returns a table's from sqlite_stat1 (0) or sqlite_stat4 (1), in room if they fit.
+func (s *statistics) rows(room []record, file *btrees, which int, table string) []record {
 	if s.roots[which] == 0 {
-		return nil
+		return room[:0]
 	}
 	if spans := s.spans[which].Load(); spans != nil {
 		span := (*spans)[table]
-		if rows := span.read(file, s.roots[which], table); len(rows) == span.count {
+		if rows := span.read(room[:0], file, s.roots[which], table); len(rows) == span.count {
 			return rows
 		}
 	}
@@ -71,7 +91,7 @@ func (s *statistics) rows(file *btrees, which int, table string) []record {
 	if !file.unreadable {
 		s.spans[which].Store(&spans)
 	}
-	return spans[table].read(file, s.roots[which], table)
+	return spans[table].read(room[:0], file, s.roots[which], table)
 }
 
 func findSpans(file *btrees, root uint32) map[string]span {
@@ -88,11 +108,10 @@ func findSpans(file *btrees, root uint32) map[string]span {
 	return spans
 }
 
-func (s span) read(file *btrees, root uint32, table string) []record {
+func (s span) read(rows []record, file *btrees, root uint32, table string) []record {
 	if s.count == 0 {
-		return nil
+		return rows
 	}
-	rows := make([]record, 0, s.count)
 	file.scan(root, s.rowids, func(_ int64, row []byte) {
 		if columns := decode(row); columns[0] == table || core.Fold(columns[0]) == table {
 			rows = append(rows, columns)

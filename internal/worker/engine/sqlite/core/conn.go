@@ -28,6 +28,7 @@ type Host interface {
 	// during the call.
 	Authorize(action Action, name, arg, database string) Verdict
 	// Statistics returns those of a table, whose name is folded, in the current [Catalog]'s database.
+	// They are valid until the next call.
 	Statistics(table string) Statistics
 	// Chance returns what replaces SQLite's own clock and choices, or nil.
 	Chance() Chance

@@ -85,6 +85,19 @@ const (
 	stmtFlags         = 152
 	stmtWeighedParams = 220 // expmask
 
+	// SortSubtask, VdbeSorter, SorterList, SorterRecord and KeyInfo
+	taskSorter           = 12
+	sorterKeyInfo        = 28
+	sorterTypes          = 68
+	allIntegers, allText = 1, 2 // two of those
+	listFirst            = 0
+	listBuffer           = 4
+	listBytes            = 8
+	recordNext           = 4
+	recordData           = 8
+	keyInfoColumns       = 6
+	keyInfoOrders        = 16
+
 	// FuncDef
 	functionFlags = 4
 	functionData  = 8

@@ -1,6 +1,11 @@
 package core
 
-import "github.com/zeebo/xxh3"
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
 
 // With a catalog, SQLite doesn't read statistics either. A table gets those of the current database
 // just before the planner weighs the ways to search it, and [Compiled] tells the caller that it did.
@@ -84,7 +89,7 @@ func (m *machine) estimate(table int32, e *estimates) {
 	m.set16(table+tableRowSize, e.rowSize)
 	m.set32(table+tableFlags, m.get32(table+tableFlags)&^(hasStat1|hasStat4))
 	for _, index := range e.indexes {
-		m._sqlite3DeleteIndexSamples(m.db, index.at)
+		m.deleteSamples(m.db, index.at)
 		m.set16(index.at+indexRowSize, index.rowSize)
 		m.set16(index.at+indexFlags, index.flags)
 	}
@@ -140,7 +145,7 @@ func (m *machine) addSummary(table int32, summary Summary) {
 	m.pop()
 }
 
-// addSamples lays out an index's samples as SQLite does: in one allocation, but for their keys.
+// addSamples lays out an index's samples as SQLite does, but with their keys in the same allocation.
 func (m *machine) addSamples(table, index int32, samples []Sample) {
 	if index == 0 || m.get32(index+indexSamples) != 0 {
 		return
@@ -151,32 +156,53 @@ func (m *machine) addSamples(table, index int32, samples []Sample) {
 	}
 	count, countsSize := int32(len(samples)), 8*columns
 	headsSize := (count*sampleSize + 7) &^ 7
-	sample := m.allocateZeros(int(headsSize) + int(countsSize)*(1+3*len(samples)))
-	counts := sample + headsSize
+	const slack = 8 // SQLite may read past a damaged key
+	size := int(headsSize) + int(countsSize)*(1+3*len(samples))
+	for _, s := range samples {
+		size += len(s.Key) + slack
+	}
+	sample := m.allocateZeros(size)
+	next := sample + headsSize + countsSize
 	m.set32(table+tableFlags, m.get32(table+tableFlags)|hasStat4)
 	m.set32(index+indexSamples, sample)
 	m.set32(index+indexSampleCount, count)
-	m.set32(index+indexSampleRoom, count)
+	m.set32(index+indexSampleRoom, inOneAllocation)
 	m.set32(index+indexSampleColumns, columns)
-	m.set32(index+indexAverages, counts)
-
-	texts := m.push()
+	m.set32(index+indexAverages, sample+headsSize)
 	for _, s := range samples {
-		text := m.newRow(texts, s.Equal, s.Less, s.DistinctLess)
-		for i := range int32(3) {
-			counts += countsSize
-			m.set32(sample+sampleCounts+4*i, counts)
-			m._decodeIntArray(m.get32(texts+4*i), columns, counts, 0, 0)
+		for i, counts := range [...]string{s.Equal, s.Less, s.DistinctLess} {
+			m.set32(sample+sampleCounts+4*int32(i), next)
+			decodeCounts(m.bytes(next, countsSize), counts)
+			next += countsSize
 		}
-		m.Xsqlite3_free(text)
-		key := m.allocateZeros(len(s.Key) + 8) // SQLite may read past a damaged one
-		copy(m.bytes(key, int32(len(s.Key))), s.Key)
-		m.set32(sample+sampleKey, key)
+		m.set32(sample+sampleKey, next)
 		m.set32(sample+sampleKeySize, int32(len(s.Key)))
+		next += int32(copy(m.memory[next:], s.Key) + slack)
 		sample += sampleSize
 	}
-	m.pop()
 	m._initAvgEq(index)
+}
+
+// decodeCounts reads numbers that are set apart by spaces, as far as there is room for them.
+func decodeCounts(room []byte, text string) {
+	for ; len(room) > 0 && text != ""; room = room[8:] {
+		var count uint64
+		for ; text != "" && text[0]-'0' <= 9; text = text[1:] {
+			count = 10*count + uint64(text[0]-'0')
+		}
+		binary.LittleEndian.PutUint64(room, count)
+		text = strings.TrimPrefix(text, " ")
+	}
+}
+
+// inOneAllocation marks addSamples' work, in a field that only SQLite's own loading uses.
+const inOneAllocation = -1
+
+func (m *machine) deleteSamples(db, index int32) {
+	if m.get32(index+indexSampleRoom) == inOneAllocation {
+		m.set32(index+indexSampleCount, 0) // so no key is freed by itself
+	}
+	m._sqlite3DeleteIndexSamples(db, index)
 }
 
 // finishProgram is called for each program of a statement: its own, and each trigger's.

@@ -32,14 +32,17 @@ var hooks = map[string]string{
 	"_go_authorizer":             "authorize",
 	"_go_func":                   "base64Function",
 
-	"_sqlite3HashFind":        "find",
-	"_sqlite3SchemaClear":     "clearSchema",
-	"_btreeCursor":            "openCursor",
-	"_sqlite3BtreeClearTable": "clearTable",
-	"_sqlite3BtreeBeginTrans": "beginTransaction",
-	"_sqlite3AnalysisLoad":    "readAllStatistics",
-	"_whereLoopAddBtree":      "planTable",
-	"_resolveP2Values":        "finishProgram",
+	"_sqlite3HashFind":           "find",
+	"_sqlite3SchemaClear":        "clearSchema",
+	"_btreeCursor":               "openCursor",
+	"_sqlite3BtreeClearTable":    "clearTable",
+	"_sqlite3BtreeBeginTrans":    "beginTransaction",
+	"_sqlite3AnalysisLoad":       "readAllStatistics",
+	"_whereLoopAddBtree":         "planTable",
+	"_resolveP2Values":           "finishProgram",
+	"_sqlite3DeleteIndexSamples": "deleteSamples",
+
+	"_vdbeSorterSort": "sortRecords",
 }
 
 // A patch replaces text that occurs once in a function.
