@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -128,17 +129,25 @@ func measure(b *testing.B, tenants []benchTenant, bodies ...[]byte) {
 	b.ResetTimer()
 	defer reportCPU(b)()
 	b.RunParallel(func(pb *testing.PB) {
-		var answer []byte
-		var req engine.Request
-		var err error
+		var client benchClient
 		for pb.Next() {
-			tn := &tenants[rand.IntN(len(tenants))]
-			req.Body, req.Log = bodies[rand.IntN(len(bodies))], &tn.log
-			if answer, _, err = tn.Serve(b.Context(), &req, answer[:0]); err != nil || bytes.Contains(answer, []byte(`"message"`)) {
-				b.Errorf("%v %.500s", err, answer)
-			}
+			client.send(b, &tenants[rand.IntN(len(tenants))], bodies[rand.IntN(len(bodies))])
 		}
 	})
+}
+
+type benchClient struct {
+	req    engine.Request
+	answer []byte
+}
+
+func (c *benchClient) send(b *testing.B, tn *benchTenant, body []byte) {
+	var err error
+	c.req.Body, c.req.Log = body, &tn.log
+	c.answer, _, err = tn.Serve(b.Context(), &c.req, c.answer[:0])
+	if err != nil || bytes.Contains(c.answer, []byte(`"message"`)) {
+		b.Errorf("%v %.500s", err, c.answer)
+	}
 }
 
 func none(int) string       { return "" }
@@ -172,6 +181,35 @@ func BenchmarkPosting(b *testing.B) {
 			measure(b, tenants, postings(tenants[0].stream(), 256)...)
 		})
 	}
+}
+
+// BenchmarkSteadyPosting has 8,000 tenants that have each posted 100 times already, so all their busy pages
+// are their own. Each core has its own tenants, and sends 30% of its postings to one of them.
+func BenchmarkSteadyPosting(b *testing.B) {
+	tenants := benchTenants(b, 8000, ledger.EntriesIn(1e6), "", none)
+	bodies := postings(tenants[0].stream(), 256)
+	post := func(b *testing.B, count int, pick func(own []benchTenant, i int) *benchTenant) {
+		var cores sync.WaitGroup
+		for own := range slices.Chunk(tenants, len(tenants)/runtime.GOMAXPROCS(0)) {
+			cores.Go(func() {
+				var client benchClient
+				for i := range count * len(own) / len(tenants) {
+					client.send(b, pick(own, i), bodies[rand.IntN(len(bodies))])
+				}
+			})
+		}
+		cores.Wait()
+	}
+	post(b, 100*len(tenants), func(own []benchTenant, i int) *benchTenant { return &own[i%len(own)] })
+	b.Run("uneven", func(b *testing.B) {
+		defer reportCPU(b)()
+		post(b, b.N, func(own []benchTenant, _ int) *benchTenant {
+			if rand.IntN(10) < 3 {
+				return &own[0]
+			}
+			return &own[rand.IntN(len(own))]
+		})
+	})
 }
 
 // BenchmarkLayouts runs postings, and then a query that the planner has to think about, on tenants that
