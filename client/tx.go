@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/hrana"
 )
 
-const (
-	firstBackoff = 10 * time.Millisecond
-	maxBackoff   = 500 * time.Millisecond
-)
+var retries = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
 
 // A Tx is an interactive transaction. Other writers of the tenant wait for it, so keep it short:
 // after 5 seconds of silence it may be rolled back. It is not safe for concurrent use.
@@ -78,10 +76,10 @@ func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 	if keyOf(ctx) != "" {
 		once = db.transactWithKey
 	}
-	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	for failures := 1; ; failures++ {
 		err := once(ctx, fn)
 		again := Code(err) == TransactionLost || Code(err) == TransactionConflict
-		if !again || time.Now().After(deadline) || !ctxtime.Sleep(ctx, backoff) {
+		if !again || time.Now().After(deadline) || !ctxtime.Sleep(ctx, retries.Pause(failures)) {
 			return err
 		}
 	}

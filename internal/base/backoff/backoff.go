@@ -17,6 +17,12 @@ type Policy struct {
 	Budget      time.Duration // no try begins later than this after the first; 0 leaves that to the context
 }
 
+// Within returns the policy with that budget.
+func (p Policy) Within(budget time.Duration) Policy {
+	p.Budget = budget
+	return p
+}
+
 // Pause returns how long to wait after so many failures in a row, at least one.
 func (p Policy) Pause(failures int) time.Duration { return p.Draw(failures, rand.Int64N) }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -16,15 +15,13 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/mux"
 	"paddock/internal/clients/picker"
 )
 
-const (
-	firstBackoff = 10 * time.Millisecond
-	maxBackoff   = 500 * time.Millisecond
-)
+var retries = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
 
 // ErrUnsendable is in the chain of an error when HTTP can't carry the request.
 var ErrUnsendable = errors.New("the request can't be sent")
@@ -58,7 +55,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	deadline := time.Now().Add(s.config.RetryFor)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
 	inDoubt := false
-	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	for failures := 1; ; failures++ {
 		r.Attempts++
 		reply, failed := s.attempt(ctx, s.workers.Pick(r.Writer), r)
 		if failed == nil {
@@ -78,7 +75,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		}
 		err := failed.err
 		if failed.transient && (repeatable || !inDoubt) && time.Now().Before(deadline) {
-			if ctxtime.Sleep(ctx, backoff/2+mathrand.N(backoff/2)) {
+			if ctxtime.Sleep(ctx, retries.Pause(failures)) {
 				continue
 			}
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)

@@ -131,7 +131,7 @@ func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.Sta
 	var rival lease.Number
 	var since time.Time
 	share := 0.5 + rand.Float64()/2 // so that those who wait don't all give up together
-	for pause := 4 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+	for polls := 1; ; polls++ {
 		state, err := p.storage.Read(ctx, name)
 		if state.Promised != rival || since.IsZero() {
 			rival, since = state.Promised, time.Now()
@@ -139,7 +139,7 @@ func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.Sta
 		if err != nil || state.Head.Exists() || time.Since(since).Seconds() >= share*due(state).Seconds() {
 			return state, err
 		}
-		ctxtime.Sleep(ctx, pause)
+		ctxtime.Sleep(ctx, rivalPolls.Pause(polls))
 	}
 }
 
