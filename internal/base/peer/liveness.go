@@ -179,6 +179,15 @@ func (c *conn) tick() {
 	}
 }
 
+// heardAgain ends the peer's complaints early, on proof that it has just heard this end.
+func (c *conn) heardAgain() {
+	c.mu.Lock()
+	c.live.complaint = 0
+	c.live.unheard.Store(false)
+	c.mu.Unlock()
+	c.link.judge(c)
+}
+
 // busy says whether a call is under way for both ends. A handler may outlive a call that the peer
 // has given up, and the peer then owes nothing more. The caller holds mu.
 func (c *conn) busy() bool {

@@ -90,8 +90,13 @@ func (c *conn) hearHealth(typ frameType, payload []byte) {
 			t.health.Told(c.link.node, vitals, now)
 		}
 	case frameEcho:
-		if roundTrip := now - time.Duration(r.Int()) - time.Duration(r.Int()); r.Close() == nil {
-			t.health.Answered(c.link.node, max(roundTrip, 0), now)
+		age, kept := now-time.Duration(r.Int()), time.Duration(r.Int())
+		if r.Close() != nil {
+			return
+		}
+		t.health.Answered(c.link.node, max(age-kept, 0), now)
+		if age < timing.Silence && c.live.unheard.Load() {
+			c.heardAgain()
 		}
 	default:
 		c.mu.Lock()

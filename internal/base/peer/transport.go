@@ -23,6 +23,7 @@ import (
 
 	"paddock/internal/base/crew"
 	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
 )
 
 var (
@@ -194,6 +195,7 @@ func (t *Transport) Reachable(node string) bool {
 		return true
 	}
 	_, _ = l.connection() // only to start a dial
+	t.Probe(node, timing.Probe)
 	return false
 }
 
