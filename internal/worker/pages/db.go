@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"paddock/internal/base/lease"
@@ -63,7 +62,7 @@ type DB struct {
 	current table
 	dirty   []uint32    // pages that changed after cut, unordered
 	pinned  []uint32    // pages that base holds, but that a snapshot of an older base kept in current
-	saved   []uint32    // pages that were written for base
+	saved   []uint32    // pages that were written for base, unless they are to stay in memory
 	cut     lease.TXID  // the txid of base, or of the checkpoint under way
 	pins    []*Snapshot // oldest first
 	scans   scans
@@ -189,59 +188,4 @@ func (db *DB) install(number uint32, v version) {
 	} else {
 		db.free(old)
 	}
-}
-
-// rebase makes reads go to a later catalog, and lets go of the memory and local disk that is then unneeded.
-func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
-	db.mu.Lock()
-	old := pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}
-	before := len(db.current)
-	db.dropSettled(db.saved, txid)
-	db.base, db.archive.sections = base{txid, next.Image}, next.Sections
-	db.saved = slices.Concat(db.pinned, written)
-	db.unspill(db.saved)
-	db.dropSettled(written, txid-min(txid, settledAfter))
-	freed := before - len(db.current)
-	if before > bigTable && freed > before/2 {
-		db.current = shrunk(db.current)
-	}
-	db.mu.Unlock()
-	db.files.Retire(old, next)
-	db.cache.trim(freed + len(written))
-}
-
-// A page has settled if it hasn't changed for settledAfter records, or from one checkpoint to the next.
-const settledAfter = 256
-
-// dropSettled frees those of the pages that are stored, and haven't changed after a txid. Most are
-// filled for good, and would only make the cache grow with all that was ever written. One that is
-// still read comes back from the disk cache, and then stays. It is called with db.mu held.
-func (db *DB) dropSettled(numbers []uint32, upTo lease.TXID) {
-	for _, number := range numbers {
-		if v, ok := db.current[number]; ok && v.txid != 0 && v.txid <= upTo && db.stored(v) {
-			db.free(v)
-			delete(db.current, number)
-		}
-	}
-}
-
-// unspill frees the spilled copies of pages that the base holds. It is called with db.mu held.
-func (db *DB) unspill(numbers []uint32) {
-	db.pinned = nil
-	for _, number := range numbers {
-		switch v, ok := db.current[number]; {
-		case !ok || v.txid > db.base.txid:
-		case !db.stored(v):
-			db.pinned = append(db.pinned, number)
-		case v.frame == 0:
-			db.free(v)
-			delete(db.current, number)
-		case v.spill != 0:
-			db.cache.spill.free(v.spill)
-			v.spill = 0
-			db.current[number] = v
-		}
-	}
-	slices.Sort(db.pinned)
-	db.pinned = slices.Compact(db.pinned)
 }
