@@ -143,10 +143,10 @@ func (c Large) play(ctx context.Context, s *stage, large *bench.Tenant) error {
 			return fmt.Errorf("%s: %w", event, err)
 		}
 	}
-	struck = append(struck, s.Second())
+	struck = append(struck, s.Second()+1)
 
 	usual, steady := s.waits(1, opened).P99, s.waits(from, to)
-	for second := range struck[len(struck)-1] {
+	for second := range struck[len(struck)-1] - 1 {
 		s.Log.Printf("second %d: %v", second, s.waits(second, second+1))
 	}
 	s.note("plain posting's p99, ms", usual)
@@ -159,7 +159,7 @@ func (c Large) play(ctx context.Context, s *stage, large *bench.Tenant) error {
 	s.atMost("cold: p99 after 5 s, ms", s.waits(opened+coldRecovery, from).P99, twice(steady.P99))
 	for i, event := range c.Events {
 		at := struck[i]
-		s.atMost(event+": longest wait, ms", s.waits(at, struck[i+1]).Max, c.longestWaitMS(event))
+		s.atMost(event+": longest wait, ms", s.waits(at-1, struck[i+1]-1).Max, c.longestWaitMS(event)) // also those under way as it strikes
 		s.atMost(event+": p99 after 3 s, ms", s.waits(at+eventRecovery, at+eventRecovery+watched).P99, twice(steady.P99))
 	}
 	return nil
