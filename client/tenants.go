@@ -51,8 +51,13 @@ func (c *Client) ImportMigratedTenant(ctx context.Context, name, has string, fil
 
 // ExportTenant streams a consistent SQLite file of the tenant, which keeps serving. Close it when done.
 func (c *Client) ExportTenant(ctx context.Context, name string) (io.ReadCloser, error) {
+	return c.ExportTenantAt(ctx, name, api.Point{})
+}
+
+// ExportTenantAt is [Client.ExportTenant] for the tenant as it was at a txid or a time.
+func (c *Client) ExportTenantAt(ctx context.Context, name string, at api.Point) (io.ReadCloser, error) {
 	reply, err := c.sender.Send(ctx, &delivery.Request{
-		Method: http.MethodGet, Path: tenantPath(name) + "/export", Token: c.token, Repeatable: true, Kind: delivery.Download,
+		Method: http.MethodGet, Path: tenantPath(name) + "/export?" + at.Query().Encode(), Token: c.token, Repeatable: true, Kind: delivery.Download,
 	})
 	if err != nil {
 		return nil, err

@@ -46,7 +46,7 @@ func runShell(cmd *cobra.Command, db *client.DB, mode string, args []string) err
 		defer cancel()
 		_ = session.Close(ctx) // if this fails, the writer's timeout rolls back
 	}()
-	sh, err := shell.New(session, cmd.OutOrStdout(), mode)
+	sh, err := shell.New(session, cmd.OutOrStdout(), cmd.ErrOrStderr(), mode)
 	if err != nil {
 		return err
 	}

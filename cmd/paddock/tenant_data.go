@@ -81,26 +81,33 @@ func (conn *connection) tenantImport() *cobra.Command {
 
 func (conn *connection) tenantExport() *cobra.Command {
 	var force bool
+	var point func() (api.Point, error)
 	cmd := conn.command(&cobra.Command{
 		Use:   "export TENANT FILE",
 		Short: "Write a tenant to an SQLite file, while it serves",
 		Long:  "Write a tenant to an SQLite file, or to standard output if FILE is -. The file appears only once it is whole.",
 		Example: `  paddock tenant export acme acme.db
+  paddock tenant export acme december.db --at-time 2026-12-31T23:59:59Z
   paddock tenant export acme - | gzip > acme.db.gz`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		path := args[1]
 		if err := checkExportTarget(path, force); err != nil {
 			return err
 		}
+		at, err := point()
+		if err != nil {
+			return err
+		}
 		ctx, release := untilHangUp(cmd.Context())
 		defer release()
-		export, err := c.ExportTenant(ctx, args[0])
+		export, err := c.ExportTenantAt(ctx, args[0], at)
 		if err != nil {
 			return err
 		}
 		defer export.Close()
 		return conn.writeExport(cmd, export, path)
 	})
+	point = addPointFlags(cmd)
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
 	return cmd
 }

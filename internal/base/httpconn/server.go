@@ -75,7 +75,14 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
 
 func (s *Server) handle(x *fasthttp.RequestCtx) {
-	if err := s.config.Handle(x, newBody(x)); err != nil {
+	var err error
+	switch body := newBody(x); {
+	case asksForWebSocket(x):
+		err = errWebSocket
+	case !allowOrigin(x):
+		err = s.config.Handle(x, body)
+	}
+	if err != nil {
 		s.config.Refuse(x, err)
 	}
 }

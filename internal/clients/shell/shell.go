@@ -3,6 +3,7 @@ package shell
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -33,18 +34,23 @@ const help = `End each SQL statement with a semicolon.
 Ctrl-C drops the statement that you are typing.
 `
 
+// maxLine holds, in hexadecimal, a blob that fills a request.
+const maxLine = 2 * api.MaxRequestBytes
+
 var errQuit = errors.New("quit")
 
 // A Shell runs statements in one session, and prints their results.
 type Shell struct {
 	session *client.Session
 	out     *bufio.Writer
+	notes   io.Writer // for what isn't a result
 	mode    string
+	inDump  bool // the shell has turned foreign keys off, to load one
 }
 
 // New returns a shell that prints in the named mode: table, list, csv or json.
-func New(session *client.Session, out io.Writer, mode string) (*Shell, error) {
-	s := &Shell{session: session, out: bufio.NewWriter(out)}
+func New(session *client.Session, out, notes io.Writer, mode string) (*Shell, error) {
+	s := &Shell{session: session, out: bufio.NewWriter(out), notes: notes}
 	return s, s.setMode(mode)
 }
 
@@ -66,7 +72,10 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 		defer close(statements)
 		unreadable <- split(ctx, script, statements)
 	}()
-	var err error
+	first, err := s.beginDump(ctx, statements)
+	if err == nil {
+		err = s.runAll(ctx, first)
+	}
 	for err == nil {
 		if group := gather(ctx, statements); len(group) > 0 {
 			err = s.runAll(ctx, group)
@@ -81,12 +90,16 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 	if open {
 		return errors.New("the input ended inside a transaction, which was rolled back: is its COMMIT missing?")
 	}
+	if err == nil && s.inDump {
+		return s.endDump(ctx)
+	}
 	return err
 }
 
 func split(ctx context.Context, script io.Reader, statements chan<- statement) error {
 	lines := bufio.NewScanner(transform.NewReader(script, unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(nil, api.MaxRequestBytes)
+	lines.Buffer(nil, maxLine)
+	lines.Split(linesOfFirstEnding())
 	var s splitter
 	emit := func(all ...statement) {
 		for _, one := range all {
@@ -102,13 +115,31 @@ func split(ctx context.Context, script io.Reader, statements chan<- statement) e
 		}
 		emit(s.feed(lines.Text())...)
 	}
-	if err := lines.Err(); err != nil {
+	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return fmt.Errorf("line %d is too long for a request: load the dump with sqlite3, and use `paddock tenant import`", s.lines+1)
+	} else if err != nil {
 		return fmt.Errorf("read line %d: %w", s.lines+1, err)
 	}
 	if last := s.take(); last.text != "" {
 		emit(last)
 	}
 	return nil
+}
+
+// linesOfFirstEnding drops a CR before each LF only if the first line has one. Otherwise a CR is part of
+// some text that spans lines.
+func linesOfFirstEnding() bufio.SplitFunc {
+	var ending []byte
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		n, line, err := bufio.ScanLines(data, atEOF)
+		if ending == nil && n > 0 {
+			ending = slices.Clone(data[len(line):n])
+		}
+		if n > 0 && string(ending) == "\n" {
+			line = bytes.TrimSuffix(data[:n], ending)
+		}
+		return n, line, err
+	}
 }
 
 // gather waits for one statement, and adds those that are already waiting behind it.
@@ -144,6 +175,9 @@ func (s *Shell) runAll(ctx context.Context, statements []statement) error {
 
 // runSome runs one command, or the SQL up to the next one, and returns how many succeeded.
 func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, err error) {
+	if s.inDump && leavesDump(statements[0]) {
+		return 0, s.endDump(ctx)
+	}
 	if statements[0].isCommand() {
 		if err := s.command(ctx, strings.Fields(strings.TrimSuffix(statements[0].text, ";"))); err != nil {
 			return 0, err
@@ -152,10 +186,10 @@ func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, 
 	}
 	var batch []client.Statement
 	for _, next := range statements {
-		if next.isCommand() {
+		if next.isCommand() || s.inDump && leavesDump(next) || len(batch) > 0 && len(next.text) > maxBytes {
 			break
 		}
-		batch = append(batch, client.SQL(next.text))
+		batch = append(batch, withBlobArguments(next.text))
 	}
 	results, err := s.session.Run(ctx, batch...)
 	for i, result := range results {

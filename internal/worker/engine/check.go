@@ -35,7 +35,7 @@ func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error 
 	defer conn.Close()
 	var rows table
 	if _, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows); err != nil {
-		return err
+		return explainMissing(conn, err)
 	}
 	if verdict := rows[0][0]; verdict != "ok" {
 		return fmt.Errorf("%s says: %v", sql, verdict)

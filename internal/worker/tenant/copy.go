@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"crypto/subtle"
+	"encoding/json"
 	"errors"
 	"io"
 
@@ -73,12 +74,16 @@ func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapsh
 }
 
 func (a *attempt) export(ctx context.Context) (call.Answer, error) {
+	var at api.Point
+	if err := json.Unmarshal(a.Body, &at); err != nil && len(a.Body) > 0 {
+		return call.Answer{}, call.Refuse(api.BadRequest, "the body isn't a point in history: %v", err)
+	}
 	listing, cancel := context.WithTimeout(ctx, a.patience())
 	defer cancel()
 	if err := a.t.completeList(listing, a.d); err != nil {
 		return call.Answer{}, err
 	}
-	snapshot, release, err := a.snapshot(ctx)
+	snapshot, release, err := a.snapshotAt(ctx, at)
 	if err != nil {
 		return call.Answer{}, err
 	}

@@ -279,9 +279,9 @@ func (t *Tenants) Restore(ctx context.Context, name string, at api.Point) (api.T
 	return described(t.change(ctx, time.Now(), name, call.Restore, at))
 }
 
-// Export returns an answer that is the tenant's SQLite file.
-func (t *Tenants) Export(ctx context.Context, name string) (call.Answer, error) {
-	return t.send(ctx, name, call.Export, nil)
+// Export returns an answer that is the tenant's SQLite file, as it is or was.
+func (t *Tenants) Export(ctx context.Context, name string, at api.Point) (call.Answer, error) {
+	return t.send(ctx, name, call.Export, at)
 }
 
 // send leaves it to the router to keep a late attempt from a later tenant of the name.

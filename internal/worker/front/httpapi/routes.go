@@ -83,15 +83,12 @@ func (s *Server) notFound(w *exchange, r *http.Request) error {
 			allowed = append(allowed, method)
 		}
 	}
-	switch list := strings.Join(allowed, ", "); {
-	case r.Header.Get("Upgrade") == "websocket":
-		return api.Errorf(api.NotFound, "Paddock has no WebSocket: use an http:// or https:// URL")
-	case list != "":
-		w.Header().Set("Allow", list)
-		return api.Errorf(api.MethodNotAllowed, "this path takes %s", list)
-	default:
+	if len(allowed) == 0 {
 		return api.Errorf(api.NotFound, "there is nothing at %.200q", r.URL.Path)
 	}
+	list := strings.Join(allowed, ", ")
+	w.Header().Set("Allow", list)
+	return api.Errorf(api.MethodNotAllowed, "this path takes %s", list)
 }
 
 func (s *Server) listTenants(w *exchange, r *http.Request) error {
@@ -123,7 +120,11 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 const sqliteMagic = "SQLite format 3\x00"
 
 func (s *Server) exportTenant(w *exchange, r *http.Request) error {
-	answer, err := s.Tenants.Export(r.Context(), subject(r))
+	at, err := api.ParsePoint(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	answer, err := s.Tenants.Export(r.Context(), subject(r), at)
 	if err == nil {
 		s.writeAnswer(w.x, api.ContentSQLite, answer)
 	}

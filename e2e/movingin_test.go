@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+func TestMovingIn(t *testing.T) {
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + s.URLs()[0], "PADDOCK_TOKEN=" + s.AdminToken}}
+
+	const forward = "CREATE TABLE s(id INTEGER PRIMARY KEY, boss REFERENCES s ON DELETE CASCADE);\nINSERT INTO s VALUES(1,2);\nINSERT INTO s VALUES(2,NULL);\n"
+	const laterParent = "BEGIN TRANSACTION;\nCREATE TABLE a(z REFERENCES z, note);\nINSERT INTO \"a\" VALUES(1,'one\r\ntwo');\nCREATE TABLE z(id INTEGER PRIMARY KEY);\nINSERT INTO \"z\" VALUES(1);\n"
+	for name, test := range map[string]struct{ script, query, want string }{
+		"d1":       {"PRAGMA defer_foreign_keys=TRUE;\n" + forward, "SELECT count(*) FROM s", "2"},
+		"iterdump": {laterParent + "COMMIT;\n", "SELECT hex(note) FROM a", "6F6E650D0A74776F"},
+		"dangling": {laterParent + "INSERT INTO \"a\" VALUES(9,'');\nCOMMIT;\n", "SELECT count(*) FROM a", "2"},
+		// What follows a long dump has its foreign keys again.
+		"then-more": {"PRAGMA defer_foreign_keys=TRUE;\n" + forward + strings.Repeat("INSERT INTO s VALUES(NULL,2);\n", 600) + "DELETE FROM s WHERE id=2;\n", "SELECT count(*) FROM s", "0"},
+		"large-blob": {"CREATE TABLE b(note, scan);\nINSERT INTO b VALUES('x''00',X'" + strings.Repeat("0a", 20<<20) + "');\n",
+			"SELECT note || length(scan) || hex(substr(scan, -1)) FROM b", "x'00209715200A"},
+	} {
+		token := s.create(name, "")
+		cli.With(test.script).Prints("^$", "shell "+name)
+		s.sql(token, test.query).gives(test.want)
+	}
+	cli.With("BEGIN TRANSACTION;\nINSERT INTO s VALUES(7,99);\nCOMMIT;\n").Fails("FOREIGN KEY", "shell d1")
+	s.create("script", "")
+	cli.With(forward).Fails("FOREIGN KEY", "shell script")
+
+	s.run("an export can be of the past", func(s site) {
+		token := s.create("past", "")
+		first := s.sql(token, "CREATE TABLE t(n)", "INSERT INTO t VALUES (1)").is(http.StatusOK).header.Get(api.HeaderTXID)
+		s.sql(token, "INSERT INTO t VALUES (2)").is(http.StatusOK)
+		cli.Prints("Wrote", "tenant export past past.db --at-txid "+first)
+		cli.Prints("Created", "tenant import copy past.db")
+		s.sql(s.token("copy", ""), "SELECT group_concat(n) FROM t").gives("1")
+		s.admin("GET /v1/tenants/past/export?at_txid=99", "").refused(api.OutOfRange)
+		s.admin("GET /v1/tenants/past/export?txid=1", "").refused(api.BadRequest)
+	})
+	s.run("browsers can call the SQL paths, and no others", func(s site) {
+		const allow = "Access-Control-Allow-Origin"
+		preflight := s.send("", "OPTIONS /db/d1/v2/pipeline", "", "Origin", "https://app.example").is(http.StatusNoContent).header
+		refusal := s.send("", "POST /db/d1/v2/pipeline", "{}", "Origin", "https://app.example").refused(api.Unauthorized).header
+		admin := s.send(s.AdminToken, "GET /v1/status", "", "Origin", "https://app.example").header
+		if !strings.Contains(preflight.Get("Access-Control-Allow-Headers"), "Authorization") || preflight.Get(allow) != "*" || refusal.Get(allow) != "*" || admin.Get(allow) != "" {
+			s.t.Fatal(preflight, refusal, admin)
+		}
+		for _, path := range []string{"/", "/db/d1/"} {
+			s.send("", "GET "+path, "", "Connection", "Upgrade", "Upgrade", "websocket").refused(api.NotFound).has("http://")
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package httpconn
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+)
+
+var exposedHeaders = []byte(strings.Join([]string{
+	api.HeaderTXID, api.HeaderLease, api.HeaderWriter, api.HeaderWriterURL, api.HeaderStamp, "Retry-After",
+}, ", "))
+
+var errWebSocket = api.Errorf(api.NotFound, "Paddock has no WebSocket: use an http:// or https:// URL in place of ws:// or wss://")
+
+func asksForWebSocket(x *fasthttp.RequestCtx) bool {
+	return x.IsGet() && bytes.EqualFold(x.Request.Header.Peek("Upgrade"), []byte("websocket"))
+}
+
+// allowOrigin lets a page of any origin call the SQL paths, and reports whether that has answered the
+// request. It gives a page nothing without a token, since no browser adds one by itself.
+func allowOrigin(x *fasthttp.RequestCtx) (answered bool) {
+	if len(x.Request.Header.Peek("Origin")) == 0 || parsePath(x.Path()).Endpoint == NotHrana {
+		return false
+	}
+	h := &x.Response.Header
+	h.Set("Access-Control-Allow-Origin", "*")
+	if !x.IsOptions() {
+		h.SetBytesV("Access-Control-Expose-Headers", exposedHeaders)
+		return false
+	}
+	h.Set("Access-Control-Allow-Methods", "GET, POST")
+	h.Set("Access-Control-Allow-Headers", "Authorization, *") // the star alone leaves that one out
+	h.Set("Access-Control-Max-Age", "86400")
+	x.SetStatusCode(http.StatusNoContent)
+	return true
+}
