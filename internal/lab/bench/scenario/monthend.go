@@ -145,6 +145,7 @@ func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
 		m.note("a report alone, s", alone.Seconds())
 		m.atLeast("reports' rate, % of what the idle cores allow", 100*done*alone.Seconds()/idle/took["reports"].Seconds(), 80)
 	}
+	m.logSeconds(from, to, "posting")
 	during := m.waits(from, to, "posting")
 	m.note("neighbours' p99 before, ms", m.waits(1, from, "posting").P99)
 	m.atMost("neighbours' p99, ms", during.P99, 20)

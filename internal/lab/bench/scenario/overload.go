@@ -97,6 +97,8 @@ func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Te
 	s.Await(ctx, end)
 	s.note("sent, times the peak", float64(sent.Load())/float64(end)/peak)
 
+	s.logSeconds(0, end, "post")
+	s.logSeconds(0, end, "light")
 	worst := s.Stop().Window(0, end).Finished
 	for second := range end {
 		worst = min(worst, s.Stop().Window(second, second+1).Finished)

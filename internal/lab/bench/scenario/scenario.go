@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"paddock/api"
@@ -199,6 +200,16 @@ func (s *stage) leases(ctx context.Context, tenants []*bench.Tenant) (sum float6
 // waits stops the load, and summarizes some classes from one second up to another.
 func (s *stage) waits(from, to int, classes ...string) bench.Waits {
 	return bench.Summarize(s.Stop().Window(from, to, classes...))
+}
+
+// logSeconds stops the load, and logs each second of a class, to show when a figure went wrong.
+func (s *stage) logSeconds(from, to int, class string) {
+	var seconds []string
+	for at := from; at < to; at++ {
+		second := s.Stop().Window(at, at+1, class)
+		seconds = append(seconds, fmt.Sprintf("%d/%.0f", second.Finished, bench.Summarize(second).P99))
+	}
+	s.Log.Printf("%s, answers/p99 ms by second: %s", class, strings.Join(seconds, " "))
 }
 
 func (s *stage) note(name string, value float64) {

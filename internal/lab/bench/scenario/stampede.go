@@ -119,6 +119,7 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	end := s.Second() + 2
 	s.Await(ctx, end)
 
+	s.logSeconds(settle, end, "other")
 	limit := longestWaitMS[c.Fault]
 	if c.StorageDelay > 0 {
 		limit = 10_000
