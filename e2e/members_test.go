@@ -4,10 +4,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/s3/s3test"
 )
 
@@ -46,7 +49,6 @@ func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
 	s.run("an open tenant waits until the directories return", func(s site) {
 		s.unmountWorkers()
 		s.awaitStatus(false, "storage their heads: counter-0.") // before anyone has asked for it
-		s.sql(tokens["counter-0"], "SELECT n FROM counter").refused(api.Unavailable).has("paddock accept-loss counter-0")
 		for _, n := range s.Role(api.RoleWorker)[:2] {
 			s.must(n.Remount())
 			s.start(n)
@@ -64,17 +66,27 @@ func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
 		s.admin("POST /v1/accept-loss", `{"tenants": ["nobody"]}`).refused(api.TenantNotFound)
 		s.admin("POST /v1/accept-loss", `{"tenants": ["counter-1"]}`).is(http.StatusOK).has(`"tenants":["counter-1"]`)
 		s.awaitStatus(false, "storage their heads: counter-0.")
-		s.admin("POST /v1/accept-loss", `{"all": true}`).is(http.StatusOK).has(`"tenants":["counter-0"]`)
+		terminal := devtest.Terminal{T: s.t, Dir: s.Dir}
+		terminal.Fails("name a tenant, or else give --all", "accept-loss --cluster .")
+		terminal.Prints("latest commits:\ncounter-0\n$", "accept-loss --all --cluster .")
+		terminal.Prints("nothing was given up", "accept-loss counter-0 --cluster .")
 		s.sql(tokens["counter-0"], "SELECT n FROM counter").gives("1")
 		s.sql(tokens["counter-1"], "SELECT n FROM counter").gives("0")
 		s.awaitStatus(true, "All is well")
 	})
 }
 
-func TestASecondClusterOnALiveBucketTakesNoOpenTenant(t *testing.T) {
+func TestABucketThatIsSharedOrLacksAHeadLosesNothing(t *testing.T) {
 	t.Parallel()
+	var hidden atomic.Bool
+	endpoint := s3test.Proxy(t, s3test.Start(t), func(r *http.Request) s3test.Fault {
+		if hidden.Load() && r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "heads/counter-0") {
+			return s3test.Missing
+		}
+		return s3test.None
+	})
 	config := devcluster.Config{
-		Storage: s3test.Location(s3test.Start(t), "books"), Coordinators: 1,
+		Storage: s3test.Location(endpoint, "books"), Coordinators: 1,
 		Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) },
 	}
 	first := startSite(t, config)
@@ -82,17 +94,25 @@ func TestASecondClusterOnALiveBucketTakesNoOpenTenant(t *testing.T) {
 	const add = "UPDATE counter SET n = n + 1 RETURNING n"
 	first.sql(token, add).gives("1")
 
+	// A second cluster has the same workers' names.
 	secret, err := os.ReadFile(filepath.Join(first.Dir, "secret"))
 	first.must(err)
 	config.Dir = t.TempDir()
 	first.must(os.WriteFile(filepath.Join(config.Dir, "secret"), secret, 0o600))
 	second := startSite(t, config)
-	second.sql(token, add).refused(api.Unavailable).has("accept-loss")
+	second.sql(token, add).refused(api.Unavailable).has("paddock accept-loss counter-0")
 	second.awaitStatus(false, "counter-0")
 	second.Kill()
 
 	first.sql(token, add).gives("2")
+
+	// The workers start once while the tenant's head is missing.
 	first.Kill()
+	hidden.Store(true)
+	first.must(first.Restart(t.Context()))
+	first.awaitStatus(false, "storage their heads: counter-0.")
+	first.Kill()
+	hidden.Store(false)
 	first.must(first.Restart(t.Context()))
 	first.sql(token, add).gives("3")
 }

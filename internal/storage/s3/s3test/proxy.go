@@ -25,6 +25,7 @@ const (
 	Conflict          // 409, to a conditional write
 	IgnoreConds       // the request's conditions are dropped, and the client gets a 200
 	Deny              // 403
+	Missing           // 404, as if the object had been deleted
 )
 
 // Sometimes picks a passing fault for about one request in n.
@@ -53,6 +54,8 @@ func Proxy(t testing.TB, endpoint string, pick func(*http.Request) Fault) string
 		switch fault := pick(r); {
 		case fault == Deny:
 			refuse(w, http.StatusForbidden, "AccessDenied")
+		case fault == Missing:
+			refuse(w, http.StatusNotFound, "NoSuchKey")
 		case fault == SlowDown:
 			refuse(w, http.StatusServiceUnavailable, "SlowDown")
 		case fault == Conflict && conditional:
