@@ -1,0 +1,96 @@
+# The bytes that a commit stores
+
+## The problem
+
+A checkpoint stored every changed page whole. A tenant with four indexes on random ids changes about eight leaves a commit, by 50 bytes
+each, and hardly ever the same one twice between checkpoints. It stored 48 KB a commit, for 1.9 KB of log. The usual ledger stored its 50
+hot pages every time: 2,190 bytes a commit, for 325 of log. The aims were 5 KB and 500 bytes, with no slower open, failover or restore.
+
+All figures are from `BenchmarkStoredBytes` in `internal/worker/pages`, which runs real postings through SQLite and real checkpoints.
+The machine was busy with other work, so bytes are exact, and times are good only within a table.
+
+## Options, on paper
+
+1. **Only the log at most checkpoints.** It comes to about 455 bytes for the ledger, and costs less CPU than before. But a failover would replay
+   sixteen times the log. With random keys an image pays off only after about seven changes to each page, which at 5 GB is 600 MB of log.
+2. **Layers of changes for each leaf of the index,** merged as in an LSM tree. To read one page, a worker must fetch and unpack the changes of 256,
+   about 100 KB. A working set beyond memory would pay that at every miss.
+3. **Changes inside the index's leaves.** A checkpoint touches nearly every leaf, so it would rewrite all pending changes each time.
+4. **A chain of patches for each page.** The fewest bytes, but a read takes a call for each link, and the index must list them all.
+5. **A whole version and two patches.** Chosen. A read is three calls at most, side by side. The second patch is rewritten at each change, and
+   merged into the first when that has become cheaper. An index node is patched in the same way, or the index alone would cost 6 KB a commit at 5 GB.
+
+The places of the patches are a second half of the node, and a half of zeros adds nothing to its hash. So an earlier release's node is
+a valid one with no patches, and nothing is migrated.
+
+A patch is computed from the old version in the disk cache, which promises nothing. Damage that the second patch happens to cover would
+pass the page's checksum, and a new second patch would be built on it, for good. So each patch has four bytes of its input's hash.
+
+## What each step gained
+
+The ledger, with a checkpoint every 600 commits, over 48,000. One run each, except for the ranges, which are of three.
+
+| | Bytes a commit | µs of checkpoint a commit |
+|---|---|---|
+| Whole pages, S2 | 1,190 to 1,240 | 4.0 to 4.2 |
+| Patches that only look for shifted cell pointers | 879 | 5.6 |
+| Patches that search for moved bytes | 735 | 6.1 |
+| And Zstandard | 575 | 22 |
+| **And the first free encoder, and patches up to the page's size** | 533 to 568 | 15 to 16 |
+| The same with Zstandard's default level (not kept) | 569 | 23 |
+| Garbage up to all of the live bytes, not half (not kept) | 509 to 532 | 15 |
+
+Of about 550 bytes, 175 are the log, 170 whole pages, 55 patches, and 150 compaction, which moves a new row about twice. More garbage
+would save 2 TB of a week's history at 60,000 commits a second, and cost more than that in 2 million idle tenants.
+
+Zstandard costs about 10 µs a commit. That is 1% at 200 commits a second on a worker, and 6% at the peak. So a worker with over 1,500
+commits a second for each core uses S2, and so do imports and large transactions, for which somebody waits.
+
+| One 4 KiB page of random ids | Bytes | Compress, µs | Decompress, µs |
+|---|---|---|---|
+| S2 | 3,430 | 6 | 1.8 |
+| Huffman alone | 2,755 | 23 | 9 |
+| S2, then Huffman | 2,407 | 26 | 9 |
+| Zstandard, fastest | 2,272 | 48 | 12 |
+
+Random keys were tuned on a tenant of 150 MB with checkpoints four times as frequent, over the second half of 64,000 commits. One run each.
+
+| Patches may take, of the page | Garbage allowed | Compressed patches | Log | Whole | Patches | Index | Moved | In all |
+|---|---|---|---|---|---|---|---|---|
+| 50% | 50% | Yes | 1,122 | 4,774 | 1,667 | 580 | 1,515 | 9,665 |
+| 50% | 150% | Yes | 1,119 | 3,246 | 1,837 | 576 | 366 | 7,162 |
+| 80% | 100% | Yes | 1,119 | 3,540 | 1,860 | 547 | 714 | 7,794 |
+| 80% | 150% | Yes | 1,116 | 3,059 | 1,925 | 551 | 375 | 7,047 |
+| 80% | 150% | No | 1,121 | 3,042 | 2,153 | 579 | 406 | 7,322 |
+| 120% | 150% | Yes | 1,122 | 2,618 | 2,726 | 596 | 598 | 7,682 |
+
+## Wrong guesses
+
+- **That an insert changes one page a little.** We expected 20 patches for each whole page, and 4 KB a commit. But a leaf that fills up is balanced
+  with both its neighbours, about every other commit. Each of the three then changes by several hundred bytes, and a split renumbers them. A page
+  is stored whole about every sixth change. That, and not the inserts, is why 5 KB was missed. A patch that could copy from another page
+  would remove much of it, as in the log. But a read would then need the neighbours, and theirs.
+- **That the first minutes tell.** A tenant that was just imported stores 2.5 KB a commit, since no page is due to be stored whole yet.
+- **That the stores' packs leaked.** See below.
+
+## Fewer files to merge
+
+The old rule kept at most eight files under 4 MiB. A busy tenant now writes 2 MB of patches at a time, which die within minutes, and merging them
+was wasted. So an image may have one more file for each 2 MiB that is live. Each catalog listed every file's leaves, which for hundreds of files would
+have been more than the patches. Long lists are now in the files that they describe.
+
+A tenant that goes to sleep stores its last changes whole, up to 512 pages, so that a cold open finds them in its first read, as before.
+
+## The packs
+
+With 30 s of retention and tenants that woke and slept all the time, a store's packs seemed to grow by 6 MB a second after four minutes. We ran
+release 0.1 with 1,000 tenants, `--idle-after 2s` and 250 commits a second for 335 s, once.
+
+| After, s | 60 | 120 | 180 | 240 | 300 | 330 | 390 | 480 |
+|---|---|---|---|---|---|---|---|---|
+| The packs' length, MB | 215 | 559 | 964 | 1,399 | 1,859 | 2,087 | 2,158 | 2,158 |
+| The disk that they take, MB | 214 | 387 | 463 | 565 | 551 | 637 | 170 | 153 |
+
+It is no leak. Their length grows at the rate of writing, 7 MB a second, because deleted files leave holes, and an empty pack is removed only every
+20 minutes. The disk that they take is the live data and about 65 s of writing: the retention, as much again for batching, and the janitor's
+round. After the load it falls to one version of each tenant.
