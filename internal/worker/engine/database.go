@@ -59,7 +59,7 @@ func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limit
 	d := &Database{
 		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db,
 		turn:       fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
-		rehearsals: fair.Queue{Holders: maxRehearsals, Waiters: maxWaitingWrites},
+		rehearsals: fair.Queue{Holders: rehearsalsFor(db.StorageLatency()), Waiters: maxWaitingWrites},
 		reads:      fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
 	}
 	d.SetLimits(limits)

@@ -18,8 +18,10 @@ import (
 // the turn doesn't stand still for storage. Nothing else comes of a rehearsal, whether it fails or not.
 
 const (
-	// maxRehearsals at once keep up with 500 commits a second that each wait 40 ms a dozen times.
-	maxRehearsals = 256
+	// Enough rehearsals run at once for missRate pages a second. Each takes a connection, and more would
+	// only keep the cores from the answers of storage.
+	missRate                     = 8000
+	minRehearsals, maxRehearsals = 16, 256
 	// A rehearsal is cut short by either of these. The request then reads the rest in the turn.
 	rehearsalTicks = 256
 	rehearsalBytes = 1 << 20
@@ -29,6 +31,13 @@ var (
 	errRehearsed = errors.New("the rehearsal has gone on for long enough")
 	begin        = hrana.Step{SQL: hrana.SQL{Text: []byte("BEGIN"), HasText: true}}
 )
+
+func rehearsalsFor(storageLatency time.Duration) int {
+	if storageLatency == 0 {
+		return maxRehearsals
+	}
+	return min(max(int(storageLatency.Seconds()*missRate), minRehearsals), maxRehearsals)
+}
 
 // A rehearsal is a run's first time through its statements.
 type rehearsal struct {

@@ -144,11 +144,12 @@ func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byt
 
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	buf := fetchBuffers.get(at.len())
+	start, buf := time.Now(), fetchBuffers.get(at.len())
 	if err := f.store.storage.ReadFile(ctx, f.owner(id).Name, id.String(), int64(at.start), *buf); err != nil {
 		return fmt.Errorf("%w: read file %s of %s: %w", ErrUnavailable, id, f.owner(id).Name, err)
 	}
 	defer fetchBuffers.put(buf)
+	f.store.noteLatency(time.Since(start))
 	f.store.fetches.Inc()
 	f.store.fetchedBytes.Add(float64(at.len()))
 	if keep(*buf) {
