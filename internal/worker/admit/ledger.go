@@ -5,11 +5,8 @@ import (
 	"slices"
 )
 
-// The most claims that may wait for a pool.
-const (
-	maxWaiting       = 2048
-	maxTenantWaiting = 256
-)
+// maxWaiting bounds the claims that wait for a pool. The places are shared as the bytes are.
+const maxWaiting = 4096
 
 // A ledger says who gets a pool's bytes. A tenant may never hold more than it leaves free. So one
 // tenant gets at most half, n greedy ones leave 1/(n+1), and a small claim fits where a large one waits.
@@ -69,7 +66,7 @@ func (l *ledger) grow(c *Claim, bytes int64) bool {
 
 // enqueue has c wait for so many bytes in all, unless too many wait.
 func (l *ledger) enqueue(c *Claim, bytes int64) bool {
-	if len(l.waiting) >= maxWaiting || l.tenants[c.tenant].waiting >= maxTenantWaiting {
+	if l.tenants[c.tenant].waiting >= maxWaiting-len(l.waiting) {
 		return false
 	}
 	at, _ := slices.BinarySearchFunc(l.waiting, c, func(a, b *Claim) int { return cmp.Compare(a.age, b.age) })

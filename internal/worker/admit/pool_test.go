@@ -96,3 +96,13 @@ func TestWaitsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestGreedyTenantsLeavePlacesToWait(t *testing.T) {
+	p := NewPool("test", 100)
+	for i := range 2 * maxWaiting {
+		p.enqueue(p.Claim(fmt.Sprint(i%25)), 1000)
+	}
+	if !p.enqueue(p.Claim("neighbour"), 1000) || p.Waiting() > maxWaiting {
+		t.Errorf("%d wait, and a neighbour can't", p.Waiting())
+	}
+}
