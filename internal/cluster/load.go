@@ -73,8 +73,7 @@ func (n *Node) Loads(ctx context.Context) (map[string]Load, error) {
 			ctxtime.Sleep(ctx, time.Duration(i)*loadGap)
 			asking, cancel := context.WithTimeout(ctx, loadTimeout)
 			defer cancel()
-			var load Load
-			if reply, err := n.peers.Call(asking, m.Name, peer.Load); err == nil && decode("a node's load", reply, &load) == nil {
+			if load, err := n.loadOf(asking, m); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				loads[m.Name] = load
@@ -83,6 +82,18 @@ func (n *Node) Loads(ctx context.Context) (map[string]Load, error) {
 	}
 	wg.Wait()
 	return loads, ctx.Err()
+}
+
+func (n *Node) loadOf(ctx context.Context, m Member) (load Load, _ error) {
+	if m.Role == Worker && m.Up() && m.Storage == 0 && n.member().Storage != 0 {
+		return Load{Starting: true}, nil // it can't be asked until it has reached its storage
+	}
+	reply, err := n.peers.Call(ctx, m.Name, peer.Load)
+	if err != nil {
+		return load, err
+	}
+	err = decode("a node's load", reply, &load)
+	return load, err
 }
 
 var processStart = time.Now()
