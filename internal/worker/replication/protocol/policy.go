@@ -243,13 +243,19 @@ func (k *takeover) weigh(state storage.State) verdict {
 	case head.Rank(n.cfg.Name) == 0:
 		return act
 	default:
-		v := n.judge(head.Members, t.replicaOf(head))
+		own := t.replicaOf(head)
+		v := n.judge(head.Members, own)
 		if v == leave {
 			n.answer(t, nil, &Elsewhere{head.Route()})
 		}
 		if v == leave && stranded && !n.down(head.Members[0].Node) {
-			// Tell the writer that its number is stale. Its next head will free our replicas.
-			n.send(head.Members[0].Node, Message{Kind: Check, Tenant: t.name, Lease: state.Promised})
+			// Tell the writer that its number is stale. Its next head will free our replicas. If it
+			// no longer writes, it says so to the replica that it had here.
+			check := Message{Kind: Check, Tenant: t.name, Lease: state.Promised}
+			if own != nil {
+				check.From, check.OK = own.id, own.state == open
+			}
+			n.send(head.Members[0].Node, check)
 		}
 		return v
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
@@ -198,6 +199,23 @@ func TestWordOfAStaleNumberCostsNoStandbyThatIsStillAttaching(t *testing.T) {
 	s.run()
 	if got := a.tenure.Head().Route().Standbys; len(got) != 2 {
 		t.Errorf("the standbys are %v", got)
+	}
+}
+
+func TestAFailedTakeoverHidesNoWriterThatHasGone(t *testing.T) {
+	s := newScript(t, "a", "b")
+	s.beats = true
+	head := s.open("a").tenure.Head()
+	a, b := s.workers["a"], s.workers["b"]
+	a.held = true
+	b.Take(testTenant, head.Lease) // it gets as far as a replica of its own
+	s.run()
+	a.synced, a.directory = 0, a.directory+1
+	s.restart("a")
+	s.restart("b")
+	s.tick(int(timing.Promise / TickInterval))
+	if b.tenants[testTenant].tenure == nil {
+		t.Error("nobody has taken the tenant over")
 	}
 }
 
