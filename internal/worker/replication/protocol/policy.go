@@ -268,7 +268,7 @@ func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
 	if promised == head.Lease || promised <= t.claimed {
 		return false
 	}
-	if t.rival != promised {
+	if promised > t.rival { // a claim that reached one store is read only now and then
 		t.rival, t.rivalAt, t.rivalUntil = promised, n.now, n.now+timing.RivalTurn+n.jitter(timing.RivalTurn/2)
 	}
 	return n.now < t.rivalUntil

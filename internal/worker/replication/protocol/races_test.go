@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -217,6 +218,30 @@ func TestAFailedTakeoverHidesNoWriterThatHasGone(t *testing.T) {
 	if b.tenants[testTenant].tenure == nil {
 		t.Error("nobody has taken the tenant over")
 	}
+}
+
+// wavering shows, at every other read, a claim that reached only one store.
+type wavering struct {
+	storage.Storage
+	reads int
+}
+
+func (w *wavering) Read(ctx context.Context, name string) (storage.State, error) {
+	state, err := w.Storage.Read(ctx, name)
+	w.reads++
+	state.Promised += lease.Number(w.reads % 2)
+	return state, err
+}
+
+func TestAClaimOnOneStoreHoldsNobodyUpForLong(t *testing.T) {
+	s := newScript(t, "a")
+	if _, err := s.storage.Claim(t.Context(), testTenant, 2); err != nil {
+		t.Fatal(err)
+	}
+	s.storage = &wavering{Storage: s.storage}
+	a := s.open("a")
+	s.tick(int(3 * timing.RivalTurn / TickInterval))
+	expectRecords(t, a)
 }
 
 func TestSleepLeavesNothingBehind(t *testing.T) {
