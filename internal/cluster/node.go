@@ -36,6 +36,8 @@ type Node struct {
 	records atomic.Pointer[Records]
 	view    feed[View]
 
+	overloaded atomic.Bool // in the current window of the vitals
+
 	// Versions of the record: the last that etcd announced, and the last that this node wrote.
 	announcedRecord, writtenRecord atomic.Uint64
 

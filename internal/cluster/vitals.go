@@ -42,6 +42,9 @@ func (u usage) since(before usage) health.Vitals {
 	}
 }
 
+// NoteOverload says that the node is asked for more than it can serve. Its waits are then no sign of a slow machine.
+func (n *Node) NoteOverload() { n.overloaded.Store(true) }
+
 // takeVitals tells the health table how long the process waits for a core, and what it uses.
 func (n *Node) takeVitals() {
 	table, before := n.peers.Health(), n.usage()
@@ -57,7 +60,11 @@ func (n *Node) takeVitals() {
 		}
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()
-			table.EndWindow(now.since(before), length)
+			vitals := now.since(before)
+			if n.overloaded.Swap(false) {
+				vitals.Cores = 1 // all that it can get, which on a shared machine may be less than it counts
+			}
+			table.EndWindow(vitals, length)
 			before = now
 			n.judgeSelf(&judge)
 		}

@@ -57,7 +57,7 @@ func (g *Gate) TryEnter() (Ticket, bool) {
 	return Ticket{now}, true
 }
 
-// Enter calls verdict once, now or within a second. It must not block. underWay says that the
+// Enter calls verdict once, now or within five seconds. It must not block. underWay says that the
 // request belongs to an open transaction.
 func (g *Gate) Enter(tenant string, underWay bool, verdict func(Ticket, error)) {
 	hash := maphash.String(g.seed, tenant)

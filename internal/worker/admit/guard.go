@@ -23,6 +23,9 @@ type Guard struct {
 	// Patience is that of a request that has none of its own. A wait at the gate comes out of it.
 	Patience time.Duration
 
+	// Overloaded, if set, is called for each request that has to wait.
+	Overloaded func()
+
 	spare sync.Pool // of *pass
 }
 
@@ -50,6 +53,9 @@ func (g *Guard) newPass(req *call.Request) (*pass, error) {
 
 // queue calls then once the gate has decided.
 func (p *pass) queue(req *call.Request, then func(error)) {
+	if p.guard.Overloaded != nil {
+		p.guard.Overloaded()
+	}
 	since := time.Now()
 	p.guard.Gate.Enter(req.Tenant, hrana.InTransaction(req.Body), func(t Ticket, err error) {
 		if err != nil {

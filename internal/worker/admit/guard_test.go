@@ -78,7 +78,7 @@ func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
 			s.mu.Unlock()
 			light, admin := offer(&clients, g, "light", 20, 50, call.PipelineV2), offer(&clients, g, "heavy", 1, 10, call.Move)
 			clients.Wait()
-			if heavy.served < 4500 || heavy.served+heavy.refused != 5000*times || heavy.longest > 2*time.Second {
+			if heavy.served < 4500 || heavy.served+heavy.refused != 5000*times || heavy.longest > 6*time.Second {
 				t.Errorf("at %d times, heavy tenants: %+v", times, heavy)
 			}
 			if light.served != 250 || admin.served != 50 || light.longest > 150*time.Millisecond {
@@ -97,6 +97,18 @@ func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
 		held, others := offer(&clients, g, "held", 1000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 200, call.PipelineV2)
 		if clients.Wait(); held.refused > 0 || others.refused > 0 || others.longest > 10*time.Millisecond {
 			t.Errorf("held: %+v, others: %+v", held, others)
+		}
+	})
+}
+
+// After a failover, more tenants than the gate has places each send a request, and all is slow for a while.
+func TestABurstIsHeldAndNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clients sync.WaitGroup
+		g := &Guard{Next: &server{freeAt: time.Now().Add(time.Second)}, Gate: NewGate(50)}
+		burst := offer(&clients, g, "tenant", 5000, 700, call.PipelineV2)
+		if clients.Wait(); burst.served != 5*700 {
+			t.Errorf("%+v", burst)
 		}
 	})
 }

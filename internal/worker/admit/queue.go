@@ -15,11 +15,12 @@ const (
 	// tenant that asks for ten times its share from one that asks for just that.
 	admittedWeight, refusedWeight = 4, 1
 
-	// A queue that hasn't been empty for burstTime is no burst, and is cut to its length.
-	burstTime = 500 * time.Millisecond
+	// A queue that hasn't been empty for burstTime is no burst, and is cut to its length. A failover's
+	// requests, which are promised to be held, are served well within that.
+	burstTime = 4 * time.Second
 	// burstFactor is how many times its length a queue may hold until then.
-	burstFactor = 4
-	maxWait     = time.Second
+	burstFactor = 8
+	maxWait     = 5 * time.Second
 	// underWayBonus is how many classes ahead a request goes whose refusal would waste earlier work.
 	underWayBonus = 4
 )

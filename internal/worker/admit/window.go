@@ -7,7 +7,7 @@ const (
 	// A request counts as under way for slowFactor times as long as the quickest have lately taken,
 	// within these bounds.
 	slowFactor     = 4
-	minAge, maxAge = 2 * tick, 500 * time.Millisecond
+	minAge, maxAge = 2 * tick, 250 * time.Millisecond
 	// quickestOver is how many ticks "lately" is: between one and two times this.
 	quickestOver = 12
 
