@@ -93,9 +93,26 @@ func (c *Client) Tenants(ctx context.Context, after string) iter.Seq2[api.Tenant
 	}
 }
 
-// DeleteTenant deletes a tenant, with its history. Its forks stay whole.
+// DeleteTenant deletes a tenant. It is kept for the retention, and its forks stay whole.
 func (c *Client) DeleteTenant(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, tenantPath(name), nil, nil)
+}
+
+// PurgeTenant erases the tenant of that name now, with its history and the name's deleted tenants.
+func (c *Client) PurgeTenant(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, tenantPath(name)+"/purge", nil, nil)
+}
+
+// UndeleteTenant creates a tenant with a deleted one's content. It needs new tokens.
+func (c *Client) UndeleteTenant(ctx context.Context, name string, how api.Undelete) (t api.Tenant, err error) {
+	err = c.Call(ctx, http.MethodPost, tenantPath(name)+"/undelete", how, &t)
+	return t, err
+}
+
+// DeletedTenants returns a page of the tenants that can be brought back, after the Next of the page before.
+func (c *Client) DeletedTenants(ctx context.Context, after string) (page api.DeletedList, err error) {
+	err = c.Call(ctx, http.MethodGet, "/v1/deleted?after="+url.QueryEscape(after), nil, &page)
+	return page, err
 }
 
 // SleepTenant flushes a tenant to storage and closes it. Its next request wakes it.

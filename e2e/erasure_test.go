@@ -36,7 +36,7 @@ func deletedTenantLeavesTheStores(s site) {
 	if len(stored()) == 0 {
 		s.t.Fatal("the search doesn't find the text while it is stored")
 	}
-	s.admin("DELETE /v1/tenants/leaving", "").is(http.StatusNoContent)
+	s.admin("POST /v1/tenants/leaving/purge", "").is(http.StatusNoContent)
 	for start := time.Now(); len(stored()) > 0; time.Sleep(250 * time.Millisecond) {
 		if time.Since(start) > time.Minute {
 			s.t.Fatalf("the text is still in %v", stored())

@@ -22,7 +22,8 @@ func init() {
 	}
 	conn := addConnectFlags(cmd)
 	root.AddCommand(group(cmd,
-		conn.tenantCreate(), conn.tenantList(), conn.tenantShow(), conn.tenantDelete(), conn.tenantMove(), conn.tenantSleep(),
+		conn.tenantCreate(), conn.tenantList(), conn.tenantShow(), conn.tenantMove(), conn.tenantSleep(),
+		conn.tenantDelete(), conn.tenantUndelete(), conn.tenantDeleted(),
 		conn.tenantToken(), conn.tenantRevoke(), conn.tenantLimits(),
 		conn.tenantImport(), conn.tenantExport(), conn.tenantFork(), conn.tenantRestore(),
 	))
@@ -94,24 +95,6 @@ func (conn *connection) tenantShow() *cobra.Command {
 		return conn.printLine(cmd, t, "Name\t%s\nState\t%s\nWriter\t%s\nStandbys\t%s\nLease\t%d\nTxid\t%d\nSize\t%s",
 			t.Name, t.State, cmp.Or(t.Writer, "-"), cmp.Or(strings.Join(t.Standbys, ", "), "-"), t.Lease, t.TXID, bytesText(t.SizeBytes))
 	})
-}
-
-func (conn *connection) tenantDelete() *cobra.Command {
-	cmd := conn.command(&cobra.Command{
-		Use:     "delete TENANT",
-		Short:   "Delete a tenant and its history, for good",
-		Example: "  paddock tenant delete acme --yes",
-	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		if err := confirm(cmd, "This deletes the tenant and its history for good.", args[0]); err != nil {
-			return err
-		}
-		if err := c.DeleteTenant(cmd.Context(), args[0]); err != nil {
-			return err
-		}
-		return conn.printDone(cmd, "Deleted %s.", args[0])
-	})
-	addYesFlag(cmd)
-	return cmd
 }
 
 func (conn *connection) tenantMove() *cobra.Command {

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/sqlitefile"
@@ -20,11 +18,7 @@ import (
 	"paddock/internal/worker/tenant/history"
 )
 
-const (
-	pagesMemory = 256 << 20
-	// anyAge lets a point be as old as the history that the snapshot has.
-	anyAge = time.Duration(math.MaxInt64 / 2)
-)
+const pagesMemory = 256 << 20
 
 // A Reader opens the tenants of a snapshot, with no cluster.
 type Reader struct {
@@ -78,18 +72,16 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	if err != nil {
 		return err
 	}
-	point := history.Point{TXID: &e.head.TXID}
-	if at.AtTXID != nil {
-		point.TXID = new(lease.TXID(*at.AtTXID))
-	} else if at.AtTime != nil {
-		point = history.Point{Time: *at.AtTime}
+	point, err := history.PointOf(at, e.head.TXID)
+	if err != nil {
+		return err
 	}
 	if at.AtTime != nil && at.AtTime.After(r.snapshot.Time) {
 		return fmt.Errorf("the snapshot was taken at %s, before that time", r.snapshot.Time.Format(time.RFC3339))
 	}
 	r.files.add(e)
 	defer r.files.remove(e.Name)
-	db, err := history.At(ctx, r.cache, e.Name, e.head, point, anyAge)
+	db, err := history.At(ctx, r.cache, e.Name, e.head, point, history.AnyAge)
 	if err != nil {
 		return err
 	}

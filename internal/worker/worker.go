@@ -220,9 +220,12 @@ func (w *worker) serveClients(context.Context) error {
 	})
 	w.server = httpapi.New(httpapi.Config{
 		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
-		Tenants: &admin.Tenants{Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations},
-		Bodies:  w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
-		Spool:   w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: filepath.Join(w.Node.Dir, "temp"),
+		Tenants: &admin.Tenants{
+			Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
+			Pages: w.pages, Retention: w.retention,
+		},
+		Bodies: w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
+		Spool:  w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: filepath.Join(w.Node.Dir, "temp"),
 		TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 

@@ -384,7 +384,7 @@ func (w *world) delete(time.Duration) {
 			}
 			w.logf("FAULT delete %s by %s", h.name, k.name)
 			h.doomed = true
-			l.tenure.Delete(func(err error) { h.gone = h.gone || err == nil })
+			l.tenure.Delete(lease.Content{}, func(err error) { h.gone = h.gone || err == nil })
 		})
 	})
 }

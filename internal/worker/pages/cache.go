@@ -188,7 +188,7 @@ func (c *Cache) Files(name string, head lease.Head) (*pagefile.Files, pagefile.M
 	if m.Latest.TXID != head.TXID {
 		return nil, m, fmt.Errorf("%w: the head of %s is at txid %d, but its manifest at %d", ErrCorrupt, name, head.TXID, m.Latest.TXID)
 	}
-	files := c.store.Files(pagefile.Owner{Name: name, ID: head.Tenant}, m.Template)
+	files := c.store.Files(pagefile.Owner{Name: name, ID: head.Tenant, Born: head.Born}, m.Template)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.used(files)

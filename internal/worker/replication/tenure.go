@@ -113,7 +113,9 @@ func (t *Tenure) Sleep(ctx context.Context, content lease.Content) error {
 }
 
 // Delete stops serving for good, and settles a tombstone that is due for clean-up.
-func (t *Tenure) Delete(ctx context.Context) error { return t.replicator.wait(ctx, t.core.Delete) }
+func (t *Tenure) Delete(ctx context.Context, kept lease.Content) error {
+	return t.replicator.wait(ctx, func(done func(error)) { t.core.Delete(kept, done) })
+}
 
 // Doubt reports that storage has refused this lease's number (C6).
 func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }

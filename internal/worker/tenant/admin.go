@@ -43,7 +43,7 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 			return describe(t.name, head)
 		})
 	case call.Delete:
-		return a.detach(ctx, func(ctx context.Context, _ *attempt) (call.Answer, error) { return call.Answer{}, t.delete(ctx) })
+		return a.detach(ctx, remove)
 	case call.Revoke:
 		return a.detach(ctx, revoke)
 	case call.SetLimits:
@@ -181,7 +181,23 @@ func (a *attempt) reconfigure(ctx context.Context, change func(*Settings)) (call
 	return a.show(ctx)
 }
 
-func (t *tenant) delete(ctx context.Context) error {
+// remove keeps every acknowledged commit in storage, since the tombstone frees the replicas. A purge doesn't.
+func remove(ctx context.Context, a *attempt) (call.Answer, error) {
+	var how api.Delete
+	if err := json.Unmarshal(a.Body, &how); err != nil && len(a.Body) > 0 {
+		return call.Answer{}, call.Refuse(api.BadRequest, "the body doesn't say how to delete: %v", err)
+	}
+	if how.Purge {
+		return call.Answer{}, a.t.purge(ctx)
+	}
+	_, err := a.t.retire(ctx, false, func(ctx context.Context, content lease.Content) error {
+		defer a.host.cfg.Pages.Purge(a.t.id)
+		return a.t.tenure.Delete(ctx, content)
+	})
+	return call.Answer{}, err
+}
+
+func (t *tenant) purge(ctx context.Context) error {
 	if err := t.leaving.acquire(ctx); err != nil {
 		return err
 	}
@@ -191,5 +207,5 @@ func (t *tenant) delete(ctx context.Context) error {
 	}
 	defer t.saving.release()
 	defer t.host.cfg.Pages.Purge(t.id)
-	return t.tenure.Delete(ctx)
+	return t.tenure.Delete(ctx, lease.Content{})
 }

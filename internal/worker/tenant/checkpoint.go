@@ -194,7 +194,12 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 }
 
 // sleep makes the tenant cold (F3), and returns a head like the one that it published.
-func (t *tenant) sleep(ctx context.Context, onlyIfIdle bool) (head lease.Head, err error) {
+func (t *tenant) sleep(ctx context.Context, onlyIfIdle bool) (lease.Head, error) {
+	return t.retire(ctx, onlyIfIdle, t.tenure.Sleep)
+}
+
+// retire stops the tenant's requests, stores all its commits, and has last publish that checkpoint (F3).
+func (t *tenant) retire(ctx context.Context, onlyIfIdle bool, last func(context.Context, lease.Content) error) (head lease.Head, err error) {
 	if err := t.leaving.acquire(ctx); err != nil {
 		return head, err
 	}
@@ -211,7 +216,7 @@ func (t *tenant) sleep(ctx context.Context, onlyIfIdle bool) (head lease.Head, e
 		content, err := t.upload(ctx, d, true)
 		if err == nil {
 			head = lease.Head{Version: t.tenure.Head().Version, Tenant: t.id, Content: content}
-			err = t.tenure.Sleep(ctx, content)
+			err = last(ctx, content)
 		}
 		if err != nil {
 			d.sql.Resume() // the tenure may go on; if it doesn't, its log takes nothing more

@@ -38,16 +38,12 @@ func (a *attempt) snapshot(ctx context.Context) (_ *pages.Snapshot, release func
 
 // snapshotAt is like snapshot, for any point within the retention.
 func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapshot, release func(), _ error) {
-	var point history.Point
-	switch {
-	case at.AtTXID != nil && at.AtTime != nil:
-		return nil, nil, call.Refuse(api.BadRequest, "give at_txid or at_time, not both")
-	case at.AtTXID != nil:
-		point.TXID = (*lease.TXID)(at.AtTXID)
-	case at.AtTime != nil:
-		point.Time = *at.AtTime
-	default:
+	if at == (api.Point{}) {
 		return a.snapshot(ctx)
+	}
+	point, err := history.PointOf(at, 0)
+	if err != nil {
+		return nil, nil, call.AsRefusal(err)
 	}
 	ctx, cancel := a.allow(ctx, a.d.db.Size())
 	defer cancel()

@@ -88,3 +88,6 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 	}
 	return d, err
 }
+
+// OfCopy returns the first settings of a new tenant with this one's content.
+func (s Settings) OfCopy() []byte { return Settings{Limits: s.Limits, Migration: s.Migration}.encode() }

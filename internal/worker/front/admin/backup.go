@@ -59,7 +59,9 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 		if err == nil && keepsFilesOf(head, listed) {
 			stored := api.Stored{Name: name, Head: listed.Append(nil)}
 			for _, f := range files {
-				stored.Files = append(stored.Files, api.StoredFile{Name: f.Name, Size: f.Size})
+				if pagefile.WrittenBy(f.Name) >= listed.Born { // or else it is a deleted namesake's
+					stored.Files = append(stored.Files, api.StoredFile{Name: f.Name, Size: f.Size})
+				}
 			}
 			return stored, nil
 		}

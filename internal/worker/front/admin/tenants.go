@@ -16,6 +16,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/front/router"
+	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/migrate"
@@ -40,6 +41,8 @@ type Tenants struct {
 	Provisioner *provision.Provisioner
 	Fleet       *Fleet
 	Migrations  *migrate.Fleet
+	Pages       *pages.Cache
+	Retention   func() time.Duration
 }
 
 // Create makes an empty tenant, or a copy of a template.
@@ -211,8 +214,12 @@ func (t *Tenants) Revoke(ctx context.Context, name string) error {
 	return err
 }
 
-// Delete removes a tenant and its history.
+// Delete removes a tenant, which is kept for the retention.
 func (t *Tenants) Delete(ctx context.Context, name string) error {
+	return t.delete(ctx, name, api.Delete{})
+}
+
+func (t *Tenants) delete(ctx context.Context, name string, how api.Delete) error {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	// A tombstone that was only read may yet lose (S3), so a writer must look at that too.
@@ -220,7 +227,7 @@ func (t *Tenants) Delete(ctx context.Context, name string) error {
 	if err != nil && head.Tenant == (lease.TenantID{}) {
 		return err
 	}
-	_, err = t.sendTo(ctx, name, head.Tenant, call.Delete, nil)
+	_, err = t.sendTo(ctx, name, head.Tenant, call.Delete, how)
 	if head.Exists() && api.CodeOf(err) == api.TenantNotFound { // an earlier attempt, or somebody else, was quicker
 		return nil
 	}

@@ -42,6 +42,9 @@ func (s *Server) routes() {
 	s.admin("PUT /v1/tenants/{name}", s.createTenant)
 	s.admin("GET /v1/tenants/{name}", named(s.Tenants.Show))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
+	s.admin("POST /v1/tenants/{name}/purge", done(s.Tenants.Purge))
+	s.admin("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
+	s.admin("GET /v1/deleted", s.listDeleted)
 	s.admin("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
 	s.admin("DELETE /v1/tenants/{name}/tokens", done(s.Tenants.Revoke))
 	s.admin("PUT /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.SetLimits))
@@ -97,6 +100,11 @@ func (s *Server) listTenants(w *exchange, r *http.Request) error {
 		return api.Errorf(api.BadRequest, "limit must be a whole number above 0")
 	}
 	list, err := s.Tenants.List(r.Context(), r.FormValue("after"), limit)
+	return w.reply(http.StatusOK, list, err)
+}
+
+func (s *Server) listDeleted(w *exchange, r *http.Request) error {
+	list, err := s.Tenants.Deleted(r.Context(), r.FormValue("after"))
 	return w.reply(http.StatusOK, list, err)
 }
 

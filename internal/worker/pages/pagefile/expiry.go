@@ -85,7 +85,7 @@ func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary 
 	named := c.extents()
 	return deleteFiles(ctx, f.store.storage, f.own.Name, n, func(id FileID) bool {
 		_, used := named[id]
-		doomed := id.Compare(boundary) < 0 && !used && id != m.Oldest.Catalog.file && !slices.Contains(inUse, id)
+		doomed := id.Lease >= f.own.Born && id.Compare(boundary) < 0 && !used && id != m.Oldest.Catalog.file && !slices.Contains(inUse, id)
 		if doomed { // a search of the history may have cached it again
 			f.store.disk.forget(f.key(id), extent{0, fileTarget + 2*BlockSize})
 		}
@@ -93,9 +93,9 @@ func (f *Files) sweep(ctx context.Context, n lease.Number, m Manifest, boundary 
 	})
 }
 
-// DeleteAll deletes every file that a lease before n wrote. Lease n must have settled a tombstone.
-func DeleteAll(ctx context.Context, s storage.Storage, name string, n lease.Number) error {
-	if err := deleteFiles(ctx, s, name, n, func(id FileID) bool { return id.Lease < n }); err != nil {
+// DeleteWrittenBy deletes, under lease n, every file whose writer's lease is doomed.
+func DeleteWrittenBy(ctx context.Context, s storage.Storage, name string, n lease.Number, doomed func(lease.Number) bool) error {
+	if err := deleteFiles(ctx, s, name, n, func(id FileID) bool { return doomed(id.Lease) }); err != nil {
 		return err
 	}
 	return s.DeleteFiles(ctx, name, n, nil) // finishes deletions that were cut short

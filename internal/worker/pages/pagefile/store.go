@@ -102,6 +102,7 @@ func (s *Store) Purge(doomed func(lease.TenantID) bool) {
 type Owner struct {
 	Name string
 	ID   lease.TenantID
+	Born lease.Number // files of earlier leases belong to earlier tenants of the name
 }
 
 // Files reads and writes the files of one tenant, and reads those of its template.

@@ -146,9 +146,14 @@ func (t *Tenure) Sleep(content lease.Content, done func(error)) {
 	t.request(&change{content: content, cold: true, done: done})
 }
 
-// Delete stops serving for good, and settles a tombstone that is due for clean-up.
-func (t *Tenure) Delete(done func(error)) {
-	t.request(&change{content: lease.Content{TXID: t.Last(), SweepAt: 1}, cold: true, tombstone: true, done: done})
+// Delete stops serving for good, and settles a tombstone that is due for clean-up. The tombstone
+// holds kept, which is nothing or a checkpoint of everything, as in F3.
+func (t *Tenure) Delete(kept lease.Content, done func(error)) {
+	if len(kept.Manifest) == 0 {
+		kept.TXID = t.Last()
+	}
+	kept.SweepAt = 1
+	t.request(&change{content: kept, cold: true, tombstone: true, done: done})
 }
 
 func (t *Tenure) request(c *change) {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
@@ -20,6 +21,22 @@ const clockSlack = time.Minute
 type Point struct {
 	TXID *lease.TXID
 	Time time.Time
+}
+
+// AnyAge, in place of the retention, allows any point that a head's files still reach.
+const AnyAge = time.Duration(math.MaxInt64 / 2)
+
+// PointOf returns the point that a call names, or the txid latest if it names none.
+func PointOf(at api.Point, latest lease.TXID) (Point, error) {
+	switch {
+	case at.AtTXID != nil && at.AtTime != nil:
+		return Point{}, api.Errorf(api.BadRequest, "give at_txid or at_time, not both")
+	case at.AtTXID != nil:
+		return Point{TXID: (*lease.TXID)(at.AtTXID)}, nil
+	case at.AtTime != nil:
+		return Point{Time: *at.AtTime}, nil
+	}
+	return Point{TXID: &latest}, nil
 }
 
 // A RangeError says that a point lies outside a tenant's history, and what lies inside.

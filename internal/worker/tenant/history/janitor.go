@@ -12,7 +12,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
-	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/deleted"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 	stragglers     = 30 * time.Second
 )
 
-// A Janitor expires the history of cold tenants without waking them, and deletes the files of
-// deleted ones. It asks storage which heads are due, so idle tenants cost it nothing.
+// A Janitor expires the history of cold tenants without waking them, and that of deleted ones
+// once they are no longer kept. It asks storage which heads are due, so idle tenants cost it nothing.
 type Janitor struct {
 	Storage   storage.Storage
 	Cache     *pages.Cache
@@ -103,6 +103,9 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 		if !j.due(head) {
 			return head, errNotDue
 		}
+		if deleted.IsKey(name) {
+			return j.review(name, head, retention)
+		}
 		return j.shorten(ctx, name, head, retention)
 	})
 	if err != nil {
@@ -111,8 +114,30 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 	if head.SweepAt, err = j.sweep(ctx, name, head, retention); err != nil {
 		return err
 	}
+	if head.Deleted {
+		head.Manifest = nil // it has a record of its own now, if it is kept
+	}
 	head.Seq++
 	return j.Storage.Publish(ctx, name, head)
+}
+
+// review ends the record of a deleted tenant that has outlived the retention.
+func (j *Janitor) review(key string, record lease.Head, retention time.Duration) (lease.Head, error) {
+	kept, err := deleted.Read(key, record)
+	if err == nil && record.Exists() && j.passed().After(kept.At.Add(retention)) {
+		record = deleted.Ended(record)
+	}
+	return record, err
+}
+
+// sweepKept is sweep for the record of a deleted tenant.
+func (j *Janitor) sweepKept(ctx context.Context, key string, record lease.Head, retention time.Duration) (int64, error) {
+	kept, err := deleted.Read(key, record)
+	if err != nil || record.Exists() {
+		return kept.At.Add(retention).Unix() + 1, err
+	}
+	j.Cache.Purge(record.Tenant)
+	return j.secondVisit(record), deleted.Erase(ctx, j.Storage, kept)
 }
 
 func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, retention time.Duration) (lease.Head, error) {
@@ -130,9 +155,15 @@ func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, ret
 
 // sweep deletes what the settled head doesn't name, and returns when there will be more.
 func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, retention time.Duration) (int64, error) {
+	if deleted.IsKey(name) {
+		return j.sweepKept(ctx, name, head, retention)
+	}
 	if head.Deleted {
 		j.Cache.Purge(head.Tenant)
-		return j.secondVisit(head), pagefile.DeleteAll(ctx, j.Storage, name, head.Lease)
+		if err := deleted.Keep(ctx, j.Storage, name, head, j.Cache.Clock().Now()); err != nil {
+			return 0, err
+		}
+		return j.secondVisit(head), deleted.Sweep(ctx, j.Storage, name, head.Lease)
 	}
 	files, manifest, err := j.Cache.Files(name, head)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/deleted"
 )
 
 const (
@@ -115,8 +116,7 @@ func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, 
 	default:
 		// First a tombstone, which frees the files of earlier tenants of this name (F4), and leads
 		// the janitor to ours if we die.
-		sweep := lease.Content{SweepAt: p.cache.Clock().Now().Add(abandonAfter).Unix()}
-		head = lease.Head{Tenant: head.Tenant, Born: head.Born, Deleted: true, Content: sweep}
+		head.Deleted, head.SweepAt = true, p.cache.Clock().Now().Add(abandonAfter).Unix()
 	}
 	head.Version = lease.Version{Lease: fresh.Born, Seq: 1}
 	if err := p.storage.Publish(ctx, name, head); err != nil || taken(head) {
@@ -157,8 +157,9 @@ func due(state storage.State) time.Duration {
 // replaceTombstone does the rest under the lease that settled the tombstone.
 func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombstone, fresh lease.Head, from *source) (_ lease.Head, err error) {
 	n := tombstone.Lease
-	if n > 1 {
-		err = pagefile.DeleteAll(ctx, p.storage, name, n)
+	err = deleted.Keep(ctx, p.storage, name, tombstone, p.cache.Clock().Now())
+	if err == nil && n > 1 {
+		err = deleted.Sweep(ctx, p.storage, name, n)
 	}
 	if err == nil && from != nil {
 		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, from.open()); err == nil {

@@ -1,0 +1,136 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/deleted"
+	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// Deleted returns a page of the tenants that can be brought back. One shows within seconds of its deletion.
+func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, error) {
+	kept, err := read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) {
+		return deleted.List(ctx, t.Storage, "", after, maxPage)
+	})
+	list := api.DeletedList{Tenants: []api.DeletedTenant{}}
+	for _, k := range kept {
+		list.Tenants = append(list.Tenants, api.DeletedTenant{
+			Name: k.Name, ID: k.Head.Tenant.String(), TXID: uint64(k.Head.TXID), SizeBytes: k.Head.Size,
+			DeletedAt: k.At.UTC(), KeptUntil: k.At.Add(t.Retention()).UTC(),
+		})
+	}
+	if len(kept) == maxPage {
+		list.Next = kept[maxPage-1].Key()
+	}
+	return list, err
+}
+
+// kept returns the deleted tenants that had the name, the latest last.
+func (t *Tenants) kept(ctx context.Context, name string) ([]deleted.Tenant, error) {
+	return read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) {
+		if err := deleted.Collect(ctx, t.Storage, name, t.Pages.Clock().Now()); err != nil {
+			return nil, err
+		}
+		return deleted.Named(ctx, t.Storage, name)
+	})
+}
+
+// Undelete makes a new tenant with a deleted one's content. It has a new id, so that neither the old tokens
+// nor a request that was in doubt at the deletion can reach it (E6).
+func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete) (api.Tenant, error) {
+	as := cmp.Or(order.As, name)
+	if err := CheckName(as); err != nil {
+		return api.Tenant{}, err
+	}
+	kept, err := t.kept(ctx, name)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	kept = slices.DeleteFunc(kept, func(k deleted.Tenant) bool { return order.ID != "" && k.Head.Tenant.String() != order.ID })
+	if len(kept) == 0 {
+		return api.Tenant{}, api.Errorf(api.TenantNotFound, "no such deleted tenant %q is kept: `paddock tenant deleted` shows those that are", name)
+	}
+	head, err := t.revive(ctx, kept[len(kept)-1], as, order.Point)
+	if outside, ok := errors.AsType[*history.RangeError](err); ok {
+		return api.Tenant{}, api.Errorf(api.OutOfRange, "%v", outside)
+	}
+	revived, err := t.created(ctx, as, head, err)
+	if api.CodeOf(err) == api.AlreadyExists {
+		err = api.Errorf(api.AlreadyExists, "there is a tenant named %s: bring the deleted one back under another name", as)
+	}
+	return t.examined(ctx, revived), err
+}
+
+func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, at api.Point) (lease.Head, error) {
+	point, err := history.PointOf(at, old.Head.TXID)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	settings, err := t.settingsOfRevived(ctx, old, at)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	target, err := t.state(ctx, as)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	opening, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	past, err := history.At(opening, t.Pages, old.Name, old.Head, point, history.AnyAge)
+	if err != nil {
+		return lease.Head{}, err
+	}
+	defer past.Close()
+	content := past.Snapshot()
+	defer content.Release()
+	return t.Provisioner.Fork(ctx, as, target.Promised, content, settings)
+}
+
+// settingsOfRevived keeps the limits and the migrations taken. Content from the past is held, as a fork's is.
+func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at api.Point) ([]byte, error) {
+	was, err := tenant.ReadSettings(old.Head.Settings)
+	if err != nil {
+		return nil, err
+	}
+	if at != (api.Point{}) {
+		record, err := read(ctx, t.Fleet.Records.Refresh)
+		if err != nil {
+			return nil, err
+		}
+		plan, err := migrate.ReadPlan(record.Migrations)
+		if err != nil {
+			return nil, err
+		}
+		was.Migration = plan.Rewound(was.Migration, api.HeldFork)
+	}
+	return was.OfCopy(), nil
+}
+
+// Purge erases every tenant that has the name or had it.
+func (t *Tenants) Purge(ctx context.Context, name string) error {
+	missing := t.delete(ctx, name, api.Delete{Purge: true})
+	if missing != nil && api.CodeOf(missing) != api.TenantNotFound {
+		return missing
+	}
+	kept, err := t.kept(ctx, name)
+	if err != nil {
+		return api.Errorf(api.OutcomeUnknown, "the name's deleted tenants may not be erased: %v", err)
+	}
+	if len(kept) == 0 {
+		return missing
+	}
+	for _, k := range kept {
+		ctx, cancel := context.WithTimeout(ctx, storageWait)
+		err = errors.Join(err, deleted.Purge(ctx, t.Storage, k))
+		cancel()
+	}
+	return err
+}

@@ -1,0 +1,165 @@
+// Package deleted keeps deleted tenants for the retention, so that they can be brought back.
+//
+// A deletion leaves the tenant's manifest in its tombstone. Whoever next holds the name, a janitor or a
+// creation, settles that tombstone and then moves the manifest to a record of its own. The files stay
+// beneath the tenant's name. Their leases tell them from those of its other tenants, whose sweeps spare them.
+package deleted
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+const (
+	prefix = ".deleted."
+	format = 1
+	page   = 1000
+)
+
+// A Tenant is one that was deleted, and is kept.
+type Tenant struct {
+	Name string
+	// Head is the tenant's as it was deleted, but for its Version.
+	Head lease.Head
+	At   time.Time // about when
+	// before is a lease after all that wrote its files, and no later than the birth of the name's next tenant.
+	before lease.Number
+}
+
+// Key is the record's name in storage. Keys sort by name, and then by age.
+func (t Tenant) Key() string { return fmt.Sprintf("%s%s.%016x", prefix, t.Name, uint64(t.Head.Born)) }
+
+// IsKey says whether a name in storage is that of a record.
+func IsKey(name string) bool { return strings.HasPrefix(name, prefix) }
+
+func (t Tenant) wrote(n lease.Number) bool { return t.Head.Born <= n && n < t.before }
+
+// Pending says whether a head is a tombstone whose tenant may have no record yet.
+func Pending(head lease.Head) bool { return head.Deleted && len(head.Manifest) > 0 }
+
+// Keep makes the record for a pending tombstone, unless it has one or had one. A later lease than the
+// tenant's last must have settled the tombstone, and be its Lease: one that isn't settled may come to nothing.
+func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.Head, now time.Time) error {
+	if !Pending(tombstone) {
+		return nil
+	}
+	record := lease.Head{Tenant: tombstone.Tenant, Born: tombstone.Born, Content: tombstone.Content}
+	record.Settings = wire.Bytes(wire.Uint(wire.Int([]byte{format}, now.Unix()), tombstone.Lease), tombstone.Settings)
+	record.SweepAt = 1 // the janitor knows the retention, and sets the real time
+	_, err := storage.Update(ctx, s, Tenant{Name: name, Head: record}.Key(), func(_ lease.Number, found lease.Head) (lease.Head, error) {
+		if found.Lease != 0 {
+			return found, nil
+		}
+		return record, nil
+	})
+	return err
+}
+
+// Read decodes a record, which may be one that has been ended.
+func Read(key string, record lease.Head) (Tenant, error) {
+	t := Tenant{Head: record}
+	t.Name, _, _ = strings.Cut(strings.TrimPrefix(key, prefix), ".")
+	r := wire.NewReader(record.Settings)
+	r.Version("a deleted tenant's record", format)
+	t.At, t.before, t.Head.Settings = time.Unix(r.Int(), 0), lease.Number(r.Uint()), r.Bytes()
+	return t, r.Close()
+}
+
+// List returns up to limit of the tenants that are kept, after the one with the given key. If name isn't
+// empty, it returns only those that had it.
+func List(ctx context.Context, s storage.Storage, name, after string, limit int) ([]Tenant, error) {
+	start := prefix
+	if name != "" {
+		start += name + "."
+	}
+	entries, err := s.List(ctx, start, after, limit)
+	kept := make([]Tenant, len(entries))
+	for i, e := range entries {
+		var unreadable error
+		kept[i], unreadable = Read(e.Name, e.Head)
+		err = errors.Join(err, unreadable)
+	}
+	return kept, err
+}
+
+// Named returns all the kept tenants that had a name, the latest last.
+func Named(ctx context.Context, s storage.Storage, name string) (all []Tenant, _ error) {
+	for after := ""; ; after = all[len(all)-1].Key() {
+		kept, err := List(ctx, s, name, after, page)
+		all = append(all, kept...)
+		if err != nil || len(kept) < page {
+			return all, err
+		}
+	}
+}
+
+var errNotPending = errors.New("the tombstone has been dealt with")
+
+// Collect makes the record for the name's latest deletion now, in case no janitor has come yet.
+func Collect(ctx context.Context, s storage.Storage, name string, now time.Time) error {
+	state, err := s.Read(ctx, name) // first, since a claim would disturb a writer
+	if err != nil || !Pending(state.Head) {
+		return err
+	}
+	tombstone, err := storage.Update(ctx, s, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		if !Pending(head) {
+			return head, errNotPending
+		}
+		return head, nil
+	})
+	if errors.Is(err, errNotPending) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return Keep(ctx, s, name, tombstone, now)
+}
+
+// Ended returns a record as it is once its tenant is no longer kept. The janitor then deletes the files.
+func Ended(record lease.Head) lease.Head {
+	record.Deleted, record.Manifest, record.SweepAt = true, nil, 1
+	return record
+}
+
+// Purge stops keeping a tenant.
+func Purge(ctx context.Context, s storage.Storage, t Tenant) error {
+	_, err := storage.Update(ctx, s, t.Key(), func(_ lease.Number, record lease.Head) (lease.Head, error) { return Ended(record), nil })
+	return err
+}
+
+// Sweep deletes the files that leases before n wrote beneath the name, but for those of tenants that are
+// kept. Lease n must have settled a tombstone, and [Keep] must have seen that.
+func Sweep(ctx context.Context, s storage.Storage, name string, n lease.Number) error {
+	return sweep(ctx, s, name, n, n)
+}
+
+// Erase deletes the files of a tenant whose record has been ended.
+func Erase(ctx context.Context, s storage.Storage, t Tenant) error {
+	state, err := s.Read(ctx, t.Name)
+	if err != nil {
+		return err
+	}
+	if state.Head.Exists() && state.Head.Born < t.before {
+		return fmt.Errorf("storage has %s both as deleted and as alive, so its files stay", t.Name)
+	}
+	return sweep(ctx, s, t.Name, t.before, max(state.Promised, state.Head.Lease))
+}
+
+func sweep(ctx context.Context, s storage.Storage, name string, before, fence lease.Number) error {
+	kept, err := Named(ctx, s, name)
+	if err != nil {
+		return err
+	}
+	return pagefile.DeleteWrittenBy(ctx, s, name, fence, func(n lease.Number) bool {
+		return n < before && !slices.ContainsFunc(kept, func(t Tenant) bool { return t.wrote(n) })
+	})
+}
