@@ -81,7 +81,8 @@ func Run(ctx context.Context, db Database, mode string, c Config) (rows []Row, e
 
 	closed := fmt.Sprintf("%d clients", c.Clients)
 	measure(func(g *load.Generator) { g.Closed(closed, c.Clients, pay) }, closed)
-	if c.Rate > 0 && c.Rate < rows[0].PerSecond { // otherwise it would only measure a growing queue
+	queues := (mode == Immediate || mode == Deferred) && rows[0].PerSecond < c.Rate // and the queue would only grow
+	if c.Rate > 0 && !queues {
 		open := fmt.Sprintf("%g a second", c.Rate)
 		measure(func(g *load.Generator) { g.Open(open, c.Rate, pay) }, open)
 	}
