@@ -74,6 +74,9 @@ func officeSchema() string {
 	return sql.String() + `CREATE TRIGGER audit AFTER INSERT ON entries BEGIN INSERT INTO t0(name) VALUES (new.ref); END;`
 }
 
+const fullText = `CREATE VIRTUAL TABLE search USING fts5(memo, content = entries, content_rowid = id);
+	CREATE TRIGGER indexed AFTER INSERT ON entries BEGIN INSERT INTO search(rowid, memo) VALUES (new.id, new.memo); END;`
+
 // A benchTenant has a ledger.
 type benchTenant struct {
 	*tenant
@@ -173,6 +176,7 @@ func BenchmarkPosting(b *testing.B) {
 		{"one tenant", 1, "", none},
 		{"8000 tenants", 8000, "", none},
 		{"4000 tenants of 60 tables", 4000, officeSchema(), none},
+		{"2000 tenants with full text", 2000, "", func(int) string { return fullText }},
 		{"2000 schemas", 2000, "", ownTable},
 		{"2000 schemas of 60 tables", 2000, officeSchema(), ownTable},
 	} {

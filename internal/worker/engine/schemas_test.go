@@ -66,6 +66,39 @@ func TestTenantsShareAConnectionWhereverTheirTablesLie(t *testing.T) {
 	}
 }
 
+func TestFullTextSettingsStayWithTheirTenant(t *testing.T) {
+	e := newEngine(t)
+	const rank = `INSERT INTO search(search, rank) VALUES ('rank', 'bm25(%d)');`
+	var tenants []*tenant
+	weights := []int{1, 1, 1}
+	for i := range weights {
+		tenants = append(tenants, newTenant(t, e, shifted(i, virtualTables)))
+	}
+	random, rows := rand.New(rand.NewPCG(3, 4)), []int{0, 0, 0}
+	for range 400 {
+		i := random.IntN(len(tenants))
+		switch s, weight := tenants[i].stream(), 2+random.IntN(2); random.IntN(12) {
+		case 0:
+			s.script(fmt.Sprintf(rank, weight))
+			weights[i] = weight
+		case 1:
+			s.script(`BEGIN;` + fmt.Sprintf(rank, 9) + `ROLLBACK`)
+		case 2: // on another connection than the one that the next query gets
+			reader := tenants[i].stream().script(`BEGIN TRANSACTION READONLY; SELECT * FROM search('word')`)
+			s.script(fmt.Sprintf(rank, weight))
+			weights[i] = weight
+			reader.send(closeStream)
+		default:
+			rows[i]++
+			s.script(`INSERT INTO search VALUES ('word word and more')`)
+			s.want(`SELECT count(*), min(same) FROM (SELECT rank = bm25(search, ?) AS same FROM search('word') LIMIT 999)`, fmt.Sprint(rows[i], ",1"), weights[i])
+		}
+	}
+	for _, tn := range tenants {
+		tn.stream().want(`PRAGMA integrity_check`, "ok")
+	}
+}
+
 // Without ORDER BY, the order of the rows tells the plan.
 func TestEachTenantGetsThePlansOfItsOwnStatistics(t *testing.T) {
 	e := newEngine(t)

@@ -82,6 +82,8 @@ type Conn struct {
 	guard          guard
 	stmts          stmtCache
 	statisticsRoom statisticsRoom
+	virtual        virtualState
+	pageRoom       []byte
 	row            []hrana.Value
 
 	whole               bool  // SQLite has read the schema itself: see parse.go
@@ -213,7 +215,7 @@ func (c *Conn) Attach(on Binding, schema Schema) (Schema, error) {
 		}
 		if c.version != on.Version || on.Version == (Version{}) {
 			c.db.DropCache()
-			c.version = on.Version
+			c.version, c.virtual.vouched = on.Version, false
 		}
 		if err := c.useSchema(&schema); err != nil {
 			return err

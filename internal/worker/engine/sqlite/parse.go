@@ -20,7 +20,6 @@ func (c *Conn) useSchema(schema *Schema) error {
 	case c.schema.catalog == schema.catalog:
 		return nil
 	case c.schema.sum == schema.sum || c.canTake(schema) && c.db.Fits(schema.catalog):
-		c.disconnectVirtualTables()
 		c.db.Use(schema.catalog)
 		c.schema = *schema
 		return nil
@@ -52,12 +51,4 @@ func (c *Conn) parseWhole() error {
 	err := c.db.ParseWhole()
 	c.broken = c.broken || err != nil
 	return err
-}
-
-// disconnectVirtualTables comes before another tenant's turn, as they keep settings and data in memory.
-func (c *Conn) disconnectVirtualTables() {
-	if c.db.Connected() {
-		c.stmts.drop(func(s *stmt) bool { return s.Virtual })
-		c.db.DisconnectVirtualTables()
-	}
 }

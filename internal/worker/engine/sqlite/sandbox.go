@@ -58,6 +58,7 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 	case core.CreateVirtualTable:
 		s.virtualTable = strings.Clone(name)
 	case core.Insert:
+		c.virtual.configured = c.virtual.configured || strings.HasSuffix(name, configSuffix)
 		c.guard.usedTemp = c.guard.usedTemp || database == "temp"
 	}
 	return core.Allow

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"paddock/internal/base/sqltext"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -26,6 +25,7 @@ type Schema struct {
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
 	lastGet    *int64        // the pool's count of requests when it last served one for this; guarded by its mutex
+	configs    *[]uint32     // see configRoots
 	statistics *statistics   // nil if it has none
 }
 
@@ -88,10 +88,14 @@ func ReadSchema(ctx context.Context, pages Pages, _ uint64) (Schema, error) {
 	file := btrees{ctx: ctx, pages: pages, layout: s.layout, budget: maxSchemaPages}
 	understood := s.layout.encoding == utf8
 	var said []byte
+	tables := map[string]uint32{}
 	if pages.Size() > 0 && understood {
 		file.scan(1, allRowids, func(_ int64, row []byte) {
 			columns := decode(row)
 			understood = s.add(columns) && understood
+			if last := len(s.catalog.Roots) - 1; columns[kindColumn] == "table" {
+				tables[columns[nameColumn]] = s.catalog.Roots[last]
+			}
 			said = said[:0]
 			for _, i := range []int{kindColumn, nameColumn, tableColumn, sqlColumn} {
 				said = append(wire.Len(said, len(columns[i])), columns[i]...)
@@ -99,6 +103,7 @@ func ReadSchema(ctx context.Context, pages Pages, _ uint64) (Schema, error) {
 			sum.Write(said)
 		})
 	}
+	s.configs = configRoots(tables)
 	if file.unreadable || !understood {
 		// Assume the worst, and let SQLite judge the file.
 		s.virtual, s.catalog, s.statistics = true, nil, nil
@@ -128,10 +133,11 @@ func (s *Schema) add(row record) bool {
 		root = root<<8 | uint64(b)
 	}
 	kind, name, sql := row[kindColumn], row[nameColumn], row[sqlColumn]
-	s.catalog.Objects = append(s.catalog.Objects, core.NewObject(kind, name, row[tableColumn], sql))
+	object := core.NewObject(kind, name, row[tableColumn], sql)
+	s.catalog.Objects = append(s.catalog.Objects, object)
 	s.catalog.Roots = append(s.catalog.Roots, uint32(root))
 
-	virtual := kind == "table" && sqltext.Starts([]byte(sql), "create", "virtual")
+	virtual := object.Value().Virtual()
 	s.virtual = s.virtual || virtual
 	if which := slices.Index([]string{"sqlite_stat1", "sqlite_stat4"}, name); which >= 0 && kind == "table" {
 		s.statistics = cmp.Or(s.statistics, new(statistics))

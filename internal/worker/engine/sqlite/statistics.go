@@ -42,22 +42,15 @@ func (s *statistics) notePlan(sql, plan uint64) {
 
 // statisticsRoom is what a connection reads statistics into.
 type statisticsRoom struct {
-	pages []byte
 	rows  []record
 	found core.Statistics
 }
-
-// statisticsPages is how many pages a table's statistics usually take to find and read.
-const statisticsPages = 8
 
 // Statistics reads a table's from the attached database. If that fails, so does the statement.
 func (h *host) Statistics(table string) core.Statistics {
 	defer h.leash.tighten(h.leash.slacken())
 	room, known := &h.statisticsRoom, h.schema.statistics
-	if room.pages == nil {
-		room.pages = make([]byte, statisticsPages*4096)
-	}
-	file := btrees{ctx: h.on.Ctx, pages: h.on.Pages, layout: h.layout, budget: maxSchemaPages, room: room.pages}
+	file := (*Conn)(h).btrees()
 	found := core.Statistics{Summaries: room.found.Summaries[:0], Samples: room.found.Samples[:0]}
 	room.rows = known.rows(room.rows, &file, 0, table)
 	for _, row := range room.rows {
@@ -68,10 +61,12 @@ func (h *host) Statistics(table string) core.Statistics {
 		found.Samples = append(found.Samples, core.Sample{Index: row[1], Equal: row[2], Less: row[3], DistinctLess: row[4], Key: row[5]})
 	}
 	room.found = found
-	if maxSchemaPages-file.budget > statisticsPages {
-		*room = statisticsRoom{pages: room.pages} // or it would keep the other pages alive
+	if maxSchemaPages-file.budget > roomPages {
+		*room = statisticsRoom{} // or it would keep the other pages alive
 	}
-	_ = (*Conn)(h).abort(file.err)
+	if file.err != nil {
+		panic((*Conn)(h).abort(file.err)) // the planner has no way to fail
+	}
 	return found
 }
 

@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"cmp"
+
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -43,7 +45,14 @@ var (
 
 // prepare returns the statement for sql, and makes it the running one. The caller calls finish.
 func (c *Conn) prepare(sql []byte) (*stmt, error) {
-	if s := c.cached(sql); s != nil {
+	s := c.cached(sql)
+	if (s == nil || s.Virtual) && !c.virtual.vouched && c.db.Connected() {
+		if err := c.vouchForVirtualTables(); err != nil {
+			return nil, err
+		}
+		s = c.cached(sql)
+	}
+	if s != nil {
 		c.guard.running = s
 		return s, nil
 	}
@@ -58,6 +67,9 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 		c.finish()
 		c.cause = nil
 		s, err = c.compile(first, kind)
+	}
+	if !c.virtual.vouched && c.db.Connected() { // just now, so to this database
+		err = cmp.Or(c.noteFullTextSettings(), err)
 	}
 	if err != nil {
 		return nil, err

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unique"
+
+	"paddock/internal/base/sqltext"
 )
 
 // With a [Catalog], SQLite never reads sqlite_schema. It parses a table, with its indexes and
@@ -31,13 +33,18 @@ type Object struct {
 
 	owner      string // table, folded
 	references string // a table's SQL from its first foreign key on, folded
+	virtual    bool
 }
+
+// Virtual says whether o is a virtual table.
+func (o Object) Virtual() bool { return o.virtual }
 
 // NewObject returns the one copy of a row, so the arguments may be borrowed. An automatic index has no SQL.
 func NewObject(kind, name, table, sql string) unique.Handle[Object] {
 	o := Object{kind: kind, name: name, table: table, sql: sql, owner: Fold(table)}
 	if kind == "table" {
 		_, o.references, _ = strings.Cut(Fold(sql), "references")
+		o.virtual = sqltext.Starts([]byte(sql), "create", "virtual")
 	}
 	return unique.Make(o)
 }
@@ -115,13 +122,17 @@ func (c *Conn) Fits(catalog *Catalog) bool {
 }
 
 // touches says whether SQLite has asked about any of the objects that differ from the others.
+// If many differ it says yes, as parsing again is then cheaper than finding out.
 func (p *parsed) touches(objects, others []unique.Handle[Object]) bool {
+	const many = 32
+	differences := 0
 	for i, handle := range objects {
 		if i < len(others) && handle == others[i] {
 			continue
 		}
 		o := handle.Value()
-		if p.names[o.owner] || p.names[Fold(o.name)] {
+		differences++
+		if differences > many || o.virtual || p.names[o.owner] || p.names[Fold(o.name)] {
 			return true
 		}
 		for parent := range p.parents {
@@ -202,9 +213,12 @@ func (m *machine) parseTable(name string) {
 	if p.names[name] {
 		return
 	}
+	if !m.host.Progress() {
+		panic(&Error{Code: interrupted})
+	}
 	p.names[name] = true
 	// SQLite protects the tables that hold a virtual table's data only if it knows the virtual table.
-	if cut := strings.LastIndexByte(name, '_'); cut > 0 && p.mayBeVirtual(name[:cut]) {
+	if cut := strings.LastIndexByte(name, '_'); cut > 0 && p.isVirtual(name[:cut]) {
 		m.parseTable(name[:cut])
 	}
 	counts := false
@@ -222,9 +236,12 @@ func (m *machine) parseTable(name string) {
 	m.noteTable(name)
 }
 
-func (p *parsed) mayBeVirtual(name string) bool {
+func (p *parsed) isVirtual(name string) bool {
 	for position, root := range p.catalog.Roots {
-		if root == 0 && p.catalog.Objects[position].Value().owner == name {
+		if root != 0 {
+			continue
+		}
+		if o := p.catalog.Objects[position].Value(); o.virtual && o.owner == name {
 			return true
 		}
 	}

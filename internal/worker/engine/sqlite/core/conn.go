@@ -138,17 +138,18 @@ func (e *Error) Error() string { return e.Message }
 
 // SQLite's result codes, as far as they matter here.
 const (
-	ok         = 0
-	Busy       = 5
-	NoMemory   = 7
-	ReadOnly   = 8
-	ioError    = 10
-	notFound   = 12
-	cantOpen   = 14
-	TooBig     = 18
-	Constraint = 19
-	row        = 100
-	done       = 101
+	ok          = 0
+	Busy        = 5
+	NoMemory    = 7
+	ReadOnly    = 8
+	interrupted = 9
+	ioError     = 10
+	notFound    = 12
+	cantOpen    = 14
+	TooBig      = 18
+	Constraint  = 19
+	row         = 100
+	done        = 101
 )
 
 // check returns the error for a call's result.
@@ -173,7 +174,7 @@ func (c *Conn) Exec(sql string) error {
 }
 
 // InTransaction says whether a transaction has begun and not ended.
-func (c *Conn) InTransaction() bool { return c.m.Xsqlite3_get_autocommit(c.m.db) == 0 }
+func (c *Conn) InTransaction() bool { return c.m.memory[c.m.db+dbAutocommit] == 0 }
 
 // Counts are what last_insert_rowid(), changes() and total_changes() return.
 type Counts struct{ LastRowID, Changes, TotalChanges int64 }

@@ -7,6 +7,7 @@ const (
 	// sqlite3
 	dbDatabases      = 16 // aDb, whose first is the main one
 	dbFlags          = 24 // mDbFlags
+	dbAutocommit     = 85
 	dbChanges        = 104
 	dbTotalChanges   = 112
 	dbInitBusy       = 189
