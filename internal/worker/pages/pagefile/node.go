@@ -15,17 +15,22 @@ const (
 	LeafPages = fanout
 )
 
-// A place is a slot in the image's files (25 bits), an offset (26) and a length (13). 0 is no place.
+// A place is a slot in the image's files (25 bits), an offset (26) and a length (13), in which 0 stands
+// for nodeSize. The zero place is no place.
 type place uint64
 
-const maxPlaceLen = 1<<13 - 1
-
 func newPlace(slot int, at extent) place {
-	return place(slot)<<39 | place(at.start)<<13 | place(at.len())
+	return place(slot)<<39 | place(at.start)<<13 | place(at.len()%nodeSize)
 }
 
 func (p place) slot() int { return int(p >> 39) }
-func (p place) len() int  { return int(p & maxPlaceLen) }
+
+func (p place) len() int {
+	if p == 0 {
+		return 0
+	}
+	return int((p-1)%nodeSize) + 1
+}
 
 func (p place) extent() extent {
 	start := uint32(p>>13) & (1<<26 - 1)
@@ -77,6 +82,16 @@ func (n node) trimmed() node {
 		n = n[:len(n)-16]
 	}
 	return n
+}
+
+// packNode is the codec for a node that has patches. One that doesn't shrink is stored as it is, since
+// no place is longer.
+func packNode(dst, n []byte) []byte {
+	packed := tight(dst, node(n).trimmed())
+	if len(packed)-len(dst) < nodeSize {
+		return packed
+	}
+	return append(dst, n...)
 }
 
 // hashOf returns the checksum of a page, or of a node of the full size. A node with no patches has that

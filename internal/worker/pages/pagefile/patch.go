@@ -31,7 +31,7 @@ type patcher struct {
 // next returns a patch, and how many of the old pieces it follows. If none, the page should be stored
 // whole. The assembly and last hold the old version.
 func (p *patcher) next(old ref, version []byte) (patch []byte, follows int) {
-	limit := old.places[0].len()
+	limit := old.places[0].len() - patchHeader
 	follows, from := len(old.pieces()), p.last[:len(version)]
 	if follows == len(old.places) {
 		follows, from = follows-1, p.before[1][:len(version)]

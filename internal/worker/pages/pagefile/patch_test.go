@@ -227,6 +227,20 @@ func (s spoiled) ReadFile(ctx context.Context, name, file string, offset int64, 
 	return err
 }
 
+func TestANodeThatDoesNotCompressFitsAPlace(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for filled := nodeSize - 64; filled <= nodeSize; filled += 16 {
+		n := make([]byte, nodeSize)
+		_, _ = random.Read(n[:filled])
+		stored := packNode(nil, n)
+		at := extent{1, 1 + uint32(len(stored))}
+		a, r := assembly{stored: [3][]byte{stored}}, ref{hash: hashOf(n), places: [3]place{newPlace(0, at)}}
+		if err := a.decode(r, make([]byte, nodeSize)); err != nil || r.places[0].extent() != at {
+			t.Errorf("%d random bytes were stored at %v, and are looked for at %v: %v", filled, at, r.places[0].extent(), err)
+		}
+	}
+}
+
 func FuzzPieces(f *testing.F) {
 	var from, to Page
 	copy(from[:], "a page")

@@ -39,8 +39,11 @@ func (a *assembly) keep(i int) func(stored []byte) error {
 }
 
 // decode fills dst from the stored pieces, and checks it.
-func (a *assembly) decode(r ref, dst []byte) error {
-	whole, err := decompress(a.unpacked[:], a.stored[0])
+func (a *assembly) decode(r ref, dst []byte) (err error) {
+	whole := a.stored[0]
+	if len(whole) < nodeSize {
+		whole, err = decompress(a.unpacked[:], whole)
+	}
 	if err != nil || len(whole) < PageSize || len(whole) > len(dst) {
 		return errChecksum
 	}

@@ -210,11 +210,12 @@ func (w *rewrite) replace(old ref, version []byte) (ref, error) {
 
 func (w *rewrite) storeWhole(hash uint64, version []byte) ref {
 	out, compress := w.wholePages, w.codec()
-	if len(version) == nodeSize {
-		out, version = w.rest, node(version).trimmed()
-	}
-	if maxEncoded(len(version)) > maxPlaceLen {
-		compress = tight // which has no trouble with the high bits of places
+	switch {
+	case len(version) == PageSize:
+	case len(node(version).trimmed()) == PageSize:
+		out, version = w.rest, version[:PageSize]
+	default:
+		out, compress = w.rest, packNode
 	}
 	return ref{hash: hash, places: [3]place{out.add(w.leaf, version, compress)}}
 }
