@@ -65,8 +65,7 @@ func (r *run) bind() error {
 	if !r.hasRead() {
 		return r.connect(on)
 	}
-	_, err := r.conn.Attach(on, sqlite.Schema{})
-	return err
+	return r.conn.Attach(on, nil)
 }
 
 // connect attaches a connection that is reading nothing, or gets one.
@@ -81,11 +80,7 @@ func (r *run) connect(on sqlite.Binding) error {
 		r.attachment = detached
 		return err
 	}
-	loaded, err := r.conn.Attach(on, *schema)
-	if err == nil && loaded != *schema {
-		r.db.noteSchema(on, loaded)
-	}
-	return err
+	return r.conn.Attach(on, schema)
 }
 
 // version names the pages that the run reads, once it has no draft.

@@ -169,23 +169,16 @@ func (d *Database) Close() {
 	d.checkStreams()
 }
 
-// schemaOf returns the fingerprint of on's pages, from memory if the schema hasn't changed.
+// schemaOf returns the schema of on's pages, from memory if it hasn't changed.
 func (d *Database) schemaOf(on sqlite.Binding, room *sqlite.Probe) (*sqlite.Schema, error) {
 	if known := d.schema.Load(); known != nil && on.Version != (sqlite.Version{}) {
 		if fits, err := known.Fits(on.Ctx, on.Pages, room); fits || err != nil {
 			return known, err
 		}
 	}
-	schema, err := sqlite.ReadSchema(on.Ctx, on.Pages, d.serial)
-	if err == nil {
-		d.noteSchema(on, schema)
+	schema, err := sqlite.ReadSchema(on.Ctx, on.Pages)
+	if err == nil && on.Version != (sqlite.Version{}) { // a draft may yet be dropped
+		d.schema.Store(schema)
 	}
-	return &schema, err
-}
-
-// noteSchema remembers the schema of on's pages, unless they are a draft, which may yet be dropped.
-func (d *Database) noteSchema(on sqlite.Binding, schema sqlite.Schema) {
-	if on.Version != (sqlite.Version{}) {
-		d.schema.Store(&schema)
-	}
+	return schema, err
 }

@@ -95,7 +95,7 @@ func (r *run) rehearse() {
 		return
 	}
 	r.engine.metrics.rehearsals.Inc()
-	if _, err := h.conn.Attach(on, *schema); err == nil && h.execute(&begin) {
+	if h.conn.Attach(on, schema) == nil && h.execute(&begin) {
 		h.requests(r.body.Requests)
 	}
 	if !h.conn.Broken() && h.conn.InTransaction() {

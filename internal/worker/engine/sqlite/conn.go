@@ -74,7 +74,7 @@ type Conn struct {
 	leash   leash
 	on      Binding
 
-	schema         Schema  // what db has parsed; zero if unknown
+	schema         Schema  // what db parses from; zero if a statement may have changed it
 	layout         layout  // of the only kind of file that db can open
 	version        Version // what db's page cache holds
 	settings       Settings
@@ -203,10 +203,9 @@ func (c *Conn) query(sql string) ([]hrana.Value, error) {
 	}
 }
 
-// Attach points c at on. schema is that of on.Pages, and is returned.
-// While c is Reading, the pages must be the ones it has been
-// reading, and schema is ignored.
-func (c *Conn) Attach(on Binding, schema Schema) (Schema, error) {
+// Attach points c at on, whose schema is given. While c is Reading, the pages must be the ones it has
+// been reading, and schema is ignored.
+func (c *Conn) Attach(on Binding, schema *Schema) error {
 	c.on = on
 	err := c.safely(func() error {
 		c.applyLimits()
@@ -217,13 +216,13 @@ func (c *Conn) Attach(on Binding, schema Schema) (Schema, error) {
 			c.db.DropCache()
 			c.version, c.virtual.vouched = on.Version, false
 		}
-		if err := c.useSchema(&schema); err != nil {
+		if err := c.useSchema(schema); err != nil {
 			return err
 		}
 		return c.adoptSession()
 	})
 	c.broken = c.broken || err != nil
-	return schema, err
+	return err
 }
 
 // Detach ends a request. version names what c has been reading, with what it committed. An open

@@ -93,15 +93,15 @@ func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
 // OpenAlone returns a new connection, attached to on, that has seen no other database. The caller
 // closes it.
 func (p *Pool) OpenAlone(on Binding) (*Conn, error) {
-	schema, err := ReadSchema(on.Ctx, on.Pages, 0)
+	schema, err := ReadSchema(on.Ctx, on.Pages)
 	if err != nil {
 		return nil, err
 	}
-	c, err := p.open(on, &schema)
+	c, err := p.open(on, schema)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.Attach(on, schema); err != nil {
+	if err := c.Attach(on, schema); err != nil {
 		c.Close()
 		return nil, err
 	}

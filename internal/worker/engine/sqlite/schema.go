@@ -76,12 +76,12 @@ func (s *Schema) Fits(ctx context.Context, pages Pages, room *Probe) (bool, erro
 }
 
 // ReadSchema reads the b-tree itself, as that is many times cheaper than having SQLite parse it.
-func ReadSchema(ctx context.Context, pages Pages, _ uint64) (Schema, error) {
+func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 	var h header
 	if err := readHeader(ctx, pages, &h); err != nil {
-		return Schema{}, err
+		return nil, err
 	}
-	s := Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}, lastGet: new(int64)}
+	s := &Schema{cookie: h.cookie(), layout: h.layout(), catalog: &core.Catalog{Cookie: h.cookie()}, lastGet: new(int64)}
 	sum := sha256.New()
 	sum.Write(fmt.Append(nil, s.layout))
 
@@ -93,8 +93,8 @@ func ReadSchema(ctx context.Context, pages Pages, _ uint64) (Schema, error) {
 		file.scan(1, allRowids, func(_ int64, row []byte) {
 			columns := decode(row)
 			understood = s.add(columns) && understood
-			if last := len(s.catalog.Roots) - 1; columns[kindColumn] == "table" {
-				tables[columns[nameColumn]] = s.catalog.Roots[last]
+			if columns[kindColumn] == "table" {
+				tables[columns[nameColumn]] = s.catalog.Roots[len(s.catalog.Roots)-1]
 			}
 			said = said[:0]
 			for _, i := range []int{kindColumn, nameColumn, tableColumn, sqlColumn} {

@@ -67,8 +67,8 @@ func TestWhoSharesAFingerprint(t *testing.T) {
 		"end of a long row": {large("a"), large("b"), false},
 		"UTF-16":            {utf16 + table, utf16 + table, false},
 	} {
-		a, errA := ReadSchema(t.Context(), fileOf(t, c.a), 1)
-		b, errB := ReadSchema(t.Context(), fileOf(t, c.b), 2)
+		a, errA := ReadSchema(t.Context(), fileOf(t, c.a))
+		b, errB := ReadSchema(t.Context(), fileOf(t, c.b))
 		if errA != nil || errB != nil || (a.sum == b.sum) != c.shared {
 			t.Errorf("%s: shared = %t, errors %v, %v", name, a.sum == b.sum, errA, errB)
 		}
@@ -78,7 +78,7 @@ func TestWhoSharesAFingerprint(t *testing.T) {
 func FuzzReadSchema(f *testing.F) {
 	f.Add([]byte(fileOf(f, `PRAGMA page_size = 512; CREATE TABLE t(a UNIQUE, `+strings.Repeat("b", 900)+`); ANALYZE`)))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if schema, err := ReadSchema(t.Context(), file(content), 1); err != nil || schema.sum == (fingerprint{}) {
+		if schema, err := ReadSchema(t.Context(), file(content)); err != nil || schema.sum == (fingerprint{}) {
 			t.Fatalf("no fingerprint: %v", err)
 		}
 	})

@@ -26,17 +26,17 @@ func (t *texts) Row(values []hrana.Value) error {
 func ask(t *testing.T, p *Pool, pages Pages, sql string) string {
 	limits := Limits{}.WithDefaults()
 	on := Binding{Ctx: t.Context(), Pages: pages, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(Session), Watcher: patient{}}
-	schema, err := ReadSchema(on.Ctx, pages, 0)
+	schema, err := ReadSchema(on.Ctx, pages)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, err := p.Get(on, &schema)
+	c, err := p.Get(on, schema)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer p.Put(c)
 	defer c.Detach(Version{})
-	if _, err := c.Attach(on, schema); err != nil {
+	if err := c.Attach(on, schema); err != nil {
 		t.Fatal(err)
 	}
 	var rows texts
