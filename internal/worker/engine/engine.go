@@ -86,6 +86,7 @@ type Engine struct {
 	running *admit.Pool // the memory of statements
 	held    *admit.Pool // and of streams and cursors that wait for their clients
 	crew    *fair.Crew
+	longSQL longSQL
 	batons  *signer
 	metrics *metrics
 	born    time.Time

@@ -10,6 +10,7 @@ import (
 type meter struct {
 	timeUpAt  time.Duration
 	ticks     int
+	notedLong bool
 	inherited int64 // the memory that its connection came with, which the pool had counted
 }
 
@@ -23,12 +24,17 @@ func (r *run) metered(fn func() error) error {
 	crowded := r.engine.cpu.Start(task, &r.db.share, now)
 	defer task.End()
 	task.Refusable = r.repeatable()
-	if crowded && r.turn == noTurn || len(r.req.Body) > longBytes {
+	expected := r.engine.longSQL.any(now) && r.engine.longSQL.has(r.sumSQL())
+	if expected || crowded && r.turn == noTurn || len(r.req.Body) > longBytes {
 		if err := r.offTheClock(r.yield); err != nil {
 			return err
 		}
 	}
-	return fn()
+	err := fn()
+	if expected && err == nil && !r.notedLong {
+		r.engine.longSQL.remove(r.sumSQL())
+	}
+	return err
 }
 
 // longBytes is how many take over a quantum to decode or to fill, with no call of Tick meanwhile.
@@ -57,6 +63,10 @@ func (r *run) Tick() error {
 	}
 	if r.ticks < freeTicks && r.req.task.Since(now) < freeTime {
 		return nil
+	}
+	if !r.notedLong && r.req.task.Ran() >= 2*admit.Quantum {
+		r.notedLong = true
+		r.engine.longSQL.add(r.sumSQL(), now)
 	}
 	return r.offTheClock(r.yield)
 }

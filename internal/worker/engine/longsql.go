@@ -1,0 +1,44 @@
+package engine
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// longSQL remembers which requests' SQL ran long the last time, for any tenant. Such a request waits
+// for a core before it starts. Otherwise, when hundreds of tenants send the same report at once, their
+// first quanta and new connections add up to a long wait for everyone else.
+type longSQL struct {
+	sums  [256]atomic.Uint64
+	until atomic.Int64 // on the engine's clock; after that no request pays for a look
+}
+
+const longSQLLife = 10 * time.Second
+
+func (l *longSQL) place(sum uint64) *atomic.Uint64 { return &l.sums[sum%uint64(len(l.sums))] }
+
+func (l *longSQL) add(sum uint64, now time.Duration) {
+	l.place(sum).Store(sum)
+	l.until.Store(int64(now + longSQLLife))
+}
+
+func (l *longSQL) any(now time.Duration) bool { return int64(now) < l.until.Load() }
+func (l *longSQL) has(sum uint64) bool        { return sum != 0 && l.place(sum).Load() == sum }
+func (l *longSQL) remove(sum uint64)          { l.place(sum).CompareAndSwap(sum, 0) }
+
+// sumSQL hashes the request's statements, without their arguments. It is 0 for a script.
+func (r *run) sumSQL() (sum uint64) {
+	if r.req.Log == nil {
+		return 0
+	}
+	for i := range r.body.Requests {
+		req := &r.body.Requests[i]
+		sum = xxh3.HashSeed(req.SQL.Text, sum)
+		for j := range req.Steps {
+			sum = xxh3.HashSeed(req.Steps[j].SQL.Text, sum)
+		}
+	}
+	return sum
+}
