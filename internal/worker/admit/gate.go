@@ -21,7 +21,7 @@ type Gate struct {
 }
 
 // lengthFactor is how many requests may wait for each that is under way.
-const lengthFactor = 4
+const lengthFactor = 32
 
 // A Ticket stands for a request that is under way.
 type Ticket struct{ entered time.Duration }
@@ -59,10 +59,10 @@ func (g *Gate) TryEnter() (Ticket, bool) {
 
 // Enter calls verdict once, now or within five seconds. It must not block. underWay says that the
 // request belongs to an open transaction.
-func (g *Gate) Enter(tenant string, underWay bool, verdict func(Ticket, error)) {
+func (g *Gate) Enter(tenant string, underWay bool, patience time.Duration, verdict func(Ticket, error)) {
 	hash := maphash.String(g.seed, tenant)
 	now := g.lock()
-	g.queue.push(hash, underWay, now, verdict)
+	g.queue.push(hash, underWay, now, patience, verdict)
 	g.settle(now)
 }
 

@@ -56,13 +56,13 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 	if p.guard.Overloaded != nil {
 		p.guard.Overloaded()
 	}
-	since := time.Now()
-	p.guard.Gate.Enter(req.Tenant, hrana.InTransaction(req.Body), func(t Ticket, err error) {
+	since, patience := time.Now(), cmp.Or(req.Patience, p.guard.Patience, burstWait)
+	p.guard.Gate.Enter(req.Tenant, hrana.InTransaction(req.Body), patience, func(t Ticket, err error) {
 		if err != nil {
 			p.body.Release()
 		}
 		p.ticket = t
-		req.Patience = max(cmp.Or(req.Patience, p.guard.Patience)-time.Since(since), time.Millisecond)
+		req.Patience = max(patience-time.Since(since), time.Millisecond)
 		then(err)
 	})
 }

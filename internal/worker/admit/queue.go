@@ -15,12 +15,10 @@ const (
 	// tenant that asks for ten times its share from one that asks for just that.
 	admittedWeight, refusedWeight = 4, 1
 
-	// A queue that hasn't been empty for burstTime is no burst, and is cut to its length. A failover's
-	// requests, which are promised to be held, are served well within that.
-	burstTime = 4 * time.Second
-	// burstFactor is how many times its length a queue may hold until then.
-	burstFactor = 8
-	maxWait     = 5 * time.Second
+	// A request waits for up to burstWait, which holds a failover's burst. In a queue that hasn't been
+	// empty for that long, it waits for overloadWait. To refuse it at once would cost more: clients
+	// then send their next request at once, and the refusals take the cores.
+	burstWait, overloadWait = 5 * time.Second, time.Second
 	// underWayBonus is how many classes ahead a request goes whose refusal would waste earlier work.
 	underWayBonus = 4
 )
@@ -38,18 +36,18 @@ type queue struct {
 }
 
 type waiter struct {
-	tally   uint32
-	since   time.Duration
-	verdict func(Ticket, error)
+	tally           uint32
+	since, patience time.Duration
+	verdict         func(Ticket, error)
 }
 
 // push adds a request. trim then says which to refuse, perhaps this one.
-func (q *queue) push(tenantHash uint64, underWay bool, now time.Duration, verdict func(Ticket, error)) {
+func (q *queue) push(tenantHash uint64, underWay bool, now, patience time.Duration, verdict func(Ticket, error)) {
 	if q.waiting == 0 {
 		q.emptyAt = now
 	}
 	q.forget(now)
-	w := waiter{uint32(tenantHash % tallies), now, verdict}
+	w := waiter{uint32(tenantHash % tallies), now, patience, verdict}
 	class := bits.Len16(q.tally[w.tally])
 	if underWay {
 		class = max(0, class-underWayBonus)
@@ -90,12 +88,12 @@ func (q *queue) takeOldest(class int) waiter {
 
 // trim appends those that have to be refused.
 func (q *queue) trim(refused []waiter, now time.Duration) []waiter {
-	length := q.length
-	if now-q.emptyAt < burstTime {
-		length *= burstFactor
+	wait := burstWait
+	if now-q.emptyAt > burstWait {
+		wait = overloadWait
 	}
 	for class := classes - 1; class >= 0; class-- {
-		for len(q.classes[class]) > 0 && (q.waiting > length || now-q.classes[class][0].since > maxWait) {
+		for len(q.classes[class]) > 0 && (q.waiting > q.length || q.classes[class][0].overdue(now, wait)) {
 			w := q.takeOldest(class)
 			q.tally[w.tally] -= min(q.tally[w.tally], admittedWeight-refusedWeight)
 			refused = append(refused, w)
@@ -103,3 +101,5 @@ func (q *queue) trim(refused []waiter, now time.Duration) []waiter {
 	}
 	return refused
 }
+
+func (w waiter) overdue(now, wait time.Duration) bool { return now-w.since > min(w.patience, wait) }
