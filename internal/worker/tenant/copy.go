@@ -140,7 +140,7 @@ func (a *attempt) signature() (id receipt.ID) {
 // earlierFork returns the head of name if another attempt of this request made it.
 func (a *attempt) earlierFork(ctx context.Context, p *provision.Provisioner, name string) (lease.Head, error) {
 	head, err := p.Settled(ctx, name)
-	if s, _ := ReadSettings(head.Settings); err == nil && s.By != a.signature() {
+	if s, _ := ReadSettings(head.Settings); err == nil && (!head.Exists() || s.By != a.signature()) {
 		err = call.Refuse(api.AlreadyExists, "a tenant named %s exists, or did a moment ago", name)
 	}
 	return head, err
