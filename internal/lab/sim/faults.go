@@ -307,7 +307,8 @@ func (w *world) cutOffStores(d time.Duration) {
 
 func (w *world) cutLink(d time.Duration) {
 	a, b := w.victim("cut a link from"), w.victim("to")
-	if w.block(a, b, d); w.chance(0.5) {
+	w.block(a, b, d)
+	if w.chance(0.5) {
 		w.block(b, a, d)
 	}
 }

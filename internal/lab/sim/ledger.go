@@ -43,7 +43,8 @@ func openLedger(k *worker, t *protocol.Tenure) *ledger {
 		l.book, err = receipt.OpenBook(context.Background(), source)
 	}
 	refs, refsErr := t.Refs(head.TXID, t.Last())
-	if err = errors.Join(err, refsErr); err != nil {
+	err = errors.Join(err, refsErr)
+	if err != nil {
 		w.fail("%s opens %s: %v", k.name, t.Tenant(), err)
 	}
 	for _, ref := range refs {
@@ -134,7 +135,8 @@ func (l *ledger) checkpoint(sleep bool) {
 		content.Manifest = wire.Uint(content.Manifest, posting)
 	}
 	done := func(err error) {
-		if l.saving = false; err == nil {
+		l.saving = false
+		if err == nil {
 			l.sections = sections
 			saving.Done()
 		}

@@ -65,7 +65,8 @@ func (p *process) resume() {
 	if !p.paused {
 		return
 	}
-	if p.paused = false; p.world.chance(0.5) {
+	p.paused = false
+	if p.world.chance(0.5) {
 		p.epoch += p.world.now - p.pausedAt
 	}
 	for _, fn := range p.backlog {

@@ -138,7 +138,8 @@ func (h host) Answer(tenant string, t *protocol.Tenure, err error) {
 		return // an earlier answer has served this caller too
 	}
 	o := waiting.(*opening)
-	if o.err = err; t != nil {
+	o.err = err
+	if t != nil {
 		o.tenure = tenureOf(t)
 	}
 	// Behind the notices, so that a caller never meets a tenure before Opened has.

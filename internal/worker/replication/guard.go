@@ -40,7 +40,8 @@ func (g *guard) afterwards(e *errand) {
 func (g *guard) do(fn func()) (ran bool) {
 	g.mu.Lock()
 	defer g.unlock()
-	if ran = !g.closed.Load(); ran {
+	ran = !g.closed.Load()
+	if ran {
 		fn()
 	}
 	return ran

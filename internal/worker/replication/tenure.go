@@ -48,7 +48,8 @@ func (t *Tenure) Done() <-chan struct{} { return t.done }
 func (t *Tenure) Append(txid lease.TXID, record []byte) error {
 	err := ErrStopped
 	t.replicator.do(func() {
-		if err = t.core.Append(txid, record); err == nil {
+		err = t.core.Append(txid, record)
+		if err == nil {
 			t.last.Store(uint64(txid))
 		}
 	})

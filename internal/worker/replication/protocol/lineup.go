@@ -242,7 +242,8 @@ func (t *Tenure) published(head lease.Head, c *change, err error) {
 	}
 	switch {
 	case head.Cold():
-		if t.Stop(); err == nil {
+		t.Stop()
+		if err == nil {
 			t.node.learn(t.tenant, head)
 		}
 	case !errors.Is(err, storage.ErrStale) || head.Lease != t.own.lease:

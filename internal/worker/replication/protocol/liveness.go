@@ -71,7 +71,8 @@ func (d *detector) watched(p *peer) bool { return d.now-p.watchedAt < watchFor }
 func (d *detector) watch(name string) *peer {
 	p := d.peer(name)
 	first := !d.watched(p)
-	if p.watchedAt = d.now; first {
+	p.watchedAt = d.now
+	if first {
 		p.ableAt = d.now
 		d.beat(p, d.accused())
 	}

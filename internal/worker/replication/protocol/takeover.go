@@ -154,7 +154,9 @@ func (k *takeover) renew(t *Tenure) {
 		t.remember(s.node)
 	}
 	unrivalled := !t.doubted || k.lease == old.lease+1 // its own claim may have raised the doubt
-	t.floor, t.swapping = max(t.floor, t.committed), unrivalled && t.allFit() && (t.hasty || t.regrouping && !t.short())
+	byChoice := t.hasty || t.regrouping && !t.short()  // and not because a standby failed
+	t.swapping = unrivalled && t.allFit() && byChoice
+	t.floor = max(t.floor, t.committed)
 	event := Repair
 	if t.regrouping && t.swapping {
 		event = Regroup
