@@ -10,7 +10,7 @@ import (
 // A wait is slow if it is both so many times the typical one, and so much longer.
 const (
 	slowFactor = 3
-	slowExcess = 2 * time.Millisecond
+	slowExcess = 3 * time.Millisecond
 	slowLoss   = 0.01
 )
 
@@ -140,7 +140,7 @@ func diagnose(own, typical Vitals, excused [resources]bool) string {
 		slow = slow || over
 		// A machine that loses its CPU shows that most in its fsyncs, which wait for it several times.
 		if over || r == CPU && typical.Wait[r] > 0 && own.Wait[r] > 2*typical.Wait[r] {
-			const step = 100 * time.Microsecond
+			const step = 10 * time.Microsecond
 			symptoms = append(symptoms, fmt.Sprintf("%s take %v against its peers' %v", what[r], own.Wait[r].Round(step), typical.Wait[r].Round(step)))
 		}
 	}

@@ -138,7 +138,8 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 		}
 	}
 	if len(links) > 1 { // with one link, either end may be the slow one
-		v.Wait[Links] = median(links)
+		slices.Sort(links)
+		v.Wait[Links] = links[2*len(links)/3-1] // the slowest, but for a third whose far ends may be slow
 	}
 	t.vitals.Store(&v)
 }
