@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -139,9 +141,15 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	})
 }
 
+var replyRooms = sync.Pool{New: func() any { return new([]byte) }}
+
 // ReadFile implements [storage.Storage].
 func (c *Client) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
-	data, err := c.call(ctx, &request{op: opRead, name: name, files: []string{file}, offset: offset, length: int64(len(dst))})
+	const replyHeader = 16
+	room := replyRooms.Get().(*[]byte)
+	defer replyRooms.Put(room)
+	*room = slices.Grow((*room)[:0], len(dst)+replyHeader)
+	data, err := c.call(ctx, &request{op: opRead, name: name, files: []string{file}, offset: offset, length: int64(len(dst)), room: *room})
 	if errors.Is(err, disk.ErrDeleted) {
 		err = storage.ErrNoFile
 	} else if err == nil && copy(dst, data) != len(dst) {

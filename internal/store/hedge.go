@@ -138,8 +138,12 @@ func (r *race) next() {
 	}
 	store := r.order[r.started]
 	r.started, r.running, r.startedAt = r.started+1, r.running+1, time.Now()
+	q := *r.q
+	if r.started > 1 {
+		q.room = nil // the first attempt may still fill it
+	}
 	go func() {
-		data, err := ask(r.ctx, r.stores.peers, store, r.q)
+		data, err := ask(r.ctx, r.stores.peers, store, &q)
 		if r.ctx.Err() == nil && (errors.Is(err, peer.ErrNotSent) || errors.Is(err, peer.ErrBroken)) {
 			r.stores.noteFailure(store)
 		}

@@ -126,7 +126,7 @@ func ask(ctx context.Context, peers *caller, store string, q *request) ([]byte, 
 	if q.length > bulkBytes || q.op == opFetch {
 		kind = peer.StoreBulk
 	}
-	reply, err := peers.Call(ctx, store, kind, append([][]byte{peers.label()}, q.parts()...)...)
+	reply, err := peers.CallInto(ctx, q.room, store, kind, append([][]byte{peers.label()}, q.parts()...)...)
 	if err == nil {
 		reply, err = decodeReply(reply)
 	}

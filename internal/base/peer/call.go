@@ -1,12 +1,12 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 )
 
@@ -36,7 +36,7 @@ func (t *Transport) CallInto(ctx context.Context, room []byte, to string, k Kind
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.collect(ctx)
+	reply, err := c.collect(ctx, room)
 	if err != nil {
 		c.abandon()
 		return nil, err
@@ -162,7 +162,8 @@ func (c *call) take() (chunk []byte, err error) {
 	return chunk, c.end
 }
 
-func (c *call) collect(ctx context.Context) ([]byte, error) {
+// collect returns the whole reply. One that comes in chunks is gathered in room, if it fits.
+func (c *call) collect(ctx context.Context, room []byte) ([]byte, error) {
 	var chunks [][]byte
 	for size := 0; size <= MaxBody; {
 		chunk, err := c.next(ctx)
@@ -171,13 +172,28 @@ func (c *call) collect(ctx context.Context) ([]byte, error) {
 		case last && chunks == nil:
 			return chunk, nil
 		case last:
-			return bytes.Join(append(chunks, chunk), nil), nil
+			return gather(append(chunks, chunk), room), nil
 		case err != nil:
 			return nil, err
 		}
 		chunks, size = append(chunks, chunk), size+len(chunk)
 	}
 	return nil, fmt.Errorf("the reply from %s is over the limit of %d bytes", c.conn.link.node, MaxBody)
+}
+
+// gather joins a reply's chunks, and keeps their memory for others.
+func gather(chunks [][]byte, room []byte) []byte {
+	size, last := totalSize(chunks), chunks[len(chunks)-1]
+	reply := slices.Grow(room[:0], size)[:size]
+	copy(reply[size-len(last):], last) // first, since it may lie in room
+	at := 0
+	for _, chunk := range chunks[:len(chunks)-1] {
+		at += copy(reply[at:], chunk)
+		if len(chunk) == chunkSize {
+			spareChunks.Put((*[chunkSize]byte)(chunk))
+		}
+	}
+	return reply
 }
 
 // abandon cancels the handler, unless the call has ended.

@@ -3,6 +3,7 @@ package peer
 import (
 	"encoding/binary"
 	"io"
+	"sync"
 )
 
 // A connection's read buffer starts small, and grows only if its traffic fills it.
@@ -50,7 +51,7 @@ func (r frameReader) cut(b []byte) (rest []byte, err error) {
 		end := headerSize + h.size
 		if end > maxReadBuffer {
 			r.flush()
-			payload := make([]byte, h.size)
+			payload := newPayload(h)
 			if _, err := io.ReadFull(r.from, payload[copy(payload, b[headerSize:]):]); err != nil {
 				return nil, err
 			}
@@ -64,6 +65,15 @@ func (r frameReader) cut(b []byte) (rest []byte, err error) {
 		b = b[end:]
 	}
 	return b, nil
+}
+
+var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+func newPayload(h header) []byte {
+	if h.typ == frameChunk && h.size == chunkSize {
+		return spareChunks.Get().(*[chunkSize]byte)[:]
+	}
+	return make([]byte, h.size)
 }
 
 // An inbox takes one connection's frames to their receivers, handlers and callers.

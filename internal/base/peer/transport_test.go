@@ -47,7 +47,8 @@ func TestCallsOfEverySizeGetTheirOwnReplies(t *testing.T) {
 				body := make([]byte, random.IntN(1<<random.IntN(22)))
 				_, _ = source.Read(body)
 				from, to := []*peer.Transport{a, b}[i%2], []string{"a", "b"}[random.IntN(2)]
-				reply, err := from.Call(t.Context(), to, peer.Forward, body[:len(body)/2], body[len(body)/2:])
+				room := make([]byte, len(body)*random.IntN(4)/2) // none, too little, just enough or more
+				reply, err := from.CallInto(t.Context(), room, to, peer.Forward, body[:len(body)/2], body[len(body)/2:])
 				if err != nil || !bytes.Equal(reply, body) {
 					t.Errorf("sent %d bytes, got %d and error %v", len(body), len(reply), err)
 				}

@@ -25,6 +25,10 @@ const (
 	// After tenantMisses, the tenant's reads are taken for random, and one miss is enough.
 	fileMisses   = 16
 	tenantMisses = 128
+	// While misses lag, for want of CPU or of bandwidth, each call for a whole file is followed by a
+	// pause of yieldFactor times the lag. Someone waits for a miss, and nobody for those.
+	yieldFactor = 16
+	maxYield    = time.Second
 	// stallMemory is how long after a fetch more are expected.
 	stallMemory = 500 * time.Millisecond
 
@@ -84,6 +88,7 @@ func (f *Files) fetchWhole(id FileID, whole extent) {
 		go func() {
 			defer f.store.bulk.Release(1)
 			_ = f.prefetch(ctx, id, piece, piece)
+			time.Sleep(min(yieldFactor*f.store.latency.lag(), maxYield))
 		}()
 	}
 }

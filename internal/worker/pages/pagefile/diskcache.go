@@ -16,6 +16,8 @@ const (
 	chunkSize = 32 << 10
 	// syncChunks is how many chunks are written from one fsync to the next.
 	syncChunks = 32
+	// writeChunks is the most in one write.
+	writeChunks = 16
 )
 
 // A fileKey names a file across tenants. It holds the owner's id, not its name, so that a reused
@@ -42,6 +44,7 @@ type diskCache struct {
 	entries *os.File // see diskindex.go
 	limit   int      // slots
 
+	writing  sync.Mutex   // the kernel takes one write to a file at a time, and its waiters would spin
 	unsynced atomic.Int64 // chunks
 	syncing  atomic.Bool
 
@@ -111,42 +114,70 @@ func (c *diskCache) missing(key fileKey, at extent) extent {
 
 // write caches data, which starts at a chunk's start. If the disk refuses, it isn't cached.
 func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
-	for ; len(data) > 0 && fault.Disk(fault.Write) == nil; offset += chunkSize {
-		chunk := data[:min(len(data), chunkSize)]
-		data = data[len(chunk):]
-		slot, ok := c.reserve()
-		if !ok {
+	for len(data) > 0 && fault.Disk(fault.Write) == nil {
+		slots := c.reserve(min((len(data)+chunkSize-1)/chunkSize, writeChunks))
+		if len(slots) == 0 {
 			return
 		}
-		if _, err := c.file.WriteAt(c.cover(slot, chunk), int64(slot)*chunkSize); err != nil {
-			c.release([]int{slot})
-			return
+		for len(slots) > 0 {
+			n := 1
+			for n < len(slots) && slots[n] == slots[0]+n {
+				n++
+			}
+			run := data[:min(n*chunkSize, len(data))]
+			if !c.writeRun(slots[0], key, offset, run) {
+				c.release(slots)
+				return
+			}
+			slots, data, offset = slots[n:], data[len(run):], offset+uint32(len(run))
 		}
-		filled := diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true}
-		c.describe(slot, filled)
-		c.mu.Lock()
-		c.link(slot, filled)
-		c.mu.Unlock()
-		c.writeBehind()
 	}
 }
 
-// cover returns the chunk, with zeros for whatever more a slot, which is the caller's, held before.
-func (c *diskCache) cover(slot int, chunk []byte) []byte {
+// writeRun fills slots that follow each other.
+func (c *diskCache) writeRun(first int, key fileKey, offset uint32, run []byte) bool {
+	var filled []diskSlot
+	for chunk := range slices.Chunk(run, chunkSize) {
+		filled = append(filled, diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true})
+		offset += chunkSize
+	}
+	c.writing.Lock()
+	_, err := c.file.WriteAt(c.cover(first, run), int64(first)*chunkSize)
+	if err == nil {
+		c.describe(first, filled...)
+	}
+	c.writing.Unlock()
+	if err != nil {
+		return false
+	}
 	c.mu.Lock()
-	left := int(c.dirty[slot]) - len(chunk)
-	c.dirty[slot] = uint32(len(chunk))
+	for i, s := range filled {
+		c.link(first+i, s)
+	}
+	c.mu.Unlock()
+	c.writeBehind(len(filled))
+	return true
+}
+
+// cover returns the run, with zeros for whatever more its last slot, which is the caller's, held before.
+func (c *diskCache) cover(first int, run []byte) []byte {
+	var left int
+	c.mu.Lock()
+	for at := 0; at < len(run); at += chunkSize {
+		dirty, length := &c.dirty[first+at/chunkSize], min(len(run)-at, chunkSize)
+		left, *dirty = int(*dirty)-length, uint32(length)
+	}
 	c.mu.Unlock()
 	if left <= 0 {
-		return chunk
+		return run
 	}
-	return slices.Concat(chunk, make([]byte, left))
+	return slices.Concat(run, make([]byte, left))
 }
 
 // writeBehind sends the cache to the disk a little at a time. It needn't be durable, but the kernel
 // would save it up and write it all at once, and the log's fsyncs would wait behind that.
-func (c *diskCache) writeBehind() {
-	if c.unsynced.Add(1) < syncChunks || c.syncing.Swap(true) {
+func (c *diskCache) writeBehind(chunks int) {
+	if c.unsynced.Add(int64(chunks)) < syncChunks || c.syncing.Swap(true) {
 		return
 	}
 	c.unsynced.Store(0)
@@ -156,9 +187,21 @@ func (c *diskCache) writeBehind() {
 	}()
 }
 
-func (c *diskCache) reserve() (int, bool) {
+// reserve returns up to n slots, ascending, which are then the caller's.
+func (c *diskCache) reserve(n int) (slots []int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for range n {
+		if slot, ok := c.vacate(); ok {
+			slots = append(slots, slot)
+		}
+	}
+	slices.Sort(slots)
+	return slots
+}
+
+// vacate is called with c.mu held.
+func (c *diskCache) vacate() (int, bool) {
 	if last := len(c.free) - 1; last >= 0 {
 		slot := c.free[last]
 		c.free = c.free[:last]

@@ -21,15 +21,19 @@ const (
 	entryFormat = 1
 )
 
-// describe writes a slot's entry. If that fails, the next process just lacks the chunk.
-func (c *diskCache) describe(slot int, s diskSlot) {
-	var entry [entrySize]byte
-	if s.length > 0 {
+// describe writes the entries of slots that follow each other. If that fails, the next process just lacks the chunks.
+func (c *diskCache) describe(first int, slots ...diskSlot) {
+	entries := make([]byte, len(slots)*entrySize)
+	for i, s := range slots {
+		if s.length == 0 {
+			continue
+		}
+		entry := entries[i*entrySize:][:entrySize]
 		b := append(append(entry[:4], entryFormat), s.key.owner[:]...)
 		_ = wire.Uint(wire.Uint(s.key.file.append(b), s.key.index), s.length) // in place: it has at most 50 bytes
-		binary.LittleEndian.PutUint32(entry[:], crc32.ChecksumIEEE(entry[4:]))
+		binary.LittleEndian.PutUint32(entry, crc32.ChecksumIEEE(entry[4:]))
 	}
-	_, _ = c.entries.WriteAt(entry[:], int64(slot)*entrySize)
+	_, _ = c.entries.WriteAt(entries, int64(first)*entrySize)
 }
 
 // parseEntry returns a free slot for an entry that is empty, damaged or of another format.

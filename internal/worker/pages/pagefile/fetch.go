@@ -149,7 +149,7 @@ func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byt
 		return fmt.Errorf("%w: read file %s of %s: %w", ErrUnavailable, id, f.owner(id).Name, err)
 	}
 	defer fetchBuffers.put(buf)
-	f.store.noteLatency(time.Since(start))
+	f.store.latency.note(time.Since(start), at.len() <= smallFetch)
 	f.store.fetches.Inc()
 	f.store.fetchedBytes.Add(float64(at.len()))
 	if keep(*buf) {

@@ -42,7 +42,7 @@ type Store struct {
 	bulk    *semaphore.Weighted // calls for whole files
 	copying *rate.Limiter
 	lastSeq atomic.Uint64
-	latency atomic.Int64 // of the quickest fetches lately
+	latency latency
 
 	mu      sync.Mutex
 	flights map[chunkKey]chan struct{} // chunks being fetched; closed when they have arrived
@@ -81,16 +81,8 @@ func NewStore(c Config) (*Store, error) {
 // Close closes the disk cache.
 func (s *Store) Close() error { return s.disk.close() }
 
-// noteLatency follows the quickest fetches, since the others have mostly waited for this worker's own CPU.
-func (s *Store) noteLatency(took time.Duration) {
-	if known := s.Latency(); known > 0 {
-		took = min(took, known+known/256)
-	}
-	s.latency.Store(int64(took))
-}
-
 // Latency returns how long storage takes to answer, or 0 if that isn't known yet.
-func (s *Store) Latency() time.Duration { return time.Duration(s.latency.Load()) }
+func (s *Store) Latency() time.Duration { return s.latency.least() }
 
 // Purge removes all that is cached of the tenants and templates that doomed picks.
 func (s *Store) Purge(doomed func(lease.TenantID) bool) {
