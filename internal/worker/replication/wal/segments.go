@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/wire"
@@ -44,6 +42,7 @@ type segments struct {
 	position atomic.Uint64 // of the latest write
 	closed   atomic.Bool
 	current  *segment // the writer's own copy of files[writing]
+	writer   writer
 	work     chan struct{}
 	done     chan struct{}
 
@@ -82,6 +81,7 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 	// on, which new entries must not lead into.
 	s.writing = s.next
 	s.position.Store(s.next)
+	s.writer.aio, _ = newAIO() // a sandbox may refuse it, and then fsyncs only cost more
 	go s.maintain()
 	s.signal()
 	return s, firstEntry(s.writing), nil
@@ -156,17 +156,9 @@ func (s *segments) writeAndSync(data []byte, offset uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := fault.Disk(fault.Write); err != nil {
-		return err
-	}
-	if _, err := f.WriteAt(data, int64(offset%SegmentSize)); err != nil {
-		return err
-	}
-	f.written = int64(offset%SegmentSize) + int64(len(data))
-	if err := fault.Disk(fault.Sync); err != nil {
-		return err
-	}
-	return unix.Fdatasync(int(f.Fd())) // the file's timestamps would cost a second disk write
+	at := int64(offset % SegmentSize)
+	f.written = at + int64(len(data))
+	return s.writer.writeAndSync(f.File, data, at)
 }
 
 // enter returns a segment for writing, and waits if it isn't ready yet.
@@ -304,7 +296,7 @@ func (s *segments) close() error {
 	s.closed.Store(true)
 	s.signal()
 	<-s.done
-	return s.closeFiles()
+	return errors.Join(s.writer.aio.close(), s.closeFiles())
 }
 
 func (s *segments) closeFiles() (err error) {
