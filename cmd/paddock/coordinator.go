@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"paddock/internal/base/threads"
 	"paddock/internal/cluster"
 	"paddock/internal/coordinator"
 )
@@ -39,6 +40,7 @@ It holds nothing that must last. To replace one, start another with the same nam
 		if err := metrics.serve(node.Metrics, node.Logger); err != nil {
 			return err
 		}
+		threads.FollowLoad(cmd.Context(), threads.Cores())
 		withDefaults := func(a coordinator.Address, offset int) coordinator.Address {
 			return coordinator.Address{
 				Listen:    cmp.Or(a.Listen, shiftPort(node.Listen, offset)),

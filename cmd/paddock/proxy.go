@@ -70,7 +70,7 @@ It needs no secret and no disk. On SIGTERM it finishes the requests under way.`,
 		fsutil.GrowFileTable()
 		debug.SetGCPercent(proxyGCPercent)
 		debug.SetMemoryLimit(proxyMemory)
-		go threads.FollowLoad(cmd.Context())
+		threads.FollowLoad(cmd.Context(), threads.Cores())
 		config.Logger.Info("serving", "address", listener.Addr(), "workers", len(config.Workers))
 		return p.Serve(cmd.Context(), listener)
 	}

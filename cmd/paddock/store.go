@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"paddock/internal/base/threads"
 	"paddock/internal/cluster"
 	"paddock/internal/store"
 )
@@ -45,6 +46,7 @@ data from the other two before it answers.`,
 		// A store's live heap is small, and every file passes through it.
 		debug.SetGCPercent(storeGCPercent)
 		debug.SetMemoryLimit(storeHeap)
+		threads.FollowLoad(cmd.Context(), threads.Cores())
 		node, err := cluster.Join(c)
 		if err != nil {
 			return err

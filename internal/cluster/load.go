@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +10,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/threads"
 )
 
 const (
@@ -114,7 +114,7 @@ func (m *loadMeter) serve(r *peer.Request) error {
 		return err
 	}
 	now := cpuSample{time.Since(processStart), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	load.CPU, load.CPUSeconds, load.Cores = m.coresInUse(now), now.used.Seconds(), float64(runtime.GOMAXPROCS(0))
+	load.CPU, load.CPUSeconds, load.Cores = m.coresInUse(now), now.used.Seconds(), float64(threads.Cores())
 	return r.Reply(encode(load))
 }
 

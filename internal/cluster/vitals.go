@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 
@@ -9,11 +8,13 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/pulse"
+	"paddock/internal/base/threads"
 )
 
 const (
 	// A timer's lateness shows every way of losing the CPU: to other processes, to the machine's host, or to a quota.
-	pulse = 25 * time.Millisecond
+	sampleEvery = 25 * time.Millisecond
 	// fewestPackets is how many a window needs for its losses to mean anything.
 	fewestPackets = 200
 )
@@ -35,7 +36,7 @@ func (n *Node) usage() usage {
 func (u usage) since(before usage) health.Vitals {
 	seconds := u.at.Sub(before.at).Seconds()
 	return health.Vitals{
-		Cores:     (u.cpu - before.cpu).Seconds() / seconds / float64(runtime.GOMAXPROCS(0)),
+		Cores:     (u.cpu - before.cpu).Seconds() / seconds / float64(threads.Cores()),
 		DiskBytes: float64(u.diskBytes-before.diskBytes) / seconds,
 		NetBytes:  float64(u.Bytes-before.Bytes) / seconds,
 		Loss:      float64(u.Resent-before.Resent) / float64(max(u.Packets-before.Packets, fewestPackets)),
@@ -49,15 +50,8 @@ func (n *Node) NoteOverload() { n.overloaded.Store(true) }
 func (n *Node) takeVitals() {
 	table, before := n.peers.Health(), n.usage()
 	judge := health.Judge{Probation: n.config.Role == Worker}
-	ticker := time.NewTicker(pulse)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case due := <-ticker.C:
-			table.Waited(health.CPU, time.Since(due))
-		}
+	for due := range pulse.Every(n.ctx, sampleEvery) {
+		table.Waited(health.CPU, time.Since(due))
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()
 			vitals := now.since(before)

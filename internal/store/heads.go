@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -90,7 +91,7 @@ func (h *heads) sync(ctx context.Context) {
 }
 
 func (h *heads) tick(ctx context.Context) {
-	for ctxtime.Sleep(ctx, quorum.TickEvery) {
+	for range pulse.Every(ctx, quorum.TickEvery) {
 		h.with((*quorum.Store).Tick)
 	}
 }

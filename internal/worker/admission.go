@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"runtime"
-
 	"paddock/internal/base/call"
 	"paddock/internal/worker/admit"
 )
@@ -36,14 +34,4 @@ func (w *worker) guardWriter(next call.Starter) call.Starter {
 		Next: next, Gate: w.newGate("writing", 2*requestsPerCore), Overloaded: w.node.NoteOverload,
 		Bodies: w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
 	}
-}
-
-// addThreads gives long statements threads of their own, while there are any. Go's scheduler looks at
-// the network only when a thread has nothing to run, but the kernel's interrupts at once.
-func (b budget) addThreads(busy bool) {
-	threads := b.cores
-	if busy {
-		threads *= 2
-	}
-	runtime.GOMAXPROCS(threads)
 }

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/threads"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
@@ -87,6 +88,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	fsutil.GrowFileTable()
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	defer func() { err = errors.Join(err, w.close()) }()
+	threads.FollowLoad(w.ctx, w.budget.cores)
 
 	for _, step := range []func(context.Context) error{w.join, w.openData, w.startTenants, w.serveClients, w.startChores} {
 		if err := step(ctx); err != nil {
@@ -146,7 +148,7 @@ func (w *worker) openData(context.Context) (err error) {
 	}
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Secret), TempDir: temp,
-		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, LongWork: w.budget.addThreads, Metrics: w.Node.Metrics,
+		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, LongWork: threads.LongWork, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"paddock/internal/base/pulse"
 	"paddock/internal/base/rawconn"
 )
 
@@ -48,12 +49,7 @@ func (l *listener) Accept() (net.Conn, error) {
 // watch ends the contexts of connections whose clients have hung up. It asks the kernel only about
 // those that nobody has read since the last look, which have a slow request.
 func (l *listener) watch(ctx context.Context) {
-	for tick := time.Tick(hangUpPoll); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	for range pulse.Every(ctx, hangUpPoll) {
 		for key, value := range l.open.Range {
 			c, s := key.(*conn), value.(*suspect)
 			if reads := c.reads.Load(); reads != s.reads {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/pulse"
 )
 
 // Time is counted in ticks of one ticker, which skips those it misses. So a process that was itself
@@ -131,18 +133,11 @@ func (l *liveness) deaf() bool {
 }
 
 func (t *Transport) watch() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			for _, c := range t.connections() {
-				c.tick()
-			}
-			t.health.Review(t.Now())
-		case <-t.ctx.Done():
-			return
+	for range pulse.Every(t.ctx, tick) {
+		for _, c := range t.connections() {
+			c.tick()
 		}
+		t.health.Review(t.Now())
 	}
 }
 

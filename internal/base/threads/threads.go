@@ -2,61 +2,65 @@
 //
 // Go wakes an idle thread whenever a goroutine becomes runnable. At light load that thread finds nothing
 // to do, and the waking costs about as much as the request. With one thread there is none to wake.
+// journal/light-load.md has the figures.
 package threads
 
 import (
+	"cmp"
 	"context"
 	"runtime"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"paddock/internal/base/pulse"
 )
 
-const (
-	sampleEvery = 100 * time.Millisecond
-	// busyShare of the threads' time in use doubles them.
-	busyShare = 0.65
-	// quietShare of half of them in use, for quietSamples in a row, halves them.
-	quietShare   = 0.5
-	quietSamples = 20
-)
+// process is the governor of this process, since there is only one GOMAXPROCS.
+var process struct {
+	cores atomic.Int64
 
-// A governor decides how many threads to run.
-type governor struct {
-	threads, most int
-	quiet         int // samples in a row
+	mu        sync.Mutex
+	following bool
+	governor
 }
 
-// sample takes the cores that the process has lately used, and returns the threads that it should have.
-func (g *governor) sample(cores float64) int {
-	half := max(g.threads/2, 1)
-	switch {
-	case cores > busyShare*float64(g.threads):
-		g.threads, g.quiet = min(2*g.threads, g.most), 0
-	case cores >= quietShare*float64(half):
-		g.quiet = 0
-	case g.quiet+1 < quietSamples:
-		g.quiet++
-	default:
-		g.threads, g.quiet = half, 0
-	}
-	return g.threads
-}
+// Cores returns how many cores the process may use. GOMAXPROCS is only how many it needs just now.
+func Cores() int { return cmp.Or(int(process.cores.Load()), runtime.GOMAXPROCS(0)) }
 
-// FollowLoad sets GOMAXPROCS, from 1 up to its present value, until ctx ends.
-func FollowLoad(ctx context.Context) {
-	g := governor{threads: 1, most: runtime.GOMAXPROCS(1)}
-	defer runtime.GOMAXPROCS(g.most)
-	ticker := time.NewTicker(sampleEvery)
-	defer ticker.Stop()
-	for then, before := time.Now(), cpuTime(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+// FollowLoad sets GOMAXPROCS, from 1 up to cores, until ctx ends. It returns at once.
+func FollowLoad(ctx context.Context, cores int) {
+	process.cores.Store(int64(cores))
+	change(func(g *governor) { *g, process.following = newGovernor(cores), true })
+	go func() {
+		defer change(func(*governor) { process.following = false; runtime.GOMAXPROCS(cores) })
+		runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+		then, before := time.Now(), cpuTime()
+		for due := range pulse.Every(ctx, sampleEvery) {
+			now, used := time.Now(), cpuTime()
+			metrics.Read(runnable)
+			s := sample{length: now.Sub(then), used: used - before, late: now.Sub(due), runnable: int(runnable[0].Value.Uint64())}
+			change(func(g *governor) { g.observe(s) })
+			then, before = now, used
 		}
-		now, used := time.Now(), cpuTime()
-		runtime.GOMAXPROCS(g.sample(float64(used-before) / float64(now.Sub(then))))
-		then, before = now, used
+	}()
+}
+
+// Widen gives the process a thread for each core, for a moment. It is for work that would otherwise
+// keep the only thread from the network. It doesn't wait, since the change must wait for a collection under way.
+func Widen() { go change((*governor).widen) }
+
+// LongWork says whether there is work that could fill every core for long. It gets threads of its own:
+// Go's scheduler looks at the network only when a thread has nothing to run, but the kernel's interrupts at once.
+func LongWork(busy bool) { change(func(g *governor) { g.longWork = busy }) }
+
+func change(edit func(*governor)) {
+	process.mu.Lock()
+	defer process.mu.Unlock()
+	if edit(&process.governor); process.following {
+		runtime.GOMAXPROCS(process.threads())
 	}
 }
 

@@ -1,34 +1,77 @@
 package threads
 
 import (
+	"context"
+	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 )
 
-// A process can use no more cores than it has threads, and each further thread makes its work cost more.
+// run offers a load for a time. A process can use no more cores than it has threads, and with several its work costs more.
+func (g *governor) run(length time.Duration, demand, overhead float64) (changes int) {
+	for ; length > 0; length -= sampleEvery {
+		threads, cores := g.threads(), min(demand, 1)
+		if threads > 1 {
+			cores = min(demand*overhead, float64(threads))
+		}
+		g.observe(sample{length: sampleEvery, used: time.Duration(cores * float64(sampleEvery))})
+		if g.threads() != threads {
+			changes++
+		}
+	}
+	return changes
+}
+
 func TestThreadsSettleOnEnoughForAnySteadyLoad(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		g := governor{most: rapid.IntRange(1, 64).Draw(t, "most")}
-		g.threads = rapid.IntRange(1, g.most).Draw(t, "threads")
+		g := newGovernor(rapid.IntRange(1, 64).Draw(t, "cores"))
+		g.steady = rapid.IntRange(1, g.cores).Draw(t, "threads")
 		demand, overhead := rapid.Float64Range(0, 80).Draw(t, "demand"), rapid.Float64Range(1, 1.5).Draw(t, "overhead")
-		step := func() int {
-			if g.threads == 1 {
-				return g.sample(min(demand, 1))
-			}
-			return g.sample(min(demand*overhead, float64(g.threads)))
+		g.run(8*quietFor, demand, overhead)
+		if g.run(2*quietFor, demand, overhead) > 0 {
+			t.Fatal("it doesn't settle")
 		}
-		for range 8 * quietSamples {
-			step()
-		}
-		settled := g.threads
-		for range 2 * quietSamples {
-			if step() != settled {
-				t.Fatalf("it went from %d threads to %d", settled, g.threads)
-			}
-		}
-		if settled < g.most && demand > busyShare*float64(settled) || demand < 0.3 && settled > 1 {
+		if settled := g.threads(); settled < g.cores && demand > 1.001*busyShare*float64(settled) || demand < 0.3 && settled > 1 {
 			t.Fatalf("it settled on %d threads", settled)
+		}
+	})
+}
+
+func TestAStallOrABurstGetsEveryCoreAtOnce(t *testing.T) {
+	for _, sign := range []sample{{late: 2 * lateAfter}, {runnable: 2 * crowdPerThread}} {
+		g := newGovernor(8)
+		sign.length = sampleEvery
+		if g.observe(sign); g.threads() != 8 {
+			t.Errorf("after %+v it has %d threads", sign, g.threads())
+		}
+		if g.run(wideFor, 0.1, 1); g.threads() != 1 {
+			t.Errorf("long after %+v it has %d threads", sign, g.threads())
+		}
+	}
+}
+
+func TestTheRuntimeFollowsAndCoresStay(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		for i, step := range []struct {
+			do   func()
+			want int
+		}{
+			{func() { FollowLoad(ctx, 3) }, 1},
+			{Widen, 3},
+			{func() { LongWork(true) }, 6},
+			{func() { LongWork(false) }, 3},
+			{stop, 3},
+			{func() { LongWork(true) }, 3},
+		} {
+			step.do()
+			if synctest.Wait(); runtime.GOMAXPROCS(0) != step.want || Cores() != 3 {
+				t.Errorf("step %d leaves %d threads and %d cores", i, runtime.GOMAXPROCS(0), Cores())
+			}
 		}
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // TickEvery is how often [Store.Tick] is due.
-const TickEvery = 20 * time.Millisecond
+const TickEvery = 25 * time.Millisecond
 
 // MapName is the name whose head says which names a group serves. S2 merges it along with every
 // other name, so a store with an old disk never serves a name that has left its group.

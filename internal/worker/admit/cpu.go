@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/threads"
 )
 
 const (
@@ -88,6 +90,7 @@ func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 	if j == nil {
 		j = &job{share: t.share, left: allotments[0], granted: make(chan struct{}, 1)}
 		t.job.Store(j)
+		threads.Widen()
 	}
 	c.mu.Lock()
 	// Without a slot it may have been waiting, for storage or for its client.

@@ -12,13 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/threads"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
@@ -113,7 +113,7 @@ func New(cfg Config) (*Engine, error) {
 	e := &Engine{
 		cfg:     cfg,
 		pool:    sqlite.NewPool(tempDir, cfg.Memory),
-		cpu:     admit.NewCPU(runtime.GOMAXPROCS(0), cfg.LongWork),
+		cpu:     admit.NewCPU(threads.Cores(), cfg.LongWork),
 		running: admit.NewPool("writer's memory for running statements", cfg.BusyMemory/2),
 		held:    admit.NewPool("writer's memory for open transactions and cursors", cfg.BusyMemory/2),
 		crew:    fair.NewCrew(),

@@ -23,6 +23,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
 	"paddock/internal/worker/replication/wal"
@@ -128,15 +129,12 @@ func Start(cfg Config) (*Replicator, error) {
 }
 
 func (r *Replicator) tick() {
-	start, ticker := time.Now(), time.NewTicker(protocol.TickInterval)
-	defer ticker.Stop()
-	for range ticker.C {
-		if !r.do(func() {
+	start := time.Now()
+	for range pulse.Every(r.ctx, protocol.TickInterval) {
+		r.do(func() {
 			r.node.Tick(time.Since(start))
 			r.cfg.Peers.Health().SetAble(r.node.Sound())
-		}) {
-			return
-		}
+		})
 	}
 }
 

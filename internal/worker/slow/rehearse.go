@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/health"
+	"paddock/internal/base/threads"
 )
 
 // A capped disk, a short quota or a lossy link all look well once they have nothing to do. So a worker
@@ -30,7 +31,7 @@ func (c Config) rehearse(ctx context.Context) {
 		window, cancel := context.WithTimeout(ctx, health.Window)
 		var acts sync.WaitGroup
 		acts.Go(func() { c.probe(window) })
-		for range runtime.GOMAXPROCS(0) {
+		for range threads.Cores() {
 			acts.Go(func() { spin(window, typical.Cores/2) }) // probes and fsyncs make up the rest
 		}
 		if err := c.sync(window, typical); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/pulse"
 	"paddock/internal/cluster"
 )
 
@@ -57,7 +58,7 @@ func Run(ctx context.Context, c Config) {
 
 // await returns true once the worker is out or in, as asked, and false if ctx ends first.
 func (c Config) await(ctx context.Context, out bool) bool {
-	for ctxtime.Sleep(ctx, lookEvery) {
+	for range pulse.Every(ctx, lookEvery) {
 		if self, _ := c.Node.View().Member(c.Node.Peers().Name()); (self.State == cluster.Slow) == out {
 			return true
 		}

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages"
 )
 
@@ -175,7 +175,7 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 	content, err := d.db.Checkpoint(ctx, pages.CheckpointOptions{
 		Retention: t.host.cfg.Retention(),
 		Cold:      cold,
-		Busy:      t.host.Load().CommitsPerS > busyRate*float64(runtime.GOMAXPROCS(0)),
+		Busy:      t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
 		Sections: func(txid lease.TXID) (_ map[string][]byte, err error) {
 			if txid == d.booked {
 				return nil, nil

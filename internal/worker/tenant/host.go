@@ -11,7 +11,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/crew"
+	"paddock/internal/base/threads"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
@@ -91,7 +91,7 @@ func New(cfg Config) *Host {
 		crew:      crew.New((*attempt).serve),
 		opening:   make(semaphore, openWidth),
 		chores:    newQueue(saveWidth, (*tenant).tend),
-		migrating: newRollout(runtime.GOMAXPROCS(0)),
+		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

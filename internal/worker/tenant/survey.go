@@ -11,6 +11,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pulse"
 )
 
 const (
@@ -64,14 +65,8 @@ func (h *Host) Load() Load { return *h.load.Load() }
 
 func (h *Host) surveyLoop() {
 	every := min(surveyEvery, h.cfg.CheckpointAfter)
-	tick := time.NewTicker(every)
-	defer tick.Stop()
-	for last := h.now(); ; {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-tick.C:
-		}
+	last := h.now()
+	for range pulse.Every(h.ctx, every) {
 		now := h.now()
 		h.spread(h.survey(now, now-last), now, every)
 		last = now

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/threads"
 )
 
 const (
@@ -194,7 +196,7 @@ func (l *Log) Release(before uint64) { l.segments.release(before) }
 
 func (l *Log) flush() {
 	defer close(l.done)
-	pace := newPacer(runtime.GOMAXPROCS(0))
+	pace := newPacer(threads.Cores())
 	segment, entered := segmentOf(l.End()), time.Now()
 	for range l.wake {
 		runtime.Gosched() // so that whoever is runnable joins the batch

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
 )
 
@@ -21,12 +22,7 @@ const (
 // Run sweeps cold tenants whenever the plan asks for it and this worker is the sweeper. It keeps no
 // position: whoever takes over starts again, and the heads show what is done.
 func (f *Fleet) Run(ctx context.Context) {
-	for tick := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	for range pulse.Every(ctx, time.Second) {
 		if !f.Sweeper() {
 			continue
 		}
