@@ -62,17 +62,20 @@ func (w *world) mendLosses() {
 	}
 	w.runFor(pause) // for messages still on their way
 	waits := func(h *history) bool { return len(w.lostBy(h)) >= 2 }
-	for i, end := 0, w.now+5*time.Minute; w.err == nil; w.runFor(pause) {
-		if !waits(w.tenants[i]) { // one tenant at a time, since two may need one worker's different directories
-			i = slices.IndexFunc(w.tenants, waits)
-		}
+	for end := w.now + 5*time.Minute; w.err == nil; {
+		i := slices.IndexFunc(w.tenants, waits)
 		if i < 0 {
 			return
 		}
-		if w.now > end {
-			w.fail("the operator can't end the wait of %s", w.tenants[i].name)
+		// Two tenants may need different directories of one worker. So one is seen through, and asked for
+		// once it has all that it needs.
+		for h, again := w.tenants[i], true; again && w.err == nil; w.runFor(pause) {
+			if w.now > end {
+				w.fail("the operator can't end the wait of %s", h.name)
+			}
+			again = waits(h)
+			w.mend(h)
 		}
-		w.mend(w.tenants[i])
 	}
 }
 
