@@ -29,7 +29,8 @@ type Node struct {
 	Name        string      `json:"name"`
 	Role        string      `json:"role"`
 	State       string      `json:"state"`
-	Slow        string      `json:"slow,omitempty"` // why it is far slower than its peers, if it is
+	Slow        string      `json:"slow,omitempty"`    // why it is far slower than its peers, if it is
+	Version     string      `json:"version,omitempty"` // of its program, unless it is down
 	URL         string      `json:"url"`
 	Domain      string      `json:"domain"`
 	OpenTenants int         `json:"open_tenants"`

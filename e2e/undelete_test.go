@@ -12,7 +12,7 @@ import (
 
 func TestUndelete(t *testing.T) {
 	s := startSite(t, devcluster.Config{Coordinators: 1})
-	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL="+s.URLs()[0], "PADDOCK_TOKEN="+s.AdminToken}}
+	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + s.URLs()[0], "PADDOCK_TOKEN=" + s.AdminToken}}
 	const rows = "SELECT group_concat(n) FROM t"
 	fill := func(token, n string) siteReply {
 		return s.sql(token, "CREATE TABLE IF NOT EXISTS t(n, scan)", "INSERT INTO t VALUES ("+n+", randomblob(50000))").is(http.StatusOK)

@@ -130,7 +130,7 @@ func (conn *connection) backupRestoreCluster() *cobra.Command {
 		Short: "Fill a new, empty cluster from a snapshot",
 		Long: `Fill a new, empty cluster with a snapshot's tenants, templates, migrations, keys and settings. If it has the old
 cluster's secret, the tenants' tokens work. It prints a new admin token, and every other one ends.
-If it is interrupted, run it again.`,
+If it is interrupted, run it again with the new token.`,
 		Example: "  paddock backup restore-cluster s3://backups/books",
 	}
 	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, _ []string) error {
@@ -139,14 +139,19 @@ If it is interrupted, run it again.`,
 			return err
 		}
 		defer cluster.Close()
-		stop := showWaiting(cmd, "Restoring")
-		token, err := backup.Restore(cmd.Context(), cluster, place, s)
+		stop := func() {}
+		err = backup.Restore(cmd.Context(), cluster, place, s, func(token string) error {
+			cmd.PrintErrln("The admin token is now:")
+			err := conn.printToken(cmd, token)
+			stop = showWaiting(cmd, "Restoring")
+			return err
+		})
 		stop()
 		if err != nil {
 			return err
 		}
 		tenants, _ := s.Size()
-		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place. Its admin token is now:\n", tenants, s.ID)
-		return conn.printToken(cmd, token)
+		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants, s.ID)
+		return nil
 	})
 }

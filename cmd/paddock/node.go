@@ -30,13 +30,13 @@ func (conn *connection) nodeList() *cobra.Command {
 			return err
 		}
 		return conn.print(cmd, api.NodeList{Nodes: nodes}, func(w io.Writer) {
-			fmt.Fprintln(w, "NAME\tROLE\tSTATE\tDOMAIN\tWRITES\tSTANDS BY\tCOMMITS/S\tURL")
+			fmt.Fprintln(w, "NAME\tROLE\tSTATE\tDOMAIN\tWRITES\tSTANDS BY\tCOMMITS/S\tURL\tVERSION")
 			for _, n := range nodes {
 				load := "-\t-\t-"
 				if n.Role == api.RoleWorker {
 					load = fmt.Sprintf("%d\t%d\t%.0f", n.OpenTenants, n.StandingBy, n.CommitsPerS)
 				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.State, n.Domain, load, cmp.Or(n.URL, "-"))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.State, n.Domain, load, cmp.Or(n.URL, "-"), cmp.Or(n.Version, "-"))
 			}
 		})
 	})

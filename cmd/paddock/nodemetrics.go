@@ -9,14 +9,20 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
+
+	"paddock/internal/base/version"
 )
 
 // newRegistry returns a registry with the metrics that every process has.
 func newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "paddock_build_info", Help: "Always 1. Its label is the program's version.", ConstLabels: prometheus.Labels{"version": version.String()},
+	}).Set(1)
 	return registry
 }
 

@@ -1,19 +1,16 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-)
 
-// version is set by packaging/build. Other builds report what the Go toolchain recorded.
-var version string
+	"paddock/internal/base/version"
+)
 
 // Each command's file adds it to root.
 var root = newRootCommand()
@@ -29,12 +26,10 @@ A node's flags, and those that choose a cluster, can also come from the environm
 		Example: `  paddock dev                       # a whole cluster on this machine
   paddock tenant create acme
   paddock shell acme "SELECT 1"`,
+		Version:           version.String(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return readEnvironment(cmd.Flags()) },
-	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		cmd.Version = cmp.Or(version, build.Main.Version)
 	}
 	// Known here only so that in `paddock --json tenant list`, "tenant" isn't taken for its value.
 	cmd.Flags().Bool("json", false, "")

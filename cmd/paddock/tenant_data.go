@@ -164,15 +164,21 @@ func addPointFlags(cmd *cobra.Command) func() (api.Point, error) {
 		if !cmd.Flag("at-time").Changed {
 			return api.Point{}, nil
 		}
-		if ago, err := time.ParseDuration(*when); err == nil {
-			return api.Point{AtTime: new(time.Now().Add(-ago.Abs()))}, nil
-		}
-		at, err := time.Parse(time.RFC3339, *when)
-		if err != nil {
-			return api.Point{}, fmt.Errorf("--at-time %q is neither a time with a zone, like 2027-01-05T09:30:00Z, nor a duration, like 90m", *when)
-		}
-		return api.Point{AtTime: &at}, nil
+		at, err := parseTime("--at-time", *when)
+		return api.Point{AtTime: &at}, err
 	}
+}
+
+// parseTime takes a time, or how long ago it was.
+func parseTime(flag, text string) (time.Time, error) {
+	if ago, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(-ago.Abs()), nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return at, fmt.Errorf("%s %q is neither a time with a zone, like 2027-01-05T09:30:00Z, nor a duration, like 90m", flag, text)
+	}
+	return at, nil
 }
 
 func (conn *connection) tenantFork() *cobra.Command {

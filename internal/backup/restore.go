@@ -12,11 +12,24 @@ import (
 	"paddock/api"
 )
 
-// Restore fills a new cluster from a snapshot, and returns the cluster's new admin token. Tenants keep their ids,
-// and so their tokens, limits, keys and history. If it is interrupted, it can be run again.
-func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot) (adminToken string, _ error) {
-	if err := cluster.put(ctx, "restores/"+s.ID, s.Cluster); err != nil {
-		return "", err
+// Restore fills a new cluster from a snapshot. Tenants keep their ids, and so their tokens, limits, keys and
+// history. It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
+func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, rotated func(adminToken string) error) error {
+	order, err := json.Marshal(s.Cluster)
+	if err != nil {
+		return err
+	}
+	answer, err := cluster.send(ctx, http.MethodPut, "restores/"+s.ID, order)
+	if err != nil {
+		return err
+	}
+	var admin api.Token
+	if err := json.Unmarshal(answer, &admin); err != nil {
+		return err
+	}
+	cluster.token = admin.Token
+	if err := rotated(admin.Token); err != nil {
+		return err
 	}
 	budget := newBudget()
 	restore := func(ctx context.Context, e entry) error {
@@ -37,16 +50,11 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot) (a
 	}
 	for _, names := range []index{s.Templates, s.Tenants} { // a tenant may be used as soon as it appears
 		if err := names.each(ctx, place, restore); err != nil {
-			return "", err
+			return err
 		}
 	}
-	body, err := cluster.send(ctx, http.MethodPost, "restores/finish", nil)
-	if err != nil {
-		return "", err
-	}
-	var token api.Token
-	err = json.Unmarshal(body, &token)
-	return token.Token, err
+	_, err = cluster.send(ctx, http.MethodPost, "restores/finish", nil)
+	return err
 }
 
 // each runs visit for the index's names side by side, and stops at the first error.

@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/threads"
+	"paddock/internal/base/version"
 )
 
 const (
@@ -45,6 +46,7 @@ type Load struct {
 	Needs map[string]uint64 `json:"needs,omitempty"`
 
 	// Filled in by this package.
+	Version    string  `json:"version,omitempty"`
 	CPU        float64 `json:"cpu"`         // cores in use lately
 	CPUSeconds float64 `json:"cpu_seconds"` // since the process started
 	Cores      float64 `json:"cores"`       // that it may use
@@ -109,6 +111,7 @@ type cpuSample struct{ age, used time.Duration }
 
 func (m *loadMeter) serve(r *peer.Request) error {
 	load := (*m.measure.Load())()
+	load.Version = version.String()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return err

@@ -25,6 +25,7 @@ import (
 	"paddock/internal/store"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/front/admin"
+	"paddock/internal/worker/front/audit"
 	"paddock/internal/worker/front/httpapi"
 	"paddock/internal/worker/front/router"
 	"paddock/internal/worker/pages"
@@ -220,6 +221,8 @@ func (w *worker) serveClients(context.Context) error {
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Recent: w.host.Handovers,
 		Replicas: w.replicator,
 	})
+	events := audit.New(audit.Config{Worker: w.Node.Name, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
+	w.tasks.Go(func() { events.Run(w.ctx) })
 	w.server = httpapi.New(httpapi.Config{
 		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
 		Tenants: &admin.Tenants{
@@ -228,7 +231,7 @@ func (w *worker) serveClients(context.Context) error {
 		},
 		Bodies: w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
 		Spool:  w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: filepath.Join(w.Node.Dir, "temp"),
-		TLS: tlsConfig, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		TLS: tlsConfig, Audit: events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.

@@ -16,6 +16,8 @@ type Ring struct {
 	Signing int   `json:"signing"`         // the key that signs new tokens
 	Older   []int `json:"older,omitempty"` // the earlier keys whose tokens are still accepted
 	Admin   int   `json:"admin"`           // the generation of the admin token
+
+	Named []Named `json:"named,omitempty"` // by name
 }
 
 // ParseRing decodes a ring's JSON. No bytes at all are the zero Ring.

@@ -5,6 +5,7 @@
 package token
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -27,11 +28,13 @@ const (
 	maxLength = 1024
 )
 
-// Claims are what a valid token allows. Exactly one of Grant.Admin, Monitor and Tenant is set.
+// Claims are what a valid token allows. Exactly one of Grant.Admin, Monitor and Tenant is set, or else
+// Named is, and Grant.Admin then says only whether the token may run SQL.
 type Claims struct {
 	call.Grant
 	Monitor bool // may read metrics and the fleet's state
 	Tenant  string
+	Named   *Named
 	Expires int64 // Unix seconds, or 0 for never
 }
 
@@ -53,7 +56,8 @@ const (
 // verified is a token whose signature is good. It may have expired, or been rotated out.
 type verified struct {
 	Claims
-	number int // of its key, or the admin token's generation
+	number int // of its key, the admin token's generation, or a named token's id
+	named  bool
 }
 
 // An Authority issues and checks one cluster's tokens. It is safe for concurrent use.
@@ -96,8 +100,8 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 	return t.SignedString(signingKey(a.secret, key))
 }
 
-// ErrNewer means that an admin token is genuine, but only storage can say whether it is valid.
-var ErrNewer = errors.New("the admin token is newer than this worker's keys")
+// ErrNewer means that an admin or a named token is genuine, but only storage can say whether it is valid.
+var ErrNewer = errors.New("the token is newer than this worker's keys")
 
 // Check returns what the token allows. It keeps no reference to text.
 func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
@@ -114,6 +118,9 @@ func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
 	}
 	if claims, err = a.check(text, &ring); errors.Is(err, ErrNewer) {
 		err = errRotated(&ring)
+		if bytes.HasPrefix(text, []byte(namedPrefix)) {
+			err = api.Errorf(api.Unauthorized, "the named token was revoked")
+		}
 	}
 	return claims, err
 }
@@ -130,6 +137,13 @@ func (a *Authority) check(text []byte, ring *Ring) (Claims, error) {
 			return Claims{}, api.Errorf(api.Unauthorized, "the token is not valid for this cluster: %v", err)
 		}
 		a.cache.Put(sum, v)
+	}
+	if v.named {
+		claims, inForce := ring.claimsOf(v.number)
+		if !inForce {
+			return claims, ErrNewer
+		}
+		return claims, nil
 	}
 	switch {
 	case v.Admin && v.number > ring.Admin:
@@ -155,7 +169,12 @@ func (a *Authority) verify(text string) (v verified, err error) {
 		return v, errors.New("it is too long")
 	}
 	if strings.HasPrefix(text, adminPrefix) {
-		if v.number, v.Admin = adminGeneration(a.secret, text); !v.Admin {
+		if strings.HasPrefix(text, namedPrefix) {
+			v.number, v.named = a.namedID(text)
+		} else {
+			v.number, v.Admin = adminGeneration(a.secret, text)
+		}
+		if !v.Admin && !v.named {
 			return v, errors.New("it wasn't made from this cluster's secret")
 		}
 		return v, nil

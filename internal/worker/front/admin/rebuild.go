@@ -19,58 +19,46 @@ import (
 
 // This file fills a new cluster from a backup. Every step may be repeated.
 
-// BeginRebuild takes on a backup's keys, migrations and settings, before any tenant can need them. The admin
-// token stays as it is until the end.
-func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.StoredCluster) (struct{}, error) {
+// BeginRebuild takes on a backup's keys, migrations and settings, before any tenant can need them. It
+// returns a new admin token. That has a random generation, since the new cluster's first, and any that
+// follows the backup's, may be one that the lost cluster had ended.
+func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.StoredCluster) (api.Token, error) {
 	var saved cluster.Record
 	if err := json.Unmarshal(from.Record, &saved); err != nil {
-		return struct{}{}, api.Errorf(api.BadRequest, "the backup's cluster record can't be read: %v", err)
+		return api.Token{}, api.Errorf(api.BadRequest, "the backup's cluster record can't be read: %v", err)
 	}
 	ring, err := token.ParseRing(saved.Keys)
 	if err != nil {
-		return struct{}{}, api.Errorf(api.BadRequest, "%v", err)
+		return api.Token{}, api.Errorf(api.BadRequest, "%v", err)
 	}
 	tenants, tenantsErr := page(ctx, f.Storage, "", "", 1)
 	templates, templatesErr := page(ctx, f.Storage, provision.TemplatePrefix, "", 1)
 	if err := errors.Join(tenantsErr, templatesErr); err != nil {
-		return struct{}{}, err
+		return api.Token{}, err
 	}
-	return struct{}{}, f.update(ctx, func(r *cluster.Record) error {
+	ring.Admin += 1<<20 + rand.IntN(1<<30)
+	err = f.update(ctx, func(r *cluster.Record) error {
 		if r.Restoring == backup {
-			return nil
+			ring, err = token.ParseRing(r.Keys)
+			return err
 		}
 		if len(tenants)+len(templates) > 0 || len(r.Migrations) > 0 {
 			return api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations: restore a whole backup into a new one, or restore single tenants")
 		}
-		own, err := token.ParseRing(r.Keys)
-		if err != nil {
-			return err
-		}
-		ring.Admin = own.Admin
 		r.Adopt(saved)
 		r.Restoring = backup
 		r.Keys, err = json.Marshal(ring)
 		return err
 	})
+	return api.Token{Token: f.Tokens.Admin(ring.Admin)}, err
 }
 
-// FinishRebuild returns a new admin token. Its generation is a random one, since any that follows the
-// backup's may belong to a token that the lost cluster made and then ended.
-func (f *Fleet) FinishRebuild(ctx context.Context) (api.Token, error) {
-	generation := 1<<20 + rand.IntN(1<<30)
-	err := f.update(ctx, func(r *cluster.Record) error {
-		ring, err := token.ParseRing(r.Keys)
-		if err != nil {
-			return err
-		}
-		if r.Restoring != "" {
-			ring.Admin += generation
-		}
-		generation, r.Restoring = ring.Admin, ""
-		r.Keys, err = json.Marshal(ring)
-		return err
+// FinishRebuild ends the time in which a backup's names can be written.
+func (f *Fleet) FinishRebuild(ctx context.Context, _ string) error {
+	return f.update(ctx, func(r *cluster.Record) error {
+		r.Restoring = ""
+		return nil
 	})
-	return api.Token{Token: f.Tokens.Admin(generation)}, err
 }
 
 // stateForRebuild returns the name's state, if a restore is under way.

@@ -12,6 +12,7 @@ import (
 // abort is the way out for every refused SQL request. Inside a transaction it turns the refusal into
 // an answer, for the reason that [hrana.Abort] gives. rest, if not nil, follows req.body.
 func (s *Server) abort(req *sqlRequest, op call.Op, rest io.Reader, err error) (call.Answer, error) {
+	s.auditSQL(req, err)
 	r := call.AsRefusal(err)
 	// A refusal speaks only for this send. An earlier one with the client's key may have committed,
 	// unless the fault lies in the request itself.

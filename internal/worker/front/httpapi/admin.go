@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -14,10 +13,7 @@ import (
 	"paddock/internal/base/httpconn"
 )
 
-const (
-	maxAdminBody   = 2 << 20 // a migration is the largest
-	maxAuditedBody = 1 << 10
-)
+const maxAdminBody = 2 << 20 // a migration is the largest
 
 // A handler serves one call other than SQL. If it returns an error, it has written nothing.
 type handler func(*exchange, *http.Request) error
@@ -94,10 +90,7 @@ func (s *Server) public(pattern string, h handler) {
 }
 
 // admin serves a call that needs the admin token.
-func (s *Server) admin(pattern string, h handler) { s.public(pattern, s.guard(false, h)) }
-
-// monitor serves a call for which a monitoring token will do.
-func (s *Server) monitor(pattern string, h handler) { s.public(pattern, s.guard(true, h)) }
+func (s *Server) admin(pattern string, h handler) { s.public(pattern, s.guard(scopeOf(pattern), h)) }
 
 func (s *Server) handle(h handler, w *exchange, r *http.Request) {
 	if err := h(w, r); err != nil {
@@ -105,34 +98,24 @@ func (s *Server) handle(h handler, w *exchange, r *http.Request) {
 	}
 }
 
-func (s *Server) guard(monitors bool, h handler) handler {
+func (s *Server) guard(scope api.Scope, h handler) handler {
 	return func(w *exchange, r *http.Request) error {
+		start := time.Now()
 		claims, err := s.authenticate(w.x)
-		if err != nil {
-			return err
+		if err == nil && !claims.Allows(scope) {
+			err = errNeeds(scope)
 		}
-		if allowed := claims.Admin || claims.Monitor && monitors; !allowed {
-			return api.Errorf(api.Forbidden, "this call needs the admin token")
-		}
-		if err := checkSubject(r); err != nil {
-			return err
+		if err == nil {
+			err = checkSubject(r)
 		}
 		w.Header().Set("Cache-Control", "no-store")
-		start := time.Now()
-		s.handle(h, w, r)
-		if audited(r) {
-			s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", string(w.body[:min(len(w.body), maxAuditedBody)]),
-				"status", w.x.Response.StatusCode(), "from", w.x.RemoteAddr().String(), "took", time.Since(start))
+		if err == nil {
+			err = h(w, r)
 		}
+		if err != nil {
+			s.refuse(w.x, err)
+		}
+		s.auditCall(caller{claims, w.x.RemoteAddr()}, w, r, time.Since(start))
 		return nil
 	}
-}
-
-// audited says whether a call changes something, or gives out tenants' data.
-// A backup or a restore counts once, by its calls about the cluster, and not for each name.
-func audited(r *http.Request) bool {
-	if strings.Contains(r.Pattern, " /v1/backup/") {
-		return r.PathValue("stored") == "" && r.URL.Query().Get("after") == ""
-	}
-	return r.Method != http.MethodGet || strings.HasSuffix(r.Pattern, "/export") || strings.Contains(r.Pattern, "/debug/")
 }

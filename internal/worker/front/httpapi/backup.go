@@ -14,10 +14,10 @@ func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored)
 	s.admin("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
 
-	s.admin("PUT /v1/backup/restores/{id}", withBody(http.StatusNoContent, s.Fleet.BeginRebuild))
+	s.admin("PUT /v1/backup/restores/{id}", withBody(http.StatusOK, s.Fleet.BeginRebuild))
 	s.admin("PUT /v1/backup/names/{stored}/files/{file}", s.writeStored)
 	s.admin("PUT /v1/backup/names/{stored}", withBody(http.StatusNoContent, s.Tenants.PublishStored))
-	s.admin("POST /v1/backup/restores/finish", whole(http.StatusOK, s.Fleet.FinishRebuild))
+	s.admin("POST /v1/backup/restores/finish", done(s.Fleet.FinishRebuild))
 }
 
 func (s *Server) listStored(w *exchange, r *http.Request) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 
 	"github.com/valyala/fasthttp"
@@ -28,36 +29,38 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	}
 	c := x.Conn()
 	if _, err := io.WriteString(c, upgraded); err == nil {
-		mux.Serve(s.running, c, s.startShared)
+		from := x.RemoteAddr()
+		mux.Serve(s.running, c, func(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) { s.startShared(ctx, from, in, slot) })
 	}
 	x.SetConnectionClose()
 	return nil
 }
 
 // startShared is serveSQL for a call on a shared connection. Usually no goroutine waits for its answer.
-func (s *Server) startShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
+func (s *Server) startShared(ctx context.Context, from net.Addr, in mux.Request[[]byte], slot *mux.Slot) {
 	claims, err := s.Tokens.CheckNow(in.Token)
 	if s.shared.Add(1) > httpconn.MaxConnections {
 		err = api.Errorf(api.Overloaded, "this worker has %d requests under way on shared connections", httpconn.MaxConnections)
 	}
 	if errors.Is(err, token.ErrNewer) {
-		go s.checkShared(ctx, mux.Clone(in), slot)
+		go s.checkShared(ctx, from, mux.Clone(in), slot)
 		return
 	}
-	s.routeShared(ctx, in, slot, claims, err)
+	s.routeShared(ctx, in, slot, caller{claims, from}, err)
 }
 
 // checkShared waits for storage's word on the token, while the connection's other calls go on.
-func (s *Server) checkShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) {
+func (s *Server) checkShared(ctx context.Context, from net.Addr, in mux.Request[[]byte], slot *mux.Slot) {
 	claims, err := s.Tokens.Check(ctx, in.Token)
-	s.routeShared(ctx, in, slot, claims, err)
+	s.routeShared(ctx, in, slot, caller{claims, from}, err)
 }
 
 // routeShared goes on from the token's check.
-func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, claims token.Claims, err error) {
+func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, c caller, err error) {
 	req := spareRequests.Get().(*sqlRequest)
+	req.caller, req.Request = c, call.Request{}
 	if err == nil {
-		err = authorize(claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
+		err = authorize(c.Claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
 	}
 	if err == nil {
 		err = s.Spool.Check(req.Tenant)

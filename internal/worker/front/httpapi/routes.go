@@ -25,9 +25,9 @@ func (s *Server) routes() {
 	s.public("GET /{$}", mount(http.RedirectHandler("dashboard/", http.StatusFound)))
 	s.public("GET /dashboard/", mount(http.StripPrefix("/dashboard", dashboard.Handler()))) // only code: its data needs a token
 
-	s.monitor("GET /metrics", mount(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{})))
-	s.monitor("GET /v1/status", whole(http.StatusOK, s.Fleet.Status))
-	s.monitor("GET /v1/nodes", whole(http.StatusOK, s.Fleet.Nodes))
+	s.admin("GET /metrics", mount(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{})))
+	s.admin("GET /v1/status", whole(http.StatusOK, s.Fleet.Status))
+	s.admin("GET /v1/nodes", whole(http.StatusOK, s.Fleet.Nodes))
 	s.admin("POST /v1/nodes/{node}/drain", done(s.Fleet.Drain))
 	s.admin("DELETE /v1/nodes/{node}/drain", done(s.Fleet.Undrain))
 	s.admin("POST /v1/nodes/{node}/remove", withBody(http.StatusNoContent, s.Fleet.Remove))
@@ -60,6 +60,10 @@ func (s *Server) routes() {
 	s.admin("DELETE /v1/keys/{id}", named(s.Fleet.RetireKey))
 	s.admin("POST /v1/tokens/admin", whole(http.StatusOK, s.Fleet.RotateAdmin))
 	s.admin("POST /v1/tokens/monitoring", whole(http.StatusOK, s.Fleet.MonitoringToken))
+	s.admin("GET /v1/tokens/named", whole(http.StatusOK, s.Fleet.NamedTokens))
+	s.admin("PUT /v1/tokens/named/{name}", withBody(http.StatusCreated, s.Fleet.CreateNamedToken))
+	s.admin("DELETE /v1/tokens/named/{name}", done(s.Fleet.RevokeNamedToken))
+	s.admin("GET /v1/audit", s.readAudit)
 
 	s.migrationRoutes()
 	s.backupRoutes()

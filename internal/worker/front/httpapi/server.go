@@ -25,6 +25,7 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/admin"
+	"paddock/internal/worker/front/audit"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -38,6 +39,7 @@ type Config struct {
 	Tenants    *admin.Tenants
 	Fleet      *admin.Fleet
 	Migrations *migrate.Fleet
+	Audit      *audit.Log
 
 	Bodies   *admit.Pool // the memory for large SQL requests, while they are served
 	Spool    *admit.Pool // the disk for them and for large answers, while they travel

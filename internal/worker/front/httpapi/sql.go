@@ -28,6 +28,7 @@ type sqlRequest struct {
 	body []byte
 	room [answerRoom]byte
 
+	caller     caller
 	began      time.Time
 	resendable bool // the client gave it a key
 }
@@ -68,6 +69,7 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	key := x.Request.Header.Peek(api.HeaderKey)
 	req.body, req.resendable = req.body[:0], len(key) > 0
 	claims, err := s.authenticate(x)
+	req.caller, req.Request = caller{claims, x.RemoteAddr()}, call.Request{}
 	if err == nil {
 		err = authorize(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
 	}
@@ -92,6 +94,8 @@ func authorize(claims token.Claims, target httpconn.Target, key, stamp []byte, r
 		return err
 	case claims.Monitor:
 		return api.Errorf(api.Forbidden, "a monitoring token can't run SQL")
+	case claims.Named != nil && !claims.Admin:
+		return errNeeds(api.ScopeSQL)
 	case claims.Admin && len(target.Tenant) == 0:
 		return api.Errorf(api.BadRequest, "the admin token names no tenant: use the URL /db/TENANT/, with the last slash")
 	case claims.Admin:
@@ -142,6 +146,7 @@ func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) (call.
 		err = errNoRoomForAnswer
 	}
 	if err == nil {
+		s.auditSQL(req, nil)
 		return answer, nil
 	}
 	return s.abort(req, req.Op, nil, err)

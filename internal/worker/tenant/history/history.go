@@ -23,7 +23,7 @@ type Point struct {
 	Time time.Time
 }
 
-// AnyAge, in place of the retention, allows any point that a head's files still reach.
+// AnyAge takes the retention's place, to allow any point that a head's files still reach.
 const AnyAge = time.Duration(math.MaxInt64 / 2)
 
 // PointOf returns the point that a call names, or the txid latest if it names none.

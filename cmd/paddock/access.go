@@ -1,0 +1,130 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"paddock/api"
+	"paddock/client"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:     "token",
+		Short:   "Make and revoke named tokens, which have some of the admin token's rights",
+		Example: "  paddock token create sign-ups --scope create,tokens",
+	}
+	conn := addConnectFlags(cmd)
+	root.AddCommand(group(cmd, conn.tokenCreate(), conn.tokenList(), conn.tokenRevoke()), newAuditCommand())
+}
+
+func scopeNames(scopes []api.Scope) string {
+	names := make([]string, len(scopes))
+	for i, scope := range scopes {
+		names[i] = string(scope)
+	}
+	return strings.Join(names, ",")
+}
+
+func (conn *connection) tokenCreate() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Print a new named token",
+		Example: `  paddock token create sign-ups --scope create,tokens
+  paddock token create nightly --scope backup`,
+	}
+	names := cmd.Flags().StringSlice("scope", nil, "what it may do: some of "+scopeNames(api.Scopes()))
+	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		var scopes []api.Scope
+		for _, name := range *names {
+			scopes = append(scopes, api.Scope(strings.TrimSpace(name)))
+		}
+		token, err := c.CreateNamedToken(cmd.Context(), args[0], scopes...)
+		if err != nil {
+			return err
+		}
+		return conn.printToken(cmd, token)
+	})
+}
+
+func (conn *connection) tokenList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the named tokens", Example: "  paddock token list"}
+	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		tokens, err := c.NamedTokens(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return conn.print(cmd, api.NamedTokenList{Tokens: tokens}, func(w io.Writer) {
+			fmt.Fprintln(w, "NAME\tSCOPES\tCREATED")
+			for _, t := range tokens {
+				fmt.Fprintf(w, "%s\t%s\t%s\n", t.Name, scopeNames(t.Scopes), t.Created.Format(time.RFC3339))
+			}
+		})
+	})
+}
+
+func (conn *connection) tokenRevoke() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "End a named token", Example: "  paddock token revoke sign-ups"}
+	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		if err := c.RevokeNamedToken(cmd.Context(), args[0]); err != nil {
+			return err
+		}
+		return conn.printDone(cmd, "Revoked %s. The tenants' tokens that it made still work.", args[0])
+	})
+}
+
+func newAuditCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Show which token did what, on the whole cluster",
+		Long:  "Show administration, exports, SQL sent with an admin or a named token, and refused tokens. With --json, each event is a line.",
+		Example: `  paddock audit --tenant acme --since 720h
+  paddock audit --by named:sign-ups --since 2027-01-05T00:00:00Z --until 2027-01-06T00:00:00Z`,
+	}
+	var q client.AuditQuery
+	since := cmd.Flags().String("since", "24h", "from this `time`, or this long ago")
+	until := cmd.Flags().String("until", "", "up to this `time`, or this long ago (default now)")
+	cmd.Flags().StringVar(&q.Tenant, "tenant", "", "only what concerns this tenant")
+	cmd.Flags().StringVar(&q.Token, "by", "", "only this `token`: admin, named:NAME, tenant:NAME, monitoring or none")
+	conn := addConnectFlags(cmd)
+	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) (err error) {
+		if q.Since, err = parseTime("--since", *since); err == nil && *until != "" {
+			q.Until, err = parseTime("--until", *until)
+		}
+		if err != nil {
+			return err
+		}
+		for e, err := range c.Audit(cmd.Context(), q) {
+			if err == nil && conn.json {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(e)
+			} else if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), eventLine(e))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// eventLine quotes whatever a caller chose, so that it can't pass for another line or reach the terminal.
+func eventLine(e api.AuditEvent) string {
+	line := fmt.Sprintf("%s  %s  %s  %d  %q", e.Time.Format(time.RFC3339), e.Token, e.From, e.Status, e.Action)
+	if e.Action == "SQL" {
+		line += " on " + strconv.Quote(e.Tenant)
+	}
+	if e.Detail != "" {
+		line += "  " + strconv.Quote(e.Detail)
+	}
+	if e.Count > 1 {
+		line += fmt.Sprintf("  (%d times)", e.Count)
+	}
+	return line
+}

@@ -1,0 +1,100 @@
+package token
+
+import (
+	"crypto/hmac"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"paddock/api"
+)
+
+const (
+	namedPrefix = adminPrefix + "n"
+	maxNamed    = 256
+)
+
+// A Named is a named token, as the ring knows it.
+type Named struct {
+	api.NamedToken
+	// ID is random, so that a token that was revoked stays dead under its name's next, and in any other cluster.
+	ID int `json:"id"`
+}
+
+// Add puts a named token in force, unless that has happened already.
+func (r *Ring) Add(t Named) error {
+	i, taken := r.findNamed(t.Name)
+	switch {
+	case taken && r.Named[i].ID == t.ID:
+		return nil
+	case taken:
+		return api.Errorf(api.AlreadyExists, "there is a token named %s: revoke it first, or choose another name", t.Name)
+	case len(r.Named) >= maxNamed:
+		return api.Errorf(api.Conflict, "a cluster can have at most %d named tokens", maxNamed)
+	case len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, func(s api.Scope) bool { return !slices.Contains(api.Scopes(), s) }):
+		return api.Errorf(api.BadRequest, "give the token one or more of the scopes %v", api.Scopes())
+	}
+	r.Named = slices.Insert(slices.Clone(r.Named), i, t)
+	return nil
+}
+
+// Revoke ends a named token, and reports whether there was one.
+func (r *Ring) Revoke(name string) bool {
+	i, found := r.findNamed(name)
+	if found {
+		r.Named = slices.Delete(slices.Clone(r.Named), i, i+1)
+	}
+	return found
+}
+
+func (r *Ring) findNamed(name string) (int, bool) {
+	return slices.BinarySearchFunc(r.Named, name, func(t Named, name string) int { return strings.Compare(t.Name, name) })
+}
+
+// claimsOf returns what the named token with that id allows, if it is in force.
+func (r *Ring) claimsOf(id int) (c Claims, ok bool) {
+	i := slices.IndexFunc(r.Named, func(t Named) bool { return t.ID == id })
+	if i < 0 {
+		return c, false
+	}
+	c.Named = &r.Named[i]
+	c.Admin = slices.Contains(c.Named.Scopes, api.ScopeSQL)
+	return c, true
+}
+
+// Named returns the text of the named token with that id.
+func (a *Authority) Named(id int) string {
+	return fmt.Sprintf("%s%d-%s", namedPrefix, id, base64.RawURLEncoding.EncodeToString(derive(a.secret, "named token", id)))
+}
+
+// namedID returns the id of text, if it was made as one of the cluster's named tokens.
+func (a *Authority) namedID(text string) (int, bool) {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(text, namedPrefix), "-")
+	id, err := strconv.Atoi(digits)
+	return id, err == nil && hmac.Equal([]byte(text), []byte(a.Named(id)))
+}
+
+// Allows says whether the token may make a call of that scope. The scope "" is the admin token's alone.
+func (c Claims) Allows(scope api.Scope) bool {
+	if c.Named != nil {
+		return slices.Contains(c.Named.Scopes, scope)
+	}
+	return c.Admin || c.Monitor && scope == api.ScopeMonitor
+}
+
+// Who names the token for the audit log.
+func (c Claims) Who() string {
+	switch {
+	case c.Named != nil:
+		return "named:" + c.Named.Name
+	case c.Admin:
+		return "admin"
+	case c.Monitor:
+		return "monitoring"
+	case c.Tenant != "":
+		return "tenant:" + c.Tenant
+	}
+	return "none"
+}

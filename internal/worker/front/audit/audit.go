@@ -1,0 +1,186 @@
+// Package audit keeps, in storage, a record of what tokens did and were refused.
+//
+// A worker gathers its events, and stores them as one file a second at most. The files lie beneath a name for
+// each hour, whose head is a tombstone, so the janitor deletes them when that is due.
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+const (
+	// Retention is how long events are kept.
+	Retention = 400 * 24 * time.Hour
+
+	storeEvery = time.Second
+	storeWait  = 10 * time.Second
+	// stopWait bounds the last try of a worker that is stopping.
+	stopWait = 2 * time.Second
+
+	// Between two files a worker holds so many different events of each class. So a flood of one class can't
+	// push out the others.
+	maxCalls    = 50_000
+	maxSQL      = 2000
+	maxRefusals = 200
+)
+
+// hourName is the name in storage for the hour that a time is in.
+func hourName(t time.Time) string { return ".audit." + t.UTC().Format("2006010215") }
+
+// Config is what a Log needs.
+type Config struct {
+	Worker  string
+	Storage storage.Storage
+	Now     func() time.Time
+	Logger  *slog.Logger
+}
+
+// A Log is safe for concurrent use. A nil one records nothing.
+type Log struct {
+	Config
+	wake   chan struct{}
+	headed string // the last name whose head was published
+
+	mu      sync.Mutex
+	pending map[api.AuditEvent]tally // by the event without its time and count
+	classes map[int]int              // how many are pending, by the class's limit
+}
+
+type tally struct {
+	first time.Time
+	count int
+}
+
+// New returns a log that stores nothing until it runs.
+func New(config Config) *Log {
+	return &Log{Config: config, wake: make(chan struct{}, 1), pending: map[api.AuditEvent]tally{}, classes: map[int]int{}}
+}
+
+func limitOf(e api.AuditEvent) int {
+	switch {
+	case e.Status == http.StatusUnauthorized || e.Status == http.StatusForbidden:
+		return maxRefusals
+	case e.Action == "SQL":
+		return maxSQL
+	}
+	return maxCalls
+}
+
+// Add records an event that has no time, count or worker. It never waits for storage.
+func (l *Log) Add(e api.AuditEvent) {
+	if l != nil {
+		l.add(e, tally{l.Now(), 1})
+	}
+}
+
+func (l *Log) add(e api.AuditEvent, more tally) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, known := l.pending[e]; !known {
+		limit := limitOf(e)
+		l.classes[limit]++
+		if l.classes[limit] > limit {
+			e = api.AuditEvent{Token: e.Token, Action: "too many to list", Status: e.Status}
+			if limit == maxRefusals {
+				e.Token = "" // there may be any number of tenants' tokens
+			}
+		}
+	}
+	t, known := l.pending[e]
+	if !known || more.first.Before(t.first) {
+		t.first = more.first
+	}
+	t.count += more.count
+	l.pending[e] = t
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run stores events until ctx ends. While storage is down, they wait in memory.
+func (l *Log) Run(ctx context.Context) {
+	for {
+		select {
+		case <-l.wake:
+			l.flush(ctx, storeWait)
+			ctxtime.Sleep(ctx, storeEvery)
+		case <-ctx.Done():
+			l.flush(context.WithoutCancel(ctx), stopWait)
+			return
+		}
+	}
+}
+
+func (l *Log) flush(ctx context.Context, wait time.Duration) {
+	l.mu.Lock()
+	taken := l.pending
+	l.pending, l.classes = map[api.AuditEvent]tally{}, map[int]int{}
+	l.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	hours := map[time.Time][]api.AuditEvent{}
+	for e, t := range taken {
+		e.Time, e.Count, e.Worker = t.first.UTC(), t.count, l.Worker
+		hours[e.Time.Truncate(time.Hour)] = append(hours[e.Time.Truncate(time.Hour)], e)
+	}
+	for _, hour := range slices.SortedFunc(maps.Keys(hours), time.Time.Compare) {
+		if err := l.store(ctx, hour, hours[hour]); err != nil {
+			l.Logger.Debug("audit events wait for storage", "error", err)
+			for _, e := range hours[hour] {
+				t := tally{e.Time, e.Count}
+				e.Time, e.Count, e.Worker = time.Time{}, 0, ""
+				l.add(e, t)
+			}
+		}
+	}
+}
+
+func (l *Log) store(ctx context.Context, hour time.Time, events []api.AuditEvent) error {
+	const n = 1 // the lease of every file, and of the head until the janitor comes
+	name := hourName(hour)
+	if l.headed != name {
+		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: hour.Add(Retention).Unix()}}
+		if err := l.Storage.Publish(ctx, name, head); err != nil {
+			return err
+		}
+		l.headed = name
+	}
+	slices.SortFunc(events, byTime)
+	text, err := json.Marshal(file{format, events})
+	if err != nil {
+		return err
+	}
+	// The name gives the span of the events' times, so that a reader can pass over it.
+	first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
+	return l.Storage.PutFile(ctx, name, n, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), s2.Encode(nil, text))
+}
+
+const (
+	format   = 1
+	fileName = "1-%04d%04d%010d" // as a page file's would be, which is what the janitor deletes
+)
+
+type file struct {
+	Format int              `json:"format"`
+	Events []api.AuditEvent `json:"events"`
+}
+
+func byTime(a, b api.AuditEvent) int { return a.Time.Compare(b.Time) }

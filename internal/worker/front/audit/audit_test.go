@@ -1,0 +1,98 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+)
+
+type rig struct {
+	*testing.T
+	now  time.Time
+	down bool
+	logs []*Log
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, now: time.Date(2027, 1, 6, 10, 0, 0, 0, time.UTC)}
+	s := storage.Intercept(memory.New(), func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+		if r.down {
+			return errors.New("storage is down")
+		}
+		return run(ctx)
+	})
+	for i := range 3 {
+		r.logs = append(r.logs, New(Config{Worker: fmt.Sprint("w", i), Storage: s, Now: func() time.Time { return r.now }, Logger: slog.Default()}))
+	}
+	return r
+}
+
+// read stores what is pending, and returns every page.
+func (r *rig) read(q Query) (events []api.AuditEvent) {
+	r.down, r.now = false, r.now.Add(time.Second)
+	for _, l := range r.logs {
+		l.flush(r.Context(), time.Minute)
+	}
+	for more := true; more; more = !q.Since.IsZero() {
+		page, err := r.logs[0].Read(r.Context(), q)
+		if err != nil {
+			r.Fatal(err)
+		}
+		events, q.Since = append(events, page.Events...), page.Next
+	}
+	return events
+}
+
+func TestEveryWorkersEventsAreReadOnceAndInOrder(t *testing.T) {
+	r, random := newRig(t), rand.New(rand.NewPCG(1, 2))
+	start := r.now
+	var want []string
+	for i := range 4000 {
+		r.now = r.now.Add(time.Duration(1 + random.Int64N(int64(2*time.Second))))
+		if random.IntN(1000) == 0 {
+			r.now = r.now.Add(100 * time.Hour)
+		}
+		l := r.logs[random.IntN(len(r.logs))]
+		want = append(want, fmt.Sprint(i))
+		l.Add(api.AuditEvent{Token: "admin", Detail: want[i], Tenant: fmt.Sprint("t", i%2)})
+		if random.IntN(50) == 0 {
+			r.down = !r.down
+		}
+		if random.IntN(4) > 0 {
+			l.flush(t.Context(), time.Minute)
+		}
+	}
+	var got []string
+	for _, e := range r.read(Query{Since: start}) {
+		got = append(got, e.Detail)
+	}
+	if odd := r.read(Query{Since: start, Tenant: "t1"}); !slices.Equal(got, want) || len(odd) != len(want)/2 {
+		t.Fatalf("read %d of %d events, and %d of one tenant", len(got), len(want), len(odd))
+	}
+}
+
+func TestAFloodOfRefusalsIsCountedAndPushesNothingOut(t *testing.T) {
+	r := newRig(t)
+	start := r.now
+	for i := range 10 * maxRefusals {
+		r.logs[0].Add(api.AuditEvent{Token: "none", Action: fmt.Sprint("GET /", i), Status: http.StatusUnauthorized})
+	}
+	r.logs[0].Add(api.AuditEvent{Token: "admin", Action: "DELETE /v1/tenants/acme", Status: http.StatusNoContent})
+	all, total := r.read(Query{Since: start}), 0
+	for _, e := range all {
+		total += e.Count
+	}
+	if len(all) != maxRefusals+2 || total != 10*maxRefusals+1 || len(r.read(Query{Since: start, Token: "admin"})) != 1 {
+		t.Fatalf("%d events count %d", len(all), total)
+	}
+}

@@ -1,0 +1,124 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/storage"
+)
+
+// One page covers at most so many hours, and about so many files and bytes of them.
+const (
+	pageHours = 48
+	pageFiles = 500
+	pageBytes = 2 << 20
+
+	readsAtOnce = 32
+)
+
+// A Query picks events. Tenant and Token may be empty.
+type Query struct {
+	Since, Until  time.Time
+	Tenant, Token string
+}
+
+// A span is a file, and the times of its events.
+type span struct {
+	storage.File
+	first, end time.Time
+}
+
+// Read returns the first page of all workers' events that match.
+func (l *Log) Read(ctx context.Context, q Query) (api.AuditPage, error) {
+	page, now := api.AuditPage{Events: []api.AuditEvent{}}, l.Now()
+	if oldest := now.Add(-Retention); q.Since.Before(oldest) {
+		q.Since = oldest
+	}
+	if q.Until.IsZero() || q.Until.After(now) {
+		q.Until = now
+	}
+	for hours, from := 0, q.Since; from.Before(q.Until); hours++ {
+		if hours == pageHours || len(page.Events) > 0 {
+			page.Next = from
+			break
+		}
+		spans, until, err := l.choose(ctx, from, q.Until)
+		if err != nil {
+			return page, err
+		}
+		events, err := l.load(ctx, hourName(from), spans)
+		if err != nil {
+			return page, err
+		}
+		for _, e := range events {
+			if !e.Time.Before(from) && e.Time.Before(until) && (q.Tenant == "" || e.Tenant == q.Tenant) && (q.Token == "" || e.Token == q.Token) {
+				page.Events = append(page.Events, e)
+			}
+		}
+		from = until
+		if len(spans) >= pageFiles/2 { // enough work for one call, though nothing may have matched
+			hours = pageHours - 1
+		}
+	}
+	slices.SortStableFunc(page.Events, byTime)
+	return page, nil
+}
+
+// choose returns every file with events from a time on, up to one within the same hour that keeps them few enough.
+func (l *Log) choose(ctx context.Context, from, until time.Time) (chosen []span, _ time.Time, _ error) {
+	hour := from.Truncate(time.Hour)
+	if end := hour.Add(time.Hour); until.After(end) {
+		until = end
+	}
+	files, err := l.Storage.ListFiles(ctx, hourName(hour))
+	slices.SortFunc(files, func(a, b storage.File) int { return strings.Compare(a.Name, b.Name) }) // by their first events
+	var bytes int64
+	for _, f := range files {
+		var first, last, random int64
+		if _, err := fmt.Sscanf(f.Name, fileName, &first, &last, &random); err != nil {
+			continue
+		}
+		s := span{f, hour.Add(time.Duration(first) * time.Second), hour.Add(time.Duration(last+1) * time.Second)}
+		if full := len(chosen) >= pageFiles || bytes >= pageBytes; full && s.first.After(from) && s.first.Before(until) {
+			until = s.first
+		}
+		if s.first.Before(until) && s.end.After(from) {
+			chosen, bytes = append(chosen, s), bytes+f.Size
+		}
+	}
+	return chosen, until, err
+}
+
+func (l *Log) load(ctx context.Context, name string, spans []span) ([]api.AuditEvent, error) {
+	lists := make([][]api.AuditEvent, len(spans))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i, s := range spans {
+		group.Go(func() error {
+			data := make([]byte, s.Size)
+			if err := l.Storage.ReadFile(ctx, name, s.Name, 0, data); err != nil {
+				return err
+			}
+			var f file
+			text, err := s2.Decode(nil, data)
+			if err == nil {
+				err = json.Unmarshal(text, &f)
+			}
+			if err != nil || f.Format != format {
+				return fmt.Errorf("file %s of %s is damaged, or of format %d and not %d: %w", s.Name, name, f.Format, format, err)
+			}
+			lists[i] = f.Events
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(lists...), err
+}

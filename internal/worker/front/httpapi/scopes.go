@@ -1,0 +1,49 @@
+package httpapi
+
+import (
+	"strings"
+
+	"paddock/api"
+)
+
+// scopes has the calls that a named token can be allowed. A pattern that ends in * stands for all that
+// begin so, with any method if it has none. Any other call needs the admin token itself.
+var scopes = map[api.Scope][]string{
+	api.ScopeMonitor: {"GET /metrics", "GET /v1/status", "GET /v1/nodes"},
+	api.ScopeCreate:  {"PUT /v1/tenants/{name}", "GET /v1/templates"},
+	api.ScopeTokens:  {"/v1/tenants/{name}/tokens*"},
+	api.ScopeTenants: {
+		"GET /v1/tenants", "GET /v1/tenants/{name}", "GET /v1/tenants/{name}/handovers", "GET /v1/deleted",
+		"PUT /v1/tenants/{name}/limits", "POST /v1/tenants/{name}/move", "POST /v1/tenants/{name}/sleep",
+	},
+	api.ScopeData: {
+		"GET /v1/tenants/{name}/export", "POST /v1/tenants/{name}/fork", "POST /v1/tenants/{name}/restore",
+		"POST /v1/tenants/{name}/undelete", "PUT /v1/templates/{name}",
+	},
+	api.ScopeDelete:  {"DELETE /v1/tenants/{name}"},
+	api.ScopeMigrate: {"/v1/migrations*"},
+	api.ScopeBackup:  {"GET /v1/backup/*", "PUT /v1/backup/latest"},
+	api.ScopeNodes:   {"/v1/nodes/{node}/drain*"},
+	api.ScopeAudit:   {"GET /v1/audit"},
+}
+
+// scopeOf returns the scope of a route's pattern, or "".
+func scopeOf(pattern string) api.Scope {
+	_, path, _ := strings.Cut(pattern, " ")
+	for scope, calls := range scopes {
+		for _, call := range calls {
+			start, open := strings.CutSuffix(call, "*")
+			if call == pattern || open && (strings.HasPrefix(pattern, start) || strings.HasPrefix(path, start)) {
+				return scope
+			}
+		}
+	}
+	return ""
+}
+
+func errNeeds(scope api.Scope) error {
+	if scope == "" {
+		return api.Errorf(api.Forbidden, "this call needs the admin token")
+	}
+	return api.Errorf(api.Forbidden, "this call needs the admin token, or a named one with the scope %q", scope)
+}
