@@ -70,3 +70,19 @@ about once in 1,500 episodes under load; earlier runs had seldom had a queue on 
 Checking again when the request gets its turn would only narrow the gap, since its SQL takes time too. Taking the turn would close it for writes, but not
 for reads, and would let a stolen token delay its own revocation. So the check is repeated under the lock that orders the log, and before each part of an answer
 that has no record. It compares two pointers unless the settings have changed.
+
+## Named tokens
+
+One admin token did sign-ups and deletions alike. Scopes inside a signed token would need no look-up, but couldn't be revoked one at a time. So a named token is only a random id with a MAC, and its
+name and scopes are in the cluster record, which every worker has. One that a worker doesn't know takes the slow path above, so a new token works at once everywhere. A route has no scope unless
+a table gives it one, so a new call is the admin token's alone until someone decides otherwise.
+
+## The audit log
+
+| Where | Against |
+|---|---|
+| Each worker's disk, gathered when read | A lost or emptied worker takes its part along, and a reader needs every worker up |
+| A tenant of Paddock's own | One writer for the whole fleet, with receipts and replication for each refusal of a forged token |
+| **Files in storage, one a second for each worker that has events** | A crash loses the last second |
+
+The files lie beneath a tombstone for each hour, so the janitor expires them with no code of its own. Statements are stored without their literals. Otherwise the log would keep, for 400 days, rows that a purge had erased.
