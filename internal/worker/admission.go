@@ -24,14 +24,17 @@ func (w *worker) newGate(metric string, limit int) *admit.Gate {
 
 // guardFront admits the requests of this worker's clients.
 func (w *worker) guardFront(next call.Starter) call.Starter {
-	return &admit.Guard{Next: next, Gate: w.newGate("receiving", requestsPerCore), Patience: w.router.Hold, Overloaded: w.node.NoteOverload}
+	return &admit.Guard{
+		Next: next, Gate: w.newGate("receiving", requestsPerCore),
+		Patience: w.router.Hold, Held: w.router.Stranded, Overloaded: w.node.NoteOverload,
+	}
 }
 
 // guardWriter admits the requests for this worker's tenants. Its gate is the wider one, since a
 // refusal costs less before the request is forwarded. It closes when many workers send to one.
 func (w *worker) guardWriter(next call.Starter) call.Starter {
 	return &admit.Guard{
-		Next: next, Gate: w.newGate("writing", 2*requestsPerCore), Overloaded: w.node.NoteOverload,
+		Next: next, Gate: w.newGate("writing", 2*requestsPerCore), Held: w.host.Opening, Overloaded: w.node.NoteOverload,
 		Bodies: w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
 	}
 }

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +21,8 @@ var errTooManyLong = refusal("%d tenants for each of the writer's cores have lon
 
 // A CPU gives long tasks a slot for each core, in the order of its [schedule]. It is safe for concurrent use.
 type CPU struct {
-	busy func(bool)
+	busy    func(bool)
+	threads atomic.Int32 // that are tied to tasks
 
 	mu sync.Mutex
 	schedule
@@ -52,7 +52,7 @@ func (c *CPU) Waiting() int {
 	return c.waiting
 }
 
-// A Task is one request's use of a CPU. Times are on the caller's clock.
+// A Task is one request's use of a CPU, on one goroutine. Times are on the caller's clock.
 type Task struct {
 	// Refusable says that the task may fail in Yield, rather than join too many others.
 	Refusable bool
@@ -61,6 +61,7 @@ type Task struct {
 	share *Share
 	since time.Duration // when its quantum began
 	ran   time.Duration
+	untie func()       // its goroutine from its thread
 	job   atomic.Value // a *job, once it has outrun its first quantum
 }
 
@@ -107,26 +108,59 @@ func (t *Task) Yield(clock func() time.Duration, stop func() error) error {
 	if !admitted {
 		return errTooManyLong
 	}
-	defer func() { t.since = clock() }()
+	err := t.awaitSlot(j, stop)
+	if err == nil {
+		t.takeThread()
+	}
+	t.since = clock()
+	return err
+}
+
+func (t *Task) awaitSlot(j *job, stop func() error) error {
 	select {
 	case <-j.granted:
-		runtime.Gosched() // for whatever this thread has made runnable
 		return nil
 	default:
 	}
+	t.leaveThread()
 	err := await(j.granted, stop)
 	if err != nil {
-		c.mu.Lock()
-		defer c.unlock()
-		if !c.dequeue(j) {
+		t.cpu.mu.Lock()
+		defer t.cpu.unlock()
+		if !t.cpu.dequeue(j) {
 			<-j.granted
 		}
 	}
 	return err
 }
 
-// Pause gives up the task's slot, while it waits for something else. Any goroutine may call it.
+// maxThreadsPerSlot bounds the threads that are tied to tasks, since one that has stalled keeps its own.
+const maxThreadsPerSlot = 4
+
+func (t *Task) takeThread() {
+	c := t.cpu
+	if t.untie == nil && int(c.threads.Load()) < maxThreadsPerSlot*c.slots {
+		c.threads.Add(1)
+		t.untie = giveWay()
+	}
+}
+
+func (t *Task) leaveThread() {
+	if t.untie != nil {
+		t.untie()
+		t.untie = nil
+		t.cpu.threads.Add(-1)
+	}
+}
+
+// Pause gives up the task's slot and its thread, before it waits for something else.
 func (t *Task) Pause() {
+	t.leaveThread()
+	t.Stall()
+}
+
+// Stall gives up only the slot. Any goroutine may call it.
+func (t *Task) Stall() {
 	if j := t.currentJob(); j != nil {
 		t.cpu.mu.Lock()
 		defer t.cpu.unlock()
@@ -136,6 +170,7 @@ func (t *Task) Pause() {
 
 // End ends the task.
 func (t *Task) End() {
+	t.leaveThread()
 	t.share.running.Add(-1)
 	if j := t.currentJob(); j != nil {
 		t.job.Store((*job)(nil))

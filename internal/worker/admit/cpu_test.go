@@ -98,7 +98,7 @@ func TestTooMuchLongWorkIsRefusedEarly(t *testing.T) {
 		var finished, refused atomic.Int32
 		for range 3 * 2 * maxTenantsPerSlot {
 			tasks.Go(func() {
-				switch ran, err := work(cpu, new(Share), time.Second, 10*time.Millisecond); {
+				switch ran, err := work(cpu, new(Share), 100*time.Millisecond, 10*time.Millisecond); {
 				case err == nil:
 					finished.Add(1)
 				case api.CodeOf(err) == api.Overloaded && ran <= 2*allotments[0]:

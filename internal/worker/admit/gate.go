@@ -57,6 +57,15 @@ func (g *Gate) TryEnter() (Ticket, bool) {
 	return Ticket{now}, true
 }
 
+// Bypass admits a request that will wait for a failover or an opening, and so would only keep others
+// from its place. It needs no Leave. A tenant gets only a few such passes.
+func (g *Gate) Bypass(tenant string) bool {
+	hash := maphash.String(g.seed, tenant)
+	now := g.lock()
+	defer g.mu.Unlock()
+	return g.queue.bypass(hash, now)
+}
+
 // Enter calls verdict once, now or within five seconds. It must not block. underWay says that the
 // request belongs to an open transaction.
 func (g *Gate) Enter(tenant string, underWay bool, patience time.Duration, verdict func(Ticket, error)) {

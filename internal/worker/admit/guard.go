@@ -23,6 +23,8 @@ type Guard struct {
 	// Patience is that of a request that has none of its own. A wait at the gate comes out of it.
 	Patience time.Duration
 
+	// Held, if set, says whether a request for the tenant would now wait for a failover or an opening.
+	Held func(tenant string) bool
 	// Overloaded, if set, is called for each request that has to wait.
 	Overloaded func()
 
@@ -31,11 +33,12 @@ type Guard struct {
 
 // A pass is what one request holds until it is answered.
 type pass struct {
-	guard  *Guard
-	ticket Ticket
-	body   *Claim
-	done   func(call.Answer, error)
-	finish func(call.Answer, error) // p.answer, made once
+	guard    *Guard
+	ticket   Ticket
+	bypassed bool // so it has no ticket
+	body     *Claim
+	done     func(call.Answer, error)
+	finish   func(call.Answer, error) // p.answer, made once
 }
 
 func (g *Guard) newPass(req *call.Request) (*pass, error) {
@@ -49,6 +52,14 @@ func (g *Guard) newPass(req *call.Request) (*pass, error) {
 	}
 	p.body = g.Bodies.Claim(req.Tenant)
 	return p, p.body.Grow(int64(len(req.Body)))
+}
+
+// tryEnter says whether the request may go on without a wait.
+func (p *pass) tryEnter(tenant string) (entered bool) {
+	g := p.guard
+	p.ticket, entered = g.Gate.TryEnter()
+	p.bypassed = !entered && g.Held != nil && g.Held(tenant) && g.Gate.Bypass(tenant)
+	return entered || p.bypassed
 }
 
 // queue calls then once the gate has decided.
@@ -68,12 +79,11 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 }
 
 func (p *pass) leave(served bool) {
-	g := p.guard
-	p.body.Release()
-	ticket := p.ticket
+	if p.body.Release(); !p.bypassed {
+		p.guard.Gate.Leave(p.ticket, served)
+	}
 	p.body, p.done = nil, nil
-	g.spare.Put(p)
-	g.Gate.Leave(ticket, served)
+	p.guard.spare.Put(p)
 }
 
 func (p *pass) answer(answer call.Answer, err error) {
@@ -92,9 +102,8 @@ func (g *Guard) Start(ctx context.Context, req *call.Request, done func(call.Ans
 		done(call.Answer{}, err)
 		return
 	}
-	var entered bool
 	p.done = done
-	if p.ticket, entered = g.Gate.TryEnter(); entered {
+	if p.tryEnter(req.Tenant) {
 		g.Next.Start(ctx, req, p.finish)
 		return
 	}
@@ -116,8 +125,7 @@ func (g *Guard) Serve(ctx context.Context, req *call.Request) (call.Answer, erro
 	if err != nil {
 		return call.Answer{}, err
 	}
-	var entered bool
-	if p.ticket, entered = g.Gate.TryEnter(); !entered {
+	if !p.tryEnter(req.Tenant) {
 		verdict := make(chan error, 1)
 		p.queue(req, func(err error) { verdict <- err })
 		if err := <-verdict; err != nil {

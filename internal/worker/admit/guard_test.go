@@ -17,6 +17,7 @@ import (
 // A server answers one request a millisecond, in order. Those of the tenants "held…" wait 3 s for something else.
 type server struct {
 	call.Server
+	delay   time.Duration // of every answer
 	mu      sync.Mutex
 	freeAt  time.Time
 	longest time.Duration // that its queue has been
@@ -30,7 +31,7 @@ func (s *server) Start(_ context.Context, req *call.Request, done func(call.Answ
 		wait = max(0, time.Until(s.freeAt)) + time.Millisecond
 		s.freeAt, s.longest = time.Now().Add(wait), max(s.longest, wait)
 	}
-	time.AfterFunc(wait, func() { done(call.Answer{}, nil) })
+	time.AfterFunc(wait+s.delay, func() { done(call.Answer{}, nil) })
 }
 
 // An outcomes is what became of some tenants' requests.
@@ -96,6 +97,19 @@ func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
 		g := &Guard{Next: new(server), Gate: NewGate(50)}
 		held, others := offer(&clients, g, "held", 1000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 200, call.PipelineV2)
 		if clients.Wait(); held.refused > 0 || others.refused > 0 || others.longest > 10*time.Millisecond {
+			t.Errorf("held: %+v, others: %+v", held, others)
+		}
+	})
+}
+
+// A failover's work makes everything slow, so that its requests no longer stand out by their age.
+func TestRequestsKnownToBeHeldLeaveThePlacesToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clients sync.WaitGroup
+		g := &Guard{Next: &server{delay: 100 * time.Millisecond}, Gate: NewGate(50)}
+		g.Held = func(tenant string) bool { return strings.HasPrefix(tenant, "held") }
+		held, others := offer(&clients, g, "held", 5000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 100, call.PipelineV2)
+		if clients.Wait(); held.refused > 0 || others.refused > 0 || others.longest > 400*time.Millisecond {
 			t.Errorf("held: %+v, others: %+v", held, others)
 		}
 	})

@@ -21,6 +21,7 @@ const (
 	burstWait, overloadWait = 5 * time.Second, time.Second
 	// underWayBonus is how many classes ahead a request goes whose refusal would waste earlier work.
 	underWayBonus = 4
+	maxBypasses   = 16
 )
 
 // A queue orders the requests that wait at a gate. A tenant's class is the logarithm of how many it
@@ -55,6 +56,17 @@ func (q *queue) push(tenantHash uint64, underWay bool, now, patience time.Durati
 	q.tally[w.tally] = min(q.tally[w.tally], math.MaxUint16-admittedWeight) + admittedWeight
 	q.classes[class] = append(q.classes[class], w)
 	q.waiting++
+}
+
+// bypass counts a request that doesn't queue, if its tenant has had few.
+func (q *queue) bypass(tenantHash uint64, now time.Duration) bool {
+	q.forget(now)
+	tally := &q.tally[tenantHash%tallies]
+	if *tally >= maxBypasses*admittedWeight {
+		return false
+	}
+	*tally += admittedWeight
+	return true
 }
 
 func (q *queue) forget(now time.Duration) {

@@ -15,7 +15,7 @@ type meter struct {
 }
 
 // Stalled says that the request has begun to wait for storage. Any goroutine may call it.
-func (req *Request) Stalled() { req.task.Pause() }
+func (req *Request) Stalled() { req.task.Stall() }
 
 // metered calls fn as a task on the shared CPU, under the limit on time.
 func (r *run) metered(fn func() error) error {

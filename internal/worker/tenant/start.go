@@ -49,3 +49,9 @@ func (h *Host) Serve(ctx context.Context, req *call.Request) (answer call.Answer
 	answer, r.answer = r.answer, call.Answer{}
 	return answer, err
 }
+
+// Opening says whether a request for the tenant would first wait for its lease or its data.
+func (h *Host) Opening(name string) bool {
+	t := h.lookup(name)
+	return t == nil || t.migrated.Load() == nil
+}

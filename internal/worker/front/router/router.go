@@ -154,6 +154,15 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	return r.forward(ctx, node, routing.Direct, req, lease.Route{})
 }
 
+// Stranded says whether a request for the tenant would first have to find a writer.
+func (r *Router) Stranded(tenant string) bool {
+	route, _ := r.table.Routes.Get(tenant)
+	if route.Writer == r.table.Self {
+		return false
+	}
+	return route.Writer == "" || !r.Peers.Reachable(route.Writer) || r.Peers.Health().Absent(route.Writer, timing.Silence/2, r.Peers.Now())
+}
+
 // recall returns the route that this worker knows without asking another, if any.
 func (r *Router) recall(tenant string) lease.Route {
 	route, ok := r.table.Routes.Get(tenant)
