@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,11 @@ var (
 	first = flag.Uint64("first", 1, "the first seed")
 	trace = flag.Uint64("trace", 0, "replay this seed alone, and print what happens")
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(1000) // a run keeps little, and the collector would take half the time
+	os.Exit(m.Run())
+}
 
 // search runs count seeds on all cores, until limit of them have failed.
 func search(count uint64, limit int, counts func(error) bool) (total Result, failures []error) {
