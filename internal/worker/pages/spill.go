@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/rawfile"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -53,7 +54,7 @@ func (s *spillFile) write(p *page) uint32 {
 }
 
 func (s *spillFile) read(slot uint32, hash uint64, dst *page) error {
-	if _, err := s.file.ReadAt(dst[:], int64(slot)*PageSize); err != nil {
+	if _, err := rawfile.ReadAt(s.file, dst[:], int64(slot)*PageSize); err != nil {
 		return fmt.Errorf("%w: read an unsaved page: %w", ErrCorrupt, err)
 	}
 	if pagefile.Hash(dst) != hash {

@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/rawfile"
 )
 
 const (
@@ -92,7 +93,7 @@ func (c *diskCache) read(key fileKey, at extent, dst []byte) bool {
 			return false
 		}
 		next := min(chunkStart(offset)+chunkSize, at.end)
-		if _, err := c.file.ReadAt(dst[offset-at.start:next-at.start], int64(slot)*chunkSize+int64(offset%chunkSize)); err != nil {
+		if _, err := rawfile.ReadAt(c.file, dst[offset-at.start:next-at.start], int64(slot)*chunkSize+int64(offset%chunkSize)); err != nil {
 			return false
 		}
 		offset = next
