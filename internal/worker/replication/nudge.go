@@ -34,6 +34,16 @@ func (r *Replicator) armNudge() {
 	r.nudger.timer.Reset(period)
 }
 
+// disarmNudge spares a quiet worker a wake-up after each commit.
+func (r *Replicator) disarmNudge() {
+	if !r.nudger.armed || r.node.Relying() || !r.nudger.timer.Stop() {
+		return
+	}
+	r.nudger.armed = false
+	// Go still wakes for a stopped timer, unless another is started first.
+	time.AfterFunc(time.Hour, func() {}).Stop()
+}
+
 func (r *Replicator) nudge() {
 	r.nudger.armed = false
 	r.node.Nudge()

@@ -140,7 +140,10 @@ func (r *Replicator) tick() {
 
 func (r *Replicator) synced(upTo uint64) {
 	r.metrics.syncs.Inc()
-	r.post(func() { r.node.Synced(protocol.Offset(upTo)) })
+	r.post(func() {
+		r.node.Synced(protocol.Offset(upTo))
+		r.disarmNudge()
+	})
 	r.started()
 }
 
@@ -160,6 +163,7 @@ func (r *Replicator) receive(from string, batch [][]byte) {
 			}
 			r.node.Receive(from, &r.inbound)
 		}
+		r.disarmNudge()
 	})
 }
 

@@ -32,7 +32,13 @@ func (t *Tenure) rely() {
 }
 
 // Relying says whether an answer may be waiting for a first standby alone, so that [Node.Nudge] is wanted.
-func (n *Node) Relying() bool { return len(n.relying) > 0 }
+func (n *Node) Relying() bool {
+	for last := len(n.relying) - 1; last >= 0 && len(n.relying[last].waiters) == 0; last-- {
+		n.relying[last].relying = false
+		n.relying = slices.Delete(n.relying, last, last+1)
+	}
+	return len(n.relying) > 0
+}
 
 // Nudge calls on the spares of the tenures whose answers haven't moved since the last nudge. The caller
 // spaces its nudges by how long a commit should take. Without any, a tick does the same, but later.

@@ -103,3 +103,16 @@ func TestASlowFirstStandbyBecomesTheSpare(t *testing.T) {
 		t.Fatalf("got %v, and hurried %v", *write, writer.hurried)
 	}
 }
+
+func TestNoNudgeIsWantedOnceTheAnswerHasLeft(t *testing.T) {
+	s, writer, _, _ := withSpare(t)
+	for range 2 {
+		write := writer.append("x")
+		if !writer.Relying() {
+			t.Fatal("no nudge is wanted for a waiting answer")
+		}
+		if s.run(); *write != nil || writer.Relying() {
+			t.Fatal(*write)
+		}
+	}
+}
