@@ -164,3 +164,30 @@ func FuzzVitals(f *testing.F) {
 		}
 	})
 }
+
+func TestAMachineOnTheEdgeStaysOut(t *testing.T) {
+	j := Judge{Probation: true}
+	for second := range 300 {
+		own := well.with(func(v *Vitals) { v.Wait[Disk] += slowExcess * 9 / 10 })
+		if second < 5 {
+			own = slowDisk
+		}
+		if j.Observe(own, well, time.Duration(second)*time.Second) == "" && second >= 5 {
+			t.Fatalf("it came back after %d s", second)
+		}
+	}
+}
+
+func TestLinksToOverloadedNodesSayNothingOfOurs(t *testing.T) {
+	table := New("a", nil)
+	for _, node := range []string{"b", "c", "d"} {
+		table.Told(node, Vitals{Cores: 1}, 0)
+		for range fewestSamples {
+			table.Answered(node, 30*ms, 0)
+		}
+	}
+	table.EndWindow(Vitals{}, Window)
+	if got := table.Vitals().Wait[Links]; got != 0 {
+		t.Error(got)
+	}
+}

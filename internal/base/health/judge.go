@@ -24,7 +24,7 @@ const (
 // A node that is out must be well for this long. That is longer if it was let back in only lately.
 const (
 	firstProbation  = 40 * time.Second
-	secondProbation = 80 * time.Second
+	secondProbation = 70 * time.Second
 	lately          = 10 * time.Minute
 )
 
@@ -41,7 +41,7 @@ type Judge struct {
 	Probation bool
 
 	recent  uint8  // a bit for each of the last windows, set if it was slow
-	latest  string // why the last such window was
+	latest  string // why the last such window was, before the verdict
 	slow    bool
 	term    time.Duration // if slow, how long it must be well
 	wellAt  time.Duration // and when that would be over
@@ -52,11 +52,19 @@ type Judge struct {
 func (j *Judge) Observe(own, typical Vitals, now time.Duration) string {
 	j.recent = j.recent << 1 & (1<<windows - 1)
 	var excused [resources]bool
-	if !j.slow { // or what it does to try itself out would excuse it
+	if j.slow {
+		// It has no tenants to excuse it, and must be well with room to spare.
+		for r := range own.Wait {
+			own.Wait[r] += own.Wait[r] / 4
+		}
+	} else {
 		excused = selfInflicted(own, typical)
 	}
 	if why := diagnose(own, typical, excused); why != "" {
-		j.recent, j.latest = j.recent|1, why
+		j.recent |= 1
+		if !j.slow {
+			j.latest = why
+		}
 	}
 	switch count := bits.OnesCount8(j.recent); {
 	case count >= slowWindows || j.slow && count >= relapseAfter:
@@ -64,7 +72,7 @@ func (j *Judge) Observe(own, typical Vitals, now time.Duration) string {
 			j.slow, j.term = true, j.probation(now)
 		}
 		j.wellAt = now + j.term
-	case j.slow && now >= j.wellAt:
+	case j.slow && now >= j.wellAt && j.recent&0b11 == 0:
 		j.slow, j.waryEnd = false, now+lately
 	}
 	if !j.slow {

@@ -133,7 +133,8 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 	for node, p := range t.peers {
 		enough := p.roundTrips.count >= fewestSamples
 		p.link = cmp.Or(p.roundTrips.take(1), p.link)
-		if enough && t.domainOf(node) != t.domainOf(t.self) {
+		strainedEnd := p.told.Cores > strained || p.told.Wait[CPU] > slowExcess // it would be slow over any link
+		if enough && !strainedEnd && t.domainOf(node) != t.domainOf(t.self) {
 			links = append(links, p.link)
 		}
 	}

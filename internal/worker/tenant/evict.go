@@ -4,17 +4,22 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/worker/replication"
 )
 
-// evictWidth is how many moves a slow worker runs at once. Each spends most of its time waiting.
-const evictWidth = 128
+const (
+	// evictWidth is how many moves a slow worker runs at once. Each spends most of its time waiting.
+	evictWidth = 128
+	// suspectRate is the fewest commits a second for which a tenant is suspected of slowing its worker.
+	suspectRate = 50
+)
 
 // Evict tries once to hand each tenant to a worker that isn't slow, the busiest first. It leaves those
-// that an operator has put here. Unlike a drain, it keeps a tenant that nobody takes.
+// that are pinned here for long. Unlike a drain, it keeps a tenant that nobody takes.
 func (h *Host) Evict(ctx context.Context) (moved int) {
 	fleet := *h.fleet.Load()
 	slow := func(name string) bool {
@@ -23,7 +28,17 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 	var count atomic.Int64
 	var moves errgroup.Group
 	moves.SetLimit(evictWidth)
-	for _, r := range rankBy(h.all(), (*tenant).commitsPerS) {
+	tenants, commitsPerS := rankBy(h.all(), (*tenant).commitsPerS), 0.0
+	for _, r := range tenants {
+		commitsPerS += r.score
+	}
+	for _, r := range tenants {
+		// A tenant that makes most of the commits may be the cause, in some way that the vitals miss.
+		// If the next worker turns slow too, the tenant stays there, and its neighbours leave.
+		var pin time.Duration
+		if r.score > max(commitsPerS/2, suspectRate) {
+			pin = pinByHand
+		}
 		if ctx.Err() != nil || r.t.pinned.get() > h.now()+pinByBalancer {
 			continue
 		}
@@ -33,7 +48,7 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 			if i < 0 {
 				return nil
 			}
-			_, err := r.t.move(h.ctx, heirs[i], 0, 0)
+			_, err := r.t.move(ctx, heirs[i], pin, 0)
 			if err == nil {
 				count.Add(1)
 			}

@@ -1,0 +1,62 @@
+# Slow machines
+
+## The problem
+
+On ten machines, one with 20 ms more delay, a capped disk or half its CPU took everyone's p99 from about 15 ms to 25 to 50, and kept its full
+share of tenants for as long as it limped. A bare program with the same messages did no better, so tuning couldn't help. Nine detectors
+each decided whether a peer was there, and none knew "slow".
+
+## What to measure
+
+| Option | |
+|---|---|
+| Each worker's commit latency | It is what users feel, but says nothing of the cause. A worker with heavy tenants or a slow standby looks slow, and an emptied one has nothing to show. Not built |
+| Probes from a central judge | 300 workers a second from one process, whose own link would colour every figure. Not built |
+| **Each node's waits for a core, an fsync and a round trip** | Chosen. A commit is little else, and each names a cause |
+
+The core is a timer's lateness, which counts steal, quotas and neighbours alike. Round trips come from pings that ride in packets which go anyway,
+and whose echoes say how long they were kept, as TCP's timestamps do. So they cost no packet. Each figure is a root mean square: with 3% of samples at
+100 ms, a mean rises by 3 ms and this by 17.
+
+Loss is counted apart, from the kernel's retransmissions. At 3% a busy connection recovers so fast that round trips only went from 2 to 4 ms, while the count read 2.6%.
+
+## Who decides
+
+A node judges itself, against the median of what its peers' packets tell it, and announces the verdict. Every node works out from the announcements who is out,
+the earliest first and a third at most. A list in the cluster record would make that cap exact, but needs cleaning up after the dead. A wrong count costs only time.
+
+## Coming back
+
+An emptied worker looks well: a disk capped at 300 operations does ten a second in no time. So it keeps its disk, links and cores about as busy as
+its peers do theirs, and must be well for 40 s, or 70 s the second time.
+
+## What the first runs showed
+
+- Two of ten fresh machines went out before any fault. We took that for a bug. Their hosts had stolen 18 and 23 s of their first 100, against 0.3 to 6 for the others.
+- They blamed their disks. A stolen core shows most in an fsync, which waits for it several times. So the reason now lists every symptom, and a worker tries
+  out every resource, not only the accused.
+- With a margin of 2 ms, machines whose hosts were a little busy went out too. It is 3 ms. One on the edge came back and went out again four seconds later, so a worker
+  that is out must now be well with a fifth to spare.
+- Stores beside overloaded workers blamed their own links. A link now doesn't count if its far end says that it is short of CPU.
+- The median link missed rare losses in one run of three, since under half of the links lose a packet in a given second. It is now the slowest but for a third.
+- With 400 ms of delay the tenants were gone after 7 s, but the Go client sent to the old writer for 13 s, since it learned of each move from an answer that
+  was stuck in the queue. It now asks `/readyz` of a worker that is slow or has lost a tenant, and leaves it for all tenants at once.
+- A test of the spare showed that a slow first standby was still hurried: it came first in the loop, before the other had been sent the record.
+- A test of a machine that limps once a minute showed it coming back every ten, when its longer probation lapsed.
+
+## The table
+
+`internal/base/health` holds what the router, the stores' client and the spare's timer read. It replaced the router's prober and its test for congestion, and the stores'
+client's own probes. A node says there when it can't do its job, so one probe answers both "is it there" and "is it any use".
+
+Six detectors stay, since each asks something else:
+
+| Detector | Why it stays |
+|---|---|
+| The protocol's heartbeats | They carry accusations and starts, and the simulation drives them as messages. They feed the table whether the worker is sound |
+| The transport's silence | It fails one connection's calls. An echo now ends it early |
+| A store's watch of its peers | It follows their data, and feeds the table whether the store is able |
+| Marooning | It needs witnesses for one name, and S3 has no transport |
+| The roster, and the clients' picker | One reads etcd, and the other runs in another process |
+
+[performance.md](../docs/performance.md#slow-machines) has the figures.
