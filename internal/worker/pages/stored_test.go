@@ -85,7 +85,8 @@ func threadTime() time.Duration {
 }
 
 // BenchmarkStoredBytes prints, for each eighth of a run, all that checkpoints store for a commit. It also
-// takes the tenant over with half a checkpoint's log to replay, and counts the reads from storage.
+// takes the tenant over with half a checkpoint's log to replay, and counts the reads from storage. At the
+// end it reads the whole tenant, as a fork would.
 func BenchmarkStoredBytes(b *testing.B) {
 	runtime.LockOSThread()
 	tenant, s := open(b, pages.Config{MemoryBytes: 1 << 30, DiskBytes: 16 << 30})
@@ -126,6 +127,12 @@ func BenchmarkStoredBytes(b *testing.B) {
 			tenant.Size()/1e6, s.putBytes.Load()/int64(commits), logged/commits, cpu.Seconds()*1e6/float64(commits),
 			float64(s.puts.Load())/float64(checkpoints), len(files), readBytes/1000/takeovers, float64(reads)/float64(takeovers))
 	}
+	moveAway(b, tenant)
+	snapshot, start := tenant.Snapshot(), time.Now()
+	defer snapshot.Release()
+	size, err := io.Copy(io.Discard, snapshot.Reader(b.Context()))
+	must(b, err)
+	fmt.Printf("a cold copy reads %.0f MB/s\n", float64(size)/1e6/time.Since(start).Seconds())
 }
 
 // takeOver opens a second copy of the tenant on a worker with empty caches.
