@@ -87,20 +87,6 @@ func (s *Snapshot) ReadAt(ctx context.Context, p []byte, offset int64) (int, err
 	return readAt(p, offset, s.state.size, func(number uint32, dst *page) error { return s.read(ctx, number, dst, true) })
 }
 
-// Reader returns the whole file as a stream, which pushes no other page out of memory.
-func (s *Snapshot) Reader(ctx context.Context) *io.SectionReader {
-	return io.NewSectionReader(stream{ctx, s}, 0, s.state.size)
-}
-
-type stream struct {
-	ctx context.Context
-	*Snapshot
-}
-
-func (s stream) ReadAt(p []byte, offset int64) (int, error) {
-	return readAt(p, offset, s.state.size, func(number uint32, dst *page) error { return s.read(s.ctx, number, dst, false) })
-}
-
 // PageHash returns the checksum of a page, without reading the page.
 func (s *Snapshot) PageHash(ctx context.Context, number uint32) (uint64, error) {
 	s.db.mu.Lock()
@@ -139,20 +125,25 @@ func (s *Snapshot) find(number uint32) (table, version, error) {
 
 // read fills dst with a page. keep says whether the page should then be in memory.
 func (s *Snapshot) read(ctx context.Context, number uint32, dst *page, keep bool) error {
-	db := s.db
-	db.mu.Lock()
-	t, v, err := s.find(number)
-	if t != nil {
-		err = db.copyVersion(t, number, v, dst, keep)
-	}
-	db.mu.Unlock()
-	if t == nil && err == nil {
+	found, v, err := s.readVersion(number, dst, keep)
+	if !found && err == nil {
 		err = s.load(ctx, number, dst, keep)
 	}
 	if v.frame == 0 && keep {
-		db.cache.makeRoom()
+		s.db.cache.makeRoom()
 	}
 	return err
+}
+
+// readVersion is read, unless the page is only in the snapshot's image.
+func (s *Snapshot) readVersion(number uint32, dst *page, keep bool) (found bool, _ version, _ error) {
+	s.db.mu.Lock()
+	t, v, err := s.find(number)
+	if t != nil {
+		err = s.db.copyVersion(t, number, v, dst, keep)
+	}
+	s.db.mu.Unlock()
+	return t != nil, v, err
 }
 
 // load reads a page from the snapshot's image.
