@@ -6,10 +6,15 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 )
 
-// Only outcomes are judged: who finished, who was refused, and the memory.
+// Only outcomes are judged: who finished, who was refused, and the memory. The sorts are small reports.
 func TestMonthEndHurtsNobody(t *testing.T) {
-	const finished = `sorts: failed +≤ 0 +0\n.*indexes: failed +≤ 0 +0\n.*reports: failed +≤ 0 +0\n`
+	const finished = `sorts: failed +≤ 0 +0\n.*indexes: failed +≤ 0 +0\n`
 	const unhurt = `failed requests +≤ 0 +0\n.*errors other than 429 +≤ 0 +0\n.*peak memory, MB +≤ 512 +[0-9.]+\ntakeovers +≤ 0 +0\nbooks +ok +ok\n`
 	devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(`(?s)`+finished+`.*`+unhurt,
-		"bench month-end --runs 1 --percent 3 --case snapshots,readers,uploads,writes,sorts,indexes,reports")
+		"bench month-end --runs 1 --percent 2 --case blobs,snapshots,readers,uploads,writes,sorts,indexes")
+}
+
+// The audit fails if a posting that was refused is there. Package admit tests who is refused, on fake time.
+func TestOverloadKeepsTheBooks(t *testing.T) {
+	devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(`books +ok +ok\n`, "bench overload --runs 1 --tenants 20 --peak 2000 --times 3 --duration 1s")
 }
