@@ -109,6 +109,9 @@ func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Te
 	s.note("light tenants' p99, ms", s.waits(0, end, "light").P99)
 	s.atMost("light tenants' failed requests", float64(s.waits(0, end, "light").Failed), 0)
 	after, err := s.leases(ctx, safe)
+	if c.Kill { // a lease also rises when it gets another standby
+		leases, after = 0, movesOf(safe)
+	}
 	s.atMost("healthy writers replaced", after-leases, 0)
 	if !c.Kill && err == nil {
 		var memory uint64
@@ -116,4 +119,12 @@ func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Te
 		s.note("a worker's peak memory, MB", float64(memory)/1e6)
 	}
 	return err
+}
+
+// movesOf returns how often the tenants' answers came from another writer than the one before.
+func movesOf(tenants []*bench.Tenant) (moves float64) {
+	for _, t := range tenants {
+		moves += float64(t.Moves())
+	}
+	return moves
 }
