@@ -50,7 +50,10 @@ func FollowLoad(ctx context.Context, cores int) {
 
 // Widen gives the process a thread for each core, for a moment. It is for work that would otherwise
 // keep the only thread from the network. It doesn't wait, since the change must wait for a collection under way.
-func Widen() { go change((*governor).widen) }
+func Widen() {
+	go change((*governor).widen)
+	runtime.Gosched()
+}
 
 // LongWork says whether there is work that could fill every core for long. It gets threads of its own:
 // Go's scheduler looks at the network only when a thread has nothing to run, but the kernel's interrupts at once.
