@@ -9,6 +9,29 @@ type Migration struct {
 	SQL    string    `json:"sql"`
 	Paused bool      `json:"paused,omitempty"` // no tenant takes it, or any later one
 	Added  time.Time `json:"added,omitzero"`
+	Only   *Audience `json:"only,omitempty"` // if set, other tenants take neither it nor any later one
+}
+
+// An Audience is the tenants that are listed, and a share of the others. It is the body of
+// PUT /v1/migrations/{name}/audience, where 100 percent means everybody.
+type Audience struct {
+	Tenants []string `json:"tenants,omitempty"`
+	Percent float64  `json:"percent,omitempty"`
+}
+
+// A TakerList answers GET /v1/migrations/{name}/tenants?after=. Next, unless empty, is the "after" of the next call.
+type TakerList struct {
+	Tenants []Taker  `json:"tenants"`
+	Silent  []string `json:"silent_workers,omitempty"` // whose tenants may be missing
+	Next    string   `json:"next,omitempty"`
+}
+
+// A Taker is a tenant that has a migration, or else is held just before it.
+type Taker struct {
+	Tenant string `json:"tenant"`
+	ID     string `json:"id"`
+	TXID   uint64 `json:"txid,omitempty"` // of the migration's commit; 0 if that isn't known
+	Held   Hold   `json:"held,omitempty"`
 }
 
 // A Rollout answers the calls that change the migrations: the two above, POST /v1/migrations/sweep,
@@ -16,7 +39,7 @@ type Migration struct {
 type Rollout struct {
 	OpenWaiting int      `json:"open_waiting"`             // open tenants whose turn hasn't come yet
 	Silent      []string `json:"silent_workers,omitempty"` // workers that haven't confirmed the change
-	HeldBy      string   `json:"held_by,omitempty"`        // of adding: a paused migration, this or an earlier one, that keeps it from the tenants
+	HeldBy      string   `json:"held_by,omitempty"`        // of adding: a migration, this or an earlier one, that is paused or only for some tenants
 }
 
 // Sweep is the body of POST /v1/migrations/sweep.

@@ -115,3 +115,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The last backup is {{ $value | humanizeDuration }} old, or there is none. Check `paddock backup run`."
+
+      - alert: PaddockMigrationStuck
+        expr: max(paddock_migrations_stuck) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A migration has failed on some tenants, which take no later one. See `paddock migrate status`.

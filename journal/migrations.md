@@ -139,3 +139,18 @@ Each has a test that failed first, except the last.
 | `add` succeeded for a migration behind a paused one | Nothing was waiting | It fails, and the answer has `held_by` |
 | A tenant that slept just after a restore counted as migrated, and no sweep woke it | Its head kept the level | A restore clears the level |
 | A fork's head could be a level ahead, and a sweep could end with tenants left out | The level was read after the snapshot. A sweeper that lost its role and got it back went on | The level is read first. Such a pass starts again |
+
+## Some tenants first, and back
+
+An `UPDATE` that is valid SQL and wrong bookkeeping reached every open tenant within seconds, and undoing it meant finding
+each tenant's commit by hand.
+
+- **Who takes it** is a list and a share by hash of the name, kept with the step. A tenant outside it sees a plan that ends
+  before that step, so no other code knows of audiences. Keeping the choice in each tenant's settings would have needed a
+  write to every cold tenant to widen it.
+- **Where to go back to.** We weighed searching each tenant's history by the time in its list, and recording the txid. Times come
+  from different writers' clocks, and a restore to the wrong commit ruins books, so the txids of the last eight steps are in the
+  tenant's progress, and so in its head. Where one isn't known, the rollback names the tenant and doesn't guess.
+- **The rollback is the client's loop** over the existing pause, list and restore calls. Each can be repeated, so a rollback that is
+  cut off is simply run again, and the cluster needs no new state.
+- **A wrong guess:** that txids after the migration count the tenant's commits. A fork's receipt takes one too, so the figure is an upper bound.

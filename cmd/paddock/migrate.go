@@ -42,6 +42,7 @@ fails stays as it was and keeps serving, but takes no later migration until that
 	}
 	m := migrator{addConnectFlags(cmd)}
 	return group(cmd, m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(), m.release(),
+		m.rollOut(), m.tenants(), m.rollBack(), m.releaseAll(),
 		m.signal("pause", "Keep a migration, and all after it, from the tenants that haven't taken it"),
 		m.signal("resume", "Go on with a paused migration"),
 		m.signal("retry", "Have the tenants on which a migration failed try again"))
@@ -50,6 +51,7 @@ fails stays as it was and keeps serving, but takes no later migration until that
 func (m migrator) add() *cobra.Command {
 	var name string
 	var paused bool
+	var audience func() *api.Audience
 	cmd := m.command(&cobra.Command{
 		Use:   "add FOLDER|FILE...",
 		Short: "Add migrations, and roll them out",
@@ -69,18 +71,20 @@ they are. Files and halves of files that undo a migration are left out.`,
 		var heldBy string
 		for _, file := range files {
 			var rollout api.Rollout
-			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused}
+			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused, Only: audience()}
 			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, &rollout); err != nil {
 				return err
 			}
 			heldBy = cmp.Or(heldBy, rollout.HeldBy)
 		}
-		if err := m.follow(cmd, c); err != nil || heldBy == "" || paused {
+		if err := m.follow(cmd, c); err != nil || heldBy == "" || paused || audience() != nil {
 			return err
 		}
-		return fmt.Errorf("%s is paused, so no tenant takes it or any later migration until `paddock migrate resume %[1]s`", heldBy)
+		return fmt.Errorf("%s is paused, or only for some tenants, so the others take neither it nor any later migration until "+
+			"`paddock migrate resume %[1]s`, or `paddock migrate roll-out %[1]s --percent 100`", heldBy)
 	})
 	cmd.Args = cobra.MinimumNArgs(1)
+	audience = addAudienceFlags(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "the migration's `name`, instead of its file's")
 	cmd.Flags().BoolVar(&paused, "paused", false, "hold it until 'paddock migrate resume'")
 	return cmd
@@ -234,24 +238,34 @@ func (m migrator) change(cmd *cobra.Command, c *client.Client, method, path stri
 	return m.follow(cmd, c)
 }
 
-// follow waits until the open tenants have had their turn, and reports. It fails if one is stuck.
-func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
+// awaitOpenTenants returns once they have had their turn.
+func awaitOpenTenants(cmd *cobra.Command, c *client.Client) error {
 	for {
 		var s api.MigrationStatus
 		// No name comes after "~", so this lists no tenants.
-		err := c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s)
-		if err == nil && s.OpenWaiting == 0 {
-			s, err = migrationStatus(cmd.Context(), c) // a worker that was silent may now have some waiting
+		if err := c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s); err != nil || s.OpenWaiting == 0 {
+			return err
 		}
+		cmd.PrintErrf("%d open tenants to go (Ctrl-C stops only this waiting)\n", s.OpenWaiting)
+		time.Sleep(time.Second)
+	}
+}
+
+// follow waits until the open tenants have had their turn, and reports. It fails if one is stuck.
+func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
+	for {
+		if err := awaitOpenTenants(cmd, c); err != nil {
+			return err
+		}
+		s, err := migrationStatus(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
-		if s.OpenWaiting > 0 {
-			cmd.PrintErrf("%d open tenants to go (Ctrl-C stops only this waiting)\n", s.OpenWaiting)
-			time.Sleep(time.Second)
+		if s.OpenWaiting > 0 { // of a worker that was silent
 			continue
 		}
-		if err = m.report(cmd, s); err == nil && len(s.Failures) > 0 && slices.Contains([]string{"add", "amend", "retry", "resume"}, cmd.Name()) {
+		runs := slices.Contains([]string{"add", "amend", "retry", "resume", "roll-out", "release-all"}, cmd.Name())
+		if err = m.report(cmd, s); err == nil && len(s.Failures) > 0 && runs {
 			return errors.New("a migration has failed on some tenants")
 		}
 		return err
@@ -305,6 +319,9 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 	for _, m := range s.Migrations {
 		if m.Paused {
 			m.Name += " (paused)"
+		}
+		if m.Only != nil {
+			m.Name += fmt.Sprintf(" (only %d listed, and %g%%)", len(m.Only.Tenants), m.Only.Percent)
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", m.Name, m.Applied, m.Failed, s.Tenants-m.Applied-m.Failed, m.Added.Local().Format(time.DateTime))
 	}

@@ -102,7 +102,7 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	ctx, cancel := a.allow(ctx, snapshot.Size())
 	defer cancel()
 	cfg, source := &a.t.host.cfg, a.t.settings.Load()
-	settings := Settings{Limits: source.Limits, Migration: at, By: a.signature()}
+	settings := Settings{Limits: source.Limits, Migration: at.OfCopy(), By: a.signature()}
 	provisioner := provision.New(cfg.Storage, cfg.Pages, "", nil)
 	head, err := provisioner.Fork(ctx, f.Name, f.Since, snapshot, settings.encode())
 	if errors.Is(err, provision.ErrExists) {

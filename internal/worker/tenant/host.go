@@ -72,10 +72,11 @@ type Host struct {
 	handovers         handovers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 
-	fleet    atomic.Pointer[[]replication.Worker]
-	plan     atomic.Pointer[migrate.Plan]
-	load     atomic.Pointer[Load]
-	dueBytes atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
+	fleet       atomic.Pointer[[]replication.Worker]
+	plan        atomic.Pointer[migrate.Plan]
+	lastFailure atomic.Pointer[migrate.Step]
+	load        atomic.Pointer[Load]
+	dueBytes    atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
 
 	mu      sync.RWMutex
 	tenants map[string]*tenant

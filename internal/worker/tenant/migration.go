@@ -53,6 +53,9 @@ func (h *Host) Migrating() (waiting int, unpublished map[string]migrate.Progress
 	return waiting, unpublished
 }
 
+// LastFailure implements [migrate.Local].
+func (h *Host) LastFailure() *migrate.Step { return h.lastFailure.Load() }
+
 // Progress implements [migrate.Local].
 func (*Host) Progress(head lease.Head) migrate.Progress {
 	s, _ := ReadSettings(head.Settings) // a tenant whose head can't be read counts as not migrated
@@ -68,7 +71,7 @@ func (t *tenant) awaitsMigration() bool {
 		return true
 	}
 	// After a failover, don't open thousands of tenants just to confirm what their heads say.
-	_, behind := plan.Next(t.host.Progress(t.tenure.Head()))
+	_, behind := plan.For(t.name).Next(t.host.Progress(t.tenure.Head()))
 	return behind
 }
 
@@ -166,7 +169,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 		case working <- struct{}{}:
 		default:
 		}
-		next, taking := plan.Next(at)
+		next, taking := plan.For(t.name).Next(at)
 		if !taking {
 			t.migrated.Store(plan) // within the write turn, so that a restore can't come between the look and the note
 			done = true
@@ -175,12 +178,12 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 		step, from = next, at
 		to, err = plan.Advance(s, at)
 		return err
-	}, func() error {
+	}, func(txid lease.TXID) error {
 		if done {
 			return nil
 		}
 		t.host.metrics.migrations.WithLabelValues("ok").Inc()
-		return t.noteProgress(d, from, to)
+		return t.noteProgress(d, from, from.Took(to, txid))
 	})
 	failure, failed := errors.AsType[*hrana.Error](err)
 	switch {
@@ -189,6 +192,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 	case step.Name != "":
 		t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", failure)
 		t.host.metrics.migrations.WithLabelValues("failed").Inc()
+		t.host.lastFailure.Store(&step)
 		return false, t.noteProgress(d, from, from.Fail(step, failure.Message))
 	}
 	// The tenant's own SQL has spoilt the list. It must still be able to mend that.
@@ -200,7 +204,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 // update takes the write turn, brings the tenant's progress and its list into agreement, and calls fn.
 // All that they change is one record with no receipt, or nothing. If there is such a record, committed
 // is called after it and still in the turn, unless it is nil.
-func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script, *migrate.Plan, migrate.Progress) error, committed func() error) error {
+func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script, *migrate.Plan, migrate.Progress) error, committed func(lease.TXID) error) error {
 	_, err := d.sql.Update(ctx, func(s *engine.Script) error {
 		plan := t.host.plan.Load() // only now, since a step may be paused or amended while the turn is awaited
 		known := t.settings.Load().Migration
@@ -215,7 +219,7 @@ func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script, *m
 	}, func(w *pages.Writer) (lease.TXID, error) {
 		txid, err := t.commit(ctx, d, w, nil, nil)
 		if err == nil && committed != nil {
-			err = committed()
+			err = committed(txid)
 		}
 		return txid, err
 	})
@@ -245,7 +249,7 @@ func (t *tenant) rewind(d *data) error {
 	t.migrated.Store(nil)
 	for {
 		at := t.settings.Load().Migration
-		rewound := t.host.plan.Load().Rewound(at, api.HeldRestore)
+		rewound := t.host.plan.Load().For(t.name).Rewound(at, api.HeldRestore)
 		if at == rewound {
 			return nil
 		}

@@ -76,7 +76,7 @@ func (t *tenant) override(ctx context.Context, d *data, order migrate.Order) err
 			}
 			return t.noteProgress(d, at, released)
 		}
-		if err := t.noteProgress(d, at, plan.Skipping(at, order.Skip)); err != nil {
+		if err := t.noteProgress(d, at, plan.For(t.name).Skipping(at, order.Skip)); err != nil {
 			return err
 		}
 		return migrate.Skip(s, order.Skip)

@@ -90,4 +90,6 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 }
 
 // OfCopy returns the first settings of a new tenant with this one's content.
-func (s Settings) OfCopy() []byte { return Settings{Limits: s.Limits, Migration: s.Migration}.encode() }
+func (s Settings) OfCopy() []byte {
+	return Settings{Limits: s.Limits, Migration: s.Migration.OfCopy()}.encode()
+}

@@ -16,6 +16,7 @@ import (
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/store"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 const (
@@ -111,6 +112,7 @@ func (s survey) judge() api.Status {
 	s.judgeDomains(&f)
 	s.judgeSpeed(&f)
 	s.judgeBackup(&f)
+	s.judgeMigrations(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
 	switch {
 	case !status.Redundant:
@@ -242,6 +244,14 @@ func (s survey) judgeTenants(f *findings) {
 	if total.Unsaved > 0 {
 		f.note("Check storage, and the workers' logs. The commits are safe on the workers meanwhile.",
 			"Checkpoints are failing for %s.", count(total.Unsaved, "tenant"))
+	}
+}
+
+func (s survey) judgeMigrations(f *findings) {
+	plan, _ := migrate.ReadPlan(s.record.Migrations) // one that can't be read is logged when it comes
+	if stuck := plan.Stuck(); len(stuck) > 0 {
+		f.note("`paddock migrate status` names the tenants, and says what to do. Once they are mended, `paddock migrate retry` clears this.",
+			"Migrations that have failed on some tenants: %s.", names(stuck))
 	}
 }
 

@@ -16,6 +16,11 @@ func (s *Server) migrationRoutes() {
 	s.admin("POST /v1/migrations/sweep", withBody(http.StatusOK, unnamed(m.Sweep)))
 	s.admin("POST /v1/migrations/release", withBody(http.StatusOK, unnamed(m.Release)))
 	s.admin("PUT /v1/migrations/{id}", withBody(http.StatusOK, m.Amend))
+	s.admin("PUT /v1/migrations/{id}/audience", withBody(http.StatusOK, m.SetAudience))
+	s.admin("GET /v1/migrations/{id}/tenants", func(w *exchange, r *http.Request) error {
+		takers, err := m.Takers(r.Context(), subject(r), r.FormValue("after"))
+		return w.reply(http.StatusOK, takers, err)
+	})
 	s.admin("POST /v1/migrations/{id}/pause", named(m.Pause))
 	s.admin("POST /v1/migrations/{id}/resume", named(m.Resume))
 	s.admin("POST /v1/migrations/{id}/retry", named(m.Retry))

@@ -32,6 +32,8 @@ type Local interface {
 	// Migrating returns how many tenants wait for their turn, and the progress of those whose heads
 	// don't show it yet.
 	Migrating() (waiting int, unpublished map[string]Progress)
+	// LastFailure returns the step that last failed on one of its tenants, or nil.
+	LastFailure() *Step
 	// Progress returns what a head mirrors.
 	Progress(lease.Head) Progress
 }
@@ -49,11 +51,14 @@ type Config struct {
 }
 
 // A Fleet is one worker's share in running migrations everywhere.
-type Fleet struct{ Config }
+type Fleet struct {
+	Config
+	noted *Step // the last of Local's failures that the plan has
+}
 
 // New returns a fleet, which from now on keeps cfg.Local's plan current.
 func New(cfg Config) *Fleet {
-	f := &Fleet{cfg}
+	f := &Fleet{Config: cfg}
 	f.Records.OnChange(func(r *cluster.Record) {
 		if _, err := f.adopt(r); err != nil {
 			f.Logger.Error("migrations are on hold on this worker", "err", err)

@@ -11,7 +11,7 @@ func TestAWorkerListedAsDownIsNamedAsSilent(t *testing.T) {
 	view := &cluster.View{Members: []cluster.Member{
 		{Name: "cut-off", Role: cluster.Worker, State: cluster.Down},
 	}}
-	f := &Fleet{Config{View: func() *cluster.View { return view }}}
+	f := &Fleet{Config: Config{View: func() *cluster.View { return view }}}
 	if rollout, _ := f.poll(t.Context(), []string{"unknown", "cut-off"}, poll{}); !slices.Equal(rollout.Silent, []string{"cut-off", "unknown"}) {
 		t.Errorf("the silent workers are %q", rollout.Silent)
 	}

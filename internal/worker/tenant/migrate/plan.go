@@ -36,6 +36,8 @@ type Step struct {
 	api.Migration
 	// Attempt rises when the operator wants the tenants on which it failed to try again.
 	Attempt uint64 `json:"attempt"`
+	// Failures is above Attempt if the present attempt has failed on some tenant.
+	Failures uint64 `json:"failures,omitempty"`
 }
 
 // ReadPlan decodes the cluster record's field. No bytes are a plan with no steps.
@@ -55,11 +57,15 @@ func (p *Plan) Released() []Step {
 	return p.Steps
 }
 
-// holder returns the name of the paused step that keeps the named one from the tenants, or "".
+// holder returns the name of the step that keeps the named one from some or all tenants, or "".
 func (p *Plan) holder(name string) string {
-	held := p.Steps[len(p.Released()):]
-	if slices.ContainsFunc(held, func(s Step) bool { return s.Name == name }) {
-		return held[0].Name
+	for _, s := range p.Steps {
+		if s.Paused || s.Only != nil {
+			return s.Name
+		}
+		if s.Name == name {
+			break
+		}
 	}
 	return ""
 }
@@ -98,6 +104,9 @@ func (p *Plan) index(name string) (int, error) {
 // add appends a migration. Adding the same one again changes nothing, so a deploy script may.
 func (p *Plan) add(m api.Migration) (err error) {
 	if m.SQL, err = upHalf(m.SQL); err != nil {
+		return err
+	}
+	if m.Only, err = checkAudience(m.Only); err != nil {
 		return err
 	}
 	if i, err := p.index(m.Name); err == nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
@@ -27,6 +28,30 @@ type Progress struct {
 	// Mirrored marks a level that release 0.1.0 wrote. It only mirrored the list, and may be from
 	// before a restore.
 	Mirrored bool `json:"mirrored,omitempty"`
+
+	// Commits has the txids at which it took its last steps, the latest first, and 0 where that isn't known.
+	Commits [8]lease.TXID `json:"commits,omitzero"`
+}
+
+// Took returns to, the progress after one more step, with that step's txid.
+func (at Progress) Took(to Progress, txid lease.TXID) Progress {
+	to.Commits[0] = txid
+	copy(to.Commits[1:], at.Commits[:])
+	return to
+}
+
+// TookAt returns the txid at which the tenant took a step that it has, or 0 if that isn't known.
+func (at Progress) TookAt(step int) lease.TXID {
+	if back := at.Level - 1 - step; back < len(at.Commits) {
+		return at.Commits[back]
+	}
+	return 0
+}
+
+// OfCopy returns the progress of a new tenant with the same content, whose txids start again.
+func (at Progress) OfCopy() Progress {
+	clear(at.Commits[:])
+	return at
 }
 
 // Fail returns the progress of a tenant on which step, its next, has failed.
@@ -119,13 +144,26 @@ func (p *Plan) reconcile(at Progress, shows func(Step) bool, empty bool) Progres
 // Append encodes the progress onto b.
 func (at Progress) Append(b []byte) []byte {
 	b = wire.Uint(wire.Bytes(wire.Len(b, at.Level), at.Failure), at.Attempt)
-	return wire.Bool(wire.Len(wire.Bytes(b, at.Hold), at.Until), at.Mirrored)
+	b = wire.Bool(wire.Len(wire.Bytes(b, at.Hold), at.Until), at.Mirrored)
+	for _, txid := range at.Commits {
+		b = wire.Uint(b, txid)
+		if txid == 0 {
+			break
+		}
+	}
+	return b
 }
 
 // ReadProgress decodes what [Progress.Append] wrote.
 func ReadProgress(r *wire.Reader) Progress {
 	at := ReadMirror(r)
 	at.Hold, at.Until, at.Mirrored = api.Hold(r.Text()), readLevel(r), r.Bool()
+	for i := range at.Commits {
+		at.Commits[i] = lease.TXID(r.Uint())
+		if at.Commits[i] == 0 {
+			break
+		}
+	}
 	return at
 }
 

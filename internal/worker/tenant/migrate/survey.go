@@ -49,17 +49,32 @@ func within(d time.Duration) func() bool {
 	return func() bool { return time.Since(start) < d }
 }
 
-// Status counts from the heads, which wakes nobody, and from what the writers know better.
+// survey returns a way to tell a listed tenant's progress: from its head, which wakes nobody, or from what its
+// writer knows better.
+func (f *Fleet) survey(ctx context.Context, plan *Plan) (func(storage.Entry) Progress, api.Rollout, error) {
+	workers, err := f.workers(ctx)
+	if err != nil {
+		return nil, api.Rollout{}, api.Errorf(api.Unavailable, "%v", err)
+	}
+	rollout, unpublished := f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
+	return func(e storage.Entry) Progress {
+		if at, known := unpublished[e.Name]; known {
+			return at
+		}
+		return f.Local.Progress(e.Head)
+	}, rollout, nil
+}
+
+// Status counts the tenants at each step.
 func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, error) {
 	plan, err := f.freshPlan(ctx)
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
-	workers, err := f.workers(ctx)
+	progressOf, rollout, err := f.survey(ctx, plan)
 	if err != nil {
-		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "%v", err)
+		return api.MigrationStatus{}, err
 	}
-	rollout, unpublished := f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
 	s := api.MigrationStatus{
 		Migrations: make([]api.MigrationProgress, len(plan.Steps)), Failures: []api.MigrationResult{}, Held: []api.MigrationResult{},
 		SweepPerS: plan.SweepPerS, Rollout: rollout,
@@ -68,10 +83,7 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 		s.Migrations[i].Migration = step.Migration
 	}
 	s.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) {
-		at, known := unpublished[e.Name]
-		if !known {
-			at = f.Local.Progress(e.Head)
-		}
+		at := progressOf(e)
 		s.Tenants++
 		for i := range min(at.Level, len(plan.Steps)) {
 			s.Migrations[i].Applied++

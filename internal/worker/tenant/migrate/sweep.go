@@ -19,10 +19,13 @@ const (
 	sweepWidth = 64
 )
 
-// Run sweeps cold tenants whenever the plan asks for it and this worker is the sweeper. It keeps no
+// Run reports failures, and sweeps cold tenants whenever the plan asks for it and this worker is the sweeper. It keeps no
 // position: whoever takes over starts again, and the heads show what is done.
 func (f *Fleet) Run(ctx context.Context) {
 	for range pulse.Every(ctx, time.Second) {
+		if err := f.noteFailure(ctx); err != nil && ctx.Err() == nil {
+			f.Logger.Warn("can't note that a migration has failed; will try again", "err", err)
+		}
 		if !f.Sweeper() {
 			continue
 		}
@@ -50,7 +53,7 @@ func (f *Fleet) sweep(ctx context.Context) error {
 	var waking errgroup.Group
 	waking.SetLimit(sweepWidth)
 	_, err = f.each(ctx, "", wanted, func(e storage.Entry) {
-		if _, behind := plan.Next(f.Local.Progress(e.Head)); !behind || !wanted() {
+		if _, behind := plan.For(e.Name).Next(f.Local.Progress(e.Head)); !behind || !wanted() {
 			return
 		}
 		select {

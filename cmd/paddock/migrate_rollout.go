@@ -1,0 +1,240 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/client"
+)
+
+const tenantsAtOnce = 16
+
+// addAudienceFlags returns a way to read them, which gives nil if neither was given.
+func addAudienceFlags(cmd *cobra.Command) func() *api.Audience {
+	var only api.Audience
+	cmd.Flags().StringSliceVar(&only.Tenants, "tenant", nil, "only to these `tenants`, and to --percent of the others")
+	cmd.Flags().Float64Var(&only.Percent, "percent", 0, "only to this share of the tenants, picked by their names")
+	return func() *api.Audience {
+		if cmd.Flag("tenant").Changed || cmd.Flag("percent").Changed {
+			return &only
+		}
+		return nil
+	}
+}
+
+func (m migrator) rollOut() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "roll-out NAME",
+		Short: "Let more tenants take a migration, or all of them",
+		Example: `  paddock migrate add 0008_cents.sql --tenant acme,globex
+  paddock migrate roll-out 0008_cents --percent 10
+  paddock migrate roll-out 0008_cents --percent 100`,
+	}
+	audience := addAudienceFlags(cmd)
+	cmd.MarkFlagsOneRequired("tenant", "percent")
+	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		return m.change(cmd, c, http.MethodPut, url.PathEscape(args[0])+"/audience", audience())
+	})
+}
+
+// takersOf returns the tenants that have a migration, and those that are held before it.
+func takersOf(ctx context.Context, c *client.Client, name string) (took, held []api.Taker, _ error) {
+	took = []api.Taker{}
+	for after, more := "", true; more; more = after != "" {
+		var page api.TakerList
+		if err := c.Call(ctx, http.MethodGet, migrationsPath+"/"+url.PathEscape(name)+"/tenants?after="+url.QueryEscape(after), nil, &page); err != nil {
+			return nil, nil, err
+		}
+		if len(page.Silent) > 0 {
+			return nil, nil, fmt.Errorf("these workers didn't answer, so the list could lack their tenants: %s", strings.Join(page.Silent, ", "))
+		}
+		for _, t := range page.Tenants {
+			if t.Held == "" {
+				took = append(took, t)
+			} else {
+				held = append(held, t)
+			}
+		}
+		after = page.Next
+	}
+	return took, held, nil
+}
+
+func (m migrator) tenants() *cobra.Command {
+	cmd := &cobra.Command{Use: "tenants NAME", Short: "List the tenants that have taken a migration", Example: "  paddock migrate tenants 0008_cents"}
+	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		took, _, err := takersOf(cmd.Context(), c, args[0])
+		if err != nil {
+			return err
+		}
+		return m.print(cmd, api.TakerList{Tenants: took}, func(w io.Writer) {
+			fmt.Fprintln(w, "TENANT\tAT TXID")
+			for _, t := range took {
+				fmt.Fprintf(w, "%s\t%s\n", t.Tenant, txidText(t.TXID))
+			}
+		})
+	})
+}
+
+func txidText(txid uint64) string {
+	if txid == 0 {
+		return "-"
+	}
+	return fmt.Sprint(txid)
+}
+
+// An undoing is one tenant's part in a rollback.
+type undoing struct {
+	api.Taker
+	LaterCommits uint64 `json:"later_commits"`
+	LastTXID     uint64 `json:"last_txid"` // a restore to this undoes the rollback
+	Error        string `json:"error,omitempty"`
+}
+
+// look counts the txids since the migration, but for the one that only notes the tenant's progress.
+// Orders such as a fork take one too, so there may be fewer commits.
+func (u *undoing) look(ctx context.Context, c *client.Client) error {
+	now, err := c.ShowTenant(ctx, u.Tenant)
+	switch {
+	case err != nil:
+		return err
+	case now.ID != u.ID:
+		return errors.New("it was deleted, and another tenant has its name")
+	case u.TXID == 0:
+		return errors.New("its commit of the migration isn't known, as in a copy or after a restore: use `paddock tenant restore --at-time`")
+	}
+	u.LastTXID, u.LaterCommits = now.TXID, now.TXID-min(u.TXID+1, now.TXID)
+	return nil
+}
+
+func (u *undoing) restore(ctx context.Context, c *client.Client) error {
+	if err := u.look(ctx, c); err != nil {
+		return err
+	}
+	_, err := c.RestoreTenant(ctx, u.Tenant, api.Point{AtTXID: new(u.TXID - 1)})
+	return err
+}
+
+// forEach runs step on the tenants side by side, and returns how many of them failed.
+func forEach(all []undoing, step func(*undoing) error) (failed int) {
+	var group errgroup.Group
+	group.SetLimit(tenantsAtOnce)
+	for i := range all {
+		group.Go(func() error {
+			all[i].Error = ""
+			if err := step(&all[i]); err != nil {
+				all[i].Error = err.Error()
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // the errors are in the list
+	return len(slices.DeleteFunc(slices.Clone(all), func(u undoing) bool { return u.Error == "" }))
+}
+
+func printUndoings(w io.Writer, all []undoing) {
+	fmt.Fprintln(w, "TENANT\tBACK TO TXID\tFROM\tLATER COMMITS, AT MOST")
+	for _, u := range all {
+		if u.Error == "" {
+			fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", u.Tenant, u.TXID-1, u.LastTXID, u.LaterCommits)
+		} else {
+			fmt.Fprintf(w, "%s\t-\t-\t%s\n", u.Tenant, printable(u.Error))
+		}
+	}
+}
+
+func (m migrator) rollBack() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "roll-back NAME",
+		Short: "Restore every tenant that took a migration to just before it",
+		Long: `Pause a migration, and restore every tenant that took it to just before it. That also undoes whatever those
+tenants have committed since, which it lists first. They are then held until 'paddock migrate release-all NAME'.`,
+		Example: `  paddock migrate roll-back 0008_cents --dry-run
+  paddock migrate roll-back 0008_cents`,
+	}
+	dryRun := cmd.Flags().Bool("dry-run", false, "only list what it would undo")
+	addYesFlag(cmd)
+	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		ctx, name := cmd.Context(), args[0]
+		list := func() ([]undoing, error) {
+			took, _, err := takersOf(ctx, c, name)
+			all := make([]undoing, len(took))
+			for i := range took {
+				all[i].Taker = took[i]
+			}
+			return all, err
+		}
+		all, err := list()
+		if err != nil {
+			return err
+		}
+		forEach(all, func(u *undoing) error { return u.look(ctx, c) })
+		if *dryRun {
+			return m.print(cmd, all, func(w io.Writer) { printUndoings(w, all) })
+		}
+		var later uint64
+		for _, u := range all {
+			later += u.LaterCommits
+		}
+		warning := fmt.Sprintf("This restores %d tenants, and undoes up to %d commits that they have made since (--dry-run lists them).", len(all), later)
+		if err := confirm(cmd, warning, name); err != nil {
+			return err
+		}
+		// Once the pause has returned, no further tenant takes it.
+		if err := c.Call(ctx, http.MethodPost, migrationsPath+"/"+url.PathEscape(name)+"/pause", nil, nil); err != nil {
+			return err
+		}
+		if err := awaitOpenTenants(cmd, c); err != nil {
+			return err
+		}
+		if all, err = list(); err != nil {
+			return err
+		}
+		failed := forEach(all, func(u *undoing) error { return u.restore(ctx, c) })
+		err = m.print(cmd, all, func(w io.Writer) {
+			printUndoings(w, all)
+			fmt.Fprintf(w, "\n%[1]s is paused. Next: `paddock migrate amend %[1]s FILE`, `resume %[1]s` and `release-all %[1]s`.\n", name)
+		})
+		if failed > 0 {
+			return fmt.Errorf("%d tenants may still have the migration: running this again tries only those", failed)
+		}
+		return err
+	})
+}
+
+func (m migrator) releaseAll() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "release-all NAME",
+		Short:   "Release every tenant that was restored to just before a migration",
+		Example: "  paddock migrate release-all 0008_cents",
+	}
+	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		_, held, err := takersOf(cmd.Context(), c, args[0])
+		if err != nil {
+			return err
+		}
+		group, ctx := errgroup.WithContext(cmd.Context())
+		group.SetLimit(tenantsAtOnce)
+		for _, t := range held {
+			if t.Held == api.HeldRestore {
+				// A restored tenant's list is to be trusted, even if it is empty.
+				release := api.ReleaseMigrations{Tenant: t.Tenant, Has: api.HasNone}
+				group.Go(func() error { return c.Call(ctx, http.MethodPost, migrationsPath+"/release", release, nil) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		return m.follow(cmd, c)
+	})
+}

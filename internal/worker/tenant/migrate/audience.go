@@ -1,0 +1,88 @@
+package migrate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// maxAudience bounds the tenants that a step lists, since every worker keeps a copy.
+const maxAudience = 1000
+
+// reaches says whether the step is meant for the tenant. A share goes by the tenant's name alone, so a larger
+// one includes a smaller, and migrations that go out together reach the same tenants.
+func (s Step) reaches(tenant string) bool {
+	const parts = 1e6
+	return s.Only == nil || slices.Contains(s.Only.Tenants, tenant) || float64(xxh3.HashString(tenant)%parts) < s.Only.Percent/100*parts
+}
+
+// For returns the plan as one tenant follows it: paused at the first step that isn't meant for it yet.
+func (p *Plan) For(tenant string) *Plan {
+	i := slices.IndexFunc(p.Steps, func(s Step) bool { return !s.reaches(tenant) })
+	if i < 0 {
+		return p
+	}
+	own := *p
+	own.Steps = slices.Clone(p.Steps)
+	own.Steps[i].Paused = true
+	return &own
+}
+
+// checkAudience returns nil for one that is everybody.
+func checkAudience(only *api.Audience) (*api.Audience, error) {
+	switch {
+	case only == nil || only.Percent == 100:
+		return nil, nil
+	case !(only.Percent >= 0 && only.Percent < 100) || len(only.Tenants) > maxAudience || only.Percent == 0 && len(only.Tenants) == 0:
+		return nil, api.Errorf(api.BadRequest, "give a percentage above 0 and up to 100, or 1 to %d tenants, or both", maxAudience)
+	case slices.ContainsFunc(only.Tenants, func(name string) bool { return !lease.ValidName(name) }):
+		return nil, api.Errorf(api.BadRequest, "one of those can't be a tenant's name")
+	}
+	return only, nil
+}
+
+// SetAudience says which tenants may take a migration from now on. Those that have it keep it.
+func (f *Fleet) SetAudience(ctx context.Context, name string, to api.Audience) (api.Rollout, error) {
+	only, err := checkAudience(&to)
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	return f.changeStep(ctx, name, func(s *Step) { s.Only = only })
+}
+
+// Takers lists the tenants that have a migration, or that are held before it. It wakes none.
+func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, error) {
+	list := api.TakerList{Tenants: []api.Taker{}}
+	plan, err := f.freshPlan(ctx)
+	if err != nil {
+		return list, err
+	}
+	step, err := plan.index(name)
+	if err != nil {
+		return list, err
+	}
+	progressOf, rollout, err := f.survey(ctx, plan)
+	if err != nil {
+		return list, err
+	}
+	inTime := within(surveyTime)
+	list.Silent = rollout.Silent
+	list.Next, err = f.each(ctx, after, func() bool { return inTime() && len(list.Tenants) < 10*listPage }, func(e storage.Entry) {
+		taker := api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String()}
+		switch at := progressOf(e); {
+		case at.Level > step:
+			taker.TXID = uint64(at.TookAt(step))
+		case at.Level == step && at.Hold != "":
+			taker.Held = at.Hold
+		default:
+			return
+		}
+		list.Tenants = append(list.Tenants, taker)
+	})
+	return list, err
+}
