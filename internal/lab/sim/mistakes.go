@@ -57,12 +57,13 @@ func (w *world) misplaceStorage(d time.Duration) {
 func (w *world) mendLosses() {
 	// To bring one directory back takes another away, so the other tenants get time for their repairs.
 	const pause = 5 * time.Second
+	const maxSteps = 12 // for one tenant, which may be caught again by another's mending
 	if w.spoiled+w.strangers < 2 {
 		return
 	}
 	w.runFor(pause) // for messages still on their way
 	waits := func(h *history) bool { return len(w.lostBy(h)) >= 2 }
-	for end := w.now + 5*time.Minute; w.err == nil; {
+	for steps := map[*history]int{}; w.err == nil; {
 		i := slices.IndexFunc(w.tenants, waits)
 		if i < 0 {
 			return
@@ -70,7 +71,8 @@ func (w *world) mendLosses() {
 		// Two tenants may need different directories of one worker. So one is seen through, and asked for
 		// once it has all that it needs.
 		for h, again := w.tenants[i], true; again && w.err == nil; w.runFor(pause) {
-			if w.now > end {
+			steps[h]++
+			if steps[h] > maxSteps {
 				w.fail("the operator can't end the wait of %s", h.name)
 			}
 			again = waits(h)
