@@ -51,7 +51,7 @@ const (
 	Fetch
 	// FetchReply carries some of the Records that follow Base.
 	FetchReply
-	// NoReplica answers Fence: the worker has lost or dropped replica From, or its records after Base.
+	// NoReplica answers Fence or Fetch: the worker has lost or dropped replica From, or its records after Base.
 	NoReplica
 )
 

@@ -244,6 +244,26 @@ func TestAClaimOnOneStoreHoldsNobodyUpForLong(t *testing.T) {
 	expectRecords(t, a)
 }
 
+func TestAFetchFromAReplicaThatWasFreedEndsAtOnce(t *testing.T) {
+	s := newScript(t, "a", "b", "c", "d")
+	a := s.open("a")
+	a.append("one")
+	s.run()
+	head := a.tenure.Head()
+	slow := s.workers[slices.DeleteFunc([]string{"b", "c", "d"}, func(name string) bool { return head.Rank(name) >= 0 })[0]]
+	slow.Take(testTenant, head.Lease)
+	s.watch = func() {
+		if slow.tenants[testTenant].takeover.step == fetching { // and its first fetch is lost
+			slow.held, s.watch, s.queue = true, nil, nil
+		}
+	}
+	s.run()
+	s.take(head.Members[1].Node)
+	slow.held = false
+	s.tick(int(2 * resendInterval / TickInterval))
+	expect(t, "its caller", &slow.refusal, ErrUnavailable)
+}
+
 func TestSleepLeavesNothingBehind(t *testing.T) {
 	s := newScript(t, "a", "b", "c")
 	a := s.open("a")

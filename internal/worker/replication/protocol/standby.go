@@ -163,7 +163,11 @@ func (n *Node) fenceReply(m *Message) Message {
 // onFetch reads one batch at a time. The takeover asks again for what it isn't sent.
 func (n *Node) onFetch(from string, m *Message) {
 	r := n.byID[m.To]
-	if r == nil || !r.holds(m.Base) || r.fetching {
+	if r == nil || !r.holds(m.Base) {
+		n.send(from, Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To})
+		return
+	}
+	if r.fetching {
 		return
 	}
 	r.fetching = true

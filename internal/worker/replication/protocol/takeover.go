@@ -200,6 +200,8 @@ func (k *takeover) hear(m *Message) {
 			k.answers[i] = answerOf(k.head.Members[i], m)
 			k.weighAnswers()
 		}
+	case k.step == fetching && m.Kind == NoReplica && m.From == k.head.Members[k.source].Replica:
+		k.abandon() // most likely a later lease has freed it
 	case k.step == fetching && m.Kind == FetchReply && m.Base == k.replica.end() && k.replica.state == open:
 		for _, payload := range m.Records {
 			k.node.log.take(k.replica, payload)
