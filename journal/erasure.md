@@ -38,6 +38,9 @@ it has waited two minutes, and a busy log overwrites it sooner. The longest path
 live entries around it have moved, 3 as a spare, and 6 at the unused end of a reused segment. Live entries first moved after 5 to 10 minutes. Once checkpoints
 came every 10, that would have copied two fifths of all records, so it is now 15 to 30.
 
+On a development cluster with one quiet tenant beside the deleted one, its text had left the stores and the disk cache at the first search,
+after a minute, and all three logs after 11 minutes.
+
 ## Copies
 
 1. **`secure_delete`.** It makes every delete's record larger, and does nothing for imported files or for what is stored already.

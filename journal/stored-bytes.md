@@ -81,6 +81,29 @@ have been more than the patches. Long lists are now in the files that they descr
 
 A tenant that goes to sleep stores its last changes whole, up to 512 pages, so that a cold open finds them in its first read, as before.
 
+## What it costs elsewhere
+
+The commit before the change and the one with it, in turn, on virtual machines of 8 cores with the servers on 6. Three runs each, unless fewer are listed.
+
+| | Before | After |
+|---|---|---|
+| Peak on 3,000 tenants, once the log's size forces checkpoints: µs a commit | 277, 269, 264 | 219, 263, 220 |
+| Stampede on 30 ms storage, with `--checkpoint-after=20s`: a quiet tenant's longest wait, s | 4.7, 6.5, 3.8 | 3.6, 2.5, 3.9 |
+| The worker's memory with those 8,000 open, MB | 719, 724, 716 | 1,014, 710, 678 |
+| First commit on 30 ms storage, p50 at 1 MB, ms | 108, 109 | 104, 105, 106 |
+| The same at 1,000 MB | 397, 397 | 397, 360, 393 |
+| The same after 300,000 commits | 328, 332 | 182, 328, 246 |
+
+In two of the earlier format's runs at the peak, commits were refused for a full log. We didn't find what took the memory in the one run of 1,014 MB.
+
+A takeover of the ledger makes 9 reads where it made 6, and fetches a third fewer bytes. The reads for one leaf were made one after another, and now go side by side.
+
+A page that was stored by a checkpoint takes 12 µs to unpack, not 2. Reading a whole tenant of 40 MB from storage in memory fell from 550 to 910 MB/s to about 315.
+A stream now unpacks on four goroutines, which gave 295, 513 and 500. A real fork of 100 MB takes as long as in release 0.1: 436 to 806 ms against 427 to 656, nine
+each, with the same median.
+
+With random keys a checkpoint takes four times the CPU, about a quarter of a core at 500 commits a second. Zstandard is over half of that.
+
 ## The packs
 
 With 30 s of retention and tenants that woke and slept all the time, a store's packs seemed to grow by 6 MB a second after four minutes. We ran
@@ -93,4 +116,4 @@ release 0.1 with 1,000 tenants, `--idle-after 2s` and 250 commits a second for 3
 
 It is no leak. Their length grows at the rate of writing, 7 MB a second, because deleted files leave holes, and an empty pack is removed only every
 20 minutes. The disk that they take is the live data and about 65 s of writing: the retention, as much again for batching, and the janitor's
-round. After the load it falls to one version of each tenant.
+round. After the load it falls to one version of each tenant. With the new format the same run stayed between 367 and 415 MB from 150 s on, and ended at 114.
