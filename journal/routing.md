@@ -120,4 +120,16 @@ probe to be late at the next.
 
 The simulation keeps its old clients, which go to any worker and so make far more rival opens than a router would. Beside them,
 stock clients send once and believe what they are told. It checks that a posting said not to be applied never shows up, and that one
-fault of another node fails no request. With E4 switched off, seed 75 finds a lie. With it on, we found no fault in the router.
+fault of another node fails no request. With E4 switched off, a dozen seeds find a lie. With it on, 100,000 found no fault in the router.
+600 reach 88% of its statements.
+
+`paddock bench stampede --fault pause --cores 6`, with a look-up that opens and with one that doesn't, in turn, on busy virtual machines:
+
+| Tenants | Pairs | Longest wait, ms: opens | Doesn't | Others' p99, ms: opens | Doesn't |
+|---|---|---|---|---|---|
+| 1,500 | 8 | 1,486 to 2,168 | 1,452 to 1,966 | 238 to 811 | 295 to 762 |
+| 4,000 | 4 | 1,746 to 1,871 | 1,662 to 1,901 | 190 to 516 | 377 to 393 |
+
+So it is no faster, and no slower that these runs could show. An earlier comparison of the whole change had the others' p99 a fifth worse in
+eight pairs of eight. With 8,000 tenants, which swamped those machines, four pairs of six had longer waits, and one took 10.5 s against 4.5. That
+was before the writer's gate held a failover's burst, when both builds refused thousands of requests. We didn't find the cause.

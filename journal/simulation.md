@@ -51,8 +51,27 @@ S2 takes a lost disk and a missed write at once. It was first caught at seed 25,
 | 51c82f1 | 1 to 100,000 | 40,099,988 | 1,913,366 | 1,698,327 | Pass |
 | 9a1a364 | 1 to 30,000 | 11,906,000 | 602,955 | 802,817 | [A deadlock](takeover.md#what-the-simulation-found), and three needless `not redundant` |
 | d78b6bf | 1 to 55,000 | 21,789,339 | 1,103,148 | 1,474,327 | Pass, with 3,579 swaps, and the alarm before each of 1,208 losses |
+| 1817331 | 1 to 100,000 | 45,146,573 | 2,013,209 | 3,071,478 | Pass, with other directories, wrong storage, a bucket, slow reads and the router |
 
 The seeds reach 97% of the protocol's statements. The rest is routing hints, checks of a caller's arguments, and the guards against
 logs that differ, which no covered fault can bring about. The first three runs had no swaps, deletions or marooned workers.
 
-On many cores, set `GOGC=1500`: the collector is otherwise the limit.
+The collector was the limit, even on two cores, so the test makes it run a tenth as often.
+
+## What the new faults found
+
+The runs before that last one failed about one seed in 20,000. None gave a wrong answer, and four causes were in the protocol, all older than the faults
+that showed them. Each has a scripted test.
+
+| Seen as | Cause |
+|---|---|
+| A needless `not redundant` | Word that a number was claimed names no replica. It matched a standby that had none yet, which was dropped |
+| The same | A fetch from a replica that had been freed got no answer, so its takeover lingered for 2 s |
+| A tenant that nobody repaired | Only a worker's newest replica asked after its writer. One left by a failed takeover hid the member |
+| A tenant that nobody served | A claim that had reached one store was read only now and then, and each change began the wait for that rival anew |
+
+The rest were the simulated operator's. It went back and forth between two tenants that needed different directories of one worker, and it had
+five minutes for any number of tenants. It now sees one tenant through, in at most 12 steps.
+
+With more kinds of fault, a switched-off C5 took 3,875 seeds to catch, and E4 610. One fault now replaces a writer and then reads from it, and half of the
+stock clients' requests have under 2 s of patience. They take 61 and 12.

@@ -26,6 +26,9 @@ Moving the reads out gives the second column. The first comes from reading neigh
 - Answers to clients were sent by callbacks under the mutex. They are now queued, and whoever releases the mutex sends them.
   The queue is linked through the pooled waiters, so it allocates nothing.
 
+With quick reads it costs little or nothing. With this change and the router's, `paddock bench --cores 6 --tenants 2000` made 26,434, 28,075 and
+33,349 commits a second on a virtual machine, in turn with 26,099, 27,262 and 28,580 without them. At 3,000 a second a commit took 850 to 875 µs of CPU, and 829 to 860 without.
+
 ## A trap
 
 A standby is back in step once it has been sent the log's last record, since the next then goes out as it is appended. With the
