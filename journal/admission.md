@@ -42,3 +42,74 @@ counting at four times the quickest recent answer.
 - **Measuring the scheduler's delay** sees only the cores, and not a full network or disk.
 - **A rate for each tenant, set by feedback,** has to move over four orders of magnitude within the first second.
 - **A queue for each tenant** can't tell a light tenant from a heavy one when there are more tenants than places. A decaying tally can.
+
+## What each change gained
+
+These runs were on virtual machines of 8 cores, with the servers on 6 (4 for overload), one run for each figure. Their first touch of a
+page of memory is very dear, and the neighbours' p99 with no heavy work ranged from 4 to 30 ms. So only large differences mean anything.
+[Performance](../docs/performance.md#month-end) has the final figures.
+
+### Reports
+
+| 200 reports, or 100 where marked * | Finished | Neighbours' p99, ms | Peak memory, MB of 512 |
+|---|---|---|---|
+| 87dad97 | 0 | 590 | 994 |
+| Levels, claims, all cores, doubled threads | All, at 89 and 93% of the idle cores' rate | 248, 438 | 391 |
+| And SQL that ran long waits before it starts * | All | 23, 32, 51 | 318 |
+| And `SCHED_BATCH` with a slice of 100 ms * | All, at 92 and 102% | 12, 15 | 320 |
+| `SCHED_IDLE` instead * | All, at 71 and 92% | 8, 15 | 319 |
+
+The second row's p99 was all in its first second. Each report had a free quantum and opened a connection, and postings waited behind
+those in order of arrival. Nothing in a request says that it is long, but at month-end every tenant sends the same text.
+
+After that, each of a commit's hops waited for the end of a thread's time slice. `SCHED_IDLE` was rejected, since a thread needs privileges
+to leave it, and an idle thread that holds one of Go's locks may not run for long. The longer slice needs Linux 6.12, and a goroutine tied to its
+thread, which must be undone before a cursor's coroutine switches.
+
+A posting that is kept from its core for 2 ms looked long too, and queued behind every report's first 10 ms. A task's free time now
+also needs 64 ticks of SQLite's.
+
+### Memory
+
+Claims at each tick bounded sorts and index builds, but not `randomblob(3e7)`, which allocates and fills within one call. A hundred of those took
+a worker to 546 MB, and the neighbours' p99 to 4.5 s on a busy machine. Asking before the sandbox grows gave 234 MB and 34 ms.
+
+A fixed bound on the claims that wait let 25 tenants' 2,500 take every place, and three of the neighbours' documents were refused.
+The places are now shared by the same rule as the bytes.
+
+### Overload
+
+| Three or ten times the peak | Goodput, % of the peak | Healthy writers replaced |
+|---|---|---|
+| 87dad97 | 71, 77 | 794, 0 |
+| A gate that refuses at once when 4 windows wait | 48 to 92; 36 and 59 with a window of 96 a core | 0 to 2,912 |
+| One that refuses after a second's wait | 88, 90, 94; 68 with a window of 128 a core | 0 in all four |
+
+The wrong guess was that a quick refusal is a cheap one. A client with a fixed number of connections sends its next request as soon as it is
+refused. At 30,000 refusals a second, every hop of an admitted request waited behind them in the poller, and goodput fell from 18,000 to 3,000.
+Making the heavy tenants wait holds their clients back. It follows that the generator, with 8,192 requests outstanding, never gets to
+send much more than the peak. Clients that open connections without limit would still cost about a sixth of a commit for each refusal.
+
+In the one run whose logs were kept, the takeovers weren't failovers. A worker that shared three cores with two others used under 80% of the two
+that it counted, waited three times as long for them as its peers, and handed its tenants over as a slow machine. A worker with a queue at a gate
+now reports its cores as full.
+
+### Failovers
+
+The first gate refused after a second. With the cores full, it refused 3,000 to 7,000 of a stampede's 8,000 requests, which 87dad97 had held.
+It now holds a burst for 5 s. And when takeovers make everything slow, held requests no longer stand out by their age, and kept bystanders from
+the window. The router and the host now say which requests will be held, and those pass outside it. With that, four stampedes with the gates
+and four without gave bystanders a p99 of 1.2 to 2.0 s and 1.3 to 1.7 s. Admission doesn't make a stampede cheaper: on these machines the
+workers spent it on first touches of memory, for 8,000 new connections and the reopened tenants' pages.
+
+## Tried and dropped
+
+- **Copying large buffers in pieces,** so that a collection needn't wait for one `memmove` of 20 MB. Under forty large writes the neighbours'
+  p99 was 84 and 113 ms, against 110 to 160 without. That is within the noise, and it would put a branch into SQLite's every `memcpy`.
+
+## Left
+
+- A request of 20 MB is copied about six times, and each copy is garbage at once. The collections and page faults that follow are what
+  its neighbours wait for. The cure is to stream a body from the spool into SQLite, or to reuse the buffers.
+- A read transaction that waits for its client keeps its whole connection, although it needs only its snapshot.
+- The pacers of background work (checkpoints, migrations, takeovers, the stores' tidying) still have their own laws.
