@@ -25,7 +25,7 @@ func (r *run) metered(fn func() error) error {
 	defer task.End()
 	task.Refusable = r.repeatable()
 	expected := r.engine.longSQL.any(now) && r.engine.longSQL.has(r.sumSQL())
-	if expected || crowded && r.turn == noTurn || len(r.req.Body) > longBytes {
+	if expected || r.plan.rebuilds || crowded && r.turn == noTurn || len(r.req.Body) > longBytes {
 		if err := r.offTheClock(r.yield); err != nil {
 			return err
 		}

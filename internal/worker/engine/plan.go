@@ -16,6 +16,7 @@ type plan struct {
 	ends     bool // or a ROLLBACK
 	controls bool // it has statements other than queries, which may change the stream
 	unknown  bool // it names SQL that isn't stored
+	rebuilds bool // it has a statement that goes through a whole table, or more
 	stores   bool // it changes the stored SQL
 
 	open       bool   // it means to leave a transaction open
@@ -101,6 +102,7 @@ func (p *plan) refuse(index int, err *hrana.Error) {
 func (r *run) planStatement(sql []byte, conditional bool) {
 	p, kind := &r.plan, sqltext.Classify(sql)
 	concurrent := r.req.beginsConcurrent(kind, sql)
+	p.rebuilds = p.rebuilds || kind == sqltext.Define && rebuilds(sql)
 	if r.req.Concurrent && p.open && p.concurrent && r.db.hotspots.use(sql) {
 		p.hot = true
 	}
@@ -129,4 +131,8 @@ func (r *run) planStatement(sql []byte, conditional bool) {
 	case sqltext.Rollback:
 		p.ends, p.open = true, false
 	}
+}
+
+func rebuilds(sql []byte) bool {
+	return sqltext.Starts(sql, "create", "index") || sqltext.Starts(sql, "create", "unique") || sqltext.Starts(sql, "vacuum") || sqltext.Starts(sql, "analyze")
 }
