@@ -41,6 +41,9 @@ its peers do theirs, and must be well for 40 s, or 70 s the second time.
 - The median link missed rare losses in one run of three, since under half of the links lose a packet in a given second. It is now the slowest but for a third.
 - With 400 ms of delay the tenants were gone after 7 s, but the Go client sent to the old writer for 13 s, since it learned of each move from an answer that
   was stuck in the queue. It now asks `/readyz` of a worker that is slow or has lost a tenant, and leaves it for all tenants at once.
+- Stock clients still had a p99 of 413 ms for 25 s, though no request reached the slow worker from the balancer. Every other worker had its own stale route for each of its tenants, and paid one
+  crossing to correct it. A worker now asks a standby first if its route names a slow writer.
+- 128 moves begun at once on a machine with half its CPU held some writes for 700 ms. They now start 4 ms apart.
 - A test of the spare showed that a slow first standby was still hurried: it came first in the loop, before the other had been sent the record.
 - A test of a machine that limps once a minute showed it coming back every ten, when its longer probation lapsed.
 

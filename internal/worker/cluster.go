@@ -22,7 +22,7 @@ func (w *worker) followCluster() {
 		mu.Lock()
 		defer mu.Unlock()
 		var fleet []replication.Worker
-		var homes []string
+		var homes, slow []string
 		view := w.node.View()
 		self, _ := view.Member(w.Node.Name)
 		for _, m := range view.Workers() {
@@ -33,8 +33,11 @@ func (w *worker) followCluster() {
 			fleet = append(fleet, replication.Worker{
 				Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned, Slow: m.State == cluster.Slow,
 			})
-			if m.State == cluster.Up {
+			switch m.State {
+			case cluster.Up:
 				homes = append(homes, m.Name)
+			case cluster.Slow:
+				slow = append(slow, m.Name)
 			}
 		}
 		removed := w.records.Current().Removed
@@ -44,6 +47,7 @@ func (w *worker) followCluster() {
 		w.replicator.SetFleet(fleet, removed)
 		w.host.SetFleet(fleet)
 		w.router.SetHomes(homes)
+		w.router.SetSlow(slow)
 	}
 	w.node.OnView(func(*cluster.View) { tell() })
 	w.records.OnChange(func(*cluster.Record) { tell() })

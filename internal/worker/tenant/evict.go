@@ -8,12 +8,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/worker/replication"
 )
 
 const (
 	// evictWidth is how many moves a slow worker runs at once. Each spends most of its time waiting.
 	evictWidth = 128
+	// Moves start evictGap apart, since a machine that is short of CPU would otherwise hold all their
+	// writes at once. They start closer together if that would take longer than evictWithin.
+	evictGap    = 4 * time.Millisecond
+	evictWithin = 2 * time.Second
 	// suspectRate is the fewest commits a second for which a tenant is suspected of slowing its worker.
 	suspectRate = 50
 )
@@ -42,6 +47,7 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 		if ctx.Err() != nil || r.t.pinned.get() > h.now()+pinByBalancer {
 			continue
 		}
+		ctxtime.Sleep(ctx, min(evictGap, evictWithin/time.Duration(len(tenants))))
 		moves.Go(func() error {
 			heirs := r.t.heirs()
 			i := slices.IndexFunc(heirs, func(name string) bool { return !slow(name) })

@@ -106,6 +106,9 @@ func (r *Router) Home(name string) string {
 // SetHomes gives the workers that may open cold tenants: those that are up and not draining.
 func (r *Router) SetHomes(workers []string) { r.table.SetHomes(workers) }
 
+// SetSlow gives the workers that are out of service for being slow.
+func (r *Router) SetSlow(workers []string) { r.table.SetSlow(workers) }
+
 // Serve sends the request to the tenant's writer, again and again with the same key, until it has an
 // answer or the time is up (E3). It fills in the request's key and its patience, if it has none.
 //

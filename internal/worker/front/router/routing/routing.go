@@ -39,10 +39,19 @@ type Table struct {
 	Random func(int64) int64 // like rand.Int64N
 
 	homes atomic.Pointer[homes]
+	slow  atomic.Pointer[[]string]
 }
 
 // SetHomes gives the workers that may open cold tenants. It must come before any other call.
 func (t *Table) SetHomes(workers []string) { t.homes.Store(newHomes(workers)) }
+
+// SetSlow gives the workers that are out of service for being slow.
+func (t *Table) SetSlow(workers []string) { t.slow.Store(&workers) }
+
+func (t *Table) isSlow(node string) bool {
+	slow := t.slow.Load()
+	return slow != nil && slices.Contains(*slow, node)
+}
 
 // Homes returns a name's homes, best first.
 func (t *Table) Homes(name string) []string { return t.homes.Load().of(name) }

@@ -72,3 +72,16 @@ func TestWhenAWatchGivesUp(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowWritersStandbyIsAskedFirst(t *testing.T) {
+	table := newTable(fakePeers{})
+	table.SetSlow([]string{"b", "c"})
+	for want, told := range map[string]lease.Route{"b": onB, "e": {Lease: 2, Writer: "e"}} {
+		trip := table.NewTrip(request(), onB, 0)
+		first := trip.Next(0).Node
+		trip.Refused(call.Elsewhere(told))
+		if second := trip.Next(0).Node; first != "d" || second != want {
+			t.Errorf("it asks %s and then %s, want d and then %s", first, second, want)
+		}
+	}
+}

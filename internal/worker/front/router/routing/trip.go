@@ -42,6 +42,7 @@ type Trip struct {
 	doubt     bool   // some attempt may yet commit
 	relaying  bool   // a writer was out of reach, so whoever is asked may pass the request on
 	restamped bool
+	detoured  bool // see [Trip.detour]
 }
 
 // An Attempt is one sending of a request.
@@ -113,6 +114,10 @@ func (t *Trip) InDoubt() bool { return t.doubt }
 
 // next returns the next worker to ask in this round, or "".
 func (t *Trip) next() string {
+	if standby := t.detour(); standby != "" {
+		t.detoured = true
+		return standby
+	}
 	if t.worthAsking(t.route.Writer) {
 		return t.route.Writer
 	}
@@ -126,6 +131,20 @@ func (t *Trip) next() string {
 	for _, node := range candidates {
 		// With no writer known, any home can find one, so a silent one isn't worth a wait.
 		if t.worthAsking(node) && (t.route.Writer != "" || node == t.table.Self || !t.table.Peers.KnownLate(node)) {
+			return node
+		}
+	}
+	return ""
+}
+
+// detour returns a standby to ask, once, ahead of a slow writer. That has most likely handed the tenant
+// to a standby, and would be slow to say so to each worker for each tenant.
+func (t *Trip) detour() string {
+	if t.detoured || t.route.Writer == t.table.Self || !t.table.isSlow(t.route.Writer) {
+		return ""
+	}
+	for _, node := range t.route.Standbys {
+		if !t.table.isSlow(node) && t.worthAsking(node) {
 			return node
 		}
 	}
