@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/base/backoff"
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
@@ -141,14 +140,11 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	})
 }
 
-var replyRooms = sync.Pool{New: func() any { return new([]byte) }}
-
 // ReadFile implements [storage.Storage].
 func (c *Client) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
 	const replyHeader = 16
-	room := replyRooms.Get().(*[]byte)
-	defer replyRooms.Put(room)
-	*room = slices.Grow((*room)[:0], len(dst)+replyHeader)
+	room := buffer.Get(len(dst) + replyHeader)
+	defer buffer.Put(room)
 	data, err := c.call(ctx, &request{op: opRead, name: name, files: []string{file}, offset: offset, length: int64(len(dst)), room: *room})
 	if errors.Is(err, disk.ErrDeleted) {
 		err = storage.ErrNoFile

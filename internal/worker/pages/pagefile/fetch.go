@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/base/buffer"
 )
 
 const (
@@ -22,8 +24,6 @@ const (
 
 	fetchTimeout = 8 * time.Second
 )
-
-var blockBuffers, fetchBuffers bufferPool
 
 type waitKey struct{}
 
@@ -75,8 +75,8 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 }
 
 func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool {
-	buf := blockBuffers.get(at.len())
-	defer blockBuffers.put(buf)
+	buf := buffer.Get(at.len())
+	defer buffer.Put(buf)
 	if !f.store.disk.read(f.key(id), at, *buf) {
 		return false
 	}
@@ -144,11 +144,11 @@ func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byt
 
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	start, buf := time.Now(), fetchBuffers.get(at.len())
+	start, buf := time.Now(), buffer.Get(at.len())
 	if err := f.store.storage.ReadFile(ctx, f.owner(id).Name, id.String(), int64(at.start), *buf); err != nil {
 		return fmt.Errorf("%w: read file %s of %s: %w", ErrUnavailable, id, f.owner(id).Name, err)
 	}
-	defer fetchBuffers.put(buf)
+	defer buffer.Put(buf)
 	f.store.latency.note(time.Since(start), at.len() <= smallFetch)
 	f.store.fetches.Inc()
 	f.store.fetchedBytes.Add(float64(at.len()))
