@@ -24,7 +24,7 @@ type Large struct {
 	SizeMB       int64
 	Keys         ledger.Keys
 	Events       []string
-	Steady, Gap  time.Duration // with no event: after the cold open, and before each event
+	Steady, Gap  time.Duration // how long to measure with no event; and to wait before that, and after each event
 	StorageDelay time.Duration
 	Files        string // a folder that keeps the tenant's first content for later runs
 }
@@ -127,7 +127,8 @@ func (c Large) play(ctx context.Context, s *stage, large *bench.Tenant) error {
 	s.Await(ctx, opened)
 	target.Store(large)
 
-	from := opened + coldRecovery + watched
+	recovered := opened + coldRecovery + watched
+	from := recovered + bench.Seconds(c.Gap) // by when the standbys have copied its files
 	to := from + max(bench.Seconds(c.Steady), 1)
 	s.Await(ctx, from)
 	before, beforeErr := readCosts(ctx, s)
@@ -155,8 +156,8 @@ func (c Large) play(ctx context.Context, s *stage, large *bench.Tenant) error {
 	commits := float64(max(steady.Succeeded, 1))
 	s.note("bytes stored a commit", (after.stored-before.stored)/commits)
 	s.note("CPU a commit, µs", float64((after.cpu-before.cpu).Microseconds())/commits)
-	s.note("cold: longest wait, ms", s.waits(opened, from).Max)
-	s.atMost("cold: p99 after 5 s, ms", s.waits(opened+coldRecovery, from).P99, twice(steady.P99))
+	s.note("cold: longest wait, ms", s.waits(opened-1, recovered).Max)
+	s.atMost("cold: p99 after 5 s, ms", s.waits(opened+coldRecovery, recovered).P99, twice(steady.P99))
 	for i, event := range c.Events {
 		at := struck[i]
 		s.atMost(event+": longest wait, ms", s.waits(at-1, struck[i+1]-1).Max, c.longestWaitMS(event)) // also those under way as it strikes
