@@ -88,7 +88,7 @@ func (r *replay) add(ctx context.Context, txid lease.TXID, change []byte) error 
 	r.changes, r.txid = wire.Bytes(r.changes, change), txid
 	r.grown += max(h.size-r.size, 0)
 	r.size, r.least = h.size, min(r.least, h.size)
-	if len(r.changes) >= batchBytes || len(r.touched)+int(r.grown/PageSize) >= batchPages {
+	if len(r.changes) >= batchBytes || len(r.touched)+int(r.grown/PageSize) >= min(batchPages, r.db.files.Prefetchable()) {
 		return r.flush(ctx)
 	}
 	return nil

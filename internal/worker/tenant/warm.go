@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/threads"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
 )
@@ -42,6 +43,7 @@ func (t *tenant) lead(ctx context.Context, d *data, l *leader, upTo lease.TXID, 
 		upTo = 0
 	}
 	l.sentAt = time.Now()
+	threads.Widen() // a lead, and the checkpoints between them, would keep a lone thread from the commits
 	lead, err := d.db.Lead(l.progress.TXID, max(upTo, l.progress.TXID))
 	if err != nil && !l.follows(t.tenure.Head()) {
 		return t.lead(ctx, d, l, upTo, patience) // a checkpoint has trimmed the log meanwhile
@@ -70,6 +72,7 @@ func (h *Host) follow(ctx context.Context, name string, o offer) ([]byte, error)
 	if t := h.lookup(name); t != nil && t.tenure.Head().Lease > o.head.Lease {
 		return nil, errSuperseded
 	}
+	threads.Widen()
 	progress, err := h.cfg.Pages.Follow(ctx, name, o.head, o.hints)
 	return wire.Uint(wire.Bool(nil, progress.Copied), progress.TXID), err
 }

@@ -101,6 +101,9 @@ func pieces(whole extent) (cut []extent) {
 	return cut
 }
 
+// Prefetchable returns how many scattered pages the disk cache is sure to keep until they are read.
+func (f *Files) Prefetchable() int { return int(f.store.disk.share() / (4 * chunkSize)) }
+
 // Close ends the fetching that nobody waits for.
 func (f *Files) Close() { f.misses.stopped.Store(true) }
 
