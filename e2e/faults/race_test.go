@@ -20,3 +20,9 @@ func TestNodesHaveNoDataRace(t *testing.T) {
 		t.Fatal("\n", report)
 	}
 }
+
+func TestWarmStandbysHaveNoDataRace(t *testing.T) {
+	if report := harmALargeTenant(t).report(); !report.Safe() {
+		t.Fatal("\n", report)
+	}
+}

@@ -22,6 +22,7 @@ func storedRows(t *testing.T) *pagestest.Tenant {
 	s := memory.New()
 	stored := pagestest.Open(t, pagestest.NewCache(t, s), s, "acme")
 	newTenantOn(t, newEngine(t), stored.DB, `CREATE TABLE t(id PRIMARY KEY, filler) WITHOUT ROWID; CREATE TABLE counter AS SELECT 0 AS n;
+		CREATE VIRTUAL TABLE search USING fts5(body); INSERT INTO search VALUES ('word');
 		WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 7000) INSERT INTO t SELECT randomblob(8), randomblob(700) FROM n`)
 	_, err := stored.Save(t.Context(), pages.CheckpointOptions{Retention: time.Hour})
 	must(t, err)
@@ -72,6 +73,7 @@ func TestARehearsalLeavesNoTrace(t *testing.T) {
 		`CREATE TEMP TABLE more AS SELECT 5 AS n; UPDATE counter SET n = (SELECT n FROM more)`,
 		`UPDATE counter SET n = length(randomblob(1500000))`,
 		`UPDATE t SET filler = 'new' WHERE id < x'40' AND length(filler) = 0; UPDATE counter SET n = (SELECT count(*) FROM t)`,
+		`INSERT INTO search VALUES ('word'); INSERT INTO search(search) VALUES ('integrity-check'); UPDATE counter SET n = (SELECT count(*) FROM search('word'))`,
 		strings.Repeat(insert, 400),
 	}
 	synctest.Test(t, func(t *testing.T) {
