@@ -163,16 +163,9 @@ func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifes
 }
 
 func (s *Snapshot) writeImage(ctx context.Context, builder *pagefile.Builder, changed []uint32, patch, pack bool) (*pagefile.Image, error) {
-	var pace *breather
-	if len(changed) >= 4*scatteredPages {
-		pace = newBreather()
-	}
 	image, err := builder.Rewrite(s.base.image, pagefile.Edit{
 		Size: s.Size(), Changed: below(changed, s.Size()), Patch: patch, Pack: pack,
-		Read: func(number uint32, dst *page) error {
-			pace.breathe()
-			return s.read(ctx, number, dst, false)
-		},
+		Read: func(number uint32, dst *page) error { return s.read(ctx, number, dst, false) },
 	})
 	if err != nil || image.Sum == s.state.sum {
 		return image, err

@@ -79,7 +79,7 @@ func (c *Cache) Open(ctx context.Context, source Source) (db *DB, err error) {
 			return nil, err
 		}
 	}
-	if err := db.replay(ctx, source.Log, source.Last, nil); err != nil {
+	if err := db.replay(ctx, source.Log, source.Last); err != nil {
 		db.Close()
 		return nil, fmt.Errorf("open %s: replay its log: %w", source.Name, err)
 	}

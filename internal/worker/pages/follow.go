@@ -213,7 +213,7 @@ func (f *follower) replay(ctx context.Context, c *Cache, name string, l lead) (e
 		f.db, err = c.openCheckpoint(ctx, Source{Name: name, Head: f.head})
 	}
 	if err == nil {
-		err = f.db.replay(ctx, l.log, l.changed, newBreather())
+		err = f.db.replay(ctx, l.log, l.changed)
 	}
 	f.seen = l.upTo
 	if err != nil {

@@ -22,7 +22,6 @@ const (
 type replay struct {
 	db     *DB
 	groups *groupCodec
-	pace   *breather
 
 	changes []byte           // the batch, each behind its length
 	touched map[uint32]*page // the pages that it writes; nil until they are loaded
@@ -33,12 +32,12 @@ type replay struct {
 }
 
 // replay applies the log's changes, from where the database is up to last.
-func (db *DB) replay(ctx context.Context, log Log, last lease.TXID, pace *breather) error {
+func (db *DB) replay(ctx context.Context, log Log, last lease.TXID) error {
 	after := db.TXID()
 	if last <= after {
 		return nil
 	}
-	r := &replay{db: db, pace: pace, groups: groupCodecs.Get().(*groupCodec), touched: map[uint32]*page{}}
+	r := &replay{db: db, groups: groupCodecs.Get().(*groupCodec), touched: map[uint32]*page{}}
 	defer groupCodecs.Put(r.groups)
 	r.begin()
 	err := log(after, last, func(txid lease.TXID, change []byte) error {
@@ -135,7 +134,6 @@ func (r *replay) load(ctx context.Context, numbers []uint32) error {
 		return err
 	}
 	for _, number := range numbers {
-		r.pace.breathe()
 		p := pagePool.Get().(*page)
 		r.touched[number] = p
 		if number >= pagefile.Count(s.Size()) {
@@ -174,7 +172,6 @@ func (r *replay) apply(ctx context.Context, numbers []uint32, h changeHeader) er
 	}
 	w.grow(h.size)
 	for _, number := range below(numbers, h.size) {
-		r.pace.breathe()
 		if err := w.put(number, r.touched[number]); err != nil {
 			return err
 		}
