@@ -76,7 +76,7 @@ func (db *DB) readAhead(image *pagefile.Image, number uint32) (keep bool) {
 		go func() {
 			defer db.cache.readAheads.Release(1)
 			// If this fails, so will the scan's own read, which reports it.
-			_ = db.files.Prefetch(context.Background(), image, pagefile.Range(max(first, number), min(first+pagefile.LeafPages, count)))
+			_ = db.files.Prefetch(pagefile.Ahead(context.Background()), image, pagefile.Range(max(first, number), min(first+pagefile.LeafPages, count)))
 		}()
 	}
 	return s.length < longScan || s.again && !db.cache.frames.full()

@@ -17,7 +17,7 @@ import (
 // journal/large-tenants.md has the measurements.
 
 const (
-	// A miss is a fetch of up to smallFetch. Larger ones belong to a scan, which reads ahead by itself.
+	// A miss is a fetch of up to smallFetch, from a file that doesn't come whole anyway.
 	smallFetch = 4 * chunkSize
 	// A streak of misses ends after streakGap without one.
 	streakGap = 5 * time.Second
@@ -51,11 +51,16 @@ type misses struct {
 	bulkBytes int64
 }
 
+type aheadKey struct{}
+
+// Ahead marks the fetches under ctx as a scan's reading ahead, which are no misses.
+func Ahead(ctx context.Context) context.Context { return context.WithValue(ctx, aheadKey{}, true) }
+
 // noteFetch is told of each fetch of the extent at. around is the part of the file that holds pages.
-func (f *Files) noteFetch(id FileID, at, around extent) {
+func (f *Files) noteFetch(ctx context.Context, id FileID, at, around extent) {
 	m, now := &f.misses, time.Now()
 	m.lastFetch.Store(&now)
-	if at.len() > smallFetch || around.len() <= wholeFile {
+	if at.len() > smallFetch || around.len() <= wholeFile || ctx.Value(aheadKey{}) != nil {
 		return
 	}
 	m.mu.Lock()

@@ -59,7 +59,7 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 	if f.readCached(id, at, accept) {
 		return nil
 	}
-	f.noteFetch(id, wanted, around)
+	f.noteFetch(ctx, id, wanted, around)
 	var rejected error
 	for range 2 { // another store may have a good copy
 		err := f.fetch(ctx, id, wanted, func(data []byte) bool {
@@ -194,7 +194,7 @@ func (f *Files) prefetch(ctx context.Context, id FileID, at, around extent) erro
 	if at = f.store.disk.missing(key, at); at.len() == 0 {
 		return nil
 	}
-	f.noteFetch(id, widen(at, around), around)
+	f.noteFetch(ctx, id, widen(at, around), around)
 	return f.fetch(ctx, id, widen(at, around), func([]byte) bool { return true })
 }
 

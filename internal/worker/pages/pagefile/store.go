@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -35,14 +36,15 @@ type Config struct {
 
 // A Store is one worker's way to all tenants' files: storage, with a disk cache in front of it.
 type Store struct {
-	storage storage.Storage
-	disk    *diskCache
-	nodes   *nodeCache
-	reads   *semaphore.Weighted
-	bulk    *semaphore.Weighted // calls for whole files
-	copying *rate.Limiter
-	lastSeq atomic.Uint64
-	latency latency
+	storage   storage.Storage
+	disk      *diskCache
+	nodes     *nodeCache
+	reads     *semaphore.Weighted
+	bulk      *semaphore.Weighted // calls for whole files
+	bulkWidth int64
+	copying   *rate.Limiter
+	lastSeq   atomic.Uint64
+	latency   latency
 
 	mu      sync.Mutex
 	flights map[chunkKey]chan struct{} // chunks being fetched; closed when they have arrived
@@ -62,14 +64,16 @@ func NewStore(c Config) (*Store, error) {
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_disk_cache_bytes", Help: "Stored files cached on this worker's disk."},
 		func() float64 { return float64(disk.bytes()) })
+	bulkWidth := max(c.BulkBytes/maxFetch, 1)
 	return &Store{
-		storage: c.Storage,
-		disk:    disk,
-		nodes:   newNodeCache(c.IndexBytes),
-		reads:   semaphore.NewWeighted(workerReads),
-		bulk:    semaphore.NewWeighted(max(c.BulkBytes/maxFetch, 1)),
-		copying: rate.NewLimiter(copyRate, 2*maxFetch),
-		flights: map[chunkKey]chan struct{}{},
+		storage:   c.Storage,
+		disk:      disk,
+		nodes:     newNodeCache(c.IndexBytes),
+		reads:     semaphore.NewWeighted(workerReads),
+		bulk:      semaphore.NewWeighted(bulkWidth),
+		bulkWidth: bulkWidth,
+		copying:   rate.NewLimiter(copyRate, 2*maxFetch),
+		flights:   map[chunkKey]chan struct{}{},
 
 		fetches:      counter("paddock_pages_fetches_total", "Reads of page files from storage."),
 		fetchedBytes: counter("paddock_pages_fetched_bytes_total", "Bytes of page files read from storage."),
@@ -78,8 +82,13 @@ func NewStore(c Config) (*Store, error) {
 	}, nil
 }
 
-// Close closes the disk cache.
-func (s *Store) Close() error { return s.disk.close() }
+// Close waits for the whole files that are on their way, and closes the disk cache.
+func (s *Store) Close() error {
+	if s.bulk.Acquire(context.Background(), s.bulkWidth) == nil {
+		s.bulk.Release(s.bulkWidth)
+	}
+	return s.disk.close()
+}
 
 // Latency returns how long storage takes to answer, or 0 if that isn't known yet.
 func (s *Store) Latency() time.Duration { return s.latency.least() }
