@@ -107,8 +107,5 @@ is opened on each virtual table first, which makes FTS5 look again.
 - We meant to take the fingerprint with a query. That parses the schema, so 8,000 tenants opening after a failover
   would have cost seconds. We read the b-trees ourselves.
 - The property test found that `CREATE VIRTUAL TABLE` changes `changes()`.
-- The key has to include root page numbers, since prepared statements hold them. So creating an index in tenants of
-  different sizes splits their schema, and a long-lived fleet drifts towards the last two lines of the table once
-  its active schemas outnumber the pool. A miss reloads the oldest connection instead of opening one. Under
-  `auto_vacuum = INCREMENTAL` root pages don't drift, but we leave that to the template: it would change the files
-  that users export. Renumbering pages in the VFS would need a free range of page numbers inside every file.
+- We took it that the key had to include root page numbers, since prepared statements hold them. So every migrated fleet drifted towards the last two lines
+  of the first table. [schemas.md](schemas.md) has the cure, which also makes a miss far cheaper than the figures above.

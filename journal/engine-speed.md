@@ -76,3 +76,21 @@ between transactions, and the file is another tenant's by then. Keeping a connec
 ## What is left
 
 Over 40% of the rest is SQLite's translated code, in which no function but its virtual machine has 0.5%.
+
+## After the build of our own
+
+The aim was 40 µs for the posting's SQL over 8,000 tenants. **It reached 45 to 50.** `BenchmarkSteadyPosting` on 8 cores of a quiet machine, three runs each
+in turn: 50.9, 55.5 and 56.3 µs before [that build](sqlite-build.md#the-second-look), and 44.8, 50.5 and 48.2 after. On 2 threads it took 39, in one run.
+
+Faster SQLite code gives little, because a posting mostly waits for memory:
+
+| Share of the samples | Where |
+|---|---|
+| 20% | Reading pages that are in memory: 5% in the tables, 8% for a page's first byte, 6% copying it |
+| 14% | Sealing and applying, which compares each written page with its old version |
+| 9% | Pages that the tenant reads for the first time |
+| 7% | JSON |
+| 6% | The pool and its lock, on 8 threads |
+
+Huge pages for the arena gave 2% (48.3 and 47.1 against 47.6 and 46.1), and were left out again. Not writing page 1's counter is now one hook away. We left it, since
+that counter is what would catch a connection whose cache is of the wrong version. A flat page table and a pool without a lock might give 5% each.

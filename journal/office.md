@@ -26,7 +26,7 @@ refused and the caller went on, the second statement began a transaction, which 
 
 ## The report
 
-It is SQLite's own time: 37% in its sorter and 29% in its virtual machine. PostgreSQL groups by hashing, and
+[A build of our own](sqlite-build.md#the-second-look) has since halved it. Before that, it was SQLite's own time: 37% in its sorter and 29% in its virtual machine. PostgreSQL groups by hashing, and
 [C would be twice as fast](sqlite-build.md). `BenchmarkReport`, in ms, three runs each in turn:
 
 | | |

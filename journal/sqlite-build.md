@@ -1,4 +1,4 @@
-# Pure-Go SQLite, or C through cgo
+# Which SQLite: C, the library's Go, or a build of our own
 
 ## The problem
 
@@ -25,7 +25,7 @@ microseconds a request, three runs each, all six at once on two cores each of a 
 | Report over 10,000 lines | 11,769, 13,986, 14,018 | 5,974, 6,522, 6,790 |
 | Posting that must parse 60 tables first | 726, 741, 830 | 342, 409, 440 |
 
-## The choice
+## The first choice
 
 Pure Go. C is twice as fast inside SQLite, and that shows in reports and in parsing. The main job spends its time
 elsewhere: copying pages, JSON, and in C's case crossing between the languages for each page, lock and column.
@@ -40,3 +40,39 @@ What pure Go has besides:
 - Go's scheduler can preempt it.
 
 We guessed that C would win the posting by the fifth that it won on its own. It didn't win at all.
+
+## The second look
+
+The first trial crossed between the languages for every page and column. A prototype with the VFS and the page cache in C, and one call for each request, gives
+the bound. It has no limits, snapshots or eviction. The posting's SQL over 8,000 tenants, on 4 threads of a busy machine, median of 21 rounds in turn:
+
+| | µs | Quartiles |
+|---|---|---|
+| Release 0.1's engine | 66 | 59 to 78 |
+| The library's Go, on a flat page table with lean glue | 48 | 46 to 53 |
+| C, likewise | 36 | 30 to 45 |
+
+So C is worth a quarter at most, and only with our own code in C too. It would also need a C compiler on a fresh machine, and nothing could end a runaway
+`instr()` or confine a stray pointer to one tenant. And we now wanted hooks inside SQLite, for [schemas](schemas.md).
+
+| Way to a build of our own | Verdict |
+|---|---|
+| Patch the C, and compile it to WebAssembly and then to Go | Not built. It needs clang, Binaryen and SQLite's sources with five extensions, all pinned |
+| Leave the library alone, and reach in by reflection | What we had. It can change data, but not intercept a call |
+| **Rewrite the library's generated Go** | Chosen. `go generate` takes two seconds and needs only Go, and a test checks that the result is what is committed |
+
+The generator sends a list of SQLite's calls to methods of ours, and patches a few lines. It fails if one no longer fits. The price is 5 MB of generated
+code, about half a minute of CPU in a cold build, and a table of offsets into SQLite's structures that must be read off again for each new version.
+The plain library stays, as what the tests compare with.
+
+What each part gave, on a busy machine, so to within a fifth:
+
+| Change | Gain |
+|---|---|
+| A stack of 1 MiB, checked in software | SQLite's own limits work. Before, 64 KiB ended at 220 terms. A guard page would have doubled each connection's mappings |
+| An interface of our own | A balance read from 7.8 to 4.2 µs, in one run. Closing a connection is now just unmapping it |
+| No bounds checks: each connection reserves all 4 GiB that a pointer can reach | 500 inserts from 2.7 to 2.0 ms, 5,000 rows out from 4.3 to 3.3, and `BenchmarkReport` from 54 to 61 ms down to 39 to 45 |
+| A radix sort on the first column, with SQLite's own sort for ties | `BenchmarkReport` from 45 to 29 ms. C SQLite 3.53's shell takes 34 to 38 for the same query, where ours took 20 to 30 on the same core |
+| Moving the sorted records together | None that showed in nine runs each. Dropped |
+
+What is left of a report is SQLite's virtual machine, at 60%, with no hot spot. Go's compiler spends about 20 instructions on each dispatch.
