@@ -73,5 +73,5 @@ Whole commits are in [performance.md](../docs/performance.md#migrated-schemas): 
 
 ## Wrong guesses
 
-- That planning again would be the cost of samples. Loading them was eight times that.
+- That planning again would be the cost of samples. Loading them was seven times that.
 - That statistics had to be part of a connection's key. The posting hardly consults them.
