@@ -98,7 +98,7 @@ In two of the earlier format's runs at the peak, commits were refused for a full
 
 A takeover of the ledger makes 9 reads where it made 6, and fetches a third fewer bytes. The reads for one leaf were made one after another, and now go side by side.
 
-A page that was stored by a checkpoint takes 12 µs to unpack, not 2. Reading a whole tenant of 40 MB from storage in memory fell from 550 to 910 MB/s to about 315.
+A page that was stored by a checkpoint takes 12 µs to unpack, not 2. Reading a whole tenant of 35 MB from storage in memory fell from 550 to 910 MB/s to about 315.
 A stream now unpacks on four goroutines, which gave 295, 513 and 500. A real fork of 100 MB takes as long as in release 0.1: 436 to 806 ms against 427 to 656, nine
 each, with the same median.
 
