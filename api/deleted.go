@@ -10,6 +10,7 @@ type DeletedTenant struct {
 	KeptUntil time.Time `json:"kept_until"`
 	TXID      uint64    `json:"txid"`
 	SizeBytes int64     `json:"size_bytes"`
+	Usage     Usage     `json:"usage,omitzero"`
 }
 
 // A DeletedList is a page of deleted tenants, by name and then by age.

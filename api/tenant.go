@@ -21,6 +21,7 @@ type Tenant struct {
 	Limits    Limits   `json:"limits"`              // only those that differ from the defaults
 	Migration int      `json:"migration,omitempty"` // how many of the fleet's migrations it has taken
 	Held      Hold     `json:"held,omitempty"`      // why it takes no more until it is released
+	Usage     Usage    `json:"usage,omitzero"`
 }
 
 // CreateTenant is the optional body of PUT /v1/tenants/{tenant}.
@@ -37,9 +38,11 @@ type TenantList struct {
 // A TenantEntry is one tenant in a listing, as of its last checkpoint.
 type TenantEntry struct {
 	Name      string `json:"name"`
+	ID        string `json:"id"`
 	State     string `json:"state"`
 	Writer    string `json:"writer,omitempty"`
 	SizeBytes int64  `json:"size_bytes"`
+	Usage     Usage  `json:"usage,omitzero"`
 }
 
 // A Template answers PUT /v1/templates/{name}.

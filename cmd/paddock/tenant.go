@@ -23,6 +23,7 @@ func init() {
 	conn := addConnectFlags(cmd)
 	root.AddCommand(group(cmd,
 		conn.tenantCreate(), conn.tenantList(), conn.tenantShow(), conn.tenantMove(), conn.tenantSleep(),
+		conn.tenantTop(), conn.tenantActivity(), conn.tenantCancel(),
 		conn.tenantDelete(), conn.tenantUndelete(), conn.tenantDeleted(),
 		conn.tenantToken(), conn.tenantRevoke(), conn.tenantLimits(),
 		conn.tenantImport(), conn.tenantExport(), conn.tenantFork(), conn.tenantRestore(),
@@ -51,6 +52,7 @@ func (conn *connection) tenantCreate() *cobra.Command {
 func (conn *connection) tenantList() *cobra.Command {
 	var after string
 	var limit int
+	var usage bool
 	cmd := conn.command(&cobra.Command{
 		Use:     "list",
 		Short:   "List tenants by name, as of their last checkpoints",
@@ -68,9 +70,15 @@ func (conn *connection) tenantList() *cobra.Command {
 			list.Tenants = append(list.Tenants, t)
 		}
 		return conn.print(cmd, list, func(w io.Writer) {
-			fmt.Fprintln(w, "NAME\tSTATE\tWRITER\tSIZE")
+			row := func(usual, more string) {
+				if usage {
+					usual += "\t" + more
+				}
+				fmt.Fprintln(w, usual)
+			}
+			row("NAME\tSTATE\tWRITER\tSIZE", usageColumns)
 			for _, t := range list.Tenants {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", t.Name, t.State, cmp.Or(t.Writer, "-"), bytesText(t.SizeBytes))
+				row(fmt.Sprintf("%s\t%s\t%s\t%s", t.Name, t.State, cmp.Or(t.Writer, "-"), bytesText(t.SizeBytes)), usageText(t.Usage))
 			}
 			if list.Next != "" {
 				fmt.Fprintf(w, "There are more: add --after %s, or --limit 0 for all.\n", list.Next)
@@ -79,6 +87,7 @@ func (conn *connection) tenantList() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&after, "after", "", "start after this `name`")
 	cmd.Flags().IntVar(&limit, "limit", 1000, "list at most so many; 0 means all")
+	cmd.Flags().BoolVar(&usage, "usage", false, "also show what each has used so far; --json always does")
 	return cmd
 }
 

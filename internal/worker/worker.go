@@ -219,7 +219,7 @@ func (w *worker) serveClients(context.Context) error {
 	}
 	tokens := w.followKeys()
 	fleet := admin.NewFleet(admin.FleetConfig{
-		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Recent: w.host.Handovers,
+		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Host: w.host,
 		Replicas: w.replicator,
 	})
 	events := audit.New(audit.Config{Worker: w.Node.Name, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})

@@ -41,6 +41,8 @@ type Database struct {
 	reads      fair.Queue
 	rehearsals fair.Queue
 	share      admit.Share
+	usage      usage
+	watch      watch
 	active     atomic.Int32 // requests in Serve
 	tempBytes  atomic.Int64
 	memory     atomic.Int64 // what its connections take beyond the ordinary

@@ -55,6 +55,7 @@ type Request struct {
 	Flush func(chunk []byte, basis Basis) error
 
 	task   admit.Task
+	tab    tab
 	memory *admit.Claim // nil until it needs one
 }
 

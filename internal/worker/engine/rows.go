@@ -16,6 +16,7 @@ func (r *run) Row(values []hrana.Value) error {
 	}
 	if size <= r.limits.ResultBytes {
 		r.answer.Row(values)
+		r.req.tab.rowsRead++
 		size = int64(r.answer.Len())
 	}
 	// The baton leads a cursor, so only a request that leaves its stream as it is can start early.
@@ -42,6 +43,8 @@ func (r *run) flush() error {
 			baton = r.nextBaton()
 		}
 		r.flushed, r.req.task.Refusable = true, false
-		return r.req.Flush(r.answer.Chunk(baton), r.basis())
+		chunk := r.answer.Chunk(baton)
+		r.req.tab.bytes += int64(len(chunk))
+		return r.req.Flush(chunk, r.basis())
 	})
 }

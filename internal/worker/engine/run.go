@@ -23,6 +23,7 @@ type run struct {
 	attachment
 	exposure
 	meter
+	watched
 
 	chance  chance
 	reading bool // it is one of the tenant's reads

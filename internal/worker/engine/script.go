@@ -54,9 +54,11 @@ func (d *Database) View(ctx context.Context, fn func(*Script) error) (lease.TXID
 var errLeftOpen = sqlite.NewError("SQLITE_ERROR", "the script leaves a transaction open; end it with COMMIT")
 
 func (r *run) script(fn func(*Script) error) error {
-	defer func() { r.req.memory.Release() }()
+	r.req.tab.open(r.engine.now())
+	defer r.db.finish(r.req)
 	err := r.metered(func() error {
 		r.timeUpAt += (scriptTimeFactor - 1) * r.limits.SQLTime
+		r.leftThen = scriptTimeFactor * r.limits.SQLTime
 		return fn(&Script{r})
 	})
 	if err == nil && r.inTransaction() {

@@ -18,7 +18,10 @@ type reply struct {
 func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte, Basis, error) {
 	d.active.Add(1)
 	defer d.active.Add(-1)
-	defer func() { req.memory.Release() }()
+	d.usage.requests.Add(1)
+	req.tab.open(d.engine.now())
+	req.tab.bytes = int64(len(req.Body))
+	defer d.finish(req)
 	for need := bodyMemory(req); ; {
 		if err := d.reserve(ctx, req, need); err != nil {
 			return nil, Basis{}, err
@@ -27,14 +30,21 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 		reply, err := r.serve(dst)
 		r.free()
 		if err == nil {
+			req.tab.bytes += int64(len(reply.body) - len(dst))
 			return reply.body, reply.Basis, nil
 		}
 		restart, ok := errors.AsType[*restartError](err)
 		if !ok {
 			return nil, Basis{}, err
 		}
-		need = restart.bytes
+		req.tab.charge(&d.usage, d.engine.now())
+		need, req.tab.began = restart.bytes, false
 	}
+}
+
+func (d *Database) finish(req *Request) {
+	req.memory.Release()
+	req.tab.charge(&d.usage, d.engine.now())
 }
 
 func (r *run) serve(dst []byte) (reply, error) {

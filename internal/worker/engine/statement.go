@@ -42,9 +42,12 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	if kind.Writes() || kind == sqltext.Commit || kind == sqltext.Rollback {
 		r.noteHabit(kind.Writes())
 	}
+	r.current, r.sighted = step.SQL.Text, false
 	if err = r.prepareFor(kind); err == nil {
 		effect, err = r.execute(kind, step, rows)
+		r.req.tab.rowsWritten += effect.Affected
 	}
+	r.timeStatement()
 	if err == nil {
 		err = r.checkOrder(kind)
 	}

@@ -124,7 +124,7 @@ func (a *attempt) show(ctx context.Context) (call.Answer, error) {
 		return call.Answer{}, err
 	}
 	head := a.t.tenure.Head()
-	head.TXID, head.Size, head.Settings = txid, size, settings.encode()
+	head.TXID, head.Size, head.Settings = txid, size, a.t.forHead(a.d, *settings)
 	return describe(a.t.name, head)
 }
 

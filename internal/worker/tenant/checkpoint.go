@@ -170,7 +170,7 @@ func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content,
 		settings := t.settings.Load()
 		content, err := t.uploadOnce(ctx, d, cold)
 		if err != nil || settings == t.settings.Load() {
-			content.Settings = settings.encode()
+			content.Settings = t.forHead(d, *settings)
 			return content, err
 		}
 	}

@@ -40,20 +40,21 @@ type offer struct {
 	follow   bool
 	pin      time.Duration
 	head     lease.Head
-	hints    []byte // a lead if follow is set, and otherwise the hot pages
+	usage    api.Usage // with takeOver, since no checkpoint has the latest
+	hints    []byte    // a lead if follow is set, and otherwise the hot pages
 }
 
 const offerFormat = 1
 
 func (o offer) encode() []byte {
 	b := wire.Int(wire.Bool(wire.Bool([]byte{offerFormat}, o.takeOver), o.follow), o.pin)
-	return append(o.head.Append(b), o.hints...)
+	return append(appendUsage(o.head.Append(b), o.usage), o.hints...)
 }
 
 func readOffer(b []byte) (offer, error) {
 	r := wire.NewReader(b)
 	r.Version("the offer of a tenant", offerFormat)
-	return offer{r.Bool(), r.Bool(), time.Duration(r.Int()), lease.ReadHead(r), r.Rest()}, r.Close()
+	return offer{r.Bool(), r.Bool(), time.Duration(r.Int()), lease.ReadHead(r), readUsage(r), r.Rest()}, r.Close()
 }
 
 func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error) {
@@ -150,7 +151,7 @@ func (t *tenant) handOver(ctx context.Context, d *data, to string, pin, patience
 		d.sql.Resume()
 	})
 	time.AfterFunc(holdLimit, resume)
-	answer, err := t.offer(ctx, to, patience, offer{takeOver: true, pin: pin, head: lease.Head{Version: head.Version}})
+	answer, err := t.offer(ctx, to, patience, offer{takeOver: true, pin: pin, head: lease.Head{Version: head.Version}, usage: t.usage(d)})
 	if err != nil {
 		resume()
 		t.tenure.Doubt() // the target may have claimed the lease
@@ -206,6 +207,8 @@ func (h *Host) receive(ctx context.Context, a *attempt) (call.Answer, error) {
 		return call.Answer{}, replication.ErrStopped
 	}
 	a.t.pinned.set(h.now() + o.pin)
+	a.t.inherit(o.usage)
+	a.t.changed(0)
 	if a.d, err = a.t.open(ctx); err != nil {
 		return call.Answer{}, err
 	}

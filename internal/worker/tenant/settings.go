@@ -11,7 +11,7 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 )
 
-// Version 1 of the settings lacks the end of the progress, and Limits.Concurrent.
+// Version 1 of the settings lacks the end of the progress, Limits.Concurrent and the usage.
 const settingsFormat = 2
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
@@ -22,6 +22,8 @@ type Settings struct {
 	// By stands for the request that forked this tenant into being. It tells a second attempt of
 	// that request that the name was taken by the first.
 	By receipt.ID
+	// Usage is only set in a head. It changes with no record, so the settings in force have none.
+	Usage api.Usage
 }
 
 func (s *Settings) limits() [6]*int64 {
@@ -37,7 +39,7 @@ func (s Settings) encode() []byte {
 	for _, limit := range s.limits() {
 		b = wire.Int(b, *limit)
 	}
-	return wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent)
+	return appendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
 }
 
 // FirstSettings returns the settings of a new tenant's head.
@@ -61,7 +63,9 @@ func ReadSettings(b []byte) (s Settings, err error) {
 	}
 	s.Migration = readProgress(r)
 	copy(s.By[:], r.Take(len(s.By)))
-	s.Limits.Concurrent = !first && r.Bool()
+	if !first {
+		s.Limits.Concurrent, s.Usage = r.Bool(), readUsage(r)
+	}
 	err = r.Close()
 	return s, err
 }
@@ -82,6 +86,7 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 		Name: name, ID: head.Tenant.String(), State: api.TenantOpen,
 		Lease: uint64(head.Lease), Writer: route.Writer, Standbys: append([]string{}, route.Standbys...),
 		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level, Held: s.Migration.Hold,
+		Usage: s.Usage,
 	}
 	if head.Cold() {
 		d.State = api.TenantCold

@@ -20,6 +20,8 @@ type stallContext struct {
 	mu    sync.Mutex
 	waits int         // for storage; a search of the receipts has several at once
 	timer *time.Timer // runs while there are any
+	since time.Time   // when the first of them began
+	over  bool        // the request is, and may have been reused
 }
 
 type cancellable struct {
@@ -55,7 +57,9 @@ func (s *stallContext) waiting(begins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if begins {
-		s.waits++
+		if s.waits++; s.waits == 1 {
+			s.since = time.Now()
+		}
 		s.request.sql.Stalled()
 	} else {
 		s.waits--
@@ -63,6 +67,9 @@ func (s *stallContext) waiting(begins bool) {
 	switch {
 	case s.waits == 0:
 		s.timer.Stop()
+		if !s.over {
+			s.request.sql.Waited(time.Since(s.since))
+		}
 	case s.timer == nil:
 		c := s.derive()
 		s.timer = time.AfterFunc(s.request.patience(), func() { c.cancel(errStalled) })
@@ -75,5 +82,8 @@ func (s *stallContext) waiting(begins bool) {
 func (s *stallContext) end() {
 	if c := s.derived.Load(); c != nil {
 		c.cancel(nil)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.over = true
 	}
 }

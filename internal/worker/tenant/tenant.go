@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"paddock/api"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
@@ -36,10 +37,11 @@ type tenant struct {
 	leaving semaphore // held to move, sleep or delete; taken before saving
 	saving  semaphore // held to checkpoint
 
-	mu       sync.Mutex // orders changes to the next three
-	closed   bool
-	data     atomic.Pointer[data]     // nil until it is needed
-	settings atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
+	mu        sync.Mutex // orders changes to the next four
+	closed    bool
+	inherited api.Usage
+	data      atomic.Pointer[data]     // nil until it is needed
+	settings  atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
 
 	backlog
 	activity
@@ -115,6 +117,8 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.inherit(settings.Usage)
+	settings.Usage = api.Usage{}
 	db, err := t.host.cfg.Pages.Open(ctx, pages.Source{
 		Name: t.name, Head: head, Last: last, Log: t.changes,
 		Lease: func() lease.Number { return t.tenure.Head().Lease },

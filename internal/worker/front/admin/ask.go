@@ -28,13 +28,19 @@ type question struct {
 
 	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
 	AcceptLoss string `json:"accept_loss,omitempty"` // of this tenant
+
+	Top    time.Duration `json:"top,omitempty"`   // for how long to watch the tenants
+	Watch  string        `json:"watch,omitempty"` // the tenant whose activity is wanted
+	Cancel api.Cancel    `json:"cancel,omitzero"` // of that activity
 }
 
 type reply struct {
-	State     cluster.State  `json:"state"`
-	Handovers []api.Handover `json:"handovers,omitempty"`
-	Waiting   []string       `json:"waiting,omitempty"`
-	Waited    bool           `json:"waited,omitempty"`
+	State     cluster.State   `json:"state"`
+	Handovers []api.Handover  `json:"handovers,omitempty"`
+	Waiting   []string        `json:"waiting,omitempty"`
+	Waited    bool            `json:"waited,omitempty"`
+	Top       []api.TopTenant `json:"top,omitempty"`
+	Activity  api.Activity    `json:"activity,omitzero"`
 
 	From string `json:"-"` // empty if no reply came
 }
@@ -52,7 +58,13 @@ func (f *Fleet) answer(in *peer.Request) error {
 	member, _ := f.Node.View().Member(q.Node)
 	r := reply{State: member.State}
 	if q.Tenant != "" {
-		r.Handovers = f.Recent(q.Tenant)
+		r.Handovers = f.Host.Handovers(q.Tenant)
+	}
+	if q.Top > 0 {
+		r.Top = f.Host.Top(in.Context(), q.Top)
+	}
+	if q.Watch != "" {
+		r.Activity = f.Host.Activity(q.Watch, q.Cancel)
 	}
 	if q.Waiting {
 		r.Waiting = f.Replicas.Waiting()
@@ -80,7 +92,7 @@ func decode(message []byte, into any) error {
 }
 
 func (f *Fleet) ask(ctx context.Context, worker string, q question) (reply, error) {
-	return f.askWithin(ctx, askWait, worker, q)
+	return f.askWithin(ctx, askWait+q.Top, worker, q)
 }
 
 func (f *Fleet) askWithin(ctx context.Context, wait time.Duration, worker string, q question) (r reply, _ error) {

@@ -34,8 +34,7 @@ type FleetConfig struct {
 	Stores   *store.Client // nil if the storage is S3
 	Tokens   *token.Authority
 	Replicas Replicas
-	// Recent returns the handovers of a tenant that this worker remembers.
-	Recent func(tenant string) []api.Handover
+	Host     Host
 }
 
 // A Fleet administers nodes, keys and the cluster's settings.

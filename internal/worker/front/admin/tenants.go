@@ -142,11 +142,10 @@ func (t *Tenants) List(ctx context.Context, after string, limit int) (api.Tenant
 		entries, list.Next = entries[:limit], entries[limit-1].Name
 	}
 	for _, e := range entries {
-		entry := api.TenantEntry{Name: e.Name, State: api.TenantOpen, Writer: e.Head.Route().Writer, SizeBytes: e.Head.Size}
-		if e.Head.Cold() {
-			entry.State = api.TenantCold
-		}
-		list.Tenants = append(list.Tenants, entry)
+		d, _ := tenant.Describe(e.Name, e.Head) // one whose settings can't be read is still listed
+		list.Tenants = append(list.Tenants, api.TenantEntry{
+			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage,
+		})
 	}
 	return list, err
 }

@@ -22,8 +22,9 @@ func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, e
 	})
 	list := api.DeletedList{Tenants: []api.DeletedTenant{}}
 	for _, k := range kept {
+		d, _ := tenant.Describe(k.Name, k.Head) // as in [Tenants.List]
 		list.Tenants = append(list.Tenants, api.DeletedTenant{
-			Name: k.Name, ID: k.Head.Tenant.String(), TXID: uint64(k.Head.TXID), SizeBytes: k.Head.Size,
+			Name: d.Name, ID: d.ID, TXID: d.TXID, SizeBytes: d.SizeBytes, Usage: d.Usage,
 			DeletedAt: k.At.UTC(), KeptUntil: k.At.Add(t.Retention()).UTC(),
 		})
 	}

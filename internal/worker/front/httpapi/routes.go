@@ -54,6 +54,9 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tenants/{name}/restore", withBody(http.StatusOK, s.Tenants.Restore))
 	s.admin("GET /v1/tenants/{name}/export", s.exportTenant)
 	s.admin("GET /v1/tenants/{name}/handovers", named(s.Fleet.Handovers))
+	s.admin("GET /v1/tenants/{name}/activity", named(s.Tenants.Activity))
+	s.admin("POST /v1/tenants/{name}/cancel", withBody(http.StatusOK, s.Tenants.Cancel))
+	s.admin("GET /v1/top", whole(http.StatusOK, s.Fleet.Top))
 
 	s.admin("GET /v1/keys", whole(http.StatusOK, s.Fleet.Keys))
 	s.admin("POST /v1/keys", whole(http.StatusOK, s.Fleet.RotateKey))

@@ -15,6 +15,7 @@ var scopes = map[api.Scope][]string{
 	api.ScopeTenants: {
 		"GET /v1/tenants", "GET /v1/tenants/{name}", "GET /v1/tenants/{name}/handovers", "GET /v1/deleted",
 		"PUT /v1/tenants/{name}/limits", "POST /v1/tenants/{name}/move", "POST /v1/tenants/{name}/sleep",
+		"GET /v1/top", "GET /v1/tenants/{name}/activity", "POST /v1/tenants/{name}/cancel",
 	},
 	api.ScopeData: {
 		"GET /v1/tenants/{name}/export", "POST /v1/tenants/{name}/fork", "POST /v1/tenants/{name}/restore",

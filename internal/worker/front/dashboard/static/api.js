@@ -7,7 +7,11 @@
  *   cpu_cores: number, repairing: number, moving: number, hottest?: HotTenant[]}} ClusterNode
  * @typedef {{redundant: boolean, summary: string, problems: {what: string, do: string}[]}} Status
  * @typedef {{name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
- *   txid: number, size_bytes: number, limits: Record<string, number>}} Tenant
+ *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage}} Tenant
+ * @typedef {{requests: number, rows_read: number, rows_written: number, cpu_us: number, time_us: number, bytes: number}} Usage
+ * @typedef {Usage & {name: string}} TopTenant
+ * @typedef {{seconds: number, tenants: TopTenant[]}} Top
+ * @typedef {{running: {id: string, sql?: string, seconds: number}[], slowest: {sql: string, count: number, max_ms: number}[]}} Activity
  * @typedef {{name: string, state: string, writer?: string, size_bytes: number}} TenantEntry
  * @typedef {{time: string, lease: number, writer: string}} Handover
  */
@@ -58,3 +62,9 @@ export const getTenant = (name) => get(`tenants/${encodeURIComponent(name)}`);
 
 /** @type {(name: string) => Promise<Handover[]>} */
 export const getHandovers = async (name) => (await get(`tenants/${encodeURIComponent(name)}/handovers`)).handovers;
+
+/** @type {(name: string) => Promise<Activity>} */
+export const getActivity = (name) => get(`tenants/${encodeURIComponent(name)}/activity`);
+
+/** @returns {Promise<Top>} */
+export const getTop = () => get("top");

@@ -2,6 +2,7 @@ import { getNodes, getStatus } from "./api.js";
 import { card, h, hint, number, table, tenantLink, tile } from "./dom.js";
 import { nodesCard } from "./nodes.js";
 import { plot, plotSpanMs } from "./plot.js";
+import { topCard } from "./top.js";
 
 /**
  * @import {ClusterNode, Status} from "./api.js"
@@ -89,6 +90,7 @@ export function clusterPage() {
   const top = h("div", { className: "stack" });
   const side = h("div", { className: "stack" });
   const nodeList = nodesCard();
+  const busiest = topCard();
   return {
     root: h("div", { className: "stack" }, top, h("div", { className: "columns" }, nodeList.root, side)),
     async refresh() {
@@ -105,7 +107,8 @@ export function clusterPage() {
         ),
       );
       nodeList.update(nodes);
-      side.replaceChildren(card("Hottest tenants", hottest(nodes)), card("Repairs and moves", ...underWay(nodes)));
+      void busiest.update();
+      side.replaceChildren(card("Hottest tenants", hottest(nodes)), busiest.root, card("Repairs and moves", ...underWay(nodes)));
     },
   };
 }

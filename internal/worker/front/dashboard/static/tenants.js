@@ -1,5 +1,5 @@
-import { getHandovers, getTenant, getTenants } from "./api.js";
-import { badge, bytes, card, h, number, table, tenantLink, tile } from "./dom.js";
+import { getActivity, getHandovers, getTenant, getTenants } from "./api.js";
+import { badge, bytes, card, h, hint, number, table, tenantLink, tile } from "./dom.js";
 
 /** @import {Page} from "./dom.js" */
 
@@ -26,13 +26,38 @@ export function tenantsPage(after) {
   };
 }
 
+/** @param {import("./api.js").Activity} activity */
+function activityCards({ running, slowest }) {
+  const now = table(
+    [
+      { title: "Id", cell: (request) => request.id },
+      { title: "Seconds", numeric: true, cell: (request) => number(request.seconds) },
+      { title: "Statement", cell: (request) => (request.sql ? h("code", {}, request.sql) : "A transaction that waits for its client") },
+    ],
+    running,
+    "Nothing long is running.",
+  );
+  const slow = table(
+    [
+      { title: "Longest, ms", numeric: true, cell: (statement) => number(statement.max_ms) },
+      { title: "Times", numeric: true, cell: (statement) => number(statement.count) },
+      { title: "Statement", cell: (statement) => h("code", {}, statement.sql) },
+    ],
+    slowest,
+    "None has been slow since it was opened.",
+  );
+  return [card("Running", now), card("Slowest statements", slow)];
+}
+
 /** @type {(name: string) => Page} */
 export function tenantPage(name) {
   const root = h("div", { className: "stack" });
   return {
     root,
     async refresh() {
-      const [tenant, handovers] = await Promise.all([getTenant(name), getHandovers(name)]);
+      // The rest is still worth seeing when its writer is silent.
+      const cards = getActivity(name).then(activityCards, (/** @type {Error} */ error) => [card("Running", hint(error.message))]);
+      const [tenant, handovers, activity] = await Promise.all([getTenant(name), getHandovers(name), cards]);
       const history = table(
         [
           { title: "When", cell: (handover) => new Date(handover.time).toLocaleString() },
@@ -59,7 +84,9 @@ export function tenantPage(name) {
           tile("Standbys", String(tenant.standbys.length), tenant.standbys.join(", ")),
           tile("Last commit", number(tenant.txid), "txid"),
           tile("Size", bytes(tenant.size_bytes), `id ${tenant.id.slice(0, 12)}`),
+          tile("Requests", number(tenant.usage?.requests ?? 0), `${number((tenant.usage?.cpu_us ?? 0) / 1e6)} s of CPU`),
         ),
+        ...activity,
         h("div", { className: "columns" }, card("Recent handovers", history), card("Limits", limits)),
       );
     },

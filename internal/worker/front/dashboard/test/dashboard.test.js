@@ -84,6 +84,21 @@ test("among 1,000 nodes the one in trouble comes first, and names stay text", as
   assert.match(await firstRow.innerText(), /^worker-412\s/);
 });
 
+test("the busiest tenants can be sorted, and their statements stay text", async (t) => {
+  const page = await open(t);
+  const tenants = [{ name: "chatty", cpu_us: 10, time_us: 10, bytes: 9000 }, { name: "acme", cpu_us: 9e5, time_us: 9e5, bytes: 1 }];
+  await page.route("**/v1/top", (route) => route.fulfill({ json: { seconds: 1, tenants } }));
+  const slowest = [{ sql: "SELECT <b>a</b>", count: 2, max_ms: 900 }];
+  await page.route("**/activity", (route) => route.fulfill({ json: { running: [], slowest } }));
+  await signIn(page, token);
+  const busiest = page.locator("section", { hasText: "Busiest tenants" });
+  assert.match(await busiest.locator("tbody").innerText(), /^acme\s+900 ms/);
+  await page.getByRole("button", { name: "Bytes/s" }).click();
+  assert.match(await busiest.locator("tbody").innerText(), /^chatty/);
+  await busiest.getByRole("link", { name: "acme" }).click();
+  await page.getByText("SELECT <b>a</b>").waitFor();
+});
+
 test("on a phone nothing overlaps, and the status stays text", async (t) => {
   const page = await open(t);
   await page.setViewportSize({ width: 360, height: 700 });

@@ -1,0 +1,133 @@
+package engine
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+const (
+	slowAfter  = 10 * time.Millisecond
+	maxSlowest = 10
+	maxShown   = 400 // bytes of a statement
+)
+
+var errCancelled = sqlite.NewError("SQLITE_INTERRUPT", "an operator cancelled the request")
+
+// A watch is what an operator can see of a Database. Only long requests touch it.
+type watch struct {
+	mu      sync.Mutex
+	running map[*sighting]struct{}
+	slowest []api.SlowStatement
+}
+
+// A sighting is a run that has outlasted its first quantum.
+type sighting struct {
+	api.Running // guarded by the watch
+	arrived     time.Duration
+	cancelled   atomic.Bool
+}
+
+// watched is a run's part in the watch.
+type watched struct {
+	sighting *sighting
+	current  []byte        // the statement that runs
+	sighted  bool          // the sighting has that one
+	leftThen time.Duration // of the limit on time, when it began
+}
+
+func masked(sql []byte) string { return string(sqltext.AppendMasked(nil, sql, maxShown)) }
+
+func idText(id uint64) string { return strconv.FormatUint(id>>24, 36) }
+
+// show lists the run as running, with its present statement.
+func (r *run) show() {
+	if r.sighted {
+		return
+	}
+	w, sql := &r.db.watch, masked(r.current)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r.sighting == nil {
+		r.sighting = &sighting{Running: api.Running{ID: idText(rand.Uint64())}, arrived: r.req.tab.opened}
+		if w.running == nil {
+			w.running = map[*sighting]struct{}{}
+		}
+		w.running[r.sighting] = struct{}{}
+	}
+	r.sighting.SQL, r.sighting.Writing, r.sighted = sql, r.turn == writing, true
+}
+
+func (r *run) hide() {
+	if w := &r.db.watch; r.sighting != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.running, r.sighting)
+	}
+}
+
+// timeStatement ends the time of the present statement, and keeps it if it was slow.
+func (r *run) timeStatement() {
+	left := r.timeUpAt - r.engine.now()
+	if took := r.leftThen - left; took >= slowAfter {
+		r.db.watch.noteSlow(masked(r.current), took)
+	}
+	r.leftThen = left
+}
+
+func (w *watch) noteSlow(sql string, took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := slices.IndexFunc(w.slowest, func(s api.SlowStatement) bool { return s.SQL == sql })
+	if i < 0 {
+		i, w.slowest = len(w.slowest), append(w.slowest, api.SlowStatement{SQL: sql})
+	}
+	s, ms := &w.slowest[i], float64(took.Microseconds())/1000
+	s.Count, s.MaxMS, s.TotalMS, s.Last = s.Count+1, max(s.MaxMS, ms), s.TotalMS+ms, time.Now().UTC()
+	slices.SortFunc(w.slowest, func(a, b api.SlowStatement) int { return cmp.Compare(b.MaxMS, a.MaxMS) })
+	w.slowest = w.slowest[:min(len(w.slowest), maxSlowest)]
+}
+
+// Activity returns the slowest statements and what is running. If cancel names anything, it cancels that, and lists only that.
+func (d *Database) Activity(cancel api.Cancel) (a api.Activity) {
+	now := d.engine.now()
+	list := func(r api.Running, since time.Duration, end func()) {
+		named := cancel.All || cancel.ID == r.ID
+		if named {
+			end()
+		}
+		if named || cancel == (api.Cancel{}) {
+			r.Seconds = (now - since).Round(time.Millisecond).Seconds()
+			a.Running = append(a.Running, r)
+		}
+	}
+
+	d.watch.mu.Lock()
+	a.Slowest = slices.Clone(d.watch.slowest)
+	for s := range d.watch.running {
+		list(s.Running, s.arrived, func() { s.cancelled.Store(true) })
+	}
+	d.watch.mu.Unlock()
+
+	d.mu.Lock()
+	streams := slices.Collect(maps.Values(d.streams))
+	d.mu.Unlock()
+	for _, s := range streams {
+		if s.mu.TryLock() { // or else a request runs on it
+			if !s.gone && s.inTransaction {
+				list(api.Running{ID: idText(s.id), Writing: s.turn == writing}, s.lastAt, func() { d.endStream(s) })
+			}
+			s.mu.Unlock()
+		}
+	}
+	return a
+}

@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"paddock/api"
+)
+
+const topSpan = time.Second
+
+// A Host knows the tenants that this worker writes.
+type Host interface {
+	Handovers(tenant string) []api.Handover
+	Top(ctx context.Context, span time.Duration) []api.TopTenant
+	Activity(tenant string, cancel api.Cancel) api.Activity
+}
+
+// Top watches every worker for a second.
+func (f *Fleet) Top(ctx context.Context) (api.Top, error) {
+	top := api.Top{Seconds: topSpan.Seconds(), Tenants: []api.TopTenant{}}
+	replies := f.askAll(ctx, question{Top: topSpan})
+	for _, m := range f.Node.View().Workers() {
+		if i := slices.IndexFunc(replies, func(r reply) bool { return r.From == m.Name }); i >= 0 {
+			top.Tenants = append(top.Tenants, replies[i].Top...)
+		} else {
+			top.Silent = append(top.Silent, m.Name)
+		}
+	}
+	slices.SortFunc(top.Tenants, api.TopOrders["cpu"])
+	return top, nil
+}
+
+// Activity returns what a tenant is running, and its slowest statements. It wakes nothing.
+func (t *Tenants) Activity(ctx context.Context, name string) (api.Activity, error) {
+	return t.watch(ctx, name, api.Cancel{})
+}
+
+// Cancel interrupts requests and rolls back transactions that [Tenants.Activity] lists.
+func (t *Tenants) Cancel(ctx context.Context, name string, what api.Cancel) (api.Activity, error) {
+	if what.All == (what.ID != "") {
+		return api.Activity{}, api.Errorf(api.BadRequest, `give either "id" or "all": true`)
+	}
+	return t.watch(ctx, name, what)
+}
+
+func (t *Tenants) watch(ctx context.Context, name string, cancel api.Cancel) (api.Activity, error) {
+	all := api.Activity{Running: []api.Running{}, Slowest: []api.SlowStatement{}}
+	head, err := t.head(ctx, name)
+	if err != nil || head.Cold() {
+		return all, err
+	}
+	writer := head.Route().Writer
+	r, err := t.Fleet.ask(ctx, writer, question{Watch: name, Cancel: cancel})
+	if err != nil {
+		return all, api.Errorf(api.Unavailable, "its writer, %s, doesn't answer: %v", writer, err)
+	}
+	all.Running, all.Slowest = append(all.Running, r.Activity.Running...), append(all.Slowest, r.Activity.Slowest...)
+	slices.SortFunc(all.Running, func(a, b api.Running) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	return all, nil
+}

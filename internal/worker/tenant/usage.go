@@ -1,0 +1,92 @@
+package tenant
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/wire"
+)
+
+// topRows is how many tenants a worker names for each measure.
+const topRows = 20
+
+// combine applies op to each count of a and b.
+func combine(a, b api.Usage, op func(a, b int64) int64) api.Usage {
+	others := b.Counts()
+	for i, n := range a.Counts() {
+		*n = op(*n, *others[i])
+	}
+	return a
+}
+
+func appendUsage(b []byte, u api.Usage) []byte {
+	for _, n := range u.Counts() {
+		b = wire.Int(b, *n)
+	}
+	return b
+}
+
+func readUsage(r *wire.Reader) (u api.Usage) {
+	for _, n := range u.Counts() {
+		*n = r.Int()
+	}
+	return u
+}
+
+// inherit notes the totals that an earlier writer had reached. They only grow, so the highest are the latest.
+func (t *tenant) inherit(totals api.Usage) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.inherited = combine(t.inherited, totals, func(a, b int64) int64 { return max(a, b) })
+}
+
+// usage returns the tenant's totals.
+func (t *tenant) usage(d *data) api.Usage {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return combine(t.inherited, d.sql.Usage(), func(a, b int64) int64 { return a + b })
+}
+
+// forHead encodes settings with the present usage.
+func (t *tenant) forHead(d *data, settings Settings) []byte {
+	settings.Usage = t.usage(d)
+	return settings.encode()
+}
+
+// Top watches the tenants for a span of time, and returns those that used the most CPU, time or bytes.
+func (h *Host) Top(ctx context.Context, span time.Duration) (top []api.TopTenant) {
+	before := map[*data]api.Usage{}
+	for _, t := range h.all() {
+		if d := t.data.Load(); d != nil {
+			before[d] = d.sql.Usage()
+		}
+	}
+	ctxtime.Sleep(ctx, span)
+	var rest []api.TopTenant
+	for _, t := range h.all() {
+		if d := t.data.Load(); d != nil {
+			if used := combine(d.sql.Usage(), before[d], func(a, b int64) int64 { return a - b }); used != (api.Usage{}) {
+				rest = append(rest, api.TopTenant{Name: t.name, Writer: h.cfg.Node, Usage: used})
+			}
+		}
+	}
+	for _, order := range api.TopOrders {
+		slices.SortFunc(rest, order)
+		n := min(len(rest), topRows)
+		top, rest = append(top, rest[:n]...), rest[n:]
+	}
+	return top
+}
+
+// Activity is [engine.Database.Activity] of a tenant, or nothing if that isn't open here.
+func (h *Host) Activity(name string, cancel api.Cancel) api.Activity {
+	if t := h.lookup(name); t != nil {
+		if d := t.data.Load(); d != nil {
+			return d.sql.Activity(cancel)
+		}
+	}
+	return api.Activity{}
+}
