@@ -20,7 +20,10 @@ func (req *Request) Stalled() { req.task.Stall() }
 // metered calls fn as a task on the shared CPU, under the limit on time.
 func (r *run) metered(fn func() error) error {
 	now, task := r.engine.now(), &r.req.task
-	r.timeUpAt = now + r.limits.SQLTime
+	r.timeUpAt, r.leftThen = now+r.limits.SQLTime, r.limits.SQLTime
+	r.req.tab.charge(&r.db.usage, now)
+	r.req.tab.began = true
+	defer r.hide()
 	crowded := r.engine.cpu.Start(task, &r.db.share, now)
 	defer task.End()
 	task.Refusable = r.repeatable()
@@ -52,6 +55,8 @@ func (r *run) Tick() error {
 	case !r.req.task.Due(now):
 		return nil
 	}
+	r.req.tab.charge(&r.db.usage, now)
+	r.show()
 	if err := r.unwanted(); err != nil {
 		return err
 	}
@@ -94,7 +99,9 @@ func (r *run) yield() error { return r.req.task.Yield(r.engine.now, r.unwanted) 
 func (r *run) offTheClock(wait func() error) error {
 	start := r.engine.now()
 	err := wait()
-	r.timeUpAt += r.engine.now() - start
+	waited := r.engine.now() - start
+	r.timeUpAt += waited
+	r.req.Waited(waited)
 	return err
 }
 
@@ -103,6 +110,8 @@ func (r *run) unwanted() error {
 	switch d := r.db; {
 	case d.closed.Load() || r.turn == writing && d.evicting.Load():
 		return ErrClosed
+	case r.sighting != nil && r.sighting.cancelled.Load():
+		return errCancelled
 	case r.turn == reserved && (d.evicting.Load() || r.engine.now()-r.turnAt >= reservedTotal && d.turn.Contended()):
 		r.leaveTurn(d)
 	}

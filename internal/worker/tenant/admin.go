@@ -65,8 +65,9 @@ type operation func(context.Context, *attempt) (call.Answer, error)
 // detach runs op to its end whether or not the caller stays. A second attempt of the same request
 // waits for the first.
 func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error) {
-	req, own := *a.Request, *a
-	req.Body, own.Request = bytes.Clone(a.Body), &req
+	req := *a.Request
+	req.Body = bytes.Clone(a.Body)
+	own := attempt{Request: &req, admission: a.admission, allowance: a.allowance}
 	if a.Op != call.Fork && a.Op != call.Restore && a.Op != call.Migrate && a.Op != call.Move {
 		var cancel context.CancelFunc // the others' time grows with the data, as SQL's does
 		ctx, cancel = context.WithDeadline(ctx, a.deadline)

@@ -18,6 +18,14 @@ import (
 // sql.go or in admin.go, and leaves through exit.go.
 type attempt struct {
 	*call.Request
+	admission
+	allowance
+	exit
+	sql engine.Request
+}
+
+// An admission is where an attempt came from, and what it found here.
+type admission struct {
 	host    *Host
 	caller  context.Context
 	arrived time.Time
@@ -28,10 +36,6 @@ type attempt struct {
 	d        *data
 	settings *Settings  // that were in force when it was admitted
 	last     lease.TXID // of the log by then
-
-	allowance
-	exit
-	sql engine.Request
 }
 
 func (a *attempt) serve() {

@@ -1,0 +1,88 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are
+those of their day. [The manual](../docs/performance.md) has the current ones.
+
+## Leases and failures
+
+| Entry | Outcome |
+|---|---|
+| [Where a lease lives](lease-location.md) | In the tenant's head in storage, with nothing central for each tenant |
+| [Takeovers](takeover.md) | Requests go on running through a change of standbys, and only their answers are held |
+| [One standby or two](standbys.md) | Two, of which the second waits to share packets and fsyncs |
+| [The log](log.md) | One for each worker, of entries that stand alone and are joined by a hash chain |
+| [Slow reads of the log](slow-reads.md) | No I/O under the protocol's mutex |
+| [Lost directories](lost-directories.md) | A member is a directory, and a tenant that has lost two waits for the operator |
+| [Identities](identity.md) | Storage has an identity, which every call carries |
+| [Two signals](alarms.md) | "Redundant" is judged from each lease's members being intact |
+| [Marooned workers](marooned.md) | A worker that lacks storage asks others, and steps aside only if they have it |
+| [Slow machines](slow-machines.md) | One table of health, from waits for a core, an fsync and a round trip |
+| [Clocks](clocks.md) | Nothing expires except by a vote of several machines |
+| [The coordinator](coordinator.md) | It keeps membership alone, and can be rebuilt from nothing |
+| [Moves](moves.md) | An ordinary takeover, after warming the target |
+| [The balancer](balancer.md) | It orders amounts, and each worker picks the tenants |
+
+## Requests and clients
+
+| Entry | Outcome |
+|---|---|
+| [Routing](routing.md) | Routes are hints, and the decisions are a state machine |
+| [Receipts](receipts.md) | In the commit's own record, pruned by horizons, with one exit for every answer |
+| [Reused names](names.md) | Each attempt is bound to one tenant of the name |
+| [When a client leaves a worker](client-retries.md) | It asks the worker, and leaves only for a better one |
+| [The proxy](proxy.md) | A process beside the application, on the Go client's logic |
+| [The HTTP server](http-server.md) | fasthttp, which saves a tenth of all CPU |
+| [The transport](transport.md) | Frames of our own over TLS, in batches |
+| [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |
+| [Admission](admission.md) | Cores, memory and disk are shared by tenant |
+
+## SQL
+
+| Entry | Outcome |
+|---|---|
+| [Go or C](sqlite-build.md) | SQLite in pure Go |
+| [Connections](connections.md) | A small pool by schema, pointed at a tenant's pages for each request |
+| [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |
+| [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
+| [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as text |
+| [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |
+| [Migrations](migrations.md) | Listed in the tenant's own database, and taken when it is next used |
+
+## Storage
+
+| Entry | Outcome |
+|---|---|
+| [The page format](page-format.md) | A copy-on-write page table over immutable files |
+| [Bytes stored](stored-bytes.md) | A page is a whole version and up to two patches |
+| [Checkpoints](checkpoints.md) | Rare by age, and bounded by the size of the log |
+| [History](history.md) | Checkpoints link back at powers of two |
+| [Stores](stores.md) | Groups of three, with the lease number as the ballot |
+| [A store's files](store-files.md) | Appended to packs |
+| [Uploads](uploads.md) | Bounded by how promptly they end |
+| [S3](s3.md) | One object for each head, changed by compare-and-swap |
+| [Writes to S3](s3-writes.md) | One write opens a cold tenant |
+| [Erasure](erasure.md) | Freed bytes are zeroed in every layer |
+| [Released data](released-data.md) | Each release's stored data is kept as a test |
+
+## Operating
+
+| Entry | Outcome |
+|---|---|
+| [Deleted tenants](undelete.md) | Their files stay in place for the retention, and come back under a new id |
+| [Backups](backups.md) | Copies of storage's own heads and files |
+| [Usage](usage.md) | Totals in the head, and the busiest tenants sampled on demand |
+
+## Speed and checks
+
+| Entry | Outcome |
+|---|---|
+| [How benchmarks measure](benchmark-method.md) | Every posting is numbered and audited, in turn with PostgreSQL |
+| [CPU for a commit](speed.md) | No single peak: many small gains |
+| [The engine's share](engine-speed.md) | What was kept, and what was left out |
+| [Stalls](stalls.md) | Found by logging each wait, since profiles don't show them |
+| [What grows](levelling-off.md) | Memory, logs and files each have a ceiling |
+| [The office](office.md) | Why reads and reports trail PostgreSQL's |
+| [A real fleet](fleet.md) | A message costs more than a commit |
+| [The simulation](simulation.md) | The deciding code runs from a seed |
+| [The checker](checker.md) | A chained hash makes the order of writes exact |
+| [Reviews](review.md) | What random faults don't reach |
