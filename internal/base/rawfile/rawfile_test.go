@@ -2,10 +2,16 @@ package rawfile
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
@@ -16,17 +22,19 @@ func TestItActsAsTheFileDoesWhetherCachedOrNot(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer f.Close()
+	s := newSyncer(t)
 	var want []byte
 	rapid.Check(t, func(t *rapid.T) {
 		place := rapid.IntRange(0, 20_000)
 		at, data := place.Draw(t, "write at"), bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, 1+place.Draw(t, "write"))
-		if err := WriteOut(f, data, int64(at)); err != nil {
+		if err := s.WriteAndSync(f, data, int64(at)); err != nil {
 			t.Fatal(err)
 		}
 		want = append(want, make([]byte, max(at+len(data)-len(want), 0))...)
 		copy(want[at:], data)
 		if rapid.Bool().Draw(t, "evict") {
-			if err := errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), int64(at), 0, unix.FADV_DONTNEED)); err != nil {
+			if err := unix.Fadvise(int(f.Fd()), int64(at), 0, unix.FADV_DONTNEED); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -36,10 +44,66 @@ func TestItActsAsTheFileDoesWhetherCachedOrNot(t *testing.T) {
 			t.Fatalf("read %d of %d bytes, %v", n, len(got), err)
 		}
 	})
-	if err := f.Close(); err != nil {
+}
+
+func newSyncer(t *testing.T) *Syncer {
+	s, err := NewSyncer()
+	if err != nil {
 		t.Fatal(err)
 	}
-	if err := WriteOut(f, []byte{1}, 0); !errors.Is(err, os.ErrClosed) {
-		t.Errorf("writing a closed file gave %v", err)
+	t.Cleanup(func() {
+		if err := s.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return s
+}
+
+func TestAFailedWriteOrFsyncIsReported(t *testing.T) {
+	s := newSyncer(t)
+	for path, want := range map[string]error{"/dev/full": unix.ENOSPC, os.DevNull: unix.EINVAL} { // which has no fsync
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(s.WriteAndSync(f, []byte{1}, 0), f.Close()); !errors.Is(err, want) {
+			t.Errorf("%s gave %v, want %v", path, err, want)
+		}
+	}
+}
+
+// The thread runs Go code behind the runtime's back, so everything that the runtime does to threads is done to it.
+func TestTheThreadSurvivesCollectionsProfilesAndItsOwnEnd(t *testing.T) {
+	f, err := os.Create(filepath.Join(t.TempDir(), "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if pprof.StartCPUProfile(io.Discard) == nil {
+		defer pprof.StopCPUProfile()
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	ctx, stop := context.WithCancel(t.Context())
+	var meddler sync.WaitGroup
+	defer meddler.Wait()
+	defer stop()
+	meddler.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			runtime.GC()
+			runtime.GOMAXPROCS(1 + i%3)
+			runtime.Stack(make([]byte, 1<<16), true)
+			time.Sleep(time.Millisecond)
+		}
+	})
+	s := newSyncer(t)
+	for i := range 300 {
+		want, got := bytes.Repeat([]byte{byte(i)}, 1+i*37), make([]byte, 1+i*37)
+		err := s.WriteAndSync(f, want, int64(i))
+		if _, readErr := f.ReadAt(got, int64(i)); err != nil || readErr != nil || !bytes.Equal(got, want) {
+			t.Fatalf("write %d: %v, %v", i, err, readErr)
+		}
+		if i%50 == 0 {
+			time.Sleep(linger + time.Duration(i-100)*10*time.Microsecond)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
@@ -24,7 +25,7 @@ type spillFile struct {
 }
 
 func openSpillFile(path string, bytes int64) (*spillFile, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC|syscall.O_NOATIME, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("create the spill file: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"syscall"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
@@ -74,7 +75,7 @@ func (c *diskCache) load(most int) error {
 }
 
 func openDiskCache(path string, bytes int64, keep bool) (*diskCache, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOATIME, 0o600)
 	if err != nil {
 		return nil, err
 	}

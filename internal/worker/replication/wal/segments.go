@@ -13,6 +13,7 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/rawfile"
 	"paddock/internal/base/wire"
 )
 
@@ -42,7 +43,7 @@ type segments struct {
 	position atomic.Uint64 // of the latest write
 	closed   atomic.Bool
 	current  *segment // the writer's own copy of files[writing]
-	writer   writer
+	syncer   *rawfile.Syncer
 	work     chan struct{}
 	done     chan struct{}
 
@@ -81,7 +82,9 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 	// on, which new entries must not lead into.
 	s.writing = s.next
 	s.position.Store(s.next)
-	s.writer.aio, _ = newAIO() // a sandbox may refuse it, and then fsyncs only cost more
+	if s.syncer, err = rawfile.NewSyncer(); err != nil {
+		return nil, 0, errors.Join(err, s.closeFiles())
+	}
 	go s.maintain()
 	s.signal()
 	return s, firstEntry(s.writing), nil
@@ -156,9 +159,15 @@ func (s *segments) writeAndSync(data []byte, offset uint64) error {
 	if err != nil {
 		return err
 	}
+	if err := fault.Disk(fault.Write); err != nil {
+		return err
+	}
 	at := int64(offset % SegmentSize)
 	f.written = at + int64(len(data))
-	return s.writer.writeAndSync(f.File, data, at)
+	if err := s.syncer.WriteAndSync(f.File, data, at); err != nil {
+		return err
+	}
+	return fault.Disk(fault.Sync)
 }
 
 // enter returns a segment for writing, and waits if it isn't ready yet.
@@ -296,7 +305,7 @@ func (s *segments) close() error {
 	s.closed.Store(true)
 	s.signal()
 	<-s.done
-	return errors.Join(s.writer.aio.close(), s.closeFiles())
+	return errors.Join(s.syncer.Close(), s.closeFiles())
 }
 
 func (s *segments) closeFiles() (err error) {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 )
 
 // A write begins in the block that holds the last acknowledged entries. Whichever of its sectors reach the disk, those stay.
@@ -46,62 +45,6 @@ func TestATornWriteLosesNothingAcknowledged(t *testing.T) {
 		}
 		if len(found) < acknowledged || !slices.EqualFunc(found, written[:len(found)], stored.equal) {
 			t.Fatalf("found %d entries, of %d acknowledged and %d written", len(found), acknowledged, len(written))
-		}
-	}
-}
-
-func TestAnFsyncsOutcomeIsReportedWithOrWithoutAIO(t *testing.T) {
-	kernel, err := newAIO()
-	if err != nil {
-		t.Log("this kernel has no AIO to give:", err)
-	}
-	defer kernel.close()
-	for _, dir := range []string{t.TempDir(), "/dev/shm"} {
-		f, err := os.CreateTemp(dir, "paddock-log")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer f.Close()
-		defer os.Remove(f.Name())
-		for _, a := range []*aio{kernel, nil} {
-			w := writer{aio: a}
-			for _, size := range []int{1, maxRawWrite + 1} {
-				if err := w.writeAndSync(f, make([]byte, size), 0); err != nil {
-					t.Errorf("%d bytes in %s: %v", size, dir, err)
-				}
-			}
-		}
-		if kernel != nil && (!kernel.submit(f.Fd()) || kernel.await(kernel.reap) != nil) {
-			t.Errorf("an fsync in %s would block a thread", dir)
-		}
-	}
-	// These have no fsync.
-	for _, path := range []string{"/proc/self/stat", os.DevNull} {
-		f, err := os.Open(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer f.Close()
-		if kernel.fdatasync(f.Fd()) == nil {
-			t.Errorf("%s was synced", path)
-		}
-	}
-}
-
-func TestASlowDiskEndsRawWritesForAWhile(t *testing.T) {
-	began := time.Unix(0, 0)
-	for _, c := range []struct{ write, sync, wary time.Duration }{
-		{usualWrite, usualSync, 0},
-		{usualWrite + time.Millisecond, 0, waryFactor * time.Millisecond},
-		{0, usualSync + time.Millisecond, waryFactor * time.Millisecond},
-		{0, time.Minute, maxWary},
-	} {
-		var w writer
-		synced := began.Add(c.write + c.sync)
-		w.learn(began, began.Add(c.write), synced)
-		w.learn(synced, synced, synced)
-		if got := w.waryUntil.Sub(synced); got != c.wary {
-			t.Errorf("after %+v it is wary for %v", c, got)
 		}
 	}
 }
