@@ -97,9 +97,13 @@ type function struct {
 	rest   string
 }
 
+// uninstrumented keeps the race detector's checks out of SQLite. They can see nothing in its memory,
+// which isn't Go's.
+const uninstrumented = "//go:norace\n//go:nocheckptr\n"
+
 func (f function) String() string {
 	if f.method {
-		return "func (m *machine) " + f.name + f.rest
+		return uninstrumented + "func (m *machine) " + f.name + f.rest
 	}
 	return "func " + f.name + f.rest
 }
