@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/threads"
 )
 
 // linger is how long a Syncer keeps its thread with nothing to do.
@@ -38,6 +40,7 @@ type Syncer struct {
 	fd   uintptr
 	data []byte
 	at   int64
+	used time.Duration // of the CPU, since the job before
 
 	mu      sync.Mutex
 	pending bool // a caller waits
@@ -77,6 +80,7 @@ func (s *Syncer) WriteAndSync(f *os.File, data []byte, at int64) error {
 	}
 	runtime.KeepAlive(f)
 	s.data = nil
+	threads.Discount(s.used)
 	if s.reply != 1 {
 		return &os.PathError{Op: "write and sync", Path: f.Name(), Err: syscall.Errno(s.reply - 1)}
 	}
@@ -116,8 +120,10 @@ func (s *Syncer) run() {
 //go:nocheckptr
 func (s *Syncer) serve() {
 	entersyscallblock()
-	for s.awaitRequest() {
+	for before := threadTime(); s.awaitRequest(); {
 		reply := 1 + uint64(s.work())
+		now := threadTime()
+		s.used, before = now-before, now
 		event(unix.SYS_WRITE, s.replyFD, &reply)
 	}
 	exitsyscall()
@@ -156,6 +162,15 @@ func (s *Syncer) work() syscall.Errno {
 			return errno
 		}
 	}
+}
+
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0, 0, 0, 0)
+	return time.Duration(t.Sec*1e9 + t.Nsec)
 }
 
 // event reads or writes an eventfd. Only a read can fail, when there is nothing to read.

@@ -11,6 +11,8 @@ const (
 	// quietShare of half of them in use, for quietFor, halves them.
 	quietShare = 0.75
 	quietFor   = time.Second
+	// leastOverhead is how many times as much the same work costs on several threads as on one, at least.
+	leastOverhead = 1.25
 
 	// A sample that is this late, or finds this many goroutines waiting for each thread, shows a stall
 	// or a burst. Neither can wait for an average.
@@ -58,15 +60,18 @@ func (g *governor) observe(s sample) {
 		g.widen()
 	}
 	g.load += (s.used.Seconds() - g.load*s.length.Seconds()) / max(memory, s.length).Seconds()
-	half := max(g.steady/2, 1)
+	half, loadOnHalf := g.steady/2, g.load
+	if half <= 1 {
+		half, loadOnHalf = 1, g.load/leastOverhead
+	}
 	switch {
 	case g.load > busyShare*float64(g.steady):
 		g.steady, g.quiet = min(2*g.steady, g.cores), 0
-	case g.load >= quietShare*float64(half):
+	case loadOnHalf >= quietShare*float64(half):
 		g.quiet = 0
 	case g.quiet < quietFor:
 		g.quiet += s.length
 	default:
-		g.steady, g.quiet = half, 0
+		g.steady, g.load, g.quiet = half, loadOnHalf, 0
 	}
 }

@@ -20,7 +20,8 @@ import (
 
 // process is the governor of this process, since there is only one GOMAXPROCS.
 var process struct {
-	cores atomic.Int64
+	cores      atomic.Int64
+	discounted atomic.Int64 // CPU time
 
 	mu        sync.Mutex
 	following bool
@@ -59,6 +60,9 @@ func Widen() {
 // Go's scheduler looks at the network only when a thread has nothing to run, but the kernel's interrupts at once.
 func LongWork(busy bool) { change(func(g *governor) { g.longWork = busy }) }
 
+// Discount leaves out of the load some CPU time that none of Go's threads had to give.
+func Discount(used time.Duration) { process.discounted.Add(int64(used)) }
+
 func change(edit func(*governor)) {
 	process.mu.Lock()
 	defer process.mu.Unlock()
@@ -70,5 +74,5 @@ func change(edit func(*governor)) {
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for other arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - process.discounted.Load())
 }

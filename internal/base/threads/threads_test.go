@@ -29,7 +29,7 @@ func TestThreadsSettleOnEnoughForAnySteadyLoad(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g := newGovernor(rapid.IntRange(1, 64).Draw(t, "cores"))
 		g.steady = rapid.IntRange(1, g.cores).Draw(t, "threads")
-		demand, overhead := rapid.Float64Range(0, 80).Draw(t, "demand"), rapid.Float64Range(1, 1.5).Draw(t, "overhead")
+		demand, overhead := rapid.Float64Range(0, 80).Draw(t, "demand"), rapid.Float64Range(leastOverhead, 1.6).Draw(t, "overhead")
 		g.run(8*quietFor, demand, overhead)
 		if g.run(2*quietFor, demand, overhead) > 0 {
 			t.Fatal("it doesn't settle")
