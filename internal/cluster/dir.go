@@ -68,7 +68,8 @@ func readLabel(dir string) (label, error) {
 		damage = fmt.Errorf("%s is empty", path)
 		for block := range slices.Chunk(content, labelBlock) {
 			var l label
-			if damage = decode(path, bytes.TrimRight(block, "\x00"), &l); damage == nil {
+			damage = decode(path, bytes.TrimRight(block, "\x00"), &l)
+			if damage == nil {
 				return l, nil
 			}
 		}

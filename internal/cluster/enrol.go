@@ -62,7 +62,8 @@ func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
 			if err := decode("a worker's head", entry.Head.Settings, &name); err != nil {
 				return nil, err
 			}
-			if after = entry.Name; !slices.Contains(r.Current().Removed, name) {
+			after = entry.Name
+			if !slices.Contains(r.Current().Removed, name) {
 				names = append(names, name)
 			}
 		}

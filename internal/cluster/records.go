@@ -165,7 +165,8 @@ func (r *Records) Update(ctx context.Context, change func(*Record) error) (*Reco
 		}
 		// A claim with no publish would keep readers from settling the old head, so a refused change
 		// publishes that again.
-		if refusal = change(record); refusal != nil {
+		refusal = change(record)
+		if refusal != nil {
 			record, _ = readRecord(head)
 		}
 		record.Version = uint64(n)

@@ -69,7 +69,8 @@ func (s *session) run() {
 	failures, warnAt := 0, time.Now().Add(warnAfter)
 	for next := rand.N(len(servers)); ; next++ {
 		wasLive, err := s.attend(servers[next%len(servers)])
-		if failures++; wasLive {
+		failures++
+		if wasLive {
 			failures, warnAt = 1, time.Now().Add(warnAfter)
 		}
 		if failures > len(servers) {

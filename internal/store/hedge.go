@@ -101,7 +101,8 @@ func (s *stores) raceAfter(ctx context.Context, group []string, q *request, pati
 			// Thousands of calls in a busy store's queue must not all keep waking to look at it.
 			timer.Reset(max(checkEvery, time.Since(r.startedAt)/2))
 		case got := <-r.replies:
-			if r.running--; r.settles(got.err) {
+			r.running--
+			if r.settles(got.err) {
 				return got.data, got.err
 			}
 			r.next()

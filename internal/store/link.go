@@ -67,7 +67,8 @@ func (n *node) report(to string) report {
 			r.Trouble = "can't reach store " + l.name
 			continue
 		}
-		if answering++; r.Trouble == "" && !l.inStep() {
+		answering++
+		if r.Trouble == "" && !l.inStep() {
 			r.Trouble = "copying from store " + l.name
 		}
 	}

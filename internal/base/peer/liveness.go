@@ -125,7 +125,8 @@ func (l *liveness) tick(busy bool) step {
 // come all at once are old news, from a pause or a cut that is over.
 func (l *liveness) deaf() bool {
 	left := max(l.complaint-1, 0)
-	if l.complaint = left; !l.complained.Swap(false) {
+	l.complaint = left
+	if !l.complained.Swap(false) {
 		return false
 	}
 	l.complaint = 2 * silentTicks

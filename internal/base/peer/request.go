@@ -61,7 +61,8 @@ func (r *Request) HandOver(handler func(*Request) error) {
 func (r *Request) QuickReply(parts ...[]byte) (sent bool) {
 	c := r.conn
 	c.mu.Lock()
-	if sent = totalSize(parts) <= chunkSize && c.queued() <= queueWait; sent {
+	sent = totalSize(parts) <= chunkSize && c.queued() <= queueWait
+	if sent {
 		c.enqueue(header{typ: frameReply, call: r.id}, parts...)
 		delete(c.requests, r.id)
 	}

@@ -32,7 +32,8 @@ func (s *starts) admit(start uint64, began, now time.Time) (replaces bool, err e
 		// These may be the delayed last words of a dead process. A live one will dial again.
 		return false, errRestarted
 	}
-	if replaces = !s.since.IsZero(); replaces {
+	replaces = !s.since.IsZero()
+	if replaces {
 		s.former = append(s.former[max(len(s.former)-maxFormerStarts+1, 0):], s.current)
 	}
 	s.current, s.since = start, now

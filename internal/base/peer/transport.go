@@ -214,7 +214,8 @@ func (t *Transport) link(node string, l lane) *link {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if r = t.remotes[node]; r == nil {
+	r = t.remotes[node]
+	if r == nil {
 		r = new(remote)
 		for i := range laneCount {
 			r.links[i] = link{t: t, node: node, lane: i}

@@ -202,7 +202,8 @@ func (s *Storage) get(ctx context.Context, key string, byteRange *string, dst []
 			return err
 		}
 		defer out.Body.Close()
-		if data, etag = dst, aws.ToString(out.ETag); len(dst) > 0 && aws.ToInt64(out.ContentLength) == int64(len(dst)) {
+		data, etag = dst, aws.ToString(out.ETag)
+		if len(dst) > 0 && aws.ToInt64(out.ContentLength) == int64(len(dst)) {
 			_, err = io.ReadFull(out.Body, dst)
 		} else {
 			data, err = io.ReadAll(io.LimitReader(out.Body, storage.MaxFile))
