@@ -47,6 +47,23 @@ its peers do theirs, and must be well for 40 s, or 70 s the second time.
 - A test of the spare showed that a slow first standby was still hurried: it came first in the loop, before the other had been sent the record.
 - A test of a machine that limps once a minute showed it coming back every ten, when its longer probation lapsed.
 
+## Each run on separate machines
+
+p99 in ms from 10 s after each fault began. The machines were shared, and in most runs a host's other guests made one or two of them slow as well.
+
+| Build | Clients | Healthy | 20 ms | 400 ms | Disk | CPU | Loss |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | Go | 17.9 | 52 | 15,200 | 37 | 25 | 20 |
+| Eviction alone | Go | 17.2 | 16.3 | 18.4 | 14.3 | 14.1 | 16.6 |
+| | Any worker | 17.9 | 23.3 | Out already | 23.8 | 21.3 | 21.3 |
+| And clients that ask `/readyz` | Go | 19.5 | 17.2 | 30.5 | 15.5 | 33.8 | 15.7 |
+| | Any worker | 24.3 | 26.9 | 414 | 18.2 | 66.6 | 20.0 |
+| And a standby first, and spread moves | Go | 17.4 | 17.7 | 20.7 | 25.9 | 17.7 | 19.2 |
+| | Any worker | 21.8 | 21.5 | 28.2 | 31.0 | 21.5 | 23.6 |
+
+Asking `/readyz` halved the longest wait at 400 ms, from 31 s to 12, but the generator also sent half as much that way, so its own gain isn't known.
+The spare's measured delay wasn't timed by itself.
+
 ## The table
 
 `internal/base/health` holds what the router, the stores' client and the spare's timer read. It replaced the router's prober and its test for congestion, and the stores'
