@@ -63,8 +63,10 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.StringSliceVar(&o.ops, "ops", nil, "the kinds of operation to draw from, as the report names them (default all)")
 	f.IntVar(&o.Tenants, "tenants", 24, "how many tenants to create")
 	f.Int64Var(&o.LargeMB, "large-mb", 12, "give three of them up to so much of a table with six indexes on UUIDs and the like, which each write adds to")
-	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, limited or have their tokens revoked; 0 also ends scans, listings and migrations")
+	f.IntVar(&o.Episodes, "episodes", 4, "how many short-lived tenants at a time are restored, created again, undeleted, limited or have their tokens revoked; 0 also ends scans, listings and migrations")
 	f.BoolVar(&o.Disposable, "disposable", false, "with --url: also add templates, and migrations that all the cluster's tenants take; neither can be taken back")
+	f.BoolVar(&o.Concurrent, "concurrent", false, "give the tenants the setting that makes plain transactions concurrent")
+	f.BoolVar(&o.Backups, "backups", false, "back up the whole cluster into the run's directory, over and over, and read tenants from each snapshot")
 	f.BoolVar(&o.Proxy, "proxy", false, "send all SQL through a paddock proxy, where no worker's fault excuses an error")
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
@@ -133,7 +135,7 @@ func (o *verifyOptions) complete() error {
 	if o.Dir == "" {
 		o.Dir = fmt.Sprint("verify-", o.Seed)
 	}
-	rules := []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.T2Intact, fault.S2, fault.Receipts, fault.Timeouts}
+	rules := []fault.Rule{fault.StandbyFence, fault.StoreFence, fault.C4, fault.C5, fault.T2Intact, fault.S2, fault.Receipts, fault.Conflicts, fault.Timeouts}
 	for _, rule := range o.off {
 		if !slices.Contains(rules, fault.Rule(rule)) {
 			return fmt.Errorf("there is no safeguard %q: choose from %v", rule, rules)
@@ -154,8 +156,8 @@ func (o *verifyOptions) complete() error {
 	o.schedule.Seed = o.Seed
 	o.Cluster.Workers += o.schedule.Removals
 	o.Cluster.Stores, o.Cluster.SpareStores = 3*(1+o.groups), true
-	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.traffic, o.schedule, o.Off)
+	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }

@@ -26,6 +26,7 @@ const (
 	HistoryFile = "history.jsonl.zst"
 	ReportFile  = "report.txt"
 	ClusterDir  = "cluster"
+	backupDir   = "backup"
 )
 
 // Config describes a run.
@@ -34,10 +35,12 @@ type Config struct {
 	Seed    uint64
 	Setup   string // recorded with the history, to say how to repeat it
 	Tenants int
-	// These three are as in [workload.Config].
+	// These four are as in [workload.Config].
 	LargeMB    int64
 	Episodes   int
 	Disposable bool
+	Concurrent bool
+	Backups    bool // keep backing the cluster up, into Dir
 	Proxy      bool // send all SQL through a `paddock proxy`, which the run starts
 
 	// Either the run starts its own cluster, with some rules perhaps switched off,
@@ -72,6 +75,11 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	if _, err := os.Stat(path); err == nil {
 		return nil, fmt.Errorf("%s already holds a run: choose another directory", c.Dir)
 	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	c.Cluster.Binary = cmp.Or(c.Cluster.Binary, self)
 	recorder, err := history.Create(path, c.Seed, c.Setup)
 	if err != nil {
 		return nil, err
@@ -79,7 +87,10 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	r := &Run{dir: c.Dir}
 	clients := workload.Config{
 		URL: c.URL, AdminToken: c.AdminToken, Seed: c.Seed, History: recorder,
-		Tenants: c.Tenants, LargeMB: c.LargeMB, Episodes: c.Episodes, Disposable: c.Disposable, SameClock: c.URL == "",
+		Tenants: c.Tenants, LargeMB: c.LargeMB, Episodes: c.Episodes, Disposable: c.Disposable, Concurrent: c.Concurrent, SameClock: c.URL == "",
+	}
+	if c.Backups {
+		clients.Backups = workload.Backups{Binary: c.Cluster.Binary, Dir: filepath.Join(c.Dir, backupDir)}
 	}
 	if c.URL == "" {
 		err = r.startCluster(ctx, c, &clients)
@@ -96,12 +107,8 @@ func Start(ctx context.Context, c Config) (*Run, error) {
 	return r, nil
 }
 
-func (r *Run) startCluster(ctx context.Context, c Config, clients *workload.Config) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	c.Cluster.Binary, c.Cluster.Dir = cmp.Or(c.Cluster.Binary, self), filepath.Join(c.Dir, ClusterDir)
+func (r *Run) startCluster(ctx context.Context, c Config, clients *workload.Config) (err error) {
+	c.Cluster.Dir = filepath.Join(c.Dir, ClusterDir)
 	if r.Nemesis, err = nemesis.Start(ctx, c.Cluster, c.Off, clients.History); err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 		if lost && s.OK() && s.Step != history.Rollback {
 			r.fail(Atomic, op, "send %d succeeded in a transaction that was lost", i)
 		}
-		lost = lost || s.Code == streamExpired && s.Step != history.Commit
+		lost = lost || (s.Code == streamExpired || s.Code == busy && op.BySetting) && s.Step != history.Commit
 	}
 }
 
@@ -74,7 +74,8 @@ func removed(faults []history.Fault, worker string, by time.Duration) bool {
 
 // conflicted says whether the send rightly failed because of another transaction.
 func conflicted(op *history.Op, s history.Send) bool {
-	return s.Code == busy && (s.Step == history.Stage && overtaken(op) || s.Step == history.Commit && op.Concurrent)
+	early := op.BySetting && s.Step != history.Begin && s.Step != history.Rollback
+	return s.Code == busy && (early || s.Step == history.Stage && overtaken(op) || s.Step == history.Commit && op.Concurrent)
 }
 
 // overtaken says whether the op is a transaction that could write nothing, because another wrote
@@ -103,6 +104,10 @@ func permitted(s history.Send) (Promise, bool) {
 	case history.Admin:
 		// A move may name a worker that is down or draining.
 		return Documented, transient || s.Status/100 == 2 || s.Status == http.StatusConflict
+	case history.BackUp:
+		return "", true
+	case history.Unpack:
+		return BackedUp, s.OK()
 	case history.Schema:
 		return Migrates, s.OK() || transient
 	case history.Scan: // it may fail part-way, with any error

@@ -36,6 +36,8 @@ const (
 	Documented   Promise = "every answer has a documented status and form"
 	Restores     Promise = "a restore is one commit, which brings back that content and no key"
 	Reborn       Promise = "a name has one tenant at a time, which gets nothing meant for another"
+	Revives      Promise = "an undeleted tenant has every acknowledged commit, and no old token or request"
+	BackedUp     Promise = "a backup that succeeded gives every tenant whole"
 	Revokes      Promise = "a token allows what it says until it is revoked, and nothing after"
 	Limited      Promise = "a tenant's limit holds from when it is set"
 	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
@@ -56,7 +58,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
-		Documented, Restores, Reborn, Revokes, Limited, Migrates, Listed, OnTime, NoPanic,
+		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, OnTime, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )

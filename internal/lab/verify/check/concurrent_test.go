@@ -26,6 +26,8 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 	sighted := func() H { return overlapped(sight(4, 12, 13, 16)) }
 	conflict := func(h H) { h.Ops[concurrent].Sends[3].Code = busy }
 	absent := func(h H) { h.Books[0] = book(4, 12, 13, 16, 24) }
+	bySetting := func(h H) { h.Ops[concurrent].BySetting = true }
+	early := func(h H) { refuse(&h.Ops[concurrent].Sends[2], 200, busy) }
 	superseded := func(h H) { h.Ops[other].Sends[0].Lease = 2 }
 	lost := func(h H) { refuse(&h.Ops[concurrent].Sends[3], 200, streamExpired) }
 	for name, c := range map[string]struct {
@@ -40,6 +42,9 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 		"commit is lost":                     {overlapped(), []func(H){absent}, []Promise{Durable}},
 		"slip isn't what its client saw":     {overlapped(), []func(H){func(h H) { h.Books[0].Misfiled = 1 }}, []Promise{Serializable}},
 		"ordinary one meets a conflict":      {sighted(), []func(H){conflict, absent, func(h H) { h.Ops[concurrent].Concurrent = false }}, []Promise{Documented}},
+		"hot statement meets the conflict":   {sighted(), []func(H){bySetting, early, absent, lost}, nil},
+		"early conflict with no setting":     {sighted(), []func(H){early, absent, lost}, []Promise{Atomic}},
+		"commit follows an early conflict":   {overlapped(), []func(H){bySetting, early}, []Promise{Atomic}},
 		"old lease answers from a snapshot":  {overlapped(), []func(H){superseded, lost, absent}, nil},
 		"old lease answers the commit":       {overlapped(), []func(H){superseded}, []Promise{Fenced}},
 		"old lease gives the first snapshot": {overlapped(), []func(H){superseded, lost, absent, func(h H) { h.Ops[concurrent].Sends[1] = ok(history.Slip, 43) }}, []Promise{Fenced}},

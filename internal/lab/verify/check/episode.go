@@ -14,7 +14,7 @@ import (
 )
 
 var promiseOf = map[history.Theme]Promise{
-	history.Restoring: Restores, history.Rebirth: Reborn, history.Revoking: Revokes, history.Limiting: Limited,
+	history.Restoring: Restores, history.Rebirth: Reborn, history.Revival: Revives, history.Revoking: Revokes, history.Limiting: Limited,
 }
 
 // An episode that takes longer to search counts as broken: it was not shown to be sound.
@@ -34,7 +34,7 @@ type event struct {
 func checkEpisode(r *Report, ops []*history.Op) {
 	r.Episodes++
 	promise := promiseOf[ops[0].Theme]
-	if ops[0].Theme != history.Rebirth { // a new tenant starts its txids again
+	if promise != Reborn && promise != Revives { // a new tenant starts its txids again
 		checkHeaders(r, ops)
 	}
 	var operations []porcupine.Operation

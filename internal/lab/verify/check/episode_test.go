@@ -67,6 +67,28 @@ func lasts(op *history.Op, seconds int) {
 // Each story starts with the tenant "first" and its token 1, and is told twice: as a sound cluster
 // would answer, and with one wrong answer.
 var stories = map[history.Theme]map[string]func(s *story, wrong bool){
+	history.Revival: {
+		"comes back without its last commit": func(s *story, wrong bool) {
+			_, a := s.write()
+			_, b := s.write(a)
+			s.do(history.Deletion)
+			s.create("second").Revives = true
+			s.audit(either(wrong, []history.Mark{a}, []history.Mark{a, b})...)
+		},
+		"comes back as an earlier tenant was": func(s *story, wrong bool) {
+			s.do(history.Deletion)
+			s.create("second").Revives = true
+			_, a := s.write()
+			s.do(history.Deletion)
+			s.create("third").Revives = true
+			s.audit(either(wrong, nil, []history.Mark{a})...)
+		},
+		"takes an old token": func(s *story, wrong bool) {
+			s.do(history.Deletion)
+			s.create("second").Revives = true
+			s.audit().Token = either(wrong, 1, 0)
+		},
+	},
 	history.Restoring: {
 		"restores other content": func(s *story, wrong bool) {
 			_, a := s.write()

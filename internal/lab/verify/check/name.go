@@ -35,6 +35,7 @@ type name struct {
 	gone   time.Duration // when a client first learned of the last deletion
 	id     string        // empty until a client has seen it
 	book   history.Sight // zero if it has no tables
+	kept   history.Sight // the book of the last deleted tenant, in an episode that undeletes
 	tokens uint64        // a bit for each that works
 	limit  int64
 	asked  time.Duration // when the latest Show that has given a limit began
@@ -74,6 +75,8 @@ func (n name) after(e event) (name, bool) {
 func (n name) objections(e event) []string {
 	withToken := e.op.Token != 0 && e.Step != history.Mint && e.Step != history.Admin
 	switch {
+	case e.op.Revives && n.kept == history.Sight{}:
+		return []string{noTenant}
 	case e.Step == history.Creation && n.exists:
 		return []string{alreadyExists}
 	case e.Step == history.Creation:
@@ -100,9 +103,16 @@ func (n name) objections(e event) []string {
 func (n name) apply(e event) (name, bool) {
 	switch e.Step {
 	case history.Creation:
-		n = name{exists: true, born: e.Start, book: e.op.Content}
+		n = name{exists: true, born: e.Start, book: e.op.Content, kept: n.kept}
+		if e.op.Revives {
+			n.book = n.kept
+		}
 	case history.Deletion:
+		book := n.book
 		n = name{gone: e.deadline()}
+		if e.op.Theme == history.Revival {
+			n.kept = book
+		}
 	case history.Mint:
 		n.tokens |= 1 << e.op.Token
 	case history.Revoke:

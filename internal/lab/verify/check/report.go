@@ -82,7 +82,7 @@ func newReport(h *history.History) *Report {
 // triedBy names the step that must succeed for a promise to be put to the test. Any run tests the others.
 var triedBy = map[Promise]history.Step{
 	Restores: history.Restore, Reborn: history.Creation, Revokes: history.Revoke, Limited: history.Limit,
-	Migrates: history.Schema, Listed: history.List, OnTime: history.Timed, Serializable: history.Slip,
+	Migrates: history.Schema, Listed: history.List, OnTime: history.Timed, Serializable: history.Slip, BackedUp: history.Unpack,
 }
 
 func unjudged(h *history.History) []Promise {
@@ -93,6 +93,9 @@ func unjudged(h *history.History) []Promise {
 		}
 	}
 	promises := slices.DeleteFunc(slices.Clone(Safety), func(p Promise) bool { return succeeded[triedBy[p]] })
+	if !slices.ContainsFunc(h.Ops, func(op history.Op) bool { return op.Revives && op.Sends[0].Succeeded() }) {
+		promises = append(promises, Revives)
+	}
 	if len(h.Logs) == 0 {
 		promises = append(promises, NoPanic)
 	}

@@ -86,8 +86,8 @@ func minted(token int, episode []*history.Op) time.Duration {
 func (t timing) checkSends(op *history.Op, episode []*history.Op) {
 	for i, s := range op.Sends {
 		took := s.End - s.Start - s.Lingered
-		if s.Step == history.Copy || took <= patience && !single(s) {
-			continue // a copy spans several requests
+		if s.Step == history.Copy || s.Step == history.BackUp || s.Step == history.Unpack || took <= patience && !single(s) {
+			continue // a copy or a backup spans several requests
 		}
 		victim, silence, compound := t.excuses(s)
 		if took > patience && !silence && (!s.Lengthy || !compound) {

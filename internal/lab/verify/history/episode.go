@@ -6,10 +6,11 @@ type Theme string
 
 // The themes.
 const (
-	Restoring Theme = "restore" // it is restored to earlier points
-	Rebirth   Theme = "rebirth" // it is deleted, and created again
-	Revoking  Theme = "revoke"  // its tokens are revoked
-	Limiting  Theme = "limit"   // its limit on transactions is changed
+	Restoring Theme = "restore"  // it is restored to earlier points
+	Rebirth   Theme = "rebirth"  // it is deleted, and created again
+	Revival   Theme = "undelete" // it is deleted, and brought back
+	Revoking  Theme = "revoke"   // its tokens are revoked
+	Limiting  Theme = "limit"    // its limit on transactions is changed
 )
 
 // The steps that only episodes have.
@@ -35,6 +36,7 @@ type Role struct {
 	ReadOnly bool `json:"read_only,omitempty"` // that token is
 	// Content is the book that a Creation or a Restore should give. It is zero for a tenant with no tables.
 	Content   Sight `json:"content,omitzero"`
+	Revives   bool  `json:"revives,omitempty"`   // its Creation should give the book of the last deleted tenant instead
 	Limit     int64 `json:"limit,omitempty"`     // that it sets
 	Oversized bool  `json:"oversized,omitempty"` // its write exceeds any such limit
 }

@@ -40,9 +40,11 @@ type Op struct {
 	// Surprising says that it began as transactions do that only read, so it may be overtaken at once.
 	Surprising bool `json:"surprising,omitempty"`
 	// Concurrent says that it began with BEGIN CONCURRENT, so its COMMIT may meet a conflict.
-	Concurrent bool          `json:"concurrent,omitempty"`
-	To         string        `json:"to,omitempty"` // the worker that a move names
-	At         time.Duration `json:"at,omitempty"` // the time that a fork names
+	Concurrent bool `json:"concurrent,omitempty"`
+	// BySetting says that its tenant's setting makes it so. A hot statement may then meet the conflict instead.
+	BySetting bool          `json:"by_setting,omitempty"`
+	To        string        `json:"to,omitempty"` // the worker that a move names
+	At        time.Duration `json:"at,omitempty"` // the time that a fork names
 	// Migration is the number, from 1, of the migration that it adds. Such an op has no tenant.
 	Migration int `json:"migration,omitempty"`
 	Role
@@ -69,6 +71,8 @@ const (
 	Past     Step = "past"     // reads a fork made at the txid of the op's first read
 	Timed    Step = "timed"    // reads a fork made at the op's time
 	Ghost    Step = "ghost"    // reads a copy that was deleted, or whose creation was refused
+	BackUp   Step = "back-up"  // runs a backup, which a fault may stop
+	Unpack   Step = "unpack"   // checks, prunes or exports from a backup that has succeeded
 	Migrate  Step = "migrate"  // adds or amends a migration
 	Schema   Step = "schema"   // asks how many migrations the tenant has taken
 	Scan     Step = "scan"     // reads the book at the start and the end of a long streamed answer

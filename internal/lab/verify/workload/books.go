@@ -100,6 +100,16 @@ func (w *Workload) create(ctx context.Context, t *tenant) error {
 	return err
 }
 
+func (w *Workload) makeConcurrent(ctx context.Context) error {
+	if !w.Concurrent {
+		return nil
+	}
+	return w.forEachTenant(func(t *tenant) error {
+		_, err := w.persist(ctx, w.admin(http.MethodPut, "tenants/"+t.name+"/limits", object{"concurrent": true}))
+		return err
+	})
+}
+
 // RecordBooks reads every tenant's final content into the history. It first puts each to sleep, so
 // that what it reads has been through storage.
 func (w *Workload) RecordBooks(ctx context.Context) {

@@ -44,6 +44,11 @@ func (o *op) export() {
 // copy makes a copy of the tenant and reads it as if it were the tenant. It then damages the copy,
 // deletes it, and later looks for it. Its name goes to another tenant's copy, where any trace would show.
 func (o *op) copy(step history.Step, create func(name string) reply) {
+	o.copySince(o.History.Now(), step, create)
+}
+
+// copySince is copy, for a copy that must have every commit from before start.
+func (o *op) copySince(start time.Duration, step history.Step, create func(name string) reply) {
 	twin := &tenant{name: fmt.Sprint(o.Tenant, "-copy-", o.ID), token: o.AdminToken}
 	select {
 	case twin.name = <-o.freedNames:
@@ -56,7 +61,6 @@ func (o *op) copy(step history.Step, create func(name string) reply) {
 		return s
 	}
 
-	start := o.History.Now()
 	switch create(twin.name).Status {
 	case http.StatusCreated:
 		if read := use(twin.readRequest(step)); step == history.Copy {

@@ -15,6 +15,7 @@ const (
 	importing  Kind = "import"
 	templating Kind = "from-template"
 	deleting   Kind = "delete"
+	undeleting Kind = "undelete"
 	showing    Kind = "show"
 	minting    Kind = "token"
 	revoking   Kind = "revoke"
@@ -32,7 +33,7 @@ type theme struct {
 }
 
 // The rebirth comes up twice, since it has the most ways to go wrong.
-var themes = []theme{restores, rebirths, revocations, rebirths, limits}
+var themes = []theme{restores, rebirths, revocations, rebirths, limits, revivals}
 
 var (
 	restores = theme{history.Restoring, 0, []choice{
@@ -62,6 +63,18 @@ var (
 		{limiting, 2, (*op).setLimit},
 		{schemaRead, 4, (*op).readSchema},
 		{Move, 2, (*op).move},
+		{Sleep, 2, (*op).sleep},
+	}}
+	revivals = theme{history.Revival, 50, []choice{
+		{Read, 15, (*op).read},
+		{Write, 45, (*op).write},
+		{CursorWrite, 5, (*op).cursorWrite},
+		{showing, 3, (*op).show},
+		{deleting, 10, (*op).delete},
+		{undeleting, 25, (*op).undelete},
+		{minting, 10, (*op).mint},
+		{schemaRead, 4, (*op).readSchema},
+		{Move, 3, (*op).move},
 		{Sleep, 2, (*op).sleep},
 	}}
 	revocations = theme{history.Revoking, 15, []choice{
@@ -135,6 +148,11 @@ func (o *op) forkOrigin() {
 }
 
 func (o *op) delete() { o.call(history.Deletion, http.MethodDelete, "", nil) }
+
+func (o *op) undelete() {
+	o.Revives = true
+	o.call(history.Creation, http.MethodPost, "/undelete", nil)
+}
 
 func (o *op) show() { o.call(history.Show, http.MethodGet, "", nil) }
 

@@ -62,6 +62,7 @@ func (o *op) transaction() {
 	if o.Surprising {
 		read = glanceSQL
 	}
+	o.noteSetting()
 	if s, ok := o.begin(begin, read); ok && s.stageAll(s.stage) {
 		s.end()
 	}
@@ -71,20 +72,32 @@ func (o *op) transaction() {
 // neither can commit after another has.
 func (o *op) concurrent() {
 	o.Parts, o.Concurrent = 1+o.random.IntN(3), true
+	begin := "BEGIN CONCURRENT"
+	o.noteSetting()
+	if o.BySetting {
+		begin = []string{begin, "BEGIN", "BEGIN IMMEDIATE"}[o.ID%3]
+	}
 	if o.oneIn(2) {
 		s := &stream{op: o, roams: o.oneIn(5)}
-		if s.step(history.Begin, 0, execute(statement("BEGIN CONCURRENT"))).OK() && s.stageAll(s.slip) {
+		if s.step(history.Begin, 0, execute(statement(begin))).OK() && s.stageAll(s.slip) {
 			s.end()
 		}
 		return
 	}
-	s, ok := o.begin("BEGIN CONCURRENT", readSQL)
+	s, ok := o.begin(begin, readSQL)
 	stage := s.stage
 	if o.oneIn(2) {
 		stage = s.slip
 	}
 	if ok && s.stageAll(stage) {
 		s.end()
+	}
+}
+
+// noteSetting records it if the tenant's setting makes the op's transaction concurrent.
+func (o *op) noteSetting() {
+	if o.Config.Concurrent && o.episode == nil {
+		o.Concurrent, o.BySetting, o.Deferred, o.Surprising = true, true, false, false
 	}
 }
 
@@ -135,7 +148,10 @@ func (s *stream) end() {
 
 func (o *op) readTransaction() { o.readTwice("BEGIN TRANSACTION READONLY") }
 
-func (o *op) glance() { o.readTwice("BEGIN") }
+func (o *op) glance() {
+	o.noteSetting()
+	o.readTwice("BEGIN")
+}
 
 func (o *op) readTwice(begin string) {
 	s, ok := o.begin(begin, glanceSQL)

@@ -25,10 +25,12 @@ type Config struct {
 	Proxy      string // if set, the URL of a proxy, to which all SQL goes in place of a worker
 	AdminToken string
 	Tenants    int
-	LargeMB    int64 // the first tenant also has so much of indexed payments, the second half of it, and the third a third
-	Episodes   int   // how many are played at a time, beside the tenants' traffic
-	Disposable bool  // the cluster is, so the run may add migrations and templates, which never go away
-	SameClock  bool  // the cluster runs on this machine
+	LargeMB    int64   // the first tenant also has so much of indexed payments, the second half of it, and the third a third
+	Episodes   int     // how many are played at a time, beside the tenants' traffic
+	Disposable bool    // the cluster is, so the run may add migrations and templates, which never go away
+	Concurrent bool    // the lasting tenants get the setting of that name
+	Backups    Backups // none if zero
+	SameClock  bool    // the cluster runs on this machine
 	Seed       uint64
 	History    *history.Recorder
 }
@@ -70,7 +72,7 @@ func New(ctx context.Context, c Config) (*Workload, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}
 	w := &Workload{Config: c, freedNames: make(chan string, 16), http: &http.Client{Transport: transport}}
 	w.prefix = fmt.Sprintf("verify-%08x", rand.Uint32())
-	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.addPayments, w.createOrigins} {
+	for _, prepare := range []func(context.Context) error{w.findWorkers, w.addFirstMigration, w.createTenants, w.addPayments, w.makeConcurrent, w.createOrigins} {
 		if err := prepare(ctx); err != nil {
 			return nil, err
 		}
@@ -98,6 +100,9 @@ func (w *Workload) Start(t Traffic) {
 	}
 	if w.Disposable {
 		w.running.Go(func() { w.migrate(stream(-1)) })
+	}
+	if w.Backups.Dir != "" {
+		w.running.Go(func() { w.backUp(stream(-1 << 16)) })
 	}
 	if w.Episodes > 0 {
 		for i, home := range workers {

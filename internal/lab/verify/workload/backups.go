@@ -1,0 +1,73 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+// Backups says with which program the run takes backups, and where it keeps them.
+type Backups struct{ Binary, Dir string }
+
+const (
+	backingUp  Kind = "backup"
+	fromBackup Kind = "from-backup"
+)
+
+const readPerBackup = 4 // tenants
+
+// backUp takes one backup after another, and reads a few tenants from each that succeeds.
+func (w *Workload) backUp(random *rand.Rand) {
+	place := filepath.Join(w.Backups.Dir, "place")
+	_ = os.MkdirAll(place, 0o700) // if it is missing, every backup fails and the report shows that
+	for w.Pause(time.Duration(random.Int64N(int64(2 * time.Second)))) {
+		start, sound := w.History.Now(), false
+		w.newOp(backingUp, w.tenants[0], Worker{}, 0).run(func(o *op) {
+			sound = o.command(history.BackUp, "run", place) &&
+				(random.IntN(2) == 0 || o.command(history.Unpack, "prune", place, "--keep-days", "0")) &&
+				(random.IntN(4) > 0 || o.command(history.Unpack, "check", place, "--pages"))
+		}, func() {})
+		for i := 0; sound && i < readPerBackup; i++ {
+			o := w.newOp(fromBackup, w.drawTenant(random), w.Workers[random.IntN(len(w.Workers))], random.Uint64())
+			exported := make(chan struct{})
+			w.running.Go(func() { o.run(func(o *op) { o.readBackup(place, start, exported) }, func() {}) })
+			<-exported
+		}
+	}
+}
+
+// readBackup reads its tenant from the latest snapshot, whose backup began at start. It closes exported once it has left the place.
+func (o *op) readBackup(place string, start time.Duration, exported chan<- struct{}) {
+	path := filepath.Join(o.Backups.Dir, "export.db")
+	o.command(history.Unpack, "export", place, o.Tenant, path)
+	file, err := os.ReadFile(path)
+	_ = os.Remove(path) // or the next export fails
+	close(exported)
+	if err == nil {
+		o.copySince(start, history.Copy, func(name string) reply { return o.do(o.home, o.upload("tenants/"+name, file)) })
+	}
+}
+
+// command runs and records a `paddock backup` command, and says whether it succeeded.
+func (o *op) command(step history.Step, args ...string) bool {
+	var urls []string
+	for _, w := range o.Workers {
+		urls = append(urls, w.URL)
+	}
+	cmd := exec.Command(o.Backups.Binary, append([]string{"backup"}, args...)...)
+	cmd.Env = append(os.Environ(), "PADDOCK_URL="+strings.Join(urls, ","), "PADDOCK_TOKEN="+o.AdminToken)
+	s := history.Send{Step: step, Worker: "backup " + args[0], Start: o.History.Now(), Status: http.StatusOK}
+	output, err := cmd.CombinedOutput()
+	s.End = o.History.Now()
+	if err != nil {
+		s.Status, s.Code, s.Message = http.StatusInternalServerError, "COMMAND_FAILED", string(output)+err.Error()
+	}
+	o.Sends = append(o.Sends, s)
+	return err == nil
+}
