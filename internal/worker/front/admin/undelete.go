@@ -59,7 +59,16 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if len(kept) == 0 {
 		return api.Tenant{}, api.Errorf(api.TenantNotFound, "no such deleted tenant %q is kept: `paddock tenant deleted` shows those that are", name)
 	}
-	head, err := t.revive(ctx, kept[len(kept)-1], as, order.Point)
+	old := kept[len(kept)-1]
+	target, err := t.state(ctx, as)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	since := target.Promised
+	if as == name && order.ID == "" {
+		since = old.Head.Born // if a later tenant has been deleted since the listing, this one is no longer the latest
+	}
+	head, err := t.revive(ctx, old, as, since, order.Point)
 	if outside, ok := errors.AsType[*history.RangeError](err); ok {
 		return api.Tenant{}, api.Errorf(api.OutOfRange, "%v", outside)
 	}
@@ -70,16 +79,12 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	return t.examined(ctx, revived), err
 }
 
-func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, at api.Point) (lease.Head, error) {
+func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, since lease.Number, at api.Point) (lease.Head, error) {
 	point, err := history.PointOf(at, old.Head.TXID)
 	if err != nil {
 		return lease.Head{}, err
 	}
 	settings, err := t.settingsOfRevived(ctx, old, at)
-	if err != nil {
-		return lease.Head{}, err
-	}
-	target, err := t.state(ctx, as)
 	if err != nil {
 		return lease.Head{}, err
 	}
@@ -92,7 +97,7 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, at 
 	defer past.Close()
 	content := past.Snapshot()
 	defer content.Release()
-	return t.Provisioner.Fork(ctx, as, target.Promised, content, settings)
+	return t.Provisioner.Fork(ctx, as, since, content, settings)
 }
 
 // settingsOfRevived keeps the limits and the migrations taken. Content from the past is held, as a fork's is.
