@@ -1,0 +1,37 @@
+package cluster
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestARestoredClusterKeepsItsOwnNodesAndBackups(t *testing.T) {
+	old := Record{
+		Version: 40, Removed: []string{"w0"}, Draining: []string{"w1"}, Backup: Backup{Due: time.Hour},
+		Retention: time.Minute, Keys: []byte("old keys"), Migrations: []byte("old plan"),
+	}
+	got := Record{Version: 2, Removed: []string{"w9"}, Restoring: "a snapshot", Keys: []byte("new keys")}
+	got.Adopt(old)
+	want := Record{Version: 2, Removed: []string{"w9"}, Restoring: "a snapshot", Retention: old.Retention, Keys: old.Keys, Migrations: old.Migrations}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if want := (Record{Retention: old.Retention, Keys: old.Keys, Migrations: old.Migrations}); !reflect.DeepEqual(old.Portable(), want) {
+		t.Errorf("a backup would hold %+v", old.Portable())
+	}
+}
+
+func TestADamagedRecordIsNeverRead(t *testing.T) {
+	whole := encode(Record{Version: 3, Removed: []string{"w0"}})
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1
+		for _, damaged := range [][]byte{flipped, whole[:i]} {
+			if decode("a record", damaged, new(Record)) == nil {
+				t.Errorf("%q was read", damaged)
+			}
+		}
+	}
+}

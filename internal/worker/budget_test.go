@@ -1,0 +1,50 @@
+package worker
+
+import "testing"
+
+const (
+	mib = 1 << 20
+	gib = 1 << 30
+)
+
+func TestTheDefaultsFollowTheMachineWithinLimits(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	type sizes struct{ memory, cache, log, spool, cores int64 }
+	for name, c := range map[string]struct {
+		config Config
+		host   machine
+		want   sizes
+	}{
+		"tiny":     {Config{OnHost: 1}, machine{200 * mib, 512 * mib, 1}, sizes{128 * mib, 128 * mib, 128 * mib, 256 * mib, 1}},
+		"ordinary": {Config{OnHost: 1}, machine{4 * gib, 32 * gib, 4}, sizes{2 * gib, 8 * gib, 4 * gib, 2 * gib, 4}},
+		"huge":     {Config{OnHost: 1}, machine{512 * gib, 8192 * gib, 64}, sizes{4 * gib, 32 * gib, 8 * gib, 16 * gib, 64}},
+		"shared":   {Config{OnHost: 4}, machine{8 * gib, 128 * gib, 10}, sizes{1 * gib, 8 * gib, 4 * gib, 2 * gib, 3}},
+		"crowded":  {Config{OnHost: 16}, machine{8 * gib, 128 * gib, 4}, sizes{256 * mib, 2 * gib, 1 * gib, 512 * mib, 2}},
+		"chosen": {
+			Config{OnHost: 1, Memory: 48 * gib, CacheDisk: 500 * gib}, machine{64 * gib, 1024 * gib, 8}, sizes{48 * gib, 500 * gib, 8 * gib, 16 * gib, 8},
+		},
+	} {
+		b := c.config.share(c.host)
+		if got := (sizes{b.memory, b.cacheDisk, b.logDisk, b.spoolDisk, int64(b.cores)}); got != c.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestAnOperatorsThreadsAreNotShared(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "12")
+	config := Config{OnHost: 4}
+	if cores := config.share(machine{8 * gib, 128 * gib, 12}).cores; cores != 12 {
+		t.Errorf("got %d threads", cores)
+	}
+}
+
+func TestThePartsOfAnyMemoryFitInIt(t *testing.T) {
+	for memory := int64(minMemory); memory < 1024*gib; memory += memory / 3 {
+		config := Config{OnHost: 1, Memory: memory}
+		b := config.share(machine{})
+		if min(b.pages, b.idle, b.bodies) <= 0 || b.sqlite+b.pages+b.heap > memory*95/100 || b.idle >= b.sqlite || b.bodies+b.forwarded >= b.heap {
+			t.Errorf("%d MiB are divided as %+v", memory/mib, b)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+	"paddock/internal/store"
+)
+
+func slowAs(state cluster.State) func(*cluster.Member) {
+	return func(m *cluster.Member) { m.Slow, m.State = "its disk", state }
+}
+
+func (s *survey) backedUp(ago, due time.Duration) {
+	s.now = time.Unix(1e9, 0)
+	s.record.Backup = cluster.Backup{Time: s.now.Add(-ago), Due: due}
+}
+
+func TestWhichProblemsPutDataAtRisk(t *testing.T) {
+	for _, c := range []struct {
+		change    func(*survey)
+		redundant bool
+		says      string
+	}{
+		{func(s *survey) { s.loads["w1"] = cluster.Load{WrongStorage: "it is empty"} }, false, "wrong storage: w1 (it is empty)"},
+		{func(s *survey) { s.self, s.storage = "w0", storage.ErrWrongStorage }, false, "wrong storage: w0"},
+		{func(s *survey) { delete(s.loads, "w2"); s.change("w2", func(m *cluster.Member) { m.Storage = 7 }) }, false, "same storage as this worker's: w2"},
+		{func(s *survey) { s.stores[1].State = store.Misplaced }, false, "empty in their whole group: s1"},
+		{func(s *survey) { s.losses.waiting = []string{"acme"} }, false, "their heads: acme"},
+		{func(s *survey) { s.losses.searching = true }, true, "hasn't finished"},
+		{func(s *survey) { s.change("w0", slowAs(cluster.Slow)) }, true, "Workers that are slow: w0 (its disk)"},
+		{func(s *survey) { s.change("w0", slowAs(cluster.Up)) }, true, "too few others are at work: w0 (its disk)"},
+		{func(s *survey) { s.change("s0", slowAs(cluster.Up)) }, true, "Stores that are slow: s0 (its disk)"},
+		{func(s *survey) { s.backedUp(time.Hour, 2*time.Hour) }, true, "All is well"},
+		{func(s *survey) { s.backedUp(1000*time.Hour, 0) }, true, "All is well"},
+		{func(s *survey) { s.backedUp(3*time.Hour, 2*time.Hour) }, true, "3h0m0s old, and overdue"},
+		{func(s *survey) { s.record.Restoring = "a snapshot" }, true, "restore from a backup has not finished"},
+	} {
+		s := healthy()
+		c.change(s)
+		if got := s.judge(); got.Redundant != c.redundant || !strings.Contains(fmt.Sprint(got), c.says) {
+			t.Errorf("got %+v; want redundant = %v, and %q", got, c.redundant, c.says)
+		}
+	}
+}
