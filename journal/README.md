@@ -34,6 +34,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The HTTP server](http-server.md) | fasthttp, which saves a tenth of all CPU |
 | [The transport](transport.md) | Frames of our own over TLS, in batches |
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |
+| [Refusals](refusals.md) | Inside a transaction every refusal comes in a 200, by a mark on the baton |
 | [Admission](admission.md) | Cores, memory and disk are shared by tenant |
 
 ## SQL

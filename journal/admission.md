@@ -66,6 +66,9 @@ After that, each of a commit's hops waited for the end of a thread's time slice.
 to leave it, and an idle thread that holds one of Go's locks may not run for long. The longer slice needs Linux 6.12, and a goroutine tied to its
 thread, which must be undone before a cursor's coroutine switches.
 
+Index builds first wait for storage, so all had started before any was known to be long. Having `CREATE INDEX` wait for a slot from the start took
+the neighbours' p99 from 46 to 102 ms (five runs) to 32 and 35.
+
 A posting that is kept from its core for 2 ms looked long too, and queued behind every report's first 10 ms. A task's free time now
 also needs 64 ticks of SQLite's.
 
@@ -79,7 +82,7 @@ The places are now shared by the same rule as the bytes.
 
 ### Overload
 
-| Three or ten times the peak | Goodput, % of the peak | Healthy writers replaced |
+| Two to ten times the peak | Goodput, % of the peak | Healthy writers replaced |
 |---|---|---|
 | 87dad97 | 71, 77 | 794, 0 |
 | A gate that refuses at once when 4 windows wait | 48 to 92; 36 and 59 with a window of 96 a core | 0 to 2,912 |
@@ -88,11 +91,15 @@ The places are now shared by the same rule as the bytes.
 The wrong guess was that a quick refusal is a cheap one. A client with a fixed number of connections sends its next request as soon as it is
 refused. At 30,000 refusals a second, every hop of an admitted request waited behind them in the poller, and goodput fell from 18,000 to 3,000.
 Making the heavy tenants wait holds their clients back. It follows that the generator, with 8,192 requests outstanding, never gets to
-send much more than the peak. Clients that open connections without limit would still cost about a sixth of a commit for each refusal.
+send much more than the peak. Clients that open connections without limit would still make the worker pay for each refusal.
 
 In the one run whose logs were kept, the takeovers weren't failovers. A worker that shared three cores with two others used under 80% of the two
 that it counted, waited three times as long for them as its peers, and handed its tenants over as a slow machine. A worker with a queue at a gate
 now reports its cores as full.
+
+With `--memory 512MB` both 87dad97 and the first gate collapsed to 5 or 6% of the peak, and replaced over 5,000 writers. About 2,700 connections took
+the live heap past its limit, and the collector ran without a break. The limit now rises by 64 KB for each goroutine past a few hundred, which gave 83% and no
+takeover, at 664 MB. Refusing connections would keep the budget, but would shut out the light tenants' too.
 
 ### Failovers
 
@@ -101,6 +108,23 @@ It now holds a burst for 5 s. And when takeovers make everything slow, held requ
 the window. The router and the host now say which requests will be held, and those pass outside it. With that, four stampedes with the gates
 and four without gave bystanders a p99 of 1.2 to 2.0 s and 1.3 to 1.7 s. Admission doesn't make a stampede cheaper: on these machines the
 workers spent it on first touches of memory, for 8,000 new connections and the reopened tenants' pages.
+
+## Before and after
+
+Three runs of each, in turn, on a quiet machine. Memory is a worker's peak in MB, with a budget of 512, and p99 the neighbours', in ms.
+
+| Case | 87dad97: finished | p99 | Memory | Now: finished | p99 | Memory |
+|---|---|---|---|---|---|---|
+| `reports` | 0 of 200 | 279 to 430 | 1,009 to 1,014 | 200 | 8 to 9 | 403 to 414 |
+| `sorts` | 0 of 300 | 1,114 to 1,950 | 3,085 to 3,128 | 300 | 8 to 16 | 411 to 422 |
+| `blobs` | 100, with 262 to 339 takeovers | 4,850 to 5,374 | 1,853 to 2,009 | 100, with 0 to 2 new leases | 9 to 23 | 214 to 263 |
+| `indexes` | 100 | 279 to 672 | 1,432 to 1,440 | 100 | 16 to 25 | 401 to 404 |
+| `snapshots` | 651 to 971 of 2,500 | 10 to 75 | 2,043 to 2,869 | 28 to 82 | 6 to 11 | 442 to 504 |
+| `uploads` | 1 of 14 | 6 to 64 | 305 to 313 | 14 | 27 to 84 | 295 to 299 |
+| `readers` | 48 to 58 of 120 | 48 to 89 | 736 to 886 | 120 | 53 to 68 | 244 to 250 |
+| `writes` | 3 of 40 | 178 to 229 | 376 to 439 | 40 | 184 to 205 | 410 to 414 |
+
+At ten times the peak, goodput went from 77 to 88% to 86 to 100%, and the light tenants' p99 from 0.7 to 1.5 s to 0.4 to 0.6 s. On that machine neither build replaced a writer.
 
 ## Tried and dropped
 
