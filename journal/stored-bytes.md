@@ -64,6 +64,9 @@ Random keys were tuned on a tenant of 150 MB with checkpoints four times as freq
 | 80% | 150% | No | 1,121 | 3,042 | 2,153 | 579 | 406 | 7,322 |
 | 120% | 150% | Yes | 1,122 | 2,618 | 2,726 | 596 | 598 | 7,682 |
 
+We kept the limit of 50% on garbage, since standbys and cold opens fetch whole files, and let patches reach the page's size, which suits the ledger.
+At 600 MB that levels off at 7,000 to 8,600 bytes. At 5 GB, each 200,000 commits stored 3,489, 4,944, 7,512, 10,257, 8,433 and 8,354, in up to 1,768 files.
+
 ## Wrong guesses
 
 - **That an insert changes one page a little.** We expected 20 patches for each whole page, and 4 KB a commit. But a leaf that fills up is balanced
