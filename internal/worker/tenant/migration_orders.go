@@ -30,13 +30,16 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 	if plan.Revision < order.Revision {
 		return call.Answer{}, errOldPlan
 	}
-	var result api.MigrationResult
+	var result any
 	switch {
 	case order.DryRun != "":
 		result, err = a.dryRun(ctx, order.DryRun)
 	case order.Examine:
 		err = t.locate(ctx, a.d)
 		result = t.migrationResult()
+	case order.Tell:
+		err = t.locate(ctx, a.d)
+		result = t.settings.Load().Migration
 	default:
 		result, err = a.steer(ctx, order)
 	}

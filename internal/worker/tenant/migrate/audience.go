@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
@@ -13,6 +14,8 @@ import (
 
 // maxAudience bounds the tenants that a step lists, since every worker keeps a copy.
 const maxAudience = 1000
+
+const writersAskedAtOnce = 64
 
 // reaches says whether the step is meant for the tenant. A share goes by the tenant's name alone, so a larger
 // one includes a smaller, and migrations that go out together reach the same tenants.
@@ -55,7 +58,7 @@ func (f *Fleet) SetAudience(ctx context.Context, name string, to api.Audience) (
 	return f.changeStep(ctx, name, func(s *Step) { s.Only = only })
 }
 
-// Takers lists the tenants that have a migration, or that are held before it. It wakes none.
+// Takers lists the tenants that have a migration, or that are held before it. It wakes no cold one.
 func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, error) {
 	list := api.TakerList{Tenants: []api.Taker{}}
 	plan, err := f.freshPlan(ctx)
@@ -66,23 +69,59 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 	if err != nil {
 		return list, err
 	}
-	progressOf, rollout, err := f.survey(ctx, plan)
+	workers, err := f.workers(ctx)
 	if err != nil {
-		return list, err
+		return list, api.Errorf(api.Unavailable, "%v", err)
 	}
-	inTime := within(surveyTime)
+	rollout, _ := f.poll(ctx, workers, poll{Revision: plan.Revision})
 	list.Silent = rollout.Silent
-	list.Next, err = f.each(ctx, after, func() bool { return inTime() && len(list.Tenants) < 10*listPage }, func(e storage.Entry) {
-		taker := api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String()}
-		switch at := progressOf(e); {
-		case at.Level > step:
-			taker.TXID = uint64(at.TookAt(step))
-		case at.Level == step && at.Hold != "":
-			taker.Held = at.Hold
-		default:
-			return
+
+	var entries []storage.Entry
+	for inTime, more := within(surveyTime), true; more; more = after != "" && inTime() && len(list.Tenants) < 10*listPage {
+		entries = entries[:0]
+		after, err = f.each(ctx, after, func() bool { return false }, func(e storage.Entry) { entries = append(entries, e) })
+		if err != nil {
+			return list, err
 		}
-		list.Tenants = append(list.Tenants, taker)
-	})
-	return list, err
+		progress, err := f.exactProgress(ctx, entries)
+		if err != nil {
+			return list, err
+		}
+		for i, e := range entries {
+			taker := api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String()}
+			switch at := progress[i]; {
+			case at.Level > step:
+				taker.TXID = uint64(at.TookAt(step))
+			case at.Level == step && at.Hold != "":
+				taker.Held = at.Hold
+			default:
+				continue
+			}
+			list.Tenants = append(list.Tenants, taker)
+		}
+	}
+	list.Next = after
+	return list, nil
+}
+
+// exactProgress asks the writer of each tenant that is open, since its log may be ahead of its head. A poll of
+// the workers won't do: it lacks the tenants that are between writers, or whose new writer has yet to read the log.
+func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry) ([]Progress, error) {
+	progress := make([]Progress, len(entries))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(writersAskedAtOnce)
+	for i, e := range entries {
+		if e.Head.Cold() {
+			progress[i] = f.Local.Progress(e.Head)
+			continue
+		}
+		asking.Go(func() (err error) {
+			progress[i], err = send[Progress](ctx, f.Router, e.Name, Order{Tell: true})
+			if api.CodeOf(err) == api.TenantNotFound {
+				return nil
+			}
+			return err
+		})
+	}
+	return progress, asking.Wait()
 }

@@ -15,24 +15,29 @@ type Order struct {
 	Skip    string                 `json:"skip,omitempty"` // a step's name: list it without running it
 	Release *api.ReleaseMigrations `json:"release,omitempty"`
 	Examine bool                   `json:"examine,omitempty"` // only read the list
+	Tell    bool                   `json:"tell,omitempty"`    // likewise, and answer with the Progress
 	DryRun  string                 `json:"dry_run,omitempty"` // SQL to run and drop
 	// Revision is that of the plan in which the order's names were found.
 	Revision uint64 `json:"revision,omitempty"`
 }
 
-// ReadOrder decodes the body of a call.Migrate request. The answer is an api.MigrationResult as JSON.
+// ReadOrder decodes the body of a call.Migrate request. The answer is an api.MigrationResult as JSON, but for Tell.
 func ReadOrder(b []byte) (o Order, err error) {
 	err = decode(b, "an order to migrate", &o)
 	return o, err
 }
 
 // order has a tenant's writer carry out o.
-func (f *Fleet) order(ctx context.Context, tenant string, o Order) (result api.MigrationResult, err error) {
+func (f *Fleet) order(ctx context.Context, tenant string, o Order) (api.MigrationResult, error) {
+	return send[api.MigrationResult](ctx, f.Router, tenant, o)
+}
+
+func send[T any](ctx context.Context, router call.Server, tenant string, o Order) (result T, err error) {
 	if !lease.ValidName(tenant) {
 		return result, api.Errorf(api.BadRequest, "%q can't be a tenant's name", tenant)
 	}
-	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != ""} // so that a dry run's outcome is never unknown
-	answer, err := f.Router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
+	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != "" || o.Tell} // so that their outcomes are never unknown
+	answer, err := router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
 	if err == nil {
 		err = json.Unmarshal(answer.Body, &result)
 	}

@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"testing"
+
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+// The tenant's head says nothing of the migration or of the restore, and no request has made its new writer read the log.
+func TestARollbackFindsATenantThatHasFailedOver(t *testing.T) {
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + s.URLs()[0], "PADDOCK_TOKEN=" + s.AdminToken}}
+	failOver := func() {
+		s.Node(s.show("a").Writer).Kill()
+		if err := s.Restart(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		waitUntil(t, "every worker answers", func() bool {
+			return !bytes.Contains(s.admin("GET /v1/migrations", "").body, []byte("silent_workers"))
+		})
+	}
+	token := s.create("a", "")
+	s.sql(token, "CREATE TABLE t(n)", "INSERT INTO t VALUES (1)").is(http.StatusOK)
+	cli.With("UPDATE t SET n = n * 1000").Prints("", "migrate add - --name cents")
+	cli.Prints("", "migrate pause cents")
+	failOver()
+	cli.Prints("", "migrate roll-back cents")
+	s.sql(token, "SELECT n FROM t").gives("1")
+
+	cli.With("UPDATE t SET n = n * 100").Prints("", "migrate amend cents -")
+	failOver()
+	cli.Prints("", "migrate release-all cents")
+	cli.Prints("", "migrate resume cents")
+	s.sql(token, "SELECT n FROM t").gives("100")
+}
