@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/mux"
 	"paddock/internal/cluster/token"
+	"paddock/internal/worker/admit"
 )
 
 func (r rig) awaitSpool(ready func(used int64) bool) {
@@ -73,11 +74,11 @@ func TestALargeSharedAnswerComesWholeFromTheSpool(t *testing.T) {
 }
 
 func TestUnreadAnswersCannotFillTheDisk(t *testing.T) {
-	var r rig
-	r = newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
-		r.Spool.Claim(req.Tenant).Force(100 << 20) // other answers came meanwhile
+	spool := admit.NewPool("disk", 128<<20)
+	r := newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
+		spool.Claim(req.Tenant).Force(100 << 20) // other answers came meanwhile
 		return call.Answer{Body: make([]byte, 2*smallAnswer)}, nil
-	})
+	}, func(c *Config) { c.Spool = spool })
 	if got := r.post("{}"); got.status != http.StatusGatewayTimeout {
 		t.Errorf("got %d", got.status)
 	}
