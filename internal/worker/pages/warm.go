@@ -69,6 +69,7 @@ func (c *Cache) Warm(ctx context.Context, name string, head lease.Head, hot []by
 	if err != nil {
 		return fmt.Errorf("warm %s: %w", name, err)
 	}
+	ctx = pagefile.Ahead(ctx)
 	files, manifest, err := c.Files(name, head)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/threads"
 	"paddock/internal/base/wire"
 )
 
@@ -25,6 +26,10 @@ const (
 	// After tenantMisses, the tenant's reads are taken for random, and one miss is enough.
 	fileMisses   = 16
 	tenantMisses = 128
+	// Storage that answers within quickStorage needs quickFactor times as many. There a ledger with rising
+	// keys has its hundred pages before a whole file would have come, and that would only take its CPU.
+	quickStorage = 5 * time.Millisecond
+	quickFactor  = 8
 	// While misses lag, for want of CPU or of bandwidth, each call for a whole file is followed by a
 	// pause of yieldFactor times the lag. Someone waits for a miss, and nobody for those.
 	yieldFactor = 16
@@ -53,7 +58,7 @@ type misses struct {
 
 type aheadKey struct{}
 
-// Ahead marks the fetches under ctx as a scan's reading ahead, which are no misses.
+// Ahead marks the fetches under ctx as made ahead of need, for a scan or a move. They are no misses.
 func Ahead(ctx context.Context) context.Context { return context.WithValue(ctx, aheadKey{}, true) }
 
 // noteFetch is told of each fetch of the extent at. around is the part of the file that holds pages.
@@ -71,7 +76,7 @@ func (f *Files) noteFetch(ctx context.Context, id FileID, at, around extent) {
 	m.lastMiss = now
 	m.streak++
 	m.byFile[id]++
-	often := m.byFile[id] >= fileMisses || m.streak >= tenantMisses
+	often := m.byFile[id] >= f.store.many(fileMisses) || m.streak >= f.store.many(tenantMisses)
 	if !often || m.bulk[id] || m.bulkBytes+int64(around.len()) > f.store.disk.share() {
 		return
 	}
@@ -83,6 +88,14 @@ func (f *Files) noteFetch(ctx context.Context, id FileID, at, around extent) {
 	go f.fetchWhole(id, around)
 }
 
+// many returns how many misses on this storage weigh as much as n on slow storage.
+func (s *Store) many(n int) int {
+	if s.Latency() < quickStorage {
+		return n * quickFactor
+	}
+	return n
+}
+
 // fetchWhole reports no error: if it fails, so will the tenant's own reads.
 func (f *Files) fetchWhole(id FileID, whole extent) {
 	ctx := context.Background()
@@ -92,6 +105,7 @@ func (f *Files) fetchWhole(id FileID, whole extent) {
 		}
 		go func() {
 			defer f.store.bulk.Release(1)
+			threads.Widen()
 			_ = f.prefetch(ctx, id, piece, piece)
 			time.Sleep(min(yieldFactor*f.store.latency.lag(), maxYield))
 		}()
@@ -122,7 +136,7 @@ func (f *Files) Stalling() bool {
 func (f *Files) MissesOften() bool {
 	f.misses.mu.Lock()
 	defer f.misses.mu.Unlock()
-	return f.misses.streak >= tenantMisses
+	return f.misses.streak >= f.store.many(tenantMisses)
 }
 
 // Unused is the files of a catalog that a tenant's writer has had no use for.
