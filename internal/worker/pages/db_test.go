@@ -104,7 +104,7 @@ func TestAWarmTenantNeedsNoStorage(t *testing.T) {
 	must(t, tenant.Write(t.Context(), []byte("hot"), 7<<20))
 
 	target := newCache(t, pages.Config{Storage: s})
-	must(t, target.Warm(t.Context(), tenant.Name, head, tenant.HotPages()))
+	must(t, target.Warm(t.Context(), tenant.Name, head, tenant.HotPages(nil)))
 	s.failReads.Store(true)
 	must(t, tenant.Reopen(t.Context(), target))
 	must(t, tenant.Write(t.Context(), []byte("hotter"), 7<<20))
@@ -403,7 +403,7 @@ func FuzzHotPages(f *testing.F) {
 	tenant, s := open(f, pages.Config{})
 	must(f, tenant.Write(f.Context(), noise(1, 5<<20), 0))
 	head := save(f, tenant)
-	f.Add(tenant.HotPages())
+	f.Add(tenant.HotPages(nil))
 	cache := newCache(f, pages.Config{Storage: s})
 	f.Fuzz(func(t *testing.T, hot []byte) {
 		if err := cache.Warm(t.Context(), tenant.Name, head, hot); errors.Is(err, pages.ErrUnavailable) || errors.Is(err, pages.ErrCorrupt) {

@@ -245,6 +245,33 @@ func TestRandomReadsFetchWholeFilesAndAFewDoNot(t *testing.T) {
 	})
 }
 
+func TestAHundredPagesFetchNoWholeFileForAMoveOrFromQuickStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, s := open(t, pages.Config{})
+		must(t, tenant.Write(t.Context(), noise(1, 16<<20), 0))
+		head := save(t, tenant)
+		fetchesLittle := func(delay time.Duration, work func()) {
+			s.delay = delay
+			s.readBytes.Store(0)
+			work()
+			time.Sleep(time.Minute)
+			if n := s.readBytes.Load(); n > 8<<20 {
+				t.Errorf("with calls of %v it fetched %d bytes", delay, n)
+			}
+		}
+		fetchesLittle(time.Millisecond, func() {
+			moveAway(t, tenant)
+			for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(100) {
+				_, err := readPage(t, tenant.DB, int64(i*40*pageSize))
+				must(t, err)
+			}
+		})
+		fetchesLittle(30*time.Millisecond, func() {
+			must(t, newCache(t, pages.Config{Storage: s}).Warm(t.Context(), tenant.Name, head, tenant.HotPages(nil)))
+		})
+	})
+}
+
 func TestTheDiskCacheOutlastsAShortStop(t *testing.T) {
 	for name, c := range map[string]struct {
 		stopped time.Duration

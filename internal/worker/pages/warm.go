@@ -21,10 +21,13 @@ const (
 )
 
 // HotPages lists the pages that are most worth having at hand, for [Cache.Warm] on another worker:
-// those changed since the last checkpoint, and then others in memory.
-func (db *DB) HotPages() []byte {
+// those changed since the last checkpoint, those of an earlier list, and then others that the checkpoint
+// wrote or that are in memory. A checkpoint drops pages from memory that may still be in use.
+func (db *DB) HotPages(earlier []byte) []byte {
+	listed, _ := parseHotPages(earlier) // it is one of our own, or nil
 	db.mu.Lock()
-	numbers := slices.Clone(db.dirty[:min(len(db.dirty), maxHotPages)])
+	numbers := slices.Concat(db.dirty, listed, db.saved)
+	numbers = numbers[:min(len(numbers), maxHotPages)]
 	for number := range db.current {
 		if len(numbers) == maxHotPages {
 			break

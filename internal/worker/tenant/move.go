@@ -119,6 +119,7 @@ func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Dur
 			return err
 		}
 	}
+	hot := d.db.HotPages(nil)
 	for round := 1; ; round++ {
 		var err error
 		if t.unsaved.Load() > shortTail {
@@ -129,7 +130,8 @@ func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Dur
 		case demanding:
 			err = t.leadClosely(ctx, d, target, patience)
 		default:
-			_, err = t.offer(ctx, to, patience, offer{head: t.tenure.Head(), hints: d.db.HotPages()})
+			hot = d.db.HotPages(hot)
+			_, err = t.offer(ctx, to, patience, offer{head: t.tenure.Head(), hints: hot})
 		}
 		if err != nil || t.unsaved.Load() <= shortTail || round == warmRounds {
 			return err
