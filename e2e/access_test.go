@@ -12,6 +12,7 @@ import (
 )
 
 func TestNamedTokensAndTheAuditLog(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + s.URLs()[0], "PADDOCK_TOKEN=" + s.AdminToken}}
 	cli.Fails("scopes", "token create nothing --scope everything")

@@ -16,6 +16,7 @@ import (
 )
 
 func TestAdminAPI(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	s.run("a tenant's life", tenantLife)
 	s.run("listing", tenantListing)

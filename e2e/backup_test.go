@@ -17,6 +17,7 @@ import (
 )
 
 func TestABackupSurvivesTheLossOfEveryDisk(t *testing.T) {
+	t.Parallel()
 	t.Run("in a directory", func(t *testing.T) { testBackup(t, t.TempDir()) })
 	t.Run("in a bucket", func(t *testing.T) { testBackup(t, s3test.Location(s3test.Start(t), "backups")) })
 }

@@ -100,6 +100,7 @@ func TestBooksSurviveKillingEveryProcess(t *testing.T) {
 }
 
 func TestKeyedClientsOutlastAPausedWorker(t *testing.T) {
+	t.Parallel()
 	c := devtest.Start(t, devcluster.Config{})
 	s, tenants := ledgersOn(t, c, 30)
 	ways := []bench.Via{bench.ViaKeyed, bench.ViaWriter}

@@ -126,6 +126,7 @@ func rotateTokens(t devtest.Terminal, c *devcluster.Cluster) {
 
 // Anyone could make the tokens of such a cluster, even if its nodes have certificates of their own.
 func TestAnEmptySecretIsRefused(t *testing.T) {
+	t.Parallel()
 	term := devtest.Terminal{T: t, Dir: t.TempDir()}
 	const says, empty = "secret has 0 bytes", " --secret-file " + os.DevNull
 	term.Fails(says, "admin-token"+empty)
@@ -134,6 +135,7 @@ func TestAnEmptySecretIsRefused(t *testing.T) {
 
 // Otherwise the mistake would show only once the hosts restart, or in the URL that clients are sent to.
 func TestMistakesInWorkersFlagsAreRefusedAtOnce(t *testing.T) {
+	t.Parallel()
 	term := devtest.Terminal{T: t, Dir: t.TempDir()}.With("a\nb\nc\n")
 	term.Fails("unknown flag: --idle-afterr", "fleet plan /dev/stdin -- --idle-afterr 10m")
 	term.Fails(`"false" is not a flag`, "fleet plan /dev/stdin -- --balance false")

@@ -23,6 +23,9 @@ import (
 
 const jsClients = "../clients/js"
 
+// The tests that run these clients share one build, or each would overwrite what the other is running.
+var buildJSClients = sync.OnceValues(exec.Command("npm", "--prefix", jsClients, "run", "build").CombinedOutput)
+
 // A clientRig gives a stock client tenants that worker-1 writes and worker-0 serves.
 type clientRig struct {
 	site
@@ -73,6 +76,7 @@ func (r *clientRig) command(dir string, env []string, argv ...string) {
 
 // TestStockClients runs unmodified libSQL clients, each with its writer killed in a transaction.
 func TestStockClients(t *testing.T) {
+	t.Parallel()
 	runStockClients(t, &clientRig{site: startSite(t, devcluster.Config{})})
 }
 
@@ -108,7 +112,9 @@ func javaScriptClients(r *clientRig) {
 		}
 	}))
 	defer control.Close()
-	r.command(jsClients, nil, "npm", "run", "build")
+	if out, err := buildJSClients(); err != nil {
+		r.t.Fatalf("%v\n%s", err, out)
+	}
 	r.command(jsClients, []string{"PADDOCK_CONTROL=" + control.URL}, "node", "--test", "--test-concurrency=1", "--test-reporter=spec", "dist/test")
 }
 

@@ -26,6 +26,7 @@ func (s site) nodes() []api.Node {
 }
 
 func TestTenantsAreServedWithNoCoordinator(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 4})
 	warm, cold := s.create("warm", ""), s.create("cold", "")
 	for _, token := range []string{warm, cold} {
@@ -58,6 +59,7 @@ func TestTenantsAreServedWithNoCoordinator(t *testing.T) {
 }
 
 func TestAReplacedStoreThatWakesUpStops(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	token := s.create("acme", "")
 	s.sql(token, "CREATE TABLE t AS SELECT 1").gives("")

@@ -99,6 +99,7 @@ func (s site) emptyWorkers() {
 }
 
 func TestDataInOutAndBack(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--checkpoint-after=1s"}})
 	s.run("import and export", importAndExport)
 	s.run("damaged files", damagedFiles)
@@ -209,6 +210,7 @@ func forkAndRestore(s site) {
 }
 
 func TestExpiryAndDeletionFreeStorage(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.admin("PUT /v1/settings", `{"retention_s": 1}`).is(http.StatusOK)
 	token := s.create("churn", "")

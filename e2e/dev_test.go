@@ -63,6 +63,7 @@ func startDev(t *testing.T, dir string) (*process.Process, devcluster.Manifest) 
 }
 
 func TestDevComesBackWithItsDataAndTokens(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	dev, manifest := startDev(t, dir)
 	if info, err := os.Stat(filepath.Join(dir, "cluster.json")); err != nil || info.Mode() != 0o600 || len(manifest.Nodes) != 9 {
@@ -96,6 +97,7 @@ func TestDevComesBackWithItsDataAndTokens(t *testing.T) {
 }
 
 func TestEveryRoleStartsAgainFromItsArgvOnAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
 	dev, manifest := startDev(t, t.TempDir())
 	s := viaWorker(t, manifest.Nodes[0].URL, manifest.AdminToken)
 	token := s.create("acme", "")

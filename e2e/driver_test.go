@@ -11,6 +11,7 @@ import (
 )
 
 func TestSQLDriver(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	urls := s.URLs()
 	source := urls[0] + "/db/acme/?authToken=" + s.create("acme", "") + "&worker=" + urls[1]

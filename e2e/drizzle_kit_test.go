@@ -13,6 +13,7 @@ import (
 // testdata/drizzle-kit is what drizzle-kit 0.31.11 generates for its Turso dialect: a schema, a column
 // that becomes NOT NULL with a default, and then one that changes its type.
 func TestDrizzleKitsMigrations(t *testing.T) {
+	t.Parallel()
 	const (
 		folder = "testdata/drizzle-kit"
 		rows   = `INSERT INTO users(id, name, email, age) VALUES (5, 'Ann', 'a@x', '41'), (9, 'Bo', 'b@x', NULL); DELETE FROM users WHERE id = 9;

@@ -15,6 +15,7 @@ import (
 )
 
 func TestWhatIsDeletedIsGone(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.run("a tenant", deletedTenantLeavesTheStores)
 	s.run("rows", deletedRowsReachNoCopy)
@@ -69,6 +70,7 @@ func deletedRowsReachNoCopy(s site) {
 }
 
 func TestOneWrongClockDestroysNoHistory(t *testing.T) {
+	t.Parallel()
 	const month = 30 * 24 * time.Hour
 	plan := filepath.Join(t.TempDir(), "faults.json")
 	s := startSite(t, devcluster.Config{Workers: 1, Coordinators: 1, Prepare: func(n *devcluster.Node) {

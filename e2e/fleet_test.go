@@ -47,6 +47,7 @@ func (s site) counters(n int) map[string]string {
 }
 
 func TestRollingRestartGivesKeyedClientsNoError(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	c, err := client.New(client.Config{URLs: s.URLs(), Token: s.AdminToken})
 	if err != nil {
@@ -82,6 +83,7 @@ func TestRollingRestartGivesKeyedClientsNoError(t *testing.T) {
 }
 
 func TestDrainEmptiesAWorkerUntilUndone(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	tokens := s.counters(12)
 	s.admin("POST /v1/nodes/worker-1/drain", "").is(http.StatusNoContent)
@@ -103,6 +105,7 @@ func TestDrainEmptiesAWorkerUntilUndone(t *testing.T) {
 }
 
 func TestRemovingASecondMemberNeedsConsent(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 4})
 	token := s.counters(1)["counter-0"]
 	s.sql(token, "UPDATE counter SET n = 5").gives("")
@@ -133,6 +136,7 @@ func TestRemovingASecondMemberNeedsConsent(t *testing.T) {
 }
 
 func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	old := s.counters(1)["counter-0"]
 	s.sql(old, "UPDATE counter SET n = 5").gives("")
@@ -168,6 +172,7 @@ func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
 }
 
 func TestStatusNamesWhatIsDown(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	s.counters(4)
 	for _, name := range []string{"store-1", "coordinator-2", "worker-0"} {
@@ -180,6 +185,7 @@ func TestStatusNamesWhatIsDown(t *testing.T) {
 }
 
 func TestClientsCanUseTLS(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 2, Coordinators: 1})
 	token := s.create("acme", "")
 	certificate := httptest.NewTLSServer(nil) // only for its certificate, which names 127.0.0.1
@@ -224,6 +230,7 @@ func TestClientsCanUseTLS(t *testing.T) {
 }
 
 func TestDashboard(t *testing.T) {
+	t.Parallel()
 	const dir = "../internal/worker/front/dashboard"
 	chromium, err := exec.LookPath("chromium")
 	devtest.Need(t, "Chromium", err)
@@ -242,6 +249,7 @@ func TestDashboard(t *testing.T) {
 }
 
 func TestAWorkerIsListedAsUpOnlyOnceItTakesClients(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	worker, other := s.Node("worker-1"), s.through("worker-0")
 	listedAs := func(state string) func() bool {

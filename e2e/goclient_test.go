@@ -19,6 +19,7 @@ import (
 )
 
 func TestGoClient(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Coordinators: 1})
 	ctx := t.Context()
 	c, err := client.New(client.Config{URLs: cluster.URLs(), Token: cluster.AdminToken})

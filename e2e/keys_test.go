@@ -11,6 +11,7 @@ import (
 )
 
 func TestAKeyAppliesOnceThroughFailoverSleepAndRestart(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	token := s.create("acme", "")
 	s.sql(token, "CREATE TABLE t(n)").gives("")

@@ -10,7 +10,12 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 )
 
-func TestMain(m *testing.M) { devtest.Main(m) }
+// Most of these tests wait more than they work, so they are parallel. Those that keep the cores
+// busy, or judge how busy the workers are, aren't.
+func TestMain(m *testing.M) {
+	devtest.SetParallel(3)
+	devtest.Main(m)
+}
 
 func needNode(t *testing.T, dir string) {
 	t.Helper()

@@ -14,6 +14,7 @@ import (
 
 // Whatever an operator ordinarily does, amounts become cents once.
 func TestMigrationsNeverDamageBooks(t *testing.T) {
+	t.Parallel()
 	const amounts = "SELECT group_concat(amount) FROM entries"
 	s, dir := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	folder, shell := filepath.Join(dir, "migrations"), devtest.Terminal{T: t}

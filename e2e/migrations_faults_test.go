@@ -33,6 +33,7 @@ func startCuttableSite(t *testing.T, config devcluster.Config) (site, *partition
 }
 
 func TestAMigrationNamesAWorkerThatJoinedUnseen(t *testing.T) {
+	t.Parallel()
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
 	blind := s.through("worker-1")
 	network.Split([]string{"worker-1"}, []string{"coordinator-0"})
@@ -56,6 +57,7 @@ func TestAMigrationNamesAWorkerThatJoinedUnseen(t *testing.T) {
 
 // The copy of the cluster record on a worker's disk may be older than what the worker has confirmed.
 func TestARestartedWorkerServesNoOldSchema(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	must := func(err error) {
 		t.Helper()

@@ -28,6 +28,7 @@ func (s site) migrate(succeeds bool, text string, args ...string) {
 }
 
 func TestMigrations(t *testing.T) {
+	t.Parallel()
 	s, dir := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	file := func(name, sql string) string {
 		path := filepath.Join(dir, name+".sql")
@@ -94,6 +95,7 @@ func TestMigrations(t *testing.T) {
 
 // A worker may miss one poll, and answer the next with tenants that are still to go.
 func TestMigrateAddEndsOnlyOnAFinishedRollout(t *testing.T) {
+	t.Parallel()
 	answers := []string{`{"silent_workers":["slow"]}`, `{"open_waiting":7}`, `{"open_waiting":0}`}
 	var asked atomic.Int64
 	worker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

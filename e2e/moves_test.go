@@ -16,6 +16,7 @@ import (
 
 // Storage is slowed, and the moves start one after another, so one fault finds each at another step.
 func TestAFaultDuringMovesLosesAndStrandsNothing(t *testing.T) {
+	t.Parallel()
 	const source, target, tenants, stagger = "worker-0", "worker-1", 16, 12 * time.Millisecond
 	s := startSite(t, devcluster.Config{Workers: 4, Coordinators: 1, WorkerArgs: []string{"--storage-delay", "20ms"}})
 	check := func(err error) {

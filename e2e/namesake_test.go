@@ -16,6 +16,7 @@ import (
 
 // The admin token works on every tenant that the name will ever have, and each has receipts of its own.
 func TestAResendNeverReachesALaterTenantOfTheName(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	ctx := t.Context()
 	connect := func(url string) *client.Client {

@@ -16,6 +16,7 @@ import (
 // One stream of random SQL, through every worker in turn, must get what a connection to plain
 // SQLite gets, while its tenant sleeps and moves.
 func TestBehavesLikePlainSQLite(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	requests := rapid.SliceOfN(enginetest.Statements("text"), 1, 4)
 	for seed := range 8 {

@@ -69,6 +69,7 @@ func (s site) content(token string) string {
 // Each archive holds the disks of a cluster that ran a released version. They are never made again:
 // a change that fails this test would lose the data of those who upgrade.
 func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
 	if *newRelease != "" {
 		saveRelease(t)
 	}

@@ -11,6 +11,7 @@ import (
 
 // The tenant's head says nothing of the migration or of the restore, and no request has made its new writer read the log.
 func TestARollbackFindsATenantThatHasFailedOver(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + s.URLs()[0], "PADDOCK_TOKEN=" + s.AdminToken}}
 	failOver := func() {

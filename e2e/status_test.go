@@ -13,6 +13,7 @@ import (
 )
 
 func TestWaitingForTheStatusGatesARollingUpgrade(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 4, Stores: 6, SpareStores: true, Prepare: func(n *devcluster.Node) {
 		if n.Name == "store-4" {
 			n.Argv[slices.Index(n.Argv, "--domain")+1] = "store-3"
@@ -32,6 +33,7 @@ func TestWaitingForTheStatusGatesARollingUpgrade(t *testing.T) {
 }
 
 func TestPlanningAgainKeepsEveryChoice(t *testing.T) {
+	t.Parallel()
 	term := devtest.Terminal{T: t, Dir: t.TempDir()}
 	term.With("a workers=0\nb\nc\nd\n").Prints("Planned", "fleet plan /dev/stdin --workers 2 --storage s3://books -- --idle-after 10m --balance=false")
 	term = term.With("a workers=0\nc\nd\ne\n")

@@ -85,6 +85,7 @@ func (s site) forgetAllButStorage() {
 }
 
 func TestAStoreGroupJoinsUnderLoad(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Stores: 6, SpareStores: true})
 	tokens := s.counters(24)
 	stop := s.churn(tokens)
@@ -109,6 +110,7 @@ func TestAStoreGroupJoinsUnderLoad(t *testing.T) {
 }
 
 func TestEveryStoreIsReplacedAtANewAddress(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	tokens := s.counters(8)
 	stop := s.churn(tokens)
@@ -130,6 +132,7 @@ func TestEveryStoreIsReplacedAtANewAddress(t *testing.T) {
 }
 
 func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
+	t.Parallel()
 	flaky := s3test.Proxy(t, s3test.Start(t), s3test.Sometimes(20, 1))
 	config := devcluster.Config{
 		Storage: s3test.Location(flaky, "books"), Coordinators: 1,
@@ -170,6 +173,7 @@ func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
 }
 
 func TestAdministrationIsRefusedInTimeWhileStorageHangs(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
 	file := string(s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body)

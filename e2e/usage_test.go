@@ -12,6 +12,7 @@ import (
 )
 
 func TestUsageSurvivesMovesAndSleep(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	token := s.create("acme", "")
 	s.sql(token, "CREATE TABLE t(n)").gives("")
@@ -63,6 +64,7 @@ func decoded[T any](t *testing.T, body []byte) (value T) {
 }
 
 func TestAnOperatorFindsAndCancelsALongStatement(t *testing.T) {
+	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	cli := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + s.URLs()[0], "PADDOCK_TOKEN=" + s.AdminToken}}
 	token := s.create("hog", "")

@@ -11,11 +11,15 @@ import (
 	"paddock/internal/lab/bench/postgres"
 )
 
-func TestMain(m *testing.M) { devtest.Main(m) }
+func TestMain(m *testing.M) {
+	devtest.SetParallel(2)
+	devtest.Main(m)
+}
 
 // Each benchmark starts its own cluster, and fails if an answer or the books are wrong. Their
 // figures depend on the machine, so only those that count errors are checked.
 func TestBenchmarksRunAtASmallSize(t *testing.T) {
+	t.Parallel()
 	const clean = `(?s)failed requests +≤ 0 +0\n.*books +ok +ok\n`
 	for command, pattern := range map[string]string{
 		"stampede --runs 1 --tenants 100 --large-mb 2":                                              clean,
@@ -25,11 +29,15 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 		"restart --runs 1 --tenants 50 --rate 100":                                                  clean,
 		"office --engines sqlite,paddock --sizes-mb 1 --each 0 --tenants 5 --rate 50 --duration 1s": `(?s)bank feed.*mixed, on Paddock`,
 	} {
-		t.Run(command, func(t *testing.T) { devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(pattern, "bench "+command) })
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(pattern, "bench "+command)
+		})
 	}
 }
 
 func TestBenchmarksRunOnPostgreSQL(t *testing.T) {
+	t.Parallel()
 	devtest.Need(t, "PostgreSQL's programs on PATH", postgres.Config{}.Check())
 	plot := filepath.Join(t.TempDir(), "plot.svg")
 	const small = " --postgres-wal-mb 32"
