@@ -14,7 +14,7 @@ import (
 
 func TestWaitingForTheStatusGatesARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, devcluster.Config{Workers: 4, Stores: 6, SpareStores: true, Prepare: func(n *devcluster.Node) {
+	s := startSite(t, devcluster.Config{Workers: 4, Stores: 6, UnusedStores: true, Prepare: func(n *devcluster.Node) {
 		if n.Name == "store-4" {
 			n.Argv[slices.Index(n.Argv, "--domain")+1] = "store-3"
 		}

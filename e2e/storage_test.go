@@ -86,7 +86,7 @@ func (s site) forgetAllButStorage() {
 
 func TestAStoreGroupJoinsUnderLoad(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, devcluster.Config{Stores: 6, SpareStores: true})
+	s := startSite(t, devcluster.Config{Stores: 6, UnusedStores: true})
 	tokens := s.counters(24)
 	stop := s.churn(tokens)
 	s.admin("POST /v1/store-groups", `{"stores": ["store-2", "store-3", "store-4"]}`).refused(api.Conflict)

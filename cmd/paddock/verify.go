@@ -155,7 +155,7 @@ func (o *verifyOptions) complete() error {
 	}
 	o.schedule.Seed = o.Seed
 	o.Cluster.Workers += o.schedule.Removals
-	o.Cluster.Stores, o.Cluster.SpareStores = 3*(1+o.groups), true
+	o.Cluster.Stores, o.Cluster.UnusedStores = 3*(1+o.groups), true
 	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
 		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)

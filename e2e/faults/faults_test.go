@@ -175,7 +175,7 @@ func TestStormsAndBlackouts(t *testing.T) {
 func TestWorkersAreRemovedAndStoresAddedUnderFaults(t *testing.T) {
 	t.Parallel()
 	cluster := restless(5)
-	cluster.Coordinators, cluster.Stores, cluster.SpareStores, cluster.WorkerArgs = 1, 6, true, []string{"--checkpoint-after", "1h"}
+	cluster.Coordinators, cluster.Stores, cluster.UnusedStores, cluster.WorkerArgs = 1, 6, true, []string{"--checkpoint-after", "1h"}
 	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Cluster: cluster})
 	tr.Start(lightTraffic)
 	tr.check(tr.n.Run(t.Context(), nemesis.Schedule{Seed: 1, Kinds: []string{"kill"}, Roles: []string{"store"}, For: 2 * time.Second, Longest: time.Second}))

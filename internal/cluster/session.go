@@ -179,7 +179,7 @@ func (s *session) announce(ctx context.Context, m Member) error {
 	return err
 }
 
-// leave spares the others the wait for the session to expire.
+// leave saves the others the wait for the session to expire.
 func (s *session) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()

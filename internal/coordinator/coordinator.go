@@ -30,7 +30,7 @@ const (
 	runningPoll = 500 * time.Millisecond
 	// A server that hasn't served for this many polls in a row starts afresh: soon if no other is left in
 	// its cluster, and otherwise late, since they may only be overloaded. Counting polls, and not time,
-	// spares one that was paused.
+	// keeps a pause from counting.
 	patienceAlone, patience = 6, 40
 	// A new cluster takes no nodes until the other coordinators have joined, or for this long. A
 	// thousand nodes that register at once would keep them from catching up.

@@ -68,7 +68,7 @@ func (f *files) erase(name string, files []string) {
 
 // keep stores a peer's file, unless it has been deleted since. It is durable after the next sync.
 func (f *files) keep(key string, data []byte) error {
-	if err := f.disk.PutSpare(key, data); !errors.Is(err, disk.ErrDeleted) {
+	if err := f.disk.PutUncached(key, data); !errors.Is(err, disk.ErrDeleted) {
 		return err
 	}
 	return nil

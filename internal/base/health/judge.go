@@ -53,7 +53,7 @@ func (j *Judge) Observe(own, typical Vitals, now time.Duration) string {
 	j.recent = j.recent << 1 & (1<<windows - 1)
 	var excused [resources]bool
 	if j.slow {
-		// It has no tenants to excuse it, and must be well with room to spare.
+		// It has no tenants to excuse it, and must be well by a margin.
 		for r := range own.Wait {
 			own.Wait[r] += own.Wait[r] / 4
 		}

@@ -22,7 +22,7 @@ type call struct {
 	end    error
 }
 
-var spareCalls = sync.Pool{New: func() any { return &call{arrived: make(chan struct{}, 1)} }}
+var callPool = sync.Pool{New: func() any { return &call{arrived: make(chan struct{}, 1)} }}
 
 // Call sends a request, made of the parts, and returns its whole reply. The error is [ErrNotSent],
 // [ErrBroken], a [*RemoteError], or that of ctx, whose end also cancels the handler.
@@ -42,7 +42,7 @@ func (t *Transport) CallInto(ctx context.Context, room []byte, to string, k Kind
 		return nil, err
 	}
 	c.conn, c.room, c.end = nil, nil, nil
-	spareCalls.Put(c)
+	callPool.Put(c)
 	return reply, nil
 }
 
@@ -78,7 +78,7 @@ func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, p
 		return nil, notSent(to, err)
 	}
 	conn.lastCall++
-	c := spareCalls.Get().(*call)
+	c := callPool.Get().(*call)
 	c.conn, c.id, c.room = conn, conn.lastCall, room
 	conn.calls[c.id] = c
 	conn.enqueue(header{typ: frameCall, kind: k, call: c.id}, parts...)
@@ -190,7 +190,7 @@ func gather(chunks [][]byte, room []byte) []byte {
 	for _, chunk := range chunks[:len(chunks)-1] {
 		at += copy(reply[at:], chunk)
 		if len(chunk) == chunkSize {
-			spareChunks.Put((*[chunkSize]byte)(chunk))
+			chunkPool.Put((*[chunkSize]byte)(chunk))
 		}
 	}
 	return reply

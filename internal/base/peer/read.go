@@ -67,11 +67,11 @@ func (r frameReader) cut(b []byte) (rest []byte, err error) {
 	return b, nil
 }
 
-var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 func newPayload(h header) []byte {
 	if h.typ == frameChunk && h.size == chunkSize {
-		return spareChunks.Get().(*[chunkSize]byte)[:]
+		return chunkPool.Get().(*[chunkSize]byte)[:]
 	}
 	return make([]byte, h.size)
 }

@@ -30,11 +30,11 @@ type Request struct {
 	credited chan struct{} // made by the first Write
 }
 
-// maxSpareBody is the largest body whose memory is used again.
-const maxSpareBody = 16 << 10
+// maxPooledBody is the largest body whose memory is used again.
+const maxPooledBody = 16 << 10
 
-// spareRequests are those that had a [Request.QuickReply], with their bodies' memory and their contexts.
-var spareRequests = sync.Pool{New: func() any {
+// requestPool has the requests that had a [Request.QuickReply], with their bodies' memory and their contexts.
+var requestPool = sync.Pool{New: func() any {
 	r := new(Request)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
@@ -67,9 +67,9 @@ func (r *Request) QuickReply(parts ...[]byte) (sent bool) {
 		delete(c.requests, r.id)
 	}
 	c.mu.Unlock()
-	if sent && r.ctx.Err() == nil && cap(r.Body) <= maxSpareBody {
+	if sent && r.ctx.Err() == nil && cap(r.Body) <= maxPooledBody {
 		*r = Request{Body: r.Body[:0], ctx: r.ctx, cancel: r.cancel}
-		spareRequests.Put(r)
+		requestPool.Put(r)
 	}
 	return sent
 }
@@ -160,7 +160,7 @@ func (r *Request) run() {
 }
 
 func (c *conn) serve(h header, body payload) {
-	r := spareRequests.Get().(*Request)
+	r := requestPool.Get().(*Request)
 	r.From, r.Body, r.conn, r.id = c.link.node, body.keep(r.Body), c, h.call
 	var start *func(*Request)
 	if h.kind < kindCount {

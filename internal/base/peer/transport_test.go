@@ -333,7 +333,7 @@ func BenchmarkCall(b *testing.B) {
 	})
 }
 
-func TestQuickReplyToACancelledCallSparesLaterOnes(t *testing.T) {
+func TestQuickReplyToACancelledCallHarmsNoLaterOne(t *testing.T) {
 	network := peertest.New(t)
 	a, b := network.Start("a"), network.Start("b")
 	accepted := make(chan *peer.Request, 1)

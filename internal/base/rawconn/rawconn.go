@@ -65,7 +65,7 @@ func (c *conn) Write(b []byte) (written int, err error) {
 type half struct {
 	op    string
 	await func(try func(fd uintptr) (done bool)) error // calls try whenever the socket may be ready
-	try   func(fd uintptr) (done bool)                 // made once, to spare each call an allocation
+	try   func(fd uintptr) (done bool)                 // made once, so that a call allocates nothing
 
 	mu    sync.Mutex // for try's argument and results
 	bytes []byte

@@ -33,7 +33,7 @@ type Syncer struct {
 	replies  *os.File // an eventfd that gives 1 + the outcome's errno
 	replyFD  uintptr
 	await    func(ready func(fd uintptr) bool) error
-	collect  func(fd uintptr) bool // made once, to spare each call an allocation
+	collect  func(fd uintptr) bool // made once, so that a call allocates nothing
 	reply    uint64
 
 	// The job is the thread's from the request until the reply.

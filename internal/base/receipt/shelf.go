@@ -59,7 +59,7 @@ func (s *shelf) admit(key Key, wall int64) error {
 	return nil
 }
 
-// prune forgets the segments that are old enough. It spares one with a stamp that isn't, so that no
+// prune forgets the segments that are old enough. It keeps one with a stamp that isn't, so that no
 // clock that is ahead, a sender's or the writer's, can raise the horizon past everybody else's stamps.
 // It returns the volumes that are left. A bound one loses its segments in order.
 func (s *shelf) prune(now Time) (left []volume) {

@@ -70,7 +70,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.await(ctx, c.Nodes); err != nil {
 		return err
 	}
-	if !c.layout.SpareStores {
+	if !c.layout.UnusedStores {
 		if err := c.AddStoreGroups(ctx); err != nil {
 			return err
 		}

@@ -29,8 +29,8 @@ type Config struct {
 	Dir    string
 
 	Workers, Stores, Coordinators int // 3 each by default; stores come in threes
-	// SpareStores leaves the stores after the first three unused until [Cluster.AddStoreGroups].
-	SpareStores bool
+	// UnusedStores keeps the stores after the first three out of the cluster until [Cluster.AddStoreGroups].
+	UnusedStores bool
 
 	Port       int    // the first worker's; 0 picks free ports
 	Storage    string // an S3 URL, in place of stores

@@ -36,10 +36,10 @@ func (w *world) swapDirectories(d time.Duration) {
 
 func (k *worker) swapDirectory() {
 	w := k.world
-	w.logf("FAULT %s gets directory %x for %x", k.name, k.spare.id, k.disk.id)
+	w.logf("FAULT %s gets directory %x for %x", k.name, k.unmounted.id, k.disk.id)
 	w.strangers++
 	w.restartAfter(&k.process, w.upTo(100*time.Millisecond))
-	k.disk, k.spare = k.spare, k.disk
+	k.disk, k.unmounted = k.unmounted, k.disk
 }
 
 // misplaceStorage restarts workers on a storage that has no heads, and later on the right one.
@@ -108,7 +108,7 @@ func (w *world) mend(h *history) {
 				}
 				acted = true
 				i := slices.IndexFunc(loss.Members, func(m lease.Member) bool {
-					return m.In(w.worker(m.Node).spare.id) && !slices.Contains(w.removed, m.Node)
+					return m.In(w.worker(m.Node).unmounted.id) && !slices.Contains(w.removed, m.Node)
 				})
 				if i >= 0 {
 					w.result.Returns++

@@ -15,25 +15,25 @@ import (
 // A worker is a [protocol.Node] with its environment.
 type worker struct {
 	process
-	domain   string
-	draining bool
-	marooned bool
-	refuses  bool // while it is down, its machine refuses connections instead of ignoring them
-	node     *protocol.Node
-	router   router
-	disk     disk
-	spare    disk                              // a directory that isn't mounted
-	astray   bool                              // this start was given the wrong storage
-	waiting  map[string][]func(*ledger, error) // for Answer
-	held     map[string][]func()               // unhurried messages, by receiver
-	minted   map[lease.ReplicaID]bool          // the replicas of this start that have met another member
+	domain    string
+	draining  bool
+	marooned  bool
+	refuses   bool // while it is down, its machine refuses connections instead of ignoring them
+	node      *protocol.Node
+	router    router
+	disk      disk
+	unmounted disk                              // a directory that isn't mounted
+	astray    bool                              // this start was given the wrong storage
+	waiting   map[string][]func(*ledger, error) // for Answer
+	held      map[string][]func()               // unhurried messages, by receiver
+	minted    map[lease.ReplicaID]bool          // the replicas of this start that have met another member
 }
 
 func newWorker(w *world, i int) *worker {
 	k := &worker{domain: fmt.Sprint("d", i%w.Domains)}
 	k.process = process{world: w, name: fmt.Sprint("w", i), start: k.boot, ageDisk: k.disk.age}
 	k.disk.worker, k.disk.id = k, w.newDirectory()
-	k.spare.worker, k.spare.id = k, w.newDirectory()
+	k.unmounted.worker, k.unmounted.id = k, w.newDirectory()
 	k.crash = func() {
 		k.end()
 		k.disk.crash()

@@ -86,7 +86,7 @@ func TestADeletedFileLeavesAHoleAndItsNeighboursWhole(t *testing.T) {
 	var extents []extent
 	key := func(i int) string { return FileKey("t", fmt.Sprint("1-", i)) }
 	for i := range 20 {
-		must(t, d.PutSpare(key(i), data))
+		must(t, d.PutUncached(key(i), data))
 		info, err := d.Stat(key(i))
 		must(t, err)
 		extents = append(extents, info.extent())

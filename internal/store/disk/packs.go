@@ -104,7 +104,7 @@ func (p *packs) read(e extent) ([]byte, error) {
 }
 
 // writePacked puts data on disk, and only then has list record where it is.
-func (d *Disk) writePacked(data []byte, spare bool, list func(extent)) (err error) {
+func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err error) {
 	e, err := d.packs.reserve(len(data))
 	if err != nil {
 		return err
@@ -132,7 +132,7 @@ func (d *Disk) writePacked(data []byte, spare bool, list func(extent)) (err erro
 		fsutil.Punch(f, e.offset, e.end()-e.offset)
 		return err
 	}
-	if spare {
+	if uncached {
 		fsutil.Uncache(f, e.offset, e.end()-e.offset)
 	}
 	list(e)

@@ -28,7 +28,7 @@ type Guard struct {
 	// Overloaded, if set, is called for each request that has to wait.
 	Overloaded func()
 
-	spare sync.Pool // of *pass
+	passes sync.Pool // of *pass
 }
 
 // A pass is what one request holds until it is answered.
@@ -42,7 +42,7 @@ type pass struct {
 }
 
 func (g *Guard) newPass(req *call.Request) (*pass, error) {
-	p, ok := g.spare.Get().(*pass)
+	p, ok := g.passes.Get().(*pass)
 	if !ok {
 		p = &pass{guard: g}
 		p.finish = p.answer
@@ -83,7 +83,7 @@ func (p *pass) leave(served bool) {
 		p.guard.Gate.Leave(p.ticket, served)
 	}
 	p.body, p.done = nil, nil
-	p.guard.spare.Put(p)
+	p.guard.passes.Put(p)
 }
 
 func (p *pass) answer(answer call.Answer, err error) {

@@ -117,8 +117,8 @@ type slotList struct {
 }
 
 const (
-	// spareSlots is how many free slots stay ready for use.
-	spareSlots = 8192
+	// readySlots is how many free slots stay ready for use.
+	readySlots = 8192
 	// trimBatch is how many slots one trim gives up, which bounds how long it holds a lock.
 	trimBatch = 256
 )
@@ -140,7 +140,7 @@ func (l *slotList) put(slot uint32) { l.free = append(l.free, slot) }
 
 // trim passes a batch of long-free slots to release, in runs.
 func (l *slotList) trim(release func(first, n uint32)) {
-	if len(l.free)-l.trimmed < spareSlots+trimBatch {
+	if len(l.free)-l.trimmed < readySlots+trimBatch {
 		return
 	}
 	if l.erased < l.trimmed+trimBatch {

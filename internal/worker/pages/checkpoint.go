@@ -60,7 +60,7 @@ type CheckpointOptions struct {
 	// Cold says that the tenant is going to sleep. A small one is then packed into one file, and
 	// the content says when a janitor should expire its history.
 	Cold bool
-	// Busy says that the worker has little CPU to spare, so that the checkpoint compresses less.
+	// Busy says that the worker is short of CPU, so that the checkpoint compresses less.
 	Busy bool
 	// Sections, if set, is called with the txid that the checkpoint holds, and returns named blobs
 	// to store with it. A nil blob drops that name, and names not mentioned are kept. It must not

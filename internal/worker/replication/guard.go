@@ -16,7 +16,7 @@ type guard struct {
 	left  []func()
 
 	// Guarded by mu.
-	spare       []func()
+	emptied     []func() // the last batch, for its memory
 	first, last *errand
 }
 
@@ -89,7 +89,7 @@ func (g *guard) unlock() {
 func (g *guard) drain() {
 	g.inbox.Lock()
 	batch := g.left
-	g.left = g.spare
+	g.left = g.emptied
 	g.inbox.Unlock()
 	for _, fn := range batch {
 		if !g.closed.Load() {
@@ -97,7 +97,7 @@ func (g *guard) drain() {
 		}
 	}
 	clear(batch)
-	g.spare = batch[:0]
+	g.emptied = batch[:0]
 }
 
 func (g *guard) waiting() bool {

@@ -34,7 +34,7 @@ func (r *Replicator) armNudge() {
 	r.nudger.timer.Reset(period)
 }
 
-// disarmNudge spares a quiet worker a wake-up after each commit.
+// disarmNudge saves a quiet worker a wake-up after each commit.
 func (r *Replicator) disarmNudge() {
 	if !r.nudger.armed || r.node.Relying() || !r.nudger.timer.Stop() {
 		return

@@ -106,7 +106,7 @@ func (a *attempt) settle(err error) {
 	a.done(answer, nil)
 	if reusable {
 		*a = attempt{exit: exit{release: a.release}}
-		spareAttempts.Put(a)
+		attemptPool.Put(a)
 	}
 }
 

@@ -124,7 +124,7 @@ func TestDrainHandsOverOrElseSleeps(t *testing.T) {
 	}
 }
 
-func TestShedSparesWhatAnOperatorPlaced(t *testing.T) {
+func TestShedLeavesWhatAnOperatorPlaced(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("placed")
 	f.create("free")

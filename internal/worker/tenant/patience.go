@@ -3,7 +3,7 @@ package tenant
 import "time"
 
 // leastPatience lets a request finish that got its turn at the last moment, as all do in a queue that
-// never empties. It comes out of the second that the router leaves spare.
+// never empties. It comes out of the second by which the router gives up ahead of the promise.
 const leastPatience = 250 * time.Millisecond
 
 // An allowance is the time for which a request may wait. All its waits share one deadline, but the

@@ -10,10 +10,10 @@ import (
 type queue struct {
 	job func(*tenant)
 
-	mu    sync.Mutex
-	spare int // goroutines that may yet be started
-	lines [urgent + 1][]*tenant
-	state map[*tenant]place
+	mu     sync.Mutex
+	vacant int // goroutines that may yet be started
+	lines  [urgent + 1][]*tenant
+	state  map[*tenant]place
 }
 
 type priority byte
@@ -29,7 +29,7 @@ type place struct {
 }
 
 func newQueue(width int, job func(*tenant)) *queue {
-	return &queue{job: job, spare: width, state: map[*tenant]place{}}
+	return &queue{job: job, vacant: width, state: map[*tenant]place{}}
 }
 
 // push sees to it that the job will start for t after now.
@@ -43,8 +43,8 @@ func (q *queue) push(t *tenant, p priority) {
 	if q.state[t] = (place{p, at.running}); at.running {
 		return
 	}
-	if q.lines[p] = append(q.lines[p], t); q.spare > 0 {
-		q.spare--
+	if q.lines[p] = append(q.lines[p], t); q.vacant > 0 {
+		q.vacant--
 		go func() {
 			for t := q.next(nil); t != nil; t = q.next(t) {
 				q.job(t)
@@ -72,7 +72,7 @@ func (q *queue) next(done *tenant) *tenant {
 			}
 		}
 	}
-	q.spare++
+	q.vacant++
 	return nil
 }
 

@@ -8,8 +8,8 @@ import (
 	"paddock/internal/base/call"
 )
 
-// spareAttempts are pipelines that were answered. Nothing refers to one after that.
-var spareAttempts sync.Pool
+// attemptPool has the pipelines that were answered. Nothing refers to one after that.
+var attemptPool sync.Pool
 
 // Start implements [call.Starter].
 func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
@@ -17,7 +17,7 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	if req.Op == call.Sleep {
 		ctx = context.WithoutCancel(ctx) // it may wake the tenant, and must then put it back
 	}
-	a, ok := spareAttempts.Get().(*attempt)
+	a, ok := attemptPool.Get().(*attempt)
 	if !ok {
 		a = new(attempt)
 		a.release = a.settle

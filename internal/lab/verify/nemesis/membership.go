@@ -111,24 +111,24 @@ func (n *Nemesis) seeOff(ctx context.Context, victim *devcluster.Node, since tim
 	return nil
 }
 
-// removeSome removes up to two of the workers that the schedule can still spare.
+// removeSome removes up to two of the workers that the schedule may still remove.
 func (n *Nemesis) removeSome(ctx context.Context, s Schedule, random *rand.Rand) bool {
 	workers := n.Names("worker")
-	spare := s.Removals - (len(n.Role("worker")) - len(workers))
-	if spare == 0 || random.IntN(3) > 0 {
+	left := s.Removals - (len(n.Role("worker")) - len(workers))
+	if left == 0 || random.IntN(3) > 0 {
 		return true
 	}
 	random.Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
-	return n.Remove(ctx, silencers[random.IntN(len(silencers))], workers[:min(spare, 1+random.IntN(2))]...)
+	return n.Remove(ctx, silencers[random.IntN(len(silencers))], workers[:min(left, 1+random.IntN(2))]...)
 }
 
-// addGroups adds the spare groups of stores at times spread over the schedule, whatever faults are in force.
+// addGroups adds the unused groups of stores at times spread over the schedule, whatever faults are in force.
 func (n *Nemesis) addGroups(ctx context.Context, s Schedule, random *rand.Rand) {
 	stores := n.Names("store")
-	spare := slices.Collect(slices.Chunk(stores[min(groupSize, len(stores)):], groupSize))
+	unused := slices.Collect(slices.Chunk(stores[min(groupSize, len(stores)):], groupSize))
 	start := time.Now()
-	for i, group := range spare {
-		due := time.Duration((float64(i) + random.Float64()) / float64(len(spare)+1) * float64(s.For))
+	for i, group := range unused {
+		due := time.Duration((float64(i) + random.Float64()) / float64(len(unused)+1) * float64(s.For))
 		if !ctxtime.Sleep(ctx, due-time.Since(start)) {
 			return
 		}

@@ -28,7 +28,7 @@ type Queue struct {
 	mu      sync.Mutex
 	held    int
 	waiting []*waiter
-	spare   []*waiter
+	free    []*waiter
 	moves   atomic.Uint64 // places handed on
 	closed  bool
 
@@ -51,8 +51,8 @@ type waiter struct {
 	job     Job
 }
 
-// maxSpare is how many waiters a queue keeps for its next callers.
-const maxSpare = 64
+// maxFree is how many waiters a queue keeps for its next callers.
+const maxFree = 64
 
 // How a caller waits.
 type manner struct {
@@ -137,8 +137,8 @@ func (q *Queue) join(m manner) (w *waiter, err error) {
 	case len(q.waiting) >= q.Waiters && !m.first:
 		return nil, ErrFull
 	}
-	if last := len(q.spare) - 1; last >= 0 {
-		w, q.spare = q.spare[last], q.spare[:last]
+	if last := len(q.free) - 1; last >= 0 {
+		w, q.free = q.free[last], q.free[:last]
 	} else {
 		w = &waiter{verdict: make(chan error, 1), timer: time.NewTimer(m.patience)}
 	}
@@ -155,8 +155,8 @@ func (q *Queue) keep(w *waiter) {
 	w.timer.Stop()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if w.job = nil; len(q.spare) < maxSpare {
-		q.spare = append(q.spare, w)
+	if w.job = nil; len(q.free) < maxFree {
+		q.free = append(q.free, w)
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 const (
 	maxIdleConns     = 4096 // each takes two of the process's memory mappings
 	maxIdleConnBytes = 16 << 20
-	// maxSpareBytes is the largest connection that is reloaded with another schema. Memory never
+	// maxReloadedBytes is the largest connection that is reloaded with another schema. Memory never
 	// shrinks, so otherwise each would end up as large as the largest query, and few would fit.
-	maxSpareBytes = 1 << 20
-	connGoBytes   = 64 << 10 // what a connection takes of Go's heap, roughly
+	maxReloadedBytes = 1 << 20
+	connGoBytes      = 64 << 10 // what a connection takes of Go's heap, roughly
 )
 
 // A Pool keeps idle connections by the schema that they have parsed.
@@ -67,7 +67,7 @@ func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
 	c := p.withSchema(on.Version, schema, near)
 	hit := c != nil
 	if !hit {
-		c = p.spare(schema, frequent, near)
+		c = p.reloadable(schema, frequent, near)
 	}
 	switch {
 	case hit:
@@ -111,7 +111,7 @@ func (p *Pool) OpenAlone(on Binding) (*Conn, error) {
 // noteGet says whether a database asks so often that a connection of its own would still be there.
 func (p *Pool) noteGet(schema *Schema) (frequent bool) {
 	p.gets++
-	frequent = *schema.lastGet != 0 && p.gets-*schema.lastGet < p.maxBytes/maxSpareBytes
+	frequent = *schema.lastGet != 0 && p.gets-*schema.lastGet < p.maxBytes/maxReloadedBytes
 	*schema.lastGet = p.gets
 	return frequent
 }
@@ -136,11 +136,11 @@ func (p *Pool) withSchema(version Version, schema *Schema, near *Conn) *Conn {
 	return same[len(same)-1]
 }
 
-// spare returns a connection that may be given another schema, or nil if a new one is better.
+// reloadable returns a connection that may be given another schema, or nil if a new one is better.
 //
 // A schema that is seldom used would be evicted before its next request. All of those borrow the same few
 // connections, which stay in the CPU's cache, and leave the rest to the frequent ones.
-func (p *Pool) spare(schema *Schema, frequent bool, near *Conn) *Conn {
+func (p *Pool) reloadable(schema *Schema, frequent bool, near *Conn) *Conn {
 	if !frequent {
 		if near != nil && near.idle != nil && near.borrowed && near.canTake(schema) {
 			return near
@@ -156,7 +156,7 @@ func (p *Pool) spare(schema *Schema, frequent bool, near *Conn) *Conn {
 		return nil
 	}
 	c := oldest.Value.(*Conn)
-	if c.Memory() > maxSpareBytes || !c.canTake(schema) {
+	if c.Memory() > maxReloadedBytes || !c.canTake(schema) {
 		return nil
 	}
 	return c

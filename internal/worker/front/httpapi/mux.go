@@ -57,7 +57,7 @@ func (s *Server) checkShared(ctx context.Context, from net.Addr, in mux.Request[
 
 // routeShared goes on from the token's check.
 func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, c caller, err error) {
-	req := spareRequests.Get().(*sqlRequest)
+	req := requestPool.Get().(*sqlRequest)
 	req.caller, req.Request = c, call.Request{}
 	if err == nil {
 		err = authorize(c.Claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
@@ -75,7 +75,7 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		answer, err = s.conclude(req, answer, err)
 		if s.answerShared(slot, req.Tenant, answer, err); err == nil {
-			spareRequests.Put(req)
+			requestPool.Put(req)
 		}
 	})
 }

@@ -39,7 +39,7 @@ func (r *sqlRequest) begin() {
 	r.began = time.Now()
 }
 
-var spareRequests = sync.Pool{New: func() any { return new(sqlRequest) }}
+var requestPool = sync.Pool{New: func() any { return new(sqlRequest) }}
 
 var ops = [...]call.Op{httpconn.PipelineV2: call.PipelineV2, httpconn.PipelineV3: call.PipelineV3, httpconn.Cursor: call.Cursor}
 
@@ -50,7 +50,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	if !x.IsPost() {
 		return api.Errorf(api.MethodNotAllowed, "SQL is sent with POST")
 	}
-	req := spareRequests.Get().(*sqlRequest)
+	req := requestPool.Get().(*sqlRequest)
 	answer, err := s.answerSQL(x, target, from, req)
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 		x.SetBodyStream(s.spoolAnswer(req.Tenant, answer.Body), len(answer.Body)) // fasthttp closes it
 	}
 	if answer.Rest == nil && cap(req.body) <= 2*admit.SmallBody {
-		spareRequests.Put(req)
+		requestPool.Put(req)
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (w *watch) run() {
 	}
 }
 
-// spread returns the time over which so many waiting attempts take a step, with at most left to spare.
+// spread returns the time over which so many waiting attempts take a step, given the time that they have left.
 func spread(attempts int64, left time.Duration) time.Duration {
 	return max(0, min(time.Duration(attempts)*crowdGap, maxSpread, left))
 }

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// An image may have spareFiles files, and one more for each bytesPerFile that is live in them. Beyond
+	// An image may have baseFiles files, and one more for each bytesPerFile that is live in them. Beyond
 	// that, those with fewer live bytes than smallFile are merged.
-	spareFiles   = 8
+	baseFiles    = 8
 	bytesPerFile = 2 << 20
 	smallFile    = fileTarget / 4
 	// An image may keep half its live bytes as garbage, or garbageFloor if that is more.
@@ -69,9 +69,9 @@ func chooseVictims(files []usage, pack bool) map[int]bool {
 	// Each move then about doubles the file that a page is in, so a page moves few times.
 	slices.SortFunc(own, func(a, b int) int { return cmp.Compare(files[a].live, files[b].live) })
 	small, _ := slices.BinarySearchFunc(own, smallFile, func(slot, n int) int { return cmp.Compare(files[slot].live, n) })
-	excess := len(own) - spareFiles - live/bytesPerFile
+	excess := len(own) - baseFiles - live/bytesPerFile
 	for i, slot := range own[:small] {
-		tooMany := excess > 0 && i < excess+spareFiles/2-1
+		tooMany := excess > 0 && i < excess+baseFiles/2-1
 		if pack || moved < moveBudget && (tooMany || files[slot].live <= moved) {
 			take(slot)
 		}

@@ -48,7 +48,7 @@ func chain(t testing.TB, f *Files, n int) (m Manifest, c Catalog) {
 func TestSearchFindsEveryCheckpoint(t *testing.T) {
 	f := newFiles(t, 4*chunkSize)
 	m, c := chain(t, f, 300)
-	if len(c.Back) > 9 || len(c.Image.Files()) > spareFiles+2 {
+	if len(c.Back) > 9 || len(c.Image.Files()) > baseFiles+2 {
 		t.Errorf("the last catalog has %d links and %d files", len(c.Back), len(c.Image.Files()))
 	}
 	for txid := range lease.TXID(3000) {

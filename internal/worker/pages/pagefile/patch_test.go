@@ -140,7 +140,7 @@ func TestPatchedPagesReadBackThroughCompaction(t *testing.T) {
 		}
 		c.check()
 		live := int(c.image.LiveBytes())
-		if files := len(c.image.Files()); files > spareFiles+live/bytesPerFile+2 {
+		if files := len(c.image.Files()); files > baseFiles+live/bytesPerFile+2 {
 			t.Errorf("%d live bytes are in %d files", live, files)
 		}
 	}

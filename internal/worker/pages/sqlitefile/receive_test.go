@@ -37,7 +37,7 @@ func TestFilesThatAreAccepted(t *testing.T) {
 	for name, file := range map[string][]byte{
 		"plain":          plain,
 		"in WAL mode":    sample(func(h *Header) { h[writeVersionAt], h[readVersionAt] = 2, 2 }),
-		"with spare end": slices.Concat(plain, make([]byte, 700)),
+		"with extra end": slices.Concat(plain, make([]byte, 700)),
 	} {
 		if got, err := receive(t, file, nil); err != nil || !bytes.Equal(got, plain) {
 			t.Errorf("%s: got %d bytes: %v", name, len(got), err)

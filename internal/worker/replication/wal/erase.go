@@ -9,9 +9,9 @@ import (
 // soon overwrites them. A quiet one leaves each segment after a while, so that it can be released, and
 // writes zeros over what its files hold from their earlier use.
 const (
-	segmentLife = 5 * time.Minute // from a segment's first entry to its last
-	spareLife   = 2 * time.Minute // from a segment's release to its erasure, unless it is used again
-	eraseEvery  = time.Minute
+	segmentLife  = 5 * time.Minute // from a segment's first entry to its last
+	recycledLife = 2 * time.Minute // from a segment's release to its erasure, unless it is used again
+	eraseEvery   = time.Minute
 )
 
 // A segment is one file. Its bytes from written up to dirty may be left from an earlier use.
@@ -29,7 +29,7 @@ func (s *segments) eraseLeftovers() error {
 	due := map[uint64]*segment{}
 	s.mu.RLock()
 	for start, f := range s.files {
-		if start < s.writing || start > s.writing && time.Since(f.recycledAt) >= spareLife {
+		if start < s.writing || start > s.writing && time.Since(f.recycledAt) >= recycledLife {
 			due[start] = f
 		}
 	}

@@ -22,9 +22,9 @@ const (
 	format     = 1
 	headerSize = 16
 	nameFormat = "%016x.log"
-	// Recycled segments are kept ready up to minSpare, or a quarter of all. Segments are released in
+	// Recycled segments are kept ready up to minRecycled, or a quarter of all. Segments are released in
 	// bursts, and one that is removed must soon be written anew.
-	minSpare = 8
+	minRecycled = 8
 	// A new segment is filled in steps, with a rest after each unless it will soon be needed.
 	fillStep   = 512 << 10
 	fillRest   = 10 * time.Millisecond
@@ -217,7 +217,7 @@ func (s *segments) step() (more bool, err error) {
 	for start := range s.files {
 		oldest = min(oldest, start)
 	}
-	maxAhead := uint64(max(minSpare, len(s.files)/4))
+	maxAhead := uint64(max(minRecycled, len(s.files)/4))
 	var f *segment
 	if oldest < min(s.released.Load(), s.writing) {
 		f = s.files[oldest]

@@ -2,7 +2,7 @@
 //
 // A deletion leaves the tenant's manifest in its tombstone. Whoever next holds the name, a janitor or a
 // creation, settles that tombstone and then moves the manifest to a record of its own. The files stay
-// beneath the tenant's name. Their leases tell them from those of its other tenants, whose sweeps spare them.
+// beneath the tenant's name. Their leases tell them from those of its other tenants, whose sweeps leave them alone.
 package deleted
 
 import (

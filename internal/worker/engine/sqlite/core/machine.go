@@ -44,9 +44,9 @@ const (
 	stackAt = 5 * wasmPage
 	heapAt  = stackAt + 16*wasmPage
 
-	// stackSpare is kept free for the frame that finds the stack full, and for those of extensions,
+	// stackReserve is kept free for the frame that finds the stack full, and for those of extensions,
 	// which don't check.
-	stackSpare = 2 * wasmPage
+	stackReserve = 2 * wasmPage
 
 	// MaxMemory is how far a connection's memory can grow.
 	MaxMemory = 1 << 30
@@ -107,10 +107,10 @@ func (m *machine) enter() int32 {
 
 //go:noinline
 func (m *machine) lowerMark() {
-	if m.stackPointer < stackAt+stackSpare {
+	if m.stackPointer < stackAt+stackReserve {
 		panic(ErrTooDeep)
 	}
-	m.stackMark = max(m.stackPointer-wasmPage/4, stackAt+stackSpare)
+	m.stackMark = max(m.stackPointer-wasmPage/4, stackAt+stackReserve)
 }
 
 const pushBytes = 64

@@ -20,7 +20,7 @@ type sortEntry struct {
 	record int32
 }
 
-type sortRoom struct{ entries, spare []sortEntry }
+type sortRoom struct{ entries, scratch []sortEntry }
 
 var sortRooms = sync.Pool{New: func() any { return new(sortRoom) }}
 
@@ -114,7 +114,7 @@ func (m *machine) firstText(record int32) []byte {
 
 // sort returns the entries by key, with equal ones in their old order.
 func (r *sortRoom) sort() []sortEntry {
-	r.spare = slices.Grow(r.spare[:0], len(r.entries))[:len(r.entries)]
+	r.scratch = slices.Grow(r.scratch[:0], len(r.entries))[:len(r.entries)]
 	var varying uint64
 	for _, e := range r.entries {
 		varying |= e.key ^ r.entries[0].key
@@ -133,10 +133,10 @@ func (r *sortRoom) sort() []sortEntry {
 		}
 		for _, e := range r.entries {
 			digit := byte(e.key >> shift)
-			r.spare[places[digit]] = e
+			r.scratch[places[digit]] = e
 			places[digit]++
 		}
-		r.entries, r.spare = r.spare, r.entries
+		r.entries, r.scratch = r.scratch, r.entries
 	}
 	return r.entries
 }

@@ -76,7 +76,7 @@ type Mode byte
 // The modes.
 const (
 	Direct Mode = iota + 1 // serve it, or say who can
-	First                  // the same, but a route from memory will do, which spares storage a read for each stale hint
+	First                  // the same, but a route from memory will do, which saves storage a read for each stale hint
 	Relay                  // serve it, or pass it on: the sender can't reach the writer (L3)
 )
 

@@ -20,12 +20,12 @@ import (
 // that is out keeps its own about as busy as its peers keep theirs, and is judged on that.
 
 const (
-	rehearsalStep = 10 * time.Millisecond
-	probedPeers   = 4
-	leastSyncs    = 10.0 // a second
+	exerciseStep = 10 * time.Millisecond
+	probedPeers  = 4
+	leastSyncs   = 10.0 // a second
 )
 
-func (c Config) rehearse(ctx context.Context) {
+func (c Config) exercise(ctx context.Context) {
 	for ctx.Err() == nil {
 		typical := c.Node.Typical()
 		window, cancel := context.WithTimeout(ctx, health.Window)
@@ -44,8 +44,8 @@ func (c Config) rehearse(ctx context.Context) {
 
 // spin uses a share of one core.
 func spin(ctx context.Context, share float64) {
-	work := time.Duration(min(share, 0.5) * float64(rehearsalStep))
-	for ctxtime.Sleep(ctx, rehearsalStep-work) {
+	work := time.Duration(min(share, 0.5) * float64(exerciseStep))
+	for ctxtime.Sleep(ctx, exerciseStep-work) {
 		for end := time.Now().Add(work); time.Now().Before(end); {
 			runtime.Gosched() // whatever else is due goes first
 		}
@@ -53,7 +53,7 @@ func spin(ctx context.Context, share float64) {
 }
 
 func (c Config) sync(ctx context.Context, typical health.Vitals) error {
-	file, err := os.OpenFile(filepath.Join(c.TempDir, "rehearsal"), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(c.TempDir, "exercise"), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -75,9 +75,9 @@ func (c Config) sync(ctx context.Context, typical health.Vitals) error {
 
 func (c Config) probe(ctx context.Context) {
 	others := c.Node.Fellows()
-	for ctxtime.Sleep(ctx, rehearsalStep) {
+	for ctxtime.Sleep(ctx, exerciseStep) {
 		for _, node := range others[:min(len(others), probedPeers)] {
-			c.Node.Peers().Probe(node, rehearsalStep/2)
+			c.Node.Peers().Probe(node, exerciseStep/2)
 		}
 	}
 }
