@@ -53,7 +53,8 @@ func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, err
 // read takes one line, and reports whether it is a row.
 func (c *Cursor) read() bool {
 	if !c.lines.Scan() {
-		if c.done = true; !c.whole || c.lines.Err() != nil {
+		c.done = true
+		if !c.whole || c.lines.Err() != nil {
 			c.cutShort(io.ErrUnexpectedEOF)
 		}
 		return false

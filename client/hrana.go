@@ -110,7 +110,8 @@ func appendArg(b []byte, arg any) ([]byte, error) {
 	case int64:
 		value = hrana.Value{Type: hrana.Integer, Int: v}
 	case bool:
-		if value.Type = hrana.Integer; v {
+		value.Type = hrana.Integer
+		if v {
 			value.Int = 1
 		}
 	case float64:

@@ -286,7 +286,8 @@ func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 	var w *worker
 	names := func(out http.ResponseWriter, r *http.Request) { answer(executed, api.HeaderWriterURL, w.URL)(out, r) }
 	gathers := func(out http.ResponseWriter, r *http.Request) {
-		if crowded.Done(); r.Header.Get("Upgrade") != "" {
+		crowded.Done()
+		if r.Header.Get("Upgrade") != "" {
 			upgrades.Add(1)
 			out.WriteHeader(http.StatusNotImplemented)
 			return
@@ -307,7 +308,8 @@ func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 		callers.Go(exec)
 	}
 	callers.Wait()
-	if exec(); upgrades.Load() != 1 {
+	exec()
+	if upgrades.Load() != 1 {
 		t.Fatalf("it asked %d times", upgrades.Load())
 	}
 }

@@ -47,7 +47,8 @@ func (s *Session) send(ctx context.Context, start opening, requests ...[]byte) (
 		}
 		return nil, 0, err
 	}
-	if s.baton = answer.Baton; s.baton == "" {
+	s.baton = answer.Baton
+	if s.baton == "" {
 		s.ended = errSessionClosed // going on without a baton would leave the transaction
 	}
 	return firstResult(answer, txid)

@@ -86,7 +86,8 @@ func (c *Client) Tenants(ctx context.Context, after string) iter.Seq2[api.Tenant
 					return
 				}
 			}
-			if next = page.Next; next == "" {
+			next = page.Next
+			if next == "" {
 				return
 			}
 		}

@@ -29,7 +29,8 @@ func timeOrValue(value any, declared string) any {
 	if !ok || len(text) < len(time.DateOnly) || text[4] != '-' {
 		return value
 	}
-	if declared = strings.ToUpper(declared); strings.HasPrefix(declared, "DATE") || strings.HasPrefix(declared, "TIMESTAMP") {
+	declared = strings.ToUpper(declared)
+	if strings.HasPrefix(declared, "DATE") || strings.HasPrefix(declared, "TIMESTAMP") {
 		return asTime(value)
 	}
 	if t, err := time.Parse(time.RFC3339, text); err == nil && t.Format(time.RFC3339Nano) == text {

@@ -69,7 +69,8 @@ func (r *clientRig) command(dir string, env []string, argv ...string) {
 	cmd := exec.CommandContext(r.t.Context(), argv[0], argv[1:]...)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), env...)
 	out, err := cmd.CombinedOutput()
-	if r.t.Logf("%s\n%s", cmd, out); err != nil {
+	r.t.Logf("%s\n%s", cmd, out)
+	if err != nil {
 		r.t.Fatal(err)
 	}
 }
@@ -127,7 +128,8 @@ func goClientSuite(r *clientRig) {
 func goClient(r *clientRig) {
 	t, tenant := r.t, r.newTenant()
 	must := func(_ any, err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -150,7 +152,8 @@ func goClient(r *clientRig) {
 	// It shows only an error's text, so that must hold the code.
 	fails := func(code string) func(any, error) {
 		return func(_ any, err error) {
-			if t.Helper(); err == nil || !strings.Contains(err.Error(), code) {
+			t.Helper()
+			if err == nil || !strings.Contains(err.Error(), code) {
 				t.Fatalf("got %v, want %s", err, code)
 			}
 		}

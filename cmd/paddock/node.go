@@ -50,7 +50,8 @@ func (conn *connection) nodeDrain() *cobra.Command {
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		stop := showProgress(cmd, func() string { return drainStatus(cmd.Context(), c, args[0]) })
 		err := c.DrainNode(cmd.Context(), args[0])
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		return conn.printDone(cmd, "%[1]s is drained, and safe to stop. `paddock node undrain %[1]s` puts it back to work.", args[0])
@@ -98,7 +99,8 @@ Bring the node back if you can. Otherwise add --accept-loss.`,
 		}
 		stop := showWaiting(cmd, "Removing")
 		err := c.RemoveNode(cmd.Context(), args[0], options)
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		return conn.printDone(cmd, "Removed %s.", args[0])

@@ -114,7 +114,8 @@ func (conn *connection) tenantMove() *cobra.Command {
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		stop := showWaiting(cmd, "Moving")
 		t, err := c.MoveTenant(cmd.Context(), args[0], args[1])
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "%s now writes %s, under lease %d.", t.Writer, t.Name, t.Lease)
@@ -129,7 +130,8 @@ func (conn *connection) tenantSleep() *cobra.Command {
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		stop := showWaiting(cmd, "Flushing")
 		t, err := c.SleepTenant(cmd.Context(), args[0])
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "%s is cold, at txid %d.", t.Name, t.TXID)

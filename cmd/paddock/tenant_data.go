@@ -196,7 +196,8 @@ func (conn *connection) tenantFork() *cobra.Command {
 		}
 		stop := showWaiting(cmd, "Forking")
 		t, err := c.ForkTenant(cmd.Context(), args[0], api.Fork{Name: args[1], Point: at})
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "Created %s from %s.%s", t.Name, args[0], heldNote(t))
@@ -220,7 +221,8 @@ func (conn *connection) tenantRestore() *cobra.Command {
 		}
 		stop := showWaiting(cmd, "Restoring")
 		t, err := c.RestoreTenant(cmd.Context(), args[0], at)
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "Restored %s. It is now at txid %d.%s", t.Name, t.TXID, heldNote(t))

@@ -91,7 +91,8 @@ func (conn *connection) tenantCancel() *cobra.Command {
 		Example: `  paddock tenant cancel acme 5k2v9d1x
   paddock tenant cancel acme --all`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		if what.ID = strings.Join(args[1:], ""); what.All == (what.ID != "") {
+		what.ID = strings.Join(args[1:], "")
+		if what.All == (what.ID != "") {
 			return errors.New("give either an ID from `paddock tenant activity`, or --all")
 		}
 		var a api.Activity

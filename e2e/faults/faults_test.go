@@ -299,7 +299,8 @@ func TestFaultsOnAFlakyS3Server(t *testing.T) {
 	tr.Start(lightTraffic)
 	tr.check(tr.n.Run(t.Context(), nemesis.Schedule{Seed: 1, Roles: []string{"worker"}, For: *s3Duration, Longest: 3 * time.Second}))
 	report := tr.report()
-	if t.Log("\n", report); !report.Safe() {
+	t.Log("\n", report)
+	if !report.Safe() {
 		t.Fail()
 	}
 }
@@ -314,7 +315,8 @@ func TestServesWithoutCoordinators(t *testing.T) {
 		writer := fmt.Sprint("worker-", i)
 		tr.unnoticed(kind, append(tr.n.Names("coordinator"), writer), func() {
 			for _, c := range tr.n.Role("coordinator") {
-				if c.Kill(); kind == "coordinators-wiped" {
+				c.Kill()
+				if kind == "coordinators-wiped" {
 					tr.check(c.Wipe())
 				}
 			}

@@ -43,7 +43,8 @@ func TestAWorkerThatAloneLacksStorageGivesUpItsTenants(t *testing.T) {
 			t.Error("it says that it is ready")
 		}
 		status, err := tr.n.Call(t.Context(), http.MethodGet, tr.n.Node(others[0]).URL+"/v1/status")
-		if tr.check(err); !strings.Contains(string(status), "though others can: "+marooned) {
+		tr.check(err)
+		if !strings.Contains(string(status), "though others can: "+marooned) {
 			t.Errorf("the status doesn't name it: %s", status)
 		}
 	})

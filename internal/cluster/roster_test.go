@@ -45,7 +45,8 @@ func TestExpiriesCountUnlessHalfComeTogether(t *testing.T) {
 		if got := countDown(r); got != want {
 			t.Fatalf("%d are down, want %d", got, want)
 		}
-		if r.settle(start.Add(massGrace + renewEvery)); countDown(r) != len(lost) {
+		r.settle(start.Add(massGrace + renewEvery))
+		if countDown(r) != len(lost) {
 			t.Fatalf("in the end %d are down, want %d", countDown(r), len(lost))
 		}
 	})
@@ -55,10 +56,12 @@ func TestAFreshCoordinatorGivesNodesTimeToRegister(t *testing.T) {
 	members, start := workers(6), time.Unix(1, 0)
 	r := newRoster(members[:5])
 	r.reset(members[:4], members, start)
-	if r.settle(start.Add(freshGrace / 2)); !r.members["w4"].Up() || r.members["w5"].Up() {
+	r.settle(start.Add(freshGrace / 2))
+	if !r.members["w4"].Up() || r.members["w5"].Up() {
 		t.Errorf("w4 was up, and w5 is known only from the past: %v", r.members)
 	}
-	if r.settle(start.Add(freshGrace)); r.members["w4"].Up() {
+	r.settle(start.Add(freshGrace))
+	if r.members["w4"].Up() {
 		t.Error("w4 never registered, and is still up")
 	}
 }

@@ -27,7 +27,8 @@ func TestSlowWorkersLeaveTwoThirdsAtWorkInTwoDomains(t *testing.T) {
 				t.Fatalf("a worker that is well is out: %+v", members)
 			}
 		}
-		if evictions += count[Slow]; count[Slow] > 0 && (3*count[Up] < 2*(len(members)-count[Down]) || len(domains) < 2) {
+		evictions += count[Slow]
+		if count[Slow] > 0 && (3*count[Up] < 2*(len(members)-count[Down]) || len(domains) < 2) {
 			t.Fatalf("too many are out: %+v", members)
 		}
 	}

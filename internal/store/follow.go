@@ -17,7 +17,8 @@ const (
 func (n *node) follow(l *link) {
 	for pause := time.Duration(0); ctxtime.Sleep(n.ctx, pause); {
 		latest := l.latest.Load()
-		if pause = followEvery; n.caughtUp.Load() {
+		pause = followEvery
+		if n.caughtUp.Load() {
 			pause = watchEvery
 		}
 		if latest == nil || l.inStep() {

@@ -110,7 +110,8 @@ func TestSlotsMoveUnderLoadWhileStoresFail(t *testing.T) {
 	must(t, load.Wait())
 
 	entries, err := early.List(t.Context(), "", "", 1000)
-	if must(t, err); len(entries) != idle+busy {
+	must(t, err)
+	if len(entries) != idle+busy {
 		t.Errorf("listed %d tenants of %d", len(entries), idle+busy)
 	}
 	r.await("the old group to forget what has moved", func() bool {

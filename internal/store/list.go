@@ -119,7 +119,8 @@ func (c *Client) eachFile(ctx context.Context, group []string, q query, yield fu
 		var merged disk.FileInfo
 		for _, row := range copies {
 			info, err := disk.DecodeFileInfo(row.value)
-			if bad = cmp.Or(bad, err); merged.DeletedAt == 0 {
+			bad = cmp.Or(bad, err)
+			if merged.DeletedAt == 0 {
 				merged = info
 			}
 		}
@@ -152,7 +153,8 @@ func (c *Client) eachRow(ctx context.Context, group []string, q query, yield fun
 			}
 			rows = rows[n:]
 		}
-		if q.from = next; next == "" {
+		q.from = next
+		if next == "" {
 			return nil
 		}
 	}
@@ -182,7 +184,8 @@ func (c *Client) twoPages(ctx context.Context, group []string, q query) (a, b pa
 			alone = nil
 			start(first.store, opPeerScan)
 		case got := <-replies:
-			switch running--; {
+			running--
+			switch {
 			case got.err != nil:
 				err = errors.Join(err, got.err)
 			case first.store != "":

@@ -223,7 +223,8 @@ func (n *node) page(q query, wanted func(key string) bool) (p page) {
 			p.next = key
 			break
 		}
-		if examined++; wanted(key) {
+		examined++
+		if wanted(key) {
 			p.rows, size = append(p.rows, row{key, bytes.Clone(value)}), size+len(value)
 		}
 	}

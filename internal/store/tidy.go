@@ -28,7 +28,8 @@ func (n *node) tidy() {
 		losesSlots := place.group < len(place.Groups)-1
 		due := losesSlots && place != tidied && place == seen || // the map has changed, and then rested
 			time.Since(last) >= tidyEvery
-		if seen = place; !due || !n.caughtUp.Load() {
+		seen = place
+		if !due || !n.caughtUp.Load() {
 			continue
 		}
 		n.tidyFiles(place)
@@ -76,10 +77,12 @@ func (n *node) scrub() {
 		owed := time.Duration(0)
 		for key := range n.walk(disk.Files) {
 			data, err := n.disk.ReadFile(key, 0, disk.Whole)
-			if n.files.noteDamage(key, err); errors.Is(err, disk.ErrDamaged) && n.files.fetch(n.ctx, key, 0) != nil {
+			n.files.noteDamage(key, err)
+			if errors.Is(err, disk.ErrDamaged) && n.files.fetch(n.ctx, key, 0) != nil {
 				pause = time.Minute
 			}
-			if owed += time.Duration(len(data)+scrubFileCharge) * time.Second / scrubBytesPerS; owed > 50*time.Millisecond {
+			owed += time.Duration(len(data)+scrubFileCharge) * time.Second / scrubBytesPerS
+			if owed > 50*time.Millisecond {
 				ctxtime.Sleep(n.ctx, owed)
 				owed = 0
 			}
@@ -97,7 +100,8 @@ func (n *node) walk(t disk.Table) iter.Seq2[string, []byte] {
 					return
 				}
 			}
-			if q.from = p.next; p.next == "" {
+			q.from = p.next
+			if p.next == "" {
 				return
 			}
 		}

@@ -74,7 +74,8 @@ func (c *Crew[Job]) work() {
 		for done := 1; len(c.waiting) > 0; done++ {
 			job := c.take()
 			c.unlockAndCall()
-			if c.do(job); done%stint == 0 {
+			c.do(job)
+			if done%stint == 0 {
 				runtime.Gosched()
 			}
 			c.mu.Lock()
@@ -93,7 +94,8 @@ func (c *Crew[Job]) work() {
 // take removes the first job. Once half of the slice is spent it moves the rest down, so that the slice never has to be replaced.
 func (c *Crew[Job]) take() Job {
 	job := c.waiting[c.next]
-	if c.next++; 2*c.next >= len(c.waiting) {
+	c.next++
+	if 2*c.next >= len(c.waiting) {
 		left := copy(c.waiting, c.waiting[c.next:])
 		clear(c.waiting[left:])
 		c.waiting, c.next = c.waiting[:left], 0

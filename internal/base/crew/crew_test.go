@@ -38,7 +38,8 @@ func TestEachJobIsDoneOnce(t *testing.T) {
 	for s := range senders {
 		go func() {
 			for i := range each {
-				if c.Go(s*each + i); s == 0 && i == each/2 {
+				c.Go(s*each + i)
+				if s == 0 && i == each/2 {
 					c.Dismiss()
 				}
 			}

@@ -125,7 +125,8 @@ func (a *Answer) EndSteps() {
 // nextStep moves on from a step that failed with e, if that isn't nil.
 func (a *Answer) nextStep(e *Error) {
 	if a.inBatch() {
-		if a.stepErrors = comma(a.stepErrors); e == nil {
+		a.stepErrors = comma(a.stepErrors)
+		if e == nil {
 			a.stepErrors = append(a.stepErrors, "null"...)
 		} else {
 			a.stepErrors = appendError(a.stepErrors, e)
@@ -144,7 +145,8 @@ func (a *Answer) SkipStep() {
 
 // FailStep answers a step with an error, and takes back its rows as far as they are still waiting.
 func (a *Answer) FailStep(e *Error) {
-	switch a.buf = a.buf[:a.stepAt]; {
+	a.buf = a.buf[:a.stepAt]
+	switch {
 	case a.cursor:
 		a.buf = strconv.AppendInt(append(a.buf, `{"type":"step_error","step":`...), int64(a.step), 10)
 		a.buf = append(appendError(append(a.buf, `,"error":`...), e), "}\n"...)
@@ -182,7 +184,8 @@ func (a *Answer) Row(values []Value) {
 		b = appendResult(comma(b), &values[i])
 	}
 	b = append(b, ']')
-	if a.buf = b; a.cursor {
+	a.buf = b
+	if a.cursor {
 		a.write("}\n")
 	}
 }

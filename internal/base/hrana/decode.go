@@ -19,7 +19,8 @@ func (b *Body) decode(data []byte, cursor bool, values *[]span) error {
 	d.values = values
 	d.word("\uFEFF")
 	d.body(cursor)
-	if d.peek(); d.pos < len(d.in) {
+	d.peek()
+	if d.pos < len(d.in) {
 		d.fail("text follows the request")
 	}
 	b.text = d.text
@@ -275,7 +276,8 @@ func (d *decoder) usualValue() (f valueFields, ok bool) {
 	from := d.pos
 	for f.typ = Integer; f.typ <= Text; f.typ++ {
 		if d.word(usualStarts[f.typ]) && d.peek() != 'n' {
-			if d.scalar(&f); d.take('}') || d.err != nil {
+			d.scalar(&f)
+			if d.take('}') || d.err != nil {
 				return f, true
 			}
 		}

@@ -115,7 +115,8 @@ func appendString(b, s []byte) []byte {
 			return append(b, '"')
 		}
 		r, size := utf8.DecodeRune(s)
-		switch s = s[size:]; {
+		s = s[size:]
+		switch {
 		case r == '"' || r == '\\':
 			b = append(b, '\\', byte(r))
 		case r == '\n':

@@ -30,7 +30,8 @@ type Reply struct {
 func DecodeReply(data []byte) (r Reply, err error) {
 	d := decoder{scanner: scanner{in: data}}
 	d.reply(&r)
-	if d.peek(); d.pos < len(d.in) {
+	d.peek()
+	if d.pos < len(d.in) {
 		d.fail("text follows the answer")
 	}
 	return r, d.err

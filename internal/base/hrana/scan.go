@@ -59,7 +59,8 @@ func (s *scanner) open(start, end byte) bool {
 	if s.take(end) {
 		return false
 	}
-	if s.depth++; s.depth > maxDepth {
+	s.depth++
+	if s.depth > maxDepth {
 		s.fail("nested more than %d deep", maxDepth)
 	}
 	return s.err == nil
@@ -98,7 +99,8 @@ func (s *scanner) word(w string) bool {
 }
 
 func (s *scanner) bool() bool {
-	if s.peek(); s.word("true") {
+	s.peek()
+	if s.word("true") {
 		return true
 	}
 	if !s.word("false") {

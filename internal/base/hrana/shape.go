@@ -124,11 +124,13 @@ func (b *Body) decodeAs(s *shape, data []byte) bool {
 		if !bytes.HasPrefix(data[d.pos:], text) {
 			return false
 		}
-		if d.pos += len(text); i < len(s.between)-1 {
+		d.pos += len(text)
+		if i < len(s.between)-1 {
 			b.values = append(b.values, d.value())
 		}
 	}
-	if b.text = d.text; d.err != nil || d.pos < len(data) {
+	b.text = d.text
+	if d.err != nil || d.pos < len(data) {
 		return false
 	}
 	for _, r := range s.requests {

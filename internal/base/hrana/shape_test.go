@@ -22,7 +22,8 @@ func FuzzShape(f *testing.F) {
 			return
 		}
 		s := shapeOf(bytes.Clone(first))
-		if want = (Body{}); !got.decodeAs(s, second) {
+		want = (Body{})
+		if !got.decodeAs(s, second) {
 			return
 		}
 		if err := want.decode(second, false, nil); err != nil || want.Baton != nil || len(want.Requests) > 0 && !reflect.DeepEqual(got.Requests, want.Requests) {

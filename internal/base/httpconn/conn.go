@@ -37,7 +37,8 @@ type conn struct {
 type deadline struct{ time.Time }
 
 func (d *deadline) move(after time.Duration) (moved bool) {
-	if moved = d.IsZero() || (time.Until(d.Time)-after).Abs() > after/100; moved {
+	moved = d.IsZero() || (time.Until(d.Time)-after).Abs() > after/100
+	if moved {
 		d.Time = time.Now().Add(after)
 	}
 	return moved

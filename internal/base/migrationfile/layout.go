@@ -48,7 +48,8 @@ func Read(paths ...string) (files []File, leftOut []string, err error) {
 	for _, path := range paths {
 		if isFolder(path) {
 			folder := path
-			if path = ownScript(folder); path == "" {
+			path = ownScript(folder)
+			if path == "" {
 				return nil, nil, fmt.Errorf("%s has neither migration.sql nor up.sql; name one folder of migrations, or their files", folder)
 			}
 		}

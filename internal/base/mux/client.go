@@ -111,14 +111,16 @@ func (c *Client) listen() {
 func (c *Client) take(f frame) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch c.heard = time.Now(); {
+	c.heard = time.Now()
+	switch {
 	case f.kind == kindRetire:
 		c.retired = true
 	case f.kind != kindPart && f.kind != kindAnswer, f.slot >= len(c.slots), c.slots[f.slot] == nil:
 		return errProtocol
 	default:
 		w := c.slots[f.slot]
-		if w.answer = append(w.answer, f.payload...); f.kind == kindAnswer {
+		w.answer = append(w.answer, f.payload...)
+		if f.kind == kindAnswer {
 			c.slots[f.slot], c.free = nil, append(c.free, f.slot)
 			close(w.done)
 		}

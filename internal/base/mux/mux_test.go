@@ -106,14 +106,16 @@ func TestCancellingEndsOnlyThatCall(t *testing.T) {
 		if err := echo(t.Context(), c); !errors.Is(err, ErrNotSent) {
 			t.Fatalf("a call past the limit gave %v", err)
 		}
-		if cancel(); !errors.Is(<-cancelled, context.Canceled) {
+		cancel()
+		if !errors.Is(<-cancelled, context.Canceled) {
 			t.Fatal("the call outlasted its context")
 		}
 		synctest.Wait()
 		if err := echo(t.Context(), c); err != nil || len(other) > 0 {
 			t.Fatalf("the slot's next call gave %v, and %d others ended", err, len(other))
 		}
-		if let(); <-other != nil {
+		let()
+		if <-other != nil {
 			t.Fatal("the other call failed")
 		}
 	})
@@ -144,7 +146,8 @@ func TestABrokenConnectionLeavesCallsInDoubtAndEndsTheirWork(t *testing.T) {
 		held := start(t.Context(), c)
 		c.Break(io.ErrClosedPipe)
 		err := <-held
-		if synctest.Wait(); err == nil || errors.Is(err, ErrNotSent) || work.Err() == nil || !c.Retired() {
+		synctest.Wait()
+		if err == nil || errors.Is(err, ErrNotSent) || work.Err() == nil || !c.Retired() {
 			t.Fatalf("the call gave %v, and its work %v", err, work.Err())
 		}
 	})
@@ -162,7 +165,8 @@ func TestAStoppingWorkerAnswersWhatItHas(t *testing.T) {
 		if err := echo(t.Context(), c); !errors.Is(err, ErrNotSent) || len(held) > 0 {
 			t.Fatalf("a new call gave %v, and %d ended early", err, len(held))
 		}
-		if let(); <-held != nil {
+		let()
+		if <-held != nil {
 			t.Fatal("the call under way failed")
 		}
 		<-ended
@@ -203,7 +207,8 @@ func TestAClientThatDoesNotReadIsHeldBack(t *testing.T) {
 			s.Answer(Answer{Body: make([]byte, 1000)})
 		})
 		go func() { _, _ = socket.Write(bytes.Repeat(rawFrame(kindRequest, 0, emptyRequest), 10_000)) }()
-		if synctest.Wait(); calls.Load() > 3*roomyQueue/1000 {
+		synctest.Wait()
+		if calls.Load() > 3*roomyQueue/1000 {
 			t.Fatalf("%d answers are waiting", calls.Load())
 		}
 	})

@@ -128,7 +128,8 @@ func (s *Slot) AnswerFrom(a Answer, body io.Reader) {
 func (s *Slot) sendPart(head, part []byte, last bool) {
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
-	if s.server.awaitRoom(); last {
+	s.server.awaitRoom()
+	if last {
 		s.finish(head, part)
 	} else {
 		s.server.send(kindPart, s.number, head, part)

@@ -123,7 +123,8 @@ func (c *conn) sendMessage(k Kind, parts [][]byte, hurry bool) bool {
 		return false
 	}
 	c.live.awaiting.Store(true)
-	if c.hold(header{typ: frameMessage, kind: k}, parts); hurry || c.queued() > maxHeld {
+	c.hold(header{typ: frameMessage, kind: k}, parts)
+	if hurry || c.queued() > maxHeld {
 		c.flush()
 	}
 	return true

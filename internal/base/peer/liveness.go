@@ -86,7 +86,9 @@ const (
 // tick advances time. busy says whether a call is under way, in either direction.
 func (l *liveness) tick(busy bool) step {
 	count := func(n *int, on bool) int {
-		if *n++; !on {
+		if on {
+			*n++
+		} else {
 			*n = 0
 		}
 		return *n

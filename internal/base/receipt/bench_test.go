@@ -50,7 +50,8 @@ func BenchmarkPosting(b *testing.B) {
 				}
 				r := New(key, Hash(key.ID[:]), answers[txid%1000], scratch)
 				record = r.Append(record[:0])
-				if w.book.Add(txid, r, w.now()); txid%200 == 0 {
+				w.book.Add(txid, r, w.now())
+				if txid%200 == 0 {
 					w.checkpoint(txid, true)
 				}
 			}
@@ -75,7 +76,8 @@ func BenchmarkPlainKeys(b *testing.B) {
 		if _, found, err := w.book.Find(context.Background(), key, w.now()); found || err != nil {
 			b.Fatal(found, err)
 		}
-		if w.book.Add(txid, New(key, Hash(key.ID[:]), answer, scratch), w.now()); txid%3500 == 0 {
+		w.book.Add(txid, New(key, Hash(key.ID[:]), answer, scratch), w.now())
+		if txid%3500 == 0 {
 			w.checkpoint(txid, true)
 		}
 	}

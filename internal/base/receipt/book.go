@@ -138,7 +138,8 @@ func (b *Book) Find(ctx context.Context, key Key, now Time) (r Receipt, found bo
 	volumes := make([]*volume, 0, usualVolumes)
 	b.mu.Lock()
 	for _, s := range b.shelves() {
-		if r, found = s.recent.find(key.ID); found {
+		r, found = s.recent.find(key.ID)
+		if found {
 			b.mu.Unlock()
 			return r, true, nil
 		}

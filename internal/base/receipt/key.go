@@ -80,7 +80,8 @@ func (k Key) Append(b []byte) []byte {
 
 // ReadKey decodes what [Key.Append] wrote.
 func ReadKey(r *wire.Reader) (k Key) {
-	switch k.Class = Class(r.Byte()); k.Class {
+	k.Class = Class(r.Byte())
+	switch k.Class {
 	case None:
 		return k
 	case Made:

@@ -64,7 +64,8 @@ func pack(scratch, answer []byte) []byte {
 				break
 			}
 		}
-		if packed, answer = append(packed, code), answer[length:]; len(packed) > MaxAnswer {
+		packed, answer = append(packed, code), answer[length:]
+		if len(packed) > MaxAnswer {
 			return append(scratch[:0], lost)
 		}
 	}

@@ -52,7 +52,8 @@ func (r Receipt) Append(b []byte) []byte {
 
 // Read decodes what [Receipt.Append] wrote. The receipt points into the reader's bytes.
 func Read(in *wire.Reader) (r Receipt) {
-	switch r.Key = ReadKey(in); r.Key.Class {
+	r.Key = ReadKey(in)
+	switch r.Key.Class {
 	case None:
 		return r
 	case Stamped, Plain:

@@ -103,7 +103,8 @@ func (g *segment) loadEntries(ctx context.Context, source Source) ([]byte, error
 		return nil, err
 	}
 	in := wire.NewReader(section)
-	if in.Version("a segment of receipts", segmentFormat); in.Err() != nil {
+	in.Version("a segment of receipts", segmentFormat)
+	if in.Err() != nil {
 		return nil, in.Err()
 	}
 	return decompressor.DecodeAll(in.Rest(), nil)

@@ -75,7 +75,8 @@ func newTable(slots ...[]uint64) (*table, []byte) {
 // readTable checks a stored table, and uses its memory.
 func readTable(stored []byte, keys int) (*table, error) {
 	in := wire.NewReader(stored)
-	if in.Version("a table of receipts", tableFormat); in.Err() != nil {
+	in.Version("a table of receipts", tableFormat)
+	if in.Err() != nil {
 		return nil, in.Err()
 	}
 	if keys < 0 || keys > len(stored) || len(stored) != tableBytes(keys) {

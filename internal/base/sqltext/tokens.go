@@ -12,7 +12,8 @@ func (t *tokens) next() []byte {
 	for len(t.rest) > 0 {
 		n, blank := measure(t.rest)
 		token := t.rest[:n]
-		if t.rest = t.rest[n:]; !blank {
+		t.rest = t.rest[n:]
+		if !blank {
 			return token
 		}
 	}

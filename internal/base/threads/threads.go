@@ -66,7 +66,8 @@ func Discount(used time.Duration) { process.discounted.Add(int64(used)) }
 func change(edit func(*governor)) {
 	process.mu.Lock()
 	defer process.mu.Unlock()
-	if edit(&process.governor); process.following {
+	edit(&process.governor)
+	if process.following {
 		runtime.GOMAXPROCS(process.threads())
 	}
 }

@@ -44,10 +44,12 @@ func TestAStallOrABurstGetsEveryCoreAtOnce(t *testing.T) {
 	for _, sign := range []sample{{late: 2 * lateAfter}, {runnable: 2 * crowdPerThread}} {
 		g := newGovernor(8)
 		sign.length = sampleEvery
-		if g.observe(sign); g.threads() != 8 {
+		g.observe(sign)
+		if g.threads() != 8 {
 			t.Errorf("after %+v it has %d threads", sign, g.threads())
 		}
-		if g.run(wideFor, 0.1, 1); g.threads() != 1 {
+		g.run(wideFor, 0.1, 1)
+		if g.threads() != 1 {
 			t.Errorf("long after %+v it has %d threads", sign, g.threads())
 		}
 	}
@@ -69,7 +71,8 @@ func TestTheRuntimeFollowsAndCoresStay(t *testing.T) {
 			{func() { LongWork(true) }, 3},
 		} {
 			step.do()
-			if synctest.Wait(); runtime.GOMAXPROCS(0) != step.want || Cores() != 3 {
+			synctest.Wait()
+			if runtime.GOMAXPROCS(0) != step.want || Cores() != 3 {
 				t.Errorf("step %d leaves %d threads and %d cores", i, runtime.GOMAXPROCS(0), Cores())
 			}
 		}

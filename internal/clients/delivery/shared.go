@@ -61,7 +61,8 @@ func (s *sharedConn) adopt(upgrade func() *mux.Client, closes int) {
 func (s *sharedConn) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closes++; s.conn != nil {
+	s.closes++
+	if s.conn != nil {
 		s.conn.Retire()
 	}
 }

@@ -74,7 +74,8 @@ func FuzzSplit(f *testing.F) {
 		for line := range strings.SplitSeq(script, "\n") {
 			for _, complete := range s.feed(line) {
 				var found bool
-				if _, rest, found = strings.Cut(rest, complete.text); !found || complete.text == "" {
+				_, rest, found = strings.Cut(rest, complete.text)
+				if !found || complete.text == "" {
 					t.Fatalf("%q is not the next piece of the script", complete.text)
 				}
 			}

@@ -135,7 +135,8 @@ func TestBadTokensBarelyReachStorage(t *testing.T) {
 			clients.Go(func() { expect(t, a, a.Admin(2+i), false) })
 			time.Sleep(time.Millisecond)
 		}
-		if clients.Wait(); reads.Load() > 15 {
+		clients.Wait()
+		if reads.Load() > 15 {
 			t.Errorf("a second of tokens from the future had storage read %d times", reads.Load())
 		}
 		time.Sleep(time.Minute)

@@ -71,7 +71,8 @@ func (l *layout) release() {
 
 // nodes lays out the whole cluster: the workers, whose client ports come first, then the others.
 func (l *layout) nodes() (_ []*Node, err error) {
-	if l.nextPort = l.Port; l.Port == 0 {
+	l.nextPort = l.Port
+	if l.Port == 0 {
 		room := highestPort - lowestPort - 4*(l.Workers+l.Stores+l.Coordinators+portBlock)
 		l.nextPort = (lowestPort + rand.N(max(room, 1))) / portBlock * portBlock
 	} else if err = free(loopback(l.Port)); err != nil {
@@ -86,7 +87,8 @@ func (l *layout) nodes() (_ []*Node, err error) {
 	}
 	coordinators, stores := l.coordinators(), l.stores()
 	l.common = []string{"--secret-file", l.secretFile(), "--coordinators", list(coordinators)}
-	if l.storage = []string{"--storage", l.Storage}; l.Storage == "" {
+	l.storage = []string{"--storage", l.Storage}
+	if l.Storage == "" {
 		l.storage = []string{"--stores", list(stores[:groupSize])}
 	}
 

@@ -72,7 +72,8 @@ func (p *Process) Start() error {
 func (p *Process) supervise(r *run, started chan<- error) {
 	runtime.LockOSThread() // the child dies with the thread that started it
 	err := r.cmd.Start()
-	if started <- err; err != nil {
+	started <- err
+	if err != nil {
 		return
 	}
 	_ = r.cmd.Wait() // ProcessState says how it went

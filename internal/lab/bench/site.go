@@ -187,7 +187,8 @@ func (t *cpuTally) add(nodes []api.Node) time.Duration {
 		if n.CPUSeconds == 0 { // it didn't answer
 			continue
 		}
-		if t.seconds += n.CPUSeconds; n.CPUSeconds >= t.last[n.Name] {
+		t.seconds += n.CPUSeconds
+		if n.CPUSeconds >= t.last[n.Name] {
 			t.seconds -= t.last[n.Name]
 		}
 		t.last[n.Name] = n.CPUSeconds

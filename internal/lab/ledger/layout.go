@@ -21,7 +21,8 @@ const (
 
 // Set lets a Layout be a flag.
 func (l *Layout) Set(text string) error {
-	switch *l = Layout(text); *l {
+	*l = Layout(text)
+	switch *l {
 	case Plain, Pristine, Migrated, Custom:
 		return nil
 	}

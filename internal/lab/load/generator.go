@@ -83,7 +83,8 @@ func (g *Generator) Each(class string, n int, gap time.Duration, request func(i 
 		defer close(done)
 		g.dispatch(class, func() (time.Duration, Request) {
 			i := next
-			if next++; i == n {
+			next++
+			if i == n {
 				return 0, nil
 			}
 			return gap, func() Outcome { return request(i) }

@@ -43,7 +43,8 @@ func (h *Histogram) Merge(other Histogram) {
 // remove takes out a part of what h counted. If Max was in it, Max is then known only to a bucket.
 func (h *Histogram) remove(part Histogram) {
 	for bucket, n := range part.Counts {
-		if h.add(bucket, -n); h.Counts[bucket] <= 0 {
+		h.add(bucket, -n)
+		if h.Counts[bucket] <= 0 {
 			delete(h.Counts, bucket)
 		}
 	}
@@ -62,7 +63,8 @@ func (h Histogram) Count() (n int64) {
 func (h Histogram) Quantile(q float64) time.Duration {
 	rank := int64(math.Ceil(q * float64(h.Count())))
 	for _, bucket := range slices.Sorted(maps.Keys(h.Counts)) {
-		if rank -= h.Counts[bucket]; rank <= 0 {
+		rank -= h.Counts[bucket]
+		if rank <= 0 {
 			return min(time.Duration(bucket)*time.Microsecond, h.Max)
 		}
 	}

@@ -36,7 +36,8 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns
 				total.Relays += r.Relays
 				if counts(err) {
-					if failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err)); len(failures) >= limit {
+					failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err))
+					if len(failures) >= limit {
 						next.Store(count)
 					}
 				}

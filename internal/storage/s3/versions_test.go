@@ -33,7 +33,8 @@ func testVersioning(t *testing.T, server string) {
 		for _, v := range out.Versions {
 			got = append(got, aws.ToString(v.Key)[len(*s.key(filesFolder("t"))):])
 		}
-		if slices.Sort(got); !slices.Equal(got, want) {
+		slices.Sort(got)
+		if !slices.Equal(got, want) {
 			t.Errorf("the bucket has versions of %q, want %q", got, want)
 		}
 	}

@@ -111,7 +111,8 @@ func rivalClaims(t *testing.T, s storage.Storage) {
 				}
 			})
 		}
-		if wg.Wait(); wins.Load() > 1 {
+		wg.Wait()
+		if wins.Load() > 1 {
 			t.Fatalf("lease %d was won %d times", n, wins.Load())
 		}
 	}
@@ -145,7 +146,8 @@ func listing(t *testing.T, s storage.Storage) {
 	var tenants []string
 	for i := range 30 {
 		name, head := fmt.Sprintf("t%02d", i/2)+[]string{"", "-b"}[i%2], Head(1, 0)
-		if head.Deleted = i >= 10 && i < 20; !head.Deleted {
+		head.Deleted = i >= 10 && i < 20
+		if !head.Deleted {
 			tenants = append(tenants, name)
 		}
 		Must(t, s.Publish(ctx, name, head))

@@ -70,7 +70,8 @@ func (p *packs) reserve(size int) (extent, error) {
 func (p *packs) release(e extent, failed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.writing[e.pack]--; p.writing[e.pack] == 0 {
+	p.writing[e.pack]--
+	if p.writing[e.pack] == 0 {
 		delete(p.writing, e.pack)
 	}
 	if failed && p.last.pack == e.pack {

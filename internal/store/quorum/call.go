@@ -98,7 +98,8 @@ func (s *Store) begin(c *call) {
 	if c.done == nil {
 		return
 	}
-	if c.answer = s.apply(c.Request); c.answer.Result != OK || c.Op == Look {
+	c.answer = s.apply(c.Request)
+	if c.answer.Result != OK || c.Op == Look {
 		c.finish(c.answer)
 		delete(s.calls.running, c.id)
 		return

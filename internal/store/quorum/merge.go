@@ -107,7 +107,8 @@ func (s *Store) onNameReply(p int, m message) {
 	for _, e := range m.entries {
 		s.takeIn(e.Name, e.State)
 	}
-	if d.heard[p] = true; d.heard[1-p] {
+	d.heard[p] = true
+	if d.heard[1-p] {
 		s.disk.afterSync(func() { s.release(d) })
 	}
 }
@@ -164,7 +165,8 @@ func (s *Store) onPageReply(p int, m message) {
 		sc.after = m.entries[n-1].Name
 	}
 	sc.id++
-	if sc.running = !m.last; sc.running {
+	sc.running = !m.last
+	if sc.running {
 		s.askPage(p)
 	}
 	upTo := sc.after
@@ -190,7 +192,8 @@ func (s *Store) takeInPage(after string, theirs []entry) {
 		if next == len(theirs) {
 			break
 		}
-		if budget--; theirs[next].Name == name {
+		budget--
+		if theirs[next].Name == name {
 			ours[next] = state
 		}
 	}

@@ -67,7 +67,8 @@ func (g *group) settle(ticks int, cutOff ...int) {
 		}
 		for len(g.network) > 0 {
 			p := g.network[0]
-			if g.network = g.network[1:]; !slices.Contains(cutOff, p.to) && !slices.Contains(cutOff, p.from) {
+			g.network = g.network[1:]
+			if !slices.Contains(cutOff, p.to) && !slices.Contains(cutOff, p.from) {
 				g.deliver(p)
 			}
 		}
@@ -183,7 +184,8 @@ func (c *contract) request(rng *rand.Rand) quorum.Request {
 	case 0:
 		return quorum.ClaimOf("t", n+lease.Number(rng.IntN(3)), 1+rng.Uint64N(2))
 	case 1:
-		if n -= lease.Number(rng.IntN(2)); c.winners[n] != 0 {
+		n -= lease.Number(rng.IntN(2))
+		if c.winners[n] != 0 {
 			return quorum.PublishOf("t", head(n, rng.Uint64N(50)))
 		}
 	}

@@ -206,7 +206,8 @@ func (c *CPU) watch() {
 func (c *CPU) tend() (busy bool) {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.evictStuck(); c.waiting > 0 || c.tenants > 0 {
+	c.evictStuck()
+	if c.waiting > 0 || c.tenants > 0 {
 		c.longAt = time.Now()
 	}
 	return time.Since(c.longAt) < calmAfter

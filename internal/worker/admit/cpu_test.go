@@ -20,7 +20,8 @@ func onCPU(t *testing.T, test func(*testing.T, *CPU, *sync.WaitGroup)) {
 		test(t, cpu, &tasks)
 		tasks.Wait()
 		time.Sleep(2 * calmAfter)
-		if synctest.Wait(); busy.Load() || cpu.waiting+cpu.tenants+len(cpu.holders) != 0 {
+		synctest.Wait()
+		if busy.Load() || cpu.waiting+cpu.tenants+len(cpu.holders) != 0 {
 			t.Errorf("afterwards it is busy, or has %+v", cpu.schedule)
 		}
 	})
@@ -108,7 +109,8 @@ func TestTooMuchLongWorkIsRefusedEarly(t *testing.T) {
 				}
 			})
 		}
-		if tasks.Wait(); finished.Load() < 2*maxTenantsPerSlot || refused.Load() < 2*maxTenantsPerSlot {
+		tasks.Wait()
+		if finished.Load() < 2*maxTenantsPerSlot || refused.Load() < 2*maxTenantsPerSlot {
 			t.Errorf("%d finished, and %d were refused", finished.Load(), refused.Load())
 		}
 	})

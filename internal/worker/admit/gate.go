@@ -78,7 +78,8 @@ func (g *Gate) Enter(tenant string, underWay bool, patience time.Duration, verdi
 // Leave ends an admitted request. served says that it got an answer, and not a refusal.
 func (g *Gate) Leave(t Ticket, served bool) {
 	now := g.lock()
-	if g.window.leave(t.entered, now, served); g.queue.waiting == 0 {
+	g.window.leave(t.entered, now, served)
+	if g.queue.waiting == 0 {
 		g.mu.Unlock()
 		return
 	}

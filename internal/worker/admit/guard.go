@@ -79,7 +79,8 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 }
 
 func (p *pass) leave(served bool) {
-	if p.body.Release(); !p.bypassed {
+	p.body.Release()
+	if !p.bypassed {
 		p.guard.Gate.Leave(p.ticket, served)
 	}
 	p.body, p.done = nil, nil

@@ -53,7 +53,8 @@ func offer(clients *sync.WaitGroup, g *Guard, prefix string, tenants, rate int, 
 				defer clients.Done()
 				o.Lock()
 				defer o.Unlock()
-				if o.longest = max(o.longest, time.Since(start)); err == nil {
+				o.longest = max(o.longest, time.Since(start))
+				if err == nil {
 					o.served++
 				} else if api.CodeOf(err) == api.Overloaded {
 					o.refused++
@@ -72,7 +73,8 @@ func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
 			g := &Guard{Next: s, Gate: NewGate(50), Patience: 9 * time.Second}
 			heavy := offer(&clients, g, "heavy", 20, times*1000, call.PipelineV2)
 			time.Sleep(time.Second)
-			if s.mu.Lock(); s.longest > 700*time.Millisecond {
+			s.mu.Lock()
+			if s.longest > 700*time.Millisecond {
 				t.Errorf("at %d times, the queue behind the gate grew to %v", times, s.longest)
 			}
 			s.longest = 0
@@ -96,7 +98,8 @@ func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
 		var clients sync.WaitGroup
 		g := &Guard{Next: new(server), Gate: NewGate(50)}
 		held, others := offer(&clients, g, "held", 1000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 200, call.PipelineV2)
-		if clients.Wait(); held.refused > 0 || others.refused > 0 || others.longest > 10*time.Millisecond {
+		clients.Wait()
+		if held.refused > 0 || others.refused > 0 || others.longest > 10*time.Millisecond {
 			t.Errorf("held: %+v, others: %+v", held, others)
 		}
 	})
@@ -109,7 +112,8 @@ func TestRequestsKnownToBeHeldLeaveThePlacesToOthers(t *testing.T) {
 		g := &Guard{Next: &server{delay: 100 * time.Millisecond}, Gate: NewGate(50)}
 		g.Held = func(tenant string) bool { return strings.HasPrefix(tenant, "held") }
 		held, others := offer(&clients, g, "held", 5000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 100, call.PipelineV2)
-		if clients.Wait(); held.refused > 0 || others.refused > 0 || others.longest > 400*time.Millisecond {
+		clients.Wait()
+		if held.refused > 0 || others.refused > 0 || others.longest > 400*time.Millisecond {
 			t.Errorf("held: %+v, others: %+v", held, others)
 		}
 	})
@@ -121,7 +125,8 @@ func TestABurstIsHeldAndNotRefused(t *testing.T) {
 		var clients sync.WaitGroup
 		g := &Guard{Next: &server{freeAt: time.Now().Add(time.Second)}, Gate: NewGate(50)}
 		burst := offer(&clients, g, "tenant", 5000, 700, call.PipelineV2)
-		if clients.Wait(); burst.served != 5*700 {
+		clients.Wait()
+		if burst.served != 5*700 {
 			t.Errorf("%+v", burst)
 		}
 	})

@@ -45,7 +45,8 @@ type job struct {
 
 // charge counts time that j has run. It fails if j needs the next level, and is refused there.
 func (s *schedule) charge(j *job, ran time.Duration, refusable bool) bool {
-	if j.left -= ran; j.left > 0 {
+	j.left -= ran
+	if j.left > 0 {
 		return true
 	}
 	if j.level == 0 {
@@ -67,7 +68,8 @@ func (s *schedule) end(j *job) {
 	if j.level == 0 {
 		return
 	}
-	if j.share.long--; j.share.long == 0 {
+	j.share.long--
+	if j.share.long == 0 {
 		s.tenants--
 	}
 }
@@ -80,7 +82,8 @@ func (s *schedule) enqueue(j *job) {
 		l.resuming = append(l.resuming, j)
 		return
 	}
-	if *own = append(*own, j); len(*own) == 1 {
+	*own = append(*own, j)
+	if len(*own) == 1 {
 		l.turns = append(l.turns, j.share)
 	}
 }

@@ -63,7 +63,8 @@ func (r *run) catchUp() error {
 		r.db.hotspots.blame(culprit)
 		return errConflict
 	}
-	if culprit, err = r.rerun(t); culprit != 0 {
+	culprit, err = r.rerun(t)
+	if culprit != 0 {
 		err = errors.Join(errBehind, r.rewind())
 	}
 	return err

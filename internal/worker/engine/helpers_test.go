@@ -231,7 +231,8 @@ func (s *stream) body(requests ...object) []byte {
 
 func (s *stream) try(requests ...object) ([]result, error) {
 	req := s.tn.request(s.key, s.body(requests...))
-	if req.ReadOnly, s.key = s.readOnly, ""; s.patience != 0 {
+	req.ReadOnly, s.key = s.readOnly, ""
+	if s.patience != 0 {
 		req.Deadline = time.Now().Add(s.patience)
 	}
 	req.Concurrent = s.concurrent

@@ -12,10 +12,12 @@ func TestLongSQLIsRememberedUntilItRunsShortOrIsOld(t *testing.T) {
 	if !l.any(2*time.Second) || l.any(time.Minute) || !l.has(report) || l.has(posting) || l.has(0) {
 		t.Error("it doesn't know only the report")
 	}
-	if l.remove(posting); !l.has(report) {
+	l.remove(posting)
+	if !l.has(report) {
 		t.Error("the posting removed the report")
 	}
-	if l.remove(report); l.has(report) {
+	l.remove(report)
+	if l.has(report) {
 		t.Error("the report stays")
 	}
 }

@@ -49,7 +49,8 @@ func (r *run) repeatable() bool { return r.req.Log != nil && r.stream == nil && 
 // Tick stops a statement that has to stop, and lets others run beside a long one.
 func (r *run) Tick() error {
 	now := r.engine.now()
-	switch r.ticks++; {
+	r.ticks++
+	switch {
 	case now > r.timeUpAt:
 		return r.limits.TimeError()
 	case !r.req.task.Due(now):
@@ -130,7 +131,8 @@ func (r *run) countMemory() error {
 	if growth == 0 {
 		return nil
 	}
-	if r.memory += growth; r.db.memory.Add(growth) > r.limits.MemoryBytes {
+	r.memory += growth
+	if r.db.memory.Add(growth) > r.limits.MemoryBytes {
 		r.conn.Break() // only closing it gives the memory back
 		return r.limits.MemoryError()
 	}

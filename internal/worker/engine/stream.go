@@ -149,7 +149,8 @@ func (d *Database) lockStream(id uint64) *stream {
 	if s == nil {
 		return nil
 	}
-	if s.mu.Lock(); s.gone {
+	s.mu.Lock()
+	if s.gone {
 		s.mu.Unlock()
 		return nil
 	}
@@ -175,7 +176,8 @@ func (d *Database) endStream(s *stream) {
 	s.timer.Stop()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if delete(d.streams, s.id); len(d.streams) == 0 {
+	delete(d.streams, s.id)
+	if len(d.streams) == 0 {
 		d.streams = nil
 	}
 	d.engine.streams.Add(-1)

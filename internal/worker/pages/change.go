@@ -73,7 +73,8 @@ func (g *groupCodec) add(change []byte, number uint32, old, next *page) []byte {
 	}
 	copy(g.old[len(g.numbers)*PageSize:], old[:])
 	copy(g.next[len(g.numbers)*PageSize:], next[:])
-	if g.numbers = append(g.numbers, number); len(g.numbers) == maxGroup {
+	g.numbers = append(g.numbers, number)
+	if len(g.numbers) == maxGroup {
 		return g.flush(change)
 	}
 	return change

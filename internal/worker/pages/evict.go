@@ -50,7 +50,8 @@ func (db *DB) evict(number uint32, f frame, spill *bool) bool {
 	}
 	if v.spill == 0 && *spill {
 		v.spill = db.cache.spill.write(db.cache.frames.page(f))
-		if *spill = v.spill != 0; *spill {
+		*spill = v.spill != 0
+		if *spill {
 			db.cache.spills.Inc()
 		}
 	}

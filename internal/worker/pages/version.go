@@ -30,7 +30,8 @@ func (db *DB) newVersion(number uint32, txid lease.TXID, hash uint64, p *page) (
 	if hash == 0 {
 		return v, nil
 	}
-	if v.frame = db.cache.frames.take(db.id, number); v.frame == 0 {
+	v.frame = db.cache.frames.take(db.id, number)
+	if v.frame == 0 {
 		return v, ErrFull
 	}
 	*db.cache.frames.page(v.frame) = *p

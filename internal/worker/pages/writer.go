@@ -185,7 +185,8 @@ func (w *Writer) put(number uint32, p *page) error {
 	if db.err != nil {
 		return db.err
 	}
-	if w.borrow(); w.stage(number, hash, p) {
+	w.borrow()
+	if w.stage(number, hash, p) {
 		return nil
 	}
 	v, err := db.newVersion(number, unapplied, hash, p)

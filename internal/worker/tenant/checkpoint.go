@@ -53,7 +53,8 @@ func jitter[T ~int64](mean T) T { return mean/2 + rand.N(mean) }
 
 func (t *tenant) hurry() {
 	now := t.host.now()
-	if t.due.set(now); now >= t.retry.get() {
+	t.due.set(now)
+	if now >= t.retry.get() {
 		t.host.chores.push(t, urgent)
 	}
 }
@@ -71,7 +72,8 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 		return size
 	}
 	for _, r := range rankBy(tenants, func(t *tenant) float64 { return float64(t.unsaved.Load()) }) {
-		if size, excess = int64(r.score), excess-int64(r.score); excess <= 0 {
+		size, excess = int64(r.score), excess-int64(r.score)
+		if excess <= 0 {
 			break
 		}
 	}
@@ -106,7 +108,8 @@ func (t *tenant) tend() {
 func (t *tenant) checkpoint(ctx context.Context) (head lease.Head, err error) {
 	err = t.whileSaving(ctx, func(d *data) error {
 		content, err := t.upload(ctx, d, false)
-		if head = t.tenure.Head(); err != nil || same(head.Content, content) {
+		head = t.tenure.Head()
+		if err != nil || same(head.Content, content) {
 			return err
 		}
 		if err := t.tenure.Publish(ctx, content); err != nil {

@@ -103,7 +103,8 @@ func (a *attempt) dryRun(ctx context.Context, sql string) (result api.MigrationR
 	if err = a.t.migrate(stall, nil); err != nil {
 		return result, err
 	}
-	if result = a.t.migrationResult(); result.Migration != "" {
+	result = a.t.migrationResult()
+	if result.Migration != "" {
 		return result, nil
 	}
 	_, err = a.d.sql.Update(pages.WithWait(stall, stall.waiting), func(s *engine.Script) error {

@@ -77,7 +77,8 @@ func TestAMoveWaitsForAShortTransactionOnly(t *testing.T) {
 	baton := begin()
 	warmed := make(chan struct{})
 	f.ask.Store(new(func(o offer, send func()) {
-		if send(); !o.takeOver {
+		send()
+		if !o.takeOver {
 			close(warmed)
 		}
 	}))

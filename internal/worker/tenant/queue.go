@@ -40,10 +40,12 @@ func (q *queue) push(t *tenant, p priority) {
 	if at.wanted >= p {
 		return
 	}
-	if q.state[t] = (place{p, at.running}); at.running {
+	q.state[t] = place{wanted: p, running: at.running}
+	if at.running {
 		return
 	}
-	if q.lines[p] = append(q.lines[p], t); q.vacant > 0 {
+	q.lines[p] = append(q.lines[p], t)
+	if q.vacant > 0 {
 		q.vacant--
 		go func() {
 			for t := q.next(nil); t != nil; t = q.next(t) {

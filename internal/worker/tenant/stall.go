@@ -57,7 +57,8 @@ func (s *stallContext) waiting(begins bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if begins {
-		if s.waits++; s.waits == 1 {
+		s.waits++
+		if s.waits == 1 {
 			s.since = time.Now()
 		}
 		s.request.sql.Stalled()

@@ -15,7 +15,8 @@ func TestAWaitThatEndsDoesNotExcuseAnother(t *testing.T) {
 		s.waiting(true)
 		s.waiting(true)
 		s.waiting(false)
-		if time.Sleep(2 * time.Second); !errors.Is(context.Cause(s), errStalled) {
+		time.Sleep(2 * time.Second)
+		if !errors.Is(context.Cause(s), errStalled) {
 			t.Errorf("got %v", context.Cause(s))
 		}
 	})

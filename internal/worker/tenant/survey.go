@@ -119,7 +119,8 @@ func (h *Host) survey(now, elapsed time.Duration) (due []*tenant) {
 // sample folds the commits of the last elapsed time into the tenant's rate, and returns that.
 func (a *activity) sample(elapsed time.Duration, weight float64) float64 {
 	rate := a.commitsPerS()
-	if rate += weight * (float64(a.commits.Swap(0))/elapsed.Seconds() - rate); rate < 0.01 {
+	rate += weight * (float64(a.commits.Swap(0))/elapsed.Seconds() - rate)
+	if rate < 0.01 {
 		rate = 0
 	}
 	a.rate.Store(math.Float64bits(rate))

@@ -190,7 +190,8 @@ func (t *tenant) configure(change func(*Settings)) {
 	defer t.mu.Unlock()
 	old := t.settings.Load()
 	settings := *old
-	if change(&settings); settings != *old {
+	change(&settings)
+	if settings != *old {
 		t.data.Load().sql.SetLimits(settings.engineLimits()) // first, so that whoever sees the settings runs under them
 		t.settings.Store(&settings)
 		t.changed(0)

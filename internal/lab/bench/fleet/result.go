@@ -58,7 +58,8 @@ func newResult(ctx context.Context, site *bench.Site, shard Shard, p Profile) (R
 func (r *Result) watch(ctx context.Context, g *load.Generator, site *bench.Site, sampleCPU bool) {
 	used, last := map[string]float64{}, 0 // by node, so that one that dies or restarts spoils nothing
 	for second := g.Second(); ; second = min(second+sampleEvery, r.Seconds) {
-		if g.Await(ctx, second); second > last {
+		g.Await(ctx, second)
+		if second > last {
 			site.Log.Printf("second %d: %s", second, bench.Summarize(g.Window(last, second)))
 		}
 		if sampleCPU {
@@ -78,7 +79,8 @@ func (r *Result) watch(ctx context.Context, g *load.Generator, site *bench.Site,
 				r.CPU = append(r.CPU, sample)
 			}
 		}
-		if last = second; second >= r.Seconds || ctx.Err() != nil {
+		last = second
+		if second >= r.Seconds || ctx.Err() != nil {
 			return
 		}
 	}

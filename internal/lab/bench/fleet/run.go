@@ -119,7 +119,8 @@ func Run(ctx context.Context, site *bench.Site, shard Shard, p Profile, start ti
 	if err != nil {
 		return result, err
 	}
-	if result.Start = start; start.IsZero() {
+	result.Start = start
+	if start.IsZero() {
 		result.Start = time.Now()
 	} else if late := time.Since(start); late > 0 {
 		result.LateS = late.Seconds()

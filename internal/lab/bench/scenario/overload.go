@@ -91,7 +91,8 @@ func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Te
 	})
 	s.Open("light", lightTenants*lightRate, postToAny(ctx, others, light))
 	end := bench.Seconds(c.Duration)
-	if s.Await(ctx, end/2); c.Kill {
+	s.Await(ctx, end/2)
+	if c.Kill {
 		go victim.Kill()
 	}
 	s.Await(ctx, end)

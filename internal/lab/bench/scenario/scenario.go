@@ -100,7 +100,8 @@ type stage struct {
 // perform runs play on a new cluster of so many workers, unless the lab says otherwise. Then it
 // stops the load, and audits the books.
 func perform(ctx context.Context, lab bench.Lab, workers int, play func(*stage) error) (Report, error) {
-	if lab.Cluster.Workers = cmp.Or(lab.Cluster.Workers, workers); lab.Cluster.Workers < 3 {
+	lab.Cluster.Workers = cmp.Or(lab.Cluster.Workers, workers)
+	if lab.Cluster.Workers < 3 {
 		return Report{}, errors.New("a scenario needs at least 3 workers")
 	}
 	var s stage

@@ -103,7 +103,8 @@ func eventsOf(op *history.Op) (events []event) {
 		}
 	}
 	if o := outcomeOf(op); !o.failed && o.earliest != never {
-		if write.Start = o.earliest; o.acknowledged != never {
+		write.Start = o.earliest
+		if o.acknowledged != never {
 			write.Status, write.End = 200, o.acknowledged
 		}
 		events = append(events, write)
@@ -144,7 +145,8 @@ func explain(operations []porcupine.Operation, orders [][]int) (stuck event, sto
 	var n name
 	for _, i := range longest {
 		e, before := operations[i].Input.(event), n
-		if n, _ = n.after(e); n != before {
+		n, _ = n.after(e)
+		if n != before {
 			lines = append(lines, fmt.Sprintf("\n      op %d, %s from %s to %s, %s: %s", e.op.ID, e.Step, seconds(e.Start), seconds(e.End), answer(e.Send), n))
 		}
 	}

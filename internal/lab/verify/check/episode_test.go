@@ -152,7 +152,8 @@ var stories = map[history.Theme]map[string]func(s *story, wrong bool){
 			s.do(history.Deletion)
 			s.create("second")
 			read := s.read()
-			if read.Token = 1; !wrong {
+			read.Token = 1
+			if !wrong {
 				gets(read, 401, unauthorized)
 			}
 			s.audit()
@@ -222,7 +223,8 @@ var stories = map[history.Theme]map[string]func(s *story, wrong bool){
 		"works after its revocation": func(s *story, wrong bool) {
 			s.do(history.Revoke)
 			read := s.read()
-			if read.Token = 1; !wrong {
+			read.Token = 1
+			if !wrong {
 				gets(read, 401, unauthorized)
 			}
 			s.audit()
@@ -335,7 +337,8 @@ func TestOnlyAnEndedTokenOrTenantExcusesAnUnknownOutcome(t *testing.T) {
 			lasts(read, c.seconds)
 			s.now += c.when - 1
 			s.do(c.end)
-			if s.Faults = nil; c.fault {
+			s.Faults = nil
+			if c.fault {
 				during(&s.History, history.Fault{Victims: []string{"v"}})
 			}
 			if r := History(&s.History); (r.Broken[NoError].Count == 0) != c.excused {

@@ -64,7 +64,8 @@ func newReport(h *history.History) *Report {
 		kind := path.Join(string(op.Theme), op.Kind)
 		tally := r.Kinds[kind]
 		for i, s := range op.Sends {
-			if r.Answers[answer(s)]++; s.Shared {
+			r.Answers[answer(s)]++
+			if s.Shared {
 				r.Shared++
 			}
 			if i == 0 && s.Status/100 == 2 && s.Code == "" {
@@ -115,7 +116,8 @@ func (r *Report) Safe() bool {
 
 func (r *Report) failf(p Promise, format string, args ...any) {
 	e := r.Broken[p]
-	if e.Count++; e.Count <= maxExamples {
+	e.Count++
+	if e.Count <= maxExamples {
 		e.Examples = append(e.Examples, fmt.Sprintf(format, args...))
 	}
 	r.Broken[p] = e

@@ -67,7 +67,8 @@ func (r *Recorder) write(l line) {
 	b, err := json.Marshal(l)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.err = errors.Join(r.err, err); r.err == nil {
+	r.err = errors.Join(r.err, err)
+	if r.err == nil {
 		_, r.err = r.zstd.Write(append(b, '\n'))
 	}
 }

@@ -30,7 +30,8 @@ func TestHistorySurvivesItsFileWholeOrNotAtAll(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if want.Run = got.Run; got.Run.Seed != 7 || !reflect.DeepEqual(*got, want) {
+	want.Run = got.Run
+	if got.Run.Seed != 7 || !reflect.DeepEqual(*got, want) {
 		t.Errorf("got %+v, want %+v", *got, want)
 	}
 

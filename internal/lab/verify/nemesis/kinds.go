@@ -85,11 +85,13 @@ func (s *strike) kill() {
 // abandon kills a worker, and leaves it dead until the others have made the cluster redundant without it.
 func (s *strike) abandon() {
 	others := s.n.Names("worker", s.victim.Name)
-	if s.kill(); len(others) < 3 {
+	s.kill()
+	if len(others) < 3 {
 		return // a writer and two standbys
 	}
 	for deadline := time.Now().Add(check.RepairLimit); s.ctx.Err() == nil && time.Now().Before(deadline); ctxtime.Sleep(s.ctx, 100*time.Millisecond) {
-		if s.err = s.n.Redundant(context.WithoutCancel(s.ctx), s.n.Node(others[0])); s.err == nil {
+		s.err = s.n.Redundant(context.WithoutCancel(s.ctx), s.n.Node(others[0]))
+		if s.err == nil {
 			return
 		}
 	}
@@ -115,7 +117,8 @@ func (s *strike) oneWay() { s.cutOneWay(s.n.Names("")) }
 
 func (s *strike) cutOneWay(others []string) {
 	from, to := []string{s.victim.Name}, others
-	if s.detail = "unheard"; s.random.IntN(2) == 0 {
+	s.detail = "unheard"
+	if s.random.IntN(2) == 0 {
 		from, to, s.detail = to, from, "deaf"
 	}
 	defer s.n.Network.Cut(from, to)()

@@ -168,7 +168,8 @@ func (n *Nemesis) onAnyWorker(ctx context.Context, call func(context.Context, *d
 		workers := n.members("worker")
 		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
 		err := call(attempt, workers[rand.IntN(len(workers))])
-		if cancel(); err == nil || !ctxtime.Sleep(ctx, 100*time.Millisecond) {
+		cancel()
+		if err == nil || !ctxtime.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}

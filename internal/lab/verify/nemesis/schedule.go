@@ -73,7 +73,8 @@ func (n *Nemesis) Inflict(ctx context.Context, kindName, victim string, length t
 func (n *Nemesis) single(s *strike) bool {
 	return n.Record(s.ctx, history.Fault{Kind: s.name, Victims: []string{s.victim.Name}, Silences: s.is(silences), Skews: s.is(skews)}, func(f *history.Fault) {
 		s.harm(s)
-		if f.Detail = s.detail; s.err != nil {
+		f.Detail = s.detail
+		if s.err != nil {
 			f.Error = s.err.Error()
 		}
 	})

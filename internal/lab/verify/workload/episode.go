@@ -92,7 +92,8 @@ func (e *episode) newOp(kind Kind, home Worker) *op {
 // act runs one op with the admin token, on any worker, and returns its last answer.
 func (e *episode) act(kind Kind, steps func(*op)) (last history.Send) {
 	o := e.newOp(kind, e.Workers[e.random.IntN(len(e.Workers))])
-	if o.run(steps, func() {}); len(o.Sends) > 0 {
+	o.run(steps, func() {})
+	if len(o.Sends) > 0 {
 		last = o.Sends[len(o.Sends)-1]
 	}
 	return last

@@ -114,7 +114,8 @@ func (o *op) readSchema() {
 	}
 	r := o.send(o.home, o.tenant.pipeline(history.Schema, "", 0, execute(statement(o.ours(migratedSQL))), closeStream))
 	if r.OK() {
-		if r.Migrated = history.Disordered; len(r.rows) == 1 && len(r.rows[0]) == 1 {
+		r.Migrated = history.Disordered
+		if len(r.rows) == 1 && len(r.rows[0]) == 1 {
 			r.Migrated, _ = strconv.Atoi(r.rows[0][0].Value) // 0 is never right either
 		}
 	}

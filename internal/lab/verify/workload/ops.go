@@ -127,7 +127,8 @@ func (o *op) insist(req request) reply {
 // keyed gives the request the op's key. Every tenant uses the same keys, so that a shared receipt would show.
 func (o *op) keyed(req request) request {
 	o.Key = fmt.Sprint("key-", o.tenant.keys.Add(1))
-	if req.key = o.Key; o.oneIn(3) {
+	req.key = o.Key
+	if o.oneIn(3) {
 		req.stamp = strconv.FormatInt(time.Now().UnixMilli(), 10) // as Paddock's own clients do
 	}
 	return req
@@ -244,7 +245,8 @@ func (o *op) maybeReplay(req request) {
 func (o *op) trespass() {
 	req := o.writeRequest()
 	next := (slices.Index(o.tenants, o.tenant) + 1) % len(o.tenants)
-	if req.step, req.token = history.Trespass, o.tenants[next].token; req.token != o.tenant.token {
+	req.step, req.token = history.Trespass, o.tenants[next].token
+	if req.token != o.tenant.token {
 		o.do(o.home, req)
 	}
 }

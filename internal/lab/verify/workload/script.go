@@ -70,7 +70,8 @@ func (c Client) Concurrent(meanwhile func()) history.Send {
 func (c Client) Fork(meanwhile func()) history.Send {
 	return c.run(Fork, func(o *op) {
 		o.fork()
-		if meanwhile(); o.later != nil {
+		meanwhile()
+		if o.later != nil {
 			o.later()
 		}
 	})

@@ -77,7 +77,8 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 	}
 	r.Step, r.Lengthy, r.Worker, r.Start = req.step, req.lengthy, to.Name, w.History.Now()
 	status, header, body, err := w.share(to, req)
-	if r.Shared = !errors.Is(err, errNotShared); !r.Shared {
+	r.Shared = !errors.Is(err, errNotShared)
+	if !r.Shared {
 		status, header, body, err = w.exchange(to, req)
 	}
 	r.End, r.Lingered, r.Impatient = w.History.Now(), req.linger, req.patience > 0
@@ -111,7 +112,8 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 }
 
 func (r *reply) parseSuccess(header http.Header, sights int) error {
-	if r.Writer = header.Get("Paddock-Writer"); r.Writer == "" && r.Step == history.Rollback {
+	r.Writer = header.Get("Paddock-Writer")
+	if r.Writer == "" && r.Step == history.Rollback {
 		return nil // any worker may end a transaction that was lost
 	}
 	var txidErr, leaseErr, sightsErr error
@@ -131,7 +133,8 @@ func (w *Workload) exchange(to Worker, req request) (status int, _ http.Header, 
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	if out.ContentLength = int64(len(req.body)); out.ContentLength == 0 {
+	out.ContentLength = int64(len(req.body))
+	if out.ContentLength == 0 {
 		out.Body = nil
 	}
 	out.Header.Set("Authorization", "Bearer "+req.token)

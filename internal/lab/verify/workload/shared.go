@@ -46,7 +46,8 @@ func (w *Workload) share(to Worker, req request) (status int, _ http.Header, bod
 	for _, field := range []string{strings.Split(req.path, "/")[2], req.token, req.key, req.stamp} {
 		payload = append(binary.AppendUvarint(payload, uint64(len(field))), field...)
 	}
-	if payload = append(payload, req.body...); len(payload) > mostPayload {
+	payload = append(payload, req.body...)
+	if len(payload) > mostPayload {
 		return 0, nil, nil, errNotShared
 	}
 	found, _ := w.links.LoadOrStore(to, &link{calls: map[uint16]chan []byte{}})

@@ -57,7 +57,8 @@ func (o *op) list() {
 			after = page.Next
 			r.Last = after == "" || after > o.prefix+"-a" // theirs go on with a digit
 		}
-		if o.Sends = append(o.Sends, r.Send); !r.OK() || r.Last {
+		o.Sends = append(o.Sends, r.Send)
+		if !r.OK() || r.Last {
 			return
 		}
 	}

@@ -137,7 +137,8 @@ func draw(random *rand.Rand, choices []choice, only []Kind) choice {
 	total := 0
 	for _, k := range choices {
 		if len(only) == 0 || slices.Contains(only, k.kind) {
-			if total += k.weight; random.IntN(total) < k.weight {
+			total += k.weight
+			if random.IntN(total) < k.weight {
 				drawn = k
 			}
 		}

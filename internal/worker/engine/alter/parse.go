@@ -140,7 +140,8 @@ func (s Statement) redefine(create string) (_ string, found bool) {
 			}
 			return create[:old[0].from] + definition + create[old[len(old)-1].to:], true
 		}
-		if t = t[len(old):]; len(t) == 0 || !t[0].is(",") {
+		t = t[len(old):]
+		if len(t) == 0 || !t[0].is(",") {
 			return "", false
 		}
 		t = t[1:]

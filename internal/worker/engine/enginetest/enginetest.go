@@ -174,7 +174,8 @@ func (p *Plain) Run(sql string, args ...int) (result string, err error) {
 	for s.Step() {
 		cells := make([]string, s.ColumnCount())
 		for i := range cells {
-			if cells[i] = "NULL"; s.ColumnType(i) != sqlite3.NULL {
+			cells[i] = "NULL"
+			if s.ColumnType(i) != sqlite3.NULL {
 				cells[i] = s.ColumnText(i)
 			}
 		}

@@ -40,7 +40,8 @@ func TestQueueAdmitsInOrderAndIsBounded(t *testing.T) {
 		if want := []string{"d: " + ErrFull.Error(), "b: " + ErrTimeout.Error(), "e", "a", "c"}; !slices.Equal(order, want) {
 			t.Fatalf("got %q, want %q", order, want)
 		}
-		if q.Close(); !errors.Is(q.Enter(t.Context(), time.Now()), ErrClosed) {
+		q.Close()
+		if !errors.Is(q.Enter(t.Context(), time.Now()), ErrClosed) {
 			t.Fatal("a closed queue admits")
 		}
 	})
@@ -76,7 +77,8 @@ func TestJobsRunOneAtATimeAndMayKeepTheirPlace(t *testing.T) {
 			}
 		})
 	}
-	if callers.Wait(); count != 30*200 || !q.TryEnter() {
+	callers.Wait()
+	if count != 30*200 || !q.TryEnter() {
 		t.Fatalf("counted %d, or the place was never given back", count)
 	}
 }

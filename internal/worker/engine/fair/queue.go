@@ -143,7 +143,8 @@ func (q *Queue) join(m manner) (w *waiter, err error) {
 		w = &waiter{verdict: make(chan error, 1), timer: time.NewTimer(m.patience)}
 	}
 	at := len(q.waiting)
-	if w.job = m.job; m.first {
+	w.job = m.job
+	if m.first {
 		at = 0
 	}
 	q.waiting = slices.Insert(q.waiting, at, w)
@@ -155,7 +156,8 @@ func (q *Queue) keep(w *waiter) {
 	w.timer.Stop()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if w.job = nil; len(q.free) < maxFree {
+	w.job = nil
+	if len(q.free) < maxFree {
 		q.free = append(q.free, w)
 	}
 }
@@ -176,7 +178,10 @@ func (q *Queue) Leave() {
 	defer q.mu.Unlock()
 	if q.working != nil {
 		q.left = true
-	} else if q.handOn(); q.working != nil {
+		return
+	}
+	q.handOn()
+	if q.working != nil {
 		q.Crew.Go(q)
 	}
 }
@@ -189,7 +194,8 @@ func (q *Queue) handOn() {
 	}
 	q.moves.Add(1)
 	next := q.waiting[0]
-	if q.waiting[0] = nil; len(q.waiting) > 1 {
+	q.waiting[0] = nil
+	if len(q.waiting) > 1 {
 		q.waiting = q.waiting[1:]
 	} else {
 		q.waiting = q.waiting[:0] // which keeps its room
@@ -206,7 +212,8 @@ func (q *Queue) work() {
 		w := next
 		w.job.Do()
 		q.mu.Lock()
-		if q.working = nil; q.left {
+		q.working = nil
+		if q.left {
 			q.left = false
 			q.handOn()
 		}

@@ -33,7 +33,8 @@ const (
 // page returns the usable bytes of a page, or nil.
 func (t *btrees) page(number uint32) []byte {
 	size := t.layout.pageSize
-	if t.budget--; t.budget < 0 || number == 0 || size < 512 || t.unreadable {
+	t.budget--
+	if t.budget < 0 || number == 0 || size < 512 || t.unreadable {
 		t.unreadable = true
 		return nil
 	}
@@ -43,7 +44,8 @@ func (t *btrees) page(number uint32) []byte {
 	page := t.room[:size]
 	t.room = t.room[size:]
 	if n, err := t.pages.ReadAt(t.ctx, page, int64(number-1)*int64(size)); n < size {
-		if t.unreadable = true; !errors.Is(err, io.EOF) {
+		t.unreadable = true
+		if !errors.Is(err, io.EOF) {
 			t.err = err
 		}
 		return nil
@@ -154,7 +156,8 @@ func (t *btrees) payload(cell []byte, usable uint64) []byte {
 
 	local, link := size, uint64(0)
 	if most, least := usable-35, (usable-12)*32/255-23; size > most {
-		if local, link = least+(size-least)%(usable-4), 4; local > most {
+		local, link = least+(size-least)%(usable-4), 4
+		if local > most {
 			local = least
 		}
 	}
@@ -164,7 +167,8 @@ func (t *btrees) payload(cell []byte, usable uint64) []byte {
 	}
 	row, next := cell[:local:local], cell[local:]
 	for uint64(len(row)) < size {
-		if next = t.page(binary.BigEndian.Uint32(next)); next == nil {
+		next = t.page(binary.BigEndian.Uint32(next))
+		if next == nil {
 			return nil
 		}
 		row = append(row, next[4:]...)
@@ -176,10 +180,12 @@ func (t *btrees) payload(cell []byte, usable uint64) []byte {
 func varint(b []byte) (v uint64, n int) {
 	for n < len(b) {
 		c := b[n]
-		if n++; n == 9 {
+		n++
+		if n == 9 {
 			return v<<8 | uint64(c), n
 		}
-		if v = v<<7 | uint64(c&0x7f); c < 0x80 {
+		v = v<<7 | uint64(c&0x7f)
+		if c < 0x80 {
 			break
 		}
 	}

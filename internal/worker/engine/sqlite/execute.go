@@ -68,7 +68,8 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		c.db.LimitAttached(1)
 		defer c.db.LimitAttached(0)
 	}
-	if err = c.run(s, rows, step.SkipRows); c.broken {
+	err = c.run(s, rows, step.SkipRows)
+	if c.broken {
 		return hrana.Effect{}, cmp.Or(err, c.cause)
 	}
 	if c.guard.usedTemp && s.kind != sqltext.Query {

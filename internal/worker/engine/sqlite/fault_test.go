@@ -18,7 +18,8 @@ type vandal struct {
 
 func (v *vandal) Tick() error {
 	const heapStart, heapEnd = 180_000, 5 << 16 // of its first part
-	if v.ticks++; v.ticks == 3 {
+	v.ticks++
+	if v.ticks == 3 {
 		for i := heapStart; i < heapEnd; i++ {
 			v.conn.db.AddressSpace()[i] = v.with
 		}

@@ -168,7 +168,8 @@ func (p *Pool) remove(c *Conn) {
 	for same[i] != c {
 		i--
 	}
-	if same = slices.Delete(same, i, i+1); len(same) == 0 {
+	same = slices.Delete(same, i, i+1)
+	if len(same) == 0 {
 		delete(p.bySchema, c.schema.sum)
 	} else {
 		p.bySchema[c.schema.sum] = same

@@ -55,7 +55,8 @@ func (f *scratchFile) ReadAt(p []byte, off int64) (n int, err error) {
 			return n, err
 		}
 	}
-	if n += copy(p[n:], f.from(off)); n < len(p) {
+	n += copy(p[n:], f.from(off))
+	if n < len(p) {
 		return n, io.EOF
 	}
 	return n, nil
@@ -129,7 +130,8 @@ func (f *scratchFile) Truncate(size int64) (err error) {
 	if size < f.stored {
 		f.stored, err = size, f.disk.Truncate(size)
 	}
-	if f.tail = f.tail[:size-f.stored]; size > 0 {
+	f.tail = f.tail[:size-f.stored]
+	if size > 0 {
 		return err
 	}
 	if f.borrowed != nil {

@@ -76,7 +76,8 @@ func (f *mainFile) ReadAt(p []byte, off int64) (int, error) {
 	}
 	defer f.conn.leash.tighten(f.conn.leash.slacken())
 	// count(*) and DROP TABLE read a whole table in one step of SQLite's machine.
-	if f.reads++; f.reads%64 == 0 {
+	f.reads++
+	if f.reads%64 == 0 {
 		if err := f.conn.tick(); err != nil {
 			return 0, f.conn.abort(err)
 		}
@@ -102,7 +103,8 @@ func (f *mainFile) WriteAt(p []byte, off int64) (int, error) {
 	defer c.leash.tighten(c.leash.slacken())
 	err := c.on.Draft.WriteAt(c.on.Ctx, p, off)
 	// Pages from the free list neither grow the file nor enter the journal.
-	if f.written += int64(len(p)); err == nil && f.written > c.limits.TransactionBytes && c.on.Draft.PendingBytes() > c.limits.TransactionBytes {
+	f.written += int64(len(p))
+	if err == nil && f.written > c.limits.TransactionBytes && c.on.Draft.PendingBytes() > c.limits.TransactionBytes {
 		err = c.limits.transactionError("the transaction")
 	}
 	return len(p), c.abort(err)

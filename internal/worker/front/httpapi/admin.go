@@ -56,7 +56,8 @@ func (w *exchange) decode(r *http.Request, into any) error {
 	if len(body) > maxAdminBody {
 		return api.Errorf(api.TooLarge, "the body is over the limit of %d bytes", maxAdminBody)
 	}
-	if w.body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff"))); len(w.body) == 0 {
+	w.body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
+	if len(w.body) == 0 {
 		return nil
 	}
 	decoder := json.NewDecoder(bytes.NewReader(w.body))

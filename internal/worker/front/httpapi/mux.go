@@ -74,7 +74,8 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 	req.begin()
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		answer, err = s.conclude(req, answer, err)
-		if s.answerShared(slot, req.Tenant, answer, err); err == nil {
+		s.answerShared(slot, req.Tenant, answer, err)
+		if err == nil {
 			requestPool.Put(req)
 		}
 	})

@@ -135,7 +135,8 @@ func TestShutdownEndsSharedConnections(t *testing.T) {
 	if _, err := shared.Call(t.Context(), mux.Request[string]{}); err != nil {
 		t.Fatal(err)
 	}
-	if r.Shutdown(t.Context()); !shared.Retired() {
+	r.Shutdown(t.Context())
+	if !shared.Retired() {
 		t.Fatal("the connection is still in use")
 	}
 }

@@ -58,7 +58,8 @@ type upload struct {
 }
 
 func (u *upload) release() {
-	if u.memory.Release(); u.file != nil {
+	u.memory.Release()
+	if u.file != nil {
 		_ = u.file.Close() // it has no name, so nothing is lost
 	}
 	*u = upload{}

@@ -17,7 +17,8 @@ func Apply(data, delta, scratch []byte) error {
 		}
 		start, end := at+gap, at+gap+length
 		copy(scratch[at:end], data[at:end])
-		if at = end; op&1 == 0 {
+		at = end
+		if op&1 == 0 {
 			copy(data[start:end], r.Take(int(length)))
 			continue
 		}

@@ -60,7 +60,8 @@ func (e *encoder) encode(positions *index) []byte {
 	for start := firstDifference(e.old, e.next, 0); start < len(e.next); {
 		end := endOfDifference(e.old, e.next, start)
 		if end-start >= minRun {
-			if start = e.shifted(start, end); positions != nil {
+			start = e.shifted(start, end)
+			if positions != nil {
 				start = e.search(positions, start, end)
 			}
 		}

@@ -171,7 +171,8 @@ func (f *Files) Prefetch(ctx context.Context, im *Image, numbers []uint32) error
 				return wanted
 			})
 		}
-		if numbers = numbers[n:]; len(numbers) == 0 {
+		numbers = numbers[n:]
+		if len(numbers) == 0 {
 			return cmp.Or(fetch(), group.Wait())
 		}
 		group.Go(fetch)
@@ -181,7 +182,8 @@ func (f *Files) Prefetch(ctx context.Context, im *Image, numbers []uint32) error
 
 func (f *Files) prefetch(ctx context.Context, id FileID, at, around extent) error {
 	key := f.key(id)
-	if at = f.store.disk.missing(key, at); at.len() == 0 {
+	at = f.store.disk.missing(key, at)
+	if at.len() == 0 {
 		return nil
 	}
 	// The first chunk is often on its way for the leaf before, so wait on the middle instead.
@@ -191,7 +193,8 @@ func (f *Files) prefetch(ctx context.Context, id FileID, at, around extent) erro
 		return err
 	}
 	defer landed()
-	if at = f.store.disk.missing(key, at); at.len() == 0 {
+	at = f.store.disk.missing(key, at)
+	if at.len() == 0 {
 		return nil
 	}
 	f.noteFetch(ctx, id, widen(at, around), around)

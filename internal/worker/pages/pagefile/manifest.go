@@ -63,7 +63,8 @@ func ParseManifest(b []byte) (m Manifest, err error) {
 	}
 	r := wire.NewReader(b)
 	r.Version("a tenant's manifest", manifestFormat)
-	if m.Template.Name = r.Text(); m.Template.Name != "" {
+	m.Template.Name = r.Text()
+	if m.Template.Name != "" {
 		copy(m.Template.ID[:], r.Take(len(m.Template.ID)))
 	}
 	m.Latest, m.Preload = readLink(r), uint32(r.Uint())

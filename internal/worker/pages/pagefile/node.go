@@ -61,7 +61,8 @@ var emptyNode = node(make([]byte, PageSize))
 func (n node) ref(i uint32) ref {
 	at, word := int(i%fanout*16), binary.LittleEndian.Uint64
 	r := ref{hash: word(n[at:]), places: [3]place{place(word(n[at+8:]))}}
-	if at += PageSize; at < len(n) {
+	at += PageSize
+	if at < len(n) {
 		r.places[1], r.places[2] = place(word(n[at:])), place(word(n[at+8:]))
 	}
 	return r

@@ -31,7 +31,8 @@ func (c *nodeCache) get(key nodeKey) node {
 	defer c.mu.Unlock()
 	n := c.young[key]
 	if n == nil {
-		if n = c.old[key]; n != nil {
+		n = c.old[key]
+		if n != nil {
 			c.add(key, n)
 		}
 	}

@@ -133,7 +133,8 @@ func TestPatchedPagesReadBackThroughCompaction(t *testing.T) {
 	for seed, shape := range []struct{ pages, stride, changes, steps uint32 }{{40, 1, 20, 200}, {300, 500, 60, 60}, {1500, 9, 2500, 25}} {
 		c := newChurn(t, uint64(seed), shape.pages, shape.stride)
 		for step := range shape.steps {
-			if c.step(int(shape.changes), step%3 == 0); step%12 == 0 {
+			c.step(int(shape.changes), step%3 == 0)
+			if step%12 == 0 {
 				c.dropCaches()
 				c.check()
 			}

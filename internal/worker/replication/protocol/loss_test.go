@@ -54,7 +54,8 @@ func expectWait(t *testing.T, w *scripted, lost ...string) {
 	for _, m := range loss.Members {
 		names = append(names, m.Node)
 	}
-	if slices.Sort(names); !slices.Equal(names, lost) {
+	slices.Sort(names)
+	if !slices.Equal(names, lost) {
 		t.Errorf("%v are said to be lost, want %v", names, lost)
 	}
 }

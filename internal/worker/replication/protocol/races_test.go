@@ -94,7 +94,8 @@ func TestRestartedWriterCannotVouchForItsLog(t *testing.T) {
 
 	s.restart("a")
 	s.workers["c"].held = true
-	if s.open("a"); a.tenure != nil {
+	s.open("a")
+	if a.tenure != nil {
 		t.Fatal("it took over without hearing from every standby")
 	}
 	s.workers["c"].held = false
@@ -129,7 +130,8 @@ func TestAReplicaThatNeverReachedItsDiskIsNotTakenForLost(t *testing.T) {
 	for _, name := range []string{"a", "b", "c", "c"} {
 		s.restart(name)
 	}
-	if expectRecords(t, s.open("a"), "one"); s.workers["a"].endangered {
+	expectRecords(t, s.open("a"), "one")
+	if s.workers["a"].endangered {
 		t.Error("a power cut and one lost disk were reported as a possible loss")
 	}
 }
@@ -145,7 +147,8 @@ func TestReplicasThatALaterLeaseFreedAreNotTakenForLost(t *testing.T) {
 	s.run()
 	s.take(head.Members[1].Node)
 	slow.held = false
-	if s.tick(int(2 * resendInterval / TickInterval)); slow.endangered || slow.Status().Waiting != nil || slow.counts[Abandoned] != 1 {
+	s.tick(int(2 * resendInterval / TickInterval))
+	if slow.endangered || slow.Status().Waiting != nil || slow.counts[Abandoned] != 1 {
 		t.Errorf("reported a loss: %v; gave up %d takeovers, want 1", slow.endangered, slow.counts[Abandoned])
 	}
 }
@@ -165,7 +168,8 @@ func TestAStandbyWhoseLogDiffersIsReplaced(t *testing.T) {
 		} else {
 			a.append("two")
 		}
-		if s.run(); *commit == nil && a.tenure.Head().Lease == 2 {
+		s.run()
+		if *commit == nil && a.tenure.Head().Lease == 2 {
 			t.Fatal("a record that differs counted towards a commit")
 		}
 		s.workers["c"].noSync, b.noSync = false, false
@@ -274,7 +278,8 @@ func TestSleepLeavesNothingBehind(t *testing.T) {
 	s.run()
 	expect(t, "sleep", &slept, nil)
 	for _, w := range s.workers {
-		if w.Tick(TickInterval); len(w.tenants)+len(w.replicas)+len(w.byID) > 0 {
+		w.Tick(TickInterval)
+		if len(w.tenants)+len(w.replicas)+len(w.byID) > 0 {
 			t.Errorf("%s still holds %d tenants and %d replicas", w.name, len(w.tenants), len(w.replicas))
 		}
 	}

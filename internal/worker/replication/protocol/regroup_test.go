@@ -29,7 +29,8 @@ func TestAMovedTenantsStandbysBecomeTheNewWritersBuddies(t *testing.T) {
 	for i := range int(4 * regroupAfter / TickInterval) {
 		sent = append(sent, fmt.Sprint(i))
 		answer := writer.append(sent[i])
-		if s.tick(1); *answer != nil {
+		s.tick(1)
+		if *answer != nil {
 			t.Fatalf("commit %d: %v", i, *answer)
 		}
 		if writer.now < regroupAfter && tenure.Head().Lease != moved.Lease {

@@ -98,7 +98,8 @@ func (s *script) run() {
 		}
 		run := s.queue[i].run
 		s.queue = slices.Delete(s.queue, i, i+1)
-		if run(); s.watch != nil {
+		run()
+		if s.watch != nil {
 			s.watch()
 		}
 	}

@@ -74,7 +74,8 @@ func TestAWriterWithASlowDiskHasNoSpare(t *testing.T) {
 	writer.append("x")
 	s.tick(2)
 	write := writer.append("y")
-	if s.run(); *write != nil {
+	s.run()
+	if *write != nil {
 		t.Fatal(*write)
 	}
 }
@@ -90,7 +91,8 @@ func TestTwoNudgesRouseTheSpareWithoutATick(t *testing.T) {
 		}
 		writer.Nudge()
 	}
-	if s.run(); *write != nil || writer.Relying() {
+	s.run()
+	if *write != nil || writer.Relying() {
 		t.Fatal(*write)
 	}
 }
@@ -99,7 +101,8 @@ func TestASlowFirstStandbyBecomesTheSpare(t *testing.T) {
 	s, writer, first, spare := withSpare(t)
 	writer.fleet.slow[first.name], first.held = true, true
 	write := writer.append("x")
-	if s.run(); *write != nil || !slices.Equal(writer.hurried, []string{spare.name}) {
+	s.run()
+	if *write != nil || !slices.Equal(writer.hurried, []string{spare.name}) {
 		t.Fatalf("got %v, and hurried %v", *write, writer.hurried)
 	}
 }
@@ -111,7 +114,8 @@ func TestNoNudgeIsWantedOnceTheAnswerHasLeft(t *testing.T) {
 		if !writer.Relying() {
 			t.Fatal("no nudge is wanted for a waiting answer")
 		}
-		if s.run(); *write != nil || writer.Relying() {
+		s.run()
+		if *write != nil || writer.Relying() {
 			t.Fatal(*write)
 		}
 	}

@@ -15,11 +15,13 @@ func TestAStandbyThatAttachesLateIsNoRepair(t *testing.T) {
 	s.workers["c"].held = true
 	a := s.open("a")
 	commit := a.append("one")
-	if s.tick(2); *commit != nil || len(a.tenure.Head().Members) != 2 {
+	s.tick(2)
+	if *commit != nil || len(a.tenure.Head().Members) != 2 {
 		t.Fatalf("want a commit with one standby, but got %v with %v", *commit, a.tenure.Head().Members)
 	}
 	s.workers["c"].held = false
-	if s.tick(int(reviewInterval / TickInterval)); len(a.tenure.Head().Members) != 3 {
+	s.tick(int(reviewInterval / TickInterval))
+	if len(a.tenure.Head().Members) != 3 {
 		t.Errorf("the members are still %v", a.tenure.Head().Members)
 	}
 }

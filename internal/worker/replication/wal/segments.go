@@ -134,7 +134,8 @@ func (s *segments) signal() {
 }
 
 func (s *segments) release(before uint64) {
-	if before = segmentOf(before); s.released.Swap(before) != before {
+	before = segmentOf(before)
+	if s.released.Swap(before) != before {
 		s.signal()
 	}
 }
@@ -182,7 +183,8 @@ func (s *segments) enter(start uint64) (*segment, error) {
 	for s.next <= start && s.err == nil {
 		s.changed.Wait()
 	}
-	if s.current = s.files[start]; s.current == nil {
+	s.current = s.files[start]
+	if s.current == nil {
 		return nil, s.err
 	}
 	return s.current, nil

@@ -58,7 +58,8 @@ func (p *Planner) Plan(workers []Worker) (orders []Order) {
 		if !p.over[o.From] || p.rest[o.From] || p.rest[o.To] {
 			continue
 		}
-		if orders = append(orders, o); o.CommitsPerS > 0 {
+		orders = append(orders, o)
+		if o.CommitsPerS > 0 {
 			rest[o.From], rest[o.To] = true, true
 		}
 	}

@@ -96,7 +96,8 @@ func TestANewWorkerIsFilledQuickly(t *testing.T) {
 	if moved := f.run(12); moved < 500 {
 		t.Errorf("%d moves in the first minute", moved)
 	}
-	if f.run(60); len(f.rates[3]) < 1200 {
+	f.run(60)
+	if len(f.rates[3]) < 1200 {
 		t.Errorf("the new worker has %d of 6000 tenants", len(f.rates[3]))
 	}
 }
@@ -141,7 +142,8 @@ func TestNoiseAndBurstsMoveNothing(t *testing.T) {
 	f.rates[0] = append(f.rates[0], 400, 400)
 	moved += f.round()
 	f.rates[0] = f.rates[0][:500]
-	if moved += f.run(100); moved > 0 {
+	moved += f.run(100)
+	if moved > 0 {
 		t.Errorf("%d tenants moved", moved)
 	}
 }

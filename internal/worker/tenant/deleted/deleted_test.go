@@ -43,7 +43,8 @@ type story struct {
 }
 
 func (s *story) must(err error) {
-	if s.Helper(); err != nil {
+	s.Helper()
+	if err != nil {
 		s.Fatal(err)
 	}
 }

@@ -157,7 +157,8 @@ func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if rollout.OpenWaiting += r.Waiting; err != nil {
+			rollout.OpenWaiting += r.Waiting
+			if err != nil {
 				rollout.Silent = append(rollout.Silent, worker.Name)
 			}
 			maps.Copy(unpublished, r.Unpublished)
@@ -183,7 +184,8 @@ func (f *Fleet) answerPoll(req *peer.Request) error {
 	}
 	var r report
 	for deadline := time.Now().Add(p.Wait); ; time.Sleep(50 * time.Millisecond) {
-		if r.Waiting, r.Unpublished = f.Local.Migrating(); r.Waiting == 0 || time.Now().After(deadline) {
+		r.Waiting, r.Unpublished = f.Local.Migrating()
+		if r.Waiting == 0 || time.Now().After(deadline) {
 			break
 		}
 	}

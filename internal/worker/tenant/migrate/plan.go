@@ -184,7 +184,8 @@ func encode(v any) []byte {
 
 func decode(b []byte, what string, v any) error {
 	r := wire.NewReader(b)
-	if r.Version(what, format); r.Err() != nil {
+	r.Version(what, format)
+	if r.Err() != nil {
 		return r.Err()
 	}
 	if err := json.Unmarshal(r.Rest(), v); err != nil {

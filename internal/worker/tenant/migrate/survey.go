@@ -139,7 +139,8 @@ func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, err
 func (f *Fleet) sample(ctx context.Context, n int) (names []string, err error) {
 	seen := 0
 	_, err = f.each(ctx, "", within(surveyTime), func(e storage.Entry) {
-		if seen++; len(names) < n {
+		seen++
+		if len(names) < n {
 			names = append(names, e.Name)
 		} else if i := rand.IntN(seen); i < n {
 			names[i] = e.Name

@@ -197,7 +197,8 @@ func TestRivalsDoNotUndoEachOtherOnSlowStorage(t *testing.T) {
 				}
 			})
 		}
-		if rivals.Wait(); winners.Load() != 1 {
+		rivals.Wait()
+		if winners.Load() != 1 {
 			t.Errorf("%d won", winners.Load())
 		}
 	})
