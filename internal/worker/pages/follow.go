@@ -41,6 +41,9 @@ func (db *DB) Demanding() bool {
 // Stalling says whether the database is large, and has just had to read from storage.
 func (db *DB) Stalling() bool { return db.files.Stalling() && db.Size() > warmWhole }
 
+// MissesHurt says whether the database is large, and in slow storage.
+func (db *DB) MissesHurt() bool { return db.cache.store.Slow() && db.Size() > warmWhole }
+
 // StorageLatency returns how long a read from storage takes, or 0 if that isn't known yet.
 func (db *DB) StorageLatency() time.Duration { return db.cache.store.Latency() }
 

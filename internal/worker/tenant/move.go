@@ -21,6 +21,9 @@ const (
 	shortTail = 128 << 10
 	// warmRounds bounds the rounds of copying, for a tenant that writes faster than they end.
 	warmRounds = 3
+	// A tenant with busyMove commits a second would soon miss a page that isn't among its hot ones. On slow
+	// storage its target copies whole files instead, as a demanding tenant's does.
+	busyMove = 100
 	// transactionGrace is how long an open transaction may go on before it is rolled back.
 	transactionGrace = time.Second
 	// holdLimit is how long writes are held for a target that hasn't taken over.
@@ -113,7 +116,8 @@ func (t *tenant) awaitLeaving(ctx context.Context, patience time.Duration) (time
 
 // warm has the target fetch the pages in use, until only a short tail of the log is left to it.
 func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Duration) error {
-	target, demanding := &leader{node: to}, t.isDemanding(d)
+	target := &leader{node: to}
+	demanding := t.isDemanding(d) || t.commitsPerS() >= busyMove && d.db.MissesHurt()
 	if demanding { // first, since the copy of its files takes longer than a checkpoint lasts
 		if err := t.leadClosely(ctx, d, target, patience); err != nil {
 			return err

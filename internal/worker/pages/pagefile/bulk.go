@@ -90,11 +90,14 @@ func (f *Files) noteFetch(ctx context.Context, id FileID, at, around extent) {
 
 // many returns how many misses on this storage weigh as much as n on slow storage.
 func (s *Store) many(n int) int {
-	if s.Latency() < quickStorage {
-		return n * quickFactor
+	if s.Slow() {
+		return n
 	}
-	return n
+	return n * quickFactor
 }
+
+// Slow says whether a single miss takes long enough to be felt.
+func (s *Store) Slow() bool { return s.Latency() >= quickStorage }
 
 // fetchWhole reports no error: if it fails, so will the tenant's own reads.
 func (f *Files) fetchWhole(id FileID, whole extent) {
