@@ -72,7 +72,6 @@ func (h *Host) follow(ctx context.Context, name string, o offer) ([]byte, error)
 	if t := h.lookup(name); t != nil && t.tenure.Head().Lease > o.head.Lease {
 		return nil, errSuperseded
 	}
-	threads.Widen()
 	progress, err := h.cfg.Pages.Follow(ctx, name, o.head, o.hints)
 	return wire.Uint(wire.Bool(nil, progress.Copied), progress.TXID), err
 }
