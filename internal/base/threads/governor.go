@@ -52,12 +52,12 @@ func (g *governor) threads() int {
 	}
 }
 
-func (g *governor) widen() { g.wide = wideFor }
+func (g *governor) widen(length time.Duration) { g.wide = max(g.wide, length) }
 
 func (g *governor) observe(s sample) {
 	g.wide = max(g.wide-s.length, 0)
 	if s.late > lateAfter || s.runnable > crowdPerThread*g.steady {
-		g.widen()
+		g.widen(wideFor)
 	}
 	g.load += (s.used.Seconds() - g.load*s.length.Seconds()) / max(memory, s.length).Seconds()
 	half, loadOnHalf := g.steady/2, g.load

@@ -51,8 +51,11 @@ func FollowLoad(ctx context.Context, cores int) {
 
 // Widen gives the process a thread for each core, for a moment. It is for work that would otherwise
 // keep the only thread from the network. It doesn't wait, since the change must wait for a collection under way.
-func Widen() {
-	go change((*governor).widen)
+func Widen() { WidenFor(wideFor) }
+
+// WidenFor is [Widen] for at least so long.
+func WidenFor(length time.Duration) {
+	go change(func(g *governor) { g.widen(length) })
 	runtime.Gosched()
 }
 
