@@ -180,7 +180,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 
 	w.router = router.New(router.Config{
 		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
-		Clock: w.clock, Metrics: w.Node.Metrics,
+		Clock: w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.followCluster()
 

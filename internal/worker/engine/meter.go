@@ -103,6 +103,7 @@ func (r *run) offTheClock(wait func() error) error {
 	waited := r.engine.now() - start
 	r.timeUpAt += waited
 	r.req.Waited(waited)
+	r.req.tab.yielded += waited
 	return err
 }
 

@@ -24,13 +24,17 @@ func (d *Database) Usage() api.Usage {
 // A tab is what a request has used that its database hasn't been charged yet.
 type tab struct {
 	opened, since                time.Duration
-	began                        bool         // its SQL; until then it only waits
-	waited                       atomic.Int64 // of the time since then
+	began                        bool          // its SQL; until then it only waits
+	waited                       atomic.Int64  // of the time since then
+	yielded                      time.Duration // in all
 	rowsRead, rowsWritten, bytes int64
 }
 
 // Waited says that the request has spent so long waiting. Any goroutine may call it.
 func (req *Request) Waited(d time.Duration) { req.tab.waited.Add(int64(d)) }
+
+// Yielded returns how long the request's SQL has waited for a core or for memory.
+func (req *Request) Yielded() time.Duration { return req.tab.yielded }
 
 func (t *tab) open(now time.Duration) { t.opened, t.since, t.began = now, now, false }
 

@@ -76,7 +76,7 @@ type exit struct {
 
 // leave ends an attempt that has run.
 func (a *attempt) leave(out outcome, err error) {
-	a.held = out
+	a.held, a.trace.ran = out, time.Since(a.arrived)
 	if err == nil {
 		err = a.mayShow()
 	}
@@ -103,6 +103,7 @@ func (a *attempt) settle(err error) {
 	if a.held.rest != nil {
 		answer.Rest = a.stream
 	}
+	a.logIfSlow(nil)
 	a.done(answer, nil)
 	if reusable {
 		*a = attempt{exit: exit{release: a.release}}
@@ -143,11 +144,13 @@ func (a *attempt) fail(err error) {
 	a.held = outcome{}
 	if a.t != nil && !a.doubt && ended(a.t.tenure) && time.Now().Before(a.deadline) {
 		// The tenant moved, went cold or was fenced under a request that has had no effect: look again.
-		a.left = 0
+		a.left, a.trace.begun = 0, 0
 		a.host.crew.Go(a)
 		return
 	}
-	a.done(call.Answer{}, a.refusal(err))
+	refusal := a.refusal(err)
+	a.logIfSlow(refusal)
+	a.done(call.Answer{}, refusal)
 }
 
 // refusal turns what ended the attempt into what the router should hear.

@@ -21,6 +21,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/crew"
+	"paddock/internal/base/slowlog"
 	"paddock/internal/base/threads"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
@@ -65,6 +66,7 @@ type Host struct {
 	cancel     context.CancelFunc
 	started    time.Time
 	metrics    *metrics
+	slow       *slowlog.Log
 
 	crew              *crew.Crew[*attempt]
 	opening           semaphore
@@ -88,6 +90,7 @@ func New(cfg Config) *Host {
 	cfg.CheckpointAfter = cmp.Or(cfg.CheckpointAfter, 10*time.Minute)
 	h := &Host{
 		cfg:       cfg,
+		slow:      slowlog.New(cfg.Logger, "slow request at its writer"),
 		started:   time.Now(),
 		crew:      crew.New((*attempt).serve),
 		opening:   make(semaphore, openWidth),

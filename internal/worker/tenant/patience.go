@@ -21,5 +21,5 @@ func (a *allowance) patience() time.Duration {
 	return max(time.Until(a.deadline), leastPatience)
 }
 
-// Begin says that the request's own work begins.
-func (a *allowance) Begin() { a.left = a.patience() }
+// begin says that the request's own work begins.
+func (a *allowance) begin() { a.left = a.patience() }

@@ -21,7 +21,8 @@ type attempt struct {
 	admission
 	allowance
 	exit
-	sql engine.Request
+	sql   engine.Request
+	trace trace
 }
 
 // An admission is where an attempt came from, and what it found here.
@@ -81,6 +82,7 @@ func (a *attempt) take(ctx context.Context) (outcome, error) {
 
 // wake does what the first requests of a tenure wait for: the lease, the data and the migrations.
 func (a *attempt) wake(ctx context.Context) error {
+	defer func(began time.Time) { a.trace.opening += time.Since(began) }(time.Now())
 	h := a.host
 	ctx, cancel := context.WithDeadline(ctx, a.deadline)
 	defer cancel()

@@ -69,7 +69,7 @@ func (s *stallContext) waiting(begins bool) {
 	case s.waits == 0:
 		s.timer.Stop()
 		if !s.over {
-			s.request.sql.Waited(time.Since(s.since))
+			s.noteWait()
 		}
 	case s.timer == nil:
 		c := s.derive()
@@ -79,12 +79,21 @@ func (s *stallContext) waiting(begins bool) {
 	}
 }
 
+func (s *stallContext) noteWait() {
+	waited := time.Since(s.since)
+	s.request.sql.Waited(waited)
+	s.request.trace.storage.Add(int64(waited))
+}
+
 // end stops whatever the SQL has left waiting.
 func (s *stallContext) end() {
 	if c := s.derived.Load(); c != nil {
 		c.cancel(nil)
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if s.waits > 0 {
+			s.noteWait()
+		}
 		s.over = true
 	}
 }

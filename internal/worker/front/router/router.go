@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/slowlog"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/front/router/routing"
 )
@@ -43,6 +45,7 @@ type Config struct {
 	Hold    time.Duration // how long a request may wait in all; 0 is 9 s
 	Clock   *clock.Clock  // for stamps
 	Metrics prometheus.Registerer
+	Logger  *slog.Logger // of slow requests; may be nil
 }
 
 // A Router is a [call.Starter] for every tenant of the cluster. It is safe for concurrent use.
@@ -50,6 +53,7 @@ type Router struct {
 	Config
 	table   routing.Table
 	minter  *receipt.Minter
+	slow    *slowlog.Log
 	watches sync.Pool
 	guests  sync.Pool
 	held    atomic.Int64
@@ -69,6 +73,7 @@ func New(cfg Config) *Router {
 		table: routing.Table{
 			Self: cfg.Peers.Name(), Peers: peers{cfg.Peers}, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold, Random: rand.Int64N,
 		},
+		slow:     slowlog.New(cfg.Logger, "slow request"),
 		minter:   receipt.NewMinter(),
 		forwards: counter("paddock_router_forwards_total", "Attempts sent to another worker."),
 		relays:   counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),
