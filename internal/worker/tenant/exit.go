@@ -42,6 +42,7 @@ func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 	case basis.TXID == 0:
 		out.upTo, out.answer.TXID = a.last, a.last
 	}
+	out.answer.TXID = min(out.answer.TXID, a.d.db.TXID()) // the log can be a record ahead of what the next read would see
 	return out
 }
 
