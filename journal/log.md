@@ -60,6 +60,7 @@ Go profile shows, took 16% of the worker's CPU. Commit 8afdfd4 has the fsync by 
 The worker's own CPU fell by up to a quarter, but the machines were as busy as before, since the kernel's threads now did the work. Earlier
 rounds, which also hid the write, favoured AIO more (p99 41 and 50 ms against 121 and 80), but the rounds differed as much among
 themselves. That didn't pay for 60 lines of `unsafe`, and for a gain that mostly left our accounts rather than the machine.
+[A later round](light-load.md) made it pay, together with a single thread, and without AIO.
 
 ## New segments
 

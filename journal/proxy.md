@@ -39,7 +39,7 @@ The goal was 100 µs a request at 2,000 a second. The first version took 340 to 
 | 1 | 194 | 0.8 |
 
 A fixed single thread would cap a proxy that stands in for a load balancer, so `internal/base/threads` starts with one and doubles them when
-they are 65% busy. On the separate machines it then took 128, 130 and 137 µs. What is left is flat. The kernel has 42 to 50%, most of that in the two
+they are 65% busy (now [80%](light-load.md#threads)). On the separate machines it then took 128, 130 and 137 µs. What is left is flat. The kernel has 42 to 50%, most of that in the two
 sends, whose TCP processing and wake-ups count against the sender. fasthttp's parsing has 7%, allocation and collection 9%, and the watch on a
 silent worker 4%. Request bodies aren't pooled, on purpose: `net/http` may still be reading one after an attempt was given up, and would then send
 another tenant's bytes under this one's token.
