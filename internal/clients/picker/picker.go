@@ -48,6 +48,7 @@ type Picker struct {
 	given  []*Worker
 	known  sync.Map // by URL: the given workers, and the writers that answers have named
 	heard  moment   // from any worker
+	woke   moment   // when one was heard after all had been silent
 }
 
 // New returns a Picker over at least one URL.
@@ -138,6 +139,9 @@ type Worker struct {
 // Answered notes that the worker has sent something, even a refusal.
 func (w *Worker) Answered() {
 	w.heard.set()
+	if !w.picker.heard.within(silence - tick) {
+		w.picker.woke.set()
+	}
 	w.picker.heard.set()
 	w.failed.Store(false)
 }

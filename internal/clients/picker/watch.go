@@ -62,8 +62,9 @@ func (w *Worker) silent(waited time.Duration) bool {
 	if !p.heard.within(tick) {
 		p.other(w).check()
 	}
+	// After a stall that they all shared, one worker has to answer first. The others get a tick to follow.
 	limit := patience
-	if p.heard.within(silence - tick) {
+	if p.heard.within(silence-tick) && !p.woke.within(tick) {
 		limit = silence
 	}
 	return waited >= limit && !w.heard.within(limit)
