@@ -19,6 +19,7 @@ func TestMain(m *testing.M) {
 // Each benchmark starts its own cluster, and fails if an answer or the books are wrong. Their
 // figures depend on the machine, so only those that count errors are checked.
 func TestBenchmarksRunAtASmallSize(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const clean = `(?s)failed requests +≤ 0 +0\n.*books +ok +ok\n`
 	for command, pattern := range map[string]string{
@@ -37,6 +38,7 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 }
 
 func TestBenchmarksRunOnPostgreSQL(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	devtest.Need(t, "PostgreSQL's programs on PATH", postgres.Config{}.Check())
 	plot := filepath.Join(t.TempDir(), "plot.svg")

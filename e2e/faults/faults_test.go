@@ -141,6 +141,9 @@ func TestEveryFaultOnEveryRole(t *testing.T) {
 	t.Parallel()
 	for _, role := range []string{"worker", "store", "coordinator"} {
 		t.Run(role, func(t *testing.T) {
+			if role == "coordinator" {
+				devtest.Long(t)
+			}
 			t.Parallel()
 			tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Disposable: true, Cluster: restless(4)})
 			tr.Start(lightTraffic)
@@ -291,6 +294,7 @@ func TestADelayedForkStaysDeleted(t *testing.T) {
 
 // This server may take seconds over a contested write, so only safety is judged.
 func TestFaultsOnAFlakyS3Server(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	cluster := restless(4)
 	cluster.Storage = s3test.Location(s3test.Proxy(t, s3test.Start(t), s3test.Sometimes(20, 1)), "verify")
@@ -334,6 +338,7 @@ func TestServesWithoutCoordinators(t *testing.T) {
 }
 
 func TestWarmTenantsOutliveAMinuteWithoutStorage(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	cluster := restless(3)
 	cluster.IdleAfter = time.Hour

@@ -2,13 +2,11 @@
 package devtest
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 
@@ -36,14 +34,6 @@ var build = sync.OnceValues(func() (path string, err error) {
 func Main(m *testing.M) {
 	m.Run()
 	os.RemoveAll(buildDir)
-}
-
-// SetParallel changes the default of -parallel, which is the number of cores: too few for tests that
-// mostly wait on a small machine, and too many clusters on a large one. Call it before [Main].
-func SetParallel(tests int) {
-	if err := flag.Set("test.parallel", strconv.Itoa(tests)); err != nil {
-		panic(err)
-	}
 }
 
 // Binary returns the path of the paddock program, built once, with the tag "faults".

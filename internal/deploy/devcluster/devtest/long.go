@@ -1,0 +1,5 @@
+//go:build long
+
+package devtest
+
+func init() { runLong = true }
