@@ -23,7 +23,7 @@ import (
 
 const jsClients = "../clients/js"
 
-// The tests that run these clients share one build, or each would overwrite what the other is running.
+// Two tests run these clients, and share one build.
 var buildJSClients = sync.OnceValues(exec.Command("npm", "--prefix", jsClients, "run", "build").CombinedOutput)
 
 // A clientRig gives a stock client tenants that worker-1 writes and worker-0 serves.
@@ -77,7 +77,6 @@ func (r *clientRig) command(dir string, env []string, argv ...string) {
 
 // TestStockClients runs unmodified libSQL clients, each with its writer killed in a transaction.
 func TestStockClients(t *testing.T) {
-	t.Parallel()
 	runStockClients(t, &clientRig{site: startSite(t, devcluster.Config{})})
 }
 
