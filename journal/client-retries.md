@@ -27,6 +27,9 @@ Now any answer from a worker counts as health, a request leaves only a worker th
 another has answered, checks keep a connection of their own and are left to finish, and connections to each worker are
 capped. A client that was itself stalled has heard from nobody, so it accuses nobody.
 
+That rule left a gap, which its own test showed on a busy machine. When a stall that all workers shared ends, one of them answers first, and
+a request that looked in that instant left its worker. So the first answer after a general silence counts only 250 ms later.
+
 ## Smaller findings
 
 Go's `net/http` resends a request that has an `Idempotency-Key` when a reused connection breaks, and reports only the last

@@ -29,7 +29,7 @@ type Node struct {
 	config  Config
 	lock    *flock.Flock
 	label   label // of a worker's directory, as it was at the start
-	hadLog  bool  // and whether that had a log
+	hadLog  bool  // the directory held a log at the start
 	peers   *peer.Transport
 	session *session
 	loads   loadMeter

@@ -44,7 +44,7 @@ type Judge struct {
 	latest  string // why the last such window was, before the verdict
 	slow    bool
 	term    time.Duration // if slow, how long it must be well
-	wellAt  time.Duration // and when that would be over
+	wellAt  time.Duration // if slow, when that term would be over
 	waryEnd time.Duration // until when another eviction counts as a second one
 }
 

@@ -26,7 +26,7 @@ type Client struct {
 	// Guarded by the link's mutex.
 	slots   []*waiter // nil if free
 	free    []int     // the latest last
-	heard   time.Time // or when it last owed nothing
+	heard   time.Time // when the worker last sent a frame, or last owed no answer
 	retired bool
 }
 

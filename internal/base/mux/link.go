@@ -35,7 +35,7 @@ const (
 	kindRequest kind = iota + 1
 	kindCancel
 	kindPart   // of an answer, with more to come
-	kindAnswer // or its last part
+	kindAnswer // a whole answer, or its last part
 	kindRetire // the worker wants no more requests here
 )
 

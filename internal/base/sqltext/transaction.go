@@ -12,7 +12,7 @@ type Mode uint8
 
 // The modes.
 const (
-	Deferred Mode = iota // or no word
+	Deferred Mode = iota // also a BEGIN that names no mode
 	Immediate
 	Exclusive
 	Concurrent // which SQLite doesn't know

@@ -35,7 +35,7 @@ type Guard struct {
 type pass struct {
 	guard    *Guard
 	ticket   Ticket
-	bypassed bool // so it has no ticket
+	bypassed bool // it wasn't counted, and has no ticket
 	body     *Claim
 	done     func(call.Answer, error)
 	finish   func(call.Answer, error) // p.answer, made once

@@ -9,7 +9,7 @@ import (
 // A Pool shares bytes among tenants, by the rule of [ledger]. It is safe for concurrent use.
 type Pool struct {
 	full   error
-	claims atomic.Uint64 // so far
+	claims atomic.Uint64 // how many were ever made, which gives each its age
 	total  atomic.Int64  // with the overdraft
 
 	mu sync.Mutex

@@ -18,7 +18,7 @@ import (
 type baton struct {
 	tenant        lease.TenantID
 	inTransaction bool // as far as the client knows
-	lost          bool // and that transaction has been rolled back
+	lost          bool // the client's transaction has been rolled back
 	hasTemp       bool // the client takes it to have temporary tables
 
 	// A stream that the writer holds, if any, and how many requests it has answered.

@@ -85,7 +85,7 @@ type Engine struct {
 	pool    *sqlite.Pool
 	cpu     *admit.CPU
 	running *admit.Pool // the memory of statements
-	held    *admit.Pool // and of streams and cursors that wait for their clients
+	held    *admit.Pool // the memory of streams and cursors that wait for their clients
 	crew    *fair.Crew
 	longSQL longSQL
 	batons  *signer

@@ -13,18 +13,18 @@ type plan struct {
 	writes   bool // it needs the write turn
 	reads    bool
 	commits  bool // it has a COMMIT or a RELEASE
-	ends     bool // or a ROLLBACK
+	ends     bool // it has a COMMIT, a RELEASE or a ROLLBACK
 	controls bool // it has statements other than queries, which may change the stream
 	unknown  bool // it names SQL that isn't stored
 	rebuilds bool // it has a statement that goes through a whole table, or more
 	stores   bool // it changes the stored SQL
 
 	open       bool   // it means to leave a transaction open
-	readOnly   bool   // which may never write
-	concurrent bool   // or writes to an overlay, without the turn
-	drafts     bool   // which it has done, or may do here
+	readOnly   bool   // that transaction may never write
+	concurrent bool   // that transaction writes to an overlay, without the turn
+	drafts     bool   // the overlay has been written to, or may be in this request
 	tunes      bool   // it has a PRAGMA outside a transaction, whose effect a transcript would lack
-	hot        bool   // that has a statement over which others have conflicted
+	hot        bool   // the concurrent transaction has a statement over which others have conflicted
 	firstRead  []byte // in the transaction
 	habit      uint64 // its shape, if it takes a deferred transaction's snapshot
 

@@ -15,7 +15,7 @@ type standing struct {
 	session  sqlite.Session
 	orphaned bool         // the baton names a stream that the writer doesn't hold, or no longer in that state
 	lost     bool         // the client's transaction is rolled back, and it hasn't said ROLLBACK yet
-	tempLost bool         // so are its temporary tables, and the stream ends with the transaction
+	tempLost bool         // its temporary tables are gone, so the stream ends with the transaction
 	closed   bool         // the answer gets no baton
 	refusal  *hrana.Error // of every statement
 }

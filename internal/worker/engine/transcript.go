@@ -37,7 +37,7 @@ type entry struct {
 	seed   *[32]byte          // of its random bytes; nil if it took none
 	rowIDs map[uint32][]int64 // of its new rows, by table
 	seen   digest             // a hash of its outcome
-	wrote  digest             // and of the rows that it wrote, if it has a subquery
+	wrote  digest             // a hash of the rows that it wrote, if it has a subquery
 }
 
 type digest = xxh3.Uint128

@@ -111,7 +111,7 @@ func (l lead) log(after, upTo lease.TXID, fn func(lease.TXID, []byte) error) (er
 // Progress says how far a worker has followed a head.
 type Progress struct {
 	Copied bool       // it has the files
-	TXID   lease.TXID // and the changes up to here
+	TXID   lease.TXID // it has applied the changes up to here
 }
 
 // A follower follows one tenant.

@@ -36,8 +36,11 @@ func (r *Replicator) armNudge() {
 
 // disarmNudge saves a quiet worker a wake-up after each commit.
 func (r *Replicator) disarmNudge() {
-	if !r.nudger.armed || r.node.Relying() || !r.nudger.timer.Stop() {
+	if !r.nudger.armed || r.node.Relying() {
 		return
+	}
+	if stopped := r.nudger.timer.Stop(); !stopped {
+		return // its nudge is on the way
 	}
 	r.nudger.armed = false
 	// Go still wakes for a stopped timer, unless another is started first.

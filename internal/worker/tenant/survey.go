@@ -31,7 +31,7 @@ type activity struct {
 	rate      atomic.Uint64 // commits per second, as the bits of a float64
 	pinned    moment        // until when the balancer leaves it here
 	moving    atomic.Bool
-	demanding atomic.Bool   // so its standbys are kept warm
+	demanding atomic.Bool   // its standbys are kept warm
 	shown     atomic.Uint64 // the highest txid that an answer has waited for
 }
 

@@ -33,7 +33,7 @@ type Queue struct {
 	closed  bool
 
 	working *waiter // whose job the crew is doing
-	left    bool    // and that job has called Leave
+	left    bool    // that job has called Leave
 }
 
 // A Crew does the jobs of those who wait in any number of queues.

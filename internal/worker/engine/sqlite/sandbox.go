@@ -15,7 +15,7 @@ type guard struct {
 
 	marked   bool // it has done something that isn't on the list in sharing.go
 	usedTemp bool // something was created in the temporary database
-	hasTemp  bool // and is still there
+	hasTemp  bool // the temporary database isn't empty now
 	deferred bool // defer_foreign_keys may be on
 }
 

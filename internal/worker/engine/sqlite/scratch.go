@@ -23,9 +23,9 @@ type scratchFile struct {
 	conn  *Conn
 	total *atomic.Int64 // that its size counts towards; nil for the journal
 
-	disk   *os.File // unlinked; it has the first
-	stored int64    // bytes,
-	tail   []byte   // and these follow
+	disk   *os.File // unlinked
+	stored int64    // how many of the first bytes are on the disk
+	tail   []byte   // the rest
 
 	own      []byte // tail's room, while that is borrowed
 	borrowed *[scratchMemoryBytes]byte

@@ -73,11 +73,15 @@ func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 			domains[m.Domain] = true
 		}
 	}
-	s.unsure = len(domains) > 1 && scan(ctx, heads, "", func(e storage.Entry) {
+	if len(domains) < 2 {
+		return
+	}
+	err := scan(ctx, heads, "", func(e storage.Entry) {
 		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.gone(m.Node) }) {
 			s.stranded = append(s.stranded, e.Name)
 		}
-	}) != nil
+	})
+	s.unsure = err != nil
 }
 
 func (s survey) gone(worker string) bool {

@@ -178,7 +178,11 @@ func (c *diskCache) cover(first int, run []byte) []byte {
 // writeBehind sends the cache to the disk a little at a time. It needn't be durable, but the kernel
 // would save it up and write it all at once, and the log's fsyncs would wait behind that.
 func (c *diskCache) writeBehind(chunks int) {
-	if c.unsynced.Add(int64(chunks)) < syncChunks || c.syncing.Swap(true) {
+	unsynced := c.unsynced.Add(int64(chunks))
+	if unsynced < syncChunks {
+		return
+	}
+	if underWay := c.syncing.Swap(true); underWay {
 		return
 	}
 	c.unsynced.Store(0)

@@ -34,7 +34,7 @@ type rewrite struct {
 	page       Page
 	patcher    *patcher
 
-	wholePages, rest *output // the same, in a small edit
+	wholePages, rest *output // a small edit has one output for both
 }
 
 var patchers = sync.Pool{New: func() any { return new(patcher) }}
@@ -147,7 +147,7 @@ func (w *rewrite) rewriteNode(old ref, change func(node) error) (ref, error) {
 	r, err := w.replace(old, n)
 	if err == nil && r.hash != old.hash {
 		w.files.store.nodes.remove(nodeKey{w.files.own.ID, old.hash})
-		if w.wholePages != w.rest { // so busy a tenant will soon read it
+		if w.wholePages != w.rest { // a large edit, so the tenant is busy and will soon read the node
 			w.files.store.nodes.put(nodeKey{w.files.own.ID, r.hash}, slices.Clone(n.trimmed()))
 		}
 	}

@@ -56,9 +56,9 @@ type link struct {
 	writerID    lease.ReplicaID
 	heardAt     time.Duration // when the writer last showed that it still writes
 	closedAt    time.Duration // when the replica stopped being open
-	orphaned    bool          // the writer has said that it doesn't
+	orphaned    bool          // the writer has said that it no longer writes
 	orphanedAt  time.Duration
-	unhurried   bool // so was every record that awaits its acknowledgement
+	unhurried   bool // every record that awaits its acknowledgement came unhurried
 	gapReported bool // the writer has been told what is missing
 }
 
