@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"net/http"
@@ -32,8 +33,8 @@ func saveRelease(t *testing.T) {
 	facts.Saved = time.Now()
 	s.ok(writeJSON(filepath.Join(s.Dir, factsFile), facts))
 
-	// The coordinator's directory and the cached views hold only addresses, and every start empties pages/.
-	args := []string{"-czf", archive, "-C", s.Dir, "--exclude=view", "--exclude=pages", "--owner=0", "--group=0", "--numeric-owner", factsFile, "secret"}
+	// The coordinator's directory and the cached views hold only addresses, and pages/ is a cache.
+	args := []string{"-czf", archive, "-C", s.Dir, "--exclude=view", "--exclude=pages", "--owner=0", "--group=0", "--numeric-owner", factsFile, backupDir, "secret"}
 	for _, n := range slices.Concat(s.Role("worker"), s.Role("store")) {
 		args = append(args, n.Name)
 	}
@@ -62,6 +63,7 @@ func (s site) fillRelease() releasedFacts {
 	s.ok(err)
 	s.admin("PUT /v1/templates/ledger", string(file)).is(http.StatusCreated)
 	s.importFile("imported", file).is(http.StatusCreated)
+	unmigrated := s.show("imported").TXID
 	s.admin("PUT /v1/settings", `{"retention_s": 2592000}`).is(http.StatusOK)
 	s.admin("POST /v1/migrations", `{"name": "1-due", "sql": "ALTER TABLE t ADD COLUMN due DEFAULT 30"}`).is(http.StatusCreated)
 	for _, name := range []string{"tail", "cold", "untouched", "gone"} {
@@ -73,7 +75,15 @@ func (s site) fillRelease() releasedFacts {
 	s.admin("POST /v1/keys", "").has(`"keys"`)
 	tokens["cold"], tokens["imported"] = s.token("cold", ""), s.token("imported", "")
 	facts.ReadOnly = s.token("tail", `{"read_only": true}`)
-	s.admin("PUT /v1/tenants/cold/limits", `{"database_bytes": 5000000000}`).is(http.StatusOK)
+	s.admin("PUT /v1/tenants/cold/limits", `{"database_bytes": 5000000000, "concurrent": true}`).is(http.StatusOK)
+
+	named := func(name string) string {
+		return bodyOf[api.Token](s.admin("PUT /v1/tokens/named/"+name, `{"scopes": ["tenants", "sql"]}`).is(http.StatusCreated)).Token
+	}
+	facts.NamedToken, facts.DeadTokens = named("support"), append(facts.DeadTokens, named("former"))
+	s.admin("DELETE /v1/tokens/named/former", "").is(http.StatusNoContent)
+	facts.Held = "held"
+	s.admin("POST /v1/tenants/imported/fork", fmt.Sprintf(`{"name": "held", "at_txid": %d}`, unmigrated)).is(http.StatusCreated)
 
 	for range 3 { // checkpoints, each with a span of the log and a segment of receipts
 		for _, name := range []string{"tail", "cold"} {
@@ -81,6 +91,15 @@ func (s site) fillRelease() releasedFacts {
 			s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
 		}
 	}
+	for range 16 { // patches that add up, and segments that merge
+		write("cold", post)
+		s.admin("POST /v1/tenants/cold/sleep", "").is(http.StatusOK)
+	}
+	facts.History = slices.Delete(facts.History, 8, len(facts.History)-2) // each costs the test a fork
+	place := filepath.Join(s.Dir, backupDir)
+	s.ok(os.Mkdir(place, 0o700))
+	s.terminal().Prints("Snapshot", "backup run", place)
+
 	// In the log only: small changes, one so large that it is uploaded, an error, and a restore.
 	write("tail", post)
 	write("tail", fill("t(v)", 700, "printf('%04d%.2000c', i, 'x')"))
@@ -93,6 +112,8 @@ func (s site) fillRelease() releasedFacts {
 	tokens["fork"] = s.token("fork", "")
 	write("fork", post)
 	write("tail", post)
+	s.sql(tokens["gone"], "INSERT INTO t(v) VALUES ('last')").gives("")
+	facts.Kept, facts.Audited = s.content(tokens["gone"]), "DELETE /v1/tenants/gone"
 	s.admin("DELETE /v1/tenants/gone", "").is(http.StatusNoContent)
 	delete(tokens, "gone")
 
@@ -105,5 +126,9 @@ func (s site) fillRelease() releasedFacts {
 		facts.Tenants[name] = releasedTenant{token, content, shown.TXID, shown.Limits}
 	}
 	s.admin("POST /v1/tenants/cold/sleep", "").is(http.StatusOK)
+	facts.Usage = s.show("cold").Usage
+	waitUntil(s.t, "the audit log is stored", func() bool {
+		return bytes.Contains(s.admin("GET /v1/audit?tenant=gone", "").body, []byte(facts.Audited))
+	})
 	return facts
 }

@@ -14,10 +14,12 @@ import (
 	"paddock/api"
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 const (
 	releasedDir = "testdata/released"
+	backupDir   = "backup"
 	factsFile   = "facts.json"
 )
 
@@ -32,6 +34,13 @@ type releasedFacts struct {
 	DeadTokens []string // revoked, or of a deleted tenant
 	ReadOnly   string   // a token
 	Template   string   // what a new tenant from the template "ledger" holds, once migrated
+
+	// These are empty in the first release's.
+	Kept       string    // what the deleted tenant held
+	Held       string    // a tenant that takes no migration, and isn't among the others
+	Usage      api.Usage // of the tenant "cold"
+	NamedToken string    // with the scope "tenants"
+	Audited    string    // part of an event
 }
 
 type releasedTenant struct {
@@ -101,6 +110,9 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			if s.content(s.create("new", `{"template": "ledger"}`)) != facts.Template {
 				t.Error("the template or the migration has changed")
 			}
+			if facts.Kept != "" {
+				s.holdsWhatTheSecondReleaseAdded(facts)
+			}
 			for _, tenant := range facts.Tenants {
 				s.sql(tenant.Token, "INSERT INTO t(v) VALUES ('new') RETURNING v").gives("new")
 			}
@@ -149,8 +161,13 @@ func (s site) holds(facts releasedFacts) {
 			s.t.Errorf("got %+v, want txid %d and limits %+v", got, want.TXID, want.Limits)
 		}
 	}
-	if list := bodyOf[api.TenantList](s.admin("GET /v1/tenants", "").is(http.StatusOK)); len(list.Tenants) != len(facts.Tenants) {
-		s.t.Errorf("the tenants are %+v", list)
+	listed := bodyOf[api.TenantList](s.admin("GET /v1/tenants", "").is(http.StatusOK)).Tenants
+	tenants := len(facts.Tenants)
+	if facts.Held != "" {
+		tenants++
+	}
+	if len(listed) != tenants {
+		s.t.Errorf("the tenants are %+v", listed)
 	}
 	s.admin("GET /v1/tenants/"+facts.Deleted, "").refused(api.TenantNotFound)
 	for _, token := range facts.DeadTokens {
@@ -161,6 +178,34 @@ func (s site) holds(facts releasedFacts) {
 	s.sql(facts.ReadOnly, "SELECT count(*) > 0 FROM t").gives("1")
 	s.sql(facts.ReadOnly, "DELETE FROM t").has("READONLY")
 	s.admin("GET /v1/settings", "").has(`"retention_s":2592000`)
+}
+
+func (s site) holdsWhatTheSecondReleaseAdded(facts releasedFacts) {
+	s.admin("POST /v1/tenants/"+facts.Deleted+"/undelete", "").is(http.StatusCreated)
+	if s.content(s.token(facts.Deleted, "")) != facts.Kept {
+		s.t.Error("the deleted tenant has changed")
+	}
+	if got := s.show(facts.Held); got.Held != api.HeldFork {
+		s.t.Errorf("got %+v, want it held", got)
+	}
+	// Only writes are sure to count the same, since this test has read the tenant.
+	if got := s.show("cold").Usage; got.RowsWritten != facts.Usage.RowsWritten || got.Requests < facts.Usage.Requests {
+		s.t.Errorf("the usage is %+v, and was %+v", got, facts.Usage)
+	}
+	s.send(facts.NamedToken, "GET /v1/tenants", "").is(http.StatusOK)
+	s.send(facts.NamedToken, "DELETE /v1/tenants/cold", "").is(http.StatusForbidden)
+	s.admin("GET /v1/audit?tenant="+facts.Deleted, "").has(facts.Audited)
+
+	cli, place := s.terminal(), filepath.Join(s.Dir, backupDir)
+	cli.Prints("is sound", "backup check --pages", place)
+	cli.Prints("", "backup restore --as from-backup", place, "cold")
+	if s.content(s.token("from-backup", "")) != facts.Tenants["cold"].Content {
+		s.t.Error("the backup has changed")
+	}
+}
+
+func (s site) terminal() devtest.Terminal {
+	return devtest.Terminal{T: s.t, Dir: s.Dir, Env: []string{"PADDOCK_URL=" + s.url(), "PADDOCK_TOKEN=" + s.AdminToken}}
 }
 
 func writeJSON(path string, value any) error {
