@@ -47,7 +47,8 @@ What it costs others, with all four off and on, side by side on that machine:
 | The others' p99 meanwhile | 1,163; 184; 418 | 348; 145; 270 |
 
 The stampedes shared one disk, so both columns are worse than one alone. The office paid because workers fell back to one thread between its reports and feeds.
-A longer statement now keeps all threads for 2 s, not 250 ms, so such a mix gives up most of the saving.
+A longer statement now keeps all threads for 2 s, not 250 ms, so such a mix should give up most of the saving. On another machine, three rounds in turn, a posting's p99
+was then 4.1, 4.0 and 3.7 ms, against 6.1, 5.8 and 5.8 before, and 4.7, 3.9 and 4.4 with all four off.
 
 At the peak, three pairs of runs on a noisy machine, with the log still on AIO, showed no difference that the noise didn't.
 
