@@ -87,4 +87,5 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [A real fleet](fleet.md) | A message costs more than a commit |
 | [The simulation](simulation.md) | The deciding code runs from a seed |
 | [The checker](checker.md) | A chained hash makes the order of writes exact |
+| [What is promised, and what judges it](promises.md) | Three bugs, all where a head, a list or the log was ahead of another |
 | [Reviews](review.md) | What random faults don't reach |
