@@ -64,6 +64,12 @@ p99 in ms from 10 s after each fault began. The machines were shared, and in mos
 Asking `/readyz` halved the longest wait at 400 ms, from 31 s to 12, but the generator also sent half as much that way, so its own gain isn't known.
 The spare's measured delay wasn't timed by itself.
 
+## With no fault
+
+These machines were never all healthy for 30 minutes. In one run of 11 minutes nobody went out. In one of 20, two workers went out four times, each time while its host stole 12 to 19%
+of its time. One did so three times in five minutes: its spells were further apart than its probation. A longer one would stop that, but would break the promise of
+a share back within two minutes.
+
 ## The table
 
 `internal/base/health` holds what the router, the stores' client and the spare's timer read. It replaced the router's prober and its test for congestion, and the stores'
