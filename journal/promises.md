@@ -49,6 +49,8 @@ capped at what is applied.
 **Through the proxy, a request took 18 s under several faults.** A worker holds it for 9 s, and the proxy may start another attempt until 10 s.
 The proxy can't tell that from slow SQL, so the promise was corrected to 20 s, and the checker with it. Under one fault it is still 10 s.
 
+**Amending a migration took 10.1 s** through a worker that was cut off. Its wait for storage and its wait for the open tenants added up. They now share 9 s.
+
 **Three racing undeletes took 11 to 12 s**, once, on an S3 server so slow that other writes waited 5 s. Creations wait for their rivals. The
 documents allow that, as for a fork, but the verifier holds them to 10 s, so that run counts as failed. It was left.
 

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// storageWait bounds one use of storage.
+	// storageWait bounds one use of storage, and the whole of a change.
 	storageWait = 9 * time.Second
 	// rolloutWait is how long a change waits for open tenants before it answers.
 	rolloutWait = 5 * time.Second
@@ -110,7 +110,7 @@ func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout
 	if err != nil {
 		return api.Rollout{}, api.Errorf(api.OutcomeUnknown, "the change is stored, but no worker has confirmed it, so send it again: %v", err)
 	}
-	rollout, _ := f.poll(ctx, workers, poll{Revision: revision, Wait: rolloutWait})
+	rollout, _ := f.poll(updating, workers, poll{Revision: revision, Wait: rolloutWait})
 	return rollout, nil
 }
 
@@ -137,6 +137,10 @@ type report struct {
 // poll asks those of the workers that the view has as up, and sums their reports. The others count as
 // silent: one that is unknown or listed as down may only be cut off, and still serve its tenants.
 func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, unpublished map[string]Progress) {
+	deadline, limited := ctx.Deadline()
+	if limited {
+		p.Wait = max(0, min(p.Wait, time.Until(deadline)-pollTimeout))
+	}
 	ctx, cancel := context.WithTimeout(ctx, p.Wait+pollTimeout)
 	defer cancel()
 	var mu sync.Mutex
