@@ -212,7 +212,8 @@ func (h *Host) receive(ctx context.Context, a *attempt) (call.Answer, error) {
 	if _, err := h.replicator.Take(ctx, a.Tenant, o.head.Lease); err != nil {
 		return call.Answer{}, err
 	}
-	if a.t = h.lookup(a.Tenant); a.t == nil {
+	a.t = h.lookup(a.Tenant)
+	if a.t == nil {
 		return call.Answer{}, replication.ErrStopped
 	}
 	a.t.pinned.set(h.now() + o.pin)
