@@ -13,7 +13,6 @@ import (
 // Most of these tests wait more than they work, so they are parallel. Those that keep the cores
 // busy, or judge how busy the workers are, aren't.
 func TestMain(m *testing.M) {
-	devtest.TakeTurn()
 	devtest.SetParallel(3)
 	devtest.Main(m)
 }

@@ -1,6 +1,6 @@
 //go:build race
 
-package faults
+package trials
 
 import (
 	"testing"

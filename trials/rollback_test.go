@@ -1,4 +1,4 @@
-package faults
+package trials
 
 import (
 	"context"
