@@ -7,6 +7,7 @@ package token
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"strconv"
@@ -25,6 +26,7 @@ import (
 
 const (
 	cacheSize = 1 << 18
+	maxKeys   = 1 << 10
 	maxLength = 1024
 )
 
@@ -66,12 +68,13 @@ type Authority struct {
 	ring   atomic.Pointer[Ring]
 	stored refresher
 	cache  *hint.Cache[[sha256.Size]byte, verified] // checking a signature costs as much as a commit
+	public *hint.Cache[int, ed25519.PublicKey]      // and deriving its key half as much again
 }
 
 // New returns an authority with the zero Ring. It calls refresh for the latest ring when it meets
 // an admin token that is newer than its own.
 func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority {
-	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize)}
+	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize), public: hint.New[int, ed25519.PublicKey](maxKeys)}
 	a.stored.read, a.stored.turn = refresh, make(chan struct{}, 1)
 	a.SetRing(Ring{})
 	return a
@@ -183,7 +186,7 @@ func (a *Authority) verify(text string) (v verified, err error) {
 	_, err = jwt.ParseWithClaims(text, &p, func(t *jwt.Token) (_ any, err error) {
 		id, _ := t.Header["kid"].(string)
 		v.number, err = strconv.Atoi(id)
-		return signingKey(a.secret, v.number).Public(), err
+		return a.publicKey(v.number), err
 	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(),
 		jwt.WithoutClaimsValidation()) // Check looks at the expiry each time
 	if err != nil {
@@ -191,6 +194,15 @@ func (a *Authority) verify(text string) (v verified, err error) {
 	}
 	v.Claims, err = p.claims()
 	return v, err
+}
+
+func (a *Authority) publicKey(number int) ed25519.PublicKey {
+	key, ok := a.public.Get(number)
+	if !ok {
+		key = signingKey(a.secret, number).Public().(ed25519.PublicKey)
+		a.public.Put(number, key)
+	}
+	return key
 }
 
 func (p *payload) claims() (c Claims, err error) {
