@@ -139,7 +139,7 @@ func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done
 		case routing.Trust:
 		}
 	}
-	act(routing.Action{Kind: routing.Wait, Time: routing.WatchAfter})
+	act(routing.Action{Kind: routing.Wait, Time: watch.FirstLook()})
 }
 
 func (r router) locate(action routing.Action, tenant string, done func(outcome)) {

@@ -27,7 +27,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	w := r.newWatch()
 	w.caller, w.tenant, w.deadline = ctx, req.Tenant, a.Deadline
 	w.decider = r.table.NewWatch(a.Node, req, a.Route, r.Peers.Now(), a.Deadline)
-	w.timer.Reset(routing.WatchAfter)
+	w.timer.Reset(w.decider.FirstLook())
 	answer, err := r.forward(w.ctx, a.Node, a.Mode, req, a.Route)
 	if w.timer.Stop() && answer.Rest == nil {
 		r.watches.Put(w)

@@ -73,6 +73,21 @@ func TestWhenAWatchGivesUp(t *testing.T) {
 	}
 }
 
+func TestABusyStandbyKeepsItsRequestsUntilAnotherWrites(t *testing.T) {
+	for want, told := range map[ActionKind]lease.Route{Wait: {}, GiveUp: {Lease: 2, Writer: "d"}} {
+		w := newTable(fakePeers{late: "c"}).NewWatch("c", request(), onB, 0, timing.Hold)
+		if first := w.FirstLook(); first < timing.Silence || w.Look(first).Kind != Locate {
+			t.Fatalf("it first looks after %v, want a search after a second or more", first)
+		}
+		if got := w.Located(told, nil); got.Kind != want {
+			t.Errorf("told of %+v: got %+v, want kind %d", told, got, want)
+		}
+	}
+	if w := newTable(fakePeers{}).NewWatch("c", request(), onB, time.Second, 2*time.Second); w.FirstLook() != time.Second {
+		t.Errorf("with a second left, it first looks after %v", w.FirstLook())
+	}
+}
+
 func TestASlowWritersStandbyIsAskedFirst(t *testing.T) {
 	table := newTable(fakePeers{})
 	table.SetSlow([]string{"b", "c"})

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// WatchAfter is how long an attempt goes unanswered before it gets a watch.
-	WatchAfter = 100 * time.Millisecond
+	// watchAfter is how long most attempts go unanswered before their first look.
+	watchAfter = 100 * time.Millisecond
 	// lookEvery is just enough for one look's probe to be late at the next.
 	lookEvery  = timing.Probe + 5*time.Millisecond
 	locateWait = 500 * time.Millisecond
@@ -32,6 +32,7 @@ type Watch struct {
 	route        lease.Route
 	deadline     time.Duration
 	needsLease   bool // node can't answer once another writes the tenant
+	standsIn     bool // node is asked because the route's writer hasn't answered
 
 	askedAt time.Duration
 	silent  bool // node was, at the last look
@@ -41,8 +42,17 @@ type Watch struct {
 func (t *Table) NewWatch(node string, req *call.Request, route lease.Route, now, deadline time.Duration) Watch {
 	return Watch{
 		table: t, node: node, tenant: req.Tenant, route: route, deadline: deadline,
-		needsLease: req.Op.SQL() && node == route.Writer, askedAt: now,
+		needsLease: req.Op.SQL() && node == route.Writer, standsIn: route.Writer != "" && node != route.Writer, askedAt: now,
 	}
+}
+
+// FirstLook returns how long the attempt may go unanswered before the first [Watch.Look]. A worker that
+// stands in for the writer most likely has thousands of takeovers to do, and asking about each would delay them.
+func (w *Watch) FirstLook() time.Duration {
+	if w.standsIn {
+		return max(watchAfter, min(deposedEvery, w.deadline-w.askedAt))
+	}
+	return watchAfter
 }
 
 // An Action is what to do next about a slow attempt.
@@ -84,11 +94,12 @@ func (w *Watch) Look(now time.Duration) Action {
 }
 
 // Located takes in the answer to a Locate. A route with no writer says that the tenant is cold, or
-// that its writer has failed: a request would then have it taken over, which asking didn't.
+// that its writer has failed: a request would then have it taken over, which asking didn't. That is no news
+// about a worker that stands in: it is late because it is busy, and a second request would only start a rival.
 func (w *Watch) Located(route lease.Route, err error) Action {
 	succeeded := route.Writer != "" && route.Writer != w.node && route.Lease > w.route.Lease
-	if err != nil || !succeeded && (route.Writer != "" || !w.silent) {
-		return Action{Kind: Wait, Time: WatchAfter}
+	if err != nil || !succeeded && (route.Writer != "" || !w.silent || w.standsIn) {
+		return Action{Kind: Wait, Time: watchAfter}
 	}
 	w.route = route
 	return Action{Kind: GiveUp}
