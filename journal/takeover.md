@@ -107,3 +107,38 @@ A second guess was huge pages: this virtual machine hands free memory back to it
 and page faults were a quarter to a third of the workers' time. But the run without them was no better.
 
 What is left is 0.2 s in which new connections, the first takeovers and a collection share each worker's three threads.
+
+## A busy standby looked like a failed one
+
+After a day of changes, stampedes on small machines seemed slower than 87dad97's. These runs were `paddock bench stampede --large-mb 50 --cores 6`
+on four virtual machines of 8 cores, with the builds in turn on each. Each figure is the median of the longest wait of a quiet tenant, in ms, with its range.
+The same build varies twofold there, so only the rows with many runs say much.
+
+| | Kill | Runs | Others' p99 | Pause | Runs | Others' p99 |
+|---|---|---|---|---|---|---|
+| 87dad97 | 2,571 (1,555 to 5,888) | 16 | 910 | 4,597 (3,824 to 6,787) | 9 | 1,573 |
+| Before | 3,237 (2,087 to 4,677) | 17 | 1,196 | 5,626 (4,412 to 6,931) | 9 | 1,835 |
+| **Requests stay at the standby, and token keys are derived once** | 2,783 (1,840 to 4,976) | 11 | 893 | 4,238 (3,569 to 6,493) | 5 | 1,409 |
+
+The profiles of the two builds were alike. A dump of a surviving worker's goroutines showed 1,700 watches, of which 300 were asking who writes.
+They watched attempts at a *standby*, which had thousands of takeovers to do, and so was late for a probe. The answer was "no live writer",
+which was true of the dead one. Since [look-ups stopped opening tenants](routing.md), that answer makes a watch give up, and so the request went to the other standby too.
+87dad97 gave up only for a successor. That rule is back for a worker that stands in, and its watch starts after 2 s rather than 0.1 s. If it really
+has failed, the transport's silence ends the attempt. The resends themselves weren't counted.
+
+Checking 8,000 new tokens was 6% of the workers' time, and over a third of that was deriving the same public key. The two changes weren't measured apart.
+
+| Also tried, with a kill | Longest wait | Runs | Others' p99 | |
+|---|---|---|---|---|
+| Before, with a fixed number of threads | 2,441 to 5,830 | 3 | 614 to 2,294 | Our first suspect |
+| Before, with gates a hundred times as wide | 3,174, 3,573 | 2 | 999, 1,606 | Our second |
+| Before, with no huge pages | 3,207, 6,595 | 2 | 1,376, 2,982 | |
+| 128 takeovers a tick, not 32 | 2,690 to 5,072 | 4 | 1,573 to 3,244 | Worse for everyone |
+| Four threads for each worker, not two | 2,249 to 4,000 | 3 | 745 to 795 | |
+| `GOGC=800` | 1,961 to 2,380 | 4 | 184 to 745 | Better, but the heap would always be three times as large |
+| No collection while goroutines surge | 2,045 to 3,491 | 6 | 696 to 1,262 | Within the noise, on 12 cores too. In history as "Put off collections during a surge of goroutines" |
+
+The last two rows suggest that `GOGC=800` gains by memory that was touched before, and not by fewer collections. A surviving worker's heap and stacks
+grow by about 400 MB, and first touches are a fifth of its time. No one allocation is over a tenth of that: the largest are index nodes, connections' buffers and stacks.
+
+The other bound is the pacing. Once a takeover lasts longer than a tick, a worker starts 1,280 a second, so its third of 8,000 takes 2.1 s.
