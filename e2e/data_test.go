@@ -18,6 +18,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // fill returns a statement that inserts n rows into a table, with i counting from 1 in the values.
@@ -26,6 +27,7 @@ func fill(table string, n int, values string) string {
 }
 
 func TestBooksOpenWholeFromStorageAlone(t *testing.T) {
+	devtest.Long(t)
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 
 	// The blobs are mostly zeros, which take SQLite past the page that it skips at 1 GiB and cost the stores little.

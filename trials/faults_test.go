@@ -141,7 +141,7 @@ func TestEveryFaultOnEveryRole(t *testing.T) {
 	t.Parallel()
 	for _, role := range []string{"worker", "store", "coordinator"} {
 		t.Run(role, func(t *testing.T) {
-			if role == "coordinator" {
+			if role != "worker" {
 				devtest.Long(t)
 			}
 			t.Parallel()

@@ -16,7 +16,8 @@ func SetParallel(tests int) {
 
 var runLong bool
 
-// Long skips a test that takes about a minute or more, unless the tag "long" is set, as it is in CI.
+// Long skips a test unless the tag "long" is set, as it is in CI. It is for the few that would take the
+// suite near 15 minutes on two cores.
 func Long(t *testing.T) {
 	t.Helper()
 	if !runLong {
