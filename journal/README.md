@@ -63,6 +63,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Uploads](uploads.md) | Bounded by how promptly they end |
 | [S3](s3.md) | One object for each head, changed by compare-and-swap |
 | [Writes to S3](s3-writes.md) | One write opens a cold tenant |
+| [Large tenants](large-tenants.md) | Warm standbys, and rehearsals that fetch pages outside the turn |
 | [Erasure](erasure.md) | Freed bytes are zeroed in every layer |
 | [Released data](released-data.md) | Each release's stored data is kept as a test |
 
@@ -80,6 +81,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 |---|---|
 | [How benchmarks measure](benchmark-method.md) | Every posting is numbered and audited, in turn with PostgreSQL |
 | [CPU for a commit](speed.md) | No single peak: many small gains |
+| [CPU at light load](light-load.md) | Most of it was threads waking each other, so their number follows the load |
 | [The engine's share](engine-speed.md) | What was kept, and what was left out |
 | [Stalls](stalls.md) | Found by logging each wait, since profiles don't show them |
 | [What grows](levelling-off.md) | Memory, logs and files each have a ceiling |
@@ -88,4 +90,5 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The simulation](simulation.md) | The deciding code runs from a seed |
 | [The checker](checker.md) | A chained hash makes the order of writes exact |
 | [What is promised, and what judges it](promises.md) | Three bugs, all where a head, a list or the log was ahead of another |
+| [The suite on two cores](test-suite.md) | The fault tests run last and alone, and a few long tests need a tag |
 | [Reviews](review.md) | What random faults don't reach |
