@@ -49,6 +49,8 @@ func (n *Node) judgeSelf(judge *health.Judge) {
 
 // takeOutSlow gives the state [Slow] to the workers that say they are slow, those that said so first
 // before the others. It leaves two thirds of the running workers at work, in at least two failure domains.
+//
+// A large fleet keeps nine tenths. Where more are slow, the load is the likely cause, and the others would be next.
 func takeOutSlow(members []Member) {
 	var working, slow []*Member
 	running := 0
@@ -66,6 +68,8 @@ func takeOutSlow(members []Member) {
 		}
 	}
 	slices.SortStableFunc(slow, func(a, b *Member) int { return cmp.Compare(a.SlowTurn, b.SlowTurn) })
+	const smallFleetOut = 10
+	room := max(smallFleetOut, running/10)
 	for _, m := range slow {
 		var domains []string
 		for _, other := range working {
@@ -73,11 +77,12 @@ func takeOutSlow(members []Member) {
 				domains = append(domains, other.Domain)
 			}
 		}
-		if 3*len(domains) < 2*running {
+		if room == 0 || 3*len(domains) < 2*running {
 			return
 		}
 		if health.Domains(domains) >= 2 {
 			m.State = Slow
+			room--
 		}
 	}
 }

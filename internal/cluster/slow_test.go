@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -46,5 +47,18 @@ func TestAWorkerThatIsOutStaysOutWhenAnotherTurnsSlow(t *testing.T) {
 	takeOutSlow(members)
 	if members[0].State != Up || members[1].State != Slow {
 		t.Errorf("%+v", members)
+	}
+}
+
+func TestALargeFleetKeepsNineTenthsAtWork(t *testing.T) {
+	for workers, want := range map[int]int{30: 10, 60: 10, 1000: 100} {
+		members := make([]Member, workers)
+		for i := range members {
+			members[i] = Member{Role: Worker, State: Up, Domain: fmt.Sprint(i), Slow: "overloaded"}
+		}
+		takeOutSlow(members)
+		if out := len(slices.DeleteFunc(members, func(m Member) bool { return m.State != Slow })); out != want {
+			t.Errorf("%d of %d slow workers are out, not %d", out, workers, want)
+		}
 	}
 }
