@@ -1,4 +1,4 @@
-package bench
+package trials
 
 import (
 	"testing"
