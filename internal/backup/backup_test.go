@@ -49,6 +49,12 @@ func (c *pretend) commit(name string) {
 	c.tenants[name] = e
 }
 
+func (c *pretend) remove(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.tenants, name)
+}
+
 func (c *pretend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -201,7 +207,7 @@ func TestEverySnapshotThatIsKeptStaysWhole(t *testing.T) {
 					r.commit(name)
 				}
 			},
-			"delete":    func(t *rapid.T) { delete(r.tenants, names.Draw(t, "name")) },
+			"delete":    func(t *rapid.T) { r.remove(names.Draw(t, "name")) },
 			"back up":   func(t *rapid.T) { pass(t, 1e9) },
 			"interrupt": func(t *rapid.T) { pass(t, rapid.Int64Range(0, 30).Draw(t, "writes")) },
 			"prune": func(t *rapid.T) {
@@ -230,7 +236,7 @@ func TestAPassReadsOnlyNewFilesAndPruningErasesTheDeleted(t *testing.T) {
 	r.reads.Store(0)
 	r.commit(names[5])
 	gone := r.tenants[names[6]]
-	delete(r.tenants, names[6])
+	r.remove(names[6])
 	result, second := r.run(1e9)
 	_, pruned := Prune(t.Context(), r.place, 0)
 	if err := errors.Join(first, second, pruned, r.holds("", r.tenants)); err != nil || r.reads.Load() != 1 || result.Changed != 1 {
