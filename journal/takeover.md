@@ -142,3 +142,9 @@ The last two rows suggest that `GOGC=800` gains by memory that was touched befor
 grow by about 400 MB, and first touches are a fifth of its time. No one allocation is over a tenth of that: the largest are index nodes, connections' buffers and stacks.
 
 The other bound is the pacing. Once a takeover lasts longer than a tick, a worker starts 1,280 a second, so its third of 8,000 takes 2.1 s.
+
+### What is left of the gap
+
+On 12 cores of a busy machine, a kill was still slower than with 87dad97 in five pairs of six, by about 0.2 s. There, unlike on the virtual machines, the number
+of threads showed. In three rounds, the longest wait was 1,228, 1,092 and 1,170 ms with every process's threads fixed at its cores, 1,558, 1,578 and 1,199 with threads that follow the load,
+and 1,454, 1,449 and 1,224 for 87dad97. The next thing to try is to give workers and stores all their threads for some seconds once takeovers queue up. It wasn't built.
