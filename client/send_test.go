@@ -122,11 +122,12 @@ func TestTheOutcomeIsUnknownOnlyIfAnAttemptMayHaveApplied(t *testing.T) {
 
 // net/http would resend by itself on a reused connection, and report only the failed dial.
 func TestAWorkerThatDiesWithTheRequestLeavesItInDoubt(t *testing.T) {
-	var w *worker
-	w = startWorker(t, answer(executed), func(http.ResponseWriter, *http.Request) {
-		w.Listener.Close()
+	listener := make(chan io.Closer, 1)
+	w := startWorker(t, answer(executed), func(http.ResponseWriter, *http.Request) {
+		(<-listener).Close()
 		panic(http.ErrAbortHandler)
 	})
+	listener <- w.Listener
 	db := connect(t, 50*time.Millisecond, w.URL).Tenant("a")
 	for _, want := range []error{nil, ErrOutcomeUnknown} {
 		if _, err := db.Exec(t.Context(), "x"); !errors.Is(err, want) {
@@ -283,8 +284,9 @@ func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 	var upgrades atomic.Int64
 	var crowded sync.WaitGroup
 	crowded.Add(crowd + 1)
-	var w *worker
-	names := func(out http.ResponseWriter, r *http.Request) { answer(executed, api.HeaderWriterURL, w.URL)(out, r) }
+	names := func(out http.ResponseWriter, r *http.Request) {
+		answer(executed, api.HeaderWriterURL, "http://"+r.Host)(out, r)
+	}
 	gathers := func(out http.ResponseWriter, r *http.Request) {
 		crowded.Done()
 		if r.Header.Get("Upgrade") != "" {
@@ -295,7 +297,7 @@ func TestCallsGoOnWhenAProxyRefusesToUpgrade(t *testing.T) {
 		crowded.Wait()
 		names(out, r)
 	}
-	w = startWorker(t, slices.Concat([]http.HandlerFunc{names}, slices.Repeat([]http.HandlerFunc{gathers}, crowd+1), []http.HandlerFunc{names})...)
+	w := startWorker(t, slices.Concat([]http.HandlerFunc{names}, slices.Repeat([]http.HandlerFunc{gathers}, crowd+1), []http.HandlerFunc{names})...)
 	db := connect(t, time.Nanosecond, w.URL).Tenant("a")
 	exec := func() {
 		if _, err := db.Exec(t.Context(), "x"); err != nil {

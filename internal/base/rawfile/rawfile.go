@@ -9,13 +9,18 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/fsutil"
 )
 
-// ReadAt is f.ReadAt, which it calls unless all the bytes are cached. f must not be closed meanwhile,
-// and should be opened with O_NOATIME, since to note the time can wait for the disk.
+// ReadAt is f.ReadAt, which it calls unless all the bytes are cached. f should be
+// opened with O_NOATIME, since to note the time can wait for the disk.
 func ReadAt(f *os.File, dst []byte, at int64) (int, error) {
-	vector := unix.Iovec{Base: unsafe.SliceData(dst), Len: uint64(len(dst))}
-	n, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, f.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(at), 0, unix.RWF_NOWAIT)
+	var n uintptr
+	fsutil.WhileOpen(f, func(fd uintptr) {
+		vector := unix.Iovec{Base: unsafe.SliceData(dst), Len: uint64(len(dst))}
+		n, _, _ = unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(at), 0, unix.RWF_NOWAIT)
+	})
 	if int(n) == len(dst) {
 		return len(dst), nil
 	}
