@@ -11,7 +11,7 @@ All figures here are single runs, on a machine that others were using.
 | Three `e2e` tests at a time, beside the fault tests | Stopped after six minutes. The cores were saturated: a fault test of 21 s took 71, another had three requests over 10 s, and a stock client's suite ran into its own timeout |
 | A lock, so that the two packages take turns | Built, and removed before it was timed. The wait counts against the package's limit, and idles one of `go test`'s two lanes |
 | The fault tests last, as package `trials`; the stock clients' suites one at a time; five long tests behind a tag | 12 minutes and 1,070 s of CPU: 338 s for `e2e`, 317 for `trials` |
-| Two more behind the tag | Kept. They had taken 72 s and 24 s |
+| Two more behind the tag | Kept. They had taken 72 s and 24 s. The next run met a far busier machine, and took 13.4 minutes and 1,140 s of CPU |
 | Linking the program without debugging tables | Kept: 5 s in place of 11, for each of three packages |
 
 With an empty build cache, compiling and linking everything takes 590 s of CPU, which is why 12 minutes wasn't enough.
