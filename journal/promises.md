@@ -54,10 +54,25 @@ The proxy can't tell that from slow SQL, so the promise was corrected to 20 s, a
 **Three racing undeletes took 11 to 12 s**, once, on an S3 server so slow that other writes waited 5 s. Creations wait for their rivals. The
 documents allow that, as for a fork, but the verifier holds them to 10 s, so that run counts as failed. It was left.
 
+**With `--concurrent`, two writes got 429 after 9 s**, once. A killed worker's clients had abandoned two transactions on one tenant, and each held
+the turn for 5 s, the second through a hot statement. The guarantees name that limit, but the verifier doesn't excuse it, so that run counts as failed. It was left.
+
 A false alarm: on machines whose outgoing connections take ports from 16384 up, a restarted node found its port in use, and the run
 reported unreadable books. A network namespace for each run ended that.
 
 With `--concurrent --off conflicts` the checker reports 470 breaks in 20 s, so that check can fail. The regression test of each fix fails without it.
+
+## The runs
+
+Most lasted 3 or 4 minutes with a fresh seed, two to a virtual machine of 8 cores. The ten mixes were: every fault with backups; the same through the proxy;
+`--concurrent` on 24 tenants, and on 4 through the proxy; large tenants; disk faults; changes of membership; slowness of 12 s or more; 32 episodes at a time; and S3.
+
+| Commit | Runs | Operations | Faults | Outcome |
+|---|---|---|---|---|
+| `fc1e3bc` | 10 | 858,074 | 333 | Nine passed. Seed 922485829 had the two 429s |
+| `4726b85`, after all four fixes | 21 | 2,210,147 | 874 | All passed. So did 181 rollbacks under faults, and a restore of a whole cluster |
+| `2de3c0b`, with five power cuts of every node | 1 | 145,263 | 5 | Passed; only safety was judged |
+| `b81a97b`, with 3,200 clients and all nodes on 4 cores | 1 | 326,628 | 1 | Safe, with 15,821 refusals. The bounds on time failed, as they may on a starved machine |
 
 ## Tests that were changed since 0.1.0
 
