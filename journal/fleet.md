@@ -1,6 +1,6 @@
 # What a fleet on real machines showed
 
-Everything here was invisible on one machine. The runs are in [results/fleet.md](../results/fleet.md).
+Everything here was invisible on one machine. The latest runs are in [results/fleet.md](../results/fleet.md), and the earlier ones in its history.
 
 ## A message costs more than a commit
 
@@ -91,3 +91,32 @@ counted a swap as a repair in `paddock status`, which would have said "not redun
 ## At 200,000 a second, the stores
 
 The workers carried it at the same cost a commit as 30 do. What broke was [their uploads](uploads.md).
+
+## With real tenants
+
+The second round's fleet had migrated schemas, random keys and the proxy. Its p99 fell from 75 to 25 ms, but the machines had 5 cores and not 3, so how much
+of that is Paddock's is unknown. On the same machines, the proxy halved the p99 of any worker, 48 ms.
+
+**We forgot our own figure for random keys.** 18,000 hot postings a second at 7 kB each filled twelve stores in a quarter of an hour. No commit failed, as
+checkpoints only wait. But after a restart those stores couldn't catch up, and we began the next run on empty disks.
+
+## Eviction fed an overload
+
+At 300,000 commits a second the machines were 90% busy, and every wait grew. Some grew faster than the median, so 312 of 1,000 workers went out as slow,
+their tenants moved to the rest, and half a minute later nothing was answered.
+
+The guard against this is that nobody goes out while the typical worker uses over 60% of its cores. It reads the process's CPU, and here the tunnel took more
+than the workers did. A worker that is out also keeps busy on purpose, beside nine others on its machine.
+
+| Option | |
+|---|---|
+| Judge by the whole machine's CPU | The right signal, but in a container it is another's machine. Not built |
+| No more than a tenth of a large fleet may be out | Chosen. It bounds the harm whatever the cause. At 200,000 a second the tenth filled at once, and the run held for ten minutes |
+
+Whether 300,000 would hold with the cap is unknown, and unlikely on those machines: at 200,000 they were 77% busy.
+
+## Forwarding still collapses at 1,000 workers
+
+60,000 commits a second through any worker, with no ramp, stopped all answers within 20 s. 300 workers carry that rate with a p99 of 48 ms. Each machine had 17,000 connections
+afterwards, and 35,000 tenants were being taken over. We didn't get to profile it. Our guess is the same handshakes as before. Forwarding through a few relays, or
+refusing with the writer's address, would remove the mesh. The proxy already does.
