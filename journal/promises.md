@@ -88,3 +88,9 @@ None had a limit, a seed or a workload eased in order to pass. These now demand 
 | `TestAFreshStampedKeyReadsNoSegment` | Only expired segments go unread | Right: a key must be found whatever its stamp |
 | Two lost disks | The tenant waits, where it went on with an alarm | Stricter |
 | The simulated operator | 12 steps for each tenant, not 5 minutes for all | It bounds the script, and not the system |
+
+## After the last fixes
+
+Three runs of four minutes, side by side: seed 11734057 with `--large-mb 20`, 9957879 with `--concurrent`, and 11475301 with `--proxy --backups`.
+At the first try the machine's disk filled. Two failed with books that couldn't be read, and the third didn't end, so they show nothing about durability.
+With the same seeds and their data in memory, all three passed: 518,596 operations under 115 faults.
