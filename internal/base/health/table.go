@@ -6,7 +6,6 @@
 package health
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -115,51 +114,6 @@ func (t *Table) Told(node string, v Vitals, now time.Duration) {
 	p.told, p.toldAt = v, now
 }
 
-// Waited notes how long this process has just waited for its CPU or its disk.
-func (t *Table) Waited(r Resource, wait time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.own[r].add(wait)
-}
-
-// EndWindow completes this process's vitals, of which v has all but the waits and the fsyncs.
-func (t *Table) EndWindow(v Vitals, length time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	v.Unable = t.Vitals().Unable
-	v.Syncs = float64(t.own[Disk].count) / length.Seconds()
-	v.Wait[CPU], v.Wait[Disk] = t.own[CPU].take(fewestSamples), t.own[Disk].take(fewestSamples)
-	var links []time.Duration
-	for node, p := range t.peers {
-		enough := p.roundTrips.count >= fewestSamples
-		p.link = cmp.Or(p.roundTrips.take(1), p.link)
-		strainedEnd := p.told.Cores > strained || p.told.Wait[CPU] > slowExcess // it would be slow over any link
-		if enough && !strainedEnd && t.domainOf(node) != t.domainOf(t.self) {
-			links = append(links, p.link)
-		}
-	}
-	if len(links) > 1 { // with one link, either end may be the slow one
-		slices.Sort(links)
-		v.Wait[Links] = links[2*len(links)/3-1] // the slowest, but for a third whose far ends may be slow
-	}
-	t.vitals.Store(&v)
-}
-
-// Vitals returns this process's latest. The pointer changes whenever they do.
-func (t *Table) Vitals() *Vitals { return t.vitals.Load() }
-
-// VitalsOf returns the recent vitals of those of the nodes that have sent any.
-func (t *Table) VitalsOf(nodes []string, now time.Duration) (all []Vitals) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, node := range nodes {
-		if p := t.peers[node]; p != nil && now-p.toldAt < fresh {
-			all = append(all, p.told)
-		}
-	}
-	return all
-}
-
 // silence returns how long the node has left a probe unanswered, or 0.
 func (p *peer) silence(now time.Duration) time.Duration {
 	if !p.owing {
@@ -200,13 +154,4 @@ func (t *Table) Congested(now time.Duration) bool {
 func Domains(domains []string) int {
 	slices.Sort(domains)
 	return len(slices.Compact(domains))
-}
-
-// median returns the lower one, so that of two nodes one slow one doesn't make the figure.
-func median[T cmp.Ordered](values []T) (m T) {
-	if len(values) == 0 {
-		return m
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
 }
