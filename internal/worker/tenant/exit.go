@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/worker/engine"
 )
 
@@ -99,6 +100,7 @@ func (a *attempt) settle(err error) {
 	}
 	if a.held.proof != byOthers {
 		a.t.noteShown(a.held.upTo)
+		a.noteStrain()
 	}
 	answer, reusable := a.held.answer, a.Op.Pipeline()
 	if a.held.rest != nil {
@@ -109,6 +111,16 @@ func (a *attempt) settle(err error) {
 	if reusable {
 		*a = attempt{exit: exit{release: a.release}}
 		attemptPool.Put(a)
+	}
+}
+
+// settledAfter is the age of a tenant's data from which its commits no longer wait for its own takeover.
+const settledAfter = time.Second
+
+// noteStrain tells background work how long a client's commit has waited.
+func (a *attempt) noteStrain() {
+	if a.doubt && a.Op.SQL() && a.arrived.Sub(a.d.opened) > settledAfter {
+		pace.Clients.Note(time.Since(a.arrived) - a.trace.ran)
 	}
 }
 
