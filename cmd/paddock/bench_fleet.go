@@ -50,7 +50,7 @@ func (b *benchFlags) fleetCreate() *cobra.Command {
 	cmd.Flags().IntVar(&p.MeanEntries, "mean-entries", 300, "the mean of that data, in entries of about 180 bytes")
 	cmd.Flags().Int64Var(&p.LargestMB, "largest-mb", 500, "the first tenant gets this much, the second half of it, the third a third, and so on")
 	addSchemaFlag(cmd, &p.Layout)
-	cmd.Flags().IntVar(&p.Indexed, "indexed", 0, "how many of the grown also get a table of that size with six indexes on UUIDs and the like, and two rows of it with each posting")
+	cmd.Flags().IntVar(&p.RandomKeys, "random-keys", 0, "one in `n` of the grown also gets a table of that size with six indexes on UUIDs and the like, and two rows of it with each posting")
 	return b.shardCommand(cmd, func(site *bench.Site, shard fleet.Shard) error {
 		created, err := fleet.Create(cmd.Context(), site, shard, p)
 		if err != nil {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -10,7 +11,11 @@ import (
 	"paddock/internal/base/ctxtime"
 )
 
-// readiness is a load balancer's check of /readyz, once a second.
+// checkGap spaces one generator's checks. A fleet has dozens of generators where it would have two or
+// three load balancers, and checks of every worker each second would be a large part of the traffic.
+const checkGap = 10 * time.Millisecond
+
+// readiness is a load balancer's check of /readyz: once a second, or less often for over 100 workers.
 type readiness struct {
 	unready sync.Map // by URL
 	stop    context.CancelFunc
@@ -21,9 +26,10 @@ func watchReadiness(config client.Config, urls []string) *readiness {
 	r := &readiness{stop: stop}
 	checks := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS}}
 	context.AfterFunc(ctx, checks.CloseIdleConnections)
+	every := max(time.Second, time.Duration(len(urls))*checkGap)
 	for _, url := range urls {
 		go func() {
-			for ctxtime.Sleep(ctx, time.Second) {
+			for pause := rand.N(every); ctxtime.Sleep(ctx, pause); pause = every {
 				r.check(ctx, checks, url)
 			}
 		}()

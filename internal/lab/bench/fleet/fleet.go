@@ -47,7 +47,7 @@ type Population struct {
 	MeanEntries int // how much: an entry takes about 180 bytes
 	LargestMB   int64
 	Layout      ledger.Layout // only the grown have lived through its migrations; the others are pristine
-	Indexed     int           // the first so many also get payments, whose sizes follow Zipf's law too, with each kind of key in turn
+	RandomKeys  int           // one in so many of the grown also gets payments, with each kind of key in turn; 0 for none
 }
 
 // Created says what one shard stored.
@@ -61,8 +61,8 @@ type Created struct {
 // Create makes the shard's tenants from the template, gives some of them data of their own, and
 // leaves them all cold. If it is run again, it does only what is missing.
 func Create(ctx context.Context, site *bench.Site, shard Shard, p Population) (Created, error) {
-	if p.Tenants < 1 || p.Grown < 0 || p.MeanEntries < 2 || p.LargestMB < 1 {
-		return Created{}, errors.New("--tenants and --largest-mb must be at least 1, --grown at least 0, and --mean-entries at least 2")
+	if p.Tenants < 1 || p.Grown < 0 || p.RandomKeys < 0 || p.MeanEntries < 2 || p.LargestMB < 1 {
+		return Created{}, errors.New("--tenants and --largest-mb must be at least 1, --grown and --random-keys at least 0, and --mean-entries at least 2")
 	}
 	created := Created{Tenants: shard.share(p.Tenants), Grown: shard.share(min(p.Grown, p.Tenants))}
 	idle := p.Layout
@@ -111,12 +111,13 @@ func (p Population) entries(n int) int64 {
 	return (2 + min(max(int64(usual), largest/int64(n+1)), largest)) &^ 1
 }
 
-// payments returns the SQL that gives the nth tenant its payments, if it gets any.
+// payments returns the SQL that gives the nth tenant its payments, if it gets any. Their sizes follow Zipf's law too.
 func (p Population) payments(n int) string {
-	if n >= p.Indexed {
+	if p.RandomKeys == 0 || n%p.RandomKeys != 0 {
 		return ""
 	}
-	return ledger.Payments{Size: p.LargestMB * 1e6 / int64(n+1), Keys: ledger.KeyKinds[n%len(ledger.KeyKinds)]}.SQL("lines")
+	keys := ledger.KeyKinds[n/p.RandomKeys%len(ledger.KeyKinds)]
+	return ledger.Payments{Size: p.LargestMB * 1e6 / int64(n+1), Keys: keys}.SQL("lines")
 }
 
 // grow adds past entries to a tenant until it has so many, runs the extra SQL, and puts it to sleep.
