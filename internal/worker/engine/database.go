@@ -38,6 +38,7 @@ type Database struct {
 	rowIDs   atomic.Pointer[rowIDs] // nil until its first concurrent transaction
 
 	turn       fair.Queue // its holder alone uses pages.Writer
+	abandoned  abandoned
 	reads      fair.Queue
 	rehearsals fair.Queue
 	share      admit.Share

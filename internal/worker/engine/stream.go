@@ -14,7 +14,6 @@ import (
 
 // How long a held stream may be silent.
 const (
-	blockingIdle    = 5 * time.Second  // with the write turn, while others wait for it
 	transactionIdle = 60 * time.Second // in any transaction
 	streamIdle      = 5 * time.Minute
 
@@ -223,8 +222,14 @@ func (d *Database) police(s *stream) {
 	if s.turn == reserved && (evicted || blocks && (idle >= reservedIdle || now-s.turnAt >= reservedTotal)) {
 		s.leaveTurn(d)
 	}
+	forsaken := s.turn == writing && blocks && idle >= d.abandoned.limit(now)
+	if forsaken {
+		d.abandoned.add(now)
+	} else if s.turn != noTurn && !blocks {
+		d.abandoned = abandoned{} // nobody is left who waited for those
+	}
 	switch {
-	case d.closed.Load(), idle >= limit, s.turn == writing && (evicted || blocks && idle >= blockingIdle):
+	case d.closed.Load(), idle >= limit, forsaken, s.turn == writing && evicted:
 		d.engine.metrics.expired.Inc()
 		d.endStream(s)
 	case s.turn == noTurn:

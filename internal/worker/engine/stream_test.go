@@ -116,6 +116,26 @@ func TestSilentTransactionIsRolledBack(t *testing.T) {
 	})
 }
 
+func TestAWriteOutlastsManyAbandonedTransactions(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		var clients sync.WaitGroup
+		for range 6 {
+			clients.Go(func() { tn.stream().script(`BEGIN IMMEDIATE;` + increment) })
+			synctest.Wait()
+		}
+		start := time.Now()
+		tn.stream().want(increment+` RETURNING n`, "1")
+		equal(t, time.Since(start), 7250*time.Millisecond)
+		clients.Wait()
+
+		s := tn.stream().script(`BEGIN IMMEDIATE`) // the next has all of its time again
+		clients.Go(func() { tn.stream().want(increment+` RETURNING n`, "3") })
+		time.Sleep(4 * time.Second)
+		s.script(increment + `; COMMIT`)
+		clients.Wait()
+	})
+}
+
 func TestTransactionIsLostWithItsWriter(t *testing.T) {
 	onFakeTime(t, func(t *testing.T, tn *tenant) {
 		s := tn.stream().script(`BEGIN;` + increment)
