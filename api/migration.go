@@ -104,6 +104,7 @@ type MigrationResult struct {
 type MigrationStatus struct {
 	Migrations []MigrationProgress `json:"migrations"`
 	Tenants    int                 `json:"tenants"`
+	Unknown    int                 `json:"unknown"`  // those of them whose writers didn't answer; they are in no other count
 	Failures   []MigrationResult   `json:"failures"` // the first 1,000
 	Held       []MigrationResult   `json:"held"`     // likewise
 	SweepPerS  float64             `json:"sweep_per_s"`

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
 )
@@ -36,4 +37,32 @@ func TestARollbackFindsATenantThatHasFailedOver(t *testing.T) {
 	cli.Prints("", "migrate release-all cents")
 	cli.Prints("", "migrate resume cents")
 	s.sql(token, "SELECT n FROM t").gives("100")
+}
+
+func TestTheStatusOfMigrationsIsRightOrUnknownAfterAFailover(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, Workers: 4})
+	token := s.create("a", "")
+	s.sql(token, "CREATE TABLE t(n)").is(http.StatusOK)
+	s.admin("POST /v1/migrations", `{"name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated)
+	s.sql(token, "SELECT n FROM t").gives("1")
+	before := s.show("a")
+	other := s.through(before.Standbys[0])
+	want := func(applied, unknown int) {
+		t.Helper()
+		got := bodyOf[api.MigrationStatus](other.admin("GET /v1/migrations", "").is(http.StatusOK))
+		if got.Tenants != 1 || got.Migrations[0].Applied != applied || got.Unknown != unknown {
+			t.Errorf("got %+v, want %d applied and %d unknown", got, applied, unknown)
+		}
+	}
+	s.Node(before.Writer).Kill()
+	waitUntil(t, "a standby has taken over", func() bool { return other.show("a").Lease > before.Lease })
+	want(1, 0)
+
+	other.sql(token, "INSERT INTO t VALUES (2)").is(http.StatusOK)
+	now := other.show("a")
+	other = s.through(now.Standbys[0])
+	s.Node(now.Writer).Pause()
+	s.Node(now.Standbys[1]).Kill()
+	want(0, 1)
 }

@@ -283,7 +283,7 @@ func migrationStatus(ctx context.Context, c *client.Client) (total api.Migration
 		var page api.MigrationStatus
 		err = c.Call(ctx, http.MethodGet, migrationsPath+"?after="+url.QueryEscape(total.Next), nil, &page)
 		total.Tenants, total.Next, total.Failures = total.Tenants+page.Tenants, page.Next, append(total.Failures, page.Failures...)
-		total.Held = append(total.Held, page.Held...)
+		total.Held, total.Unknown = append(total.Held, page.Held...), total.Unknown+page.Unknown
 		for i := range min(len(page.Migrations), len(total.Migrations)) {
 			total.Migrations[i].Applied += page.Migrations[i].Applied
 			total.Migrations[i].Failed += page.Migrations[i].Failed
@@ -323,16 +323,19 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 		if m.Only != nil {
 			m.Name += fmt.Sprintf(" (only %d listed, and %g%%)", len(m.Only.Tenants), m.Only.Percent)
 		}
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", m.Name, m.Applied, m.Failed, s.Tenants-m.Applied-m.Failed, m.Added.Local().Format(time.DateTime))
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", m.Name, m.Applied, m.Failed, s.Tenants-s.Unknown-m.Applied-m.Failed, m.Added.Local().Format(time.DateTime))
 	}
 	switch last := s.Migrations[len(s.Migrations)-1]; {
 	case s.SweepPerS > 0:
 		fmt.Fprintf(w, "\nA sweep is waking up to %g cold tenants a second.\n", s.SweepPerS)
-	case last.Applied+len(s.Failures)+len(s.Held) < s.Tenants && !last.Paused:
+	case last.Applied+len(s.Failures)+len(s.Held)+s.Unknown < s.Tenants && !last.Paused:
 		fmt.Fprintln(w, "\nCold tenants migrate before their next request. `paddock migrate sweep` wakes them sooner.")
 	}
+	if s.Unknown > 0 {
+		fmt.Fprintf(w, "\nOpen tenants that aren't counted, since their writers didn't say in time what they have taken: %d. Ask again.\n", s.Unknown)
+	}
 	if len(s.Silent) > 0 {
-		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' schemas and counts may be old: %s\n", strings.Join(s.Silent, ", "))
+		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' schemas may be old: %s\n", strings.Join(s.Silent, ", "))
 	}
 	printHeld(w, s.Held)
 	if len(s.Failures) == 0 {

@@ -28,6 +28,8 @@ const (
 	turnWait = 20 * time.Millisecond
 	// sweptIdle is how soon a tenant that woke only to be migrated sleeps again.
 	sweptIdle = time.Second
+	// sightingWait is how long a report waits in all for its tenants' commits.
+	sightingWait = time.Second
 )
 
 var errNoPlan = errors.New("the tenant's writer hasn't read the cluster's migrations from storage since it started")
@@ -40,17 +42,35 @@ func (h *Host) SetPlan(plan *migrate.Plan) {
 }
 
 // Migrating implements [migrate.Local].
-func (h *Host) Migrating() (waiting int, unpublished map[string]migrate.Progress) {
-	unpublished = map[string]migrate.Progress{}
+func (h *Host) Migrating() (waiting int) {
 	for _, t := range h.all() {
 		if t.awaitsMigration() {
 			waiting++
 		}
-		if s := t.settings.Load(); s != nil && s.Migration != h.Progress(t.tenure.Head()) {
-			unpublished[t.name] = s.Migration
+	}
+	return waiting
+}
+
+// Sightings implements [migrate.Local]. It leaves out a tenant whose log it has yet to read, as after a
+// failover, and one whose progress may not be committed (C4).
+func (h *Host) Sightings(ctx context.Context) map[string]migrate.Sighting {
+	ctx, cancel := context.WithTimeout(ctx, sightingWait)
+	defer cancel()
+	sightings := map[string]migrate.Sighting{}
+	for _, t := range h.all() {
+		head := t.tenure.Head()
+		at := h.Progress(head)
+		sure := t.tenure.Last() == head.TXID
+		if !sure && t.data.Load() != nil {
+			logged := t.settings.Load().Migration
+			sure = logged == at || t.tenure.Await(ctx, t.tenure.Last(), false) == nil
+			at = logged
+		}
+		if sure {
+			sightings[t.name] = migrate.Sighting{Lease: head.Lease, Progress: at}
 		}
 	}
-	return waiting, unpublished
+	return sightings
 }
 
 // LastFailure implements [migrate.Local].

@@ -29,7 +29,7 @@ func (f *fleet) plan(steps ...migrate.Step) {
 	}
 	for _, w := range f.workers {
 		f.eventually("the rollout ends", func() bool {
-			waiting, _ := w.Migrating()
+			waiting := w.Migrating()
 			return waiting == 0
 		})
 	}
@@ -302,8 +302,8 @@ func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
 	index := step("index", "CREATE INDEX i ON t(length(n))")
 	f.workers[1].SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{index}})
 	time.Sleep(3 * surveyEvery)
-	if waiting, unpublished := f.workers[1].Migrating(); waiting != 1 || len(unpublished) > 0 {
-		t.Errorf("%d tenants wait, and the progress is %+v", waiting, unpublished)
+	if waiting, seen := f.workers[1].Migrating(), f.workers[1].Sightings(t.Context())["a"]; waiting != 1 || seen.Progress != (migrate.Progress{}) {
+		t.Errorf("%d tenants wait, and the progress is %+v", waiting, seen)
 	}
 	f.storage.unreadable.Store(false)
 	f.plan(index)

@@ -3,7 +3,6 @@ package migrate
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,9 +28,10 @@ const (
 type Local interface {
 	// SetPlan puts a plan in force, unless a later one is.
 	SetPlan(*Plan)
-	// Migrating returns how many tenants wait for their turn, and the progress of those whose heads
-	// don't show it yet.
-	Migrating() (waiting int, unpublished map[string]Progress)
+	// Migrating returns how many tenants wait for their turn.
+	Migrating() int
+	// Sightings returns the progress of the tenants for which it is sure without opening them.
+	Sightings(context.Context) map[string]Sighting
 	// LastFailure returns the step that last failed on one of its tenants, or nil.
 	LastFailure() *Step
 	// Progress returns what a head mirrors.
@@ -130,13 +130,13 @@ type poll struct {
 }
 
 type report struct {
-	Waiting     int                 `json:"waiting"`
-	Unpublished map[string]Progress `json:"unpublished"`
+	Waiting   int                 `json:"waiting"`
+	Sightings map[string]Sighting `json:"sightings"`
 }
 
 // poll asks those of the workers that the view has as up, and sums their reports. The others count as
 // silent: one that is unknown or listed as down may only be cut off, and still serve its tenants.
-func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, unpublished map[string]Progress) {
+func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, sightings map[string]Sighting) {
 	deadline, limited := ctx.Deadline()
 	if limited {
 		p.Wait = max(0, min(p.Wait, time.Until(deadline)-pollTimeout))
@@ -146,7 +146,7 @@ func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	var down []string
-	unpublished = map[string]Progress{}
+	sightings = map[string]Sighting{}
 	for _, name := range workers {
 		worker, known := f.View().Member(name)
 		if !known || !worker.Up() {
@@ -165,13 +165,17 @@ func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api
 			if err != nil {
 				rollout.Silent = append(rollout.Silent, worker.Name)
 			}
-			maps.Copy(unpublished, r.Unpublished)
+			for tenant, seen := range r.Sightings {
+				if seen.Lease > sightings[tenant].Lease { // a superseded writer may not know it yet
+					sightings[tenant] = seen
+				}
+			}
 		})
 	}
 	asking.Wait()
 	rollout.Silent = append(rollout.Silent, down...)
 	slices.Sort(rollout.Silent)
-	return rollout, unpublished
+	return rollout, sightings
 }
 
 func (f *Fleet) answerPoll(req *peer.Request) error {
@@ -188,13 +192,13 @@ func (f *Fleet) answerPoll(req *peer.Request) error {
 	}
 	var r report
 	for deadline := time.Now().Add(p.Wait); ; time.Sleep(50 * time.Millisecond) {
-		r.Waiting, r.Unpublished = f.Local.Migrating()
+		r.Waiting = f.Local.Migrating()
 		if r.Waiting == 0 || time.Now().After(deadline) {
 			break
 		}
 	}
-	if !p.Details {
-		r.Unpublished = nil
+	if p.Details {
+		r.Sightings = f.Local.Sightings(req.Context())
 	}
 	return req.Reply(encode(r))
 }

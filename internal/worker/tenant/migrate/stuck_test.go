@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -15,9 +16,10 @@ type failingLocal struct {
 	failed *Step
 }
 
-func (*failingLocal) SetPlan(*Plan)                         {}
-func (*failingLocal) Migrating() (int, map[string]Progress) { return 0, nil }
-func (l *failingLocal) LastFailure() *Step                  { return l.failed }
+func (*failingLocal) SetPlan(*Plan)                                 {}
+func (*failingLocal) Migrating() int                                { return 0 }
+func (*failingLocal) Sightings(context.Context) map[string]Sighting { return nil }
+func (l *failingLocal) LastFailure() *Step                          { return l.failed }
 
 func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	ctx := t.Context()

@@ -49,64 +49,6 @@ func within(d time.Duration) func() bool {
 	return func() bool { return time.Since(start) < d }
 }
 
-// survey returns a way to tell a listed tenant's progress: from its head, which wakes nobody, or from what its
-// writer knows better.
-func (f *Fleet) survey(ctx context.Context, plan *Plan) (func(storage.Entry) Progress, api.Rollout, error) {
-	workers, err := f.workers(ctx)
-	if err != nil {
-		return nil, api.Rollout{}, api.Errorf(api.Unavailable, "%v", err)
-	}
-	rollout, unpublished := f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
-	return func(e storage.Entry) Progress {
-		if at, known := unpublished[e.Name]; known {
-			return at
-		}
-		return f.Local.Progress(e.Head)
-	}, rollout, nil
-}
-
-// Status counts the tenants at each step.
-func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, error) {
-	plan, err := f.freshPlan(ctx)
-	if err != nil {
-		return api.MigrationStatus{}, err
-	}
-	progressOf, rollout, err := f.survey(ctx, plan)
-	if err != nil {
-		return api.MigrationStatus{}, err
-	}
-	s := api.MigrationStatus{
-		Migrations: make([]api.MigrationProgress, len(plan.Steps)), Failures: []api.MigrationResult{}, Held: []api.MigrationResult{},
-		SweepPerS: plan.SweepPerS, Rollout: rollout,
-	}
-	for i, step := range plan.Steps {
-		s.Migrations[i].Migration = step.Migration
-	}
-	s.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) {
-		at := progressOf(e)
-		s.Tenants++
-		for i := range min(at.Level, len(plan.Steps)) {
-			s.Migrations[i].Applied++
-		}
-		switch result := plan.Result(e.Name, at); {
-		case result.Error != "":
-			s.Migrations[at.Level].Failed++
-			s.Failures = appendFew(s.Failures, result)
-		case result.Held != "":
-			s.Migrations[at.Level].Held++
-			s.Held = appendFew(s.Held, result)
-		}
-	})
-	return s, err
-}
-
-func appendFew(results []api.MigrationResult, r api.MigrationResult) []api.MigrationResult {
-	if len(results) >= maxNamed {
-		return results
-	}
-	return append(results, r)
-}
-
 // DryRun runs SQL on some tenants, after the migrations that they are due, and drops what it changes.
 func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, error) {
 	sql, err := upHalf(d.SQL)

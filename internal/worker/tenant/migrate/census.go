@@ -1,0 +1,118 @@
+package migrate
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// askTime is how long a status waits for the writers that no report has spoken for.
+const askTime = 2 * time.Second
+
+// A Sighting is an open tenant's committed progress, as the writer under one lease knows it.
+type Sighting struct {
+	Lease    lease.Number `json:"lease"`
+	Progress Progress     `json:"progress"`
+}
+
+// A census adds up tenants' progress. It never takes an open tenant's from its head, since its log may be ahead.
+type census struct {
+	api.MigrationStatus
+	plan      *Plan
+	sightings map[string]Sighting
+	unsure    []string // tenants whose writers must be asked
+}
+
+// Status counts the tenants at each step. It wakes no cold one.
+func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, error) {
+	plan, err := f.freshPlan(ctx)
+	if err != nil {
+		return api.MigrationStatus{}, err
+	}
+	workers, err := f.workers(ctx)
+	if err != nil {
+		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "%v", err)
+	}
+	c := newCensus(plan)
+	c.Rollout, c.sightings = f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
+	c.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) { c.list(e, f.Local) })
+	if err != nil {
+		return api.MigrationStatus{}, err
+	}
+	for i, at := range f.askWriters(ctx, c.unsure) {
+		if at == nil {
+			c.Unknown++
+		} else {
+			c.count(c.unsure[i], *at)
+		}
+	}
+	return c.MigrationStatus, nil
+}
+
+func newCensus(plan *Plan) *census {
+	c := &census{plan: plan}
+	c.Failures, c.Held, c.SweepPerS = []api.MigrationResult{}, []api.MigrationResult{}, plan.SweepPerS
+	c.Migrations = make([]api.MigrationProgress, len(plan.Steps))
+	for i, step := range plan.Steps {
+		c.Migrations[i].Migration = step.Migration
+	}
+	return c
+}
+
+func (c *census) list(e storage.Entry, local Local) {
+	c.Tenants++
+	switch seen, ok := c.sightings[e.Name]; {
+	case len(c.plan.Steps) == 0:
+	case e.Head.Cold():
+		c.count(e.Name, local.Progress(e.Head))
+	case ok && seen.Lease >= e.Head.Lease:
+		c.count(e.Name, seen.Progress)
+	default:
+		c.unsure = append(c.unsure, e.Name)
+	}
+}
+
+func (c *census) count(tenant string, at Progress) {
+	for i := range min(at.Level, len(c.plan.Steps)) {
+		c.Migrations[i].Applied++
+	}
+	switch result := c.plan.Result(tenant, at); {
+	case result.Error != "":
+		c.Migrations[at.Level].Failed++
+		c.Failures = appendFew(c.Failures, result)
+	case result.Held != "":
+		c.Migrations[at.Level].Held++
+		c.Held = appendFew(c.Held, result)
+	}
+}
+
+func appendFew(results []api.MigrationResult, r api.MigrationResult) []api.MigrationResult {
+	if len(results) >= maxNamed {
+		return results
+	}
+	return append(results, r)
+}
+
+// askWriters returns each tenant's progress, or nil if its writer hasn't told in time.
+func (f *Fleet) askWriters(ctx context.Context, tenants []string) []*Progress {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	told := make([]*Progress, len(tenants))
+	var asking errgroup.Group
+	asking.SetLimit(writersAskedAtOnce)
+	for i := 0; i < len(tenants) && ctx.Err() == nil; i++ {
+		asking.Go(func() error {
+			if at, err := send[Progress](ctx, f.Router, tenants[i], Order{Tell: true}); err == nil {
+				told[i] = &at
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	return told
+}
