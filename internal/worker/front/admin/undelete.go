@@ -13,7 +13,11 @@ import (
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/provision"
 )
+
+// replayTime bounds the opening of a deleted tenant's history.
+const replayTime = time.Minute
 
 // Deleted returns a page of the tenants that can be brought back. One shows within seconds of its deletion.
 func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, error) {
@@ -37,10 +41,7 @@ func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, e
 // kept returns the deleted tenants that had the name, the latest last.
 func (t *Tenants) kept(ctx context.Context, name string) ([]deleted.Tenant, error) {
 	return read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) {
-		if err := deleted.Collect(ctx, t.Storage, name, t.Pages.Clock().Now()); err != nil {
-			return nil, err
-		}
-		return deleted.Named(ctx, t.Storage, name)
+		return deleted.Collect(ctx, t.Storage, name, t.Pages.Clock().Now())
 	})
 }
 
@@ -51,6 +52,7 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if err := CheckName(as); err != nil {
 		return api.Tenant{}, err
 	}
+	began := time.Now()
 	kept, err := t.kept(ctx, name)
 	if err != nil {
 		return api.Tenant{}, err
@@ -60,6 +62,8 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 		return api.Tenant{}, api.Errorf(api.TenantNotFound, "no such deleted tenant %q is kept: `paddock tenant deleted` shows those that are", name)
 	}
 	old := kept[len(kept)-1]
+	ctx, cancel := context.WithDeadline(ctx, began.Add(undeleteTime(old, order.Point)))
+	defer cancel()
 	target, err := t.state(ctx, as)
 	if err != nil {
 		return api.Tenant{}, err
@@ -79,6 +83,15 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	return t.examined(ctx, revived), err
 }
 
+// undeleteTime is what all of an undelete's waits share, those for its rivals too. Only the tenant's data adds to it.
+func undeleteTime(old deleted.Tenant, at api.Point) time.Duration {
+	wait := storageWait + provision.Allowance(old.Head.Size)
+	if at != (api.Point{}) {
+		wait += replayTime + provision.Allowance(maxImport) // it may have been of any size then
+	}
+	return wait
+}
+
 func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, since lease.Number, at api.Point) (lease.Head, error) {
 	point, err := history.PointOf(at, old.Head.TXID)
 	if err != nil {
@@ -88,7 +101,7 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	if err != nil {
 		return lease.Head{}, err
 	}
-	opening, cancel := context.WithTimeout(ctx, time.Minute)
+	opening, cancel := context.WithTimeout(ctx, replayTime)
 	defer cancel()
 	past, err := history.At(opening, t.Pages, old.Name, old.Head, point, history.AnyAge)
 	if err != nil {

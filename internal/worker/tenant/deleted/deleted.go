@@ -104,11 +104,16 @@ func Named(ctx context.Context, s storage.Storage, name string) (all []Tenant, _
 
 var errNotPending = errors.New("the tombstone has been dealt with")
 
-// Collect makes the record for the name's latest deletion now, in case no janitor has come yet.
-func Collect(ctx context.Context, s storage.Storage, name string, now time.Time) error {
-	state, err := s.Read(ctx, name) // first, since a claim would disturb a writer
-	if err != nil || !Pending(state.Head) {
-		return err
+// Collect is [Named], after making the record for the name's latest deletion, in case no janitor has come yet.
+func Collect(ctx context.Context, s storage.Storage, name string, now time.Time) ([]Tenant, error) {
+	state, err := s.Read(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := Named(ctx, s, name)
+	recorded := slices.ContainsFunc(kept, func(t Tenant) bool { return t.Head.Tenant == state.Head.Tenant })
+	if err != nil || recorded || !Pending(state.Head) {
+		return kept, err // with no claim, which would disturb a writer, or undo a creation under way
 	}
 	tombstone, err := storage.Update(ctx, s, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !Pending(head) {
@@ -116,12 +121,13 @@ func Collect(ctx context.Context, s storage.Storage, name string, now time.Time)
 		}
 		return head, nil
 	})
-	if errors.Is(err, errNotPending) {
-		return nil
-	} else if err != nil {
-		return err
+	if err == nil {
+		err = Keep(ctx, s, name, tombstone, now)
 	}
-	return Keep(ctx, s, name, tombstone, now)
+	if err != nil && !errors.Is(err, errNotPending) {
+		return nil, err
+	}
+	return Named(ctx, s, name)
 }
 
 // Ended returns a record as it is once its tenant is no longer kept. The janitor then deletes the files.

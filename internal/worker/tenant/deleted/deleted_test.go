@@ -84,8 +84,7 @@ func (s *story) delete(keep bool) {
 }
 
 func (s *story) records() []deleted.Tenant {
-	s.must(deleted.Collect(s.Context(), s.storage, name, time.Now()))
-	records, err := deleted.Named(s.Context(), s.storage, name)
+	records, err := deleted.Collect(s.Context(), s.storage, name, time.Now())
 	s.must(err)
 	return records
 }
@@ -152,5 +151,24 @@ func TestTenantsOfOneNameKeepTheirOwnFilesAndLeaveNone(t *testing.T) {
 				t.Fatalf("in the end there are the files %v, and %v are due: %v, %v", files, due, err, dueErr)
 			}
 		})
+	}
+}
+
+// A claim would undo the work of an undelete that is ahead.
+func TestCollectingAgainClaimsNothing(t *testing.T) {
+	s := &story{T: t, storage: memory.New()}
+	tombstone := lease.Head{Version: lease.Version{Lease: 1, Seq: 1}, Tenant: lease.NewTenantID(), Born: 1, Deleted: true}
+	tombstone.Manifest = []byte("kept")
+	s.must(s.storage.Publish(t.Context(), name, tombstone))
+	var promised [2]lease.Number
+	for i := range promised {
+		kept := s.records()
+		state, err := s.storage.Read(t.Context(), name)
+		if promised[i] = state.Promised; err != nil || len(kept) != 1 {
+			t.Fatal(kept, err)
+		}
+	}
+	if promised[0] != promised[1] {
+		t.Errorf("the name's promises were %v", promised)
 	}
 }
