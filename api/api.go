@@ -10,6 +10,9 @@ const (
 	// first send. A KEY_EXPIRED refusal carries it too, and there gives the tenant's own clock, so a
 	// client whose clock is wrong can correct the stamps of its later keys.
 	HeaderStamp = "Paddock-Stamp"
+	// HeaderPatience shortens, to so many milliseconds, the time for which an SQL request may be made
+	// to wait. It is for a resend, whose caller has waited already.
+	HeaderPatience = "Paddock-Patience"
 )
 
 // Response headers.

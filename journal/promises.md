@@ -40,22 +40,24 @@ stops at any tenant born after the one that it picked.
 **`migrate roll-back` and `release-all` passed over tenants that had failed over**, and reported success. They took a tenant's progress from
 its head unless a worker knew better, and a new writer doesn't read the log until it is asked something. So a tenant could keep a bad
 migration, or stay held. The new test met it in its second round. Having workers read those logs would still miss a tenant that is between
-writers. So the list now asks the writer of each open tenant, through the router. `migrate status` keeps the cheap way, and can lag.
+writers. So the list now asks the writer of each open tenant, through the router. Asking takes the write turn, so `migrate status` first takes each worker's word
+for the tenants whose logs it has read, under the head's lease or a later one. It asks only about the rest, for 2 s, and counts those that don't answer as unknown.
 
 **`Paddock-Txid` could go down by one**, about once in 300,000 requests with `--concurrent`. Standbys can commit a record before the writer's
 goroutine has applied it. A lone `BEGIN` then named the log's last txid, and the next read the pages'. No row was wrong. The header is now
 capped at what is applied.
 
 **Through the proxy, a request took 18 s under several faults.** A worker holds it for 9 s, and the proxy may start another attempt until 10 s.
-The proxy can't tell that from slow SQL, so the promise was corrected to 20 s, and the checker with it. Under one fault it is still 10 s.
+The proxy can't tell that from slow SQL, so the promise and the checker were first eased to 20 s. Both are [back at 10 s](proxy.md#one-deadline-for-all-attempts).
 
 **Amending a migration took 10.1 s** through a worker that was cut off. Its wait for storage and its wait for the open tenants added up. They now share 9 s.
 
-**Three racing undeletes took 11 to 12 s**, once, on an S3 server so slow that other writes waited 5 s. Creations wait for their rivals. The
-documents allow that, as for a fork, but the verifier holds them to 10 s, so that run counts as failed. It was left.
+**Three racing undeletes took 11 to 12 s**, once, on an S3 server so slow that other writes waited 5 s. Each step had a wait of its own, and they added up.
+Each undelete also began by claiming the name, to record the deletion, which undid the work of any rival that was ahead. It now claims only if that record is missing, and its waits share 9 s.
 
 **With `--concurrent`, two writes got 429 after 9 s**, once. A killed worker's clients had abandoned two transactions on one tenant, and each held
-the turn for 5 s, the second through a hot statement. The guarantees name that limit, but the verifier doesn't excuse it, so that run counts as failed. It was left.
+the turn for 5 s, the second through a hot statement. Whoever dies with one transaction open usually has several, so the second now gets 1 s, and
+later ones less. Going by the oldest waiter's deadline instead was rejected on paper: in a tenant whose queue is always long, it would end every transaction that pauses.
 
 A false alarm: on machines whose outgoing connections take ports from 16384 up, a restarted node found its port in use, and the run
 reported unreadable books. A network namespace for each run ended that.

@@ -78,6 +78,17 @@ Refusing stamps from before a tenant's birth would need no change in clients, bu
 send now names a lease from before the first (`/db/acme@7/...`), and a tenant born later refuses it. That costs one empty request the first time that a process uses
 the admin token on a tenant. A tenant's own token already names its id, and pays nothing.
 
+## One deadline for all attempts
+
+Under several faults a request took 18 s: a worker holds it for 9 s, and the proxy started another attempt until 10 s.
+
+- **A timer of 10 s in the proxy.** Rejected: it would end every query that rightly runs longer, and turn each certain 503 into a 504.
+- **No attempt after the first second.** Rejected: leaving a silent worker takes longer than that.
+- **Tell the worker what is left**, in `Paddock-Patience`. Chosen. Workers already pass that among themselves, and only the writer knows waiting from running.
+
+That leaves a worker that says nothing. A request that is unanswered at 9.8 s is running its SQL if its worker was heard just after it was sent, and again after
+its hold ended. Otherwise it gets 504. A resend goes as HTTP anyway, so the shared connections' frames didn't change.
+
 ## Times in the `database/sql` driver
 
 Package `sql` can scan a time into a string, but no string into a time, and doesn't tell a driver what the destination is. Converting only in columns declared

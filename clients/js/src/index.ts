@@ -38,11 +38,11 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   }
 
   /** Sends once. It reads the whole answer, so that one that is cut short is retried too. */
-  async function attempt(request: Request, own: URL, headers: Headers, body: ArrayBuffer | string): Promise<Response> {
+  async function attempt(request: Request, own: URL, headers: Headers, body: ArrayBuffer | string, inDoubt: boolean): Promise<Response> {
     const [workerPath = "", name] = hranaPath.exec(own.pathname) ?? [];
     const tenant = `${own.origin} ${name?.split("@")[0] ?? headers.get("Authorization") ?? ""}`;
     const writer = workers.writerOf(tenant);
-    const origin = writer ?? workers.any(own.origin);
+    const origin = writer ?? (inDoubt ? workers.survivor(own.origin) : workers.any(own.origin));
     const watch = workers.watch(origin, own.origin);
     const signal = AbortSignal.any([request.signal, watch.signal, AbortSignal.timeout(sendTimeoutMs)]);
     try {
@@ -70,7 +70,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const deadline = performance.now() + giveUpAfterMs;
     let inDoubt = false;
     for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, 2000)) {
-      const response = await attempt(request, url, headers, body);
+      const response = await attempt(request, url, headers, body, inDoubt);
       if (response.status < 500 && response.status !== 429) {
         return inDoubt && !response.ok ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
       }

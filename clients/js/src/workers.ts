@@ -50,6 +50,12 @@ export class Workers {
     );
   }
 
+  /** Is {@link any} after a send that is in doubt. Others may have failed with its worker, so it prefers one that has been heard since. */
+  survivor(own: string): string {
+    const all = [own, ...this.#given, ...this.#health.keys()];
+    return all.find((origin) => this.#heardWithin(origin, silenceMs - tickMs) && this.#usable(origin)) ?? this.any(own);
+  }
+
   /** Notes the writer that an answer named, unless going there would give up TLS. */
   learn(tenant: string, writerUrl: string | null, own: URL): void {
     if (!writerUrl || !URL.canParse(writerUrl)) return;

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -54,6 +55,8 @@ type Request struct {
 	// Attempts is set by the Sender.
 	Attempts int
 
+	began    time.Time
+	patience time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
 	ownKey   bool
 	harmless bool // it changes nothing
 }
@@ -99,6 +102,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	}
 	if r.Stamp != "" {
 		req.Header.Set(api.HeaderStamp, r.Stamp)
+	}
+	if r.patience != 0 {
+		req.Header.Set(api.HeaderPatience, strconv.FormatInt(r.patience.Milliseconds(), 10))
 	}
 	maps.Copy(req.Header, r.Header)
 	// net/http checks this too, but its error looks like a broken connection's.

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
 )
 
@@ -26,7 +27,8 @@ var retries = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Mill
 // ErrUnsendable is in the chain of an error when HTTP can't carry the request.
 var ErrUnsendable = errors.New("the request can't be sent")
 
-var errSilent = errors.New("the worker stopped answering")
+// promptly is how soon after a request an attempt must begin, to be allowed all of a worker's hold.
+const promptly = timing.Promise / 100
 
 // A failure is an attempt that got no successful answer.
 type failure struct {
@@ -42,6 +44,7 @@ func (s *Sender) makeKey(r *Request) {
 // Send makes attempts until one succeeds, one fails for good, or time runs out. With a refusal's
 // error it also returns that refusal's reply.
 func (s *Sender) Send(ctx context.Context, r *Request) (Reply, error) {
+	r.began = time.Now()
 	if r.mayReachNamesake() {
 		return s.sendToOneTenant(ctx, r)
 	}
@@ -52,12 +55,12 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	if r.Kind.sql() && r.Key == "" {
 		s.makeKey(r)
 	}
-	deadline := time.Now().Add(s.config.RetryFor)
+	deadline := r.began.Add(s.config.RetryFor)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
-	inDoubt := false
+	inDoubt, to := false, s.workers.Pick(r.Writer)
 	for failures := 1; ; failures++ {
 		r.Attempts++
-		reply, failed := s.attempt(ctx, s.workers.Pick(r.Writer), r)
+		reply, failed := s.attempt(ctx, to, r)
 		if failed == nil {
 			return reply, nil
 		}
@@ -75,7 +78,8 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		}
 		err := failed.err
 		if failed.transient && (repeatable || !inDoubt) && time.Now().Before(deadline) {
-			if ctxtime.Sleep(ctx, retries.Pause(failures)) {
+			if ctxtime.Sleep(ctx, min(retries.Pause(failures), time.Until(deadline))) {
+				to = s.next(reply)
 				continue
 			}
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
@@ -87,8 +91,28 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	}
 }
 
+// next picks the worker for the attempt after one that got that reply, or none.
+func (s *Sender) next(last Reply) *picker.Worker {
+	if last.Status == 0 {
+		return s.workers.Survivor()
+	}
+	return s.workers.Pick("")
+}
+
+// allot gives an attempt what is left of its request's time, and returns when that request is due, if it ever is.
+func (s *Sender) allot(r *Request) (due time.Time) {
+	if !s.config.KeepPromise || !r.Kind.sql() || r.Upload != nil {
+		return due
+	}
+	if waited := time.Since(r.began); waited > promptly {
+		r.patience = max(timing.Hold-waited, time.Millisecond)
+	}
+	return r.began.Add(timing.Promise)
+}
+
 // SendTo makes one attempt, at the worker with that URL.
 func (s *Sender) SendTo(ctx context.Context, workerURL string, r *Request) (Reply, error) {
+	r.began = time.Now()
 	reply, failed := s.attempt(ctx, s.workers.Worker(workerURL), r)
 	if failed != nil {
 		return Reply{}, failed.err
@@ -102,7 +126,7 @@ func (s *Sender) attempt(ctx context.Context, w *picker.Worker, r *Request) (Rep
 		return Reply{}, &failure{err: err}
 	}
 	watched, cancel := context.WithCancelCause(ctx)
-	watch := w.Watch(func() { cancel(errSilent) }, s.probe(r))
+	watch := w.Watch(cancel, s.probe(r), s.allot(r))
 	release := func() { watch.Stop(); cancel(nil) }
 	reply, err := s.exchange(watched, w, r)
 	if err == nil && reply.Writer != "" {
@@ -149,7 +173,7 @@ func (s *Sender) probe(r *Request) picker.Probe {
 
 // exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
 func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
-	if r.Kind != Pipeline || r.Upload != nil || w.URL != strings.TrimSuffix(r.Writer, "/") {
+	if r.Kind != Pipeline || r.Upload != nil || r.patience != 0 || w.URL != strings.TrimSuffix(r.Writer, "/") {
 		return s.post(ctx, w, r)
 	}
 	shared, token := s.sharedConn(w.URL), r.Token
@@ -165,7 +189,7 @@ func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Re
 		w.Answered()
 	case errors.Is(err, mux.ErrNotSent):
 		return s.post(ctx, w, r)
-	case errors.Is(err, errSilent):
+	case errors.Is(err, picker.ErrSilent):
 		conn.Break(err)
 	}
 	return Reply{Answer: answer}, err

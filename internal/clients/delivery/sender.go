@@ -36,6 +36,9 @@ type Config struct {
 	// PassOverload makes OVERLOADED final, unless an earlier attempt is in doubt. It is for a sender
 	// whose callers must hear of overload in order to send less.
 	PassOverload bool
+	// KeepPromise makes all attempts at an SQL request share the time that one worker may hold it, so that
+	// it ends within [timing.Promise], apart from the time that its SQL runs.
+	KeepPromise bool
 }
 
 // A Sender talks to one cluster. It is safe for concurrent use.

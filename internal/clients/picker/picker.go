@@ -11,10 +11,12 @@
 package picker
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +28,11 @@ const (
 	silence  = 1250 * time.Millisecond // after which a worker is left for one that answers
 	patience = 15 * time.Second        // after which it is left even if none does
 	checkFor = 5 * time.Second
+	// A worker that stays unready is asked again after twice as long each time, up to maxReadyPause.
+	readyPause    = 2 * tick
+	maxReadyPause = 4 * time.Second
+	// quickDraws is how many workers are tried at random before all are looked at.
+	quickDraws = 4
 )
 
 var epoch = time.Now()
@@ -85,24 +92,40 @@ func (p *Picker) Pick(preferred string) *Worker {
 	return p.other(nil)
 }
 
+// Survivor is Pick for a request whose last worker gave no answer. Others may have failed with that one, as on
+// a lost machine, and each would cost as long again. So it prefers a worker that has been heard since.
+func (p *Picker) Survivor() *Worker {
+	if w := p.find(func(w *Worker) bool { return w.heard.within(silence-tick) && w.usable() }); w != nil {
+		return w
+	}
+	return p.other(nil)
+}
+
 // other is Pick with no preference, for a worker other than not if there is one.
 func (p *Picker) other(not *Worker) *Worker {
-	first := rand.IntN(len(p.given))
-	for i := range p.given {
-		if w := p.given[(first+i)%len(p.given)]; w != not && w.usable() {
+	return cmp.Or(p.find(func(w *Worker) bool { return w != not && w.usable() }), p.given[rand.IntN(len(p.given))])
+}
+
+// find returns one of the given workers that suit, or else of the named ones, or else nil. Each is as likely
+// as another: the unfit often stand in a row, and their shares must not all go to the next.
+func (p *Picker) find(suits func(*Worker) bool) *Worker {
+	for range quickDraws {
+		if w := p.given[rand.IntN(len(p.given))]; suits(w) {
 			return w
 		}
 	}
-	var named []*Worker
-	for _, known := range p.known.Range {
-		if w := known.(*Worker); w != not && w.usable() {
-			named = append(named, w)
+	fit := slices.DeleteFunc(slices.Clone(p.given), func(w *Worker) bool { return !suits(w) })
+	if len(fit) == 0 {
+		for _, known := range p.known.Range {
+			if w := known.(*Worker); suits(w) {
+				fit = append(fit, w)
+			}
 		}
 	}
-	if len(named) == 0 {
-		return p.given[first]
+	if len(fit) == 0 {
+		return nil
 	}
-	return named[rand.IntN(len(named))]
+	return fit[rand.IntN(len(fit))]
 }
 
 // Reachable reports whether any worker answers. Unless one has lately, it asks them, until ctx ends.
@@ -127,6 +150,7 @@ type Worker struct {
 	picker    *Picker
 	heard     moment
 	served    moment
+	left      moment // by a request, for its silence
 	outrun    moment // another worker passed a probe that this one didn't
 	failed    atomic.Bool
 	checking  atomic.Bool
@@ -134,6 +158,7 @@ type Worker struct {
 
 	unready     atomic.Bool // it fails /readyz
 	askingReady atomic.Bool
+	readyPause  time.Duration // after the last question; it belongs to whoever has set askingReady
 }
 
 // Answered notes that the worker has sent something, even a refusal.
@@ -187,8 +212,13 @@ func (w *Worker) Doubt() {
 		return
 	}
 	go func() {
-		defer time.AfterFunc(2*tick, func() { w.askingReady.Store(false) })
-		w.unready.Store(w.head("/readyz") == http.StatusServiceUnavailable)
+		unready, pause := w.head("/readyz") == http.StatusServiceUnavailable, readyPause
+		if unready && w.unready.Load() {
+			pause = min(2*w.readyPause, maxReadyPause)
+		}
+		w.unready.Store(unready)
+		w.readyPause = pause
+		time.AfterFunc(pause, func() { w.askingReady.Store(false) })
 	}()
 }
 

@@ -2,6 +2,7 @@ package picker
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 )
@@ -14,6 +15,17 @@ const (
 	grace    = 100 * time.Millisecond
 	// shunFor is how long a worker that lost a comparison is avoided, unless it serves meanwhile.
 	shunFor = 5 * time.Second
+
+	// wayBack is how long before it is due a request is given up, so that its refusal arrives in time.
+	wayBack = 175 * time.Millisecond
+	// lapse is longer than a worker that answers its health checks goes unheard.
+	lapse = 550 * time.Millisecond
+)
+
+// Why a watch abandons its request.
+var (
+	ErrSilent  = errors.New("the worker stopped answering")
+	ErrOverdue = errors.New("the worker didn't answer in time")
 )
 
 // A Probe reports whether a worker gets an answer from some tenant's writer.
@@ -26,21 +38,43 @@ type Watch struct {
 	answering atomic.Bool
 }
 
-// Watch calls abandon if the worker stops answering, or if another passes the probe while it can't.
-// probe may be nil.
-func (w *Worker) Watch(abandon func(), probe Probe) *Watch {
+// Watch calls abandon if the worker stops answering, or if another passes the probe while it can't. It also does
+// just before the request is due, unless only its SQL can be keeping it. probe may be nil, and due zero.
+func (w *Worker) Watch(abandon func(why error), probe Probe, due time.Time) *Watch {
 	watch, start := new(Watch), time.Now()
 	watch.timer = time.AfterFunc(tick, func() {
-		for ; !watch.stopped.Load(); time.Sleep(tick / 5) {
+		for clock := (dueClock{due: due}); !watch.stopped.Load(); time.Sleep(tick / 5) {
 			w.Doubt()
-			waited := time.Since(start)
-			if w.silent(waited) || probe != nil && !watch.answering.Load() && w.cutOff(waited, probe) {
-				abandon()
-				return
+			waited, awaited := time.Since(start), !watch.answering.Load()
+			switch {
+			case w.silent(waited), awaited && probe != nil && w.cutOff(waited, probe):
+				abandon(ErrSilent)
+			case awaited && clock.overdue(w, waited):
+				abandon(ErrOverdue)
+			default:
+				continue
 			}
+			return
 		}
 	})
 	return watch
+}
+
+// A dueClock tells a request that is still waiting when it is due from one whose SQL is running. A worker
+// refuses a request that it has held for too long. So the SQL is running if the worker got the request
+// at once, and has been heard since that hold ended.
+type dueClock struct {
+	due    time.Time // zero once that is settled
+	heldUp bool      // the worker may have got the request late
+}
+
+func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
+	c.heldUp = c.heldUp || waited >= lapse && !w.heard.within(waited)
+	if c.due.IsZero() || time.Until(c.due) > wayBack {
+		return false
+	}
+	c.due = time.Time{}
+	return c.heldUp || !w.heard.within(lapse)
 }
 
 // Answering notes that the answer has begun, so that no other worker could take the request on.
@@ -67,7 +101,13 @@ func (w *Worker) silent(waited time.Duration) bool {
 	if p.heard.within(silence-tick) && !p.woke.within(tick) {
 		limit = silence
 	}
-	return waited >= limit && !w.heard.within(limit)
+	if w.heard.within(limit) {
+		return false
+	}
+	if waited >= limit {
+		w.left.set()
+	}
+	return w.left.within(waited) // the requests behind the first needn't each find that out
 }
 
 // cutOff reports whether a request that has waited so long should leave a worker that clients reach,

@@ -1,6 +1,9 @@
 package picker
 
 import (
+	"errors"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +26,97 @@ func TestTheFirstAnswerAfterASharedStallAbandonsNobody(t *testing.T) {
 		time.Sleep(tick)
 		if !second.silent(stall + tick) {
 			t.Error("a worker that stays silent isn't left")
+		}
+	})
+}
+
+// onFakeTime gives test workers that are never dialled.
+func onFakeTime(t *testing.T, workers int, test func(*testing.T, *Picker)) {
+	defer func(old time.Time) { epoch = old }(epoch)
+	synctest.Test(t, func(t *testing.T) {
+		epoch = time.Now().Add(-time.Hour)
+		p := New(strings.Split("abcdefgh"[:workers], ""), nil)
+		for _, w := range p.given {
+			w.checking.Store(true)
+			w.askingReady.Store(true)
+		}
+		test(t, p)
+	})
+}
+
+// watchFor returns when and why a request left w within so long. It calls answer at every tick.
+func watchFor(length time.Duration, w *Worker, due time.Time, answer func(waited time.Duration)) (after time.Duration, why error) {
+	start, left := time.Now(), make(chan error, 1)
+	defer time.Sleep(tick)
+	defer w.Watch(func(err error) { left <- err }, nil, due).Stop()
+	for time.Since(start) < length {
+		answer(time.Since(start))
+		select {
+		case why := <-left:
+			return time.Since(start), why
+		case <-time.After(tick):
+		}
+	}
+	return length, nil
+}
+
+func TestOnlyRunningSQLOutlastsItsDueTime(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		quietFrom, quietUntil time.Duration // the only worker
+		want                  error
+	}{
+		"always heard":             {0, 0, nil},
+		"quiet while the SQL runs": {3000 * ms, 6000 * ms, nil},
+		"never heard":              {0, time.Hour, ErrOverdue},
+		"quiet at the start":       {0, 2000 * ms, ErrOverdue},
+		"quiet as its hold ends":   {9100 * ms, time.Hour, ErrOverdue},
+	} {
+		onFakeTime(t, 1, func(t *testing.T, p *Picker) {
+			w := p.given[0]
+			after, why := watchFor(12*time.Second, w, time.Now().Add(10*time.Second), func(waited time.Duration) {
+				if waited < test.quietFrom || waited >= test.quietUntil {
+					w.Answered()
+				}
+			})
+			if !errors.Is(why, test.want) || why != nil && (after < 9800*ms || after > 9900*ms) {
+				t.Errorf("%s: %v after %v", name, why, after)
+			}
+		})
+	}
+}
+
+func TestALostMachineCostsOneSilence(t *testing.T) {
+	onFakeTime(t, 8, func(t *testing.T, p *Picker) {
+		for _, w := range p.given {
+			w.Answered()
+		}
+		lost, alive := p.given[0], p.given[5]
+		var requests sync.WaitGroup
+		for _, later := range []time.Duration{0, 3 * tick} {
+			requests.Go(func() {
+				time.Sleep(later)
+				after, why := watchFor(time.Minute, lost, time.Time{}, func(time.Duration) { alive.Answered() })
+				if next := p.Survivor(); !errors.Is(why, ErrSilent) || later+after > silence+tick/2 || next != alive {
+					t.Errorf("%v after %v and %v, and then %s", why, later, after, next.URL)
+				}
+			})
+		}
+		requests.Wait()
+	})
+}
+
+func TestTheSharesOfAdjacentUnfitWorkersAreSpreadEvenly(t *testing.T) {
+	onFakeTime(t, 8, func(t *testing.T, p *Picker) {
+		for _, w := range p.given[:6] {
+			w.unready.Store(true)
+		}
+		picks := map[string]int{}
+		for range 10_000 {
+			picks[p.Pick("").URL]++
+		}
+		if len(picks) != 2 || picks["g"] < 4500 || picks["h"] < 4500 {
+			t.Error(picks)
 		}
 	})
 }

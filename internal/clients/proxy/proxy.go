@@ -18,12 +18,13 @@ import (
 	"paddock/internal/base/hint"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/timing"
 	"paddock/internal/clients/delivery"
 )
 
 const (
-	retryFor   = 10 * time.Second // as long as a worker would hold the request
-	maxConns   = 1024             // to each worker
+	retryFor   = timing.Hold - timing.Silence/2 // a later attempt could do little
+	maxConns   = 1024                           // to each worker
 	maxRoutes  = 1 << 18
 	bodyMemory = 256 << 20 // for the large requests that are kept to be sent again
 	readyWait  = time.Second
@@ -60,7 +61,7 @@ type route struct {
 // New returns a proxy that isn't listening yet.
 func New(config Config) (*Proxy, error) {
 	sender, err := delivery.New(delivery.Config{
-		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true,
+		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true, KeepPromise: true,
 	})
 	if err != nil {
 		return nil, err

@@ -12,10 +12,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/api"
+	"paddock/internal/base/timing"
 )
 
 // A received request is what a worker saw of one.
@@ -271,5 +273,24 @@ func TestAWorkerThatCantReachTheTenantIsLeft(t *testing.T) {
 	}
 	if seen := healthy.requests(); seen[len(seen)-1] != cutOff.requests()[0] {
 		t.Fatalf("the workers got %q and %q", seen, cutOff.requests())
+	}
+}
+
+func TestAResendGetsOnlyTheTimeThatIsLeft(t *testing.T) {
+	const held = 300 * time.Millisecond
+	patience := make(chan string, 2)
+	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
+		patience <- r.Header.Get(api.HeaderPatience)
+		time.Sleep(held)
+		refuse(api.Unavailable)(w, r)
+	}, func(w http.ResponseWriter, r *http.Request) {
+		patience <- r.Header.Get(api.HeaderPatience)
+		answerFrom("")(w, r)
+	})
+	got := start(t, w.URL).post("{}")
+	first := <-patience
+	second, err := time.ParseDuration(<-patience + "ms")
+	if got.body != "answer" || first != "" || err != nil || second <= 0 || second > timing.Hold-held {
+		t.Fatalf("%+v, after %q and %v", got, first, second)
 	}
 }

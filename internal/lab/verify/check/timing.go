@@ -90,11 +90,7 @@ func (t timing) checkSends(op *history.Op, episode []*history.Op) {
 			continue // a copy or a backup spans several requests
 		}
 		victim, silence, compound := t.excuses(s)
-		limit := patience
-		if s.Worker == history.Proxy && compound {
-			limit *= 2 // its last attempt may start just before the first limit
-		}
-		if took > limit && !silence && (!s.Lengthy || !compound) {
+		if took > patience && !silence && (!s.Lengthy || !compound) {
 			t.fail(Answers, op, "send %d took %s", i, seconds(took))
 		}
 		if !single(s) || victim || compound {

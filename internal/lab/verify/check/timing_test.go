@@ -7,15 +7,15 @@ import (
 	"paddock/internal/lab/verify/history"
 )
 
-func TestOnlySeveralFaultsGiveTheProxyLonger(t *testing.T) {
+func TestNoFaultsGiveTheProxyLonger(t *testing.T) {
 	for _, c := range []struct {
 		via      string
 		took     time.Duration
 		compound bool
 		want     []Promise
 	}{
-		{history.Proxy, 19 * time.Second, true, nil},
-		{history.Proxy, 21 * time.Second, true, []Promise{Answers}},
+		{history.Proxy, 9 * time.Second, true, nil},
+		{history.Proxy, 11 * time.Second, true, []Promise{Answers}},
 		{history.Proxy, 11 * time.Second, false, []Promise{Answers}},
 		{"unharmed", 11 * time.Second, true, []Promise{Answers}},
 	} {

@@ -13,6 +13,7 @@ import (
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/admin"
@@ -73,6 +74,9 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	if err == nil {
 		err = authorize(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
 	}
+	if err == nil {
+		req.Patience, err = readPatience(x.Request.Header.Peek(api.HeaderPatience))
+	}
 	defer req.release()
 	if err == nil {
 		err = s.readBody(httpconn.Context(x), req, from)
@@ -123,6 +127,21 @@ func cutLease(tenant []byte) ([]byte, lease.Number, error) {
 		return nil, 0, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease number", tenant, api.LeaseSeparator)
 	}
 	return name, lease.Number(number), nil
+}
+
+// readPatience returns 0, which stands for the usual, unless the header asks for less.
+func readPatience(header []byte) (time.Duration, error) {
+	if len(header) == 0 {
+		return 0, nil
+	}
+	millis, err := strconv.ParseInt(string(header), 10, 64)
+	switch {
+	case err != nil || millis <= 0:
+		return 0, api.Errorf(api.BadRequest, "%s must be a number of milliseconds, above 0", api.HeaderPatience)
+	case millis >= timing.Hold.Milliseconds():
+		return 0, nil
+	}
+	return time.Duration(millis) * time.Millisecond, nil
 }
 
 func clientKey(key, stamp string) (receipt.Key, error) {
