@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"paddock/internal/base/health"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -57,7 +58,9 @@ func (n *node) start(work *sync.WaitGroup) {
 	work.Go(n.tidy)
 	work.Go(n.scrub)
 	for _, l := range n.links {
-		work.Go(func() { l.watch(n.ctx, n.calls, func() { n.Peers.Health().SetAble(n.report("").Able) }) })
+		work.Go(func() {
+			l.watch(n.ctx, n.calls, func() { n.Peers.Health().SetTrouble(health.NoQuorum, !n.report("").Able) })
+		})
 		work.Go(func() { n.follow(l) })
 	}
 	if !slices.Equal(n.Group, n.First) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"paddock/internal/base/health"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage/maroon"
@@ -44,6 +45,8 @@ func (w *worker) followCluster() {
 		if slices.Contains(removed, w.Node.Name) {
 			w.fail(cluster.ErrRemoved)
 		}
+		w.node.Peers().Health().SetTrouble(health.WrongStorage, w.binding.Wrong() != nil)
+		w.node.Peers().Health().SetTrouble(health.Marooned, w.maroon.Marooned())
 		w.replicator.SetFleet(fleet, removed)
 		w.host.SetFleet(fleet)
 		w.router.SetHomes(homes)

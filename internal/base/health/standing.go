@@ -20,30 +20,6 @@ const (
 	Absent          // see [Table.Absent]
 )
 
-// SetAble says whether this process can do its job, which its next vitals tell the others.
-func (t *Table) SetAble(able bool) {
-	if t.Vitals().Unable != able {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	v := *t.Vitals()
-	v.Unable = !able
-	t.vitals.Store(&v)
-}
-
-// Absent says whether the node has left a probe unanswered for longer than patience, or says that it
-// can't do its job. Only more probes can end that.
-func (t *Table) Absent(node string, patience, now time.Duration) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.peer(node).absent(patience, now)
-}
-
-func (p *peer) absent(patience, now time.Duration) bool {
-	return p.silence(now) > patience || p.told.Unable
-}
-
 // CallFailed notes that the node has broken a call, or has held one too long.
 func (t *Table) CallFailed(node string, now time.Duration) {
 	t.mu.Lock()

@@ -209,7 +209,7 @@ func (c *call) abandon() {
 func (c *call) cancel(cause error) {
 	delete(c.conn.calls, c.id)
 	c.conn.enqueue(header{typ: frameCancel, call: c.id})
-	c.conn.live.awaiting.Store(true) // or callers with short deadlines would never find a dead connection
+	c.conn.activity.cancelled.Store(true) // or callers with short deadlines would never find a dead connection
 	c.finish(cause)
 }
 

@@ -18,14 +18,14 @@ const (
 
 // A conn is one connection. It queues messages from the moment that its dial starts.
 type conn struct {
-	link    *link
-	channel               // set before opened closes
-	opened  chan struct{} // closed once the handshake has succeeded
-	late    chan struct{} // closed if its dial takes long
-	closed  chan struct{}
-	wake    chan struct{} // tells the writer that the queue is due
-	live    liveness
-	counted Traffic // by [Transport.Traffic]
+	link     *link
+	channel                // set before opened closes
+	opened   chan struct{} // closed once the handshake has succeeded
+	late     chan struct{} // closed if its dial takes long
+	closed   chan struct{}
+	wake     chan struct{} // tells the writer that the queue is due
+	activity activity
+	counted  Traffic // by [Transport.Traffic]
 
 	mu       sync.Mutex
 	cause    error         // why it closed
@@ -69,9 +69,13 @@ func (c *conn) open(ch channel) error {
 	return nil
 }
 
-func (c *conn) isOpen() bool {
+func (c *conn) isOpen() bool { return isClosed(c.opened) }
+
+func (c *conn) dialIsLate() bool { return isClosed(c.late) && !c.isOpen() }
+
+func isClosed(ch chan struct{}) bool {
 	select {
-	case <-c.opened:
+	case <-ch:
 		return true
 	default:
 		return false
@@ -122,7 +126,7 @@ func (c *conn) sendMessage(k Kind, parts [][]byte, hurry bool) bool {
 	if c.cause != nil || c.queued() > queueLimit {
 		return false
 	}
-	c.live.awaiting.Store(true)
+	c.activity.messaged.Store(true)
 	c.hold(header{typ: frameMessage, kind: k}, parts)
 	if hurry || c.queued() > maxHeld {
 		c.flush()
@@ -134,7 +138,7 @@ func (c *conn) sendMessage(k Kind, parts [][]byte, hurry bool) bool {
 // mu, which is released meanwhile.
 func (c *conn) awaitRoom(ctx context.Context, impatient bool) error {
 	for c.cause == nil {
-		if impatient && c.live.mute.Load() {
+		if impatient && c.link.t.Health().Silent(c.link.node) {
 			return errSilent
 		}
 		if c.queued() <= queueWait {
@@ -220,7 +224,7 @@ func (c *conn) takeQueue() *[]byte {
 	}
 	batch := c.queue
 	c.queue, c.due = nil, false
-	c.live.wrote()
+	c.activity.receiving.Store(false)
 	c.wakeWaiters()
 	return batch
 }

@@ -30,10 +30,9 @@ const (
 	frameReply      // the last part
 	frameError      // the handler's error
 	frameReject     // no handler ran, and why
-	frameAlive      // says only that the sender runs
+	frameAlive      // the sender has been reading: a probe, or a large transfer
 	frameRetire     // the connection is idle: start nothing new on it
 	frameSuperseded // the sender has met a later process of the receiver's name
-	frameUnheard    // the sender has heard nothing for silentTicks
 	framePing       // the sender's time, to be echoed with the next write
 	frameProbe      // the same, at once
 	frameEcho       // a ping's time, and how long the sender kept it

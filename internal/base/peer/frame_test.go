@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/wire"
 )
 
@@ -72,36 +73,16 @@ func FuzzHello(f *testing.F) {
 }
 
 func TestAnIdleConnectionIsRetiredAndThenClosed(t *testing.T) {
-	var l liveness
-	until := func(want step) (ticks int) {
-		for ticks = 1; ; ticks++ {
-			if got := l.tick(false); got == want {
-				return ticks
-			} else if got != carryOn {
-				t.Fatalf("tick %d gave step %d", ticks, got)
-			}
+	transport := &Transport{Lookout: health.Lookout{Table: health.New("a", nil)}}
+	c := newConn(&link{t: transport, node: "b"})
+	var retiredAt, closedAt int
+	for closedAt = 1; c.tick() == nil; closedAt++ {
+		if retiredAt == 0 && c.activity.retired.Load() {
+			retiredAt = closedAt
 		}
 	}
-	if ticks := until(retire); ticks != idleTicks {
-		t.Errorf("retired after %d ticks", ticks)
-	}
-	l.retired.Store(true)
-	if ticks := until(hangUp); ticks != retireTicks {
-		t.Errorf("closed after %d more ticks", ticks)
-	}
-}
-
-func TestOnlyComplaintsThatKeepComingShowADeafPeer(t *testing.T) {
-	for gap, want := range map[int]bool{1: false, 2: false, silentTicks - 1: true, silentTicks + 1: true, 10 * silentTicks: false} {
-		var l liveness
-		var last step
-		for i := range gap + 1 {
-			l.complained.Store(i%gap == 0)
-			last = l.tick(false)
-		}
-		if (last == failDeaf) != want {
-			t.Errorf("two complaints %d ticks apart gave step %d", gap, last)
-		}
+	if retiredAt != idleTicks || closedAt != idleTicks+retireTicks {
+		t.Errorf("retired after %d ticks, and closed after %d", retiredAt, closedAt)
 	}
 }
 

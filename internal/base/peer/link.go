@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/backoff"
+	"paddock/internal/base/timing"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	// A handshake is given long, since giving up on a peer that is only overloaded adds to its load.
 	// Calls wait for it less long, and only briefly if the peer has just failed.
 	handshakeTimeout = 30 * time.Second
-	dialPatience     = silentTicks * tick
+	dialPatience     = timing.GiveUp + callTicks*tick
 	suspectPatience  = tick
 )
 
@@ -32,7 +33,6 @@ type link struct {
 	lane lane
 
 	current atomic.Pointer[conn] // open or being dialled
-	suspect atomic.Bool          // the last dial failed or is late, or either end hears nothing
 
 	mu       sync.Mutex
 	failure  error // of the last dial
@@ -62,12 +62,14 @@ func (l *link) connection() (*conn, error) {
 
 func (l *link) connect(c *conn) {
 	patience := dialPatience
-	if l.suspect.Load() {
+	if !l.t.Health().Reachable(l.node) {
 		patience = suspectPatience
 	}
 	slow := time.AfterFunc(patience, func() {
 		close(c.late)
-		l.judge(c)
+		if l.current.Load() == c {
+			l.t.Health().DialFailed(l.node)
+		}
 	})
 	ch, err := l.dial()
 	if errors.Is(err, syscall.ECONNRESET) {
@@ -84,7 +86,7 @@ func (l *link) connect(c *conn) {
 	l.failed(c, err)
 	c.close(err)
 	if errors.Is(err, syscall.ECONNREFUSED) {
-		l.t.notifyRefused(l.node)
+		l.t.Health().Refused(l.node)
 	}
 }
 
@@ -110,16 +112,6 @@ func (l *link) reached() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.failure, l.failures, l.retryAt = nil, 0, time.Time{}
-	l.suspect.Store(false)
-}
-
-// judge makes the link as suspect as c is, if that is its current connection.
-func (l *link) judge(c *conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.current.Load() == c {
-		l.suspect.Store(!c.isOpen() || c.live.mute.Load() || c.live.unheard.Load())
-	}
 }
 
 func (l *link) failed(c *conn, err error) {
@@ -133,14 +125,14 @@ func (l *link) failed(c *conn, err error) {
 	}
 	l.failure, l.failures = err, l.failures+1
 	l.retryAt = time.Now().Add(redials.Pause(l.failures))
-	l.suspect.Store(true)
+	l.t.Health().DialFailed(l.node)
 }
 
-// adopt sends on a connection that the peer dialled, unless the link has one as good. When both ends
+// adopt sends on a connection that the peer dialled, if the link has none, or a doubted one. When both ends
 // dial at once each keeps to its own, since changing over would reorder messages.
-func (l *link) adopt(c *conn) {
+func (l *link) adopt(c *conn, doubted bool) {
 	l.mu.Lock()
-	if l.current.Load() == nil || l.suspect.Load() {
+	if l.current.Load() == nil || doubted {
 		l.current.Store(c)
 	}
 	l.mu.Unlock()

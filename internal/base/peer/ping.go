@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
-	"paddock/internal/base/timing"
 	"paddock/internal/base/wire"
 )
 
@@ -31,33 +30,21 @@ type pings struct {
 func (t *Transport) Now() time.Duration { return time.Since(t.started) }
 
 // Health returns the process's one table.
-func (t *Transport) Health() *health.Table { return t.health }
+func (t *Transport) Health() *health.Table { return t.Table }
 
-// Probe asks a node for a sign of life, unless it gave one, or was asked, within gap. It never blocks.
-func (t *Transport) Probe(node string, gap time.Duration) {
-	now := t.Now()
-	if !t.health.Probe(node, gap, now) {
+// ping is the transport's [health.Lookout.Ping].
+func (t *Transport) ping(node string) {
+	c, err := t.link(node, mainLane).connection()
+	if err != nil {
 		return
 	}
-	if c, err := t.link(node, mainLane).connection(); err == nil {
-		c.probe(now)
-	}
-}
-
-// Late says whether a node has left a probe unanswered for longer than a healthy one would, or says
-// that it can't do its job. Asking sends a probe.
-func (t *Transport) Late(node string) bool {
-	t.Probe(node, timing.Probe/2)
-	return t.health.Absent(node, timing.Probe, t.Now())
-}
-
-// Congested is [health.Table.Congested].
-func (t *Transport) Congested() bool { return t.health.Congested(t.Now()) }
-
-func (c *conn) probe(now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.live.awaiting.Store(true)
+	c.enqueueProbe(t.Now())
+}
+
+// enqueueProbe needs mu.
+func (c *conn) enqueueProbe(now time.Duration) {
 	c.enqueue(header{typ: frameProbe}, wire.Int(nil, now))
 }
 
@@ -74,7 +61,7 @@ func (c *conn) addPings() {
 		p.sentAt = now
 		c.hold(header{typ: framePing}, [][]byte{wire.Int(room[:0], now)})
 	}
-	if vitals := t.health.Vitals(); vitals != p.told {
+	if vitals := t.Health().Vitals(); vitals != p.told {
 		p.told = vitals
 		c.hold(header{typ: frameVitals}, [][]byte{vitals.Append(nil)})
 	}
@@ -87,17 +74,15 @@ func (c *conn) hearHealth(typ frameType, payload []byte) {
 	switch typ {
 	case frameVitals:
 		if vitals, err := health.ReadVitals(payload); err == nil {
-			t.health.Told(c.link.node, vitals, now)
+			t.Health().Told(c.link.node, vitals, now)
 		}
 	case frameEcho:
 		age, kept := now-time.Duration(r.Int()), time.Duration(r.Int())
 		if r.Close() != nil {
 			return
 		}
-		t.health.Answered(c.link.node, max(age-kept, 0), now)
-		if age < timing.Silence && c.live.unheard.Load() {
-			c.heardAgain()
-		}
+		t.Health().Answered(c.link.node, max(age-kept, 0), now)
+		c.activity.echo()
 	default:
 		c.mu.Lock()
 		defer c.mu.Unlock()

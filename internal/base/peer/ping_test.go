@@ -33,9 +33,9 @@ func TestTrafficCarriesRoundTripsAndVitals(t *testing.T) {
 
 func TestANodeIsLateWhileItIsUnableOrGone(t *testing.T) {
 	network, a, b := pair(t)
-	b.Health().SetAble(false)
+	b.Health().SetTrouble(health.StalledLog, true)
 	eventually(t, "b is late while it is unable", func() bool { return a.Late("b") && len(a.Health().VitalsOf([]string{"b"}, a.Now())) == 1 })
-	b.Health().SetAble(true)
+	b.Health().SetTrouble(health.StalledLog, false)
 	eventually(t, "b is prompt again", func() bool { return !a.Late("b") })
 	b.Close()
 	eventually(t, "b is late once it has gone", func() bool { return a.Late("b") })

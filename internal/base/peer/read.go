@@ -89,9 +89,7 @@ func (c *conn) readLoop() error {
 
 func (in *inbox) Read(b []byte) (int, error) {
 	n, err := in.tls.Read(b)
-	if n > 0 && in.live.read(n) {
-		in.link.judge(in.conn)
-	}
+	in.activity.read(n)
 	return n, err
 }
 
@@ -112,15 +110,15 @@ func (p payload) keep(room []byte) []byte {
 func (in *inbox) frame(h header, bytes []byte, owned bool) {
 	switch h.typ {
 	case frameAlive:
+		in.activity.transferring.Store(true)
 		return
 	case framePing, frameProbe, frameEcho, frameVitals:
 		in.hearHealth(h.typ, bytes)
 		return
 	}
-	in.live.use()
+	in.activity.use()
 	if h.typ == frameMessage {
 		if h.kind < kindCount {
-			in.live.owing.Store(true)
 			in.messages[h.kind] = append(in.messages[h.kind], bytes)
 		}
 		return
@@ -132,9 +130,6 @@ func (in *inbox) frame(h header, bytes []byte, owned bool) {
 		in.cancelRequest(h.call)
 	case frameCredit:
 		in.creditRequest(h.call, int(binary.LittleEndian.Uint32(bytes)))
-	case frameUnheard:
-		in.live.complained.Store(true)
-		in.live.owing.Store(true)
 	case frameRetire:
 		in.retire()
 	case frameSuperseded:

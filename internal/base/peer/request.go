@@ -193,7 +193,6 @@ func (c *conn) register(r *Request, k Kind, served bool) bool {
 func (c *conn) cancelRequest(id uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.live.owing.Store(true)
 	if r := c.requests[id]; r != nil {
 		r.cancel()
 	}

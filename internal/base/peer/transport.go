@@ -23,7 +23,6 @@ import (
 
 	"paddock/internal/base/crew"
 	"paddock/internal/base/health"
-	"paddock/internal/base/timing"
 )
 
 var (
@@ -57,6 +56,8 @@ type Config struct {
 
 // A Transport is one node's end of all its connections. It is safe for concurrent use.
 type Transport struct {
+	health.Lookout
+
 	name     string
 	start    uint64
 	cluster  atomic.Uint64
@@ -68,7 +69,6 @@ type Transport struct {
 	metrics  metrics
 
 	started time.Time
-	health  *health.Table
 	traffic Traffic
 
 	superseded func()
@@ -83,13 +83,12 @@ type Transport struct {
 	mu      sync.RWMutex
 	remotes map[string]*remote
 	conns   map[*conn]struct{} // all that have finished their handshake
-	refused []func(string)
 }
 
 // Listen starts a transport. Until a kind has a receiver or a handler, its messages are dropped and
 // its calls fail with [ErrNotSent].
 func Listen(c Config) (*Transport, error) {
-	// TCP keep-alives would cost packets on every idle connection. See liveness for what replaces them.
+	// TCP keep-alives would cost packets on every idle connection. See activity for what replaces them.
 	listener, err := (&net.ListenConfig{KeepAlive: -1, Control: tuneSocket}).Listen(context.Background(), "tcp", c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listening for other nodes: %w", err)
@@ -112,10 +111,10 @@ func Listen(c Config) (*Transport, error) {
 		crew:       crew.New((*Request).run),
 		remotes:    map[string]*remote{},
 		started:    time.Now(),
-		health:     health.New(c.Identity.name, c.Domain),
 		superseded: c.Superseded,
 		conns:      map[*conn]struct{}{},
 	}
+	t.Lookout = health.Lookout{Table: health.New(t.name, c.Domain), Clock: t.Now, Ping: t.ping}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.cluster.Store(c.Cluster)
 	go t.accept()
@@ -179,26 +178,6 @@ func (t *Transport) OnMessages(k Kind, receive func(from string, batch [][]byte)
 	t.receivers[k].Store(&receive)
 }
 
-// OnRefused has notify called whenever a node's address refuses a connection, which means that its
-// process has ended. A broken connection is dialled again at once, so this takes a round trip.
-func (t *Transport) OnRefused(notify func(node string)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.refused = append(t.refused, notify)
-}
-
-// Reachable is false from when a dial to node fails, or either end hears nothing, until that
-// is over. Asking about such a node makes the transport try it again.
-func (t *Transport) Reachable(node string) bool {
-	l := t.link(node, mainLane)
-	if !l.suspect.Load() {
-		return true
-	}
-	_, _ = l.connection() // only to start a dial
-	t.Probe(node, timing.Probe)
-	return false
-}
-
 // A remote is what a transport keeps about one other node.
 type remote struct {
 	links  [laneCount]link
@@ -244,17 +223,10 @@ func (t *Transport) admit(raw net.Conn) {
 		return
 	}
 	c := newConn(t.link(ch.remote.name, ch.remote.lane))
+	current := c.link.current.Load()
+	doubted := !t.Health().Reachable(ch.remote.name) || current != nil && current.dialIsLate()
 	if c.open(ch) == nil {
-		c.link.adopt(c)
-	}
-}
-
-func (t *Transport) notifyRefused(node string) {
-	t.mu.RLock()
-	subscribers := t.refused
-	t.mu.RUnlock()
-	for _, notify := range subscribers {
-		notify(node)
+		c.link.adopt(c, doubted)
 	}
 }
 
@@ -277,6 +249,7 @@ func (t *Transport) track(c *conn) (outdated []*conn, err error) {
 			}
 		}
 	}
+	t.Health().Connected(c.link.node)
 	close(c.opened)
 	t.conns[c] = struct{}{}
 	t.metrics.connections.Set(float64(len(t.conns)))

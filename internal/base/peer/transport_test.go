@@ -137,13 +137,12 @@ func TestAnUnreadStreamHoldsBackOnlyItsHandler(t *testing.T) {
 func TestADeadPeerIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 	network, a, b := pair(t)
 	b.Handle(peer.Forward, echo)
-	var refused atomic.Bool
-	a.OnRefused(func(node string) { refused.Store(node == "b") })
+	a.Health().Watch("b")
 	if _, err := a.Call(t.Context(), "b", peer.Forward); err != nil {
 		t.Fatal(err)
 	}
 	b.Close()
-	eventually(t, "b was reported, with no more traffic", refused.Load)
+	eventually(t, "b was reported, with no more traffic", func() bool { return a.Health().Watch("b").Refused })
 	if a.Reachable("b") {
 		t.Error("a dead peer is reachable")
 	}

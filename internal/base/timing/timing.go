@@ -18,6 +18,8 @@ const (
 	StormSilence = Promise / 2
 	// Probe is how long a healthy node may take to answer one.
 	Probe = Silence / 8
+	// GiveUp is how long a probe goes unanswered before calls to the node fail. By then its tenants have new writers.
+	GiveUp = Silence * 5 / 4
 
 	// SecondTurn is the second standby's wait for the first to take over.
 	SecondTurn = Silence / 2

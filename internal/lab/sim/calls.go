@@ -6,70 +6,41 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/health"
 	"paddock/internal/base/timing"
 )
 
-// givenUp is how long the transport bears silence before it fails a worker's calls.
-const givenUp = 1600 * time.Millisecond
+const (
+	reviewEvery = 200 * time.Millisecond
+	// givenUp is about when a call fails whose request or reply was lost.
+	givenUp = timing.GiveUp + 2*reviewEvery
+)
 
 var errBroken = errors.New("the connection broke")
 
 // calls stands in for the transport under a worker's router: calls that arrive at most once, and probes.
 type calls struct {
+	health.Lookout
 	worker *worker
-	probes map[string]*probing
 }
 
-type probing struct {
-	sentAt  time.Duration
-	owing   bool
-	since   time.Duration // when the first probe that is unanswered was sent
-	refused bool
+func newCalls(k *worker) calls {
+	return calls{health.Lookout{Table: k.health, Clock: k.clock, Ping: k.ping}, k}
 }
 
-func (c calls) probe(node string) {
-	k, w := c.worker, c.worker.world
-	p := c.probes[node]
-	if p == nil {
-		p = &probing{sentAt: -time.Hour}
-		c.probes[node] = p
-	}
-	if w.now-p.sentAt < timing.Probe/2 {
-		return
-	}
-	if !p.owing {
-		p.owing, p.since = true, w.now
-	}
-	p.sentAt = w.now
+func (k *worker) ping(node string) {
+	w, table, sentAt := k.world, k.health, k.clock()
 	if peer := w.worker(node); !peer.up && peer.refuses {
-		w.send(node, k.name, nil, func() { p.refused = true })
+		w.send(node, k.name, nil, func() { table.Refused(node) })
 	}
 	w.send(k.name, node, nil, func() {
-		w.send(node, k.name, nil, func() { p.owing, p.refused = false, false })
+		vitals := *w.worker(node).health.Vitals()
+		w.send(node, k.name, nil, func() {
+			table.Told(node, vitals, k.clock())
+			table.Answered(node, k.clock()-sentAt, k.clock())
+		})
 	})
 }
-
-func (c calls) owes(node string, d time.Duration) bool {
-	p := c.probes[node]
-	return p != nil && p.owing && (p.refused || c.worker.world.now-p.since > d)
-}
-
-func (c calls) Late(node string) bool {
-	c.probe(node)
-	return c.owes(node, timing.Probe)
-}
-
-func (c calls) KnownLate(node string) bool { return c.owes(node, timing.Probe) && c.Late(node) }
-
-func (c calls) Reachable(node string) bool {
-	if c.owes(node, givenUp) {
-		c.probe(node)
-		return false
-	}
-	return true
-}
-
-func (calls) Congested() bool { return false }
 
 // call runs serve on another worker, and passes its result to done, once. It fails if the request or the
 // reply is lost, the worker ends, or it stays silent.
@@ -83,7 +54,7 @@ func (c calls) call(node string, serve func(peer *worker, reply func(outcome)), 
 		}
 	}
 	if !peer.up && peer.refuses {
-		c.probe(node)
+		k.ping(node)
 		k.after(time.Millisecond, func() { finish(outcome{err: call.Refuse(api.Unavailable, "%s refuses connections", node)}) })
 		return
 	}
@@ -107,11 +78,11 @@ func (c calls) call(node string, serve func(peer *worker, reply func(outcome)), 
 		if over {
 			return
 		}
-		c.probe(node)
-		if peer.life != peerLife || c.owes(node, givenUp) {
+		c.Probe(node, 2*reviewEvery)
+		if peer.life != peerLife || c.Table.Silent(node) {
 			finish(outcome{err: errBroken})
 		}
-		k.after(200*time.Millisecond, listen)
+		k.after(reviewEvery, listen)
 	}
-	k.after(200*time.Millisecond, listen)
+	k.after(reviewEvery, listen)
 }

@@ -29,7 +29,7 @@ type outcome struct {
 }
 
 func newRouter(k *worker) router {
-	c := calls{worker: k, probes: map[string]*probing{}}
+	c := newCalls(k)
 	return router{c, &routing.Table{
 		Self: k.name, Peers: c, Routes: hint.New[string, lease.Route](4096), Hold: timing.Hold, Random: k.world.rand.Int64N,
 	}}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/replication/protocol"
 )
@@ -20,6 +21,7 @@ type worker struct {
 	marooned  bool
 	refuses   bool // while it is down, its machine refuses connections instead of ignoring them
 	node      *protocol.Node
+	health    *health.Table
 	router    router
 	disk      disk
 	unmounted disk                              // a directory that isn't mounted
@@ -47,6 +49,7 @@ func newWorker(w *world, i int) *worker {
 func (k *worker) boot() {
 	w := k.world
 	k.begin()
+	k.health = health.New(k.name, func(node string) string { return w.worker(node).domain })
 	k.router = newRouter(k)
 	k.waiting = map[string][]func(*ledger, error){}
 	k.held = map[string][]func(){}
@@ -55,7 +58,7 @@ func (k *worker) boot() {
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit,
 		Reopens: w.Bucket, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
-	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k}, found, k.disk.end)
+	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k, Health: k.health}, found, k.disk.end)
 	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
 		k.crash()
 		k.boot()
@@ -64,18 +67,22 @@ func (k *worker) boot() {
 	k.disk.synced = k.disk.end
 	k.node.Synced(k.disk.end)
 	k.readFleet()
-	k.every(protocol.TickInterval, func() { k.node.Tick(w.now - k.epoch) })
+	k.every(protocol.TickInterval, func() { k.node.Tick(k.clock()) })
+	k.every(reviewEvery, func() { k.health.Review(k.clock()) })
 }
+
+func (k *worker) clock() time.Duration { return k.world.now - k.epoch }
 
 func (k *worker) readFleet() {
 	var fleet []protocol.Worker
 	var homes []string
 	for _, o := range k.world.workers {
-		fleet = append(fleet, protocol.Worker{Name: o.name, Domain: o.domain, Up: o.up, Draining: o.draining, Marooned: o == k && k.marooned})
+		fleet = append(fleet, protocol.Worker{Name: o.name, Domain: o.domain, Up: o.up, Draining: o.draining})
 		if o.up && !o.draining {
 			homes = append(homes, o.name)
 		}
 	}
+	k.health.SetTrouble(health.Marooned, k.marooned)
 	k.router.table.SetHomes(homes)
 	k.node.SetFleet(fleet, slices.Clone(k.world.removed))
 }
@@ -123,19 +130,19 @@ func (k *worker) flush(to string) {
 	delete(k.held, to)
 }
 
-func (k *worker) Beat(to string, h protocol.Heartbeat) {
+func (k *worker) Beat(to string, h health.Heartbeat) {
 	w, peer := k.world, k.world.worker(to)
 	if !peer.up && peer.refuses {
-		w.send(to, k.name, nil, func() { k.node.ConnectionRefused(to) })
+		w.send(to, k.name, nil, func() { k.health.Refused(to) })
 		return
 	}
 	b := h.Append(nil)
 	w.send(k.name, to, b, func() {
-		var h protocol.Heartbeat
+		var h health.Heartbeat
 		if err := h.Decode(b); err != nil {
 			w.fail("%s: %v", to, err)
 		}
-		peer.node.ReceiveHeartbeat(k.name, &h)
+		peer.health.Hear(k.name, h)
 	})
 }
 

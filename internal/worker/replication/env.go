@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/timing"
@@ -26,7 +27,7 @@ func (n *network) Send(to string, m protocol.Message) bool {
 	return n.peers.Send(to, peer.Replication, n.buf)
 }
 
-func (n *network) Beat(to string, h protocol.Heartbeat) {
+func (n *network) Beat(to string, h health.Heartbeat) {
 	n.buf = h.Append(n.buf[:0])
 	n.peers.Send(to, peer.Heartbeat, n.buf)
 }

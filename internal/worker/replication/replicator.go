@@ -116,7 +116,7 @@ func Start(cfg Config) (*Replicator, error) {
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
 		Reopens: cfg.Reopens,
 		Rand:    rand.New(rand.NewChaCha8(seed)),
-	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}}, &found, protocol.Offset(r.log.End()))
+	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, &found, protocol.Offset(r.log.End()))
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)
 	r.log.Sync()
@@ -124,17 +124,12 @@ func Start(cfg Config) (*Replicator, error) {
 
 	cfg.Peers.OnMessages(peer.Replication, r.receive)
 	cfg.Peers.OnMessages(peer.Heartbeat, r.receiveHeartbeats)
-	cfg.Peers.OnRefused(func(node string) { r.do(func() { r.node.ConnectionRefused(node) }) })
 	return r, nil
 }
 
 func (r *Replicator) tick() {
-	start := time.Now()
 	for range pulse.Every(r.ctx, protocol.TickInterval) {
-		r.do(func() {
-			r.node.Tick(time.Since(start))
-			r.cfg.Peers.Health().SetAble(r.node.Sound())
-		})
+		r.do(func() { r.node.Tick(r.cfg.Peers.Now()) })
 	}
 }
 
@@ -168,12 +163,12 @@ func (r *Replicator) receive(from string, batch [][]byte) {
 }
 
 func (r *Replicator) receiveHeartbeats(from string, batch [][]byte) {
-	var h protocol.Heartbeat
+	var h health.Heartbeat
 	if err := h.Decode(batch[len(batch)-1]); err != nil {
 		r.cfg.Logger.Warn("dropped a heartbeat", "from", from, "error", err)
 		return
 	}
-	r.post(func() { r.node.ReceiveHeartbeat(from, &h) })
+	r.cfg.Peers.Health().Hear(from, h)
 }
 
 // SetFleet gives the workers that are known, and the names that were removed for good. The

@@ -71,7 +71,7 @@ func New(cfg Config) *Router {
 	r := &Router{
 		Config: cfg,
 		table: routing.Table{
-			Self: cfg.Peers.Name(), Peers: peers{cfg.Peers}, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold, Random: rand.Int64N,
+			Self: cfg.Peers.Name(), Peers: cfg.Peers, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold, Random: rand.Int64N,
 		},
 		slow:     slowlog.New(cfg.Logger, "slow request"),
 		minter:   receipt.NewMinter(),
@@ -85,13 +85,6 @@ func New(cfg Config) *Router {
 		Name: "paddock_router_held_requests", Help: "Requests that are waiting for their tenant to have a writer.",
 	}, held)
 	return r
-}
-
-// peers is a transport as [routing.Peers].
-type peers struct{ *peer.Transport }
-
-func (p peers) KnownLate(node string) bool {
-	return p.Health().Absent(node, timing.Probe, p.Now()) && p.Late(node) // a probe again, in case it is back
 }
 
 // Listen starts to serve the requests that other workers forward.

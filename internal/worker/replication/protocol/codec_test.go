@@ -32,19 +32,6 @@ func FuzzMessage(f *testing.F) {
 	})
 }
 
-func FuzzHeartbeat(f *testing.F) {
-	f.Add((&Heartbeat{Start: 5, Able: true, Accuses: []string{"w"}}).Append(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		var h, again Heartbeat
-		if h.Decode(b) != nil {
-			return
-		}
-		if err := again.Decode(h.Append(nil)); err != nil || !bytes.Equal(again.Append(nil), h.Append(nil)) {
-			t.Fatalf("%+v came back as %+v, %v", h, again, err)
-		}
-	})
-}
-
 func FuzzRecovery(f *testing.F) {
 	s := newScript(f, "a", "b")
 	s.open("a").append("x")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -15,6 +16,7 @@ type Env struct {
 	Disk    Disk
 	Heads   Heads
 	Host    Host
+	Health  *health.Table // on the node's clock
 }
 
 // Network carries messages, which may be lost, delayed or repeated.
@@ -23,7 +25,7 @@ type Network interface {
 	// hold an unhurried message back for a moment, but not past the next hurried one to that worker.
 	Send(to string, m Message) bool
 	// Beat sends a heartbeat, which must not queue behind messages.
-	Beat(to string, h Heartbeat)
+	Beat(to string, h health.Heartbeat)
 }
 
 // An Offset is a place in the worker's log. Offsets only rise.

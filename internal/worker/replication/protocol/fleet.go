@@ -27,7 +27,7 @@ type fleet struct {
 	slow    map[string]bool
 	buddies []string
 
-	draining, marooned bool // this worker is
+	draining bool // this worker is
 }
 
 func newFleet(self, domain string, workers []Worker, removed []string) fleet {
@@ -51,7 +51,7 @@ func newFleet(self, domain string, workers []Worker, removed []string) fleet {
 			candidates = append(candidates, candidate{Worker: w, score: xxh3.HashString(min(self, w.Name) + " " + max(self, w.Name))})
 		}
 	}
-	f.draining, f.marooned = f.workers[self].Draining || f.removed[self], f.workers[self].Marooned
+	f.draining = f.workers[self].Draining || f.removed[self]
 
 	// Take one from each domain before a second from any, and workers that are up before the others.
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })

@@ -98,7 +98,7 @@ func (t *Tenure) recruit(before []lease.Member) {
 func (t *Tenure) askToAttach(s *stream) {
 	t.node.send(s.node, Message{
 		Kind: Attach, Tenant: t.tenant.name, Lease: t.own.lease, To: s.prior, From: t.own.id, Base: t.own.base, End: t.adoptLimit,
-		Round: t.node.health.start,
+		Round: t.node.run,
 	})
 }
 

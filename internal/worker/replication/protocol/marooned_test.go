@@ -2,17 +2,14 @@ package protocol
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
+
+	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
 )
 
-func (w *scripted) maroon() {
-	self := w.fleet.workers[w.name]
-	self.Marooned = true
-	w.fleet.workers[w.name] = self
-	w.SetFleet(slices.Collect(maps.Values(w.fleet.workers)), nil)
-}
+func (w *scripted) maroon() { w.env.Health.SetTrouble(health.Marooned, true) }
 
 func TestAMaroonedWriterCommitsUntilAStandbyTakesOver(t *testing.T) {
 	s := newScript(t, "a", "b", "c", "d")
@@ -26,7 +23,7 @@ func TestAMaroonedWriterCommitsUntilAStandbyTakesOver(t *testing.T) {
 	s.run()
 	expect(t, "a commit before the takeover", commit, nil)
 
-	s.tick(int(2 * silence / TickInterval))
+	s.tick(int(2 * timing.Silence / TickInterval))
 	route := s.workers[heir].Route(testTenant)
 	if route.Writer != heir || len(route.Standbys) != 2 || slices.Contains(route.Standbys, "a") {
 		t.Fatalf("the route is %+v, want %s to write, and no part for a", route, heir)
@@ -43,7 +40,7 @@ func TestAMaroonedWriterThatCantCommitStops(t *testing.T) {
 		}
 		commit := a.append("one")
 		a.maroon()
-		for end := a.now + 2*silence; a.now < end; s.run() {
+		for end := a.now + 2*timing.Silence; a.now < end; s.run() {
 			a.Tick(a.now + TickInterval)
 		}
 		expect(t, fmt.Sprint("with the standbys ", others), commit, ErrStopped)
@@ -54,8 +51,8 @@ func TestAMaroonedStandbyHoldsNoRequest(t *testing.T) {
 	s := newScript(t, "a", "b", "c")
 	s.open("a")
 	b := s.workers["b"]
-	b.ConnectionRefused("a")
+	b.env.Health.Refused("a")
 	b.fleet.draining = true // so that it isn't its turn yet
-	b.fleet.marooned = true
+	b.maroon()
 	expect(t, "the request", &s.open("b").refusal, ErrUnavailable)
 }

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
@@ -13,7 +11,7 @@ type Kind byte
 // From a writer to a standby. To is the standby's replica, and From the writer's.
 const (
 	// Attach asks for a new replica of Tenant under Lease that starts at Base (T4). The standby keeps
-	// what its earlier replica To holds, up to End. Round is the writer's [Heartbeat.Start].
+	// what its earlier replica To holds, up to End. Round is the writer's start, as in its heartbeats.
 	Attach Kind = iota + 1
 	// Append carries the Records that follow Base (C1). With none, it asks how far the standby is.
 	Append
@@ -107,32 +105,3 @@ func (m *Message) Decode(b []byte) error {
 func appendPos(b []byte, p lease.Pos) []byte { return wire.Fixed(wire.Uint(b, p.TXID), p.Sum) }
 
 func readPos(r *wire.Reader) lease.Pos { return lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Fixed()} }
-
-// A Heartbeat tells a peer that its sender can work with it.
-type Heartbeat struct {
-	Start    uint64        // differs at each start of the sender
-	Watching bool          // the sender wants heartbeats back
-	Able     bool          // the sender hears the receiver, its own disk works, and it isn't marooned
-	Unheard  time.Duration // if Able, for how long the receiver's next heartbeat is overdue there
-	Accuses  []string      // the peers that the sender takes for down
-}
-
-// Append encodes the heartbeat onto b.
-func (h *Heartbeat) Append(b []byte) []byte {
-	b = wire.Bool(wire.Bool(wire.Fixed(b, h.Start), h.Watching), h.Able)
-	b = wire.Len(wire.Int(b, h.Unheard), len(h.Accuses))
-	for _, name := range h.Accuses {
-		b = wire.Bytes(b, name)
-	}
-	return b
-}
-
-// Decode replaces h with the heartbeat in b.
-func (h *Heartbeat) Decode(b []byte) error {
-	r := wire.NewReader(b)
-	*h = Heartbeat{Start: r.Fixed(), Watching: r.Bool(), Able: r.Bool(), Unheard: time.Duration(r.Int())}
-	for range r.Len() {
-		h.Accuses = append(h.Accuses, r.Text())
-	}
-	return r.Close()
-}

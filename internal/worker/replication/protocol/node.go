@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 )
 
@@ -28,6 +29,7 @@ type Node struct {
 	cfg Config
 	env Env
 	now time.Duration // as of the last tick
+	run uint64        // differs at each start, and is never 0
 
 	tenants  map[string]*tenant
 	replicas []*replica // in an order that depends only on the inputs, unlike the maps
@@ -39,7 +41,6 @@ type Node struct {
 
 	log      logbook
 	ids      minter
-	health   detector
 	fleet    fleet
 	schedule schedule
 	round    round
@@ -66,14 +67,13 @@ func (t *tenant) newest() *replica {
 }
 
 // New starts a node with the replicas found in its log, none of them intact. New entries will
-// start at logEnd. The node's clock starts at 0. It writes an entry, which the caller must put on
+// start at logEnd. Its clock reads 0 until the first tick. It writes an entry, which the caller must put on
 // disk before it gives the node any work.
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
-	n.health = detector{network: env.Network, start: cfg.Rand.Uint64() | 1, able: true, byName: map[string]*peer{}}
-	n.health.domainOf = func(peer string) string { return n.fleet.workers[peer].Domain }
+	n.run = cfg.Rand.Uint64() | 1
 	for _, f := range found.replicas() {
 		n.add(f.tenant, f.replica)
 		n.log.oldest = min(n.log.oldest, f.replica.oldest())
@@ -200,14 +200,8 @@ func (n *Node) Synced(upTo Offset) {
 	}
 }
 
-// ReceiveHeartbeat handles a heartbeat from another worker.
-func (n *Node) ReceiveHeartbeat(from string, h *Heartbeat) { n.health.hear(from, h) }
-
-// ConnectionRefused says that nothing listens at the worker's address.
-func (n *Node) ConnectionRefused(worker string) { n.health.refused(worker) }
-
 func (n *Node) down(worker string) bool {
-	return worker != n.cfg.Name && (n.fleet.removed[worker] || n.health.watch(worker).down)
+	return worker != n.cfg.Name && (n.fleet.removed[worker] || n.env.Health.Watch(worker).Down)
 }
 
 // SetFleet gives the node the workers that are known, and the names that were removed for good.
@@ -222,12 +216,22 @@ func (n *Node) Tick(now time.Duration) {
 	n.now = now
 	n.ids.tick(now)
 	n.env.Disk.Sync()
-	if n.health.tick(now, n.log.working(now) && !n.fleet.marooned, n.log.full()) {
-		n.hurryReview()
-	}
+	n.beat()
 	n.rouseSpares(lastTick)
 	n.review()
 	n.tickTakeovers()
+}
+
+// beat tells the health table how the log is doing, and sends the heartbeats that are due.
+func (n *Node) beat() {
+	n.env.Health.SetTrouble(health.StalledLog, !n.log.working(n.now))
+	due, changed := n.env.Health.Beats(n.run, n.log.full(), n.now)
+	for _, b := range due {
+		n.env.Network.Beat(b.To, b.Heartbeat)
+	}
+	if changed {
+		n.hurryReview()
+	}
 }
 
 // Stop ends every tenure, ahead of the node's own end.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
@@ -34,10 +35,11 @@ const (
 
 // judge weighs a lease that has the given members. own is this worker's replica under it, if any.
 func (n *Node) judge(members []lease.Member, own *replica) verdict {
-	writer := n.health.watch(members[0].Node)
-	since, certain, reachable := writer.downAt, writer.refused || n.fleet.removed[writer.name], false
+	writer := members[0].Node
+	seen := n.env.Health.Watch(writer)
+	since, certain, reachable := seen.Since, seen.Refused || n.fleet.removed[writer], false
 	switch {
-	case n.down(writer.name):
+	case n.down(writer):
 	case own != nil && own.orphaned:
 		since, certain, reachable = own.orphanedAt, true, true
 	default:
@@ -58,8 +60,9 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 			}
 		default:
 			ahead = timing.SecondTurn
-			if standby := n.health.watch(m.Node); !certain && !slices.Contains(standby.accuses, writer.name) {
-				if standby.heardAt > since+heartbeatInterval {
+			standby := n.env.Health.Watch(m.Node)
+			if !certain && !slices.Contains(standby.Accuses, writer) {
+				if standby.HeardAt > since+timing.Heartbeat {
 					return leave // the fault may be ours
 				}
 				result = wait
@@ -109,7 +112,7 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 		case act:
 			return n.asked(t, failover), false
 		case wait:
-			if n.fleet.marooned { // its turn would come to nothing
+			if n.env.Health.Has(health.NoStorage) { // its turn would come to nothing
 				n.answer(t, nil, ErrUnavailable)
 			}
 			return none, t.wanted
@@ -202,9 +205,9 @@ func (k *takeover) decide(state storage.State) {
 	}
 	switch {
 	case v == wait:
-		n.finish(k, n.jitter(heartbeatInterval))
+		n.finish(k, n.jitter(timing.Heartbeat))
 	case v == act && k.yields(promised, head):
-		n.finish(k, n.jitter(min(n.now-t.rivalAt+TickInterval, heartbeatInterval)))
+		n.finish(k, n.jitter(min(n.now-t.rivalAt+TickInterval, timing.Heartbeat)))
 	case v == act && n.cfg.Reopens && head.Exists() && head.Cold() && promised == head.Lease && len(t.replicas) == 0:
 		k.reopen(head)
 	case v == act:

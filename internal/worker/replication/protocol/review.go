@@ -1,6 +1,11 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
+)
 
 const (
 	// reviewInterval is how often every replica is looked over.
@@ -31,7 +36,7 @@ func (n *Node) review() {
 		round.left--
 		r := n.replicas[round.left]
 		switch t := r.tenure; {
-		case t != nil && n.fleet.marooned && len(t.waiters) > 0 && n.now-t.stuckAt > silence:
+		case t != nil && n.env.Health.Has(health.NoStorage) && len(t.waiters) > 0 && n.now-t.stuckAt > timing.Silence:
 			t.Stop() // C6: without storage it can neither replace its standbys nor learn of a successor
 		case t != nil:
 			t.review()
@@ -51,7 +56,7 @@ func (n *Node) startRound() {
 	n.round = round{left: len(n.replicas), pace: pace, startAt: n.now + reviewInterval}
 	n.reviewLosses()
 	for _, name := range n.fleet.buddies {
-		n.health.watch(name)
+		n.env.Health.Watch(name)
 	}
 	for _, r := range n.log.reclaim(n.replicas) {
 		if r.tenure != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -75,7 +76,7 @@ func (s *script) restart(name string) {
 	}
 	s.starts++
 	w.Node = New(Config{Name: name, Domain: name, Directory: w.directory, Standbys: 2, LogLimit: 1 << 20, Rand: rand.New(rand.NewPCG(s.starts, 0))},
-		Env{w, w, scriptedHeads{w}, w}, &found, Offset(len(w.entries)))
+		Env{w, w, scriptedHeads{w}, w, health.New(name, nil)}, &found, Offset(len(w.entries)))
 	w.synced = len(w.entries)
 	w.Synced(Offset(w.synced))
 	var fleet []Worker
@@ -164,9 +165,9 @@ func (w *scripted) Send(to string, m Message) bool {
 	return true
 }
 
-func (w *scripted) Beat(to string, h Heartbeat) {
+func (w *scripted) Beat(to string, h health.Heartbeat) {
 	if peer := w.script.workers[to]; peer != nil && w.script.beats {
-		peer.later(func() { peer.ReceiveHeartbeat(w.name, &h) })
+		peer.later(func() { peer.env.Health.Hear(w.name, h) })
 	}
 }
 

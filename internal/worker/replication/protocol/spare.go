@@ -21,7 +21,7 @@ func (t *Tenure) firstStandby() *stream {
 func (t *Tenure) spare(s *stream) bool {
 	first, log := t.firstStandby(), &t.node.log
 	return s != first && !t.node.fleet.slow[t.node.cfg.Name] && t.serving() && !first.lost && first.sent >= s.sent &&
-		first.peer != nil && !first.peer.down && !first.peer.late && t.node.now-log.progressAt <= TickInterval
+		t.node.now-log.progressAt <= TickInterval && first.watched && t.node.env.Health.Prompt(first.node)
 }
 
 // rely has a waiting answer looked after, if a spare may be taking its time.
@@ -67,9 +67,7 @@ func (n *Node) rouseSparesOf(stuck func(*Tenure) bool) {
 }
 
 func (t *Tenure) rouseSpares() {
-	if first := t.firstStandby(); first.peer != nil {
-		first.peer.late = true
-	}
+	t.node.env.Health.SetLagging(t.firstStandby().node, true)
 	for _, s := range t.standbys {
 		if s.unhurried {
 			t.probe(s)

@@ -52,10 +52,10 @@ func (n *Node) onAttach(from string, m *Message) {
 		}
 		r = n.mint(t, m.Lease, from, m.Base, n.byID[m.To], m.End.TXID)
 		r.writerID, r.partners = m.From, []partner{{from, m.Round}}
-		n.health.trust(from)
+		n.env.Health.Trust(from)
 		t.loss = nil // its writer has got past T2
 	}
-	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.health.start, Directory: n.cfg.Directory})
+	n.send(from, Message{Kind: Attached, To: m.From, From: r.id, End: r.end(), Round: n.run, Directory: n.cfg.Directory})
 }
 
 func (n *Node) onAppend(from string, m *Message) {
@@ -117,9 +117,9 @@ func (n *Node) onGone(m *Message) {
 
 // reviewStandby asks after the writer whenever there is reason to doubt that it still writes (L4).
 func (n *Node) reviewStandby(r *replica) {
-	writer := n.health.watch(r.writer)
+	writer := n.env.Health.Watch(r.writer)
 	doubt := r.state != open && n.now-r.closedAt >= reviewInterval || r.members == nil && r.heardAt < n.now
-	if !writer.down && !r.orphaned && (doubt || writer.startedAt > r.heardAt || n.now-r.heardAt > quietLink) {
+	if !writer.Down && !r.orphaned && (doubt || writer.StartedAt > r.heardAt || n.now-r.heardAt > quietLink) {
 		n.check(r, false)
 	}
 }

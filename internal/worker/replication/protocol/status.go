@@ -41,8 +41,8 @@ type Status struct {
 // Status counts what the node holds. Its cost grows with the number of replicas.
 func (n *Node) Status() Status {
 	s := Status{
-		Peers: len(n.health.peers), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
-		Start: n.health.start, Needs: map[string]uint64{},
+		Peers: n.env.Health.Partners(), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
+		Start: n.run, Needs: map[string]uint64{},
 	}
 	for _, t := range n.waiting {
 		if t.loss != nil {

@@ -12,7 +12,7 @@ import (
 // keeps up. Once it lags they are read back from the log, one batch for each acknowledgement.
 type stream struct {
 	node        string
-	peer        *peer             // as of the last review; nil before the first
+	watched     bool              // since its first review
 	prior       lease.ReplicaID   // its replica under the lease before, if any
 	replica     lease.ReplicaID   // 0 until it has attached
 	directory   lease.DirectoryID // that holds that replica
@@ -122,8 +122,8 @@ func (t *Tenure) onAck(s *stream, m *Message) {
 		t.lose(s) // it has stored something other than what we appended
 		return
 	}
-	if s.peer != nil && m.Base.TXID > s.acked {
-		s.peer.late = false
+	if m.Base.TXID > s.acked {
+		t.node.env.Health.SetLagging(s.node, false)
 	}
 	s.acked, s.heardAt = max(s.acked, m.Base.TXID), t.node.now
 	s.sent = max(s.sent, s.acked)
@@ -144,10 +144,11 @@ func (t *Tenure) lose(s *stream) {
 
 // reviewStream asks how far a standby is, if it is behind, has restarted or has long been quiet.
 func (t *Tenure) reviewStream(s *stream) {
-	s.peer = t.node.health.watch(s.node)
+	peer := t.node.env.Health.Watch(s.node)
+	s.watched = true
 	quiet := t.node.now - s.heardAt
 	behind := s.acked < t.own.last() && t.node.now-max(s.heardAt, s.busyAt) >= reviewInterval/2
-	if s.replica != 0 && !s.lost && !s.peer.down && (behind || s.peer.startedAt > s.heardAt || quiet > quietLink) {
+	if s.replica != 0 && !s.lost && !peer.Down && (behind || peer.StartedAt > s.heardAt || quiet > quietLink) {
 		t.probe(s)
 	}
 }

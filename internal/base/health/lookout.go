@@ -1,0 +1,46 @@
+package health
+
+import (
+	"time"
+
+	"paddock/internal/base/timing"
+)
+
+// A Lookout answers questions from a table, and sends the probes that keep the answers fresh. The
+// transport has one, and so has each simulated worker. No method blocks.
+type Lookout struct {
+	Table *Table
+	Clock func() time.Duration
+	Ping  func(node string) // asks the node for an answer at once, whatever the table's budget
+}
+
+// Probe asks a node for a sign of life, unless it gave one, or was asked, within gap.
+func (l Lookout) Probe(node string, gap time.Duration) {
+	if l.Table.Probe(node, gap, l.Clock()) {
+		l.Ping(node)
+	}
+}
+
+// Reachable is [Table.Reachable]. Asking about a node that isn't has it tried again.
+func (l Lookout) Reachable(node string) bool {
+	if l.Table.Reachable(node) {
+		return true
+	}
+	l.Probe(node, timing.Probe)
+	return false
+}
+
+// Late says whether a node has left a probe unanswered for longer than a healthy one would, or says
+// that it can't do its job. Asking sends a probe.
+func (l Lookout) Late(node string) bool {
+	l.Probe(node, timing.Probe/2)
+	return l.Table.Absent(node, timing.Probe, l.Clock())
+}
+
+// KnownLate is Late, but sends no first probe.
+func (l Lookout) KnownLate(node string) bool {
+	return l.Table.Absent(node, timing.Probe, l.Clock()) && l.Late(node)
+}
+
+// Congested is [Table.Congested].
+func (l Lookout) Congested() bool { return l.Table.Congested(l.Clock()) }
