@@ -179,7 +179,6 @@ func (b *Binding) bind(ctx context.Context) error {
 	b.storage.Bind(b.id)
 	n.peers.SetCluster(peerCluster(b.id))
 	n.change(func() { n.self.Storage = found.ID })
-	signal(n.session.news) // until the others hear of it, they take this worker for down
 	signal(n.session.news)
 	return nil
 }

@@ -154,8 +154,8 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 			p.reach = silent
 			silenced++
 		}
-		if now-max(p.probedAt, p.answeredAt) > calmAfter {
-			continue
+		if now-max(p.probedAt, p.answeredAt) > calmAfter || p.overdue(now) > timing.StormSilence {
+			continue // nobody waits for it, or it is gone rather than slow
 		}
 		recent++
 		if max(p.overdue(now), p.roundTrip) > timing.Probe {
@@ -173,5 +173,5 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 func (t *Table) Congested(now time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return now < t.congestedUntil
+	return now < t.congestedUntil && !t.Has(anyTrouble) // a marooned worker finds many nodes late, and must ask others
 }

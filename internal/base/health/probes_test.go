@@ -55,3 +55,25 @@ func TestProbesOfAllNodesShareOneBudget(t *testing.T) {
 		t.Errorf("%d probes in 10 s, want about 200 a second", probes)
 	}
 }
+
+func TestLosingStoresAndCoordinatorsIsNoLastingCongestion(t *testing.T) {
+	table := New("self", nil)
+	congestedAt := func(now time.Duration) bool {
+		for i := range congestedDomains {
+			table.Probe(fmt.Sprint(i), 0, now)
+		}
+		table.Review(now)
+		return table.Congested(now)
+	}
+	if congestedAt(0) || !congestedAt(time.Second) {
+		t.Fatal("at first they should look congested")
+	}
+	table.SetTrouble(Marooned, true)
+	if congestedAt(2 * time.Second) {
+		t.Error("a marooned worker blames the network")
+	}
+	table.SetTrouble(Marooned, false)
+	if congestedAt(timing.StormSilence + time.Second) {
+		t.Error("nodes that are gone count as slow")
+	}
+}
