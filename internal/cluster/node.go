@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
 )
 
@@ -37,6 +38,7 @@ type Node struct {
 	view    feed[View]
 
 	overloaded atomic.Bool // in the current window of the vitals
+	trials     chan health.Trial
 
 	// Versions of the record: the last that etcd announced, and the last that this node wrote.
 	announcedRecord, writtenRecord atomic.Uint64
@@ -66,6 +68,7 @@ func Join(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: c, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
+	n.trials = make(chan health.Trial)
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}

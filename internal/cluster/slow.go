@@ -21,14 +21,41 @@ func (n *Node) Fellows() (names []string) {
 	return names
 }
 
-// Typical returns the typical vitals of the node's fellows.
-func (n *Node) Typical() health.Vitals {
-	return health.Typical(n.peers.Health().VitalsOf(n.Fellows(), n.peers.Now()))
+// comparePeers sums up the vitals of the node's fellows.
+func (n *Node) comparePeers() health.Peers {
+	fellows := n.Fellows()
+	peers := health.Summarize(n.peers.Health().VitalsOf(fellows, n.peers.Now()))
+	if n.config.Role != Worker || len(fellows) == 0 {
+		return peers
+	}
+	for _, m := range n.View().Members {
+		if m.Role == Worker && m.State == Up && m.Domain == n.config.Domain {
+			peers.Extra += 1 / float64(len(fellows))
+		}
+	}
+	return peers
 }
 
+// Trials says at the start of a window what a slow worker is to do in it.
+func (n *Node) Trials() <-chan health.Trial { return n.trials }
+
 func (n *Node) judgeSelf(judge *health.Judge) {
+	own, peers := *n.peers.Health().Vitals(), n.comparePeers()
+	n.announceSpeed(judge.Observe(own, peers, n.peers.Now()))
+	trial, due := judge.Trial(peers)
+	n.config.Logger.Debug("vitals", "own", own, "typical", peers.Typical, "upper", peers.Upper, "trial", due)
+	if !due {
+		return
+	}
+	select {
+	case n.trials <- trial:
+	default: // it isn't out, so its tenants try it
+	}
+}
+
+// announceSpeed tells the others if the node has turned slow, and why, or is no longer.
+func (n *Node) announceSpeed(why string) {
 	self, view := n.member(), n.View()
-	why := judge.Observe(*n.peers.Health().Vitals(), n.Typical(), n.peers.Now())
 	var turn uint64
 	switch {
 	case (why == "") == (self.Slow == ""):
@@ -52,8 +79,8 @@ func (n *Node) judgeSelf(judge *health.Judge) {
 //
 // A large fleet keeps nine tenths. Where more are slow, the load is the likely cause, and the others would be next.
 func takeOutSlow(members []Member) {
-	var working, slow []*Member
-	running := 0
+	var slow []*Member
+	running, working, inDomain := 0, 0, map[string]int{}
 	for i := range members {
 		m := &members[i]
 		if m.Role != Worker || !m.Up() {
@@ -61,7 +88,8 @@ func takeOutSlow(members []Member) {
 		}
 		running++
 		if m.State == Up {
-			working = append(working, m)
+			working++
+			inDomain[m.Domain]++
 		}
 		if m.State == Up && m.Slow != "" {
 			slow = append(slow, m)
@@ -69,20 +97,17 @@ func takeOutSlow(members []Member) {
 	}
 	slices.SortStableFunc(slow, func(a, b *Member) int { return cmp.Compare(a.SlowTurn, b.SlowTurn) })
 	const smallFleetOut = 10
-	room := max(smallFleetOut, running/10)
+	fewest := max(working-max(smallFleetOut, running/10), (2*running+2)/3)
+	domains := len(inDomain)
 	for _, m := range slow {
-		var domains []string
-		for _, other := range working {
-			if other != m && other.State == Up {
-				domains = append(domains, other.Domain)
-			}
+		left := domains
+		if inDomain[m.Domain] == 1 {
+			left--
 		}
-		if room == 0 || 3*len(domains) < 2*running {
-			return
-		}
-		if health.Domains(domains) >= 2 {
-			m.State = Slow
-			room--
+		if working > fewest && left >= 2 {
+			m.State, domains = Slow, left
+			working--
+			inDomain[m.Domain]--
 		}
 	}
 }

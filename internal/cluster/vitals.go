@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"net/netip"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
@@ -24,26 +26,54 @@ type usage struct {
 	at        time.Time
 	cpu       time.Duration
 	diskBytes int64
+	machine   procfs.CPUStat
 	peer.Traffic
 }
 
 func (n *Node) usage() usage {
 	var r syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for a bad argument
-	return usage{time.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), 512 * (r.Inblock + r.Oublock), n.peers.Traffic()}
+	return usage{time.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), 512 * (r.Inblock + r.Oublock), n.machineCPU(), n.peers.Traffic()}
+}
+
+// machineCPU returns how the machine has spent its time, or zeros if that says nothing of the room for
+// more tenants: in a cluster on one machine, moving them adds no load to it.
+func (n *Node) machineCPU() procfs.CPUStat {
+	if addr, err := netip.ParseAddrPort(n.member().Addr); err == nil && addr.Addr().IsLoopback() {
+		return procfs.CPUStat{}
+	}
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.CPUStat{}
+	}
+	stat, _ := fs.Stat() // zeros if it is hidden
+	return stat.CPUTotal
+}
+
+// machineBusy counts time that the machine's host took, but not that of processes which yield to all others.
+func (u usage) machineBusy(before usage) float64 {
+	used := func(s procfs.CPUStat) float64 { return s.User + s.System + s.IRQ + s.SoftIRQ + s.Steal }
+	free := func(s procfs.CPUStat) float64 { return s.Idle + s.Iowait + s.Nice }
+	busy, idle := used(u.machine)-used(before.machine), free(u.machine)-free(before.machine)
+	if busy <= 0 {
+		return 0
+	}
+	return busy / (busy + max(idle, 0))
 }
 
 func (u usage) since(before usage) health.Vitals {
 	seconds := u.at.Sub(before.at).Seconds()
+	cores := (u.cpu - before.cpu).Seconds() / seconds
 	return health.Vitals{
-		Cores:     (u.cpu - before.cpu).Seconds() / seconds / float64(threads.Cores()),
+		Busy:      max(u.machineBusy(before), cores/float64(threads.Cores())),
+		Cores:     cores,
 		DiskBytes: float64(u.diskBytes-before.diskBytes) / seconds,
 		NetBytes:  float64(u.Bytes-before.Bytes) / seconds,
 		Loss:      float64(u.Resent-before.Resent) / float64(max(u.Packets-before.Packets, fewestPackets)),
 	}
 }
 
-// NoteOverload says that the node is asked for more than it can serve. Its waits are then no sign of a slow machine.
+// NoteOverload says that the node is asked for more than it can serve. It then has no room for another's tenants.
 func (n *Node) NoteOverload() { n.overloaded.Store(true) }
 
 // takeVitals tells the health table how long the process waits for a core, and what it uses.
@@ -56,7 +86,7 @@ func (n *Node) takeVitals() {
 			now := n.usage()
 			vitals := now.since(before)
 			if n.overloaded.Swap(false) {
-				vitals.Cores = 1 // all that it can get, which on a shared machine may be less than it counts
+				vitals.Busy = 1
 			}
 			table.EndWindow(vitals, length)
 			before = now
@@ -81,4 +111,7 @@ func (n *Node) registerVitals() {
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_health_packet_loss_ratio", Help: "The share of its packets to other nodes that this node sent again, in the last second.",
 	}, func() float64 { return table.Vitals().Loss }))
+	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "paddock_health_busy_ratio", Help: "The share of this node's machine that was in use in the last second, or 1 if requests had to queue.",
+	}, func() float64 { return table.Vitals().Busy }))
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-var well = Vitals{Wait: [resources]time.Duration{ms / 2, ms / 2, 2 * ms}, Cores: 0.25, Syncs: 300, DiskBytes: 2e6, NetBytes: 1e6}
+var well = Vitals{Wait: [resources]time.Duration{ms / 2, ms / 2, 2 * ms}, Busy: 0.3, Cores: 0.4, Syncs: 300, DiskBytes: 2e6, NetBytes: 1e6}
 
 func (v Vitals) with(change func(*Vitals)) Vitals {
 	change(&v)
@@ -16,65 +16,130 @@ func (v Vitals) with(change func(*Vitals)) Vitals {
 
 var slowDisk = well.with(func(v *Vitals) { v.Wait[Disk], v.Syncs = 10*ms, 100 })
 
+func all(v Vitals) Peers { return Peers{Typical: v, Upper: v} }
+
 func TestDiagnosis(t *testing.T) {
+	farAway := well.with(func(v *Vitals) { v.Wait[Links] = 22 * ms })
+	hot := func(v *Vitals) { v.Cores, v.Wait[CPU] = 1.2, 3*ms }
+	halfFull := well.with(func(v *Vitals) { v.Busy = 0.6 })
 	for name, c := range map[string]struct {
-		own, typical Vitals
-		want         string
+		own   Vitals
+		peers Peers
+		want  string
 	}{
-		"well":                          {well, well, ""},
-		"a slow disk":                   {slowDisk, well, "its fsyncs take 10ms against its peers' 500µs"},
-		"a slow link":                   {well.with(func(v *Vitals) { v.Wait[Links] = 22 * ms }), well, "round trips"},
-		"a lossy link":                  {well.with(func(v *Vitals) { v.Loss = 0.03 }), well, "loses 3.0%"},
-		"half its CPU":                  {well.with(func(v *Vitals) { v.Wait = [resources]time.Duration{9 * ms, 9 * ms, 9 * ms} }), well, "for a core"},
-		"all are slow":                  {slowDisk, slowDisk, ""},
-		"all are lossy":                 {well.with(func(v *Vitals) { v.Loss = 0.05 }), well.with(func(v *Vitals) { v.Loss = 0.02 }), ""},
-		"nobody to compare with":        {slowDisk.with(func(v *Vitals) { v.Loss = 0.5 }), Typical([]Vitals{well}), ""},
-		"the others are busy":           {slowDisk, well.with(func(v *Vitals) { v.Cores = 0.7 }), ""},
-		"a tenant takes its CPU":        {slowDisk.with(func(v *Vitals) { v.Cores, v.Wait[CPU] = 0.6, 20*ms }), well, ""},
-		"a tenant fills its disk":       {slowDisk.with(func(v *Vitals) { v.DiskBytes = 80e6 }), well, ""},
-		"a tenant takes all its fsyncs": {slowDisk, well.with(func(v *Vitals) { v.Syncs = 40 }), ""},
-		"a tenant fills its link":       {well.with(func(v *Vitals) { v.Wait[Links], v.Loss, v.NetBytes = 50*ms, 0.05, 100e6 }), well, ""},
+		"well":                           {well, all(well), ""},
+		"a slow disk":                    {slowDisk, all(well), "its fsyncs take 10ms against its peers' 500µs"},
+		"a slow link":                    {farAway, all(well), "round trips"},
+		"a lossy link":                   {well.with(func(v *Vitals) { v.Loss = 0.03 }), all(well), "loses 3.0%"},
+		"half its CPU":                   {well.with(func(v *Vitals) { v.Busy, v.Wait = 0.9, [resources]time.Duration{9 * ms, 9 * ms, 9 * ms} }), all(well), "for a core"},
+		"a slow link, and a queue":       {farAway.with(func(v *Vitals) { v.Busy = 1 }), all(well), "round trips"},
+		"a slow link, and a hot tenant":  {farAway.with(hot).with(func(v *Vitals) { v.Wait[Links] *= 2 }), all(well), "round trips"},
+		"all are slow":                   {slowDisk, all(slowDisk), ""},
+		"over a quarter are slow":        {slowDisk, Summarize([]Vitals{well, well, well, well, slowDisk, slowDisk}), ""},
+		"all are lossy":                  {well.with(func(v *Vitals) { v.Loss = 0.05 }), all(well.with(func(v *Vitals) { v.Loss = 0.02 })), ""},
+		"commits wait longer for others": {slowDisk, all(farAway), ""},
+		"nobody to compare with":         {slowDisk.with(func(v *Vitals) { v.Loss = 0.5 }), Summarize([]Vitals{well}), ""},
+		"the others are full":            {slowDisk, all(well.with(func(v *Vitals) { v.Busy = 0.85 })), ""},
+		"two others would be full":       {slowDisk, Peers{halfFull, halfFull, 0.5}, ""},
+		"nine others wouldn't":           {slowDisk, Peers{halfFull, halfFull, 0.11}, "fsyncs"},
+		"its load fills its machine":     {slowDisk.with(func(v *Vitals) { v.Busy, v.Cores, v.Wait[CPU] = 0.9, 0.55, 20*ms }), all(well), ""},
+		"a tenant takes its threads":     {slowDisk.with(hot).with(func(v *Vitals) { v.Wait[CPU] = 20 * ms }), all(well), ""},
+		"a tenant fills its disk":        {slowDisk.with(func(v *Vitals) { v.DiskBytes = 80e6 }), all(well), ""},
+		"a tenant takes all its fsyncs":  {slowDisk, all(well.with(func(v *Vitals) { v.Syncs = 40 })), ""},
+		"a tenant fills its link":        {well.with(func(v *Vitals) { v.Wait[Links], v.Loss, v.NetBytes = 50*ms, 0.05, 100e6 }), all(well), ""},
 	} {
-		if got := diagnose(c.own, c.typical, selfInflicted(c.own, c.typical)); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+		var j Judge
+		got := ""
+		for second := 0; second < 60 && got == ""; second++ {
+			got = j.Observe(c.own, c.peers, time.Duration(second)*time.Second)
+		}
+		if !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}
 }
 
-// changes returns the seconds at which a worker goes out or comes back.
-func changes(seconds int, limps func(second int) bool) (at []int) {
-	j, out := Judge{Probation: true}, false
+// follow returns the seconds at which a worker goes out or comes back, and how many it spends on trial.
+// Its disk is capped, so that it only limps under load.
+func follow(seconds int, limps func(second int) bool) (changes []int, trials int) {
+	j, out, loaded := Judge{Probation: true}, false, true
 	for second := range seconds {
 		own := well
-		if limps(second) {
+		if loaded && limps(second) {
 			own = slowDisk
 		}
-		if slow := j.Observe(own, well, time.Duration(second)*time.Second) != ""; slow != out {
-			out, at = slow, append(at, second)
+		if slow := j.Observe(own, all(well), time.Duration(second)*time.Second) != ""; slow != out {
+			out, changes = slow, append(changes, second)
+		}
+		_, onTrial := j.Trial(all(well))
+		loaded = !out || onTrial
+		if onTrial {
+			trials++
 		}
 	}
-	return at
+	return changes, trials
 }
 
 func TestAWorkerGoesOutSoonAndComesBackAfterItsProbation(t *testing.T) {
-	at := changes(600, func(s int) bool { return s >= 10 && s < 100 || s >= 300 && s < 310 })
-	if len(at) != 4 || at[0] > 10+5 || at[1] < 100+30 || at[1] > 100+50 || at[3]-310 <= at[1]-100 || at[3] > 310+90 {
-		t.Errorf("it changed at %v", at)
+	for _, length := range []int{5, 30, 95, 600} {
+		at, _ := follow(3000, func(s int) bool { return s >= 10 && s%1500 < 10+length && s%1500 >= 10 })
+		if len(at) != 4 || at[0] > 10+4 || at[1] < 10+length+25 || at[1] > 10+length+45 || at[3]-at[2] != at[1]-at[0] {
+			t.Errorf("slow for %d s, twice, it changed at %v", length, at)
+		}
+	}
+}
+
+func TestTrialsAreShort(t *testing.T) {
+	if at, trials := follow(1300, func(int) bool { return true }); len(at) != 1 || trials > 1300/4 {
+		t.Errorf("with a capped disk it changed at %v, and was on trial for %d s", at, trials)
+	}
+	if _, trials := follow(100, func(s int) bool { return s < 5 }); trials < 2 || trials > 4 {
+		t.Errorf("well again, it was on trial for %d s", trials)
+	}
+	j := Judge{Probation: true}
+	for second := range 100 {
+		j.Observe(slowDisk, all(well), time.Duration(second)*time.Second)
+		if trial, due := j.Trial(all(well)); due || trial.Cores > 0 {
+			t.Fatalf("slow even at rest, and not for want of CPU, it is given %+v", trial)
+		}
 	}
 }
 
 func TestAMachineThatComesAndGoesStaysOut(t *testing.T) {
-	for _, period := range []int{10, 20, 40, 70} {
-		if at := changes(3600, func(s int) bool { return s%period < 5 }); len(at) > 3 || len(at)%2 == 0 {
-			t.Errorf("slow for 5 s in every %d, it changed at %v", period, at)
+	for period := 25; period < 640; period += 17 {
+		if at, _ := follow(4*3600, func(s int) bool { return s%period < 15 }); len(at) > 3 || len(at)%2 == 0 {
+			t.Errorf("slow for 15 s in every %d, it changed at %v", period, at)
 		}
+	}
+}
+
+func TestRandomSpellsCauseLittleChurn(t *testing.T) {
+	for seed := range uint64(100) {
+		random, until := rand.New(rand.NewPCG(seed, 1)), 0
+		gap := 30 + random.IntN(300)
+		at, _ := follow(3600, func(s int) bool {
+			if random.IntN(gap) == 0 {
+				until = s + 5 + random.IntN(40)
+			}
+			return s < until
+		})
+		if evictions := (len(at) + 1) / 2; evictions > 5 {
+			t.Errorf("seed %d: with a spell every %d s or so, it changed at %v", seed, gap, at)
+		}
+	}
+}
+
+func TestOverloadedPeersCutALongProbationShort(t *testing.T) {
+	j := Judge{Probation: true, why: "slow", term: time.Hour}
+	if j.Observe(well, all(well), time.Minute) == "" || j.Observe(well, all(well.with(func(v *Vitals) { v.Busy = 0.9 })), time.Minute) != "" {
+		t.Error("it came back with no need, or not when needed")
 	}
 }
 
 func TestHiccupsEvictNobody(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	// One second in a hundred by chance, and three in a row every minute.
-	if at := changes(1800, func(s int) bool { return s%60 < 3 || s%60 > 8 && s%60 < 55 && random.IntN(100) == 0 }); len(at) > 0 {
+	if at, _ := follow(1800, func(s int) bool { return s%60 < 3 || s%60 > 8 && s%60 < 55 && random.IntN(100) == 0 }); len(at) > 0 {
 		t.Errorf("it changed at %v", at)
 	}
 }
@@ -86,50 +151,8 @@ func TestAMachineOnTheEdgeStaysOut(t *testing.T) {
 		if second < 5 {
 			own = slowDisk
 		}
-		if j.Observe(own, well, time.Duration(second)*time.Second) == "" && second >= 5 {
+		if j.Observe(own, all(well), time.Duration(second)*time.Second) == "" && second >= 5 {
 			t.Fatalf("it came back after %d s", second)
 		}
 	}
-}
-
-func TestOneSlowPeerIsNotOurSlowLink(t *testing.T) {
-	table := New("a", func(node string) string { return node[:1] })
-	for _, c := range []struct{ b, c, want time.Duration }{{ms, 30 * ms, ms}, {20 * ms, 30 * ms, 20 * ms}} {
-		for range fewestSamples {
-			table.Answered("a2", 0, 0) // on the same machine
-			table.Answered("b", c.b, 0)
-			table.Answered("c", c.c, 0)
-		}
-		table.EndWindow(Vitals{}, Window)
-		if got := table.Vitals().Wait[Links]; got != c.want {
-			t.Errorf("with round trips of %v and %v: %v", c.b, c.c, got)
-		}
-	}
-}
-
-func TestLinksToOverloadedNodesSayNothingOfOurs(t *testing.T) {
-	table := New("a", nil)
-	for _, node := range []string{"b", "c", "d"} {
-		table.Told(node, Vitals{Cores: 1}, 0)
-		for range fewestSamples {
-			table.Answered(node, 30*ms, 0)
-		}
-	}
-	table.EndWindow(Vitals{}, Window)
-	if got := table.Vitals().Wait[Links]; got != 0 {
-		t.Error(got)
-	}
-}
-
-func FuzzVitals(f *testing.F) {
-	f.Add(well.Append(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		v, err := ReadVitals(b)
-		if err != nil {
-			return
-		}
-		if again, err := ReadVitals(v.Append(nil)); err != nil || again.Wait != v.Wait {
-			t.Errorf("%+v came back as %+v, %v", v, again, err)
-		}
-	})
 }

@@ -30,15 +30,18 @@ type Vitals struct {
 
 	Wait [resources]time.Duration // 0 where there was too little to measure
 	Loss float64                  // the share of its packets that it had to send again
+	// Busy is the share of its machine's cores in use, or of those that it may use if that is more. It is 1
+	// if requests had to queue.
+	Busy float64
 
 	// What it asked of the resources.
-	Cores               float64 // the share of its cores that it used
+	Cores               float64 // that it kept busy
 	Syncs               float64 // a second
 	DiskBytes, NetBytes float64 // a second
 }
 
 func (v *Vitals) rates() []*float64 {
-	return []*float64{&v.Loss, &v.Cores, &v.Syncs, &v.DiskBytes, &v.NetBytes}
+	return []*float64{&v.Loss, &v.Busy, &v.Cores, &v.Syncs, &v.DiskBytes, &v.NetBytes}
 }
 
 // Append encodes the vitals onto b.

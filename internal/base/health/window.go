@@ -24,7 +24,7 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 	for node, p := range t.peers {
 		enough := p.roundTrips.count >= fewestSamples
 		p.link = cmp.Or(p.roundTrips.take(1), p.link)
-		strainedEnd := p.told.Cores > strained || p.told.Wait[CPU] > slowExcess // it would be slow over any link
+		strainedEnd := p.told.Busy > strained // it would be slow over any link
 		if enough && !strainedEnd && t.domainOf(node) != t.domainOf(t.self) {
 			links = append(links, p.link)
 		}
@@ -49,13 +49,4 @@ func (t *Table) VitalsOf(nodes []string, now time.Duration) (all []Vitals) {
 		}
 	}
 	return all
-}
-
-// median returns the lower one, so that of two nodes one slow one doesn't make the figure.
-func median[T cmp.Ordered](values []T) (m T) {
-	if len(values) == 0 {
-		return m
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
 }

@@ -43,7 +43,7 @@ func Run(ctx context.Context, c Config) {
 		var tasks sync.WaitGroup
 		tasks.Go(func() {
 			moves.Add(float64(c.Evict(spell)))
-			tasks.Go(func() { c.exercise(spell) })
+			tasks.Go(func() { c.standTrials(spell) })
 			// A move may have failed, and a stale route or a failover may bring a tenant.
 			for ctxtime.Sleep(spell, evictEvery) {
 				moves.Add(float64(c.Evict(spell)))

@@ -1,0 +1,177 @@
+package health
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// A fleet is a model of workers on unequal machines. Waits grow as a queue's do, and those at work
+// share the load of those that are out, so that evictions can feed an overload.
+type fleet struct {
+	random     *rand.Rand
+	perMachine int
+	load       float64 // how busy the typical machine is with all at work
+	machines   []machine
+	workers    []worker
+	harm       func(machine int, v *Vitals)
+	now        time.Duration
+	evicted    map[int]time.Duration // when each worker first went out
+}
+
+type machine struct {
+	cost float64            // the CPU that it needs for the same work
+	lag  [resources]float64 // its waits, beside another's that is as busy
+}
+
+type worker struct {
+	Judge
+	buddies []int
+	out     bool
+	told    Vitals
+}
+
+var fleetSizes = [][2]int{{3, 1}, {4, 1}, {10, 1}, {10, 3}, {100, 3}, {100, 10}} // machines, and workers on each
+
+// eachFleet runs a test on several fleets of each size, and fewer of the large ones.
+func eachFleet(t *testing.T, test func(*testing.T, *fleet)) {
+	t.Helper()
+	for _, size := range fleetSizes {
+		for seed := range uint64(max(60/(size[0]*size[1]), 1)) {
+			t.Run(fmt.Sprintf("%dx%d seed %d", size[0], size[1], seed), func(t *testing.T) { test(t, newFleet(seed, size[0], size[1])) })
+		}
+	}
+}
+
+func newFleet(seed uint64, machines, perMachine int) *fleet {
+	f := &fleet{random: rand.New(rand.NewPCG(seed, uint64(machines))), perMachine: perMachine, evicted: map[int]time.Duration{}}
+	for range machines {
+		f.machines = append(f.machines, machine{f.vary(0.1), [resources]float64{f.vary(0.25), f.vary(0.25), f.vary(0.1)}})
+	}
+	for i := range machines * perMachine {
+		w := worker{Judge: Judge{Probation: true}}
+		for _, m := range f.random.Perm(machines) {
+			if m != i/perMachine && len(w.buddies) < 8 {
+				w.buddies = append(w.buddies, m*perMachine+f.random.IntN(perMachine))
+			}
+		}
+		f.workers = append(f.workers, w)
+	}
+	return f
+}
+
+// vary returns a log-normal factor.
+func (f *fleet) vary(sigma float64) float64 { return math.Exp(sigma * f.random.NormFloat64()) }
+
+func (f *fleet) atWork() (byMachine []int, total int) {
+	byMachine = make([]int, len(f.machines))
+	for i, w := range f.workers {
+		if !w.out {
+			byMachine[i/f.perMachine]++
+			total++
+		}
+	}
+	return byMachine, total
+}
+
+func (f *fleet) measure(m int, share float64) Vitals {
+	busy := min(f.machines[m].cost*share*f.vary(0.05), 1)
+	v := well
+	v.Busy, v.Cores = busy, 4*busy/float64(f.perMachine)*f.vary(0.1) // half of eight cores' time goes to the network
+	for r := range v.Wait {
+		v.Wait[r] = time.Duration(float64(v.Wait[r]) * f.machines[m].lag[r] * f.vary(0.4) / (1.02 - busy))
+	}
+	if f.harm != nil {
+		f.harm(m, &v)
+	}
+	return v
+}
+
+func (f *fleet) run(length time.Duration) {
+	for end := f.now + length; f.now < end; f.now += Window {
+		byMachine, total := f.atWork()
+		each := f.load / float64(f.perMachine) * float64(len(f.workers)) / float64(total)
+		for i := range f.workers {
+			f.workers[i].told = f.measure(i/f.perMachine, each*float64(byMachine[i/f.perMachine]))
+		}
+		for i := range f.workers {
+			w, here := &f.workers[i], byMachine[i/f.perMachine]
+			told := make([]Vitals, 0, len(w.buddies))
+			for _, b := range w.buddies {
+				if !f.workers[b].out {
+					told = append(told, f.workers[b].told)
+				}
+			}
+			peers := Summarize(told)
+			peers.Extra = float64(here) / float64(total-here)
+			w.out = w.Observe(w.told, peers, f.now) != ""
+			if _, before := f.evicted[i]; w.out && !before {
+				f.evicted[i] = f.now
+			}
+		}
+	}
+}
+
+// longRun is half an hour, or as much of it as a large fleet has time for.
+func (f *fleet) longRun() time.Duration {
+	return min(30*time.Minute, 20000*Window/time.Duration(len(f.workers))+time.Minute)
+}
+
+func TestAHealthyFleetEvictsNobody(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f *fleet) {
+		for _, f.load = range []float64{0.2, 0.5, 0.65} {
+			f.run(f.longRun() / 3)
+		}
+		if len(f.evicted) > 0 {
+			t.Errorf("these went out: %v", f.evicted)
+		}
+	})
+}
+
+func TestAnOverloadedFleetEvictsNobody(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f *fleet) {
+		for _, f.load = range []float64{0.3, 0.7, 0.77, 0.83, 0.9, 1.2, 0.77, 0.3} {
+			f.run(15 * time.Second)
+		}
+		if len(f.evicted) > 0 {
+			t.Errorf("these went out: %v", f.evicted)
+		}
+	})
+}
+
+func TestAFleetThatIsAllSlowEvictsNobody(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f *fleet) {
+		f.load = 0.3
+		for _, r := range Resources {
+			f.harm = func(_ int, v *Vitals) { v.Wait[r] += time.Duration(float64(20*ms) * f.vary(0.5)) }
+			f.run(20 * time.Second)
+		}
+		if len(f.evicted) > 0 {
+			t.Errorf("these went out: %v", f.evicted)
+		}
+	})
+}
+
+func TestOnlyTheSlowMachineGoesOut(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f *fleet) {
+		victim, r := f.random.IntN(len(f.machines)), Resources[f.random.IntN(len(Resources))]
+		f.load = 0.35
+		f.harm = func(m int, v *Vitals) {
+			if m == victim {
+				v.Wait[r] += 20 * ms
+			}
+		}
+		f.run(7 * time.Second)
+		if byMachine, _ := f.atWork(); byMachine[victim] > 0 {
+			t.Errorf("with a slow %v, %d of its workers are still at work", r, byMachine[victim])
+		}
+		f.run(10 * time.Second)
+		f.harm = nil
+		f.run(45 * time.Second)
+		if _, total := f.atWork(); len(f.evicted) != f.perMachine || total != len(f.workers) {
+			t.Errorf("machine %d was slow. These went out: %v. %d are at work now", victim, f.evicted, total)
+		}
+	})
+}

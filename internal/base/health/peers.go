@@ -1,0 +1,144 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// A wait is slow from slowFactor times the typical one, and slowExcess more, at the least.
+	slowFactor = 3
+	slowExcess = 3 * time.Millisecond
+	slowLoss   = 0.01
+
+	// strained is the share of a machine's cores from which its waits grow steeply with its load.
+	strained = 0.8
+)
+
+// Peers sums up the vitals of the nodes that one is compared with.
+type Peers struct {
+	Typical Vitals // the median of each figure
+	Upper   Vitals // and its upper quartile
+	// Extra is how much more work each would have without this node's failure domain, as a share of its own.
+	Extra float64
+}
+
+// Summarize takes each figure over the nodes that have it.
+func Summarize(nodes []Vitals) (p Peers) {
+	if len(nodes) < 2 {
+		return p // of two nodes that differ, either may be the odd one
+	}
+	for _, r := range Resources {
+		var measured []time.Duration
+		for _, v := range nodes {
+			if v.Wait[r] > 0 {
+				measured = append(measured, v.Wait[r])
+			}
+		}
+		p.Typical.Wait[r], p.Upper.Wait[r] = medianAndUpper(measured)
+	}
+	typical, upper := p.Typical.rates(), p.Upper.rates()
+	all := make([]float64, len(nodes))
+	for i := range typical {
+		for j := range nodes {
+			all[j] = *nodes[j].rates()[i]
+		}
+		*typical[i], *upper[i] = medianAndUpper(all)
+	}
+	return p
+}
+
+// medianAndUpper returns the lower median, so that of two nodes one slow one doesn't make it, and the upper quartile.
+func medianAndUpper[T cmp.Ordered](values []T) (median, upper T) {
+	if len(values) == 0 {
+		return median, upper
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2], values[(3*len(values)-1)/4]
+}
+
+// haveRoom says whether the peers could take the node's tenants, and not turn slow themselves.
+func (p Peers) haveRoom() bool { return p.Upper.Busy*(1+p.Extra) <= strained }
+
+// exceeds says whether a wait is slow beside the typical one, if both are known.
+func exceeds(wait, typical time.Duration) bool {
+	return typical > 0 && wait > max(slowFactor*typical, typical+slowExcess)
+}
+
+// limit returns the longest wait that isn't slow. It must be clear of the peers' spread, and of what a
+// whole commit waits for at the slower of them, or a move would gain the tenants little.
+func (p Peers) limit(r Resource) time.Duration {
+	commit := p.Upper.Wait[CPU] + p.Upper.Wait[Disk] + p.Upper.Wait[Links]
+	return max(slowFactor*p.Typical.Wait[r], p.Upper.Wait[r]+max(commit, slowExcess))
+}
+
+// excuse returns the node's vitals without the waits that it brought on itself, by asking far more of
+// its machine than its peers do. Its tenants would only slow down the next node.
+func (p Peers) excuse(own Vitals) Vitals {
+	const (
+		heavyWork    = 0.2      // cores
+		heavyTraffic = 16 << 20 // bytes a second
+		wakeUps      = 4        // that an fsync or a round trip may need
+	)
+	if own.Busy > strained && own.Cores > 1.2*p.Typical.Cores {
+		return Vitals{}
+	}
+	saturated := own.Syncs*own.Wait[Disk].Seconds() > 0.5
+	if own.DiskBytes > 2*p.Typical.DiskBytes+heavyTraffic || saturated && own.Syncs > 1.5*p.Typical.Syncs {
+		own.Wait[Disk] = 0
+	}
+	if own.NetBytes > 2*p.Typical.NetBytes+heavyTraffic {
+		own.Wait[Links], own.Loss = 0, 0
+	}
+	if own.Cores > 1.5*p.Typical.Cores+heavyWork {
+		own.Wait[Disk] -= wakeUps * own.Wait[CPU]
+		own.Wait[Links] -= wakeUps * own.Wait[CPU]
+		own.Wait[CPU] = 0
+	}
+	return own
+}
+
+// Severities say how slow a node was in one window: 0 is like its typical peer, and 1 is the limit.
+type severities struct {
+	wait [resources]float64
+	loss float64
+}
+
+func (s severities) worst() float64 { return max(slices.Max(s.wait[:]), s.loss) }
+
+func (p Peers) compare(own Vitals) (s severities) {
+	for _, r := range Resources {
+		if typical := p.Typical.Wait[r]; typical > 0 {
+			s.wait[r] = float64(own.Wait[r]-typical) / float64(p.limit(r)-typical)
+		}
+	}
+	if p.Typical.Wait[Links] > 0 {
+		s.loss = (own.Loss - p.Typical.Loss) / (max(slowFactor*p.Typical.Loss, 2*p.Upper.Loss) + slowLoss - p.Typical.Loss)
+	}
+	return s
+}
+
+// shortOfCPU says whether a slow node's cores are suspect. A machine that loses them shows that most in
+// its fsyncs, which wait for a core several times.
+func (p Peers) shortOfCPU(own Vitals) bool {
+	return p.Typical.Wait[CPU] > 0 && own.Wait[CPU] > 2*p.Typical.Wait[CPU]
+}
+
+// describe lists a slow node's symptoms for an operator.
+func (p Peers) describe(own Vitals, s severities) string {
+	var symptoms []string
+	what := [resources]string{CPU: "its waits for a core", Disk: "its fsyncs", Links: "its round trips"}
+	for _, r := range Resources {
+		if s.wait[r] > 1 || r == CPU && p.shortOfCPU(own) {
+			const step = 10 * time.Microsecond
+			symptoms = append(symptoms, fmt.Sprintf("%s take %v against its peers' %v", what[r], own.Wait[r].Round(step), p.Typical.Wait[r].Round(step)))
+		}
+	}
+	if s.loss > 1 {
+		symptoms = append(symptoms, fmt.Sprintf("it loses %.1f%% of its packets against its peers' %.1f%%", 100*own.Loss, 100*p.Typical.Loss))
+	}
+	return strings.Join(symptoms, "; ")
+}
