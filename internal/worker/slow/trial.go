@@ -97,7 +97,7 @@ func (c Config) probeFor(ctx context.Context, length, step time.Duration) {
 	others := spreadFrom(c.Node.Peers().Name(), c.Node.Fellows())
 	for end := time.Now().Add(length); time.Now().Before(end) && ctxtime.Sleep(ctx, step); {
 		for _, node := range others {
-			c.Node.Peers().Probe(node, step/2)
+			c.Node.Peers().Ping(node)
 		}
 	}
 }
