@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -91,7 +92,7 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 		return fmt.Errorf("%w: %w", ErrBadGroup, err)
 	}
 	for _, store := range stores {
-		r, err := askReport(ctx, c.stores.peers, store)
+		r, err := c.awaitReport(ctx, store)
 		if err != nil {
 			return fmt.Errorf("%w: start all three stores first: %w", ErrBadGroup, err)
 		}
@@ -105,6 +106,17 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 	}
 	_, err = c.updateMap(ctx, func(m *slots.Map) (*slots.Map, error) { return m.With(stores) })
 	return err
+}
+
+// awaitReport gives a store that runs, but is still opening its directory, the time to do so.
+func (c *Client) awaitReport(ctx context.Context, store string) (r *report, err error) {
+	for range retries.Within(timing.Hold).Tries(ctx) {
+		r, err = askReport(ctx, c.stores.peers, store)
+		if err == nil || !c.stores.peers.Reachable(store) {
+			break
+		}
+	}
+	return r, err
 }
 
 // The states of a store.

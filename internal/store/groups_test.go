@@ -47,6 +47,17 @@ func TestOnlyThreeRunningStoresOfOneGroupCanBeAdded(t *testing.T) {
 	}
 }
 
+func TestAGroupCanBeAddedWhileAStoreIsStarting(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second[:2])
+	starting := r.network.Start(second[2]) // it listens, but serves nothing yet
+	added := make(chan error)
+	go func() { added <- r.AddGroup(t.Context(), second) }()
+	r.await("the first try", func() bool { return len(starting.Health().VitalsOf([]string{"client"}, starting.Now())) > 0 })
+	r.run(starting)
+	must(t, <-added)
+}
+
 func TestAGroupWithNoSlotsNeverSaysThatATenantIsAbsent(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first, second)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage/storagetest"
 )
@@ -51,8 +52,11 @@ func (r *rig) newClient(name string) *Client {
 	return c
 }
 
-func (r *rig) start(name string) {
-	cfg := Config{First: first, Dir: r.path(name), Peers: r.network.Start(name)}
+func (r *rig) start(name string) { r.run(r.network.Start(name)) }
+
+func (r *rig) run(peers *peer.Transport) {
+	name := peers.Name()
+	cfg := Config{First: first, Dir: r.path(name), Peers: peers}
 	cfg.Logger = slog.New(slog.NewTextHandler(r.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("store", name)
 	for _, group := range [][]string{second, third} {
 		if slices.Contains(group, name) {
