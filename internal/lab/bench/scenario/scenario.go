@@ -11,10 +11,13 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/backoff"
+	"paddock/internal/base/timing"
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/load"
 )
@@ -184,16 +187,23 @@ func (s *stage) awaitRedundant(ctx context.Context) {
 	}
 }
 
-// leases returns the sum of the tenants' lease numbers, which grows with every takeover.
+// leases returns the sum of the tenants' lease numbers, which every takeover raises. A lease that began
+// without a late standby is renewed at once to take that in, so it first waits until none lacks one.
 func (s *stage) leases(ctx context.Context, tenants []*bench.Tenant) (sum float64, err error) {
-	each := make([]uint64, len(tenants))
-	err = bench.ForEach(ctx, len(tenants), func(ctx context.Context, i int) error {
-		t, err := s.Admin.ShowTenant(ctx, tenants[i].Name)
-		each[i] = t.Lease
-		return err
-	})
-	for _, lease := range each {
-		sum += float64(lease)
+	shown := make([]api.Tenant, len(tenants))
+	polls := backoff.Policy{First: 50 * time.Millisecond, Last: time.Second, Budget: timing.Promise}
+	for range polls.Tries(ctx) {
+		err = bench.ForEach(ctx, len(tenants), func(ctx context.Context, i int) (err error) {
+			shown[i], err = s.Admin.ShowTenant(ctx, tenants[i].Name)
+			return err
+		})
+		uneven := slices.ContainsFunc(shown, func(t api.Tenant) bool { return len(t.Standbys) != len(shown[0].Standbys) })
+		if err != nil || !uneven {
+			break
+		}
+	}
+	for _, t := range shown {
+		sum += float64(t.Lease)
 	}
 	return sum, err
 }
