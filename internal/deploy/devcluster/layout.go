@@ -5,15 +5,24 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
-// Free ports are picked below the range that the kernel gives to outgoing connections, so that none
-// of those takes the port of a node while it is down.
-const lowestPort, highestPort = 10000, 32000
+const lowestPort = 10000
+
+// highestPort keeps free ports below the range that the kernel gives to outgoing connections, so that none
+// of those takes the port of a node while it is down. A range that starts very low can't be avoided.
+var highestPort = sync.OnceValue(func() int {
+	ephemeral := 32768
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(text), &ephemeral) // where it can't be read, Linux's default stands
+	return min(max(ephemeral, 16384), 32768) - portBlock
+})
 
 const portBlock = 32
 
@@ -55,7 +64,7 @@ func free(addr string) error {
 // reserve takes the next block of ports that no other cluster has, by listening on its first port.
 // Asking whether a port is free isn't enough: its node may be about to start, or down for a while.
 func (l *layout) reserve() {
-	for ; l.nextPort < highestPort; l.nextPort += portBlock {
+	for ; l.nextPort < highestPort(); l.nextPort += portBlock {
 		if guard, err := net.Listen("tcp", loopback(l.nextPort)); err == nil {
 			l.guards = append(l.guards, guard)
 			return
@@ -73,7 +82,7 @@ func (l *layout) release() {
 func (l *layout) nodes() (_ []*Node, err error) {
 	l.nextPort = l.Port
 	if l.Port == 0 {
-		room := highestPort - lowestPort - 4*(l.Workers+l.Stores+l.Coordinators+portBlock)
+		room := highestPort() - lowestPort - 4*(l.Workers+l.Stores+l.Coordinators+portBlock)
 		l.nextPort = (lowestPort + rand.N(max(room, 1))) / portBlock * portBlock
 	} else if err = free(loopback(l.Port)); err != nil {
 		err = errors.Join(err, errors.New("choose other ports with --port, or free ones with --port 0"))

@@ -25,7 +25,7 @@ func StartProxy(ctx context.Context, config Config, urls []string) (*Proxy, erro
 		return nil, err
 	}
 	config.Port = 0
-	ports := &layout{Config: config, nextPort: (lowestPort + rand.N(highestPort-lowestPort-4*portBlock)) / portBlock * portBlock}
+	ports := &layout{Config: config, nextPort: (lowestPort + rand.N(highestPort()-lowestPort-4*portBlock)) / portBlock * portBlock}
 	listen, metrics := ports.port(), ports.port()
 	n := &Node{Role: "proxy", URL: "http://" + listen, MetricsURL: "http://" + metrics + "/metrics"}
 	n.Name = "proxy"
