@@ -156,11 +156,11 @@ func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
 		if n.Role != api.RoleStore {
 			err = errors.Join(err, n.Wipe())
 		}
-		if err := errors.Join(err, n.Start()); err != nil {
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	if err := s.WaitReady(t.Context()); err != nil {
+	if err := s.Restart(t.Context()); err != nil { // only now, since they share the secret's file
 		t.Fatal(err)
 	}
 	s.admin("POST /v1/nodes/never-existed/remove", `{"accept_loss": true}`).refused(api.NodeNotFound)
