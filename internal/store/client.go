@@ -126,16 +126,17 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	}
 	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
 		group := m.Groups[m.Owner[slots.Of(name)]]
-		w := c.stores.uploads(group)
-		if err := w.enter(patience); err != nil {
+		lane := c.stores.uploads(group)
+		turn, err := lane.Enter(patience)
+		if err != nil {
 			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)
 		}
 		// However long it waited, an upload that has its turn gets the time to finish.
 		attempt, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		began := time.Now()
-		_, err := c.stores.raceAfter(attempt, group, q, w.patience())
-		w.leave(began, q.allowance(), !final(err) && !errors.Is(err, errElsewhere) && ctx.Err() == nil)
+		_, err = c.stores.raceAfter(attempt, group, q, uploadPatience(lane))
+		turn.End(uploadOutcome(q, time.Since(began), !final(err) && !errors.Is(err, errElsewhere) && ctx.Err() == nil))
 		return err
 	})
 }

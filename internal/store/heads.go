@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
@@ -84,6 +85,7 @@ func (h *heads) sync(ctx context.Context) {
 		began := time.Now()
 		if needed && h.table.disk.Sync() == nil {
 			h.health.Waited(health.Disk, time.Since(began))
+			pace.Clients.Note(time.Since(began))
 			h.metrics.syncs.Inc()
 			h.with(func(core *quorum.Store) { core.Synced(mark) })
 		}

@@ -29,16 +29,8 @@ const (
 
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
-	peers   *caller
-	windows sync.Map // by a group's first store: *window
-}
-
-func (s *stores) uploads(group []string) *window {
-	w, ok := s.windows.Load(group[0])
-	if !ok {
-		w, _ = s.windows.LoadOrStore(group[0], newWindow())
-	}
-	return w.(*window)
+	peers *caller
+	lanes sync.Map // of uploads, by a group's first store: *pace.Lane
 }
 
 func (s *stores) standing(store string, group []string) health.Standing {

@@ -7,16 +7,18 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
+	"paddock/internal/base/pace"
 	"paddock/internal/store/disk"
 )
 
 const (
-	markLife        = time.Hour // of a deleted file's mark
-	tidyEvery       = 20 * time.Minute
-	scrubEvery      = 24 * time.Hour
-	scrubBytesPerS  = 32 << 20
-	scrubFileCharge = 16 << 10 // bytes that opening a file counts for
+	markLife   = time.Hour // of a deleted file's mark
+	tidyEvery  = 20 * time.Minute
+	scrubEvery = 24 * time.Hour
 )
+
+// scrubLimits are shares of the time. A disk that reads 500 MB a second is scrubbed at up to 31.
+var scrubLimits = pace.Limits{Floor: 1.0 / 64, Usual: 1.0 / 16, Ceiling: 1.0 / 16}
 
 // tidy forgets slots that have moved to another group, and old marks of deleted files.
 func (n *node) tidy() {
@@ -74,20 +76,25 @@ func (n *node) scrub() {
 			continue
 		}
 		pause = scrubEvery
-		owed := time.Duration(0)
-		for key := range n.walk(disk.Files) {
-			data, err := n.disk.ReadFile(key, 0, disk.Whole)
-			n.files.noteDamage(key, err)
-			if errors.Is(err, disk.ErrDamaged) && n.files.fetch(n.ctx, key, 0) != nil {
-				pause = time.Minute
-			}
-			owed += time.Duration(len(data)+scrubFileCharge) * time.Second / scrubBytesPerS
-			if owed > 50*time.Millisecond {
-				ctxtime.Sleep(n.ctx, owed)
-				owed = 0
-			}
+		if !n.scrubOnce() {
+			pause = time.Minute
 		}
 	}
+}
+
+func (n *node) scrubOnce() (whole bool) {
+	whole = true
+	turn, _ := pace.NewLane(scrubLimits, 0).Enter(n.ctx) // if the node stops, so does the walk
+	defer turn.Leave()
+	for key := range n.walk(disk.Files) {
+		_, err := n.disk.ReadFile(key, 0, disk.Whole)
+		n.files.noteDamage(key, err)
+		if errors.Is(err, disk.ErrDamaged) && n.files.fetch(n.ctx, key, 0) != nil {
+			whole = false
+		}
+		_ = turn.Yield(n.ctx)
+	}
+	return whole
 }
 
 // walk yields a table a page at a time, so that slow work pins no old version of the database.

@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/wire"
 )
 
@@ -19,11 +20,11 @@ import (
 // rests for others' fsyncs. The database lists those that are still to be made, so a crash loses none.
 const (
 	holesEvery = time.Second
-	// holeRest is how many times as long as a hole took the disk is then left alone.
-	holeRest = 4
 	// restsEnd is how long a round of holes takes rests, so that erasure keeps up with deletion.
 	restsEnd = 10 * time.Second
 )
+
+var holeLimits = pace.Limits{Floor: 1.0 / 16, Usual: 1.0 / 5, Ceiling: 1.0 / 5}
 
 func (e extent) key() string {
 	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.pack), uint64(e.offset)))
@@ -54,9 +55,16 @@ func (d *Disk) makeHoles(ctx context.Context) {
 		e := extent{binary.BigEndian.Uint64([]byte(key)), int64(binary.BigEndian.Uint64([]byte(key[8:]))), wire.NewReader(value).Int()}
 		byPack[e.pack] = append(byPack[e.pack], e)
 	}
-	restUntil := time.Now().Add(restsEnd)
+	leisure, cancel := context.WithTimeout(ctx, restsEnd)
+	defer cancel()
+	turn, _ := pace.NewLane(holeLimits, 0).Enter(leisure)
+	defer turn.Leave()
+	between := func() error {
+		_ = turn.Yield(leisure) // once that has failed, it no longer waits
+		return ctx.Err()
+	}
 	for pack, holes := range byPack {
-		if d.Err() != nil || d.packs.punch(ctx, pack, holes, restUntil) != nil {
+		if d.Err() != nil || d.packs.punch(pack, holes, between) != nil {
 			d.holesOrdered.Store(true)
 			continue
 		}
@@ -69,7 +77,8 @@ func (d *Disk) makeHoles(ctx context.Context) {
 }
 
 // punch makes holes, given in order, in one pack, and syncs it. Neighbours become one hole.
-func (p *packs) punch(ctx context.Context, pack uint64, holes []extent, restUntil time.Time) error {
+// It calls between after each, and stops if that fails.
+func (p *packs) punch(pack uint64, holes []extent, between func() error) error {
 	f, err := os.OpenFile(p.path(pack), os.O_WRONLY, 0)
 	if os.IsNotExist(err) {
 		return nil
@@ -79,16 +88,13 @@ func (p *packs) punch(ctx context.Context, pack uint64, holes []extent, restUnti
 	}
 	defer f.Close()
 	for len(holes) > 0 {
-		from, to, began := holes[0].offset, holes[0].offset, time.Now()
+		from, to := holes[0].offset, holes[0].offset
 		for len(holes) > 0 && holes[0].offset == to {
 			to, holes = holes[0].end(), holes[1:]
 		}
 		fsutil.Punch(f, from, to-from)
-		if began.Before(restUntil) {
-			time.Sleep(holeRest * time.Since(began))
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if err := between(); err != nil {
+			return err
 		}
 	}
 	return f.Sync()

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -194,7 +192,7 @@ func (d *Disk) freeGaps(extents map[uint64][]extent) {
 			from = e.end()
 		}
 		if d.Err() == nil {
-			_ = d.packs.punch(context.Background(), pack, gaps, time.Time{}) // the next Reclaim finds what stays, if it is much
+			_ = d.packs.punch(pack, gaps, d.Err) // the next Reclaim finds what stays, if it is much
 		}
 	}
 }

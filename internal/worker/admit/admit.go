@@ -6,6 +6,8 @@
 //   - A [Pool] shares bytes, of memory or of disk.
 //   - A [CPU] shares the cores among statements that run long.
 //
+// Background work takes what they leave, through the lanes of package pace, which stores use too.
+//
 // Each keeps its decisions in a type with no lock, clock or I/O: window and queue, ledger, and schedule.
 // journal/admission.md has the reasons.
 package admit

@@ -21,9 +21,11 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/crew"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/slowlog"
 	"paddock/internal/base/threads"
 	"paddock/internal/storage"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
@@ -37,6 +39,11 @@ const (
 	openWidth = 128
 	saveWidth = 32
 )
+
+// Checkpoints give way to clients, but not for long: what they leave in the log makes a failover longer.
+var choreLimits = pace.Limits{Floor: 0.25, Usual: 0.5, Ceiling: saveWidth}
+
+const chorePatience = 2 * time.Second
 
 // Config is what a Host needs.
 type Config struct {
@@ -94,7 +101,7 @@ func New(cfg Config) *Host {
 		started:   time.Now(),
 		crew:      crew.New((*attempt).serve),
 		opening:   make(semaphore, openWidth),
-		chores:    newQueue(saveWidth, (*tenant).tend),
+		chores:    newQueue(pace.NewLane(choreLimits, chorePatience), (*tenant).tend),
 		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},
 	}
@@ -104,6 +111,8 @@ func New(cfg Config) *Host {
 	h.load.Store(new(Load))
 	h.dueBytes.Store(backlogBytes)
 	h.metrics = newMetrics(cfg.Metrics, h.Load)
+	admit.Report(cfg.Metrics, "checkpoints", h.chores)
+	admit.Report(cfg.Metrics, "migrations", h.migrating)
 	return h
 }
 

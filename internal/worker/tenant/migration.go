@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/receipt"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
@@ -17,12 +18,8 @@ import (
 )
 
 const (
-	// rolloutShare is how much of a worker's threads the migrations of its open tenants may use.
+	// rolloutShare is how much of a worker's cores the migrations of its open tenants may use.
 	rolloutShare = 0.25
-	// A migration whose commit takes longer than promptCommit shows that the cores, the disks or the
-	// network are short, for clients' commits too. Its job then rests strainedRest times its work.
-	promptCommit = 4 * time.Millisecond
-	strainedRest = 3
 	// turnWait is how long a rollout waits for one tenant's write turn before it goes on to the next
 	// tenant. The migration keeps its place in the tenant's own queue.
 	turnWait = 20 * time.Millisecond
@@ -96,19 +93,12 @@ func (t *tenant) awaitsMigration() bool {
 }
 
 // newRollout returns the queue in which open tenants migrate.
-func newRollout(threads int) *queue {
-	width, rest := rolloutPace(threads)
-	return newQueue(width, func(t *tenant) { t.migratePaced(rest) })
+func newRollout(cores int) *queue {
+	share := float64(cores) * rolloutShare
+	return newQueue(pace.NewLane(pace.Limits{Floor: math.Ceil(share) / 4, Usual: share, Ceiling: share}, 0), (*tenant).migrateIfFree)
 }
 
-// rolloutPace returns the fewest jobs that can use a rollout's share of so many threads, and how long
-// each must rest, as a multiple of its work, to use no more.
-func rolloutPace(threads int) (width int, rest float64) {
-	share := float64(threads) * rolloutShare
-	return int(math.Ceil(share)), math.Ceil(share)/share - 1
-}
-
-func (t *tenant) migratePaced(rest float64) {
+func (t *tenant) migrateIfFree() {
 	if ended(t.tenure) || !t.awaitsMigration() {
 		return
 	}
@@ -119,22 +109,10 @@ func (t *tenant) migratePaced(rest float64) {
 	}()
 	select {
 	case <-working:
-		start := time.Now()
 		<-done
-		worked, end := time.Since(start), time.Now()
-		if !t.commitsPromptly() {
-			rest = max(rest, strainedRest)
-		}
-		time.Sleep(min(time.Duration(rest*float64(worked)), time.Second) - time.Since(end))
 	case <-done:
 	case <-time.After(turnWait):
 	}
-}
-
-func (t *tenant) commitsPromptly() bool {
-	ctx, cancel := context.WithTimeout(t.host.ctx, promptCommit)
-	defer cancel()
-	return t.tenure.Await(ctx, t.tenure.Last(), false) == nil
 }
 
 // plan returns the plan in force, once this worker can trust it.

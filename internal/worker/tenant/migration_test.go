@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -308,13 +307,4 @@ func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
 	f.storage.unreadable.Store(false)
 	f.plan(index)
 	f.expect("a", "SELECT count(*) FROM sqlite_schema WHERE name = 'i'", "1")
-}
-
-func TestARolloutHasTheSameShareOfAnyNumberOfThreads(t *testing.T) {
-	for threads := 1; threads <= 64; threads++ {
-		width, rest := rolloutPace(threads)
-		if busy := float64(width) / (1 + rest); rest < 0 || math.Abs(busy-float64(threads)/4) > 1e-9 {
-			t.Errorf("%d jobs that rest %v times their work keep %v of %d threads busy", width, rest, busy, threads)
-		}
-	}
 }

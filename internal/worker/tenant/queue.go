@@ -3,17 +3,18 @@ package tenant
 import (
 	"context"
 	"sync"
+
+	"paddock/internal/base/pace"
 )
 
-// A queue runs one job for tenants in turn, for a bounded number at once, and never twice at once
-// for the same tenant. A tenant waits in it at most once, so the open tenants bound its length.
+// A queue runs one job for tenants, as steps of a lane, and never twice at once for the same tenant.
+// A tenant waits in it at most once for each priority, so the open tenants bound its length.
 type queue struct {
+	*pace.Lane
 	job func(*tenant)
 
-	mu     sync.Mutex
-	vacant int // goroutines that may yet be started
-	lines  [urgent + 1][]*tenant
-	state  map[*tenant]place
+	mu    sync.Mutex
+	state map[*tenant]place
 }
 
 type priority byte
@@ -28,54 +29,43 @@ type place struct {
 	running bool
 }
 
-func newQueue(width int, job func(*tenant)) *queue {
-	return &queue{job: job, vacant: width, state: map[*tenant]place{}}
+func newQueue(lane *pace.Lane, job func(*tenant)) *queue {
+	return &queue{Lane: lane, job: job, state: map[*tenant]place{}}
 }
 
 // push sees to it that the job will start for t after now.
 func (q *queue) push(t *tenant, p priority) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	at := q.state[t]
-	if at.wanted >= p {
-		return
-	}
-	q.state[t] = place{wanted: p, running: at.running}
-	if at.running {
-		return
-	}
-	q.lines[p] = append(q.lines[p], t)
-	if q.vacant > 0 {
-		q.vacant--
-		go func() {
-			for t := q.next(nil); t != nil; t = q.next(t) {
-				q.job(t)
-			}
-		}()
+	if at := q.state[t]; at.wanted < p {
+		q.put(t, place{wanted: p, running: at.running})
 	}
 }
 
-// next ends the job for done, if that isn't nil, and starts another. Without one, its caller ends.
-func (q *queue) next(done *tenant) *tenant {
+// put gives t a place, and a step if that is to wait. The caller holds the mutex.
+func (q *queue) put(t *tenant, at place) {
+	q.state[t] = at
+	switch at {
+	case place{}:
+		delete(q.state, t)
+	case place{wanted: routine}:
+		q.Go(func() { q.run(t, routine) })
+	case place{wanted: urgent}:
+		q.Hurry(func() { q.run(t, urgent) })
+	}
+}
+
+func (q *queue) run(t *tenant, p priority) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if again := q.state[done].wanted; again != 0 {
-		q.state[done], q.lines[again] = place{wanted: again}, append(q.lines[again], done)
-	} else {
-		delete(q.state, done)
+	if q.state[t] != (place{wanted: p}) {
+		return // it has since become urgent
 	}
-	for p := urgent; p >= routine; p-- {
-		for len(q.lines[p]) > 0 {
-			t := q.lines[p][0]
-			q.lines[p][0], q.lines[p] = nil, q.lines[p][1:]
-			if q.state[t] == (place{wanted: p}) { // or else it has since moved to the urgent line
-				q.state[t] = place{running: true}
-				return t
-			}
-		}
-	}
-	q.vacant++
-	return nil
+	q.put(t, place{running: true})
+	q.mu.Unlock()
+	q.job(t)
+	q.mu.Lock()
+	q.put(t, place{wanted: q.state[t].wanted})
 }
 
 // A semaphore serves its waiters in order, and lets them give up.

@@ -9,16 +9,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"paddock/internal/base/ctxtime"
-
 	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/pace"
 )
 
-// How many moves run at once. The balancer's are in no hurry, and shouldn't be felt.
-const (
-	shedWidth  = 2
-	drainWidth = 32
-)
+// drainWidth is how many moves a drain runs at once.
+const drainWidth = 32
+
+// The balancer's moves are in no hurry, and shouldn't be felt.
+var shedLimits = pace.Limits{Floor: 0.5, Usual: 2, Ceiling: 2}
 
 // Shed moves tenants to another worker: the busiest that together make at most commitsPerS, and then
 // the quietest, until it has moved the given number. It leaves those that came here lately.
@@ -27,12 +28,17 @@ func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants
 	free := slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool { return r.t.pinned.get() > now || r.t.moving.Load() })
 	var count atomic.Int64
 	var moves errgroup.Group
-	moves.SetLimit(shedWidth)
+	lane := pace.NewLane(shedLimits, 0)
 	for _, t := range choose(free, commitsPerS, tenants) {
 		if ctx.Err() != nil || h.checkTarget(to) != nil {
 			break
 		}
+		turn, err := lane.Enter(ctx)
+		if err != nil {
+			break
+		}
 		moves.Go(func() error {
+			defer turn.Leave()
 			_, err := t.move(h.ctx, to, pinByBalancer, 0)
 			if err == nil {
 				count.Add(1)

@@ -64,34 +64,22 @@ type Load struct {
 func (h *Host) Load() Load { return *h.load.Load() }
 
 func (h *Host) surveyLoop() {
-	every := min(surveyEvery, h.cfg.CheckpointAfter)
 	last := h.now()
-	for range pulse.Every(h.ctx, every) {
+	for range pulse.Every(h.ctx, min(surveyEvery, h.cfg.CheckpointAfter)) {
 		now := h.now()
-		h.spread(h.survey(now, now-last), now, every)
+		h.survey(now, now-last)
 		last = now
 	}
 }
 
-// spread queues the tenants' chores evenly over a span of time. In a burst, checkpoints would take
-// the cores and the disk from commits.
-func (h *Host) spread(due []*tenant, from, span time.Duration) {
-	gap := span / time.Duration(len(due)+1)
-	for _, t := range due {
-		from += gap
-		time.Sleep(from - h.now())
-		h.chores.push(t, routine)
-	}
-}
-
-// survey takes the host's load, queues migrations, and returns the tenants whose chores have come due.
-func (h *Host) survey(now, elapsed time.Duration) (due []*tenant) {
+// survey takes the host's load, and queues the migrations and the chores that have come due.
+func (h *Host) survey(now, elapsed time.Duration) {
 	tenants := h.all()
 	load, weight := Load{Open: len(tenants)}, 1-math.Exp(-elapsed.Seconds()/rateMemory.Seconds())
 	for _, t := range tenants {
 		retry := t.retry.get()
 		if now >= retry && (t.isDue(now) || t.isIdle(now)) {
-			due = append(due, t)
+			h.chores.push(t, routine)
 		}
 		if t.awaitsMigration() {
 			h.migrating.push(t, routine)
@@ -113,7 +101,6 @@ func (h *Host) survey(now, elapsed time.Duration) (due []*tenant) {
 	if h.cfg.Pages.Strained() {
 		relieve(tenants)
 	}
-	return due
 }
 
 // sample folds the commits of the last elapsed time into the tenant's rate, and returns that.

@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/pace"
 	"paddock/internal/base/threads"
 	"paddock/internal/base/wire"
 )
@@ -30,18 +32,15 @@ const (
 	// keys has its hundred pages before a whole file would have come, and that would only take its CPU.
 	quickStorage = 5 * time.Millisecond
 	quickFactor  = 8
-	// While misses lag, for want of CPU or of bandwidth, each call for a whole file is followed by a
-	// pause of yieldFactor times the lag. Someone waits for a miss, and nobody for those.
-	yieldFactor = 16
-	maxYield    = time.Second
+	// Misses that lag by feltLag, for want of CPU or of bandwidth, slow the calls for whole files. Someone
+	// waits for a miss, and nobody for those.
+	feltLag = 2 * time.Millisecond
 	// stallMemory is how long after a fetch more are expected.
 	stallMemory = 500 * time.Millisecond
-
-	// copyRate bounds the bytes a second that a worker fetches for tenants that it doesn't write, and
-	// copyWidth how many calls make up one such copy. Its own tenants' commits share the disk with that.
-	copyRate  = 256 << 20
-	copyWidth = 8
 )
+
+// copyLimits bound a worker's calls for tenants that it doesn't write. Its own tenants' commits share the disk with those.
+var copyLimits = pace.Limits{Floor: 1, Usual: 2, Ceiling: 8}
 
 // misses is a tenant's record of fetches.
 type misses struct {
@@ -103,14 +102,21 @@ func (s *Store) Slow() bool { return s.Latency() >= quickStorage }
 func (f *Files) fetchWhole(id FileID, whole extent) {
 	ctx := context.Background()
 	for _, piece := range pieces(whole) {
-		if f.misses.stopped.Load() || f.store.bulk.Acquire(ctx, 1) != nil {
+		turn, err := f.store.bulk.Enter(ctx)
+		if err != nil || f.misses.stopped.Load() {
+			turn.End(pace.Unfelt)
 			return
 		}
+		f.store.inBulk.RLock()
 		go func() {
-			defer f.store.bulk.Release(1)
+			defer f.store.inBulk.RUnlock()
 			threads.Widen()
 			_ = f.prefetch(ctx, id, piece, piece)
-			time.Sleep(min(yieldFactor*f.store.latency.lag(), maxYield))
+			if f.store.latency.lag() > feltLag {
+				turn.End(pace.Felt)
+			} else {
+				turn.End(pace.Unfelt)
+			}
 		}()
 	}
 }
@@ -179,7 +185,6 @@ func ReadUnused(r *wire.Reader) Unused {
 func (f *Files) Copy(ctx context.Context, c Catalog, except Unused) error {
 	ends, room := c.extents(), f.store.disk.share()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(copyWidth)
 	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(ends), FileID.Compare)) {
 		if except[id] {
 			continue
@@ -193,10 +198,12 @@ func (f *Files) Copy(ctx context.Context, c Catalog, except Unused) error {
 			if lacking.len() == 0 {
 				continue
 			}
+			turn, err := f.store.copying.Enter(ctx)
+			if err != nil {
+				return cmp.Or(group.Wait(), err)
+			}
 			group.Go(func() error {
-				if err := f.store.copying.WaitN(ctx, lacking.len()); err != nil {
-					return err
-				}
+				defer turn.Leave()
 				return f.prefetch(ctx, id, lacking, lacking)
 			})
 		}

@@ -1,7 +1,6 @@
 package pagefile
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/storage"
 )
 
@@ -36,15 +35,15 @@ type Config struct {
 
 // A Store is one worker's way to all tenants' files: storage, with a disk cache in front of it.
 type Store struct {
-	storage   storage.Storage
-	disk      *diskCache
-	nodes     *nodeCache
-	reads     *semaphore.Weighted
-	bulk      *semaphore.Weighted // calls for whole files
-	bulkWidth int64
-	copying   *rate.Limiter
-	lastSeq   atomic.Uint64
-	latency   latency
+	storage storage.Storage
+	disk    *diskCache
+	nodes   *nodeCache
+	reads   *semaphore.Weighted
+	bulk    *pace.Lane   // calls for whole files of this worker's tenants
+	copying *pace.Lane   // the same, of others'
+	inBulk  sync.RWMutex // read-locked by each call of the first kind
+	lastSeq atomic.Uint64
+	latency latency
 
 	mu      sync.Mutex
 	flights map[chunkKey]chan struct{} // chunks being fetched; closed when they have arrived
@@ -64,16 +63,15 @@ func NewStore(c Config) (*Store, error) {
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_disk_cache_bytes", Help: "Stored files cached on this worker's disk."},
 		func() float64 { return float64(disk.bytes()) })
-	bulkWidth := max(c.BulkBytes/maxFetch, 1)
+	bulkWidth := float64(max(c.BulkBytes/maxFetch, 1))
 	return &Store{
-		storage:   c.Storage,
-		disk:      disk,
-		nodes:     newNodeCache(c.IndexBytes),
-		reads:     semaphore.NewWeighted(workerReads),
-		bulk:      semaphore.NewWeighted(bulkWidth),
-		bulkWidth: bulkWidth,
-		copying:   rate.NewLimiter(copyRate, 2*maxFetch),
-		flights:   map[chunkKey]chan struct{}{},
+		storage: c.Storage,
+		disk:    disk,
+		nodes:   newNodeCache(c.IndexBytes),
+		reads:   semaphore.NewWeighted(workerReads),
+		bulk:    pace.NewLane(pace.Limits{Floor: bulkWidth / 4, Usual: bulkWidth, Ceiling: bulkWidth}, 0),
+		copying: pace.NewLane(copyLimits, 0),
+		flights: map[chunkKey]chan struct{}{},
 
 		fetches:      counter("paddock_pages_fetches_total", "Reads of page files from storage."),
 		fetchedBytes: counter("paddock_pages_fetched_bytes_total", "Bytes of page files read from storage."),
@@ -84,9 +82,8 @@ func NewStore(c Config) (*Store, error) {
 
 // Close waits for the whole files that are on their way, and closes the disk cache.
 func (s *Store) Close() error {
-	if s.bulk.Acquire(context.Background(), s.bulkWidth) == nil {
-		s.bulk.Release(s.bulkWidth)
-	}
+	s.inBulk.Lock()
+	defer s.inBulk.Unlock()
 	return s.disk.close()
 }
 

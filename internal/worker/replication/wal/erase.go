@@ -45,14 +45,15 @@ func (s *segments) eraseLeftovers() error {
 // erase goes backwards in small steps, and stops if the writer enters the segment.
 func (s *segments) erase(start uint64, f *segment) error {
 	for {
+		turn := s.awaitTurn(s.next)
 		erased, err := s.eraseStep(start, f)
+		if erased && err == nil {
+			err = f.Sync()
+		}
+		turn.Leave()
 		if err != nil || !erased {
 			return err
 		}
-		if err := f.Sync(); err != nil {
-			return err
-		}
-		s.rest(s.next)
 	}
 }
 

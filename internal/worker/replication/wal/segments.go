@@ -2,6 +2,8 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +15,7 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/rawfile"
 	"paddock/internal/base/wire"
 )
@@ -25,11 +28,13 @@ const (
 	// Recycled segments are kept ready up to minRecycled, or a quarter of all. Segments are released in
 	// bursts, and one that is removed must soon be written anew.
 	minRecycled = 8
-	// A new segment is filled in steps, with a rest after each unless it will soon be needed.
-	fillStep   = 512 << 10
-	fillRest   = 10 * time.Millisecond
-	writeBlock = 16 << 10
+	// Segments are filled and erased in steps, none of which waits longer than fillPatience: the log may need it by then.
+	fillStep     = 512 << 10
+	fillPatience = 15 * time.Millisecond
+	writeBlock   = 16 << 10
 )
+
+var fillLimits = pace.Limits{Floor: 1.0 / 16, Usual: 1.0 / 8, Ceiling: 1.0 / 8}
 
 func segmentOf(offset uint64) uint64 { return offset - offset%SegmentSize }
 
@@ -44,6 +49,7 @@ type segments struct {
 	closed   atomic.Bool
 	current  *segment // the writer's own copy of files[writing]
 	syncer   *rawfile.Syncer
+	filling  *pace.Lane
 	work     chan struct{}
 	done     chan struct{}
 
@@ -66,7 +72,7 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 		return nil, 0, err
 	}
 	s := &segments{dir: dir, files: map[uint64]*segment{}, work: make(chan struct{}, 1), done: make(chan struct{})}
-	s.changed = sync.NewCond(&s.mu)
+	s.changed, s.filling = sync.NewCond(&s.mu), pace.NewLane(fillLimits, fillPatience)
 	buf := make([]byte, SegmentSize)
 	for _, name := range names {
 		var start uint64
@@ -282,13 +288,14 @@ func (s *segments) create(path string, start uint64) (*os.File, error) {
 	// Small writes keep the kernel's cached pages small: it writes back whole ones at each fsync.
 	// Syncing along the way keeps commits from queueing behind one large write.
 	block := append(header(), make([]byte, writeBlock-headerSize)...)
-	for at := 0; at < SegmentSize && err == nil; at += len(block) {
-		_, err = f.Write(block)
-		clear(block[:headerSize])
-		if (at+len(block))%fillStep == 0 && err == nil {
-			err = f.Sync()
-			s.rest(start)
+	for step := 0; step < SegmentSize/fillStep && err == nil; step++ {
+		turn := s.awaitTurn(start)
+		for i := 0; i < fillStep/writeBlock && err == nil; i++ {
+			_, err = f.Write(block)
+			clear(block[:headerSize])
 		}
+		err = cmp.Or(err, f.Sync())
+		turn.Leave()
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close(), os.Remove(path))
@@ -296,11 +303,12 @@ func (s *segments) create(path string, start uint64) (*os.File, error) {
 	return f, nil
 }
 
-// rest leaves the disk to commits for a moment, unless they will soon need the segment at start.
-func (s *segments) rest(start uint64) {
+// awaitTurn leaves the disk to commits for a moment, unless they will soon need the segment at start.
+func (s *segments) awaitTurn(start uint64) (turn pace.Turn) {
 	if s.position.Load()+SegmentSize/2 < start && !s.closed.Load() {
-		time.Sleep(fillRest)
+		turn, _ = s.filling.Enter(context.Background()) // it fails only when its context ends
 	}
+	return turn
 }
 
 func (s *segments) close() error {

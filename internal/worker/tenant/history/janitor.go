@@ -4,24 +4,25 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/tenant/deleted"
 )
 
 const (
-	janitorEvery   = 5 * time.Second
-	janitorBatch   = 1000
-	janitorWorkers = 16
-	tidyTimeout    = 5 * time.Minute
-	stragglers     = 30 * time.Second
+	janitorEvery = 5 * time.Second
+	janitorBatch = 1000
+	tidyTimeout  = 5 * time.Minute
+	stragglers   = 30 * time.Second
 )
+
+var janitorLimits = pace.Limits{Floor: 2, Usual: 4, Ceiling: 16}
 
 // A Janitor expires the history of cold tenants without waking them, and that of deleted ones
 // once they are no longer kept. It asks storage which heads are due, so idle tenants cost it nothing.
@@ -57,21 +58,22 @@ func (j *Janitor) Round(ctx context.Context) int {
 	if err != nil && ctx.Err() == nil {
 		j.Logger.Warn("can't list the tenants whose history is due to expire", "error", err)
 	}
-	var group errgroup.Group
-	group.SetLimit(janitorWorkers)
+	var tidying sync.WaitGroup
+	tidying.Add(len(names))
+	lane := pace.NewLane(janitorLimits, 0)
 	var tidied atomic.Int64
 	for _, name := range names {
-		group.Go(func() error {
+		lane.Go(func() {
+			defer tidying.Done()
 			err := j.tidy(ctx, name)
 			if err == nil {
 				tidied.Add(1)
 			} else if !errors.Is(err, errNotDue) && !errors.Is(err, storage.ErrStale) && ctx.Err() == nil {
 				j.Logger.Warn("can't expire a tenant's files; will try again", "tenant", name, "error", err)
 			}
-			return nil
 		})
 	}
-	_ = group.Wait() // they return no errors
+	tidying.Wait()
 	return int(tidied.Load())
 }
 

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"time"
+
+	"paddock/internal/base/pace"
+)
+
+// uploadLimits bound one client's uploads to one group. Its stores pass each file on over the same
+// network, so once the workers fill that, no upload succeeds, and their retries keep it full.
+// With a thousand workers, even one upload each can be too many.
+var uploadLimits = pace.Limits{Floor: 1.0 / 16, Usual: 2, Ceiling: 64}
+
+const congestedPatience = 4 * time.Second
+
+func (s *stores) uploads(group []string) *pace.Lane {
+	lane, ok := s.lanes.Load(group[0])
+	if !ok {
+		lane, _ = s.lanes.LoadOrStore(group[0], pace.NewLane(uploadLimits, 0))
+	}
+	return lane.(*pace.Lane)
+}
+
+// uploadPatience is how long an upload keeps to one store. On a full network every store seems slow, and
+// a copy to the next would only add to that.
+func uploadPatience(lane *pace.Lane) time.Duration {
+	if lane.Narrowed() {
+		return congestedPatience
+	}
+	return 0
+}
+
+// uploadOutcome judges by the upload's own time, since one worker's clients can't show what a whole fleet does to a group.
+func uploadOutcome(q *request, took time.Duration, failed bool) pace.Outcome {
+	switch {
+	case failed:
+		return pace.Failed
+	case took > q.allowance():
+		return pace.Felt
+	}
+	return pace.Unfelt
+}
