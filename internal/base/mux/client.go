@@ -48,7 +48,8 @@ func NewClient(socket io.ReadWriteCloser, limit int) *Client {
 // Call sends a request and waits for its answer. After any error but [ErrNotSent], it may have run.
 func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
 	w := &waiter{done: make(chan struct{})}
-	slot, sent := c.begin(w, r.appendHead(make([]byte, 0, headRoom)), r.Body)
+	k, head := r.appendHead(make([]byte, 0, headRoom))
+	slot, sent := c.begin(w, k, head, r.Body)
 	if !sent {
 		return Answer{}, ErrNotSent
 	}
@@ -68,7 +69,7 @@ func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
 	}
 }
 
-func (c *Client) begin(w *waiter, head, body []byte) (slot int, sent bool) {
+func (c *Client) begin(w *waiter, k kind, head, body []byte) (slot int, sent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.inUse() == 0 {
@@ -82,7 +83,7 @@ func (c *Client) begin(w *waiter, head, body []byte) (slot int, sent bool) {
 	}
 	slot, c.free = c.free[len(c.free)-1], c.free[:len(c.free)-1]
 	c.slots[slot] = w
-	c.send(kindRequest, slot, head, body)
+	c.send(k, slot, head, body)
 	return slot, true
 }
 

@@ -37,6 +37,7 @@ const (
 	kindPart   // of an answer, with more to come
 	kindAnswer // a whole answer, or its last part
 	kindRetire // the worker wants no more requests here
+	kindUrgent // a request that begins with its patience
 )
 
 var errProtocol = errors.New("the other side broke the rules of " + Protocol)

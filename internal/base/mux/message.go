@@ -2,6 +2,8 @@ package mux
 
 import (
 	"bytes"
+	"math"
+	"time"
 
 	"paddock/internal/base/wire"
 )
@@ -14,21 +16,32 @@ const headRoom = 512
 type Request[Text string | []byte] struct {
 	Tenant, Token Text
 	Key, Stamp    Text
+	Patience      time.Duration // in whole milliseconds; 0 for the usual
 	Body          []byte
 }
 
 // Clone returns a request that is still valid after its handler has returned.
 func Clone(r Request[[]byte]) Request[[]byte] {
-	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), bytes.Clone(r.Body)}
+	return Request[[]byte]{bytes.Clone(r.Tenant), bytes.Clone(r.Token), bytes.Clone(r.Key), bytes.Clone(r.Stamp), r.Patience, bytes.Clone(r.Body)}
 }
 
-func (r *Request[Text]) appendHead(b []byte) []byte {
-	return wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, r.Tenant), r.Token), r.Key), r.Stamp)
+func (r *Request[Text]) appendHead(b []byte) (kind, []byte) {
+	k := kindRequest
+	if r.Patience != 0 {
+		k, b = kindUrgent, wire.Uint(b, uint64(r.Patience.Milliseconds()))
+	}
+	return k, wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, r.Tenant), r.Token), r.Key), r.Stamp)
 }
 
-func readRequest(b []byte) (Request[[]byte], error) {
-	r := wire.NewReader(b)
-	return Request[[]byte]{Tenant: r.Bytes(), Token: r.Bytes(), Key: r.Bytes(), Stamp: r.Bytes(), Body: r.Rest()}, r.Close()
+func readRequest(f frame) (q Request[[]byte], _ error) {
+	r := wire.NewReader(f.payload)
+	if f.kind == kindUrgent {
+		q.Patience = time.Duration(min(r.Uint(), math.MaxInt32)) * time.Millisecond
+	} else if f.kind != kindRequest {
+		return q, errProtocol
+	}
+	q.Tenant, q.Token, q.Key, q.Stamp, q.Body = r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes(), r.Rest()
+	return q, r.Close()
 }
 
 // An Answer stands for the response to that POST.

@@ -97,6 +97,18 @@ func TestEveryCallGetsItsOwnAnswer(t *testing.T) {
 	})
 }
 
+func TestARequestCarriesItsPatience(t *testing.T) {
+	c := connect(t, 1, func(_ context.Context, r Request[[]byte], s *Slot) {
+		s.Answer(Answer{Body: fmt.Appendf(nil, "%v %s %s", Clone(r).Patience, r.Tenant, r.Body)})
+	})
+	for _, patience := range []time.Duration{1500 * time.Millisecond, 0} {
+		got, err := c.Call(t.Context(), Request[string]{Tenant: "acme", Patience: patience, Body: []byte("body")})
+		if want := patience.String() + " acme body"; err != nil || string(got.Body) != want {
+			t.Errorf("got %q and %v, want %q", got.Body, err, want)
+		}
+	}
+}
+
 func TestCancellingEndsOnlyThatCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		release, let := context.WithCancel(t.Context())

@@ -70,13 +70,13 @@ func (s *server) take(f frame, handle Handler) error {
 		slot.cancel()
 		return nil
 	}
-	r, err := readRequest(f.payload)
+	r, err := readRequest(f)
 	if slot == nil || slot.ctx.Err() != nil && s.free(slot) {
 		slot = &Slot{server: s, number: f.slot}
 		slot.ctx, slot.cancel = context.WithCancel(s.ctx)
 		s.slots[f.slot] = slot
 	}
-	if f.kind != kindRequest || err != nil || !s.occupy(slot) {
+	if err != nil || !s.occupy(slot) {
 		return errProtocol
 	}
 	handle(slot.ctx, r, slot)
