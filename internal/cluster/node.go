@@ -97,7 +97,7 @@ func Join(c Config) (*Node, error) {
 	}
 	var lastKnown []Member
 	n.synced = n.cache("view").load(&lastKnown)
-	n.roster = newRoster(lastKnown)
+	n.roster = newRoster(lastKnown, n.peers.Health())
 	n.markReady = sync.OnceFunc(func() { close(n.ready) })
 	n.rebuild()
 
@@ -206,7 +206,7 @@ func (n *Node) keepView() {
 func (n *Node) settle() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.live && n.roster.settle(time.Now()) {
+	if n.live && n.roster.settle(n.peers.Now()) {
 		signal(n.changed)
 	}
 }

@@ -4,30 +4,27 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"paddock/internal/base/health"
 )
 
 const (
 	// A node whose session expired is down only after expiryGrace. That is longer than the gap between
 	// renewals, so sessions that expire for one cause are all seen before any of them counts.
 	expiryGrace = 2 * time.Second
-	// When half of all sessions are missing at once, the coordinator is the likelier culprit. The nodes
-	// have massGrace to come back.
-	massGrace = 30 * time.Second
 	// A coordinator that a node has to register with anew may be just as new to all the others.
 	freshGrace = 10 * time.Second
 )
 
-// A roster decides, from what the coordinator says about sessions, which nodes count as down. It does
-// no I/O and reads no clock.
+// A roster is what the nodes have announced. It tells the health table of their sessions, and marks as down
+// those that the table gives up on. It does no I/O and reads no clock.
 type roster struct {
 	members map[string]Member
-	missing map[string]absence // members that count as up, but have no session
+	health  *health.Table
 }
 
-type absence struct{ since, due time.Time }
-
-func newRoster(lastKnown []Member) *roster {
-	r := &roster{members: map[string]Member{}, missing: map[string]absence{}}
+func newRoster(lastKnown []Member, table *health.Table) *roster {
+	r := &roster{members: map[string]Member{}, health: table}
 	for _, m := range lastKnown {
 		r.members[m.Name] = m
 	}
@@ -37,20 +34,20 @@ func newRoster(lastKnown []Member) *roster {
 // announced hears a node's own word about itself.
 func (r *roster) announced(m Member) {
 	r.members[m.Name] = m
-	delete(r.missing, m.Name)
+	r.health.Announced(m.Name)
 }
 
 // expired hears that a node's session has ended.
-func (r *roster) expired(name string, now time.Time) { r.miss(name, now, expiryGrace) }
+func (r *roster) expired(name string, now time.Duration) { r.miss(name, now, expiryGrace) }
 
-func (r *roster) miss(name string, now time.Time, grace time.Duration) {
+func (r *roster) miss(name string, now, grace time.Duration) {
 	if m, known := r.members[name]; known && m.Up() {
-		r.missing[name] = absence{now, now.Add(grace)}
+		r.health.SessionMissing(name, grace, now)
 	}
 }
 
 // reset hears of all the nodes that have a session, and of all that ever had one.
-func (r *roster) reset(present, past []Member, now time.Time) {
+func (r *roster) reset(present, past []Member, now time.Duration) {
 	for name := range r.members {
 		r.miss(name, now, freshGrace)
 	}
@@ -66,25 +63,17 @@ func (r *roster) reset(present, past []Member, now time.Time) {
 }
 
 // settle marks as down the nodes whose grace has run out, and says whether there were any.
-func (r *roster) settle(now time.Time) (changed bool) {
-	if len(r.missing) == 0 {
-		return false
-	}
+func (r *roster) settle(now time.Duration) (changed bool) {
 	up := 0
 	for _, m := range r.members {
 		if m.Up() {
 			up++
 		}
 	}
-	mass := len(r.missing) > 1 && 2*len(r.missing) >= up
-	for name, a := range r.missing {
-		if now.Before(a.due) || mass && now.Sub(a.since) < massGrace {
-			continue
-		}
+	for _, name := range r.health.Lapsed(up, now) {
 		m := r.members[name]
 		m.State = Down
-		r.announced(m)
-		changed = true
+		r.members[name], changed = m, true
 	}
 	return changed
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"paddock/internal/base/health"
 )
 
 func workers(n int) (members []Member) {
@@ -29,9 +31,9 @@ func TestExpiriesCountUnlessHalfComeTogether(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		members := workers(rapid.IntRange(3, 40).Draw(t, "members"))
 		lost := members[:rapid.IntRange(1, len(members)).Draw(t, "lost")]
-		start, r := time.Unix(1, 0), newRoster(members)
+		start, r := time.Second, newRoster(members, health.New("self", nil))
 		for i, m := range lost {
-			now := start.Add(renewEvery * time.Duration(i) / time.Duration(len(lost)))
+			now := start + renewEvery*time.Duration(i)/time.Duration(len(lost))
 			r.expired(m.Name, now)
 			r.settle(now)
 		}
@@ -39,13 +41,13 @@ func TestExpiriesCountUnlessHalfComeTogether(t *testing.T) {
 		if 2*len(lost) >= len(members) {
 			want = 0
 		}
-		for now := start.Add(renewEvery); now.Before(start.Add(massGrace)); now = now.Add(time.Second / 2) {
+		for now := start + renewEvery; now < start+health.MassGrace; now += time.Second / 2 {
 			r.settle(now)
 		}
 		if got := countDown(r); got != want {
 			t.Fatalf("%d are down, want %d", got, want)
 		}
-		r.settle(start.Add(massGrace + renewEvery))
+		r.settle(start + health.MassGrace + renewEvery)
 		if countDown(r) != len(lost) {
 			t.Fatalf("in the end %d are down, want %d", countDown(r), len(lost))
 		}
@@ -53,14 +55,14 @@ func TestExpiriesCountUnlessHalfComeTogether(t *testing.T) {
 }
 
 func TestAFreshCoordinatorGivesNodesTimeToRegister(t *testing.T) {
-	members, start := workers(6), time.Unix(1, 0)
-	r := newRoster(members[:5])
+	members, start := workers(6), time.Second
+	r := newRoster(members[:5], health.New("self", nil))
 	r.reset(members[:4], members, start)
-	r.settle(start.Add(freshGrace / 2))
+	r.settle(start + freshGrace/2)
 	if !r.members["w4"].Up() || r.members["w5"].Up() {
 		t.Errorf("w4 was up, and w5 is known only from the past: %v", r.members)
 	}
-	r.settle(start.Add(freshGrace))
+	r.settle(start + freshGrace)
 	if r.members["w4"].Up() {
 		t.Error("w4 never registered, and is still up")
 	}
@@ -68,7 +70,7 @@ func TestAFreshCoordinatorGivesNodesTimeToRegister(t *testing.T) {
 
 func TestWishesShapeTheList(t *testing.T) {
 	members := workers(3)
-	list := newRoster(members).list(members[0], &Record{Removed: []string{"w1"}, Draining: []string{"w2"}})
+	list := newRoster(members, health.New("self", nil)).list(members[0], &Record{Removed: []string{"w1"}, Draining: []string{"w2"}})
 	if len(list) != 2 || list[0].State != Up || list[1].Name != "w2" || list[1].State != Draining {
 		t.Errorf("got %v", list)
 	}

@@ -205,7 +205,7 @@ func (s *session) readAll(ctx context.Context) error {
 			}
 		}
 	}
-	s.node.change(func() { s.node.roster.reset(lists[0], lists[1], time.Now()) })
+	s.node.change(func() { s.node.roster.reset(lists[0], lists[1], s.node.peers.Now()) })
 	return nil
 }
 
@@ -275,7 +275,7 @@ func (s *session) apply(batch etcd.WatchResponse) error {
 		s.revision = event.Kv.ModRevision
 		if event.Type == etcd.EventTypeDelete {
 			name := strings.TrimPrefix(string(event.Kv.Key), presentPrefix)
-			s.node.change(func() { s.node.roster.expired(name, time.Now()) })
+			s.node.change(func() { s.node.roster.expired(name, s.node.peers.Now()) })
 		} else if m, ok := s.parse(event.Kv); ok {
 			s.node.change(func() { s.node.roster.announced(m) })
 		}

@@ -46,7 +46,6 @@ func (w *worker) followCluster() {
 			w.fail(cluster.ErrRemoved)
 		}
 		w.node.Peers().Health().SetTrouble(health.WrongStorage, w.binding.Wrong() != nil)
-		w.node.Peers().Health().SetTrouble(health.Marooned, w.maroon.Marooned())
 		w.replicator.SetFleet(fleet, removed)
 		w.host.SetFleet(fleet)
 		w.router.SetHomes(homes)

@@ -42,6 +42,8 @@ type Table struct {
 	own   [Links]waits // links are measured for each peer
 	probing
 	beating
+	evidence evidence
+	missing  map[string]absence // the nodes that count as up, but have no session
 }
 
 // A peer is all that is known of one other node.
@@ -64,7 +66,7 @@ func New(self string, domainOf func(node string) string) *Table {
 	if domainOf == nil {
 		domainOf = func(node string) string { return node }
 	}
-	t := &Table{self: self, domainOf: domainOf, peers: map[string]*peer{}, probing: probing{paidUntil: longAgo}}
+	t := &Table{self: self, domainOf: domainOf, peers: map[string]*peer{}, missing: map[string]absence{}, probing: probing{paidUntil: longAgo}}
 	t.vitals.Store(&Vitals{})
 	return t
 }

@@ -20,11 +20,15 @@ func (t *Table) Has(trouble Trouble) bool { return Trouble(t.troubles.Load())&tr
 
 // SetTrouble says whether this process has one trouble.
 func (t *Table) SetTrouble(trouble Trouble, has bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.setTrouble(trouble, has)
+}
+
+func (t *Table) setTrouble(trouble Trouble, has bool) {
 	if t.Has(trouble) == has {
 		return
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if has {
 		t.troubles.Or(uint32(trouble))
 	} else {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -291,18 +292,22 @@ func (w *world) isolate(d time.Duration) {
 	}
 }
 
-// cutOffStores leaves a worker in reach of the other workers, but of no store. If that lasts, the
-// worker is told that it is marooned, as package maroon would tell it.
+// cutOffStores leaves a worker in reach of the other workers, but of no store. Its health
+// table gets the evidence that package maroon would gather.
 func (w *world) cutOffStores(d time.Duration) {
 	k, ways := oneOf(w.rand, w.workers...), 1+w.rand.IntN(3)
 	w.logf("FAULT cut %s off from the stores", k.name)
 	for _, s := range w.stores {
 		w.sever(&k.process, &s.process, ways, d)
 	}
-	if verdict := 1500*time.Millisecond + w.upTo(time.Second); verdict < d {
-		w.after(verdict, func() { k.maroon(!w.calm) })
-		w.after(d+w.upTo(time.Second), func() { k.maroon(false) })
+	const round = 500 * time.Millisecond
+	for at := round + w.upTo(2*round); at < d; at += round {
+		w.after(at, func() {
+			k.health.Witnessed(!w.calm)
+			w.logf("%s is marooned: %v", k.name, k.health.Has(health.Marooned))
+		})
 	}
+	w.after(d+w.upTo(time.Second), func() { k.health.Acquit() })
 }
 
 func (w *world) cutLink(d time.Duration) {
@@ -395,7 +400,8 @@ func (w *world) heal() {
 	w.calm = true
 	clear(w.cut)
 	for _, k := range w.workers {
-		k.draining, k.marooned = false, false
+		k.draining = false
+		k.health.Acquit()
 		if k.up && (k.astray || slices.Contains(w.removed, k.name)) {
 			k.crash()
 		}

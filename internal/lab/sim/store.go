@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
@@ -90,7 +91,7 @@ func (h heads) call(request headCall, done func(storage.State, error)) {
 			done(state, err)
 		}
 	}
-	if h.marooned {
+	if h.health.Has(health.Marooned) {
 		h.after(0, func() { finish(storage.State{}, errMarooned) })
 		return
 	}

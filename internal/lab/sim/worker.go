@@ -18,7 +18,6 @@ type worker struct {
 	process
 	domain    string
 	draining  bool
-	marooned  bool
 	refuses   bool // while it is down, its machine refuses connections instead of ignoring them
 	node      *protocol.Node
 	health    *health.Table
@@ -82,15 +81,8 @@ func (k *worker) readFleet() {
 			homes = append(homes, o.name)
 		}
 	}
-	k.health.SetTrouble(health.Marooned, k.marooned)
 	k.router.table.SetHomes(homes)
 	k.node.SetFleet(fleet, slices.Clone(k.world.removed))
-}
-
-func (k *worker) maroon(marooned bool) {
-	k.world.logf("%s is marooned: %v", k.name, marooned)
-	k.marooned = marooned
-	k.run(k.readFleet)
 }
 
 func (w *world) worker(name string) *worker {

@@ -2,7 +2,8 @@
 // one. It should then leave its tenants to them. If storage answers nobody, it must keep them, since
 // nobody could take them over.
 //
-// It costs nothing until a call to storage fails or is slow. A wrong verdict costs time, never data.
+// It gathers the evidence, which the health table weighs. That costs nothing until a call to storage fails or is slow.
+// A wrong verdict costs time, never data.
 package maroon
 
 import (
@@ -19,6 +20,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
+	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
@@ -84,8 +86,8 @@ func New(cfg Config) *Watch {
 	return w
 }
 
-// Marooned gives the present verdict.
-func (w *Watch) Marooned() bool { return w.spell.Load().Err() != nil }
+// Marooned gives the table's verdict.
+func (w *Watch) Marooned() bool { return w.cfg.Peers.Health().Has(health.Marooned) }
 
 // Storage returns the storage that is watched. Once the worker is marooned its calls fail, even those
 // under way, so that their requests can go elsewhere.
@@ -151,20 +153,20 @@ func (w *Watch) inquire(ctx context.Context, name string, changed func()) {
 	}()
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
-	var e evidence
+	table := w.cfg.Peers.Health()
 	var witness string
-	for n := 0; n < maxRounds || e > 0; n++ {
+	for n, suspect := 0, false; unanswered.Err() == nil && (n < maxRounds || suspect); n++ {
 		select {
 		case <-rounds.C:
 			witness = w.witness(unanswered, name, witness)
-			e = e.after(witness != "")
-			w.conclude(e.marooned(), changed)
+			suspect = table.Witnessed(witness != "" && !fault.Off(fault.Timeouts))
+			w.follow(changed)
 		case <-unanswered.Done():
-			if ctx.Err() == nil {
-				w.conclude(false, changed)
-			}
-			return
 		}
+	}
+	if ctx.Err() == nil {
+		table.Acquit()
+		w.follow(changed)
 	}
 }
 
@@ -206,9 +208,10 @@ func (w *Watch) witness(ctx context.Context, name, before string) string {
 	return ""
 }
 
-func (w *Watch) conclude(marooned bool, changed func()) {
-	switch {
-	case marooned == w.Marooned() || marooned && fault.Off(fault.Timeouts):
+// follow ends or begins a spell if the verdict has changed.
+func (w *Watch) follow(changed func()) {
+	switch marooned := w.Marooned(); {
+	case marooned == (w.spell.Load().Err() != nil):
 		return
 	case marooned:
 		w.spell.Load().end()

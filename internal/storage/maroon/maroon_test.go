@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,29 +13,6 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 )
-
-func TestEvidence(t *testing.T) {
-	for _, c := range []struct {
-		what, rounds string // y for a round in which others were answered
-		marooned     bool
-	}{
-		{"a hiccup", "yy", false},
-		{"only this worker lacks storage", "yyy", true},
-		{"storage is slow for all", strings.Repeat("yn", 50), false},
-		{"storage has just come back for others", strings.Repeat("n", 50) + "yyyyyy", false},
-		{"it came back long ago for them", strings.Repeat("n", 50) + "yyyyyyy", true},
-		{"a few witnesses are marooned too", strings.Repeat("y", 50) + "nnnnn", true},
-		{"storage has since gone down for all", strings.Repeat("y", 50) + "nnnnnnnn", false},
-	} {
-		var e evidence
-		for _, answer := range c.rounds {
-			e = e.after(answer == 'y')
-		}
-		if e.marooned() != c.marooned {
-			t.Errorf("%s: marooned is %v", c.what, e.marooned())
-		}
-	}
-}
 
 // A trouble is what a worker's calls meet on their way to storage.
 type trouble func(ctx context.Context, name string) error
