@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -28,13 +27,13 @@ func enrolmentName(worker string) string {
 func (r *Records) Enrolled() <-chan struct{} { return r.enrolled }
 
 func (r *Records) enrol() {
-	for n := r.node; r.tryEnrol(n.ctx, n.config.Name) != nil; {
-		if !ctxtime.Sleep(n.ctx, retryEvery) {
+	for range recordRetries.Tries(r.node.ctx) {
+		if r.tryEnrol(r.node.ctx, r.node.config.Name) == nil {
+			r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
+			close(r.enrolled)
 			return
 		}
 	}
-	r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
-	close(r.enrolled)
 }
 
 func (r *Records) tryEnrol(ctx context.Context, name string) error {

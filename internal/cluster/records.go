@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -18,10 +19,11 @@ const (
 	// The record is polled as well as announced, since whoever changed it may die before announcing.
 	pollEvery       = 10 * time.Second
 	pollAloneEvery  = 2 * time.Second // while the coordinator is out of reach
-	retryEvery      = 200 * time.Millisecond
 	readTimeout     = 5 * time.Second
 	cachedReadLimit = time.Second // how long a start waits for storage if it has the record on disk
 )
+
+var recordRetries = backoff.Policy{First: 100 * time.Millisecond, Last: 500 * time.Millisecond}
 
 // ErrRemoved means that the operator has removed this node from the cluster for good.
 var ErrRemoved = errors.New("this node was removed from the cluster: start it under a new name, with an empty directory")
@@ -68,16 +70,15 @@ func (r *Records) firstRead(ctx context.Context, cached bool) error {
 	if cached {
 		limit = cachedReadLimit
 	}
-	for {
-		err := r.refreshWithin(ctx, limit)
+	var err error
+	for range recordRetries.Tries(ctx) {
+		err = r.refreshWithin(ctx, limit)
 		if err == nil || cached {
 			return nil
 		}
 		r.node.config.Logger.Warn("waiting for storage, to read the cluster record", "error", err)
-		if !ctxtime.Sleep(ctx, retryEvery) {
-			return fmt.Errorf("reading the cluster record: %w", errors.Join(err, ctx.Err()))
-		}
 	}
+	return fmt.Errorf("reading the cluster record: %w", errors.Join(err, ctx.Err()))
 }
 
 // Current returns the latest record that this node knows.
@@ -136,7 +137,7 @@ func (r *Records) read(ctx context.Context) error {
 			_, err = r.Update(ctx, func(*Record) error { return nil })
 			return err
 		}
-		ctxtime.Sleep(ctx, rand.N(retryEvery))
+		ctxtime.Sleep(ctx, recordRetries.Pause(try+1))
 	}
 }
 

@@ -3,20 +3,23 @@ package store
 import (
 	"time"
 
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/store/quorum"
 )
 
 const (
 	followEvery = 20 * time.Millisecond
-	passPause   = 500 * time.Millisecond // between passes over one peer's data, and between tries
+	passPause   = 500 * time.Millisecond // between passes over one peer's data
 )
+
+var passRetries = backoff.Policy{First: passPause / 4, Last: 2 * passPause}
 
 // follow goes through a peer's heads and files after this store has started, and again whenever
 // the peer has restarted or says that this store has missed something.
 func (n *node) follow(l *link) {
 	for pause := time.Duration(0); ctxtime.Sleep(n.ctx, pause); {
-		latest := l.latest.Load()
+		latest := l.report()
 		pause = followEvery
 		if n.caughtUp.Load() {
 			pause = watchEvery

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
@@ -27,13 +28,22 @@ type link struct {
 	index   int
 	name    string
 	backlog *semaphore.Weighted
-	missed  atomic.Uint64          // changes to files that the peer may not have got
-	latest  atomic.Pointer[report] // nil while the peer doesn't answer
+	missed  atomic.Uint64 // changes to files that the peer may not have got
+	health  *health.Table
+	latest  atomic.Pointer[report] // read it through [link.report]
 	taken   atomic.Pointer[offer]  // as of the start of the last finished pass over the peer's data
 }
 
-func newLink(index int, name string) *link {
-	return &link{index: index, name: name, backlog: semaphore.NewWeighted(backlogBytes)}
+func newLink(index int, name string, table *health.Table) *link {
+	return &link{index: index, name: name, health: table, backlog: semaphore.NewWeighted(backlogBytes)}
+}
+
+// report returns the peer's latest, or nil while it doesn't answer.
+func (l *link) report() *report {
+	if !l.health.Ready(l.name) {
+		return nil
+	}
+	return l.latest.Load()
 }
 
 // A report is a store's account of itself.
@@ -63,7 +73,7 @@ func (n *node) report(to string) report {
 		if l.name == to {
 			r.Offer = offer{n.heads.start, n.heads.missed[l.index].Load() + l.missed.Load()}
 		}
-		if l.latest.Load() == nil {
+		if l.report() == nil {
 			r.Trouble = "can't reach store " + l.name
 			continue
 		}
@@ -84,18 +94,19 @@ func (n *node) report(to string) report {
 }
 
 func (l *link) inStep() bool {
-	latest, taken := l.latest.Load(), l.taken.Load()
+	latest, taken := l.report(), l.taken.Load()
 	return latest != nil && taken != nil && latest.Offer == *taken
 }
 
 // watch follows the peer's reports, and calls heard after each.
 func (l *link) watch(ctx context.Context, peers *caller, heard func()) {
 	for {
-		r, _ := askReport(ctx, peers, l.name)
-		if r != nil && peers.misplaced(r) && !r.Emptied {
-			r = nil // as good as absent
+		r, err := askReport(ctx, peers, l.name)
+		ready := err == nil && (r.Emptied || !peers.misplaced(r)) // a misplaced peer is as good as absent
+		if ready {
+			l.latest.Store(r)
 		}
-		l.latest.Store(r)
+		l.health.SetReady(l.name, ready)
 		heard()
 		if !ctxtime.Sleep(ctx, watchEvery) {
 			return

@@ -46,7 +46,7 @@ func (m *mover) run() {
 // leads says whether this is the group's first store that can do the work.
 func (m *mover) leads() bool {
 	for _, l := range m.node.links {
-		if r := l.latest.Load(); r != nil && r.Leads && l.name < m.node.Peers.Name() {
+		if r := l.report(); r != nil && r.Leads && l.name < m.node.Peers.Name() {
 			return false
 		}
 	}

@@ -42,7 +42,7 @@ func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuildi
 	n = &node{Config: cfg, ctx: ctx, disk: d, metrics: m, rebuilding: rebuilding}
 	cfg.calls.bound.Store(uint64(d.Storage()))
 	for i, name := range cfg.peers() {
-		n.links[i] = newLink(i, name)
+		n.links[i] = newLink(i, name, cfg.Peers.Health())
 	}
 	n.files = newFiles(cfg, d, n.links, m)
 	n.heads, err = newHeads(cfg, d, m)

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 )
@@ -46,13 +45,14 @@ func (p *pass) run() bool {
 }
 
 func (p *pass) insist(step func() error) bool {
-	for err := step(); err != nil; err = step() {
-		p.Logger.Debug("copying a peer's files", "peer", p.peer.name, "error", err)
-		if !ctxtime.Sleep(p.ctx, passPause) {
-			return false
+	for range passRetries.Tries(p.ctx) {
+		err := step()
+		if err == nil {
+			return true
 		}
+		p.Logger.Debug("copying a peer's files", "peer", p.peer.name, "error", err)
 	}
-	return true
+	return false
 }
 
 // takePage moves q on if it succeeds.

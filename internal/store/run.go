@@ -14,11 +14,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -116,12 +114,13 @@ func awaitSoundPeers(ctx context.Context, cfg Config) bool {
 		r, err := askReport(ctx, cfg.calls, store)
 		return err == nil && !r.Rebuilding
 	}
-	for peers := cfg.peers(); !sound(peers[0]) || !sound(peers[1]); {
-		if !ctxtime.Sleep(ctx, time.Second) {
-			return false
+	peers := cfg.peers()
+	for range passRetries.Tries(ctx) {
+		if sound(peers[0]) && sound(peers[1]) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // A door lets calls in to the running node, if there is one, and can wait for them to leave.

@@ -100,7 +100,7 @@ func TestAStoreGetsTheFilesThatItCouldNotTake(t *testing.T) {
 func TestAChangeThatAClaimOvertakesCostsNoPass(t *testing.T) {
 	t.Parallel()
 	r, ctx := newRig(t, first), t.Context()
-	key, toC := disk.FileKey(tenant(1), "1-a"), newLink(0, "c")
+	key, toC := disk.FileKey(tenant(1), "1-a"), newLink(0, "c", nil)
 	if _, err := ask(ctx, r.stores.peers, "c", headRequest(quorum.Request{Op: quorum.Claim, Name: tenant(1), State: storage.State{Promised: 2}})); err != nil {
 		t.Fatal(err)
 	}

@@ -57,7 +57,7 @@ func (n *node) tidyFiles(place *place) {
 	// A mark may go only once both peers have it too, or they would bring the file back.
 	inStep := true
 	for _, l := range n.links {
-		r := l.latest.Load()
+		r := l.report()
 		inStep = inStep && r != nil && r.Trouble == ""
 	}
 	expired := fault.Now().Add(-markLife).Unix()

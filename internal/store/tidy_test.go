@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
+	"paddock/internal/base/health"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -18,13 +20,15 @@ func TestAMarkGoesOnceItIsOldAndBothPeersAreWell(t *testing.T) {
 	old, recent := disk.FileKey("t", "1-old"), disk.FileKey("t", "1-recent")
 	d.DeleteFile(old, time.Now().Add(-2*markLife).Unix())
 	d.DeleteFile(recent, 0)
-	n := &node{ctx: t.Context(), disk: d, links: [2]*link{newLink(0, "b"), newLink(1, "c")}}
+	table := health.New("a", nil)
+	n := &node{ctx: t.Context(), disk: d, links: [2]*link{newLink(0, "b", table), newLink(1, "c", table)}}
 	n.links[0].latest.Store(&report{})
 	for _, step := range []struct {
 		peer *report
 		want error
 	}{{nil, disk.ErrDeleted}, {&report{Trouble: "copying"}, disk.ErrDeleted}, {&report{}, storage.ErrNoFile}} {
-		n.links[1].latest.Store(step.peer)
+		n.links[1].latest.Store(cmp.Or(step.peer, &report{})) // one that no longer answers was well before
+		table.SetReady("c", step.peer != nil)
 		n.tidyFiles(&place{Map: slots.First(first)})
 		_, oldErr := d.Stat(old)
 		if _, recentErr := d.Stat(recent); !errors.Is(oldErr, step.want) || !errors.Is(recentErr, disk.ErrDeleted) {

@@ -122,7 +122,7 @@ func (t *Table) Absent(node string, patience, now time.Duration) bool {
 }
 
 func (p *peer) absent(patience, now time.Duration) bool {
-	return p.overdue(now) > patience || p.told.Unable
+	return p.overdue(now) > patience || p.told.Unable || p.unready
 }
 
 // Reachable is false from when a dial to the node fails, or it falls silent, until it answers.

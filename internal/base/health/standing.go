@@ -27,6 +27,21 @@ func (t *Table) CallFailed(node string, now time.Duration) {
 	t.peer(node).failedAt = now
 }
 
+// SetReady notes the outcome of asking a node whether it serves.
+func (t *Table) SetReady(node string, ready bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(node).unready = !ready
+}
+
+// Ready says whether the node can be reached, and served when it was last asked.
+func (t *Table) Ready(node string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(node)
+	return p.reach == reachable && !p.unready
+}
+
 // Standing compares a node with the rest of its group.
 func (t *Table) Standing(node string, group []string, patience, now time.Duration) Standing {
 	t.mu.Lock()

@@ -42,6 +42,7 @@ type Table struct {
 	own   [Links]waits // links are measured for each peer
 	probing
 	beating
+	hearing
 	evidence evidence
 	missing  map[string]absence // the nodes that count as up, but have no session
 }
@@ -49,12 +50,14 @@ type Table struct {
 // A peer is all that is known of one other node.
 type peer struct {
 	contact
+	outside
 	partner *partner // set while heartbeats go to it
 
 	roundTrips waits         // in this window
 	link       time.Duration // their figure in the last window that had any
 
 	failedAt time.Duration
+	unready  bool
 
 	told   Vitals
 	toldAt time.Duration
@@ -66,7 +69,8 @@ func New(self string, domainOf func(node string) string) *Table {
 	if domainOf == nil {
 		domainOf = func(node string) string { return node }
 	}
-	t := &Table{self: self, domainOf: domainOf, peers: map[string]*peer{}, missing: map[string]absence{}, probing: probing{paidUntil: longAgo}}
+	t := &Table{self: self, domainOf: domainOf, peers: map[string]*peer{}, missing: map[string]absence{}}
+	t.paidUntil, t.heardAt = longAgo, longAgo
 	t.vitals.Store(&Vitals{})
 	return t
 }
@@ -76,6 +80,7 @@ func (t *Table) peer(node string) *peer {
 	p := t.peers[node]
 	if p == nil {
 		p = &peer{contact: contact{probedAt: longAgo, answeredAt: longAgo}, toldAt: longAgo, failedAt: longAgo}
+		p.outside = outside{longAgo, longAgo, longAgo}
 		t.peers[node] = p
 	}
 	return p

@@ -1,0 +1,101 @@
+package health
+
+import (
+	"time"
+
+	"paddock/internal/base/timing"
+)
+
+// A client's table knows workers by their URLs, and only from the outside: by what becomes of requests and
+// of health checks.
+
+const (
+	// ClientSilence is how long a worker goes unheard before it is left for one that answers.
+	ClientSilence = timing.GiveUp
+	// Lately is how recently a worker must have been heard, for it to count as one that answers.
+	Lately = ClientSilence - timing.Heartbeat
+	// clientPatience is how long a worker goes unheard before it is left even if none answers.
+	clientPatience = timing.Promise * 3 / 2
+)
+
+// outside is what only a client notes of a worker.
+type outside struct {
+	servedAt, sheddingAt time.Duration
+	leftAt               time.Duration // by a request, for its silence
+}
+
+// hearing is what a client notes of all workers together.
+type hearing struct {
+	heardAt time.Duration // from any
+	wokeAt  time.Duration // when one was heard after all had been silent
+}
+
+// Heard notes that the worker has sent something, even a refusal.
+func (t *Table) Heard(node string, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now-t.heardAt >= Lately {
+		t.wokeAt = now
+	}
+	p := t.peer(node)
+	p.reach, p.answeredAt, t.heardAt = reachable, now, now
+}
+
+// Served notes that the worker has brought an answer from a tenant's writer, which makes up for any failed call.
+func (t *Table) Served(node string, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(node)
+	p.servedAt, p.failedAt = now, longAgo
+}
+
+// Shedding notes that the worker has refused a request for having too many.
+func (t *Table) Shedding(node string, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(node).sheddingAt = now
+}
+
+// News says how a node seems, and how long ago each thing was last noted of it.
+type News struct {
+	Reachable, Ready                bool
+	Heard, Served, Shedding, Failed time.Duration
+}
+
+// News returns the latest of a node.
+func (t *Table) News(node string, now time.Duration) News {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(node)
+	return News{
+		Reachable: p.reach == reachable, Ready: !p.unready,
+		Heard: now - p.answeredAt, Served: now - p.servedAt, Shedding: now - p.sheddingAt, Failed: now - p.failedAt,
+	}
+}
+
+// Quiet returns how long ago any worker was last heard.
+func (t *Table) Quiet(now time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return now - t.heardAt
+}
+
+// Leave says whether a request that has waited so long should leave its worker for saying nothing. While
+// all are silent it stays: the trouble may be the client's, and new connections would add to a cluster's load.
+func (t *Table) Leave(node string, waited, now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// After a stall that they all shared, one worker has to answer first. The others get a moment to follow.
+	limit := clientPatience
+	if now-t.heardAt < Lately && now-t.wokeAt >= timing.Heartbeat {
+		limit = ClientSilence
+	}
+	p := t.peer(node)
+	if now-p.answeredAt < limit {
+		return false
+	}
+	if waited >= limit {
+		p.leftAt = now
+	}
+	return now-p.leftAt < waited // the requests behind the first needn't each find that out
+}
