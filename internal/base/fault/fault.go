@@ -39,7 +39,7 @@ const (
 type Plan struct {
 	Off       []Rule        `json:"off"`
 	SyncDelay time.Duration `json:"sync_delay"`
-	ReadDelay time.Duration `json:"read_delay"` // of a worker's log
+	ReadDelay time.Duration `json:"read_delay"` // of a worker's log and cached files, and of a store's files
 	SyncFails bool          `json:"sync_fails"`
 	DiskFull  bool          `json:"disk_full"`
 	ClockSkew time.Duration `json:"clock_skew"`

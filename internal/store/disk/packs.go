@@ -99,7 +99,7 @@ func (p *packs) read(e extent) ([]byte, error) {
 	defer f.Close()
 	data := make([]byte, e.size)
 	_, err = f.ReadAt(data, e.offset)
-	return data, err
+	return data, errors.Join(err, fault.Disk(fault.Read))
 }
 
 // writePacked puts data on disk, and only then has list record where it is.

@@ -89,7 +89,7 @@ func (c *diskCache) find(key fileKey, offset, end uint32) (int, bool) {
 func (c *diskCache) read(key fileKey, at extent, dst []byte) bool {
 	for offset := at.start; offset < at.end; {
 		slot, ok := c.find(key, offset, at.end)
-		if !ok {
+		if !ok || fault.Disk(fault.Read) != nil {
 			return false
 		}
 		next := min(chunkStart(offset)+chunkSize, at.end)
