@@ -82,11 +82,13 @@ func elected(view *cluster.View) string {
 
 func eligible(m cluster.Member) bool { return m.Role == cluster.Worker && m.State == cluster.Up }
 
-// candidates leaves out the workers that are silent, starting, marooned, or busy recovering from a failure.
+// candidates leaves out the workers that are silent, starting, in trouble, or busy recovering from a failure.
 func (c Config) candidates(ctx context.Context) (workers []Worker) {
 	loads, _ := c.Node.Loads(ctx) // fails only when ctx has ended
+	peers := c.Node.Peers()
 	for _, m := range c.Node.View().Members {
-		if load, ok := loads[m.Name]; ok && eligible(m) && load.Unprotected == 0 && !load.Marooned && !load.Starting {
+		load, answered := loads[m.Name]
+		if answered && eligible(m) && !peers.KnownLate(m.Name) && load.Unprotected == 0 && !load.Marooned && !load.Starting {
 			workers = append(workers, Worker{m.Name, m.Domain, load})
 		}
 	}
