@@ -31,6 +31,23 @@ const (
 	RivalTurn = Silence * 3 / 4
 	// StorageCall bounds one call about a head, so that a worker cut off from storage lets another try.
 	StorageCall = 3 * Silence
+
+	// Attach is how long a new lease waits for its first standby, before it asks others.
+	Attach = Silence
+	// Fence is how long a takeover waits for the old members' answers, and for each fetch.
+	Fence = 2 * Silence
+	// Install is how long it waits for the new members to attach, and for the head to settle.
+	Install = Promise / 2
+
+	// DiskStall is how long a disk finishes no fsync before it counts as broken.
+	DiskStall = 2 * Silence
+	// WitnessRound is how long a call to storage may take before other workers are asked to try it, and
+	// how often they are. Three rounds maroon a worker.
+	WitnessRound = Silence / 2
+	// Locate is how long a waiting request gives another worker to say who writes.
+	Locate = Silence / 2
+	// Deposed is how often SQL that waits for a live worker asks whether that is still the writer.
+	Deposed = 2 * Silence
 )
 
 // These don't compile unless a request outlasts a failover in a storm, and one by an outsider, each
@@ -38,4 +55,11 @@ const (
 const (
 	_ = uint64(Hold - (StormSilence + SecondTurn + ReluctantTurn + RivalTurn))
 	_ = uint64(Hold - (Silence + OutsiderTurn + ReluctantTurn + RivalTurn + StorageCall))
+)
+
+// Nor unless it outlasts a failover from a stalled disk, and one from a marooned worker, each with one
+// takeover that is given up.
+const (
+	_ = uint64(Hold - (DiskStall + Silence + SecondTurn + Fence + RivalTurn + Attach))
+	_ = uint64(Hold - (4*WitnessRound + Silence + SecondTurn + Fence + RivalTurn + Attach))
 )

@@ -22,15 +22,15 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
 const (
-	// round is how long a call may take before it is looked into, and how often witnesses are asked.
-	round = 500 * time.Millisecond
+	round = timing.WitnessRound
 	// A witness must be far quicker than this worker, or storage that is slow for all would maroon some.
-	witnessWait = 400 * time.Millisecond
-	ownWait     = 3 * time.Second
+	witnessWait = round * 4 / 5
+	ownWait     = timing.StorageCall
 
 	witnessCount = 3
 	// maxRounds ends an inquiry that finds nothing, so that one about another name can begin.

@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
-const (
-	attachGrace   = 25 * time.Millisecond // how long a ready lease waits for its second standby
-	attachTimeout = time.Second           // how long it waits for its first, before it asks others
-)
+// attachGrace is how long a ready lease waits for its second standby.
+const attachGrace = 25 * time.Millisecond
 
 // A lineup is the part of a tenure that belongs to its current lease: the members, and the heads
 // that name them (T4, T5).
@@ -107,7 +106,7 @@ func (t *Tenure) askToAttach(s *stream) {
 func (t *Tenure) gather() bool {
 	now, had := t.node.now, len(t.standbys)
 	t.standbys = slices.DeleteFunc(t.standbys, func(s *stream) bool {
-		return !t.fit(s) || s.replica == 0 && now-s.askedAt >= attachTimeout
+		return !t.fit(s) || s.replica == 0 && now-s.askedAt >= timing.Attach
 	})
 	if had > 0 && len(t.standbys) == 0 {
 		t.recruit(nil)

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/base/wire"
 )
 
@@ -20,10 +21,9 @@ const (
 )
 
 const (
-	maxUnsynced = 64 << 20        // bytes that may wait for the disk
-	diskStalled = 2 * time.Second // a disk that finishes no fsync for this long counts as broken
-	maxMoved    = 4 << 20         // bytes that are being rewritten at once
-	maxBatch    = 128 << 10       // bytes of records in one message, unless one record is larger
+	maxUnsynced = 64 << 20  // bytes that may wait for the disk
+	maxMoved    = 4 << 20   // bytes that are being rewritten at once
+	maxBatch    = 128 << 10 // bytes of records in one message, unless one record is larger
 
 	// No entry stays for much over twice the turnover, however quiet the log is. By default checkpoints
 	// come sooner, so that few records have to be moved.
@@ -176,7 +176,7 @@ func (l *logbook) working(now time.Duration) bool {
 	if l.synced >= l.end {
 		l.progressAt = now
 	}
-	return now-l.progressAt < diskStalled
+	return now-l.progressAt < timing.DiskStall
 }
 
 func (l *logbook) full() bool { return l.end-l.oldest >= l.limit }

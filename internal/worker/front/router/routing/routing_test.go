@@ -53,8 +53,8 @@ func TestWhenAWatchGivesUp(t *testing.T) {
 		want  ActionKind
 	}{
 		"a slow query":                     {now: time.Second, told: onC, want: Wait},
-		"a live writer that was deposed":   {now: deposedEvery, told: onC, want: GiveUp},
-		"a live writer that reopens":       {now: deposedEvery, want: Wait},
+		"a live writer that was deposed":   {now: timing.Deposed, told: onC, want: GiveUp},
+		"a live writer that reopens":       {now: timing.Deposed, want: Wait},
 		"a query that outlasts the hold":   {now: timing.Promise, told: onC, want: Trust},
 		"a silent writer that others hear": {peers: fakePeers{late: "b"}, told: onB, want: Wait},
 		"a silent writer that has failed":  {peers: fakePeers{late: "b"}, want: GiveUp},

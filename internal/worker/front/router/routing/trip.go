@@ -11,6 +11,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/timing"
 )
 
 // pauses are between rounds. They are each request's retry budget: about ten rounds a second, however
@@ -19,7 +20,7 @@ var pauses = backoff.Policy{First: 2 * time.Millisecond, Last: 128 * time.Millis
 
 // searchEvery is how often a request asks beyond the standbys that name a writer out of its reach.
 // Each of those others reads the head.
-const searchEvery = time.Second
+const searchEvery = timing.Silence
 
 // A Trip is all the attempts of one request. They come in rounds. A round asks the writer, then its
 // standbys, and then, only if none of them knows a writer within reach, the tenant's homes and this worker.

@@ -14,13 +14,9 @@ const (
 	// watchAfter is how long most attempts go unanswered before their first look.
 	watchAfter = 100 * time.Millisecond
 	// lookEvery is just enough for one look's probe to be late at the next.
-	lookEvery  = timing.Probe + 5*time.Millisecond
-	locateWait = 500 * time.Millisecond
+	lookEvery = timing.Probe + 5*time.Millisecond
 	// A worker that is alive this long after the deadline has stopped waiting, and is running the SQL.
 	overrun = 500 * time.Millisecond
-	// deposedEvery is how often SQL that waits for a live worker asks whether that is still the writer.
-	// One that is cut off from its standbys and from storage can't tell.
-	deposedEvery = 2 * time.Second
 )
 
 // A Watch looks after one slow attempt at another worker. It waits for as long as that worker is
@@ -31,7 +27,7 @@ type Watch struct {
 	node, tenant string
 	route        lease.Route
 	deadline     time.Duration
-	needsLease   bool // node can't answer once another writes the tenant
+	needsLease   bool // node can't answer once another writes the tenant, and can't tell if it is cut off
 	standsIn     bool // node is asked because the route's writer hasn't answered
 
 	askedAt time.Duration
@@ -50,7 +46,7 @@ func (t *Table) NewWatch(node string, req *call.Request, route lease.Route, now,
 // stands in for the writer most likely has thousands of takeovers to do, and asking about each would delay them.
 func (w *Watch) FirstLook() time.Duration {
 	if w.standsIn {
-		return max(watchAfter, min(deposedEvery, w.deadline-w.askedAt))
+		return max(watchAfter, min(timing.Deposed, w.deadline-w.askedAt))
 	}
 	return watchAfter
 }
@@ -82,7 +78,7 @@ func (w *Watch) Look(now time.Duration) Action {
 		return Action{Kind: GiveUp}
 	case left < -overrun:
 		return Action{Kind: Trust}
-	case left <= 0, !w.silent && (!w.needsLease || now-w.askedAt < deposedEvery), peers.Congested():
+	case left <= 0, !w.silent && (!w.needsLease || now-w.askedAt < timing.Deposed), peers.Congested():
 		return Action{Kind: Wait, Time: lookEvery}
 	}
 	w.askedAt = now
@@ -90,7 +86,7 @@ func (w *Watch) Look(now time.Duration) Action {
 	i := slices.IndexFunc(others, func(node string) bool {
 		return node == w.table.Self || node != w.node && peers.Reachable(node) && !peers.Late(node)
 	})
-	return Action{Kind: Locate, Node: others[i], Time: min(locateWait, left)}
+	return Action{Kind: Locate, Node: others[i], Time: min(timing.Locate, left)}
 }
 
 // Located takes in the answer to a Locate. A route with no writer says that the tenant is cold, or
