@@ -70,19 +70,4 @@ These machines were never all healthy for 30 minutes. In one run of 11 minutes n
 of its time. One did so three times in five minutes: its spells were further apart than its probation. A longer one would stop that, but would break the promise of
 a share back within two minutes.
 
-## The table
-
-`internal/base/health` holds what the router, the stores' client and the spare's timer read. It replaced the router's prober and its test for congestion, and the stores'
-client's own probes. A node says there when it can't do its job, so one probe answers both "is it there" and "is it any use".
-
-Six detectors stay, since each asks something else:
-
-| Detector | Why it stays |
-|---|---|
-| The protocol's heartbeats | They carry accusations and starts, and the simulation drives them as messages. They feed the table whether the worker is sound |
-| The transport's silence | It fails one connection's calls. An echo now ends it early |
-| A store's watch of its peers | It follows their data, and feeds the table whether the store is able |
-| Marooning | It needs witnesses for one name, and S3 has no transport |
-| The roster, and the clients' picker | One reads etcd, and the other runs in another process |
-
-[performance.md](../docs/performance.md#slow-machines) has the figures.
+[The table of health](health.md) holds these measurements. [performance.md](../docs/performance.md#slow-machines) has the figures.

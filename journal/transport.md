@@ -55,6 +55,7 @@ That missed a peer that can send but not hear. It went on saying that it was ali
 wait 18 s for such a cut to heal, and a move hold up a fork for 11 s. We had twice patched single callers with deadlines. Now the caller owes
 signs of life too, and an end that hears nothing says so every 1.6 s. Two such complaints, that far apart, fail the other end's calls.
 Having the deaf end fall silent would have been simpler, but it would then drop messages for a peer that is only paused.
+Probes have since [replaced both rules](health.md#silence-by-asking).
 
 ## The handshake storm
 
