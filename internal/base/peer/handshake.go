@@ -64,7 +64,7 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 
-	ch.socket, ch.began = &socket{Conn: rawconn.Wrap(raw), raw: raw}, time.Now()
+	ch.socket, ch.began = &socket{Conn: rawconn.WrapThrifty(raw), raw: raw}, time.Now()
 	ch.tls = role(ch.socket, t.tls)
 	ch.local = hello{l, t.start, t.cluster.Load(), t.name}
 	if _, err = ch.tls.Write(ch.local.encode()); err == nil {

@@ -29,11 +29,12 @@ func Wrap(c net.Conn) net.Conn {
 	if err != nil {
 		return c
 	}
-	return &conn{c, newHalf("read", unix.SYS_RECVFROM, raw.Read), newHalf("write", unix.SYS_SENDTO, raw.Write)}
+	return &conn{c, raw, newHalf("read", unix.SYS_RECVFROM, raw.Read), newHalf("write", unix.SYS_SENDTO, raw.Write)}
 }
 
 type conn struct {
 	net.Conn
+	raw     syscall.RawConn
 	in, out *half
 }
 
