@@ -27,12 +27,14 @@ type conn struct {
 	activity activity
 	counted  Traffic // by [Transport.Traffic]
 
-	mu       sync.Mutex
-	cause    error         // why it closed
-	queue    *[]byte       // whole frames, or nil
-	due      bool          // the writer has been told of them
-	room     chan struct{} // if anyone waits: closed when it is worth looking again
-	pings    pings
+	mu        sync.Mutex
+	cause     error         // why it closed
+	queue     *[]byte       // whole frames, or nil
+	due       bool          // the writer has been told of them
+	room      chan struct{} // if anyone waits: closed when it is worth looking again
+	pings     pings
+	holdsBeat bool // the queue has a heartbeat
+	twinning
 	lastCall uint32
 	calls    map[uint32]*call    // ours, awaiting replies
 	requests map[uint32]*Request // the peer's, being handled
@@ -123,9 +125,13 @@ func (c *conn) failCalls(cause error) {
 func (c *conn) sendMessage(k Kind, parts [][]byte, hurry bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.successor != nil { // the caller found c just before it changed over
+		return c.successor.sendMessage(k, parts, hurry)
+	}
 	if c.cause != nil || c.queued() > queueLimit {
 		return false
 	}
+	c.probedAt = 0
 	c.activity.messaged.Store(true)
 	c.hold(header{typ: frameMessage, kind: k}, parts)
 	if hurry || c.queued() > maxHeld {
@@ -223,7 +229,7 @@ func (c *conn) takeQueue() *[]byte {
 		c.addPings()
 	}
 	batch := c.queue
-	c.queue, c.due = nil, false
+	c.queue, c.due, c.holdsBeat = nil, false, false
 	c.activity.receiving.Store(false)
 	c.wakeWaiters()
 	return batch

@@ -33,6 +33,7 @@ type link struct {
 	lane lane
 
 	current atomic.Pointer[conn] // open or being dialled
+	beatAt  time.Duration        // of the last routine heartbeat on this lane; see [Transport.Beat]
 
 	mu       sync.Mutex
 	failure  error // of the last dial
@@ -129,13 +130,17 @@ func (l *link) failed(c *conn, err error) {
 }
 
 // adopt sends on a connection that the peer dialled, if the link has none, or a doubted one. When both ends
-// dial at once each keeps to its own, since changing over would reorder messages.
+// dial at once each keeps to its own at first, since changing over would reorder messages: see [twinning].
 func (l *link) adopt(c *conn, doubted bool) {
 	l.mu.Lock()
-	if l.current.Load() == nil || doubted {
+	own := l.current.Load()
+	if own == nil || doubted {
 		l.current.Store(c)
 	}
 	l.mu.Unlock()
+	if own != nil && !doubted && l.lane == mainLane && l.t.name > l.node {
+		own.setTwin(c)
+	}
 	l.reached()
 	if c.err() != nil {
 		l.release(c) // it broke before it became current

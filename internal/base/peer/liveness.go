@@ -76,6 +76,7 @@ func (c *conn) tick() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.flush()
+	c.seekTwin(now)
 	a := &c.activity
 	if a.transferring.Swap(false) {
 		table.Transferring(node, now)

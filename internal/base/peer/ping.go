@@ -23,6 +23,7 @@ type pings struct {
 	owed    bool
 	stamp   time.Duration // of the ping that is owed an echo, by the peer's clock
 	heardAt time.Duration
+	echoed  time.Duration // when the ping that was last echoed was sent
 	told    *health.Vitals
 }
 
@@ -77,12 +78,16 @@ func (c *conn) hearHealth(typ frameType, payload []byte) {
 			t.Health().Told(c.link.node, vitals, now)
 		}
 	case frameEcho:
-		age, kept := now-time.Duration(r.Int()), time.Duration(r.Int())
+		sentAt, kept := time.Duration(r.Int()), time.Duration(r.Int())
 		if r.Close() != nil {
 			return
 		}
-		t.Health().Answered(c.link.node, max(age-kept, 0), now)
+		t.Health().Answered(c.link.node, max(now-sentAt-kept, 0), now)
 		c.activity.echo()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.pings.echoed = sentAt
+		c.changeOver(sentAt)
 	default:
 		c.mu.Lock()
 		defer c.mu.Unlock()

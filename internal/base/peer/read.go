@@ -112,7 +112,10 @@ func (in *inbox) frame(h header, bytes []byte, owned bool) {
 	case frameAlive:
 		in.activity.transferring.Store(true)
 		return
-	case framePing, frameProbe, frameEcho, frameVitals:
+	case frameProbe:
+		in.deliver() // its echo says that all before it has been read
+		fallthrough
+	case framePing, frameEcho, frameVitals:
 		in.hearHealth(h.typ, bytes)
 		return
 	}

@@ -69,6 +69,7 @@ type Transport struct {
 	metrics  metrics
 
 	started time.Time
+	beating []*conn // that may hold a heartbeat; see [Transport.Beat]
 	traffic Traffic
 
 	superseded func()

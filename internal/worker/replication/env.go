@@ -29,7 +29,11 @@ func (n *network) Send(to string, m protocol.Message) bool {
 
 func (n *network) Beat(to string, h health.Heartbeat) {
 	n.buf = h.Append(n.buf[:0])
-	n.peers.Send(to, peer.Heartbeat, n.buf)
+	if h.Able && len(h.Accuses) == 0 {
+		n.peers.Beat(to, n.buf)
+	} else {
+		n.peers.Send(to, peer.Heartbeat, n.buf)
+	}
 }
 
 type disk struct{ *Replicator }

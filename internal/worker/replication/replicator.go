@@ -129,7 +129,10 @@ func Start(cfg Config) (*Replicator, error) {
 
 func (r *Replicator) tick() {
 	for range pulse.Every(r.ctx, protocol.TickInterval) {
-		r.do(func() { r.node.Tick(r.cfg.Peers.Now()) })
+		r.do(func() {
+			r.cfg.Peers.FlushBeats()
+			r.node.Tick(r.cfg.Peers.Now())
+		})
 	}
 }
 

@@ -1,0 +1,52 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"paddock/internal/base/timing"
+)
+
+func TestAHeartbeatSharesOnlyALaneThatFlows(t *testing.T) {
+	const now = time.Minute
+	for _, c := range []struct {
+		echoed time.Duration
+		queued int
+		shares bool
+	}{
+		{now - time.Millisecond, 100, true},
+		{0, 0, false},
+		{now - timing.Heartbeat, 0, false},
+		{now - time.Millisecond, maxHeld, false},
+	} {
+		conn := newConn(nil)
+		conn.pings.echoed = c.echoed
+		conn.hold(header{}, [][]byte{make([]byte, c.queued)})
+		if got := conn.holdBeat([]byte("beat"), now); got != c.shares || conn.due {
+			t.Errorf("%+v: it shares: %v, and is written at once: %v", c, got, conn.due)
+		}
+	}
+}
+
+func TestAConnectionChangesOverOnlyOnceAllItsMessagesWereRead(t *testing.T) {
+	l := new(link)
+	own, twin := newConn(l), newConn(l)
+	l.current.Store(own)
+	own.setTwin(twin)
+	send := func() { own.sendMessage(Replication, nil, false) }
+
+	send()
+	own.seekTwin(10)
+	own.changeOver(9) // an earlier ping's echo
+	send()
+	own.changeOver(10)
+	if l.current.Load() != own {
+		t.Fatal("it changed over with a message on its way")
+	}
+	own.seekTwin(20)
+	own.changeOver(20)
+	send()
+	if l.current.Load() != twin || twin.queued() == 0 {
+		t.Error("it still uses its own connection")
+	}
+}
