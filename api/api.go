@@ -13,6 +13,9 @@ const (
 	// HeaderPatience shortens, to so many milliseconds, the time for which an SQL request may be made
 	// to wait. It is for a resend, whose caller has waited already.
 	HeaderPatience = "Paddock-Patience"
+	// HeaderThrottled says that the client sends fewer SQL requests at once when one is shed: see [Error].
+	// An overloaded worker then sheds its requests soon, where it would hold another client back by waiting.
+	HeaderThrottled = "Paddock-Throttled"
 )
 
 // Response headers.

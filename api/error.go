@@ -70,6 +70,9 @@ func (c Code) Status() int {
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// Shed marks an [Overloaded] that comes from all the worker's requests, and not from one tenant's limit.
+	// A client should then send that worker fewer at once.
+	Shed bool `json:"shed,omitempty"`
 }
 
 // Errorf returns an Error with a formatted message.

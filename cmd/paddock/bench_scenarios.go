@@ -85,6 +85,11 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.Float64Var(&overload.Times, "times", 2, "offer so many times the peak")
 			f.Float64Var(&overload.Peak, "peak", 0, "the peak, in commits a second (default measured first)")
 			f.BoolVar(&overload.Kill, "kill", false, "kill one of four workers half-way through")
+			f.BoolVar(&overload.Pause, "pause", false, "pause one of four workers from half-way through")
+			f.Float64Var(&overload.Mbit, "mbit", 0, "cap what each worker sends to other nodes, in Mbit/s")
+			overload.Via = bench.ViaWriter
+			f.Var(&overload.Via, "via", "writer: the Go client, in an open loop; any: stock clients; proxy: the same through paddock proxy")
+			f.IntVar(&overload.Conns, "conns", 8192, "the most connections that stock clients open in all; further requests are sent late")
 		}),
 		b.monthEnd(),
 		b.scenario("migrate", "Change the schema of 8,000 open tenants, under load", &migrate, func(f *pflag.FlagSet) {

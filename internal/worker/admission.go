@@ -2,10 +2,11 @@ package worker
 
 import (
 	"paddock/internal/base/call"
+	"paddock/internal/base/pace"
 	"paddock/internal/worker/admit"
 )
 
-// requestsPerCore is how many SQL requests a worker keeps under way for its clients. That is about
+// requestsPerCore is the most SQL requests that a worker keeps under way for its clients. That is about
 // 50 ms of work: enough for full batches, and too little to delay a heartbeat.
 const requestsPerCore = 256
 
@@ -16,25 +17,27 @@ func (w *worker) pool(metric, name string, size int64) *admit.Pool {
 	return p
 }
 
-func (w *worker) newGate(metric string, limit int) *admit.Gate {
-	g := admit.NewGate(limit * w.budget.cores)
-	admit.Report(w.Node.Metrics, metric, g)
-	return g
+func (w *worker) newThrottle() *admit.Throttle {
+	t := admit.NewThrottle(requestsPerCore*w.budget.cores, w.node.Peers().Health().SuspectStorm)
+	t.Report(w.Node.Metrics)
+	return t
+}
+
+// overloaded hears that a request has to wait at a gate.
+func (w *worker) overloaded() {
+	w.node.NoteOverload()
+	pace.Clients.Raise()
 }
 
 // guardFront admits the requests of this worker's clients.
 func (w *worker) guardFront(next call.Starter) call.Starter {
-	return &admit.Guard{
-		Next: next, Gate: w.newGate("receiving", requestsPerCore),
-		Patience: w.router.Hold, Held: w.router.Stranded, Overloaded: w.node.NoteOverload,
-	}
+	return &admit.Guard{Next: next, Gate: w.throttle.Receiving, Patience: w.router.Hold, Held: w.router.Stranded, Overloaded: w.overloaded}
 }
 
-// guardWriter admits the requests for this worker's tenants. Its gate is the wider one, since a
-// refusal costs less before the request is forwarded. It closes when many workers send to one.
+// guardWriter admits the requests for this worker's tenants.
 func (w *worker) guardWriter(next call.Starter) call.Starter {
 	return &admit.Guard{
-		Next: next, Gate: w.newGate("writing", 2*requestsPerCore), Held: w.host.Opening, Overloaded: w.node.NoteOverload,
+		Next: next, Gate: w.throttle.Writing, Throttle: w.throttle, Held: w.host.Opening, Overloaded: w.overloaded,
 		Bodies: w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
 	}
 }

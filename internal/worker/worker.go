@@ -23,6 +23,7 @@ import (
 	"paddock/internal/storage/metered"
 	"paddock/internal/storage/s3"
 	"paddock/internal/store"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/audit"
@@ -65,6 +66,7 @@ type worker struct {
 	host        *tenant.Host
 	replicator  *replication.Replicator
 
+	throttle   *admit.Throttle
 	router     *router.Router
 	migrations *migrate.Fleet
 	server     *httpapi.Server
@@ -178,6 +180,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 	w.host.Attach(w.replicator)
 	w.closers = append(w.closers, func() error { w.host.Close(); return w.replicator.Close() })
 
+	w.throttle = w.newThrottle()
 	w.router = router.New(router.Config{
 		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
 		Clock: w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,

@@ -73,6 +73,8 @@ type Request struct {
 	Body     []byte // valid only until the request has its answer
 	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
 	Room []byte
+	// Throttled says that the client sends a request again if it is shed, and then sends fewer. It doesn't travel.
+	Throttled bool
 }
 
 // A ForkOrder asks for a fork, unless a tenant has been created under the new name since the lease
@@ -90,6 +92,9 @@ type Answer struct {
 	// Rest, if not nil, writes what follows Body. The receiver calls either it or
 	// [Answer.Abandon], once. An error means that the answer is cut short.
 	Rest func(io.Writer) error
+	// StandbyWait is how long it was held for a standby and the disks. It is 0 if that says nothing of
+	// their load, and it doesn't travel.
+	StandbyWait time.Duration
 }
 
 // Abandon tells the rest of the answer, if there is one, that nobody will read it.

@@ -17,6 +17,7 @@ type Refusal struct {
 	Message string
 	Route   lease.Route // with api.Unavailable: who writes the tenant instead, if that is known; with api.TenantNotFound: who writes a later one
 	Clock   int64       // with api.KeyExpired: a stamp that the tenant would accept now
+	Shed    bool        // as in api.Error. It speaks of one worker, so it doesn't travel to another
 }
 
 // Refuse returns a refusal with a formatted message.
@@ -44,7 +45,7 @@ func AsRefusal(err error) *Refusal {
 func (r *Refusal) Error() string { return r.Unwrap().Error() }
 
 // Unwrap returns what a client is told.
-func (r *Refusal) Unwrap() error { return &api.Error{Code: r.Code, Message: r.Message} }
+func (r *Refusal) Unwrap() error { return &api.Error{Code: r.Code, Message: r.Message, Shed: r.Shed} }
 
 // NeverRan says whether the attempt is sure never to commit.
 func (r *Refusal) NeverRan() bool { return r.Code != api.OutcomeUnknown }

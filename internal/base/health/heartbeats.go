@@ -228,6 +228,13 @@ func (t *Table) noteStorm() {
 	}
 }
 
+// SuspectStorm says that most of this worker's commits are slow. Their queues hold up heartbeats too, however few its partners are.
+func (t *Table) SuspectStorm() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stormUntil = t.tickAt + timing.StormSilence
+}
+
 func (t *Table) judge(p *partner) {
 	patience := timing.Silence
 	if t.tickAt < t.stormUntil && !p.Down {

@@ -103,6 +103,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	if r.Stamp != "" {
 		req.Header.Set(api.HeaderStamp, r.Stamp)
 	}
+	if r.Kind.sql() && r.Upload == nil {
+		req.Header.Set(api.HeaderThrottled, "1")
+	}
 	if r.patience != 0 {
 		req.Header.Set(api.HeaderPatience, strconv.FormatInt(r.patience.Milliseconds(), 10))
 	}

@@ -22,7 +22,13 @@ import (
 	"paddock/internal/clients/picker"
 )
 
-var retries = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
+// pauses returns those between the attempts of a request that was last refused with the code, if any.
+func pauses(code api.Code) backoff.Policy {
+	if code == api.Overloaded {
+		return backoff.Policy{First: 50 * time.Millisecond, Last: 2 * time.Second}
+	}
+	return backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
+}
 
 // ErrUnsendable is in the chain of an error when HTTP can't carry the request.
 var ErrUnsendable = errors.New("the request can't be sent")
@@ -60,26 +66,26 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	inDoubt, to := false, s.workers.Pick(r.Writer)
 	for failures := 1; ; failures++ {
 		r.Attempts++
-		reply, failed := s.attempt(ctx, to, r)
+		reply, failed := s.throttled(ctx, to, r, inDoubt)
 		if failed == nil {
 			return reply, nil
 		}
-		r.Writer = ""
 		inDoubt = inDoubt || failed.inDoubt
-		switch code := api.CodeOf(failed.err); {
+		code := api.CodeOf(failed.err)
+		switch {
 		case inDoubt:
 		case code == api.KeyExpired && r.ownKey && reply.Stamp != 0 && r.Upload == nil:
 			// The key was never run, so our clock is wrong.
 			s.skewMS.Store(reply.Stamp - time.Now().UnixMilli())
 			s.makeKey(r)
 			failed.transient = true
-		case code == api.Overloaded && s.config.PassOverload:
+		case code == api.Overloaded && s.config.PassOverload && !isShed(failed.err):
 			failed.transient = false
 		}
 		err := failed.err
 		if failed.transient && (repeatable || !inDoubt) && time.Now().Before(deadline) {
-			if ctxtime.Sleep(ctx, min(retries.Pause(failures), time.Until(deadline))) {
-				to = s.next(reply)
+			if ctxtime.Sleep(ctx, min(pauses(code).Pause(failures), time.Until(deadline))) {
+				to = s.next(r, code, reply)
 				continue
 			}
 			err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
@@ -91,8 +97,12 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	}
 }
 
-// next picks the worker for the attempt after one that got that reply, or none.
-func (s *Sender) next(last Reply) *picker.Worker {
+// next picks the worker for the attempt after one that got that reply, or none, and failed with that code.
+func (s *Sender) next(r *Request, code api.Code, last Reply) *picker.Worker {
+	if code == api.Overloaded {
+		return s.workers.Pick(r.Writer) // any other would only forward it there
+	}
+	r.Writer = ""
 	if last.Status == 0 {
 		return s.workers.Survivor()
 	}
@@ -173,7 +183,7 @@ func (s *Sender) probe(r *Request) picker.Probe {
 
 // exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
 func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
-	if r.Kind != Pipeline || r.Upload != nil || r.patience != 0 || w.URL != strings.TrimSuffix(r.Writer, "/") {
+	if r.Kind != Pipeline || r.Upload != nil || w.URL != strings.TrimSuffix(r.Writer, "/") {
 		return s.post(ctx, w, r)
 	}
 	shared, token := s.sharedConn(w.URL), r.Token
@@ -183,7 +193,7 @@ func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Re
 	if conn == nil {
 		return s.post(ctx, w, r)
 	}
-	answer, err := conn.Call(ctx, mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Body: r.Body})
+	answer, err := conn.Call(ctx, mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body})
 	switch {
 	case err == nil:
 		w.Answered()

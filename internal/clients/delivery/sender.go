@@ -33,8 +33,8 @@ type Config struct {
 	MaxConns int           // to each worker
 	// ShareAt is how many pipelines a writer must have at once before they get a shared connection.
 	ShareAt int64
-	// PassOverload makes OVERLOADED final, unless an earlier attempt is in doubt. It is for a sender
-	// whose callers must hear of overload in order to send less.
+	// PassOverload makes the OVERLOADED of a tenant's own limits final, unless an earlier attempt is in
+	// doubt. It is for a sender whose callers must hear of overload in order to send less.
 	PassOverload bool
 	// KeepPromise makes all attempts at an SQL request share the time that one worker may hold it, so that
 	// it ends within [timing.Promise], apart from the time that its SQL runs.
@@ -43,11 +43,12 @@ type Config struct {
 
 // A Sender talks to one cluster. It is safe for concurrent use.
 type Sender struct {
-	config  Config
-	http    *http.Client
-	shared  sync.Map // *sharedConn, by writer's URL
-	workers *picker.Picker
-	skewMS  atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
+	config    Config
+	http      *http.Client
+	shared    sync.Map // *sharedConn, by writer's URL
+	throttles sync.Map // *throttle, by *picker.Worker
+	workers   *picker.Picker
+	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
 }
 
 // New returns a Sender. It makes no connection yet.

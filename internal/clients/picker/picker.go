@@ -21,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -31,6 +33,7 @@ const (
 	// A worker that stays unready is asked again after twice as long each time, up to maxReadyPause.
 	readyPause    = 2 * tick
 	maxReadyPause = 4 * time.Second
+	suspicionRate = 50 // a second
 	// quickDraws is how many workers are tried at random before all are looked at.
 	quickDraws = 4
 )
@@ -55,12 +58,15 @@ type Picker struct {
 	given  []*Worker
 	known  sync.Map // by URL: the given workers, and the writers that answers have named
 	heard  moment   // from any worker
-	woke   moment   // when one was heard after all had been silent
+	// suspicions bounds the questions that slow requests lead to. A failure needs few, and a slow fleet would get most.
+	suspicions *rate.Limiter
+	woke       moment // when one was heard after all had been silent
 }
 
 // New returns a Picker over at least one URL.
 func New(urls []string, config *tls.Config) *Picker {
 	p := &Picker{checks: &http.Client{Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}}}
+	p.suspicions = rate.NewLimiter(suspicionRate, suspicionRate)
 	for _, url := range urls {
 		p.given = append(p.given, p.Worker(url))
 	}
@@ -151,6 +157,7 @@ type Worker struct {
 	heard     moment
 	served    moment
 	left      moment // by a request, for its silence
+	shedding  moment
 	outrun    moment // another worker passed a probe that this one didn't
 	failed    atomic.Bool
 	checking  atomic.Bool
@@ -176,6 +183,10 @@ func (w *Worker) Served() {
 	w.served.set()
 	w.outrun.clear()
 }
+
+// Shedding notes that the worker has refused a request for having too many. That explains its waits, so
+// they lead to no questions that would add to its load.
+func (w *Worker) Shedding() { w.shedding.set() }
 
 // Fail makes the Picker avoid the worker until it answers again.
 func (w *Worker) Fail() { w.failed.Store(true) }

@@ -44,7 +44,9 @@ func (w *Worker) Watch(abandon func(why error), probe Probe, due time.Time) *Wat
 	watch, start := new(Watch), time.Now()
 	watch.timer = time.AfterFunc(tick, func() {
 		for clock := (dueClock{due: due}); !watch.stopped.Load(); time.Sleep(tick / 5) {
-			w.Doubt()
+			if !w.askingReady.Load() && w.suspect() {
+				w.Doubt()
+			}
 			waited, awaited := time.Since(start), !watch.answering.Load()
 			switch {
 			case w.silent(waited), awaited && probe != nil && w.cutOff(waited, probe):
@@ -86,6 +88,9 @@ func (w *Watch) Stop() {
 	w.timer.Stop()
 }
 
+// suspect reports whether a slow request is reason enough to ask about its worker now.
+func (w *Worker) suspect() bool { return !w.shedding.within(silence) && w.picker.suspicions.Allow() }
+
 // silent reports whether a request that has waited so long should leave a worker that says nothing.
 func (w *Worker) silent(waited time.Duration) bool {
 	if w.heard.within(tick) {
@@ -119,7 +124,7 @@ func (w *Worker) cutOff(waited time.Duration, probe Probe) bool {
 	if w.outrun.within(waited) {
 		return true
 	}
-	if waited >= suspectAfter && w.heard.within(2*tick) && w.comparing.CompareAndSwap(false, true) {
+	if waited >= suspectAfter && w.heard.within(2*tick) && !w.comparing.Load() && w.suspect() && w.comparing.CompareAndSwap(false, true) {
 		go w.compare(probe)
 	}
 	return false

@@ -54,16 +54,21 @@ type Driver interface {
 }
 
 // Driver returns a driver that lasts until the site is closed.
-func (s *Site) Driver(via Via) (d Driver, err error) {
+func (s *Site) Driver(via Via) (Driver, error) { return s.DriverWith(via, s.config.MaxConns) }
+
+// DriverWith is Driver with at most so many connections to each worker.
+func (s *Site) DriverWith(via Via, conns int) (d Driver, err error) {
+	config := s.config
+	config.MaxConns = conns
 	switch via {
 	case ViaWriter:
 		var c *client.Client
-		c, err = client.New(s.config)
+		c, err = client.New(config)
 		d = &direct{client: c}
 	case ViaProxy:
 		d, err = s.throughProxy()
 	default:
-		d, err = newStock(s.config, via)
+		d, err = newStock(config, via)
 	}
 	if err != nil {
 		return nil, err

@@ -15,12 +15,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxInFlight bounds one stream's outstanding requests, and so its connections. Requests beyond it
-// are sent late, and their waits include that.
+// maxInFlight is the usual [Generator.Outstanding].
 const maxInFlight = 8192
 
-// unsent is the outcome of a request that was over a second late when the run ended.
-var unsent = Outcome{Err: errors.New("the run ended before the request could be sent"), Code: "UNSENT"}
+// Unbounded is an [Generator.Outstanding] that only keeps the generator from running out of memory.
+const Unbounded = 1 << 18
+
+// Unsent is the code of a request that was over a second late when the run ended.
+const Unsent = "UNSENT"
+
+var unsent = Outcome{Err: errors.New("the run ended before the request could be sent"), Code: Unsent}
 
 // A Request sends one request and waits for its answer. It must end within a bounded time.
 type Request func() Outcome
@@ -29,6 +33,9 @@ type Request func() Outcome
 type Generator struct {
 	// Ramp is how long the rates of [Generator.Open] take to rise to the full. Set it before any stream starts.
 	Ramp time.Duration
+	// Outstanding bounds one stream's requests under way, and so its connections. Requests beyond it are
+	// sent late, and their waits include that. Change it before any stream starts.
+	Outstanding int
 
 	start   time.Time
 	stopped atomic.Pointer[time.Time]
@@ -41,7 +48,7 @@ type Generator struct {
 // New returns a Generator whose second 0 begins at start. Streams wait for that time.
 func New(start time.Time) *Generator {
 	now := time.Now()
-	return &Generator{start: now.Add(start.Sub(now))} // on the monotonic clock
+	return &Generator{Outstanding: maxInFlight, start: now.Add(start.Sub(now))} // on the monotonic clock
 }
 
 // Closed starts clients that each send a request as soon as their last one is answered.
@@ -95,7 +102,7 @@ func (g *Generator) Each(class string, n int, gap time.Duration, request func(i 
 
 // dispatch sends the requests that next returns, each a gap after the last, until one is nil.
 func (g *Generator) dispatch(class string, next func() (time.Duration, Request)) {
-	inFlight := make(chan struct{}, maxInFlight)
+	inFlight := make(chan struct{}, g.Outstanding)
 	var sending sync.WaitGroup
 	defer sending.Wait()
 

@@ -15,6 +15,7 @@ const resendAfter = 200 * time.Millisecond
 type Lag struct {
 	Delay time.Duration
 	Loss  float64 // the share of writes that are held back as if they had to be sent again, with all that follow them
+	Rate  float64 // if not 0, the bytes a second that all its connections share, in one queue that drops nothing
 }
 
 // Slow gives a node's links the lag, until heal is called.
@@ -30,7 +31,7 @@ func (n *Network) Slow(node string, lag Lag) (heal func()) {
 }
 
 // delay draws the delay of one write. It asks who the sender is only if that matters.
-func (n *Network) delay(sender func() string) time.Duration {
+func (n *Network) delay(sender func() string, size int) time.Duration {
 	n.mu.Lock()
 	anyLag := len(n.lags) > 0
 	n.mu.Unlock()
@@ -41,6 +42,12 @@ func (n *Network) delay(sender func() string) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	lag := n.lags[node]
+	if lag.Rate > 0 {
+		const headers = 66 // of a packet
+		queued := max(time.Until(n.idleAt[node]), 0) + time.Duration(float64(size+headers)/lag.Rate*float64(time.Second))
+		n.idleAt[node] = time.Now().Add(queued)
+		lag.Delay += queued
+	}
 	if rand.Float64() < lag.Loss {
 		return lag.Delay + resendAfter
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 )
 
 // A Network is the set of relays of one cluster.
@@ -21,6 +22,7 @@ type Network struct {
 	healed *sync.Cond
 	cuts   map[link]int // how many cuts are in force, since they may overlap
 	lags   map[string]Lag
+	idleAt map[string]time.Time // when a node with a rate will have sent all that it has queued
 	nodes  []string
 	pid    func(node string) int
 }
@@ -30,7 +32,7 @@ type link struct{ from, to string }
 
 // New returns a network with no relays and no cuts.
 func New() *Network {
-	n := &Network{cuts: map[link]int{}, lags: map[string]Lag{}, pid: func(string) int { return 0 }}
+	n := &Network{cuts: map[link]int{}, lags: map[string]Lag{}, idleAt: map[string]time.Time{}, pid: func(string) int { return 0 }}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.healed = sync.NewCond(&n.mu)
 	return n

@@ -108,7 +108,7 @@ func (n *Network) pump(dst, src net.Conn, awaitLink func(), sender func() string
 		if err != nil {
 			return
 		}
-		if err := line.write(buf[:size], n.delay(sender)); err != nil {
+		if err := line.write(buf[:size], n.delay(sender, size)); err != nil {
 			return
 		}
 	}

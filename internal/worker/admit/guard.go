@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/gate"
 	"paddock/internal/base/hrana"
 )
 
@@ -14,10 +16,18 @@ import (
 // another's ordinary ones refused.
 const SmallBody = 64 << 10
 
+// How long a request waits at a gate that is overloaded. A stock client sends its next request as soon as
+// it is refused, so only waiting holds it back. One that throttles itself had better hear of it soon.
+const standingWait, throttledWait = time.Second, 150 * time.Millisecond
+
+var errShed = &call.Refusal{
+	Code: api.Overloaded, Message: "the worker gets more requests than it can serve, and the tenant has had its share", Shed: true,
+}
+
 // A Guard is a [call.Starter] behind a gate. Only SQL has to pass it, since any other call may be the cure.
 type Guard struct {
 	Next call.Starter
-	Gate *Gate
+	Gate *gate.Gate
 	// Bodies, if set, is charged for large bodies until they are answered. They have arrived, so they can't wait for it.
 	Bodies *Pool
 	// Patience is that of a request that has none of its own. A wait at the gate comes out of it.
@@ -27,6 +37,8 @@ type Guard struct {
 	Held func(tenant string) bool
 	// Overloaded, if set, is called for each request that has to wait.
 	Overloaded func()
+	// Throttle, if set, hears how long answers have waited for their standbys.
+	Throttle *Throttle
 
 	passes sync.Pool // of *pass
 }
@@ -34,7 +46,7 @@ type Guard struct {
 // A pass is what one request holds until it is answered.
 type pass struct {
 	guard    *Guard
-	ticket   Ticket
+	ticket   gate.Ticket
 	bypassed bool // it wasn't counted, and has no ticket
 	body     *Claim
 	done     func(call.Answer, error)
@@ -67,21 +79,30 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 	if p.guard.Overloaded != nil {
 		p.guard.Overloaded()
 	}
-	since, patience := time.Now(), cmp.Or(req.Patience, p.guard.Patience, burstWait)
-	p.guard.Gate.Enter(req.Tenant, hrana.InTransaction(req.Body), patience, func(t Ticket, err error) {
-		if err != nil {
+	since, patience := time.Now(), cmp.Or(req.Patience, p.guard.Patience, gate.MaxWait)
+	wait, underWay := patience, hrana.InTransaction(req.Body)
+	if req.Throttled && !underWay {
+		wait = min(wait, throttledWait)
+	}
+	p.guard.Gate.Enter(req.Tenant, underWay, wait, func(t gate.Ticket, admitted bool) {
+		if !admitted {
 			p.body.Release()
+			then(errShed)
+			return
 		}
 		p.ticket = t
 		req.Patience = max(patience-time.Since(since), time.Millisecond)
-		then(err)
+		then(nil)
 	})
 }
 
-func (p *pass) leave(served bool) {
+func (p *pass) leave(answer call.Answer, err error) {
+	if answer.StandbyWait > 0 && p.guard.Throttle != nil {
+		p.guard.Throttle.note(answer.StandbyWait)
+	}
 	p.body.Release()
 	if !p.bypassed {
-		p.guard.Gate.Leave(p.ticket, served)
+		p.guard.Gate.Leave(p.ticket, err == nil)
 	}
 	p.body, p.done = nil, nil
 	p.guard.passes.Put(p)
@@ -89,7 +110,7 @@ func (p *pass) leave(served bool) {
 
 func (p *pass) answer(answer call.Answer, err error) {
 	p.done(answer, err)
-	p.leave(err == nil)
+	p.leave(answer, err)
 }
 
 // Start implements [call.Starter].
@@ -134,6 +155,6 @@ func (g *Guard) Serve(ctx context.Context, req *call.Request) (call.Answer, erro
 		}
 	}
 	answer, err := g.Next.Serve(ctx, req)
-	p.leave(err == nil)
+	p.leave(answer, err)
 	return answer, err
 }

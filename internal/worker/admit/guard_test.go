@@ -70,7 +70,7 @@ func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var clients sync.WaitGroup
 			s := new(server)
-			g := &Guard{Next: s, Gate: NewGate(50), Patience: 9 * time.Second}
+			g := &Guard{Next: s, Gate: NewThrottle(50, nil).Receiving, Patience: 9 * time.Second}
 			heavy := offer(&clients, g, "heavy", 20, times*1000, call.PipelineV2)
 			time.Sleep(time.Second)
 			s.mu.Lock()
@@ -87,7 +87,7 @@ func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
 			if light.served != 250 || admin.served != 50 || light.longest > 150*time.Millisecond {
 				t.Errorf("at %d times, light tenants: %+v, and administration: %+v", times, light, admin)
 			}
-			time.Sleep(tick)
+			time.Sleep(time.Second)
 		})
 	}
 }
@@ -96,7 +96,7 @@ func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
 func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clients sync.WaitGroup
-		g := &Guard{Next: new(server), Gate: NewGate(50)}
+		g := &Guard{Next: new(server), Gate: NewThrottle(50, nil).Receiving}
 		held, others := offer(&clients, g, "held", 1000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 200, call.PipelineV2)
 		clients.Wait()
 		if held.refused > 0 || others.refused > 0 || others.longest > 10*time.Millisecond {
@@ -109,7 +109,7 @@ func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
 func TestRequestsKnownToBeHeldLeaveThePlacesToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clients sync.WaitGroup
-		g := &Guard{Next: &server{delay: 100 * time.Millisecond}, Gate: NewGate(50)}
+		g := &Guard{Next: &server{delay: 100 * time.Millisecond}, Gate: NewThrottle(50, nil).Receiving}
 		g.Held = func(tenant string) bool { return strings.HasPrefix(tenant, "held") }
 		held, others := offer(&clients, g, "held", 5000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 100, call.PipelineV2)
 		clients.Wait()
@@ -123,7 +123,7 @@ func TestRequestsKnownToBeHeldLeaveThePlacesToOthers(t *testing.T) {
 func TestABurstIsHeldAndNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clients sync.WaitGroup
-		g := &Guard{Next: &server{freeAt: time.Now().Add(time.Second)}, Gate: NewGate(50)}
+		g := &Guard{Next: &server{freeAt: time.Now().Add(time.Second)}, Gate: NewThrottle(50, nil).Receiving}
 		burst := offer(&clients, g, "tenant", 5000, 700, call.PipelineV2)
 		clients.Wait()
 		if burst.served != 5*700 {
@@ -134,7 +134,7 @@ func TestABurstIsHeldAndNotRefused(t *testing.T) {
 
 func TestALargeBodyIsChargedUntilItIsAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Guard{Next: new(server), Gate: NewGate(50), Bodies: NewPool("test", 4<<20)}
+		g := &Guard{Next: new(server), Gate: NewThrottle(50, nil).Receiving, Bodies: NewPool("test", 4<<20)}
 		send := func(tenant string, size int) (err error) {
 			g.Start(t.Context(), &call.Request{Tenant: tenant, Op: call.Cursor, Body: make([]byte, size)}, func(_ call.Answer, refusal error) {
 				if refusal != nil {

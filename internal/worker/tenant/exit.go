@@ -71,9 +71,10 @@ func (a *attempt) administered(answer call.Answer, err error) (outcome, error) {
 // An exit holds an attempt's outcome while it waits. No goroutine waits with it: whoever learns that
 // it may leave sends it.
 type exit struct {
-	done    func(call.Answer, error)
-	held    outcome
-	release func(error) // attempt.settle, made once
+	done     func(call.Answer, error)
+	held     outcome
+	confirms bool        // it waits for a standby's word on the lease
+	release  func(error) // attempt.settle, made once
 }
 
 // leave ends an attempt that has run.
@@ -88,7 +89,8 @@ func (a *attempt) leave(out outcome, err error) {
 	case out.proof == byOthers:
 		a.settle(nil)
 	default:
-		a.t.tenure.Then(out.upTo, out.proof == byStandby && !a.provedByLog(), a.patience(), a.release)
+		a.confirms = out.proof == byStandby && !a.provedByLog()
+		a.t.tenure.Then(out.upTo, a.confirms, a.patience(), a.release)
 	}
 }
 
@@ -100,7 +102,7 @@ func (a *attempt) settle(err error) {
 	}
 	if a.held.proof != byOthers {
 		a.t.noteShown(a.held.upTo)
-		a.noteStrain()
+		a.noteWait()
 	}
 	answer, reusable := a.held.answer, a.Op.Pipeline()
 	if a.held.rest != nil {
@@ -117,10 +119,14 @@ func (a *attempt) settle(err error) {
 // settledAfter is the age of a tenant's data from which its commits no longer wait for its own takeover.
 const settledAfter = time.Second
 
-// noteStrain tells background work how long a client's commit has waited.
-func (a *attempt) noteStrain() {
-	if a.doubt && a.Op.SQL() && a.arrived.Sub(a.d.opened) > settledAfter {
-		pace.Clients.Note(time.Since(a.arrived) - a.trace.ran)
+// noteWait tells admission how long a client's answer has waited for a standby, and background work too if that was for a commit.
+func (a *attempt) noteWait() {
+	if !a.doubt && !a.confirms || !a.Op.SQL() || a.arrived.Sub(a.d.opened) <= settledAfter {
+		return
+	}
+	a.held.answer.StandbyWait = time.Since(a.arrived) - a.trace.ran
+	if a.doubt {
+		pace.Clients.Note(a.held.answer.StandbyWait)
 	}
 }
 

@@ -130,6 +130,9 @@ func Run(ctx context.Context, site *bench.Site, shard Shard, p Profile, start ti
 
 	g := load.New(result.Start)
 	g.Ramp = p.Ramp
+	if p.Via == bench.ViaWriter {
+		g.Outstanding = load.Unbounded // the Go client refuses what it can't send
+	}
 	tenants.startStreams(ctx, g, driver, result.Start, p, float64(shard.Count))
 	result.watch(ctx, g, site, shard.Index == 0)
 	result.Recording = g.Stop()

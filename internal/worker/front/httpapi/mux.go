@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
 )
 
@@ -72,6 +73,10 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 		return
 	}
 	req.begin()
+	req.Throttled = true
+	if in.Patience < timing.Hold {
+		req.Patience = in.Patience
+	}
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		answer, err = s.conclude(req, answer, err)
 		s.answerShared(slot, req.Tenant, answer, err)

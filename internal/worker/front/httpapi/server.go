@@ -116,7 +116,7 @@ func (s *Server) refusal(err error) *call.Refusal {
 
 func (s *Server) refuse(x *fasthttp.RequestCtx, err error) {
 	r := s.refusal(err)
-	httpconn.WriteRefusal(x, &api.Error{Code: r.Code, Message: r.Message}, r.Clock)
+	httpconn.WriteRefusal(x, &api.Error{Code: r.Code, Message: r.Message, Shed: r.Shed}, r.Clock)
 }
 
 // writeAnswer sends a writer's answer.

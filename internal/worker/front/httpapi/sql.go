@@ -75,6 +75,7 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 		err = authorize(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
 	}
 	if err == nil {
+		req.Throttled = len(x.Request.Header.Peek(api.HeaderThrottled)) > 0
 		req.Patience, err = readPatience(x.Request.Header.Peek(api.HeaderPatience))
 	}
 	defer req.release()

@@ -1,4 +1,8 @@
-package admit
+// Package gate lets requests in as fast as they are served, and shares that rate between tenants. A worker
+// has a gate at each end of a forward, and a client has one for each worker.
+//
+// The decisions are in window and queue, which have no lock or clock. journal/overload.md has the reasons.
+package gate
 
 import (
 	"hash/maphash"
@@ -6,9 +10,19 @@ import (
 	"time"
 )
 
-var errOverShare = refusal("the worker gets more requests than it can serve, and the tenant has had its share")
+// Config is what a Gate needs.
+type Config struct {
+	Limit  int // of the requests under way, until [Gate.Resize]
+	Length int // how many may wait
+	// Span is the least time for which a request counts as under way, until [Gate.Resize].
+	Span time.Duration
+	// Standing is the longest wait in a queue that hasn't been empty for [MaxWait].
+	Standing time.Duration
+	// Tallies is how many counters the tenants are hashed to. Those that collide share a share.
+	Tallies int
+}
 
-// A Gate lets requests in as fast as they are served, by its [window]. The rest wait in its [queue].
+// A Gate keeps a number of requests under way, by its [window]. The rest wait in its [queue].
 // It is safe for concurrent use.
 type Gate struct {
 	born time.Time
@@ -20,15 +34,31 @@ type Gate struct {
 	ticking bool // a timer will call settle
 }
 
-// lengthFactor is how many requests may wait for each that is under way.
-const lengthFactor = 32
-
 // A Ticket stands for a request that is under way.
 type Ticket struct{ entered time.Duration }
 
-// NewGate returns a gate that keeps so many requests under way.
-func NewGate(limit int) *Gate {
-	return &Gate{born: time.Now(), seed: maphash.MakeSeed(), window: newWindow(limit), queue: queue{length: lengthFactor * limit}}
+// New returns a gate with nothing under way.
+func New(c Config) *Gate {
+	return &Gate{
+		born: time.Now(), seed: maphash.MakeSeed(), window: window{limit: c.Limit, span: c.Span, age: minAge},
+		queue: queue{length: c.Length, standing: c.Standing, tallies: c.Tallies},
+	}
+}
+
+// Resize changes what [Config] says of the window. Those that wait notice within a few milliseconds.
+func (g *Gate) Resize(limit int, span time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.window.limit, g.window.span = limit, span
+}
+
+// Busiest returns the most requests that have been under way since it was last called.
+func (g *Gate) Busiest() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	most := g.window.busiest
+	g.window.busiest = g.window.count
+	return most
 }
 
 // Waiting returns the number of requests that wait.
@@ -66,9 +96,9 @@ func (g *Gate) Bypass(tenant string) bool {
 	return g.queue.bypass(hash, now)
 }
 
-// Enter calls verdict once, now or within five seconds. It must not block. underWay says that the
-// request belongs to an open transaction.
-func (g *Gate) Enter(tenant string, underWay bool, patience time.Duration, verdict func(Ticket, error)) {
+// Enter calls verdict once, now or within patience and [MaxWait]. It must not block. underWay says that
+// the request belongs to an open transaction.
+func (g *Gate) Enter(tenant string, underWay bool, patience time.Duration, verdict func(t Ticket, admitted bool)) {
 	hash := maphash.String(g.seed, tenant)
 	now := g.lock()
 	g.queue.push(hash, underWay, now, patience, verdict)
@@ -102,11 +132,7 @@ func (g *Gate) settle(now time.Duration) {
 	}
 	g.mu.Unlock()
 	for i, w := range due {
-		if i < admitted {
-			w.verdict(Ticket{now}, nil)
-		} else {
-			w.verdict(Ticket{}, errOverShare)
-		}
+		w.verdict(Ticket{now}, i < admitted)
 	}
 }
 

@@ -1,4 +1,4 @@
-package admit
+package gate
 
 import "time"
 
@@ -11,7 +11,9 @@ const (
 	// quickestOver is how many ticks "lately" is: between one and two times this.
 	quickestOver = 12
 
-	windowTicks = int64(maxAge/tick) + 2
+	// maxSpan is the longest that a request can count.
+	maxSpan     = 2 * time.Second
+	windowTicks = int64(maxSpan/tick) + 2
 )
 
 // A window bounds the requests that are under way, so that no queue inside the cluster grows long,
@@ -21,7 +23,10 @@ const (
 // is waiting for something of its own, such as a failover, its write turn or its report, and stops
 // counting. No number of those can close the window.
 type window struct {
-	limit int
+	limit   int
+	span    time.Duration // for which a request counts, however quick the others are
+	busiest int           // the highest count lately
+
 	count int                // in begun
 	begun [windowTicks]int32 // the requests that count, by the tick of their admission
 	from  int64              // the first tick in begun
@@ -30,8 +35,6 @@ type window struct {
 	age      time.Duration    // at which a request stops counting
 	quickest [2]time.Duration // in this period and the one before; 0 if none has ended
 }
-
-func newWindow(limit int) window { return window{limit: limit, age: minAge} }
 
 func (w *window) advance(now time.Duration) {
 	at := int64(now / tick)
@@ -47,7 +50,7 @@ func (w *window) advance(now time.Duration) {
 	if quickest := earliest(w.quickest[0], w.quickest[1]); quickest > 0 {
 		w.age = min(max(slowFactor*quickest, minAge), w.age+w.age/4, maxAge)
 	}
-	from := max(w.from, at-int64(w.age/tick))
+	from := max(w.from, at-int64(min(max(w.age, w.span), maxSpan)/tick))
 	for t := w.from; t < min(from, w.now+1); t++ {
 		w.count -= int(w.begun[t%windowTicks])
 		w.begun[t%windowTicks] = 0
@@ -69,6 +72,7 @@ func (w *window) open() bool { return w.count < w.limit }
 func (w *window) enter() {
 	w.begun[w.now%windowTicks]++
 	w.count++
+	w.busiest = max(w.busiest, w.count)
 }
 
 // leave ends a request that entered at a time. Only one that was served says how long service takes.

@@ -1,0 +1,154 @@
+package delivery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/gate"
+	"paddock/internal/base/hrana"
+	"paddock/internal/clients/picker"
+)
+
+const (
+	// answersPerRefusal is how many answers earn a place in the window, or a retry, and each shed request costs
+	// one of both. So about one request in nine reaches an overloaded worker in vain, however many are due.
+	answersPerRefusal = 8
+	// calmAfter is how long after a worker has last shed a request each answer earns a whole place.
+	calmAfter = 2 * time.Second
+	// slowAfter is longer than an overloaded worker keeps a request. One that takes longer gives up its place.
+	slowAfter = 2 * time.Second
+	// resendFor is how long a request that is shed may be sent again. It may then wait for a place once more.
+	resendFor = 3 * time.Second
+	// leastLength is how many requests may wait for a place, however few the places are.
+	leastLength = 4096
+)
+
+var (
+	errThrottled = &api.Error{
+		Code: api.Overloaded, Message: "the client has more requests for a worker than that can serve, and the tenant has had its share", Shed: true,
+	}
+	errWorkerFailed = errors.New("the worker failed while the request waited for it")
+)
+
+// A throttle bounds the SQL requests that one worker has at once, and narrows while that worker sheds them.
+// The rest wait and are refused here, where that costs the cluster nothing.
+type throttle struct {
+	gate *gate.Gate
+	most float64
+
+	mu             sync.Mutex
+	limit, resends float64
+	shedAt         time.Time
+}
+
+func (s *Sender) throttle(w *picker.Worker) *throttle {
+	t, ok := s.throttles.Load(w)
+	if !ok {
+		t, _ = s.throttles.LoadOrStore(w, newThrottle(2*s.config.MaxConns)) // as many again share a connection
+	}
+	return t.(*throttle)
+}
+
+func newThrottle(limit int) *throttle {
+	g := gate.New(gate.Config{Limit: limit, Length: max(leastLength, 16*limit), Span: slowAfter, Standing: gate.MaxWait, Tallies: 1 << 12})
+	return &throttle{gate: g, most: float64(limit), limit: float64(limit), resends: float64(limit)}
+}
+
+// served notes an answer.
+func (t *throttle) served() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.resends = min(t.resends+1.0/answersPerRefusal, t.most)
+	switch {
+	case t.limit == t.most:
+	case time.Since(t.shedAt) < calmAfter:
+		t.resize(t.limit + 1.0/answersPerRefusal)
+	default:
+		t.resize(t.limit + 1)
+	}
+}
+
+// shed notes that the worker has shed a request, and says whether that may be sent again.
+func (t *throttle) shed() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.shedAt = time.Now()
+	t.resize(min(t.limit, float64(t.gate.Busiest())) - 1)
+	if t.resends < 1 {
+		return false
+	}
+	t.resends--
+	return true
+}
+
+func (t *throttle) resize(limit float64) {
+	t.limit = min(max(limit, 1), t.most)
+	t.gate.Resize(int(t.limit), slowAfter)
+}
+
+// await waits for a place. underWay says that a refusal would waste earlier work.
+func (t *throttle) await(ctx context.Context, r *Request, underWay bool, patience time.Duration) (gate.Ticket, error) {
+	tickets := make(chan gate.Ticket, 1) // closed for a refusal
+	t.gate.Enter(cmp.Or(r.Tenant, r.Token), underWay, patience, func(ticket gate.Ticket, admitted bool) {
+		if admitted {
+			tickets <- ticket
+		}
+		close(tickets)
+	})
+	select {
+	case ticket, admitted := <-tickets:
+		if !admitted {
+			return ticket, errThrottled
+		}
+		return ticket, nil
+	case <-ctx.Done():
+		go func() {
+			for ticket := range tickets {
+				t.gate.Leave(ticket, false)
+			}
+		}()
+		return gate.Ticket{}, ctx.Err()
+	}
+}
+
+// throttled is [Sender.attempt] behind the worker's throttle. inDoubt says that an earlier attempt is.
+func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, inDoubt bool) (Reply, *failure) {
+	if !r.Kind.sql() {
+		return s.attempt(ctx, w, r)
+	}
+	t := s.throttle(w)
+	ticket, entered := t.gate.TryEnter()
+	if !entered {
+		patience := gate.MaxWait
+		if s.config.KeepPromise {
+			patience = min(patience, time.Until(r.began.Add(s.config.RetryFor))/2)
+		}
+		var err error
+		if ticket, err = t.await(ctx, r, inDoubt || hrana.InTransaction(r.Body), patience); err != nil {
+			return Reply{}, &failure{err: err, transient: inDoubt && ctx.Err() == nil}
+		}
+	}
+	defer t.gate.Leave(ticket, false) // only slowAfter makes a request slow here
+	if !entered && s.workers.Pick(w.URL) != w {
+		return Reply{}, &failure{err: errWorkerFailed, transient: true}
+	}
+	reply, failed := s.attempt(ctx, w, r)
+	switch {
+	case failed == nil:
+		t.served()
+	case isShed(failed.err):
+		w.Shedding()
+		resend := t.shed() && time.Since(r.began) < resendFor
+		failed.transient = failed.transient && (resend || inDoubt)
+	}
+	return reply, failed
+}
+
+func isShed(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Shed
+}

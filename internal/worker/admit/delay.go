@@ -1,0 +1,120 @@
+package admit
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// usualTarget is how long the median commit may wait for its standby and the disks. That is enough for
+	// full batches, and short enough that no probe or heartbeat in the same queues is late.
+	usualTarget = 150 * time.Millisecond
+	// Where commits always take longer, the target is baseFactor times the lowest delay of the last one
+	// or two basePeriods. No delay beyond longestDelay is taken as given.
+	baseFactor   = 1.5
+	basePeriod   = 30 * time.Second
+	longestDelay = 500 * time.Millisecond
+
+	// A round lasts as long as a commit, so that it shows what the round before has done. It is cut short of
+	// shortestRound once a whole limit of commits has ended.
+	shortestRound = 25 * time.Millisecond
+	fewestSamples = 5
+
+	leastLimit = 4
+	// A limit that isn't used stays at restingLimit, or twice what is. A flood then has to earn its places.
+	restingLimit = 32
+
+	// rateMemory is about how long the rate of timely commits is averaged over.
+	rateMemory = 5 * time.Second
+	// A delay that outlasts trialRounds at trialShare of that rate is no queue of this worker's making.
+	// The worker then goes back to restoredShare of it, and tries again at each multiple of trialEvery.
+	trialRounds               = 4
+	trialShare, restoredShare = 0.5, 1.25
+	trialEvery                = 10 * time.Second
+)
+
+// A delayLaw says how many requests may be under way, by how long commits wait for their standby and the disks.
+// That wait shows every queue that overload builds, in whichever machine or network it stands. It leaves
+// out what a request waits for by itself: its SQL, its write turn, a failover.
+//
+// Times are since the Unix epoch, so that workers that share a queue make their trials together.
+type delayLaw struct {
+	most, limit float64
+	delay       time.Duration // the median of the last round
+
+	began   time.Duration // the round
+	count   int           // of its commits
+	samples [63]time.Duration
+
+	lowest   [2]time.Duration // delay in this basePeriod and the one before; 0 if there was none
+	rate     float64          // of commits a second, while they were timely
+	trial    int              // the rounds at trialShare so far
+	restored float64          // the least limit since a trial failed; 0 if none has
+}
+
+// add notes one commit's wait, and says whether it ends the round.
+func (l *delayLaw) add(wait, now time.Duration) bool {
+	if now < l.began || l.began == 0 {
+		l.began = now
+	}
+	l.samples[l.count%len(l.samples)] = wait
+	l.count++
+	length := now - l.began
+	return l.count >= fewestSamples && length >= l.delay && (length >= shortestRound || float64(l.count) >= l.limit)
+}
+
+// endRound sets the limit, given the most requests that were under way in the round.
+func (l *delayLaw) endRound(busiest float64, now time.Duration) {
+	samples := l.samples[:min(l.count, len(l.samples))]
+	slices.Sort(samples)
+	l.delay = max(samples[len(samples)/2], 1)
+	l.noteLowest(now)
+
+	step := math.Sqrt(float64(l.target()) / float64(l.delay)) // half of the way, as others share the queue
+	if step >= 1 {
+		length := (now - l.began).Seconds()
+		l.rate += (float64(l.count)/length - l.rate) * min(length/rateMemory.Seconds(), 1)
+		l.limit, l.trial, l.restored = min(l.limit*step+1, max(2*busiest, restingLimit)), 0, 0
+	} else {
+		l.cut(min(l.limit, busiest)*step, now)
+	}
+	l.limit = min(max(l.limit, leastLimit), l.most)
+	l.began, l.count = now, 0
+}
+
+// cut lowers the limit to wanted, as long as that may shorten the delay.
+func (l *delayLaw) cut(wanted float64, now time.Duration) {
+	if now/trialEvery != l.began/trialEvery && l.restored > 0 {
+		l.trial, l.restored = 0, 0
+	}
+	usual := l.rate * min(l.delay, longestDelay).Seconds() // under way, at that rate and this delay
+	if l.trial == trialRounds && l.restored == 0 {
+		l.restored = restoredShare * usual
+	}
+	switch {
+	case l.restored > 0:
+		l.limit = l.restored
+	case wanted <= trialShare*usual:
+		l.limit, l.trial = trialShare*usual, l.trial+1
+	default:
+		l.limit = wanted
+	}
+}
+
+func (l *delayLaw) noteLowest(now time.Duration) {
+	if now/basePeriod != l.began/basePeriod {
+		l.lowest = [2]time.Duration{0, l.lowest[0]}
+	}
+	if l.lowest[0] == 0 || l.delay < l.lowest[0] {
+		l.lowest[0] = l.delay
+	}
+}
+
+func (l *delayLaw) target() time.Duration {
+	base := min(l.lowest[0], longestDelay)
+	if l.lowest[1] > 0 {
+		base = min(base, l.lowest[1])
+	}
+	return max(usualTarget, time.Duration(baseFactor*float64(base)))
+}

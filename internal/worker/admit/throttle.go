@@ -1,0 +1,79 @@
+package admit
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"paddock/internal/base/gate"
+	"paddock/internal/base/timing"
+)
+
+const (
+	// writingFactor makes the writer's gate the wider one, since a refusal costs less before the request
+	// is forwarded. It closes when many workers send to one.
+	writingFactor = 2
+	// lengthFactor is how many requests may wait for each that may be under way at most.
+	lengthFactor = 32
+	// spanFactor is for how many times a commit's delay a request counts as under way. A forward takes two.
+	spanFactor = 6
+)
+
+// A Throttle has a worker's two gates, and narrows them while commits wait too long, by its [delayLaw].
+// It is safe for concurrent use.
+type Throttle struct {
+	Receiving *gate.Gate // for the requests of the worker's clients
+	Writing   *gate.Gate // for those of its tenants
+
+	congested func()
+
+	mu  sync.Mutex
+	law delayLaw
+}
+
+// NewThrottle returns a Throttle that keeps at most so many of its clients' requests under way.
+// It calls congested, which must not block, while commits take so long that heartbeats may be late too.
+func NewThrottle(most int, congested func()) *Throttle {
+	limit := min(most, restingLimit)
+	newGate := func(factor int) *gate.Gate {
+		return gate.New(gate.Config{Limit: factor * limit, Length: lengthFactor * factor * most, Standing: standingWait, Tallies: 1 << 17})
+	}
+	return &Throttle{
+		Receiving: newGate(1), Writing: newGate(writingFactor), congested: congested,
+		law: delayLaw{most: float64(most), limit: float64(limit)},
+	}
+}
+
+// note takes in how long an answer has just waited for its standby and the disks.
+func (t *Throttle) note(wait time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	at := time.Duration(time.Now().UnixNano())
+	if !t.law.add(wait, at) {
+		return
+	}
+	t.law.endRound(max(float64(t.Receiving.Busiest()), float64(t.Writing.Busiest())/writingFactor), at)
+	t.Receiving.Resize(int(t.law.limit), spanFactor*t.law.delay)
+	t.Writing.Resize(int(writingFactor*t.law.limit), spanFactor*t.law.delay)
+	if t.law.delay > timing.Heartbeat {
+		t.congested()
+	}
+}
+
+// Report adds the throttle and its gates to the metrics.
+func (t *Throttle) Report(to prometheus.Registerer) {
+	Report(to, "receiving", t.Receiving)
+	Report(to, "writing", t.Writing)
+	gauge := func(name, help string, read func() float64) {
+		promauto.With(to).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			return read()
+		})
+	}
+	gauge("paddock_admission_limit", "How many of its clients' requests the worker now keeps under way.", func() float64 { return t.law.limit })
+	gauge("paddock_admission_delay_seconds", "The median wait of the latest commits for their standby and the disks.",
+		func() float64 { return t.law.delay.Seconds() })
+}
