@@ -23,12 +23,13 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"paddock/internal/base/health"
+	"paddock/internal/base/timing"
 )
 
 const (
-	tick     = 250 * time.Millisecond  // between health checks of a quiet worker
-	silence  = 1250 * time.Millisecond // after which a worker is left for one that answers
-	patience = 15 * time.Second        // after which it is left even if none does
+	tick     = timing.Heartbeat // between health checks of a quiet worker
 	checkFor = 5 * time.Second
 	// A worker that stays unready is asked again after twice as long each time, up to maxReadyPause.
 	readyPause    = 2 * tick
@@ -38,40 +39,29 @@ const (
 	quickDraws = 4
 )
 
-var epoch = time.Now()
-
-// A moment is a time that goroutines share.
-type moment struct{ sinceEpoch atomic.Int64 }
-
-func (m *moment) set() { m.sinceEpoch.Store(int64(time.Since(epoch))) }
-
-func (m *moment) clear() { m.sinceEpoch.Store(0) }
-
-func (m *moment) within(d time.Duration) bool {
-	at := time.Duration(m.sinceEpoch.Load())
-	return at != 0 && time.Since(epoch)-at < d
-}
-
 // A Picker knows a cluster's workers, and which of them to avoid.
 type Picker struct {
 	checks *http.Client // keeps a connection to each worker, apart from the busy ones
 	given  []*Worker
 	known  sync.Map // by URL: the given workers, and the writers that answers have named
-	heard  moment   // from any worker
+	health *health.Table
+	epoch  time.Time
 	// suspicions bounds the questions that slow requests lead to. A failure needs few, and a slow fleet would get most.
 	suspicions *rate.Limiter
-	woke       moment // when one was heard after all had been silent
 }
 
 // New returns a Picker over at least one URL.
 func New(urls []string, config *tls.Config) *Picker {
 	p := &Picker{checks: &http.Client{Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}}}
+	p.health, p.epoch = health.New("", nil), time.Now()
 	p.suspicions = rate.NewLimiter(suspicionRate, suspicionRate)
 	for _, url := range urls {
 		p.given = append(p.given, p.Worker(url))
 	}
 	return p
 }
+
+func (p *Picker) now() time.Duration { return time.Since(p.epoch) }
 
 // Close closes the connections of the health checks.
 func (p *Picker) Close() { p.checks.CloseIdleConnections() }
@@ -101,7 +91,7 @@ func (p *Picker) Pick(preferred string) *Worker {
 // Survivor is Pick for a request whose last worker gave no answer. Others may have failed with that one, as on
 // a lost machine, and each would cost as long again. So it prefers a worker that has been heard since.
 func (p *Picker) Survivor() *Worker {
-	if w := p.find(func(w *Worker) bool { return w.heard.within(silence-tick) && w.usable() }); w != nil {
+	if w := p.find(func(w *Worker) bool { return w.news().Heard < health.Lately && w.usable() }); w != nil {
 		return w
 	}
 	return p.other(nil)
@@ -136,7 +126,7 @@ func (p *Picker) find(suits func(*Worker) bool) *Worker {
 
 // Reachable reports whether any worker answers. Unless one has lately, it asks them, until ctx ends.
 func (p *Picker) Reachable(ctx context.Context) bool {
-	for !p.heard.within(silence) {
+	for p.health.Quiet(p.now()) >= health.ClientSilence {
 		for _, known := range p.known.Range {
 			known.(*Worker).check()
 		}
@@ -153,54 +143,37 @@ func (p *Picker) Reachable(ctx context.Context) bool {
 type Worker struct {
 	URL string // without a trailing slash
 
-	picker    *Picker
-	heard     moment
-	served    moment
-	left      moment // by a request, for its silence
-	shedding  moment
-	outrun    moment // another worker passed a probe that this one didn't
-	failed    atomic.Bool
-	checking  atomic.Bool
-	comparing atomic.Bool
+	picker *Picker
 
-	unready     atomic.Bool // it fails /readyz
-	askingReady atomic.Bool
-	readyPause  time.Duration // after the last question; it belongs to whoever has set askingReady
+	// Each is set while such a question is under way, or has just ended.
+	checking, comparing, askingReady atomic.Bool
+	readyPause                       time.Duration // after the last question; it belongs to whoever has set askingReady
 }
+
+func (w *Worker) news() health.News { return w.picker.health.News(w.URL, w.picker.now()) }
 
 // Answered notes that the worker has sent something, even a refusal.
-func (w *Worker) Answered() {
-	w.heard.set()
-	if !w.picker.heard.within(silence - tick) {
-		w.picker.woke.set()
-	}
-	w.picker.heard.set()
-	w.failed.Store(false)
-}
+func (w *Worker) Answered() { w.picker.health.Heard(w.URL, w.picker.now()) }
 
 // Served notes that the worker has brought an answer from a tenant's writer.
-func (w *Worker) Served() {
-	w.served.set()
-	w.outrun.clear()
-}
+func (w *Worker) Served() { w.picker.health.Served(w.URL, w.picker.now()) }
 
 // Shedding notes that the worker has refused a request for having too many. That explains its waits, so
 // they lead to no questions that would add to its load.
-func (w *Worker) Shedding() { w.shedding.set() }
+func (w *Worker) Shedding() { w.picker.health.Shedding(w.URL, w.picker.now()) }
 
 // Fail makes the Picker avoid the worker until it answers again.
-func (w *Worker) Fail() { w.failed.Store(true) }
+func (w *Worker) Fail() { w.picker.health.DialFailed(w.URL) }
 
 func (w *Worker) usable() bool {
-	if w.failed.Load() {
+	news := w.news()
+	switch {
+	case !news.Reachable:
 		w.check()
-		return false
-	}
-	if w.unready.Load() {
+	case !news.Ready:
 		w.Doubt()
-		return false
 	}
-	return !w.outrun.within(shunFor)
+	return news.Reachable && news.Ready && news.Failed >= shunFor
 }
 
 // check starts a health check, unless one is under way or has just ended.
@@ -224,10 +197,10 @@ func (w *Worker) Doubt() {
 	}
 	go func() {
 		unready, pause := w.head("/readyz") == http.StatusServiceUnavailable, readyPause
-		if unready && w.unready.Load() {
+		if unready && !w.news().Ready {
 			pause = min(2*w.readyPause, maxReadyPause)
 		}
-		w.unready.Store(unready)
+		w.picker.health.SetReady(w.URL, !unready)
 		w.readyPause = pause
 		time.AfterFunc(pause, func() { w.askingReady.Store(false) })
 	}()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/health"
 )
 
 const (
@@ -71,12 +73,12 @@ type dueClock struct {
 }
 
 func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
-	c.heldUp = c.heldUp || waited >= lapse && !w.heard.within(waited)
+	c.heldUp = c.heldUp || waited >= lapse && w.news().Heard >= waited
 	if c.due.IsZero() || time.Until(c.due) > wayBack {
 		return false
 	}
 	c.due = time.Time{}
-	return c.heldUp || !w.heard.within(lapse)
+	return c.heldUp || w.news().Heard >= lapse
 }
 
 // Answering notes that the answer has begun, so that no other worker could take the request on.
@@ -89,42 +91,34 @@ func (w *Watch) Stop() {
 }
 
 // suspect reports whether a slow request is reason enough to ask about its worker now.
-func (w *Worker) suspect() bool { return !w.shedding.within(silence) && w.picker.suspicions.Allow() }
+func (w *Worker) suspect() bool {
+	return w.news().Shedding >= health.ClientSilence && w.picker.suspicions.Allow()
+}
 
 // silent reports whether a request that has waited so long should leave a worker that says nothing.
 func (w *Worker) silent(waited time.Duration) bool {
-	if w.heard.within(tick) {
+	if w.news().Heard < tick {
 		return false
 	}
 	w.check()
 	p := w.picker
-	if !p.heard.within(tick) {
+	if p.health.Quiet(p.now()) >= tick {
 		p.other(w).check()
 	}
-	// After a stall that they all shared, one worker has to answer first. The others get a tick to follow.
-	limit := patience
-	if p.heard.within(silence-tick) && !p.woke.within(tick) {
-		limit = silence
-	}
-	if w.heard.within(limit) {
-		return false
-	}
-	if waited >= limit {
-		w.left.set()
-	}
-	return w.left.within(waited) // the requests behind the first needn't each find that out
+	return p.health.Leave(w.URL, waited, p.now())
 }
 
 // cutOff reports whether a request that has waited so long should leave a worker that clients reach,
 // but that doesn't reach the rest of its cluster.
 func (w *Worker) cutOff(waited time.Duration, probe Probe) bool {
-	if w.served.within(suspectAfter) {
+	news := w.news()
+	if news.Served < suspectAfter {
 		return false
 	}
-	if w.outrun.within(waited) {
+	if news.Failed < waited {
 		return true
 	}
-	if waited >= suspectAfter && w.heard.within(2*tick) && !w.comparing.Load() && w.suspect() && w.comparing.CompareAndSwap(false, true) {
+	if waited >= suspectAfter && news.Heard < 2*tick && !w.comparing.Load() && w.suspect() && w.comparing.CompareAndSwap(false, true) {
 		go w.compare(probe)
 	}
 	return false
@@ -153,8 +147,8 @@ func (w *Worker) compare(probe Probe) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(max(grace, probeFor-time.Since(start))):
-		if !w.served.within(suspectAfter) {
-			w.outrun.set()
+		if w.news().Served >= suspectAfter {
+			w.picker.health.CallFailed(w.URL, w.picker.now())
 		}
 	}
 }

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"paddock/internal/base/health"
 )
 
 func TestTheFirstAnswerAfterASharedStallAbandonsNobody(t *testing.T) {
-	defer func(old time.Time) { epoch = old }(epoch)
 	synctest.Test(t, func(t *testing.T) {
-		epoch = time.Now()
 		p := New([]string{"first", "second"}, nil)
 		first, second := p.given[0], p.given[1]
 		first.checking.Store(true) // so that neither is dialled
@@ -32,9 +32,7 @@ func TestTheFirstAnswerAfterASharedStallAbandonsNobody(t *testing.T) {
 
 // onFakeTime gives test workers that are never dialled.
 func onFakeTime(t *testing.T, workers int, test func(*testing.T, *Picker)) {
-	defer func(old time.Time) { epoch = old }(epoch)
 	synctest.Test(t, func(t *testing.T) {
-		epoch = time.Now().Add(-time.Hour)
 		p := New(strings.Split("abcdefgh"[:workers], ""), nil)
 		for _, w := range p.given {
 			w.checking.Store(true)
@@ -97,7 +95,7 @@ func TestALostMachineCostsOneSilence(t *testing.T) {
 			requests.Go(func() {
 				time.Sleep(later)
 				after, why := watchFor(time.Minute, lost, time.Time{}, func(time.Duration) { alive.Answered() })
-				if next := p.Survivor(); !errors.Is(why, ErrSilent) || later+after > silence+tick/2 || next != alive {
+				if next := p.Survivor(); !errors.Is(why, ErrSilent) || later+after > health.ClientSilence+tick/2 || next != alive {
 					t.Errorf("%v after %v and %v, and then %s", why, later, after, next.URL)
 				}
 			})
@@ -109,7 +107,7 @@ func TestALostMachineCostsOneSilence(t *testing.T) {
 func TestTheSharesOfAdjacentUnfitWorkersAreSpreadEvenly(t *testing.T) {
 	onFakeTime(t, 8, func(t *testing.T, p *Picker) {
 		for _, w := range p.given[:6] {
-			w.unready.Store(true)
+			p.health.SetReady(w.URL, false)
 		}
 		picks := map[string]int{}
 		for range 10_000 {
