@@ -46,8 +46,20 @@ func TestItActsAsTheFileDoesWhetherCachedOrNot(t *testing.T) {
 	})
 }
 
-func newSyncer(t *testing.T) *Syncer {
-	s, err := NewSyncer()
+// A waitingSyncer waits for each of its jobs.
+type waitingSyncer struct {
+	*Syncer
+	outcomes chan error
+}
+
+func (s waitingSyncer) WriteAndSync(f *os.File, data []byte, at int64) error {
+	s.Start(f, data, at)
+	return <-s.outcomes
+}
+
+func newSyncer(t *testing.T) waitingSyncer {
+	outcomes := make(chan error)
+	s, err := NewSyncer(func(err error) { outcomes <- err })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,7 +68,7 @@ func newSyncer(t *testing.T) *Syncer {
 			t.Error(err)
 		}
 	})
-	return s
+	return waitingSyncer{s, outcomes}
 }
 
 func TestAFailedWriteOrFsyncIsReported(t *testing.T) {

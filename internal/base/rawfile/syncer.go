@@ -3,8 +3,8 @@ package rawfile
 import (
 	"errors"
 	"os"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -25,91 +25,104 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-// A Syncer writes and fsyncs on a thread of its own, while its caller waits as it would for a socket.
-// To Go's scheduler, all that the thread does is one long system call. So a disk that stalls holds up
-// none of Go's threads, and one that doesn't wakes none. It serves one caller at a time.
+// A Syncer writes and fsyncs on a thread of its own. To Go's scheduler, all that the thread does is one
+// long system call. So a disk that stalls holds up none of Go's threads, and one that doesn't wakes none.
 type Syncer struct {
+	done     func(error)
 	requests int      // an eventfd that the thread waits for
-	replies  *os.File // an eventfd that gives 1 + the outcome's errno
-	replyFD  uintptr
-	await    func(ready func(fd uintptr) bool) error
-	collect  func(fd uintptr) bool // made once, so that a call allocates nothing
-	reply    uint64
+	bell     *os.File // an eventfd that the thread writes after each job. Go's poller hears each write, so nobody reads it
+	bellFD   uintptr
+	raw      syscall.RawConn // of the bell
 
-	// The job is the thread's from the request until the reply.
-	fd   uintptr
-	data []byte
-	at   int64
-	used time.Duration // of the CPU, since the job before
+	// The job is the thread's from the request until it sets outcome.
+	file    *os.File
+	fd      uintptr
+	data    []byte
+	at      int64
+	used    time.Duration // of the CPU, since the job before
+	outcome uint64        // 1 + the errno of a job that has yet to be reported
 
 	mu      sync.Mutex
-	pending bool // a caller waits
+	pending bool // a job has yet to be reported
 	running bool
 	thread  sync.WaitGroup
 }
 
-// NewSyncer returns a Syncer, which must be closed.
-func NewSyncer() (*Syncer, error) {
+// NewSyncer returns a Syncer, which must be closed. It calls done after each job, on a goroutine of its own.
+func NewSyncer(done func(error)) (*Syncer, error) {
 	requests, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	replies, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	bell, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(requests))
 	}
-	s := &Syncer{requests: requests, replies: os.NewFile(uintptr(replies), "replies"), replyFD: uintptr(replies)}
-	raw, err := s.replies.SyscallConn()
-	if err != nil {
+	s := &Syncer{done: done, requests: requests, bell: os.NewFile(uintptr(bell), "bell"), bellFD: uintptr(bell)}
+	if s.raw, err = s.bell.SyscallConn(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.await = raw.Read
-	s.collect = func(fd uintptr) bool { return event(unix.SYS_READ, fd, &s.reply) }
 	return s, nil
 }
 
-// WriteAndSync is f.WriteAt and then fdatasync. f must not be closed meanwhile.
-func (s *Syncer) WriteAndSync(f *os.File, data []byte, at int64) error {
-	s.fd, s.data, s.at = f.Fd(), data, at
-	s.setPending(true)
-	defer s.setPending(false)
-	one := uint64(1)
-	event(unix.SYS_WRITE, uintptr(s.requests), &one)
-	if err := s.await(s.collect); err != nil {
-		return err
+// Start begins f.WriteAt and then fdatasync, and doesn't wait. Until done is called, f must not be
+// closed, nor data changed, nor another job started.
+func (s *Syncer) Start(f *os.File, data []byte, at int64) {
+	s.mu.Lock()
+	s.file, s.fd, s.data, s.at, s.pending = f, f.Fd(), data, at, true
+	if !s.running {
+		s.running = true
+		s.thread.Go(s.run)
 	}
-	runtime.KeepAlive(f)
-	s.data = nil
-	threads.Discount(s.used)
-	if s.reply != 1 {
-		return &os.PathError{Op: "write and sync", Path: f.Name(), Err: syscall.Errno(s.reply - 1)}
-	}
-	return nil
+	s.mu.Unlock()
+	ring(uintptr(s.requests))
 }
 
 // Close waits for the thread to end.
 func (s *Syncer) Close() error {
 	s.thread.Wait()
-	return errors.Join(unix.Close(s.requests), s.replies.Close())
+	return errors.Join(unix.Close(s.requests), s.bell.Close())
 }
 
-func (s *Syncer) setPending(pending bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pending = pending
-	if pending && !s.running {
-		s.running = true
-		s.thread.Go(s.run)
-	}
-}
-
+// run keeps the thread, and the goroutine that reports for it, for as long as there are jobs.
 func (s *Syncer) run() {
 	for running := true; running; {
+		var over atomic.Bool
+		var reporter sync.WaitGroup
+		reporter.Go(func() { s.reportUntil(&over) })
 		s.serve()
+		over.Store(true)
+		ring(s.bellFD)
+		reporter.Wait()
 		s.mu.Lock()
 		running, s.running = s.pending, s.pending
 		s.mu.Unlock()
 	}
+}
+
+func (s *Syncer) reportUntil(over *atomic.Bool) {
+	err := s.raw.Read(func(uintptr) (stop bool) {
+		stop = over.Load()
+		if outcome := atomic.SwapUint64(&s.outcome, 0); outcome != 0 {
+			s.report(syscall.Errno(outcome - 1))
+		}
+		return stop
+	})
+	if err != nil {
+		s.done(err)
+	}
+}
+
+func (s *Syncer) report(errno syscall.Errno) {
+	var err error
+	s.mu.Lock()
+	if errno != 0 {
+		err = &os.PathError{Op: "write and sync", Path: s.file.Name(), Err: errno}
+	}
+	threads.Discount(s.used)
+	s.file, s.data, s.pending = nil, nil, false
+	s.mu.Unlock()
+	s.done(err)
 }
 
 // serve does jobs until none has come for a while. Between its first call and its last the runtime
@@ -121,10 +134,11 @@ func (s *Syncer) run() {
 func (s *Syncer) serve() {
 	entersyscallblock()
 	for before := threadTime(); s.awaitRequest(); {
-		reply := 1 + uint64(s.work())
+		errno := s.work()
 		now := threadTime()
 		s.used, before = now-before, now
-		event(unix.SYS_WRITE, s.replyFD, &reply)
+		s.outcome = 1 + uint64(errno) // not by package atomic, which calls the race detector; the bell publishes it
+		ring(s.bellFD)
 	}
 	exitsyscall()
 }
@@ -171,6 +185,14 @@ func threadTime() time.Duration {
 	var t unix.Timespec
 	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0, 0, 0, 0)
 	return time.Duration(t.Sec*1e9 + t.Nsec)
+}
+
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func ring(eventfd uintptr) {
+	one := uint64(1)
+	event(unix.SYS_WRITE, eventfd, &one)
 }
 
 // event reads or writes an eventfd. Only a read can fail, when there is nothing to read.

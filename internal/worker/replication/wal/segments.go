@@ -16,7 +16,6 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/pace"
-	"paddock/internal/base/rawfile"
 	"paddock/internal/base/wire"
 )
 
@@ -48,7 +47,6 @@ type segments struct {
 	position atomic.Uint64 // of the latest write
 	closed   atomic.Bool
 	current  *segment // the writer's own copy of files[writing]
-	syncer   *rawfile.Syncer
 	filling  *pace.Lane
 	work     chan struct{}
 	done     chan struct{}
@@ -88,9 +86,6 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 	// on, which new entries must not lead into.
 	s.writing = s.next
 	s.position.Store(s.next)
-	if s.syncer, err = rawfile.NewSyncer(); err != nil {
-		return nil, 0, errors.Join(err, s.closeFiles())
-	}
 	go s.maintain()
 	s.signal()
 	return s, firstEntry(s.writing), nil
@@ -160,26 +155,24 @@ func (s *segments) readAt(buf []byte, offset uint64) error {
 	return err
 }
 
-func (s *segments) writeAndSync(data []byte, offset uint64) error {
+// prepareWrite returns the file for so many bytes at offset. It may wait, unless that segment is entered.
+func (s *segments) prepareWrite(offset uint64, size int) (*os.File, error) {
 	s.position.Store(offset)
 	f, err := s.enter(segmentOf(offset))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := fault.Disk(fault.Write); err != nil {
-		return err
-	}
-	at := int64(offset % SegmentSize)
-	f.written = at + int64(len(data))
-	if err := s.syncer.WriteAndSync(f.File, data, at); err != nil {
-		return err
-	}
-	return fault.Disk(fault.Sync)
+	f.written = int64(offset%SegmentSize) + int64(size)
+	return f.File, fault.Disk(fault.Write)
+}
+
+func (s *segments) isEntered(offset uint64) bool {
+	return segmentOf(offset) == s.writing && s.current != nil
 }
 
 // enter returns a segment for writing, and waits if it isn't ready yet.
 func (s *segments) enter(start uint64) (*segment, error) {
-	if start == s.writing && s.current != nil {
+	if s.isEntered(start) {
 		return s.current, nil
 	}
 	s.mu.Lock()
@@ -315,7 +308,7 @@ func (s *segments) close() error {
 	s.closed.Store(true)
 	s.signal()
 	<-s.done
-	return errors.Join(s.syncer.Close(), s.closeFiles())
+	return s.closeFiles()
 }
 
 func (s *segments) closeFiles() (err error) {

@@ -10,14 +10,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"paddock/internal/base/rawfile"
 	"paddock/internal/base/threads"
 )
 
@@ -35,7 +34,7 @@ var (
 	ErrCorrupt = errors.New("the log is corrupt")
 )
 
-// Config says where a log is and who hears of its progress. The callbacks run on the log's goroutine.
+// Config says where a log is and who hears of its progress. The callbacks run on goroutines of the log.
 type Config struct {
 	Dir string
 	// Synced reports that everything before the offset is on disk.
@@ -51,15 +50,16 @@ type Config struct {
 type Log struct {
 	cfg      Config
 	segments *segments
-	wake     chan struct{}
-	done     chan struct{}
 	entries  atomic.Uint64 // appended so far
+	flush    flush
 
 	mu      sync.Mutex
 	end     uint64   // the offset of the next entry
 	pending []*chunk // entries that may not be in the files yet, in order
-	sealed  int      // how many of those the flusher has taken
-	due     bool     // the flusher has been asked to take the rest
+	sealed  int      // how many of those are in the flush
+	due     bool     // the rest is wanted on disk
+	state   state
+	rested  sync.Cond // once the state is no longer flushing
 	free    []*chunk
 	aged    bool // the next entry begins a new segment
 	closed  bool
@@ -78,8 +78,12 @@ func Open(cfg Config, replay func(offset uint64, entry []byte) error) (*Log, err
 	if err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", cfg.Dir, err)
 	}
-	l := &Log{cfg: cfg, segments: segments, end: end, wake: make(chan struct{}, 1), done: make(chan struct{})}
-	go l.flush()
+	l := &Log{cfg: cfg, segments: segments, end: end}
+	l.rested.L = &l.mu
+	l.flush = flush{pace: newPacer(threads.Cores()), segment: segmentOf(end), entered: time.Now()}
+	if l.flush.syncer, err = rawfile.NewSyncer(l.wrote); err != nil {
+		return nil, errors.Join(err, segments.close())
+	}
 	return l, nil
 }
 
@@ -124,23 +128,6 @@ func (l *Log) chunkAt(offset uint64) *chunk {
 	c.offset, c.data = offset, c.data[:0]
 	l.pending = append(l.pending, c)
 	return c
-}
-
-// Sync starts to put all entries so far on disk, and doesn't wait.
-func (l *Log) Sync() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.due && len(l.pending) > l.sealed {
-		l.due = true
-		l.signal()
-	}
-}
-
-func (l *Log) signal() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }
 
 // parse returns the content of the entry at the start of b, if a whole and sound one is there.
@@ -194,60 +181,17 @@ func (l *Log) readPending(offset uint64, buf []byte) (inFile []byte) {
 // Release lets the log reuse the segments that end before the offset. It doesn't wait.
 func (l *Log) Release(before uint64) { l.segments.release(before) }
 
-func (l *Log) flush() {
-	defer close(l.done)
-	pace := newPacer(threads.Cores())
-	segment, entered := segmentOf(l.End()), time.Now()
-	for range l.wake {
-		runtime.Gosched() // so that whoever is runnable joins the batch
-		now := time.Now()
-		time.Sleep(pace.delay(now, l.entries.Load()))
-		l.mu.Lock()
-		if segmentOf(l.end) != segment {
-			segment, entered = segmentOf(l.end), now
-		}
-		l.aged = now.Sub(entered) >= segmentLife
-		l.sealed, l.due = len(l.pending), false
-		batch, end, closed := l.pending[:l.sealed:l.sealed], l.end, l.closed
-		l.mu.Unlock()
-
-		began := time.Now()
-		for _, c := range batch {
-			if err := l.segments.writeAndSync(c.data, c.offset); err != nil {
-				l.cfg.Failed(fmt.Errorf("write the log in %s: %w", l.cfg.Dir, err))
-				return
-			}
-		}
-		if len(batch) > 0 && l.cfg.Timed != nil {
-			l.cfg.Timed(time.Since(began))
-		}
-		l.recycle(batch)
-		if closed {
-			return
-		}
-		if len(batch) > 0 {
-			l.cfg.Synced(end)
-		}
-	}
-}
-
-func (l *Log) recycle(batch []*chunk) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, c := range batch {
-		if len(l.free) < 2 && cap(c.data) <= 4<<20 {
-			l.free = append(l.free, c)
-		}
-	}
-	l.pending, l.sealed = slices.Delete(l.pending, 0, l.sealed), 0
-}
-
 // Close syncs what was appended, and closes the files.
 func (l *Log) Close() error {
 	l.mu.Lock()
 	l.closed = true
 	l.mu.Unlock()
-	l.signal()
-	<-l.done
-	return l.segments.close()
+	l.Sync()
+	l.mu.Lock()
+	for l.state == flushing {
+		l.rested.Wait()
+	}
+	l.state = stopped
+	l.mu.Unlock()
+	return errors.Join(l.flush.syncer.Close(), l.segments.close())
 }
