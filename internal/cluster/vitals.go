@@ -80,7 +80,11 @@ func (n *Node) NoteOverload() { n.overloaded.Store(true) }
 func (n *Node) takeVitals() {
 	table, before := n.peers.Health(), n.usage()
 	judge := health.Judge{Probation: n.config.Role == Worker}
-	for due := range pulse.Every(n.ctx, sampleEvery) {
+	samples := threads.Samples(n.ctx)
+	if n.config.Role == Worker { // which wakes this often anyway, and is judged even while it is out of service
+		samples = pulse.Every(n.ctx, sampleEvery)
+	}
+	for due := range samples {
 		table.Waited(health.CPU, time.Since(due))
 		if length := time.Since(before.at); length >= health.Window {
 			now := n.usage()

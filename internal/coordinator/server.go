@@ -78,6 +78,8 @@ func etcdConfig(c Config, identity *peer.Identity) (*embed.Config, error) {
 	config.MaxLearners = len(c.Node.Coordinators)
 	config.StrictReconfigCheck = false // it would refuse a second member while the third is down
 	config.UnsafeNoFsync = true        // the data is never read after a restart
+	// The rarest heartbeats that etcd allows with its election timeout of 1 s. They are most of an idle coordinator's CPU.
+	config.TickMs, config.BackendBatchInterval = 200, time.Second
 	config.EnableGRPCGateway = false
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModeRevision, "10000"
 	// etcd reports as errors much that is routine here, such as a member that has gone.

@@ -5,6 +5,7 @@ import (
 
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/pulse"
 	"paddock/internal/store/quorum"
 )
 
@@ -18,12 +19,14 @@ var passRetries = backoff.Policy{First: passPause / 4, Last: 2 * passPause}
 // follow goes through a peer's heads and files after this store has started, and again whenever
 // the peer has restarted or says that this store has missed something.
 func (n *node) follow(l *link) {
-	for pause := time.Duration(0); ctxtime.Sleep(n.ctx, pause); {
-		latest := l.report()
-		pause = followEvery
+	period := func() time.Duration {
 		if n.caughtUp.Load() {
-			pause = watchEvery
+			return watchEvery
 		}
+		return followEvery
+	}
+	for range pulse.Varying(n.ctx, period) {
+		latest := l.report()
 		if latest == nil || l.inStep() {
 			continue
 		}
@@ -41,6 +44,6 @@ func (n *node) follow(l *link) {
 				n.CaughtUp()
 			}
 		}
-		pause = passPause
+		ctxtime.Sleep(n.ctx, passPause)
 	}
 }

@@ -28,6 +28,7 @@ type heads struct {
 	metrics *metrics
 	health  *health.Table
 	dirty   chan struct{}
+	roused  chan struct{} // the core wants ticks
 
 	// Copies of what the core knows, so that a probe never waits behind calls.
 	merged atomic.Bool
@@ -42,7 +43,7 @@ func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
 	if err := t.setPlace(d.State(quorum.MapName).Head); err != nil {
 		return nil, err
 	}
-	h := &heads{table: t, start: rand.Uint64(), metrics: m, health: cfg.Peers.Health(), dirty: make(chan struct{}, 1)}
+	h := &heads{table: t, start: rand.Uint64(), metrics: m, health: cfg.Peers.Health(), dirty: make(chan struct{}, 1), roused: make(chan struct{}, 1)}
 	h.core = quorum.New(quorum.Config{
 		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc,
 		Send: func(to string, msg []byte) {
@@ -64,10 +65,17 @@ func (h *heads) with(input func(*quorum.Store)) {
 		h.missed[peer].Store(h.core.Missed(peer))
 	}
 	if _, needed := h.core.Unsynced(); needed {
-		select {
-		case h.dirty <- struct{}{}:
-		default:
-		}
+		signal(h.dirty)
+	}
+	if !h.core.Idle() {
+		signal(h.roused)
+	}
+}
+
+func signal(ch chan struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
 	}
 }
 
@@ -92,9 +100,14 @@ func (h *heads) sync(ctx context.Context) {
 	}
 }
 
+// tick rests while the core is idle, since waking is most of what an idle store costs.
 func (h *heads) tick(ctx context.Context) {
 	for range pulse.Every(ctx, quorum.TickEvery) {
 		h.with((*quorum.Store).Tick)
+		select {
+		case <-h.roused:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/pulse"
 	"paddock/internal/storage"
 )
 
@@ -100,7 +100,7 @@ func (l *link) inStep() bool {
 
 // watch follows the peer's reports, and calls heard after each.
 func (l *link) watch(ctx context.Context, peers *caller, heard func()) {
-	for {
+	look := func() {
 		r, err := askReport(ctx, peers, l.name)
 		ready := err == nil && (r.Emptied || !peers.misplaced(r)) // a misplaced peer is as good as absent
 		if ready {
@@ -108,9 +108,10 @@ func (l *link) watch(ctx context.Context, peers *caller, heard func()) {
 		}
 		l.health.SetReady(l.name, ready)
 		heard()
-		if !ctxtime.Sleep(ctx, watchEvery) {
-			return
-		}
+	}
+	look()
+	for range pulse.Every(ctx, watchEvery) {
+		look()
 	}
 }
 

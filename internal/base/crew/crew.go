@@ -7,12 +7,16 @@ package crew
 import (
 	"runtime"
 	"sync"
+
+	"paddock/internal/base/threads"
 )
 
 const (
 	maxIdle = 64
 	// stint is how many jobs a member does before it lets other goroutines have its core.
 	stint = 16
+	// crowd is how many waiting jobs show a burst, which should have every core.
+	crowd = 16
 )
 
 // A Crew starts its jobs in order. It is safe for concurrent use.
@@ -73,7 +77,11 @@ func (c *Crew[Job]) work() {
 		c.called = false
 		for done := 1; len(c.waiting) > 0; done++ {
 			job := c.take()
+			crowded := len(c.waiting)-c.next >= crowd
 			c.unlockAndCall()
+			if crowded {
+				threads.Crowded()
+			}
 			c.do(job)
 			if done%stint == 0 {
 				runtime.Gosched()

@@ -15,11 +15,16 @@ var origin = time.Now()
 
 // Every yields the time at which each period was due, until ctx ends. It skips those that pass while the caller is busy.
 func Every(ctx context.Context, period time.Duration) iter.Seq[time.Time] {
+	return Varying(ctx, func() time.Duration { return period })
+}
+
+// Varying is [Every] with a period that is asked for before each wait.
+func Varying(ctx context.Context, next func() time.Duration) iter.Seq[time.Time] {
 	return func(yield func(time.Time) bool) {
-		timer := time.NewTimer(period)
+		timer := time.NewTimer(time.Hour)
 		defer timer.Stop()
 		for {
-			now := time.Now()
+			now, period := time.Now(), next()
 			// The origin lies in the future of a test's fake clock.
 			wait := period - (now.Sub(origin)%period+period)%period
 			timer.Reset(wait)

@@ -1,23 +1,25 @@
 package threads
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
-	sampleEvery = 25 * time.Millisecond
+	// A process that uses less than idleLoad of a core takes its samples rarely, since they would be most of its work.
+	sampleEvery, idleSampleEvery = 25 * time.Millisecond, 200 * time.Millisecond
+	idleLoad                     = 0.02
 	// memory is about how long the use of the cores is averaged over.
-	memory = 100 * time.Millisecond
-	// busyShare of the threads' time in use doubles them.
-	busyShare = 0.8
-	// quietShare of half of them in use, for quietFor, halves them.
-	quietShare = 0.75
-	quietFor   = time.Second
+	memory = 250 * time.Millisecond
+	// Threads are given up once fewer would have done for quietFor, even with slack times the load.
+	quietFor = time.Second
+	slack    = 1.1
 	// leastOverhead is how many times as much the same work costs on several threads as on one, at least.
 	leastOverhead = 1.25
 
-	// A sample that is this late, or finds this many goroutines waiting for each thread, shows a stall
-	// or a burst. Neither can wait for an average.
-	lateAfter      = 8 * time.Millisecond
-	crowdPerThread = 32
+	// A sample that is this late, or finds the threads this busy, shows a stall or a burst. Neither can wait for an average.
+	lateAfter = 8 * time.Millisecond
+	fullShare = 0.9
 	// wideFor is how long such a sign keeps a thread on every core.
 	wideFor = 250 * time.Millisecond
 )
@@ -26,7 +28,6 @@ const (
 type sample struct {
 	length, used time.Duration
 	late         time.Duration // its timer
-	runnable     int           // goroutines
 }
 
 // A governor decides how many threads to run.
@@ -34,7 +35,7 @@ type governor struct {
 	cores    int
 	steady   int           // the threads that the average load needs
 	load     float64       // in cores
-	quiet    time.Duration // for how long half as many would have done
+	quiet    time.Duration // for how long fewer would have done
 	wide     time.Duration // for how much longer it runs all
 	longWork bool
 }
@@ -52,26 +53,40 @@ func (g *governor) threads() int {
 	}
 }
 
+func (g *governor) sampleEvery() time.Duration {
+	if g.load < idleLoad && g.threads() == 1 {
+		return idleSampleEvery
+	}
+	return sampleEvery
+}
+
+// needed is the square-root rule of queues: with so many threads, work seldom finds all of them busy.
+// One does for up to 0.38 of a core, two for 1, and four for 2.4.
+func (g *governor) needed(load float64) int {
+	return min(max(int(math.Ceil(load+math.Sqrt(load))), 1), g.cores)
+}
+
 func (g *governor) widen(length time.Duration) { g.wide = max(g.wide, length) }
 
 func (g *governor) observe(s sample) {
+	full := s.used.Seconds() > fullShare*float64(g.threads())*s.length.Seconds()
 	g.wide = max(g.wide-s.length, 0)
-	if s.late > lateAfter || s.runnable > crowdPerThread*g.steady {
+	if s.late > lateAfter || full {
 		g.widen(wideFor)
 	}
 	g.load += (s.used.Seconds() - g.load*s.length.Seconds()) / max(memory, s.length).Seconds()
-	half, loadOnHalf := g.steady/2, g.load
-	if half <= 1 {
-		half, loadOnHalf = 1, g.load/leastOverhead
+	fewer, loadOnFewer := g.needed(slack*g.load), g.load
+	if g.needed(slack*g.load/leastOverhead) == 1 {
+		fewer, loadOnFewer = 1, g.load/leastOverhead
 	}
 	switch {
-	case g.load > busyShare*float64(g.steady):
-		g.steady, g.quiet = min(2*g.steady, g.cores), 0
-	case loadOnHalf >= quietShare*float64(half):
+	case g.needed(g.load) > g.steady:
+		g.steady, g.quiet = g.needed(g.load), 0
+	case fewer >= g.steady:
 		g.quiet = 0
 	case g.quiet < quietFor:
 		g.quiet += s.length
 	default:
-		g.steady, g.load, g.quiet = half, loadOnHalf, 0
+		g.steady, g.load, g.quiet = fewer, loadOnFewer, 0
 	}
 }

@@ -8,8 +8,8 @@ package threads
 import (
 	"cmp"
 	"context"
+	"iter"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +22,8 @@ import (
 var process struct {
 	cores      atomic.Int64
 	discounted atomic.Int64 // CPU time
+	narrow     atomic.Bool  // it runs fewer threads than cores
+	period     atomic.Int64 // of samples
 
 	mu        sync.Mutex
 	following bool
@@ -37,16 +39,26 @@ func FollowLoad(ctx context.Context, cores int) {
 	change(func(g *governor) { *g, process.following = newGovernor(cores), true })
 	go func() {
 		defer change(func(*governor) { process.following = false; runtime.GOMAXPROCS(cores) })
-		runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 		then, before := time.Now(), cpuTime()
-		for due := range pulse.Every(ctx, sampleEvery) {
+		for due := range Samples(ctx) {
 			now, used := time.Now(), cpuTime()
-			metrics.Read(runnable)
-			s := sample{length: now.Sub(then), used: used - before, late: now.Sub(due), runnable: int(runnable[0].Value.Uint64())}
+			s := sample{length: now.Sub(then), used: used - before, late: now.Sub(due)}
 			change(func(g *governor) { g.observe(s) })
 			then, before = now, used
 		}
 	}()
+}
+
+// Samples is [pulse.Every] for watching the process itself: every 25 ms, or every 200 while it is idle.
+func Samples(ctx context.Context) iter.Seq[time.Time] {
+	return pulse.Varying(ctx, func() time.Duration { return cmp.Or(time.Duration(process.period.Load()), sampleEvery) })
+}
+
+// Crowded says that work is piling up. It is [Widen], but costs nothing once every core has a thread.
+func Crowded() {
+	if process.narrow.Load() && process.narrow.Swap(false) {
+		Widen()
+	}
 }
 
 // Widen gives the process a thread for each core, for a moment. It is for work that would otherwise
@@ -70,6 +82,8 @@ func change(edit func(*governor)) {
 	process.mu.Lock()
 	defer process.mu.Unlock()
 	edit(&process.governor)
+	process.narrow.Store(process.following && process.threads() < process.governor.cores)
+	process.period.Store(int64(process.sampleEvery()))
 	if process.following {
 		runtime.GOMAXPROCS(process.threads())
 	}

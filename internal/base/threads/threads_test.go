@@ -34,14 +34,14 @@ func TestThreadsSettleOnEnoughForAnySteadyLoad(t *testing.T) {
 		if g.run(2*quietFor, demand, overhead) > 0 {
 			t.Fatal("it doesn't settle")
 		}
-		if settled := g.threads(); settled < g.cores && demand > 1.001*busyShare*float64(settled) || demand < 0.3 && settled > 1 {
+		if settled := g.threads(); settled < g.needed(0.99*demand) || demand < 0.25 && settled > 1 {
 			t.Fatalf("it settled on %d threads", settled)
 		}
 	})
 }
 
 func TestAStallOrABurstGetsEveryCoreAtOnce(t *testing.T) {
-	for _, sign := range []sample{{late: 2 * lateAfter}, {runnable: 2 * crowdPerThread}} {
+	for _, sign := range []sample{{late: 2 * lateAfter}, {used: sampleEvery}} {
 		g := newGovernor(8)
 		sign.length = sampleEvery
 		g.observe(sign)
@@ -64,6 +64,8 @@ func TestTheRuntimeFollowsAndCoresStay(t *testing.T) {
 			want int
 		}{
 			{func() { FollowLoad(ctx, 3) }, 1},
+			{Crowded, 3},
+			{func() { time.Sleep(2 * wideFor) }, 1},
 			{Widen, 3},
 			{func() { LongWork(true) }, 6},
 			{func() { LongWork(false) }, 3},
@@ -77,4 +79,14 @@ func TestTheRuntimeFollowsAndCoresStay(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnIdleProcessSamplesRarely(t *testing.T) {
+	g := newGovernor(8)
+	for demand, want := range map[float64]time.Duration{0.1: sampleEvery, 0.01: idleSampleEvery} {
+		g.run(2*quietFor, demand, 1)
+		if got := g.sampleEvery(); got != want {
+			t.Errorf("at %v of a core it samples every %v, want %v", demand, got, want)
+		}
+	}
 }

@@ -108,6 +108,12 @@ func (s *Store) Tick() {
 	}
 }
 
+// Idle says whether ticks have nothing to do until the next input.
+func (s *Store) Idle() bool {
+	merging := s.merge.scans[0].running || s.merge.scans[1].running || s.merge.waiting > 0
+	return !merging && s.calls.oldest == s.calls.next && len(s.claims[0])+len(s.claims[1]) == 0
+}
+
 // Unsynced says whether the table needs an fsync. Pass mark to [Store.Synced] after it.
 func (s *Store) Unsynced() (mark uint64, needed bool) {
 	return s.disk.written, s.disk.written > s.disk.synced
