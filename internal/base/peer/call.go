@@ -73,15 +73,16 @@ func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, p
 	}
 
 	conn.mu.Lock()
-	defer conn.mu.Unlock()
 	if err := conn.awaitRoom(ctx, true); err != nil {
+		conn.mu.Unlock()
 		return nil, notSent(to, err)
 	}
 	conn.lastCall++
 	c := callPool.Get().(*call)
 	c.conn, c.id, c.room = conn, conn.lastCall, room
 	conn.calls[c.id] = c
-	conn.enqueue(header{typ: frameCall, kind: k, call: c.id}, parts...)
+	conn.hold(header{typ: frameCall, kind: k, call: c.id}, parts)
+	conn.unlockAndPush()
 	return c, nil
 }
 

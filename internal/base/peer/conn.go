@@ -25,7 +25,8 @@ type conn struct {
 	closed   chan struct{}
 	wake     chan struct{} // tells the writer that the queue is due
 	activity activity
-	counted  Traffic // by [Transport.Traffic]
+	counted  Traffic    // by [Transport.Traffic]
+	writing  sync.Mutex // held from taking the queue until it is written
 
 	mu        sync.Mutex
 	cause     error         // why it closed
@@ -35,6 +36,7 @@ type conn struct {
 	pings     pings
 	holdsBeat bool // the queue has a heartbeat
 	twinning
+	pushing
 	lastCall uint32
 	calls    map[uint32]*call    // ours, awaiting replies
 	requests map[uint32]*Request // the peer's, being handled
@@ -122,11 +124,20 @@ func (c *conn) failCalls(cause error) {
 	}
 }
 
-func (c *conn) sendMessage(k Kind, parts [][]byte, hurry bool) bool {
+// A departure says when a message leaves.
+type departure byte
+
+const (
+	withCompany departure = iota
+	atOnce
+	atPush
+)
+
+func (c *conn) sendMessage(k Kind, parts [][]byte, when departure) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.successor != nil { // the caller found c just before it changed over
-		return c.successor.sendMessage(k, parts, hurry)
+		return c.successor.sendMessage(k, parts, when)
 	}
 	if c.cause != nil || c.queued() > queueLimit {
 		return false
@@ -134,8 +145,11 @@ func (c *conn) sendMessage(k Kind, parts [][]byte, hurry bool) bool {
 	c.probedAt = 0
 	c.activity.messaged.Store(true)
 	c.hold(header{typ: frameMessage, kind: k}, parts)
-	if hurry || c.queued() > maxHeld {
+	switch {
+	case when == atOnce || c.queued() > maxHeld:
 		c.flush()
+	case when == atPush:
+		c.awaitPush()
 	}
 	return true
 }
@@ -199,7 +213,6 @@ func (c *conn) flush() {
 }
 
 func (c *conn) writeLoop() error {
-	metrics := &c.link.t.metrics
 	for {
 		select {
 		case <-c.wake:
@@ -209,24 +222,34 @@ func (c *conn) writeLoop() error {
 		// Being woken puts this goroutine ahead of all that are runnable, some of which are about to
 		// send too. Going to the back of the line lets them join the batch, and costs nothing when idle.
 		runtime.Gosched()
-		batch := c.takeQueue()
-		if batch == nil {
-			continue
-		}
-		metrics.writes.Inc()
-		metrics.sent.Add(float64(len(*batch)))
-		if err := c.write(*batch); err != nil {
+		if err := c.writeQueue(); err != nil {
 			return err
 		}
-		freeBuffer(batch)
 	}
 }
 
-func (c *conn) takeQueue() *[]byte {
+func (c *conn) writeQueue() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if err := c.socket.uncork(); err != nil { // what a push has left
+		return err
+	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	batch := c.takeQueue()
+	c.mu.Unlock()
+	if batch == nil {
+		return nil
+	}
+	defer freeBuffer(batch)
+	return c.write(*batch)
+}
+
+// takeQueue returns the frames to write, or nil. The caller holds mu and writing.
+func (c *conn) takeQueue() *[]byte {
 	if c.queue != nil {
 		c.addPings()
+		c.link.t.metrics.writes.Inc()
+		c.link.t.metrics.sent.Add(float64(len(*c.queue)))
 	}
 	batch := c.queue
 	c.queue, c.due, c.holdsBeat = nil, false, false

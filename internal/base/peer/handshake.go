@@ -133,6 +133,9 @@ func (s *socket) cork() {
 func (s *socket) uncork() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.held == nil {
+		return nil
+	}
 	_, err := s.Conn.Write(*s.held)
 	freeBuffer(s.held)
 	s.held = nil

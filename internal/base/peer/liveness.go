@@ -75,6 +75,7 @@ func (c *conn) tick() error {
 	table, node, now := c.link.t.Health(), c.link.node, c.link.t.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.hectic, c.pushes = c.pushes > hecticPushes, 0
 	c.flush()
 	c.seekTwin(now)
 	a := &c.activity

@@ -33,7 +33,7 @@ func TestAConnectionChangesOverOnlyOnceAllItsMessagesWereRead(t *testing.T) {
 	own, twin := newConn(l), newConn(l)
 	l.current.Store(own)
 	own.setTwin(twin)
-	send := func() { own.sendMessage(Replication, nil, false) }
+	send := func() { own.sendMessage(Replication, nil, withCompany) }
 
 	send()
 	own.seekTwin(10)

@@ -61,17 +61,18 @@ func (r *Request) HandOver(handler func(*Request) error) {
 func (r *Request) QuickReply(parts ...[]byte) (sent bool) {
 	c := r.conn
 	c.mu.Lock()
-	sent = totalSize(parts) <= chunkSize && c.queued() <= queueWait
-	if sent {
-		c.enqueue(header{typ: frameReply, call: r.id}, parts...)
-		delete(c.requests, r.id)
+	if totalSize(parts) > chunkSize || c.queued() > queueWait {
+		c.mu.Unlock()
+		return false
 	}
-	c.mu.Unlock()
-	if sent && r.ctx.Err() == nil && cap(r.Body) <= maxPooledBody {
+	c.hold(header{typ: frameReply, call: r.id}, parts)
+	delete(c.requests, r.id)
+	c.unlockAndPush()
+	if r.ctx.Err() == nil && cap(r.Body) <= maxPooledBody {
 		*r = Request{Body: r.Body[:0], ctx: r.ctx, cancel: r.cancel}
 		requestPool.Put(r)
 	}
-	return sent
+	return true
 }
 
 // Context ends when the caller gives up, the connection breaks, or the handler returns.

@@ -57,6 +57,7 @@ type Config struct {
 // A Transport is one node's end of all its connections. It is safe for concurrent use.
 type Transport struct {
 	health.Lookout
+	unpushed unpushed
 
 	name     string
 	start    uint64
@@ -156,17 +157,19 @@ func (t *Transport) Close() error {
 
 // Send queues one message, made of the parts, and never blocks. False means that it was dropped.
 // Messages of one kind to one peer arrive in order, but a broken connection loses some.
-func (t *Transport) Send(to string, k Kind, parts ...[]byte) bool { return t.send(to, k, parts, true) }
+func (t *Transport) Send(to string, k Kind, parts ...[]byte) bool {
+	return t.send(to, k, parts, atOnce)
+}
 
 // SendUnhurried is like [Transport.Send], but the message waits up to 200 ms to share a packet with
 // whatever else goes to that peer.
 func (t *Transport) SendUnhurried(to string, k Kind, parts ...[]byte) bool {
-	return t.send(to, k, parts, false)
+	return t.send(to, k, parts, withCompany)
 }
 
-func (t *Transport) send(to string, k Kind, parts [][]byte, hurry bool) bool {
+func (t *Transport) send(to string, k Kind, parts [][]byte, when departure) bool {
 	c, err := t.link(to, k.lane()).connection()
-	if err != nil || totalSize(parts) > MaxMessage || !c.sendMessage(k, parts, hurry) {
+	if err != nil || totalSize(parts) > MaxMessage || !c.sendMessage(k, parts, when) {
 		t.metrics.dropped.Inc()
 		return false
 	}

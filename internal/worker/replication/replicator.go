@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,16 +72,17 @@ type Config struct {
 
 // A Replicator is safe for concurrent use.
 type Replicator struct {
-	cfg      Config
-	log      *wal.Log
-	metrics  *metrics
-	notices  *notices
-	ctx      context.Context // ends at Close
-	stop     context.CancelFunc
-	ticking  sync.Once
-	started  func()        // called after each fsync; Start waits for the first
-	readers  chan struct{} // a place for each read of the log that the protocol has under way
-	openings sync.Map      // *opening, by tenant
+	cfg        Config
+	log        *wal.Log
+	metrics    *metrics
+	notices    *notices
+	ctx        context.Context // ends at Close
+	stop       context.CancelFunc
+	ticking    sync.Once
+	started    func()        // called after each fsync; Start waits for the first
+	readers    chan struct{} // a place for each read of the log that the protocol has under way
+	openings   sync.Map      // *opening, by tenant
+	syncWanted atomic.Bool   // by the protocol, since the last dispatch
 
 	guard   // for the rest
 	node    *protocol.Node
@@ -119,6 +121,7 @@ func Start(cfg Config) (*Replicator, error) {
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, &found, protocol.Offset(r.log.End()))
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)
+	r.released = r.dispatch
 	r.log.Sync()
 	<-started
 
