@@ -100,3 +100,22 @@ func TestASlowWritersStandbyIsAskedFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeIsAskedAheadOfASlowWriterWhoseStandbysAreUnknown(t *testing.T) {
+	table := newTable(fakePeers{}, "e")
+	table.SetSlow([]string{"b"})
+	trip := table.NewTrip(request(), lease.Route{Lease: 1, Writer: "b"}, 0)
+	if first := trip.Next(0); first.Node != "e" || first.Mode != Direct {
+		t.Errorf("its first attempt is %+v", first)
+	}
+}
+
+func TestAnAnswerAddsTheStandbysToARoute(t *testing.T) {
+	table := newTable(fakePeers{})
+	trip := table.NewTrip(request(), lease.Route{Lease: 1, Writer: "b"}, 0)
+	trip.Next(0)
+	trip.Answered(onB)
+	if route, _ := table.Routes.Get("acme"); len(route.Standbys) != 2 {
+		t.Errorf("the route is %+v", route)
+	}
+}

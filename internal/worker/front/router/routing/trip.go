@@ -105,7 +105,7 @@ func (t *Trip) Answered(route lease.Route) {
 	switch {
 	case route.Writer == "": // it went cold, or was deleted
 		t.table.Routes.Delete(t.req.Tenant)
-	case t.last != nil || route.Lease != t.route.Lease:
+	case t.last != nil || route.Lease != t.route.Lease || len(route.Standbys) > len(t.route.Standbys):
 		t.table.Routes.Put(t.req.Tenant, route)
 	}
 }
@@ -138,13 +138,13 @@ func (t *Trip) next() string {
 	return ""
 }
 
-// detour returns a standby to ask, once, ahead of a slow writer. That has most likely handed the tenant
-// to a standby, and would be slow to say so to each worker for each tenant.
+// detour returns a standby or a home to ask, once, ahead of a slow writer. That has most likely handed the
+// tenant over, and would be slow to say so to each worker for each tenant.
 func (t *Trip) detour() string {
 	if t.detoured || t.route.Writer == t.table.Self || !t.table.isSlow(t.route.Writer) {
 		return ""
 	}
-	for _, node := range t.route.Standbys {
+	for _, node := range t.table.fallbacks(t.req.Tenant, t.route) {
 		if !t.table.isSlow(node) && t.worthAsking(node) {
 			return node
 		}
