@@ -78,6 +78,13 @@ func (s *share) use() float64           { return s.CPU / s.Cores }
 func (s *share) excessCommits() float64 { return s.CommitsPerS - s.fairCommits }
 func (s *share) excessTenants() float64 { return float64(s.OpenTenants) - s.fairTenants }
 
+// expect counts what an order will bring.
+func (s *share) expect(o Order, from *share) {
+	s.CommitsPerS += o.CommitsPerS + float64(o.Tenants)*quietRate(from)
+	s.CPU += float64(o.Tenants) * cpuPerTenant(from)
+	s.OpenTenants += o.Tenants
+}
+
 // A rule evens out one measure. Workers are ranked by it, and paired from the two ends.
 type rule struct {
 	rank  func(*share) float64
@@ -100,7 +107,8 @@ func propose(workers []Worker) (orders []Order) {
 	return orders
 }
 
-// apply gives each worker at most one order. Later rules count the commits that it sends.
+// apply gives each worker at most one order, and counts what it sends. A worker that lacks more tenants
+// than one order brings takes from several.
 func (r rule) apply(shares []*share) (orders []Order) {
 	slices.SortStableFunc(shares, func(a, b *share) int { return cmp.Compare(r.rank(b), r.rank(a)) })
 	free := slices.DeleteFunc(slices.Clone(shares), func(s *share) bool { return s.giving })
@@ -108,12 +116,17 @@ func (r rule) apply(shares []*share) (orders []Order) {
 		from := free[0]
 		free = free[1:]
 		for i, to := range slices.Backward(free) {
-			if o := r.order(from, to); to.use() <= busy && o != (Order{}) {
-				o.From, o.To = from.Name, to.Name
-				from.giving, to.CommitsPerS = true, to.CommitsPerS+o.CommitsPerS
-				orders, free = append(orders, o), slices.Delete(free, i, i+1)
-				break
+			o := r.order(from, to)
+			if to.use() > busy || o == (Order{}) {
+				continue
 			}
+			o.From, o.To = from.Name, to.Name
+			orders, from.giving = append(orders, o), true
+			to.expect(o, from)
+			if o.Tenants < maxTenants {
+				free = slices.Delete(free, i, i+1)
+			}
+			break
 		}
 	}
 	return orders

@@ -194,3 +194,25 @@ func BenchmarkPlan(b *testing.B) {
 		propose(workers)
 	}
 }
+
+// A slow machine's tenants go to its workers' buddies. Its probation takes 40 s of the promised two minutes.
+func TestAnEmptiedMachineIsRefilledWithinAMinute(t *testing.T) {
+	for _, c := range []struct{ workers, perDomain, tenants int }{{3, 1, 200}, {10, 1, 200}, {3, 1, 2000}, {10, 1, 2000}, {100, 1, 130}, {300, 3, 130}, {1000, 10, 130}} {
+		random := rand.New(rand.NewPCG(1, 1))
+		f := newFleet(make([][]float64, c.workers)...)
+		f.perDomain = c.perDomain
+		for range c.workers * c.tenants {
+			i := random.IntN(c.workers)
+			if i < c.perDomain {
+				i = c.perDomain + (8*i+random.IntN(8))%(c.workers-c.perDomain)
+			}
+			f.rates[i] = append(f.rates[i], 3*random.Float64())
+		}
+		f.run(12)
+		for i, rates := range f.rates[:c.perDomain] {
+			if share := float64(len(rates)) / float64(c.tenants); share < 0.7 || share > 1.2 {
+				t.Errorf("%+v: worker %d has %d tenants", c, i, len(rates))
+			}
+		}
+	}
+}
