@@ -14,10 +14,10 @@ import (
 
 const (
 	// evictWidth is how many moves a slow worker runs at once. Each spends most of its time waiting.
-	evictWidth = 128
-	// Moves start evictGap apart, since a machine that is short of CPU would otherwise hold all their
+	evictWidth = 512
+	// Moves start evictGap apart, since this machine or their heirs would otherwise hold all their
 	// writes at once. They start closer together if that would take longer than evictWithin.
-	evictGap    = 4 * time.Millisecond
+	evictGap    = 10 * time.Millisecond
 	evictWithin = 2 * time.Second
 	// suspectRate is the fewest commits a second for which a tenant is suspected of slowing its worker.
 	suspectRate = 50
@@ -26,10 +26,6 @@ const (
 // Evict tries once to hand each tenant to a worker that isn't slow, the busiest first. It leaves those
 // that are pinned here for long. Unlike a drain, it keeps a tenant that nobody takes.
 func (h *Host) Evict(ctx context.Context) (moved int) {
-	fleet := *h.fleet.Load()
-	slow := func(name string) bool {
-		return slices.ContainsFunc(fleet, func(w replication.Worker) bool { return w.Slow && w.Name == name })
-	}
 	var count atomic.Int64
 	var moves errgroup.Group
 	moves.SetLimit(evictWidth)
@@ -50,7 +46,7 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 		ctxtime.Sleep(ctx, min(evictGap, evictWithin/time.Duration(len(tenants))))
 		moves.Go(func() error {
 			heirs := r.t.heirs()
-			i := slices.IndexFunc(heirs, func(name string) bool { return !slow(name) })
+			i := slices.IndexFunc(heirs, func(name string) bool { return !h.isSlow(name) })
 			if i < 0 {
 				return nil
 			}
@@ -65,4 +61,8 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 		h.cfg.Logger.Info("a move away from this slow worker failed", "err", err)
 	}
 	return int(count.Load())
+}
+
+func (h *Host) isSlow(worker string) bool {
+	return slices.ContainsFunc(*h.fleet.Load(), func(w replication.Worker) bool { return w.Slow && w.Name == worker })
 }

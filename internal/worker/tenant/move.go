@@ -20,6 +20,8 @@ import (
 const (
 	// shortTail is how much log the target may be left to fetch and replay while writes are held.
 	shortTail = 128 << 10
+	// A slow worker leaves more, since checkpoints of all its tenants at once would slow it further.
+	slowWorkersTail = 2 << 20
 	// warmRounds bounds the rounds of copying, for a tenant that writes faster than they end.
 	warmRounds = 3
 	// A tenant with busyMove commits a second would soon miss a page that isn't among its hot ones. On slow
@@ -125,10 +127,13 @@ func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Dur
 			return err
 		}
 	}
-	hot := d.db.HotPages(nil)
+	hot, tail := d.db.HotPages(nil), int64(shortTail)
+	if t.host.isSlow(t.host.cfg.Node) {
+		tail = slowWorkersTail
+	}
 	for round := 1; ; round++ {
 		var err error
-		if t.unsaved.Load() > shortTail {
+		if t.unsaved.Load() > tail {
 			_, err = t.checkpoint(ctx)
 		}
 		switch {
@@ -139,7 +144,7 @@ func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Dur
 			hot = d.db.HotPages(hot)
 			_, err = t.offer(ctx, to, patience, offer{head: t.tenure.Head(), hints: hot})
 		}
-		if err != nil || t.unsaved.Load() <= shortTail || round == warmRounds {
+		if err != nil || t.unsaved.Load() <= tail || round == warmRounds {
 			return err
 		}
 	}
