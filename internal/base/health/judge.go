@@ -3,9 +3,10 @@ package health
 import "time"
 
 const (
-	// Each window adds to the evidence that a node is slow, or takes from it, by 1 at most. So a node at
-	// twice the limit is slow after four windows, one a tenth over it after forty, and a hiccup is forgotten.
-	convincing = 4
+	// Each window adds to the evidence that a node is slow, or takes from it, by 1 at most. So a node that
+	// is plainlySlow times the limit is slow after four windows, one a tenth over it after 28, and a hiccup is forgotten.
+	plainlySlow = 1.7
+	convincing  = 4
 	// A node that is slow must be well by a margin, and has relapsed after fewer windows.
 	wellBelow    = 0.7
 	relapseAfter = 3
@@ -59,7 +60,7 @@ func (j *Judge) observeAtWork(own Vitals, peers Peers, now time.Duration) {
 	if peers.haveRoom() {
 		s = peers.compare(own)
 	}
-	j.weigh(s.worst() - 1)
+	j.weigh((s.worst() - 1) / (plainlySlow - 1))
 	if j.evidence < convincing {
 		return
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A wait is slow from slowFactor times the typical one, and slowExcess more, at the least.
-	slowFactor = 3
+	// A node is slow if a commit waits slowFactor times as long there as at most of its peers, and slowExcess more.
+	slowFactor = 2
 	slowExcess = 3 * time.Millisecond
 	slowLoss   = 0.01
 
@@ -63,18 +63,6 @@ func medianAndUpper[T cmp.Ordered](values []T) (median, upper T) {
 // haveRoom says whether the peers could take the node's tenants, and not turn slow themselves.
 func (p Peers) haveRoom() bool { return p.Upper.Busy*(1+p.Extra) <= strained }
 
-// exceeds says whether a wait is slow beside the typical one, if both are known.
-func exceeds(wait, typical time.Duration) bool {
-	return typical > 0 && wait > max(slowFactor*typical, typical+slowExcess)
-}
-
-// limit returns the longest wait that isn't slow. It must be clear of the peers' spread, and of what a
-// whole commit waits for at the slower of them, or a move would gain the tenants little.
-func (p Peers) limit(r Resource) time.Duration {
-	commit := p.Upper.Wait[CPU] + p.Upper.Wait[Disk] + p.Upper.Wait[Links]
-	return max(slowFactor*p.Typical.Wait[r], p.Upper.Wait[r]+max(commit, slowExcess))
-}
-
 // excuse returns the node's vitals without the waits that it brought on itself, by asking far more of
 // its machine than its peers do. Its tenants would only slow down the next node.
 func (p Peers) excuse(own Vitals) Vitals {
@@ -101,22 +89,27 @@ func (p Peers) excuse(own Vitals) Vitals {
 	return own
 }
 
-// Severities say how slow a node was in one window: 0 is like its typical peer, and 1 is the limit.
+// severities say how slow a node was in one window: 0 is like its typical peer, and 1 is the limit.
 type severities struct {
-	wait [resources]float64
+	wait [resources]float64 // these add up, as a commit waits for all
 	loss float64
 }
 
-func (s severities) worst() float64 { return max(slices.Max(s.wait[:]), s.loss) }
+func (s severities) waits() float64 { return s.wait[CPU] + s.wait[Disk] + s.wait[Links] }
 
+func (s severities) worst() float64 { return max(s.waits(), s.loss) }
+
+// compare sets the limits clear of the peers' spread, or a move would gain the tenants little.
 func (p Peers) compare(own Vitals) (s severities) {
+	upper := p.Upper.commitWait()
+	leeway := max(slowFactor*upper, upper+slowExcess) - p.Typical.commitWait()
 	for _, r := range Resources {
 		if typical := p.Typical.Wait[r]; typical > 0 {
-			s.wait[r] = float64(own.Wait[r]-typical) / float64(p.limit(r)-typical)
+			s.wait[r] = float64(max(own.Wait[r]-typical, 0)) / float64(leeway)
 		}
 	}
 	if p.Typical.Wait[Links] > 0 {
-		s.loss = (own.Loss - p.Typical.Loss) / (max(slowFactor*p.Typical.Loss, 2*p.Upper.Loss) + slowLoss - p.Typical.Loss)
+		s.loss = (own.Loss - p.Typical.Loss) / (max(3*p.Typical.Loss, slowFactor*p.Upper.Loss) + slowLoss - p.Typical.Loss)
 	}
 	return s
 }
@@ -132,7 +125,7 @@ func (p Peers) describe(own Vitals, s severities) string {
 	var symptoms []string
 	what := [resources]string{CPU: "its waits for a core", Disk: "its fsyncs", Links: "its round trips"}
 	for _, r := range Resources {
-		if s.wait[r] > 1 || r == CPU && p.shortOfCPU(own) {
+		if s.wait[r] > max(s.waits(), 1)/4 || r == CPU && p.shortOfCPU(own) {
 			const step = 10 * time.Microsecond
 			symptoms = append(symptoms, fmt.Sprintf("%s take %v against its peers' %v", what[r], own.Wait[r].Round(step), p.Typical.Wait[r].Round(step)))
 		}

@@ -57,7 +57,7 @@ func (t *Table) Standing(node string, group []string, patience, now time.Duratio
 		return Absent
 	case now-p.failedAt < failedFor:
 		return Failed
-	case exceeds(p.wait(now), others):
+	case others > 0 && p.wait(now) > max(slowFactor*others, others+slowExcess):
 		return Slow
 	default:
 		return Well

@@ -40,6 +40,9 @@ type Vitals struct {
 	DiskBytes, NetBytes float64 // a second
 }
 
+// commitWait is about what a commit waits for in all.
+func (v Vitals) commitWait() time.Duration { return v.Wait[CPU] + v.Wait[Disk] + v.Wait[Links] }
+
 func (v *Vitals) rates() []*float64 {
 	return []*float64{&v.Loss, &v.Busy, &v.Cores, &v.Syncs, &v.DiskBytes, &v.NetBytes}
 }
