@@ -55,7 +55,12 @@ func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.H
 	record := lease.Head{Tenant: tombstone.Tenant, Born: tombstone.Born, Content: tombstone.Content}
 	record.Settings = wire.Bytes(wire.Uint(wire.Int([]byte{format}, now.Unix()), tombstone.Lease), tombstone.Settings)
 	record.SweepAt = 1 // the janitor knows the retention, and sets the real time
-	_, err := storage.Update(ctx, s, Tenant{Name: name, Head: record}.Key(), func(_ lease.Number, found lease.Head) (lease.Head, error) {
+	key := Tenant{Name: name, Head: record}.Key()
+	state, err := s.Read(ctx, key)
+	if err == nil && state.Head.Lease != 0 && s.Publish(ctx, key, state.Head) == nil {
+		return nil // that settles it (S3), and unlike a claim it makes no rival start again
+	}
+	_, err = storage.Update(ctx, s, key, func(_ lease.Number, found lease.Head) (lease.Head, error) {
 		if found.Lease != 0 {
 			return found, nil
 		}
