@@ -81,7 +81,8 @@ export class Workers {
       if (this.#heardWithin(origin, tickMs)) return;
       this.#check(origin);
       const others = [...new Set([own, ...this.#given, ...this.#health.keys()])].filter((other) => other !== origin);
-      const another = others[Math.floor(Math.random() * others.length)];
+      const unasked = others.filter((other) => !this.#of(other).checking);
+      const another = unasked[Math.floor(Math.random() * unasked.length)];
       if (another && !others.some((other) => this.#heardWithin(other, tickMs))) this.#check(another);
       const overdue = performance.now() - start >= silenceMs && !this.#heardWithin(origin, silenceMs);
       if (overdue && others.some((other) => this.#heardWithin(other, silenceMs - tickMs))) {

@@ -90,6 +90,19 @@ test("goes to the writer, and leaves it once it is silent", async () => {
   assert.deepEqual(state.posts, [viaOwn, viaWriter, viaWriter, viaOwn, viaOwn]);
 });
 
+test("after one silent worker, goes to one that answers, and not to its neighbour", async () => {
+  const posts: string[] = [];
+  const server: typeof fetch = async (input, init) => {
+    const { method, url } = new Request(input, init);
+    if (method === "POST") posts.push(new URL(url).host);
+    if (url.startsWith("http://lost")) await setTimeout(3000, undefined, { signal: init?.signal ?? undefined });
+    return new Response("answer");
+  };
+  const send = retryingFetch({ fetch: server, workers: ["http://lost:2", "http://alive"] });
+  await send("http://lost:1/db/acme/v2/pipeline", { method: "POST", body: "{}" });
+  assert.deepEqual(posts, ["lost:1", "alive"]);
+});
+
 test("sends a slow query to a healthy writer once", async () => {
   const { state, query } = pair();
   await query();
