@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 )
 
@@ -22,69 +23,96 @@ const maxQuiet = 250 * time.Millisecond
 type Client struct {
 	link
 	limit int
+	spare sync.Pool // of *Call
 
 	// Guarded by the link's mutex.
-	slots   []*waiter // nil if free
+	slots   []*Call   // nil if free
 	free    []int     // the latest last
 	heard   time.Time // when the worker last sent a frame, or last owed no answer
 	retired bool
 }
 
-// A waiter is one call. Its answer belongs to the reading goroutine until done is closed.
-type waiter struct {
+// A Call is a request that has been sent. Its answer belongs to the reading goroutine until done is signalled.
+type Call struct {
+	client *Client
+	slot   int
 	answer []byte
 	err    error
 	done   chan struct{}
+	ended  bool // its caller has seen that signal
 }
 
 // NewClient starts to use an upgraded connection, for at most limit calls at a time.
 func NewClient(socket io.ReadWriteCloser, limit int) *Client {
 	c := &Client{limit: min(limit, maxSlots)}
+	c.spare.New = func() any { return &Call{client: c, done: make(chan struct{}, 1)} }
 	c.open(socket)
 	go c.listen()
 	return c
 }
 
-// Call sends a request and waits for its answer. After any error but [ErrNotSent], it may have run.
+// Call is [Client.Start] and then [Call.Wait].
 func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
-	w := &waiter{done: make(chan struct{})}
-	k, head := r.appendHead(make([]byte, 0, headRoom))
-	slot, sent := c.begin(w, k, head, r.Body)
-	if !sent {
-		return Answer{}, ErrNotSent
+	call, err := c.Start(r, nil)
+	if err != nil {
+		return Answer{}, err
 	}
-	select {
-	case <-w.done:
-		if w.err != nil {
-			return Answer{}, w.err
-		}
-		return readAnswer(w.answer)
-	case <-ctx.Done():
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.slots[slot] == w {
-			c.send(kindCancel, slot, nil, nil)
-		}
-		return Answer{}, context.Cause(ctx)
-	}
+	return call.Wait(ctx)
 }
 
-func (c *Client) begin(w *waiter, k kind, head, body []byte) (slot int, sent bool) {
+// Start sends a request, or fails with [ErrNotSent]. Its answer may use room, which may be nil. The caller must wait for it.
+func (c *Client) Start(r Request[string], room []byte) (*Call, error) {
+	k, head := r.appendHead(make([]byte, 0, headRoom))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.inUse() == 0 {
 		c.heard = time.Now()
 	}
-	if c.retired || c.inUse() == c.limit || len(head)+len(body) > maxPayload || time.Since(c.heard) > maxQuiet {
-		return 0, false
+	if c.retired || c.inUse() == c.limit || len(head)+len(r.Body) > maxPayload || time.Since(c.heard) > maxQuiet {
+		return nil, ErrNotSent
 	}
 	if len(c.free) == 0 {
 		c.free, c.slots = append(c.free, len(c.slots)), append(c.slots, nil)
 	}
-	slot, c.free = c.free[len(c.free)-1], c.free[:len(c.free)-1]
-	c.slots[slot] = w
-	c.send(k, slot, head, body)
-	return slot, true
+	call := c.spare.Get().(*Call)
+	call.slot, c.free = c.free[len(c.free)-1], c.free[:len(c.free)-1]
+	call.answer, c.slots[call.slot] = room[:0], call
+	c.send(k, call.slot, head, r.Body)
+	return call, nil
+}
+
+// EndsBefore waits until the call has ended, or ctx has, or late is closed. It says whether the call has.
+func (call *Call) EndsBefore(ctx context.Context, late <-chan struct{}) bool {
+	if !call.ended {
+		select {
+		case <-call.done:
+			call.ended = true
+		case <-ctx.Done():
+		case <-late:
+		}
+	}
+	return call.ended
+}
+
+// Wait returns the answer, and is the call's last use. After an error, the request may have run.
+func (call *Call) Wait(ctx context.Context) (Answer, error) {
+	c := call.client
+	if !call.EndsBefore(ctx, nil) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.slots[call.slot] == call {
+			call.answer = nil // the room is the caller's again
+			c.send(kindCancel, call.slot, nil, nil)
+		}
+		return Answer{}, context.Cause(ctx)
+	}
+	answer, err := call.answer, call.err
+	*call = Call{client: c, done: call.done}
+	c.spare.Put(call)
+	if err != nil {
+		return Answer{}, err
+	}
+	return readAnswer(answer)
 }
 
 func (c *Client) inUse() int { return len(c.slots) - len(c.free) }
@@ -101,10 +129,10 @@ func (c *Client) listen() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.retired = true
-	for _, w := range c.slots {
-		if w != nil {
-			w.err = fmt.Errorf("the shared connection broke: %w", c.cause)
-			close(w.done)
+	for _, call := range c.slots {
+		if call != nil {
+			call.err = fmt.Errorf("the shared connection broke: %w", c.cause)
+			c.finish(call)
 		}
 	}
 }
@@ -119,17 +147,22 @@ func (c *Client) take(f frame) error {
 	case f.kind != kindPart && f.kind != kindAnswer, f.slot >= len(c.slots), c.slots[f.slot] == nil:
 		return errProtocol
 	default:
-		w := c.slots[f.slot]
-		w.answer = append(w.answer, f.payload...)
+		call := c.slots[f.slot]
+		call.answer = append(call.answer, f.payload...)
 		if f.kind == kindAnswer {
-			c.slots[f.slot], c.free = nil, append(c.free, f.slot)
-			close(w.done)
+			c.finish(call)
 		}
 	}
 	if c.retired && c.inUse() == 0 {
 		return errRetired
 	}
 	return nil
+}
+
+// finish frees a call's slot, and hands it back to its caller.
+func (c *Client) finish(call *Call) {
+	c.slots[call.slot], c.free = nil, append(c.free, call.slot)
+	call.done <- struct{}{}
 }
 
 // Retired says whether the connection will take no more calls.

@@ -225,3 +225,23 @@ func TestAClientThatDoesNotReadIsHeldBack(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRoomOfACallThatWasGivenUpStaysUntouched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connect(t, 2, holding(t.Context()))
+		room := make([]byte, 100)
+		call, err := c.Start(Request[string]{Key: "hold"}, room)
+		late := make(chan struct{})
+		close(late)
+		if err != nil || call.EndsBefore(t.Context(), late) {
+			t.Fatal("the call isn't held:", err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err = call.Wait(ctx)
+		synctest.Wait() // for its answer
+		if !errors.Is(err, context.Canceled) || !bytes.Equal(room, make([]byte, 100)) {
+			t.Errorf("got %v, and the room has %q", err, room)
+		}
+	})
+}

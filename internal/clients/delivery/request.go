@@ -52,8 +52,12 @@ type Request struct {
 
 	// Repeatable says of a request other than SQL that applying it twice does no harm.
 	Repeatable bool
-	// Attempts is set by the Sender.
+	// Room is memory that the reply's body may use. It may be nil.
+	Room []byte
+
+	// Set by the Sender.
 	Attempts int
+	Lent     bool // net/http has had Body, and may go on reading it, so its memory must not be used again
 
 	began    time.Time
 	patience time.Duration // how long this attempt's worker may hold it; 0 for as long as usual

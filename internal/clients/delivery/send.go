@@ -135,22 +135,13 @@ func (s *Sender) attempt(ctx context.Context, w *picker.Worker, r *Request) (Rep
 	if err := ctx.Err(); err != nil {
 		return Reply{}, &failure{err: err}
 	}
-	watched, cancel := context.WithCancelCause(ctx)
-	watch := w.Watch(cancel, s.probe(r), s.allot(r))
-	release := func() { watch.Stop(); cancel(nil) }
-	reply, err := s.exchange(watched, w, r)
+	reply, err := s.exchange(ctx, w, r)
 	if err == nil && reply.Writer != "" {
 		w.Served()
 		if w.URL == strings.TrimSuffix(r.Writer, "/") && reply.WriterURL != r.Writer {
 			w.Doubt() // it has lost this tenant
 		}
 	}
-	if reply.Stream != nil {
-		watch.Answering()
-		reply.Stream = &stream{reply.Stream, release}
-		return reply, nil
-	}
-	defer release()
 	switch {
 	case err != nil && ctx.Err() != nil: // err may be ctx's cause, which says nothing of this request
 		return Reply{}, &failure{err: ctx.Err(), inDoubt: true}
@@ -183,29 +174,50 @@ func (s *Sender) probe(r *Request) picker.Probe {
 
 // exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
 func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
+	times := picker.Times{Sent: time.Now(), Due: s.allot(r)}
 	if r.Kind != Pipeline || r.Upload != nil || w.URL != strings.TrimSuffix(r.Writer, "/") {
-		return s.post(ctx, w, r)
+		return s.postWatched(ctx, w, r, times)
 	}
 	shared, token := s.sharedConn(w.URL), r.Token
 	shared.calls.Add(1)
 	defer shared.calls.Add(-1)
 	conn := shared.get(s.config.ShareAt, func() *mux.Client { return s.upgrade(w.URL, token) })
 	if conn == nil {
-		return s.post(ctx, w, r)
+		return s.postWatched(ctx, w, r, times)
 	}
-	answer, err := conn.Call(ctx, mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body})
+	call, err := conn.Start(mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body}, r.Room)
+	if err != nil {
+		return s.postWatched(ctx, w, r, times)
+	}
+	if !call.EndsBefore(ctx, s.workers.NextTick()) { // nearly all do, and so cost no watch
+		var watch *picker.Watch
+		ctx, watch = w.Watch(ctx, s.probe(r), times)
+		defer watch.Stop()
+	}
+	answer, err := call.Wait(ctx)
 	switch {
 	case err == nil:
 		w.Answered()
-	case errors.Is(err, mux.ErrNotSent):
-		return s.post(ctx, w, r)
 	case errors.Is(err, picker.ErrSilent):
 		conn.Break(err)
 	}
 	return Reply{Answer: answer}, err
 }
 
+func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, times picker.Times) (Reply, error) {
+	ctx, watch := w.Watch(ctx, s.probe(r), times)
+	reply, err := s.post(ctx, w, r)
+	if reply.Stream == nil {
+		watch.Stop()
+		return reply, err
+	}
+	watch.Answering()
+	reply.Stream = &stream{reply.Stream, watch}
+	return reply, nil
+}
+
 func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
+	r.Lent = true
 	req, err := r.build(ctx, w.URL)
 	if err != nil {
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
@@ -251,10 +263,10 @@ func refused(workerURL string, reply Reply) *failure {
 // A stream is an answer's body, whose worker is watched until it is closed.
 type stream struct {
 	io.ReadCloser
-	release func()
+	watch *picker.Watch
 }
 
 func (s *stream) Close() error {
-	defer s.release()
+	defer s.watch.Stop()
 	return s.ReadCloser.Close()
 }

@@ -48,6 +48,8 @@ type Picker struct {
 	epoch  time.Time
 	// suspicions bounds the questions that slow requests lead to. A failure needs few, and a slow fleet would get most.
 	suspicions *rate.Limiter
+
+	nextTick atomic.Pointer[chan struct{}]
 }
 
 // New returns a Picker over at least one URL.

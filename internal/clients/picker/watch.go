@@ -35,21 +35,37 @@ type Probe func(context.Context, *Worker) bool
 
 // A Watch looks after one request at one worker.
 type Watch struct {
+	abandon   context.CancelCauseFunc
 	timer     *time.Timer
 	stopped   atomic.Bool
 	answering atomic.Bool
 }
 
-// Watch calls abandon if the worker stops answering, or if another passes the probe while it can't. It also does
-// just before the request is due, unless only its SQL can be keeping it. probe may be nil, and due zero.
-func (w *Worker) Watch(abandon func(why error), probe Probe, due time.Time) *Watch {
-	watch, start := new(Watch), time.Now()
-	watch.timer = time.AfterFunc(tick, func() {
-		for clock := (dueClock{due: due}); !watch.stopped.Load(); time.Sleep(tick / 5) {
+// Times are those of one request at one worker. Due is zero if it may take any time.
+type Times struct{ Sent, Due time.Time }
+
+// NextTick returns a channel that is closed before a request that is sent now needs a watch. All requests share its timer.
+func (p *Picker) NextTick() <-chan struct{} {
+	if next := p.nextTick.Load(); next != nil {
+		return *next
+	}
+	next := make(chan struct{})
+	p.nextTick.Store(&next)
+	time.AfterFunc(tick, func() { p.nextTick.Store(nil); close(next) })
+	return next
+}
+
+// Watch returns a context that ends if the worker stops answering, or if another passes the probe while it can't. It also
+// ends just before the request is due, unless only its SQL can be keeping it. probe may be nil.
+func (w *Worker) Watch(ctx context.Context, probe Probe, times Times) (context.Context, *Watch) {
+	ctx, abandon := context.WithCancelCause(ctx)
+	watch := &Watch{abandon: abandon}
+	watch.timer = time.AfterFunc(tick-time.Since(times.Sent), func() {
+		for clock := (dueClock{due: times.Due}); !watch.stopped.Load(); time.Sleep(tick / 5) {
 			if !w.askingReady.Load() && w.suspect() {
 				w.Doubt()
 			}
-			waited, awaited := time.Since(start), !watch.answering.Load()
+			waited, awaited := time.Since(times.Sent), !watch.answering.Load()
 			switch {
 			case w.silent(waited), awaited && probe != nil && w.cutOff(waited, probe):
 				abandon(ErrSilent)
@@ -61,7 +77,7 @@ func (w *Worker) Watch(abandon func(why error), probe Probe, due time.Time) *Wat
 			return
 		}
 	})
-	return watch
+	return ctx, watch
 }
 
 // A dueClock tells a request that is still waiting when it is due from one whose SQL is running. A worker
@@ -84,10 +100,11 @@ func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
 // Answering notes that the answer has begun, so that no other worker could take the request on.
 func (w *Watch) Answering() { w.answering.Store(true) }
 
-// Stop ends the watch.
+// Stop ends the watch, and its context.
 func (w *Watch) Stop() {
 	w.stopped.Store(true)
 	w.timer.Stop()
+	w.abandon(nil)
 }
 
 // suspect reports whether a slow request is reason enough to ask about its worker now.

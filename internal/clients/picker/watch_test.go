@@ -1,6 +1,7 @@
 package picker
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync"
@@ -44,14 +45,15 @@ func onFakeTime(t *testing.T, workers int, test func(*testing.T, *Picker)) {
 
 // watchFor returns when and why a request left w within so long. It calls answer at every tick.
 func watchFor(length time.Duration, w *Worker, due time.Time, answer func(waited time.Duration)) (after time.Duration, why error) {
-	start, left := time.Now(), make(chan error, 1)
+	start := time.Now()
 	defer time.Sleep(tick)
-	defer w.Watch(func(err error) { left <- err }, nil, due).Stop()
+	ctx, watch := w.Watch(context.Background(), nil, Times{start, due})
+	defer watch.Stop()
 	for time.Since(start) < length {
 		answer(time.Since(start))
 		select {
-		case why := <-left:
-			return time.Since(start), why
+		case <-ctx.Done():
+			return time.Since(start), context.Cause(ctx)
 		case <-time.After(tick):
 		}
 	}

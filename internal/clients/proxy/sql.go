@@ -10,13 +10,18 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/clients/delivery"
 )
 
-// smallBody is the size up to which a body is outside the budget of memory.
-const smallBody = 64 << 10
+const (
+	// smallBody is the size up to which a body is outside the budget of memory.
+	smallBody = 64 << 10
+	// answerRoom holds a usual answer.
+	answerRoom = 4 << 10
+)
 
 func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *httpconn.Body) error {
 	token, _ := httpconn.BearerToken(x) // a worker says what is wrong without one
@@ -30,10 +35,12 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	r.Path = delivery.SQLPath(r.Tenant, r.Kind)
 	sentBefore := r.Key != ""
 
-	var reserved int64
-	var err error
-	r.Body, reserved, err = p.readBody(body)
+	size, reserved := p.reserve(body)
 	defer p.bodyRoom.Add(reserved)
+	memory := buffer.Get(int(min(size, smallBody)) + bytes.MinRead) // any more follows the bytes that come
+	read := bytes.NewBuffer((*memory)[:0])
+	_, err := read.ReadFrom(io.LimitReader(body, size+1))
+	r.Body = read.Bytes()
 	if err != nil {
 		return api.Errorf(api.BadRequest, "reading the request: %v", err)
 	}
@@ -51,6 +58,9 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	}
 	known, _ := p.routes.Get(tenant)
 	r.Writer, r.Lease = known.writerURL, known.lease
+	room := buffer.Get(answerRoom)
+	defer buffer.Put(room)
+	r.Room = *room
 	began := time.Now()
 	reply, err := p.sender.Send(httpconn.Context(x), r)
 	p.metrics.observe(r, time.Since(began))
@@ -59,6 +69,9 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 			p.routes.Put(tenant, now)
 		}
 		writeAnswer(x, reply)
+		if !r.Lent {
+			buffer.Put(memory)
+		}
 		return nil
 	}
 
@@ -74,11 +87,10 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	return nil
 }
 
-// readBody reads a whole body if it can be kept for sending again, and else only its beginning. It
-// returns what it took from bodyRoom. Bodies are never pooled: net/http may still read one after an
-// attempt was given up.
-func (p *Proxy) readBody(body *httpconn.Body) (read []byte, reserved int64, err error) {
-	size := int64(body.Left())
+// reserve returns how much of a body to read: all if it can be kept for sending again, and else only
+// its beginning. It also returns what it took from bodyRoom.
+func (p *Proxy) reserve(body *httpconn.Body) (size, reserved int64) {
+	size = int64(body.Left())
 	if size < 0 {
 		size = api.MaxRequestBytes
 	}
@@ -89,10 +101,7 @@ func (p *Proxy) readBody(body *httpconn.Body) (read []byte, reserved int64, err 
 			size, reserved = smallBody, 0
 		}
 	}
-	// Memory follows the bytes that come, not those that are announced.
-	buffer := bytes.NewBuffer(make([]byte, 0, min(size, smallBody)+bytes.MinRead))
-	_, err = buffer.ReadFrom(io.LimitReader(body, size+1))
-	return buffer.Bytes(), reserved, err
+	return size, reserved
 }
 
 // writeAnswer leaves out the writer's URL, so that a client that would go there stays with the proxy.
@@ -105,13 +114,16 @@ func writeAnswer(x *fasthttp.RequestCtx, reply delivery.Reply) {
 }
 
 func writeBody(x *fasthttp.RequestCtx, reply delivery.Reply) {
-	if reply.Stream == nil {
+	switch stream := reply.Stream; {
+	case stream != nil:
+		httpconn.Stream(x, func(w io.Writer) error {
+			defer stream.Close()
+			_, err := io.Copy(w, stream)
+			return err
+		}, func() { stream.Close() })
+	case len(reply.Body) > smallBody:
 		x.Response.SetBodyRaw(reply.Body)
-		return
+	default:
+		x.SetBody(reply.Body) // a copy, since it may be in the request's room
 	}
-	httpconn.Stream(x, func(w io.Writer) error {
-		defer reply.Stream.Close()
-		_, err := io.Copy(w, reply.Stream)
-		return err
-	}, func() { reply.Stream.Close() })
 }

@@ -66,9 +66,8 @@ func newConnPool(w *picker.Worker, config *tls.Config, size int) (*connPool, err
 
 // exchange sends one pipeline request, once a connection is free, and reads its answer.
 func (p *connPool) exchange(t *Tenant, headers string, body []byte, answer *fasthttp.Response) error {
-	ctx, abandon := context.WithCancelCause(context.Background())
-	defer abandon(nil)
-	defer p.worker.Watch(abandon, nil, time.Time{}).Stop()
+	ctx, watch := p.worker.Watch(context.Background(), nil, picker.Times{Sent: time.Now()})
+	defer watch.Stop()
 	select {
 	case p.inUse <- struct{}{}:
 		defer func() { <-p.inUse }()
