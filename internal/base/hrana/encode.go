@@ -4,6 +4,8 @@ import (
 	"math"
 	"strconv"
 	"unicode/utf8"
+
+	"paddock/internal/base/buffer"
 )
 
 // An Error is the failure of one request or step, reported inside a 200.
@@ -60,6 +62,8 @@ func comma(b []byte) []byte {
 // appendResult is appendValue for an answer. JSON has no infinity, and text is the only form of one that
 // every stock client can read: see journal/ordinary-sql.md. Ours know it by the last field.
 func appendResult(b []byte, v *Value) []byte {
+	const markup = 80 // the most that stands around a value's bytes
+	b = buffer.Grow(b, len(v.Bytes)+markup)
 	switch {
 	case v.Type != Float || !math.IsInf(v.Float, 0):
 		return appendValue(b, v)
@@ -110,7 +114,7 @@ func appendString(b, s []byte) []byte {
 	b = append(b, '"')
 	for {
 		n := plainRun(s)
-		b, s = append(b, s[:n]...), s[n:]
+		b, s = buffer.Append(b, s[:n]), s[n:]
 		if len(s) == 0 {
 			return append(b, '"')
 		}

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"paddock/internal/base/buffer"
 )
 
 const maxDepth = 100
@@ -175,7 +177,7 @@ func (s *scanner) escapedString() []byte {
 	start := len(s.text)
 	for {
 		n := plainRun(s.in[s.pos:])
-		s.text = append(s.text, s.in[s.pos:s.pos+n]...)
+		s.text = buffer.Append(s.text, s.in[s.pos:s.pos+n])
 		s.pos += n
 		r, size := utf8.DecodeRune(s.in[s.pos:])
 		if r < ' ' || (r == utf8.RuneError && size <= 1) {

@@ -8,10 +8,14 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/pace"
+	"paddock/internal/base/threads"
 	"paddock/internal/worker/admit"
 )
 
@@ -33,8 +37,39 @@ var errNoRoomForAnswer = api.Errorf(api.OutcomeUnknown, "the request ran, but it
 
 // A spoolFile has no name, so it ends with its descriptor.
 type spoolFile struct {
-	*os.File
+	file  *os.File
 	claim *admit.Claim
+	read  int64
+}
+
+// spooling takes turns among the pieces of all that travels. A quick client never makes its goroutine wait,
+// so a few would otherwise hold every thread, and nothing would look for small requests.
+var spooling = sync.OnceValue(func() *pace.Lane {
+	return pace.NewLane(pace.Limits{Floor: 1, Usual: 1, Ceiling: max(1, float64(threads.Cores()/2))}, 0)
+})
+
+func inTurn(transfer func() (int, error)) (int, error) {
+	turn, _ := spooling().Enter(context.Background()) // it fails only when its context ends
+	defer turn.Leave()
+	return transfer()
+}
+
+func (f *spoolFile) Write(b []byte) (written int, _ error) {
+	for piece := range buffer.Pieces(b) {
+		n, err := inTurn(func() (int, error) { return f.file.Write(piece) })
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// Read begins at the file's start.
+func (f *spoolFile) Read(b []byte) (int, error) {
+	n, err := inTurn(func() (int, error) { return f.file.ReadAt(b[:min(len(b), buffer.Piece)], f.read) })
+	f.read += int64(n)
+	return n, err
 }
 
 func (s *Server) newSpoolFile(tenant string) (*spoolFile, error) {
@@ -43,12 +78,13 @@ func (s *Server) newSpoolFile(tenant string) (*spoolFile, error) {
 		return nil, err
 	}
 	_ = os.Remove(f.Name()) // if it stays, the next start empties the folder
-	return &spoolFile{f, s.Spool.Claim(tenant)}, nil
+	threads.Widen()
+	return &spoolFile{file: f, claim: s.Spool.Claim(tenant)}, nil
 }
 
 func (f *spoolFile) Close() error {
 	f.claim.Release()
-	return f.File.Close()
+	return f.file.Close()
 }
 
 // An upload is what a request's body holds. Both are nil for a small one.
@@ -69,7 +105,7 @@ func (u *upload) release() {
 func (u *upload) rest(from *httpconn.Body) io.Reader {
 	switch {
 	case u.file != nil:
-		return io.MultiReader(io.NewSectionReader(u.file, 0, math.MaxInt64), from)
+		return io.MultiReader(io.NewSectionReader(u.file.file, 0, math.MaxInt64), from)
 	case from.Ended():
 		return nil
 	}
@@ -111,7 +147,7 @@ func (s *Server) readLargeBody(ctx context.Context, req *sqlRequest, from *httpc
 		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", bodyPatience)
 	}
 	whole := make([]byte, size)
-	if _, err := req.file.ReadAt(whole[copy(whole, req.body):], 0); err != nil {
+	if _, err := io.ReadFull(req.file, whole[copy(whole, req.body):]); err != nil {
 		memory.Release()
 		return diskError(err)
 	}
@@ -122,9 +158,9 @@ func (s *Server) readLargeBody(ctx context.Context, req *sqlRequest, from *httpc
 
 // fill copies a body's rest, which may have up to limit bytes.
 func (f *spoolFile) fill(from io.Reader, limit int64) (size int64, _ error) {
-	for buffer := make([]byte, 32<<10); ; {
-		n, err := from.Read(buffer)
-		if _, err := f.Write(buffer[:n]); err != nil {
+	for room := make([]byte, 32<<10); ; {
+		n, err := from.Read(room)
+		if _, err := f.Write(room[:n]); err != nil {
 			return size, diskError(err)
 		}
 		size += int64(n)
@@ -154,8 +190,8 @@ func (s *Server) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
 	file, err := s.newSpoolFile(tenant)
 	if err == nil {
 		file.claim.Force(int64(len(answer)))
-		if _, err = file.WriteAt(answer, 0); err == nil {
-			return struct{ io.ReadCloser }{file} // no more than a reader, so that nobody takes its descriptor
+		if _, err = file.Write(answer); err == nil {
+			return file
 		}
 		err = errors.Join(err, file.Close())
 	}

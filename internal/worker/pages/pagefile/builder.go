@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/lease"
 )
 
@@ -70,11 +71,11 @@ func (s *stream) write(data []byte, compress codec) extent {
 	}
 	start, most := len(*s.buf), maxEncoded(len(data))
 	if cap(*s.buf)-start < most {
-		// Not append, which clears the new room in one go: a collection that begins meanwhile keeps
-		// every other goroutine stopped until that ends.
-		grown := make([]byte, start, min(2*start, max(start, fileTarget))+most)
-		copy(grown, *s.buf)
-		*s.buf = grown
+		size := min(2*start, max(start, fileTarget))
+		if size > fileTarget/8 { // it will most likely fill up
+			size = max(start, fileTarget)
+		}
+		*s.buf = buffer.Append(make([]byte, 0, size+most), *s.buf)
 	}
 	*s.buf = compress(*s.buf, data)
 	return extent{uint32(start), uint32(len(*s.buf))}

@@ -94,7 +94,19 @@ func (m *machine) grow(pages int64) int64 {
 		return -1
 	}
 	m.memory = m.memory[:size]
+	if old > 0 {
+		populate(m.memory[old:])
+	}
 	return old / wasmPage
+}
+
+// populate has the kernel provide the memory for a large value now. SQLite will fill that in one call,
+// which Go can't interrupt, and which its page faults would make ten to fifty times as long.
+func populate(memory []byte) {
+	const step = 256 << 10 // for which the process's mappings are locked
+	for ; len(memory) >= step; memory = memory[step:] {
+		_ = unix.Madvise(memory[:step], unix.MADV_POPULATE_WRITE) // without it, the faults come later
+	}
 }
 
 // enter returns the stack pointer to a function that needs a frame.
