@@ -37,7 +37,16 @@ func grow(b []byte, n int) []byte {
 	if len(b)+n <= Piece {
 		return slices.Grow(b, n)
 	}
-	return Append(make([]byte, 0, max(len(b)+n+slack, 2*cap(b))), b) // make clears in pieces, and append doesn't
+	return Append(Take(max(len(b)+n+slack, 2*cap(b))), b)
+}
+
+// Regrow is Grow for a slice that nothing else refers to. If it moves, its old memory is released.
+func Regrow(b []byte, n int) []byte {
+	if n <= cap(b)-len(b) {
+		return b
+	}
+	defer Release(b)
+	return grow(b, n)
 }
 
 // Append is append for slices that may be large.

@@ -3,6 +3,8 @@ package hrana
 import (
 	"slices"
 	"strconv"
+
+	"paddock/internal/base/buffer"
 )
 
 // An Answer encodes the answer to a pipeline or a cursor while its requests run. Each request is
@@ -22,7 +24,7 @@ type Answer struct {
 	stepErrors []byte // the batch's "step_errors" so far
 }
 
-// Reset starts an answer at the end of dst.
+// Reset starts an answer at the end of dst, whose memory it takes over.
 func (a *Answer) Reset(dst []byte, cursor bool) {
 	*a = Answer{buf: dst, start: len(dst), cursor: cursor, stepErrors: a.stepErrors}
 	if !cursor {
@@ -174,7 +176,12 @@ func (a *Answer) BeginStep(cols Columns) {
 
 // Row adds a row to the current step.
 func (a *Answer) Row(values []Value) {
-	b := a.buf
+	const markup = 64 // about the most that stands around a value's bytes, or a row
+	size := markup
+	for i := range values {
+		size += markup + len(values[i].Bytes)/3*4
+	}
+	b := buffer.Regrow(a.buf, size)
 	if a.cursor {
 		b = append(b, `{"type":"row","row":[`...)
 	} else {

@@ -62,8 +62,6 @@ func comma(b []byte) []byte {
 // appendResult is appendValue for an answer. JSON has no infinity, and text is the only form of one that
 // every stock client can read: see journal/ordinary-sql.md. Ours know it by the last field.
 func appendResult(b []byte, v *Value) []byte {
-	const markup = 80 // the most that stands around a value's bytes
-	b = buffer.Grow(b, len(v.Bytes)+markup)
 	switch {
 	case v.Type != Float || !math.IsInf(v.Float, 0):
 		return appendValue(b, v)

@@ -2,6 +2,8 @@
 // over HTTP. It uses no reflection, and allocates nothing once its buffers have grown.
 package hrana
 
+import "paddock/internal/base/buffer"
+
 // A Body is one decoded HTTP request: a pipeline, or a cursor as a pipeline of one batch. Its
 // slices point into the JSON and into buffers that the next decoding reuses. Requests and their steps
 // may be changed, but not the bytes and conditions that they point to.
@@ -14,6 +16,12 @@ type Body struct {
 	values []Value
 	conds  []Cond
 	text   []byte // strings that had escapes, and blobs
+}
+
+// Release empties a body, and gives up its memory for others' use.
+func (b *Body) Release() {
+	buffer.Release(b.text)
+	*b = Body{}
 }
 
 // A RequestType says what a Request asks for.

@@ -50,12 +50,14 @@ func (d *Database) newRun(ctx context.Context, req *Request) *run {
 }
 
 func (r *run) free() {
-	if len(r.req.Body) <= maxPooledBodyBytes {
-		r.answer.Reset(nil, true)
-		r.stored = r.stored[:0]
-		*r = run{buffers: r.buffers}
-		runs.Put(r)
+	if len(r.req.Body) > maxPooledBodyBytes {
+		r.body.Release()
+		return
 	}
+	r.answer.Reset(nil, true)
+	r.stored = r.stored[:0]
+	*r = run{buffers: r.buffers}
+	runs.Put(r)
 }
 
 // abandon undoes all that the request did, and ends its stream.

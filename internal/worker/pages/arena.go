@@ -21,7 +21,10 @@ type frame uint32
 type arena struct {
 	memory []byte
 	tags   []frameTag
-	limit  int64 // frames
+	limit  int64        // frames
+	lent   atomic.Int64 // of those, to other uses of the worker's memory
+	// recent has a bit for each frame that was used since the last ageing. Unlike the tags, it stays in the CPU's cache.
+	recent []atomic.Uint64
 	// crowded is set once the arena has been full. Until then reads needn't mark their frames,
 	// which would cost each a miss in the CPU's cache.
 	crowded atomic.Bool
@@ -45,7 +48,10 @@ func newArena(bytes int64) (*arena, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for the page cache: %w", frames*PageSize, err)
 	}
-	return &arena{memory: memory, tags: make([]frameTag, frames), limit: limit, slots: slotList{limit: uint32(frames), last: stagedPages}}, nil
+	return &arena{
+		memory: memory, tags: make([]frameTag, frames), recent: make([]atomic.Uint64, frames/64+1),
+		limit: limit, slots: slotList{limit: uint32(frames), last: stagedPages},
+	}, nil
 }
 
 func (a *arena) close() error {
@@ -59,13 +65,23 @@ func (a *arena) close() error {
 // page may be used only under the lock of the DB that owns the frame.
 func (a *arena) page(f frame) *page { return (*page)(a.memory[int(f)*PageSize:]) }
 
+func (a *arena) noteRecent(f frame) {
+	if word, bit := &a.recent[f/64], uint64(1)<<(f%64); word.Load()&bit == 0 {
+		word.Or(bit)
+	}
+}
+
 func (a *arena) touch(f frame) {
+	a.noteRecent(f)
 	if used := &a.tags[f].used; a.crowded.Load() && !used.Load() {
 		used.Store(true)
 	}
 }
 
-func (a *arena) full() bool { return a.inUse.Load() >= a.limit }
+// room is how many frames may be in use just now.
+func (a *arena) room() int64 { return a.limit - a.lent.Load() }
+
+func (a *arena) full() bool { return a.inUse.Load() >= a.room() }
 
 // strained says whether eviction has fallen far behind.
 func (a *arena) strained() bool { return a.inUse.Load() > a.limit/2*3 }
@@ -77,6 +93,7 @@ func (a *arena) take(db, number uint32) frame {
 	a.mu.Unlock()
 	if f != 0 {
 		a.inUse.Add(1)
+		a.noteRecent(f)
 		a.tags[f].owner.Store(uint64(db)<<32 | uint64(number))
 	}
 	return f
@@ -97,15 +114,14 @@ func (a *arena) reach() uint64 {
 	return uint64(a.slots.last) + 1
 }
 
-// trim gives some free memory back to the system, if there is much.
-func (a *arena) trim() {
+// trim gives some free memory back to the system, if there is much or it has been lent.
+func (a *arena) trim() (trimmed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.memory != nil {
-		a.slots.trim(func(first, n uint32) {
-			_ = unix.Madvise(a.memory[int(first)*PageSize:][:n*PageSize], unix.MADV_DONTNEED) // the memory just stays if this fails
-		})
-	}
+	ready := int(min(max(a.room()-a.inUse.Load(), 0), readySlots))
+	return a.memory != nil && a.slots.trim(ready, func(first, n uint32) {
+		_ = unix.Madvise(a.memory[int(first)*PageSize:][:n*PageSize], unix.MADV_DONTNEED) // the memory just stays if this fails
+	})
 }
 
 // A slotList hands out the numbers from 1 to below its limit, the most recently freed first.
@@ -138,10 +154,10 @@ func (l *slotList) take() uint32 {
 
 func (l *slotList) put(slot uint32) { l.free = append(l.free, slot) }
 
-// trim passes a batch of long-free slots to release, in runs.
-func (l *slotList) trim(release func(first, n uint32)) {
-	if len(l.free)-l.trimmed < readySlots+trimBatch {
-		return
+// trim passes a batch of long-free slots to release, in runs, if that leaves so many ready.
+func (l *slotList) trim(ready int, release func(first, n uint32)) (trimmed bool) {
+	if len(l.free)-l.trimmed < ready+trimBatch {
+		return false
 	}
 	if l.erased < l.trimmed+trimBatch {
 		l.erased = min(l.erased, l.trimmed) // since the order changes
@@ -156,4 +172,5 @@ func (l *slotList) trim(release func(first, n uint32)) {
 		batch = batch[n:]
 	}
 	l.trimmed += trimBatch
+	return true
 }

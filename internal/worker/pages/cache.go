@@ -77,12 +77,12 @@ type Cache struct {
 	tidied     string        // a file whose time is that of the last tidying
 	hand       atomic.Uint64 // of the eviction clock
 
-	mu        sync.RWMutex
-	open      map[uint32]*DB
-	lastID    uint32
-	recent    map[lease.TenantID]bool // whose files were in use since the last tidying
-	tidier    *time.Timer
-	followers map[lease.TenantID]*follower
+	mu           sync.RWMutex
+	open         map[uint32]*DB
+	lastID       uint32
+	recent       map[lease.TenantID]bool // whose files were in use since the last tidying
+	tidier, ager *time.Timer
+	followers    map[lease.TenantID]*follower
 
 	loads, spills, adoptions prometheus.Counter
 }
@@ -119,7 +119,7 @@ func NewCache(config Config) (*Cache, error) {
 	c.register(promauto.With(config.Metrics))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.tidier = time.AfterFunc(firstTidy, c.tidy)
+	c.tidier, c.ager = time.AfterFunc(firstTidy, c.tidy), time.AfterFunc(ageEvery, c.age)
 	return c, nil
 }
 
@@ -160,6 +160,7 @@ func (c *Cache) Close() error {
 	open := c.open
 	c.open = nil
 	c.tidier.Stop()
+	c.ager.Stop()
 	c.mu.Unlock()
 	if open == nil {
 		return nil

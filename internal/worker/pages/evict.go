@@ -11,28 +11,39 @@ const (
 // the cost falls on the tenants that use memory.
 //
 // It is a clock: a frame that was read since the hand last passed gets another round.
-func (c *Cache) makeRoom() {
+func (c *Cache) makeRoom() (evicted bool) {
 	if !c.frames.full() {
-		return
+		return false
 	}
 	if !c.frames.crowded.Load() {
 		c.frames.crowded.Store(true)
 	}
-	reach, spill := c.frames.reach(), true
-	for freed, seen := 0, 0; freed < evictBatch && seen < evictReach; seen++ {
+	reach, spill, freed := c.frames.reach(), true, 0
+	for seen := 0; freed < evictBatch && seen < evictReach; seen++ {
 		f := frame(c.hand.Add(1) % reach)
 		tag := &c.frames.tags[f]
-		owner := tag.owner.Load()
-		if owner == 0 || tag.used.Swap(false) {
+		if tag.owner.Load() == 0 || tag.used.Swap(false) {
 			continue
 		}
-		if db := c.lookup(uint32(owner >> 32)); db != nil && db.mu.TryLock() {
-			if db.evict(uint32(owner), f, &spill) {
-				freed++
-			}
-			db.mu.Unlock()
+		if c.evict(f, &spill) {
+			freed++
 		}
 	}
+	return freed > 0
+}
+
+// evict is [DB.evict] for the frame's owner, if it has one that isn't busy.
+func (c *Cache) evict(f frame, spill *bool) bool {
+	owner := c.frames.tags[f].owner.Load()
+	if owner == 0 {
+		return false
+	}
+	db := c.lookup(uint32(owner >> 32))
+	if db == nil || !db.mu.TryLock() {
+		return false
+	}
+	defer db.mu.Unlock()
+	return db.evict(uint32(owner), f, spill)
 }
 
 // evict frees a frame, if it still holds a version of the page. An unsaved version goes to the

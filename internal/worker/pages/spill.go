@@ -82,7 +82,7 @@ func (s *spillFile) trim() {
 	if s.slots.last > 0 && len(s.slots.free) == int(s.slots.last) && s.file.Truncate(0) == nil {
 		s.slots = slotList{limit: s.slots.limit}
 	}
-	s.slots.trim(func(first, n uint32) {
+	s.slots.trim(readySlots, func(first, n uint32) {
 		if n >= minHole {
 			fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize)
 		}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -43,14 +44,17 @@ func exchange(ctx context.Context, t *bench.Tenant, url string, body io.Reader, 
 	}
 	defer answer.Close()
 	ctxtime.Sleep(ctx, pause)
-	if pause > 0 { // so that the generator has few large answers in memory
+	room := new(bytes.Buffer)
+	if pause > 0 { // so that the generator has one large answer in memory, and its collector doesn't delay the neighbours
 		oneAtATime.Lock()
 		defer oneAtATime.Unlock()
+		room = largeRoom()
+		room.Reset()
 	}
-	text, err := io.ReadAll(answer)
-	if err != nil {
+	if _, err := room.ReadFrom(answer); err != nil {
 		return hrana.Reply{}, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
+	text := room.Bytes()
 	reply, err := hrana.DecodeReply(text)
 	if err != nil {
 		return reply, api.Errorf(bench.WrongAnswer, "%v in %.200s", err, text)
@@ -63,7 +67,10 @@ func exchange(ctx context.Context, t *bench.Tenant, url string, body io.Reader, 
 	return reply, nil
 }
 
-var oneAtATime sync.Mutex
+var (
+	oneAtATime sync.Mutex
+	largeRoom  = sync.OnceValue(func() *bytes.Buffer { return bytes.NewBuffer(make([]byte, 0, 2*largeBytes)) })
+)
 
 func (m *monthEnd) send(ctx context.Context, t *bench.Tenant, body string) (hrana.Reply, error) {
 	return exchange(ctx, t, m.anyWorker(), strings.NewReader(body), len(body), 0)

@@ -17,6 +17,7 @@ import (
 type footprint struct {
 	// Of all workers together.
 	memory, logs, caches float64
+	pages                float64 // the part of memory
 	live                 float64 // the tenants' own pages as of their checkpoints, compressed
 	written              float64 // to storage, so far
 	// Of one store.
@@ -24,8 +25,8 @@ type footprint struct {
 }
 
 func (f footprint) String() string {
-	return fmt.Sprintf("live data %.0f MB; workers: memory %.0f, logs %.0f, disk caches %.0f MB; a store: %.0f MB in %.0f files",
-		f.live/1e6, f.memory/1e6, f.logs/1e6, f.caches/1e6, f.store/1e6, f.files)
+	return fmt.Sprintf("live data %.0f MB; workers: memory %.0f, of which pages %.0f; logs %.0f, disk caches %.0f MB; a store: %.0f MB in %.0f files",
+		f.live/1e6, f.memory/1e6, f.pages/1e6, f.logs/1e6, f.caches/1e6, f.store/1e6, f.files)
 }
 
 func (s *stage) footprint(ctx context.Context) (f footprint, err error) {
@@ -34,7 +35,7 @@ func (s *stage) footprint(ctx context.Context) (f footprint, err error) {
 		f.logs += diskUse(filepath.Join(worker.Dir, "log"))
 		f.caches += diskUse(filepath.Join(worker.Dir, "pages"))
 		if err := s.addMetrics(ctx, worker, map[string]*float64{
-			"paddock_pages_live_bytes": &f.live, "paddock_pages_stored_bytes_total": &f.written,
+			"paddock_pages_memory_bytes": &f.pages, "paddock_pages_live_bytes": &f.live, "paddock_pages_stored_bytes_total": &f.written,
 		}); err != nil {
 			return f, err
 		}

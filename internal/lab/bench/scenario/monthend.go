@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -54,6 +55,7 @@ const (
 	neighbourCount = 30
 	neighbourRate  = 300 // postings a second
 	documentRate   = 1
+	clientThreads  = 64
 	dawdle         = 12 * time.Second // how long slow clients take, at 100%
 )
 
@@ -112,6 +114,8 @@ func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
 		return err
 	}
 	noise() // before the clock starts
+	// Real clients don't share a scheduler. With few threads, the neighbours would wait here, behind the uploads.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(clientThreads))
 	d, err := m.begin(bench.ViaAny)
 	if err != nil {
 		return err

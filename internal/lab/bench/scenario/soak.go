@@ -76,6 +76,7 @@ func (s *stage) logStalls(from, to int) {
 func (s *stage) noteFootprint(f footprint, when string, tenants int) {
 	s.note("live data"+when+", MB", f.live/1e6)
 	s.note("workers' memory"+when+", MB", f.memory/1e6)
+	s.note("workers' page caches"+when+", MB", f.pages/1e6)
 	s.note("workers' logs"+when+", MB", f.logs/1e6)
 	s.note("workers' disk caches beyond live data"+when+", MB", (f.caches-f.live)/1e6)
 	s.note("a store's disk beyond live data"+when+", MB", (f.store-f.live)/1e6)

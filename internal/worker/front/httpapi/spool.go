@@ -146,7 +146,7 @@ func (s *Server) readLargeBody(ctx context.Context, req *sqlRequest, from *httpc
 	if err := memory.Await(size, bodyPatience, ctx.Err); err != nil {
 		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", bodyPatience)
 	}
-	whole := make([]byte, size)
+	whole := buffer.Take(int(size))[:size]
 	if _, err := io.ReadFull(req.file, whole[copy(whole, req.body):]); err != nil {
 		memory.Release()
 		return diskError(err)
@@ -184,13 +184,14 @@ func diskError(err error) error {
 	return api.Errorf(api.Unavailable, "this worker's disk can't hold a large request: %v", err)
 }
 
-// spoolAnswer moves a large answer to the disk, or leaves it in memory if that fails. It may take
-// its tenant over its share, whose next requests are then refused.
+// spoolAnswer moves a large answer to the disk, or leaves it in memory if that fails. The caller may use it
+// no more. It may take its tenant over its share, whose next requests are then refused.
 func (s *Server) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
 	file, err := s.newSpoolFile(tenant)
 	if err == nil {
 		file.claim.Force(int64(len(answer)))
 		if _, err = file.Write(answer); err == nil {
+			buffer.Release(answer)
 			return file
 		}
 		err = errors.Join(err, file.Close())

@@ -9,6 +9,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/lease"
@@ -60,7 +61,11 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	if answer.Rest == nil && len(answer.Body) > smallAnswer {
 		x.SetBodyStream(s.spoolAnswer(req.Tenant, answer.Body), len(answer.Body)) // fasthttp closes it
 	}
-	if answer.Rest == nil && cap(req.body) <= 2*admit.SmallBody {
+	switch {
+	case answer.Rest != nil:
+	case cap(req.body) > 2*admit.SmallBody:
+		buffer.Release(req.body)
+	default:
 		requestPool.Put(req)
 	}
 	return nil

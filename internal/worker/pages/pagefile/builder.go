@@ -71,11 +71,13 @@ func (s *stream) write(data []byte, compress codec) extent {
 	}
 	start, most := len(*s.buf), maxEncoded(len(data))
 	if cap(*s.buf)-start < most {
-		size := min(2*start, max(start, fileTarget))
+		size := 2 * start
 		if size > fileTarget/8 { // it will most likely fill up
 			size = max(start, fileTarget)
 		}
-		*s.buf = buffer.Append(make([]byte, 0, size+most), *s.buf)
+		old := *s.buf
+		*s.buf = buffer.Append(buffer.Take(size+most), old)
+		buffer.Release(old)
 	}
 	*s.buf = compress(*s.buf, data)
 	return extent{uint32(start), uint32(len(*s.buf))}
@@ -102,7 +104,11 @@ func (s *stream) flush() {
 		if b.Cache && int(logEnd) < len(*buf) {
 			f.store.disk.write(f.key(id), chunkStart(logEnd), (*buf)[chunkStart(logEnd):])
 		}
-		fileBuffers.put(buf)
+		if cap(*buf) > buffer.Piece {
+			buffer.Release(*buf)
+		} else {
+			fileBuffers.put(buf)
+		}
 		return nil
 	})
 }
