@@ -3,9 +3,13 @@ package hrana
 import (
 	"bytes"
 	"encoding/base64"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"paddock/internal/base/buffer"
 )
 
 // The library's vector code must agree with the standard one, on damaged text too, and keep to its room.
@@ -30,4 +34,18 @@ func TestBase64IsTheStandardOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargeBlobsSurviveTheirPieces(t *testing.T) {
+	for _, size := range []int{buffer.Piece/4*3 + 1, buffer.Piece, buffer.Piece + 1, 3*buffer.Piece + 2} {
+		blob := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(blob)
+		text := appendBase64(nil, blob)
+		inLines := bytes.Join(slices.Collect(slices.Chunk(text, 76)), []byte("\r\n"))
+		for _, encoded := range [][]byte{text, inLines, base64.StdEncoding.AppendEncode(nil, blob)} {
+			if got, err := decodeBase64(nil, encoded); err != nil || !bytes.Equal(got, blob) {
+				t.Errorf("%d bytes, encoded as %d, came back as %d: %v", size, len(encoded), len(got), err)
+			}
+		}
+	}
 }
