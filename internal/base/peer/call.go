@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"runtime"
 	"sync"
+
+	"paddock/internal/base/buffer"
 )
 
 // A call is the caller's end of one request. It ends with io.EOF if all went well.
@@ -72,6 +74,16 @@ func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, p
 		return nil, notSent(to, err)
 	}
 
+	h := header{typ: frameCall, kind: k}
+	if size > bulkBody {
+		done, err := conn.sendBody(ctx, parts)
+		if err != nil {
+			return nil, notSent(to, err)
+		}
+		defer done()
+		h.typ, parts = frameLargeCall, nil
+	}
+
 	conn.mu.Lock()
 	if err := conn.awaitRoom(ctx, true); err != nil {
 		conn.mu.Unlock()
@@ -81,7 +93,8 @@ func (t *Transport) begin(ctx context.Context, room []byte, to string, k Kind, p
 	c := callPool.Get().(*call)
 	c.conn, c.id, c.room = conn, conn.lastCall, room
 	conn.calls[c.id] = c
-	conn.hold(header{typ: frameCall, kind: k, call: c.id}, parts)
+	h.call = c.id
+	conn.hold(h, parts)
 	conn.unlockAndPush()
 	return c, nil
 }
@@ -185,11 +198,12 @@ func (c *call) collect(ctx context.Context, room []byte) ([]byte, error) {
 // gather joins a reply's chunks, and keeps their memory for others.
 func gather(chunks [][]byte, room []byte) []byte {
 	size, last := totalSize(chunks), chunks[len(chunks)-1]
-	reply := slices.Grow(room[:0], size)[:size]
+	reply := buffer.Grow(room[:0], size)[:size]
 	copy(reply[size-len(last):], last) // first, since it may lie in room
 	at := 0
 	for _, chunk := range chunks[:len(chunks)-1] {
 		at += copy(reply[at:], chunk)
+		runtime.Gosched() // as between any pieces of a large copy
 		if len(chunk) == chunkSize {
 			chunkPool.Put((*[chunkSize]byte)(chunk))
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+
+	"paddock/internal/base/buffer"
 )
 
 const (
@@ -18,15 +20,16 @@ const (
 
 // A conn is one connection. It queues messages from the moment that its dial starts.
 type conn struct {
-	link     *link
-	channel                // set before opened closes
-	opened   chan struct{} // closed once the handshake has succeeded
-	late     chan struct{} // closed if its dial takes long
-	closed   chan struct{}
-	wake     chan struct{} // tells the writer that the queue is due
-	activity activity
-	counted  Traffic    // by [Transport.Traffic]
-	writing  sync.Mutex // held from taking the queue until it is written
+	link        *link
+	channel                   // set before opened closes
+	opened      chan struct{} // closed once the handshake has succeeded
+	late        chan struct{} // closed if its dial takes long
+	closed      chan struct{}
+	wake        chan struct{} // tells the writer that the queue is due
+	activity    activity
+	sendingBody chan struct{} // full while a large body is sent
+	counted     Traffic       // by [Transport.Traffic]
+	writing     sync.Mutex    // held from taking the queue until it is written
 
 	mu        sync.Mutex
 	cause     error         // why it closed
@@ -44,13 +47,14 @@ type conn struct {
 
 func newConn(l *link) *conn {
 	return &conn{
-		link:     l,
-		opened:   make(chan struct{}),
-		late:     make(chan struct{}),
-		closed:   make(chan struct{}),
-		wake:     make(chan struct{}, 1),
-		calls:    map[uint32]*call{},
-		requests: map[uint32]*Request{},
+		link:        l,
+		opened:      make(chan struct{}),
+		late:        make(chan struct{}),
+		closed:      make(chan struct{}),
+		wake:        make(chan struct{}, 1),
+		sendingBody: make(chan struct{}, 1),
+		calls:       map[uint32]*call{},
+		requests:    map[uint32]*Request{},
 	}
 }
 
@@ -157,11 +161,15 @@ func (c *conn) sendMessage(k Kind, parts [][]byte, when departure) bool {
 // awaitRoom returns once the queue is short, or, if impatient, the peer is silent. The caller holds
 // mu, which is released meanwhile.
 func (c *conn) awaitRoom(ctx context.Context, impatient bool) error {
+	return c.awaitQueueOf(ctx, queueWait, impatient)
+}
+
+func (c *conn) awaitQueueOf(ctx context.Context, bytes int, impatient bool) error {
 	for c.cause == nil {
 		if impatient && c.link.t.Health().Silent(c.link.node) {
 			return errSilent
 		}
-		if c.queued() <= queueWait {
+		if c.queued() <= bytes {
 			break
 		}
 		if c.room == nil {
@@ -201,6 +209,11 @@ func (c *conn) hold(h header, parts [][]byte) {
 	}
 	if c.queue == nil {
 		c.queue = newBuffer()
+	}
+	if size := len(*c.queue) + headerSize + totalSize(parts); size > max(cap(*c.queue), buffer.Piece) {
+		old := *c.queue
+		*c.queue = append(buffer.Take(max(size, 2*cap(old))), old...)
+		buffer.Release(old)
 	}
 	*c.queue = appendFrame(*c.queue, h, parts)
 }
@@ -279,8 +292,10 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 func newBuffer() *[]byte { return buffers.Get().(*[]byte) }
 
 func freeBuffer(b *[]byte) {
-	if cap(*b) <= 2*queueWait {
-		*b = (*b)[:0]
-		buffers.Put(b)
+	if cap(*b) > 2*bulkBody {
+		buffer.Release(*b)
+		return
 	}
+	*b = (*b)[:0]
+	buffers.Put(b)
 }

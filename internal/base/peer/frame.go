@@ -37,6 +37,9 @@ const (
 	frameProbe      // the same, at once
 	frameEcho       // a ping's time, and how long the sender kept it
 	frameVitals     // the sender's latest
+	frameBody       // the size of a large call's body, whose parts follow; 0 takes it back
+	framePart
+	frameLargeCall // a call of the body that has come in parts
 
 	frameTypeCount
 )
@@ -63,7 +66,7 @@ func appendFrame(b []byte, h header, parts [][]byte) []byte {
 // parseHeader decodes the first headerSize bytes of b.
 func parseHeader(b []byte) (header, error) {
 	h := header{int(binary.LittleEndian.Uint32(b)), frameType(b[4]), Kind(b[5]), binary.LittleEndian.Uint32(b[6:])}
-	if h.typ >= frameTypeCount || h.size > MaxBody || h.typ == frameCredit && h.size != 4 {
+	if h.typ >= frameTypeCount || h.size > MaxBody || (h.typ == frameCredit || h.typ == frameBody) && h.size != 4 {
 		return h, fmt.Errorf("%w: a peer's frame has type %d and %d bytes", wire.ErrMalformed, h.typ, h.size)
 	}
 	return h, nil

@@ -80,10 +80,12 @@ func newPayload(h header) []byte {
 type inbox struct {
 	*conn
 	messages [kindCount][][]byte
+	arrival  arrival
 }
 
 func (c *conn) readLoop() error {
 	in := &inbox{conn: c}
+	defer in.expect(0)
 	return frameReader{in, in.frame, in.deliver}.run()
 }
 
@@ -129,6 +131,8 @@ func (in *inbox) frame(h header, bytes []byte, owned bool) {
 	switch h.typ {
 	case frameCall:
 		in.serve(h, payload{bytes, owned})
+	case frameBody, framePart, frameLargeCall:
+		in.receiveBody(h, bytes)
 	case frameCancel:
 		in.cancelRequest(h.call)
 	case frameCredit:

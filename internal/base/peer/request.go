@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"paddock/internal/base/buffer"
 )
 
 // maxRequests bounds the handlers that one connection can have running.
@@ -68,7 +70,11 @@ func (r *Request) QuickReply(parts ...[]byte) (sent bool) {
 	c.hold(header{typ: frameReply, call: r.id}, parts)
 	delete(c.requests, r.id)
 	c.unlockAndPush()
-	if r.ctx.Err() == nil && cap(r.Body) <= maxPooledBody {
+	switch {
+	case r.ctx.Err() != nil:
+	case cap(r.Body) > maxPooledBody:
+		buffer.Release(r.Body)
+	default:
 		*r = Request{Body: r.Body[:0], ctx: r.ctx, cancel: r.cancel}
 		requestPool.Put(r)
 	}

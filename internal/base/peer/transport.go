@@ -56,6 +56,8 @@ type Config struct {
 
 // A Transport is one node's end of all its connections. It is safe for concurrent use.
 type Transport struct {
+	arriving, maxArriving atomic.Int64 // bytes of large bodies
+
 	health.Lookout
 	unpushed unpushed
 
