@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
@@ -300,7 +301,8 @@ func (w *world) cutOffStores(d time.Duration) {
 	for _, s := range w.stores {
 		w.sever(&k.process, &s.process, ways, d)
 	}
-	const round = 500 * time.Millisecond
+	k.run(k.readFleet) // one that started first knows no other home
+	const round = timing.WitnessRound
 	for at := round + w.upTo(2*round); at < d; at += round {
 		w.after(at, func() {
 			k.health.Witnessed(!w.calm)
