@@ -68,7 +68,10 @@ func (t *Table) Answered(node string, roundTrip, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(node)
-	p.owing, p.reach, p.answeredAt, p.roundTrip = false, reachable, now, roundTrip
+	p.owing, p.answeredAt, p.roundTrip = false, now, roundTrip
+	if p.reach == silent {
+		p.reach = reachable
+	}
 	p.roundTrips.add(roundTrip)
 }
 
@@ -79,7 +82,7 @@ func (t *Table) Transferring(node string, now time.Duration) {
 	t.peer(node).excusedAt = now
 }
 
-// Connected notes a handshake with the node.
+// Connected notes a handshake with the node, or an answer on the connection that calls take.
 func (t *Table) Connected(node string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -87,7 +90,7 @@ func (t *Table) Connected(node string) {
 	p.owing, p.reach = false, reachable
 }
 
-// DialFailed notes that a connection to the node couldn't be made, or takes too long.
+// DialFailed notes that the connection for calls to the node couldn't be made, or takes too long.
 func (t *Table) DialFailed(node string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -97,7 +100,6 @@ func (t *Table) DialFailed(node string) {
 
 // Refused notes that nothing listens at the node's address, so its process has ended.
 func (t *Table) Refused(node string) {
-	t.DialFailed(node)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.partner(node)

@@ -69,7 +69,7 @@ func (l *link) connect(c *conn) {
 	slow := time.AfterFunc(patience, func() {
 		close(c.late)
 		if l.current.Load() == c {
-			l.t.Health().DialFailed(l.node)
+			l.noteUnconnected()
 		}
 	})
 	ch, err := l.dial()
@@ -115,6 +115,13 @@ func (l *link) reached() {
 	l.failure, l.failures, l.retryAt = nil, 0, time.Time{}
 }
 
+// noteUnconnected speaks only for the main lane, without which the router must go round the peer.
+func (l *link) noteUnconnected() {
+	if l.lane == mainLane {
+		l.t.Health().DialFailed(l.node)
+	}
+}
+
 func (l *link) failed(c *conn, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -126,7 +133,7 @@ func (l *link) failed(c *conn, err error) {
 	}
 	l.failure, l.failures = err, l.failures+1
 	l.retryAt = time.Now().Add(redials.Pause(l.failures))
-	l.t.Health().DialFailed(l.node)
+	l.noteUnconnected()
 }
 
 // adopt sends on a connection that the peer dialled, if the link has none, or a doubted one. When both ends

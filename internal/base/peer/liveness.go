@@ -13,18 +13,22 @@ const (
 
 	callTicks   = 2   // until a connection on which a call waits, and no echo comes, is probed
 	otherTicks  = 10  // the same, if it has only sent messages, or serves the peer's calls
+	stuckTicks  = 14  // from then until it is closed, if the peer answers on another
 	deadTicks   = 150 // until a connection to a silent peer is closed
 	idleTicks   = 900 // until an unused connection is retired
 	retireTicks = 25  // from then until it is closed
 )
 
-var errSilent = errors.New("it fell silent")
+var (
+	errSilent = errors.New("it fell silent")
+	errStuck  = errors.New("one connection carries nothing, though the peer answers on another")
+)
 
 // activity is what a connection needs in order to probe its peer when it waits, and to close when it is idle.
 // Quick calls and idle connections cost no extra packet. The health table judges the answers.
 //
 // Silence fails calls, but keeps the connection: a peer that is only paused or overloaded will use it
-// again, and new handshakes would be its undoing. A connection that is cut off is for the kernel to find.
+// again, and new handshakes would be its undoing. Only one that is stuck while another works is replaced.
 type activity struct {
 	cancelled atomic.Bool // a call has been given up since the last echo
 	messaged  atomic.Bool // a message has gone since the last echo
@@ -36,7 +40,9 @@ type activity struct {
 	transferring atomic.Bool // a large transfer moved, in either direction
 	receiving    atomic.Bool // a part of one came, and nothing has been written since
 
-	waited, silent, idle int // counted in ticks, under the connection's mutex
+	// Under the connection's mutex.
+	probed                      bool // since the last echo
+	waited, stuck, silent, idle int  // in ticks
 }
 
 // read notes that n bytes came.
@@ -63,7 +69,11 @@ func (t *Transport) watch() {
 	for range pulse.Every(t.ctx, tick) {
 		t.metrics.silences.Add(float64(t.Health().Review(t.Now())))
 		for _, c := range t.connections() {
-			if err := c.tick(); err != nil {
+			err := c.tick()
+			if errors.Is(err, errStuck) {
+				t.log.Warn("replacing a connection", "peer", c.link.node, "error", err)
+			}
+			if err != nil {
 				c.close(err)
 			}
 		}
@@ -79,7 +89,8 @@ func (c *conn) tick() error {
 	c.flush()
 	c.seekTwin(now)
 	a := &c.activity
-	if a.transferring.Swap(false) {
+	transferring := a.transferring.Swap(false)
+	if transferring {
 		table.Transferring(node, now)
 	}
 	if a.receiving.Swap(false) {
@@ -94,13 +105,20 @@ func (c *conn) tick() error {
 	urgent := silent || len(c.calls) > 0 || a.cancelled.Load()
 	waiting := urgent || a.messaged.Load() || c.serving()
 	a.waited = streak(a.waited, !a.echoed.Swap(false) && waiting)
+	a.probed = a.probed && a.waited > 0
 	if (urgent && a.waited >= callTicks || a.waited >= otherTicks) && table.Probe(node, 0, now) {
 		c.enqueueProbe(now)
+		a.probed = true
 	}
 
+	if !silent { // or it is the peer, and not this connection
+		a.stuck = streak(a.stuck, a.probed && !transferring)
+	}
 	a.silent = streak(a.silent, silent)
 	a.idle = streak(a.idle, !a.used.Swap(false) && !waiting)
 	switch {
+	case a.stuck >= stuckTicks:
+		return errStuck
 	case a.silent >= deadTicks, a.idle >= retireTicks && a.retired.Load():
 		return errSilent
 	case a.idle >= idleTicks:

@@ -84,6 +84,9 @@ func (c *conn) hearHealth(typ frameType, payload []byte) {
 		}
 		t.Health().Answered(c.link.node, max(now-sentAt-kept, 0), now)
 		c.activity.echo()
+		if c.link.lane == mainLane {
+			t.Health().Connected(c.link.node)
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.pings.echoed = sentAt

@@ -16,6 +16,7 @@ import (
 
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/base/pulse"
 )
 
 func echo(r *peer.Request) error { return r.Reply(r.Body) }
@@ -247,6 +248,33 @@ func TestAPeerThatCanOnlySendFailsItsCalls(t *testing.T) {
 	lock.Unlock()
 	eventually(t, "b is reachable", func() bool { return a.Reachable("b") })
 	if _, err := a.Call(t.Context(), "b", peer.Admin); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAStuckConnectionIsReplacedWhileAnotherWorks(t *testing.T) {
+	t.Parallel()
+	network, a, b := pair(t)
+	addr, lock, _ := gate(t, b.Addr(), true)
+	network.Route("b", addr)
+	b.Handle(peer.Forward, echo)
+	if _, err := a.Call(t.Context(), "b", peer.Forward); err != nil {
+		t.Fatal(err)
+	}
+	network.Route("b", b.Addr())
+	lock.Lock()
+	defer lock.Unlock()
+	go func() {
+		for range pulse.Every(t.Context(), 50*time.Millisecond) {
+			_, _ = a.Call(t.Context(), "b", peer.ForwardBulk) // even a refusal carries an echo
+		}
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := a.Call(ctx, "b", peer.Forward); !errors.Is(err, peer.ErrBroken) {
+		t.Fatalf("the call ended with %v", err)
+	}
+	if _, err := a.Call(ctx, "b", peer.Forward); err != nil {
 		t.Error(err)
 	}
 }

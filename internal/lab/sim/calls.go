@@ -31,11 +31,15 @@ func newCalls(k *worker) calls {
 func (k *worker) ping(node string) {
 	w, table, sentAt := k.world, k.health, k.clock()
 	if peer := w.worker(node); !peer.up && peer.refuses {
-		w.send(node, k.name, nil, func() { table.Refused(node) })
+		w.send(node, k.name, nil, func() {
+			table.DialFailed(node)
+			table.Refused(node)
+		})
 	}
 	w.send(k.name, node, nil, func() {
 		vitals := *w.worker(node).health.Vitals()
 		w.send(node, k.name, nil, func() {
+			table.Connected(node)
 			table.Told(node, vitals, k.clock())
 			table.Answered(node, k.clock()-sentAt, k.clock())
 		})
