@@ -211,7 +211,11 @@ func (t *Tenure) publish() {
 		head.SweepAt = 0 // only a cold tenant is swept by others
 	}
 	if !t.serving() && max(head.TXID, t.quorum()) < t.floor {
-		if len(t.standbys) == 0 {
+		switch {
+		case len(t.standbys) > 0:
+		case t.doubted && !t.served: // C6: storage has refused the checkpoint that it needs
+			t.Stop()
+		default:
 			t.endChange(errBehind)
 			t.node.env.Host.Hurry(t)
 		}

@@ -299,3 +299,18 @@ func TestStandbysAreInOtherDomains(t *testing.T) {
 		t.Errorf("the standbys are %v, want one of c and d", got)
 	}
 }
+
+func TestANewLeaseThatNeedsACheckpointStopsWhenStorageRefusesIt(t *testing.T) {
+	s := newScript(t, "a", "b")
+	s.beats = true
+	s.open("a").append("x")
+	s.run()
+	s.workers["b"].SetFleet([]Worker{{Name: "a", Domain: "a", Up: true, Draining: true}, {Name: "b", Domain: "b", Up: true}}, nil)
+	b := s.take("b") // with no standby to be had
+	read := b.await(false)
+	s.tick(2)
+	expect(t, "before its checkpoint", read, errPending)
+	b.tenure.Doubt()
+	s.tick(int(resendInterval / TickInterval))
+	expect(t, "once that is refused", read, ErrStopped)
+}
