@@ -10,12 +10,16 @@ import (
 	"time"
 )
 
+// A Size is what may change about a Gate.
+type Size struct {
+	Limit  int           // of the requests under way
+	Length int           // how many may wait
+	Span   time.Duration // the least time for which a request counts as under way
+}
+
 // Config is what a Gate needs.
 type Config struct {
-	Limit  int // of the requests under way, until [Gate.Resize]
-	Length int // how many may wait
-	// Span is the least time for which a request counts as under way, until [Gate.Resize].
-	Span time.Duration
+	Size
 	// Standing is the longest wait in a queue that hasn't been empty for [MaxWait].
 	Standing time.Duration
 	// Tallies is how many counters the tenants are hashed to. Those that collide share a share.
@@ -34,6 +38,9 @@ type Gate struct {
 	ticking bool // a timer will call settle
 }
 
+// longestNap is how late a waiting request may hear its verdict, if no other comes or goes.
+const longestNap = 100 * time.Millisecond
+
 // A Ticket stands for a request that is under way.
 type Ticket struct{ entered time.Duration }
 
@@ -45,11 +52,11 @@ func New(c Config) *Gate {
 	}
 }
 
-// Resize changes what [Config] says of the window. Those that wait notice within a few milliseconds.
-func (g *Gate) Resize(limit int, span time.Duration) {
+// Resize takes effect when a request next enters or leaves.
+func (g *Gate) Resize(s Size) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.window.limit, g.window.span = limit, span
+	g.window.limit, g.window.span, g.queue.length = s.Limit, s.Span, s.Length
 }
 
 // Busiest returns the most requests that have been under way since it was last called.
@@ -128,7 +135,7 @@ func (g *Gate) settle(now time.Duration) {
 	due = g.queue.trim(due, now)
 	if g.queue.waiting > 0 && !g.ticking {
 		g.ticking = true
-		time.AfterFunc(tick, g.tick)
+		time.AfterFunc(min(max(g.window.span/8, tick), longestNap), g.tick)
 	}
 	g.mu.Unlock()
 	for i, w := range due {

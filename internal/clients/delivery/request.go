@@ -62,6 +62,7 @@ type Request struct {
 	began    time.Time
 	patience time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
 	ownKey   bool
+	shed     bool // by a worker, at least once
 	harmless bool // it changes nothing
 }
 

@@ -21,10 +21,12 @@ const (
 	calmAfter = 2 * time.Second
 	// slowAfter is longer than an overloaded worker keeps a request. One that takes longer gives up its place.
 	slowAfter = 2 * time.Second
-	// resendFor is how long a request that is shed may be sent again. It may then wait for a place once more.
-	resendFor = 3 * time.Second
-	// leastLength is how many requests may wait for a place, however few the places are.
-	leastLength = 4096
+	// standingWait is the longest wait for a place, once some requests have waited without a break for [gate.MaxWait].
+	standingWait = 2 * time.Second
+	// So many requests may wait for each place, and at least so many in all. That holds a burst or a failover.
+	calmLength, leastCalmLength = 16, 1024
+	// While the worker sheds, a longer line than this would only hold memory, and make every answer late.
+	shortLength, leastShortLength = 4, 16
 )
 
 var (
@@ -42,6 +44,7 @@ type throttle struct {
 
 	mu             sync.Mutex
 	limit, resends float64
+	shedding       bool // until an answer comes calmAfter shedAt
 	shedAt         time.Time
 }
 
@@ -54,8 +57,17 @@ func (s *Sender) throttle(w *picker.Worker) *throttle {
 }
 
 func newThrottle(limit int) *throttle {
-	g := gate.New(gate.Config{Limit: limit, Length: max(leastLength, 16*limit), Span: slowAfter, Standing: gate.MaxWait, Tallies: 1 << 12})
-	return &throttle{gate: g, most: float64(limit), limit: float64(limit), resends: float64(limit)}
+	t := &throttle{most: float64(limit), limit: float64(limit), resends: float64(limit)}
+	t.gate = gate.New(gate.Config{Size: t.size(), Standing: standingWait, Tallies: 1 << 12})
+	return t
+}
+
+func (t *throttle) size() gate.Size {
+	s := gate.Size{Limit: int(t.limit), Length: max(leastCalmLength, calmLength*int(t.most)), Span: slowAfter}
+	if t.shedding {
+		s.Length = max(leastShortLength, shortLength*s.Limit)
+	}
+	return s
 }
 
 // served notes an answer.
@@ -64,10 +76,10 @@ func (t *throttle) served() {
 	defer t.mu.Unlock()
 	t.resends = min(t.resends+1.0/answersPerRefusal, t.most)
 	switch {
-	case t.limit == t.most:
-	case time.Since(t.shedAt) < calmAfter:
+	case t.shedding && time.Since(t.shedAt) < calmAfter:
 		t.resize(t.limit + 1.0/answersPerRefusal)
-	default:
+	case t.shedding || t.limit < t.most:
+		t.shedding = false
 		t.resize(t.limit + 1)
 	}
 }
@@ -76,7 +88,7 @@ func (t *throttle) served() {
 func (t *throttle) shed() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.shedAt = time.Now()
+	t.shedding, t.shedAt = true, time.Now()
 	t.resize(min(t.limit, float64(t.gate.Busiest())) - 1)
 	if t.resends < 1 {
 		return false
@@ -87,7 +99,7 @@ func (t *throttle) shed() bool {
 
 func (t *throttle) resize(limit float64) {
 	t.limit = min(max(limit, 1), t.most)
-	t.gate.Resize(int(t.limit), slowAfter)
+	t.gate.Resize(t.size())
 }
 
 // await waits for a place. underWay says that a refusal would waste earlier work.
@@ -124,6 +136,9 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	ticket, entered := t.gate.TryEnter()
 	if !entered {
 		patience := gate.MaxWait
+		if r.shed && !inDoubt {
+			patience -= time.Since(r.began)
+		}
 		if s.config.KeepPromise {
 			patience = min(patience, time.Until(r.began.Add(s.config.RetryFor))/2)
 		}
@@ -142,8 +157,8 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 		t.served()
 	case isShed(failed.err):
 		w.Shedding()
-		resend := t.shed() && time.Since(r.began) < resendFor
-		failed.transient = failed.transient && (resend || inDoubt)
+		resend := t.shed() && time.Since(r.began) < gate.MaxWait
+		r.shed, failed.transient = true, failed.transient && (resend || inDoubt)
 	}
 	return reply, failed
 }

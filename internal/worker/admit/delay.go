@@ -13,7 +13,7 @@ const (
 	// Where commits always take longer, the target is baseFactor times the lowest delay of the last one
 	// or two basePeriods. No delay beyond longestDelay is taken as given.
 	baseFactor   = 1.5
-	basePeriod   = 30 * time.Second
+	basePeriod   = 15 * time.Second
 	longestDelay = 500 * time.Millisecond
 
 	// A round lasts as long as a commit, so that it shows what the round before has done. It is cut short of
@@ -21,16 +21,17 @@ const (
 	shortestRound = 25 * time.Millisecond
 	fewestSamples = 5
 
-	leastLimit = 4
-	// A limit that isn't used stays at restingLimit, or twice what is. A flood then has to earn its places.
+	leastLimit = 8
+	// A flood has to earn its places, since the delay shows its queue only later. Beyond restingLimit, the limit is at most
+	// twice what was in use, and twice what the rate of commits would get through within the target.
 	restingLimit = 32
 
 	// rateMemory is about how long the rate of timely commits is averaged over.
 	rateMemory = 5 * time.Second
 	// A delay that outlasts trialRounds at trialShare of that rate is no queue of this worker's making.
 	// The worker then goes back to restoredShare of it, and tries again at each multiple of trialEvery.
-	trialRounds               = 4
-	trialShare, restoredShare = 0.5, 1.25
+	trialRounds               = 3
+	trialShare, restoredShare = 0.5, 1.5
 	trialEvery                = 10 * time.Second
 )
 
@@ -73,9 +74,11 @@ func (l *delayLaw) endRound(busiest float64, now time.Duration) {
 
 	step := math.Sqrt(float64(l.target()) / float64(l.delay)) // half of the way, as others share the queue
 	if step >= 1 {
-		length := (now - l.began).Seconds()
-		l.rate += (float64(l.count)/length - l.rate) * min(length/rateMemory.Seconds(), 1)
-		l.limit, l.trial, l.restored = min(l.limit*step+1, max(2*busiest, restingLimit)), 0, 0
+		length := max(now-l.began, 1).Seconds()
+		rate := float64(l.count) / length
+		l.rate += (rate - l.rate) * min(length/rateMemory.Seconds(), 1)
+		earned := 2 * min(busiest, rate*l.target().Seconds())
+		l.limit, l.trial, l.restored = min(l.limit*step+1, max(earned, restingLimit)), 0, 0
 	} else {
 		l.cut(min(l.limit, busiest)*step, now)
 	}

@@ -36,14 +36,16 @@ type Throttle struct {
 // NewThrottle returns a Throttle that keeps at most so many of its clients' requests under way.
 // It calls congested, which must not block, while commits take so long that heartbeats may be late too.
 func NewThrottle(most int, congested func()) *Throttle {
-	limit := min(most, restingLimit)
-	newGate := func(factor int) *gate.Gate {
-		return gate.New(gate.Config{Limit: factor * limit, Length: lengthFactor * factor * most, Standing: standingWait, Tallies: 1 << 17})
+	t := &Throttle{congested: congested, law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
+	newGate := func(factor float64) *gate.Gate {
+		return gate.New(gate.Config{Size: t.size(factor), Standing: standingWait, Tallies: 1 << 17})
 	}
-	return &Throttle{
-		Receiving: newGate(1), Writing: newGate(writingFactor), congested: congested,
-		law: delayLaw{most: float64(most), limit: float64(limit)},
-	}
+	t.Receiving, t.Writing = newGate(1), newGate(writingFactor)
+	return t
+}
+
+func (t *Throttle) size(factor float64) gate.Size {
+	return gate.Size{Limit: int(factor * t.law.limit), Length: int(lengthFactor * factor * t.law.most), Span: spanFactor * t.law.delay}
 }
 
 // note takes in how long an answer has just waited for its standby and the disks.
@@ -55,8 +57,8 @@ func (t *Throttle) note(wait time.Duration) {
 		return
 	}
 	t.law.endRound(max(float64(t.Receiving.Busiest()), float64(t.Writing.Busiest())/writingFactor), at)
-	t.Receiving.Resize(int(t.law.limit), spanFactor*t.law.delay)
-	t.Writing.Resize(int(writingFactor*t.law.limit), spanFactor*t.law.delay)
+	t.Receiving.Resize(t.size(1))
+	t.Writing.Resize(t.size(writingFactor))
 	if t.law.delay > timing.Heartbeat {
 		t.congested()
 	}
