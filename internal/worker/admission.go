@@ -31,13 +31,16 @@ func (w *worker) overloaded() {
 
 // guardFront admits the requests of this worker's clients.
 func (w *worker) guardFront(next call.Starter) call.Starter {
-	return &admit.Guard{Next: next, Gate: w.throttle.Receiving, Patience: w.router.Hold, Held: w.router.Stranded, Overloaded: w.overloaded}
+	return &admit.Guard{
+		Next: next, Throttle: w.throttle, Gate: w.throttle.Receiving, Held: w.router.Stranded, Overloaded: w.overloaded,
+		Patience: w.router.Hold,
+	}
 }
 
 // guardWriter admits the requests for this worker's tenants.
 func (w *worker) guardWriter(next call.Starter) call.Starter {
 	return &admit.Guard{
-		Next: next, Gate: w.throttle.Writing, Throttle: w.throttle, Held: w.host.Opening, Overloaded: w.overloaded,
+		Next: next, Throttle: w.throttle, Gate: w.throttle.Writing, Held: w.host.Opening, Overloaded: w.overloaded,
 		Bodies: w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
 	}
 }

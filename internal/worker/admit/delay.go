@@ -43,6 +43,7 @@ const (
 type delayLaw struct {
 	most, limit float64
 	delay       time.Duration // the median of the last round
+	cutAt       time.Duration // when that was last over the target
 
 	began   time.Duration // the round
 	count   int           // of its commits
@@ -91,6 +92,7 @@ func (l *delayLaw) cut(wanted float64, now time.Duration) {
 	if now/trialEvery != l.began/trialEvery && l.restored > 0 {
 		l.trial, l.restored = 0, 0
 	}
+	l.cutAt = now
 	usual := l.rate * min(l.delay, longestDelay).Seconds() // under way, at that rate and this delay
 	if l.trial == trialRounds && l.restored == 0 {
 		l.restored = restoredShare * usual

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/api"
@@ -26,8 +27,9 @@ var errShed = &call.Refusal{
 
 // A Guard is a [call.Starter] behind a gate. Only SQL has to pass it, since any other call may be the cure.
 type Guard struct {
-	Next call.Starter
-	Gate *gate.Gate
+	Next     call.Starter
+	Throttle *Throttle
+	Gate     *gate.Gate // one of the Throttle's
 	// Bodies, if set, is charged for large bodies until they are answered. They have arrived, so they can't wait for it.
 	Bodies *Pool
 	// Patience is that of a request that has none of its own. A wait at the gate comes out of it.
@@ -37,10 +39,9 @@ type Guard struct {
 	Held func(tenant string) bool
 	// Overloaded, if set, is called for each request that has to wait.
 	Overloaded func()
-	// Throttle, if set, hears how long answers have waited for their standbys.
-	Throttle *Throttle
 
-	passes sync.Pool // of *pass
+	bypassing atomic.Int64 // requests under way
+	passes    sync.Pool    // of *pass
 }
 
 // A pass is what one request holds until it is answered.
@@ -69,9 +70,13 @@ func (g *Guard) newPass(req *call.Request) (*pass, error) {
 // tryEnter says whether the request may go on without a wait.
 func (p *pass) tryEnter(tenant string) (entered bool) {
 	g := p.guard
+	p.bypassed = g.Held != nil && g.Held(tenant) && g.Throttle.mayBypass(g.bypassing.Load()) && g.Gate.Bypass(tenant)
+	if p.bypassed {
+		g.bypassing.Add(1)
+		return true
+	}
 	p.ticket, entered = g.Gate.TryEnter()
-	p.bypassed = !entered && g.Held != nil && g.Held(tenant) && g.Gate.Bypass(tenant)
-	return entered || p.bypassed
+	return entered
 }
 
 // queue calls then once the gate has decided.
@@ -97,11 +102,13 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 }
 
 func (p *pass) leave(answer call.Answer, err error) {
-	if answer.StandbyWait > 0 && p.guard.Throttle != nil {
-		p.guard.Throttle.note(answer.StandbyWait)
+	if t := p.guard.Throttle; answer.StandbyWait > 0 && p.guard.Gate == t.Writing {
+		t.note(answer.StandbyWait)
 	}
 	p.body.Release()
-	if !p.bypassed {
+	if p.bypassed {
+		p.guard.bypassing.Add(-1)
+	} else {
 		p.guard.Gate.Leave(p.ticket, err == nil)
 	}
 	p.body, p.done = nil, nil

@@ -34,6 +34,11 @@ func (s *server) Start(_ context.Context, req *call.Request, done func(call.Answ
 	time.AfterFunc(wait+s.delay, func() { done(call.Answer{}, nil) })
 }
 
+func newGuard(s *server) *Guard {
+	t := NewThrottle(50, nil)
+	return &Guard{Next: s, Throttle: t, Gate: t.Receiving}
+}
+
 // An outcomes is what became of some tenants' requests.
 type outcomes struct {
 	sync.Mutex
@@ -70,7 +75,8 @@ func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var clients sync.WaitGroup
 			s := new(server)
-			g := &Guard{Next: s, Gate: NewThrottle(50, nil).Receiving, Patience: 9 * time.Second}
+			g := newGuard(s)
+			g.Patience = 9 * time.Second
 			heavy := offer(&clients, g, "heavy", 20, times*1000, call.PipelineV2)
 			time.Sleep(time.Second)
 			s.mu.Lock()
@@ -96,7 +102,7 @@ func TestOverloadKeepsGoodputAndServesLightTenants(t *testing.T) {
 func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clients sync.WaitGroup
-		g := &Guard{Next: new(server), Gate: NewThrottle(50, nil).Receiving}
+		g := newGuard(new(server))
 		held, others := offer(&clients, g, "held", 1000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 200, call.PipelineV2)
 		clients.Wait()
 		if held.refused > 0 || others.refused > 0 || others.longest > 10*time.Millisecond {
@@ -109,7 +115,7 @@ func TestHeldRequestsDoNotCloseTheGate(t *testing.T) {
 func TestRequestsKnownToBeHeldLeaveThePlacesToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clients sync.WaitGroup
-		g := &Guard{Next: &server{delay: 100 * time.Millisecond}, Gate: NewThrottle(50, nil).Receiving}
+		g := newGuard(&server{delay: 100 * time.Millisecond})
 		g.Held = func(tenant string) bool { return strings.HasPrefix(tenant, "held") }
 		held, others := offer(&clients, g, "held", 5000, 2000, call.PipelineV2), offer(&clients, g, "other", 100, 100, call.PipelineV2)
 		clients.Wait()
@@ -123,7 +129,7 @@ func TestRequestsKnownToBeHeldLeaveThePlacesToOthers(t *testing.T) {
 func TestABurstIsHeldAndNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clients sync.WaitGroup
-		g := &Guard{Next: &server{freeAt: time.Now().Add(time.Second)}, Gate: NewThrottle(50, nil).Receiving}
+		g := newGuard(&server{freeAt: time.Now().Add(time.Second)})
 		burst := offer(&clients, g, "tenant", 5000, 700, call.PipelineV2)
 		clients.Wait()
 		if burst.served != 5*700 {
@@ -134,7 +140,8 @@ func TestABurstIsHeldAndNotRefused(t *testing.T) {
 
 func TestALargeBodyIsChargedUntilItIsAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Guard{Next: new(server), Gate: NewThrottle(50, nil).Receiving, Bodies: NewPool("test", 4<<20)}
+		g := newGuard(new(server))
+		g.Bodies = NewPool("test", 4<<20)
 		send := func(tenant string, size int) (err error) {
 			g.Start(t.Context(), &call.Request{Tenant: tenant, Op: call.Cursor, Body: make([]byte, size)}, func(_ call.Answer, refusal error) {
 				if refusal != nil {

@@ -17,6 +17,8 @@ const (
 	writingFactor = 2
 	// lengthFactor is how many requests may wait for each that may be under way at most.
 	lengthFactor = 32
+	// bypassFactor is how many requests may be under way uncounted for each that counts, while commits wait too long.
+	bypassFactor = 2
 	// spanFactor is for how many times a commit's delay a request counts as under way. A forward takes two.
 	spanFactor = 6
 )
@@ -62,6 +64,15 @@ func (t *Throttle) note(wait time.Duration) {
 	if t.law.delay > timing.Heartbeat {
 		t.congested()
 	}
+}
+
+// mayBypass says whether another request may pass a gate uncounted, beside so many. A request whose route is
+// only unknown looks as if it will be held, and in a large fleet that is most of them.
+func (t *Throttle) mayBypass(others int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	calm := time.Duration(time.Now().UnixNano())-t.law.cutAt > time.Second
+	return calm || float64(others) < bypassFactor*t.law.limit
 }
 
 // Report adds the throttle and its gates to the metrics.

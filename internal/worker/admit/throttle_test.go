@@ -43,7 +43,7 @@ func newFleet(delay time.Duration) *fleet {
 	for range 4 {
 		t := NewThrottle(512, func() { f.congested.Store(true) })
 		writer := &Guard{Next: &f.network, Gate: t.Writing, Throttle: t}
-		f.workers = append(f.workers, &Guard{Next: writer, Gate: t.Receiving, Patience: 9 * time.Second})
+		f.workers = append(f.workers, &Guard{Next: writer, Throttle: t, Gate: t.Receiving, Patience: 9 * time.Second})
 	}
 	return f
 }
