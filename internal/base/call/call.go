@@ -73,6 +73,8 @@ type Request struct {
 	Body     []byte // valid only until the request has its answer
 	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
 	Room []byte
+	// Sender, if set, is the worker that forwarded it, and will meet an answer's condition. It doesn't travel.
+	Sender string
 	// Throttled says that the client sends a request again if it is shed, and then sends fewer. It doesn't travel.
 	Throttled bool
 }
@@ -88,7 +90,9 @@ type ForkOrder struct {
 type Answer struct {
 	TXID  lease.TXID
 	Route lease.Route
-	Body  []byte // the receiver only reads it
+	// Condition, if set, is what is left of that wait, for the request's Sender to do (C8).
+	Condition lease.Condition
+	Body      []byte // the receiver only reads it
 	// Rest, if not nil, writes what follows Body. The receiver calls either it or
 	// [Answer.Abandon], once. An error means that the answer is cut short.
 	Rest func(io.Writer) error

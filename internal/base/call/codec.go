@@ -9,7 +9,7 @@ import (
 	"paddock/internal/base/wire"
 )
 
-const format = 1
+const format = 2
 
 // AppendHeader encodes all of the request but its body, which must follow, onto b.
 func (q *Request) AppendHeader(b []byte) []byte {
@@ -43,7 +43,7 @@ func AppendReplyHeader(b []byte, a Answer, err error) []byte {
 		b = wire.Bytes(wire.Bytes(b, r.Code), r.Message)
 		return appendRoute(wire.Int(b, r.Clock), r.Route)
 	}
-	return appendRoute(wire.Uint(b, a.TXID), a.Route)
+	return appendRoute(appendCondition(wire.Uint(b, a.TXID), a.Condition), a.Route)
 }
 
 // DecodeReply decodes a reply's header and its body. The body points into b. Knowing which route to
@@ -58,8 +58,25 @@ func DecodeReply(b []byte, expected lease.Route) (Answer, error) {
 		}
 		return Answer{}, refusal
 	}
-	a := Answer{TXID: lease.TXID(r.Uint()), Route: readRoute(r, expected), Body: r.Rest()}
+	a := Answer{TXID: lease.TXID(r.Uint()), Condition: readCondition(r), Route: readRoute(r, expected), Body: r.Rest()}
 	return a, r.Close()
+}
+
+func appendCondition(b []byte, c lease.Condition) []byte {
+	b = wire.Uint(b, c.Lease)
+	if c.Lease == 0 {
+		return b
+	}
+	return wire.Bool(wire.Fixed(wire.Uint(wire.Fixed(b, c.Replica), c.Stored.TXID), c.Stored.Sum), c.Open)
+}
+
+func readCondition(r *wire.Reader) (c lease.Condition) {
+	c.Lease = lease.Number(r.Uint())
+	if c.Lease != 0 {
+		c.Replica = lease.ReplicaID(r.Fixed())
+		c.Stored, c.Open = lease.Pos{TXID: lease.TXID(r.Uint()), Sum: r.Fixed()}, r.Bool()
+	}
+	return c
 }
 
 func appendRoute(b []byte, route lease.Route) []byte {

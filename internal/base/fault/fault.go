@@ -13,6 +13,7 @@ const (
 	StoreFence   Rule = "store-fence"   // storage refuses older lease numbers
 	C4           Rule = "c4"            // answers wait for the commit
 	C5           Rule = "c5"            // reads wait for a standby's confirmation
+	C8           Rule = "c8"            // a standby holds a delegated answer until its condition is met
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
 	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica

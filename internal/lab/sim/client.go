@@ -111,7 +111,7 @@ func (w *world) attempt(op *operation, name string) {
 			if err != nil {
 				answer(nil, err)
 			} else {
-				l.serve(op, answer)
+				l.serve(op, "", func(postings []uint64, _ lease.Condition, err error) { answer(postings, err) })
 			}
 		})
 	})

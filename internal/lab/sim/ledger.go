@@ -68,23 +68,25 @@ func (l *ledger) apply(record []byte) {
 	l.book.Add(l.txid(), receipt.Read(r), l.time())
 }
 
-// serve runs one attempt at an operation. It answers with the list as the operation left it.
-func (l *ledger) serve(op *operation, answer func([]uint64, error)) {
+// serve runs one attempt at an operation. It answers with the list as the operation left it, and with
+// a condition if the sender is a worker that must finish the wait.
+func (l *ledger) serve(op *operation, sender string, answer func([]uint64, lease.Condition, error)) {
 	l.usedAt = l.worker.world.now
 	upTo := l.txid()
 	if op.posting != 0 {
 		var err error
-		if upTo, err = l.post(op); err != nil {
-			answer(nil, err)
+		if upTo, err = l.post(op, sender); err != nil {
+			answer(nil, lease.Condition{}, err)
 			return
 		}
 	}
 	postings := l.postings[:upTo]
-	l.tenure.Await(upTo, op.posting == 0, func(err error) { answer(postings, err) })
+	var condition lease.Condition
+	l.tenure.Delegate(sender, upTo, op.posting == 0, &condition, func(err error) { answer(postings, condition, err) })
 }
 
 // post returns the txid of the operation's posting, which it makes unless there is a receipt.
-func (l *ledger) post(op *operation) (lease.TXID, error) {
+func (l *ledger) post(op *operation, sender string) (lease.TXID, error) {
 	r, found, err := l.book.Find(context.Background(), op.key, l.time())
 	if err != nil {
 		return 0, err
@@ -99,7 +101,7 @@ func (l *ledger) post(op *operation) (lease.TXID, error) {
 		padding = make([]byte, 70<<10)
 	}
 	record := receipt.New(op.key, 0, wire.Fixed(nil, txid), nil).Append(wire.Bytes(wire.Uint(nil, op.posting), padding))
-	if err := l.tenure.Append(txid, record); err != nil {
+	if err := l.tenure.AppendFor(sender, txid, record); err != nil {
 		return 0, err
 	}
 	l.apply(record)

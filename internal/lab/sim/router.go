@@ -23,9 +23,10 @@ type router struct {
 
 // An outcome is an answer or a refusal.
 type outcome struct {
-	postings []uint64
-	route    lease.Route
-	err      error
+	postings  []uint64
+	route     lease.Route
+	condition lease.Condition
+	err       error
 }
 
 func newRouter(k *worker) router {
@@ -107,7 +108,7 @@ func (r router) travel(op *operation, done func(outcome)) {
 func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done func(outcome)) {
 	k, w := r.worker, r.worker.world
 	if a.Node == k.name {
-		r.serve(op, req.Patience, done)
+		r.serve(op, "", req.Patience, done)
 		return
 	}
 	over := false
@@ -117,7 +118,16 @@ func (r router) attempt(op *operation, a routing.Attempt, req call.Request, done
 			done(o)
 		}
 	}
-	r.call(a.Node, func(peer *worker, reply func(outcome)) { peer.router.accept(op, a.Mode, req, reply) }, finish)
+	r.call(a.Node, func(peer *worker, reply func(outcome)) { peer.router.accept(op, k.name, a.Mode, req, reply) }, func(o outcome) {
+		if o.condition.Lease == 0 {
+			finish(o)
+			return
+		}
+		w.result.Delegations++
+		k.node.Finish(req.Tenant, a.Node, o.condition, func(err error) {
+			k.after(0, func() { finish(outcome{postings: o.postings, route: o.route, err: err}) })
+		})
+	})
 
 	watch := r.table.NewWatch(a.Node, &req, a.Route, w.now, a.Deadline)
 	var act func(routing.Action)
@@ -168,14 +178,14 @@ func (r router) within(d time.Duration, late func() error, done func(outcome)) f
 	return finish
 }
 
-func (r router) accept(op *operation, mode routing.Mode, req call.Request, reply func(outcome)) {
+func (r router) accept(op *operation, sender string, mode routing.Mode, req call.Request, reply func(outcome)) {
 	w := r.worker.world
 	if refusal := r.table.Redirect(req.Tenant, mode); refusal != nil {
 		reply(outcome{err: refusal})
 		return
 	}
 	deadline := w.now + req.Patience
-	r.serve(op, req.Patience, func(o outcome) {
+	r.serve(op, sender, req.Patience, func(o outcome) {
 		route, relay := r.table.Tried(req.Tenant, mode, o.route, o.err)
 		if !relay {
 			reply(o)
@@ -188,7 +198,7 @@ func (r router) accept(op *operation, mode routing.Mode, req call.Request, reply
 }
 
 // serve stands in for package tenant: it opens the tenant, runs the operation, and says truly whether it may commit.
-func (r router) serve(op *operation, patience time.Duration, done func(outcome)) {
+func (r router) serve(op *operation, sender string, patience time.Duration, done func(outcome)) {
 	expired, recorded := false, false
 	refuse := func(err error) error {
 		elsewhere, moved := errors.AsType[*protocol.Elsewhere](err)
@@ -213,12 +223,12 @@ func (r router) serve(op *operation, patience time.Duration, done func(outcome))
 			finish(outcome{err: refuse(err)})
 			return
 		}
-		l.serve(op, func(postings []uint64, err error) {
+		l.serve(op, sender, func(postings []uint64, condition lease.Condition, err error) {
 			if err != nil {
 				recorded = slices.Contains(l.postings, op.posting)
 				err = refuse(err)
 			}
-			finish(outcome{postings, l.tenure.Head().Route(), err})
+			finish(outcome{postings, l.tenure.Head().Route(), condition, err})
 		})
 		recorded = slices.Contains(l.postings, op.posting)
 	})

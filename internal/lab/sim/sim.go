@@ -23,7 +23,7 @@ var ErrWrong = errors.New("wrong answer")
 // A Result describes a run.
 type Result struct {
 	Operations, Faults, Takeovers int
-	Relays                        int
+	Relays, Delegations           int
 	Swaps                         int    // of a standby for a buddy
 	Losses                        int    // tenants that lost commits, once the operator had accepted that
 	Returns                       int    // of a directory that a tenant waited for

@@ -35,6 +35,7 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 				total.Operations, total.Faults, total.Takeovers = total.Operations+r.Operations, total.Faults+r.Faults, total.Takeovers+r.Takeovers
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns
 				total.Relays += r.Relays
+				total.Delegations += r.Delegations
 				if counts(err) {
 					failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err))
 					if len(failures) >= limit {
@@ -59,8 +60,8 @@ func TestPromisesHold(t *testing.T) {
 	total, failures := search(*seeds, 10, func(err error) bool { return err != nil })
 	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d relays, %d accepted losses, %d directories brought back",
 		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Relays, total.Losses, total.Returns)
-	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Relays == 0 || total.Losses == 0 || total.Returns == 0) {
-		t.Error("the seeds no longer reach a swap, a relay, an accepted loss, or a wait for a directory")
+	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Relays == 0 || total.Delegations == 0 || total.Losses == 0 || total.Returns == 0) {
+		t.Error("the seeds no longer reach a swap, a relay, a delegated answer, an accepted loss, or a wait for a directory")
 	}
 	for _, err := range failures {
 		t.Errorf("%v (replay it with -trace)", err)

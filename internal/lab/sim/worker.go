@@ -65,6 +65,7 @@ func (k *worker) boot() {
 	}
 	k.disk.synced = k.disk.end
 	k.node.Synced(k.disk.end)
+	k.node.SetSerialSyncs(w.chance(0.5))
 	k.readFleet()
 	k.every(protocol.TickInterval, func() { k.node.Tick(k.clock()) })
 	k.every(reviewEvery, func() { k.health.Review(k.clock()) })

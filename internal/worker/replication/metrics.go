@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	events            map[protocol.Event]prometheus.Counter
 	syncs, endangered prometheus.Counter
+	delegated         prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, status func() Status) *metrics {
@@ -25,7 +26,13 @@ func newMetrics(reg prometheus.Registerer, status func() Status) *metrics {
 		endangered: with.NewCounter(prometheus.CounterOpts{
 			Name: "paddock_endangered_tenants_total", Help: "Tenants taken over after the operator accepted a loss.",
 		}),
+		delegated: with.NewCounter(prometheus.CounterOpts{
+			Name: "paddock_delegated_answers_total", Help: "Answers whose wait a writer left to this worker, as its standby.",
+		}),
 		events: map[protocol.Event]prometheus.Counter{
+			protocol.Unfinished: with.NewCounter(prometheus.CounterOpts{
+				Name: "paddock_delegated_answers_late_total", Help: "Delegated answers for which this worker turned to the writer after all.",
+			}),
 			protocol.RefusedStale: fenced.WithLabelValues("standby"),
 			protocol.Fenced:       fenced.WithLabelValues("writer"),
 		},

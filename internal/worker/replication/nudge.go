@@ -22,6 +22,7 @@ func (r *Replicator) armNudge() {
 		return
 	}
 	wait := r.cfg.Peers.Health().Vitals().Wait
+	r.node.SetSerialSyncs(wait[health.Disk] <= wait[health.Links]) // the round trip that delegation saves pays for it
 	period := max(2*(wait[health.Links]+wait[health.Disk]), shortestNudge)
 	if wait[health.Links] == 0 || period >= protocol.TickInterval {
 		return // ticks will do

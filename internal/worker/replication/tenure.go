@@ -45,10 +45,13 @@ func (t *Tenure) Done() <-chan struct{} { return t.done }
 
 // Append adds the record with txid Last()+1. It copies the record and never waits. After an error,
 // nothing was appended.
-func (t *Tenure) Append(txid lease.TXID, record []byte) error {
+func (t *Tenure) Append(txid lease.TXID, record []byte) error { return t.AppendFor("", txid, record) }
+
+// AppendFor is Append for a record whose answer will go to [Tenure.Then] with that worker's name.
+func (t *Tenure) AppendFor(worker string, txid lease.TXID, record []byte) error {
 	err := ErrStopped
 	t.replicator.do(func() {
-		err = t.core.Append(txid, record)
+		err = t.core.AppendFor(worker, txid, record)
 		if err == nil {
 			t.last.Store(uint64(txid))
 		}
@@ -123,6 +126,16 @@ func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }
 
 // Stop ends the tenure. The next Open takes the tenant over afresh.
 func (t *Tenure) Stop() { t.replicator.do(t.core.Stop) }
+
+// Finish returns once an answer that its writer has delegated to this worker may be shown (C8). After an
+// error, the request's outcome is unknown.
+func (r *Replicator) Finish(ctx context.Context, tenant, writer string, c lease.Condition) error {
+	r.metrics.delegated.Inc()
+	return r.wait(ctx, func(done func(error)) {
+		r.node.Finish(tenant, writer, c, done)
+		r.armNudge()
+	})
+}
 
 // wait starts something under the mutex, and returns its outcome.
 func (r *Replicator) wait(ctx context.Context, start func(done func(error))) error {

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"paddock/api"
@@ -39,7 +40,8 @@ func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 	case basis.Vouched && a.doubt: // by its own record
 		out.proof = byCommit
 	case basis.Vouched: // by its snapshot, which may be older than what its client has seen on other streams
-		out.proof, out.answer.TXID = byCommit, max(basis.TXID, lease.TXID(a.t.shown.Load()))
+		out.proof, out.upTo = byCommit, max(basis.TXID, a.t.shown.get())
+		out.answer.TXID = out.upTo
 	case basis.TXID == 0:
 		out.upTo, out.answer.TXID = a.last, a.last
 	}
@@ -49,12 +51,16 @@ func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 
 // provedByLog says whether a record has committed that was appended after the request arrived, which proves the
 // lease as a confirmation does (C5). The one after a.last may have been on its way already.
-func (a *attempt) provedByLog() bool { return a.Op.SQL() && lease.TXID(a.t.shown.Load()) > a.last+1 }
+func (a *attempt) provedByLog() bool { return a.Op.SQL() && a.t.committed.get() > a.last+1 }
 
-// noteShown keeps the highest txid that an answer has waited for.
-func (t *tenant) noteShown(txid lease.TXID) {
-	for old := t.shown.Load(); old < uint64(txid) && !t.shown.CompareAndSwap(old, uint64(txid)); {
-		old = t.shown.Load()
+// A highWater is a txid that only rises.
+type highWater struct{ txid atomic.Uint64 }
+
+func (h *highWater) get() lease.TXID { return lease.TXID(h.txid.Load()) }
+
+func (h *highWater) raise(txid lease.TXID) {
+	for old := h.txid.Load(); old < uint64(txid) && !h.txid.CompareAndSwap(old, uint64(txid)); {
+		old = h.txid.Load()
 	}
 }
 
@@ -73,8 +79,8 @@ func (a *attempt) administered(answer call.Answer, err error) (outcome, error) {
 type exit struct {
 	done     func(call.Answer, error)
 	held     outcome
-	confirms bool        // it waits for a standby's word on the lease
-	release  func(error) // attempt.settle, made once
+	confirms bool                         // it waits for a standby's word on the lease
+	release  func(lease.Condition, error) // attempt.settle, made once
 }
 
 // leave ends an attempt that has run.
@@ -87,24 +93,28 @@ func (a *attempt) leave(out outcome, err error) {
 	case err != nil:
 		a.fail(err)
 	case out.proof == byOthers:
-		a.settle(nil)
+		a.settle(lease.Condition{}, nil)
 	default:
 		a.confirms = out.proof == byStandby && !a.provedByLog()
-		a.t.tenure.Then(out.upTo, a.confirms, a.patience(), a.release)
+		a.t.tenure.Then(a.Sender, out.upTo, a.confirms, a.patience(), a.release)
 	}
 }
 
-// settle hears whether the held outcome may leave.
-func (a *attempt) settle(err error) {
+// settle hears whether the held outcome may leave, and what its sender must still wait for (C8).
+func (a *attempt) settle(condition lease.Condition, err error) {
 	if err != nil {
 		go a.fail(err) // which may call the replicator
 		return
 	}
 	if a.held.proof != byOthers {
-		a.t.noteShown(a.held.upTo)
+		a.t.shown.raise(a.held.upTo)
+		if condition.Stored.TXID == 0 {
+			a.t.committed.raise(a.held.upTo)
+		}
 		a.noteWait()
 	}
 	answer, reusable := a.held.answer, a.Op.Pipeline()
+	answer.Condition = condition
 	if a.held.rest != nil {
 		answer.Rest = a.stream
 	}

@@ -132,7 +132,7 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 		Opened: w.Opened, Stopped: w.Stopped, Hurry: w.Hurry,
 	}))
 	w.Attach(replicator)
-	w.router = router.New(router.Config{Peers: peers, Local: w.Host, Locate: replicator.Locate})
+	w.router = router.New(router.Config{Peers: peers, Local: w.Host, Locate: replicator.Locate, Finish: replicator.Finish})
 	w.router.Listen()
 	w.kill = sync.OnceFunc(func() {
 		_, _ = peers.Close(), replicator.Close()

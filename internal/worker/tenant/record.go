@@ -94,7 +94,7 @@ func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Setting
 	defer d.appending.Unlock()
 	settings := *t.settings.Load()
 	change(&settings)
-	_, err := t.appendLocked(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, func(txid lease.TXID) {
+	_, err := t.appendLocked(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, "", func(txid lease.TXID) {
 		t.configure(change) // before any later record, and before any read shows this one
 		d.db.Advance(txid)
 	})
@@ -105,17 +105,19 @@ func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Setting
 func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, apply func(lease.TXID)) (lease.TXID, error) {
 	d.appending.Lock()
 	defer d.appending.Unlock()
+	sender := ""
 	if by != nil {
+		sender = by.Sender
 		if err := cmp.Or(by.recheck(), by.mayWrite()); err != nil {
 			return 0, err
 		}
 	}
-	return t.appendLocked(d, record, r, apply)
+	return t.appendLocked(d, record, r, sender, apply)
 }
 
-func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, apply func(lease.TXID)) (lease.TXID, error) {
+func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender string, apply func(lease.TXID)) (lease.TXID, error) {
 	txid := t.tenure.Last() + 1
-	if err := t.tenure.Append(txid, record); err != nil {
+	if err := t.tenure.AppendFor(sender, txid, record); err != nil {
 		return 0, err
 	}
 	d.book.Add(txid, r, d.now()) // first, since a checkpoint may begin at any txid that is applied

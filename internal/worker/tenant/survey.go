@@ -31,8 +31,9 @@ type activity struct {
 	rate      atomic.Uint64 // commits per second, as the bits of a float64
 	pinned    moment        // until when the balancer leaves it here
 	moving    atomic.Bool
-	demanding atomic.Bool   // its standbys are kept warm
-	shown     atomic.Uint64 // the highest txid that an answer has waited for
+	demanding atomic.Bool // its standbys are kept warm
+	shown     highWater   // of the answers that have left
+	committed highWater   // of those that waited here for their commit
 }
 
 func (a *activity) touch(now time.Duration) {

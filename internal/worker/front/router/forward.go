@@ -44,7 +44,11 @@ func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req 
 		if err != nil {
 			return call.Answer{}, fmt.Errorf("no answer from %s: %w", node, err)
 		}
-		return call.DecodeReply(reply, expected)
+		answer, err := call.DecodeReply(reply, expected)
+		if answer.Condition.Lease == 0 || err != nil {
+			return answer, err
+		}
+		return r.finish(ctx, node, req.Tenant, answer)
 	}
 	kind := peer.Forward
 	if req.Op == call.Export {
@@ -56,6 +60,15 @@ func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req 
 	}
 	answer, err := readStream(stream)
 	return then(answer, func() { _ = stream.Close() }), err
+}
+
+// finish does this worker's part of the wait for an answer that the writer has delegated to it (C8).
+func (r *Router) finish(ctx context.Context, writer, tenant string, answer call.Answer) (call.Answer, error) {
+	if err := r.Finish(ctx, tenant, writer, answer.Condition); err != nil {
+		return call.Answer{}, fmt.Errorf("no proof of the answer from %s: %w", writer, err)
+	}
+	answer.Condition = lease.Condition{}
+	return answer, nil
 }
 
 func readStream(stream io.Reader) (call.Answer, error) {

@@ -46,6 +46,10 @@ func (r *Router) accept(in *peer.Request) {
 		in.HandOver(fail(err))
 		return
 	}
+	g.req.Sender = ""
+	if g.req.Op.Pipeline() {
+		g.req.Sender = in.From
+	}
 	switch g.mode {
 	case locate:
 		g.slowly(func() (call.Answer, error) {
@@ -78,7 +82,7 @@ func (g *guest) consider(answer call.Answer, err error) {
 	}
 	g.relays.Inc()
 	g.slowly(func() (call.Answer, error) {
-		g.req.Patience = g.deadline - g.Peers.Now()
+		g.req.Patience, g.req.Sender = g.deadline-g.Peers.Now(), ""
 		return g.attempt(g.in.Context(), routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: g.deadline}, &g.req)
 	})
 }

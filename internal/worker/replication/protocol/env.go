@@ -89,14 +89,15 @@ type Event string
 
 // The events.
 const (
-	ColdOpen     Event = "cold_open" // took over a tenant that nobody held
-	Failover     Event = "failover"  // took over from a writer that had failed
-	Move         Event = "move"      // took over on request
-	Repair       Event = "repair"    // took over from itself, to change standbys
-	Regroup      Event = "regroup"   // the same, only to have a buddy in a stranger's place
-	Abandoned    Event = "abandoned" // gave up a takeover, to try again later
-	RefusedStale Event = "refused"   // refused a record, a confirmation or an attach from a superseded writer
-	Fenced       Event = "fenced"    // stopped writing, because a later lease exists
+	ColdOpen     Event = "cold_open"  // took over a tenant that nobody held
+	Failover     Event = "failover"   // took over from a writer that had failed
+	Move         Event = "move"       // took over on request
+	Repair       Event = "repair"     // took over from itself, to change standbys
+	Regroup      Event = "regroup"    // the same, only to have a buddy in a stranger's place
+	Abandoned    Event = "abandoned"  // gave up a takeover, to try again later
+	RefusedStale Event = "refused"    // refused a record, a confirmation or an attach from a superseded writer
+	Unfinished   Event = "unfinished" // turned to the writer for a delegated answer
+	Fenced       Event = "fenced"     // stopped writing, because a later lease exists
 )
 
 var (
@@ -106,6 +107,8 @@ var (
 	ErrUnavailable = errors.New("this worker can't open the tenant now")
 	// ErrStopped means that the tenure is over. What it hadn't committed may yet commit, or not.
 	ErrStopped = errors.New("this worker no longer writes the tenant")
+	// ErrUnfinished means that a delegated answer could not be proved. Its request may commit, or not.
+	ErrUnfinished = errors.New("neither this standby nor the writer could finish the wait for a commit")
 	// ErrBacklog means that too much is waiting for a disk, a standby or a checkpoint.
 	ErrBacklog = errors.New("the log's backlog is full")
 )

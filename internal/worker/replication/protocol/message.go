@@ -53,11 +53,20 @@ const (
 	NoReplica
 )
 
+// Between a standby that can't finish a delegated answer's wait, and the writer of Tenant under Lease (C8).
+const (
+	// Vouch asks for word once Base is committed. With OK, the lease must be confirmed too.
+	Vouch Kind = iota + NoReplica + 1
+	// Vouched answers the Vouch with that Round. Unless OK, the writer can't tell.
+	Vouched
+)
+
 // A Message travels between workers. See [Kind].
 type Message struct {
 	Kind      Kind
 	OK        bool
 	Unhurried bool // nothing waits for it, so it, its fsync and its answer may each wait for company
+	Delegated bool // the receiver will answer for these records, so their fsync is wanted, and its Ack may wait
 	Tenant    string
 	Lease     lease.Number
 	To, From  lease.ReplicaID
@@ -70,7 +79,7 @@ type Message struct {
 
 // Append encodes the message onto b.
 func (m *Message) Append(b []byte) []byte {
-	b = wire.Bool(wire.Bool(append(b, byte(m.Kind)), m.OK), m.Unhurried)
+	b = wire.Bool(wire.Bool(wire.Bool(append(b, byte(m.Kind)), m.OK), m.Unhurried), m.Delegated)
 	b = wire.Uint(wire.Bytes(b, m.Tenant), m.Lease)
 	b = wire.Fixed(wire.Fixed(b, m.To), m.From)
 	b = wire.Uint(appendPos(appendPos(b, m.Base), m.End), m.Round)
@@ -89,7 +98,7 @@ func (m *Message) Append(b []byte) []byte {
 func (m *Message) Decode(b []byte) error {
 	r := wire.NewReader(b)
 	*m = Message{
-		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Tenant: r.Text(), Lease: lease.Number(r.Uint()),
+		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Delegated: r.Bool(), Tenant: r.Text(), Lease: lease.Number(r.Uint()),
 		To: lease.ReplicaID(r.Fixed()), From: lease.ReplicaID(r.Fixed()),
 		Base: readPos(r), End: readPos(r), Round: r.Uint(), Directory: lease.DirectoryID(r.Uint()), Records: m.Records[:0],
 	}

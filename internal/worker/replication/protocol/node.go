@@ -37,6 +37,9 @@ type Node struct {
 	relying  []*Tenure // those that have had an answer waiting since the last tick
 	waiting  []*tenant // those that had a loss at the last review, or have had one since
 
+	unfinished  []unfinished // answers that were delegated to this worker
+	serialSyncs bool
+
 	locating map[string][]func(lease.Route, error) // by tenant, while its head is being read
 
 	log      logbook
@@ -175,6 +178,10 @@ func (n *Node) Receive(from string, m *Message) {
 		}
 	case Check:
 		n.onCheck(from, m)
+	case Vouch:
+		n.onVouch(from, m)
+	case Vouched:
+		n.onVouched(m)
 	case Fence:
 		n.onFence(from, m)
 	case Fetch:
@@ -198,6 +205,7 @@ func (n *Node) Synced(upTo Offset) {
 			n.ack(r, true)
 		}
 	}
+	n.finishStored()
 }
 
 func (n *Node) down(worker string) bool {
@@ -218,6 +226,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.env.Disk.Sync()
 	n.beat()
 	n.rouseSpares(lastTick)
+	n.tickUnfinished(lastTick)
 	n.review()
 	n.tickTakeovers()
 }
@@ -236,6 +245,7 @@ func (n *Node) beat() {
 
 // Stop ends every tenure, ahead of the node's own end.
 func (n *Node) Stop() {
+	n.finishIf(ErrUnfinished, func(unfinished) bool { return true })
 	for _, r := range n.replicas {
 		if r.tenure != nil {
 			r.tenure.Stop()

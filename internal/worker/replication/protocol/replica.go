@@ -58,8 +58,9 @@ type link struct {
 	closedAt    time.Duration // when the replica stopped being open
 	orphaned    bool          // the writer has said that it no longer writes
 	orphanedAt  time.Duration
-	unhurried   bool // every record that awaits its acknowledgement came unhurried
-	gapReported bool // the writer has been told what is missing
+	unhurried   bool       // every record that awaits its acknowledgement came unhurried
+	wanted      lease.TXID // the last that a delegated answer has waited for here
+	gapReported bool       // the writer has been told what is missing
 }
 
 func byLease(a, b *replica) int { return cmp.Compare(a.lease, b.lease) }

@@ -11,6 +11,9 @@ import (
 
 // firstStandby returns the one that commits count on. The tenure must have a standby.
 func (t *Tenure) firstStandby() *stream {
+	if slices.Contains(t.standbys, t.lead) && !t.node.fleet.slow[t.lead.node] {
+		return t.lead
+	}
 	if t.node.fleet.slow[t.standbys[0].node] {
 		return t.standbys[len(t.standbys)-1]
 	}
@@ -19,9 +22,15 @@ func (t *Tenure) firstStandby() *stream {
 
 // spare says whether the tenure can expect to commit without s.
 func (t *Tenure) spare(s *stream) bool {
-	first, log := t.firstStandby(), &t.node.log
-	return s != first && !t.node.fleet.slow[t.node.cfg.Name] && t.serving() && !first.lost && first.sent >= s.sent &&
-		t.node.now-log.progressAt <= TickInterval && first.watched && t.node.env.Health.Prompt(first.node)
+	first := t.firstStandby()
+	return s != first && first.sent >= s.sent && t.prompt(first)
+}
+
+// prompt says whether this worker and s can be expected to commit at once.
+func (t *Tenure) prompt(s *stream) bool {
+	n := t.node
+	return t.serving() && !n.fleet.slow[n.cfg.Name] && n.now-n.log.progressAt <= TickInterval &&
+		!s.lost && s.watched && n.env.Health.Prompt(s.node)
 }
 
 // rely has a waiting answer looked after, if a spare may be taking its time.
@@ -37,12 +46,13 @@ func (n *Node) Relying() bool {
 		n.relying[last].relying = false
 		n.relying = slices.Delete(n.relying, last, last+1)
 	}
-	return len(n.relying) > 0
+	return len(n.relying) > 0 || n.awaitsOwnDisk()
 }
 
 // Nudge calls on the spares of the tenures whose answers haven't moved since the last nudge. The caller
 // spaces its nudges by how long a commit should take. Without any, a tick does the same, but later.
 func (n *Node) Nudge() {
+	n.nudgeUnfinished()
 	n.rouseSparesOf(func(t *Tenure) bool { return t.nudged })
 	for _, t := range n.relying {
 		t.nudged = true

@@ -63,10 +63,10 @@ func (n *Node) onAppend(from string, m *Message) {
 	if r == nil {
 		return
 	}
-	if r.unhurried && !m.Unhurried {
-		n.env.Disk.Sync()
+	if m.Delegated || r.wanted > r.last() || r.unhurried && !m.Unhurried {
+		defer n.env.Disk.Sync()
 	}
-	r.unhurried = m.Unhurried && (r.unhurried || r.synced == r.last())
+	r.unhurried = (m.Unhurried || m.Delegated) && (r.unhurried || r.synced == r.last())
 	switch {
 	case m.Base.TXID > r.last():
 		if !r.gapReported || len(m.Records) == 0 {

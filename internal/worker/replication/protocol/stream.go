@@ -36,16 +36,18 @@ func (t *Tenure) standby(node string) *stream {
 
 func (t *Tenure) tell(s *stream, m Message) bool {
 	m.Lease, m.To, m.From = t.own.lease, s.replica, t.own.id
-	s.unhurried = s.unhurried || m.Unhurried
+	s.unhurried = s.unhurried || m.Unhurried || m.Delegated
 	return t.node.send(s.node, m)
 }
 
-func (t *Tenure) ship(s *stream, records [][]byte, unhurried bool) {
+// ship sends the records in m, which are the next that s lacks.
+func (t *Tenure) ship(s *stream, m Message) {
 	if s.acked == s.sent {
 		s.busyAt = t.node.now
 	}
-	if t.tell(s, Message{Kind: Append, Unhurried: unhurried, Base: t.own.at(s.sent), Records: records}) {
-		s.sent += lease.TXID(len(records))
+	m.Kind, m.Base = Append, t.own.at(s.sent)
+	if t.tell(s, m) {
+		s.sent += lease.TXID(len(m.Records))
 	}
 }
 
@@ -68,9 +70,9 @@ func (t *Tenure) catchUp(s *stream) {
 		case s.sent != after || after < own.base.TXID || len(payloads) == 0:
 			t.catchUp(s)
 		case len(payloads) < len(refs):
-			t.ship(s, payloads, false)
+			t.ship(s, Message{Records: payloads})
 		default:
-			t.ship(s, append(payloads, tail.payloads...), false)
+			t.ship(s, Message{Records: append(payloads, tail.payloads...)})
 		}
 	})
 }

@@ -156,7 +156,7 @@ func (k *takeover) renew(t *Tenure) {
 	unrivalled := !t.doubted || k.lease == old.lease+1 // its own claim may have raised the doubt
 	byChoice := t.hasty || t.regrouping && !t.short()  // and not because a standby failed
 	t.swapping = unrivalled && t.allFit() && byChoice
-	t.floor = max(t.floor, t.committed)
+	t.retire()
 	event := Repair
 	if t.regrouping && t.swapping {
 		event = Regroup

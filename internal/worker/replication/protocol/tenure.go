@@ -32,6 +32,9 @@ type Tenure struct {
 	reopens   lease.Version // of the cold head that its first is conditional on, if any (T7)
 	served    bool          // some head of this tenure has been settled
 	committed lease.TXID    // meaningless until served
+	delegated lease.TXID    // the last whose answer a standby may show, though it wasn't yet committed (C8)
+	expected  lease.TXID    // the last that some standby will acknowledge with no more asking
+	lead      *stream       // the standby that a record was last delegated to, if any
 	waiters   []waiter
 	stuckAt   time.Duration // when the waiters last moved
 	relying   bool          // it is in Node.relying
@@ -42,11 +45,16 @@ type Tenure struct {
 	doubted          bool // there is a sign that someone else has claimed the tenant
 }
 
-// A waiter is an answer that is held until txid is committed and round is confirmed.
+// A waiter is an answer that is held until txid is committed and round is confirmed, or until all that
+// is left of that is its delegate's part.
 type waiter struct {
-	txid  lease.TXID
-	round uint64
-	done  func(error)
+	txid    lease.TXID
+	confirm bool
+	round   uint64
+	done    func(error)
+
+	delegate  *stream
+	condition *lease.Condition
 }
 
 // Tenant returns the tenant's name.
@@ -83,7 +91,10 @@ func (t *Tenure) Refs(after, upTo lease.TXID) ([]Ref, error) {
 }
 
 // Append gives the next record to the writer's own replica, and then to its standbys (C1).
-func (t *Tenure) Append(txid lease.TXID, payload []byte) error {
+func (t *Tenure) Append(txid lease.TXID, payload []byte) error { return t.AppendFor("", txid, payload) }
+
+// AppendFor is Append for a record whose answer will go to [Tenure.Delegate] with that worker's name.
+func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error {
 	switch {
 	case t.own == nil || t.closing:
 		return ErrStopped
@@ -94,13 +105,21 @@ func (t *Tenure) Append(txid lease.TXID, payload []byte) error {
 	case !t.node.log.hasRoom(7) || txid > max(t.committed, t.floor)+maxWaiting:
 		return ErrBacklog
 	}
-	before := t.own.end()
+	before, delegate := t.own.end(), t.delegate(worker)
+	if delegate != nil {
+		t.lead = delegate
+	} else {
+		t.expected = txid
+	}
 	t.node.log.take(t.own, payload)
 	records := [][]byte{payload}
 	for _, s := range t.standbys {
-		if s.replica != 0 && s.sent == before.TXID {
-			t.ship(s, records, t.spare(s))
-		} else if s.reading != nil {
+		switch {
+		case s == delegate:
+			t.ship(s, Message{Delegated: true, Unhurried: t.node.serialSyncs, Records: records})
+		case s.replica != 0 && s.sent == before.TXID:
+			t.ship(s, Message{Unhurried: t.spare(s), Records: records})
+		case s.reading != nil:
 			s.reading.offer(txid, payload)
 		}
 	}
@@ -113,25 +132,27 @@ func (t *Tenure) Append(txid lease.TXID, payload []byte) error {
 // Await calls done once txid is committed (C4), or the tenure has stopped. With confirm, it also
 // waits for proof, obtained after this call, that no later lease can have served (C5).
 func (t *Tenure) Await(txid lease.TXID, confirm bool, done func(error)) {
+	t.await(waiter{txid: txid, confirm: confirm, done: done})
+}
+
+func (t *Tenure) await(w waiter) {
 	switch {
-	case t.own == nil || t.closing && confirm: // once a cold head is sent, no standby can vouch
-		done(ErrStopped)
+	case t.own == nil || t.closing && w.confirm: // once a cold head is sent, no standby can vouch
+		w.done(ErrStopped)
 		return
 	case len(t.waiters) >= maxWaiting:
-		done(ErrBacklog)
+		w.done(ErrBacklog)
 		return
 	}
-	w := waiter{txid: txid, done: done}
 	if fault.Off(fault.C4) {
 		w.txid = 0
 	}
-	if confirm && !fault.Off(fault.C5) {
-		t.asked++
-		w.round = t.asked
-		t.askConfirmation()
+	w.confirm = w.confirm && !fault.Off(fault.C5)
+	if w.delegate == nil {
+		t.ask(&w)
 	}
 	if t.satisfied(w) {
-		done(nil)
+		t.answer(w)
 		return
 	}
 	if len(t.waiters) == 0 {
@@ -141,8 +162,31 @@ func (t *Tenure) Await(txid lease.TXID, confirm bool, done func(error)) {
 	t.rely()
 }
 
+// ask sends for what the waiter needs of the standbys, and they wouldn't soon send by themselves.
+func (t *Tenure) ask(w *waiter) {
+	if w.txid > max(t.committed, t.expected) && t.serving() && len(t.standbys) > 0 {
+		t.expected = t.own.last()
+		t.probe(t.firstStandby())
+	}
+	if w.confirm {
+		t.asked++
+		w.round = t.asked
+		t.askConfirmation()
+	}
+}
+
 func (t *Tenure) satisfied(w waiter) bool {
+	if w.delegate != nil { // so the lease has a settled head
+		return w.txid <= max(t.committed, t.own.synced)
+	}
 	return t.served && w.txid <= t.committed && w.round <= t.confirmed
+}
+
+func (t *Tenure) answer(w waiter) {
+	if w.delegate != nil {
+		t.handOut(w)
+	}
+	w.done(nil)
 }
 
 // quorum returns the last txid that two members have on disk (C3).
@@ -169,7 +213,7 @@ func (t *Tenure) release() {
 			return false
 		}
 		t.stuckAt, t.nudged = t.node.now, false
-		w.done(nil)
+		t.answer(w)
 		return true
 	})
 }
