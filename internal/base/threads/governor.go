@@ -8,7 +8,7 @@ import (
 const (
 	// A process that uses less than idleLoad of a core takes its samples rarely, since they would be most of its work.
 	sampleEvery, idleSampleEvery = 25 * time.Millisecond, 200 * time.Millisecond
-	idleLoad                     = 0.02
+	idleLoad                     = 0.05
 	// memory is about how long the use of the cores is averaged over.
 	memory = 250 * time.Millisecond
 	// Threads are given up once fewer would have done for quietFor, even with slack times the load.
@@ -54,7 +54,7 @@ func (g *governor) threads() int {
 }
 
 func (g *governor) sampleEvery() time.Duration {
-	if g.load < idleLoad && g.threads() == 1 {
+	if g.load < idleLoad {
 		return idleSampleEvery
 	}
 	return sampleEvery
