@@ -3,7 +3,6 @@ package tenant
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/call"
@@ -11,9 +10,6 @@ import (
 
 // attemptPool has the pipelines that were answered. Nothing refers to one after that.
 var attemptPool sync.Pool
-
-// inline says that a request is running on the goroutine that read it.
-var inline atomic.Bool
 
 // Start implements [call.Starter].
 func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
@@ -28,12 +24,6 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	}
 	a.Request, a.host, a.caller, a.done = req, h, ctx, done
 	a.arrived, a.allowance = now, allowance{deadline: now.Add(req.Patience)}
-	// An experiment: a request that blocks here would hold up all that its connection carries.
-	if req.Op.Pipeline() && !h.Opening(req.Tenant) && inline.CompareAndSwap(false, true) {
-		defer inline.Store(false)
-		a.serve()
-		return
-	}
 	h.crew.Go(a)
 }
 
