@@ -20,20 +20,38 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 	v.Unable = t.Vitals().Unable
 	v.Syncs = float64(t.own[Disk].count) / length.Seconds()
 	v.Wait[CPU], v.Wait[Disk] = t.own[CPU].take(fewestSamples), t.own[Disk].take(fewestSamples)
-	var links []time.Duration
+	v.Wait[Links] = t.takeLinks()
+	t.vitals.Store(&v)
+}
+
+// takeLinks returns the round trip to the slowest other failure domain, but for a quarter that may be slow
+// themselves. It needs the mutex.
+func (t *Table) takeLinks() time.Duration {
+	last, domains := t.Vitals().Wait[Links], map[string]waits{}
 	for node, p := range t.peers {
 		enough := p.roundTrips.count >= fewestSamples
 		p.link = cmp.Or(p.roundTrips.take(1), p.link)
 		strainedEnd := p.told.Busy > strained // it would be slow over any link
-		if enough && !strainedEnd && t.domainOf(node) != t.domainOf(t.self) {
-			links = append(links, p.link)
+		if !enough || strainedEnd || t.domainOf(node) == t.domainOf(t.self) {
+			continue
 		}
+		link := p.link
+		if last > 0 && p.told.Wait[Links] > slowFactor*last+slowExcess { // the far end takes the blame
+			link = min(link, last)
+		}
+		domain := domains[t.domainOf(node)]
+		domain.add(link)
+		domains[t.domainOf(node)] = domain
 	}
-	if len(links) > 1 { // with one link, either end may be the slow one
-		slices.Sort(links)
-		v.Wait[Links] = links[2*len(links)/3-1] // the slowest, but for a third whose far ends may be slow
+	if len(domains) < 2 {
+		return 0 // either end may be the slow one
 	}
-	t.vitals.Store(&v)
+	var links []time.Duration
+	for _, domain := range domains {
+		links = append(links, domain.take(1))
+	}
+	slices.Sort(links)
+	return links[len(links)-1-max(len(links)/4, 1)]
 }
 
 // Vitals returns this process's latest. The pointer changes whenever they do.

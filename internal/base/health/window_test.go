@@ -46,3 +46,23 @@ func FuzzVitals(f *testing.F) {
 		}
 	})
 }
+
+func TestSlowMachinesAreNotOurSlowLinks(t *testing.T) {
+	table := New("a", func(node string) string { return node[:1] })
+	window := func(roundTrips map[string]time.Duration) time.Duration {
+		for node, roundTrip := range roundTrips {
+			for range fewestSamples {
+				table.Answered(node, roundTrip, 0)
+			}
+		}
+		table.EndWindow(Vitals{}, Window)
+		return table.Vitals().Wait[Links]
+	}
+	if got := window(map[string]time.Duration{"b1": ms, "b2": ms, "c1": 30 * ms, "c2": 30 * ms, "c3": 30 * ms}); got != ms {
+		t.Errorf("with three workers on one slow machine: %v", got)
+	}
+	table.Told("c1", well.with(func(v *Vitals) { v.Wait[Links] = 30 * ms }), 0)
+	if got := window(map[string]time.Duration{"b1": ms, "c1": 30 * ms, "d1": 30 * ms}); got != ms {
+		t.Errorf("with a second slow machine, once the first has said so: %v", got)
+	}
+}
