@@ -14,6 +14,8 @@ const (
 	tolerance  = 1.2 // times the fair share
 	minCommits = 50  // per second: a smaller excess isn't worth a move
 	minTenants = 16
+	// A worker with less of its share of tenants is starved, as a new or a recovered one is.
+	starvedBelow = 0.7
 
 	// Shares of a worker's cores. One that is strained sheds whatever its commits, since reads cost
 	// CPU too, and one that is busy takes nothing.
@@ -71,6 +73,7 @@ func (p *Planner) Plan(workers []Worker) (orders []Order) {
 type share struct {
 	Worker
 	fairCommits, fairTenants float64
+	starved                  bool // it takes from several workers in a round, however little each can spare
 	giving                   bool // under an earlier rule, so what it will have left is unknown
 }
 
@@ -107,8 +110,7 @@ func propose(workers []Worker) (orders []Order) {
 	return orders
 }
 
-// apply gives each worker at most one order, and counts what it sends. A worker that lacks more tenants
-// than one order brings takes from several.
+// apply gives each worker at most one order, and counts what it sends.
 func (r rule) apply(shares []*share) (orders []Order) {
 	slices.SortStableFunc(shares, func(a, b *share) int { return cmp.Compare(r.rank(b), r.rank(a)) })
 	free := slices.DeleteFunc(slices.Clone(shares), func(s *share) bool { return s.giving })
@@ -123,7 +125,7 @@ func (r rule) apply(shares []*share) (orders []Order) {
 			o.From, o.To = from.Name, to.Name
 			orders, from.giving = append(orders, o), true
 			to.expect(o, from)
-			if o.Tenants < maxTenants {
+			if o.Tenants == 0 || !to.starved {
 				free = slices.Delete(free, i, i+1)
 			}
 			break
@@ -138,7 +140,9 @@ func fairShares(workers []Worker) (shares []*share) {
 		commits, tenants, cores = commits+w.CommitsPerS, tenants+float64(w.OpenTenants), cores+w.Cores
 	}
 	for _, w := range workers {
-		shares = append(shares, &share{Worker: w, fairCommits: commits * w.Cores / cores, fairTenants: tenants * w.Cores / cores})
+		s := &share{Worker: w, fairCommits: commits * w.Cores / cores, fairTenants: tenants * w.Cores / cores}
+		s.starved = s.fairTenants >= minTenants && float64(w.OpenTenants) < starvedBelow*s.fairTenants
+		shares = append(shares, s)
 	}
 	return shares
 }
@@ -214,7 +218,7 @@ func evenCommits(from, to *share) Order {
 }
 
 func evenTenants(from, to *share) Order {
-	if float64(from.OpenTenants) < max(tolerance*from.fairTenants, from.fairTenants+minTenants) &&
+	if !to.starved && float64(from.OpenTenants) < max(tolerance*from.fairTenants, from.fairTenants+minTenants) &&
 		float64(to.OpenTenants) > min(to.fairTenants/tolerance, to.fairTenants-minTenants) {
 		return Order{}
 	}
@@ -227,7 +231,7 @@ func evenTenants(from, to *share) Order {
 	if cost := max(cpuPerTenant(from), cpuPerTenant(to)); cost > 0 {
 		count = min(count, (busy-to.use())*to.Cores/cost)
 	}
-	if count < minTenants/2 {
+	if count < 1 || count < minTenants/2 && !to.starved {
 		return Order{}
 	}
 	return Order{Tenants: int(count)}

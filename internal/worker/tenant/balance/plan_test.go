@@ -197,7 +197,7 @@ func BenchmarkPlan(b *testing.B) {
 
 // A slow machine's tenants go to its workers' buddies. Its probation takes 40 s of the promised two minutes.
 func TestAnEmptiedMachineIsRefilledWithinAMinute(t *testing.T) {
-	for _, c := range []struct{ workers, perDomain, tenants int }{{3, 1, 200}, {10, 1, 200}, {3, 1, 2000}, {10, 1, 2000}, {100, 1, 130}, {300, 3, 130}, {1000, 10, 130}} {
+	for _, c := range []struct{ workers, perDomain, tenants int }{{3, 1, 20}, {3, 1, 200}, {10, 1, 30}, {10, 1, 200}, {3, 1, 2000}, {10, 1, 2000}, {100, 1, 130}, {300, 3, 130}, {1000, 10, 130}} {
 		random := rand.New(rand.NewPCG(1, 1))
 		f := newFleet(make([][]float64, c.workers)...)
 		f.perDomain = c.perDomain
