@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"paddock/internal/base/timing"
@@ -10,10 +12,14 @@ import (
 // costs as much as a commit's. So while the main lane is seen to flow, a routine one shares a packet there.
 // If that lane stalls, one heartbeat is late, and the next takes its own.
 
-// ownLaneEvery keeps the heartbeats' connection open, so that no handshake is needed when things go wrong.
-const ownLaneEvery = 10 * time.Second
+const (
+	// beatWait is how long a heartbeat waits for company, before a flush may send it alone.
+	beatWait = timing.Heartbeat / 6
+	// ownLaneEvery keeps the heartbeats' connection open, so that no handshake is needed when things go wrong.
+	ownLaneEvery = 10 * time.Second
+)
 
-// Beat sends a routine heartbeat. It may wait for company until the next [Transport.FlushBeats]. The two are for one caller.
+// Beat sends a routine heartbeat. It may wait for company until a later [Transport.FlushBeats]. The two are for one caller.
 func (t *Transport) Beat(to string, heartbeat []byte) {
 	now, own := t.Now(), t.link(to, heartbeatLane)
 	c := t.link(to, mainLane).current.Load()
@@ -27,15 +33,15 @@ func (t *Transport) Beat(to string, heartbeat []byte) {
 
 // FlushBeats sends the heartbeats that have found no company.
 func (t *Transport) FlushBeats() {
-	for _, c := range t.beating {
+	now := t.Now()
+	t.beating = slices.DeleteFunc(t.beating, func(c *conn) bool {
 		c.mu.Lock()
-		if c.holdsBeat {
+		defer c.mu.Unlock()
+		if c.beatDue != 0 && now >= c.beatDue {
 			c.flush()
 		}
-		c.mu.Unlock()
-	}
-	clear(t.beating)
-	t.beating = t.beating[:0]
+		return now >= c.beatDue
+	})
 }
 
 func (c *conn) holdBeat(heartbeat []byte, now time.Duration) (held bool) {
@@ -45,6 +51,6 @@ func (c *conn) holdBeat(heartbeat []byte, now time.Duration) (held bool) {
 		return false
 	}
 	c.hold(header{typ: frameMessage, kind: Heartbeat}, [][]byte{heartbeat})
-	c.holdsBeat = true
+	c.beatDue = cmp.Or(c.beatDue, now+beatWait)
 	return true
 }

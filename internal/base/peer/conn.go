@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"time"
 
 	"paddock/internal/base/buffer"
 )
@@ -31,13 +32,14 @@ type conn struct {
 	counted     Traffic       // by [Transport.Traffic]
 	writing     sync.Mutex    // held from taking the queue until it is written
 
-	mu        sync.Mutex
-	cause     error         // why it closed
-	queue     *[]byte       // whole frames, or nil
-	due       bool          // the writer has been told of them
-	room      chan struct{} // if anyone waits: closed when it is worth looking again
-	pings     pings
-	holdsBeat bool // the queue has a heartbeat
+	mu      sync.Mutex
+	cause   error         // why it closed
+	queue   *[]byte       // whole frames, or nil
+	due     bool          // the writer has been told of them
+	room    chan struct{} // if anyone waits: closed when it is worth looking again
+	pings   pings
+	written bool          // since the last tick
+	beatDue time.Duration // if not 0, when the heartbeat in the queue is to go alone
 	twinning
 	pushing
 	lastCall uint32
@@ -261,11 +263,12 @@ func (c *conn) writeQueue() error {
 func (c *conn) takeQueue() *[]byte {
 	if c.queue != nil {
 		c.addPings()
+		c.written = true
 		c.link.t.metrics.writes.Inc()
 		c.link.t.metrics.sent.Add(float64(len(*c.queue)))
 	}
 	batch := c.queue
-	c.queue, c.due, c.holdsBeat = nil, false, false
+	c.queue, c.due, c.beatDue = nil, false, 0
 	c.activity.receiving.Store(false)
 	c.wakeWaiters()
 	return batch

@@ -70,6 +70,9 @@ func (t *Transport) watch() {
 		t.metrics.silences.Add(float64(t.Health().Review(t.Now())))
 		for _, c := range t.connections() {
 			err := c.tick()
+			if c.activity.idle == 1 {
+				expectReply(c.socket.raw)
+			}
 			if errors.Is(err, errStuck) {
 				t.log.Warn("replacing a connection", "peer", c.link.node, "error", err)
 			}
@@ -86,7 +89,10 @@ func (c *conn) tick() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.hectic, c.pushes = c.pushes > hecticPushes, 0
-	c.flush()
+	if !c.written { // on a busier connection, what is held will soon have company
+		c.flush()
+	}
+	c.written = false
 	c.seekTwin(now)
 	a := &c.activity
 	transferring := a.transferring.Swap(false)

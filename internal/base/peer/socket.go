@@ -26,6 +26,17 @@ func tuneSocket(_, _ string, socket syscall.RawConn) error {
 	return cmp.Or(controlErr, err)
 }
 
+// expectReply has the kernel leave the acknowledgement of the peer's next call to its reply. It stops
+// doing so whenever a connection falls quiet, and in a large fleet most calls come on quiet ones.
+func expectReply(conn net.Conn) {
+	socket, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return
+	}
+	// Neither fails unless the connection has closed.
+	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+}
+
 // socketTraffic returns the kernel's counts for one connection.
 func socketTraffic(conn net.Conn) (Traffic, error) {
 	socket, err := conn.(syscall.Conn).SyscallConn()

@@ -163,7 +163,7 @@ func (t *Transport) Send(to string, k Kind, parts ...[]byte) bool {
 	return t.send(to, k, parts, atOnce)
 }
 
-// SendUnhurried is like [Transport.Send], but the message waits up to 200 ms to share a packet with
+// SendUnhurried is like [Transport.Send], but the message waits up to 400 ms to share a packet with
 // whatever else goes to that peer.
 func (t *Transport) SendUnhurried(to string, k Kind, parts ...[]byte) bool {
 	return t.send(to, k, parts, withCompany)

@@ -109,7 +109,7 @@ func (k *worker) Send(to string, m protocol.Message) bool {
 	}
 	k.held[to] = append(k.held[to], func() { w.send(k.name, to, b, receive) })
 	if m.Unhurried {
-		k.after(w.upTo(200*time.Millisecond), func() { k.flush(to) })
+		k.after(w.upTo(400*time.Millisecond), func() { k.flush(to) })
 	} else {
 		k.flush(to)
 	}
