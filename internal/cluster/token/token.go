@@ -8,7 +8,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"strconv"
 	"strings"
@@ -22,6 +24,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/stack"
 )
 
 const (
@@ -67,14 +70,14 @@ type Authority struct {
 	secret []byte
 	ring   atomic.Pointer[Ring]
 	stored refresher
-	cache  *hint.Cache[[sha256.Size]byte, verified] // checking a signature costs as much as a commit
-	public *hint.Cache[int, ed25519.PublicKey]      // and deriving its key half as much again
+	cache  *hint.Cache[[sha256.Size]byte, verified] // checking a signature costs half as much as a commit
+	keys   *hint.Cache[int, ed25519.PrivateKey]     // and deriving its key as much again
 }
 
 // New returns an authority with the zero Ring. It calls refresh for the latest ring when it meets
 // an admin token that is newer than its own.
 func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority {
-	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize), public: hint.New[int, ed25519.PublicKey](maxKeys)}
+	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize), keys: hint.New[int, ed25519.PrivateKey](maxKeys)}
 	a.stored.read, a.stored.turn = refresh, make(chan struct{}, 1)
 	a.SetRing(Ring{})
 	return a
@@ -136,7 +139,7 @@ func (a *Authority) check(text []byte, ring *Ring) (Claims, error) {
 	v, ok := a.cache.Get(sum)
 	if !ok {
 		var err error
-		if v, err = a.verify(string(text)); err != nil {
+		if v, err = a.verifyAside(string(text)); err != nil {
 			return Claims{}, api.Errorf(api.Unauthorized, "the token is not valid for this cluster: %v", err)
 		}
 		a.cache.Put(sum, v)
@@ -167,6 +170,12 @@ func errRotated(ring *Ring) error {
 		"`paddock admin-token --generation %d` prints the current one", ring.Admin)
 }
 
+// verifyAside is verify, which needs twice the stack that a connection otherwise does.
+func (a *Authority) verifyAside(text string) (v verified, err error) {
+	stack.Aside(func() { v, err = a.verify(text) })
+	return v, err
+}
+
 func (a *Authority) verify(text string) (v verified, err error) {
 	if len(text) > maxLength {
 		return v, errors.New("it is too long")
@@ -183,26 +192,30 @@ func (a *Authority) verify(text string) (v verified, err error) {
 		return v, nil
 	}
 	var p payload
-	_, err = jwt.ParseWithClaims(text, &p, func(t *jwt.Token) (_ any, err error) {
-		id, _ := t.Header["kid"].(string)
-		v.number, err = strconv.Atoi(id)
-		return a.publicKey(v.number), err
-	}, jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(),
-		jwt.WithoutClaimsValidation()) // Check looks at the expiry each time
+	t, parts, err := jwt.NewParser(jwt.WithStrictDecoding()).ParseUnverified(text, &p) // Check looks at the expiry each time
 	if err != nil {
 		return v, err
+	}
+	id, _ := t.Header["kid"].(string)
+	if v.number, err = strconv.Atoi(id); err != nil {
+		return v, errors.New("it names no key")
+	}
+	if !a.signed(v.number, parts[0]+"."+parts[1], parts[2]) {
+		return v, jwt.ErrTokenSignatureInvalid
 	}
 	v.Claims, err = p.claims()
 	return v, err
 }
 
-func (a *Authority) publicKey(number int) ed25519.PublicKey {
-	key, ok := a.public.Get(number)
+// signed says whether the key made the signature. Ed25519 gives a message only one, and to make
+// that again takes under half as long as to verify it.
+func (a *Authority) signed(number int, message, signature string) bool {
+	key, ok := a.keys.Get(number)
 	if !ok {
-		key = signingKey(a.secret, number).Public().(ed25519.PublicKey)
-		a.public.Put(number, key)
+		key = signingKey(a.secret, number)
+		a.keys.Put(number, key)
 	}
-	return key
+	return hmac.Equal(base64.RawURLEncoding.AppendEncode(nil, ed25519.Sign(key, []byte(message))), []byte(signature))
 }
 
 func (p *payload) claims() (c Claims, err error) {
