@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
@@ -121,7 +122,7 @@ func (f *Files) node(ctx context.Context, im *Image, r ref) (node, error) {
 	if r.hash == 0 {
 		return emptyNode, nil
 	}
-	key := nodeKey{f.own.ID, r.hash}
+	key := nodeKey{f.ownerOf(im, r), r.hash}
 	if n := f.store.nodes.get(key); n != nil {
 		return n, nil
 	}
@@ -133,4 +134,12 @@ func (f *Files) node(ctx context.Context, im *Image, r ref) (node, error) {
 	n := slices.Clone(node(*buf).trimmed())
 	f.store.nodes.put(key, n)
 	return n, nil
+}
+
+// ownerOf returns whose node r is. One that lies wholly in a template's file is cached once for all its tenants.
+func (f *Files) ownerOf(im *Image, r ref) lease.TenantID {
+	if slot := r.places[0].slot(); len(r.pieces()) == 1 && slot < len(im.files) {
+		return f.owner(im.files[slot].file).ID
+	}
+	return f.own.ID
 }
