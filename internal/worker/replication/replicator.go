@@ -23,8 +23,10 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
 	"paddock/internal/worker/replication/wal"
@@ -119,6 +121,7 @@ func Start(cfg Config) (*Replicator, error) {
 		Reopens: cfg.Reopens,
 		Rand:    rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, &found, protocol.Offset(r.log.End()))
+	r.node.GiveWayTo(pace.Clients.Outcome)
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)
 	r.released = r.dispatch
@@ -264,10 +267,24 @@ func (r *Replicator) Route(tenant string) (route lease.Route) {
 	return route
 }
 
-// Status counts what the worker holds.
-func (r *Replicator) Status() (s Status) {
-	r.do(func() { s = r.node.Status() })
-	return s
+// Status counts what the worker holds. Ten thousand tenants take 10 ms, so it lets commits pass meanwhile.
+func (r *Replicator) Status() Status {
+	const step = 512
+	var census *protocol.Census
+	if !r.do(func() { census = r.node.Census() }) {
+		return Status{}
+	}
+	var line pace.Line
+	for more := true; more && r.do(func() { more = census.Count(step) }); {
+		line.Wait(time.Now().Add(timing.Hold))
+	}
+	return census.Status
+}
+
+// Inheritance returns about how many tenants this worker would take over, at most, if one other failed.
+func (r *Replicator) Inheritance() (tenants int) {
+	r.do(func() { tenants = r.node.Inheritance() })
+	return tenants
 }
 
 // Waiting returns the tenants that this worker knows to wait because of a [Loss].

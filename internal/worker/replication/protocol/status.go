@@ -40,39 +40,83 @@ type Status struct {
 
 // Status counts what the node holds. Its cost grows with the number of replicas.
 func (n *Node) Status() Status {
-	s := Status{
+	c := n.Census()
+	c.Count(len(c.left))
+	return c.Status
+}
+
+// A Census makes a [Status] in steps, between which the node goes on. It covers the tenants held at its start.
+type Census struct {
+	Status
+	node    *Node
+	left    []*replica
+	counted map[*tenant]bool
+}
+
+// Census starts one.
+func (n *Node) Census() *Census {
+	c := &Census{node: n, left: slices.Clone(n.replicas), counted: map[*tenant]bool{}, Status: Status{
 		Peers: n.env.Health.Partners(), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
 		Start: n.run, Needs: map[string]uint64{},
-	}
+	}}
 	for _, t := range n.waiting {
 		if t.loss != nil {
-			s.Waiting = append(s.Waiting, t.name)
+			c.Waiting = append(c.Waiting, t.name)
 		}
 	}
-	for _, r := range n.replicas {
-		for _, p := range r.partners {
-			if start, known := s.Needs[p.node]; !known {
-				s.Needs[p.node] = p.start
-			} else if start != p.start {
-				s.Needs[p.node] = 0
+	return c
+}
+
+// Count takes in up to so many more tenants, each as it is now, and says whether any are left.
+func (c *Census) Count(most int) (more bool) {
+	step := min(most, len(c.left))
+	for _, r := range c.left[:step] {
+		if t := r.tenant; !c.counted[t] {
+			c.counted[t] = true
+			for _, held := range t.replicas {
+				c.add(held)
 			}
-		}
-		switch t := r.tenure; {
-		case t != nil:
-			s.Writing++
-			if t.served && len(t.standbys) == 0 {
-				s.Unprotected++
-			}
-		case r == r.tenant.newest():
-			s.StandingBy++
-		default:
-			continue
-		}
-		if slices.ContainsFunc(r.tenant.replicas, n.ailing) {
-			s.Repairing++
 		}
 	}
-	return s
+	c.left = c.left[step:]
+	return len(c.left) > 0
+}
+
+func (c *Census) add(r *replica) {
+	for _, p := range r.partners {
+		if start, known := c.Needs[p.node]; !known {
+			c.Needs[p.node] = p.start
+		} else if start != p.start {
+			c.Needs[p.node] = 0
+		}
+	}
+	switch t := r.tenure; {
+	case t != nil:
+		c.Writing++
+		if t.served && len(t.standbys) == 0 {
+			c.Unprotected++
+		}
+	case r == r.tenant.newest():
+		c.StandingBy++
+	default:
+		return
+	}
+	if slices.ContainsFunc(r.tenant.replicas, c.node.ailing) {
+		c.Repairing++
+	}
+}
+
+// Inheritance returns about how many tenants this worker would take over, at most, if one other failed.
+func (n *Node) Inheritance() int {
+	const looks = 512
+	stride, most, byWriter := len(n.replicas)/looks+1, 0, map[string]int{}
+	for i := 0; i < len(n.replicas); i += stride {
+		if r := n.replicas[i]; len(r.members) > 1 && r.members[1].Node == n.cfg.Name {
+			byWriter[r.writer] += stride
+			most = max(most, byWriter[r.writer])
+		}
+	}
+	return most
 }
 
 // ailing says whether the replica's lease is in need of a repair or a failover.
