@@ -6,6 +6,7 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/stack"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
@@ -69,6 +70,7 @@ type heads struct{ *Replicator }
 
 func callStorage[T any](r *Replicator, call func(context.Context) (T, error), done func(T, error)) {
 	go func() {
+		stack.Grow()
 		ctx, cancel := context.WithTimeout(r.ctx, timing.StorageCall)
 		defer cancel()
 		result, err := call(ctx)

@@ -77,6 +77,7 @@ type Host struct {
 
 	crew              *crew.Crew[*attempt]
 	opening           semaphore
+	waking            pace.Line // of tenants that are being taken over or opened
 	chores, migrating *queue
 	handovers         handovers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after

@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/stack"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/replication"
 )
@@ -81,6 +82,7 @@ func (a *attempt) take(ctx context.Context) (outcome, error) {
 }
 
 // wake does what the first requests of a tenure wait for: the lease, the data and the migrations.
+// Thousands of tenants may wake at once, so each of its two bursts of work waits for an idle thread.
 func (a *attempt) wake(ctx context.Context) error {
 	defer func(began time.Time) { a.trace.opening += time.Since(began) }(time.Now())
 	h := a.host
@@ -94,6 +96,7 @@ func (a *attempt) wake(ctx context.Context) error {
 		if route, moved := h.successors.Load(a.Tenant); moved {
 			return call.Elsewhere(*route.(*lease.Route))
 		}
+		h.waking.Wait(a.deadline)
 		_, err := h.replicator.Open(ctx, a.Tenant)
 		if errors.Is(err, replication.ErrNoTenant) { // that look may have begun before this request, and before a create
 			_, err = h.replicator.Open(ctx, a.Tenant)
@@ -102,6 +105,10 @@ func (a *attempt) wake(ctx context.Context) error {
 			return err
 		}
 		a.t = h.lookup(a.Tenant)
+	}
+	if a.t.data.Load() == nil {
+		h.waking.Wait(a.deadline)
+		stack.Grow()
 	}
 	if _, err := a.t.open(ctx); err != nil || !a.Op.SQL() {
 		return err

@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/stack"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
@@ -101,6 +102,7 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 			return nil, err
 		}
 		defer t.host.opening.release()
+		stack.Grow()
 		d, err := t.read(ctx)
 		t.host.metrics.opens.observe(start, err)
 		if err != nil && !ended(t.tenure) {

@@ -59,7 +59,7 @@ type Router struct {
 	watches sync.Pool
 	guests  sync.Pool
 	held    atomic.Int64
-	resting atomic.Int64 // watches, between two searches for a successor
+	crowd   crowd
 
 	forwards, relays, resends prometheus.Counter
 }
@@ -163,7 +163,7 @@ func (r *Router) Stranded(tenant string) bool {
 	if route.Writer == r.table.Self {
 		return false
 	}
-	return route.Writer == "" || !r.Peers.Reachable(route.Writer) || r.Peers.Health().Absent(route.Writer, timing.Silence/2, r.Peers.Now())
+	return route.Writer == "" || !r.Peers.Reachable(route.Writer) || r.Peers.Health().Absent(route.Writer, timing.Probe, r.Peers.Now())
 }
 
 // recall returns the route that this worker knows without asking another, if any.

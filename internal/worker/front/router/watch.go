@@ -2,21 +2,12 @@ package router
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/call"
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/front/router/routing"
-)
-
-// The attempts that wait for silent workers take their next steps about crowdGap apart, within
-// maxSpread. Thousands at the same moment would keep other tenants' requests from the cores.
-const (
-	crowdGap  = 400 * time.Microsecond
-	maxSpread = time.Second
 )
 
 // attempt sends the request to one worker, under a [routing.Watch] unless that is this one.
@@ -25,7 +16,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 		return r.Local.Serve(ctx, req)
 	}
 	w := r.newWatch()
-	w.caller, w.tenant, w.deadline = ctx, req.Tenant, a.Deadline
+	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
 	w.decider = r.table.NewWatch(a.Node, req, a.Route, r.Peers.Now(), a.Deadline)
 	w.timer.Reset(w.decider.FirstLook())
 	answer, err := r.forward(w.ctx, a.Node, a.Mode, req, a.Route)
@@ -35,7 +26,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	}
 	if w.over.CompareAndSwap(false, true) {
 		if err != nil && r.table.Peers.KnownLate(a.Node) { // the transport fails all its calls to a silent worker at once
-			ctxtime.Sleep(ctx, rand.N(1+spread(r.resting.Load(), (a.Deadline-r.Peers.Now())/2)))
+			r.crowd.Wait(r.due(a.Deadline))
 		}
 		unlink := context.AfterFunc(ctx, w.cancel)
 		return then(answer, func() { unlink(); w.cancel() }), err
@@ -54,6 +45,7 @@ type watch struct {
 	timer  *time.Timer
 
 	caller   context.Context
+	node     string
 	tenant   string
 	deadline time.Duration
 	decider  routing.Watch
@@ -73,31 +65,31 @@ func (r *Router) newWatch() *watch {
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
 	for !w.over.Load() {
+		if w.table.Peers.KnownLate(w.node) && !w.crowd.rest(w.ctx, w.due(w.deadline)) {
+			return
+		}
 		action := w.decider.Look(w.Peers.Now())
-		searched := action.Kind == routing.Locate
-		if searched {
+		if action.Kind == routing.Locate {
 			action = w.decider.Located(w.locate(action.Node, action.Time))
 		}
-		switch {
-		case action.Kind == routing.Trust:
+		switch action.Kind {
+		case routing.Trust:
 			<-w.ctx.Done()
 			return
-		case action.Kind == routing.GiveUp:
+		case routing.GiveUp:
+			w.crowd.announce()
 			if w.over.CompareAndSwap(false, true) {
 				w.cancel()
 			}
-		case searched:
-			time.Sleep(max(action.Time, spread(w.resting.Add(1), w.deadline-w.Peers.Now())))
-			w.resting.Add(-1)
 		default:
 			time.Sleep(action.Time)
 		}
 	}
 }
 
-// spread returns the time over which so many waiting attempts take a step, given the time that they have left.
-func spread(attempts int64, left time.Duration) time.Duration {
-	return max(0, min(time.Duration(attempts)*crowdGap, maxSpread, left))
+// due returns an attempt's deadline on the wall clock.
+func (r *Router) due(deadline time.Duration) time.Time {
+	return time.Now().Add(deadline - r.Peers.Now())
 }
 
 func (w *watch) locate(node string, wait time.Duration) (lease.Route, error) {

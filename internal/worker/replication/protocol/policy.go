@@ -88,10 +88,13 @@ func (n *Node) assess(t *tenant) (nd need, again bool) {
 			return none, false
 		}
 		n.answer(t, t.tenure, nil)
-		if t.tenure.wantsNewLease() {
-			return repair, false
+		switch {
+		case !t.tenure.wantsNewLease():
+			return none, false
+		case t.tenure.stranded():
+			return request, false
 		}
-		return none, false
+		return repair, false
 	case t.order != 0:
 		return move, false
 	case t.loss != nil:
@@ -275,4 +278,9 @@ func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
 		t.rival, t.rivalAt, t.rivalUntil = promised, n.now, n.now+timing.RivalTurn+n.jitter(timing.RivalTurn/2)
 	}
 	return n.now < t.rivalUntil
+}
+
+// stranded says whether answers wait for a tenure that has lost all its standbys.
+func (t *Tenure) stranded() bool {
+	return len(t.waiters) > 0 && len(t.standbys) > 0 && !slices.ContainsFunc(t.standbys, t.fit)
 }

@@ -6,30 +6,72 @@ import (
 
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 )
 
 // slots is how many takeovers may run at once, by need. Each need has its own, so that a tenant
 // with a request waiting never queues behind repairs, and repairs pause few tenants at a time.
 var slots = [...]int{repair: 32, failover: 128, request: 1024, move: 64}
 
-// eager is how many of those may have started since the last tick. Takeovers that end within a tick
+// windows bound how many of those may have started since the last tick. Takeovers that end within a tick
 // are bound by the CPU, and more of them at once would only delay other tenants' commits. Those that
 // take longer are waiting for storage, and make room for more.
-var eager = [...]int{repair: 8, failover: 8, request: 32, move: 64}
+var windows = [len(slots)]pace.Limits{
+	repair:   {Floor: 4, Usual: 8, Ceiling: 32},
+	failover: {Floor: 4, Usual: 8, Ceiling: 32},
+	request:  {Floor: 32, Usual: 32, Ceiling: 128},
+	move:     {Floor: 64, Usual: 64, Ceiling: 64},
+}
+
+// While requests crowd in for their tenants, and for rushLasts after, takeovers that nobody waits for run one
+// at a time. A repair holds its tenant's answers for two round trips, which are slow just then.
+const rushLasts = 250 * time.Millisecond
 
 var retries = backoff.Policy{First: 2 * TickInterval, Last: 4 * time.Second}
 
 // A schedule paces a worker's takeovers. Each tenant counts once, however many requests wait for
 // it, so a quiet tenant waits no longer than a hot one.
 type schedule struct {
-	queues  [len(slots)][]*tenant
-	counts  [len(slots)]int
-	young   [len(slots)]int // how many of counts started since the last tick
-	running []*takeover
-	later   []*tenant // to consider again at the next tick
+	queues    [len(slots)][]*tenant
+	counts    [len(slots)]int
+	young     [len(slots)]pace.Window // of those that started since the last tick
+	strain    func() pace.Outcome
+	rushUntil time.Duration
+	running   []*takeover
+	later     []*tenant // to consider again at the next tick
 }
 
-func (s *schedule) hasRoom(nd need) bool { return s.counts[nd] < slots[nd] && s.young[nd] < eager[nd] }
+// GiveWayTo has takeovers slow down while strain says that clients feel them.
+func (n *Node) GiveWayTo(strain func() pace.Outcome) { n.schedule.strain = strain }
+
+func (n *Node) window(nd need) *pace.Window {
+	w := &n.schedule.young[nd]
+	if w.Size() == 0 {
+		*w = pace.NewWindow(windows[nd])
+	}
+	return w
+}
+
+func (n *Node) hasRoom(nd need) bool {
+	s := &n.schedule
+	if nd < request && n.now < s.rushUntil && s.counts[nd] > 0 {
+		return false
+	}
+	return s.counts[nd] < slots[nd] && n.window(nd).Open(n.now)
+}
+
+// age takes a takeover out of its window.
+func (n *Node) age(k *takeover) {
+	if !k.young {
+		return
+	}
+	outcome := pace.Unfelt
+	if n.schedule.strain != nil {
+		outcome = n.schedule.strain()
+	}
+	k.young = false
+	n.window(k.need).Leave(n.now, n.now, outcome, len(n.schedule.queues[k.need]) > 0)
+}
 
 // A turn is a tenant's place in the schedule, and what earlier attempts have shown.
 type turn struct {
@@ -93,10 +135,13 @@ func (n *Node) consider(t *tenant) {
 			delete(n.tenants, t.name)
 		}
 	case n.now < t.notBefore: // a review will come first
-	case s.hasRoom(nd):
+	case n.hasRoom(nd):
 		n.start(t, nd)
 	case t.queued != nd:
 		t.queued, s.queues[nd] = nd, append(s.queues[nd], t)
+		if nd == request {
+			s.rushUntil = n.now + rushLasts
+		}
 	}
 }
 
@@ -105,7 +150,7 @@ func (n *Node) start(t *tenant, nd need) {
 	number := n.guess(t, nd)
 	t.takeover, t.queued, t.order = k, none, 0
 	n.schedule.counts[nd]++
-	n.schedule.young[nd]++
+	n.window(nd).Enter()
 	n.schedule.running = append(n.schedule.running, k)
 	if number != 0 {
 		k.claim(number)
@@ -119,9 +164,7 @@ func (n *Node) finish(k *takeover, rest time.Duration) {
 	s, t := &n.schedule, k.tenant
 	t.takeover, t.notBefore = nil, n.now+rest
 	s.counts[k.need]--
-	if k.young {
-		s.young[k.need]--
-	}
+	n.age(k)
 	n.admitQueued(k.need)
 	if t.tenure != nil {
 		t.tenure.publish() // a checkpoint may have waited for the claim
@@ -130,7 +173,7 @@ func (n *Node) finish(k *takeover, rest time.Duration) {
 }
 
 func (n *Node) admitQueued(nd need) {
-	for queue := &n.schedule.queues[nd]; len(*queue) > 0 && n.schedule.hasRoom(nd); {
+	for queue := &n.schedule.queues[nd]; len(*queue) > 0 && n.hasRoom(nd); {
 		first := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
 		if first.queued == nd {
@@ -163,9 +206,11 @@ func (n *Node) installed(t *tenant, well bool) {
 func (n *Node) tickTakeovers() {
 	s := &n.schedule
 	s.running = slices.DeleteFunc(s.running, func(k *takeover) bool { return !k.current() })
-	clear(s.young[:])
 	for _, k := range s.running {
-		k.young = false
+		n.age(k)
+	}
+	if len(s.queues[request]) > 0 {
+		s.rushUntil = n.now + rushLasts
 	}
 	for _, k := range s.running {
 		if k.current() {

@@ -1,0 +1,72 @@
+package pace
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// join puts a goroutine in a line that nobody serves yet, for each deadline.
+func join(l *Line, all *sync.WaitGroup, deadlines []time.Duration, turn func(time.Duration)) {
+	l.serving = true
+	start := time.Now()
+	for _, d := range deadlines {
+		all.Go(func() {
+			l.Wait(start.Add(d))
+			turn(d)
+		})
+	}
+	for waiting := 0; waiting < len(deadlines); runtime.Gosched() {
+		l.mu.Lock()
+		waiting = len(l.waiting)
+		l.mu.Unlock()
+	}
+}
+
+func TestTheEarliestDeadlineGoesFirst(t *testing.T) {
+	var l Line
+	var all sync.WaitGroup
+	went := make(chan time.Duration)
+	deadlines := []time.Duration{3 * time.Hour, time.Hour, 4 * time.Hour, 2 * time.Hour}
+	join(&l, &all, deadlines, func(d time.Duration) { went <- d })
+	for _, want := range slices.Sorted(slices.Values(deadlines)) {
+		l.release(1)
+		if got := <-went; got != want {
+			t.Errorf("%v went before %v", got, want)
+		}
+	}
+	if l.release(1) {
+		t.Error("the line is still being served")
+	}
+}
+
+func TestAPressingDeadlineHurriesTheLine(t *testing.T) {
+	var l Line
+	var all sync.WaitGroup
+	join(&l, &all, slices.Repeat([]time.Duration{time.Second}, maxTurns), func(time.Duration) {})
+	l.release(1)
+	if len(l.waiting) > 0 {
+		t.Fatalf("%d still wait", len(l.waiting))
+	}
+	all.Wait()
+}
+
+// With one thread, a goroutine that is woken has the thread before most of a crowd that was there first.
+func TestACrowdInLineLetsOthersPass(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const crowd = 2000
+	var l Line
+	var all sync.WaitGroup
+	turns := make(chan struct{}, crowd)
+	join(&l, &all, slices.Repeat([]time.Duration{time.Hour}, crowd), func(time.Duration) { turns <- struct{}{} })
+	go l.serve()
+	for range 10 {
+		<-turns
+	}
+	if ahead := len(turns); ahead > crowd/10 {
+		t.Errorf("%d of the crowd went ahead", ahead)
+	}
+	all.Wait()
+}
