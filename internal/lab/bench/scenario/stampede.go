@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/prefault"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/bench/office"
@@ -86,6 +89,7 @@ func (c Stampede) gather(ctx context.Context, s *stage, victim *devcluster.Node)
 }
 
 func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster.Node, network *partition.Network) error {
+	defer steadyGenerator()()
 	d, err := s.begin(bench.ViaAny)
 	if err != nil {
 		return err
@@ -96,6 +100,7 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	}
 	s.Open("hot", float64(hotRate*len(h.hot)), postToAny(ctx, d, h.hot))
 	s.Open("other", float64(len(h.others)), postToAny(ctx, bystanders, h.others))
+	s.Open("nothing", 500, func() load.Outcome { return load.Outcome{} })
 	h.offices.Offer(ctx, s.Site, s.Generator, c.OfficeRate)
 	if c.Fault != "cold" {
 		s.Open("quiet", float64(len(h.quiet))/8, postToAny(ctx, d, h.quiet))
@@ -129,6 +134,7 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	s.note("others' p99 before, ms", s.waits(1, settle-1, "other").P99)
 	s.atMost("others' p99 until all are served, ms", s.waits(settle, served, "other").P99, 25)
 	s.note("others' p99 until redundant, ms", s.waits(settle, end, "other").P99)
+	s.note("the generator's own share of that, ms", s.waits(settle, served, "nothing").P99)
 	s.atMost("redundant again after, s", repair.Seconds(), 30)
 	s.noFailures()
 	return h.offices.Audit(ctx, s.Site)
@@ -151,4 +157,14 @@ func (c Stampede) strike(s *stage, victim *devcluster.Node, network *partition.N
 		return network.Split([]string{victim.Name}, lost)
 	}
 	return func() {}
+}
+
+// steadyGenerator keeps this process's own memory out of the bystanders' waits, which would otherwise include
+// its collections and first touches for thousands of new connections. It returns what undoes that.
+func steadyGenerator() (undo func()) {
+	const room = 768 << 20
+	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(2*room)
+	(&prefault.Cursor{Step: room}).Touch(prefault.Of(make([]byte, room)))
+	runtime.GC()
+	return func() { debug.SetGCPercent(percent); debug.SetMemoryLimit(limit) }
 }
