@@ -57,6 +57,16 @@ from one process against three real coordinators of two threads each, on a busy 
 
 They held up to 820 MB between them. This is quadratic: at about 5,000 nodes, a start would need snapshots in place of events.
 
+**Renewals at a follower.** etcd passes each on to its leader over a new TLS connection: 440 handshakes a second at 1,000 nodes. We tried having
+every node attend the leader ("Try keeping every session at the coordinators' leader"). Two runs each, in turn, as above:
+
+| Sessions are | Steady, cores of each coordinator | A start, CPU-seconds of each |
+|---|---|---|
+| Spread | 0.24, 0.20, 0.19; 0.19, 0.18, 0.17 | 6.1, 5.5, 5.5; 4.7, 4.9, 4.3 |
+| At the leader | 0.22, 0.02, 0.02; 0.25, 0.02, 0.02 | 7.8, 0.9, 1.1; 7.9, 0.9, 1.2 |
+
+That halves the total, but the busiest coordinator gains nothing, takes half as long again over a burst of news, and its loss would move every session at once. They stay spread.
+
 **Idle workers.** With 3 workers or 300, an idle one holds 11 MB and uses 18 to 35 thousandths of a core, depending on
 how busy the machine is. That is wake-ups: 75 heartbeats a second each way, and the protocol's tick. It doesn't grow
 with the cluster, but 1,000 idle workers need about 20 cores.

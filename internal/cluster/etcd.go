@@ -17,8 +17,7 @@ type CoordinatorStatus struct {
 	Cluster uint64 `json:"cluster"` // the id of its etcd cluster, or 0 while it waits for one
 	Voters  int    `json:"voters"`
 	Serving bool   `json:"serving"` // it votes, and its cluster has a leader
-	Leads   bool   `json:"leads"`
-	Open    bool   `json:"open"` // it serves, and has finished forming: nodes may register
+	Open    bool   `json:"open"`    // it serves, and has finished forming: nodes may register
 }
 
 // ServeCoordinator has [AskCoordinator] answered by status.

@@ -68,7 +68,7 @@ func (s *session) run() {
 	}
 	failures, warnAt := 0, time.Now().Add(warnAfter)
 	for next := rand.N(len(servers)); ; next++ {
-		wasLive, err := s.attend(servers[next%len(servers)], failures < len(servers))
+		wasLive, err := s.attend(servers[next%len(servers)])
 		failures++
 		if wasLive {
 			failures, warnAt = 1, time.Now().Add(warnAfter)
@@ -88,11 +88,8 @@ func (s *session) run() {
 }
 
 // attend works with one server until that fails, or the node closes.
-//
-// A follower passes each renewal on to its leader over a new TLS connection. So a node first tries each
-// coordinator with leaderOnly, and settles for a follower if it can't reach the leader.
-func (s *session) attend(server string, leaderOnly bool) (wasLive bool, err error) {
-	if s.client, err = s.dial(server, leaderOnly); err != nil {
+func (s *session) attend(server string) (wasLive bool, err error) {
+	if s.client, err = s.dial(server); err != nil {
 		return false, err
 	}
 	defer s.client.Close()
@@ -113,7 +110,7 @@ func (s *session) attend(server string, leaderOnly bool) (wasLive bool, err erro
 	return true, err
 }
 
-func (s *session) dial(server string, leaderOnly bool) (*etcd.Client, error) {
+func (s *session) dial(server string) (*etcd.Client, error) {
 	if !slices.Contains(s.node.config.Etcd, server) {
 		status, err := AskCoordinator(s.node.ctx, s.node.peers, server)
 		if err != nil {
@@ -121,9 +118,6 @@ func (s *session) dial(server string, leaderOnly bool) (*etcd.Client, error) {
 		}
 		if !status.Open {
 			return nil, fmt.Errorf("%s has no quorum yet", server)
-		}
-		if leaderOnly && !status.Leads {
-			return nil, fmt.Errorf("%s doesn't lead", server)
 		}
 		server = status.Etcd
 	}

@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (c *coordinator) leading() float64 {
-	if c.status().Leads {
+	if s := c.server.Load(); s != nil && s.etcd.Server.Leader() == s.etcd.Server.MemberID() {
 		return 1
 	}
 	return 0

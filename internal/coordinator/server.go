@@ -178,7 +178,6 @@ func (s *server) status() cluster.CoordinatorStatus {
 		Etcd:    s.addr,
 		Cluster: uint64(etcd.Cluster().ID()),
 		Voters:  len(voters),
-		Leads:   etcd.Leader() == etcd.MemberID(),
 		Serving: etcd.Leader() != 0 && slices.Contains(voters, etcd.MemberID()) && closed(etcd.ReadyNotify()) && !closed(s.stopped()),
 	}
 }
