@@ -39,6 +39,7 @@ type logbook struct {
 	series              Offset        // of the latest series entry
 	unsynced            []unsynced    // by rising offset
 	progressAt          time.Duration // when the disk was last seen idle, or finished an fsync
+	busy                bool          // it has finished one since the last tick
 
 	// The log before releasable can go once it is synced up to releaseAfter, where the entries that
 	// replace it end.
@@ -69,11 +70,19 @@ func (l *logbook) write(header, payload []byte) Ref {
 	return l.writeUnhurried(header, payload)
 }
 
-// writeUnhurried leaves the entry for the fsync that the next write or tick asks for.
+// writeUnhurried leaves the entry for the fsync that the next write or [logbook.tick] asks for.
 func (l *logbook) writeUnhurried(header, payload []byte) Ref {
 	ref := l.disk.Write(header, payload)
 	l.header, l.end = header, ref.End()
 	return ref
+}
+
+// tick asks for an fsync of the unhurried entries, unless fsyncs come so often that they will soon share one.
+func (l *logbook) tick() {
+	if !l.busy {
+		l.disk.Sync()
+	}
+	l.busy = false
 }
 
 func (l *logbook) await(r *replica) {
@@ -141,6 +150,7 @@ func (l *logbook) read(refs []Ref, done func(payloads [][]byte)) {
 
 // sync notes the disk's progress, and returns the replicas that now have more on disk.
 func (l *logbook) sync(upTo Offset, now time.Duration) []*replica {
+	l.busy = l.busy || upTo > l.synced
 	l.synced, l.progressAt = max(l.synced, upTo), now
 	done := 0
 	for done < len(l.unsynced) && l.unsynced[done].offset <= upTo {

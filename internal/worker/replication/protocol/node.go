@@ -223,7 +223,7 @@ func (n *Node) Tick(now time.Duration) {
 	lastTick := n.now
 	n.now = now
 	n.ids.tick(now)
-	n.env.Disk.Sync()
+	n.log.tick()
 	n.beat()
 	n.rouseSpares(lastTick)
 	n.tickUnfinished(lastTick)
