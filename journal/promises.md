@@ -54,6 +54,8 @@ The proxy can't tell that from slow SQL, so the promise and the checker were fir
 
 **Three racing undeletes took 11 to 12 s**, once, on an S3 server so slow that other writes waited 5 s. Each step had a wait of its own, and they added up.
 Each undelete also began by claiming the name, to record the deletion, which undid the work of any rival that was ahead. It now claims only if that record is missing, and its waits share 9 s.
+The record is likewise settled by publishing it again, with no claim. With three rivals, one wins and the others get 409 within 4 s at 100 ms a call to S3. At 200 ms one wins and the others get 504 at 9 s, and at 500 ms all get 503.
+Scaling the wait for a rival to storage's latency gained nothing.
 
 **With `--concurrent`, two writes got 429 after 9 s**, once. A killed worker's clients had abandoned two transactions on one tenant, and each held
 the turn for 5 s, the second through a hot statement. Whoever dies with one transaction open usually has several, so the second now gets 1 s, and

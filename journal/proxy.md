@@ -25,7 +25,8 @@ Five workers of 3 cores, three stores and a generator, all on machines of their 
 | The Go client | 5.8, 6.0, 5.7 | 12.8, 40.5, 11.7 |
 | The proxy | 5.7, 5.5, 6.5 | 12.9, 11.3, 15.5 |
 
-The medians of the three are 5.8 and 12.8 for the Go client, and 5.7 and 12.9 for the proxy. Single runs differ by more than that.
+The medians of the three are 5.8 and 12.8 for the Go client, and 5.7 and 12.9 for the proxy. Single runs differ by more than that. On hosts that stole 15% of the time, the proxy's
+two extra wake-ups cost more: 0.2 to 1.4 ms at the median in six pairs of runs, and -0.3 to 4.0 ms at p99.
 
 ## CPU
 
@@ -39,10 +40,46 @@ The goal was 100 µs a request at 2,000 a second. The first version took 340 to 
 | 1 | 194 | 0.8 |
 
 A fixed single thread would cap a proxy that stands in for a load balancer, so `internal/base/threads` starts with one and doubles them when
-they are 65% busy (now [80%](light-load.md#threads)). On the separate machines it then took 128, 130 and 137 µs. What is left is flat. The kernel has 42 to 50%, most of that in the two
-sends, whose TCP processing and wake-ups count against the sender. fasthttp's parsing has 7%, allocation and collection 9%, and the watch on a
-silent worker 4%. Request bodies aren't pooled, on purpose: `net/http` may still be reading one after an attempt was given up, and would then send
-another tenant's bytes under this one's token.
+they are 65% busy (now [80%](light-load.md#threads)). On the separate machines it then took 128, 130 and 137 µs. What is left is flat. The kernel has half, most of that in the two
+sends, whose TCP processing and wake-ups count against the sender.
+
+**The host decides more than the code.** One build took 110 µs on a virtual machine, and 166 to 176 on the same one minutes later, when a sixth or more of its time was stolen. So
+two proxies ran at once on one machine, each with a random half of 4,000 requests a second, and only figures in one row compare.
+
+| Change | Before, µs | After | |
+|---|---|---|---|
+| Pooled bodies and answers, and a watch only for slow requests, on a starved host | 205, 208 | 175, 162 | Kept |
+| The same, with the throttle and the health table added, on a better one | 144, 146 | 139, 137 | |
+| Always one thread | 133 | 134 | No gain |
+| Sleeping 300 µs before each poll, to share wake-ups | 152 | 179 | Dropped |
+| A bare relay of bytes on one thread, in place of the proxy | 140 | 78 | The roofline |
+
+- **Memory.** A request allocated its body and its answer, and with collections so rare that memory was cold or never touched before. Page faults were 23% of one profile, and are now 2 to 4%.
+  Alone, in runs that weren't side by side, that gave 164 and 169 against 166 and 176. A body goes back to the pool only if `net/http` never had it. That may still be reading one after an attempt
+  was given up, and would then send another tenant's bytes under this one's token.
+- **The watch.** A context, a timer and three closures were 5% of the profile. A call on a shared connection now waits on one channel that all share, which closes every 250 ms.
+  Only those that it finds waiting get a watch.
+- **Sleeping** first looked like a gain, 110 to 84 µs, for 0.45 ms more at the median. That was the host changing between two runs. A sleep costs a wake-up too, and at this rate there
+  is less than one other for it to replace.
+
+So the goal is missed on busy hosts, where a relay that parses nothing already takes 78 µs. The other 60 are spread over some hundred functions that each run on cold caches: HTTP's parsing has 4%,
+allocation 4% and the hand-overs between goroutines 5%. One event loop with its own HTTP might halve that. It wasn't built, since it would be a second copy of the client's logic.
+
+## A lost machine
+
+A fleet's longest wait after a lost machine was 2.7 s, against 2.0 s after a pause. Our guess was this. The proxy left the silent writer after 1.25 s, for a random worker. If that was on the same machine, and no
+request had yet left it, it cost 1.25 s again. A resend now prefers a worker that was heard in the last second, and so after the loss. Requests that wait behind the first leave with it.
+
+Three workers of seven, all on one machine, were paused together, four times. The old proxy and the new each took 50 writes a second, side by side, with no error.
+
+| | Longest wait in each round, s | Mean of those over 0.5 s |
+|---|---|---|
+| Before | 2.49, 1.51, 2.47, 2.66 | 1.30 to 1.46 |
+| Now | 1.87, 1.69, 2.21, 2.66 | 1.00 to 1.32 |
+
+So a second wait is still possible. The logs of the last two rounds have it in the worker that gets the resend: it is told of the old writer, and waits 1.1 to 1.5 s for that too.
+
+A pick also used to take the first fit worker after a random one. With 24 unready workers in a row, the next got 25 shares. It is now uniform.
 
 ## A worker that has lost only its cluster
 
@@ -87,7 +124,14 @@ Under several faults a request took 18 s: a worker holds it for 9 s, and the pro
 - **Tell the worker what is left**, in `Paddock-Patience`. Chosen. Workers already pass that among themselves, and only the writer knows waiting from running.
 
 That leaves a worker that says nothing. A request that is unanswered at 9.8 s is running its SQL if its worker was heard just after it was sent, and again after
-its hold ended. Otherwise it gets 504. A resend goes as HTTP anyway, so the shared connections' frames didn't change.
+its hold ended. Otherwise it gets 504.
+
+| Paused, with a write waiting | Before, s | Now |
+|---|---|---|
+| The writer and a standby | 10.2 | 8.9 |
+| Every worker | 15.0 | 9.9 |
+
+A query of 19.6 s still got its answer.
 
 ## Times in the `database/sql` driver
 
