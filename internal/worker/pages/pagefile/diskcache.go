@@ -44,6 +44,7 @@ type diskCache struct {
 	file    *os.File
 	entries *os.File // see diskindex.go
 	limit   int      // slots
+	detour  detour
 
 	writing  sync.Mutex   // the kernel takes one write to a file at a time, and its waiters would spin
 	unsynced atomic.Int64 // chunks
@@ -113,9 +114,9 @@ func (c *diskCache) missing(key fileKey, at extent) extent {
 	return at
 }
 
-// write caches data, which starts at a chunk's start. If the disk refuses, it isn't cached.
+// write caches data, which starts at a chunk's start. If the disk refuses, or is being passed by, it isn't cached.
 func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
-	for len(data) > 0 && fault.Disk(fault.Write) == nil {
+	for len(data) > 0 && !c.detour.on.Load() && fault.Disk(fault.Write) == nil {
 		slots := c.reserve(min((len(data)+chunkSize-1)/chunkSize, writeChunks))
 		if len(slots) == 0 {
 			return

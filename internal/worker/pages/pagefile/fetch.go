@@ -75,11 +75,17 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 }
 
 func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool {
+	detour := &f.store.disk.detour
+	if detour.on.Load() {
+		return false
+	}
 	buf := buffer.Get(at.len())
 	defer buffer.Put(buf)
+	began := time.Now()
 	if !f.store.disk.read(f.key(id), at, *buf) {
 		return false
 	}
+	detour.note(time.Since(began)/time.Duration(1+at.len()/chunkSize), &f.store.latency)
 	if accept(*buf) != nil {
 		f.store.damaged.Inc()
 		f.store.disk.forget(f.key(id), at)

@@ -1,0 +1,34 @@
+package pagefile
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyADiskFarSlowerThanStorageIsPassedByAndOnlyForAWhile(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		storage time.Duration
+		reads   []time.Duration
+		want    bool
+	}{
+		"a slow disk":      {ms, []time.Duration{30 * ms, 30 * ms, 30 * ms, 30 * ms}, true},
+		"hiccups":          {ms, []time.Duration{30 * ms, 30 * ms, ms, 30 * ms, 30 * ms}, false},
+		"as slow a bucket": {20 * ms, []time.Duration{30 * ms, 30 * ms, 30 * ms, 30 * ms}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var d detour
+			for _, took := range c.reads {
+				d.note(took, &latency{quickest: c.storage})
+			}
+			if d.on.Load() != c.want {
+				t.Errorf("%s: the detour is on: %v", name, !c.want)
+			}
+			time.Sleep(detourFor + ms)
+			if d.on.Load() {
+				t.Errorf("%s: it doesn't end", name)
+			}
+		})
+	}
+}
