@@ -21,11 +21,12 @@ const (
 // nobody waits for. fasthttp itself doesn't notice until it next reads.
 type conn struct {
 	net.Conn
-	from   *listener
-	ctx    context.Context
-	cancel context.CancelFunc
-	body   Body        // of the current request
-	unread atomic.Bool // the last request's body wasn't read to its end
+	from     *listener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	body     Body        // of the current request
+	unread   atomic.Bool // the last request's body wasn't read to its end
+	handling atomic.Bool // its handler runs, and may read for further calls while some are under way
 
 	reads           atomic.Uint64 // begun, plus those ended: so it is odd during one
 	patience        time.Duration // of the next read
@@ -67,7 +68,9 @@ func Context(x *fasthttp.RequestCtx) context.Context { return connOf(x).ctx }
 
 func (c *conn) Close() error {
 	c.cancel()
-	c.from.open.Delete(c)
+	if _, open := c.from.open.LoadAndDelete(c); open {
+		<-c.from.places
+	}
 	if c.unread.Load() {
 		time.AfterFunc(lingerTime, func() { _ = c.Conn.Close() })
 		return nil

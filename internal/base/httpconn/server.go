@@ -34,6 +34,8 @@ type Config struct {
 	TLS    *tls.Config   // nil for plain HTTP
 	Idle   time.Duration // after which a quiet connection is closed; 0 for the default
 	Logger *slog.Logger
+	// Connections is how many clients it takes at once, up to MaxConnections, which 0 stands for. Further ones wait.
+	Connections int
 }
 
 // A Server serves HTTP/1.1.
@@ -64,9 +66,13 @@ func NewServer(config Config) *Server {
 
 // Serve answers requests until [Server.Shutdown].
 func (s *Server) Serve(l net.Listener) error {
-	clients := &listener{Listener: l, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout)}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
+	accepting, stopAccepting := context.WithCancel(ctx)
+	clients := &listener{
+		Listener: l, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout), closed: accepting.Done(), close: stopAccepting,
+		places: make(chan struct{}, min(cmp.Or(s.config.Connections, MaxConnections), MaxConnections)),
+	}
 	go clients.watch(ctx)
 	return s.http.Serve(clients)
 }
@@ -75,6 +81,9 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
 
 func (s *Server) handle(x *fasthttp.RequestCtx) {
+	c := connOf(x)
+	c.handling.Store(true)
+	defer c.handling.Store(false)
 	var err error
 	switch body := newBody(x); {
 	case asksForWebSocket(x):

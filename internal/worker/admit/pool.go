@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// FreeBody is the size up to which a body counts as part of its client's connection, and needs no claim.
+const FreeBody = 8 << 10
+
 // A Pool shares bytes among tenants, by the rule of [ledger]. It is safe for concurrent use.
 type Pool struct {
 	full   error
@@ -107,11 +110,14 @@ func (c *Claim) Keep(bytes int64) error {
 	switch after := p.used + bytes - c.bytes; {
 	case c.bytes > 0 && after <= p.size, p.tenants[c.tenant].held == c.bytes && after <= p.size+p.size/4:
 		p.set(c, bytes)
-	case !p.grow(c, bytes):
+	case bytes > max(p.size, keptOverdraft) || !p.grow(c, bytes):
 		return p.full
 	}
 	return nil
 }
+
+// keptOverdraft is how large a claim that stays long may be in any pool. It holds a transaction with a row of the largest size.
+const keptOverdraft = 80 << 20
 
 // Force sets c's size, for bytes that are already there.
 func (c *Claim) Force(bytes int64) {

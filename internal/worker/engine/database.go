@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,7 @@ func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limit
 // SetLimits applies to the requests that arrive from now on.
 func (d *Database) SetLimits(limits Limits) {
 	limits = limits.WithDefaults()
+	limits.MemoryBytes = min(limits.MemoryBytes, cmp.Or(d.engine.cfg.StatementMemory, limits.MemoryBytes))
 	d.limits.Store(&limits)
 }
 

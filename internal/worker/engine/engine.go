@@ -33,6 +33,10 @@ type Config struct {
 	// BusyMemory is for connections in use: half for running statements, and half for held streams.
 	// Idle ones get only what these leave of it. 2 GiB if zero.
 	BusyMemory int64
+	// StatementMemory, if set, is the most that any tenant's limit memory_bytes counts for.
+	StatementMemory int64
+	// Overdrawn, if set, hears how much more than BusyMemory the connections are about to take, whenever that may have changed.
+	Overdrawn func(bytes int64)
 	// LongWork, if set, hears when long statements begin to run, and when there are no more.
 	LongWork func(bool)
 	Metrics  prometheus.Registerer
@@ -110,6 +114,9 @@ func New(cfg Config) (*Engine, error) {
 	cfg.Memory, cfg.BusyMemory = cmp.Or(cfg.Memory, 256<<20), cmp.Or(cfg.BusyMemory, 2<<30)
 	if cfg.LongWork == nil {
 		cfg.LongWork = func(bool) {}
+	}
+	if cfg.Overdrawn == nil {
+		cfg.Overdrawn = func(int64) {}
 	}
 	e := &Engine{
 		cfg:     cfg,

@@ -115,8 +115,10 @@ func (r *run) keepCursor() (err error) {
 	return err
 }
 
-// makeRoom has idle connections give way to those in use.
+// makeRoom has idle connections give way to those in use, and then whatever else the worker can spare.
 func (e *Engine) makeRoom() {
 	left := e.cfg.BusyMemory - e.running.Used() - e.held.Used()
-	e.pool.Resize(min(e.cfg.Memory, max(left, e.cfg.BusyMemory/16)))
+	idle := min(e.cfg.Memory, max(left, e.cfg.BusyMemory/16))
+	e.pool.Resize(idle)
+	e.cfg.Overdrawn(max(idle-left, 0))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -129,6 +130,33 @@ func makeBlob(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 		return err
 	}
 	return holds(reply, 0)
+}
+
+// fillMemory takes nearly all that a small worker allows one tenant, and keeps part of it in a transaction.
+func fillMemory(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
+	const check = "SELECT length(hex(randomblob(15000000)) || '' ) + length(randomblob(30000000)) = 60000000"
+	reply, err := m.send(ctx, t, pipelineOf("", closeStream, check))
+	if err == nil {
+		err = holds(reply, 0)
+	}
+	if err == nil {
+		reply, err = m.send(ctx, t, pipelineOf("", "", "BEGIN TRANSACTION READONLY", "SELECT count(*), length(randomblob(30000000)) FROM entries"))
+	}
+	if err != nil {
+		return err
+	}
+	ctxtime.Sleep(ctx, m.dawdle()/4)
+	_, err = m.send(ctx, t, pipelineOf(fmt.Sprintf("%q", reply.Baton), closeStream, "COMMIT"))
+	return err
+}
+
+// dribble holds a connection, and most of a request of 60 KB, for a while. A worker that has too many may hang up.
+func dribble(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
+	err := storeDocument(ctx, t, m.Local.URLs()[0], 60e3, m.dawdle()/4)
+	if errors.Is(err, client.ErrOutcomeUnknown) || api.CodeOf(err) == api.BadRequest {
+		return api.Errorf(api.Overloaded, "the worker hung up")
+	}
+	return err
 }
 
 func buildIndex(ctx context.Context, m *monthEnd, t *bench.Tenant) error {

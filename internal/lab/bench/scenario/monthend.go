@@ -45,6 +45,8 @@ var burdens = map[string]burden{
 	"uploads":   {tenants: 1, requests: 14, size: 1e6, request: uploadSlowly},
 	"writes":    {tenants: 40, requests: 40, size: 1e6, request: storeLargeDocument},
 	"indexes":   {tenants: 100, requests: 100, size: 17e6, mustFinish: true, request: buildIndex},
+	"giants":    {tenants: 20, requests: 20, size: 1e6, request: fillMemory},
+	"crowd":     {tenants: 20, requests: 8000, size: 1e6, request: dribble},
 	"reports":   {tenants: 200, requests: 200, size: 3e6, spread: true, mustFinish: true, request: report(24)},
 }
 

@@ -16,6 +16,7 @@ import (
 	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
+	"paddock/internal/worker/admit"
 )
 
 const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
@@ -66,8 +67,13 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 	if err == nil {
 		err = s.Spool.Check(req.Tenant)
 	}
+	if err == nil && len(in.Body) > admit.FreeBody {
+		req.memory = s.SmallBodies.Claim(req.Tenant)
+		err = req.memory.Grow(int64(len(in.Body)))
+	}
 	req.body, req.resendable = append(req.body[:0], in.Body...), len(in.Key) > 0
 	if err != nil {
+		req.release()
 		answer, err := s.abort(req, call.PipelineV3, nil, err)
 		s.answerShared(slot, req.Tenant, answer, err)
 		return
@@ -78,6 +84,7 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 		req.Patience = in.Patience
 	}
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
+		req.release()
 		answer, err = s.conclude(req, answer, err)
 		s.answerShared(slot, req.Tenant, answer, err)
 		if err == nil {

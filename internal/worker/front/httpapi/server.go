@@ -41,14 +41,16 @@ type Config struct {
 	Migrations *migrate.Fleet
 	Audit      *audit.Log
 
-	Bodies   *admit.Pool // the memory for large SQL requests, while they are served
-	Spool    *admit.Pool // the disk for them and for large answers, while they travel
-	SpoolDir string
+	Bodies      *admit.Pool // the memory for large SQL requests, while they are served
+	SmallBodies *admit.Pool // the same for those of a few KB. It is apart, so that large ones can't get them refused
+	Spool       *admit.Pool // the disk for them and for large answers, while they travel
+	SpoolDir    string
 
-	TLS     *tls.Config   // nil for plain HTTP
-	Idle    time.Duration // after which a quiet connection is closed; 0 for the default
-	Metrics *prometheus.Registry
-	Logger  *slog.Logger
+	Connections int           // that it takes at once; 0 for the default
+	TLS         *tls.Config   // nil for plain HTTP
+	Idle        time.Duration // after which a quiet connection is closed; 0 for the default
+	Metrics     *prometheus.Registry
+	Logger      *slog.Logger
 }
 
 // A Server serves one worker's clients.
@@ -71,7 +73,9 @@ func New(cfg Config) *Server {
 		Name: "paddock_http_shared_calls", Help: "SQL requests under way on the Go client's shared connections.",
 	}, func() float64 { return float64(s.shared.Load()) })
 	s.routes()
-	s.http = httpconn.NewServer(httpconn.Config{Handle: s.dispatch, Refuse: s.refuse, TLS: cfg.TLS, Idle: cfg.Idle, Logger: cfg.Logger})
+	s.http = httpconn.NewServer(httpconn.Config{
+		Handle: s.dispatch, Refuse: s.refuse, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
+	})
 	return s
 }
 

@@ -27,7 +27,8 @@ const (
 	// spoolStep is how much of a body is claimed at a time. A client can't hold more by only announcing it.
 	spoolStep = 1 << 20
 	// bodyPatience is how long a body that has arrived may wait for memory. It counts as part of its travel.
-	bodyPatience = time.Minute
+	bodyPatience      = time.Minute
+	smallBodyPatience = time.Second
 )
 
 var errTooLarge = api.Errorf(api.TooLarge, "the request is over the limit request_bytes, which can't be raised above %d", api.MaxRequestBytes)
@@ -87,7 +88,7 @@ func (f *spoolFile) Close() error {
 	return f.file.Close()
 }
 
-// An upload is what a request's body holds. Both are nil for a small one.
+// An upload is what a request's body holds. Both are nil for one of up to [admit.FreeBody].
 type upload struct {
 	file   *spoolFile // has what follows the request's body, until that is whole
 	memory *admit.Claim
@@ -121,8 +122,16 @@ func (s *Server) readBody(ctx context.Context, req *sqlRequest, from *httpconn.B
 		return err
 	}
 	for len(req.body) <= admit.SmallBody {
+		if len(req.body) > admit.FreeBody && req.memory == nil {
+			if len(req.body)+from.Left() > admit.SmallBody {
+				break
+			}
+			if err := s.claimSmallBody(ctx, req, from); err != nil {
+				return err
+			}
+		}
 		req.body = slices.Grow(req.body, bytes.MinRead)
-		n, err := from.Read(req.body[len(req.body):cap(req.body)])
+		n, err := from.Read(req.body[len(req.body):min(cap(req.body), admit.SmallBody+1)])
 		req.body = req.body[:len(req.body)+n]
 		switch {
 		case errors.Is(err, io.EOF):
@@ -132,6 +141,20 @@ func (s *Server) readBody(ctx context.Context, req *sqlRequest, from *httpconn.B
 		}
 	}
 	return s.readLargeBody(ctx, req, from)
+}
+
+// claimSmallBody makes room for as much of the body as is read straight into memory.
+func (s *Server) claimSmallBody(ctx context.Context, req *sqlRequest, from *httpconn.Body) error {
+	size := admit.SmallBody
+	if from.Left() >= 0 {
+		size = min(size, len(req.body)+from.Left())
+	}
+	req.memory = s.SmallBodies.Claim(req.Tenant)
+	if err := req.memory.Await(int64(size), smallBodyPatience, ctx.Err); err != nil {
+		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", smallBodyPatience)
+	}
+	req.body = slices.Grow(req.body, size+bytes.MinRead-len(req.body))
+	return nil
 }
 
 func (s *Server) readLargeBody(ctx context.Context, req *sqlRequest, from *httpconn.Body) (err error) {
@@ -158,7 +181,7 @@ func (s *Server) readLargeBody(ctx context.Context, req *sqlRequest, from *httpc
 
 // fill copies a body's rest, which may have up to limit bytes.
 func (f *spoolFile) fill(from io.Reader, limit int64) (size int64, _ error) {
-	for room := make([]byte, 32<<10); ; {
+	for room := make([]byte, 16<<10); ; {
 		n, err := from.Read(room)
 		if _, err := f.Write(room[:n]); err != nil {
 			return size, diskError(err)
