@@ -73,10 +73,20 @@ type Request struct {
 	Body     []byte // valid only until the request has its answer
 	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
 	Room []byte
+	// Escort, if set, accounts for the memory of a large answer until whoever made the request has passed that on.
+	Escort Escort
 	// Sender, if set, is the worker that forwarded it, and will meet an answer's condition. It doesn't travel.
 	Sender string
 	// Throttled says that the client sends a request again if it is shed, and then sends fewer. It doesn't travel.
 	Throttled bool
+}
+
+// An Escort holds one claim on memory, for an answer. Each new one releases the last.
+type Escort interface {
+	// Keep takes over the claim under which the answer was made. It may be nil.
+	Keep(claim interface{ Release() })
+	// Reserve waits until there is memory for so many bytes in all of an answer that is arriving.
+	Reserve(ctx context.Context, bytes int) error
 }
 
 // A ForkOrder asks for a fork, unless a tenant has been created under the new name since the lease

@@ -34,11 +34,21 @@ func (t *Transport) Call(ctx context.Context, to string, k Kind, parts ...[]byte
 
 // CallInto is [Transport.Call] with memory that the reply may use.
 func (t *Transport) CallInto(ctx context.Context, room []byte, to string, k Kind, parts ...[]byte) ([]byte, error) {
+	return t.CallWithin(ctx, room, nil, to, k, parts...)
+}
+
+// A Budget is asked before a reply that comes in chunks takes so many bytes in all.
+type Budget interface {
+	Reserve(ctx context.Context, bytes int) error
+}
+
+// CallWithin is [Transport.CallInto] with a budget, which may be nil. While that waits, so does the handler.
+func (t *Transport) CallWithin(ctx context.Context, room []byte, budget Budget, to string, k Kind, parts ...[]byte) ([]byte, error) {
 	c, err := t.begin(ctx, room, to, k, parts)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.collect(ctx, room)
+	reply, err := c.collect(ctx, room, budget)
 	if err != nil {
 		c.abandon()
 		return nil, err
@@ -177,7 +187,7 @@ func (c *call) take() (chunk []byte, err error) {
 }
 
 // collect returns the whole reply. One that comes in chunks is gathered in room, if it fits.
-func (c *call) collect(ctx context.Context, room []byte) ([]byte, error) {
+func (c *call) collect(ctx context.Context, room []byte, budget Budget) ([]byte, error) {
 	var chunks [][]byte
 	for size := 0; size <= MaxBody; {
 		chunk, err := c.next(ctx)
@@ -191,6 +201,12 @@ func (c *call) collect(ctx context.Context, room []byte) ([]byte, error) {
 			return nil, err
 		}
 		chunks, size = append(chunks, chunk), size+len(chunk)
+		if budget == nil || size <= bulkBody {
+			continue
+		}
+		if err := budget.Reserve(ctx, 2*size); err != nil { // for the chunks, and for their sum
+			return nil, err
+		}
 	}
 	return nil, fmt.Errorf("the reply from %s is over the limit of %d bytes", c.conn.link.node, MaxBody)
 }

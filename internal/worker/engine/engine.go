@@ -58,6 +58,9 @@ type Request struct {
 	// Flush, if set, takes the leading chunks of a large cursor that only reads.
 	Flush func(chunk []byte, basis Basis) error
 
+	// Keep, if set, takes over the claim on memory under which a large answer was made.
+	Keep interface{ Keep(interface{ Release() }) }
+
 	task   admit.Task
 	tab    tab
 	memory *admit.Claim // nil until it needs one

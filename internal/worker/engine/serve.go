@@ -31,6 +31,7 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 		r.free()
 		if err == nil {
 			req.tab.bytes += int64(len(reply.body) - len(dst))
+			req.handOver(reply.body)
 			return reply.body, reply.Basis, nil
 		}
 		restart, ok := errors.AsType[*restartError](err)
@@ -39,6 +40,15 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 		}
 		req.tab.charge(&d.usage, d.engine.now())
 		need, req.tab.began = restart.bytes, false
+	}
+}
+
+// handOver leaves the claim with the answer, if that is what it is now needed for.
+func (req *Request) handOver(answer []byte) {
+	if req.Keep != nil && req.memory.Bytes() > 0 && 2*len(answer) > freeMemory {
+		req.memory.Force(min(req.memory.Bytes(), int64(cap(answer))))
+		req.Keep.Keep(req.memory)
+		req.memory = nil
 	}
 }
 

@@ -26,6 +26,10 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Concurrent: a.settings.Limits.Concurrent && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
 		Deadline:   a.deadline, Log: a, Flush: flush,
 	}
+	if a.Escort != nil && flush == nil {
+		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
+		a.sql.Keep = a.Escort
+	}
 	if a.Key.Class != receipt.None {
 		a.sql.Key = a.Key.ID[:]
 	}

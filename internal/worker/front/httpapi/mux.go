@@ -75,10 +75,10 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 	if err != nil {
 		req.release()
 		answer, err := s.abort(req, call.PipelineV3, nil, err)
-		s.answerShared(slot, req.Tenant, answer, err)
+		s.answerShared(slot, admit.Escort{Tenant: req.Tenant}, answer, err)
 		return
 	}
-	req.begin()
+	req.begin(s.Answers)
 	req.Throttled = true
 	if in.Patience < timing.Hold {
 		req.Patience = in.Patience
@@ -86,7 +86,8 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		req.release()
 		answer, err = s.conclude(req, answer, err)
-		s.answerShared(slot, req.Tenant, answer, err)
+		s.answerShared(slot, req.escort, answer, err)
+		req.escort = admit.Escort{}
 		if err == nil {
 			requestPool.Put(req)
 		}
@@ -97,7 +98,7 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 const _ = uint(mux.MaxCopied - answerRoom)
 
 // answerShared is writeAnswer and refuse for a shared connection. It never blocks.
-func (s *Server) answerShared(slot *mux.Slot, tenant string, a call.Answer, err error) {
+func (s *Server) answerShared(slot *mux.Slot, escort admit.Escort, a call.Answer, err error) {
 	s.shared.Add(-1)
 	out := mux.Answer{Status: http.StatusOK, Body: a.Body}
 	if err != nil {
@@ -108,14 +109,16 @@ func (s *Server) answerShared(slot *mux.Slot, tenant string, a call.Answer, err 
 		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
 	}
 	if len(out.Body) > smallAnswer {
-		go s.answerFromSpool(slot, tenant, out)
+		go s.answerFromSpool(slot, escort, out)
 	} else {
+		escort.Release()
 		slot.Answer(out)
 	}
 }
 
-func (s *Server) answerFromSpool(slot *mux.Slot, tenant string, out mux.Answer) {
-	body := s.spoolAnswer(tenant, out.Body)
+func (s *Server) answerFromSpool(slot *mux.Slot, escort admit.Escort, out mux.Answer) {
+	body := s.spoolAnswer(escort.Tenant, out.Body)
+	escort.Release()
 	defer body.Close()
 	out.Body = nil
 	slot.AnswerFrom(out, body)

@@ -27,8 +27,9 @@ const answerRoom = 2 << 10
 type sqlRequest struct {
 	call.Request
 	upload
-	body []byte
-	room [answerRoom]byte
+	escort admit.Escort
+	body   []byte
+	room   [answerRoom]byte
 
 	caller     caller
 	began      time.Time
@@ -36,7 +37,8 @@ type sqlRequest struct {
 }
 
 // begin readies a request that has been admitted and read.
-func (r *sqlRequest) begin() {
+func (r *sqlRequest) begin(answers *admit.Pool) {
+	r.escort, r.Escort = admit.Escort{Pool: answers, Tenant: r.Tenant}, &r.escort
 	r.Body, r.Room = r.body, r.room[:0]
 	r.began = time.Now()
 }
@@ -55,12 +57,14 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	req := requestPool.Get().(*sqlRequest)
 	answer, err := s.answerSQL(x, target, from, req)
 	if err != nil {
+		req.escort.Release()
 		return err
 	}
 	s.writeAnswer(x, api.ContentJSON, answer)
 	if answer.Rest == nil && len(answer.Body) > smallAnswer {
 		x.SetBodyStream(s.spoolAnswer(req.Tenant, answer.Body), len(answer.Body)) // fasthttp closes it
 	}
+	req.escort.Release()
 	switch {
 	case answer.Rest != nil:
 	case cap(req.body) > 2*admit.SmallBody:
@@ -90,7 +94,7 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	if err != nil {
 		return s.abortUnread(req, ops[target.Endpoint], from, err)
 	}
-	req.begin()
+	req.begin(s.Answers)
 	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
 	return s.conclude(req, answer, err)
 }

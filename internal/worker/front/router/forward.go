@@ -40,7 +40,7 @@ func (r *Router) forward(ctx context.Context, node string, m routing.Mode, req *
 func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route) (call.Answer, error) {
 	header := req.AppendHeader(append(make([]byte, 0, headerRoom), byte(m)))
 	if !streams(req.Op) {
-		reply, err := r.Peers.CallInto(ctx, req.Room, node, peer.Forward, header, req.Body)
+		reply, err := r.Peers.CallWithin(ctx, req.Room, req.Escort, node, peer.Forward, header, req.Body)
 		if err != nil {
 			return call.Answer{}, fmt.Errorf("no answer from %s: %w", node, err)
 		}

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/call"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/router/routing"
 )
 
@@ -22,6 +24,7 @@ type guest struct {
 	mode     routing.Mode
 	req      call.Request
 	deadline time.Duration // of a relay
+	escort   admit.Escort
 	served   func(call.Answer, error)
 }
 
@@ -50,6 +53,7 @@ func (r *Router) accept(in *peer.Request) {
 	if g.req.Op.Pipeline() {
 		g.req.Sender = in.From
 	}
+	g.req.Escort = &g.escort
 	switch g.mode {
 	case locate:
 		g.slowly(func() (call.Answer, error) {
@@ -97,6 +101,7 @@ func (g *guest) reply(answer call.Answer, err error) {
 		g.slowly(result(answer, err))
 		return
 	}
+	g.escort.Release()
 	g.in, g.req.Body = nil, nil
 	g.guests.Put(g)
 }
@@ -108,12 +113,16 @@ func result(answer call.Answer, err error) func() (call.Answer, error) {
 // slowly replies with what work returns, on a goroutine that may block.
 func (g *guest) slowly(work func() (call.Answer, error)) {
 	g.in.HandOver(func(in *peer.Request) error {
+		defer g.escort.Release()
 		answer, err := work()
 		reply := call.AppendReplyHeader(make([]byte, streamPrefix, headerRoom), answer, err)
 		if err != nil {
 			answer = call.Answer{}
 		}
 		if !streams(g.req.Op) {
+			if g.req.Op.Pipeline() {
+				defer buffer.Release(answer.Body)
+			}
 			return in.Reply(reply[streamPrefix:], answer.Body)
 		}
 		binary.LittleEndian.PutUint32(reply[1:], uint32(len(reply)-streamPrefix+len(answer.Body)))
