@@ -5,7 +5,11 @@ import (
 	"io"
 
 	"github.com/valyala/fasthttp"
+
+	"paddock/api"
 )
+
+var errEvicted = api.Errorf(api.Overloaded, "the server has as many connections as it can hold, and the request's body had stopped coming")
 
 // A Body is a request's. It may take any time, as long as it keeps moving. It fails if it is cut short,
 // where fasthttp's just ends. It is valid until the request's handler returns.
@@ -37,6 +41,9 @@ func (b *Body) Read(p []byte) (int, error) {
 	n, err := b.stream.Read(p)
 	b.conn.patience = idle
 	b.left -= n
+	if err != nil && b.left != 0 && b.conn.evicted.Load() {
+		return n, errEvicted
+	}
 	if errors.Is(err, io.EOF) {
 		if b.left > 0 {
 			return n, io.ErrUnexpectedEOF

@@ -79,6 +79,7 @@ func (l *listener) watch(ctx context.Context) {
 				c.cancel()
 			case reads%2 == 1 && excess > 0 && (!c.handling.Load() || c.unread.Load()):
 				excess--
+				c.evicted.Store(true)
 				s.endReading()
 			}
 		}

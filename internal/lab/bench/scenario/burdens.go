@@ -134,7 +134,7 @@ func makeBlob(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 
 // fillMemory takes nearly all that a small worker allows one tenant, and keeps part of it in a transaction.
 func fillMemory(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
-	const check = "SELECT length(hex(randomblob(15000000)) || '' ) + length(randomblob(30000000)) = 60000000"
+	const check = "SELECT length(hex(randomblob(15000000)) || '') + length(randomblob(30000000)) = 60000000"
 	reply, err := m.send(ctx, t, pipelineOf("", closeStream, check))
 	if err == nil {
 		err = holds(reply, 0)
@@ -153,7 +153,7 @@ func fillMemory(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 // dribble holds a connection, and most of a request of 60 KB, for a while. A worker that has too many may hang up.
 func dribble(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 	err := storeDocument(ctx, t, m.Local.URLs()[0], 60e3, m.dawdle()/4)
-	if errors.Is(err, client.ErrOutcomeUnknown) || api.CodeOf(err) == api.BadRequest {
+	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return api.Errorf(api.Overloaded, "the worker hung up")
 	}
 	return err

@@ -131,7 +131,9 @@ func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
 	m.Await(ctx, from)
 	busyCores := (m.Local.CPU() - cpu).Seconds() / float64(from)
 
+	cpu = m.Local.CPU()
 	took := m.burden(ctx)
+	cpu = m.Local.CPU() - cpu
 	to := m.Second() + 1
 	m.Await(ctx, to)
 
@@ -149,6 +151,8 @@ func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
 		idle := float64(m.cores()) - busyCores
 		done := float64(m.waits(0, math.MaxInt, "reports").Succeeded)
 		m.note("a report alone, s", alone.Seconds())
+		m.note("CPU for each report, s", (cpu.Seconds()-busyCores*took["reports"].Seconds())/done)
+		m.note("cores in use, %", 100*cpu.Seconds()/took["reports"].Seconds()/float64(m.cores()))
 		m.atLeast("reports' rate, % of what the idle cores allow", 100*done*alone.Seconds()/idle/took["reports"].Seconds(), 80)
 	}
 	m.logSeconds(from, to, "posting")

@@ -201,7 +201,12 @@ func (f *spoolFile) fill(from io.Reader, limit int64) (size int64, _ error) {
 	}
 }
 
-func unreadable(err error) error { return api.Errorf(api.BadRequest, "reading the request: %v", err) }
+func unreadable(err error) error {
+	if api.CodeOf(err) == api.Overloaded {
+		return err
+	}
+	return api.Errorf(api.BadRequest, "reading the request: %v", err)
+}
 
 func diskError(err error) error {
 	return api.Errorf(api.Unavailable, "this worker's disk can't hold a large request: %v", err)

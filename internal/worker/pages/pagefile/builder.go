@@ -3,6 +3,7 @@ package pagefile
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -80,6 +81,9 @@ func (s *stream) write(data []byte, compress codec) extent {
 		buffer.Release(old)
 	}
 	*s.buf = compress(*s.buf, data)
+	if len(*s.buf)/buffer.Piece != start/buffer.Piece {
+		runtime.Gosched() // a large file takes tens of milliseconds
+	}
 	return extent{uint32(start), uint32(len(*s.buf))}
 }
 
