@@ -149,9 +149,15 @@ func (w *worker) openData(context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
+	keeper := &keeper{budget: w.budget, lend: w.pages.Lend}
+	if tunesCollector() {
+		w.tasks.Go(func() { keeper.followHeap(w.ctx) })
+	}
+	w.node.Peers().LimitArrivals(w.budget.forwarded / 2)
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Secret), TempDir: temp,
-		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, LongWork: threads.LongWork, Metrics: w.Node.Metrics,
+		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: keeper.makeRoomForSQLite,
+		LongWork: threads.LongWork, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
 	}
@@ -184,7 +190,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 	w.router = router.New(router.Config{
 		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
 		Finish: w.replicator.Finish,
-		Clock: w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		Clock:  w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.followCluster()
 
@@ -203,6 +209,7 @@ func (w *worker) startChores(context.Context) error {
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
+	w.tasks.Go(func() { w.keepReserve(w.ctx) })
 	if w.Balance {
 		w.tasks.Go(func() {
 			slow.Run(w.ctx, slow.Config{
@@ -234,9 +241,11 @@ func (w *worker) serveClients(context.Context) error {
 			Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
 			Pages: w.pages, Retention: w.retention,
 		},
-		Bodies: w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
-		Spool:  w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: filepath.Join(w.Node.Dir, "temp"),
-		TLS: tlsConfig, Audit: events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		Bodies:      w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
+		SmallBodies: w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
+		Answers:     w.pool("answers", "worker's memory for large answers", w.budget.bodies),
+		Spool:       w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: filepath.Join(w.Node.Dir, "temp"),
+		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil), Audit: events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.

@@ -137,6 +137,9 @@ func (t *Task) awaitSlot(j *job, stop func() error) error {
 // maxThreadsPerSlot bounds the threads that are tied to tasks, since one that has stalled keeps its own.
 const maxThreadsPerSlot = 4
 
+// HasThread says whether the task is tied to a thread that gives way to others.
+func (t *Task) HasThread() bool { return t.untie != nil }
+
 func (t *Task) takeThread() {
 	c := t.cpu
 	if t.untie == nil && int(c.threads.Load()) < maxThreadsPerSlot*c.slots {

@@ -39,7 +39,9 @@ func (r *run) behind() bool {
 // bind attaches the connection to the run's snapshot, or without one to the pages' Writer.
 func (r *run) bind() error {
 	d := r.db
-	on := sqlite.Binding{Ctx: r.ctx, Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Version: r.version()}
+	on := sqlite.Binding{
+		Ctx: r.ctx, Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Task: &r.req.task, Version: r.version(),
+	}
 	switch w, o := d.pages.Writer(), r.tx.overlay; {
 	case r.snapshot == nil:
 		on.Pages, on.Draft = w, w

@@ -9,6 +9,7 @@ package sqlite
 import (
 	"container/list"
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,8 @@ type Binding struct {
 	TempBytes *atomic.Int64 // in the temporary files of all the tenant's connections
 	Session   *Session
 	Watcher   Watcher
-	Chance    Chance // nil leaves the time, random numbers and new rowids to SQLite
+	Task      interface{ HasThread() bool } // that the statements run as; may be nil
+	Chance    Chance                        // nil leaves the time, random numbers and new rowids to SQLite
 }
 
 // A Chance decides what would otherwise differ between two runs of the same statements.
@@ -83,6 +85,7 @@ type Conn struct {
 	stmts          stmtCache
 	statisticsRoom statisticsRoom
 	virtual        virtualState
+	progresses     uint8
 	pageRoom       []byte
 	row            []hrana.Value
 
@@ -141,6 +144,12 @@ func (h *host) Chance() core.Chance { return h.on.Chance }
 
 func (h *host) Progress() bool {
 	defer h.leash.tighten(h.leash.slacken())
+	// Go would let a neighbour's short request wait 10 ms for the core. On a thread of its own, the kernel
+	// interrupts the statement, and each call of Gosched would cost two switches between threads.
+	h.progresses++
+	if h.progresses%16 == 0 && (h.on.Task == nil || !h.on.Task.HasThread()) {
+		runtime.Gosched()
+	}
 	return (*Conn)(h).tick() == nil
 }
 

@@ -10,7 +10,6 @@
 package core
 
 import (
-	"runtime"
 	"strings"
 )
 
@@ -109,11 +108,6 @@ func (c *Conn) Memory() int64 { return int64(len(c.m.memory)) - int64(c.m.stackM
 func (c *Conn) AddressSpace() []byte { return c.m.memory[:MaxMemory] }
 
 func (m *machine) progress(int32) int32 {
-	// Go would let a neighbour's short request wait 10 ms for the core.
-	m.progresses++
-	if m.progresses%16 == 0 {
-		runtime.Gosched()
-	}
 	return bit((m.parsed.catalog == nil || !m.parsing()) && !m.host.Progress()) // a table is parsed whole or not at all
 }
 

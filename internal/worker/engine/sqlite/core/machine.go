@@ -25,10 +25,9 @@ type machine struct {
 	stackMark    int32 // the stack has never been below this
 	table        []any // what function pointers index
 
-	host       Host
-	db         int32 // the connection
-	files      []File
-	progresses uint8
+	host  Host
+	db    int32 // the connection
+	files []File
 
 	parsed   parsed
 	compiled Compiled // of the statement that is being prepared
