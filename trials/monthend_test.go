@@ -11,7 +11,7 @@ func TestMonthEndHurtsNobody(t *testing.T) {
 	const finished = `sorts: failed +≤ 0 +0\n.*indexes: failed +≤ 0 +0\n`
 	const unhurt = `failed requests +≤ 0 +0\n.*errors other than 429 +≤ 0 +0\n.*peak memory, MB +≤ 512 +[0-9.]+\ntakeovers +≤ 0 +0\nbooks +ok +ok\n`
 	devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(`(?s)`+finished+`.*`+unhurt,
-		"bench month-end --runs 1 --percent 2 --case blobs,snapshots,readers,uploads,writes,sorts,indexes")
+		"bench month-end --runs 1 --percent 2 --case giants,crowd,blobs,snapshots,readers,uploads,writes,sorts,indexes")
 }
 
 // The audit fails if a posting that was refused is there. Package admit tests who is refused, on fake time.
