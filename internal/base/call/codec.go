@@ -16,7 +16,7 @@ func (q *Request) AppendHeader(b []byte) []byte {
 	b = wire.Bytes(append(b, format, byte(q.Op)), q.Tenant)
 	b = wire.Bool(wire.Bool(b, q.Grant.Admin), q.Grant.ReadOnly)
 	b = wire.Uint(append(b, q.Grant.ID[:]...), q.Grant.Epoch)
-	return wire.Int(wire.Uint(wire.Uint(q.Key.Append(b), q.Seen), q.Meant), q.Patience)
+	return wire.Bool(wire.Int(wire.Uint(wire.Uint(q.Key.Append(b), q.Seen), q.Meant), q.Patience), q.Throttled)
 }
 
 // Decode sets all of the request but its room from a header and its body. The body points into b.
@@ -28,7 +28,7 @@ func (q *Request) Decode(b []byte) error {
 	copy(q.Grant.ID[:], r.Take(len(q.Grant.ID)))
 	q.Grant.Epoch = r.Uint()
 	q.Key, q.Seen, q.Meant = receipt.ReadKey(r), lease.Number(r.Uint()), lease.Number(r.Uint())
-	q.Patience, q.Body = time.Duration(r.Int()), r.Rest()
+	q.Patience, q.Throttled, q.Body = time.Duration(r.Int()), r.Bool(), r.Rest()
 	if !lease.ValidName(q.Tenant) {
 		r.Fail(wire.ErrMalformed)
 	}
@@ -40,7 +40,7 @@ func AppendReplyHeader(b []byte, a Answer, err error) []byte {
 	b = wire.Bool(append(b, format), err != nil)
 	if err != nil {
 		r := AsRefusal(err)
-		b = wire.Bytes(wire.Bytes(b, r.Code), r.Message)
+		b = wire.Bool(wire.Bytes(wire.Bytes(b, r.Code), r.Message), r.Shed)
 		return appendRoute(wire.Int(b, r.Clock), r.Route)
 	}
 	return appendRoute(appendCondition(wire.Uint(b, a.TXID), a.Condition), a.Route)
@@ -52,7 +52,7 @@ func DecodeReply(b []byte, expected lease.Route) (Answer, error) {
 	r := wire.NewReader(b)
 	r.Version("a forwarded answer", format)
 	if refused := r.Bool(); refused {
-		refusal := &Refusal{Code: api.Code(r.Text()), Message: r.Text(), Clock: r.Int(), Route: readRoute(r, expected)}
+		refusal := &Refusal{Code: api.Code(r.Text()), Message: r.Text(), Shed: r.Bool(), Clock: r.Int(), Route: readRoute(r, expected)}
 		if err := r.Close(); err != nil {
 			return Answer{}, err
 		}

@@ -17,7 +17,7 @@ type Refusal struct {
 	Message string
 	Route   lease.Route // with api.Unavailable: who writes the tenant instead, if that is known; with api.TenantNotFound: who writes a later one
 	Clock   int64       // with api.KeyExpired: a stamp that the tenant would accept now
-	Shed    bool        // as in api.Error. It speaks of one worker, so it doesn't travel to another
+	Shed    bool        // as in api.Error
 }
 
 // Refuse returns a refusal with a formatted message.

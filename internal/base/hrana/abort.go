@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"bytes"
 	"io"
 	"slices"
 
@@ -110,6 +111,9 @@ func ownError(code, message string) *Error { return &Error{Code: code, Message: 
 
 // leadingBaton returns the baton of a body that may be cut short or invalid after it.
 func leadingBaton(body []byte) []byte {
+	if !bytes.Contains(body, []byte("baton")) && !bytes.Contains(body, []byte(`\u`)) {
+		return nil // far sooner than by parsing it, which was most of what a refusal cost
+	}
 	d := decoder{scanner: scanner{in: body}}
 	d.word("\uFEFF")
 	for name := range d.fields {

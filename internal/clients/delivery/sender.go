@@ -46,7 +46,7 @@ type Sender struct {
 	config    Config
 	http      *http.Client
 	shared    sync.Map // *sharedConn, by writer's URL
-	throttles sync.Map // *throttle, by *picker.Worker
+	throttles sync.Map // *throttle, by way
 	workers   *picker.Picker
 	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
 }

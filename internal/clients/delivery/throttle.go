@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,7 +26,8 @@ const (
 	standingWait = 2 * time.Second
 	// So many requests may wait for each place, and at least so many in all. That holds a burst or a failover.
 	calmLength, leastCalmLength = 16, 1024
-	// While the worker sheds, a longer line than this would only hold memory, and make every answer late.
+	// Once the worker has shed for burstLasts, a longer line than this would only hold memory, and make every answer late.
+	burstLasts                    = 2 * time.Second
 	shortLength, leastShortLength = 4, 16
 )
 
@@ -44,11 +46,18 @@ type throttle struct {
 
 	mu             sync.Mutex
 	limit, resends float64
-	shedding       bool // until an answer comes calmAfter shedAt
-	shedAt         time.Time
+	shedding       bool      // until an answer comes calmAfter shedAt
+	since, shedAt  time.Time // when it first and last shed a request meanwhile
 }
 
-func (s *Sender) throttle(w *picker.Worker) *throttle {
+// A way has a throttle of its own. Requests that have to find their writer are slow and dear, and
+// must not take the places of those that go straight to it.
+type way struct {
+	worker *picker.Worker
+	direct bool
+}
+
+func (s *Sender) throttle(w way) *throttle {
 	t, ok := s.throttles.Load(w)
 	if !ok {
 		t, _ = s.throttles.LoadOrStore(w, newThrottle(2*s.config.MaxConns)) // as many again share a connection
@@ -64,7 +73,7 @@ func newThrottle(limit int) *throttle {
 
 func (t *throttle) size() gate.Size {
 	s := gate.Size{Limit: int(t.limit), Length: max(leastCalmLength, calmLength*int(t.most)), Span: slowAfter}
-	if t.shedding {
+	if t.shedding && t.shedAt.Sub(t.since) > burstLasts {
 		s.Length = max(leastShortLength, shortLength*s.Limit)
 	}
 	return s
@@ -88,7 +97,10 @@ func (t *throttle) served() {
 func (t *throttle) shed() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.shedding, t.shedAt = true, time.Now()
+	t.shedAt = time.Now()
+	if !t.shedding {
+		t.shedding, t.since = true, t.shedAt
+	}
 	t.resize(min(t.limit, float64(t.gate.Busiest())) - 1)
 	if t.resends < 1 {
 		return false
@@ -132,7 +144,7 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	if !r.Kind.sql() {
 		return s.attempt(ctx, w, r)
 	}
-	t := s.throttle(w)
+	t := s.throttle(way{w, w.URL == strings.TrimSuffix(r.Writer, "/")})
 	ticket, entered := t.gate.TryEnter()
 	if !entered {
 		patience := gate.MaxWait

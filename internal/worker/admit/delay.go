@@ -26,7 +26,9 @@ const (
 	// twice what was in use, and twice what the rate of commits would get through within the target.
 	restingLimit = 32
 
-	// rateMemory is about how long the rate of timely commits is averaged over.
+	// overloadLasts is how long after a cut the worker still counts as overloaded.
+	overloadLasts = 2 * time.Second
+	// rateMemory is about how long the rate of commits in calm times is averaged over.
 	rateMemory = 5 * time.Second
 	// A delay that outlasts trialRounds at trialShare of that rate is no queue of this worker's making.
 	// The worker then goes back to restoredShare of it, and tries again at each multiple of trialEvery.
@@ -50,7 +52,7 @@ type delayLaw struct {
 	samples [63]time.Duration
 
 	lowest   [2]time.Duration // delay in this basePeriod and the one before; 0 if there was none
-	rate     float64          // of commits a second, while they were timely
+	rate     float64          // of commits a second, in calm times
 	trial    int              // the rounds at trialShare so far
 	restored float64          // the least limit since a trial failed; 0 if none has
 }
@@ -77,7 +79,11 @@ func (l *delayLaw) endRound(busiest float64, now time.Duration) {
 	if step >= 1 {
 		length := max(now-l.began, 1).Seconds()
 		rate := float64(l.count) / length
-		l.rate += (rate - l.rate) * min(length/rateMemory.Seconds(), 1)
+		calmRate := rate
+		if now-l.cutAt < overloadLasts {
+			calmRate = 0 // the worker is at its limit, so a longer delay will be overload too
+		}
+		l.rate += (calmRate - l.rate) * min(length/rateMemory.Seconds(), 1)
 		earned := 2 * min(busiest, rate*l.target().Seconds())
 		l.limit, l.trial, l.restored = min(l.limit*step+1, max(earned, restingLimit)), 0, 0
 	} else {

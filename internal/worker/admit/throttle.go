@@ -71,7 +71,7 @@ func (t *Throttle) note(wait time.Duration) {
 func (t *Throttle) mayBypass(others int64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	calm := time.Duration(time.Now().UnixNano())-t.law.cutAt > time.Second
+	calm := time.Duration(time.Now().UnixNano())-t.law.cutAt > overloadLasts
 	return calm || float64(others) < bypassFactor*t.law.limit
 }
 

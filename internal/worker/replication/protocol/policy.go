@@ -275,9 +275,16 @@ func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
 		return false
 	}
 	if promised > t.rival { // a claim that reached one store is read only now and then
-		t.rival, t.rivalAt, t.rivalUntil = promised, n.now, n.now+timing.RivalTurn+n.jitter(timing.RivalTurn/2)
+		t.rival, t.rivalAt, t.rivalUntil = promised, n.now, n.now+k.rivalTurn()+n.jitter(timing.RivalTurn/2)
 	}
 	return n.now < t.rivalUntil
+}
+
+// rivalTurn is how long a rival needs from its claim to its head. In an overload each of those round trips
+// takes as long as this read did, and rivals that gave each other less would never finish.
+func (k *takeover) rivalTurn() time.Duration {
+	const roundTrips = 12 // with room for their tails
+	return min(max(roundTrips*k.readTook, timing.RivalTurn), timing.StorageCall)
 }
 
 // stranded says whether answers wait for a tenure that has lost all its standbys.

@@ -34,6 +34,7 @@ type takeover struct {
 	source    int          // the member that has it
 	replica   *replica     // the new writer's
 
+	readTook           time.Duration // for the head
 	resendAt, deadline time.Duration
 }
 
@@ -65,7 +66,9 @@ func (k *takeover) claiming() bool { return k != nil && k.step == claiming }
 func (k *takeover) current() bool { return k.tenant.takeover == k }
 
 func (k *takeover) read() {
+	began := k.node.now
 	k.node.env.Heads.Read(k.tenant.name, func(state storage.State, err error) {
+		k.readTook = k.node.now - began
 		switch {
 		case !k.current():
 		case err != nil:

@@ -177,6 +177,7 @@ func (t *Trip) mode(node string) Mode {
 func (t *Trip) goOn(r *call.Refusal) bool {
 	t.last = r
 	t.doubt = t.doubt || !r.NeverRan() && !fault.Off(fault.E4)
+	t.req.Throttled = t.req.Throttled && !t.doubt // shedding it would only bring it back
 	if r.Route.Writer != "" {
 		t.follow(r.Route)
 	} else {
