@@ -78,6 +78,7 @@ Three workers of seven, all on one machine, were paused together, four times. Th
 | Now | 1.87, 1.69, 2.21, 2.66 | 1.00 to 1.32 |
 
 So a second wait is still possible. The logs of the last two rounds have it in the worker that gets the resend: it is told of the old writer, and waits 1.1 to 1.5 s for that too.
+Its route named no standby, so it asked the tenant's homes who writes, and each that was on the same machine cost 0.6 s. Homes in the writer's failure domain are now asked last. That wasn't timed by itself.
 
 A pick also used to take the first fit worker after a random one. With 24 unready workers in a row, the next got 25 shares. It is now uniform.
 

@@ -44,3 +44,6 @@ func (l Lookout) KnownLate(node string) bool {
 
 // Congested is [Table.Congested].
 func (l Lookout) Congested() bool { return l.Table.Congested(l.Clock()) }
+
+// Together says whether two nodes are in one failure domain.
+func (l Lookout) Together(a, b string) bool { return l.Table.domainOf(a) == l.Table.domainOf(b) }

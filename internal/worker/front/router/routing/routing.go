@@ -27,6 +27,8 @@ type Peers interface {
 	// Congested says that many workers are late at once, so that it is the network that is slow. To ask
 	// others would then start connections, heartbeats and reads of heads, and slow it more.
 	Congested() bool
+	// Together says whether two workers are in one failure domain.
+	Together(a, b string) bool
 }
 
 // A Table is what one worker knows of where tenants are. All of it is only a hint. It is safe for
@@ -63,9 +65,18 @@ func (t *Table) Learn(tenant string, route lease.Route) {
 	}
 }
 
-// fallbacks returns who can find or replace the route's writer, best first.
+// fallbacks returns who can find or replace the route's writer, best first. A home in the writer's failure
+// domain comes last, since it may have failed with it, and would cost a wait of its own.
 func (t *Table) fallbacks(tenant string, route lease.Route) []string {
-	return slices.Concat(route.Standbys, t.Homes(tenant), []string{t.Self})
+	var apart, beside []string
+	for _, home := range t.Homes(tenant) {
+		if route.Writer != "" && t.Peers.Together(home, route.Writer) {
+			beside = append(beside, home)
+		} else {
+			apart = append(apart, home)
+		}
+	}
+	return slices.Concat(route.Standbys, apart, []string{t.Self}, beside)
 }
 
 func (t *Table) reachable(node string) bool { return node == t.Self || t.Peers.Reachable(node) }

@@ -21,6 +21,7 @@ func (fakePeers) Reachable(string) bool        { return true }
 func (p fakePeers) Late(node string) bool      { return node == p.late }
 func (p fakePeers) KnownLate(node string) bool { return node == p.late }
 func (p fakePeers) Congested() bool            { return p.congested }
+func (fakePeers) Together(a, b string) bool    { return a[0] == b[0] }
 
 func newTable(peers fakePeers, homes ...string) *Table {
 	t := &Table{Self: "a", Peers: peers, Routes: hint.New[string, lease.Route](8), Hold: timing.Hold, Random: rand.Int64N}
@@ -117,5 +118,19 @@ func TestAnAnswerAddsTheStandbysToARoute(t *testing.T) {
 	trip.Answered(onB)
 	if route, _ := table.Routes.Get("acme"); len(route.Standbys) != 2 {
 		t.Errorf("the route is %+v", route)
+	}
+}
+
+func TestASilentWritersNeighboursAreAskedLast(t *testing.T) {
+	table, route := newTable(fakePeers{late: "b1"}, "b1", "b2", "b3"), lease.Route{Lease: 1, Writer: "b1"}
+	w := table.NewWatch("b1", request(), route, 0, timing.Hold)
+	if action := w.Look(time.Second); action.Kind != Locate || action.Node != table.Self {
+		t.Errorf("the watch goes on with %+v", action)
+	}
+	trip := table.NewTrip(request(), route, 0)
+	trip.Next(0)
+	trip.Refused(w.Refusal(nil))
+	if second := trip.Next(time.Second).Node; second != table.Self {
+		t.Errorf("the second attempt goes to %s", second)
 	}
 }
