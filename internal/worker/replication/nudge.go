@@ -21,8 +21,9 @@ func (r *Replicator) armNudge() {
 	if r.nudger.armed || !r.node.Relying() {
 		return
 	}
-	wait := r.cfg.Peers.Health().Vitals().Wait
-	r.node.SetSerialSyncs(wait[health.Disk] <= wait[health.Links]) // the round trip that delegation saves pays for it
+	vitals := r.cfg.Peers.Health().Vitals()
+	r.node.SetSerialSyncs(worthSerialSyncs(vitals))
+	wait := vitals.Wait
 	period := max(2*(wait[health.Links]+wait[health.Disk]), shortestNudge)
 	if wait[health.Links] == 0 || period >= protocol.TickInterval {
 		return // ticks will do

@@ -109,9 +109,21 @@ func TestANewLeaseCoversWhatWasDelegated(t *testing.T) {
 	if write.shown != nil || writer.tenure.committed != 0 {
 		t.Fatal(write.shown, writer.tenure.committed)
 	}
-	writer.tenure.retire()
-	if writer.tenure.floor != 1 {
-		t.Errorf("the next lease's floor is %d", writer.tenure.floor)
+
+	// It takes over from itself, while no standby's disk moves.
+	first := writer.tenure.Head().Lease
+	writer.held, standby.noSync = false, true
+	writer.tenure.regrouping = true
+	writer.consider(writer.tenure.tenant)
+	s.run()
+	if writer.tenure.Head().Lease == first || writer.tenure.serving() {
+		t.Fatalf("lease %d serves, with the record on one of its disks", writer.tenure.Head().Lease)
+	}
+	standby.noSync = false
+	standby.Sync()
+	s.run()
+	if !writer.tenure.serving() {
+		t.Error("it doesn't serve once the record is on two")
 	}
 }
 
