@@ -7,14 +7,11 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
-const (
-	resendInterval = 200 * time.Millisecond
-	fenceTimeout   = 2 * time.Second // for the old members to answer, and for each fetch
-	installTimeout = 5 * time.Second // for the new members to attach, and the head to settle
-)
+const resendInterval = timing.Silence / 5
 
 // A takeover is one attempt to become a tenant's writer. The same steps serve a cold open, a
 // failover, a move and the replacement of a standby. T4 and T5 are in lineup.go.
@@ -130,7 +127,7 @@ func (k *takeover) claimed(head lease.Head) {
 		k.settle(head)
 		return
 	}
-	k.answers, k.deadline = make([]answer, len(head.Members)), n.now+fenceTimeout
+	k.answers, k.deadline = make([]answer, len(head.Members)), n.now+timing.Fence
 	k.sendFences()
 }
 
@@ -171,7 +168,7 @@ func (k *takeover) renew(t *Tenure) {
 }
 
 func (k *takeover) install(t *Tenure, own *replica, before []lease.Member) {
-	k.step, k.resendAt, k.deadline = installing, k.node.now+resendInterval, k.node.now+installTimeout
+	k.step, k.resendAt, k.deadline = installing, k.node.now+resendInterval, k.node.now+timing.Install
 	t.install(own, before)
 }
 
@@ -209,7 +206,7 @@ func (k *takeover) hear(m *Message) {
 		for _, payload := range m.Records {
 			k.node.log.take(k.replica, payload)
 		}
-		k.deadline = k.node.now + fenceTimeout
+		k.deadline = k.node.now + timing.Fence
 		k.fetch()
 	}
 }
@@ -250,7 +247,7 @@ func (k *takeover) choose() {
 		k.abandon()
 		return
 	}
-	k.step, k.chosen, k.deadline = fetching, k.head.Checkpoint(), k.node.now+fenceTimeout
+	k.step, k.chosen, k.deadline = fetching, k.head.Checkpoint(), k.node.now+timing.Fence
 	if chosen > k.head.TXID {
 		k.chosen = k.answers[k.source].end
 	}
@@ -351,7 +348,7 @@ func (k *takeover) tick() {
 	}
 }
 
-// soloPatience extends installTimeout for a writer that has no standby.
+// soloPatience extends [timing.Install] for a writer that has no standby.
 const soloPatience = 30 * time.Second
 
 // hopeful says whether a member that hasn't answered may still do so.
