@@ -69,7 +69,7 @@ func (u usage) since(before usage) health.Vitals {
 		Cores:     cores,
 		DiskBytes: float64(u.diskBytes-before.diskBytes) / seconds,
 		NetBytes:  float64(u.Bytes-before.Bytes) / seconds,
-		Loss:      float64(u.Resent-before.Resent) / float64(max(u.Packets-before.Packets, fewestPackets)),
+		Loss:      float64(max(u.Lost-before.Lost, 0)) / float64(max(u.Packets-before.Packets, fewestPackets)),
 	}
 }
 
@@ -113,7 +113,7 @@ func (n *Node) registerVitals() {
 		}, func() float64 { return table.Vitals().Wait[r].Seconds() }))
 	}
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "paddock_health_packet_loss_ratio", Help: "The share of its packets to other nodes that this node sent again, in the last second.",
+		Name: "paddock_health_packet_loss_ratio", Help: "The share of its packets to other nodes that this node lost, in the last second.",
 	}, func() float64 { return table.Vitals().Loss }))
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_health_busy_ratio", Help: "The share of this node's machine that was in use in the last second, or 1 if requests had to queue.",

@@ -109,7 +109,7 @@ func (p Peers) compare(own Vitals) (s severities) {
 		}
 	}
 	if p.Typical.Wait[Links] > 0 {
-		s.loss = (own.Loss - p.Typical.Loss) / (max(3*p.Typical.Loss, slowFactor*p.Upper.Loss) + slowLoss - p.Typical.Loss)
+		s.loss = (own.Loss - p.Typical.Loss) / (max(3*p.Typical.Loss, p.Upper.Loss+slowLoss) - p.Typical.Loss)
 	}
 	return s
 }

@@ -106,8 +106,9 @@ func (c *conn) hearHealth(typ frameType, payload []byte) {
 
 // Traffic is what a transport has sent and received since it started.
 type Traffic struct {
-	Bytes           uint64
-	Packets, Resent uint64 // sent
+	Bytes   uint64
+	Packets uint64 // sent
+	Lost    int64  // of those. It falls when one turns out to have arrived
 }
 
 // Traffic asks the kernel about each connection. It is for one caller, about once a second.
@@ -119,7 +120,7 @@ func (t *Transport) Traffic() Traffic {
 		}
 		t.traffic.Bytes += now.Bytes - c.counted.Bytes
 		t.traffic.Packets += uint64(uint32(now.Packets - c.counted.Packets)) // the kernel's counters wrap
-		t.traffic.Resent += uint64(uint32(now.Resent - c.counted.Resent))
+		t.traffic.Lost += int64(int32(now.Lost - c.counted.Lost))
 		c.counted = now
 	}
 	return t.traffic

@@ -48,5 +48,6 @@ func socketTraffic(conn net.Conn) (Traffic, error) {
 	if err := cmp.Or(controlErr, err); err != nil {
 		return Traffic{}, err
 	}
-	return Traffic{Bytes: info.Bytes_acked + info.Bytes_received, Packets: uint64(info.Data_segs_out), Resent: uint64(info.Total_retrans)}, nil
+	lost := info.Total_retrans - info.Dsack_dups // a packet that arrived twice was only late
+	return Traffic{Bytes: info.Bytes_acked + info.Bytes_received, Packets: uint64(info.Data_segs_out), Lost: int64(lost)}, nil
 }
