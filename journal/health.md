@@ -40,7 +40,7 @@ Now whoever waits sends a probe, and an echo proves both directions, so the comp
 and a node that wasn't probed isn't judged. A reader of a large transfer still volunteers a frame, since the sender's probe is queued behind it.
 
 We first meant to keep a verdict for each connection, in case one lane is dead while another answers. The kernel already breaks such a connection
-after three seconds, so one for each node is enough. Between two transports in a network namespace, over eight cuts of 1 to 15 s:
+after three seconds, so we took one for each node to be enough. Between two transports in a network namespace, over eight cuts of 1 to 15 s:
 
 | | Calls failed after, s | Worked again after the cut, s |
 |---|---|---|
@@ -53,6 +53,37 @@ A trial failed once: a marooned worker asked nobody but itself for 9 s. We blame
 fed the same table, so three stores and three coordinators made six late domains, which meant congestion, in which the router asks nobody else.
 A worker that is in trouble itself no longer blames the network, and a node that has been late for 5 s counts as gone rather than slow.
 
+
+The kernel wasn't enough. On separate machines one pair's main connection carried nothing for 22 s and wasn't broken, and we never found out why. Echoes on the
+heartbeats' lane kept the node in good standing, so its calls waited. A connection whose probe goes unanswered for three seconds while the node
+isn't silent is now replaced, and only the main lane says whether a node can be dialled.
+
+The merge saved no code. It added about 200 lines, mostly the table's methods.
+
+## Failover times
+
+`paddock bench stampede --tenants 200 --large-mb 5` on one machine of 8 cores, the builds in turn. The longest wait of a quiet tenant, in ms. No request failed.
+
+| | Runs | Before | With the table | And later changes |
+|---|---|---|---|---|
+| Kill | 3 | 60 to 124 | 63 to 343 | 82 to 150 |
+| Pause | 8 | 1,018 to 1,289 | 1,059 to 1,323 | 1,037 to 1,274 |
+
+## What the simulation runs
+
+Each simulated worker has the real table, and its router asks through the same `Lookout` as the transport. 20,000 seeds pass, with 618,000 takeovers.
+The five packages that it drives are 7,700 of the servers' 55,300 lines, or 14%, against 13% in the first release: they grew, and so did the rest.
+600 seeds reach 96% of the protocol's statements, 91% of the quorum's, 87% of routing's, 78% of the receipts' and 49% of the table's. There they
+leave out the judging of slowness, sessions, and what only clients and stores use.
+
+## Slow reads
+
+The slow-disk fault delayed only reads of the log. It now delays those of cached files and of stores' files too, and at 30 ms a read the checker at once found forks
+and moves that took 11 s. After four reads in a row that take 10 ms and four times storage's quickest, a worker now reads from storage for two seconds.
+The same seed then passed, and the longest write in that fault fell from 6.1 s to 0.3. If storage is down as well, those reads wait for it.
+
+The same runs showed an older fault. A new lease with no standby needs a checkpoint. When storage refused that because a rival had taken over, the writer
+kept waiting, for up to 35 s, and its requests with it. It now stops.
 
 ## Three tests that failed now and then
 
