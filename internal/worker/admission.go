@@ -41,6 +41,7 @@ func (w *worker) guardFront(next call.Starter) call.Starter {
 func (w *worker) guardWriter(next call.Starter) call.Starter {
 	return &admit.Guard{
 		Next: next, Throttle: w.throttle, Gate: w.throttle.Writing, Held: w.host.Opening, Overloaded: w.overloaded,
-		Bodies: w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
+		Bodies:      w.pool("forwarded_bodies", "writer's memory for large requests", w.budget.forwarded),
+		SmallBodies: w.pool("small_forwarded_bodies", "writer's memory for requests", w.budget.bodies),
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"paddock/internal/base/hrana"
 )
 
-// SmallBody is the size up to which a body is charged to nobody. So no tenant's large requests can get
+// SmallBody is the size up to which a body is charged to a pool of its own. So no tenant's large requests can get
 // another's ordinary ones refused.
 const SmallBody = 64 << 10
 
@@ -30,8 +30,8 @@ type Guard struct {
 	Next     call.Starter
 	Throttle *Throttle
 	Gate     *gate.Gate // one of the Throttle's
-	// Bodies, if set, is charged for large bodies until they are answered. They have arrived, so they can't wait for it.
-	Bodies *Pool
+	// These, if set, are charged for bodies until they are answered. They have arrived, so they can't wait for that.
+	Bodies, SmallBodies *Pool
 	// Patience is that of a request that has none of its own. A wait at the gate comes out of it.
 	Patience time.Duration
 
@@ -60,10 +60,14 @@ func (g *Guard) newPass(req *call.Request) (*pass, error) {
 		p = &pass{guard: g}
 		p.finish = p.answer
 	}
-	if g.Bodies == nil || len(req.Body) <= SmallBody {
+	pool := g.Bodies
+	if len(req.Body) <= SmallBody {
+		pool = g.SmallBodies
+	}
+	if pool == nil || len(req.Body) <= FreeBody {
 		return p, nil
 	}
-	p.body = g.Bodies.Claim(req.Tenant)
+	p.body = pool.Claim(req.Tenant)
 	return p, p.body.Grow(int64(len(req.Body)))
 }
 

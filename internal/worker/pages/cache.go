@@ -102,6 +102,7 @@ func NewCache(config Config) (*Cache, error) {
 		KeepCache:  keep,
 		DiskBytes:  config.DiskBytes,
 		BulkBytes:  min(config.MemoryBytes/8, maxBulkBytes),
+		BuildBytes: config.MemoryBytes / 4,
 		IndexBytes: config.MemoryBytes / 16,
 		Metrics:    config.Metrics,
 	}); err != nil {

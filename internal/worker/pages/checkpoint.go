@@ -129,6 +129,7 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 
 	m := db.expired(ctx, o)
 	builder := db.newBuilder(ctx)
+	defer builder.Close()
 	builder.Tight = !o.Busy
 	patch := !o.Cold || len(changed) > maxWholeAtSleep
 	catalog.Back = pagefile.BackLinks(m.Latest, a.back, m.Oldest.Number)

@@ -152,6 +152,7 @@ func (w *Writer) upload(ctx context.Context, dst []byte) (change []byte, err err
 	db.mu.Unlock()
 
 	builder := db.newBuilder(ctx)
+	defer builder.Close()
 	image, err := builder.Rewrite(applied.base.image, pagefile.Edit{
 		Size: w.draftSize, Changed: changed,
 		Read: func(number uint32, dst *page) error { return w.readDraft(ctx, applied, number, dst) },

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/admit"
 )
 
 const (
@@ -24,6 +27,9 @@ const (
 	sharedLog = 256 << 10
 	// uploads is how many files of one builder travel at once.
 	uploads = 3
+	// A builder's buffers need a claim on memory beyond freeBuffers, and go without if none comes within bufferPatience.
+	freeBuffers    = 2 << 20
+	bufferPatience = time.Minute
 )
 
 var fileBuffers bufferPool
@@ -42,6 +48,9 @@ type Builder struct {
 	ctx     context.Context
 	uploads *errgroup.Group
 	stream  stream
+
+	buffered atomic.Int64 // in large buffers, being written or on their way
+	memory   *admit.Claim
 }
 
 // A stream is a run of files, of which one at a time is being written.
@@ -50,9 +59,10 @@ type stream struct {
 	file    FileID
 	buf     *[]byte // nil between files
 	logEnd  uint32  // in this file
+	counted int     // of buf, in the builder's buffered
 }
 
-// NewBuilder starts a catalog. current returns the lease number, which may rise meanwhile.
+// NewBuilder starts a catalog. current returns the lease number, which may rise meanwhile. The caller closes it.
 func (f *Files) NewBuilder(ctx context.Context, current func() lease.Number) *Builder {
 	b := &Builder{files: f, lease: current}
 	b.stream.builder = b
@@ -60,6 +70,21 @@ func (f *Files) NewBuilder(ctx context.Context, current func() lease.Number) *Bu
 	b.uploads.SetLimit(uploads)
 	return b
 }
+
+// reserve waits until the builder may have so many more bytes of buffers.
+func (b *Builder) reserve(more int) {
+	bytes := b.buffered.Add(int64(more))
+	if bytes <= freeBuffers {
+		return
+	}
+	if b.memory == nil {
+		b.memory = b.files.store.building.Claim(b.files.own.Name)
+	}
+	_ = b.memory.Await(bytes, bufferPatience, b.ctx.Err) // if its context has ended, it soon stops
+}
+
+// Close gives up the builder's claim on memory, whether it has finished or not.
+func (b *Builder) Close() { b.memory.Release() }
 
 func (s *stream) full() bool { return s.buf != nil && len(*s.buf) >= fileTarget }
 
@@ -73,10 +98,12 @@ func (s *stream) write(data []byte, compress codec) extent {
 	start, most := len(*s.buf), maxEncoded(len(data))
 	if cap(*s.buf)-start < most {
 		size := 2 * start
-		if size > fileTarget/8 { // it will most likely fill up
+		if size > fileTarget/4 { // it will most likely fill up
 			size = max(start, fileTarget)
 		}
 		old := *s.buf
+		s.builder.reserve(size + most - s.counted)
+		s.counted = size + most
 		*s.buf = buffer.Append(buffer.Take(size+most), old)
 		buffer.Release(old)
 	}
@@ -97,10 +124,11 @@ func (s *stream) flush() {
 	if s.buf == nil {
 		return
 	}
-	b, f, id, buf, logEnd := s.builder, s.builder.files, s.file, s.buf, s.logEnd
-	s.buf = nil
+	b, f, id, buf, logEnd, counted := s.builder, s.builder.files, s.file, s.buf, s.logEnd, s.counted
+	s.buf, s.counted = nil, 0
 	defer Waiting(b.ctx)()
 	b.uploads.Go(func() error {
+		defer b.buffered.Add(-int64(counted))
 		if err := f.store.storage.PutFile(b.ctx, f.own.Name, b.lease(), id.String(), *buf); err != nil {
 			return fmt.Errorf("%w: write file %s of %s: %w", ErrUnavailable, id, f.own.Name, err)
 		}
@@ -159,5 +187,6 @@ func (b *Builder) Finish(c Catalog) (catalog Block, preload uint32, err error) {
 	catalog = b.block(c.bytes(), quick)
 	b.stream.flush()
 	defer Waiting(b.ctx)()
+	defer b.Close()
 	return catalog, b.stream.logEnd, b.uploads.Wait()
 }

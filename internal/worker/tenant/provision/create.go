@@ -193,6 +193,7 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 	}
 	from = bufio.NewReaderSize(from, int(min(fresh.Size, 256<<10)))
 	builder := files.NewBuilder(ctx, func() lease.Number { return n })
+	defer builder.Close()
 	image, err := builder.Rewrite(&pagefile.Image{}, pagefile.Edit{
 		Size: fresh.Size, Changed: pagefile.Range(0, pagefile.Count(fresh.Size)),
 		Read: func(number uint32, dst *pagefile.Page) error {
