@@ -11,9 +11,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
 	"paddock/internal/lab/bench"
@@ -107,8 +109,9 @@ func (m *monthEnd) gather(ctx context.Context) ([]*bench.Tenant, error) {
 }
 
 func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
-	alone, err := m.reportAlone(ctx)
-	if err != nil {
+	alone, errAlone := m.timeReports(ctx, 1)
+	abreast, err := m.timeReports(ctx, m.cores())
+	if err := errors.Join(errAlone, err); err != nil {
 		return err
 	}
 	leases, err := m.leases(ctx, m.tenants)
@@ -151,9 +154,12 @@ func (m *monthEnd) play(ctx context.Context, neighbours []*bench.Tenant) error {
 		idle := float64(m.cores()) - busyCores
 		done := float64(m.waits(0, math.MaxInt, "reports").Succeeded)
 		m.note("a report alone, s", alone.Seconds())
+		m.note("one report on each core, s", abreast.Seconds())
 		m.note("CPU for each report, s", (cpu.Seconds()-busyCores*took["reports"].Seconds())/done)
 		m.note("cores in use, %", 100*cpu.Seconds()/took["reports"].Seconds()/float64(m.cores()))
 		m.atLeast("reports' rate, % of what the idle cores allow", 100*done*alone.Seconds()/idle/took["reports"].Seconds(), 80)
+		// Virtual cores share caches and real cores, so each is slower once all are busy.
+		m.note("the same, by the time with one on each core", 100*done*abreast.Seconds()/idle/took["reports"].Seconds())
 	}
 	m.logSeconds(from, to, "posting")
 	during := m.waits(from, to, "posting")
@@ -192,12 +198,23 @@ func (m *monthEnd) burden(ctx context.Context) map[string]time.Duration {
 	return took
 }
 
-// reportAlone returns the shortest of three times that a report takes on an idle cluster, if the run has reports.
-func (m *monthEnd) reportAlone(ctx context.Context) (best time.Duration, err error) {
-	for i := 0; i < 3 && m.heavy["reports"] != nil && err == nil; i++ {
+// timeReports returns the shortest of three mean times that so many reports at once take on an idle cluster,
+// if the run has reports.
+func (m *monthEnd) timeReports(ctx context.Context, count int) (best time.Duration, err error) {
+	tenants := m.heavy["reports"]
+	tenants = tenants[:min(count, len(tenants))]
+	for i := 0; i < 3 && len(tenants) > 0 && err == nil; i++ {
+		var reports errgroup.Group
+		var total atomic.Int64
 		start := time.Now()
-		err = burdens["reports"].request(ctx, m, m.heavy["reports"][0])
-		best = min(cmp.Or(best, time.Hour), time.Since(start))
+		for _, t := range tenants {
+			reports.Go(func() error {
+				defer func() { total.Add(int64(time.Since(start))) }()
+				return burdens["reports"].request(ctx, m, t)
+			})
+		}
+		err = reports.Wait()
+		best = min(cmp.Or(best, time.Hour), time.Duration(total.Load())/time.Duration(len(tenants)))
 	}
 	return best, err
 }
