@@ -125,8 +125,9 @@ func (c *conn) close(cause error) {
 
 // failCalls ends all our calls. The caller holds mu.
 func (c *conn) failCalls(cause error) {
+	err := fmt.Errorf("%w (%s: %s)", ErrBroken, c.link.node, cause.Error()) // not wrapped: EOF would look like a whole reply
 	for _, call := range c.calls {
-		call.cancel(fmt.Errorf("%w (%s: %s)", ErrBroken, c.link.node, cause.Error())) // not wrapped: EOF would look like a whole reply
+		call.cancel(err)
 	}
 }
 
