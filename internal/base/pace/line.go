@@ -2,8 +2,10 @@ package pace
 
 import (
 	"container/heap"
+	"context"
 	"encoding/binary"
 	"os"
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -16,6 +18,9 @@ const (
 	// A busy spell earns the line one more turn for each shareEvery that it lasted. So it keeps a part of a
 	// thread when clients could fill them all. A turn must be far shorter, or turns would earn each other.
 	shareEvery = 5 * time.Millisecond
+	// While more than fewRunnable goroutines wait for any thread, the line looks again every helpFor.
+	fewRunnable = 1
+	helpFor     = 100 * time.Microsecond
 	// Once a deadline is this near, the line goes on maxTurns at a time.
 	pressing = timing.Hold * 2 / 3
 	maxTurns = 16
@@ -29,14 +34,18 @@ const (
 // the poller, and lets one goroutine go on each time that it hears the signal. What arrives from the network
 // meanwhile waits for that one piece, and not for all of them.
 type Line struct {
+	// Gap, if set, returns the least time between two turns, on average. It is for turns that are
+	// short, but set off more work elsewhere.
+	Gap func() time.Duration
+
 	mu      sync.Mutex
 	waiting spots
 	serving bool // a goroutine runs serve
 }
 
-// Wait returns when a thread has nothing else to run, and nobody in the line has an earlier deadline.
-// The first of a crowd goes on at once.
-func (l *Line) Wait(deadline time.Time) {
+// Wait returns when a thread has nothing else to run and nobody in the line has an earlier deadline, or
+// when ctx ends. The first of a crowd goes on at once.
+func (l *Line) Wait(ctx context.Context, deadline time.Time) {
 	l.mu.Lock()
 	if !l.serving {
 		l.serving = true
@@ -44,10 +53,13 @@ func (l *Line) Wait(deadline time.Time) {
 		go l.serve()
 		return
 	}
-	turn := make(chan struct{})
-	heap.Push(&l.waiting, spot{deadline, turn})
+	s := spot{ctx, deadline, make(chan struct{})}
+	heap.Push(&l.waiting, s)
 	l.mu.Unlock()
-	<-turn
+	select {
+	case <-s.turn:
+	case <-ctx.Done():
+	}
 }
 
 func (l *Line) serve() {
@@ -55,10 +67,22 @@ func (l *Line) serve() {
 	fd, _ := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	signal := os.NewFile(uintptr(fd), "signal")
 	defer signal.Close()
-	for served := true; served; {
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for due := time.Now(); ; {
+		if l.Gap != nil {
+			time.Sleep(time.Until(due))
+			due = due.Add(max(0, time.Since(due)-shareEvery) + l.Gap()) // a timer may be late, but a stall earns no burst
+		}
 		began := time.Now()
 		awaitPoller(signal)
-		served = l.release(min(1+int(time.Since(began)/shareEvery), maxTurns))
+		// A thread asks the poller before it looks at the others' queues. A timer lets it go and help them.
+		for metrics.Read(runnable); runnable[0].Value.Uint64() > fewRunnable && time.Since(began) < shareEvery; metrics.Read(runnable) {
+			time.Sleep(helpFor)
+			awaitPoller(signal)
+		}
+		if !l.release(min(1+int(time.Since(began)/shareEvery), maxTurns)) {
+			return
+		}
 	}
 }
 
@@ -86,13 +110,18 @@ func (l *Line) release(turns int) bool {
 	if l.serving && time.Until(l.waiting[0].deadline) < pressing {
 		turns = maxTurns
 	}
-	for range min(turns, len(l.waiting)) {
-		close(heap.Pop(&l.waiting).(spot).turn)
+	for turns > 0 && len(l.waiting) > 0 {
+		s := heap.Pop(&l.waiting).(spot)
+		close(s.turn)
+		if s.ctx.Err() == nil {
+			turns--
+		}
 	}
 	return l.serving
 }
 
 type spot struct {
+	ctx      context.Context
 	deadline time.Time
 	turn     chan struct{}
 }

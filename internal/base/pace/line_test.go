@@ -1,9 +1,11 @@
 package pace
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -14,7 +16,7 @@ func join(l *Line, all *sync.WaitGroup, deadlines []time.Duration, turn func(tim
 	start := time.Now()
 	for _, d := range deadlines {
 		all.Go(func() {
-			l.Wait(start.Add(d))
+			l.Wait(context.Background(), start.Add(d))
 			turn(d)
 		})
 	}
@@ -69,4 +71,26 @@ func TestACrowdInLineLetsOthersPass(t *testing.T) {
 		t.Errorf("%d of the crowd went ahead", ahead)
 	}
 	all.Wait()
+}
+
+func TestAGapSpacesTheTurnsOfThoseWhoStillWait(t *testing.T) {
+	const gap, turns = 5 * time.Millisecond, 5
+	l := Line{Gap: func() time.Duration { return gap }}
+	var all sync.WaitGroup
+	join(&l, &all, slices.Repeat([]time.Duration{time.Hour}, turns), func(time.Duration) {})
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	l.Wait(gone, time.Now().Add(time.Minute))
+	l.release(1)
+	if len(l.waiting) != turns-1 {
+		t.Errorf("%d wait, so one that had gone took a turn", len(l.waiting))
+	}
+	var gaps atomic.Int32
+	l.Gap = func() time.Duration { gaps.Add(1); return gap }
+	began := time.Now()
+	l.serve()
+	all.Wait()
+	if took := time.Since(began); gaps.Load() < 2 || took < time.Duration(gaps.Load()-1)*gap {
+		t.Errorf("%d gaps took %v", gaps.Load(), took)
+	}
 }

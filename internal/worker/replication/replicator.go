@@ -276,7 +276,7 @@ func (r *Replicator) Status() Status {
 	}
 	var line pace.Line
 	for more := true; more && r.do(func() { more = census.Count(step) }); {
-		line.Wait(time.Now().Add(timing.Hold))
+		line.Wait(r.ctx, time.Now().Add(timing.Hold))
 	}
 	return census.Status
 }

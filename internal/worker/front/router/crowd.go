@@ -1,8 +1,6 @@
 package router
 
 import (
-	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,59 +8,35 @@ import (
 )
 
 const (
-	// The attempts that wait for silent workers search for successors about crowdGap apart, within maxSpread.
-	crowdGap  = 2 * time.Millisecond
-	maxSpread = time.Second
-	// newsEvery is how often one's success has all the others look again.
-	newsEvery = 100 * time.Millisecond
+	// While no search for a successor succeeds, a worker makes one every searchGap.
+	searchGap = 2 * time.Millisecond
+	// For leavingFor after an attempt has left a silent worker, the next goes on leavingGap later. That is
+	// a little faster than standbys take tenants over.
+	leavingGap = 250 * time.Microsecond
+	leavingFor = 100 * time.Millisecond
 )
 
 // A crowd is the attempts that wait for silent workers. When one worker holds thousands, they would all
-// search at once, and then all go on at once, and keep other tenants' requests from the cores.
+// search at once, and then all go on at once, and keep other tenants' requests from the cores. So they take
+// turns, the oldest request first.
 type crowd struct {
-	pace.Line // of those that go on, the oldest request first
-	resting   atomic.Int64
-
-	mu     sync.Mutex
-	news   chan struct{} // closed when an attempt has found a better place; nil while none waits for that
-	newsAt time.Time
+	pace.Line
+	leftAt atomic.Pointer[time.Time]
 }
 
-// rest waits before an attempt's next search: for longer in a larger crowd, unless another's search succeeds.
-// It reports false if ctx ends first.
-func (c *crowd) rest(ctx context.Context, deadline time.Time) bool {
-	timer := time.NewTimer(spread(c.resting.Add(1)-1, time.Until(deadline)))
-	defer c.resting.Add(-1)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-c.nextNews():
-		c.Wait(deadline)
-	case <-ctx.Done():
+func newCrowd() *crowd {
+	c := new(crowd)
+	c.leftAt.Store(new(time.Time))
+	c.Gap = c.gap
+	return c
+}
+
+func (c *crowd) gap() time.Duration {
+	if time.Since(*c.leftAt.Load()) < leavingFor {
+		return leavingGap
 	}
-	return ctx.Err() == nil
+	return searchGap
 }
 
-func (c *crowd) nextNews() <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.news == nil {
-		c.news = make(chan struct{})
-	}
-	return c.news
-}
-
-// announce says that a search has found a better place for its request.
-func (c *crowd) announce() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.news != nil && time.Since(c.newsAt) >= newsEvery {
-		close(c.news)
-		c.news, c.newsAt = nil, time.Now()
-	}
-}
-
-// spread returns the time over which so many waiting attempts take a step, given the time that they have left.
-func spread(attempts int64, left time.Duration) time.Duration {
-	return max(0, min(time.Duration(attempts)*crowdGap, maxSpread, left))
-}
+// noteLeaving says that an attempt is going elsewhere, so that the others most likely can too.
+func (c *crowd) noteLeaving() { c.leftAt.Store(new(time.Now())) }

@@ -59,7 +59,7 @@ type Router struct {
 	watches sync.Pool
 	guests  sync.Pool
 	held    atomic.Int64
-	crowd   crowd
+	crowd   *crowd
 
 	forwards, relays, resends prometheus.Counter
 }
@@ -76,6 +76,7 @@ func New(cfg Config) *Router {
 			Self: cfg.Peers.Name(), Peers: cfg.Peers, Routes: hint.New[string, lease.Route](maxRoutes), Hold: cfg.Hold, Random: rand.Int64N,
 		},
 		slow:     slowlog.New(cfg.Logger, "slow request"),
+		crowd:    newCrowd(),
 		minter:   receipt.NewMinter(),
 		forwards: counter("paddock_router_forwards_total", "Attempts sent to another worker."),
 		relays:   counter("paddock_router_relays_total", "Attempts passed on for a worker that can't reach the writer."),

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -183,15 +184,17 @@ func TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes(t *testing.T) {
 	}
 }
 
-func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
-	for _, c := range []struct {
-		attempts   int64
-		left, want time.Duration
-	}{{0, time.Hour, 0}, {100, time.Hour, 100 * crowdGap}, {1e6, time.Hour, maxSpread}, {1e6, time.Millisecond, time.Millisecond}, {1e6, -time.Second, 0}} {
-		if got := spread(c.attempts, c.left); got != c.want {
-			t.Errorf("%d attempts with %s left are spread over %s, want %s", c.attempts, c.left, got, c.want)
+func TestACrowdHurriesOnlyWhileAttemptsLeave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd()
+		before := c.gap()
+		c.noteLeaving()
+		during := c.gap()
+		time.Sleep(leavingFor)
+		if after := c.gap(); before != searchGap || during != leavingGap || after != searchGap {
+			t.Errorf("the gaps were %v, %v and %v", before, during, after)
 		}
-	}
+	})
 }
 
 func TestLongQueryIsNoFailure(t *testing.T) {

@@ -26,7 +26,9 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	}
 	if w.over.CompareAndSwap(false, true) {
 		if err != nil && r.table.Peers.KnownLate(a.Node) { // the transport fails all its calls to a silent worker at once
-			r.crowd.Wait(r.due(a.Deadline))
+			w.cancel()
+			r.crowd.Wait(ctx, r.due(a.Deadline))
+			r.crowd.noteLeaving()
 		}
 		unlink := context.AfterFunc(ctx, w.cancel)
 		return then(answer, func() { unlink(); w.cancel() }), err
@@ -65,7 +67,10 @@ func (r *Router) newWatch() *watch {
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
 	for !w.over.Load() {
-		if w.table.Peers.KnownLate(w.node) && !w.crowd.rest(w.ctx, w.due(w.deadline)) {
+		if w.table.Peers.KnownLate(w.node) {
+			w.crowd.Wait(w.ctx, w.due(w.deadline))
+		}
+		if w.over.Load() {
 			return
 		}
 		action := w.decider.Look(w.Peers.Now())
@@ -77,7 +82,7 @@ func (w *watch) run() {
 			<-w.ctx.Done()
 			return
 		case routing.GiveUp:
-			w.crowd.announce()
+			w.crowd.noteLeaving()
 			if w.over.CompareAndSwap(false, true) {
 				w.cancel()
 			}
