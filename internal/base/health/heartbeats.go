@@ -62,6 +62,7 @@ type beating struct {
 	partners []*partner // in an order that depends only on the inputs
 
 	tickAt, beatAt, stormUntil time.Duration
+	overloadedUntil            time.Duration
 	accusing                   int // how many partners the last heartbeats accused
 	changed                    bool
 }
@@ -228,11 +229,22 @@ func (t *Table) noteStorm() {
 	}
 }
 
-// SuspectStorm says that most of this worker's commits are slow. Their queues hold up heartbeats too, however few its partners are.
-func (t *Table) SuspectStorm() {
+// SuspectStorm says that most of this worker's commits stand in a queue for so long. A long one holds up
+// heartbeats too, and so is a storm however few the partners are.
+func (t *Table) SuspectStorm(delay time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.stormUntil = t.tickAt + timing.StormSilence
+	t.overloadedUntil = t.tickAt + timing.StormSilence
+	if delay > timing.Heartbeat {
+		t.stormUntil = t.tickAt + timing.StormSilence
+	}
+}
+
+// Overloaded says whether [Table.SuspectStorm] was called in the last few seconds.
+func (t *Table) Overloaded() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.tickAt < t.overloadedUntil
 }
 
 func (t *Table) judge(p *partner) {

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"paddock/internal/base/gate"
-	"paddock/internal/base/timing"
 )
 
 const (
@@ -29,15 +28,15 @@ type Throttle struct {
 	Receiving *gate.Gate // for the requests of the worker's clients
 	Writing   *gate.Gate // for those of its tenants
 
-	congested func()
+	congested func(delay time.Duration)
 
 	mu  sync.Mutex
 	law delayLaw
 }
 
 // NewThrottle returns a Throttle that keeps at most so many of its clients' requests under way.
-// It calls congested, which must not block, while commits take so long that heartbeats may be late too.
-func NewThrottle(most int, congested func()) *Throttle {
+// It calls congested, which must not block, whenever commits have waited too long.
+func NewThrottle(most int, congested func(delay time.Duration)) *Throttle {
 	t := &Throttle{congested: congested, law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
 	newGate := func(factor float64) *gate.Gate {
 		return gate.New(gate.Config{Size: t.size(factor), Standing: standingWait, Tallies: 1 << 17})
@@ -61,8 +60,8 @@ func (t *Throttle) note(wait time.Duration) {
 	t.law.endRound(max(float64(t.Receiving.Busiest()), float64(t.Writing.Busiest())/writingFactor), at)
 	t.Receiving.Resize(t.size(1))
 	t.Writing.Resize(t.size(writingFactor))
-	if t.law.delay > timing.Heartbeat {
-		t.congested()
+	if t.law.cutAt == at {
+		t.congested(t.law.delay)
 	}
 }
 

@@ -41,7 +41,7 @@ type fleet struct {
 func newFleet(delay time.Duration) *fleet {
 	f := &fleet{network: network{delay: delay}}
 	for range 4 {
-		t := NewThrottle(512, func() { f.congested.Store(true) })
+		t := NewThrottle(512, func(time.Duration) { f.congested.Store(true) })
 		writer := &Guard{Next: &f.network, Gate: t.Writing, Throttle: t}
 		f.workers = append(f.workers, &Guard{Next: writer, Throttle: t, Gate: t.Receiving, Patience: 9 * time.Second})
 	}
@@ -118,8 +118,8 @@ func TestADelayThatIsNoQueueRefusesNobody(t *testing.T) {
 					t.Errorf("%s, in period %d: %+v", name, i, o)
 				}
 			}
-			if !f.congested.Load() {
-				t.Errorf("%s: heartbeats were given no more time", name)
+			if f.congested.Load() != (from > 0) {
+				t.Errorf("%s: congested is %v", name, f.congested.Load())
 			}
 		})
 	}

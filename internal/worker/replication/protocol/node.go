@@ -42,11 +42,12 @@ type Node struct {
 
 	locating map[string][]func(lease.Route, error) // by tenant, while its head is being read
 
-	log      logbook
-	ids      minter
-	fleet    fleet
-	schedule schedule
-	round    round
+	log        logbook
+	ids        minter
+	fleet      fleet
+	schedule   schedule
+	copyCredit int // bytes: see [Tenure.mayCopy]
+	round      round
 
 	regroupAt time.Duration // the earliest that it may next replace a standby for not being a buddy
 }

@@ -23,6 +23,7 @@ type stream struct {
 	heardAt     time.Duration
 	busyAt      time.Duration // when it was last sent a record while it owed no acknowledgement
 	unhurried   bool          // it has been sent an unhurried message since the last probe
+	held        bool          // its next batch waits for [Tenure.mayCopy]
 	lost        bool          // it has refused this writer
 	lostAt      time.Duration
 }
@@ -61,6 +62,10 @@ func (t *Tenure) catchUp(s *stream) {
 		return
 	}
 	own, after, refs := t.own, s.sent, batch(t.own.after(s.sent))
+	s.held = !t.mayCopy(s, refs)
+	if s.held {
+		return
+	}
 	tail := &tail{upTo: after + lease.TXID(len(refs))}
 	s.reading = tail
 	t.node.log.read(refs, func(payloads [][]byte) {
@@ -148,8 +153,12 @@ func (t *Tenure) lose(s *stream) {
 func (t *Tenure) reviewStream(s *stream) {
 	peer := t.node.env.Health.Watch(s.node)
 	s.watched = true
+	if s.held && !s.lost {
+		s.held = false
+		t.catchUp(s)
+	}
 	quiet := t.node.now - s.heardAt
-	behind := s.acked < t.own.last() && t.node.now-max(s.heardAt, s.busyAt) >= reviewInterval/2
+	behind := !s.held && s.acked < t.own.last() && t.node.now-max(s.heardAt, s.busyAt) >= reviewInterval/2
 	if s.replica != 0 && !s.lost && !peer.Down && (behind || peer.StartedAt > s.heardAt || quiet > quietLink) {
 		t.probe(s)
 	}

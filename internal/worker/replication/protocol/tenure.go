@@ -112,6 +112,7 @@ func (t *Tenure) AppendFor(worker string, txid lease.TXID, payload []byte) error
 		t.expected = txid
 	}
 	t.node.log.take(t.own, payload)
+	t.earnCopying(len(payload))
 	records := [][]byte{payload}
 	for _, s := range t.standbys {
 		switch {
