@@ -79,7 +79,7 @@ func (n *Node) NoteOverload() { n.overloaded.Store(true) }
 // takeVitals tells the health table how long the process waits for a core, and what it uses.
 func (n *Node) takeVitals() {
 	table, before := n.peers.Health(), n.usage()
-	judge := health.Judge{Probation: n.config.Role == Worker}
+	judge := health.Judge{Wary: n.config.Role == Worker}
 	samples := threads.Samples(n.ctx)
 	if n.config.Role == Worker { // which wakes this often anyway, and is judged even while it is out of service
 		samples = pulse.Every(n.ctx, sampleEvery)

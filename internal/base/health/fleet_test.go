@@ -51,7 +51,7 @@ func newFleet(seed uint64, machines, perMachine int) *fleet {
 		f.machines = append(f.machines, machine{f.vary(0.1), [resources]float64{f.vary(0.25), f.vary(0.25), f.vary(0.1)}})
 	}
 	for i := range machines * perMachine {
-		w := worker{Judge: Judge{Probation: true}}
+		w := worker{Judge: Judge{Wary: true}}
 		for _, m := range f.random.Perm(machines) {
 			if m != i/perMachine && len(w.buddies) < 8 {
 				w.buddies = append(w.buddies, m*perMachine+f.random.IntN(perMachine))

@@ -11,7 +11,7 @@ const (
 	wellBelow    = 0.7
 	relapseAfter = 3
 
-	// A worker must be well for firstProbation. If it turns slow again within lately, it comes and goes, and
+	// A node must be well for firstProbation. If it turns slow again within lately, it comes and goes, and
 	// must be well for three times as long as it last was.
 	firstProbation   = 40 * time.Second
 	longestProbation = time.Hour
@@ -23,9 +23,8 @@ const (
 
 // A Judge decides whether its own node is slow, by comparing it with its peers.
 type Judge struct {
-	// Probation keeps the node slow until it has been well for a while. That is for a node whose work
-	// is dear to move.
-	Probation bool
+	// Wary lengthens the probation of a node that comes and goes. That is for one whose work is dear to move.
+	Wary bool
 
 	why        string // the node is slow, or ""
 	evidence   float64
@@ -96,14 +95,11 @@ func (j *Judge) restartProbation(now time.Duration) {
 }
 
 func (j *Judge) probation(now time.Duration) time.Duration {
-	switch well := now - j.wellSince; {
-	case !j.Probation:
-		return relapseAfter * Window
-	case j.term > 0 && well < 2*j.term+lately:
+	well := now - j.wellSince
+	if j.Wary && j.term > 0 && well < 2*j.term+lately {
 		return min(3*well, longestProbation)
-	default:
-		return firstProbation
 	}
+	return firstProbation
 }
 
 // Trial says whether the window that begins now is one, and what to do in it. A node that is slow even

@@ -62,7 +62,7 @@ func TestDiagnosis(t *testing.T) {
 // follow returns the seconds at which a worker goes out or comes back, and how many it spends on trial.
 // Its disk is capped, so that it only limps under load.
 func follow(seconds int, limps func(second int) bool) (changes []int, trials int) {
-	j, out, loaded := Judge{Probation: true}, false, true
+	j, out, loaded := Judge{Wary: true}, false, true
 	for second := range seconds {
 		own := well
 		if loaded && limps(second) {
@@ -96,7 +96,7 @@ func TestTrialsAreShort(t *testing.T) {
 	if _, trials := follow(100, func(s int) bool { return s < 5 }); trials < 2 || trials > 4 {
 		t.Errorf("well again, it was on trial for %d s", trials)
 	}
-	j := Judge{Probation: true}
+	j := Judge{Wary: true}
 	for second := range 100 {
 		j.Observe(slowDisk, all(well), time.Duration(second)*time.Second)
 		if trial, due := j.Trial(all(well)); due || trial.Cores > 0 {
@@ -130,7 +130,7 @@ func TestRandomSpellsCauseLittleChurn(t *testing.T) {
 }
 
 func TestOverloadedPeersCutALongProbationShort(t *testing.T) {
-	j := Judge{Probation: true, why: "slow", term: time.Hour}
+	j := Judge{Wary: true, why: "slow", term: time.Hour}
 	if j.Observe(well, all(well), time.Minute) == "" || j.Observe(well, all(well.with(func(v *Vitals) { v.Busy = 0.9 })), time.Minute) != "" {
 		t.Error("it came back with no need, or not when needed")
 	}
@@ -145,7 +145,7 @@ func TestHiccupsEvictNobody(t *testing.T) {
 }
 
 func TestAMachineOnTheEdgeStaysOut(t *testing.T) {
-	j := Judge{Probation: true}
+	j := Judge{Wary: true}
 	for second := range 300 {
 		own := well.with(func(v *Vitals) { v.Wait[Disk] += slowExcess * 9 / 10 })
 		if second < 5 {
