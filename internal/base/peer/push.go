@@ -10,8 +10,8 @@ import (
 // whoever has a small frame writes it, unless the connection is hectic. Its writer then gathers many.
 const (
 	maxPush = 16 << 10
-	// hecticPushes is how many pushes in one tick make a connection hectic for the next: 6,000 a second.
-	hecticPushes = 1200
+	// hecticPushes is how many pushes in one tick make a connection hectic for the next: 4,000 a second.
+	hecticPushes = 800
 )
 
 // pushing is guarded by the connection's mutex.
