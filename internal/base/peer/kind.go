@@ -23,6 +23,8 @@ const (
 	Migrate
 	Witness
 	Time
+	Pass
+	Passed
 
 	kindCount
 )
