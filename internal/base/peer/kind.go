@@ -23,8 +23,6 @@ const (
 	Migrate
 	Witness
 	Time
-	Pass
-	Passed
 
 	kindCount
 )

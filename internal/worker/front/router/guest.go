@@ -97,10 +97,6 @@ func (g *guest) reply(answer call.Answer, err error) {
 		answer = call.Answer{}
 	}
 	header := call.AppendReplyHeader(make([]byte, 0, headerRoom), answer, err)
-	if standby := answer.Condition.Standby; standby != "" && standby != g.in.From {
-		g.pass(standby, header, answer.Body)
-		return
-	}
 	if streams(g.req.Op) || !g.in.QuickReply(header, answer.Body) {
 		g.slowly(result(answer, err))
 		return

@@ -93,8 +93,6 @@ func New(cfg Config) *Router {
 // Listen starts to serve the requests that other workers forward.
 func (r *Router) Listen() {
 	r.Peers.Accept(peer.Forward, r.accept)
-	r.Peers.OnMessages(peer.Pass, r.onPass)
-	r.Peers.OnMessages(peer.Passed, r.onPassed)
 	r.Peers.Accept(peer.ForwardBulk, r.accept)
 }
 

@@ -22,9 +22,6 @@ func (n *Node) SetSerialSyncs(serial bool) { n.serialSyncs = serial }
 // delegate returns the standby of that name, if it can be expected to finish a wait promptly.
 func (t *Tenure) delegate(name string) *stream {
 	s := t.standby(name)
-	if s == nil && name != "" && len(t.standbys) > 0 {
-		s = t.firstStandby()
-	}
 	if s == nil || t.closing || s.sent != t.own.last() || !t.prompt(s) || t.node.fleet.slow[name] {
 		return nil
 	}
@@ -44,7 +41,7 @@ func (t *Tenure) Delegate(to string, txid lease.TXID, confirm bool, condition *l
 
 // handOut fills in the condition of a satisfied waiter that has a delegate.
 func (t *Tenure) handOut(w waiter) {
-	c := lease.Condition{Standby: w.delegate.node, Lease: t.own.lease, Replica: w.delegate.replica, Open: w.confirm}
+	c := lease.Condition{Lease: t.own.lease, Replica: w.delegate.replica, Open: w.confirm}
 	if w.txid > t.committed {
 		c.Stored, t.delegated = t.own.at(w.txid), max(t.delegated, w.txid)
 	} else if !w.confirm {
