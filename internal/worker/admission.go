@@ -18,7 +18,7 @@ func (w *worker) pool(metric, name string, size int64) *admit.Pool {
 }
 
 func (w *worker) newThrottle() *admit.Throttle {
-	t := admit.NewThrottle(requestsPerCore*w.budget.cores, w.node.Peers().Health().SuspectStorm)
+	t := admit.NewThrottle(requestsPerCore*w.budget.cores, w.node.Peers().Health().CommitsQueue)
 	t.Report(w.Node.Metrics)
 	return t
 }

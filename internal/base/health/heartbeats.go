@@ -229,9 +229,9 @@ func (t *Table) noteStorm() {
 	}
 }
 
-// SuspectStorm says that most of this worker's commits stand in a queue for so long. A long one holds up
+// CommitsQueue says that most of this worker's commits stand in a queue for so long. A long one holds up
 // heartbeats too, and so is a storm however few the partners are.
-func (t *Table) SuspectStorm(delay time.Duration) {
+func (t *Table) CommitsQueue(delay time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.overloadedUntil = t.tickAt + timing.StormSilence
@@ -240,7 +240,7 @@ func (t *Table) SuspectStorm(delay time.Duration) {
 	}
 }
 
-// Overloaded says whether [Table.SuspectStorm] was called in the last few seconds.
+// Overloaded says whether [Table.CommitsQueue] was called in the last few seconds.
 func (t *Table) Overloaded() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

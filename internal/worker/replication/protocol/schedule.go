@@ -27,6 +27,9 @@ var windows = [len(slots)]pace.Limits{
 // at a time. A repair holds its tenant's answers for two round trips, which are slow just then.
 const rushLasts = 250 * time.Millisecond
 
+// overloadedRepairs is how many run at once in an overload. Their copies would have to wait anyway.
+const overloadedRepairs = 4
+
 var retries = backoff.Policy{First: 2 * TickInterval, Last: 4 * time.Second}
 
 // A schedule paces a worker's takeovers. Each tenant counts once, however many requests wait for
@@ -55,6 +58,9 @@ func (n *Node) window(nd need) *pace.Window {
 func (n *Node) hasRoom(nd need) bool {
 	s := &n.schedule
 	if nd < request && n.now < s.rushUntil && s.counts[nd] > 0 {
+		return false
+	}
+	if nd == repair && s.counts[nd] >= overloadedRepairs && n.env.Health.Overloaded() {
 		return false
 	}
 	return s.counts[nd] < slots[nd] && n.window(nd).Open(n.now)

@@ -133,6 +133,6 @@ func (t *Tenure) ailing() bool {
 		return t.served && !t.swapping
 	}
 	// A move's fence may reach a standby before the writer.
-	unfit := func(s *stream) bool { return !t.fit(s) && (!s.lost || t.node.now-s.lostAt > handoverTime) }
+	unfit := func(s *stream) bool { return s.held || !t.fit(s) && (!s.lost || t.node.now-s.lostAt > handoverTime) }
 	return slices.ContainsFunc(t.standbys, unfit) || !t.hasty && t.short()
 }

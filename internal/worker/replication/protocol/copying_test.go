@@ -1,0 +1,52 @@
+package protocol
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// lagging returns an overloaded writer with no credit, whose second standby has missed a record.
+func lagging(t *testing.T) (s *script, writer, first *scripted, second *stream) {
+	s, writer, first, spare := withSpare(t)
+	writer.env.Health.CommitsQueue(time.Millisecond)
+	writer.append("missed")
+	s.lose(spare.name)
+	writer.copyCredit = -1000
+	committed := writer.append("next")
+	s.run()
+	expect(t, "a commit beside a lagging standby", committed, nil)
+	second = writer.tenure.standby(spare.name)
+	if !second.held || writer.Status().Repairing != 1 {
+		t.Fatalf("the standby is %+v, and the status %+v", second, writer.Status())
+	}
+	return s, writer, first, second
+}
+
+func TestAHeldCopyGoesOn(t *testing.T) {
+	const review = int(2 * reviewInterval / TickInterval)
+	for name, then := range map[string]func(s *script, writer, first *scripted){
+		"once commits have earned it": func(s *script, writer, _ *scripted) {
+			writer.append(strings.Repeat("x", 1000))
+			s.tick(review)
+		},
+		"once the overload is over": func(s *script, _, _ *scripted) { s.tick(6 * review) },
+		"once a commit needs it": func(s *script, writer, first *scripted) {
+			first.held = true
+			committed := writer.append("x")
+			s.tick(3 * review)
+			expect(t, "a commit without the first standby", committed, nil)
+		},
+	} {
+		s, writer, first, second := lagging(t)
+		s.beats = true
+		s.tick(review)
+		if !second.held {
+			t.Errorf("%s: it went on before", name)
+		}
+		then(s, writer, first)
+		if now := writer.tenure.standby(second.node); now == nil || now.acked != writer.tenure.Last() {
+			t.Errorf("%s: the standby is %+v", name, now)
+		}
+	}
+}
