@@ -42,11 +42,24 @@ func (w *worker) keepReserve(ctx context.Context) {
 		if tunesCollector() {
 			c.leaveRoom(min(tenants*heapPerTakeover, w.budget.heap/3), calm)
 		}
-		heap.Touch(hugeHeap.First(runtimeBytes("/gc/heap/goal:bytes"))) // with no reserve too, or a commit would take the fault
+		if !w.budget.heapHasSpread() {
+			heap.Touch(hugeHeap.First(runtimeBytes("/gc/heap/goal:bytes"))) // with no reserve too, or a commit would take the fault
+		}
 		if calm {
 			pages.Touch(w.pages.NextMemory(tenants * pagesPerTakeover))
 		}
 	}
+}
+
+// heapHasSpread says whether the heap has more addresses than it may keep in memory. The runtime then keeps
+// to its limit by giving back the gaps, and touching those would put the worker over its budget.
+func (b budget) heapHasSpread() bool {
+	const rounding = 16 << 20
+	var span int64
+	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
+		span += runtimeBytes("/memory/classes/heap/" + class + ":bytes")
+	}
+	return span > b.heap+rounding
 }
 
 func runtimeBytes(metric string) int64 {
