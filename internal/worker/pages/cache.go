@@ -92,19 +92,19 @@ func NewCache(config Config) (*Cache, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("set up the page cache in %s: %w", config.Dir, err)
 	}
-	c := &Cache{clock: config.Clock, open: map[uint32]*DB{}, recent: map[lease.TenantID]bool{}, readAheads: semaphore.NewWeighted(workerReadAheads)}
+	c := &Cache{clock: config.Clock, open: map[uint32]*DB{}, recent: map[lease.TenantID]bool{}, readAheads: semaphore.NewWeighted(workerReadAheads(config.MemoryBytes))}
 	c.followers, c.tidied = map[lease.TenantID]*follower{}, filepath.Join(config.Dir, "tidied")
 	firstTidy, keep := c.resumeTidying()
 	var err error
 	if c.store, err = pagefile.NewStore(pagefile.Config{
-		Storage:    config.Storage,
-		CachePath:  filepath.Join(config.Dir, "files"),
-		KeepCache:  keep,
-		DiskBytes:  config.DiskBytes,
-		BulkBytes:  min(config.MemoryBytes/8, maxBulkBytes),
-		BuildBytes: config.MemoryBytes / 4,
-		IndexBytes: config.MemoryBytes / 16,
-		Metrics:    config.Metrics,
+		Storage:      config.Storage,
+		CachePath:    filepath.Join(config.Dir, "files"),
+		KeepCache:    keep,
+		DiskBytes:    config.DiskBytes,
+		BulkBytes:    min(config.MemoryBytes/8, maxBulkBytes),
+		TransitBytes: config.MemoryBytes / 4,
+		IndexBytes:   config.MemoryBytes / 16,
+		Metrics:      config.Metrics,
 	}); err != nil {
 		return nil, err
 	}

@@ -18,9 +18,10 @@ const (
 	// maxAhead is how many leaves of the index, of 1 MiB each, are fetched ahead of a scan. It
 	// covers two calls of 30 ms each, for the leaf and for its pages, at 500 MB/s.
 	maxAhead = 32
-	// workerReadAheads bounds the leaves on their way for all of a worker's scans.
-	workerReadAheads = 128
 )
+
+// workerReadAheads bounds the leaves on their way for all of a worker's scans, given the memory for pages.
+func workerReadAheads(memory int64) int64 { return min(max(memory/(8<<20), maxAhead/2), 4*maxAhead) }
 
 // A scan is a run of ascending pages that weren't in memory.
 type scan struct {

@@ -143,6 +143,13 @@ func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byt
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	defer f.reads.Release(1)
+	if at.len() > smallFetch {
+		bytes := int64(min(at.len(), fileTarget))
+		if err := f.store.readBytes.Acquire(ctx, bytes); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		defer f.store.readBytes.Release(bytes)
+	}
 	if err := f.store.reads.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}

@@ -25,28 +25,29 @@ const (
 
 // Config sizes a [Store].
 type Config struct {
-	Storage    storage.Storage
-	CachePath  string // the disk cache's file
-	KeepCache  bool   // use what an earlier process left there, rather than empty it
-	DiskBytes  int64
-	IndexBytes int64 // memory for index nodes
-	BulkBytes  int64 // memory for whole files on their way
-	BuildBytes int64 // memory for files that are being written
-	Metrics    prometheus.Registerer
+	Storage      storage.Storage
+	CachePath    string // the disk cache's file
+	KeepCache    bool   // use what an earlier process left there, rather than empty it
+	DiskBytes    int64
+	IndexBytes   int64 // memory for index nodes
+	BulkBytes    int64 // memory for whole files on their way
+	TransitBytes int64 // memory for files that are being written, and as much again for large reads
+	Metrics      prometheus.Registerer
 }
 
 // A Store is one worker's way to all tenants' files: storage, with a disk cache in front of it.
 type Store struct {
-	storage  storage.Storage
-	disk     *diskCache
-	nodes    *nodeCache
-	reads    *semaphore.Weighted
-	bulk     *pace.Lane   // calls for whole files of this worker's tenants
-	copying  *pace.Lane   // the same, of others'
-	inBulk   sync.RWMutex // read-locked by each call of the first kind
-	building *admit.Pool
-	lastSeq  atomic.Uint64
-	latency  latency
+	storage   storage.Storage
+	disk      *diskCache
+	nodes     *nodeCache
+	reads     *semaphore.Weighted
+	bulk      *pace.Lane          // calls for whole files of this worker's tenants
+	copying   *pace.Lane          // the same, of others'
+	inBulk    sync.RWMutex        // read-locked by each call of the first kind
+	readBytes *semaphore.Weighted // of the reads over smallFetch
+	building  *admit.Pool
+	lastSeq   atomic.Uint64
+	latency   latency
 
 	mu      sync.Mutex
 	flights map[chunkKey]chan struct{} // chunks being fetched; closed when they have arrived
@@ -67,17 +68,18 @@ func NewStore(c Config) (*Store, error) {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_disk_cache_bytes", Help: "Stored files cached on this worker's disk."},
 		func() float64 { return float64(disk.bytes()) })
 	bulkWidth := float64(max(c.BulkBytes/maxFetch, 1))
-	building := admit.NewPool("worker's memory for new files", max(c.BuildBytes, 3*fileTarget))
+	building := admit.NewPool("worker's memory for new files", max(c.TransitBytes, 3*fileTarget))
 	admit.Report(c.Metrics, "files", building)
 	return &Store{
-		building: building,
-		storage:  c.Storage,
-		disk:     disk,
-		nodes:    newNodeCache(c.IndexBytes),
-		reads:    semaphore.NewWeighted(workerReads),
-		bulk:     pace.NewLane(pace.Limits{Floor: bulkWidth / 4, Usual: bulkWidth, Ceiling: bulkWidth}, 0),
-		copying:  pace.NewLane(copyLimits, 0),
-		flights:  map[chunkKey]chan struct{}{},
+		readBytes: semaphore.NewWeighted(max(c.TransitBytes, 2*fileTarget)),
+		building:  building,
+		storage:   c.Storage,
+		disk:      disk,
+		nodes:     newNodeCache(c.IndexBytes),
+		reads:     semaphore.NewWeighted(workerReads),
+		bulk:      pace.NewLane(pace.Limits{Floor: bulkWidth / 4, Usual: bulkWidth, Ceiling: bulkWidth}, 0),
+		copying:   pace.NewLane(copyLimits, 0),
+		flights:   map[chunkKey]chan struct{}{},
 
 		fetches:      counter("paddock_pages_fetches_total", "Reads of page files from storage."),
 		fetchedBytes: counter("paddock_pages_fetched_bytes_total", "Bytes of page files read from storage."),
