@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 )
 
 // TickInterval is how often the caller should call [Node.Tick].
@@ -49,7 +50,7 @@ type Node struct {
 	copyCredit int // bytes: see [Tenure.mayCopy]
 	round      round
 
-	regroupAt time.Duration // the earliest that it may next replace a standby for not being a buddy
+	regroups pace.Window // of swaps of standbys for buddies
 }
 
 // A tenant is what a worker knows about one name. It is forgotten as soon as all of it is empty.
@@ -74,7 +75,7 @@ func (t *tenant) newest() *replica {
 // start at logEnd. Its clock reads 0 until the first tick. It writes an entry, which the caller must put on
 // disk before it gives the node any work.
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
-	n := &Node{cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
+	n := &Node{regroups: pace.NewWindow(regroupLimits), cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
 	n.run = cfg.Rand.Uint64() | 1

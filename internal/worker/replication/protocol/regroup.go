@@ -5,24 +5,28 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/pace"
 )
 
 // A takeover keeps the old members as standbys, since they have the log. But they may be strangers to
 // the new writer, and each stranger costs it heartbeats, and packets that nothing shares. So a writer
 // replaces them with its buddies, at leisure. Otherwise every worker would come to watch every other.
 
-const (
-	regroupAfter = 30 * time.Second       // a lease's age: by then its failover or its move is long over
-	regroupEvery = 500 * time.Millisecond // on one worker
-)
+// regroupAfter is a lease's age by which its failover or its move is long over.
+const regroupAfter = 30 * time.Second
+
+// Each swap counts as a tick's work, so a worker makes two a second, or one in two seconds while its clients are strained.
+var regroupLimits = pace.Limits{Floor: 1.0 / 80, Usual: 1.0 / 20, Ceiling: 1.0 / 20}
 
 // regroup marks a tenure for a repair, if it has a stranger and the worker has nothing better to do.
 func (n *Node) regroup(t *Tenure) {
-	if n.now < n.regroupAt || n.now < t.installedAt+regroupAfter || !t.serving() || len(n.schedule.running) > 0 || t.needsRepair() {
+	if !n.regroups.Open(n.now) || n.now < t.installedAt+regroupAfter || !t.serving() || len(n.schedule.running) > 0 || t.needsRepair() {
 		return
 	}
 	if _, ok := t.stranger(); ok {
-		t.regrouping, n.regroupAt = true, n.now+regroupEvery
+		t.regrouping = true
+		n.regroups.Enter()
+		n.regroups.Leave(n.now-TickInterval, n.now, n.schedule.outcome(), false)
 	}
 }
 

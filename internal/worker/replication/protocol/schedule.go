@@ -47,6 +47,13 @@ type schedule struct {
 // GiveWayTo has takeovers slow down while strain says that clients feel them.
 func (n *Node) GiveWayTo(strain func() pace.Outcome) { n.schedule.strain = strain }
 
+func (s *schedule) outcome() pace.Outcome {
+	if s.strain == nil {
+		return pace.Unfelt
+	}
+	return s.strain()
+}
+
 func (n *Node) window(nd need) *pace.Window {
 	w := &n.schedule.young[nd]
 	if w.Size() == 0 {
@@ -71,12 +78,8 @@ func (n *Node) age(k *takeover) {
 	if !k.young {
 		return
 	}
-	outcome := pace.Unfelt
-	if n.schedule.strain != nil {
-		outcome = n.schedule.strain()
-	}
 	k.young = false
-	n.window(k.need).Leave(n.now, n.now, outcome, len(n.schedule.queues[k.need]) > 0)
+	n.window(k.need).Leave(n.now, n.now, n.schedule.outcome(), len(n.schedule.queues[k.need]) > 0)
 }
 
 // A turn is a tenant's place in the schedule, and what earlier attempts have shown.
