@@ -104,6 +104,16 @@ func permitted(s history.Send) (Promise, bool) {
 	case history.Admin:
 		// A move may name a worker that is down or draining.
 		return Documented, transient || s.Status/100 == 2 || s.Status == http.StatusConflict
+	case history.OutOfScope:
+		return Scoped, transient || s.Status == http.StatusForbidden
+	case history.Grant, history.InScope:
+		return Scoped, transient || s.Succeeded()
+	case history.Withdraw: // an earlier send may have done it
+		return Scoped, transient || s.Succeeded() || s.Status == http.StatusNotFound
+	case history.Withdrawn: // see checkOversight
+		return Scoped, transient || s.Succeeded() || s.Status == http.StatusUnauthorized
+	case history.Cancel: // the transaction may have ended by itself
+		return Documented, transient || s.Succeeded() || s.Status == http.StatusNotFound
 	case history.BackUp:
 		return "", true
 	case history.Unpack:
@@ -112,7 +122,7 @@ func permitted(s history.Send) (Promise, bool) {
 		return Migrates, s.OK() || transient
 	case history.Scan: // it may fail part-way, with any error
 		return Documented, s.Status == http.StatusOK || transient
-	case history.List, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
+	case history.List, history.Inquiry, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
 		return Documented, s.Succeeded() || transient
 	case history.Stage, history.Slip, history.Reread:
 		// One stock client autocommits its next statements after any status but 200.

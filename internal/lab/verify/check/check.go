@@ -43,6 +43,10 @@ const (
 	Migrates     Promise = "every tenant takes each migration once, whole, in order and on time"
 	Listed       Promise = "a listing has every lasting tenant, once and in order"
 	OnTime       Promise = "a time names the last commit at or before it"
+	Scoped       Promise = "a named token allows only its scopes, until it is revoked"
+	Audited      Promise = "the audit log has each refusal once"
+	UsageRises   Promise = "a listing's usage never goes down"
+	Cancels      Promise = "a cancelled transaction never commits"
 	NoPanic      Promise = "no node panics or reports a data race"
 )
 
@@ -58,7 +62,7 @@ const (
 var (
 	Safety = []Promise{
 		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
-		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, OnTime, NoPanic,
+		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
 )
@@ -84,11 +88,13 @@ func History(h *history.History) *Report {
 	}
 	for i := range h.Ops {
 		clock.checkSends(&h.Ops[i], episodes[h.Ops[i].Tenant])
+		clock.checkOversight(&h.Ops[i])
 	}
 	for _, name := range slices.Sorted(maps.Keys(episodes)) {
 		checkEpisode(r, episodes[name])
 	}
 	checkMigrations(r, h.Ops)
+	checkUsage(r, h.Ops, h.Books)
 	for _, book := range h.Books {
 		ops := byTenant[book.Tenant]
 		delete(byTenant, book.Tenant)

@@ -77,6 +77,14 @@ const (
 	Schema   Step = "schema"   // asks how many migrations the tenant has taken
 	Scan     Step = "scan"     // reads the book at the start and the end of a long streamed answer
 	List     Step = "list"     // asks for a page of the tenants
+
+	Cancel     Step = "cancel"       // cancels the op's transaction, which waits for its client
+	Grant      Step = "grant"        // makes a named token
+	InScope    Step = "in-scope"     // a call that the token allows
+	OutOfScope Step = "out-of-scope" // a write or a deletion that it doesn't allow
+	Withdraw   Step = "withdraw"     // revokes it
+	Withdrawn  Step = "withdrawn"    // a call that it allowed until then
+	Inquiry    Step = "inquiry"      // asks the audit log for the op's last OutOfScope
 )
 
 // Statuses of a [Send] that got no HTTP answer.
@@ -113,7 +121,13 @@ type Send struct {
 	// Migrated is how many migrations the answer says are in place: in its tenant for a Schema, and
 	// everywhere for a Migrate. It is [Disordered] if the tenant hasn't taken each once, whole and in order.
 	Migrated int `json:"migrated,omitempty"`
+
+	Found int              `json:"found,omitempty"` // the transactions that a Cancel ended, or the events that an Inquiry counted
+	Usage map[string]Usage `json:"usage,omitempty"` // of the tenants in a List
 }
+
+// Usage is a tenant's totals, by their names in the interface.
+type Usage map[string]int64
 
 // Disordered is a value of [Send.Migrated].
 const Disordered = -1

@@ -29,6 +29,8 @@ type Nemesis struct {
 	dir        string // fault plans and copies of disks
 	injectable bool   // the nodes were built with the tag "faults"
 
+	probations map[string]*probation // by worker
+
 	mu      sync.Mutex
 	plans   map[string]fault.Plan
 	removed map[string]time.Duration // the workers that are gone for good, and since when
@@ -38,7 +40,7 @@ type Nemesis struct {
 // Start starts a cluster in which the given rules are switched off.
 func Start(ctx context.Context, c devcluster.Config, off []fault.Rule, h *history.Recorder) (*Nemesis, error) {
 	n := &Nemesis{Network: partition.New(), history: h, dir: filepath.Join(c.Dir, "nemesis"), plans: map[string]fault.Plan{}}
-	n.removed = map[string]time.Duration{}
+	n.removed, n.probations = map[string]time.Duration{}, map[string]*probation{}
 	n.injectable = builtWithFaults(c.Binary)
 	if len(off) > 0 && !n.injectable {
 		return nil, errNotInjectable
@@ -137,6 +139,7 @@ func (n *Nemesis) Record(ctx context.Context, f history.Fault, harm func(*histor
 	f.Start = n.history.Now()
 	harm(&f)
 	healed := n.history.Now()
+	n.restartProbations(f, healed)
 	var mayBeStopped []string
 	if f.Silences {
 		mayBeStopped = f.Victims

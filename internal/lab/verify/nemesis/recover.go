@@ -48,18 +48,18 @@ func (n *Nemesis) recover(ctx context.Context, victims []string, recovered func(
 			recovered()
 		case err == nil && time.Since(since) >= secondOpinionAfter:
 			return errors.Join(crashes...)
-		case err != nil && time.Now().After(deadline):
+		case errors.Is(err, errOverstays), err != nil && time.Now().After(deadline):
 			return errors.Join(append(crashes, err)...)
 		}
 	}
 }
 
 // whole returns nil if every node is up and the cluster is redundant. A worker that has been slow needn't
-// be back at work, since its probation is meant to outlast the next few faults.
+// be back at work until its probation is over.
 func (n *Nemesis) whole(ctx context.Context) error {
 	workers := n.members("worker")
 	for _, w := range workers {
-		if _, err := n.Call(ctx, http.MethodGet, w.URL+"/readyz"); err != nil && !strings.Contains(err.Error(), "this worker is slow") {
+		if _, err := n.ready(ctx, w); err != nil {
 			return err
 		}
 	}

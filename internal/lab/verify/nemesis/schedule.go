@@ -58,9 +58,10 @@ func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
 	for end := time.Now().Add(s.For); time.Now().Before(end) && ctx.Err() == nil; {
 		ctxtime.Sleep(ctx, time.Duration(d.random.Int64N(int64(time.Second))))
 		if !d.next(ctx) || !n.removeSome(ctx, s, removals) {
-			break
+			return nil
 		}
 	}
+	n.awaitProbations(ctx)
 	return nil
 }
 

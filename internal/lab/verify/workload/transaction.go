@@ -46,12 +46,7 @@ func (o *op) transaction() {
 	if !o.tenant.transacting.TryLock() {
 		return
 	}
-	defer func() {
-		if !o.Sends[len(o.Sends)-1].Answered() {
-			o.Pause(6 * time.Second)
-		}
-		o.tenant.transacting.Unlock()
-	}()
+	defer o.endTransacting()
 
 	o.Parts, o.Deferred = 2+o.random.IntN(2), o.oneIn(2)
 	begin, read := "BEGIN IMMEDIATE", readSQL
@@ -66,6 +61,13 @@ func (o *op) transaction() {
 	if s, ok := o.begin(begin, read); ok && s.stageAll(s.stage) {
 		s.end()
 	}
+}
+
+func (o *op) endTransacting() {
+	if !o.Sends[len(o.Sends)-1].Answered() {
+		o.Pause(6 * time.Second)
+	}
+	o.tenant.transacting.Unlock()
 }
 
 // concurrent may read the book or not, and may see it as it appends or not. Only a transaction that does

@@ -16,6 +16,8 @@ var watching = []choice{
 	{"scan", 4, (*op).scan},
 	{"fork-at-time", 2, (*op).forkAtTime},
 	{"list", 8, (*op).list},
+	{"cancel", 2, (*op).cancel},
+	{"named-token", 1, (*op).namedToken},
 }
 
 const watchGap = 100 * time.Millisecond
@@ -46,13 +48,17 @@ func (o *op) list() {
 		req.step, req.lengthy = history.List, false
 		r := o.send(o.anyWorker(), req)
 		var page struct {
-			Tenants []struct{ Name string }
-			Next    string
+			Tenants []struct {
+				Name  string
+				Usage history.Usage
+			}
+			Next string
 		}
 		if r.OK() {
 			r.Garbled = json.Unmarshal(r.body, &page) != nil || page.Next != "" && page.Next <= after
+			r.Usage = map[string]history.Usage{}
 			for _, t := range page.Tenants {
-				r.Names = append(r.Names, t.Name)
+				r.Names, r.Usage[t.Name] = append(r.Names, t.Name), t.Usage
 			}
 			after = page.Next
 			r.Last = after == "" || after > o.prefix+"-a" // theirs go on with a digit
