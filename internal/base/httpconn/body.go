@@ -41,7 +41,7 @@ func (b *Body) Read(p []byte) (int, error) {
 	n, err := b.stream.Read(p)
 	b.conn.patience = idle
 	b.left -= n
-	if err != nil && b.left != 0 && b.conn.evicted.Load() {
+	if err != nil && b.left != 0 && b.conn.leaving.Load() {
 		return n, errEvicted
 	}
 	if errors.Is(err, io.EOF) {

@@ -26,7 +26,7 @@ type conn struct {
 	cancel   context.CancelFunc
 	body     Body        // of the current request
 	unread   atomic.Bool // the last request's body wasn't read to its end
-	evicted  atomic.Bool // to free its place
+	leaving  atomic.Bool // it is to free its place, after any answer
 	handling atomic.Bool // its handler runs, and may read for further calls while some are under way
 
 	reads           atomic.Uint64 // begun, plus those ended: so it is odd during one

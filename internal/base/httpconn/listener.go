@@ -15,7 +15,11 @@ import (
 	"paddock/internal/base/rawconn"
 )
 
-const hangUpPoll = 500 * time.Millisecond
+const (
+	hangUpPoll = 500 * time.Millisecond
+	// longIdle is after how long an unused connection may have to make way for another.
+	longIdle = 3 * time.Second
+)
 
 // A listener's connections are *conn.
 type listener struct {
@@ -37,7 +41,8 @@ func (l *listener) Close() error {
 // A suspect is what the listener knows of a connection whose client may hang up.
 type suspect struct {
 	socket syscall.RawConn
-	reads  uint64 // at the last look
+	reads  uint64        // at the last look
+	quiet  time.Duration // for how long that hasn't changed
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -62,33 +67,51 @@ func (l *listener) Accept() (net.Conn, error) {
 
 // watch ends the contexts of connections whose clients have hung up. It asks the kernel only about
 // those that nobody has read since the last look, which have a slow request.
-// When the places run out, it also frees some, from clients that have sent nothing for that long.
 func (l *listener) watch(ctx context.Context) {
 	for range pulse.Every(ctx, hangUpPoll) {
-		excess := 0
-		if len(l.places) == cap(l.places) {
-			excess = (cap(l.places) + 1) / 2
-		}
 		for key, value := range l.open.Range {
 			c, s := key.(*conn), value.(*suspect)
-			reads := c.reads.Load()
-			switch {
-			case reads != s.reads:
-				s.reads = reads
-			case reads%2 == 0 && s.hungUp():
-				c.cancel()
-			case reads%2 == 1 && excess > 0 && (!c.handling.Load() || c.unread.Load()):
-				excess--
-				c.evicted.Store(true)
-				s.endReading()
+			if reads := c.reads.Load(); reads != s.reads {
+				s.reads, s.quiet = reads, 0
+				continue
 			}
+			s.quiet += hangUpPoll
+			if s.reads%2 == 0 && s.hungUp() {
+				c.cancel()
+			}
+		}
+		if len(l.places) == cap(l.places) {
+			l.freePlaces()
 		}
 	}
 }
 
-// endReading makes the read under way find the end.
-func (s *suspect) endReading() {
-	_ = s.socket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) // or it is closed already
+// freePlaces ends connections in the order of what that costs their clients.
+func (l *listener) freePlaces() {
+	needed := (cap(l.places) + 7) / 8
+	each := func(frees func(c *conn, s *suspect, awaited bool) bool) {
+		for key, value := range l.open.Range {
+			if s := value.(*suspect); frees(key.(*conn), s, s.reads%2 == 1 && s.quiet > 0) {
+				needed--
+			}
+		}
+	}
+	// A body that has stopped coming gets a clear refusal.
+	each(func(c *conn, s *suspect, awaited bool) bool {
+		return awaited && c.unread.Load() && s.evict(c)
+	})
+	// A client that sends just as its idle connection closes can't know that nothing ran.
+	each(func(c *conn, s *suspect, awaited bool) bool {
+		return needed > 0 && awaited && s.quiet >= longIdle && !c.handling.Load() && s.evict(c)
+	})
+	// All are busy, so they take turns with those that wait.
+	each(func(c *conn, _ *suspect, _ bool) bool { return needed > 0 && !c.leaving.Swap(true) })
+}
+
+// evict makes the read under way find the end, unless the socket is closed already.
+func (s *suspect) evict(c *conn) bool {
+	c.leaving.Store(true)
+	return s.socket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) == nil
 }
 
 func (s *suspect) hungUp() bool {

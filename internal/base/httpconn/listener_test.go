@@ -6,20 +6,25 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"paddock/api"
 )
 
-func TestAtItsLimitAServerHangsUpOnSilentClientsAndNotOnBusyOnes(t *testing.T) {
+func TestAtItsLimitAServerRefusesAStalledBodyAndFinishesABusyRequest(t *testing.T) {
 	started, finish := make(chan struct{}), make(chan struct{})
-	s := NewServer(Config{Connections: 2, Logger: slog.Default(), Handle: func(x *fasthttp.RequestCtx, _ *Body) error {
+	refuse := func(x *fasthttp.RequestCtx, err error) { x.SetStatusCode(api.CodeOf(err).Status()) }
+	s := NewServer(Config{Connections: 2, Logger: slog.Default(), Refuse: refuse, Handle: func(x *fasthttp.RequestCtx, body *Body) error {
 		if string(x.Path()) == "/slow" {
 			close(started)
 			<-finish
 		}
-		return nil
+		_, err := io.ReadAll(body)
+		return err
 	}})
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -37,20 +42,18 @@ func TestAtItsLimitAServerHangsUpOnSilentClientsAndNotOnBusyOnes(t *testing.T) {
 		_, _ = io.WriteString(c, text)
 		return bufio.NewReader(c)
 	}
-	expectAnswer := func(who string, from *bufio.Reader) {
+	expectAnswer := func(who string, from *bufio.Reader, status int) {
 		answer, err := http.ReadResponse(from, nil)
-		if err != nil || answer.StatusCode != http.StatusOK {
+		if err != nil || answer.StatusCode != status {
 			t.Fatalf("the %s client got %v, %v", who, answer, err)
 		}
 		answer.Body.Close()
 	}
 	busy := send("GET /slow HTTP/1.1\r\nHost: a\r\n\r\n")
 	<-started
-	silent := send("")
-	expectAnswer("third", send("GET / HTTP/1.1\r\nHost: a\r\n\r\n"))
-	if got, err := io.ReadAll(silent); len(got) > 0 || err != nil {
-		t.Errorf("the silent client read %q, %v", got, err)
-	}
+	stalled := send("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 50000\r\n\r\n" + strings.Repeat("x", 20000))
+	expectAnswer("third", send("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), http.StatusOK)
+	expectAnswer("stalled", stalled, http.StatusTooManyRequests)
 	close(finish)
-	expectAnswer("busy", busy)
+	expectAnswer("busy", busy, http.StatusOK)
 }

@@ -94,6 +94,9 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	if err != nil {
 		s.config.Refuse(x, err)
 	}
+	if c.leaving.Load() {
+		x.SetConnectionClose()
+	}
 }
 
 func (s *Server) malformed(x *fasthttp.RequestCtx, err error) {

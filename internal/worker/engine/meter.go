@@ -67,7 +67,7 @@ func (r *run) Tick() error {
 	if err := r.offTheClock(func() error { return r.claimMemory(0) }); err != nil {
 		return err
 	}
-	if r.ticks < freeTicks && r.req.task.Since(now) < freeTime {
+	if r.ticks < freeTicks && r.req.task.Since(now) < freeTime && !r.plan.rebuilds {
 		return nil
 	}
 	if !r.notedLong && r.req.task.Ran() >= 2*admit.Quantum {
@@ -88,7 +88,7 @@ func (r *run) Grow(bytes int64) error {
 }
 
 // A run that has done this little was most likely kept from its core, or waited for storage. It
-// shouldn't queue behind long ones for that.
+// shouldn't queue behind long ones for that, unless it is known to be one.
 const (
 	freeTicks = 64
 	freeTime  = 100 * time.Millisecond

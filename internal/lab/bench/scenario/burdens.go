@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -150,13 +149,9 @@ func fillMemory(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
 	return err
 }
 
-// dribble holds a connection, and most of a request of 60 KB, for a while. A worker that has too many may hang up.
+// dribble holds a connection, and most of a request of 60 KB, for a while.
 func dribble(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
-	err := storeDocument(ctx, t, m.Local.URLs()[0], 60e3, m.dawdle()/4)
-	if errors.Is(err, client.ErrOutcomeUnknown) {
-		return api.Errorf(api.Overloaded, "the worker hung up")
-	}
-	return err
+	return storeDocument(ctx, t, m.Local.URLs()[0], 60e3, m.dawdle()/4)
 }
 
 func buildIndex(ctx context.Context, m *monthEnd, t *bench.Tenant) error {
