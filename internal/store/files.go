@@ -8,17 +8,16 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"paddock/internal/base/pace"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 )
 
-const (
-	transferTimeout = time.Minute
-	repairsAtOnce   = 4
-)
+const transferTimeout = time.Minute
+
+var repairLimits = pace.Limits{Floor: 1, Usual: 4, Ceiling: 4}
 
 // files keeps a group's three sets of files the same. Files never change, and their names are never
 // used again, so stores need no order among their writes: a deletion wins, and otherwise a copy does.
@@ -117,14 +116,18 @@ func (f *files) noteDamage(key string, err error) {
 }
 
 func (f *files) repair(ctx context.Context) {
-	var running errgroup.Group
-	running.SetLimit(repairsAtOnce)
+	var running sync.WaitGroup
+	defer running.Wait()
+	lane := pace.NewLane(repairLimits, 0)
 	for {
 		select {
 		case key := <-f.wanted:
-			running.Go(func() error { return f.fetch(ctx, key, 0) })
+			turn, _ := lane.Enter(ctx) // if that has ended, so will the fetch
+			running.Go(func() {
+				defer turn.Leave()
+				_ = f.fetch(ctx, key, 0) // a repair that fails is asked for again
+			})
 		case <-ctx.Done():
-			_ = running.Wait() // a repair that fails is asked for again
 			return
 		}
 	}
