@@ -24,6 +24,8 @@ const (
 	slowAfter = 2 * time.Second
 	// standingWait is the longest wait for a place, once some requests have waited without a break for [gate.MaxWait].
 	standingWait = 2 * time.Second
+	// A worker that sheds gets directShare direct requests for each other one, but leastIndirect of those.
+	directShare, leastIndirect = 8, 4
 	// So many requests may wait for each place, and at least so many in all. That holds a burst or a failover.
 	calmLength, leastCalmLength = 16, 1024
 	// Once the worker has shed for burstLasts, a longer line than this would only hold memory, and make every answer late.
@@ -109,6 +111,18 @@ func (t *throttle) shed() bool {
 	return true
 }
 
+// follow narrows a worker's indirect way along with its direct one. Otherwise a failover in an overload would
+// send it a whole window of forwards, which are held, and so never shed.
+func (t *throttle) follow(direct *throttle) {
+	direct.mu.Lock()
+	limit, since, shedAt := direct.limit, direct.since, direct.shedAt
+	direct.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.shedding, t.since, t.shedAt = true, since, shedAt
+	t.resize(min(t.limit, max(limit/directShare, leastIndirect)))
+}
+
 func (t *throttle) resize(limit float64) {
 	t.limit = min(max(limit, 1), t.most)
 	t.gate.Resize(t.size())
@@ -144,7 +158,8 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	if !r.Kind.sql() {
 		return s.attempt(ctx, w, r)
 	}
-	t := s.throttle(way{w, w.URL == strings.TrimSuffix(r.Writer, "/")})
+	direct := w.URL == strings.TrimSuffix(r.Writer, "/")
+	t := s.throttle(way{w, direct})
 	ticket, entered := t.gate.TryEnter()
 	if !entered {
 		patience := gate.MaxWait
@@ -170,6 +185,9 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	case isShed(failed.err):
 		w.Shedding()
 		resend := t.shed() && time.Since(r.began) < gate.MaxWait
+		if direct {
+			s.throttle(way{w, false}).follow(t)
+		}
 		r.shed, failed.transient = true, failed.transient && (resend || inDoubt)
 	}
 	return reply, failed

@@ -45,8 +45,8 @@ func (c Overload) faulty() bool { return c.Kill || c.Pause }
 
 // Run implements Scenario.
 func (c Overload) Run(ctx context.Context, lab bench.Lab) (Report, error) {
-	if c.Kill && c.Pause || c.Conns < 1 || c.Mbit < 0 || c.Times <= 0 {
-		return Report{}, errors.New("give at most one of --kill and --pause, and --times, --conns and --mbit above 0")
+	if c.Kill && c.Pause || c.Conns < 1 || c.Mbit < 0 || c.Times <= 0 || c.Duration < time.Second {
+		return Report{}, errors.New("give at most one of --kill and --pause, a --duration of 1s or more, and --times, --conns and --mbit above 0")
 	}
 	workers := 3
 	if c.faulty() {
@@ -149,12 +149,21 @@ func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Te
 func (c Overload) judge(s *stage, end int, peak float64, sends *sendLog) {
 	s.logSeconds(0, end, "post")
 	s.logSeconds(0, end, "light")
-	worst := s.Stop().Window(0, end).Finished
+	var shares []float64
 	for second := range end {
-		worst = min(worst, s.Stop().Window(second, second+1).Finished)
+		capacity := peak
+		if workers := float64(len(s.workers())); c.faulty() && c.Mbit > 0 && second >= end/2 {
+			capacity *= (workers - 1) / workers // a worker's link is lost with it, unlike the cores that they share
+		}
+		shares = append(shares, 100*float64(s.Stop().Window(second, second+1).Finished)/capacity)
 	}
-	s.atLeast("goodput, % of the peak", 100*float64(s.Stop().Window(0, end).Finished)/float64(end)/peak, 80)
-	s.note("in the worst second, %", 100*float64(worst)/peak)
+	var sum float64
+	for _, share := range shares {
+		sum += share
+	}
+	s.atLeast("goodput, % of the peak", sum/float64(end), 80)
+	s.note("in the first second, %", shares[0])
+	s.note("in the worst second, %", slices.Min(shares))
 	s.atMost("longest wait for an answer or a refusal, ms", bench.MS(time.Duration(sends.longest.Load())), 10_000)
 	other := s.waits(0, math.MaxInt).Failed - s.Stop().Errors[string(api.Overloaded)].Count - s.Stop().Errors[load.Unsent].Count
 	s.atMost("errors other than 429", float64(other), 0)
