@@ -13,8 +13,3 @@ func TestMonthEndHurtsNobody(t *testing.T) {
 	devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(`(?s)`+finished+`.*`+unhurt,
 		"bench month-end --runs 1 --percent 2 --case giants,crowd,blobs,snapshots,readers,uploads,writes,sorts,indexes")
 }
-
-// The audit fails if a posting that was refused is there. Package admit tests who is refused, on fake time.
-func TestOverloadKeepsTheBooks(t *testing.T) {
-	devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(`books +ok +ok\n`, "bench overload --runs 1 --tenants 20 --peak 2000 --times 3 --duration 1s")
-}

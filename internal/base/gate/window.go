@@ -47,8 +47,13 @@ func (w *window) advance(now time.Duration) {
 		w.quickest = [2]time.Duration{}
 	}
 	// Rising by steps keeps a burst of slow answers, as at the end of a failover, from closing the window.
-	if quickest := earliest(w.quickest[0], w.quickest[1]); quickest > 0 {
+	switch quickest := earliest(w.quickest[0], w.quickest[1]); {
+	case quickest > 0:
 		w.age = min(max(slowFactor*quickest, minAge), w.age+w.age/4, maxAge)
+	case !w.open():
+		w.age = min(w.age+w.age/4, maxAge) // nothing ends, so the quickest takes at least this long
+	case w.count == 0:
+		w.age = minAge
 	}
 	from := max(w.from, at-int64(min(max(w.age, w.span), maxSpan)/tick))
 	for t := w.from; t < min(from, w.now+1); t++ {

@@ -73,6 +73,7 @@ func (c Overload) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 			}
 		}
 		s.awaitRedundant(ctx)
+		time.Sleep(time.Second) // until then, workers put slow commits down to the tenants' opening
 		network.Identify(func(name string) int { return s.Local.Node(name).PID() })
 		for _, worker := range s.workers() {
 			network.Slow(worker, partition.Lag{Rate: c.Mbit * 1e6 / 8})
