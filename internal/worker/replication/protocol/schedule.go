@@ -30,6 +30,10 @@ const rushLasts = 250 * time.Millisecond
 // overloadedRepairs is how many run at once in an overload. Their copies would have to wait anyway.
 const overloadedRepairs = 4
 
+// Once gatherFrom takeovers for requests are young, more start startBatch at a time, or at the tick. A batch
+// shares each packet, and each fsync at the stores and the standbys.
+const gatherFrom, startBatch = 8, 16
+
 var retries = backoff.Policy{First: 2 * TickInterval, Last: 4 * time.Second}
 
 // A schedule paces a worker's takeovers. Each tenant counts once, however many requests wait for
@@ -129,7 +133,11 @@ func (n *Node) answer(t *tenant, tenure *Tenure, err error) {
 }
 
 // consider gives a tenant its place in the schedule, or forgets it if nothing of it is left.
-func (n *Node) consider(t *tenant) {
+func (n *Node) consider(t *tenant) { n.place(t, n.gathers()) }
+
+func (n *Node) gathers() bool { return n.window(request).Running() >= gatherFrom }
+
+func (n *Node) place(t *tenant, gather bool) {
 	if t.takeover != nil || n.tenants[t.name] != t {
 		return
 	}
@@ -144,12 +152,13 @@ func (n *Node) consider(t *tenant) {
 			delete(n.tenants, t.name)
 		}
 	case n.now < t.notBefore: // a review will come first
-	case n.hasRoom(nd):
+	case n.hasRoom(nd) && (nd != request || !gather):
 		n.start(t, nd)
 	case t.queued != nd:
 		t.queued, s.queues[nd] = nd, append(s.queues[nd], t)
-		if nd == request {
+		if nd == request && len(s.queues[nd]) >= startBatch {
 			s.rushUntil = n.now + rushLasts
+			n.admitQueued(nd)
 		}
 	}
 }
@@ -182,12 +191,16 @@ func (n *Node) finish(k *takeover, rest time.Duration) {
 }
 
 func (n *Node) admitQueued(nd need) {
+	w := n.window(nd)
+	if nd == request && n.gathers() && min(len(n.schedule.queues[nd]), int(w.Size())-w.Running()) < startBatch {
+		return
+	}
 	for queue := &n.schedule.queues[nd]; len(*queue) > 0 && n.hasRoom(nd); {
 		first := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
 		if first.queued == nd {
 			first.queued = none
-			n.consider(first)
+			n.place(first, false)
 		}
 	}
 }
@@ -218,7 +231,7 @@ func (n *Node) tickTakeovers() {
 	for _, k := range s.running {
 		n.age(k)
 	}
-	if len(s.queues[request]) > 0 {
+	if len(s.queues[request]) >= startBatch {
 		s.rushUntil = n.now + rushLasts
 	}
 	for _, k := range s.running {
