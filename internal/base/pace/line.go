@@ -21,9 +21,10 @@ const (
 	// While more than fewRunnable goroutines wait for any thread, the line looks again every helpFor.
 	fewRunnable = 1
 	helpFor     = 100 * time.Microsecond
-	// Once a deadline is this near, the line goes on maxTurns at a time.
-	pressing = timing.Hold * 2 / 3
-	maxTurns = 16
+	// The turns double for each doublesAfter that the first in line has used of a request's time, up to maxTurns.
+	// Where the cores can't serve both in time, others' milliseconds give way to its seconds.
+	doublesAfter = time.Second
+	maxTurns     = 16
 )
 
 // A Line runs goroutines below the others' priority, which Go's scheduler has no notion of. It is for short
@@ -43,21 +44,31 @@ type Line struct {
 	serving bool // a goroutine runs serve
 }
 
-// Wait returns when a thread has nothing else to run and nobody in the line has an earlier deadline, or
-// when ctx ends. The first of a crowd goes on at once.
-func (l *Line) Wait(ctx context.Context, deadline time.Time) {
+// Do calls start when a thread has nothing else to run, and nobody in the line has an earlier deadline. The
+// first of a crowd starts at once. start must not block, and says whether its turn was still of use.
+func (l *Line) Do(deadline time.Time, start func() (used bool)) {
 	l.mu.Lock()
-	if !l.serving {
-		l.serving = true
-		l.mu.Unlock()
-		go l.serve()
-		return
+	first := !l.serving
+	if !first {
+		heap.Push(&l.waiting, spot{deadline, start})
 	}
-	s := spot{ctx, deadline, make(chan struct{})}
-	heap.Push(&l.waiting, s)
+	l.serving = true
 	l.mu.Unlock()
+	if first {
+		go l.serve()
+		start()
+	}
+}
+
+// Wait returns at the caller's turn, or when ctx ends.
+func (l *Line) Wait(ctx context.Context, deadline time.Time) {
+	turn := make(chan struct{})
+	l.Do(deadline, func() bool {
+		close(turn)
+		return ctx.Err() == nil
+	})
 	select {
-	case <-s.turn:
+	case <-turn:
 	case <-ctx.Done():
 	}
 }
@@ -107,23 +118,24 @@ func (l *Line) release(turns int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.serving = len(l.waiting) > 0
-	if l.serving && time.Until(l.waiting[0].deadline) < pressing {
-		turns = maxTurns
+	if l.serving {
+		waited := min(max(timing.Hold-time.Until(l.waiting[0].deadline), 0), timing.Hold)
+		turns = min(turns<<(waited/doublesAfter), maxTurns)
 	}
 	for turns > 0 && len(l.waiting) > 0 {
 		s := heap.Pop(&l.waiting).(spot)
-		close(s.turn)
-		if s.ctx.Err() == nil {
+		l.mu.Unlock()
+		if s.start() {
 			turns--
 		}
+		l.mu.Lock()
 	}
 	return l.serving
 }
 
 type spot struct {
-	ctx      context.Context
 	deadline time.Time
-	turn     chan struct{}
+	start    func() (used bool)
 }
 
 // spots is a heap, with the earliest first.

@@ -194,6 +194,22 @@ func (r *Replicator) Open(ctx context.Context, tenant string) (*Tenure, error) {
 	return r.await(ctx, tenant, func() { r.node.Open(tenant) })
 }
 
+// OpenInTurn is Open, but a tenant's first caller waits in the line. A second goes ahead, for both: each
+// request of a hot tenant would otherwise cost a turn, and wait for it although the tenant is open.
+func (r *Replicator) OpenInTurn(ctx context.Context, tenant string, line *pace.Line, deadline time.Time) (*Tenure, error) {
+	o, joined := r.opening(tenant)
+	ask := func() bool {
+		current, _ := r.openings.Load(tenant)
+		return current == o && r.post(func() { r.node.Open(tenant) })
+	}
+	if joined {
+		ask()
+	} else {
+		line.Do(deadline, ask)
+	}
+	return r.outcome(ctx, o)
+}
+
 // Take takes the tenant over from the given lease, and returns once it serves. It fails if a later
 // lease exists, so an order that arrives late does nothing.
 func (r *Replicator) Take(ctx context.Context, tenant string, from lease.Number) (*Tenure, error) {
@@ -232,9 +248,17 @@ func (r *Replicator) AcceptLoss(ctx context.Context, tenant string) (waited bool
 }
 
 func (r *Replicator) await(ctx context.Context, tenant string, ask func()) (*Tenure, error) {
-	fresh, _ := r.openings.LoadOrStore(tenant, &opening{done: make(chan struct{})})
-	o := fresh.(*opening)
+	o, _ := r.opening(tenant)
 	r.post(ask)
+	return r.outcome(ctx, o)
+}
+
+func (r *Replicator) opening(tenant string) (_ *opening, joined bool) {
+	o, joined := r.openings.LoadOrStore(tenant, &opening{done: make(chan struct{})})
+	return o.(*opening), joined
+}
+
+func (r *Replicator) outcome(ctx context.Context, o *opening) (*Tenure, error) {
 	select {
 	case <-o.done:
 		return o.tenure, o.err

@@ -96,8 +96,7 @@ func (a *attempt) wake(ctx context.Context) error {
 		if route, moved := h.successors.Load(a.Tenant); moved {
 			return call.Elsewhere(*route.(*lease.Route))
 		}
-		h.waking.Wait(ctx, a.deadline)
-		_, err := h.replicator.Open(ctx, a.Tenant)
+		_, err := h.replicator.OpenInTurn(ctx, a.Tenant, &h.waking, a.deadline)
 		if errors.Is(err, replication.ErrNoTenant) { // that look may have begun before this request, and before a create
 			_, err = h.replicator.Open(ctx, a.Tenant)
 		}
@@ -106,12 +105,9 @@ func (a *attempt) wake(ctx context.Context) error {
 		}
 		a.t = h.lookup(a.Tenant)
 	}
-	if a.t.data.Load() == nil {
-		h.waking.Wait(ctx, a.deadline)
-		stack.Grow()
-	}
-	if _, err := a.t.open(ctx); err != nil || !a.Op.SQL() {
+	if _, err := a.t.openInTurn(ctx, a.deadline); err != nil || !a.Op.SQL() {
 		return err
 	}
+	stack.Grow()
 	return a.t.migrate(ctx, nil)
 }

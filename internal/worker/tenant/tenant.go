@@ -35,8 +35,10 @@ type tenant struct {
 	born   lease.Number
 
 	flights singleflight.Group
-	leaving semaphore // held to move, sleep or delete; taken before saving
-	saving  semaphore // held to checkpoint
+	awaited atomic.Pointer[time.Time] // the deadline of the first request that waits for its data
+	opened  chan struct{}             // closed once data is set
+	leaving semaphore                 // held to move, sleep or delete; taken before saving
+	saving  semaphore                 // held to checkpoint
 
 	mu        sync.Mutex // orders changes to the next four
 	closed    bool
@@ -65,7 +67,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	head := tenure.Head()
 	t := &tenant{
 		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
-		leaving: make(semaphore, 1), saving: make(semaphore, 1),
+		opened: make(chan struct{}), leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
 	t.limit = jitter[int64](checkpointBytes)
 	t.used.set(h.now())
@@ -103,12 +105,42 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 		}
 		defer t.host.opening.release()
 		stack.Grow()
-		d, err := t.read(ctx)
+		d, err := t.read(t.resumingInTurn(ctx))
 		t.host.metrics.opens.observe(start, err)
 		if err != nil && !ended(t.tenure) {
 			t.host.cfg.Logger.Warn("can't open a tenant", "tenant", t.name, "err", err)
 		}
 		return d, err
+	})
+}
+
+// openInTurn is open, but the tenant's first caller waits for an idle thread, unless another has it opened meanwhile.
+func (t *tenant) openInTurn(ctx context.Context, deadline time.Time) (*data, error) {
+	if t.data.Load() == nil && t.awaited.CompareAndSwap(nil, &deadline) {
+		turn := make(chan struct{})
+		t.host.waking.Do(deadline, func() bool {
+			close(turn)
+			return t.data.Load() == nil
+		})
+		select {
+		case <-turn:
+		case <-t.opened:
+		case <-ctx.Done():
+		}
+	}
+	return t.open(ctx)
+}
+
+// resumingInTurn returns a context under which each wait for storage ends with one for an idle thread.
+func (t *tenant) resumingInTurn(ctx context.Context) context.Context {
+	deadline := t.awaited.Load()
+	if deadline == nil {
+		return ctx
+	}
+	return pages.WithWait(ctx, func(waiting bool) {
+		if !waiting {
+			t.host.waking.Wait(ctx, *deadline)
+		}
 	})
 }
 
@@ -158,6 +190,7 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	d.sql = t.host.cfg.Engine.Open(t.name, t.id, db, settings.engineLimits())
 	t.settings.Store(&settings)
 	t.data.Store(d)
+	close(t.opened)
 	return d, nil
 }
 
