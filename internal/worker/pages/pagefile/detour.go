@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -9,7 +10,7 @@ const (
 	// A read of the disk cache is slow if it takes slowRead, and slowFactor times as long as one from storage can.
 	slowRead   = 10 * time.Millisecond
 	slowFactor = 4
-	// So many slow reads in a row are no accident of scheduling.
+	// So many slow reads, one after another, are no accident of scheduling.
 	slowReads = 4
 	detourFor = 2 * time.Second
 )
@@ -18,14 +19,24 @@ const (
 type detour struct {
 	slow atomic.Int32 // reads in a row
 	on   atomic.Bool
+
+	mu       sync.Mutex
+	lastSlow time.Time // when the last of those ended
 }
 
-// note takes how long a read of the cache took.
-func (d *detour) note(took time.Duration, storage *latency) {
+// note takes a read of the cache that has just ended, and its time for each chunk. Reads that overlap
+// count once: a machine that stands still for a moment delays all that are under way.
+func (d *detour) note(began time.Time, took time.Duration, storage *latency) {
 	if took < slowRead || took < slowFactor*storage.least() {
 		d.slow.Store(0)
 		return
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if began.Before(d.lastSlow) {
+		return
+	}
+	d.lastSlow = time.Now()
 	if d.slow.Add(1) < slowReads {
 		return
 	}

@@ -20,7 +20,9 @@ func TestOnlyADiskFarSlowerThanStorageIsPassedByAndOnlyForAWhile(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var d detour
 			for _, took := range c.reads {
-				d.note(took, &latency{quickest: c.storage})
+				began := time.Now()
+				time.Sleep(took)
+				d.note(began, took, &latency{quickest: c.storage})
 			}
 			if d.on.Load() != c.want {
 				t.Errorf("%s: the detour is on: %v", name, !c.want)
@@ -31,4 +33,18 @@ func TestOnlyADiskFarSlowerThanStorageIsPassedByAndOnlyForAWhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneStallOfManyReadsIsNoSlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d detour
+		began := time.Now()
+		time.Sleep(time.Second)
+		for range 100 {
+			d.note(began, time.Second, &latency{quickest: time.Millisecond})
+		}
+		if d.on.Load() {
+			t.Error("the detour is on")
+		}
+	})
 }

@@ -50,6 +50,9 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 		return nil
 	}
 	defer Waiting(ctx)()
+	if f.store.disk.detour.on.Load() {
+		around = at // nothing more would be kept
+	}
 	wanted := widen(at, around)
 	landed, err := f.store.board(ctx, f.key(id), at, wanted)
 	if err != nil {
@@ -85,7 +88,7 @@ func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool
 	if !f.store.disk.read(f.key(id), at, *buf) {
 		return false
 	}
-	detour.note(time.Since(began)/time.Duration(1+at.len()/chunkSize), &f.store.latency)
+	detour.note(began, time.Since(began)/time.Duration(1+at.len()/chunkSize), &f.store.latency)
 	if accept(*buf) != nil {
 		f.store.damaged.Inc()
 		f.store.disk.forget(f.key(id), at)
