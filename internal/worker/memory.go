@@ -22,7 +22,7 @@ type keeper struct {
 // heapLimitFor leaves room for garbage beside what is live. It passes the most that was planned only by so
 // much that the collector needn't run without a break.
 func (b budget) heapLimitFor(live int64) int64 {
-	return max(b.heap, min(2*live, b.maxHeap), live+live/8)
+	return max(b.heap, min(live+live/2, b.maxHeap), live+live/8)
 }
 
 // shortfall is how much of the page cache is needed when others are so far beyond their parts.

@@ -17,8 +17,8 @@ import (
 
 const (
 	hangUpPoll = 500 * time.Millisecond
-	// longIdle is after how long an unused connection may have to make way for another.
-	longIdle = 3 * time.Second
+	// An unused connection may have to make way for another after this part of its idle time: 3 s by default.
+	idleParts = 100
 )
 
 // A listener's connections are *conn.
@@ -102,7 +102,7 @@ func (l *listener) freePlaces() {
 	})
 	// A client that sends just as its idle connection closes can't know that nothing ran.
 	each(func(c *conn, s *suspect, awaited bool) bool {
-		return needed > 0 && awaited && s.quiet >= longIdle && !c.handling.Load() && s.evict(c)
+		return needed > 0 && awaited && s.quiet >= l.idle/idleParts && !c.handling.Load() && s.evict(c)
 	})
 	// All are busy, so they take turns with those that wait.
 	each(func(c *conn, _ *suspect, _ bool) bool { return needed > 0 && !c.leaving.Swap(true) })

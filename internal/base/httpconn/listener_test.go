@@ -15,10 +15,10 @@ import (
 	"paddock/api"
 )
 
-func TestAtItsLimitAServerRefusesAStalledBodyAndFinishesABusyRequest(t *testing.T) {
+func TestAtItsLimitAServerEndsStalledAndSilentConnectionsAndFinishesBusyOnes(t *testing.T) {
 	started, finish := make(chan struct{}), make(chan struct{})
 	refuse := func(x *fasthttp.RequestCtx, err error) { x.SetStatusCode(api.CodeOf(err).Status()) }
-	s := NewServer(Config{Connections: 2, Logger: slog.Default(), Refuse: refuse, Handle: func(x *fasthttp.RequestCtx, body *Body) error {
+	s := NewServer(Config{Connections: 2, Idle: 50 * time.Second, Logger: slog.Default(), Refuse: refuse, Handle: func(x *fasthttp.RequestCtx, body *Body) error {
 		if string(x.Path()) == "/slow" {
 			close(started)
 			<-finish
@@ -54,6 +54,11 @@ func TestAtItsLimitAServerRefusesAStalledBodyAndFinishesABusyRequest(t *testing.
 	stalled := send("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 50000\r\n\r\n" + strings.Repeat("x", 20000))
 	expectAnswer("third", send("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), http.StatusOK)
 	expectAnswer("stalled", stalled, http.StatusTooManyRequests)
+	silent := send("") // it gets the third's place, which has been idle meanwhile
+	expectAnswer("fifth", send("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), http.StatusOK)
+	if got, err := io.ReadAll(silent); len(got) > 0 || err != nil {
+		t.Errorf("the silent client read %q, %v", got, err)
+	}
 	close(finish)
 	expectAnswer("busy", busy, http.StatusOK)
 }
