@@ -77,7 +77,7 @@ type Request struct {
 	Escort Escort
 	// Sender, if set, is the worker that forwarded it, and will meet an answer's condition. It doesn't travel.
 	Sender string
-	// Throttled says that the client sends a request again if it is shed, and then sends fewer. It doesn't travel.
+	// Throttled says that the client sends a request again if it is shed, and then sends fewer.
 	Throttled bool
 }
 

@@ -2,14 +2,14 @@
 // is shared by one rule: a tenant that uses little goes first, and one that uses much waits or is
 // refused, before its work is spent.
 //
-//   - A [Gate] shares the rate of requests, whatever it is that limits it.
+//   - A [Throttle] shares the rate of requests, whatever it is that limits it, by the gates of its two [Guard]s.
 //   - A [Pool] shares bytes, of memory or of disk.
 //   - A [CPU] shares the cores among statements that run long.
 //
 // Background work takes what they leave, through the lanes of package pace, which stores use too.
 //
-// Each keeps its decisions in a type with no lock, clock or I/O: window and queue, ledger, and schedule.
-// journal/admission.md has the reasons.
+// Each keeps its decisions in a type with no lock, clock or I/O: delayLaw, ledger, and schedule.
+// journal/admission.md and journal/overload.md have the reasons.
 package admit
 
 import "paddock/api"
