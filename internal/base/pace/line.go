@@ -25,6 +25,8 @@ const (
 	// Where the cores can't serve both in time, others' milliseconds give way to its seconds.
 	doublesAfter = time.Second
 	maxTurns     = 16
+	// Whoever has only lastChance left goes on at once, however many they are.
+	lastChance = time.Second
 )
 
 // A Line runs goroutines below the others' priority, which Go's scheduler has no notion of. It is for short
@@ -122,7 +124,7 @@ func (l *Line) release(turns int) bool {
 		waited := min(max(timing.Hold-time.Until(l.waiting[0].deadline), 0), timing.Hold)
 		turns = min(turns<<(waited/doublesAfter), maxTurns)
 	}
-	for turns > 0 && len(l.waiting) > 0 {
+	for len(l.waiting) > 0 && (turns > 0 || time.Until(l.waiting[0].deadline) < lastChance) {
 		s := heap.Pop(&l.waiting).(spot)
 		l.mu.Unlock()
 		if s.start() {

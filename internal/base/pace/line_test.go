@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"paddock/internal/base/timing"
 )
 
 // join puts a goroutine in a line that nobody serves yet, for each deadline.
@@ -44,15 +46,18 @@ func TestTheEarliestDeadlineGoesFirst(t *testing.T) {
 	}
 }
 
-func TestAPressingDeadlineHurriesTheLine(t *testing.T) {
-	var l Line
-	var all sync.WaitGroup
-	join(&l, &all, slices.Repeat([]time.Duration{time.Second}, maxTurns), func(time.Duration) {})
-	l.release(1)
-	if len(l.waiting) > 0 {
-		t.Fatalf("%d still wait", len(l.waiting))
+func TestTheLineHurriesAsItAgesAndKeepsNobodyPastTheirTime(t *testing.T) {
+	const crowd = 10 * maxTurns
+	for left, want := range map[time.Duration]int{time.Hour: 1, timing.Hold - doublesAfter: 2, timing.Hold / 2: maxTurns, lastChance: crowd, -time.Second: crowd} {
+		l, went := Line{Gap: func() time.Duration { return time.Hour }, serving: true}, 0
+		for range crowd {
+			l.Do(time.Now().Add(left-time.Millisecond), func() bool { went++; return true })
+		}
+		l.release(1)
+		if went != want {
+			t.Errorf("with %v left, %d went on, want %d", left, went, want)
+		}
 	}
-	all.Wait()
 }
 
 // With one thread, a goroutine that is woken has the thread before most of a crowd that was there first.
