@@ -60,12 +60,12 @@ func TestDiagnosis(t *testing.T) {
 }
 
 // follow returns the seconds at which a worker goes out or comes back, and how many it spends on trial.
-// Its disk is capped, so that it only limps under load.
-func follow(seconds int, limps func(second int) bool) (changes []int, trials int) {
+// A capped disk limps only under load.
+func follow(seconds int, capped bool, limps func(second int) bool) (changes []int, trials int) {
 	j, out, loaded := Judge{Wary: true}, false, true
 	for second := range seconds {
 		own := well
-		if loaded && limps(second) {
+		if (loaded || !capped) && limps(second) {
 			own = slowDisk
 		}
 		if slow := j.Observe(own, all(well), time.Duration(second)*time.Second) != ""; slow != out {
@@ -82,7 +82,7 @@ func follow(seconds int, limps func(second int) bool) (changes []int, trials int
 
 func TestAWorkerGoesOutSoonAndComesBackAfterItsProbation(t *testing.T) {
 	for _, length := range []int{5, 30, 95, 600} {
-		at, _ := follow(3000, func(s int) bool { return s >= 10 && s%1500 < 10+length && s%1500 >= 10 })
+		at, _ := follow(3000, true, func(s int) bool { return s >= 10 && s%1500 < 10+length && s%1500 >= 10 })
 		if len(at) != 4 || at[0] > 10+4 || at[1] < 10+length+25 || at[1] > 10+length+45 || at[3]-at[2] != at[1]-at[0] {
 			t.Errorf("slow for %d s, twice, it changed at %v", length, at)
 		}
@@ -90,10 +90,10 @@ func TestAWorkerGoesOutSoonAndComesBackAfterItsProbation(t *testing.T) {
 }
 
 func TestTrialsAreShort(t *testing.T) {
-	if at, trials := follow(1300, func(int) bool { return true }); len(at) != 1 || trials > 1300/4 {
+	if at, trials := follow(1300, true, func(int) bool { return true }); len(at) != 1 || trials > 1300/4 {
 		t.Errorf("with a capped disk it changed at %v, and was on trial for %d s", at, trials)
 	}
-	if _, trials := follow(100, func(s int) bool { return s < 5 }); trials < 2 || trials > 4 {
+	if _, trials := follow(100, true, func(s int) bool { return s < 5 }); trials < 2 || trials > 4 {
 		t.Errorf("well again, it was on trial for %d s", trials)
 	}
 	j := Judge{Wary: true}
@@ -106,8 +106,18 @@ func TestTrialsAreShort(t *testing.T) {
 }
 
 func TestAMachineThatComesAndGoesStaysOut(t *testing.T) {
+	for _, period := range []int{10, 11, 20, 22, 40, 70, 300} {
+		brief := func(s int) bool { return s%period < 5 }
+		if at, _ := follow(3600, false, brief); len(at) > 3 || len(at)%2 == 0 {
+			t.Errorf("slow for 5 s in every %d, it changed at %v", period, at)
+		}
+		// Trials can miss such short spells of a cap, so it is the longer probations that end the churn.
+		if at, _ := follow(3600, true, brief); len(at) > 9 {
+			t.Errorf("capped for 5 s in every %d, it changed at %v", period, at)
+		}
+	}
 	for period := 25; period < 640; period += 17 {
-		if at, _ := follow(4*3600, func(s int) bool { return s%period < 15 }); len(at) > 3 || len(at)%2 == 0 {
+		if at, _ := follow(4*3600, true, func(s int) bool { return s%period < 15 }); len(at) > 3 || len(at)%2 == 0 {
 			t.Errorf("slow for 15 s in every %d, it changed at %v", period, at)
 		}
 	}
@@ -117,7 +127,7 @@ func TestRandomSpellsCauseLittleChurn(t *testing.T) {
 	for seed := range uint64(100) {
 		random, until := rand.New(rand.NewPCG(seed, 1)), 0
 		gap := 30 + random.IntN(300)
-		at, _ := follow(3600, func(s int) bool {
+		at, _ := follow(3600, true, func(s int) bool {
 			if random.IntN(gap) == 0 {
 				until = s + 5 + random.IntN(40)
 			}
@@ -139,7 +149,7 @@ func TestOverloadedPeersCutALongProbationShort(t *testing.T) {
 func TestHiccupsEvictNobody(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	// One second in a hundred by chance, and three in a row every minute.
-	if at, _ := follow(1800, func(s int) bool { return s%60 < 3 || s%60 > 8 && s%60 < 55 && random.IntN(100) == 0 }); len(at) > 0 {
+	if at, _ := follow(1800, false, func(s int) bool { return s%60 < 3 || s%60 > 8 && s%60 < 55 && random.IntN(100) == 0 }); len(at) > 0 {
 		t.Errorf("it changed at %v", at)
 	}
 }
