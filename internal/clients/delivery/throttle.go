@@ -171,7 +171,7 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 		}
 		var err error
 		if ticket, err = t.await(ctx, r, inDoubt || hrana.InTransaction(r.Body), patience); err != nil {
-			return Reply{}, &failure{err: err, transient: inDoubt && ctx.Err() == nil}
+			return Reply{}, s.turnedAway(ctx, w, t, r, inDoubt, err)
 		}
 	}
 	defer t.gate.Leave(ticket, false) // only slowAfter makes a request slow here
@@ -191,6 +191,24 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 		r.shed, failed.transient = true, failed.transient && (resend || inDoubt)
 	}
 	return reply, failed
+}
+
+// turnedAway decides about a request that got no place. A line also forms behind a slow link, with nothing
+// shed. That worker is about to give up its tenants, so the request has its whole wait, and then follows them.
+func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, r *Request, inDoubt bool, err error) *failure {
+	t.mu.Lock()
+	shedding := t.shedding
+	t.mu.Unlock()
+	waited := time.Since(r.began)
+	switch {
+	case ctx.Err() != nil:
+		return &failure{err: err}
+	case inDoubt, !shedding && s.workers.Pick(w.URL) != w:
+		return &failure{err: err, transient: true}
+	default:
+		r.shed = true // so that its waits add up
+		return &failure{err: err, transient: !shedding && standingWait <= waited && waited < gate.MaxWait}
+	}
 }
 
 func isShed(err error) bool {
