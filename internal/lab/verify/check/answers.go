@@ -122,7 +122,7 @@ func permitted(s history.Send) (Promise, bool) {
 		return Migrates, s.OK() || transient
 	case history.Scan: // it may fail part-way, with any error
 		return Documented, s.Status == http.StatusOK || transient
-	case history.List, history.Inquiry, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
+	case history.List, history.Inquiry, history.Progress, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
 		return Documented, s.Succeeded() || transient
 	case history.Stage, history.Slip, history.Reread:
 		// One stock client autocommits its next statements after any status but 200.

@@ -31,9 +31,30 @@ func checkMigrations(r *Report, ops []history.Op) {
 			}
 		}
 	}
+	checkProgress(r, ops, reads)
 	for _, spans := range reads {
 		for late, early := range inversions(append(spans, rollouts...)) {
 			r.fail(Migrates, late.op, "it found %d in place, after %s had shown %d", late.from, describe(early.op), early.to)
+		}
+	}
+}
+
+// checkProgress checks that the status of migrations counts every lasting tenant that had shown one before.
+func checkProgress(r *Report, ops []history.Op, reads map[string][]span) {
+	for i := range ops {
+		for _, s := range ops[i].Sends {
+			if s.Step != history.Progress || !s.OK() {
+				continue
+			}
+			shown := 0
+			for _, spans := range reads {
+				if slices.ContainsFunc(spans, func(read span) bool { return read.end < s.Start && read.to >= uint64(s.Migrated) }) {
+					shown++
+				}
+			}
+			if s.Found < shown {
+				r.fail(Migrates, &ops[i], "it gives migration %d to %d tenants, after %d had shown it", s.Migrated, s.Found, shown)
+			}
 		}
 	}
 }

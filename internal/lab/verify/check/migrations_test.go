@@ -36,3 +36,15 @@ func TestOnlyARestoreThatIsNotReleasedExcusesAnOldSchema(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusMustCountATenantThatHasShownAMigration(t *testing.T) {
+	for found, want := range []bool{true, false} {
+		read, status := ok(history.Schema, 1), ok(history.Progress, 2)
+		read.Migrated, status.Migrated, status.Found = 3, 3, found
+		r := History(&history.History{})
+		checkMigrations(r, []history.Op{{Tenant: tenant, Sends: []history.Send{read, status}}})
+		if _, broken := r.Broken[Migrates]; broken != want {
+			t.Errorf("with %d counted, broken is %v", found, broken)
+		}
+	}
+}

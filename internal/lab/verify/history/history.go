@@ -75,6 +75,7 @@ const (
 	Unpack   Step = "unpack"   // checks, prunes or exports from a backup that has succeeded
 	Migrate  Step = "migrate"  // adds or amends a migration
 	Schema   Step = "schema"   // asks how many migrations the tenant has taken
+	Progress Step = "progress" // asks how many tenants have taken a migration
 	Scan     Step = "scan"     // reads the book at the start and the end of a long streamed answer
 	List     Step = "list"     // asks for a page of the tenants
 
@@ -111,7 +112,7 @@ type Send struct {
 	Saw     []Sight       `json:"saw,omitempty"`    // after each mark for a Write or Stage
 
 	Shared    bool `json:"shared,omitempty"`    // it went on a shared connection
-	Impatient bool `json:"impatient,omitempty"` // its client hung up, or interrupted it, unless the answer came at once
+	Impatient bool `json:"impatient,omitempty"` // its client hung up, interrupted it or had it refused, unless the answer came at once
 
 	Lingered time.Duration `json:"lingered,omitempty"`  // how long the client left the answer unread
 	Names    []string      `json:"names,omitempty"`     // of a List
@@ -120,9 +121,10 @@ type Send struct {
 	Limit    int64         `json:"limit,omitempty"`     // the transaction_bytes in such an answer, or in an error
 	// Migrated is how many migrations the answer says are in place: in its tenant for a Schema, and
 	// everywhere for a Migrate. It is [Disordered] if the tenant hasn't taken each once, whole and in order.
+	// For a Progress it is the migration that was asked about.
 	Migrated int `json:"migrated,omitempty"`
 
-	Found int              `json:"found,omitempty"` // the transactions that a Cancel ended, or the events that an Inquiry counted
+	Found int              `json:"found,omitempty"` // what a Cancel ended or an Inquiry counted, or the tenants that a Progress gives as migrated or unknown
 	Usage map[string]Usage `json:"usage,omitempty"` // of the tenants in a List
 }
 

@@ -122,6 +122,34 @@ func (o *op) readSchema() {
 	o.Sends = append(o.Sends, r.Send)
 }
 
+// migrationStatus asks how many tenants have the last migration that its own has.
+func (o *op) migrationStatus() {
+	o.readSchema()
+	if len(o.Sends) == 0 || o.Sends[0].Migrated < 1 {
+		return
+	}
+	r := o.send(o.home, o.brief(history.Progress, http.MethodGet, "migrations", nil))
+	var status struct {
+		Migrations []struct {
+			Name    string
+			Applied int
+		}
+		Unknown int
+		Next    string
+	}
+	r.Garbled = r.Garbled || r.OK() && json.Unmarshal(r.body, &status) != nil
+	r.Migrated, r.Found = o.Sends[0].Migrated, status.Unknown
+	for _, m := range status.Migrations {
+		if m.Name == o.migrationName(r.Migrated) {
+			r.Found += m.Applied
+		}
+	}
+	if status.Next != "" {
+		r.Step = history.Admin // it counts only some of the tenants
+	}
+	o.Sends = append(o.Sends, r.Send)
+}
+
 // dryRun tries SQL that would leave the tenant disordered, if it were kept.
 func (o *op) dryRun() {
 	if !o.Disposable {

@@ -86,6 +86,7 @@ type op struct {
 
 	shares, storesSQL bool
 	patience          time.Duration // see request
+	holdMS            uint64        // likewise
 }
 
 func (o *op) oneIn(n int) bool { return o.random.IntN(n) == 0 }
@@ -104,6 +105,9 @@ func (o *op) vary() {
 	if Kind(o.Kind) == Write && o.episode == nil && o.ID%25 == 0 {
 		o.patience = time.Duration(1+o.ID%59) * 50 * time.Microsecond
 	}
+	if slices.Contains([]Kind{Write, KeyedWrite}, Kind(o.Kind)) && o.episode == nil && o.ID%26 == 1 {
+		o.holdMS = 1 << (o.ID / 26 % 11) // so that its time ends at any step of a commit or a failover
+	}
 }
 
 // send sends most pipelines of an op that shares on a shared connection, and the others by HTTP.
@@ -111,7 +115,7 @@ func (o *op) send(to Worker, req request) reply {
 	if path, pipeline := strings.CutSuffix(req.path, "v2/pipeline"); pipeline && o.shares {
 		req.path, req.shared = path+"v3/pipeline", rand.IntN(4) > 0
 	}
-	req.patience = o.patience
+	req.patience, req.holdMS = o.patience, o.holdMS
 	return o.Workload.send(to, req)
 }
 

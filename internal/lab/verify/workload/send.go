@@ -32,6 +32,7 @@ type request struct {
 	linger       time.Duration // between the answer's headers and reading its body
 	shared       bool          // it goes on the worker's shared connection, if there is one
 	patience     time.Duration // if not 0, the client hangs up or interrupts it after this long
+	holdMS       uint64        // if not 0, its Paddock-Patience
 	sights       int           // how many a successful answer holds
 }
 
@@ -81,7 +82,7 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 	if !r.Shared {
 		status, header, body, err = w.exchange(to, req)
 	}
-	r.End, r.Lingered, r.Impatient = w.History.Now(), req.linger, req.patience > 0
+	r.End, r.Lingered, r.Impatient = w.History.Now(), req.linger, req.patience > 0 || req.holdMS > 0
 	if err != nil {
 		r.Status, r.Message = history.Broken, err.Error()
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
@@ -144,6 +145,9 @@ func (w *Workload) exchange(to Worker, req request) (status int, _ http.Header, 
 	}
 	if req.stamp != "" {
 		out.Header.Set("Paddock-Stamp", req.stamp)
+	}
+	if req.holdMS > 0 {
+		out.Header.Set("Paddock-Patience", strconv.FormatUint(req.holdMS, 10))
 	}
 	resp, err := w.http.Do(out)
 	if err != nil {

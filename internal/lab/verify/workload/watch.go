@@ -16,6 +16,7 @@ var watching = []choice{
 	{"scan", 4, (*op).scan},
 	{"fork-at-time", 2, (*op).forkAtTime},
 	{"list", 8, (*op).list},
+	{"migrate-status", 2, (*op).migrationStatus},
 	{"cancel", 2, (*op).cancel},
 	{"named-token", 1, (*op).namedToken},
 }
