@@ -49,6 +49,10 @@ type Line struct {
 // Do calls start when a thread has nothing else to run, and nobody in the line has an earlier deadline. The
 // first of a crowd starts at once. start must not block, and says whether its turn was still of use.
 func (l *Line) Do(deadline time.Time, start func() (used bool)) {
+	if time.Until(deadline) < lastChance {
+		start()
+		return
+	}
 	l.mu.Lock()
 	first := !l.serving
 	if !first {
@@ -80,7 +84,6 @@ func (l *Line) serve() {
 	fd, _ := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	signal := os.NewFile(uintptr(fd), "signal")
 	defer signal.Close()
-	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for due := time.Now(); ; {
 		if l.Gap != nil {
 			time.Sleep(time.Until(due))
@@ -89,7 +92,7 @@ func (l *Line) serve() {
 		began := time.Now()
 		awaitPoller(signal)
 		// A thread asks the poller before it looks at the others' queues. A timer lets it go and help them.
-		for metrics.Read(runnable); runnable[0].Value.Uint64() > fewRunnable && time.Since(began) < shareEvery; metrics.Read(runnable) {
+		for runnable() > fewRunnable && time.Since(began) < shareEvery {
 			time.Sleep(helpFor)
 			awaitPoller(signal)
 		}
@@ -97,6 +100,12 @@ func (l *Line) serve() {
 			return
 		}
 	}
+}
+
+func runnable() uint64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 func awaitPoller(signal *os.File) {

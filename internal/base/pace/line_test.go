@@ -51,7 +51,7 @@ func TestTheLineHurriesAsItAgesAndKeepsNobodyPastTheirTime(t *testing.T) {
 	for left, want := range map[time.Duration]int{time.Hour: 1, timing.Hold - doublesAfter: 2, timing.Hold / 2: maxTurns, lastChance: crowd, -time.Second: crowd} {
 		l, went := Line{Gap: func() time.Duration { return time.Hour }, serving: true}, 0
 		for range crowd {
-			l.Do(time.Now().Add(left-time.Millisecond), func() bool { went++; return true })
+			l.waiting = append(l.waiting, spot{time.Now().Add(left - time.Millisecond), func() bool { went++; return true }})
 		}
 		l.release(1)
 		if went != want {

@@ -10,9 +10,9 @@ import (
 const (
 	// While no search for a successor succeeds, a worker makes one every searchGap.
 	searchGap = 2 * time.Millisecond
-	// For leavingFor after an attempt has left a silent worker, the next goes on leavingGap later. That is
-	// a little faster than standbys take tenants over.
-	leavingGap = 250 * time.Microsecond
+	// For leavingFor after an attempt has left a silent worker, the next goes on leavingGap later. The line
+	// doubles that pace for such old requests, which is a little faster than standbys take tenants over.
+	leavingGap = 500 * time.Microsecond
 	leavingFor = 100 * time.Millisecond
 )
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -181,6 +182,28 @@ func TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes(t *testing.T) {
 	}
 	if asked["a"] == 0 || asked["a"] > 3 {
 		t.Errorf("in %v the workers were asked this often: %v", hold, asked)
+	}
+}
+
+func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
+	const attempts = 10_000
+	for _, left := range []time.Duration{time.Millisecond, -time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c, start := newCrowd(), time.Now()
+			c.Wait(t.Context(), start.Add(time.Hour))
+			if waited := time.Since(start); waited > 0 {
+				t.Errorf("a lone attempt waited for %v", waited)
+			}
+			var all sync.WaitGroup
+			for range attempts {
+				all.Go(func() { c.Wait(t.Context(), start.Add(left)) })
+			}
+			all.Wait()
+			if waited := time.Since(start); waited > max(left, 0) {
+				t.Errorf("%d attempts with %v left were spread over %v", attempts, left, waited)
+			}
+			time.Sleep(time.Second)
+		})
 	}
 }
 
