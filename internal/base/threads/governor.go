@@ -61,9 +61,9 @@ func (g *governor) sampleEvery() time.Duration {
 }
 
 // needed is the square-root rule of queues: with so many threads, work seldom finds all of them busy.
-// One does for up to 0.38 of a core, two for 1, and four for 2.4.
+// One does for up to 0.4 of a core, two for 1, and four for 2.5.
 func (g *governor) needed(load float64) int {
-	return min(max(int(math.Ceil(load+math.Sqrt(load))), 1), g.cores)
+	return min(max(int(math.Ceil(load+0.95*math.Sqrt(load))), 1), g.cores)
 }
 
 func (g *governor) widen(length time.Duration) { g.wide = max(g.wide, length) }
@@ -76,7 +76,7 @@ func (g *governor) observe(s sample) {
 	}
 	g.load += (s.used.Seconds() - g.load*s.length.Seconds()) / max(memory, s.length).Seconds()
 	fewer, loadOnFewer := g.needed(slack*g.load), g.load
-	if g.needed(slack*g.load/leastOverhead) == 1 {
+	if g.needed(g.load/leastOverhead) == 1 {
 		fewer, loadOnFewer = 1, g.load/leastOverhead
 	}
 	switch {
