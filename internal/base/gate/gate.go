@@ -113,14 +113,16 @@ func (g *Gate) Enter(tenant string, underWay bool, patience time.Duration, verdi
 }
 
 // Leave ends an admitted request. served says that it got an answer, and not a refusal.
-func (g *Gate) Leave(t Ticket, served bool) {
+// It returns how long the request was under way.
+func (g *Gate) Leave(t Ticket, served bool) time.Duration {
 	now := g.lock()
 	g.window.leave(t.entered, now, served)
 	if g.queue.waiting == 0 {
 		g.mu.Unlock()
-		return
+	} else {
+		g.settle(now)
 	}
-	g.settle(now)
+	return now - t.entered
 }
 
 // settle gives the verdicts that are due, after it has unlocked the gate.

@@ -59,11 +59,12 @@ type Request struct {
 	Attempts int
 	Lent     bool // net/http has had Body, and may go on reading it, so its memory must not be used again
 
-	began    time.Time
-	patience time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
-	ownKey   bool
-	shed     bool // by a worker, at least once
-	harmless bool // it changes nothing
+	began     time.Time
+	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
+	throttled bool          // it will be sent again if it is shed
+	ownKey    bool
+	shed      bool // by a worker, at least once
+	harmless  bool // it changes nothing
 }
 
 // A Reply is an answer, whichever way it came.
@@ -108,7 +109,7 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	if r.Stamp != "" {
 		req.Header.Set(api.HeaderStamp, r.Stamp)
 	}
-	if r.Kind.sql() && r.Upload == nil {
+	if r.throttled {
 		req.Header.Set(api.HeaderThrottled, "1")
 	}
 	if r.patience != 0 {

@@ -17,6 +17,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/gate"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
@@ -83,8 +84,12 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 			failed.transient = false
 		}
 		err := failed.err
-		if failed.transient && (repeatable || !inDoubt) && time.Now().Before(deadline) {
-			if ctxtime.Sleep(ctx, min(pauses(code).Pause(failures), time.Until(deadline))) {
+		left := time.Until(deadline)
+		if isShed(err) && !inDoubt { // sending it again stands in for the worker's holding it, whatever RetryFor says
+			left = time.Until(r.began.Add(gate.MaxWait))
+		}
+		if failed.transient && (repeatable || !inDoubt) && left > 0 {
+			if ctxtime.Sleep(ctx, min(pauses(code).Pause(failures), left)) {
 				to = s.next(r, code, reply)
 				continue
 			}

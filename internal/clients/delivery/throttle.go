@@ -75,7 +75,7 @@ func newThrottle(limit int) *throttle {
 
 func (t *throttle) size() gate.Size {
 	s := gate.Size{Limit: int(t.limit), Length: max(leastCalmLength, calmLength*int(t.most)), Span: slowAfter}
-	if t.shedding && t.shedAt.Sub(t.since) > burstLasts {
+	if t.overloaded() {
 		s.Length = max(leastShortLength, shortLength*s.Limit)
 	}
 	return s
@@ -104,12 +104,15 @@ func (t *throttle) shed() bool {
 		t.shedding, t.since = true, t.shedAt
 	}
 	t.resize(min(t.limit, float64(t.gate.Busiest())) - 1)
-	if t.resends < 1 {
-		return false
+	if t.resends >= 1 {
+		t.resends--
+		return true
 	}
-	t.resends--
-	return true
+	return !t.overloaded()
 }
+
+// overloaded says whether the worker has shed for longer than a failover's burst makes it.
+func (t *throttle) overloaded() bool { return t.shedding && t.shedAt.Sub(t.since) > burstLasts }
 
 // follow narrows a worker's indirect way along with its direct one. Otherwise a failover in an overload would
 // send it a whole window of forwards, which are held, and so never shed.
@@ -158,6 +161,7 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	if !r.Kind.sql() {
 		return s.attempt(ctx, w, r)
 	}
+	r.throttled = r.Upload == nil
 	direct := w.URL == strings.TrimSuffix(r.Writer, "/")
 	t := s.throttle(way{w, direct})
 	ticket, entered := t.gate.TryEnter()
@@ -184,7 +188,7 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 		t.served()
 	case isShed(failed.err):
 		w.Shedding()
-		resend := t.shed() && time.Since(r.began) < gate.MaxWait
+		resend := t.shed()
 		if direct {
 			s.throttle(way{w, false}).follow(t)
 		}

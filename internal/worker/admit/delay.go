@@ -65,7 +65,14 @@ func (l *delayLaw) add(wait, now time.Duration) bool {
 	l.samples[l.count%len(l.samples)] = wait
 	l.count++
 	length := now - l.began
-	return l.count >= fewestSamples && length >= l.delay && (length >= shortestRound || float64(l.count) >= l.limit)
+	return l.count >= fewestSamples && length >= min(l.delay, 2*wait) && (length >= shortestRound || float64(l.count) >= l.limit)
+}
+
+// forget drops what an earlier delay has led to, and says whether that was anything.
+func (l *delayLaw) forget() bool {
+	was := l.delay > 0
+	l.limit, l.delay = max(l.limit, min(restingLimit, l.most)), 0
+	return was
 }
 
 // endRound sets the limit, given the most requests that were under way in the round.

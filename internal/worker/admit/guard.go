@@ -88,6 +88,7 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 	if p.guard.Overloaded != nil {
 		p.guard.Overloaded()
 	}
+	p.guard.Throttle.refresh()
 	since, patience := time.Now(), cmp.Or(req.Patience, p.guard.Patience, gate.MaxWait)
 	wait, underWay := patience, hrana.InTransaction(req.Body)
 	if req.Throttled && !underWay {
@@ -106,14 +107,19 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 }
 
 func (p *pass) leave(answer call.Answer, err error) {
-	if t := p.guard.Throttle; answer.StandbyWait > 0 && p.guard.Gate == t.Writing {
-		t.note(answer.StandbyWait)
+	g := p.guard
+	writing := g.Gate == g.Throttle.Writing
+	if writing && answer.StandbyWait > 0 {
+		g.Throttle.note(answer.StandbyWait)
 	}
 	p.body.Release()
 	if p.bypassed {
-		p.guard.bypassing.Add(-1)
+		g.bypassing.Add(-1)
 	} else {
-		p.guard.Gate.Leave(p.ticket, err == nil)
+		took := g.Gate.Leave(p.ticket, err == nil)
+		if !writing && err == nil && answer.StandbyWait == 0 {
+			g.Throttle.noteForward(took)
+		}
 	}
 	p.body, p.done = nil, nil
 	p.guard.passes.Put(p)

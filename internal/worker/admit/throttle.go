@@ -18,6 +18,8 @@ const (
 	lengthFactor = 32
 	// bypassFactor is how many requests may be under way uncounted for each that counts, while commits wait too long.
 	bypassFactor = 2
+	// staleAfter is for how long a commit speaks for the worker.
+	staleAfter = time.Second
 	// spanFactor is for how many times a commit's delay a request counts as under way. A forward takes two.
 	spanFactor = 6
 )
@@ -30,8 +32,9 @@ type Throttle struct {
 
 	congested func(delay time.Duration)
 
-	mu  sync.Mutex
-	law delayLaw
+	mu      sync.Mutex
+	law     delayLaw
+	notedAt time.Duration // the last commit
 }
 
 // NewThrottle returns a Throttle that keeps at most so many of its clients' requests under way.
@@ -53,13 +56,42 @@ func (t *Throttle) size(factor float64) gate.Size {
 func (t *Throttle) note(wait time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	at := time.Duration(time.Now().UnixNano())
+	t.notedAt = unixNow()
+	t.add(wait, t.notedAt)
+}
+
+// noteForward takes in how long an answer from another worker took. A worker with no commits of its own has no other
+// reason to raise its limit. A slow one says nothing, since its SQL may be why.
+func (t *Throttle) noteForward(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now := unixNow(); now-t.notedAt > staleAfter && took < usualTarget {
+		t.add(took, now)
+	}
+}
+
+// refresh ends a narrowing that no commit has confirmed lately. The worker may have lost all its tenants to its cause.
+func (t *Throttle) refresh() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if unixNow()-t.notedAt > staleAfter && t.law.forget() {
+		t.resize()
+	}
+}
+
+func unixNow() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+func (t *Throttle) resize() {
+	t.Receiving.Resize(t.size(1))
+	t.Writing.Resize(t.size(writingFactor))
+}
+
+func (t *Throttle) add(wait, at time.Duration) {
 	if !t.law.add(wait, at) {
 		return
 	}
 	t.law.endRound(max(float64(t.Receiving.Busiest()), float64(t.Writing.Busiest())/writingFactor), at)
-	t.Receiving.Resize(t.size(1))
-	t.Writing.Resize(t.size(writingFactor))
+	t.resize()
 	if t.law.cutAt == at {
 		t.congested(t.law.delay)
 	}
@@ -70,7 +102,7 @@ func (t *Throttle) note(wait time.Duration) {
 func (t *Throttle) mayBypass(others int64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	calm := time.Duration(time.Now().UnixNano())-t.law.cutAt > overloadLasts
+	calm := unixNow()-t.law.cutAt > overloadLasts
 	return calm || float64(others) < bypassFactor*t.law.limit
 }
 

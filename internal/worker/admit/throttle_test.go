@@ -124,3 +124,28 @@ func TestADelayThatIsNoQueueRefusesNobody(t *testing.T) {
 		})
 	}
 }
+
+func TestAWorkerThatLostItsTenantsToADelayForwardsAtFullRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard(nil)
+		g.Throttle.congested = func(time.Duration) {}
+		for _, wait := range []time.Duration{time.Millisecond, 3 * time.Second} {
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				g.Throttle.note(wait)
+			}
+		}
+		if limit := g.Throttle.law.limit; limit > leastLimit {
+			t.Fatalf("the limit fell only to %v", limit)
+		}
+		time.Sleep(2 * staleAfter)
+		var clients sync.WaitGroup
+		g.Next = &server{delay: 50 * time.Millisecond}
+		o := offer(&clients, g, "tenant", 100, 900, call.PipelineV2)
+		clients.Wait()
+		if o.refused > 0 || o.longest > 150*time.Millisecond {
+			t.Errorf("%+v", o)
+		}
+		time.Sleep(time.Second)
+	})
+}
