@@ -31,29 +31,55 @@ func TestAShedCallGoesToItsWriterAgain(t *testing.T) {
 	}
 }
 
-func TestAFloodIsRefusedByTheClient(t *testing.T) {
-	const calls, conns = 2000, 8
-	var sends atomic.Int64
-	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
-		sends.Add(1)
-		time.Sleep(5 * time.Millisecond)
-		shed(w, r)
-	})
-	c, err := New(Config{URLs: []string{w.URL}, MaxConns: conns})
+// callAtOnce makes so many calls in each of so many goroutines, and returns how many were refused for overload.
+func callAtOnce(t *testing.T, w *worker, callers, each int) int {
+	c, err := New(Config{URLs: []string{w.URL}, MaxConns: 8})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	var flood sync.WaitGroup
-	for i := range calls {
-		flood.Go(func() {
-			if _, err := c.Tenant(fmt.Sprint("t", i%10)).Exec(t.Context(), "x"); Code(err) != api.Overloaded {
-				t.Error(err)
+	var refused atomic.Int64
+	var running sync.WaitGroup
+	for i := range callers {
+		running.Go(func() {
+			for range each {
+				switch _, err := c.Tenant(fmt.Sprint("t", i%10)).Exec(t.Context(), "x"); {
+				case Code(err) == api.Overloaded:
+					refused.Add(1)
+				case err != nil:
+					t.Error(err)
+				}
 			}
 		})
 	}
-	flood.Wait()
-	if sends.Load() > calls/2 {
-		t.Errorf("%d calls made %d sends", calls, sends.Load())
+	running.Wait()
+	return int(refused.Load())
+}
+
+func TestABatchJobOnASaturatedWorkerGetsNoError(t *testing.T) {
+	t.Parallel()
+	var sends atomic.Int64
+	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(2 * time.Millisecond)
+		if sends.Add(1)%5 == 0 {
+			shed(w, r)
+		} else {
+			answer(executed)(w, r)
+		}
+	})
+	if refused := callAtOnce(t, w, 64, 15); refused > 0 {
+		t.Errorf("%d calls were refused", refused)
+	}
+}
+
+func TestAFloodIsRefusedByTheClient(t *testing.T) {
+	t.Parallel()
+	const calls = 10_000
+	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(20 * time.Millisecond)
+		shed(w, r)
+	})
+	if refused, sends := callAtOnce(t, w, calls, 1), len(w.sent(api.HeaderKey)); refused != calls || sends > calls/10 {
+		t.Errorf("of %d calls, %d were refused, after %d sends", calls, refused, sends)
 	}
 }

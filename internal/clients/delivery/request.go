@@ -62,9 +62,10 @@ type Request struct {
 	began     time.Time
 	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
 	throttled bool          // it will be sent again if it is shed
+	heldUp    bool          // it is in the backlog
 	ownKey    bool
-	shed      bool // by a worker, at least once
-	harmless  bool // it changes nothing
+	shedUntil time.Time // when it gives up for overload; zero until it is first shed or turned away
+	harmless  bool      // it changes nothing
 }
 
 // A Reply is an answer, whichever way it came.

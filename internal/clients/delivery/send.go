@@ -17,7 +17,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/gate"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
@@ -62,6 +61,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	if r.Kind.sql() && r.Key == "" {
 		s.makeKey(r)
 	}
+	defer s.backlog.leave(r)
 	deadline := r.began.Add(s.config.RetryFor)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
 	inDoubt, to := false, s.workers.Pick(r.Writer)
@@ -85,8 +85,8 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		}
 		err := failed.err
 		left := time.Until(deadline)
-		if isShed(err) && !inDoubt { // sending it again stands in for the worker's holding it, whatever RetryFor says
-			left = time.Until(r.began.Add(gate.MaxWait))
+		if isShed(err) && !inDoubt {
+			left = time.Until(r.shedUntil)
 		}
 		if failed.transient && (repeatable || !inDoubt) && left > 0 {
 			if ctxtime.Sleep(ctx, min(pauses(code).Pause(failures), left)) {

@@ -47,6 +47,7 @@ type Sender struct {
 	http      *http.Client
 	shared    sync.Map // *sharedConn, by writer's URL
 	throttles sync.Map // *throttle, by way
+	backlog   backlog
 	workers   *picker.Picker
 	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
 }

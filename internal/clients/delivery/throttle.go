@@ -28,7 +28,7 @@ const (
 	directShare, leastIndirect = 8, 4
 	// So many requests may wait for each place, and at least so many in all. That holds a burst or a failover.
 	calmLength, leastCalmLength = 16, 1024
-	// Once the worker has shed for burstLasts, a longer line than this would only hold memory, and make every answer late.
+	// Once the worker has shed a flood for burstLasts, a longer line than this would only hold memory, and make every answer late.
 	burstLasts                    = 2 * time.Second
 	shortLength, leastShortLength = 4, 16
 )
@@ -43,8 +43,9 @@ var (
 // A throttle bounds the SQL requests that one worker has at once, and narrows while that worker sheds them.
 // The rest wait and are refused here, where that costs the cluster nothing.
 type throttle struct {
-	gate *gate.Gate
-	most float64
+	gate    *gate.Gate
+	most    float64
+	backlog *backlog // the Sender's
 
 	mu             sync.Mutex
 	limit, resends float64
@@ -62,13 +63,13 @@ type way struct {
 func (s *Sender) throttle(w way) *throttle {
 	t, ok := s.throttles.Load(w)
 	if !ok {
-		t, _ = s.throttles.LoadOrStore(w, newThrottle(2*s.config.MaxConns)) // as many again share a connection
+		t, _ = s.throttles.LoadOrStore(w, newThrottle(2*s.config.MaxConns, &s.backlog)) // as many again share a connection
 	}
 	return t.(*throttle)
 }
 
-func newThrottle(limit int) *throttle {
-	t := &throttle{most: float64(limit), limit: float64(limit), resends: float64(limit)}
+func newThrottle(limit int, b *backlog) *throttle {
+	t := &throttle{backlog: b, most: float64(limit), limit: float64(limit), resends: float64(limit)}
 	t.gate = gate.New(gate.Config{Size: t.size(), Standing: standingWait, Tallies: 1 << 12})
 	return t
 }
@@ -111,8 +112,10 @@ func (t *throttle) shed() bool {
 	return !t.overloaded()
 }
 
-// overloaded says whether the worker has shed for longer than a failover's burst makes it.
-func (t *throttle) overloaded() bool { return t.shedding && t.shedAt.Sub(t.since) > burstLasts }
+// overloaded says whether there is a flood, and the worker has shed for longer than a failover's burst makes it.
+func (t *throttle) overloaded() bool {
+	return t.shedding && t.shedAt.Sub(t.since) > burstLasts && t.backlog.flooded()
+}
 
 // follow narrows a worker's indirect way along with its direct one. Otherwise a failover in an overload would
 // send it a whole window of forwards, which are held, and so never shed.
@@ -167,9 +170,10 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	ticket, entered := t.gate.TryEnter()
 	if !entered {
 		patience := gate.MaxWait
-		if r.shed && !inDoubt {
-			patience -= time.Since(r.began)
+		if !r.shedUntil.IsZero() && !inDoubt {
+			patience = min(patience, time.Until(r.shedUntil))
 		}
+		s.backlog.join(r)
 		if s.config.KeepPromise {
 			patience = min(patience, time.Until(r.began.Add(s.config.RetryFor))/2)
 		}
@@ -192,7 +196,8 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 		if direct {
 			s.throttle(way{w, false}).follow(t)
 		}
-		r.shed, failed.transient = true, failed.transient && (resend || inDoubt)
+		s.noteShed(r)
+		failed.transient = failed.transient && (resend || inDoubt)
 	}
 	return reply, failed
 }
@@ -204,15 +209,27 @@ func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, 
 	shedding := t.shedding
 	t.mu.Unlock()
 	waited := time.Since(r.began)
+	s.noteShed(r)
 	switch {
 	case ctx.Err() != nil:
 		return &failure{err: err}
-	case inDoubt, !shedding && s.workers.Pick(w.URL) != w:
+	case inDoubt, !s.backlog.flooded(), !shedding && s.workers.Pick(w.URL) != w:
 		return &failure{err: err, transient: true}
 	default:
-		r.shed = true // so that its waits add up
+		s.backlog.prolong()
 		return &failure{err: err, transient: !shedding && standingWait <= waited && waited < gate.MaxWait}
 	}
+}
+
+// noteShed sets how long a request that was shed or turned away goes on. That is at least as long as a worker
+// would have held it. Without a flood, a caller that was promised no time has all of RetryFor.
+func (s *Sender) noteShed(r *Request) {
+	s.backlog.join(r)
+	patience := gate.MaxWait
+	if !s.config.KeepPromise && !s.backlog.flooded() {
+		patience = max(patience, s.config.RetryFor)
+	}
+	r.shedUntil = r.began.Add(patience)
 }
 
 func isShed(err error) bool {

@@ -107,7 +107,6 @@ func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Te
 	if peak == 0 {
 		peak = s.peak(ctx, post)
 	}
-	moves := movesOf(safe)
 	others, err := s.begin(bench.ViaAny) // with connections of their own, as other applications have
 	if err != nil {
 		return err
@@ -135,7 +134,7 @@ func (c Overload) play(ctx context.Context, s *stage, tenants, light []*bench.Te
 
 	after, err := s.leases(ctx, safe)
 	if c.faulty() { // a lease also rises when it gets another standby
-		leases, after = moves, movesOf(safe)
+		leases, after = 0, movesOf(safe)
 	}
 	s.atMost("healthy writers replaced", after-leases, 0)
 	if !c.faulty() && err == nil {
