@@ -301,7 +301,6 @@ func (w *world) cutOffStores(d time.Duration) {
 	for _, s := range w.stores {
 		w.sever(&k.process, &s.process, ways, d)
 	}
-	k.run(k.readFleet) // one that started first knows no other home
 	const round = timing.WitnessRound
 	for at := round + w.upTo(2*round); at < d; at += round {
 		w.after(at, func() {

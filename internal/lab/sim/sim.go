@@ -113,6 +113,9 @@ func (w *world) build() {
 	for _, k := range w.workers {
 		k.start()
 	}
+	for _, k := range w.workers {
+		k.readFleet() // the coordinator tells the first of those that started later
+	}
 }
 
 func (w *world) empty() bool {
