@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/pulse"
+	"paddock/internal/base/rawconn"
 )
 
 const (
@@ -70,6 +71,7 @@ func (t *Transport) watch() {
 		t.metrics.silences.Add(float64(t.Health().Review(t.Now())))
 		for _, c := range t.connections() {
 			err := c.tick()
+			rawconn.Relax(c.socket.Conn)
 			if c.activity.idle == 1 {
 				expectReply(c.socket.raw)
 			}

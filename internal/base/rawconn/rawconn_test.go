@@ -16,12 +16,18 @@ import (
 	"paddock/internal/base/rawconn"
 )
 
+const segmentSize = 1460 // as on an ordinary network
+
 func connect(t *testing.T) (near, far *net.TCPConn) {
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	defer l.Close()
-	near, err = net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr))
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { must(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentSize)) })
+	}}
+	dialled, err := dialer.Dial("tcp", l.Addr().String())
 	must(t, err)
+	near = dialled.(*net.TCPConn)
 	far, err = l.AcceptTCP()
 	must(t, err)
 	t.Cleanup(func() { near.Close(); far.Close() })
@@ -96,11 +102,14 @@ func pass(t *testing.T, from, to net.Conn, size int) {
 	must(t, err)
 	_, err = io.ReadAtLeast(to, b, size)
 	must(t, err)
+	must(t, to.SetReadDeadline(time.Now().Add(500*time.Microsecond)))
+	_, _ = to.Read(b) // it waits for more, as a reader does
+	must(t, to.SetReadDeadline(time.Time{}))
 }
 
 // Two workers take turns to send a record, and each gets a short reply.
 func TestThriftySavesBareAcknowledgements(t *testing.T) {
-	bare := func(wrap func(net.Conn) net.Conn) (count uint32) {
+	bare := func(wrap func(net.Conn) net.Conn) uint32 {
 		near, far := connect(t)
 		a, b := wrap(near), wrap(far)
 		pass(t, a, b, 1400)
@@ -110,16 +119,62 @@ func TestThriftySavesBareAcknowledgements(t *testing.T) {
 			pass(t, b, a, 60)
 			a, b = b, a
 		}
-		raw, err := near.SyscallConn()
-		must(t, err)
-		must(t, raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			must(t, err)
-			count = info.Segs_out - info.Data_segs_out
-		}))
-		return count
+		sent := info(t, near)
+		return sent.Segs_out - sent.Data_segs_out
 	}
 	if plain, thrifty := bare(rawconn.Wrap), bare(rawconn.WrapThrifty); thrifty > max(plain/3, 20) {
 		t.Errorf("%d bare acknowledgements, against %d", thrifty, plain)
 	}
+}
+
+// A reader that is late for a burst leaves its last byte in a buffer that holds all of it.
+func TestAKeptByteNeverClosesTheWindow(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 15 {
+		near, far := connect(t)
+		must(t, far.SetReadBuffer(8<<10<<random.IntN(5)))
+		reader, buf := rawconn.WrapThrifty(far), make([]byte, 64<<10)
+		for range 20 {
+			sizes, total := make([]int, 1+random.IntN(40)), 0
+			for i := range sizes {
+				sizes[i] = 1 + random.IntN(1<<(6+random.IntN(10)))
+				total += sizes[i]
+			}
+			go func() {
+				for _, size := range sizes {
+					_, _ = near.Write(make([]byte, size)) // the reader notices a failure
+				}
+			}()
+			must(t, far.SetDeadline(time.Now().Add(3*time.Second)))
+			for total > 0 {
+				n, err := reader.Read(buf[:1<<(9+random.IntN(8))])
+				must(t, err)
+				total -= n
+			}
+		}
+	}
+}
+
+// A sender may have only ten segments unacknowledged, and nothing here ever replies.
+func TestARunOfSmallMessagesIsAcknowledged(t *testing.T) {
+	near, far := connect(t)
+	a, b := rawconn.WrapThrifty(near), rawconn.WrapThrifty(far)
+	for range 30 { // past a new connection's eager acknowledgements
+		pass(t, a, b, 1400)
+		pass(t, b, a, 60)
+	}
+	for i := range 12 {
+		pass(t, a, b, 20+i)
+		if unacked := info(t, near).Unacked; unacked > 6 {
+			t.Fatalf("%d segments are unacknowledged", unacked)
+		}
+	}
+}
+
+func info(t *testing.T, c *net.TCPConn) (info *unix.TCPInfo) {
+	raw, err := c.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }))
+	must(t, err)
+	return info
 }

@@ -2,6 +2,7 @@ package rawconn
 
 import (
 	"net"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -9,11 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A byte that stays in a socket keeps all the buffers that came with it, and they count against the window.
-// So the socket is emptied once maxRun bytes have passed, which is far less than the smallest window.
 const (
-	maxRun   = 16 << 10
-	readCost = 256 // in bytes, for a small segment's buffer
+	// maxRun is how many bytes may pass before the socket is emptied. The sender of more may be waiting for
+	// an acknowledgement.
+	maxRun = 12 << 10
+	// maxHeld is the most memory that a kept byte may hold on to while its reader waits. It holds every buffer
+	// that the kernel has merged with its own, and they count against the window.
+	maxHeld = 32 << 10
+	// maxUnacknowledged is in segments. Many more would use up the sender's congestion window.
+	maxUnacknowledged = 2
 )
 
 // WrapThrifty is [Wrap] for small messages that go both ways, and saves most of their bare acknowledgements.
@@ -35,37 +40,76 @@ func WrapThrifty(c net.Conn) net.Conn {
 type thrifty struct {
 	*conn
 
-	// Guarded by the reading half's mutex.
-	kept    uintptr // bytes at the front of the socket that were read already: 0 or 1
-	run     uintptr // bytes read since it was last emptied
+	mu      sync.Mutex // not the reading half's, which a read holds while it waits
+	kept    uintptr    // bytes at the front of the socket that were read already: 0 or 1
+	run     uintptr    // bytes read since the socket was last found empty
+	fresh   bool       // bytes were read since the last call of Relax
 	skipped [1]byte
 	parts   [2]unix.Iovec
+
+	sent, received, acknowledged uint32 // segments, as of the last call of mayWait
+}
+
+// Relax empties a thrifty connection's socket, if nothing was read since the last call. Calling it now and
+// then ensures that no kernel's way of counting buffers lets a kept byte hold up the sender for long.
+func Relax(c net.Conn) {
+	t, ok := c.(*thrifty)
+	if !ok {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.kept > 0 && !t.fresh {
+		_ = t.raw.Control(t.release) // which fails only if the socket is closed
+	}
+	t.fresh = false
 }
 
 // read is the reading half's try.
 func (t *thrifty) read(fd uintptr) (done bool) {
-	h, kept := t.in, t.kept
-	h.n, h.errno = t.peek(fd, kept)
-	if h.errno != 0 || h.n == 0 {
-		return h.errno != unix.EAGAIN
-	}
-	if h.n == kept { // nothing new, but the kept byte would hide the stream's end
-		if !ended(fd) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.in
+	for {
+		h.n, h.errno = t.peek(fd, t.kept)
+		switch {
+		case h.errno != 0 || h.n == 0:
+			t.run = 0
+			return h.errno != unix.EAGAIN
+		case h.n > t.kept:
+			peeked := h.n
+			h.n -= t.kept
+			t.run, t.kept, t.fresh = t.run+h.n, 0, true
+			if t.run <= maxRun {
+				t.kept = 1
+			}
+			h.errno = discard(fd, peeked-t.kept)
+			return true
+		case t.mayWait(fd):
 			return false
 		}
 		t.release(fd)
-		return t.read(fd)
 	}
-	peeked := h.n
-	t.run, t.kept = t.run+max(peeked, readCost), 0
-	switch drained := peeked-kept < uintptr(len(h.bytes)); {
-	case t.run <= maxRun:
-		t.kept = 1
-	case drained:
-		t.run = 0
+}
+
+// mayWait says whether the reader can wait with its byte kept, and neither miss the stream's end nor hold up the sender.
+func (t *thrifty) mayWait(fd uintptr) bool {
+	var info unix.TCPInfo
+	var memory struct{ used, limit uint32 }
+	if !getOption(fd, unix.IPPROTO_TCP, unix.TCP_INFO, &info) || !getOption(fd, unix.SOL_SOCKET, unix.SO_MEMINFO, &memory) {
+		return false
 	}
-	h.n, h.errno = peeked-kept, discard(fd, peeked-t.kept)
-	return true
+	if info.Segs_out != t.sent { // which acknowledged at least what had come by the last look
+		t.sent, t.acknowledged = info.Segs_out, t.received
+	}
+	t.received = info.Data_segs_in
+	return info.State == unix.BPF_TCP_ESTABLISHED && t.received-t.acknowledged <= maxUnacknowledged && memory.used <= min(memory.limit/8, maxHeld)
+}
+
+func getOption[T any](fd, level, name uintptr, value *T) (ok bool) {
+	size := uint32(unsafe.Sizeof(*value))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, level, name, uintptr(unsafe.Pointer(value)), uintptr(unsafe.Pointer(&size)), 0)
+	return errno == 0
 }
 
 // peek copies what follows the kept bytes, and returns a count that includes them.
@@ -99,22 +143,13 @@ func (t *thrifty) release(fd uintptr) {
 	t.kept = 0
 }
 
-// ended says whether the other end has closed or reset the connection.
-func ended(fd uintptr) bool {
-	poll, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLRDHUP}, unix.Timespec{}
-	for {
-		ready, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
-		if errno != unix.EINTR {
-			return errno != 0 || ready > 0
-		}
-	}
-}
-
 // Close empties the socket first, or the kernel would reset the connection and drop what it has yet to send.
 func (t *thrifty) Close() error {
 	_ = t.SetReadDeadline(time.Unix(1, 0)) // ends a read that waits; it fails only if the socket is closed
 	t.in.mu.Lock()
 	defer t.in.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	_ = t.raw.Control(t.release)
 	return t.conn.Close()
 }
