@@ -149,3 +149,5 @@ On 12 cores of a busy machine, a kill was still slower than with 87dad97 in five
 of threads showed. In three rounds, the longest wait was 1,228, 1,092 and 1,170 ms with every process's threads fixed at its cores, 1,558, 1,578 and 1,199 with threads that follow the load,
 and 1,454, 1,449 and 1,224 for 87dad97. We then gave a worker all its threads for 3 s once 16 requests waited for their tenants. In four pairs on a busy machine the longest wait was
 3,667, 1,303, 1,295 and 1,580 ms with that, and 1,830, 1,411, 1,279 and 1,331 without, so it was dropped. The stores' threads weren't tried.
+
+[Bystanders in a failover](bystanders.md) goes on from here.

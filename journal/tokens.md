@@ -24,6 +24,9 @@ The first is nearly half of what a whole commit may cost, so each worker keeps u
 The cache holds only the fact that the signature was good. Expiry and the key's retirement are looked at on every request,
 so nothing ever has to be removed from it. A token that fails isn't cached.
 
+A failover brings thousands of tokens that a worker hasn't seen. Ed25519 gives a message only one signature, and every worker has the key, so it signs the token again and compares.
+That takes 31 µs where verifying took 68. The tokens are the same, and a gateway could still verify them with the public key.
+
 The check is split in two. The receiving worker knows that the token is genuine, and for which name. Only the writer knows
 the tenant's id and revocation epoch, since they are in the head, so it compares those. Revoking is then one publish, with
 nothing to broadcast, and holds on every worker as soon as it returns.
