@@ -15,7 +15,7 @@ import (
 
 // In a failover, a standby's memory grows by thousands of tenants within a second. First touches of that memory,
 // and the collections that its growth set off, took a third of the time and stalled everyone else. So a standby
-// has the memory ready. journal/takeover.md has the figures.
+// has the memory ready. journal/bystanders.md has the figures.
 const (
 	// What one tenant takes until its first answer, its client's connection and garbage included.
 	heapPerTakeover  = 96 << 10
@@ -33,22 +33,33 @@ func (w *worker) keepReserve(ctx context.Context) {
 	c := collector{percent: gcPercent}
 	heap := prefault.Cursor{Step: reserveStep}
 	pages := prefault.Cursor{Step: reserveStep}
+	var room int64
 	for range pulse.Every(ctx, reserveEvery) {
 		tenants := int64(w.replicator.Inheritance())
 		if tenants < fewTakeovers {
 			tenants = 0
 		}
 		calm := pace.Clients.Outcome() == pace.Unfelt
+		room = nextRoom(room, min(tenants*heapPerTakeover, w.budget.heap/3), calm)
 		if tunesCollector() {
-			c.leaveRoom(min(tenants*heapPerTakeover, w.budget.heap/3), calm)
+			c.leaveRoom(room, calm)
 		}
-		if !w.budget.heapHasSpread() {
+		if (calm || room == 0) && !w.budget.heapHasSpread() {
 			heap.Touch(hugeHeap.First(runtimeBytes("/gc/heap/goal:bytes"))) // with no reserve too, or a commit would take the fault
 		}
 		if calm {
 			pages.Touch(w.pages.NextMemory(tenants * pagesPerTakeover))
 		}
 	}
+}
+
+// nextRoom gives room up only slowly, and while all is calm. The tenants left to inherit dwindle in the very failover that needs it.
+func nextRoom(room, wanted int64, calm bool) int64 {
+	const fall = 4 << 20
+	if calm {
+		room -= fall
+	}
+	return max(room, wanted)
 }
 
 // heapHasSpread says whether the heap has more addresses than it may keep in memory. The runtime then keeps
