@@ -226,6 +226,7 @@ func (t *Table) noteStorm() {
 	}
 	if len(late) >= max(stormPartners, len(t.partners)/3) && Domains(late) >= stormDomains {
 		t.stormUntil = t.tickAt + timing.StormSilence
+		t.overloadedUntil = t.stormUntil
 	}
 }
 
@@ -240,7 +241,7 @@ func (t *Table) CommitsQueue(delay time.Duration) {
 	}
 }
 
-// Overloaded says whether [Table.CommitsQueue] was called in the last few seconds.
+// Overloaded says whether commits have queued, or there has been a storm, in the last few seconds.
 func (t *Table) Overloaded() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -12,7 +12,7 @@ func lagging(t *testing.T) (s *script, writer, first *scripted, second *stream) 
 	writer.env.Health.CommitsQueue(time.Millisecond)
 	writer.append("missed")
 	s.lose(spare.name)
-	writer.copyCredit = -1000
+	writer.copying.credit = -1000
 	committed := writer.append("next")
 	s.run()
 	expect(t, "a commit beside a lagging standby", committed, nil)
@@ -48,5 +48,25 @@ func TestAHeldCopyGoesOn(t *testing.T) {
 		if now := writer.tenure.standby(second.node); now == nil || now.acked != writer.tenure.Last() {
 			t.Errorf("%s: the standby is %+v", name, now)
 		}
+	}
+}
+
+func TestACopyWaitsForRoomInTheWindow(t *testing.T) {
+	s, writer, _, spare := withSpare(t)
+	c, second := &writer.copying, writer.tenure.standby(spare.name)
+	unanswered := copyBatch{tenure: writer.tenure, to: second, upTo: 1000, bytes: c.window, sentAt: writer.now}
+	c.inUse, c.flying = unanswered.bytes, []copyBatch{unanswered}
+	writer.append("missed")
+	s.lose(spare.name)
+	committed := writer.append("next")
+	s.beats = true
+	s.tick(int(lostCopy / TickInterval))
+	expect(t, "a commit beside a lagging standby", committed, nil)
+	if !second.held || len(c.queued) != 1 {
+		t.Fatalf("with a full window: %+v", second)
+	}
+	s.tick(1)
+	if second.acked != writer.tenure.Last() || c.inUse != 0 || c.window >= usualCopyWindow {
+		t.Errorf("after a batch was lost: %+v, %+v", second, c)
 	}
 }

@@ -43,12 +43,12 @@ type Node struct {
 
 	locating map[string][]func(lease.Route, error) // by tenant, while its head is being read
 
-	log        logbook
-	ids        minter
-	fleet      fleet
-	schedule   schedule
-	copyCredit int // bytes: see [Tenure.mayCopy]
-	round      round
+	log      logbook
+	ids      minter
+	fleet    fleet
+	schedule schedule
+	copying  copying
+	round    round
 
 	regroups pace.Window // of swaps of standbys for buddies
 }
@@ -78,6 +78,7 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{regroups: pace.NewWindow(regroupLimits), cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
+	n.copying.window = usualCopyWindow
 	n.run = cfg.Rand.Uint64() | 1
 	for _, f := range found.replicas() {
 		n.add(f.tenant, f.replica)
@@ -229,6 +230,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.beat()
 	n.rouseSpares(lastTick)
 	n.tickUnfinished(lastTick)
+	n.tickCopying()
 	n.review()
 	n.tickTakeovers()
 }

@@ -24,6 +24,8 @@ type stream struct {
 	busyAt      time.Duration // when it was last sent a record while it owed no acknowledgement
 	unhurried   bool          // it has been sent an unhurried message since the last probe
 	held        bool          // its next batch waits for [Tenure.mayCopy]
+	queued      bool          // it is in copying.queued
+	flying      bool          // it may have a batch in copying.flying
 	lost        bool          // it has refused this writer
 	lostAt      time.Duration
 }
@@ -61,8 +63,8 @@ func (t *Tenure) catchUp(s *stream) {
 	if s.sent == t.own.last() || s.reading != nil {
 		return
 	}
-	own, after, refs := t.own, s.sent, batch(t.own.after(s.sent))
-	s.held = !t.mayCopy(s, refs)
+	own, after, refs := t.own, s.sent, t.mayCopy(s, batch(t.own.after(s.sent)))
+	s.held = len(refs) == 0
 	if s.held {
 		return
 	}
@@ -136,6 +138,9 @@ func (t *Tenure) onAck(s *stream, m *Message) {
 	s.sent = max(s.sent, s.acked)
 	if !m.OK {
 		s.sent = max(m.End.TXID, s.acked)
+	}
+	if s.flying {
+		t.node.copied(s)
 	}
 	if !m.OK || s.acked == s.sent {
 		t.catchUp(s)
