@@ -170,10 +170,13 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	ticket, entered := t.gate.TryEnter()
 	if !entered {
 		patience := gate.MaxWait
+		s.backlog.join(r)
+		if s.backlog.flooded() {
+			s.noteShed(r) // so that a wait at a worker that has since failed counts too
+		}
 		if !r.shedUntil.IsZero() && !inDoubt {
 			patience = min(patience, time.Until(r.shedUntil))
 		}
-		s.backlog.join(r)
 		if s.config.KeepPromise {
 			patience = min(patience, time.Until(r.began.Add(s.config.RetryFor))/2)
 		}
