@@ -25,9 +25,9 @@ func (t *Table) EndWindow(v Vitals, length time.Duration) {
 }
 
 // takeLinks returns the round trip to the slowest other failure domain, but for a quarter that may be slow
-// themselves. It needs the mutex.
+// themselves, and those that say they are. It never leaves out most. It needs the mutex.
 func (t *Table) takeLinks() time.Duration {
-	last, domains := t.Vitals().Wait[Links], map[string]waits{}
+	last, domains, admitting := t.Vitals().Wait[Links], map[string]waits{}, map[string]bool{}
 	for node, p := range t.peers {
 		enough := p.roundTrips.count >= fewestSamples
 		p.link = cmp.Or(p.roundTrips.take(1), p.link)
@@ -35,12 +35,11 @@ func (t *Table) takeLinks() time.Duration {
 		if !enough || strainedEnd || t.domainOf(node) == t.domainOf(t.self) {
 			continue
 		}
-		link := p.link
-		if last > 0 && p.told.Wait[Links] > slowFactor*last+slowExcess { // the far end takes the blame
-			link = min(link, last)
+		if p.told.Wait[Links] > slowFactor*last+slowExcess {
+			admitting[t.domainOf(node)] = true
 		}
 		domain := domains[t.domainOf(node)]
-		domain.add(link)
+		domain.add(p.link)
 		domains[t.domainOf(node)] = domain
 	}
 	if len(domains) < 2 {
@@ -51,7 +50,8 @@ func (t *Table) takeLinks() time.Duration {
 		links = append(links, domain.take(1))
 	}
 	slices.Sort(links)
-	return links[len(links)-1-max(len(links)/4, 1)]
+	leftOut := min(max(len(links)/4, 1)+len(admitting), len(links)/2)
+	return links[len(links)-1-leftOut]
 }
 
 // Vitals returns this process's latest. The pointer changes whenever they do.

@@ -62,7 +62,11 @@ func TestSlowMachinesAreNotOurSlowLinks(t *testing.T) {
 		t.Errorf("with three workers on one slow machine: %v", got)
 	}
 	table.Told("c1", well.with(func(v *Vitals) { v.Wait[Links] = 30 * ms }), 0)
-	if got := window(map[string]time.Duration{"b1": ms, "c1": 30 * ms, "d1": 30 * ms}); got != ms {
+	if got := window(map[string]time.Duration{"b1": ms, "c1": 30 * ms, "d1": 30 * ms, "e1": ms}); got != ms {
 		t.Errorf("with a second slow machine, once the first has said so: %v", got)
+	}
+	table.Told("d1", well.with(func(v *Vitals) { v.Wait[Links] = 30 * ms }), 0)
+	if got := window(map[string]time.Duration{"c1": 30 * ms, "d1": 30 * ms}); got != 30*ms {
+		t.Errorf("with all slow, and the others first to say so: %v", got)
 	}
 }
