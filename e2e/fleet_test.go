@@ -165,6 +165,7 @@ func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
 	}
 	s.admin("POST /v1/nodes/never-existed/remove", `{"accept_loss": true}`).refused(api.NodeNotFound)
 	for _, name := range lost {
+		s.admin("POST /v1/nodes/"+name+"/drain", "").refused(api.Unavailable) // storage knows it
 		s.admin("POST /v1/nodes/"+name+"/remove", `{"accept_loss": true}`).is(http.StatusNoContent)
 	}
 	s.sql(old, "SELECT n FROM counter").refused(api.Unauthorized)

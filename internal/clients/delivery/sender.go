@@ -76,8 +76,15 @@ func New(config Config) (*Sender, error) {
 	return &Sender{config: config, http: web, workers: picker.New(config.URLs, config.TLS)}, nil
 }
 
+// A machine that loses power closes no connection, and may be answering health checks again within
+// seconds. Only a packet on the old connection then shows that its request is lost, and not running.
+var dialer = net.Dialer{
+	Timeout:         15 * time.Second,
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15},
+}
+
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{Timeout: 15 * time.Second}).DialContext(ctx, network, address)
+	socket, err := dialer.DialContext(ctx, network, address)
 	return rawconn.Wrap(socket), err
 }
 

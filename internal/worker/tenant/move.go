@@ -235,7 +235,7 @@ func (h *Host) checkTarget(node string) error {
 	fleet := *h.fleet.Load()
 	switch i := slices.IndexFunc(fleet, func(w replication.Worker) bool { return w.Name == node }); {
 	case i < 0:
-		return call.Refuse(api.NodeNotFound, "no worker is named %q; `paddock node list` shows them", node)
+		return call.Refuse(api.Unavailable, "the tenant's writer hasn't heard of %q yet", node)
 	case !fleet[i].Up:
 		return call.Refuse(api.Conflict, "%s is down", node)
 	case fleet[i].Draining:

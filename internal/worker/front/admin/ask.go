@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	askFormat    = 1
-	askWait      = time.Second
+	askFormat = 1
+	askWait   = time.Second
+	// recordWait lets a busy worker read the record while a store is down. A silent one fails its call sooner.
+	recordWait   = 5 * time.Second
 	maxHandovers = 20
 )
 
@@ -112,12 +114,16 @@ func (f *Fleet) askWithin(ctx context.Context, wait time.Duration, worker string
 
 // askAll returns the replies of the workers that answer in time.
 func (f *Fleet) askAll(ctx context.Context, q question) []reply {
+	return f.askAllWithin(ctx, askWait+q.Top, q)
+}
+
+func (f *Fleet) askAllWithin(ctx context.Context, wait time.Duration, q question) []reply {
 	workers := f.Node.View().Workers()
 	replies := make([]reply, len(workers))
 	var wg sync.WaitGroup
 	for i, m := range workers {
 		if m.Up() {
-			wg.Go(func() { replies[i], _ = f.ask(ctx, m.Name, q) })
+			wg.Go(func() { replies[i], _ = f.askWithin(ctx, wait, m.Name, q) })
 		}
 	}
 	wg.Wait()
@@ -127,7 +133,7 @@ func (f *Fleet) askAll(ctx context.Context, q question) []reply {
 // announce brings every worker that answers up to this one's cluster record. The others learn from
 // the coordinator, or by polling.
 func (f *Fleet) announce(ctx context.Context) {
-	f.askAll(ctx, question{Record: f.Records.Current().Version})
+	f.askAllWithin(ctx, recordWait, question{Record: f.Records.Current().Version})
 }
 
 func (f *Fleet) stateOf(ctx context.Context, worker string) (cluster.State, error) {

@@ -82,21 +82,32 @@ func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 	return list, nil
 }
 
-func (f *Fleet) worker(name string) (cluster.Member, error) {
+// errUnannounced is about a worker that only storage knows: it was lost together with the coordinators,
+// or they or this worker have just started.
+var errUnannounced = api.Errorf(api.Unavailable, "that worker has run before, but this one hasn't heard of it from the coordinators")
+
+func (f *Fleet) worker(ctx context.Context, name string) (cluster.Member, error) {
 	m, ok := f.Node.View().Member(name)
-	switch {
-	case !ok:
-		return m, api.Errorf(api.NodeNotFound, "there is no node %.100q: `paddock node list` shows them all", name)
-	case m.Role != cluster.Worker:
+	if ok && m.Role != cluster.Worker {
 		return m, api.Errorf(api.BadRequest, "%s is a %s, not a worker: it holds no tenants, and is replaced by starting another under its name", name, m.Role)
 	}
-	return m, nil
+	if ok {
+		return m, nil
+	}
+	enrolled, err := read(ctx, f.Records.Workers)
+	switch {
+	case err != nil:
+		return m, err
+	case slices.Contains(enrolled, name) && !slices.Contains(f.Records.Current().Removed, name):
+		return m, errUnannounced
+	}
+	return m, api.Errorf(api.NodeNotFound, "there is no node %.100q: `paddock node list` shows them all", name)
 }
 
 // Drain returns once the worker neither writes nor stands by for any tenant. The drain goes on if
 // the caller leaves.
 func (f *Fleet) Drain(ctx context.Context, name string) error {
-	if _, err := f.worker(name); err != nil {
+	if _, err := f.worker(ctx, name); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(f.Node.View().Workers(), func(m cluster.Member) bool { return m.Name != name && m.State == cluster.Up }) {
@@ -124,7 +135,7 @@ func (f *Fleet) Drain(ctx context.Context, name string) error {
 
 // Undrain lets a worker take tenants again.
 func (f *Fleet) Undrain(ctx context.Context, name string) error {
-	if _, err := f.worker(name); err != nil {
+	if _, err := f.worker(ctx, name); err != nil {
 		return err
 	}
 	if err := f.setDrain(ctx, name, false); err != nil {

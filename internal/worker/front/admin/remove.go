@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,19 +38,12 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 }
 
 func (f *Fleet) checkRemoval(ctx context.Context, name string, removed []string, options api.RemoveNode) error {
-	// A worker that was lost together with the coordinators is known only to storage.
-	_, unknown := f.worker(name)
+	_, unknown := f.worker(ctx, name)
+	if errors.Is(unknown, errUnannounced) {
+		unknown = nil
+	}
 	if unknown != nil && api.CodeOf(unknown) != api.NodeNotFound {
 		return unknown
-	}
-	if unknown != nil {
-		enrolled, err := read(ctx, f.Records.Workers)
-		if err != nil {
-			return err
-		}
-		if slices.Contains(enrolled, name) {
-			unknown = nil
-		}
 	}
 	if state, err := f.stateOf(ctx, name); err == nil && state != cluster.Drained {
 		return api.Errorf(api.Conflict, "%s is running: `paddock node drain %[1]s` first, or stop it", name)

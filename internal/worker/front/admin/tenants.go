@@ -242,7 +242,7 @@ func (t *Tenants) SetLimits(ctx context.Context, name string, limits api.Limits)
 
 // Move returns once the given worker is the tenant's writer.
 func (t *Tenants) Move(ctx context.Context, name string, move api.Move) (api.Tenant, error) {
-	target, err := t.Fleet.worker(move.To)
+	target, err := t.Fleet.worker(ctx, move.To)
 	if err != nil {
 		return api.Tenant{}, err
 	}
