@@ -53,7 +53,7 @@ func TestThePageCacheCanMakeUpForTheLargestHeapAndStatement(t *testing.T) {
 	for memory := int64(512e6); memory < 1024*gib; memory += memory / 3 {
 		config := Config{OnHost: 1, Memory: memory}
 		b := config.share(machine{})
-		ordinary, worst := b.shortfall(0), b.shortfall(b.heapLimitFor(b.maxHeap*3/4)-b.heap+b.statement)
+		ordinary, worst := b.shortfall(0), b.shortfall(b.heapLimitFor(b.maxHeap*3/4, memory, b.statement)-b.heap+b.statement)
 		if ordinary > 0 || worst > b.pages-b.pages/8 || int64(b.connections(true))*secureConnection > b.maxHeap*3/4 {
 			t.Errorf("%d MiB fall short by %d, and at worst by %d, as %+v", memory/mib, ordinary, worst, b)
 		}

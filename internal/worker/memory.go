@@ -11,18 +11,33 @@ import (
 )
 
 // A keeper holds a worker within its memory. The heap and SQLite may each outgrow their parts, for large
-// requests or many connections, and the page cache then gives up as much.
+// requests or many connections. The page cache then gives way, and after it the heap's room for garbage.
 type keeper struct {
 	budget
-	lend                 func(bytes int64)
-	heapOver, sqliteOver atomic.Int64 // beyond their parts
-	lending              sync.Mutex
+	lend       func(bytes int64)
+	sqliteOver atomic.Int64 // beyond its part
+
+	mu        sync.Mutex
+	live      int64
+	heapLimit int64 // 0 if the operator has set it
 }
 
-// heapLimitFor leaves room for garbage beside what is live. It passes the most that was planned only by so
-// much that the collector needn't run without a break.
-func (b budget) heapLimitFor(live int64) int64 {
-	return max(b.heap, min(live+live/2, b.maxHeap), live+live/8)
+const (
+	// ampleGarbage is the room from which half of the live heap will do. With less, thousands of
+	// connections' stacks are scanned so often that the collector takes half of the cores.
+	ampleGarbage = 160 << 20
+	// The heap's limit falls slowly, or memory that is returned between two large requests would have to be fetched again.
+	heapFall = 1 << 20
+	// sqliteStep is the least change in SQLite's memory that is worth following.
+	sqliteStep = 4 << 20
+)
+
+// heapLimitFor leaves room for garbage beside what is live, or keeps what room there is. It takes more than
+// the other parts leave only by so much that the collector needn't run without a break.
+func (b budget) heapLimitFor(live, kept, sqliteOver int64) int64 {
+	wanted := max(live+max(live/2, min(live, ampleGarbage)), kept)
+	left := b.memory - b.program - b.sqlite - sqliteOver - b.pages/8
+	return max(b.heap, min(wanted, left), live+live/8)
 }
 
 // shortfall is how much of the page cache is needed when others are so far beyond their parts.
@@ -30,36 +45,46 @@ func (b budget) shortfall(over int64) int64 {
 	return b.program + b.heap + b.sqlite + b.pages + over - b.memory
 }
 
-// makeRoom returns once the page cache has given way to a part that is about to be so far over.
-func (k *keeper) makeRoom(part *atomic.Int64, over int64) {
-	if part.Swap(over) == over {
-		return
+// makeRoomForSQLite returns once the others have given way to it.
+func (k *keeper) makeRoomForSQLite(over int64) {
+	over = (over + sqliteStep - 1) &^ (sqliteStep - 1)
+	if k.sqliteOver.Swap(over) != over {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.settle(k.heapLimit)
 	}
-	k.lending.Lock()
-	defer k.lending.Unlock()
-	k.lend(k.shortfall(k.heapOver.Load() + k.sqliteOver.Load()))
 }
 
-func (k *keeper) makeRoomForSQLite(over int64) { k.makeRoom(&k.sqliteOver, over) }
+// settle divides the memory anew. The caller holds the mutex.
+func (k *keeper) settle(kept int64) {
+	over, before := k.sqliteOver.Load(), k.heapLimit
+	if before == 0 {
+		k.lend(k.shortfall(over))
+		return
+	}
+	k.heapLimit = k.heapLimitFor(k.live, kept, over)
+	k.lend(k.shortfall(k.heapLimit - k.heap + over))
+	if k.heapLimit != before {
+		debug.SetMemoryLimit(k.heapLimit)
+	}
+	if k.heapLimit < before-4*sqliteStep { // the runtime would give it back too late
+		debug.FreeOSMemory()
+	}
+}
 
 // followHeap runs until ctx ends.
 func (k *keeper) followHeap(ctx context.Context) {
-	// The limit falls slowly, or memory that is returned between two large requests would have to be fetched again.
-	const fall = 1 << 20
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
 	}
-	limit := k.heap
 	for range threads.Samples(ctx) {
 		metrics.Read(samples)
-		var live int64
+		k.mu.Lock()
+		k.live, k.heapLimit = 0, max(k.heapLimit, k.heap)
 		for _, s := range samples {
-			live += int64(s.Value.Uint64())
+			k.live += int64(s.Value.Uint64())
 		}
-		if needed := max(k.heapLimitFor(live), limit-fall); needed != limit {
-			limit = needed
-			k.makeRoom(&k.heapOver, limit-k.heap)
-			debug.SetMemoryLimit(limit)
-		}
+		k.settle(k.heapLimit - heapFall)
+		k.mu.Unlock()
 	}
 }
