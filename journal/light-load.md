@@ -138,14 +138,67 @@ Bare TCP acknowledgements were 26% of the packets that one worker sent to others
 once and each sent on its own. Linux acknowledges at once when more than one full-sized segment is unacknowledged, and takes the size from what it sees, here 730 bytes and up.
 We take that for the cause, and found no socket option against it. Datagrams would remove them.
 
-## Not built
+## The second round: p99 first
 
-- **The standby answering the receiving worker.** It saves one packet in eight, and changes C3, so it needs the model first.
-- **One I/O loop.** On one thread, goroutines' hand-overs no longer switch context, which was most of its gain at light load. At the peak a prototype gained a quarter.
-- **Anything at the peak.** Its profile is still flat, and the log is 3% of it.
+The saving had a price. At 5,000 commits a second p99 was 3.9 to 4.8 ms, against 2.9 to 3.2 in 87dad97. There were two causes.
+
+**One thread was kept up to 80% of a core,** and a commit queues for a worker's thread five times. One cluster changed its setting every second, on a virtual machine
+of 8 cores with the servers on 6. Two runs, with ten seconds of each setting, and 87dad97 just before each:
+
+| 5,000 a second | CPU µs | p50, ms | p90 | p99 |
+|---|---|---|---|---|
+| 87dad97 | 750; 723 | 2.5; 2.5 | 4.2; 4.2 | 8.1; 8.2 |
+| One thread, and all for bursts and bulk work | 472; 483 | 1.6; 1.6 | 3.8; 3.8 | 12.4; 11.4 |
+| Two threads | 624; 621 | 1.6; 1.8 | 2.7; 2.9 | 6.5; 6.9 |
+| **The new governor** | 622; 650 | 1.7; 1.9 | 2.6; 3.3 | 4.8; 7.0 |
+
+We tried to keep the one thread. On a noisy machine, where two threads gave a p99 of 6 ms, none of these got below 10: no yield before writes and fsyncs, a yield after
+each job, no periodic review, and a second thread for 3 ms whenever two jobs wait, which also cost 574 µs. So p99 won, and most of the saving at that rate is gone.
+Threads now follow the square-root rule of queues, which gives a second one at 0.4 of a core. Sixteen waiting jobs, or a sample that is 90% busy, get every core at once.
+
+**The first touch of a huge page** took 8 ms on these machines. At 600 a second, it was all that a trace showed to run for over 1.5 ms. The heap is now
+[touched ahead](takeover.md), and those are gone.
+
+**Idle stores and coordinators** were a seventh of the CPU at 600 a second. A store now ticks only while it has calls, an idle process samples itself every 200 ms, and etcd's
+heartbeat is 200 ms. Three clusters ran side by side on a busy machine, once. The changes weren't measured apart:
+
+| % of a core, and context switches a second | 87dad97 | The first round | Now |
+|---|---|---|---|
+| A store | 2.5; 495 | 1.5; 251 | 0.8; 148 |
+| A coordinator | 3.6; 685 | 3.2; 662 | 1.9; 351 |
+| A worker, at 200 commits a second | 39.4; 6,322 | 23.0; 2,544 | 23.3; 2,574 |
+| All, µs a commit | 2,281 | 1,445 | 1,331 |
+| An idle worker, in another such run | 2.0; 374 | 1.6; 234 | 1.5; 240 |
+
+[Fewer hand-overs](one-loop.md) gave nothing on one thread. On an idle machine of 32 cores, three runs in turn with 87dad97, the ratio is now 0.60, 0.51 and 0.60.
+[docs/performance.md](../docs/performance.md#light-load) has the figures. That is about 1.6 times the roofline, with 13 context switches in the workers against 5.4.
+
+| What is left at 600 a second | % |
+|---|---|
+| The log's thread: its write and fsync 16, and being woken and ringing back 6 | 22 |
+| SQL and its commit, on cold caches | 23 |
+| Sockets in the kernel, of which some is also in the row above | 12 |
+| `epoll_wait` and the scheduler | 11 |
+| Stores and coordinators | about 10 |
+
+- The file system here has no journal, so each `fdatasync` also writes the inode, whose time has changed. That is a third wait, and 3%. `O_DIRECT` and `O_DSYNC` make the same three.
+- Only AIO would take the log's thread away, and [it can stall](#the-log).
+- etcd passes each renewal of a session to its leader over a new TLS connection. Renewing at the leader would save about 1% here, and more in a large fleet. Not built.
+
+What the governor costs others, against all threads always, in turn on the machine of 8 cores:
+
+| | All threads | Governed |
+|---|---|---|
+| The stampede after a kill: a quiet tenant's longest wait, ms | 3,053; 3,211; 3,057 | 2,701; 2,770; 3,157 |
+| The others' p99 meanwhile | 156; 236; 141 | 150; 131; 219 |
+| A worker with half its CPU taken: p99 in the first 10 s | 15; 18 | 20; 15 |
+| From then on, over the healthy p99 | 0.72; 1.14 | 1.00; 1.31 |
+
+In the office mix at 1,500 a second, a posting's p99 was 3.7, 4.9 and 7.2 ms, in turn with 87dad97's 4.2, 5.1 and 7.5.
 
 ## Wrong guesses
 
 - That the fsync was the monitor's only cause. One cached `pread` in every other commit was enough to keep it awake.
 - That a small buffered write never waits.
 - That `O_DIRECT` was where the gain of AIO lay.
+- That p99 would hold up to a busy thread.

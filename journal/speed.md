@@ -356,3 +356,37 @@ That is no gain, so we took the commit back.
 | Touching the frames that the tenant's last request read, if it still owns them | Nothing. Touching all of each page cost 2% |
 
 Zeroing `changes()` still takes 1.2%. It could be skipped for schemas that never call that function, but a mistake there would show one tenant another's count. Not built.
+
+## The fifth round: the fifth minute
+
+Short windows leave out checkpoints, so we profiled late ones. Each is one run on a shared machine.
+
+| Share of all nodes' CPU, % | Any worker, migrated tenants, fifth minute, 6 cores | Go client, plain ledger, third minute, 8 cores |
+|---|---|---|
+| Commits a second, and µs for each | 20,005; 243 | 44,512; 134 |
+| SQL, sealing and appending | 37 | 56 |
+| The client's connection, with routing | 22 | 5 |
+| The three stores | 10 | 8.5 |
+| Checkpoints in the workers | 4.6 | 4.9 |
+| Of those: reading the log back | 2.2 | 2.0 |
+| Of those: pages, with their patches and compression | 1.9 | 1.3 |
+
+We had suspected patches and Zstandard, which made a checkpoint four times as dear. But a busy worker already compresses less, and the two are under 2%.
+The stores cost twice what the workers' checkpoints do, and mostly for each checkpoint, not each byte: one with almost nothing in it took about 2.5 ms on each store, for three
+fsyncs and their wake-ups. A quarter of a store's CPU is Go's monitor thread.
+
+At the peak, checkpoints come from the bound of 256 MB on a worker's log that is not yet stored. Doubling it should save about 6%, but a failover would then replay twice as much.
+The wait after a failure comes first, so it stays.
+
+[Parts of one loop](one-loop.md) gave nothing at the peak. Fsyncs 1, 2 and 4 ms apart took 197, 201 and 203 µs.
+
+For the highest rate within 10 ms, one cluster cycled through settings at 11,000 commits a second on 6 cores, with timed checkpoints, for about twelve seconds each:
+
+| | p99, ms | CPU µs |
+|---|---|---|
+| Two, three and four threads | 12.0; 10.7; 14.3 | 341; 366; 386 |
+| A checkpoint sleeps, or yields, every 0.2 ms | 11.7; 12.4 | 349; 347 |
+| The log's thread has a slice of 0.1 ms, so that it gets a core sooner | 13.5 | 352 |
+| No gap between fsyncs | 13.7 | 353 |
+
+None helps. The cores were about two thirds busy, and the rest is queueing. 87dad97 already holds 55 to 70% of its peak in most runs, so to double that rate, the peak itself would have to rise by more than half.
