@@ -82,6 +82,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [How benchmarks measure](benchmark-method.md) | Every posting is numbered and audited, in turn with PostgreSQL |
 | [CPU for a commit](speed.md) | No single peak: many small gains |
 | [CPU at light load](light-load.md) | Most of it was threads waking each other, so their number follows the load |
+| [One I/O loop](one-loop.md) | Go's scheduler is one already, given fewer hand-overs; SQL inline lost |
 | [The engine's share](engine-speed.md) | What was kept, and what was left out |
 | [Stalls](stalls.md) | Found by logging each wait, since profiles don't show them |
 | [What grows](levelling-off.md) | Memory, logs and files each have a ceiling |

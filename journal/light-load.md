@@ -134,9 +134,7 @@ stolen, and includes its network tunnel, which took 700 to 830 µs.
 That is 0.76 in the worker, but only 0.9 in the machine, against an aim of 0.6. Half of a machine's time goes to the tunnel and the kernel, and follows the packets, which haven't changed.
 An earlier measurement of 87dad97 gave a further 0.8 for one worker on a machine in place of three, so the manual advises that.
 
-Bare TCP acknowledgements were 26% of the packets that one worker sent to others. They were a fifth on a connection with traffic both ways, and more where two workers had dialled each other at
-once and each sent on its own. Linux acknowledges at once when more than one full-sized segment is unacknowledged, and takes the size from what it sees, here 730 bytes and up.
-We take that for the cause, and found no socket option against it. Datagrams would remove them.
+[packets.md](packets.md) takes it from there.
 
 ## The second round: p99 first
 

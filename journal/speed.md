@@ -389,4 +389,4 @@ For the highest rate within 10 ms, one cluster cycled through settings at 11,000
 | The log's thread has a slice of 0.1 ms, so that it gets a core sooner | 13.5 | 352 |
 | No gap between fsyncs | 13.7 | 353 |
 
-None helps. The cores were about two thirds busy, and the rest is queueing. 87dad97 already holds 55 to 70% of its peak in most runs, so to double that rate, the peak itself would have to rise by more than half.
+None helps. The cores were about two thirds busy, and the rest is queueing. 87dad97 held 55 and 70% of its peak in two runs of three, so twice that rate is more than our peak.

@@ -110,3 +110,27 @@ The workers' collections were the first suspect again, since marking takes 40 to
 no request took over 25 ms. A few stalls of 35 to 114 ms remain unexplained. In the one that a profile caught, the servers' cores were nearly idle.
 
 Not examined: write-back of the spill file, which a worker uses only when its memory is full.
+
+## The stalls of 50 to 100 ms
+
+A scratch build logged each slow fsync, each slow flush of the log, late timers, waits for the replicator's mutex, collections and large checkpoints. Beside it, a real-time
+thread on each core logged when the host took that core. Each row is one soak of five minutes, on a virtual machine of 8 cores with the servers on 6. Its speed drifted between runs.
+
+| Commits a second | Build | p99, ms | Longest | Flushes over 15 ms | Of which the disk's | Waits for the mutex over 12 ms |
+|---|---|---|---|---|---|---|
+| 11,000 | Before the heap was touched ahead | 16 | 116 | 108 | 2 | 451 |
+| 11,000 | After, with other changes | 23 | 78 | 72 | 5 | 279 |
+| 10,000 | The same, with later changes | 16 | 67 | 39 | 2 | 75 |
+| 10,000 | 87dad97, just afterwards | 29 | 165 | | | |
+
+It wasn't the disk, and it wasn't the host, which took a core for over 10 ms one to six times in a run.
+
+1. **The first touch of a huge page** stops a thread for 8 ms or more on these machines, with whatever it holds. A trace showed that at light load. In the first soak, the worst stalls came while
+   the heap was growing, and with waits for the mutex, so we take it for their cause. The heap is now touched ahead, from a system call. In runs of 15 s just after the tenants opened,
+   the longest waits were 144 and 188 ms before, and 38 and 76 after, with other changes between.
+2. **The kernel preempts the mutex's holder** when all cores are busy. In a build that counted, nearly every hold of 8 to 20 ms had one involuntary switch, no page fault, and at most 4 ms of CPU.
+3. **A hot tenant's checkpoint** lasts 40 to 150 ms, and has one of its worker's two threads for much of that. One was under way about 5% of the time, and in 11 of the last soak's 30 stalls of over 35 ms.
+   Resting between slices didn't help small checkpoints, and wasn't tried on these.
+4. **The generator's collections,** on its two cores, were in another eight.
+
+So they are fewer and shorter, and not gone: five of 50 ms or more, against 23.
