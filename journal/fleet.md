@@ -105,12 +105,12 @@ checkpoints only wait. But after a restart those stores couldn't catch up, and w
 At 300,000 commits a second the machines were 90% busy, and every wait grew. Some grew faster than the median, so 312 of 1,000 workers went out as slow,
 their tenants moved to the rest, and half a minute later nothing was answered.
 
-The guard against this is that nobody goes out while the typical worker uses over 60% of its cores. It reads the process's CPU, and here the tunnel took more
-than the workers did. A worker that is out also keeps busy on purpose, beside nine others on its machine.
+The guard against this was that nobody went out while the typical worker used over 60% of its cores. It read the process's CPU, and here the tunnel took more
+than the workers did. A worker that is out also kept busy on purpose, beside nine others on its machine.
 
 | Option | |
 |---|---|
-| Judge by the whole machine's CPU | The right signal, but in a container it is another's machine. Not built |
+| Judge by the whole machine's CPU | The right signal, which we first left out because in a container it is another's machine. [Built later](slow-machines.md#what-counts-as-slow) |
 | No more than a tenth of a large fleet may be out | Chosen. It bounds the harm whatever the cause. At 200,000 a second the tenth filled at once, and the run held for ten minutes |
 
 Whether 300,000 would hold with the cap is unknown, and unlikely on those machines: at 200,000 they were 77% busy.

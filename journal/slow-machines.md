@@ -107,10 +107,23 @@ p99 in ms from 10 s after each fault began. The machines were shared, and in mos
 Asking `/readyz` halved the longest wait at 400 ms, from 31 s to 12, but the generator also sent half as much that way, so its own gain isn't known.
 The spare's measured delay wasn't timed by itself.
 
+## Why three of those cells missed
+
+- **Any worker, at 400 ms.** One request in 200 still crossed the slow link for as long as the fault lasted. A route learned from a move or a cold open names no standby, so there was
+  nobody to ask first. A home is now asked instead. The longest wait after the first 10 s fell from 820 ms to under 50.
+- **The handover itself.** Each move began with a checkpoint, which took a whole core of the slow machine, and 128 at a time needed two rounds of 2 s. A slow worker now leaves up to 2 MB of
+  log to its heir, and moves 512 at a time. These two weren't timed apart.
+- **The capped disk** never missed again, in three runs, the first of them before any of this. The likely cause was the other machines' noise.
+
+The later runs found three more things:
+
+- A client's own throttle refused 352 calls that had queued behind the slow link, a second before that worker went out. Calls that queue for a worker which sheds nothing now follow their tenants.
+- Links whose far end says that it is slow were left out. When all machines got 20 ms at once, the last to notice blamed all the others for good, and a store was listed as slow. Half the links at most are now left out.
+- Connections stalled for 3 s during refills. That was [the byte left in a socket](packets.md).
+
 ## With no fault
 
-These machines were never all healthy for 30 minutes. In one run of 11 minutes nobody went out. In one of 20, two workers went out four times, each time while its host stole 12 to 19%
-of its time. One did so three times in five minutes: its spells were further apart than its probation. A longer one would stop that, but would break the promise of
-a share back within two minutes.
+The separate machines were never all healthy for long: about every seven minutes a host took so much of one that its commits waited three times as long as the others', and it went out.
+So the half hour was run on one machine. A worker on a machine that stayed marginal was kept out for ten minutes, where it would have come and gone before.
 
 [The table of health](health.md) holds these measurements. [performance.md](../docs/performance.md#slow-machines) has the figures.
