@@ -83,7 +83,7 @@ Then we capped the small fleet's links at 20 Mbit/s just after a kill, with no c
 copied at once, the heartbeats were lost behind them, and each false failure started more copies. No commit was there to notice. This is most likely why the large fleet didn't come back when its load ended.
 
 Copies that no commit waits for now share one window of bytes in each worker, which halves when a batch takes over 100 ms. Eight workers behind one shaped link of 20 Mbit/s, after a kill: the link's queue stood at 0.1 to 0.56 s
-for over 32 s before, and at most 0.06 s now, and was empty within 24 s. That rig loses no packets, and had no meltdown either way. The small fleet wasn't run again.
+for over 32 s before, and at most 0.06 s now, and was empty within 24 s. That rig lost no packets, and its takeovers weren't counted. The small fleet wasn't run again.
 
 ## Left
 
