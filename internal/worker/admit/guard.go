@@ -108,8 +108,7 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 
 func (p *pass) leave(answer call.Answer, err error) {
 	g := p.guard
-	writing := g.Gate == g.Throttle.Writing
-	if writing && answer.StandbyWait > 0 {
+	if g.Gate == g.Throttle.Writing && answer.StandbyWait > 0 {
 		g.Throttle.note(answer.StandbyWait)
 	}
 	p.body.Release()
@@ -117,8 +116,8 @@ func (p *pass) leave(answer call.Answer, err error) {
 		g.bypassing.Add(-1)
 	} else {
 		took := g.Gate.Leave(p.ticket, err == nil)
-		if !writing && err == nil && answer.StandbyWait == 0 {
-			g.Throttle.noteForward(took)
+		if err == nil && answer.StandbyWait == 0 {
+			g.Throttle.noteOther(took)
 		}
 	}
 	p.body, p.done = nil, nil

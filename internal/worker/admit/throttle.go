@@ -60,9 +60,9 @@ func (t *Throttle) note(wait time.Duration) {
 	t.add(wait, t.notedAt)
 }
 
-// noteForward takes in how long an answer from another worker took. A worker with no commits of its own has no other
+// noteOther takes in how long an answer took that waited for no standby here. A worker with only those has no other
 // reason to raise its limit. A slow one says nothing, since its SQL may be why.
-func (t *Throttle) noteForward(took time.Duration) {
+func (t *Throttle) noteOther(took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now := unixNow(); now-t.notedAt > staleAfter && took < usualTarget {

@@ -111,7 +111,7 @@ func (a *attempt) settle(condition lease.Condition, err error) {
 		if condition.Stored.TXID == 0 {
 			a.t.committed.raise(a.held.upTo)
 		}
-		a.noteWait()
+		a.noteWait(condition.Lease != 0)
 	}
 	answer, reusable := a.held.answer, a.Op.Pipeline()
 	answer.Condition = condition
@@ -130,13 +130,17 @@ func (a *attempt) settle(condition lease.Condition, err error) {
 const settledAfter = time.Second
 
 // noteWait tells admission how long a client's answer has waited for a standby, and background work too if that was for a commit.
-func (a *attempt) noteWait() {
+// A delegated answer waits for its standby elsewhere, so its short wait here would hide a queue from admission.
+func (a *attempt) noteWait(delegated bool) {
 	if !a.doubt && !a.confirms || !a.Op.SQL() || a.arrived.Sub(a.d.opened) <= settledAfter {
 		return
 	}
-	a.held.answer.StandbyWait = time.Since(a.arrived) - a.trace.ran
+	wait := time.Since(a.arrived) - a.trace.ran
+	if !delegated {
+		a.held.answer.StandbyWait = wait
+	}
 	if a.doubt {
-		pace.Clients.Note(a.held.answer.StandbyWait)
+		pace.Clients.Note(wait)
 	}
 }
 
