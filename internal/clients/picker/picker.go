@@ -16,6 +16,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -150,6 +151,9 @@ type Worker struct {
 	// Each is set while such a question is under way, or has just ended.
 	checking, comparing, askingReady atomic.Bool
 	readyPause                       time.Duration // after the last question; it belongs to whoever has set askingReady
+
+	checkBegan atomic.Pointer[time.Time] // nil unless a health check is under way
+	brokeAt    atomic.Pointer[time.Time] // when a question's connection last failed; nil if none has
 }
 
 func (w *Worker) news() health.News { return w.picker.health.News(w.URL, w.picker.now()) }
@@ -185,6 +189,8 @@ func (w *Worker) check() {
 	}
 	go func() {
 		defer time.AfterFunc(tick, func() { w.checking.Store(false) })
+		w.checkBegan.Store(new(time.Now()))
+		defer w.checkBegan.Store(nil)
 		if w.head("/healthz") != 0 {
 			w.Answered()
 		}
@@ -208,15 +214,27 @@ func (w *Worker) Doubt() {
 	}()
 }
 
+// mayHaveRebooted says whether, within so long, a question has found its connection broken, or one still hangs.
+// A worker that only stood still answers on the connections that it had.
+func (w *Worker) mayHaveRebooted(within time.Duration) bool {
+	broke, began := w.brokeAt.Load(), w.checkBegan.Load()
+	return broke != nil && time.Since(*broke) < within || began != nil && time.Since(*began) >= lapse
+}
+
 // head returns the status of a path, or 0 if there is no answer.
 func (w *Worker) head(path string) int {
 	ctx, cancel := context.WithTimeout(context.Background(), checkFor)
 	defer cancel()
+	var tries atomic.Int32 // net/http tries again by itself if a connection breaks
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { tries.Add(1) }})
 	req, err := http.NewRequestWithContext(ctx, http.MethodHead, w.URL+path, nil)
 	if err != nil {
 		return 0
 	}
 	resp, err := w.picker.checks.Do(req)
+	if err != nil || tries.Load() > 1 {
+		w.brokeAt.Store(new(time.Now()))
+	}
 	if err != nil {
 		return 0
 	}

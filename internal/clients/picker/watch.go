@@ -82,19 +82,35 @@ func (w *Worker) Watch(ctx context.Context, probe Probe, times Times) (context.C
 
 // A dueClock tells a request that is still waiting when it is due from one whose SQL is running. A worker
 // refuses a request that it has held for too long. So the SQL is running if the worker got the request
-// at once, and has been heard since that hold ended.
+// at once, hasn't lost it in a reboot, and has been heard since that hold ended.
 type dueClock struct {
 	due    time.Time // zero once that is settled
-	heldUp bool      // the worker may have got the request late
+	lapsed lapsed
 }
 
+// lapsed is the worst that a request has seen of its worker's silences.
+type lapsed int
+
+const (
+	never   lapsed = iota
+	later          // after the worker had the request
+	atFirst        // so it may have got the request late
+)
+
 func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
-	c.heldUp = c.heldUp || waited >= lapse && w.news().Heard >= waited
+	heard := w.news().Heard
+	switch {
+	case min(waited, heard) < lapse:
+	case heard >= waited:
+		c.lapsed = atFirst
+	case c.lapsed == never:
+		c.lapsed = later
+	}
 	if c.due.IsZero() || time.Until(c.due) > wayBack {
 		return false
 	}
 	c.due = time.Time{}
-	return c.heldUp || w.news().Heard >= lapse
+	return heard >= lapse || c.lapsed == atFirst || c.lapsed == later && w.mayHaveRebooted(waited)
 }
 
 // Answering notes that the answer has begun, so that no other worker could take the request on.

@@ -3,8 +3,12 @@ package picker
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -119,4 +123,60 @@ func TestTheSharesOfAdjacentUnfitWorkersAreSpreadEvenly(t *testing.T) {
 			t.Error(picks)
 		}
 	})
+}
+
+// scripted answers each health check as its script says.
+type scripted func(*http.Request) error
+
+func (s scripted) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := s(r); err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestARequestIsNotTakenForRunningOnAWorkerThatHasRebooted(t *testing.T) {
+	const back = 8 * time.Second
+	for name, test := range map[string]struct {
+		check scripted // the one that the outage catches, once the worker is back
+		want  error
+	}{
+		"paused": {func(*http.Request) error { return nil }, nil},
+		"reset":  {func(*http.Request) error { return syscall.ECONNRESET }, ErrOverdue},
+		"hung":   {func(r *http.Request) error { <-r.Context().Done(); return r.Context().Err() }, ErrOverdue},
+	} {
+		onFakeTime(t, 1, func(t *testing.T, p *Picker) {
+			w, start := p.given[0], time.Now()
+			p.checks.Transport = scripted(func(r *http.Request) error {
+				time.Sleep(back - time.Since(start))
+				return test.check(r)
+			})
+			time.AfterFunc(6*time.Second, func() { w.checking.Store(false) })
+			after, why := watchFor(12*time.Second, w, start.Add(10*time.Second), func(waited time.Duration) {
+				if waited < 5*time.Second || waited >= back {
+					w.Answered()
+				}
+			})
+			if !errors.Is(why, test.want) || why != nil && after > 9900*time.Millisecond {
+				t.Errorf("%s: %v after %v", name, why, after)
+			}
+			time.Sleep(2 * checkFor)
+		})
+	}
+}
+
+func TestACheckThatSucceedsOnANewConnectionShowsAReboot(t *testing.T) {
+	var checks atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if checks.Add(1) == 3 {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer server.Close()
+	w := New([]string{server.URL}, nil).given[0]
+	for i, want := range []bool{false, false, true} {
+		if status := w.head("/healthz"); status != http.StatusOK || w.mayHaveRebooted(time.Hour) != want {
+			t.Errorf("check %d gave %d, and a reboot is not %v", i, status, want)
+		}
+	}
 }
