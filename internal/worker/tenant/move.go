@@ -24,6 +24,9 @@ const (
 	slowWorkersTail = 2 << 20
 	// warmRounds bounds the rounds of copying, for a tenant that writes faster than they end.
 	warmRounds = 3
+	// An operator's move warms its target for warmFor, and for what the tenant's size takes at warmRate bytes a second.
+	warmFor  = 3 * time.Second
+	warmRate = 32 << 20
 	// A tenant with busyMove commits a second would soon miss a page that isn't among its hot ones. On slow
 	// storage its target copies whole files instead, as a demanding tenant's does.
 	busyMove = 100
@@ -37,7 +40,10 @@ const (
 	pinByBalancer = time.Minute
 )
 
-var errSuperseded = errors.New("this worker has a later lease of the tenant")
+var (
+	errSuperseded     = errors.New("this worker has a later lease of the tenant")
+	errOfferWithdrawn = errors.New("the target didn't answer in time")
+)
 
 // An offer is the body of a call.Take request. A move makes one or more to warm the target, and a
 // last one to have it take over. Standbys are kept warm with them too.
@@ -83,10 +89,10 @@ func moveByHand(ctx context.Context, a *attempt, m api.Move) (call.Answer, error
 func (t *tenant) move(ctx context.Context, to string, pin, patience time.Duration) (answer call.Answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, workTimeout)
 	defer cancel()
-	if patience, err = t.awaitLeaving(ctx, patience); err != nil {
+	if patience, err = awaitTurn(ctx, t.moves, patience); err != nil {
 		return answer, err
 	}
-	defer t.leaving.release()
+	defer t.moves.release()
 	if ended(t.tenure) {
 		return answer, replication.ErrStopped
 	}
@@ -103,27 +109,59 @@ func (t *tenant) move(ctx context.Context, to string, pin, patience time.Duratio
 	if err := t.warm(ctx, d, to, patience); err != nil {
 		return answer, err
 	}
+	if patience, err = awaitTurn(ctx, t.leaving, patience); err != nil {
+		return answer, err
+	}
+	defer t.leaving.release()
+	if ended(t.tenure) {
+		return answer, replication.ErrStopped
+	}
 	return t.handOver(ctx, d, to, pin, patience)
 }
 
-// awaitLeaving waits behind other moves, and returns what is left of the patience, if there is any.
-func (t *tenant) awaitLeaving(ctx context.Context, patience time.Duration) (time.Duration, error) {
+// awaitTurn acquires s, and returns what is left of the patience, if there is any.
+func awaitTurn(ctx context.Context, s semaphore, patience time.Duration) (time.Duration, error) {
 	if patience == 0 {
-		return 0, t.leaving.acquire(ctx)
+		return 0, s.acquire(ctx)
 	}
 	deadline := time.Now().Add(patience)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := t.leaving.acquire(ctx)
+	err := s.acquire(ctx)
 	return max(time.Until(deadline), leastPatience), err
 }
 
-// warm has the target fetch the pages in use, until only a short tail of the log is left to it.
+// warm readies a move's target. It only fills a cache, so it holds up nothing else, and ends with the
+// tenure. If somebody waits for the move, a target that is too slow stays partly cold, as in a failover.
 func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Duration) error {
+	offering, stop := context.WithCancel(ctx)
+	defer stop()
+	var limit <-chan time.Time
+	if patience != 0 {
+		limit = time.After(warmFor + time.Duration(d.db.Size()/warmRate)*time.Second)
+	}
+	go func() {
+		defer stop()
+		select {
+		case <-limit:
+		case <-t.tenure.Done():
+		case <-offering.Done():
+		}
+	}()
+	err := t.warmInRounds(ctx, offering, d, to, patience)
+	if errors.Is(err, errOfferWithdrawn) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// warmInRounds has the target fetch the pages in use, until only a short tail of the log is left to it.
+// Its checkpoints go on under ctx after offering has ended.
+func (t *tenant) warmInRounds(ctx, offering context.Context, d *data, to string, patience time.Duration) error {
 	target := &leader{node: to}
 	demanding := t.isDemanding(d) || t.commitsPerS() >= busyMove && d.db.MissesHurt()
 	if demanding { // first, since the copy of its files takes longer than a checkpoint lasts
-		if err := t.leadClosely(ctx, d, target, patience); err != nil {
+		if err := t.leadClosely(offering, d, target, patience); err != nil {
 			return err
 		}
 	}
@@ -139,10 +177,10 @@ func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Dur
 		switch {
 		case err != nil:
 		case demanding:
-			err = t.leadClosely(ctx, d, target, patience)
+			err = t.leadClosely(offering, d, target, patience)
 		default:
 			hot = d.db.HotPages(hot)
-			_, err = t.offer(ctx, to, patience, offer{head: t.tenure.Head(), hints: hot})
+			_, err = t.offer(offering, to, patience, offer{head: t.tenure.Head(), hints: hot})
 		}
 		if err != nil || t.unsaved.Load() <= tail || round == warmRounds {
 			return err
@@ -189,6 +227,9 @@ func (t *tenant) offer(ctx context.Context, to string, patience time.Duration, o
 	})
 	if api.CodeOf(err) == api.Conflict { // from checkTarget
 		return answer, err
+	}
+	if err != nil && ctx.Err() != nil {
+		return answer, errOfferWithdrawn
 	}
 	if err != nil {
 		// Not wrapped: what the target says of its own attempt isn't true of the move.

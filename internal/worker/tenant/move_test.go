@@ -184,3 +184,43 @@ func TestAMoveWaitsBehindOthersOnlyForItsPatience(t *testing.T) {
 		t.Errorf("it gave %v, and its caller's context %v", err, ctx.Err())
 	}
 }
+
+func TestASlowTargetHoldsUpNeitherItsMoveNorOtherCalls(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.expect("a", "INSERT INTO t VALUES (1)", "")
+	warming, resume := make(chan struct{}), make(chan struct{})
+	f.ask.Store(new(func(o offer, send func()) {
+		if !o.takeOver {
+			warming <- struct{}{}
+			<-resume
+		}
+		send()
+	}))
+	moved := make(chan error, 1)
+	go func() {
+		_, err := f.send(request("a", call.Move, `{"to":"w1"}`))
+		moved <- err
+	}()
+	<-warming
+	f.admin("a", call.SetLimits, `{}`)
+	f.admin("a", call.Fork, `{"name":"b"}`)
+	f.admin("a", call.Sleep, "")
+	f.ask.Store(nil)
+	resume <- struct{}{}
+	must(0, <-moved)
+
+	var offers atomic.Int32
+	f.ask.Store(new(func(o offer, send func()) {
+		offers.Add(1)
+		if o.takeOver {
+			send()
+		} else {
+			time.Sleep(warmFor + 100*time.Millisecond) // and it never answers
+		}
+	}))
+	if got := f.admin("a", call.Move, `{"to":"w2"}`).Writer; got != "w2" || offers.Load() != 2 {
+		t.Errorf("the writer is %s after %d offers", got, offers.Load())
+	}
+	f.expect("a", "SELECT count(*) FROM t", "1")
+}

@@ -37,7 +37,8 @@ type tenant struct {
 	flights singleflight.Group
 	awaited atomic.Pointer[time.Time] // the deadline of the first request that waits for its data
 	opened  chan struct{}             // closed once data is set
-	leaving semaphore                 // held to move, sleep or delete; taken before saving
+	moves   semaphore                 // held for all of a move; taken before leaving
+	leaving semaphore                 // held to hand over, sleep or delete; taken before saving
 	saving  semaphore                 // held to checkpoint
 
 	mu        sync.Mutex // orders changes to the next four
@@ -67,7 +68,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	head := tenure.Head()
 	t := &tenant{
 		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
-		opened: make(chan struct{}), leaving: make(semaphore, 1), saving: make(semaphore, 1),
+		opened: make(chan struct{}), moves: make(semaphore, 1), leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
 	t.limit = jitter[int64](checkpointBytes)
 	t.used.set(h.now())
