@@ -79,6 +79,19 @@ type Request struct {
 	Sender string
 	// Throttled says that the client sends a request again if it is shed, and then sends fewer.
 	Throttled bool
+	// Client is set if its client may have left it here, and sent it elsewhere. It doesn't travel.
+	Client Client
+}
+
+// A Client is the connection on which a request came.
+type Client interface {
+	// HungUp says what the request's context may learn only a second later. It costs a system call.
+	HungUp() bool
+}
+
+// Gone says whether nobody waits for the answer to a request with that context and client, which may be nil.
+func Gone(ctx context.Context, client Client) bool {
+	return ctx.Err() != nil || client != nil && client.HungUp()
 }
 
 // An Escort holds one claim on memory, for an answer. Each new one releases the last.

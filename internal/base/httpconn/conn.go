@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -21,6 +22,7 @@ const (
 // nobody waits for. fasthttp itself doesn't notice until it next reads.
 type conn struct {
 	net.Conn
+	socket   syscall.RawConn
 	from     *listener
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -66,6 +68,9 @@ func connOf(x *fasthttp.RequestCtx) *conn { return x.Conn().(*conn) }
 
 // Context returns a context that ends when the request's client hangs up.
 func Context(x *fasthttp.RequestCtx) context.Context { return connOf(x).ctx }
+
+// Client returns a way to ask whether it has done so by now. That stays valid after the request.
+func Client(x *fasthttp.RequestCtx) interface{ HungUp() bool } { return connOf(x) }
 
 func (c *conn) Close() error {
 	c.cancel()

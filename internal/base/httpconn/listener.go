@@ -40,9 +40,8 @@ func (l *listener) Close() error {
 
 // A suspect is what the listener knows of a connection whose client may hang up.
 type suspect struct {
-	socket syscall.RawConn
-	reads  uint64        // at the last look
-	quiet  time.Duration // for how long that hasn't changed
+	reads uint64        // at the last look
+	quiet time.Duration // for how long that hasn't changed
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -60,8 +59,8 @@ func (l *listener) Accept() (net.Conn, error) {
 		c.Conn = tls.Server(c.Conn, l.tls)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	raw, _ := socket.(syscall.Conn).SyscallConn() // it fails only for a socket that was never opened
-	l.open.Store(c, &suspect{socket: raw})
+	c.socket, _ = socket.(syscall.Conn).SyscallConn() // it fails only for a socket that was never opened
+	l.open.Store(c, new(suspect))
 	return c, nil
 }
 
@@ -76,7 +75,7 @@ func (l *listener) watch(ctx context.Context) {
 				continue
 			}
 			s.quiet += hangUpPoll
-			if s.reads%2 == 0 && s.hungUp() {
+			if s.reads%2 == 0 && c.HungUp() {
 				c.cancel()
 			}
 		}
@@ -97,25 +96,26 @@ func (l *listener) freePlaces() {
 		}
 	}
 	// A body that has stopped coming gets a clear refusal.
-	each(func(c *conn, s *suspect, awaited bool) bool {
-		return awaited && c.unread.Load() && s.evict(c)
+	each(func(c *conn, _ *suspect, awaited bool) bool {
+		return awaited && c.unread.Load() && c.evict()
 	})
 	// A client that sends just as its idle connection closes can't know that nothing ran.
 	each(func(c *conn, s *suspect, awaited bool) bool {
-		return needed > 0 && awaited && s.quiet >= l.idle/idleParts && !c.handling.Load() && s.evict(c)
+		return needed > 0 && awaited && s.quiet >= l.idle/idleParts && !c.handling.Load() && c.evict()
 	})
 	// All are busy, so they take turns with those that wait.
 	each(func(c *conn, _ *suspect, _ bool) bool { return needed > 0 && !c.leaving.Swap(true) })
 }
 
 // evict makes the read under way find the end, unless the socket is closed already.
-func (s *suspect) evict(c *conn) bool {
+func (c *conn) evict() bool {
 	c.leaving.Store(true)
-	return s.socket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) == nil
+	return c.socket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) == nil
 }
 
-func (s *suspect) hungUp() bool {
+// HungUp asks the kernel, which knows even while requests that came before the end are unread.
+func (c *conn) HungUp() bool {
 	events := 0
-	err := s.socket.Control(func(fd uintptr) { events, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) })
+	err := c.socket.Control(func(fd uintptr) { events, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) })
 	return err != nil || events > 0
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/admit"
@@ -49,10 +50,11 @@ type Limits = sqlite.Limits
 type Request struct {
 	Body       []byte
 	Cursor     bool
-	ReadOnly   bool      // as the token says
-	Concurrent bool      // the tenant's setting: any BEGIN but an exclusive one is concurrent
-	Key        []byte    // the same in every attempt (E1); may be nil
-	Deadline   time.Time // for waiting in queues; 8 s from now if zero
+	ReadOnly   bool        // as the token says
+	Concurrent bool        // the tenant's setting: any BEGIN but an exclusive one is concurrent
+	Key        []byte      // the same in every attempt (E1); may be nil
+	Deadline   time.Time   // for waiting in queues; 8 s from now if zero
+	Client     call.Client // may be nil
 	Log        Log
 
 	// Flush, if set, takes the leading chunks of a large cursor that only reads.

@@ -1,6 +1,11 @@
 package engine
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+
+	"paddock/internal/base/call"
+)
 
 // held says whether the stream has state that no baton can carry.
 func (r *run) held() bool {
@@ -13,6 +18,10 @@ func (r *run) held() bool {
 func (r *run) holdIfNeeded() (err error) {
 	if !r.held() {
 		return nil
+	}
+	// A new stream's baton would reach nobody. An older stream's client has one, and may send the request again.
+	if r.stream == nil && call.Gone(r.ctx, r.req.Client) {
+		return context.Canceled
 	}
 	if r.conn != nil {
 		if err := r.countMemory(); err != nil {

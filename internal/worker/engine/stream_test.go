@@ -247,3 +247,25 @@ func TestDrain(t *testing.T) {
 		long.want(count, "2")
 	})
 }
+
+type hungUp struct{}
+
+func (hungUp) HungUp() bool { return true }
+
+func TestAClientThatHasGoneGetsNoNewStreamAndKeepsAnOldOne(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		sendAndLeave := func(s *stream, sql ...object) error {
+			req := tn.request("left", s.body(sql...))
+			req.Client = hungUp{}
+			_, _, err := tn.Serve(t.Context(), req, nil)
+			return err
+		}
+		if err := sendAndLeave(tn.stream(), execute(increment), execute(`BEGIN IMMEDIATE`)); err == nil || tn.Busy() {
+			t.Fatalf("a stream is held for nobody, after the error %v", err)
+		}
+		s := tn.stream().script(`BEGIN IMMEDIATE`)
+		must(t, sendAndLeave(s, execute(increment)))
+		s.run(increment) // the same request again
+		s.script(`COMMIT`).want(count, "1")
+	})
+}

@@ -24,7 +24,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.settings.Limits.Concurrent && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
-		Deadline:   a.deadline, Log: a, Flush: flush,
+		Deadline:   a.deadline, Client: a.Client, Log: a, Flush: flush,
 	}
 	if a.Escort != nil && flush == nil {
 		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for

@@ -21,6 +21,12 @@ import (
 
 const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
 
+// An origin is the far end of a shared connection.
+type origin struct {
+	addr   net.Addr
+	client call.Client
+}
+
 // serveMux turns a connection over to package mux. Its token only opens the door: each call has its own.
 func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	if string(x.Request.Header.Peek("Upgrade")) != mux.Protocol {
@@ -31,7 +37,7 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	}
 	c := x.Conn()
 	if _, err := io.WriteString(c, upgraded); err == nil {
-		from := x.RemoteAddr()
+		from := origin{x.RemoteAddr(), httpconn.Client(x)}
 		mux.Serve(s.running, c, func(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) { s.startShared(ctx, from, in, slot) })
 	}
 	x.SetConnectionClose()
@@ -39,7 +45,7 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 }
 
 // startShared is serveSQL for a call on a shared connection. Usually no goroutine waits for its answer.
-func (s *Server) startShared(ctx context.Context, from net.Addr, in mux.Request[[]byte], slot *mux.Slot) {
+func (s *Server) startShared(ctx context.Context, from origin, in mux.Request[[]byte], slot *mux.Slot) {
 	claims, err := s.Tokens.CheckNow(in.Token)
 	if s.shared.Add(1) > httpconn.MaxConnections {
 		err = api.Errorf(api.Overloaded, "this worker has %d requests under way on shared connections", httpconn.MaxConnections)
@@ -48,21 +54,21 @@ func (s *Server) startShared(ctx context.Context, from net.Addr, in mux.Request[
 		go s.checkShared(ctx, from, mux.Clone(in), slot)
 		return
 	}
-	s.routeShared(ctx, in, slot, caller{claims, from}, err)
+	s.routeShared(ctx, from, in, slot, claims, err)
 }
 
 // checkShared waits for storage's word on the token, while the connection's other calls go on.
-func (s *Server) checkShared(ctx context.Context, from net.Addr, in mux.Request[[]byte], slot *mux.Slot) {
+func (s *Server) checkShared(ctx context.Context, from origin, in mux.Request[[]byte], slot *mux.Slot) {
 	claims, err := s.Tokens.Check(ctx, in.Token)
-	s.routeShared(ctx, in, slot, caller{claims, from}, err)
+	s.routeShared(ctx, from, in, slot, claims, err)
 }
 
 // routeShared goes on from the token's check.
-func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot, c caller, err error) {
+func (s *Server) routeShared(ctx context.Context, from origin, in mux.Request[[]byte], slot *mux.Slot, claims token.Claims, err error) {
 	req := requestPool.Get().(*sqlRequest)
-	req.caller, req.Request = c, call.Request{}
+	req.caller, req.Request = caller{claims, from.addr}, call.Request{}
 	if err == nil {
-		err = authorize(c.Claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
+		err = authorize(claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
 	}
 	if err == nil {
 		err = s.Spool.Check(req.Tenant)
@@ -78,7 +84,7 @@ func (s *Server) routeShared(ctx context.Context, in mux.Request[[]byte], slot *
 		s.answerShared(slot, admit.Escort{Tenant: req.Tenant}, answer, err)
 		return
 	}
-	req.begin(s.Answers)
+	req.begin(s.Answers, from.client)
 	req.Throttled = true
 	if in.Patience < timing.Hold {
 		req.Patience = in.Patience

@@ -187,3 +187,41 @@ func TestANewerAdminTokenHoldsUpNoOtherCall(t *testing.T) {
 	close(rotated)
 	admin.Wait()
 }
+
+func TestAKeyedRequestSeesAHangUpBeforeItsConnectionIsRead(t *testing.T) {
+	clients, ended := make(chan call.Client), make(chan struct{})
+	defer close(ended)
+	r := newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
+		clients <- req.Client
+		<-ended
+		return call.Answer{}, nil
+	})
+	r.begin(2, "{}")
+	if <-clients != nil {
+		t.Error("a client with no key may not close its half of the connection")
+	}
+	r.headers = api.HeaderKey + ": k\r\n"
+	for name, send := range map[string]func() (hangUp func()){
+		"HTTP": func() func() {
+			c := r.begin(2, "{}")
+			return func() { c.Close() }
+		},
+		"shared": func() func() {
+			c := r.share()
+			_, _ = c.Start(mux.Request[string]{Tenant: "acme", Token: token.Admin(secret), Key: "k"}, nil)
+			return func() { c.Break(io.EOF) }
+		},
+	} {
+		hangUp := send()
+		client := <-clients
+		if client == nil || client.HungUp() {
+			t.Fatalf("%s: the client is taken for gone, or is unknown", name)
+		}
+		hangUp()
+		for deadline := time.Now().Add(30 * time.Second); !client.HungUp(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s: the client is still there", name)
+			}
+		}
+	}
+}

@@ -37,7 +37,10 @@ type sqlRequest struct {
 }
 
 // begin readies a request that has been admitted and read.
-func (r *sqlRequest) begin(answers *admit.Pool) {
+func (r *sqlRequest) begin(answers *admit.Pool, client call.Client) {
+	if r.resendable { // any other client may have closed only its own half, as netcat does
+		r.Client = client
+	}
 	r.escort, r.Escort = admit.Escort{Pool: answers, Tenant: r.Tenant}, &r.escort
 	r.Body, r.Room = r.body, r.room[:0]
 	r.began = time.Now()
@@ -94,7 +97,7 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	if err != nil {
 		return s.abortUnread(req, ops[target.Endpoint], from, err)
 	}
-	req.begin(s.Answers)
+	req.begin(s.Answers, httpconn.Client(x))
 	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
 	return s.conclude(req, answer, err)
 }

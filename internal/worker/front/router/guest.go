@@ -80,7 +80,7 @@ func fail(err error) func(*peer.Request) error { return func(*peer.Request) erro
 // consider takes in what this worker made of the request, and replies or relays. It never blocks.
 func (g *guest) consider(answer call.Answer, err error) {
 	route, relay := g.table.Tried(g.req.Tenant, g.mode, answer.Route, err)
-	if !relay {
+	if !relay || g.in.Context().Err() != nil {
 		g.reply(answer, err)
 		return
 	}

@@ -409,3 +409,28 @@ func TestTheSearchForASuccessorEndsWithTheRequestsTime(t *testing.T) {
 		t.Fatalf("got %v after %s", err, time.Since(start))
 	}
 }
+
+type hangUp struct{ atomic.Bool }
+
+func (h *hangUp) HungUp() bool { return h.Load() }
+
+func TestARequestWhoseClientHasGoneIsNotForwarded(t *testing.T) {
+	f := newFleet(t, onB, 0)
+	f.expect(t, "b")
+	client := new(hangUp)
+	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+		client.Store(true)
+		f.setRoute(onC)
+		return call.Answer{}, call.Refuse(api.OutcomeUnknown, "scripted")
+	})
+	// The first request's client goes during an attempt (E4), and the second's has gone before any.
+	for i, want := range []api.Code{api.OutcomeUnknown, api.Unavailable} {
+		req := request()
+		req.Client = client
+		_, err := f.routers["a"].Serve(t.Context(), req)
+		visits := slices.DeleteFunc(f.visits(), func(v visit) bool { return v.node == "a" })
+		if api.CodeOf(err) != want || len(visits) != 1-i {
+			t.Errorf("request %d gave %v, and visited %v", i, err, visits)
+		}
+	}
+}

@@ -54,6 +54,10 @@ func (r *Router) follow(ctx context.Context, trip *routing.Trip, req *call.Reque
 			t.paused += r.Peers.Now() - now
 			continue
 		}
+		// The next worker couldn't tell that the request is stale, as all are that a paused worker finds when it wakes.
+		if step.Node != r.table.Self && call.Gone(ctx, req.Client) {
+			break
+		}
 		if trip.InDoubt() {
 			r.resends.Inc()
 		}
