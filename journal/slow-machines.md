@@ -42,7 +42,7 @@ We logged every node's vitals each second, and replayed rules on them. One log i
 | **The sum of the three waits against twice the upper quartile's, and that room** | 0 | 5 s |
 
 We had guessed that each wait should be judged by itself, since each names a cause. But a machine that loses its CPU has all three a little longer: 5, 4 and 8 ms against 0.6, 1.2 and 2.8.
-The sum also takes out machines whose hosts steal a third of their time, which is the same fault and doubled p99 too.
+The sum also takes out machines whose hosts steal a fifth of their time, which is the same fault and doubled p99 too.
 
 There are three guards. A seeded model of 3 to 1,000 workers on unequal machines, whose waits grow as a queue's do, fails without any one of them:
 
@@ -119,11 +119,11 @@ The later runs found three more things:
 
 - A client's own throttle refused 352 calls that had queued behind the slow link, a second before that worker went out. Calls that queue for a worker which sheds nothing now follow their tenants.
 - Links whose far end says that it is slow were left out. When all machines got 20 ms at once, the last to notice blamed all the others for good, and a store was listed as slow. Half the links at most are now left out.
-- Connections stalled for 3 s during refills. That was [the byte left in a socket](packets.md).
+- Connections stalled for 3 s during refills. That was [the byte left in a socket](packets.md). One more stall came after its fix, in a burst of moves on full machines, and wasn't traced.
 
 ## With no fault
 
-The separate machines were never all healthy for long: about every seven minutes a host took so much of one that its commits waited three times as long as the others', and it went out.
+The separate machines were never all healthy for long: about every ten minutes one's commits waited three times as long as the others', and it went out. Where we measured, its host was stealing a fifth of its time.
 So the half hour was run on one machine. A worker on a machine that stayed marginal was kept out for ten minutes, where it would have come and gone before.
 
 [The table of health](health.md) holds these measurements. [performance.md](../docs/performance.md#slow-machines) has the figures.
