@@ -42,8 +42,8 @@ func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 	case basis.Vouched: // by its snapshot, which may be older than what its client has seen on other streams
 		out.proof, out.upTo = byCommit, max(basis.TXID, a.t.shown.get())
 		out.answer.TXID = out.upTo
-	case basis.TXID == 0:
-		out.upTo, out.answer.TXID = a.last, a.last
+	case basis.TXID == 0: // it shows nothing, or a tenant with no commit yet
+		out.upTo, out.answer.TXID = a.last, a.applied
 	}
 	out.answer.TXID = min(out.answer.TXID, a.d.db.TXID()) // the log can be a record ahead of what the next read would see
 	return out

@@ -38,6 +38,7 @@ type admission struct {
 	d        *data
 	settings *Settings  // that were in force when it was admitted
 	last     lease.TXID // of the log by then
+	applied  lease.TXID // to its pages by then
 }
 
 func (a *attempt) serve() {
@@ -58,6 +59,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		}
 	}
 	a.d, a.settings, a.last = a.t.data.Load(), a.t.settings.Load(), a.t.tenure.Last()
+	a.applied = a.d.db.TXID()
 	if err := a.authorize(); err != nil {
 		return outcome{}, err
 	}
