@@ -3,7 +3,6 @@ package pace
 import (
 	"container/heap"
 	"context"
-	"encoding/binary"
 	"os"
 	"runtime/metrics"
 	"sync"
@@ -21,6 +20,8 @@ const (
 	// While more than fewRunnable goroutines wait for any thread, the line looks again every helpFor.
 	fewRunnable = 1
 	helpFor     = 100 * time.Microsecond
+	// Each thread that has nothing to run gets turnsPerSpare more, since it may be slow to wake for the next.
+	turnsPerSpare = 2
 	// The turns double for each doublesAfter that the first in line has used of a request's time, up to maxTurns.
 	// Where the cores can't serve both in time, others' milliseconds give way to its seconds.
 	doublesAfter = time.Second
@@ -81,46 +82,55 @@ func (l *Line) Wait(ctx context.Context, deadline time.Time) {
 
 func (l *Line) serve() {
 	// Without a descriptor every call on it fails, and nobody is kept waiting.
-	fd, _ := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
-	signal := os.NewFile(uintptr(fd), "signal")
-	defer signal.Close()
+	fd, _ := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	timer := os.NewFile(uintptr(fd), "timer")
+	defer timer.Close()
 	for due := time.Now(); ; {
 		if l.Gap != nil {
 			time.Sleep(time.Until(due))
 			due = due.Add(max(0, time.Since(due)-shareEvery) + l.Gap()) // a timer may be late, but a stall earns no burst
 		}
 		began := time.Now()
-		awaitPoller(signal)
-		// A thread asks the poller before it looks at the others' queues. A timer lets it go and help them.
-		for runnable() > fewRunnable && time.Since(began) < shareEvery {
-			time.Sleep(helpFor)
-			awaitPoller(signal)
+		awaitPoller(timer, time.Nanosecond)
+		// A thread asks the poller before it looks at the others' queues. A pause lets it go and help them.
+		spare := spareThreads()
+		for spare < -fewRunnable && time.Since(began) < shareEvery {
+			awaitPoller(timer, helpFor)
+			spare = spareThreads()
 		}
-		if !l.release(min(1+int(time.Since(began)/shareEvery), maxTurns)) {
+		turns := 1 + int(time.Since(began)/shareEvery)
+		if l.Gap == nil {
+			turns += turnsPerSpare * max(spare, 0)
+		}
+		if !l.release(min(turns, maxTurns)) {
 			return
 		}
 	}
 }
 
-func runnable() uint64 {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
+// spareThreads returns how many threads have no goroutine to run, or else minus how many goroutines have no thread.
+func spareThreads() int {
+	samples := []metrics.Sample{
+		{Name: "/sched/gomaxprocs:threads"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
+	}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64()) - int(samples[1].Value.Uint64()) - int(samples[2].Value.Uint64())
 }
 
-func awaitPoller(signal *os.File) {
-	raw, err := signal.SyscallConn()
+// awaitPoller returns when a thread asks the poller, after so long. Go's own timers would fire on a busy thread
+// too, and on an idle one only after a whole millisecond.
+func awaitPoller(timer *os.File, after time.Duration) {
+	raw, err := timer.SyscallConn()
 	if err != nil {
 		return
 	}
-	sent := false
+	set := false
 	_ = raw.Read(func(fd uintptr) (done bool) {
-		if sent {
+		if set {
 			return true
 		}
-		_, err := unix.Write(int(fd), binary.NativeEndian.AppendUint64(nil, 1))
-		sent = true
-		return err != nil
+		set = true
+		return unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil) != nil
 	})
 }
 
