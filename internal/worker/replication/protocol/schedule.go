@@ -19,7 +19,7 @@ var slots = [...]int{repair: 32, failover: 128, request: 1024, move: 64}
 var windows = [len(slots)]pace.Limits{
 	repair:   {Floor: 4, Usual: 8, Ceiling: 32},
 	failover: {Floor: 4, Usual: 8, Ceiling: 32},
-	request:  {Floor: 32, Usual: 32, Ceiling: 128},
+	request:  {Floor: 96, Usual: 96, Ceiling: 128},
 	move:     {Floor: 64, Usual: 64, Ceiling: 64},
 }
 

@@ -37,7 +37,7 @@ func TestRepairsWaitWhileRequestsCrowdIn(t *testing.T) {
 	a.ask("cold", tenants)
 	a.SetFleet([]Worker{{Name: "a", Domain: "a", Up: true}, {Name: "b", Domain: "b", Up: true}}, []string{"c"})
 	a.review()
-	if running := a.schedule.counts; running[repair] != 1 || running[request] != gatherFrom+startBatch {
+	if running := a.schedule.counts; running[repair] != 1 || running[request] != gatherFrom+(tenants-gatherFrom)/startBatch*startBatch {
 		t.Errorf("%d repairs run beside %d takeovers for requests", running[repair], running[request])
 	}
 	s.run()
