@@ -36,7 +36,7 @@ const (
 // the other parts leave only by so much that the collector needn't run without a break.
 func (b budget) heapLimitFor(live, kept, sqliteOver int64) int64 {
 	wanted := max(live+max(live/2, min(live, ampleGarbage)), kept)
-	left := b.memory - b.program - b.sqlite - sqliteOver - b.pages/8
+	left := b.memory - b.program - b.sqlite - sqliteOver - b.pages/8 - b.memory/12 // the last is for sockets, and file cache that has yet to be written
 	return max(b.heap, min(wanted, left), live+live/8)
 }
 
@@ -72,12 +72,13 @@ func (k *keeper) settle(kept int64) {
 	}
 }
 
-// followHeap runs until ctx ends.
-func (k *keeper) followHeap(ctx context.Context) {
+// followHeap runs until ctx ends. It calls countSQLite before each look.
+func (k *keeper) followHeap(ctx context.Context, countSQLite func()) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
 	}
 	for range threads.Samples(ctx) {
+		countSQLite()
 		metrics.Read(samples)
 		k.mu.Lock()
 		k.live, k.heapLimit = 0, max(k.heapLimit, k.heap)

@@ -150,9 +150,6 @@ func (w *worker) openData(context.Context) (err error) {
 		return err
 	}
 	keeper := &keeper{budget: w.budget, lend: w.pages.Lend}
-	if tunesCollector() {
-		w.tasks.Go(func() { keeper.followHeap(w.ctx) })
-	}
 	w.node.Peers().LimitArrivals(w.budget.forwarded / 2)
 	if w.engine, err = engine.New(engine.Config{
 		BatonKey: token.BatonKey(w.Node.Secret), TempDir: temp,
@@ -160,6 +157,9 @@ func (w *worker) openData(context.Context) (err error) {
 		LongWork: threads.LongWork, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err
+	}
+	if tunesCollector() {
+		w.tasks.Go(func() { keeper.followHeap(w.ctx, w.engine.CountUnclaimed) })
 	}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.engine.Check)
 	w.provisioner.Forget = w.engine.Forget

@@ -101,9 +101,11 @@ type Engine struct {
 	metrics *metrics
 	born    time.Time
 
-	opened  atomic.Uint64 // databases so far
-	streams atomic.Int64  // held, over all tenants
-	stop    context.CancelFunc
+	opened        atomic.Uint64 // databases so far
+	streams       atomic.Int64  // held, over all tenants
+	unclaimed     atomic.Int64  // bytes of idle connections, and of those in use with no claim
+	openedAtCount int64
+	stop          context.CancelFunc
 }
 
 // New starts an Engine.

@@ -115,10 +115,22 @@ func (r *run) keepCursor() (err error) {
 	return err
 }
 
+// CountUnclaimed takes in the connections of the requests that are too small for a claim. Usually there are a few,
+// but when each waits for a page, there are as many as requests under way. One goroutine calls it, often.
+func (e *Engine) CountUnclaimed() {
+	var bytes int64
+	if stats := e.pool.Stats(); stats.Opened != e.openedAtCount || e.unclaimed.Load() > e.cfg.Memory {
+		e.openedAtCount, bytes = stats.Opened, (e.pool.Open()-e.streams.Load()-stats.Idle)*freeMemory+stats.IdleBytes
+	}
+	if max(e.unclaimed.Swap(bytes), bytes) > e.cfg.Memory {
+		e.makeRoom()
+	}
+}
+
 // makeRoom has idle connections give way to those in use, and then whatever else the worker can spare.
 func (e *Engine) makeRoom() {
 	left := e.cfg.BusyMemory - e.running.Used() - e.held.Used()
 	idle := min(e.cfg.Memory, max(left, e.cfg.BusyMemory/16))
 	e.pool.Resize(idle)
-	e.cfg.Overdrawn(max(idle-left, 0))
+	e.cfg.Overdrawn(max(max(idle, e.unclaimed.Load())-left, 0))
 }

@@ -92,6 +92,14 @@ func (c *Conn) attachLeash() {
 	c.pool.leashes.Store(&c.leash, nil)
 }
 
+// Open counts the connections, idle or not. It takes time in proportion.
+func (p *Pool) Open() (count int64) {
+	for range p.leashes.Range {
+		count++
+	}
+	return count
+}
+
 // Watch ends the statements that have spent their whole time limit in one call. Call it about once
 // a second.
 func (p *Pool) Watch(now time.Time) {
