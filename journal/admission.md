@@ -126,14 +126,44 @@ Three runs of each, in turn, on a quiet machine. Memory is a worker's peak in MB
 
 At ten times the peak, goodput went from 77 to 88% to 86 to 100%, and the light tenants' p99 from 0.7 to 1.5 s to 0.4 to 0.6 s. On that machine neither build replaced a writer.
 
-## Tried and dropped
+## Memory under a hard limit
 
-- **Copying large buffers in pieces,** so that a collection needn't wait for one `memmove` of 20 MB. Under forty large writes the neighbours'
-  p99 was 84 and 113 ms, against 110 to 160 without. That is within the noise, and it would put a branch into SQLite's every `memcpy`.
+The pools bounded what they counted, and the worker still reached 538 and 664 MB with a budget of 512. In a cgroup of that size, a mix of all the cases got two workers of three killed.
+We went through what a request can make a worker hold, and found these uncounted:
+
+| What | Could reach | Now |
+|---|---|---|
+| The one claim that is outside its pool | The tenant's `memory_bytes`, 256 MiB | A quarter of the memory; the pages give way first |
+| Clients' connections | 100,000 | Sized by the memory |
+| Bodies of up to 64 KiB | As many as wait | Pools of their own, from 8 KiB |
+| Large calls on their way in | One from every peer | Refused at their first frame |
+| An answer after its SQL has ended | As many as a slow commit or link holds up | It keeps its claim |
+| Files being written, and large reads | 16 MB each, for every checkpoint and large commit | A pool; a bound on bytes |
+
+Reserving for the worst case of each would leave nothing for pages. So the page cache is the one elastic part: it lends what the heap and SQLite need beyond theirs, before they take it.
+
+Peak memory in MB, on a virtual machine of 8 cores:
+
+| | All cases at once, at half size | Three times the peak, from stock clients | Its goodput, % |
+|---|---|---|---|
+| Before | Two workers killed | 749, with no limit | 80 |
+| All of the above | 448 | | |
+| With the heap's memory touched ahead, [for takeovers](takeover.md) | 534 | | |
+| But not once the runtime has gaps to give back | 462, 464 | 458 to 497 | 11 to 16 |
+| The heap may take all that SQLite isn't using | 465 | 539 | 83 |
+| Only what is beyond SQLite's part | 450, 458, 464 | 452 with no limit; **killed** in one | 61 |
+| A margin, and a third fewer connections | | 424, 425 | 56, 71 |
+| The margin, and small requests' connections counted: **chosen** | | 423 | 71 |
+
+- **Wrong guess: that a fixed ceiling on the heap would do.** With 2,800 connections the collector took 58% of the CPU, much of it scanning stacks.
+- **Wrong guess: that small requests need no count,** since few run at once. When each waits for a spilled page, hundreds do. The killed worker's addresses showed about 460 connections. They are
+  now counted every 25 ms, and the heap gives way. They still aren't refused, so that bound is only as good as its margin.
+- **Closing idle connections first,** at the limit, gave a neighbour an unknown outcome. Stalled bodies now go first, since they can be told 429. Idle ones still have to go when there are no others.
+
+[Background work](background.md) and [large requests](large-requests.md) have entries of their own.
 
 ## Left
 
-- A request of 20 MB is copied about six times, and each copy is garbage at once. The collections and page faults that follow are what
-  its neighbours wait for. The cure is to stream a body from the spool into SQLite, or to reuse the buffers.
 - A read transaction that waits for its client keeps its whole connection, although it needs only its snapshot.
-- The pacers of background work (checkpoints, migrations, takeovers, the stores' tidying) still have their own laws.
+- Small statements should take a claim when they wait for a page, rather than be counted afterwards.
+- Open tenants themselves, and the check of an imported file, have no bound on their memory.

@@ -40,7 +40,7 @@ operator gives it. Rewrites of the log's front have only a bound on their bytes:
 
 | | 0.1.0 | Before this change | Now |
 |---|---|---|---|
-| Laws for background work | 8 | 11 | 1, in 14 windows, and the slow worker's gap |
+| Laws for background work | 8 | 11 | 1, for 15 kinds of work, and the slow worker's gap |
 | Places in the servers that make a semaphore, a limited group, a tenant's queue or a rate limiter | 23 | 33 | 29 |
 | Pools of `admit` | 0 | 5 | 9 |
 
@@ -56,3 +56,6 @@ The aim was less code, and no harm. One run each, in turn, on a virtual machine 
 | Its time, s | 22.6 | 21.7 |
 
 Two soaks side by side on a busy machine had the same p99 in each of their first four spans of 210 s: 40, 63, 56 and 50 ms before, and 38, 63, 54 and 50 now.
+
+A tenant of 284 MB on slow storage, which needs copies and whole files, had these longest waits in ms, before and now: 1,477 and 1,521 when cold, 119 and 121 after a kill, and 86 and 65 in a move.
+Its steady p99 was 5.1 and 9.6 ms, beside a plain posting's 8.2 and 10.8. That was one run each.

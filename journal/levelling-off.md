@@ -25,6 +25,10 @@ and stays. In the soak that makes under 10 reloads a second.
 What stays still grows slowly. In the last five minutes of one soak the three page caches went from 2,227 to 2,437 MB, while the heaps' targets stayed near 1,900 MB.
 An index with random keys gets more leaves as its ledger grows, which is the likely cause.
 
+Later, a page that was read once stayed for good, so we added ageing: a stored page leaves after two to four minutes unused. The marks are one bit for each frame, which stays in the CPU's cache.
+It gained little in the soak, where nothing is read once. With 1,000 tenants at 2,500 commits a second, from minute 10.5 to 31.5, the caches grew from 325 to 381 MB without it and from 314 to 359 with it.
+That is about what the index gains, at 25 bytes a commit, and at this rate each of its leaves is written about twice a minute. No cache can drop those without reading them again.
+
 The budget's shares added up to 100%, with nothing for the program or for connections in use. A tenth is now spare. That isn't
 a bound: on starved cores, a worker with a budget of 2 GiB had about 800 requests running at once and reached 2.5 GB. A cap
 on them would let tenants that wait for storage lock out the others, so it was left.
