@@ -6,7 +6,7 @@ for every feature in which a bug was then found.
 
 ## The promises
 
-"Verifier" is `paddock verify`, which records what clients send and get. **Bold** checks were added for this entry.
+"Verifier" is `paddock verify`, which records what clients send and get. **Bold** checks were added for this entry, in [two rounds](#the-second-check).
 
 | Promise | Under random faults | Otherwise |
 |---|---|---|
@@ -23,14 +23,23 @@ for every feature in which a bug was then found.
 | A rollback undoes the migration everywhere, and loses no earlier or later commit | **`TestMigrationsRollOutAndBackUnderFaults`** | |
 | Warm standbys and rehearsals serve no stale page | `--large-mb`, with `integrity_check`. One run's metrics showed 49 warm opens | |
 | Empty, old or other directories and storage lose nothing | Verifier, simulation | |
-| The log's own thread really syncs | **Power cuts of a whole cluster**, judged with `--url` | |
-| A slow worker hands over its tenants | Only that clients come to no harm | One test; its return only in a unit test |
+| The log really syncs, whoever starts the write | **Power cuts of one machine, two and all**, judged with `--url` | |
+| A standby that finishes an answer's wait has the commit on disk (C8) | **Power cuts while standbys' fsyncs stall, with the writer's disk lost** | Model, simulation |
+| A request that `Paddock-Patience` ends early is refused only if it can't apply | **One write in 26** | |
+| The proxy answers within 10 s under several faults | `--proxy`, **also with power cuts** | |
+| The status of migrations misses no tenant | **Verifier**, as a lower bound | One test |
+| A slow worker hands over its tenants | Only that clients come to no harm | One test |
+| It comes back after its probation | **Verifier** | |
+| A named token has only its scopes, until it is revoked | **Verifier**, for one scope | Tests of all |
+| The audit log has an event once, unless its worker crashed | **Verifier**, for refusals | Tests |
+| A listing's usage never falls | **Verifier**; not the amounts | Tests |
+| A cancelled transaction never commits | **Verifier**; not a running statement | Tests |
 | Erasure within a minute and an hour | Nothing | Tests with short timers |
-| Scopes, the audit log, usage totals, `tenant cancel`, `ALTER COLUMN` | Nothing | Tests without faults |
+| `ALTER COLUMN` | Nothing | Tests without faults |
 | Fair shares of memory and cores | Nothing | Tests on fake time, and benchmarks |
 | Release 0.1.0's data opens | Nothing | One test |
 
-## What was found
+## What the first check found
 
 **An undelete could bring back an earlier tenant of the name**, and answer 201. It listed the kept tenants, and only then read the lease
 after which a birth stops it. A tenant that was deleted between the two was missed. The episode showed it in every run. Nothing was lost,
@@ -84,7 +93,7 @@ None had a limit, a seed or a workload eased in order to pass. These now demand 
 
 | Test | Change | Verdict |
 |---|---|---|
-| The verifier's recovery | A worker may still be `slow` | Needed for probation, but it is excused after any fault and for any time. No test of real processes sees one return |
+| The verifier's recovery | A worker may still be `slow` | Needed for probation, but it was excused for any time. The second check ended that |
 | Equal shares of the CPU | Within 1.6 times over seconds, where it was 2% over quanta | Weaker, as the scheduler now is by design |
 | Headers inside a transaction | Judged as of its snapshot | Right by C7. `COMMIT` is still judged as of its own start |
 | `SQLITE_BUSY` for a guessed reader | Only for the transactions that imitate one | Right, and narrow |
@@ -98,3 +107,44 @@ None had a limit, a seed or a workload eased in order to pass. These now demand 
 Three runs of four minutes, side by side: seed 11734057 with `--large-mb 20`, 9957879 with `--concurrent`, and 11475301 with `--proxy --backups`.
 At the first try the machine's disk filled. Two failed with books that couldn't be read, and the third didn't end, so they show nothing about durability.
 With the same seeds and their data in memory, all three passed: 518,596 operations under 115 faults.
+
+## The second check
+
+Someone else again, after `6621a2c`. It aimed at C8, the log's new write path, the health table, admission by commit delay and the proxy's deadline.
+[The results](../results/verify.md) have the runs. No run lost, doubled or misordered a commit, or showed one that vanished.
+
+### Power cuts alone don't test C8
+
+With C8 switched off, the verifier passed twice: under 100 s of partitions and pauses on one machine, and on separate machines under three power cuts,
+each with one disk capped to 30 operations a second and another emptied. Presumably the third member had every record within milliseconds. So the fault must stall the fsyncs of *every*
+worker but one, cut the power, and empty that one's disk. Two such cuts lost two acknowledged writes with the rule off. Six lost nothing with it on.
+Without the control, the first schedule would have passed for proof.
+
+### What the second check found
+
+| Finding | Seed | Cause | State |
+|---|---|---|---|
+| Through the proxy, requests took 10 to 21 s after power cuts, 185 times in three runs | 962924371, 197475054 | A power cut resets no connection. The restarted worker answers health checks, so the proxy takes the request for running SQL, mostly until TCP's keep-alive of 15 s. Killing a process can't show this | Open |
+| Through the proxy, a tenant's writes waited 5 s after 8 of 12 pauses | 756878134 | The waits begin as the paused worker wakes, and follow a `BEGIN` that the proxy had resent. The stale copy evidently opens a transaction that nobody owns | Open |
+| A request got 429 under one fault and a light load, in two runs | 5620014, 299127077 | A gate that an earlier delay had narrowed stayed narrow | Fixed in `b69c528` |
+| A move to a worker with a slow disk took 16.5 s, and that tenant's forks and a sleep got 504 behind it | 200105528 | Probably the target's warming, which ended with the fault. SQL was unharmed | Open |
+| A move to a live worker got 404 `NODE_NOT_FOUND` | 221165390 | After a power cut of everything, a worker with an empty disk answered before it knew the members | Open |
+| A named token worked just after its revocation had returned | 939271041 | Each worker gets 1 s to read the new record, and one that misses that is passed over. A store was down, and the machine starved | Open |
+
+Past overload, with three workers on one core under kills and pauses, the proxy's clients got 101,843 refusals. None had applied, and no answer took over 10 s.
+An earlier try put the clients on the nodes' two cores as well. It was safe with 39,689 refusals, but starved the verifier itself, and says nothing about time.
+
+### Tests that were changed since `6621a2c`
+
+| Test | Change | Verdict |
+|---|---|---|
+| Scenarios' count of takeovers | It waits until every lease has its standbys | As strict: the wait can only raise the second count |
+| A cluster rebuilt with a new secret | All nodes start after the change | As strict |
+| The simulation's cut from the stores | The victim first learned the fleet | Eased. Undone: all workers now learn it at the start, as from a coordinator |
+| Threads settle on enough | Its oracle was the code under test | Weaker. It has literal bounds again |
+| A machine that comes and goes | Spells of 5 s became 15 s | Weaker. Both are tested now |
+| The listener at its limit, and a crowd's deadline | Each lost a case | Both are back |
+| Overload with a fault | Moves during the calibration went uncounted | Counted again |
+| Overload on capped links, with a fault | Goodput is compared with three quarters of the peak once one of four links is gone | Easier, and right: the links are the bottleneck |
+| A constant delay | It no longer counts as congestion | Reversed with the design |
+| Uploads' window, a rollout's share, complaints of a deaf peer | Deleted with their mechanisms | The pacing law's and the health table's tests take their place |
