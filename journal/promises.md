@@ -111,7 +111,7 @@ With the same seeds and their data in memory, all three passed: 518,596 operatio
 ## The second check
 
 Someone else again, after `6621a2c`. It aimed at C8, the log's new write path, the health table, admission by commit delay and the proxy's deadline.
-[The results](../results/verify.md) have the runs. No run lost, doubled or misordered a commit, or showed one that vanished.
+[The results](../results/verify.md) have the runs. No run with every rule on lost, doubled or misordered a commit, or showed one that vanished.
 
 ### Power cuts alone don't test C8
 
@@ -124,12 +124,14 @@ Without the control, the first schedule would have passed for proof.
 
 | Finding | Seed | Cause | State |
 |---|---|---|---|
-| Through the proxy, requests took 10 to 21 s after power cuts, 185 times in three runs | 962924371, 197475054 | A power cut resets no connection. The restarted worker answers health checks, so the proxy takes the request for running SQL, mostly until TCP's keep-alive of 15 s. Killing a process can't show this | Open |
-| Through the proxy, a tenant's writes waited 5 s after 8 of 12 pauses | 756878134 | The waits begin as the paused worker wakes, and follow a `BEGIN` that the proxy had resent. The stale copy evidently opens a transaction that nobody owns | Open |
+| Through the proxy, requests took 10 to 21 s after power cuts, 185 times in three runs | 962924371, 197475054 | A power cut resets no connection. The restarted worker answers health checks, so the proxy takes the request for running SQL, mostly until TCP's keep-alive of 15 s. Killing a process can't show this | Fixed in `eb96a17` and `acd8d31`. With reboots imitated in network namespaces, the longest wait fell from 9.9 to 4.6 s. Not yet repeated with real power cuts |
+| Through the proxy, a tenant's writes waited 5 s after 8 of 12 pauses | 756878134 | The waits begin as the paused worker wakes, and follow a `BEGIN` that the proxy had resent. The stale copy evidently opens a transaction that nobody owns | Fixed in `7455307`: with the same seed, the longest write took 2.7 s |
 | A request got 429 under one fault and a light load, in two runs | 5620014, 299127077 | A gate that an earlier delay had narrowed stayed narrow | Fixed in `b69c528` |
-| A move to a worker with a slow disk took 16.5 s, and that tenant's forks and a sleep got 504 behind it | 200105528 | Probably the target's warming, which ended with the fault. SQL was unharmed | Open |
-| A move to a live worker got 404 `NODE_NOT_FOUND` | 221165390 | After a power cut of everything, a worker with an empty disk answered before it knew the members | Open |
-| A named token worked just after its revocation had returned | 939271041 | Each worker gets 1 s to read the new record, and one that misses that is passed over. A store was down, and the machine starved | Open |
+| A move to a worker with a slow disk took 16.5 s, and that tenant's forks and a sleep got 504 behind it | 200105528 | The target's warming had no bound. SQL was unharmed | Fixed in `44da84d`; the same seed no longer shows it |
+| A move to a live worker got 404 `NODE_NOT_FOUND` | 221165390 | After a power cut of everything, a worker with an empty disk answered before it knew the members | Fixed in `eb96a17` |
+| A named token worked just after its revocation had returned | 939271041 | Each worker got 1 s to read the new record, and one that missed that was passed over. A store was down, and the machine starved | `eb96a17` gives them 5 s, and the manual states that limit |
+| A read's `Paddock-Txid` was 1, and its rows were those of txid 0. A restore to that point then had a write which the client hadn't seen | 528329359 | Txid 0 also stood for "this answer shows nothing", which took the log's latest txid. It needs a read that races with a tenant's first commit, and no fault | Fixed in `4e5c448` |
+| Ten requests through healthy workers got 429, as one worker's link gained 400 ms | 200105528, on `cb43dcc` | Presumably the throttle takes the sudden delay for a queue | Open. The guarantees name such links as a limit, but the verifier doesn't excuse it |
 
 Past overload, with three workers on one core under kills and pauses, the proxy's clients got 101,843 refusals. None had applied, and no answer took over 10 s.
 An earlier try put the clients on the nodes' two cores as well. It was safe with 39,689 refusals, but starved the verifier itself, and says nothing about time.
