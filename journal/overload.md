@@ -85,9 +85,17 @@ copied at once, the heartbeats were lost behind them, and each false failure sta
 Copies that no commit waits for now share one window of bytes in each worker, which halves when a batch takes over 100 ms. Eight workers behind one shaped link of 20 Mbit/s, after a kill: the link's queue stood at 0.1 to 0.56 s
 for over 32 s before, and at most 0.06 s now, and was empty within 24 s. That rig lost no packets, and its takeovers weren't counted. The small fleet wasn't run again.
 
+## Stock clients on three workers
+
+At ten times on capped links, 60 to 108 of the light tenants' requests were refused, and their p99 was 3 to 4 s. We guessed twice: that requests passing the gate uncounted took its share (a quarter as many: no change), and that a worker starved
+its own front door (a floor of 32 there: worse, with 769 outcomes unknown). But among three workers every forwarder is a standby, and finishes the wait itself. So two samples in three were only the writer's fsync, and the median saw no queue.
+Without those samples, 2 and 4 were refused, the p99 was 0.9 s, and the worst second had over 90%.
+
 ## Left
 
-- **The second of a failure** has about half the goodput, and a request that was in doubt at a paused worker can take 11 s.
+- **With two cores full, goodput is 63 to 75% of the peak,** even at twice the peak, so the refusals aren't the main cost. Fair shares move commits from the hot tenants, which are cheap, to the others, and the peak is measured on younger data. Neither was tested.
+- **A writer whose link gets 400 ms slower sheds for a second or two,** while it makes its trial. A few of the verifier's requests got 429 then.
+- **The second of a failure** has about half the goodput, and a request that was in doubt at a paused worker took up to 12 s.
 - **A client with no routes that starts at ten times on a full network** floods it with forwards before the first slow commit shows. On links of 1 to 3 Mbit/s, its first six seconds had 29 to 65% of the direct peak.
 - **The balancer still moves tenants in an overload,** three to eight a second on the small fleet. About ten a run counted as failovers. We take those for moves that outlasted the second standby's turn, and didn't trace them.
 - **Each of a client's gates has its own tallies,** so after a failover it can't at first tell light tenants from heavy ones among the forwards.
