@@ -24,9 +24,8 @@ const (
 	slowWorkersTail = 2 << 20
 	// warmRounds bounds the rounds of copying, for a tenant that writes faster than they end.
 	warmRounds = 3
-	// An operator's move warms its target for warmFor, and for what the tenant's size takes at warmRate bytes a second.
-	warmFor  = 3 * time.Second
-	warmRate = 32 << 20
+	// warmRate is the fewest bytes a second that an operator's move allows for, in warming its target.
+	warmRate = 8 << 20
 	// A tenant with busyMove commits a second would soon miss a page that isn't among its hot ones. On slow
 	// storage its target copies whole files instead, as a demanding tenant's does.
 	busyMove = 100
@@ -40,10 +39,7 @@ const (
 	pinByBalancer = time.Minute
 )
 
-var (
-	errSuperseded     = errors.New("this worker has a later lease of the tenant")
-	errOfferWithdrawn = errors.New("the target didn't answer in time")
-)
+var errSuperseded = errors.New("this worker has a later lease of the tenant")
 
 // An offer is the body of a call.Take request. A move makes one or more to warm the target, and a
 // last one to have it take over. Standbys are kept warm with them too.
@@ -131,28 +127,25 @@ func awaitTurn(ctx context.Context, s semaphore, patience time.Duration) (time.D
 	return max(time.Until(deadline), leastPatience), err
 }
 
-// warm readies a move's target. It only fills a cache, so it holds up nothing else, and ends with the
-// tenure. If somebody waits for the move, a target that is too slow stays partly cold, as in a failover.
+// warm readies a move's target. It only fills a cache, so it holds up nothing else, and ends with the tenure.
+// If somebody waits for the move, a target that is too slow is refused: taking over cold, it would stall the SQL.
 func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Duration) error {
-	offering, stop := context.WithCancel(ctx)
-	defer stop()
+	offering, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	var limit <-chan time.Time
-	if patience != 0 {
-		limit = time.After(warmFor + time.Duration(d.db.Size()/warmRate)*time.Second)
+	if patience != 0 { // a third of it is left for the handover
+		limit = time.After(patience*2/3 + time.Duration(d.db.Size()/warmRate)*time.Second)
 	}
 	go func() {
-		defer stop()
 		select {
 		case <-limit:
+			stop(call.Refuse(api.Conflict, "%s couldn't be given the tenant's pages in time, so the tenant stays; try again, or another worker", to))
 		case <-t.tenure.Done():
+			stop(replication.ErrStopped)
 		case <-offering.Done():
 		}
 	}()
-	err := t.warmInRounds(ctx, offering, d, to, patience)
-	if errors.Is(err, errOfferWithdrawn) {
-		return ctx.Err()
-	}
-	return err
+	return t.warmInRounds(ctx, offering, d, to, patience)
 }
 
 // warmInRounds has the target fetch the pages in use, until only a short tail of the log is left to it.
@@ -229,7 +222,7 @@ func (t *tenant) offer(ctx context.Context, to string, patience time.Duration, o
 		return answer, err
 	}
 	if err != nil && ctx.Err() != nil {
-		return answer, errOfferWithdrawn
+		return answer, context.Cause(ctx)
 	}
 	if err != nil {
 		// Not wrapped: what the target says of its own attempt isn't true of the move.

@@ -210,17 +210,11 @@ func TestASlowTargetHoldsUpNeitherItsMoveNorOtherCalls(t *testing.T) {
 	resume <- struct{}{}
 	must(0, <-moved)
 
-	var offers atomic.Int32
-	f.ask.Store(new(func(o offer, send func()) {
-		offers.Add(1)
-		if o.takeOver {
-			send()
-		} else {
-			time.Sleep(warmFor + 100*time.Millisecond) // and it never answers
-		}
-	}))
-	if got := f.admin("a", call.Move, `{"to":"w2"}`).Writer; got != "w2" || offers.Load() != 2 {
-		t.Errorf("the writer is %s after %d offers", got, offers.Load())
+	f.admin("b", call.Move, `{"to":"w0"}`)
+	req := request("b", call.Move, `{"to":"w2"}`)
+	req.Patience = time.Second
+	f.ask.Store(new(func(offer, func()) { time.Sleep(req.Patience) })) // and it never answers
+	if _, err := f.workers[0].Serve(t.Context(), req); api.CodeOf(err) != api.Conflict || f.head("b").Route().Writer != "w0" {
+		t.Errorf("the move gave %v, and the tenant is at %v", err, f.head("b").Route())
 	}
-	f.expect("a", "SELECT count(*) FROM t", "1")
 }
