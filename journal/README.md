@@ -16,7 +16,9 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Identities](identity.md) | Storage has an identity, which every call carries |
 | [Two signals](alarms.md) | "Redundant" is judged from each lease's members being intact |
 | [Marooned workers](marooned.md) | A worker that lacks storage asks others, and steps aside only if they have it |
-| [Slow machines](slow-machines.md) | One table of health, from waits for a core, an fsync and a round trip |
+| [One table of health](health.md) | Every verdict on a node is made in one place, and silence is found by asking |
+| [Slow machines](slow-machines.md) | Judged by a commit's waits against the peers' spread, and only while the others have room |
+| [Bystanders in a failover](bystanders.md) | Takeovers are cheaper, wait in one line, and find their memory ready |
 | [Clocks](clocks.md) | Nothing expires except by a vote of several machines |
 | [The coordinator](coordinator.md) | It keeps membership alone, and can be rebuilt from nothing |
 | [Moves](moves.md) | An ordinary takeover, after warming the target |
@@ -36,6 +38,9 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |
 | [Refusals](refusals.md) | Inside a transaction every refusal comes in a 200, by a mark on the baton |
 | [Admission](admission.md) | Cores, memory and disk are shared by tenant |
+| [Overload](overload.md) | Work in flight follows the delay that commits see, and clients refuse the excess themselves |
+| [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |
+| [Background work](background.md) | One law: a window that halves when clients feel it |
 
 ## SQL
 
@@ -83,6 +88,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [CPU for a commit](speed.md) | No single peak: many small gains |
 | [CPU at light load](light-load.md) | Most of it was threads waking each other, so their number follows the load |
 | [One I/O loop](one-loop.md) | Go's scheduler is one already, given fewer hand-overs; SQL inline lost |
+| [Fewer packets](packets.md) | Replies carry TCP's acknowledgements, and a standby that forwarded a request finishes its wait |
 | [The engine's share](engine-speed.md) | What was kept, and what was left out |
 | [Stalls](stalls.md) | Found by logging each wait, since profiles don't show them |
 | [What grows](levelling-off.md) | Memory, logs and files each have a ceiling |
