@@ -71,7 +71,7 @@ func (s *sharedConn) close() {
 func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 	ctx, cancel := context.WithTimeout(context.Background(), upgradeEvery)
 	defer cancel()
-	req, err := (&Request{Method: http.MethodGet, Path: mux.Path, Token: token}).build(ctx, workerURL)
+	req, err := (&Request{Method: http.MethodGet, Path: mux.Path, Token: token, throttled: true}).build(ctx, workerURL)
 	if err != nil {
 		return nil
 	}

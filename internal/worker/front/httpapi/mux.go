@@ -23,8 +23,9 @@ const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpg
 
 // An origin is the far end of a shared connection.
 type origin struct {
-	addr   net.Addr
-	client call.Client
+	addr      net.Addr
+	client    call.Client
+	throttled bool
 }
 
 // serveMux turns a connection over to package mux. Its token only opens the door: each call has its own.
@@ -37,7 +38,7 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	}
 	c := x.Conn()
 	if _, err := io.WriteString(c, upgraded); err == nil {
-		from := origin{x.RemoteAddr(), httpconn.Client(x)}
+		from := origin{x.RemoteAddr(), httpconn.Client(x), len(x.Request.Header.Peek(api.HeaderThrottled)) > 0}
 		mux.Serve(s.running, c, func(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) { s.startShared(ctx, from, in, slot) })
 	}
 	x.SetConnectionClose()
@@ -85,7 +86,7 @@ func (s *Server) routeShared(ctx context.Context, from origin, in mux.Request[[]
 		return
 	}
 	req.begin(s.Answers, from.client)
-	req.Throttled = true
+	req.Throttled = from.throttled
 	if in.Patience < timing.Hold {
 		req.Patience = in.Patience
 	}
