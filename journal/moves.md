@@ -35,3 +35,20 @@ It now keeps a forwarding note for 750 ms.
 Afterwards, on the same shared disk, the slowest commits over 20 moves were 26, 31 and 38 ms at 1 MB, and 62, 29 and 38 ms
 at 1 GB. In the seconds before any move they were 18, 28 and 24 ms, and 16, 95 and 45 ms. One early run, on an
 overloaded machine, had a commit of 1.2 s. It never came back, and we didn't find its cause.
+
+## A target with a slow disk
+
+A move of 12 MB to such a worker took 16 s. All that time it held the lock that a sleep needs, and a fork for its receipt. Warming only fills
+a cache, so it now holds a lock that only other moves wait for, and the tenant's is taken for the handover.
+
+An operator's move also got a limit. These are single runs of `paddock verify`, on three tenants and three workers, each with seven slow disks in turn:
+
+| At the limit | Longest move, s | Longest write, s | Requests over 10 s |
+|---|---|---|---|
+| No limit, and one lock | 11.6 | 1.8 | 6 |
+| Hand over anyway, after 3 s | 8.8 | 5.7 | 0 |
+| **Refuse, after 6 s** | under 10 | 2.5, and 1.5 in a second run | 0 |
+
+We first chose to hand over, as a failover would. But a disk that is too slow to be warmed is also too slow to take over cold, and then the SQL pays for the operator's hurry.
+
+A checkpoint at a writer whose own disk is slow has no such limit. Forks of the past, which need one, took 11 s there in two runs.

@@ -134,6 +134,39 @@ its hold ended. Otherwise it gets 504.
 
 A query of 19.6 s still got its answer.
 
+### A reboot looked like running SQL
+
+A machine that loses power closes no connection. When all workers did, and were back in 2 s, none had been left for another, and each was heard
+again. So their lost requests counted as running, until TCP's keep-alive found the dead connection at 15 s. That now starts at 2 s.
+
+It isn't sent while data is unacknowledged, though, as on a shared connection it usually is, and retransmissions double: after 7 s without
+power the next comes at 12.6 s. So a request is also given up when it is due if its worker has been silent, and a health check has since found its
+connection broken, or still hangs. A worker that only stood still for a few seconds answers on the connections that it had. This part is tested on a fake clock only.
+
+- **Count every silence.** Rejected: a hiccup of half a second would end a long query.
+- **Count every new connection.** Rejected: `/readyz` dials a second one whenever the first is busy, as it is in a pause.
+- **A process's id in `/healthz`.** Rejected: behind a load balancer it changes with each check.
+
+Some reads of 20 s seemed to be part of this. They weren't: the checker dates a backup's read from the start of the backup.
+
+## A stale BEGIN
+
+A paused worker woke to requests that the proxy had long since resent. Writes found their receipts. A `BEGIN` has none, so it went on to the new writer,
+and held the write turn for 5 s, for nobody. The proxy had closed those connections, but the end of a connection is read after its requests, and HTTP's was polled twice a second.
+
+| Option | Outcome |
+|---|---|
+| The writer remembers the keys of recent `BEGIN`s | Rejected on paper. A move or a sleep forgets them, and a key may be used again for a new transaction |
+| Close a stream whose answer couldn't be delivered | Rejected on paper. A resend gets the same baton, so the stale copy could roll back the live transaction. It would take a count of the baton's holders, and a new message |
+| **Ask the kernel whether the client has hung up, before a forward and before a new stream is held** | Chosen. Nobody has that baton yet, and nothing is appended. A commit that goes straight to its writer pays nothing |
+
+Only a request with a client's key is checked like that, so that netcat's half-closed connections still get their answers.
+
+With `paddock verify --seed 756878134 --proxy --faults pause --roles worker --shortest-fault 3s`, a write waited over 3 s in 6 of 11 pauses before, and in 2 afterwards.
+In both of those the checker itself held a transaction open, while its call to cancel that waited for the paused worker. With `--concurrent` the longest was 1.9 s.
+
+A client that goes after its `BEGIN` was forwarded or answered still costs the 5 s.
+
 ## Times in the `database/sql` driver
 
 Package `sql` can scan a time into a string, but no string into a time, and doesn't tell a driver what the destination is. Converting only in columns declared
