@@ -27,7 +27,7 @@ At the start a tenant cost its new writer about 1,050 µs on this machine, on to
 | The first request as any other: HTTP, forwarding, SQL, the commit | 280 | The same |
 | Opening: the catalog, the index, the log's tail, and SQL's first pages and schema | 230 | Less the index |
 | Two calls to storage, and the protocol | 160 | The same |
-| Growing new goroutines' stacks | 80 | 50 |
+| Growing new goroutines' stacks | 80 | Less, but not measured apart |
 | A new token | 75 | 35 |
 | A new connection | 60 | The same |
 
@@ -43,7 +43,7 @@ With 1.2 free cores, 4,000 tenants then take 2.1 s, and the last has waited 1.1 
 5. **`paddock status`.** Counting 10,000 replicas held the replicator's mutex for up to 10 ms, and the scenario asks ten times a second.
 6. **Their own repairs.** Each holds a tenant's answers for two round trips.
 
-Not the log's fsync: with the data in memory, the figures were the same.
+Not the log's fsync: with the data in memory, the figures were about the same.
 
 ## Each change
 
@@ -67,12 +67,15 @@ The fourth row's gain, and the batches' on the workers, are within the noise. Th
 **The last three rows are a real trade.** Short queues mean small batches, so every commit costs more, and less is left for the takeovers. The line now gives one turn at a time to requests under a second old,
 and doubles that with each second. Where the cores can meet both targets bystanders come first, and where they can't, the longest wait does.
 
+A worker starts up to 96 takeovers a tick, not 32, since the line now bounds their CPU. That gave 3.3 s against 3.6, and 48 ms against 56, which is within the noise.
+
 ### The reserve
 
 A standby knows how many tenants it would inherit. It keeps 160 KB ready for each: it raises the collector's goal by 96 KB, has the kernel back the heap up to that goal, and does the same for the next 64 KB of pages.
 It collects at the old size by itself while clients are calm, so the room is there at any moment, and no goroutine has to help such a collection.
 A standby for 4,000 tenants so takes about 900 MB where it took 260, and no more in the failover, where it grew by 700. That is within its budget. Below 256 tenants there is no reserve.
 
+- **Room that follows the tenants left to inherit** vanished during the failover, and set off the very collection that it was for. It now falls only slowly, and while clients are calm.
 - **A ballast** that is dropped at the failure needs a collection to free it, just then.
 - **Free pages that Go keeps** are given back by its scavenger, which goes by the heap in use at the last collection. The kernel is asked behind its back instead, so Go takes those pages for released, and leaves them alone.
   The price is that an unused reserve stays until the worker restarts.
@@ -85,22 +88,31 @@ which a thread asks only when its own queue is empty. Windows still pace the tak
 
 - **The first version fed itself.** It earned one more turn for each millisecond of a round, and a turn takes most of one. Rounds grew to its limit of 16 turns.
 - **The second took a whole thread.** Go asks the poller *before* it steals from other threads. So one thread served the line while the other had a queue of 20 ms. The line now reads how many goroutines are runnable, and sleeps while any are.
+- **The third paused with Go's timer,** which on an idle thread lasts a millisecond, and gave one turn however many threads were spare. The line now uses a timerfd, and gives more turns to spare threads. On a quiet machine, one run
+  with that had a p99 of 17 ms after a kill and 13 after a pause, against 28 to 77 and 18 to 60 in three before. But its longest waits were 1.9 and 2.9 s, against 1.5 to 1.8 and 2.3 to 2.5.
 - **It can't see other processes.** With four workers and the stores on six cores, an idle thread is no idle core, and the probe's p99 stayed at 150 to 260 ms.
 
 ### A pause
 
 Each waiting attempt had a timer, of up to a second, and those that the transport failed slept for a random time of up to another. So the oldest request could be the last to go on. They now stand in one line, oldest first.
-It lets one search every 2 ms, and quickens once one has found a successor. The probe's p99 went from 240 to 540 ms to 60 to 120, and the longest wait from 3.9 to 4.0 s to 3.5 to 3.6, or 5.5 s in one run with one turn at a time throughout.
+It lets one search every 2 ms, and quickens once one has found a successor. At the start, the probe's p99 was 752 ms and the longest wait 4.6 s. Waking all attempts at the first success gave 240 to 540 ms and
+3.9 to 4.0 s. The line gave 61 to 308 ms and 3.5 to 4.1 s, or 5.5 s in one run with one turn at a time throughout.
+
+### The longest wait was the first request's
+
+With four workers the longest wait stayed worse than 87dad97's: 1.4 s against 1.0 on 12 cores. We blamed the line, and then the window. But in every such run it was as long as the whole stampede, which first come, first served can't produce.
+
+A worker with no route asks the tenant's home. A home that is no member may take over only after 3 s, and held the request meanwhile. So the standby never learnt that anyone waited, and took the tenant over among those that nobody asks for.
+87dad97 did the same, and the more those takeovers gave way, the worse it became. With three workers every worker is a member, so it didn't show there.
 
 ## Tried and dropped
 
 - **Requests for a dead writer wait in a line before they are forwarded:** 3.0 and 4.3 s, with a probe's p99 of 67 and 80 ms. No gain. With four workers, commits once took so long that the gates shed 498 requests.
-- **96 new takeovers a tick, not 32:** 3.3 s against 3.6, and 48 ms against 56. Within the noise.
 - **No line before the claim,** only before the open: 216 ms against 164.
 
 ## Wrong guesses
 
-- That the threads which follow the load made this build slower than 87dad97. In the traces the survivors already had all theirs before the failure. With that much noise, the 0.2 s was never pinned on one change.
+- That the threads which follow the load made this build slower than 87dad97. In the traces the survivors already had all theirs before the failure. The likelier cause is the one above, which makes the longest wait that of all the work together.
 - That the limit on takeovers bounded their CPU. It covered the claim and the publish, which are a sixth of it.
 
 ## Left

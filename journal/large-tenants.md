@@ -88,6 +88,8 @@ Asking for it with every lead, ten times a second, gave 6.7 to 8.3 ms on the qui
 target counted as misses, so it was fetching whole files just as it took over. Warming and reading ahead no longer count, and quick storage needs eight times the
 misses. With a second thread for both ends that left 20 and 32 ms, beside 14 and 37 before. The p99 during the moves is still higher, 11 to 13 ms beside 2.5 to 5.4, for a reason
 that wasn't found. Rehearsing only after 16 misses on quick storage made it worse in three runs of three.
+It was gone after the work on threads and on [first touches of memory](bystanders.md): in three runs of each in turn on a small machine, the p99 was 4.4 to 6.1 ms beside the release's 5.3 to 8.2, and the slowest commit 11 to 21 beside 23 to 27.
+A pair of runs midway was level too, at 11 ms each, so no one change can be credited.
 
 On 30 ms storage the same moves had taken 130 ms and now took 180 to 220, since a checkpoint now drops more pages from memory, and so from the list of hot ones. Listing
 them before the checkpoint too gave 165 to 175. Copying the files as for a demanding tenant gave 69, 75 and, on a busy machine, 210.
