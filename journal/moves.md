@@ -51,4 +51,5 @@ An operator's move also got a limit. These are single runs of `paddock verify`, 
 
 We first chose to hand over, as a failover would. But a disk that is too slow to be warmed is also too slow to take over cold, and then the SQL pays for the operator's hurry.
 
-A checkpoint at a writer whose own disk is slow has no such limit. Forks of the past, which need one, took 11 s there in two runs.
+A checkpoint at a writer whose own disk is slow has no such limit. Forks of the past, which need one, took 11 s there in two runs. In one dump of stacks, a fork waited
+for a checkpoint that was reading the log back from that disk.
