@@ -101,7 +101,7 @@ func runBenchmarks(t devtest.Terminal, _ *devcluster.Cluster) {
 	const short = "bench --cluster .paddock --tenants 20 --warmup 0s --duration 2s "
 	t.Prints(lastLine, short+"--clients 4")
 	t.Prints(lastLine, short+"--rate 100 --via writer")
-	t.Prints("tenants=40 .* grown=5 ", "bench fleet create --tenants 40 --grown 5 --indexed 3 --largest-mb 2")
+	t.Prints("tenants=40 .* grown=5 ", "bench fleet create --tenants 40 --grown 5 --random-keys 3 --largest-mb 2")
 	t.Prints(lastLine, "bench fleet run --active 10 --churn 5 --hot 1 --hot-rate 20 --commits 100 --reads 20 --duration 2s --out shard.gz")
 	t.Prints("(?s)wake +10 +0 .*"+lastLine, "bench fleet merge shard.gz")
 }
