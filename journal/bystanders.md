@@ -105,6 +105,9 @@ With four workers the longest wait stayed worse than 87dad97's: 1.4 s against 1.
 A worker with no route asks the tenant's home. A home that is no member may take over only after 3 s, and held the request meanwhile. So the standby never learnt that anyone waited, and took the tenant over among those that nobody asks for.
 87dad97 did the same, and the more those takeovers gave way, the worse it became. With three workers every worker is a member, so it didn't show there.
 
+Such a home now names the standbys at once. On a busy machine, three runs each, the longest wait on 12 cores went from about 1.6 s to 0.56 to 0.58, and on 6 cores it was 0.7 to 1.5 s where a quiet machine had given 2.2 to 2.6.
+After a partition it went from 4.3 s to 1.9, in one run each.
+
 ## Tried and dropped
 
 - **Requests for a dead writer wait in a line before they are forwarded:** 3.0 and 4.3 s, with a probe's p99 of 67 and 80 ms. No gain. With four workers, commits once took so long that the gates shed 498 requests.

@@ -251,7 +251,8 @@ func (k *takeover) weigh(state storage.State) verdict {
 	default:
 		own := t.replicaOf(head)
 		v := n.judge(head.Members, own)
-		if v == leave {
+		// A request that waited at an outsider would be unknown to the standbys, who would leave its tenant until last.
+		if v == leave || v == wait && head.Rank(n.cfg.Name) < 0 {
 			n.answer(t, nil, &Elsewhere{head.Route()})
 		}
 		if v == leave && stranded && !n.down(head.Members[0].Node) {

@@ -2,11 +2,13 @@ package protocol
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
@@ -61,5 +63,27 @@ func TestACensusCountsEachTenantOnceThoughLeasesChangeMeanwhile(t *testing.T) {
 	}
 	if census.Writing != tenants || census.StandingBy != 0 || a.counts[Regroup] == 0 {
 		t.Errorf("after %d new leases: %+v", a.counts[Regroup], census.Status)
+	}
+}
+
+func TestAnOutsiderSendsARequestToTheStandbysUntilItsOwnTurn(t *testing.T) {
+	s := newScript(t, "a", "b", "c", "d")
+	s.beats = true
+	head := s.open("a").tenure.Head()
+	var outsider *scripted
+	for name, w := range s.workers {
+		if head.Rank(name) < 0 {
+			outsider = w
+		}
+	}
+	outsider.env.Health.Refused("a")
+	s.open(outsider.name)
+	if told, ok := errors.AsType[*Elsewhere](outsider.refusal); !ok || len(told.Route.Standbys) != 2 {
+		t.Fatalf("it answered %v", outsider.refusal)
+	}
+	s.beats = false
+	outsider.now += timing.OutsiderTurn // and the standbys have done nothing
+	if s.open(outsider.name).tenure == nil {
+		t.Errorf("at its turn it answered %v", outsider.refusal)
 	}
 }
