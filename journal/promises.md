@@ -124,7 +124,7 @@ Without the control, the first schedule would have passed for proof.
 
 | Finding | Seed | Cause | State |
 |---|---|---|---|
-| Through the proxy, requests took 10 to 21 s after power cuts, 185 times in three runs | 962924371, 197475054 | A power cut resets no connection. The restarted worker answers health checks, so the proxy takes the request for running SQL, mostly until TCP's keep-alive of 15 s. Killing a process can't show this | Fixed in `eb96a17` and `acd8d31`. With reboots imitated in network namespaces, the longest wait fell from 9.9 to 4.6 s. Not yet repeated with real power cuts |
+| Through the proxy, requests took 10 to 21 s after power cuts, 185 times in three runs | 962924371, 197475054 | A power cut resets no connection. The restarted worker answers health checks, so the proxy takes the request for running SQL, mostly until TCP's keep-alive of 15 s. Killing a process can't show this | Fixed in `eb96a17` and `acd8d31`. With reboots imitated in network namespaces, the longest wait fell from 9.9 to 4.6 s. On `796eed0`, under 14 real power cuts, no SQL request through the proxy took over 9.0 s |
 | Through the proxy, a tenant's writes waited 5 s after 8 of 12 pauses | 756878134 | The waits begin as the paused worker wakes, and follow a `BEGIN` that the proxy had resent. The stale copy evidently opens a transaction that nobody owns | Fixed in `7455307`: with the same seed, the longest write took 2.7 s |
 | A request got 429 under one fault and a light load, in two runs | 5620014, 299127077 | A gate that an earlier delay had narrowed stayed narrow | Fixed in `b69c528` |
 | A move to a worker with a slow disk took 16.5 s, and that tenant's forks and a sleep got 504 behind it | 200105528 | The target's warming had no bound. SQL was unharmed | Fixed in `44da84d`; the same seed no longer shows it |
@@ -150,3 +150,41 @@ An earlier try put the clients on the nodes' two cores as well. It was safe with
 | Overload on capped links, with a fault | Goodput is compared with three quarters of the peak once one of four links is gone | Easier, and right: the links are the bottleneck |
 | A constant delay | It no longer counts as congestion | Reversed with the design |
 | Uploads' window, a rollout's share, complaints of a deaf peer | Deleted with their mechanisms | The pacing law's and the health table's tests take their place |
+
+## The last check
+
+A third checker ran `796eed0` once on eight machines, and six times on one: 728,341 operations. [The results](../results/verify.md) have the runs.
+No commit was lost, doubled or misordered, and every bound on time held. 5,000 new seeds of the simulation passed too.
+
+**Three of the nine verifiers failed, on five false alarms** of *half a transaction never commits*: seeds 795773480, 932184197 and 139397818.
+Each time, a transaction that was to be cancelled had expired while a statement was held at a paused or cut-off worker. The operation went on to ask for the tenant's `activity`,
+and the checker took that call's 200 for a statement that had succeeded. Each `COMMIT` got `STREAM_EXPIRED`, and the books have none of the five.
+The rule is older than the operation, and took every request to be on the transaction's stream. With the two administration calls left out of it, the same histories pass.
+The checker is still unchanged, so the false alarm can recur.
+
+**Through the proxy, some tenants waited up to 6.5 s** when a machine was cut off, reads too (seed 875832457). That is within the bound, but `4b7b7ec` took 2.5 s.
+The machine had two workers, and the log shows one waiting 5.4 s for the other. Presumably they keep each other from seeing that they are cut off. It wasn't traced further.
+
+The verifier accepts 409 for any move, so it wouldn't notice if slow targets were refused too readily. On the eight machines, 20 of 1,201 moves got one, for whatever reason.
+
+### Tests that were changed late
+
+| Test | Change | Verdict |
+|---|---|---|
+| A move to a target that never answers | It expects 409 and the old writer, where it expected the move | Reversed with the design, and the manual says so. It no longer reads the tenant afterwards |
+| The command line's fleet | `--indexed` became `--random-keys` | As strict. The old flag was never released |
+| The simulation's start | Every worker learns the whole fleet | Right: coordinators announce each worker that joins. Without it seed 331 fails, as a worker that is cut off from the stores knows no other. Each of 12 rules is still caught when switched off. Relays fell from 306 to 51 in 600 seeds |
+| Overload with a kill, on capped links | Eased before it was first committed, from 1 Mbit/s and ten times the peak to 4 Mbit/s and three times | Weaker, and it hides a real miss. It also asserts neither goodput nor the longest wait |
+
+These are three runs of each, in turn, on four cores of a busy machine. The peak for 1 Mbit/s is the test's, scaled down, and wasn't measured.
+
+```sh
+paddock bench overload --runs 1 --tenants 20 --via writer --duration 2s --kill --mbit 1 --peak 350 --times 10
+```
+
+| Case | Goodput, % of the peak | Longest wait, s | Errors other than 429 | Light tenants' failed requests |
+|---|---|---|---|---|
+| 4 Mbit/s, three times 1,400 | 80, 86, 80 | 5.1, 3.0, 3.5 | 0, 0, 0 | 0, 0, 0 |
+| 1 Mbit/s, ten times 350 | 6, 14, 11 | **20.4**, 9.2, **13.8** | **5**, 0, 0 | 41, 10, 47 |
+
+The books were right in all six, and no healthy writer was replaced. The guarantees name a saturated network as a limit. The harder case is open.
