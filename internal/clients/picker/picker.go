@@ -51,6 +51,7 @@ type Picker struct {
 	suspicions *rate.Limiter
 
 	nextTick atomic.Pointer[chan struct{}]
+	watching atomic.Int64 // requests that have waited for a tick or more
 }
 
 // New returns a Picker over at least one URL.

@@ -18,6 +18,11 @@ const (
 	// shunFor is how long a worker that lost a comparison is avoided, unless it serves meanwhile.
 	shunFor = 5 * time.Second
 
+	// A watch looks every lookEvery, or less often if all together would then be under lookGap apart. Otherwise
+	// a client that has fallen behind spends its cores on looking, and never catches up.
+	lookEvery = tick / 5
+	lookGap   = 20 * time.Microsecond
+
 	// wayBack is how long before it is due a request is given up, so that its refusal arrives in time.
 	wayBack = 175 * time.Millisecond
 	// lapse is longer than a worker that answers its health checks goes unheard.
@@ -61,7 +66,9 @@ func (w *Worker) Watch(ctx context.Context, probe Probe, times Times) (context.C
 	ctx, abandon := context.WithCancelCause(ctx)
 	watch := &Watch{abandon: abandon}
 	watch.timer = time.AfterFunc(tick-time.Since(times.Sent), func() {
-		for clock := (dueClock{due: times.Due}); !watch.stopped.Load(); time.Sleep(tick / 5) {
+		w.picker.watching.Add(1)
+		defer w.picker.watching.Add(-1)
+		for clock := (dueClock{due: times.Due}); !watch.stopped.Load(); time.Sleep(clock.rest(w.picker.watching.Load())) {
 			if !w.askingReady.Load() && w.suspect() {
 				w.Doubt()
 			}
@@ -96,6 +103,15 @@ const (
 	later          // after the worker had the request
 	atFirst        // so it may have got the request late
 )
+
+// rest returns the time until the next look of one of so many watches. A crowd makes none late for its due time.
+func (c *dueClock) rest(watches int64) time.Duration {
+	rest := time.Duration(watches) * lookGap
+	if !c.due.IsZero() {
+		rest = min(rest, time.Until(c.due)-wayBack)
+	}
+	return max(rest, lookEvery)
+}
 
 func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
 	heard := w.news().Heard

@@ -180,3 +180,15 @@ func TestACheckThatSucceedsOnANewConnectionShowsAReboot(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdOfWatchesLooksSeldomButNeverPastItsDueTime(t *testing.T) {
+	const crowd = 1_000_000
+	var free dueClock
+	if few, many := free.rest(10), free.rest(crowd); few != lookEvery || many < 10*time.Second {
+		t.Errorf("ten watches rest for %v, and a million for %v", few, many)
+	}
+	due := dueClock{due: time.Now().Add(time.Second)}
+	if rest := due.rest(crowd); rest > time.Second-wayBack {
+		t.Errorf("a second before it is due, one of a million rests for %v", rest)
+	}
+}
