@@ -160,7 +160,7 @@ No commit was lost, doubled or misordered, and every bound on time held. 5,000 n
 Each time, a transaction that was to be cancelled had expired while a statement was held at a paused or cut-off worker. The operation went on to ask for the tenant's `activity`,
 and the checker took that call's 200 for a statement that had succeeded. Each `COMMIT` got `STREAM_EXPIRED`, and the books have none of the five.
 The rule is older than the operation, and took every request to be on the transaction's stream. With the two administration calls left out of it, the same histories pass.
-The checker is still unchanged, so the false alarm can recur.
+The checker now leaves them out.
 
 **Through the proxy, some tenants waited up to 6.5 s** when a machine was cut off, reads too (seed 875832457). That is within the bound, but `4b7b7ec` took 2.5 s.
 The machine had two workers, and the log shows one waiting 5.4 s for the other. Presumably they keep each other from seeing that they are cut off. It wasn't traced further.

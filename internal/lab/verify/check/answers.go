@@ -39,7 +39,8 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			}
 		}
 
-		if lost && s.OK() && s.Step != history.Rollback {
+		outside := s.Step == history.Admin || s.Step == history.Cancel // calls about the transaction, not on its stream
+		if lost && s.OK() && s.Step != history.Rollback && !outside {
 			r.fail(Atomic, op, "send %d succeeded in a transaction that was lost", i)
 		}
 		lost = lost || (s.Code == streamExpired || s.Code == busy && op.BySetting) && s.Step != history.Commit

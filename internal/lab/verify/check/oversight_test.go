@@ -52,3 +52,20 @@ func TestOversightIsJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyStatementsMustFailInALostTransaction(t *testing.T) {
+	loss := ok(history.Stage, 1)
+	refuse(&loss, http.StatusOK, streamExpired)
+	for step, want := range map[history.Step]bool{
+		history.Admin: false, history.Cancel: false,
+		history.Stage: true, history.Slip: true, history.Reread: true, history.Commit: true,
+	} {
+		r := History(&history.History{
+			Ops:   []history.Op{{Tenant: tenant, Sends: []history.Send{loss, ok(step, 2)}}},
+			Books: []history.Book{{Tenant: tenant}},
+		})
+		if _, broken := r.Broken[Atomic]; broken != want {
+			t.Errorf("after a successful %s, %q is broken: %v", step, Atomic, broken)
+		}
+	}
+}
