@@ -115,8 +115,63 @@ than the workers did. A worker that is out also kept busy on purpose, beside nin
 
 Whether 300,000 would hold with the cap is unknown, and unlikely on those machines: at 200,000 they were 77% busy.
 
-## Forwarding still collapses at 1,000 workers
+## Forwarding collapsed again at 1,000 workers
 
 60,000 commits a second through any worker, with no ramp, stopped all answers within 20 s. 300 workers carry that rate with a p99 of 48 ms. Each machine had 17,000 connections
 afterwards, and 35,000 tenants were being taken over. We didn't get to profile it. Our guess is the same handshakes as before. Forwarding through a few relays, or
 refusing with the writer's address, would remove the mesh. The proxy already does.
+
+## Looking for that collapse
+
+We couldn't make it happen on 240 workers, 24 to a machine of 4 cores. With no connections, and machines 85% busy at 6,500 commits a second, they had a p99 of 516 ms for ten seconds, and failed nothing.
+A mesh of 240 fills in five seconds. But the search found three things that had all been at work in the large run:
+
+| Found | How | Now |
+|---|---|---|
+| A client took the first ready worker after a random one. Behind a machine's 24 unready workers, the next got 25 shares | A tenth of all requests waited 6 to 13 s, and no worker logged a slow one | The pick is uniform |
+| Each of 24 generators checked each worker's `/readyz` every second: 24,000 requests a second beside 60,000 commits | Reading the generator | At most 100 a second for each |
+| In a sparse mesh each waiting call is alone on its connection, and cost about 20 packets a second in probes and signs of life | Worked out, not measured | [Probes have a budget](health.md#silence-by-asking) |
+
+We built no relays, since these might be all of it. Whether they are is still unknown: see the last section.
+
+## A cache that was passed by
+
+A rehearsal on 18 workers had errors with no fault. Two workers, whose hosts stole a quarter of their time, made small tenants wait 2 s for storage, while the stores were a tenth busy. One had fetched 1.2 GB, where others had 0.2 to 0.3.
+
+A new rule passed the disk cache by after four slow reads in a row. One pause of the machine delays all reads under way, so four came at once. For two seconds every page was then fetched with its whole file, and nothing was kept.
+Reads that overlap now count once. We inferred this from the bytes and the code. The next two fleets, of 300 and 1,008 workers, had no such errors.
+
+The same run's audit failed, because the Go client's new throttle refused a batch job of 64 queries at a time. It now [makes them wait](overload.md#clients).
+
+## 300,000 a second
+
+With [eviction that needs room](slow-machines.md#what-counts-as-slow), [overload shed](overload.md) and [fewer packets](packets.md), 1,008 workers held that rate, and about 45 were out as slow, not 312. They also had 588 cores and not 500,
+so the runs don't say how much each change gave. A trial of 96 workers had predicted 60% busy, and the fleet was 69%.
+
+Two machines lagged by seconds without falling silent, one of them with 40 to 60% of its time stolen. Their workers kept answering just enough, and some of their tenants waited 15 to 24 s.
+The slow-request log named the machine each time. Nothing was changed for it.
+
+## A client that fell behind
+
+One generator's host stole a third of its time for half a minute. It never got another answer, and grew to 17 GB. In a sample of its goroutines, four in ten waited for the health table's mutex.
+Each request that had waited a quarter of a second looked at its worker 20 times a second, so the backlog's own looking kept it from being served.
+
+Looks are now spaced by how many requests wait. With 100,000 waiting, on four threads, two runs each:
+
+| | Cores used | Other requests answered in 3 s |
+|---|---|---|
+| Each looks every 50 ms | 3.2, 3.2 | 64, 71 |
+| **At most 50,000 looks a second in all** | 0.7, 0.5 | 1,791, 1,846 |
+
+One watch for each worker would be better still, and wasn't built.
+
+## The first group of stores
+
+The run through any worker never began. Its generators first ask for a token for each tenant, and each of those calls reads the cluster record from the first group of stores. With 1,008 workers that had already
+taken 31 s for 133,000, against about 5 s for 50,000 with 300. Straight after the ten minutes, with checkpoints at their full rate, it slowed to under a thousand a second.
+
+The three stores of that group were then 90 to 96% busy, with a sixth of that stolen, and the other fifteen 20 to 60%. Under half of it was the store's own process: the rest was the tunnel, at 90,000 segments a second.
+The trouble outlasted the tokens. Four workers that we sampled each made 11 to 21 reads of heads a second, nearly all timed out, and abandoned 4 to 10 takeovers. On the store, 2,000 calls waited at its gate.
+
+So stores have the flaw that workers had: nothing bounds what a thousand callers retry. We would give each worker a window for each group, by the same law as [background work](background.md), and take the record out of a token's path.
+Neither is built, since we could no longer try them at the size where it broke.
