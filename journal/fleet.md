@@ -143,6 +143,11 @@ Reads that overlap now count once. We inferred this from the bytes and the code.
 
 The same run's audit failed, because the Go client's new throttle refused a batch job of 64 queries at a time. It now [makes them wait](overload.md#clients).
 
+## The tenth was full
+
+With 300 workers, 33 had called themselves slow, for their hosts' sake, before we slowed three machines. Twelve more did so within two seconds, six with fsyncs of 70 ms, but the places go to the earliest and not to the slowest.
+So tenants on the capped disk waited up to 3.6 s for as long as the fault lasted. The limit of a tenth dates from before eviction asked whether the others have room. Raising it, or ranking by how slow, is the next thing to try.
+
 ## 300,000 a second
 
 With [eviction that needs room](slow-machines.md#what-counts-as-slow), [overload shed](overload.md) and [fewer packets](packets.md), 1,008 workers held that rate, and about 45 were out as slow, not 312. They also had 588 cores and not 500,
