@@ -288,7 +288,7 @@ In one run at the peak, `perf` gave the stores 5.0% of all nodes' CPU in the sec
 
 ### The result
 
-[docs/performance.md](../docs/performance.md#beside-postgresql) has the figures: about 192 µs via any and 138 via writer, against PostgreSQL's 310 to 359.
+A commit then took about 192 µs via any and 138 via writer, against PostgreSQL's 310 to 359.
 So 2x for each CPU-second is missed via any, and 3x via writer. We had first believed 2x met, from one trial in which PostgreSQL took 430 µs.
 
 The comparison's climb used to stop after two misses, which PostgreSQL's stalls brought at low rates. It now goes on. We didn't find the cause of those stalls.
@@ -390,3 +390,22 @@ For the highest rate within 10 ms, one cluster cycled through settings at 11,000
 | No gap between fsyncs | 13.7 | 353 |
 
 None helps. The cores were about two thirds busy, and the rest is queueing. 87dad97 held 55 and 70% of its peak in two runs of three, so twice that rate is more than our peak.
+
+### The result, after five minutes
+
+Until now we had quoted 20 s at the peak, which gave 2.2 to 2.5 times PostgreSQL's commits for each CPU-second via any, and 3.0 to 3.8 with the Go client.
+After five minutes, in one run each, it is less. [docs/performance.md](../docs/performance.md#after-five-minutes-at-peak) has the method.
+
+| CPU µs a commit, and the ratio | PostgreSQL | Any worker (aim 2.5) | The Go client (aim 3.5) | The proxy, with its CPU |
+|---|---|---|---|---|
+| Migrated tenants | 432; 415 beside the proxy | 227; 1.91 | 164; 2.63 | 201; 2.07 |
+| The plain ledger | 401 | 210; 1.91 | 148; 2.71 | 232; 1.73, in a later run |
+
+Both aims are missed by a quarter. On migrated tenants they would need 173 and 123 µs, and the stores and checkpoints together are only a seventh of the profile above.
+
+We expected the long run to lower the ratio by that seventh. But on the same machine, short runs of the plain ledger, each alone, gave only 2.0 via any, three times: 155 to 172 µs against
+PostgreSQL's 315 to 342. Five minutes beside two other systems cost Paddock 29% more, and PostgreSQL 24%. These runs can't tell the minutes from the neighbours.
+So the earlier 2.2 to 2.5 owed most to PostgreSQL's 339 to 435 µs in those runs, since ours were 153 to 173 then too.
+
+Two figures were worse than in that earlier comparison, and we haven't found out whether the code, the machine or the shorter warm-up is why. With the Go client, 6 s at the peak took 135 and 147 µs,
+where 20 s had taken 108 to 114. One client's p50 via any was 1.00 and 1.22 ms, where it had been 0.78 to 0.86. The second of each pair ran while the host was busy.
