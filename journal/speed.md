@@ -409,3 +409,4 @@ So the earlier 2.2 to 2.5 owed most to PostgreSQL's 339 to 435 µs in those runs
 
 Two figures were worse than in that earlier comparison, and we haven't found out whether the code, the machine or the shorter warm-up is why. With the Go client, 6 s at the peak took 135 and 147 µs,
 where 20 s had taken 108 to 114. One client's p50 via any was 1.00 and 1.22 ms, where it had been 0.78 to 0.86. The second of each pair ran while the host was busy.
+It is probably not the code. In turn on one busy machine, that build took 99 and 100 µs with the Go client, and this one 95 and 102. One client's p50 was 2.9, 1.5 and 1.2 ms, against 1.7, 1.1 and 1.1 now.
