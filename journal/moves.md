@@ -53,3 +53,6 @@ We first chose to hand over, as a failover would. But a disk that is too slow to
 
 A checkpoint at a writer whose own disk is slow has no such limit. Forks of the past, which need one, took 11 s there in two runs. In one dump of stacks, a fork waited
 for a checkpoint that was reading the log back from that disk.
+
+The limit first allowed a second for each 8 MiB. Under the race detector that refused the move of a large tenant to a healthy worker, after 12 s, and slow storage could do the same.
+It is now a second for each MiB. Small tenants, for which the limit was made, hardly notice.

@@ -25,7 +25,7 @@ const (
 	// warmRounds bounds the rounds of copying, for a tenant that writes faster than they end.
 	warmRounds = 3
 	// warmRate is the fewest bytes a second that an operator's move allows for, in warming its target.
-	warmRate = 8 << 20
+	warmRate = 1 << 20
 	// A tenant with busyMove commits a second would soon miss a page that isn't among its hot ones. On slow
 	// storage its target copies whole files instead, as a demanding tenant's does.
 	busyMove = 100
