@@ -55,4 +55,4 @@ A checkpoint at a writer whose own disk is slow has no such limit. Forks of the 
 for a checkpoint that was reading the log back from that disk.
 
 The limit first allowed a second for each 8 MiB. Under the race detector that refused the move of a large tenant to a healthy worker, after 12 s, and slow storage could do the same.
-It is now a second for each MiB. Small tenants, for which the limit was made, hardly notice.
+A second for each MiB didn't help: the target had the files, and was only chasing a tenant that wrote too fast. Now a target that has been warmed once takes over at the limit, and only one that never was is refused.

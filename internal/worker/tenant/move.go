@@ -145,13 +145,17 @@ func (t *tenant) warm(ctx context.Context, d *data, to string, patience time.Dur
 		case <-offering.Done():
 		}
 	}()
-	return t.warmInRounds(ctx, offering, d, to, patience)
+	target := &leader{node: to}
+	err := t.warmInRounds(ctx, offering, d, target, patience)
+	if target.warmed && api.CodeOf(context.Cause(offering)) == api.Conflict {
+		return nil // it was only catching up, with a tenant that writes too fast for that to end
+	}
+	return err
 }
 
 // warmInRounds has the target fetch the pages in use, until only a short tail of the log is left to it.
 // Its checkpoints go on under ctx after offering has ended.
-func (t *tenant) warmInRounds(ctx, offering context.Context, d *data, to string, patience time.Duration) error {
-	target := &leader{node: to}
+func (t *tenant) warmInRounds(ctx, offering context.Context, d *data, target *leader, patience time.Duration) error {
 	demanding := t.isDemanding(d) || t.commitsPerS() >= busyMove && d.db.MissesHurt()
 	if demanding { // first, since the copy of its files takes longer than a checkpoint lasts
 		if err := t.leadClosely(offering, d, target, patience); err != nil {
@@ -173,7 +177,8 @@ func (t *tenant) warmInRounds(ctx, offering context.Context, d *data, to string,
 			err = t.leadClosely(offering, d, target, patience)
 		default:
 			hot = d.db.HotPages(hot)
-			_, err = t.offer(offering, to, patience, offer{head: t.tenure.Head(), hints: hot})
+			_, err = t.offer(offering, target.node, patience, offer{head: t.tenure.Head(), hints: hot})
+			target.warmed = target.warmed || err == nil
 		}
 		if err != nil || t.unsaved.Load() <= tail || round == warmRounds {
 			return err

@@ -31,6 +31,7 @@ type leader struct {
 	head     lease.Head // that was last sent
 	progress pages.Progress
 	sentAt   time.Time
+	warmed   bool // it has had the pages of some head, if not of the latest
 }
 
 // lead sends the current head, and the changes up to a txid that the other worker lacks.
@@ -57,6 +58,7 @@ func (t *tenant) lead(ctx context.Context, d *data, l *leader, upTo lease.TXID, 
 	}
 	r := wire.NewReader(answer.Body)
 	l.progress = pages.Progress{Copied: r.Bool(), TXID: lease.TXID(r.Uint())}
+	l.warmed = l.warmed || l.progress.Copied
 	if l.progress.TXID < head.TXID || l.progress.TXID > t.tenure.Last() {
 		l.progress.TXID = head.TXID
 	}
