@@ -188,3 +188,11 @@ paddock bench overload --runs 1 --tenants 20 --via writer --duration 2s --kill -
 | 1 Mbit/s, ten times 350 | 6, 14, 11 | **20.4**, 9.2, **13.8** | **5**, 0, 0 | 41, 10, 47 |
 
 The books were right in all six, and no healthy writer was replaced. The guarantees name a saturated network as a limit. The harder case is open.
+
+### A listing's usage fell
+
+In a later run (seed 495113080, `--proxy --backups --rate 600 --shortest-fault 3s`), one tenant's `rows_read` went from 452 to 421 between two listings, and its other counts fell too. No fault was active, and the books were right.
+At that moment its writer's checkpoint was refused, since storage had promised a later lease.
+
+A listing merges two stores' heads without settling them, and such a head may be one whose publish never succeeds (S3). We take that for the cause, but haven't shown it. It isn't fixed, and the check is unchanged.
+Settling each listed head would cost a write for each. Asking the writer, only where the stores' copies differ, might do.
