@@ -196,3 +196,7 @@ At that moment its writer's checkpoint was refused, since storage had promised a
 
 A listing merges two stores' heads without settling them, and such a head may be one whose publish never succeeds (S3). We take that for the cause, but haven't shown it. It isn't fixed, and the check is unchanged.
 Settling each listed head would cost a write for each. Asking the writer, only where the stores' copies differ, might do.
+
+### An audit event was stored twice
+
+A fault trial found one refusal twice in the audit log, after its worker couldn't hear the stores. A write that had failed, but was stored, had been tried again under a new name. It now keeps its name.

@@ -55,11 +55,19 @@ type Config struct {
 type Log struct {
 	Config
 	wake   chan struct{}
-	headed string // the last name whose head was published
+	headed string  // the last name whose head was published
+	unsent []batch // oldest first
 
 	mu      sync.Mutex
 	pending map[api.AuditEvent]tally // by the event without its time and count
 	classes map[int]int              // how many are pending, by the class's limit
+}
+
+// A batch is one file's events. A write that fails may have been stored, so it is tried again under the same name.
+type batch struct {
+	hour   time.Time
+	name   string
+	events []api.AuditEvent
 }
 
 type tally struct {
@@ -84,12 +92,10 @@ func limitOf(e api.AuditEvent) int {
 
 // Add records an event that has no time, count or worker. It never waits for storage.
 func (l *Log) Add(e api.AuditEvent) {
-	if l != nil {
-		l.add(e, tally{l.Now(), 1})
+	if l == nil {
+		return
 	}
-}
-
-func (l *Log) add(e api.AuditEvent, more tally) {
+	now := l.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if _, known := l.pending[e]; !known {
@@ -103,11 +109,15 @@ func (l *Log) add(e api.AuditEvent, more tally) {
 		}
 	}
 	t, known := l.pending[e]
-	if !known || more.first.Before(t.first) {
-		t.first = more.first
+	if !known || now.Before(t.first) {
+		t.first = now
 	}
-	t.count += more.count
+	t.count++
 	l.pending[e] = t
+	l.rouse()
+}
+
+func (l *Log) rouse() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -128,49 +138,67 @@ func (l *Log) Run(ctx context.Context) {
 	}
 }
 
+// flush takes new events only once the earlier ones are stored, so that their limits hold while storage is down.
 func (l *Log) flush(ctx context.Context, wait time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	err := l.storeUnsent(ctx)
+	if err == nil {
+		l.unsent = l.takeBatches()
+		err = l.storeUnsent(ctx)
+	}
+	if err != nil {
+		l.Logger.Debug("audit events wait for storage", "error", err)
+		l.rouse()
+	}
+}
+
+func (l *Log) takeBatches() (batches []batch) {
 	l.mu.Lock()
 	taken := l.pending
 	l.pending, l.classes = map[api.AuditEvent]tally{}, map[int]int{}
 	l.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
 	hours := map[time.Time][]api.AuditEvent{}
 	for e, t := range taken {
 		e.Time, e.Count, e.Worker = t.first.UTC(), t.count, l.Worker
 		hours[e.Time.Truncate(time.Hour)] = append(hours[e.Time.Truncate(time.Hour)], e)
 	}
 	for _, hour := range slices.SortedFunc(maps.Keys(hours), time.Time.Compare) {
-		if err := l.store(ctx, hour, hours[hour]); err != nil {
-			l.Logger.Debug("audit events wait for storage", "error", err)
-			for _, e := range hours[hour] {
-				t := tally{e.Time, e.Count}
-				e.Time, e.Count, e.Worker = time.Time{}, 0, ""
-				l.add(e, t)
-			}
-		}
+		events := hours[hour]
+		slices.SortFunc(events, byTime)
+		// The name gives the span of the events' times, so that a reader can pass over it.
+		first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
+		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), events})
 	}
+	return batches
 }
 
-func (l *Log) store(ctx context.Context, hour time.Time, events []api.AuditEvent) error {
+func (l *Log) storeUnsent(ctx context.Context) error {
+	for ; len(l.unsent) > 0; l.unsent = l.unsent[1:] {
+		if err := l.store(ctx, l.unsent[0]); err != nil {
+			return err
+		}
+	}
+	l.unsent = nil
+	return nil
+}
+
+func (l *Log) store(ctx context.Context, b batch) error {
 	const n = 1 // the lease of every file, and of the head until the janitor comes
-	name := hourName(hour)
+	name := hourName(b.hour)
 	if l.headed != name {
-		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: hour.Add(Retention).Unix()}}
+		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: b.hour.Add(Retention).Unix()}}
 		if err := l.Storage.Publish(ctx, name, head); err != nil {
 			return err
 		}
 		l.headed = name
 	}
-	slices.SortFunc(events, byTime)
-	text, err := json.Marshal(file{format, events})
+	text, err := json.Marshal(file{format, b.events})
 	if err != nil {
 		return err
 	}
-	// The name gives the span of the events' times, so that a reader can pass over it.
-	first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
-	return l.Storage.PutFile(ctx, name, n, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), s2.Encode(nil, text))
+	return l.Storage.PutFile(ctx, name, n, b.name, s2.Encode(nil, text))
 }
 
 const (

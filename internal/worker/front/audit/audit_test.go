@@ -20,6 +20,7 @@ type rig struct {
 	*testing.T
 	now  time.Time
 	down bool
+	mute bool // calls take effect, and then fail
 	logs []*Log
 }
 
@@ -29,7 +30,11 @@ func newRig(t *testing.T) *rig {
 		if r.down {
 			return errors.New("storage is down")
 		}
-		return run(ctx)
+		err := run(ctx)
+		if r.mute {
+			return errors.New("the answer was lost")
+		}
+		return err
 	})
 	for i := range 3 {
 		r.logs = append(r.logs, New(Config{Worker: fmt.Sprint("w", i), Storage: s, Now: func() time.Time { return r.now }, Logger: slog.Default()}))
@@ -94,5 +99,18 @@ func TestAFloodOfRefusalsIsCountedAndPushesNothingOut(t *testing.T) {
 	}
 	if len(all) != maxRefusals+2 || total != 10*maxRefusals+1 || len(r.read(Query{Since: start, Token: "admin"})) != 1 {
 		t.Fatalf("%d events count %d", len(all), total)
+	}
+}
+
+func TestAnEventIsStoredOnceThoughTheAnswerIsLost(t *testing.T) {
+	r := newRig(t)
+	start, l := r.now, r.logs[0]
+	for i := range 3 {
+		r.mute = i == 1
+		l.Add(api.AuditEvent{Detail: fmt.Sprint(i)})
+		l.flush(t.Context(), time.Minute)
+	}
+	if events := r.read(Query{Since: start}); len(events) != 3 {
+		t.Errorf("three events came back as %+v", events)
 	}
 }
