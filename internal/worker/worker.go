@@ -184,7 +184,10 @@ func (w *worker) startTenants(context.Context) (err error) {
 		return err
 	}
 	w.host.Attach(w.replicator)
-	w.closers = append(w.closers, func() error { w.host.Close(); return w.replicator.Close() })
+	w.closers = append(w.closers, func() error {
+		defer w.host.Close() // the tenures stop before their data closes
+		return w.replicator.Close()
+	})
 
 	w.throttle = w.newThrottle()
 	w.router = router.New(router.Config{

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"encoding/binary"
 	"fmt"
 	"sync"
 
@@ -32,6 +33,8 @@ type changeHeader struct {
 	size     int64
 	sum      uint64 // of the whole database afterwards
 }
+
+const maxChangeHeader = 2 + 2*binary.MaxVarintLen64 + 8
 
 func (h changeHeader) append(b []byte) []byte {
 	return wire.Fixed(wire.Int(wire.Int(wire.Bool(append(b, changeFormat), h.uploaded), h.time), h.size), h.sum)

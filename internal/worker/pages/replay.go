@@ -186,7 +186,7 @@ func (r *replay) apply(ctx context.Context, numbers []uint32, h changeHeader) er
 	}
 	w.drafted, w.sealed.header = true, h
 	w.Apply(r.txid)
-	return nil
+	return r.db.Err()
 }
 
 // draftSum returns the database's checksum with the draft.

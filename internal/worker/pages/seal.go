@@ -20,12 +20,32 @@ type sealed struct {
 //
 // Next comes [Writer.Apply] if the change got into the log, and [Writer.Discard] otherwise.
 func (w *Writer) Seal(ctx context.Context, dst []byte) ([]byte, error) {
-	if !w.drafted {
-		return dst, nil
+	if err := w.db.Err(); err != nil || !w.drafted {
+		return dst, err
 	}
 	w.unseal()
+	change, err := w.appendChange(ctx, dst)
+	if err != nil {
+		return nil, err
+	}
+	// Close empties the draft under its writer, and an error stays. So only now is the change known to be whole.
+	// Readers have seen the old content during every wait for storage, so the time is taken now too.
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	if w.db.err != nil {
+		return nil, w.db.err
+	}
+	var room [maxChangeHeader]byte
+	h := &w.sealed.header
+	provisional := len(h.append(room[:0]))
+	h.time = max(w.db.state.time, w.db.cache.clock.Now().UnixMicro())
+	return slices.Replace(change, len(dst), len(dst)+provisional, h.append(room[:0])...), nil
+}
+
+// appendChange leaves the header that it appends for Seal to complete.
+func (w *Writer) appendChange(ctx context.Context, dst []byte) ([]byte, error) {
 	before := w.list()
-	w.sealed.header = changeHeader{time: max(before.time, w.db.cache.clock.Now().UnixMicro()), size: w.draftSize}
+	w.sealed.header = changeHeader{time: before.time, size: w.draftSize}
 	if len(w.sealed.numbers) <= maxDeltaPages && before.size-w.draftSize <= maxDeltaPages*PageSize {
 		change, err := w.appendDeltas(ctx, dst, before)
 		if err != nil || len(change)-len(dst) <= MaxChange {
@@ -67,9 +87,7 @@ func (w *Writer) appendDeltas(ctx context.Context, dst []byte, before state) (ch
 			return change, err
 		}
 	}
-	change = groups.flush(change)
-	h.append(change[:len(dst)]) // now with the sum; the length is the same
-	return change, nil
+	return groups.flush(change), nil
 }
 
 // sumBelow returns the checksum that the applied state would have if it were cut to count pages.
@@ -177,6 +195,7 @@ func below(numbers []uint32, size int64) []uint32 {
 }
 
 // Apply shows the sealed draft to later snapshots, as txid. The pending layer stays on top of it.
+// A database that has closed or failed since Seal takes no page. It only notes the txid, which outdates its snapshots.
 func (w *Writer) Apply(txid lease.TXID) {
 	db := w.db
 	if !w.drafted {
@@ -185,9 +204,13 @@ func (w *Writer) Apply(txid lease.TXID) {
 	}
 	h := w.sealed.header
 	db.mu.Lock()
+	usable := db.err == nil
 	for number, v := range w.draft {
-		v.txid = txid
-		db.install(number, v)
+		if v.txid = txid; usable {
+			db.install(number, v)
+		} else {
+			db.free(v)
+		}
 	}
 	w.draft, w.drafted = emptied(w.draft), false
 	w.giveBack()
@@ -196,7 +219,7 @@ func (w *Writer) Apply(txid lease.TXID) {
 		db.dirty, db.cut = nil, txid
 	}
 	db.mu.Unlock()
-	if h.uploaded {
+	if h.uploaded && usable {
 		db.rebase(txid, pagefile.Catalog{Image: w.sealed.image, Sections: db.sections()}, w.sealed.numbers)
 	}
 	w.unseal()

@@ -197,10 +197,11 @@ func (w *Writer) put(number uint32, p *page) error {
 }
 
 // Commit moves the pending layer into the draft. It must not be called between Seal and Apply.
+// A database that is closed or failed may have lost that layer. It then counts as drafted, so that Seal reports it.
 func (w *Writer) Commit() {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
-	w.drafted = w.drafted || len(w.pending) > 0 || w.size != w.draftSize
+	w.drafted = w.drafted || len(w.pending) > 0 || w.size != w.draftSize || w.db.err != nil
 	if w.shrank {
 		w.dropBeyondEnd(w.draft)
 	}

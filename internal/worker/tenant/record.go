@@ -116,6 +116,9 @@ func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, 
 }
 
 func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender string, apply func(lease.TXID)) (lease.TXID, error) {
+	if err := d.db.Err(); err != nil {
+		return 0, err
+	}
 	txid := t.tenure.Last() + 1
 	if err := t.tenure.AppendFor(sender, txid, record); err != nil {
 		return 0, err

@@ -209,7 +209,9 @@ func (d *data) hold() (release func(), _ error) {
 	return d.users.RUnlock, nil
 }
 
+// close stops the tenure first, so that the log takes nothing from a request whose data is gone.
 func (t *tenant) close() {
+	t.tenure.Stop()
 	t.mu.Lock()
 	t.closed = true
 	t.mu.Unlock()
