@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -118,6 +119,25 @@ func (b *Book) Add(txid lease.TXID, r Receipt, now Time) {
 		b.made.add(txid, r, b.lifetime(now))
 	case Stamped, Plain:
 		b.shelf(r.Key.Class).recent.add(txid, r)
+	}
+}
+
+// Pin keeps a made key from expiring until Unpin, however long its attempt waits or runs.
+func (b *Book) Pin(key Key) {
+	if key.Class == Made {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.made.pinned = append(b.made.pinned, key.ID)
+	}
+}
+
+// Unpin undoes one Pin.
+func (b *Book) Unpin(key Key) {
+	if key.Class == Made {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		i := slices.Index(b.made.pinned, key.ID)
+		b.made.pinned = slices.Delete(b.made.pinned, i, i+1)
 	}
 }
 

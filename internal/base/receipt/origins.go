@@ -15,6 +15,7 @@ import (
 type origins struct {
 	horizon int64 // the latest stamp of any origin that was forgotten
 	byID    map[uint64]*origin
+	pinned  []ID // once for each attempt that is under way
 }
 
 type origin struct {
@@ -72,7 +73,7 @@ func (o *origin) raise(floor uint64) {
 	}
 }
 
-// prune forgets old receipts, and origins that have long been silent.
+// prune forgets old receipts, and origins that have long been silent, unless that would refuse a pinned key.
 func (o *origins) prune(now Time) {
 	for id, from := range o.byID {
 		floor := from.floor
@@ -81,8 +82,14 @@ func (o *origins) prune(now Time) {
 				floor = max(floor, h.seq+1)
 			}
 		}
+		inUse := false
+		for _, pin := range o.pinned {
+			if pin.origin() == id && pin.seq() >= from.floor {
+				floor, inUse = min(floor, pin.seq()), true
+			}
+		}
 		from.raise(floor)
-		if len(from.held) == 0 && now.Passed-from.stamp > MaxSkew.Milliseconds() {
+		if !inUse && len(from.held) == 0 && now.Passed-from.stamp > MaxSkew.Milliseconds() {
 			o.horizon = max(o.horizon, from.stamp)
 			delete(o.byID, id)
 		}

@@ -213,11 +213,13 @@ func (t *tenant) retire(ctx context.Context, onlyIfIdle bool, last func(context.
 		return head, err
 	}
 	defer t.leaving.release()
+	defer t.dozing.Store(false)
 	err = t.whileSaving(ctx, func(d *data) error {
 		// The bulk goes up while writes go on, so they don't suffer if storage is slow or down.
 		if _, err := t.upload(ctx, d, true); err != nil {
 			return err
 		}
+		t.dozing.Store(onlyIfIdle) // before the look, as an operation counts itself before its own
 		if onlyIfIdle && !t.isIdle(t.host.now()) {
 			return errInUse
 		}

@@ -63,7 +63,14 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 	if err := a.authorize(); err != nil {
 		return outcome{}, err
 	}
+	a.d.book.Pin(a.Key)
+	defer a.d.book.Unpin(a.Key)
 	if !a.Op.SQL() {
+		a.t.working.Add(1)
+		defer a.t.working.Add(-1)
+		if err := a.awaitDoze(ctx); err != nil {
+			return outcome{}, err
+		}
 		a.Begin()
 		return a.administered(a.administer(ctx))
 	}
@@ -75,6 +82,23 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		return a.cursor(ctx)
 	}
 	return a.pipeline(ctx, a.Body, a.Room[:0], nil)
+}
+
+// awaitDoze keeps an operation from beginning on a tenant that has just been found idle. If the tenant does
+// go to sleep, the attempt starts again and wakes it.
+func (a *attempt) awaitDoze(ctx context.Context) error {
+	if a.t.dozing.Load() && !a.Op.OpensNothing() {
+		ctx, cancel := context.WithDeadline(ctx, a.deadline)
+		defer cancel()
+		if err := a.t.leaving.acquire(ctx); err != nil {
+			return err
+		}
+		a.t.leaving.release()
+	}
+	if ended(a.t.tenure) {
+		return replication.ErrStopped
+	}
+	return nil
 }
 
 // take runs a step of a move at its target. The move's source decides whether to try it again.

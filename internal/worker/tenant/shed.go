@@ -22,10 +22,13 @@ const drainWidth = 32
 var shedLimits = pace.Limits{Floor: 0.5, Usual: 2, Ceiling: 2}
 
 // Shed moves tenants to another worker: the busiest that together make at most commitsPerS, and then
-// the quietest, until it has moved the given number. It leaves those that came here lately.
+// the quietest, until it has moved the given number. It leaves those that came here lately, and those
+// with work under way, such as a migration, that would have to begin again.
 func (h *Host) Shed(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int) {
 	now := h.now()
-	free := slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool { return r.t.pinned.get() > now || r.t.moving.Load() })
+	free := slices.DeleteFunc(rankBy(h.all(), (*tenant).commitsPerS), func(r ranked) bool {
+		return r.t.pinned.get() > now || r.t.moving.Load() || r.t.working.Load() > 0
+	})
 	var count atomic.Int64
 	var moves errgroup.Group
 	lane := pace.NewLane(shedLimits, 0)

@@ -26,6 +26,8 @@ const (
 // activity is how much a tenant is used.
 type activity struct {
 	used      moment
+	working   atomic.Int32  // openings, migrations and operations under way; the engine counts SQL
+	dozing    atomic.Bool   // it is about to sleep for being idle, and no operation may begin
 	served    atomic.Bool   // it has had SQL from a client
 	commits   atomic.Uint64 // since the last survey
 	rate      atomic.Uint64 // commits per second, as the bits of a float64
@@ -44,7 +46,7 @@ func (a *activity) touch(now time.Duration) {
 func (a *activity) commitsPerS() float64 { return math.Float64frombits(a.rate.Load()) }
 
 func (t *tenant) isIdle(now time.Duration) bool {
-	if now-t.used.get() < t.host.cfg.IdleAfter || t.moving.Load() {
+	if now-t.used.get() < t.host.cfg.IdleAfter || t.moving.Load() || t.working.Load() > 0 {
 		return false
 	}
 	d := t.data.Load()

@@ -84,7 +84,11 @@ func share[T any](ctx context.Context, t *tenant, name string, work func(context
 	select {
 	case <-ctx.Done():
 		return result, ctx.Err()
-	case r := <-t.flights.DoChan(name, func() (any, error) { return work(t.host.ctx) }):
+	case r := <-t.flights.DoChan(name, func() (any, error) {
+		t.working.Add(1)
+		defer t.working.Add(-1)
+		return work(t.host.ctx)
+	}):
 		return r.Val.(T), r.Err
 	}
 }
