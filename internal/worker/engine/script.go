@@ -67,15 +67,6 @@ func (r *run) script(fn func(*Script) error) error {
 	return err
 }
 
-// Exec runs statements up to the first error. They must not leave a transaction open.
-func (s *Script) Exec(sql string) error {
-	err := s.run.sequence(hrana.SQL{Text: []byte(sql), HasText: true})
-	if err == nil && s.run.inTransaction() {
-		return errLeftOpen
-	}
-	return err
-}
-
 // Query runs one statement. Arguments and values are nil, int64, float64, string or []byte, and an
 // argument may be an int too.
 func (s *Script) Query(sql string, args ...any) ([][]any, error) {

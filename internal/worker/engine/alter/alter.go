@@ -1,4 +1,5 @@
-// Package alter carries out libSQL's ALTER TABLE ... ALTER COLUMN, which SQLite lacks.
+// Package alter keeps the rows safe when a table is rebuilt: by a migration that drops it, or by
+// libSQL's ALTER TABLE ... ALTER COLUMN, which SQLite lacks.
 //
 // libSQL only replaces the column's text in the schema, which old rows and indexes may then
 // contradict. Here the table is made again from the new text, in ordinary SQL, so SQLite itself
@@ -6,21 +7,14 @@
 package alter
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
-
-	"paddock/internal/base/hrana"
 )
-
-// A Conn runs one statement as the tenant's own, and returns its rows' values as text.
-type Conn func(sql string) ([][]string, error)
 
 // Run changes the column. Foreign keys must be off, and after an error the caller undoes all that it did.
 func (s Statement) Run(conn Conn) error {
-	j := job{Statement: s, conn: conn}
+	j := job{s, steps{conn: conn}}
 	j.find()
 	if s.name != s.column {
 		j.run("ALTER TABLE main.%s RENAME COLUMN %s TO %s", name(j.table), name(s.column), name(s.name))
@@ -29,57 +23,30 @@ func (s Statement) Run(conn Conn) error {
 	if !found {
 		j.refuse("no such column: %s", name(s.column))
 	}
-	orphans := j.orphans()
+	keys := j.ownKeys()
+	j.noteOrphans(keys)
+	enforced := slices.DeleteFunc(keys, func(k key) bool { return !sameName(k.parent, j.table) || !j.enforceable(k) })
 	j.rebuild(create)
-	for table, count := range j.orphans() {
-		if before, known := orphans[table]; known && count > before {
-			j.violate("FOREIGNKEY", "FOREIGN KEY constraint failed: rows of %s would refer to no row", table)
+	keys = j.ownKeys()
+	j.checkOrphans(keys, "")
+	for _, k := range keys {
+		if slices.ContainsFunc(enforced, func(was key) bool { return was.id() == k.id() }) && !j.enforceable(k) {
+			j.violate("FOREIGNKEY", "a foreign key of %s needs what it refers to in %s to stay unique; repeat UNIQUE", k.child, k.parent)
 		}
 	}
 	return j.err
 }
 
-// A job is a statement under way. After an error, its further steps do nothing.
+// A job is a statement under way.
 type job struct {
 	Statement
-	conn Conn
-	err  error
+	steps
 }
 
-func (j *job) run(format string, args ...any) (rows [][]string) {
-	if j.err == nil {
-		rows, j.err = j.conn(fmt.Sprintf(format, args...))
-	}
-	return rows
+// ownKeys returns the foreign keys from the table and to it.
+func (j *job) ownKeys() []key {
+	return slices.DeleteFunc(j.keys(), func(k key) bool { return !sameName(k.child, j.table) && !sameName(k.parent, j.table) })
 }
-
-// values returns the first value of each row.
-func (j *job) values(format string, args ...any) (values []string) {
-	for _, row := range j.run(format, args...) {
-		values = append(values, row[0])
-	}
-	return values
-}
-
-// value returns the first value, or "".
-func (j *job) value(format string, args ...any) string {
-	return append(j.values(format, args...), "")[0]
-}
-
-func (j *job) refuse(format string, args ...any) {
-	if j.err == nil {
-		j.err = &hrana.Error{Code: "SQLITE_ERROR", Message: fmt.Sprintf(format, args...)}
-	}
-}
-
-func (j *job) violate(constraint, format string, args ...any) {
-	if j.err == nil {
-		j.err = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_" + constraint, Message: fmt.Sprintf(format, args...)}
-	}
-}
-
-func name(s string) string { return `"` + strings.ReplaceAll(s, `"`, `""`) + `"` }
-func text(s string) string { return `'` + strings.ReplaceAll(s, `'`, `''`) + `'` }
 
 // find checks that the table is an ordinary one, and spells its name as the schema does.
 func (j *job) find() {
@@ -156,7 +123,7 @@ func (j *job) rebuild(create string) {
 		j.refuse("ALTER COLUMN can't make a column generated, or no longer so; drop it and add it again")
 	}
 	if i := slices.IndexFunc(old.stored, func(c string) bool { return sameName(c, name(j.name)) }); i >= 0 {
-		j.checkValues(fmt.Sprintf("(SELECT %s AS old FROM %s)", holders[i], held), old, now)
+		j.checkColumn(fmt.Sprintf("(SELECT id, %s AS old FROM %s)", holders[i], held), old, now)
 	}
 	columns := now.stored
 	if now.rowid != "" {
@@ -188,41 +155,19 @@ func (j *job) counters() (statements []string) {
 	return statements
 }
 
-// checkValues refuses what SQLite would do to the column's old values without complaint: make up a
-// key for a NULL, or round a number.
-func (j *job) checkValues(values string, old, now shape) {
-	if now.isRowid && j.value("SELECT 1 FROM %s WHERE old IS NULL LIMIT 1", values) != "" {
-		j.violate("NOTNULL", "NOT NULL constraint failed: %s.%s", j.table, j.name)
+// checkColumn refuses what SQLite would do to the column's old values without complaint: round a
+// number, make up a key for a NULL, or give a row another rowid.
+func (j *job) checkColumn(values string, old, now shape) {
+	if !sameName(old.typ, now.typ) {
+		j.checkValues(values, now.typ)
 	}
-	if sameName(old.typ, now.typ) || now.typ == "" || sameName(now.typ, "any") {
+	if !now.isRowid {
 		return
 	}
-	const trial = "temp.libsql_altered_values"
-	j.run("CREATE TABLE %s(old, new %s)", trial, name(now.typ))
-	j.run("INSERT INTO %s SELECT old, old FROM %s", trial, values)
-	rounded := j.value(`SELECT quote(old) FROM %s WHERE typeof(old) != typeof(new) AND CASE typeof(old)
-		WHEN 'integer' THEN typeof(new) = 'real' AND +new != +old
-		WHEN 'real' THEN CAST(new AS REAL) != +old
-		ELSE typeof(new) = 'real' AND length(ltrim(old, '+-0')) > 15 AND ltrim(old, '+-') NOT GLOB '*[^0-9]*'
-			AND ltrim(CAST(new AS INTEGER), '-') != ltrim(old, '+-0') END LIMIT 1`, trial)
-	if rounded != "" {
-		j.violate("DATATYPE", "as %s, the value %.60s in %s.%s would be rounded", now.typ, rounded, j.table, j.name)
+	if j.value("SELECT 1 FROM %s WHERE old IS NULL LIMIT 1", values) != "" {
+		j.violate("NOTNULL", "NOT NULL constraint failed: %s.%s", j.table, j.name)
 	}
-	j.run("DROP TABLE %s", trial)
-}
-
-// orphans counts the rows that refer to no row, in the table and in each that refers to it. It leaves
-// out a table that SQLite can't check, as when drizzle-kit has dropped the index of its parent's key.
-func (j *job) orphans() map[string]int {
-	counts := map[string]int{}
-	for _, table := range j.values(`SELECT name FROM main.sqlite_schema AS s WHERE type = 'table' AND rootpage > 0 AND (name = %[1]s
-		OR EXISTS (SELECT 1 FROM pragma_foreign_key_list(s.name, 'main') WHERE "table" = %[1]s COLLATE NOCASE))`, text(j.table)) {
-		count := j.value("SELECT count(*) FROM pragma_foreign_key_check(%s, 'main')", text(table))
-		if failure, ok := errors.AsType[*hrana.Error](j.err); ok && strings.HasPrefix(failure.Message, "foreign key mismatch") {
-			j.err = nil
-			continue
-		}
-		counts[table], _ = strconv.Atoi(count) // "" only after an error
+	if id := j.value("SELECT id FROM %s WHERE id != CAST(old AS NUMERIC) LIMIT 1", values); id != "" {
+		j.violate("ROWID", "as INTEGER PRIMARY KEY, %s.%s would become the rowid, and change the rowid %s; use INT, or rebuild the table", j.table, j.name, id)
 	}
-	return counts
 }

@@ -31,16 +31,18 @@ func (t token) name() string {
 
 func isQuote(c byte) bool { return c == '"' || c == '\'' || c == '`' }
 
-// sameName compares as SQLite does, which folds only ASCII.
-func sameName(a, b string) bool {
-	fold := func(r rune) rune {
-		if 'A' <= r && r <= 'Z' {
-			return r - 'A' + 'a'
+// fold puts a name in lower case as SQLite does, which folds only ASCII.
+func fold(name string) string {
+	folded := []byte(name)
+	for i, c := range folded {
+		if 'A' <= c && c <= 'Z' {
+			folded[i] = c - 'A' + 'a'
 		}
-		return r
 	}
-	return strings.Map(fold, a) == strings.Map(fold, b)
+	return string(folded)
 }
+
+func sameName(a, b string) bool { return fold(a) == fold(b) }
 
 func lex(sql string) (tokens []token) {
 	for at, text := 0, []byte(sql); at < len(sql); {

@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"cmp"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/alter"
+)
+
+// Exec runs statements up to the first error, as the tools for migrations do. They must not leave a
+// transaction open. If they have none of their own they share one, so that deferred foreign keys
+// are judged at the end. Dropping a table deletes no row of another: see [alter.Drops].
+func (s *Script) Exec(sql string) error {
+	drops, wrap := alter.WatchDrops(s.scan), !needsAutocommit([]byte(sql))
+	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+		if wrap {
+			if err := s.wrap(stmt); err != nil {
+				return err
+			}
+		}
+		if err := s.watched(stmt, drops); err != nil {
+			return err
+		}
+	}
+	if !wrap && s.run.inTransaction() {
+		return errLeftOpen
+	}
+	if err := drops.Check(); err != nil {
+		return err
+	}
+	return s.commit()
+}
+
+// needsAutocommit says whether a script has a statement that controls transactions, or can't run in one.
+func needsAutocommit(script []byte) bool {
+	for stmt, rest := sqltext.Cut(script); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+		switch sqltext.Classify(stmt) {
+		case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly, sqltext.Commit, sqltext.Rollback, sqltext.Savepoint:
+			return true
+		}
+		if sqltext.Starts(stmt, "vacuum") {
+			return true
+		}
+	}
+	return false
+}
+
+// wrap opens or ends the shared transaction before a statement. Inside one, setting foreign_keys
+// would do nothing, and turning defer_foreign_keys off would forget the keys that are broken.
+func (s *Script) wrap(stmt []byte) error {
+	switch pragma, sets := sqltext.PragmaOf(stmt); {
+	case sets && (pragma == "foreign_keys" || pragma == "defer_foreign_keys"):
+		return s.commit()
+	case s.run.inTransaction():
+		return nil
+	}
+	return s.exec([]byte("BEGIN IMMEDIATE"))
+}
+
+func (s *Script) commit() error {
+	if !s.run.inTransaction() {
+		return nil
+	}
+	return s.exec([]byte("COMMIT"))
+}
+
+func (s *Script) watched(stmt []byte, drops *alter.Drops) error {
+	unenforced, err := drops.Before(stmt)
+	if err != nil {
+		return err
+	}
+	if !unenforced {
+		return s.exec(stmt)
+	}
+	if err := s.run.conn.EnforceForeignKeys(false); err != nil {
+		return err
+	}
+	err = s.exec(stmt)
+	if s.run.conn == nil { // it broke, and was closed
+		return err
+	}
+	return cmp.Or(err, s.run.conn.EnforceForeignKeys(true))
+}
+
+func (s *Script) exec(stmt []byte) error {
+	_, err := s.run.statement(&hrana.Step{SQL: hrana.SQL{Text: stmt, HasText: true}, SkipRows: true}, noRows{})
+	return err
+}
+
+// scan is an [alter.Conn].
+func (s *Script) scan(sql string, each alter.EachRow) error {
+	_, err := s.run.statement(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql), HasText: true}}, each)
+	return err
+}
