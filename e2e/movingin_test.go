@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -34,6 +37,39 @@ func TestMovingIn(t *testing.T) {
 	s.create("script", "")
 	cli.With(forward).Fails("FOREIGN KEY", "shell script")
 
+	s.run("a D1 dump that was cut loads nothing", func(s site) {
+		token := s.create("cut", "")
+		for _, rows := range []int{1, 600} {
+			start := "PRAGMA defer_foreign_keys=TRUE;\n" + forward + strings.Repeat("INSERT INTO s VALUES(NULL,2);\n", rows)
+			for _, last := range []string{"INSERT IN", "INSERT INTO s VALUES(NULL,", "INSERT INTO s VALUES(NULL,2)", "INSERT INTO s VALUES(1,2);"} {
+				cli.With(start+last).Fails("cut short|UNIQUE", "shell cut")
+				s.sql(token, "SELECT count(*) FROM sqlite_schema").gives("0")
+			}
+		}
+	})
+	s.run("the statements of a script don't share the limit on results", func(s site) {
+		s.create("tight", "")
+		s.admin("PUT /v1/tenants/tight/limits", `{"result_bytes": 100000}`).is(http.StatusOK)
+		cli.With(strings.Repeat("SELECT hex(zeroblob(30000));\n", 20)).Prints("^0+", "shell tight")
+	})
+	s.run("standard input is refused if its -wal may have more", func(s site) {
+		s.sql(s.create("live", ""), "CREATE TABLE t(n)").is(http.StatusOK)
+		cli.Prints("Wrote", "tenant export live live.db")
+		path := filepath.Join(cli.Dir, "live.db")
+		content, err := os.ReadFile(path)
+		must(s.t, err)
+		cli.With(string(content)).Prints("Created", "tenant import piped -")
+		content[18], content[19] = 2, 2 // WAL mode
+		cli.With(string(content)).Fails("WAL mode", "tenant import lossy -")
+
+		must(s.t, errors.Join(os.WriteFile(path, content, 0o600), os.WriteFile(path+"-wal", []byte("commits"), 0o600)))
+		file, err := os.Open(path)
+		must(s.t, err)
+		defer file.Close()
+		cli.Redirected(file).Fails("live.db-wal", "tenant import lossy -")
+		must(s.t, os.Remove(path+"-wal"))
+		cli.Redirected(file).Prints("Created", "tenant import whole -")
+	})
 	s.run("an export can be of the past", func(s site) {
 		token := s.create("past", "")
 		first := s.sql(token, "CREATE TABLE t(n)", "INSERT INTO t VALUES (1)").is(http.StatusOK).header.Get(api.HeaderTXID)

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,25 +22,25 @@ import (
 
 // upload passes send an SQLite file, or standard input for "-", and shows the progress.
 func upload[T any](cmd *cobra.Command, path string, send func(io.Reader) (T, error)) (answer T, err error) {
-	source, size := cmd.InOrStdin(), int64(0)
+	file := os.Stdin
 	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
+		if file, err = os.Open(path); err != nil {
 			return answer, err
 		}
 		defer file.Close()
-		if size, err = checkDatabaseFile(file); err != nil {
-			return answer, err
-		}
-		source = file
+	}
+	source := bufio.NewReader(file)
+	size, err := checkDatabaseFile(file, source)
+	if err != nil {
+		return answer, err
 	}
 	metered, stop := showReading(cmd, "Uploading", source, size)
 	defer stop()
 	return send(metered)
 }
 
-// checkDatabaseFile returns the file's size, unless part of the database is in another file.
-func checkDatabaseFile(file *os.File) (int64, error) {
+// checkDatabaseFile returns the file's size, unless part of the database is in another file, or may be.
+func checkDatabaseFile(file *os.File, content *bufio.Reader) (int64, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return 0, err
@@ -45,9 +48,14 @@ func checkDatabaseFile(file *os.File) (int64, error) {
 	if info.IsDir() {
 		return 0, fmt.Errorf("%s is a folder, not an SQLite file", file.Name())
 	}
-	path, err := filepath.EvalSymlinks(file.Name())
-	if err != nil {
-		path = file.Name() // a pipe
+	path, err := filepath.EvalSymlinks(file.Name()) // for /dev/stdin too, if a file was redirected to it
+	if err != nil || !info.Mode().IsRegular() {
+		const modeAt, walMode = 18, 2
+		if header, _ := content.Peek(modeAt + 1); len(header) > modeAt && bytes.HasPrefix(header, []byte("SQLite format 3")) && header[modeAt] == walMode {
+			return 0, errors.New("this database is in WAL mode, and through a pipe it can't be seen whether its -wal file has more commits: " +
+				"name the file, or pipe a whole copy from `sqlite3 FILE \"VACUUM INTO 'copy.db'\"`")
+		}
+		return 0, nil
 	}
 	for _, suffix := range []string{"-wal", "-journal"} {
 		if beside, err := os.Stat(path + suffix); err == nil && beside.Size() > 0 {

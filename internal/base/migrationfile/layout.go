@@ -23,6 +23,8 @@ type File struct {
 var (
 	// undoName matches the files of golang-migrate, sqlx, diesel, Prisma, Postgrator, yoyo and Flyway that undo a migration.
 	undoName = regexp.MustCompile(`(?i:(^|\.)(down|undo|rollback)(\.|$))|^U\d[\d._]*__`)
+	// upName matches the files that apply one, where the name says so.
+	upName = regexp.MustCompile(`(?i)^migration$|(^|\.)up$|\.do(\.|$)`)
 	// undoFolder matches the folders in which such files are kept apart, as by Sqitch.
 	undoFolder = regexp.MustCompile(`(?i)^(downs?|undo|rollbacks?|revert)$`)
 	// maybeUndoName matches db-migrate's "-down", and so "0007_scale_down" too.
@@ -84,13 +86,19 @@ func ReadFile(path string) (File, error) {
 		return File{}, err
 	}
 	file := File{Path: path, Name: nameOf(path)}
-	if file.SQL, err = Up(string(text)); err != nil {
+	if file.SQL, err = upHalf(string(text), isTools(path)); err != nil {
 		return file, fmt.Errorf("%s: %w", path, err)
 	}
 	if flywayName.MatchString(file.Name) && strings.Contains(file.SQL, "${") {
 		return file, fmt.Errorf("%s has a placeholder, ${...}, which only Flyway can fill in; write its value", path)
 	}
 	return file, nil
+}
+
+// isTools says whether a file is laid out for a tool that keeps the way back in another file, or nowhere.
+func isTools(path string) bool {
+	_, err := drizzleJournal(filepath.Dir(path))
+	return err == nil || upName.MatchString(stem(path)) || flywayName.MatchString(stem(path))
 }
 
 // nameOf must never change for a file that an earlier release could add, or that would be added twice.

@@ -1,6 +1,7 @@
 package migrationfile
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -91,5 +92,21 @@ func TestReadRefusesWhatIsUnclear(t *testing.T) {
 				t.Errorf("%s gave %q", files, got)
 			}
 		})
+	}
+}
+
+func TestBareWordsMarkNoHalfInAToolsFile(t *testing.T) {
+	const votes = "--up\rA;\r--down\rB;"
+	for _, path := range []string{"1_a.up.sql", "1_a/migration.sql", "V1__a.sql", "0000_a.sql"} {
+		lay(t, journal)
+		if path != "0000_a.sql" {
+			lay(t, "")
+		}
+		if err := errors.Join(os.MkdirAll("1_a", 0o700), os.WriteFile(path, []byte(votes), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if got := read(path); !strings.Contains(got, "may be there to undo") {
+			t.Errorf("%s gave %q", path, got)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"strings"
 	"unicode"
@@ -14,58 +15,16 @@ import (
 	"paddock/internal/base/sqltext"
 )
 
-// A marker is what a comment says about the SQL after it.
-type marker int
-
-const (
-	prose       marker = iota
-	up                 // a tool's own mark
-	down               // likewise
-	wordUp             // the bare word, on a line of its own
-	wordDown           // likewise
-	wordUndo           // a word that people put above the way back, and that no tool reads
-	unsupported        // it changes how the tool runs the file
-)
-
-var toolMarkers = []struct {
-	text *regexp.Regexp
-	is   marker
-}{
-	// goose, sql-migrate, dbmate, Play and Atlas; then MyBatis and tern too.
-	{regexp.MustCompile(`^(\+\s*(goose|migrate)\s+up\b|migrate:\s*up(\s+transaction:\S+)?$|!ups$|migration\.sql --$)`), up},
-	{regexp.MustCompile(`^(\+\s*(goose|migrate)\s+down\b|migrate:\s*down\b|!downs$|down\.sql --$|//\s*@undo$|create above / drop below)`), down},
-	{regexp.MustCompile(`^(\+\s*goose\s+envsub\s+on|atlas:(checkpoint|delimiter|import)|checks(/\S+)?\.sql --$|preconditions\b.*:|changeset\s.*\b(dbms|context|contextfilter|labels|ignore|runalways|runonchange):)`), unsupported},
-}
-
-func markerOf(comment string, ownLine bool) marker {
-	text := strings.ToLower(strings.Join(strings.Fields(strings.TrimLeft(comment, "-")), " "))
-	for _, m := range toolMarkers {
-		if m.text.MatchString(text) {
-			return m.is
-		}
-	}
-	if !ownLine {
-		return prose
-	}
-	word := strings.TrimFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
-	switch strings.TrimPrefix(strings.TrimSuffix(word, " migration"), "migrate ") {
-	case "up":
-		return wordUp
-	case "down":
-		return wordDown
-	case "undo", "rollback", "revert":
-		return wordUndo
-	}
-	return prose
-}
-
 // Up returns the part of a file that applies its change, with LF line ends and no BOM. It changes
 // nothing else, so Up of the result is the result.
-func Up(file string) (string, error) {
+func Up(file string) (string, error) { return upHalf(file, false) }
+
+// upHalf is Up. If the file is known to be a tool's, no bare word is a mark.
+func upHalf(file string, isTools bool) (string, error) {
 	if !utf8.ValidString(file) || strings.ContainsRune(file, 0) {
 		return "", errors.New("it isn't UTF-8 text, or has a NUL byte; save it as UTF-8")
 	}
-	r := upReader{line: 1, ownLine: true}
+	r := upReader{line: 1, ownLine: true, noWords: isTools}
 	for rest := withLF([]byte(strings.TrimLeft(file, "\uFEFF"))); len(rest) > 0; {
 		n, blank := sqltext.Piece(rest)
 		if err := r.take(string(rest[:n]), blank); err != nil {
@@ -86,6 +45,9 @@ type upReader struct {
 	line    int
 	ownLine bool   // only space precedes the next piece on its line
 	section marker // prose until the first mark, and then up or down
+	tool    string // whose marks the file has
+	noWords bool   // a bare "-- Up" is no mark here
+	byWord  bool   // a bare "-- Down" began the down section
 	hasUp   bool
 	hasSQL  bool   // among what is kept
 	doubt   string // a comment after which SQL may be meant either way
@@ -113,20 +75,43 @@ func (r *upReader) take(piece string, blank bool) (err error) {
 }
 
 func (r *upReader) comment(text string) error {
-	m := markerOf(text, r.ownLine)
+	m, tool := markerOf(text, r.ownLine)
 	switch {
-	case m == up && r.section == prose && r.hasSQL:
-		return fmt.Errorf("there is SQL before %q; move it below that line, or remove it", text)
-	case m == up, m == wordUp && (r.section == down || !r.hasSQL):
-		r.section, r.hasUp = up, true
-	case m == down, m == wordDown && r.section != prose:
-		r.section = down
+	case m == up, m == down, m == soleDown:
+		return r.toolMark(text, m, tool)
+	case m == garbled:
+		return fmt.Errorf("%q is nearly a mark of an up or a down half; write the mark alone, or reword the comment", text)
+	case r.byWord && (m == wordUp || m == wordDown):
+		return fmt.Errorf("%q follows a bare Down, so it is unclear which comments mark the halves; reword those that don't", text)
 	case r.section == down:
+	case m == wordUp && !r.noWords && !r.hasUp && !r.hasSQL:
+		r.section, r.hasUp = up, true
+	case m == wordUp, m == toolsOwn:
+		r.noWords = true
+	case m == wordDown && !r.noWords && r.hasUp:
+		r.section, r.byWord = down, true
 	case m == wordDown, m == wordUndo:
 		r.doubt = text
 	case m == unsupported:
 		return fmt.Errorf("the directive %q isn't supported; write the migration as plain SQL", text)
 	}
+	return nil
+}
+
+func (r *upReader) toolMark(text string, m marker, tool string) error {
+	switch {
+	case r.byWord || r.tool != "" && r.tool != tool:
+		return fmt.Errorf("%q is a mark of %s, and the file has marks of another kind; keep one kind", text, tool)
+	case m == up && r.tool == "" && r.hasSQL:
+		return fmt.Errorf("there is SQL before %q; move it below that line, or remove it", text)
+	case m == down && r.tool == "" && r.hasSQL:
+		return fmt.Errorf("%q has no matching up mark; add one, or reword the comment", text)
+	case m == up:
+		r.section, r.hasUp = up, true
+	default:
+		r.section = down
+	}
+	r.tool, r.noWords = tool, true
 	return nil
 }
 
@@ -142,29 +127,48 @@ func unclosed(piece string) bool {
 	return false
 }
 
-// withLF turns CRLF and CR line ends into LF, since SQLite ends a comment only there. A kind of line
-// end that the file has only inside quotes is data, and stays.
+// withLF turns CRLF and CR line ends into LF, since SQLite ends a comment only there. Inside quotes
+// it does so only for the kind that ends every other line: any other is data, and stays.
 func withLF(sql []byte) []byte {
 	if bytes.IndexByte(sql, '\r') < 0 {
 		return sql
 	}
-	var crlf, cr bool
-	for rest := sql; len(rest) > 0; {
-		n, blank := sqltext.Piece(rest)
-		if bytes.HasPrefix(rest, []byte("\r\n")) {
-			n = 2
-		}
+	ends := map[string]bool{}
+	for piece, blank := range pieces(sql) {
 		if blank {
-			pairs := bytes.Count(rest[:n], []byte("\r\n"))
-			crlf, cr = crlf || pairs > 0, cr || bytes.Count(rest[:n], []byte("\r")) > pairs
+			for _, end := range lineEnd.FindAll(piece, -1) {
+				ends[string(end)] = true
+			}
 		}
-		rest = rest[n:]
 	}
-	if crlf {
-		sql = bytes.ReplaceAll(sql, []byte("\r\n"), []byte("\n"))
+	out := make([]byte, 0, len(sql))
+	for piece, blank := range pieces(sql) {
+		out = append(out, lineEnd.ReplaceAllFunc(piece, func(end []byte) []byte {
+			if blank || len(ends) == 1 && ends[string(end)] {
+				return []byte("\n")
+			}
+			return end
+		})...)
 	}
-	if cr {
-		sql = bytes.ReplaceAll(sql, []byte("\r"), []byte("\n"))
+	return out
+}
+
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
+
+// pieces cuts SQL as [sqltext.Piece] does, except that CRLF is one piece, and CR ends a comment too.
+func pieces(sql []byte) iter.Seq2[[]byte, bool] {
+	return func(yield func([]byte, bool) bool) {
+		for rest := sql; len(rest) > 0; {
+			n, blank := sqltext.Piece(rest)
+			if bytes.HasPrefix(rest, []byte("\r\n")) {
+				n = 2
+			} else if cr := bytes.IndexByte(rest[:n], '\r'); cr > 0 && bytes.HasPrefix(rest, []byte("--")) {
+				n = cr
+			}
+			if !yield(rest[:n], blank) {
+				return
+			}
+			rest = rest[n:]
+		}
 	}
-	return sql
 }

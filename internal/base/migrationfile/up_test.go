@@ -38,6 +38,7 @@ var halves = map[string]string{
 	"MyBatis":     "-- // add cents\nA; B;\n-- //@UNDO\nZ;\n",
 	"Play":        "-- !Ups\nA; B;\n-- !Downs\nZ;\n",
 	"Liquibase":   "--liquibase formatted sql\n--changeset ann:1\nA; B;\n--rollback Z;\n",
+	"votes":       "-- +goose Up\n-- up\nA; B;\n-- +goose Down\n-- up\nZ;\n-- down\nZ;\n",
 	"a note":      "A; -- down\nB;\n-- Rollback:\n-- Z;\n",
 	"prose":       "-- migrate: up to date with the app\nA;\n-- round down\nB;",
 }
@@ -61,7 +62,10 @@ func TestUpLeavesDataAlone(t *testing.T) {
 		"A '\r', '\r\n';":                 "A '\r', '\r\n';",
 		"A '\r';\r\nB 'x\r\ny';":          "A '\r';\nB 'x\ny';",
 		"A '\n-- +goose Down\n'; B;":      "A '\n-- +goose Down\n'; B;",
-		"-- one\rA;\n-- two\r\nB 'x\ry';": "-- one\nA;\n-- two\nB 'x\ny';",
+		"-- one\rA;\n-- two\r\nB 'x\ry';": "-- one\nA;\n-- two\nB 'x\ry';",
+		"-- it's\r\nA;\nB 'x\r\ny';\n":    "-- it's\nA;\nB 'x\r\ny';\n",
+		"-- it's\rA;\nB 'x\r\ny';\n":      "-- it's\nA;\nB 'x\r\ny';\n",
+		"A;\rB 'x\ry', '\r\n';":           "A;\nB 'x\ny', '\r\n';",
 	} {
 		if got, err := Up(file); got != want || err != nil {
 			t.Errorf("%q gave %q, %v", file, got, err)
@@ -71,19 +75,30 @@ func TestUpLeavesDataAlone(t *testing.T) {
 
 func TestUpRefusesWhatIsUnclear(t *testing.T) {
 	for file, want := range map[string]string{
-		"A;\n-- Down\nZ;":                       `line 3: the SQL after "-- Down"`,
-		"-- Up\nA;\n-- ROLLBACK:\nZ;":           "line 4: the SQL after",
-		"A;\n-- +goose Up\nB;":                  "line 2: there is SQL before",
-		"ADD due\u00a0INTEGER;":                 "non-breaking",
-		"-- +goose Down\nZ;":                    "only the half that undoes",
-		"A;\n/* why\nB;":                        "line 2: / opens a comment",
-		"A 'it;\n-- migrate:down\nZ;":           "line 1: ' opens",
-		"-- +goose Up\n-- +goose ENVSUB ON\nA;": "isn't supported",
-		"-- atlas:checkpoint\nA;":               "isn't supported",
-		"-- atlas:txtar\n-- checks.sql --\nA;":  "isn't supported",
-		"--changeset ann:1 context:test\nA;":    "isn't supported",
-		"\xff\xfeA\x00;\x00":                    "UTF-8",
-		"INSERT INTO t VALUES ('caf\xe9');":     "UTF-8",
+		"A;\n-- Down\nZ;":                                      `line 3: the SQL after "-- Down"`,
+		"-- Up\nA;\n-- ROLLBACK:\nZ;":                          "line 4: the SQL after",
+		"-- +goose Up\n-- up\nA;\n-- down\nB;\n-- +goose Down": `the SQL after "-- down"`,
+		"-- Up\nA;\n-- down 10%\nB;":                           "the SQL after",
+		"-- Up\nA;\n-- up\nA;\n-- down\nB;":                    "the SQL after",
+		"-- up\nA;--> statement-breakpoint\n-- down\nB;":       "the SQL after",
+		"-- migrate:up\nA;\n-- migrate: down to cents\nB;":     "the SQL after",
+		"-- Up\nA;\n-- Down\n-- up\nZ;":                        "follows a bare Down",
+		"-- Up\nA;\n-- down\nB;\n-- Down\nZ;":                  "follows a bare Down",
+		"-- up\nA;\n-- down\nB;\n-- //@UNDO\nZ;":               "another kind",
+		"-- +goose Up\nA;\n-- migrate:down\nB;":                "another kind",
+		"A;\n-- migrate:down\nB;":                              "no matching up mark",
+		"-- +goose Up\nA;\n-- +goose Down is below\nB;":        "nearly a mark",
+		"A;\n-- +goose Up\nB;":                                 "line 2: there is SQL before",
+		"ADD due\u00a0INTEGER;":                                "non-breaking",
+		"-- +goose Down\nZ;":                                   "only the half that undoes",
+		"A;\n/* why\nB;":                                       "line 2: / opens a comment",
+		"A 'it;\n-- migrate:down\nZ;":                          "line 1: ' opens",
+		"-- +goose Up\n-- +goose ENVSUB ON\nA;":                "isn't supported",
+		"-- atlas:checkpoint\nA;":                              "isn't supported",
+		"-- atlas:txtar\n-- checks.sql --\nA;":                 "isn't supported",
+		"--changeset ann:1 context:test\nA;":                   "isn't supported",
+		"\xff\xfeA\x00;\x00":                                   "UTF-8",
+		"INSERT INTO t VALUES ('caf\xe9');":                    "UTF-8",
 	} {
 		if got, err := Up(file); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %q, %v; want %q", file, got, err, want)
@@ -103,7 +118,8 @@ func FuzzUp(f *testing.F) {
 		}
 		for rest := []byte(sql); len(rest) > 0; {
 			n, _ := sqltext.Piece(rest)
-			if piece := string(rest[:n]); strings.HasPrefix(piece, "--") && (strings.Contains(piece, "\r") || markerOf(piece, false) == down) {
+			piece := string(rest[:n])
+			if m, _ := markerOf(piece, false); strings.HasPrefix(piece, "--") && (strings.Contains(piece, "\r") || m == down || m == soleDown) {
 				t.Fatalf("%q kept the comment %q", file, piece)
 			}
 			rest = rest[n:]

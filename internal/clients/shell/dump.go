@@ -14,15 +14,32 @@ import (
 // A dump lists tables and rows in any order, and counts on sqlite3's foreign keys being off. sqlite3's own
 // dumps say so. Those of D1 and of Python's iterdump don't, and are known by how they open.
 var (
-	dumpOpening   = regexp.MustCompile(`^(PRAGMA defer_foreign_keys=TRUE|BEGIN TRANSACTION);$`)
+	dumpOpening   = regexp.MustCompile(`^(` + d1Opening + `|BEGIN TRANSACTION;)$`)
 	dumpStatement = regexp.MustCompile(`^(?i:CREATE\s|INSERT INTO\s|ANALYZE\b|COMMIT;|PRAGMA writable_schema\b|DELETE FROM "?sqlite_)`)
 )
+
+const d1Opening = "PRAGMA defer_foreign_keys=TRUE;"
 
 var errNoLongerADump = errors.New("the script began as a dump does, so foreign keys are off in this transaction, which was rolled back: " +
 	"make `PRAGMA foreign_keys=ON;` or `=OFF;` its first line")
 
-// beginDump turns foreign keys off if the script is such a dump, and the tenant has no tables. It returns the
-// statements that it took in order to tell.
+var errCutDump = errors.New("the dump ends before this statement's semicolon, so none of it was loaded: was it cut short?")
+
+// A dump is what the shell has done in order to load one.
+type dump struct {
+	keysOff bool
+	wrapped bool // in a transaction, since D1's have none
+}
+
+func (d dump) loading() bool { return d.keysOff || d.wrapped }
+
+// endsAt says whether a dump is being loaded, and next is no part of it.
+func (d dump) endsAt(next statement) bool {
+	return d.loading() && (d.wrapped && next.unended || !dumpStatement.MatchString(next.text) && !dumpOpening.MatchString(next.text))
+}
+
+// beginDump prepares for the script, if it is such a dump. Foreign keys go off only if the tenant has no
+// tables. It returns the statements that it took in order to tell.
 func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (taken []statement, err error) {
 	for size := 0; len(taken) < maxStatements && size < maxBytes; {
 		var next statement
@@ -39,27 +56,38 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 			pattern = dumpOpening
 		}
 		taken, size = append(taken, next), size+len(next.text)
-		if !pattern.MatchString(next.text) {
+		matches := pattern.MatchString(next.text)
+		if next.unended { // a cut can leave any text, but a script on one line was typed
+			matches = next.line > 1 && taken[0].text == d1Opening
+		}
+		if !matches {
 			return taken, nil
 		}
 	}
 	if len(taken) == 0 {
 		return nil, nil
 	}
-	err = s.session.QueryRow(ctx, "SELECT count(*) = 0 FROM sqlite_schema").Scan(&s.inDump)
-	if s.inDump {
+	err = s.session.QueryRow(ctx, "SELECT count(*) = 0 FROM sqlite_schema").Scan(&s.dump.keysOff)
+	if s.dump.keysOff {
 		_, err = s.session.Exec(ctx, "PRAGMA foreign_keys=OFF")
+	}
+	if err == nil && taken[0].text == d1Opening {
+		s.dump.wrapped = true
+		_, err = s.session.Exec(ctx, "BEGIN IMMEDIATE")
 	}
 	return taken, err
 }
 
-func leavesDump(next statement) bool {
-	return !dumpStatement.MatchString(next.text) && !dumpOpening.MatchString(next.text)
-}
-
-// endDump turns foreign keys on again, and says if the dump had rows that break them.
+// endDump commits the dump if it doesn't do so itself, turns foreign keys on again, and says if it had rows
+// that break them.
 func (s *Shell) endDump(ctx context.Context) error {
-	s.inDump = false
+	was := s.dump
+	s.dump = dump{}
+	if was.wrapped {
+		if _, err := s.session.Exec(ctx, "COMMIT"); err != nil || !was.keysOff {
+			return err
+		}
+	}
 	if open, err := s.session.InTransaction(ctx); err != nil {
 		return err
 	} else if open {

@@ -1,7 +1,6 @@
 package shell
 
 import (
-	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -77,12 +76,21 @@ func printList(w io.Writer, r client.Result) error {
 	return nil
 }
 
+// printCSV doesn't use encoding/csv, which can't quote the empty text to tell it from NULL.
 func printCSV(w io.Writer, r client.Result) error {
-	records := [][]string{r.Columns}
-	for _, row := range r.Rows {
-		records = append(records, cells(row.Values, text))
+	_, err := fmt.Fprintln(w, strings.Join(cells(r.Columns, func(name string) string { return csvField(name) }), ","))
+	for i := 0; err == nil && i < len(r.Rows); i++ {
+		_, err = fmt.Fprintln(w, strings.Join(cells(r.Rows[i].Values, csvField), ","))
 	}
-	return csv.NewWriter(w).WriteAll(records)
+	return err
+}
+
+func csvField(v any) string {
+	field := text(v)
+	if v == "" || strings.ContainsAny(field, ",\"\r\n") || field != strings.TrimSpace(field) {
+		return `"` + strings.ReplaceAll(field, `"`, `""`) + `"`
+	}
+	return field
 }
 
 func printJSON(w io.Writer, r client.Result) error {

@@ -3,7 +3,6 @@ package shell
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,6 +17,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/sqltext"
 )
 
 // One request carries at most this many statements, and about this many bytes of them.
@@ -45,7 +45,7 @@ type Shell struct {
 	out     *bufio.Writer
 	notes   io.Writer // for what isn't a result
 	mode    string
-	inDump  bool // the shell has turned foreign keys off, to load one
+	dump    dump // what the shell has done in order to load one
 }
 
 // New returns a shell that prints in the named mode: table, list, csv or json.
@@ -87,10 +87,10 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 		return err
 	}
 	open, err := s.session.InTransaction(ctx)
-	if open {
+	if open && !s.dump.wrapped {
 		return errors.New("the input ended inside a transaction, which was rolled back: is its COMMIT missing?")
 	}
-	if err == nil && s.inDump {
+	if err == nil && s.dump.loading() {
 		return s.endDump(ctx)
 	}
 	return err
@@ -99,12 +99,13 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 func split(ctx context.Context, script io.Reader, statements chan<- statement) error {
 	lines := bufio.NewScanner(transform.NewReader(script, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(nil, maxLine)
-	lines.Split(linesOfFirstEnding())
+	lines.Split(scanLinesWithEnds)
 	var s splitter
+	var ends lineEnds
 	emit := func(all ...statement) {
 		for _, one := range all {
 			select {
-			case statements <- one:
+			case statements <- ends.apply(one):
 			case <-ctx.Done():
 			}
 		}
@@ -113,7 +114,11 @@ func split(ctx context.Context, script io.Reader, statements chan<- statement) e
 		if line := lines.Bytes(); !utf8.Valid(line) || slices.Contains(line, 0) {
 			return fmt.Errorf("line %d is not UTF-8 text: convert the file with iconv, or for a database file use `paddock tenant import`", s.lines+1)
 		}
-		emit(s.feed(lines.Text())...)
+		complete := s.feed(strings.TrimSuffix(lines.Text(), "\n"))
+		if err := ends.note(lines.Text(), s.quoting()); err != nil {
+			return fmt.Errorf("line %d: %w", s.lines, err)
+		}
+		emit(complete...)
 	}
 	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
 		return fmt.Errorf("line %d is too long for a request: load the dump with sqlite3, and use `paddock tenant import`", s.lines+1)
@@ -121,25 +126,19 @@ func split(ctx context.Context, script io.Reader, statements chan<- statement) e
 		return fmt.Errorf("read line %d: %w", s.lines+1, err)
 	}
 	if last := s.take(); last.text != "" {
+		last.unended = true
 		emit(last)
 	}
 	return nil
 }
 
-// linesOfFirstEnding drops a CR before each LF only if the first line has one. Otherwise a CR is part of
-// some text that spans lines.
-func linesOfFirstEnding() bufio.SplitFunc {
-	var ending []byte
-	return func(data []byte, atEOF bool) (int, []byte, error) {
-		n, line, err := bufio.ScanLines(data, atEOF)
-		if ending == nil && n > 0 {
-			ending = slices.Clone(data[len(line):n])
-		}
-		if n > 0 && string(ending) == "\n" {
-			line = bytes.TrimSuffix(data[:n], ending)
-		}
-		return n, line, err
+// scanLinesWithEnds is [bufio.ScanLines], but keeps each line's end.
+func scanLinesWithEnds(data []byte, atEOF bool) (int, []byte, error) {
+	n, line, err := bufio.ScanLines(data, atEOF)
+	if n > 0 {
+		line = data[:n]
 	}
+	return n, line, err
 }
 
 // gather waits for one statement, and adds those that are already waiting behind it.
@@ -175,7 +174,10 @@ func (s *Shell) runAll(ctx context.Context, statements []statement) error {
 
 // runSome runs one command, or the SQL up to the next one, and returns how many succeeded.
 func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, err error) {
-	if s.inDump && leavesDump(statements[0]) {
+	if s.dump.endsAt(statements[0]) {
+		if s.dump.wrapped && statements[0].unended {
+			return 0, errCutDump
+		}
 		return 0, s.endDump(ctx)
 	}
 	if statements[0].isCommand() {
@@ -186,10 +188,13 @@ func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, 
 	}
 	var batch []client.Statement
 	for _, next := range statements {
-		if next.isCommand() || s.inDump && leavesDump(next) || len(batch) > 0 && len(next.text) > maxBytes {
+		alone := !isLight(next.text)
+		if next.isCommand() || s.dump.endsAt(next) || len(batch) > 0 && alone {
 			break
 		}
-		batch = append(batch, withBlobArguments(next.text))
+		if batch = append(batch, withBlobArguments(next.text)); alone {
+			break
+		}
 	}
 	results, err := s.session.Run(ctx, batch...)
 	for i, result := range results {
@@ -200,6 +205,23 @@ func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, 
 		}
 	}
 	return len(results), err
+}
+
+// isLight says whether a statement only inserts the values that it spells out. Only those share a
+// request, and so the tenant's limits on time and results.
+func isLight(text string) bool {
+	sql := []byte(text)
+	if len(sql) > maxBytes || sqltext.Classify(sql) != sqltext.Insert {
+		return false
+	}
+	for len(sql) > 0 {
+		n, _ := sqltext.Piece(sql)
+		if sqltext.Starts(sql[:n], "select") || sqltext.Starts(sql[:n], "returning") {
+			return false
+		}
+		sql = sql[n:]
+	}
+	return true
 }
 
 func (s *Shell) command(ctx context.Context, words []string) error {

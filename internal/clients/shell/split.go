@@ -4,8 +4,9 @@ import "strings"
 
 // A statement is SQL or a dot command, with the line that it starts on.
 type statement struct {
-	text string
-	line int
+	text    string
+	line    int
+	unended bool // the input ended before its semicolon
 }
 
 func (s statement) isCommand() bool { return strings.HasPrefix(s.text, ".") }
@@ -56,7 +57,7 @@ type splitter struct {
 func (s *splitter) feed(line string) (complete []statement) {
 	s.lines++
 	if !s.unfinished() && strings.HasPrefix(line, ".") {
-		return []statement{{line, s.lines}}
+		return []statement{{text: strings.TrimSuffix(line, "\r"), line: s.lines}}
 	}
 	for rest := line + "\n"; rest != ""; {
 		n, isToken := s.scan(rest)
@@ -114,9 +115,11 @@ func inWord(c byte) bool {
 
 func (s *splitter) unfinished() bool { return s.place != between || s.closer != "" }
 
+func (s *splitter) quoting() bool { return s.closer != "" && s.closer != "*/" }
+
 // take returns the statement so far, which may be empty, and starts another.
 func (s *splitter) take() statement {
-	taken := statement{s.text.String(), s.start}
+	taken := statement{text: s.text.String(), line: s.start}
 	s.text.Reset()
 	s.place, s.closer = between, ""
 	return taken

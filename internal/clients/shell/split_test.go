@@ -1,12 +1,15 @@
 package shell
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"unicode/utf16"
 
 	"pgregory.net/rapid"
+
+	"paddock/client"
 )
 
 func splitAll(t *testing.T, script string) (all []statement, err error) {
@@ -40,10 +43,10 @@ func TestScriptsSplitAsSQLiteWould(t *testing.T) {
 		},
 	})
 	rapid.Check(t, func(r *rapid.T) {
-		script, want := ".tables\n", []statement{{".tables", 1}}
+		script, want := ".tables\n", []statement{{text: ".tables", line: 1}}
 		for _, text := range rapid.SliceOf(statements).Draw(r, "statements") {
 			script += gaps.Draw(r, "gap")
-			want = append(want, statement{text, 1 + strings.Count(script, "\n")})
+			want = append(want, statement{text: text, line: 1 + strings.Count(script, "\n")})
 			script += text
 		}
 		if got, err := splitAll(t, encodings.Draw(r, "encoding")(script)); err != nil || !slices.Equal(got, want) {
@@ -81,4 +84,22 @@ func FuzzSplit(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestQuotedLineEndsAreDataInAScriptWithMixedOnes(t *testing.T) {
+	const insert = "INSERT 'a\r\nb';"
+	if got, err := splitAll(t, "-- note\r\nCREATE;\n"+insert+"\n"); err != nil || got[1].text != insert {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if got, err := splitAll(t, insert+"\r\nCOMMIT;\n"); !errors.Is(err, errMixedLineEnds) || len(got) != 1 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestCSVTellsNullFromEmptyText(t *testing.T) {
+	var out strings.Builder
+	err := printCSV(&out, client.Result{Columns: []string{"a,b"}, Rows: []client.Row{{Values: []any{nil, "", `"`, []byte{1}, int64(2)}}}})
+	if want := `"a,b"` + "\n" + `,"","""",x'01',2` + "\n"; err != nil || out.String() != want {
+		t.Errorf("got %q, %v", &out, err)
+	}
 }

@@ -1,6 +1,7 @@
 package devtest
 
 import (
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -13,12 +14,18 @@ type Terminal struct {
 	*testing.T
 	Dir   string
 	Env   []string // on top of the test's
-	input string
+	input func() io.Reader
 }
 
 // With returns a terminal whose commands read input.
 func (t Terminal) With(input string) Terminal {
-	t.input = input
+	t.input = func() io.Reader { return strings.NewReader(input) }
+	return t
+}
+
+// Redirected returns a terminal whose commands have the file itself as their standard input.
+func (t Terminal) Redirected(file *os.File) Terminal {
+	t.input = func() io.Reader { return file }
 	return t
 }
 
@@ -26,7 +33,10 @@ func (t Terminal) With(input string) Terminal {
 func (t Terminal) execute(succeeds bool, pattern string, args ...string) string {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), Binary(t), args...)
-	cmd.Dir, cmd.Env, cmd.Stdin = t.Dir, append(os.Environ(), t.Env...), strings.NewReader(t.input)
+	cmd.Dir, cmd.Env = t.Dir, append(os.Environ(), t.Env...)
+	if t.input != nil {
+		cmd.Stdin = t.input()
+	}
 	var complaints strings.Builder
 	cmd.Stderr = &complaints
 	out, err := cmd.Output()

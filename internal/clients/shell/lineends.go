@@ -1,0 +1,41 @@
+package shell
+
+import (
+	"errors"
+	"strings"
+)
+
+// lineEnds decides what CRLF means in quoted text. While every line outside quotes ends in it, it is
+// the file's line end, and stands for LF. Otherwise it is data.
+type lineEnds struct {
+	crlf, lf  bool // seen outside quotes
+	quoted    bool // CRLF was seen inside quotes
+	converted bool
+}
+
+var errMixedLineEnds = errors.New("it ends in LF, but the lines before it end in CRLF, which was stored as LF in quoted text: " +
+	"give the script one kind of line end")
+
+// note takes each line with its end, before the statements that it completes go to apply.
+func (e *lineEnds) note(line string, quoting bool) error {
+	switch crlf := strings.HasSuffix(line, "\r\n"); {
+	case quoting:
+		e.quoted = e.quoted || crlf
+	case crlf:
+		e.crlf = true
+	case strings.HasSuffix(line, "\n"):
+		e.lf = true
+	}
+	if e.lf && e.converted {
+		return errMixedLineEnds
+	}
+	return nil
+}
+
+func (e *lineEnds) apply(s statement) statement {
+	if e.crlf && !e.lf && strings.Contains(s.text, "\r\n") {
+		s.text = strings.ReplaceAll(s.text, "\r\n", "\n")
+		e.converted = e.quoted
+	}
+	return s
+}
