@@ -57,17 +57,17 @@ func TestMovingIn(t *testing.T) {
 		cli.Prints("Wrote", "tenant export live live.db")
 		path := filepath.Join(cli.Dir, "live.db")
 		content, err := os.ReadFile(path)
-		must(s.t, err)
+		s.must(err)
 		cli.With(string(content)).Prints("Created", "tenant import piped -")
 		content[18], content[19] = 2, 2 // WAL mode
 		cli.With(string(content)).Fails("WAL mode", "tenant import lossy -")
 
-		must(s.t, errors.Join(os.WriteFile(path, content, 0o600), os.WriteFile(path+"-wal", []byte("commits"), 0o600)))
+		s.must(errors.Join(os.WriteFile(path, content, 0o600), os.WriteFile(path+"-wal", []byte("commits"), 0o600)))
 		file, err := os.Open(path)
-		must(s.t, err)
+		s.must(err)
 		defer file.Close()
 		cli.Redirected(file).Fails("live.db-wal", "tenant import lossy -")
-		must(s.t, os.Remove(path+"-wal"))
+		s.must(os.Remove(path + "-wal"))
 		cli.Redirected(file).Prints("Created", "tenant import whole -")
 	})
 	s.run("an export can be of the past", func(s site) {

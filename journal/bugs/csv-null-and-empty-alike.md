@@ -1,0 +1,11 @@
+# The shell's CSV printed NULL and the empty text alike
+
+Status: fixed
+
+**Found** by an independent tester (a model), beside `sqlite3 -csv`.
+
+**Cause** `encoding/csv` never quotes an empty field.
+
+**Fix** The shell quotes fields itself.
+
+**Test** `TestCSVTellsNullFromEmptyText`.

@@ -1,0 +1,11 @@
+# A comment's line end changed quoted text
+
+Status: fixed
+
+**Found** by an independent tester (a model), in a script and in a migration. With one CRLF after a comment, a quoted CRLF was stored as LF.
+
+**Cause** One line end decided for the whole file.
+
+**Fix** Quoted line ends become LF only if every line outside quotes ends in that way. The shell reads a stream, so it goes by the lines so far, and stops with an error if a later line shows that it converted wrongly.
+
+**Test** `TestUpLeavesDataAlone` and `TestQuotedLineEndsAreDataInAScriptWithMixedOnes`.
