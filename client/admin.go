@@ -12,14 +12,17 @@ import (
 )
 
 // Call makes any administration call, with in as its JSON body unless nil, and decodes the answer
-// into out unless nil. If its outcome is unknown, only a GET is sent again.
+// into out unless nil. If its outcome is unknown, only a GET is sent again: the first send of any other
+// call could arrive after a later call, and undo that.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
 	return c.call(ctx, &delivery.Request{Method: method, Path: path, Repeatable: method == http.MethodGet}, in, out)
 }
 
-// repeat is Call for a request that does no harm when applied twice.
-func (c *Client) repeat(ctx context.Context, method, path string, in, out any) error {
-	return c.call(ctx, &delivery.Request{Method: method, Path: path, Repeatable: true}, in, out)
+// mint asks for a token that is only signed. That changes nothing, so the call can be sent again.
+func (c *Client) mint(ctx context.Context, path string, in any) (string, error) {
+	var answer api.Token
+	err := c.call(ctx, &delivery.Request{Method: http.MethodPost, Path: path, Repeatable: true}, in, &answer)
+	return answer.Token, err
 }
 
 func (c *Client) call(ctx context.Context, r *delivery.Request, in, out any) (err error) {
@@ -30,8 +33,11 @@ func (c *Client) call(ctx context.Context, r *delivery.Request, in, out any) (er
 		}
 	}
 	reply, err := c.sender.Send(ctx, r)
-	if err != nil || out == nil {
+	if err != nil || out == nil && (len(reply.Body) == 0 || r.Method == http.MethodGet) {
 		return err
+	}
+	if out == nil {
+		out = new(json.RawMessage) // a gateway's page is no success
 	}
 	if err = json.Unmarshal(reply.Body, out); err != nil && r.Method != http.MethodGet {
 		return fmt.Errorf("%w: %w", errMalformed, err)
@@ -56,17 +62,17 @@ func (c *Client) Nodes(ctx context.Context) ([]api.Node, error) {
 
 // DrainNode returns once the worker neither writes nor stands by for any tenant.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	return c.repeat(ctx, http.MethodPost, nodePath(name)+"/drain", nil, nil)
+	return c.Call(ctx, http.MethodPost, nodePath(name)+"/drain", nil, nil)
 }
 
 // UndrainNode lets a drained worker take tenants again.
 func (c *Client) UndrainNode(ctx context.Context, name string) error {
-	return c.repeat(ctx, http.MethodDelete, nodePath(name)+"/drain", nil, nil)
+	return c.Call(ctx, http.MethodDelete, nodePath(name)+"/drain", nil, nil)
 }
 
 // RemoveNode declares a node gone for good. Its name can never rejoin.
 func (c *Client) RemoveNode(ctx context.Context, name string, options api.RemoveNode) error {
-	return c.repeat(ctx, http.MethodPost, nodePath(name)+"/remove", options, nil)
+	return c.Call(ctx, http.MethodPost, nodePath(name)+"/remove", options, nil)
 }
 
 // Keys lists the keys that sign tenants' tokens.
@@ -100,9 +106,7 @@ func (c *Client) RotateAdminToken(ctx context.Context) (string, error) {
 
 // CreateMonitoringToken returns a token that can only read metrics and status.
 func (c *Client) CreateMonitoringToken(ctx context.Context) (string, error) {
-	var answer api.Token
-	err := c.repeat(ctx, http.MethodPost, "/v1/tokens/monitoring", nil, &answer)
-	return answer.Token, err
+	return c.mint(ctx, "/v1/tokens/monitoring", nil)
 }
 
 // Metrics returns the metrics of the worker at workerURL, as Prometheus text.
@@ -120,7 +124,7 @@ func (c *Client) Settings(ctx context.Context) (settings api.Settings, err error
 
 // SetSettings replaces the cluster's settings.
 func (c *Client) SetSettings(ctx context.Context, settings api.Settings) error {
-	return c.repeat(ctx, http.MethodPut, "/v1/settings", settings, nil)
+	return c.Call(ctx, http.MethodPut, "/v1/settings", settings, nil)
 }
 
 // AddStoreGroup adds three running stores as a group. Tenants then move to it in the background.

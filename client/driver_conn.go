@@ -32,7 +32,9 @@ func (c *driverConn) runner() runner {
 	return c.session.runner
 }
 
-func (c *driverConn) IsValid() bool { return c.session.ended == nil }
+// IsValid is asked when the connection returns to its pool. One that is in a transaction is closed, which
+// rolls that back: the statements of its next users would join it, and never commit.
+func (c *driverConn) IsValid() bool { return c.session.autocommits() }
 
 func (c *driverConn) Ping(ctx context.Context) error {
 	_, err := c.runner().Exec(ctx, "SELECT 1")

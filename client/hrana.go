@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -135,7 +136,18 @@ func appendArg(b []byte, arg any) ([]byte, error) {
 
 // sqlError drops the code from the message, where it is repeated for clients that show nothing else.
 func sqlError(e *hrana.Error) error {
-	return &Error{Code: api.Code(e.Code), Message: strings.TrimPrefix(e.Message, e.Code+": ")}
+	err := &Error{Code: api.Code(e.Code), Message: strings.TrimPrefix(e.Message, e.Code+": ")}
+	if inDoubt(e) {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+func inDoubt(e *hrana.Error) bool { return e != nil && api.Code(e.Code) == api.OutcomeUnknown }
+
+// leavesDoubt says whether a request's result, or one of its steps, has an unknown outcome.
+func leavesDoubt(result *hrana.Reply) bool {
+	return result != nil && (inDoubt(result.Error) || slices.ContainsFunc(result.StepErrors, inDoubt))
 }
 
 func resultOf(r *hrana.Reply, txid uint64) Result {

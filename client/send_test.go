@@ -339,13 +339,14 @@ func TestACancelledCallIsNotJudgedByItsContextsCause(t *testing.T) {
 	}
 }
 
-// Following it would turn the call into a GET, which succeeds and does nothing.
+// Following it would turn the call into a GET, which succeeds and does nothing. A gateway may also
+// redirect to its error page, after it has passed the call on.
 func TestARedirectIsNoSuccess(t *testing.T) {
 	w := startWorker(t, answer("{}"))
 	proxy := startWorker(t, func(out http.ResponseWriter, r *http.Request) {
 		http.Redirect(out, r, w.URL+r.URL.Path, http.StatusMovedPermanently)
 	})
-	if err := connect(t, 0, proxy.URL).DeleteTenant(t.Context(), "a"); err == nil || errors.Is(err, ErrOutcomeUnknown) {
+	if err := connect(t, 0, proxy.URL).DeleteTenant(t.Context(), "a"); !errors.Is(err, ErrOutcomeUnknown) || len(w.sent("")) != 0 {
 		t.Errorf("got %v", err)
 	}
 }

@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/hrana"
 )
 
@@ -42,16 +45,28 @@ func (s *Session) send(ctx context.Context, start opening, requests ...[]byte) (
 	}
 	answer, txid, err := s.db.send(ctx, start, s.baton, requests...)
 	if err != nil {
-		if errors.Is(err, ErrOutcomeUnknown) {
+		switch {
+		case errors.Is(err, ErrOutcomeUnknown):
 			s.ended = errSessionBroken
+		case Code(err) == api.BadRequest && s.baton != "": // the rest of the request is of our own making
+			s.ended = fmt.Errorf("the session can't go on, so start a new one: %w", err)
 		}
 		return nil, 0, err
 	}
 	s.baton = answer.Baton
-	if s.baton == "" {
+	switch {
+	case slices.ContainsFunc(answer.Results, leavesDoubt):
+		s.ended = errSessionBroken
+	case s.baton == "":
 		s.ended = errSessionClosed // going on without a baton would leave the transaction
 	}
 	return firstResult(answer, txid)
+}
+
+// autocommits says whether the session's next statement would be a transaction of its own.
+func (s *Session) autocommits() bool {
+	mark, _ := hrana.CutMark([]byte(s.baton))
+	return s.ended == nil && mark != hrana.Open && mark != hrana.Aborted
 }
 
 // Run runs statements in one round trip, until one fails. It returns the results of those before it.

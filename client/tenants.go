@@ -118,13 +118,13 @@ func (c *Client) DeletedTenants(ctx context.Context, after string) (page api.Del
 
 // SleepTenant flushes a tenant to storage and closes it. Its next request wakes it.
 func (c *Client) SleepTenant(ctx context.Context, name string) (t api.Tenant, err error) {
-	err = c.repeat(ctx, http.MethodPost, tenantPath(name)+"/sleep", nil, &t)
+	err = c.Call(ctx, http.MethodPost, tenantPath(name)+"/sleep", nil, &t)
 	return t, err
 }
 
 // MoveTenant returns once the named worker is the tenant's writer.
 func (c *Client) MoveTenant(ctx context.Context, name, to string) (t api.Tenant, err error) {
-	err = c.repeat(ctx, http.MethodPost, tenantPath(name)+"/move", api.Move{To: to}, &t)
+	err = c.Call(ctx, http.MethodPost, tenantPath(name)+"/move", api.Move{To: to}, &t)
 	return t, err
 }
 
@@ -142,15 +142,13 @@ func (c *Client) RestoreTenant(ctx context.Context, name string, at api.Point) (
 
 // SetLimits replaces the tenant's own limits. A zero field means the default.
 func (c *Client) SetLimits(ctx context.Context, name string, limits api.Limits) (t api.Tenant, err error) {
-	err = c.repeat(ctx, http.MethodPut, tenantPath(name)+"/limits", limits, &t)
+	err = c.Call(ctx, http.MethodPut, tenantPath(name)+"/limits", limits, &t)
 	return t, err
 }
 
 // CreateToken returns a token for one tenant.
 func (c *Client) CreateToken(ctx context.Context, name string, options api.CreateToken) (string, error) {
-	var answer api.Token
-	err := c.repeat(ctx, http.MethodPost, tenantPath(name)+"/tokens", options, &answer)
-	return answer.Token, err
+	return c.mint(ctx, tenantPath(name)+"/tokens", options)
 }
 
 // RevokeTokens ends every token that the tenant has so far.

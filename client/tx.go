@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"paddock/api"
@@ -79,7 +80,7 @@ func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 	for failures := 1; ; failures++ {
 		err := once(ctx, fn)
 		again := Code(err) == TransactionLost || Code(err) == TransactionConflict
-		if !again || time.Now().After(deadline) || !ctxtime.Sleep(ctx, retries.Pause(failures)) {
+		if !again || errors.Is(err, ErrOutcomeUnknown) || time.Now().After(deadline) || !ctxtime.Sleep(ctx, retries.Pause(failures)) {
 			return err
 		}
 	}

@@ -28,6 +28,7 @@ const (
 	Pipeline
 	Cursor
 	// Relay is any request on another's behalf. Whatever a worker answers is final, and is no error.
+	// So is whatever a gateway answers, if the request is repeatable.
 	Relay
 )
 
@@ -50,7 +51,7 @@ type Request struct {
 	Lease      uint64 // the tenant's, in an earlier answer; 0 if there was none
 	Key, Stamp string // the caller's. Without a key, the Sender makes both.
 
-	// Repeatable says of a request other than SQL that applying it twice does no harm.
+	// Repeatable says of a request other than SQL that a copy does no harm, however late it arrives.
 	Repeatable bool
 	// Room is memory that the reply's body may use. It may be nil.
 	Room []byte

@@ -3,12 +3,9 @@ package delivery
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -35,13 +32,6 @@ var ErrUnsendable = errors.New("the request can't be sent")
 
 // promptly is how soon after a request an attempt must begin, to be allowed all of a worker's hold.
 const promptly = timing.Promise / 100
-
-// A failure is an attempt that got no successful answer.
-type failure struct {
-	err       error
-	transient bool // another attempt may fare better
-	inDoubt   bool // this attempt may have been applied
-}
 
 func (s *Sender) makeKey(r *Request) {
 	r.Key, r.Stamp, r.ownKey = rand.Text(), strconv.FormatInt(time.Now().UnixMilli()+s.skewMS.Load(), 10), true
@@ -155,12 +145,19 @@ func (s *Sender) attempt(ctx context.Context, w *picker.Worker, r *Request) (Rep
 	case err != nil:
 		w.Fail()
 		return Reply{}, broken(err)
-	case reply.Status/100 != 2 && r.Kind != Relay:
-		failed := refused(w.URL, reply)
-		failed.transient = failed.transient && r.Upload == nil
-		return reply, failed
+	case reply.Status/100 == 2:
+		return reply, nil
 	}
-	return reply, nil
+	refusal := workersRefusal(reply)
+	if r.Kind == Relay && (refusal != nil || r.Repeatable) {
+		return reply, nil
+	}
+	failed := foreign(w.URL, reply.Status)
+	if refusal != nil {
+		failed = refused(refusal)
+	}
+	failed.transient = failed.transient && r.Upload == nil
+	return reply, failed
 }
 
 // probe returns a way to find out whether a worker can serve r's tenant, or nil if r is no SQL that
@@ -233,36 +230,6 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply,
 	}
 	w.Answered()
 	return r.readReply(resp)
-}
-
-// broken classifies an attempt that got no whole answer.
-func broken(err error) *failure {
-	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return &failure{err: err}
-	}
-	op, ok := errors.AsType[*net.OpError](err)
-	return &failure{err: err, transient: true, inDoubt: !ok || op.Op != "dial"}
-}
-
-// refused classifies an answer that isn't a success.
-func refused(workerURL string, reply Reply) *failure {
-	refusal := &api.Error{}
-	if json.Unmarshal(reply.Body, refusal) != nil || refusal.Code == "" {
-		// A load balancer answered, and can't tell whether the worker got the request.
-		unsure := reply.Status >= http.StatusInternalServerError
-		err := fmt.Errorf("%s answered %d %s, and not as a Paddock worker would", workerURL, reply.Status, http.StatusText(reply.Status))
-		return &failure{err: err, transient: unsure, inDoubt: unsure}
-	}
-	failed := &failure{err: refusal}
-	switch refusal.Code {
-	case api.Unavailable, api.Overloaded:
-		failed.transient = true
-	case api.OutcomeUnknown:
-		failed.transient, failed.inDoubt = true, true
-	case api.AnswerLost: // an earlier call with the caller's key has run
-		failed.inDoubt = true
-	}
-	return failed
 }
 
 // A stream is an answer's body, whose worker is watched until it is closed.

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -67,7 +68,7 @@ func refuse(code api.Code) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(api.HeaderStamp, "12345")
 		w.WriteHeader(code.Status())
-		fmt.Fprintf(w, `{"code":%q,"message":"no"}`, code)
+		_ = json.NewEncoder(w).Encode(api.Errorf(code, "no"))
 	}
 }
 

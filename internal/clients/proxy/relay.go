@@ -30,6 +30,9 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 			r.Header.Add(string(name), string(value))
 		}
 	}
+	// These calls take no key, and net/http would take one for leave to resend them.
+	r.Header.Del(api.HeaderKey)
+	r.Header.Del("X-Idempotency-Key")
 	if !body.Ended() {
 		upload := &loan{reader: body}
 		defer upload.end()
@@ -41,10 +44,12 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	}
 	x.SetStatusCode(reply.Status)
 	for name, values := range reply.Header {
+		if ownHeaders[name] || name == api.HeaderWriterURL {
+			continue
+		}
+		x.Response.Header.Del(name) // the proxy's own server has set those for browsers
 		for _, value := range values {
-			if !ownHeaders[name] && name != api.HeaderWriterURL {
-				x.Response.Header.Add(name, value)
-			}
+			x.Response.Header.Add(name, value)
 		}
 	}
 	writeBody(x, reply)

@@ -52,8 +52,8 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 	}
 	err = group.Wait()
 	slices.Sort(accepted.Tenants)
-	if err != nil {
-		return accepted, api.Errorf(api.Conflict, "the loss was accepted for %s, but %v. "+
+	if err != nil { // it may have applied even to a tenant that isn't open yet
+		return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted for %s, and perhaps for more, but %v. "+
 			"Start a worker under each name that is down, or `paddock node remove` it, and try again", count(len(accepted.Tenants), "tenant"), err)
 	}
 	return accepted, nil

@@ -105,10 +105,13 @@ func (f *Fleet) worker(ctx context.Context, name string) (cluster.Member, error)
 }
 
 // Drain returns once the worker neither writes nor stands by for any tenant. The drain goes on if
-// the caller leaves.
+// the caller leaves. Once it is stored, the call can no longer be refused (E4).
 func (f *Fleet) Drain(ctx context.Context, name string) error {
 	if _, err := f.worker(ctx, name); err != nil {
 		return err
+	}
+	if _, down := f.look(ctx, name); down {
+		return api.Errorf(api.Conflict, "%s is down, so its standbys take over its tenants. This call changed nothing: drain it once it runs again", name)
 	}
 	if !slices.ContainsFunc(f.Node.View().Workers(), func(m cluster.Member) bool { return m.Name != name && m.State == cluster.Up }) {
 		return api.Errorf(api.Conflict, "no other worker could take the tenants of %s: start or undrain one first", name)
@@ -117,20 +120,25 @@ func (f *Fleet) Drain(ctx context.Context, name string) error {
 		return err
 	}
 	for {
-		// Ask the worker itself, since the view stands still while the coordinators are down.
-		state, err := f.stateOf(ctx, name)
-		switch m, _ := f.Node.View().Member(name); {
+		switch state, down := f.look(ctx, name); {
 		case state == cluster.Drained:
 			return nil
 		case !slices.Contains(f.Records.Current().Draining, name):
-			return api.Errorf(api.Conflict, "the drain of %s was called off", name)
-		case err != nil && !m.Up():
-			return api.Errorf(api.Conflict, "%s is down, so its standbys take over its tenants; it stays drained if it returns", name)
+			return api.Errorf(api.OutcomeUnknown, "the drain of %s began, and was called off", name)
+		case down:
+			return api.Errorf(api.OutcomeUnknown, "%s went down during its drain, so its standbys take over its tenants; it stays drained if it returns", name)
 		}
 		if !ctxtime.Sleep(ctx, drainPoll) {
 			return ctx.Err()
 		}
 	}
+}
+
+// look asks the worker itself for its state, since the view stands still while the coordinators are down.
+func (f *Fleet) look(ctx context.Context, name string) (_ cluster.State, down bool) {
+	state, err := f.stateOf(ctx, name)
+	m, _ := f.Node.View().Member(name)
+	return state, err != nil && !m.Up()
 }
 
 // Undrain lets a worker take tenants again.

@@ -1,9 +1,9 @@
 package httpapi
 
 import (
+	"errors"
 	"io"
 
-	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
@@ -15,8 +15,8 @@ func (s *Server) abort(req *sqlRequest, op call.Op, rest io.Reader, err error) (
 	s.auditSQL(req, err)
 	r := call.AsRefusal(err)
 	// A refusal speaks only for this send. An earlier one with the client's key may have committed,
-	// unless the fault lies in the request itself.
-	sentBefore := req.resendable && r.Code != api.BadRequest && (r.Code != api.TooLarge || rest == nil)
+	// unless no worker takes a body of this size.
+	sentBefore := req.resendable && !errors.Is(err, errTooLarge)
 	why := hrana.Refusal{Code: string(r.Code), Message: r.Message, MaybeApplied: sentBefore || !r.NeverRan()}
 	body, ok := hrana.Abort(req.body, rest, op == call.Cursor, why)
 	if !ok {

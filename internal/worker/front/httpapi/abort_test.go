@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -65,7 +67,7 @@ func TestEveryRefusalInsideATransactionComesInBand(t *testing.T) {
 		case api.OutcomeUnknown:
 			check(what+" of COMMIT", r.verdict(pipelineOf("+b", "COMMIT")), code.Status())
 			check(what+" of RELEASE", r.verdict(pipelineOf("+b", "RELEASE a")), unknown)
-		case api.Unavailable, api.Overloaded:
+		case api.Unavailable, api.Overloaded, api.BadRequest, api.TooLarge:
 			check(what+" of COMMIT", r.verdict(pipelineOf("+b", "COMMIT")), lost)
 			check(what+" of COMMIT with a key", r.verdict(pipelineOf("+b", "COMMIT"), api.HeaderKey, "k"), code.Status())
 		}
@@ -80,4 +82,28 @@ func TestEveryRefusalInsideATransactionComesInBand(t *testing.T) {
 	r.fillSpool()
 	check("no room", r.verdict(pipelineOf("+b", large)), lost)
 	check("no room, with a key", r.verdict(pipelineOf("+b", large), api.HeaderKey, "k"), unknown)
+}
+
+func TestAKeyedCommitWhoseBodyBreaksOffMayHaveCommitted(t *testing.T) {
+	r := newRig(t, echoLength)
+	for _, padding := range []int{200, 20 << 10, 1 << 20} {
+		socket, err := net.Dial("tcp", r.addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body := pipelineOf("+b", "COMMIT"+strings.Repeat(" ", padding))
+		fmt.Fprintf(socket, "POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n%s: k\r\nContent-Length: %d\r\n\r\n%s",
+			token.Admin(secret), api.HeaderKey, len(body), body[:len(body)-100])
+		_ = socket.(*net.TCPConn).CloseWrite()
+		resp, err := http.ReadResponse(bufio.NewReader(socket), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer, _ := io.ReadAll(resp.Body)
+		resp.Body.Close()
+		socket.Close()
+		if resp.StatusCode == http.StatusOK && !strings.Contains(string(answer), `"code":"OUTCOME_UNKNOWN"`) {
+			t.Errorf("with %d bytes, it says %s", len(body), answer)
+		}
+	}
 }

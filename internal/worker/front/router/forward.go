@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 
 	"paddock/api"
@@ -30,19 +29,25 @@ const streamPrefix = 5
 // forward makes one attempt at another worker.
 func (r *Router) forward(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route) (call.Answer, error) {
 	r.forwards.Inc()
-	answer, err := r.exchange(ctx, node, m, req, expected)
-	if errors.Is(err, peer.ErrNotSent) {
-		return answer, call.Refuse(api.Unavailable, "%s can't be reached: %v", node, err)
-	}
-	return answer, err
+	return r.exchange(ctx, node, m, req, expected)
 }
 
+// unanswered is for a call that has brought no reply.
+func unanswered(node string, err error) *call.Refusal {
+	if errors.Is(err, peer.ErrNotSent) {
+		return call.Refuse(api.Unavailable, "%s can't be reached: %v", node, err)
+	}
+	return call.Refuse(api.OutcomeUnknown, "no answer from %s: %v", node, err)
+}
+
+// exchange makes one call. Once that is sent, only the reply can say that it never ran (E4). So no error
+// of this worker's own keeps its chain, where a code would pass for such a promise.
 func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route) (call.Answer, error) {
 	header := req.AppendHeader(append(make([]byte, 0, headerRoom), byte(m)))
 	if !streams(req.Op) {
 		reply, err := r.Peers.CallWithin(ctx, req.Room, req.Escort, node, peer.Forward, header, req.Body)
 		if err != nil {
-			return call.Answer{}, fmt.Errorf("no answer from %s: %w", node, err)
+			return call.Answer{}, unanswered(node, err)
 		}
 		answer, err := call.DecodeReply(reply, expected)
 		if answer.Condition.Lease == 0 || err != nil {
@@ -56,25 +61,25 @@ func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req 
 	}
 	stream, err := r.Peers.Stream(ctx, node, kind, header, req.Body)
 	if err != nil {
-		return call.Answer{}, fmt.Errorf("no answer from %s: %w", node, err)
+		return call.Answer{}, unanswered(node, err)
 	}
-	answer, err := readStream(stream)
+	answer, err := readStream(node, stream)
 	return then(answer, func() { _ = stream.Close() }), err
 }
 
 // finish does this worker's part of the wait for an answer that the writer has delegated to it (C8).
 func (r *Router) finish(ctx context.Context, writer, tenant string, answer call.Answer) (call.Answer, error) {
 	if err := r.Finish(ctx, tenant, writer, answer.Condition); err != nil {
-		return call.Answer{}, fmt.Errorf("no proof of the answer from %s: %w", writer, err)
+		return call.Answer{}, call.Refuse(api.OutcomeUnknown, "no proof of the answer from %s: %v", writer, err)
 	}
 	answer.Condition = lease.Condition{}
 	return answer, nil
 }
 
-func readStream(stream io.Reader) (call.Answer, error) {
+func readStream(node string, stream io.Reader) (call.Answer, error) {
 	var prefix [streamPrefix]byte
 	if _, err := io.ReadFull(stream, prefix[:]); err != nil {
-		return call.Answer{}, err
+		return call.Answer{}, unanswered(node, err)
 	}
 	size := binary.LittleEndian.Uint32(prefix[1:])
 	if size > peer.MaxBody {
@@ -82,7 +87,7 @@ func readStream(stream io.Reader) (call.Answer, error) {
 	}
 	reply := make([]byte, size)
 	if _, err := io.ReadFull(stream, reply); err != nil {
-		return call.Answer{}, err
+		return call.Answer{}, unanswered(node, err)
 	}
 	answer, err := call.DecodeReply(reply, lease.Route{})
 	if err == nil && prefix[0] != 0 {

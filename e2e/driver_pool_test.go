@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"database/sql"
+	"net/http"
+	"testing"
+
+	"paddock/client"
+	"paddock/internal/deploy/devcluster"
+)
+
+func TestAPoolKeepsOnlyConnectionsThatCommit(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.create("acme", "")
+	c, err := client.New(client.Config{URLs: s.URLs(), Token: s.AdminToken})
+	s.must(err)
+	defer c.Close()
+	tenant := c.Tenant("acme")
+	db := sql.OpenDB(tenant.Connector())
+	defer db.Close()
+	db.SetMaxOpenConns(1)
+	_, err = db.Exec("CREATE TABLE t(n UNIQUE); CREATE TABLE acknowledged(after)")
+	s.must(err)
+
+	for _, opens := range []string{"BEGIN; INSERT INTO t VALUES (1); INSERT INTO t VALUES (1); COMMIT", "BEGIN", "SAVEPOINT s"} {
+		_, _ = db.Exec(opens)
+		_, err := db.Exec("INSERT INTO acknowledged VALUES (?)", opens)
+		s.must(err)
+		var n int
+		if err := tenant.QueryRow(t.Context(), "SELECT count(*) FROM acknowledged WHERE after = ?", opens).Scan(&n); err != nil || n != 1 {
+			t.Errorf("after %q, an INSERT left %d rows: %v", opens, n, err)
+		}
+	}
+
+	// A connection that its user holds keeps its transaction, until it is given back.
+	conn, err := db.Conn(t.Context())
+	s.must(err)
+	for _, statement := range []string{"BEGIN", "INSERT INTO t VALUES (2)", "COMMIT", "BEGIN", "INSERT INTO t VALUES (3)"} {
+		_, err := conn.ExecContext(t.Context(), statement)
+		s.must(err)
+	}
+	s.must(conn.Close())
+	var rows string
+	if err := db.QueryRow("SELECT group_concat(n) FROM t").Scan(&rows); err != nil || rows != "2" {
+		t.Errorf("the table holds %s: %v", rows, err)
+	}
+
+	s.admin("DELETE /v1/tenants/acme", "").is(http.StatusNoContent)
+	s.admin("POST /v1/tenants/acme/undelete", "").is(http.StatusCreated)
+	_ = db.Ping() // with the baton of the earlier tenant
+	if err := db.Ping(); err != nil {
+		t.Errorf("the pool has kept a connection that no worker takes: %v", err)
+	}
+}

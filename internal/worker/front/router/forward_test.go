@@ -1,0 +1,41 @@
+package router
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+)
+
+// A starvedEscort finds no memory for any answer.
+type starvedEscort struct{}
+
+func (starvedEscort) Keep(interface{ Release() }) {}
+func (starvedEscort) Reserve(context.Context, int) error {
+	return api.Errorf(api.Overloaded, "no memory")
+}
+
+func TestOnlyTheWriterCanSayThatASentRequestNeverRan(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer call.Answer
+		finish error
+	}{
+		"no memory for the answer":    {answer: call.Answer{Route: onB, Body: make([]byte, 4<<20)}},
+		"a proof that is refused":     {call.Answer{Route: onB, Condition: lease.Condition{Lease: 1}}, api.Errorf(api.Unavailable, "no")},
+		"a proof that can't be asked": {call.Answer{Route: onB, Condition: lease.Condition{Lease: 1}}, peer.ErrNotSent},
+	} {
+		f := newFleet(t, onB, time.Minute)
+		f.routers["a"].Finish = func(context.Context, string, string, lease.Condition) error { return c.finish }
+		f.on("b", func(context.Context, *call.Request) (call.Answer, error) { return c.answer, nil })
+		req := request()
+		req.Escort = starvedEscort{}
+		_, err := f.routers["a"].Ask(t.Context(), "b", req)
+		if len(f.visits()) != 1 || err == nil || call.AsRefusal(err).NeverRan() {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}
