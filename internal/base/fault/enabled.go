@@ -4,6 +4,8 @@ package fault
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -53,6 +55,24 @@ func Disk(op DiskOp) error {
 		time.Sleep(p.SyncDelay)
 	}
 	return nil
+}
+
+// Wrote is told of bytes that were written to a file, and of whether their fsync succeeded. See [PowerCut].
+func Wrote(f *os.File, offset, length int64, synced bool) {
+	before, err := unwritten(f)
+	if err == nil && synced && len(before) == 0 {
+		return
+	}
+	var after []span
+	for _, s := range before {
+		after = append(after, span{s.From, min(s.To, offset)}, span{max(s.From, offset+length), s.To})
+	}
+	if !synced {
+		after = append(after, span{offset, offset + length})
+	}
+	if err := errors.Join(err, setUnwritten(f, slices.DeleteFunc(after, func(s span) bool { return s.From >= s.To }))); err != nil {
+		panic(fmt.Errorf("a failing disk needs extended attributes on %s: %w", f.Name(), err))
+	}
 }
 
 // Now returns the wall clock, which a test may have moved.

@@ -2,13 +2,19 @@
 
 package fault
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 // Off says whether a test has switched the rule off.
 func Off(Rule) bool { return false }
 
 // Disk is called before each read, write and fsync of a node's own disk. A test may delay or fail it.
 func Disk(DiskOp) error { return nil }
+
+// Wrote is told of bytes that were written to a file, and of whether their fsync succeeded. See [PowerCut].
+func Wrote(*os.File, int64, int64, bool) {}
 
 // Now returns the wall clock, which a test may have moved.
 func Now() time.Time { return time.Now() }

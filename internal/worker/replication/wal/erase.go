@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"os"
 	"time"
 )
@@ -48,13 +49,23 @@ func (s *segments) erase(start uint64, f *segment) error {
 		turn := s.awaitTurn(s.next)
 		erased, err := s.eraseStep(start, f)
 		if erased && err == nil {
-			err = f.Sync()
+			err = s.syncApart(start)
 		}
 		turn.Leave()
 		if err != nil || !erased {
 			return err
 		}
 	}
+}
+
+// syncApart syncs a segment through a descriptor of its own. The writer may have entered the segment by now, and Linux
+// reports a failed write once to each descriptor: on the writer's, this fsync could take the error of a commit's.
+func (s *segments) syncApart(start uint64) error {
+	f, err := os.Open(s.path(start))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 func (s *segments) eraseStep(start uint64, f *segment) (erased bool, err error) {

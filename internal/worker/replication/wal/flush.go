@@ -84,14 +84,15 @@ func (l *Log) write() {
 
 // wrote hears that a chunk is on disk, or why not.
 func (l *Log) wrote(err error) {
+	f := &l.flush
 	if err == nil {
 		err = fault.Disk(fault.Sync)
+		fault.Wrote(l.segments.current.File, int64(f.left[0].offset%SegmentSize), int64(len(f.left[0].data)), err == nil)
 	}
 	if err != nil {
 		l.fail(err)
 		return
 	}
-	f := &l.flush
 	f.left = f.left[1:]
 	if len(f.left) > 0 {
 		l.write()

@@ -71,16 +71,24 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 	}
 	s := &segments{dir: dir, files: map[uint64]*segment{}, work: make(chan struct{}, 1), done: make(chan struct{})}
 	s.changed, s.filling = sync.NewCond(&s.mu), pace.NewLane(fillLimits, fillPatience)
-	buf := make([]byte, SegmentSize)
+	buf, spare := make([]byte, SegmentSize), make([]byte, SegmentSize)
+	var last chunk // of the last segment that has entries
 	for _, name := range names {
 		var start uint64
 		if _, err := fmt.Sscanf(name.Name(), nameFormat, &start); err != nil {
 			continue
 		}
-		if err := s.replay(start, buf, replay); err != nil {
+		entries, err := s.replay(start, buf, replay)
+		if err != nil {
 			return nil, 0, errors.Join(fmt.Errorf("%s: %w", name.Name(), err), s.closeFiles())
 		}
+		if len(entries) > 0 {
+			last, buf, spare = chunk{firstEntry(start), entries}, spare, buf
+		}
 		s.next = start + SegmentSize
+	}
+	if err := s.writeAgain(last); err != nil {
+		return nil, 0, errors.Join(err, s.closeFiles())
 	}
 	// Start past every existing name: a file whose first entry is damaged may hold sound ones further
 	// on, which new entries must not lead into.
@@ -95,36 +103,51 @@ func (s *segments) path(start uint64) string {
 	return filepath.Join(s.dir, fmt.Sprintf(nameFormat, start))
 }
 
-func (s *segments) replay(start uint64, buf []byte, replay func(uint64, []byte) error) error {
+// replay returns the part of buf that holds the segment's entries.
+func (s *segments) replay(start uint64, buf []byte, replay func(uint64, []byte) error) (entries []byte, _ error) {
 	f, err := os.OpenFile(s.path(start), os.O_RDWR, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.files[start] = &segment{File: f, written: SegmentSize}
 	n, err := f.ReadAt(buf, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return err
+		return nil, err
 	}
 	if n < headerSize || !bytes.HasPrefix(buf, []byte(magic)) {
-		return nil // damaged, which is no worse than an old disk
+		return nil, nil // damaged, which is no worse than an old disk
 	}
 	version, check := buf[len(magic)], buf[len(magic)+1]
 	if version != format && check == ^version {
 		r := wire.NewReader([]byte{version})
 		r.Version("the log", format)
-		return r.Err()
+		return nil, r.Err()
 	}
 	for at := uint64(headerSize); ; {
 		content, ok := parse(buf[at:n], start+at)
 		if !ok {
-			// What the last process wrote may still be only in the kernel's memory.
-			return f.Sync()
+			return buf[headerSize:at], f.Sync() // a copy that was just restored may be only in the kernel's memory
 		}
 		if err := replay(start+at, content); err != nil {
-			return err
+			return nil, err
 		}
 		at += Overhead + uint64(len(content))
 	}
+}
+
+// writeAgain puts entries that were read at a start on disk. After a failed fsync, Linux keeps the pages in its cache
+// and calls them clean, so they can be read, and another fsync writes nothing. Only the last segment with entries can have
+// such pages: a write begins once the one before is on disk, and a start comes here before it writes anything new.
+func (s *segments) writeAgain(c chunk) error {
+	if len(c.data) == 0 {
+		return nil
+	}
+	f, at := s.files[segmentOf(c.offset)], int64(c.offset%SegmentSize)
+	_, err := f.WriteAt(c.data, at)
+	if err = cmp.Or(err, f.Sync(), fault.Disk(fault.Sync)); err == nil {
+		fault.Wrote(f.File, at, int64(len(c.data)), true)
+	}
+	return err
 }
 
 func (s *segments) signal() {

@@ -37,7 +37,7 @@ func TestATornWriteLosesNothingAcknowledged(t *testing.T) {
 			t.Fatal(err)
 		}
 		var found []stored
-		if err := crashed.replay(0, make([]byte, used), func(offset uint64, entry []byte) error {
+		if _, err := crashed.replay(0, make([]byte, used), func(offset uint64, entry []byte) error {
 			found = append(found, stored{offset, bytes.Clone(entry)})
 			return nil
 		}); err != nil || crashed.closeFiles() != nil {
