@@ -158,8 +158,9 @@ func (l *logbook) sync(upTo Offset, now time.Duration) []*replica {
 	}
 	l.touched = l.touched[:0]
 	for i := done - 1; i >= 0; i-- { // backwards, so that each replica rises only once
-		if u := l.unsynced[i]; u.txid > u.replica.synced {
-			u.replica.synced = u.txid
+		u := l.unsynced[i]
+		u.replica.flushed = max(u.replica.flushed, u.txid)
+		if u.replica.raiseSynced() {
 			l.touched = append(l.touched, u.replica)
 		}
 	}

@@ -115,7 +115,7 @@ func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Po
 		base: base, lowest: math.MaxUint64, synced: base.TXID, link: link{heardAt: n.now},
 	}
 	if prior != nil && prior.tenant == t && prior.holds(base) {
-		r.adopt(prior, upTo)
+		n.adopt(r, prior, upTo)
 	}
 	n.add(t.name, r)
 	n.log.mark(r)
@@ -201,14 +201,19 @@ func (n *Node) send(to string, m Message) bool { return n.env.Network.Send(to, m
 // Synced says that the log is on disk up to the offset.
 func (n *Node) Synced(upTo Offset) {
 	for _, r := range n.log.sync(upTo, n.now) {
-		switch {
-		case r.tenure != nil:
-			r.tenure.advance()
-		case r.writer != n.cfg.Name:
-			n.ack(r, true)
-		}
+		n.reportSynced(r)
 	}
 	n.finishStored()
+}
+
+// reportSynced tells the writer that more of the replica is stored.
+func (n *Node) reportSynced(r *replica) {
+	switch {
+	case r.tenure != nil:
+		r.tenure.advance()
+	case r.writer != n.cfg.Name:
+		n.ack(r, true)
+	}
 }
 
 func (n *Node) down(worker string) bool {

@@ -33,8 +33,10 @@ type replica struct {
 	records []record
 	lowest  Offset     // the first of their offsets
 	bytes   int64      // their total size
-	synced  lease.TXID // base.TXID <= synced <= end().TXID
+	flushed lease.TXID // the last that an fsync has covered
+	synced  lease.TXID // the last that counts as stored; base.TXID <= synced <= end().TXID
 	marked  Offset     // the log entry that describes this replica
+	adoption
 
 	erased              bool // it was dropped
 	rewriting, fetching bool // its records are being read: to be written again, or for a takeover
@@ -99,12 +101,6 @@ func (r *replica) setRecords(records []record) {
 
 func (r *replica) count(rec record) {
 	r.bytes, r.lowest = r.bytes+int64(rec.ref.Size), min(r.lowest, rec.ref.Offset)
-}
-
-// adopt shares the records that prior, which holds r.base, has up to a txid. Nothing is copied on disk.
-func (r *replica) adopt(prior *replica, upTo lease.TXID) {
-	upTo = max(min(upTo, prior.last()), r.base.TXID)
-	r.setRecords(slices.Clone(prior.after(r.base.TXID)[:upTo-r.base.TXID]))
 }
 
 // trim forgets the records up to a settled checkpoint (F1), or jumps to it if it lags (C2).

@@ -30,6 +30,7 @@ type takeover struct {
 	chosen    lease.Pos    // the end of the longest log
 	source    int          // the member that has it
 	replica   *replica     // the new writer's
+	stored    lease.TXID   // how much of its log two members had at the last tick
 
 	readTook           time.Duration // for the head
 	resendAt, deadline time.Duration
@@ -169,6 +170,7 @@ func (k *takeover) renew(t *Tenure) {
 
 func (k *takeover) install(t *Tenure, own *replica, before []lease.Member) {
 	k.step, k.resendAt, k.deadline = installing, k.node.now+resendInterval, k.node.now+timing.Install
+	k.stored = own.base.TXID
 	t.install(own, before)
 }
 
@@ -327,6 +329,9 @@ func (k *takeover) tick() {
 			k.fetch()
 		}
 	case installing:
+		if stored := min(t.quorum(), t.floor); stored > k.stored { // a long log takes its time, and to start again saves none
+			k.stored, k.deadline, late = stored, n.now+timing.Install, false
+		}
 		if len(t.standbys) == 0 && t.head.Seq == 0 && n.now-k.deadline < soloPatience {
 			late = false // only the host's checkpoint is missing, which may take a while
 		}

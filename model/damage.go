@@ -1,0 +1,48 @@
+package main
+
+// Damage that nobody has seen yet (T4), as a part of worker.go's model.
+//
+// In place of the bad disk, the records of lease 1 rot on up to two members, once all three have them on disk. Such
+// a member runs on, is intact, and reports its log's end. To read the log ends its process, and a restart finds no record.
+
+// But for rots, the zero value of each switch is the rule in docs/protocol.md.
+type damage struct {
+	rots bool
+
+	adoptUnread bool // T4, naive: a new replica counts the records that it shares with an earlier one as stored
+}
+
+func (m *workerModel) rotSteps(s, t *workerState, do doFunc) {
+	if !m.rots || s.promised > 1 {
+		return
+	}
+	var sound []uint8
+	for w, r := range s.lease[1].replica {
+		if r.end == m.records && !r.rotten {
+			sound = append(sound, uint8(w))
+		} else if !r.rotten {
+			return
+		}
+	}
+	for _, w := range sound {
+		if len(sound) > 1 {
+			t.lease[1].replica[w].rotten = true
+			do("the log of worker %d rots", w, 0, 0)
+		}
+	}
+}
+
+// canCopy says whether the takeover l can get the log that it has chosen from the members of old.
+func (m *workerModel) canCopy(l, old *leaseState) bool {
+	own := old.replica[l.writer]
+	return l.readable >= l.longest || m.adoptUnread && own.rotten && own.mem >= l.longest
+}
+
+// adoptRotten gives the new lease's replicas what their workers hold of old, if that is rotten and nobody looks.
+func (m *workerModel) adoptRotten(l, old *leaseState) {
+	for w, prior := range old.replica {
+		if m.adoptUnread && prior.rotten && has(l.members, uint8(w)) {
+			l.replica[w].mem, l.replica[w].rotten = min(prior.mem, l.hist.len()), true
+		}
+	}
+}
