@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync/atomic"
 
+	"paddock/internal/base/fsutil"
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
@@ -24,7 +24,7 @@ const forgetting = `
 
 // Forget removes from a file, which [Engine.Check] has passed, what SQLite's own tables still hold of
 // deleted rows. It returns the file's new size. After an error the file is of no use.
-func (e *Engine) Forget(ctx context.Context, file *os.File, size int64) (int64, error) {
+func (e *Engine) Forget(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error) {
 	f := &editedFile{check: check{engine: e, ctx: ctx, file: io.NewSectionReader(file, 0, size)}, out: file}
 	e.cpu.Start(&f.task, new(admit.Share), e.now())
 	defer f.task.End()
@@ -52,7 +52,7 @@ func (e *Engine) Forget(ctx context.Context, file *os.File, size int64) (int64, 
 // An editedFile takes SQLite's writes at once.
 type editedFile struct {
 	check
-	out *os.File
+	out *fsutil.TempFile
 }
 
 func (f *editedFile) WriteAt(_ context.Context, p []byte, off int64) error {

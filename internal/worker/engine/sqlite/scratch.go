@@ -1,12 +1,13 @@
 package sqlite
 
 import (
+	"cmp"
 	"errors"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 
+	"paddock/internal/base/fsutil"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -18,14 +19,15 @@ const (
 var scratchMemory = sync.Pool{New: func() any { return new([scratchMemoryBytes]byte) }}
 
 // A scratchFile is a journal, a sort or a temporary database. Its end is in memory, so SQLite's many
-// small appends reach the disk in large pieces, if at all.
+// small appends reach the disk in large pieces, if at all. Any failure of the disk finishes the connection:
+// SQLite would take a journal that it can't read for one that has ended, and go on with half a rollback.
 type scratchFile struct {
 	conn  *Conn
 	total *atomic.Int64 // that its size counts towards; nil for the journal
 
-	disk   *os.File // unlinked
-	stored int64    // how many of the first bytes are on the disk
-	tail   []byte   // the rest
+	disk   *fsutil.TempFile
+	stored int64  // how many of the first bytes are on the disk
+	tail   []byte // the rest
 
 	own      []byte // tail's room, while that is borrowed
 	borrowed *[scratchMemoryBytes]byte
@@ -52,7 +54,7 @@ func (f *scratchFile) from(off int64) []byte {
 func (f *scratchFile) ReadAt(p []byte, off int64) (n int, err error) {
 	if front := f.onDisk(p, off); len(front) > 0 {
 		if n, err = f.disk.ReadAt(front, off); err != nil {
-			return n, err
+			return n, f.conn.abort(err)
 		}
 	}
 	n += copy(p[n:], f.from(off))
@@ -112,13 +114,12 @@ func (f *scratchFile) count(bytes int64) int64 {
 // spill moves the tail to the disk, and makes the file there so long.
 func (f *scratchFile) spill(size int64) (err error) {
 	if f.disk == nil {
-		if f.disk, err = os.CreateTemp(f.conn.pool.tempDir, "scratch-"); err != nil {
+		if f.disk, err = fsutil.CreateTemp(f.conn.pool.tempDir, "scratch-"); err != nil {
 			return err
 		}
-		err = os.Remove(f.disk.Name())
 	}
-	_, written := f.disk.WriteAt(f.tail, f.stored)
-	if err = errors.Join(err, written, f.disk.Truncate(size)); err == nil {
+	_, err = f.disk.WriteAt(f.tail, f.stored)
+	if err = cmp.Or(err, f.disk.Truncate(size)); err == nil {
 		f.stored, f.tail = size, f.tail[:0]
 	}
 	return err
@@ -128,7 +129,7 @@ func (f *scratchFile) Truncate(size int64) (err error) {
 	size = min(size, f.size())
 	f.count(size - f.size())
 	if size < f.stored {
-		f.stored, err = size, f.disk.Truncate(size)
+		f.stored, err = size, f.conn.abort(f.disk.Truncate(size))
 	}
 	f.tail = f.tail[:size-f.stored]
 	if size > 0 {

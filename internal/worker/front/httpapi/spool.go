@@ -6,13 +6,13 @@ import (
 	"errors"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/fsutil"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/threads"
@@ -36,9 +36,9 @@ var errTooLarge = api.Errorf(api.TooLarge, "the request is over the limit reques
 // errNoRoomForAnswer is for the requests that were already under way when their tenant went over its share.
 var errNoRoomForAnswer = api.Errorf(api.OutcomeUnknown, "the request ran, but its answer was dropped: the tenant's unread answers fill its share of this worker's disk")
 
-// A spoolFile has no name, so it ends with its descriptor.
+// A spoolFile holds one body or answer.
 type spoolFile struct {
-	file  *os.File
+	file  *fsutil.TempFile
 	claim *admit.Claim
 	read  int64
 }
@@ -74,11 +74,10 @@ func (f *spoolFile) Read(b []byte) (int, error) {
 }
 
 func (s *Server) newSpoolFile(tenant string) (*spoolFile, error) {
-	f, err := os.CreateTemp(s.SpoolDir, "spool-")
+	f, err := fsutil.CreateTemp(s.SpoolDir, "spool-")
 	if err != nil {
 		return nil, err
 	}
-	_ = os.Remove(f.Name()) // if it stays, the next start empties the folder
 	threads.Widen()
 	return &spoolFile{file: f, claim: s.Spool.Claim(tenant)}, nil
 }

@@ -1,13 +1,14 @@
 package sqlitefile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/base/fsutil"
 )
 
 // A Checker has SQLite check the integrity of a file.
@@ -15,7 +16,7 @@ type Checker func(ctx context.Context, file io.ReaderAt, size int64) error
 
 // A File is a database that was received. It lies in an unnamed temporary file.
 type File struct {
-	*os.File
+	*fsutil.TempFile
 	Size int64
 }
 
@@ -26,7 +27,10 @@ func Receive(body io.Reader, maxBytes int64, dir string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := createTemp(dir)
+	f := new(File)
+	if err = fault.Disk(fault.Write); err == nil {
+		f.TempFile, err = fsutil.CreateTemp(dir, "upload-")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("make room for the upload: %w", err)
 	}
@@ -40,10 +44,13 @@ func Receive(body io.Reader, maxBytes int64, dir string) (*File, error) {
 // Check says whether the file's content is sound.
 func (f *File) Check(ctx context.Context, check Checker) error {
 	if err := check(ctx, f, f.Size); err != nil && ctx.Err() == nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+		return f.Blame(err)
 	}
-	return ctx.Err()
+	return cmp.Or(f.Err(), ctx.Err())
 }
+
+// Blame takes an error that came of using the file for a fault in its content, unless this worker's disk has failed.
+func (f *File) Blame(err error) error { return cmp.Or(f.Err(), fmt.Errorf("%w: %w", ErrInvalid, err)) }
 
 func readHeader(body io.Reader, maxBytes int64) (*Header, error) {
 	var h Header
@@ -68,26 +75,11 @@ func tooLarge(maxBytes int64) error {
 	return fmt.Errorf("%w: the limit on a database's size is %d bytes", ErrTooLarge, maxBytes)
 }
 
-func createTemp(dir string) (*File, error) {
-	if err := errors.Join(fault.Disk(fault.Write), os.MkdirAll(dir, 0o700)); err != nil {
-		return nil, err
-	}
-	f, err := os.CreateTemp(dir, "upload-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(f.Name()); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return &File{File: f}, nil
-}
-
 func (f *File) fill(h *Header, body io.Reader, maxBytes int64) error {
 	if _, err := f.Write(h[:]); err != nil {
 		return fmt.Errorf("receive the file: %w", err)
 	}
-	// The wrapper hides the file's ReadFrom, which would copy in small pieces.
-	n, err := io.CopyBuffer(struct{ io.Writer }{f}, io.LimitReader(body, maxBytes), make([]byte, 256<<10))
+	n, err := io.CopyBuffer(f, io.LimitReader(body, maxBytes), make([]byte, 256<<10))
 	f.Size = n + int64(len(h))
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF):

@@ -3,8 +3,10 @@
 package wal
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"paddock/internal/base/fault"
@@ -20,13 +22,15 @@ func TestWhatAStartFindsAfterAFailedFsyncSurvivesAPowerCut(t *testing.T) {
 		l.cfg.Failed = func(err error) { failed <- err }
 		fault.Set(fault.Plan{SyncFails: true})
 		l.add(r, 1, 30_000)
-		<-failed
+		if err := <-failed; !errors.Is(err, syscall.EIO) {
+			t.Fatal(err)
+		}
 		l.mustClose()
 		fault.Set(fault.Plan{})
 
 		for range restarts {
 			l = openLog(t, dir)
-			want = append(l.found, l.add(r, 1, 1000)...)
+			want = slices.Concat(l.found, l.add(r, 1, 1000))
 			l.mustClose()
 		}
 		if err := fault.PowerCut(dir); err != nil {

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 
+	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages"
@@ -48,7 +48,7 @@ type Provisioner struct {
 	tempDir string
 	check   sqlitefile.Checker
 	// Forget, if set, removes the traces of deleted rows from a template's tables, and returns its size.
-	Forget func(ctx context.Context, file *os.File, size int64) (int64, error)
+	Forget func(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error)
 
 	mu        sync.Mutex
 	templates map[string]lease.Head // they never change
@@ -133,8 +133,8 @@ func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.
 		return lease.Head{}, err
 	}
 	if p.Forget != nil {
-		if file.Size, err = p.Forget(ctx, file.File, file.Size); err != nil {
-			return lease.Head{}, fmt.Errorf("%w: can't clear it of deleted rows: %w", sqlitefile.ErrInvalid, err)
+		if file.Size, err = p.Forget(ctx, file.TempFile, file.Size); err != nil {
+			return lease.Head{}, file.Blame(fmt.Errorf("can't clear it of deleted rows: %w", err))
 		}
 	}
 	return p.create(ctx, TemplatePrefix+template, lease.Content{Size: file.Size}, &source{
