@@ -12,6 +12,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [One standby or two](standbys.md) | Two, of which the second waits to share packets and fsyncs |
 | [The log](log.md) | One for each worker, of entries that stand alone and are joined by a hash chain |
 | [Slow reads of the log](slow-reads.md) | No I/O under the protocol's mutex |
+| [Old disks](old-disks.md) | A recent copy looks like a power cut, so one loss can't be noticed and one wait can't be ended |
 | [Lost directories](lost-directories.md) | A member is a directory, and a tenant that has lost two waits for the operator |
 | [Identities](identity.md) | Storage has an identity, which every call carries |
 | [Two signals](alarms.md) | "Redundant" is judged from each lease's members being intact |
