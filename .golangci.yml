@@ -69,6 +69,8 @@ linters:
       ignore-rules: [cancelled, cancelling, labelled]
   exclusions:
     presets: [std-error-handling]
+    rules: # Only the bare io.EOF is an end. One that is wrapped is a connection that broke.
+      - {linters: [errorlint], source: '[!=]= io\.EOF'}
 formatters:
   enable: [gofmt, goimports]
   settings:

@@ -44,7 +44,7 @@ func (b *Body) Read(p []byte) (int, error) {
 	if err != nil && b.left != 0 && b.conn.leaving.Load() {
 		return n, errEvicted
 	}
-	if errors.Is(err, io.EOF) {
+	if err == io.EOF {
 		if b.left > 0 {
 			return n, io.ErrUnexpectedEOF
 		}

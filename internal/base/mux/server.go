@@ -117,7 +117,7 @@ func (s *Slot) AnswerFrom(a Answer, body io.Reader) {
 	head, part := a.appendHead(nil), make([]byte, MaxCopied)
 	for ended := false; !ended; head = nil {
 		n, err := body.Read(part)
-		if err != nil && !errors.Is(err, io.EOF) {
+		if err != nil && err != io.EOF {
 			s.server.close(err)
 		}
 		ended = err != nil

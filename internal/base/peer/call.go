@@ -191,7 +191,7 @@ func (c *call) collect(ctx context.Context, room []byte, budget Budget) ([]byte,
 	var chunks [][]byte
 	for size := 0; size <= MaxBody; {
 		chunk, err := c.next(ctx)
-		last := errors.Is(err, io.EOF)
+		last := err == io.EOF
 		switch {
 		case last && chunks == nil:
 			return chunk, nil

@@ -2,6 +2,7 @@ package pages
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -184,6 +185,9 @@ func readAt(p []byte, offset, size int64, read func(uint32, *page) error) (n int
 			err = read(number, whole)
 			copy(p[n:n+step], whole[within:])
 			pagePool.Put(whole)
+		}
+		if errors.Is(err, io.EOF) { // of a connection to storage, which no caller may take for the file's
+			err = fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}
 		if err != nil {
 			return n, err

@@ -3,7 +3,6 @@ package sqlite
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"math"
 	"unsafe"
@@ -45,7 +44,7 @@ func (t *btrees) page(number uint32) []byte {
 	t.room = t.room[size:]
 	if n, err := t.pages.ReadAt(t.ctx, page, int64(number-1)*int64(size)); n < size {
 		t.unreadable = true
-		if !errors.Is(err, io.EOF) {
+		if err != io.EOF {
 			t.err = err
 		}
 		return nil

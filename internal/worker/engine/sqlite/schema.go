@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -43,7 +42,7 @@ const headerBytes = 100
 type header [headerBytes]byte
 
 func readHeader(ctx context.Context, pages Pages, h *header) error {
-	if _, err := pages.ReadAt(ctx, h[:], 0); errors.Is(err, io.EOF) {
+	if _, err := pages.ReadAt(ctx, h[:], 0); err == io.EOF {
 		*h = header{16: 0x10} // an empty file gets pages of 4,096 bytes
 	} else if err != nil {
 		return err

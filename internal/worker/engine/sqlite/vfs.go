@@ -83,7 +83,7 @@ func (f *mainFile) ReadAt(p []byte, off int64) (int, error) {
 		}
 	}
 	n, err := on.Pages.ReadAt(on.Ctx, p, off)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && err != io.EOF {
 		return 0, f.conn.abort(err)
 	}
 	return n, err

@@ -133,7 +133,7 @@ func (s *Server) readBody(ctx context.Context, req *sqlRequest, from *httpconn.B
 		n, err := from.Read(req.body[len(req.body):min(cap(req.body), admit.SmallBody+1)])
 		req.body = req.body[:len(req.body)+n]
 		switch {
-		case errors.Is(err, io.EOF):
+		case err == io.EOF:
 			return nil
 		case err != nil:
 			return unreadable(err)
@@ -189,7 +189,7 @@ func (f *spoolFile) fill(from io.Reader, limit int64) (size int64, _ error) {
 		switch {
 		case size > limit:
 			return size, errTooLarge
-		case errors.Is(err, io.EOF):
+		case err == io.EOF:
 			return size, nil
 		case err != nil:
 			return size, unreadable(err)

@@ -55,7 +55,7 @@ func (f *File) Blame(err error) error { return cmp.Or(f.Err(), fmt.Errorf("%w: %
 func readHeader(body io.Reader, maxBytes int64) (*Header, error) {
 	var h Header
 	n, err := io.ReadFull(body, h[:])
-	if errors.Is(err, io.EOF) {
+	if err == io.EOF {
 		return nil, invalid("the file is empty")
 	}
 	if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"paddock/internal/worker/pages"
@@ -53,7 +52,7 @@ func copyPage(ctx context.Context, w *pages.Writer, past *pages.Snapshot, number
 	var page pagefile.Page
 	offset := int64(number) * pages.PageSize
 	n, err := past.ReadAt(ctx, page[:], offset)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && err != io.EOF {
 		return err
 	}
 	return w.WriteAt(ctx, page[:n], offset)

@@ -94,7 +94,7 @@ func (m *machine) readFile(at, buffer, size int32, offset int64) int32 {
 	switch {
 	case n == len(p):
 		return ok
-	case errors.Is(err, io.EOF):
+	case err == io.EOF:
 		clear(p[n:])
 		return shortRead
 	}
