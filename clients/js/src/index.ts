@@ -2,11 +2,11 @@ import { remember, Workers } from "./workers.js";
 
 /** Options of {@link retryingFetch}. */
 export interface RetryOptions {
-  /** Other workers' URLs. A request goes to the next one when a worker doesn't answer. */
+  /** Other workers' URLs. A request goes to the next one when a worker doesn't answer, so with these a `fetch` is for one cluster only. */
   workers?: string[];
   /** When to stop retrying. The default is a minute; Paddock remembers a key for ten. */
   giveUpAfterMs?: number;
-  /** How long one send may take. The default, 45 s, allows for Paddock's default limit on SQL time. */
+  /** How long a send may make no progress. The default, 45 s, allows for Paddock's default limit on SQL time. */
   sendTimeoutMs?: number;
   /** What to send with. The default is the global `fetch` at the time of this call. */
   fetch?: typeof fetch;
@@ -17,6 +17,13 @@ const stampHeader = "Paddock-Stamp";
 const adminToken = /^Bearer +paddock-admin-/i;
 const noStatements = JSON.stringify({ requests: [{ type: "close" }] });
 const hranaPath = /(?:\/db(?:\/([^/]+))?)?\/v[23]\/(?:pipeline|cursor)$/;
+
+/** No `fetch` tells how an upload goes, so a body gets the time that it takes at 1 kB/s, while its key lasts. */
+const uploadMs = (body: ArrayBuffer | string) => Math.min(typeof body === "string" ? body.length : body.byteLength, 600_000);
+
+/** The codes whose status is no plain 4xx. */
+const statuses: Partial<Record<string, number>> = { OVERLOADED: 429, UNAVAILABLE: 503, OUTCOME_UNKNOWN: 504, KEY_EXPIRED: 504, ANSWER_LOST: 504 };
+const isFinal = (status: number) => status < 500 && status !== 408 && status !== 429;
 
 /**
  * Returns a `fetch` that gives each SQL request an idempotency key, and sends it to the tenant's
@@ -29,7 +36,8 @@ const hranaPath = /(?:\/db(?:\/([^/]+))?)?\/v[23]\/(?:pipeline|cursor)$/;
 export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   const { giveUpAfterMs = 60_000, sendTimeoutMs = 45_000, fetch: send = fetch } = options;
   let skewMs = 0; // the cluster's clock minus ours
-  const workers = new Workers(options.workers ?? [], send);
+  const others = (options.workers ?? []).map((url) => new URL(url));
+  const clusters = new Map<string, Workers>();
   const leases = new Map<string, string>(); // of the tenants that the admin token has reached
 
   function mintKey(headers: Headers): void {
@@ -40,18 +48,23 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   /** Sends once. It reads the whole answer, so that one that is cut short is retried too. */
   async function attempt(request: Request, own: URL, headers: Headers, body: ArrayBuffer | string, inDoubt: boolean): Promise<Response> {
     const [workerPath = "", name] = hranaPath.exec(own.pathname) ?? [];
-    const tenant = `${own.origin} ${name?.split("@")[0] ?? headers.get("Authorization") ?? ""}`;
+    const workers = clusters.get(clusterOf(own)) ?? new Workers(own, others, send);
+    remember(clusters, clusterOf(own), workers);
+    const tenant = name?.split("@")[0] ?? headers.get("Authorization") ?? "";
     const writer = workers.writerOf(tenant);
-    const origin = writer ?? (inDoubt ? workers.survivor(own.origin) : workers.any(own.origin));
-    const watch = workers.watch(origin, own.origin);
-    const signal = AbortSignal.any([request.signal, watch.signal, AbortSignal.timeout(sendTimeoutMs)]);
+    const origin = writer ?? (inDoubt ? workers.survivor() : workers.any());
+    // A load balancer's URL may have a prefix that workers don't know.
+    const url = new URL(origin + (writer || !workers.isGiven(origin) ? workerPath : own.pathname));
+    const watch = workers.watch(origin, sendTimeoutMs + uploadMs(body));
+    const signal = AbortSignal.any([request.signal, watch.signal]);
     try {
-      // A load balancer's URL may have a prefix that workers don't know.
-      const response = await send(new URL(writer ? workerPath : own.pathname, origin), { method: "POST", headers, body, signal });
-      const answer = new Response(await response.arrayBuffer(), response);
+      const response = await send(url, { method: "POST", headers, body, signal, redirect: "manual" });
+      const answer = await readWhole(response, () => {
+        watch.progress(sendTimeoutMs);
+      });
       if (response.status >= 500) workers.failed(origin);
       else workers.answered(origin);
-      if (response.ok) workers.learn(tenant, response.headers.get("Paddock-Writer-Url"), own);
+      if (response.ok) workers.learn(tenant, response.headers.get("Paddock-Writer-Url"));
       return answer;
     } catch (error) {
       request.signal.throwIfAborted();
@@ -71,10 +84,9 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     let inDoubt = false;
     for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, 2000)) {
       const response = await attempt(request, url, headers, body, inDoubt);
-      if (response.status < 500 && response.status !== 429) {
-        return inDoubt && !response.ok ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
-      }
+      if (response.ok) return response;
       const code = await codeOf(response);
+      if (isFinal(response.status)) return inDoubt || !code ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
       if (code === "ANSWER_LOST") return response;
       if (code === "KEY_EXPIRED") {
         if (inDoubt || !ownKey) return response;
@@ -100,7 +112,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   async function deliverToOneTenant(request: Request, name: string, body: ArrayBuffer): Promise<Response> {
     const url = new URL(request.url);
     const at = (path: string) => new URL(url.pathname.replace(/[^/]+\/(v[23]\/\w+)$/, path), url);
-    const tenant = `${url.origin} ${name}`;
+    const tenant = `${clusterOf(url)} ${name}`;
     const known = leases.get(tenant);
     if (known) {
       const response = await deliver(request, at(`${name}@${known}/$1`), body);
@@ -126,11 +138,33 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   };
 }
 
-async function codeOf(response: Response): Promise<unknown> {
+/** Returns all of a URL but its SQL path. One gateway may have several clusters behind it. */
+function clusterOf(url: URL): string {
+  return url.origin + url.pathname.replace(hranaPath, "");
+}
+
+async function readWhole(response: Response, progress: () => void): Promise<Response> {
+  const reader = (response.body as ReadableStream<Uint8Array<ArrayBuffer>> | null)?.getReader();
+  const parts = [];
+  for (;;) {
+    progress();
+    const part = await reader?.read();
+    if (!part || part.done) return new Response(new Blob(parts), response);
+    parts.push(part.value);
+  }
+}
+
+/**
+ * Returns a refusal's code, if Paddock made it. A gateway may have passed the request on, whatever it answers.
+ * Its JSON may have the same codes, but only Paddock's repeats code and message in a third field.
+ */
+async function codeOf(response: Response): Promise<string | undefined> {
   try {
-    return ((await response.clone().json()) as { code?: unknown }).code;
+    const { code, message, error } = (await response.clone().json()) as { code: string; message: string; error: unknown };
+    const ownStatus = code in statuses ? response.status === statuses[code] : isFinal(response.status);
+    return ownStatus && error === `${code}: ${message}` ? code : undefined;
   } catch {
-    return undefined; // a proxy's error page
+    return undefined; // an error page
   }
 }
 

@@ -1,13 +1,22 @@
 const tickMs = 250; // between health checks of a quiet worker
 const silenceMs = 1250; // after which a worker is left for one that answers
 const checkForMs = 5000;
-const maxTenants = 100_000;
+const maxNotes = 100_000;
 
-/** Notes something about a tenant, and forgets the one that was noted longest ago if there are too many. */
-export function remember(notes: Map<string, string>, tenant: string, note: string): void {
-  notes.delete(tenant);
-  notes.set(tenant, note);
-  if (notes.size > maxTenants) notes.delete(notes.keys().next().value ?? "");
+/** Notes something about a tenant or a cluster, and forgets the one that was noted longest ago if there are too many. */
+export function remember<Note>(notes: Map<string, Note>, about: string, note: Note): void {
+  notes.delete(about);
+  notes.set(about, note);
+  if (notes.size > maxNotes) notes.delete(notes.keys().next().value ?? "");
+}
+
+/** Looks after one send, until `stop` is called. */
+export interface Watch {
+  /** Aborts if the worker falls silent, or the send's time runs out. */
+  signal: AbortSignal;
+  /** Notes that a part of the answer has come, and gives the rest so long from now. */
+  progress: (forMs: number) => void;
+  stop: () => void;
 }
 
 interface Health {
@@ -18,7 +27,7 @@ interface Health {
 }
 
 /**
- * Knows each tenant's writer, and which workers to avoid.
+ * Knows one cluster: each tenant's writer, and which workers to avoid.
  *
  * A paused worker keeps its connections open, and a long query is just as silent. So a request is given
  * up only if its worker answers nothing at all, not even a health check, while another worker does.
@@ -26,12 +35,19 @@ interface Health {
 export class Workers {
   readonly #health = new Map<string, Health>(); // by origin
   readonly #writers = new Map<string, string>(); // by tenant
-  readonly #given: string[];
+  readonly #given: string[]; // the application's own URL first
+  readonly #secure: boolean;
   readonly #send: typeof fetch;
 
-  constructor(given: string[], send: typeof fetch) {
-    this.#given = given.map((url) => new URL(url).origin);
+  constructor(own: URL, others: URL[], send: typeof fetch) {
+    this.#secure = own.protocol === "https:";
+    this.#given = [own, ...others].filter((url) => this.#keepsTls(url)).map((url) => url.origin);
     this.#send = send;
+  }
+
+  /** Says whether the application gave this origin, as opposed to an answer naming it. */
+  isGiven(origin: string): boolean {
+    return this.#given.includes(origin);
   }
 
   /** Returns the tenant's writer, if that is known to answer. Its address may not be one that we can reach. */
@@ -41,26 +57,25 @@ export class Workers {
   }
 
   /** Returns the application's own URL, or else another that hasn't failed, or else the one that failed longest ago. */
-  any(own: string): string {
-    const given = [own, ...this.#given];
+  any(): string {
     return (
-      given.find((origin) => this.#usable(origin)) ??
+      this.#given.find((origin) => this.#usable(origin)) ??
       [...this.#health.keys()].find((origin) => this.#proven(origin)) ??
-      given.reduce((best, origin) => (this.#of(origin).failedAt < this.#of(best).failedAt ? origin : best))
+      this.#given.reduce((best, origin) => (this.#of(origin).failedAt < this.#of(best).failedAt ? origin : best))
     );
   }
 
   /** Is {@link any} after a send that is in doubt. Others may have failed with its worker, so it prefers one that has been heard since. */
-  survivor(own: string): string {
-    const all = [own, ...this.#given, ...this.#health.keys()];
-    return all.find((origin) => this.#heardWithin(origin, silenceMs - tickMs) && this.#usable(origin)) ?? this.any(own);
+  survivor(): string {
+    const all = [...this.#given, ...this.#health.keys()];
+    return all.find((origin) => this.#heardWithin(origin, silenceMs - tickMs) && this.#usable(origin)) ?? this.any();
   }
 
   /** Notes the writer that an answer named, unless going there would give up TLS. */
-  learn(tenant: string, writerUrl: string | null, own: URL): void {
+  learn(tenant: string, writerUrl: string | null): void {
     if (!writerUrl || !URL.canParse(writerUrl)) return;
     const writer = new URL(writerUrl);
-    if (own.protocol === "https:" && writer.protocol !== "https:") return;
+    if (!this.#keepsTls(writer)) return;
     remember(this.#writers, tenant, writer.origin);
     if (this.#of(writer.origin).heardAt === -Infinity) this.#check(writer.origin);
   }
@@ -73,14 +88,16 @@ export class Workers {
     this.#of(origin).failedAt = performance.now();
   }
 
-  /** Returns a signal that aborts if the worker falls silent before `stop` is called. */
-  watch(origin: string, own: string): { signal: AbortSignal; stop: () => void } {
+  /** Watches a send that may take so long. The timer is its own, since Node 20 collects that of `AbortSignal.timeout` as garbage. */
+  watch(origin: string, forMs: number): Watch {
     const silent = new AbortController();
     const start = performance.now();
+    let due = start + forMs;
     const timer = setInterval(() => {
+      if (performance.now() > due) silent.abort(new Error("the send made no progress within sendTimeoutMs"));
       if (this.#heardWithin(origin, tickMs)) return;
       this.#check(origin);
-      const others = [...new Set([own, ...this.#given, ...this.#health.keys()])].filter((other) => other !== origin);
+      const others = [...new Set([...this.#given, ...this.#health.keys()])].filter((other) => other !== origin);
       const unasked = others.filter((other) => !this.#of(other).checking);
       const another = unasked[Math.floor(Math.random() * unasked.length)];
       if (another && !others.some((other) => this.#heardWithin(other, tickMs))) this.#check(another);
@@ -91,10 +108,18 @@ export class Workers {
     }, tickMs);
     return {
       signal: silent.signal,
+      progress: (moreMs) => {
+        this.#of(origin).heardAt = performance.now();
+        due = performance.now() + moreMs;
+      },
       stop: () => {
         clearInterval(timer);
       },
     };
+  }
+
+  #keepsTls(url: URL): boolean {
+    return !this.#secure || url.protocol === "https:";
   }
 
   #of(origin: string): Health {

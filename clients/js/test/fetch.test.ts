@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { retryingFetch, type RetryOptions } from "../src/index.js";
 
 const ok = () => new Response("answer");
-const refuse = (status: number, code: string, headers?: Record<string, string>) => () => Response.json({ code }, { status, headers });
+const refuse = (status: number, code: string, headers?: Record<string, string>) => () =>
+  Response.json({ code, message: "no", error: `${code}: no` }, { status, headers });
 const drop = () => {
   throw new TypeError("fetch failed");
 };
@@ -131,4 +134,79 @@ test("with the admin token, never resends to a later tenant of the name", async 
     sends.map((send) => new URL(send.url).pathname),
     ["/db/acme/v2/pipeline", "/db/acme@7/v2/pipeline", "/db/acme@7/v2/pipeline"],
   );
+});
+
+test("takes no gateway's answer for 'not applied'", async () => {
+  const gateways = [
+    () => Response.json({ code: "UNAVAILABLE", message: "no" }, { status: 503 }),
+    () => Response.json({ code: "KEY_EXPIRED", message: "no" }, { status: 504 }),
+    refuse(502, "UNAVAILABLE"),
+    ...[302, 403, 408, 429].map((status) => () => new Response("no", { status })),
+  ];
+  for (const gateway of gateways) {
+    const { response, keys, sends } = await post([gateway], { giveUpAfterMs: 100 });
+    assert.equal(((await response.json()) as { code: string }).code, "OUTCOME_UNKNOWN");
+    assert.equal(new Set(keys).size, 1);
+    assert.equal(sends[0]?.redirect, "manual");
+  }
+});
+
+test("keeps each cluster's requests to that cluster, and to TLS", async () => {
+  for (const [first, second, workers] of [
+    ["http://a", "http://b", []],
+    ["http://a/east", "http://a/west", []],
+    ["http://a", "https://b", ["http://c"]],
+  ] as const) {
+    const strayed: string[] = [];
+    const replies = [drop, refuse(503, "UNAVAILABLE")];
+    const server: typeof fetch = (input, init) =>
+      Promise.resolve().then(() => {
+        const { url, headers } = new Request(input, init);
+        if (!headers.has("Second")) return new Response("answer", { headers: { "Paddock-Writer-Url": "http://writer" } });
+        if (!url.startsWith(second)) strayed.push(url);
+        return (replies.shift() ?? ok)();
+      });
+    const send = retryingFetch({ fetch: server, workers: [...workers] });
+    await send(`${first}/db/acme/v2/pipeline`, { method: "POST", body: "{}" });
+    await setTimeout(0);
+    const response = await send(`${second}/db/acme/v2/pipeline`, { method: "POST", body: "{}", headers: { Second: "1" } });
+    assert.deepEqual([response.status, strayed], [200, []]);
+  }
+});
+
+/** Posts to a server that passes its health checks, and returns the answer with the number of sends. */
+async function postSlowly(body: string, sendTimeoutMs: number, serve: (signal: AbortSignal | undefined, send: number) => Promise<Response>) {
+  let sends = 0;
+  const server: typeof fetch = (_, init) => (init?.method === "POST" ? serve(init.signal ?? undefined, ++sends) : Promise.resolve(ok()));
+  const response = await retryingFetch({ fetch: server, sendTimeoutMs, giveUpAfterMs: 5000 })("http://a/v2/pipeline", { method: "POST", body });
+  return [await response.text(), sends];
+}
+
+test("gives up a send that stands still, though garbage is collected meanwhile", async () => {
+  setFlagsFromString("--expose-gc");
+  const got = await postSlowly("{}", 300, async (signal, send) => {
+    if (send > 1) return ok();
+    await setTimeout(10);
+    (runInNewContext("gc") as () => void)();
+    await setTimeout(10_000, undefined, { signal });
+    return new Response("the first send's");
+  });
+  assert.deepEqual(got, ["answer", 2]);
+});
+
+test("lets a large request, and an answer that keeps coming, take longer than the timeout", async () => {
+  const upload = postSlowly("x".repeat(100_000), 1000, async (signal) => setTimeout(2000, ok(), { signal }));
+  const download = postSlowly("{}", 1000, (signal) => {
+    let left = 100;
+    const pull = async (body: ReadableStreamDefaultController) => {
+      await setTimeout(20, undefined, { signal });
+      if (left-- > 0) body.enqueue(new TextEncoder().encode("x"));
+      else body.close();
+    };
+    return Promise.resolve(new Response(new ReadableStream({ pull })));
+  });
+  assert.deepEqual(await Promise.all([upload, download]), [
+    ["answer", 1],
+    ["x".repeat(100), 1],
+  ]);
 });
