@@ -120,7 +120,11 @@ func appendArg(b []byte, arg any) ([]byte, error) {
 			value = hrana.Value{Type: hrana.Float, Float: v}
 		}
 	case time.Time:
-		return appendArg(b, v.Format(time.RFC3339Nano))
+		text, err := spellTime(v)
+		if err != nil {
+			return nil, err
+		}
+		return appendArg(b, text)
 	case string:
 		if !utf8.ValidString(v) {
 			return nil, errNotUTF8

@@ -9,7 +9,7 @@ import (
 )
 
 // A Statement is one SQL statement and its arguments. An argument is nil, a number, a bool, a
-// string, a []byte, a time.Time (stored as RFC 3339 text), a driver.Valuer, or a sql.NamedArg.
+// string, a []byte, a time.Time (stored as RFC 3339 text, in UTC), a driver.Valuer, or a sql.NamedArg.
 type Statement struct {
 	SQL  string
 	Args []any

@@ -1,13 +1,25 @@
 package client
 
 import (
+	"fmt"
 	"strings"
 	"time"
 )
 
-// timeLayouts are the one that the client writes, and those of SQLite's own functions. Each also
+// writtenLayout is RFC 3339 in UTC with a fixed width, so that texts sort as their times do. Its "-00:00" is that
+// standard's way to say that the local zone isn't known. Other programs write Z or +00:00, so their text is left alone.
+const writtenLayout = "2006-01-02T15:04:05.000000000-00:00"
+
+func spellTime(t time.Time) (string, error) {
+	if t = t.UTC(); t.Year() < 0 || t.Year() > 9999 {
+		return "", fmt.Errorf("the time %v is outside the years 0 to 9999", t)
+	}
+	return t.Format(writtenLayout), nil
+}
+
+// timeLayouts are those that the client writes or has written, and those of SQLite's own functions. Each
 // takes fractions of a second. Without a zone, the time is UTC.
-var timeLayouts = []string{time.RFC3339, time.DateTime, time.DateOnly, "2006-01-02T15:04:05", time.DateTime + "Z07:00"}
+var timeLayouts = []string{writtenLayout, time.RFC3339, time.DateTime, time.DateOnly, "2006-01-02T15:04:05", time.DateTime + "Z07:00"}
 
 // asTime returns the time that a value spells, or else the value.
 func asTime(value any) any {
@@ -23,7 +35,7 @@ func asTime(value any) any {
 
 // timeOrValue chooses a value's type for package sql, which can scan a time into a string but no
 // string into a time. In a column that isn't declared for times, text counts as a time only if
-// scanning that into a string gives the same text back.
+// it is exactly what the client writes, or what 0.2.0 wrote.
 func timeOrValue(value any, declared string) any {
 	text, ok := value.(string)
 	if !ok || len(text) < len(time.DateOnly) || text[4] != '-' {
@@ -33,8 +45,10 @@ func timeOrValue(value any, declared string) any {
 	if strings.HasPrefix(declared, "DATE") || strings.HasPrefix(declared, "TIMESTAMP") {
 		return asTime(value)
 	}
-	if t, err := time.Parse(time.RFC3339, text); err == nil && t.Format(time.RFC3339Nano) == text {
-		return t
+	for _, layout := range []string{writtenLayout, time.RFC3339Nano} {
+		if t, err := time.Parse(layout, text); err == nil && t.Format(layout) == text {
+			return t
+		}
 	}
 	return value
 }

@@ -56,7 +56,7 @@ func TestSQLDriver(t *testing.T) {
 		var note any
 		must(t, db.QueryRow("SELECT declared, text, max(text), made, text, note FROM times").Scan(&declared, &text, &latest, &made, &spelled, &note))
 		if !declared.Equal(at) || !text.Equal(at) || !latest.Equal(at) || made.Format(time.RFC3339) != "2027-01-02T03:04:05Z" ||
-			spelled != at.Format(time.RFC3339Nano) || note != "2027-01-02" {
+			spelled != at.UTC().Format(time.RFC3339Nano) || note != "2027-01-02" {
 			t.Fatal(declared, text, latest, made, spelled, note)
 		}
 	})
