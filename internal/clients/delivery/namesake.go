@@ -44,7 +44,7 @@ func (s *Sender) sendToOneTenant(ctx context.Context, r *Request) (Reply, error)
 	}
 	now, err := s.retry(ctx, &Request{
 		Kind: Pipeline, Method: http.MethodPost, Path: SQLPath(name, Pipeline),
-		Tenant: name, Token: r.Token, Writer: r.Writer, Body: noStatements, harmless: true, began: r.began,
+		Tenant: name, Token: r.Token, Writer: r.Writer, Body: noStatements, Patience: r.Patience, harmless: true, began: r.began,
 	})
 	if err != nil {
 		return now, err

@@ -50,6 +50,8 @@ type Request struct {
 	Writer     string // the URL to try first, if known
 	Lease      uint64 // the tenant's, in an earlier answer; 0 if there was none
 	Key, Stamp string // the caller's. Without a key, the Sender makes both.
+	// Patience, unless it is 0, is how long all attempts together may be kept waiting. It needs KeepPromise.
+	Patience time.Duration
 
 	// Repeatable says of a request other than SQL that a copy does no harm, however late it arrives.
 	Repeatable bool
@@ -62,6 +64,7 @@ type Request struct {
 
 	began     time.Time
 	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
+	urgent    bool          // it waits for no other request, since those may be waiting for it
 	throttled bool          // it will be sent again if it is shed
 	heldUp    bool          // it is in the backlog
 	ownKey    bool

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/picker"
@@ -52,7 +54,8 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		s.makeKey(r)
 	}
 	defer s.backlog.leave(r)
-	deadline := r.began.Add(s.config.RetryFor)
+	r.urgent = r.Kind.sql() && hrana.InTransaction(r.Body)
+	deadline := r.within(s.config.RetryFor)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
 	inDoubt, to := false, s.workers.Pick(r.Writer)
 	for failures := 1; ; failures++ {
@@ -106,13 +109,20 @@ func (s *Sender) next(r *Request, code api.Code, last Reply) *picker.Worker {
 
 // allot gives an attempt what is left of its request's time, and returns when that request is due, if it ever is.
 func (s *Sender) allot(r *Request) (due time.Time) {
+	r.patience = r.Patience
 	if !s.config.KeepPromise || !r.Kind.sql() || r.Upload != nil {
 		return due
 	}
-	if waited := time.Since(r.began); waited > promptly {
-		r.patience = max(timing.Hold-waited, time.Millisecond)
+	held := r.within(timing.Hold)
+	if r.Patience != 0 || time.Since(r.began) > promptly {
+		r.patience = max(time.Until(held), time.Millisecond)
 	}
-	return r.began.Add(timing.Promise)
+	return held.Add(timing.Promise - timing.Hold)
+}
+
+// within returns when so long has passed since the request began, or its caller's patience if that is less.
+func (r *Request) within(limit time.Duration) time.Time {
+	return r.began.Add(min(limit, cmp.Or(r.Patience, limit)))
 }
 
 // SendTo makes one attempt, at the worker with that URL.
@@ -168,7 +178,7 @@ func (s *Sender) probe(r *Request) picker.Probe {
 	}
 	tenant, token := r.Tenant, r.Token
 	return func(ctx context.Context, w *picker.Worker) bool {
-		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: noStatements}
+		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: noStatements, urgent: true}
 		reply, err := s.post(ctx, w, empty)
 		return err == nil && reply.Writer != ""
 	}
@@ -224,7 +234,11 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply,
 	if err != nil {
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
-	resp, err := s.http.Do(req) //nolint:bodyclose // readReply closes it, or hands it on
+	web := s.http
+	if r.urgent {
+		web = s.urgent
+	}
+	resp, err := web.Do(req) //nolint:bodyclose // readReply closes it, or hands it on
 	if err != nil {
 		return Reply{}, err
 	}

@@ -30,7 +30,7 @@ type Config struct {
 	URLs     []string
 	TLS      *tls.Config   // for https URLs; nil trusts the system's authorities
 	RetryFor time.Duration // after which no new attempt starts
-	MaxConns int           // to each worker
+	MaxConns int           // to each worker, for requests that aren't urgent
 	// ShareAt is how many pipelines a writer must have at once before they get a shared connection.
 	ShareAt int64
 	// PassOverload makes the OVERLOADED of a tenant's own limits final, unless an earlier attempt is in
@@ -45,8 +45,9 @@ type Config struct {
 type Sender struct {
 	config    Config
 	http      *http.Client
-	shared    sync.Map // *sharedConn, by writer's URL
-	throttles sync.Map // *throttle, by way
+	urgent    *http.Client // has no bound on its connections
+	shared    sync.Map     // *sharedConn, by writer's URL
+	throttles sync.Map     // *throttle, by way
 	backlog   backlog
 	workers   *picker.Picker
 	skewMS    atomic.Int64 // the cluster's clock minus ours, learned from a refused stamp
@@ -63,17 +64,24 @@ func New(config Config) (*Sender, error) {
 			return nil, fmt.Errorf("%q is not a worker's URL: write it like http://127.0.0.1:7400", text)
 		}
 	}
-	web := &http.Client{Transport: &http.Transport{
-		DialContext:         dial,
-		TLSClientConfig:     config.TLS,
-		MaxIdleConnsPerHost: config.MaxConns,
-		MaxConnsPerHost:     config.MaxConns,
-		IdleConnTimeout:     30 * time.Second,
-		DisableCompression:  true,
-	}}
-	// Following a load balancer's redirect would turn any call into a GET, which may succeed and do nothing.
-	web.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Sender{config: config, http: web, workers: picker.New(config.URLs, config.TLS)}, nil
+	return &Sender{
+		config: config, http: config.newHTTP(config.MaxConns), urgent: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
+	}, nil
+}
+
+func (c Config) newHTTP(maxConns int) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			DialContext:         dial,
+			TLSClientConfig:     c.TLS,
+			MaxIdleConnsPerHost: c.MaxConns,
+			MaxConnsPerHost:     maxConns,
+			IdleConnTimeout:     30 * time.Second,
+			DisableCompression:  true,
+		},
+		// Following a load balancer's redirect would turn any call into a GET, which may succeed and do nothing.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // A machine that loses power closes no connection, and may be answering health checks again within
@@ -94,6 +102,7 @@ func (s *Sender) Reachable(ctx context.Context) bool { return s.workers.Reachabl
 // Close closes the idle connections.
 func (s *Sender) Close() {
 	s.http.CloseIdleConnections()
+	s.urgent.CloseIdleConnections()
 	s.workers.Close()
 	for _, shared := range s.shared.Range {
 		shared.(*sharedConn).close()

@@ -10,7 +10,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/gate"
-	"paddock/internal/base/hrana"
 	"paddock/internal/clients/picker"
 )
 
@@ -167,27 +166,18 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 	r.throttled = r.Upload == nil
 	direct := w.URL == strings.TrimSuffix(r.Writer, "/")
 	t := s.throttle(way{w, direct})
-	ticket, entered := t.gate.TryEnter()
-	if !entered {
-		patience := gate.MaxWait
-		s.backlog.join(r)
-		if s.backlog.flooded() {
-			s.noteShed(r) // so that a wait at a worker that has since failed counts too
+	if !r.urgent {
+		ticket, entered := t.gate.TryEnter()
+		if !entered {
+			var err error
+			if ticket, err = t.await(ctx, r, inDoubt, s.joinLine(r, inDoubt)); err != nil {
+				return Reply{}, s.turnedAway(ctx, w, t, r, inDoubt, err)
+			}
 		}
-		if !r.shedUntil.IsZero() && !inDoubt {
-			patience = min(patience, time.Until(r.shedUntil))
+		defer t.gate.Leave(ticket, false) // only slowAfter makes a request slow here
+		if !entered && s.workers.Pick(w.URL) != w {
+			return Reply{}, &failure{err: errWorkerFailed, transient: true}
 		}
-		if s.config.KeepPromise {
-			patience = min(patience, time.Until(r.began.Add(s.config.RetryFor))/2)
-		}
-		var err error
-		if ticket, err = t.await(ctx, r, inDoubt || hrana.InTransaction(r.Body), patience); err != nil {
-			return Reply{}, s.turnedAway(ctx, w, t, r, inDoubt, err)
-		}
-	}
-	defer t.gate.Leave(ticket, false) // only slowAfter makes a request slow here
-	if !entered && s.workers.Pick(w.URL) != w {
-		return Reply{}, &failure{err: errWorkerFailed, transient: true}
 	}
 	reply, failed := s.attempt(ctx, w, r)
 	switch {
@@ -203,6 +193,22 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 		failed.transient = failed.transient && (resend || inDoubt)
 	}
 	return reply, failed
+}
+
+// joinLine notes that a request has to wait for a place, and returns for how long it may.
+func (s *Sender) joinLine(r *Request, inDoubt bool) time.Duration {
+	patience := gate.MaxWait
+	s.backlog.join(r)
+	if s.backlog.flooded() {
+		s.noteShed(r) // so that a wait at a worker that has since failed counts too
+	}
+	if !r.shedUntil.IsZero() && !inDoubt {
+		patience = min(patience, time.Until(r.shedUntil))
+	}
+	if s.config.KeepPromise {
+		patience = min(patience, time.Until(r.within(s.config.RetryFor))/2)
+	}
+	return patience
 }
 
 // turnedAway decides about a request that got no place. A line also forms behind a slow link, with nothing
@@ -232,7 +238,7 @@ func (s *Sender) noteShed(r *Request) {
 	if !s.config.KeepPromise && !s.backlog.flooded() {
 		patience = max(patience, s.config.RetryFor)
 	}
-	r.shedUntil = r.began.Add(patience)
+	r.shedUntil = r.within(patience)
 }
 
 func isShed(err error) bool {

@@ -44,6 +44,7 @@ const (
 type Picker struct {
 	checks *http.Client // keeps a connection to each worker, apart from the busy ones
 	given  []*Worker
+	secure bool     // all of those have TLS, so no token goes to a writer without it
 	known  sync.Map // by URL: the given workers, and the writers that answers have named
 	health *health.Table
 	epoch  time.Time
@@ -62,7 +63,13 @@ func New(urls []string, config *tls.Config) *Picker {
 	for _, url := range urls {
 		p.given = append(p.given, p.Worker(url))
 	}
+	p.secure = !slices.ContainsFunc(urls, lacksTLS)
 	return p
+}
+
+func lacksTLS(url string) bool {
+	scheme, _, _ := strings.Cut(url, ":")
+	return !strings.EqualFold(scheme, "https")
 }
 
 func (p *Picker) now() time.Duration { return time.Since(p.epoch) }
@@ -80,11 +87,11 @@ func (p *Picker) Worker(url string) *Worker {
 	return w.(*Worker)
 }
 
-// Pick returns the worker at preferred, unless that is empty, has failed or isn't ready. Then it returns one of
+// Pick returns the worker at preferred, unless that is empty, gives up TLS, has failed or isn't ready. Then it returns one of
 // the given workers at random, or else a writer that an answer has named, and a failed one only if
 // they all have.
 func (p *Picker) Pick(preferred string) *Worker {
-	if preferred != "" {
+	if preferred != "" && (!p.secure || !lacksTLS(preferred)) {
 		if w := p.Worker(preferred); w.usable() {
 			return w
 		}

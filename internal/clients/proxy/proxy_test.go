@@ -295,3 +295,23 @@ func TestAResendGetsOnlyTheTimeThatIsLeft(t *testing.T) {
 		t.Fatalf("%+v, after %q and %v", got, first, second)
 	}
 }
+
+func TestAClientsPatienceBoundsAllAttemptsTogether(t *testing.T) {
+	const patience = 300 * time.Millisecond
+	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
+		left, err := time.ParseDuration(r.Header.Get(api.HeaderPatience) + "ms")
+		if err != nil || left > patience {
+			t.Errorf("an attempt may wait %v: %v", left, err)
+		}
+		time.Sleep(left)
+		refuse(api.Unavailable)(w, r)
+	})
+	p := start(t, w.URL)
+	// Each attempt uses up its time, which is cut to whole milliseconds.
+	if got := p.post("{}", api.HeaderPatience, "300"); got.status < http.StatusServiceUnavailable || len(w.requests()) > 2 {
+		t.Errorf("%+v, after %d attempts", got, len(w.requests()))
+	}
+	if got := p.post("{}", api.HeaderPatience, "soon"); got.status != http.StatusBadRequest {
+		t.Errorf("a bad value gave %+v", got)
+	}
+}

@@ -61,9 +61,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	room := buffer.Get(answerRoom)
 	defer buffer.Put(room)
 	r.Room = *room
-	began := time.Now()
-	reply, err := p.sender.Send(httpconn.Context(x), r)
-	p.metrics.observe(r, time.Since(began))
+	reply, err := p.send(x, r)
 	if err == nil {
 		if now := (route{reply.WriterURL, reply.Lease}); reply.Writer != "" && now != known {
 			p.routes.Put(tenant, now)
@@ -85,6 +83,16 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	}
 	httpconn.WriteRefusal(x, refusal, reply.Stamp)
 	return nil
+}
+
+func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request) (reply delivery.Reply, err error) {
+	if r.Patience, err = httpconn.Patience(x); err != nil {
+		return reply, err
+	}
+	began := time.Now()
+	reply, err = p.sender.Send(httpconn.Context(x), r)
+	p.metrics.observe(r, time.Since(began))
+	return reply, err
 }
 
 // reserve returns how much of a body to read: all if it can be kept for sending again, and else only

@@ -14,7 +14,6 @@ import (
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
-	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/admin"
@@ -88,7 +87,7 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	}
 	if err == nil {
 		req.Throttled = len(x.Request.Header.Peek(api.HeaderThrottled)) > 0
-		req.Patience, err = readPatience(x.Request.Header.Peek(api.HeaderPatience))
+		req.Patience, err = httpconn.Patience(x)
 	}
 	defer req.release()
 	if err == nil {
@@ -140,21 +139,6 @@ func cutLease(tenant []byte) ([]byte, lease.Number, error) {
 		return nil, 0, api.Errorf(api.BadRequest, "in the tenant %.200q, what follows %s must be a lease number", tenant, api.LeaseSeparator)
 	}
 	return name, lease.Number(number), nil
-}
-
-// readPatience returns 0, which stands for the usual, unless the header asks for less.
-func readPatience(header []byte) (time.Duration, error) {
-	if len(header) == 0 {
-		return 0, nil
-	}
-	millis, err := strconv.ParseInt(string(header), 10, 64)
-	switch {
-	case err != nil || millis <= 0:
-		return 0, api.Errorf(api.BadRequest, "%s must be a number of milliseconds, above 0", api.HeaderPatience)
-	case millis >= timing.Hold.Milliseconds():
-		return 0, nil
-	}
-	return time.Duration(millis) * time.Millisecond, nil
 }
 
 func clientKey(key, stamp string) (receipt.Key, error) {

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"paddock/api"
+)
+
+// serveSQL starts a worker that passes its health checks, and gives handle the body of each SQL request.
+func serveSQL(t *testing.T, handle func(ctx context.Context, body string) string) string {
+	w := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			body, _ := io.ReadAll(r.Body)
+			answer(handle(r.Context(), string(body)), api.HeaderWriter, "w")(out, r)
+		}
+	}))
+	t.Cleanup(w.Close)
+	return w.URL
+}
+
+func TestAnOpenTransactionNeverWaitsBehindCallsThatWaitForIt(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	waiting, committed := make(chan struct{}, 10), make(chan struct{})
+	url := serveSQL(t, func(ctx context.Context, body string) string {
+		switch {
+		case strings.Contains(body, "BEGIN"):
+			return `{"baton":"+b","results":[{}]}`
+		case strings.Contains(body, "COMMIT"):
+			close(committed)
+		default:
+			waiting <- struct{}{}
+			select {
+			case <-committed:
+			case <-ctx.Done():
+			}
+		}
+		return executed
+	})
+	c, _ := New(Config{URLs: []string{url}, MaxConns: 1})
+	defer c.Close()
+	tx, err := c.Tenant("a").Begin(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	for range cap(waiting) {
+		writers.Go(func() { _, _ = c.Tenant("a").Exec(ctx, "x") })
+	}
+	<-waiting
+	if err := tx.Commit(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASlowQueryThatHoldsTheLastConnectionRunsOnce(t *testing.T) {
+	var sends, probes atomic.Int64
+	handle := func(ctx context.Context, body string) string {
+		if !strings.Contains(body, "slow") {
+			probes.Add(1)
+		} else if sends.Add(1) == 1 {
+			for probes.Load() < 4 && ctx.Err() == nil { // two comparisons of both workers
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return executed
+	}
+	c, _ := New(Config{URLs: []string{serveSQL(t, handle), serveSQL(t, handle)}, MaxConns: 1})
+	defer c.Close()
+	if _, err := c.Tenant("a").Exec(t.Context(), "slow"); err != nil || sends.Load() != 1 {
+		t.Fatalf("got %v after %d sends", err, sends.Load())
+	}
+}
