@@ -37,7 +37,7 @@ func (t *Transport) CallInto(ctx context.Context, room []byte, to string, k Kind
 	return t.CallWithin(ctx, room, nil, to, k, parts...)
 }
 
-// A Budget is asked before a reply that comes in chunks takes so many bytes in all.
+// A Budget is asked, after each chunk of a reply but the last, for the bytes that it takes in all. While the reply is small, those are 0.
 type Budget interface {
 	Reserve(ctx context.Context, bytes int) error
 }
@@ -201,10 +201,14 @@ func (c *call) collect(ctx context.Context, room []byte, budget Budget) ([]byte,
 			return nil, err
 		}
 		chunks, size = append(chunks, chunk), size+len(chunk)
-		if budget == nil || size <= bulkBody {
+		if budget == nil {
 			continue
 		}
-		if err := budget.Reserve(ctx, 2*size); err != nil { // for the chunks, and for their sum
+		need := 0
+		if size > bulkBody {
+			need = 2 * size // for the chunks, and for their sum
+		}
+		if err := budget.Reserve(ctx, need); err != nil {
 			return nil, err
 		}
 	}

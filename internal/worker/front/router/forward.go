@@ -27,9 +27,9 @@ func streams(op call.Op) bool { return op == call.Cursor || op == call.Export }
 const streamPrefix = 5
 
 // forward makes one attempt at another worker.
-func (r *Router) forward(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route) (call.Answer, error) {
+func (r *Router) forward(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route, budget peer.Budget) (call.Answer, error) {
 	r.forwards.Inc()
-	return r.exchange(ctx, node, m, req, expected)
+	return r.exchange(ctx, node, m, req, expected, budget)
 }
 
 // unanswered is for a call that has brought no reply.
@@ -42,10 +42,10 @@ func unanswered(node string, err error) *call.Refusal {
 
 // exchange makes one call. Once that is sent, only the reply can say that it never ran (E4). So no error
 // of this worker's own keeps its chain, where a code would pass for such a promise.
-func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route) (call.Answer, error) {
+func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route, budget peer.Budget) (call.Answer, error) {
 	header := req.AppendHeader(append(make([]byte, 0, headerRoom), byte(m)))
 	if !streams(req.Op) {
-		reply, err := r.Peers.CallWithin(ctx, req.Room, req.Escort, node, peer.Forward, header, req.Body)
+		reply, err := r.Peers.CallWithin(ctx, req.Room, budget, node, peer.Forward, header, req.Body)
 		if err != nil {
 			return call.Answer{}, unanswered(node, err)
 		}

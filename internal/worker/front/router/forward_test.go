@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,5 +38,34 @@ func TestOnlyTheWriterCanSayThatASentRequestNeverRan(t *testing.T) {
 		if len(f.visits()) != 1 || err == nil || call.AsRefusal(err).NeverRan() {
 			t.Errorf("%s gave %v", name, err)
 		}
+	}
+}
+
+// A slowEscort runs meanwhile, as an answer arrives.
+type slowEscort struct {
+	starvedEscort
+	meanwhile func()
+}
+
+func (e slowEscort) Reserve(context.Context, int) error {
+	e.meanwhile()
+	return nil
+}
+
+func TestAnAnswerThatIsArrivingOutlastsItsDeadline(t *testing.T) {
+	const hold, size = 300 * time.Millisecond, 4 << 20
+	f := newFleet(t, onB, time.Minute)
+	f.expect(t, "b")
+	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{Route: onB, Body: make([]byte, size)}, nil
+	})
+	req := request()
+	req.Patience = hold
+	req.Escort = slowEscort{meanwhile: sync.OnceFunc(func() {
+		f.peers["a"].Health().SetReady("b", false) // which makes it late, as a probe behind the answer does
+		time.Sleep(3 * hold)
+	})}
+	if answer, err := f.routers["a"].Serve(t.Context(), req); err != nil || len(answer.Body) != size {
+		t.Fatalf("got %d bytes: %v", len(answer.Body), err)
 	}
 }

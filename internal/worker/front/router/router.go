@@ -155,7 +155,7 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 	// The worker keeps to the patience, if it hears of it. One that can only send never seems silent.
 	ctx, cancel := context.WithTimeout(ctx, req.Patience+r.Hold/20)
 	defer cancel()
-	return r.forward(ctx, node, routing.Direct, req, lease.Route{})
+	return r.forward(ctx, node, routing.Direct, req, lease.Route{}, req.Escort)
 }
 
 // Stranded says whether a request for the tenant would first have to find a writer.

@@ -17,9 +17,11 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	}
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
+	w.escort = req.Escort
+	w.answering.Store(false)
 	w.decider = r.table.NewWatch(a.Node, req, a.Route, r.Peers.Now(), a.Deadline)
 	w.timer.Reset(w.decider.FirstLook())
-	answer, err := r.forward(w.ctx, a.Node, a.Mode, req, a.Route)
+	answer, err := r.forward(w.ctx, a.Node, a.Mode, req, a.Route, w)
 	if w.timer.Stop() && answer.Rest == nil {
 		r.watches.Put(w)
 		return answer, err
@@ -46,12 +48,14 @@ type watch struct {
 	cancel context.CancelFunc
 	timer  *time.Timer
 
-	caller   context.Context
-	node     string
-	tenant   string
-	deadline time.Duration
-	decider  routing.Watch
-	over     atomic.Bool // set by whoever comes first: the attempt with its result, or the watch as it gives up
+	caller    context.Context
+	node      string
+	tenant    string
+	deadline  time.Duration
+	decider   routing.Watch
+	escort    call.Escort // may be nil
+	answering atomic.Bool
+	over      atomic.Bool // set by whoever comes first: the attempt with its result, or the watch as it gives up
 }
 
 func (r *Router) newWatch() *watch {
@@ -64,6 +68,15 @@ func (r *Router) newWatch() *watch {
 	return w
 }
 
+// Reserve implements [peer.Budget], and so learns that the answer has begun to arrive.
+func (w *watch) Reserve(ctx context.Context, bytes int) error {
+	w.answering.Store(true)
+	if w.escort == nil || bytes == 0 {
+		return nil
+	}
+	return w.escort.Reserve(ctx, bytes)
+}
+
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
 	for !w.over.Load() {
@@ -72,6 +85,9 @@ func (w *watch) run() {
 		}
 		if w.over.Load() {
 			return
+		}
+		if w.answering.Load() {
+			w.decider.Answering()
 		}
 		action := w.decider.Look(w.Peers.Now())
 		if action.Kind == routing.Locate {
@@ -103,6 +119,6 @@ func (w *watch) locate(node string, wait time.Duration) (lease.Route, error) {
 	if node == w.table.Self {
 		return w.Locate(ctx, w.tenant)
 	}
-	answer, err := w.exchange(ctx, node, locate, &call.Request{Tenant: w.tenant}, lease.Route{})
+	answer, err := w.exchange(ctx, node, locate, &call.Request{Tenant: w.tenant}, lease.Route{}, nil)
 	return answer.Route, err
 }

@@ -30,9 +30,13 @@ type Watch struct {
 	needsLease   bool // node can't answer once another writes the tenant, and can't tell if it is cut off
 	standsIn     bool // node is asked because the route's writer hasn't answered
 
-	askedAt time.Duration
-	silent  bool // node was, at the last look
+	askedAt   time.Duration
+	silent    bool // node was, at the last look
+	answering bool
 }
+
+// Answering notes that the answer has begun to arrive. Probes may then be late for being queued behind it.
+func (w *Watch) Answering() { w.answering = true }
 
 // NewWatch returns the watch of an attempt that goes to node, by the given route.
 func (t *Table) NewWatch(node string, req *call.Request, route lease.Route, now, deadline time.Duration) Watch {
@@ -74,7 +78,7 @@ func (w *Watch) Look(now time.Duration) Action {
 	peers, left := w.table.Peers, w.deadline-now
 	w.silent = peers.Late(w.node)
 	switch {
-	case w.silent && left <= 0:
+	case w.silent && left <= 0 && !w.answering:
 		return Action{Kind: GiveUp}
 	case left < -overrun:
 		return Action{Kind: Trust}
