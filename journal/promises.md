@@ -95,7 +95,7 @@ None had a limit, a seed or a workload eased in order to pass. These now demand 
 |---|---|---|
 | The verifier's recovery | A worker may still be `slow` | Needed for probation, but it was excused for any time. The second check ended that |
 | Equal shares of the CPU | Within 1.6 times over seconds, where it was 2% over quanta | Weaker, as the scheduler now is by design |
-| Headers inside a transaction | Judged as of its snapshot | Right by C7. `COMMIT` is still judged as of its own start |
+| Headers inside a transaction | Judged as of its snapshot | Taken for right at first. It [hid a bug](bugs/replaced-writer-serves-reads.md), and the full check is back |
 | `SQLITE_BUSY` for a guessed reader | Only for the transactions that imitate one | Right, and narrow |
 | Migrations after a restore | An old schema is excused until a release | Right. Disorder is never excused |
 | `TestAFreshStampedKeyReadsNoSegment` | Only expired segments go unread | Right: a key must be found whatever its stamp |

@@ -32,8 +32,10 @@ PostgreSQL's `SERIALIZABLE` met 23 to 50% conflicts, since the transactions add 
 
 ## Proving a snapshot once
 
+This was [taken back](bugs/replaced-writer-serves-reads.md): it broke three promises.
+
 C5 asks for proof of the lease after each request arrives. But a transaction reads one snapshot, so it is enough that the snapshot was
-current when the request that took it arrived (C7). `model/snapshot.go` checks that, and that three plausible forms are wrong.
+current when the request that took it arrived (C7). The model agreed, since it asked only whether the rows were stale.
 
 | Option | Outcome |
 |---|---|

@@ -1,6 +1,6 @@
 package main
 
-// A transaction's snapshot (C4, C5, C7): one interactive transaction at a writer that may have been
+// A transaction's snapshot (C4, C5): one interactive transaction at a writer that may have been
 // superseded. It takes from worker.go that a takeover keeps all that the standby took, and that a fenced
 // standby takes and confirms nothing.
 //
@@ -11,9 +11,9 @@ package main
 type snapshotModel struct {
 	immediate bool // BEGIN takes the snapshot, as BEGIN IMMEDIATE does. Otherwise the first read does.
 
-	provedAtBegin   bool // C7, naive: the proof for a deferred BEGIN covers the snapshot
+	provedOnce      bool // C5, naive: only the requests up to the one that takes the snapshot need proof
 	nextRecordProof bool // C5, naive: any record above the last that the request saw on arrival is proof
-	laterNeverWait  bool // C7 off: later answers don't wait for C4 either
+	laterNeverWait  bool // C4 off: answers after BEGIN don't wait for the snapshot to commit
 }
 
 const (
@@ -37,7 +37,7 @@ type snapshotState struct {
 	request, stage uint8
 	lastOnArrival  uint8
 	asked, heard   bool // a confirmation for this request
-	missed         bool // the writer was overtaken before the request that takes the snapshot arrived
+	missed         bool // the writer was overtaken before the request arrived
 	snapshot       uint8
 
 	stale, unstable bool
@@ -82,7 +82,7 @@ func (m *snapshotModel) next(s *snapshotState, emit func(step, *snapshotState)) 
 	case s.request > lastRequest:
 	case s.stage == unsent:
 		t.stage, t.lastOnArrival = arrived, s.noted
-		t.missed = s.missed || s.overtaken && s.request == m.taker()
+		t.missed = s.overtaken
 		do("request %d arrives", s.request)
 	case s.stage == arrived:
 		t.stage, t.asked = ran, true
@@ -91,9 +91,7 @@ func (m *snapshotModel) next(s *snapshotState, emit func(step, *snapshotState)) 
 		}
 		do("request %d runs", s.request)
 	case m.mayAnswer(s):
-		if s.request > 0 { // it shows the snapshot
-			t.stale, t.unstable = s.missed, s.snapshot > s.held
-		}
+		t.stale, t.unstable = s.missed, s.request > 0 && s.snapshot > s.held // BEGIN doesn't show the snapshot
 		t.request, t.stage, t.lastOnArrival, t.asked, t.heard = s.request+1, unsent, 0, false, false
 		do("request %d is answered", s.request)
 	}
@@ -101,19 +99,16 @@ func (m *snapshotModel) next(s *snapshotState, emit func(step, *snapshotState)) 
 
 func (m *snapshotModel) mayAnswer(s *snapshotState) bool {
 	proved := s.heard || s.committed > s.lastOnArrival+1 || m.nextRecordProof && s.committed > s.lastOnArrival
-	switch {
-	case s.request == 0: // BEGIN shows nothing
+	if s.request == 0 { // BEGIN shows nothing
 		return proved && s.committed >= s.lastOnArrival
-	case s.request == m.taker() && !m.provedAtBegin:
-		return proved && s.committed >= s.snapshot
 	}
-	return s.committed >= s.snapshot || m.laterNeverWait
+	return (proved || m.provedOnce && s.request > m.taker()) && (s.committed >= s.snapshot || m.laterNeverWait)
 }
 
 func (m *snapshotModel) broken(s *snapshotState) string {
 	switch {
 	case s.stale:
-		return "a stale read"
+		return "a superseded writer answers a later request"
 	case s.unstable:
 		return "a read shows a commit that a takeover may drop"
 	}

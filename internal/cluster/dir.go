@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"math/rand/v2"
@@ -54,27 +55,36 @@ func labelPaths(dir string) []string {
 	return []string{filepath.Join(dir, "log", "label"), filepath.Join(dir, "cluster", "label")}
 }
 
-// readLabel returns the first sound copy, or the zero label if there is no file.
+// readLabel returns the first copy that can be read and is sound. Its error is [fs.ErrNotExist] only if there is no file.
 func readLabel(dir string) (label, error) {
-	var damage error
+	failure := fs.ErrNotExist
 	for _, path := range labelPaths(dir) {
-		content, err := os.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
-			return label{}, err
-		}
-		damage = fmt.Errorf("%s is empty", path)
-		for block := range slices.Chunk(content, labelBlock) {
-			var l label
-			damage = decode(path, bytes.TrimRight(block, "\x00"), &l)
-			if damage == nil {
+		for block := range int64(labelCopies) {
+			l, err := readLabelCopy(path, block*labelBlock)
+			if err == nil {
 				return l, nil
+			}
+			if !errors.Is(err, fs.ErrNotExist) {
+				failure = err
 			}
 		}
 	}
-	return label{}, damage
+	return label{}, failure
+}
+
+// readLabelCopy reads one block alone, since the other may lie on a bad sector.
+func readLabelCopy(path string, offset int64) (l label, _ error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return l, err
+	}
+	defer f.Close()
+	block := make([]byte, labelBlock)
+	if _, err := f.ReadAt(block, offset); err != nil && err != io.EOF {
+		return l, err
+	}
+	err = decode(path, bytes.TrimRight(block, "\x00"), &l)
+	return l, err
 }
 
 func (l label) write(dir string) error {
@@ -101,10 +111,13 @@ func (n *Node) ownDir() error {
 	n.hadLog = slices.ContainsFunc(files, func(f fs.DirEntry) bool { return strings.HasSuffix(f.Name(), ".log") })
 
 	l, err := readLabel(dir)
-	if err == nil && l.Worker == "" {
+	if errors.Is(err, fs.ErrNotExist) {
 		err = n.cache("worker").read(&l.Worker) // all that release 0.1 wrote
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && n.hadLog {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = n.checkUnmarked()
+	}
+	if err != nil && n.hadLog {
 		return fmt.Errorf("can't tell whose commits %s holds (%w): if the other workers have their disks, empty it and start again", dir, err)
 	}
 	if l.Worker != "" && l.Worker != name {
@@ -117,6 +130,16 @@ func (n *Node) ownDir() error {
 	l.Worker = name
 	n.label = l
 	return l.write(dir) // which also mends a damaged copy
+}
+
+// checkUnmarked passes a directory that names no worker only if it is from before that was written down. Whatever
+// writes a name also notes where storage is, before it saves a record.
+func (n *Node) checkUnmarked() error {
+	_, record := os.Stat(n.cache("record").path)
+	if _, location := os.Stat(n.cache("storage").path); record == nil && errors.Is(location, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.New("log/label and cluster/label are both missing")
 }
 
 // Directory returns the identity of a worker's directory. It is new whenever the log is.

@@ -139,3 +139,31 @@ func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
 	}
 	must(t, reach(t, "a", dir, enrolled("a"), ""))
 }
+
+func TestAWorkerStartsFromTheLabelThatItCanRead(t *testing.T) {
+	for unreadable := range labelPaths("") {
+		dir := t.TempDir()
+		first, err := visit(t, "a", dir)
+		must(t, err)
+		path := labelPaths(dir)[unreadable]
+		must(t, errors.Join(os.Remove(path), os.Symlink(dir, path))) // it opens, and every read fails
+		again, err := visit(t, "a", dir)
+		if _, mended := os.ReadFile(path); err != nil || again != first || mended != nil {
+			t.Errorf("with %s unreadable, directory %x became %x: %v, and the copy then gave %v", path, first, again, err, mended)
+		}
+	}
+}
+
+func TestALogWithNoLabelIsNobodys(t *testing.T) {
+	dir := t.TempDir()
+	_, err := visit(t, "a", dir)
+	for _, name := range []string{"storage", "record"} {
+		must(t, os.WriteFile(filepath.Join(dir, "cluster", name), nil, 0o600))
+	}
+	must(t, errors.Join(err, os.Remove(labelPaths(dir)[0]), os.Remove(labelPaths(dir)[1])))
+	for _, name := range []string{"b", "a"} {
+		if _, err := visit(t, name, dir); err == nil || !strings.Contains(err.Error(), "can't tell whose commits") {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}

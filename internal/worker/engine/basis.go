@@ -9,60 +9,30 @@ type Basis struct {
 	// that shows nothing of the database, such as a BEGIN's.
 	TXID lease.TXID
 	// Vouched says that the commit of TXID is proof enough of the lease, since it is the request's own
-	// record, or its transaction's snapshot, which was proved before (C7). Otherwise it needs proof (C5).
+	// record. Any other answer needs proof (C5), inside a transaction too.
 	Vouched bool
 }
 
-// A view is how much of the database an answer may show.
-type view uint8
-
-const (
-	nothing view = iota
-	provedSnapshot
-	latest
-)
-
 // An exposure is what a run has done that decides what its answer rests on.
 type exposure struct {
-	shown   view
+	shown   bool       // it may show something of the database
 	txid    lease.TXID // the last that it may have seen
-	proved  lease.TXID // of the snapshot that its transaction came with
 	exposed bool       // it came to a write outside any transaction
 	flushed bool       // part of the answer has left
 }
 
 // startExposure comes before a run's first statement.
-func (r *run) startExposure() {
-	r.txid = r.db.pages.TXID()
-	if r.tx.proved {
-		r.shown, r.proved = provedSnapshot, r.tx.txid
-	}
-}
+func (r *run) startExposure() { r.txid = r.db.pages.TXID() }
 
 // look comes before anything that may show the database.
-func (r *run) look() {
-	if !r.tx.proved {
-		r.shown = latest
-	}
-}
+func (r *run) look() { r.shown = true }
 
 // basis returns what an answer with no record of its own rests on.
 func (r *run) basis() Basis {
-	switch r.shown {
-	case nothing:
+	if !r.shown {
 		return Basis{}
-	case provedSnapshot:
-		return Basis{TXID: r.proved, Vouched: true}
 	}
 	return Basis{TXID: r.txid}
-}
-
-// noteProof counts the transaction's snapshot as proved. So it is, for any request that can go on with the
-// transaction: that needs the baton of this answer, or of its repeat, and those leave only with proof.
-func (r *run) noteProof(basis Basis) {
-	if r.hasRead() && r.inTransaction() && !r.tx.proved {
-		r.tx.proved, r.tx.txid = true, max(r.txid, basis.TXID)
-	}
 }
 
 // mayHaveReceipt says whether an earlier attempt could have left one (E3).

@@ -39,7 +39,7 @@ func (r *run) catchUp() error {
 		r.tx.makeOrdinary(r.db)
 		return nil
 	}
-	r.shown, r.tx.proved = latest, false
+	r.look()
 	old, concurrent := r.snapshot, r.tx.concurrent()
 	defer r.tx.makeOrdinary(r.db) // not before the rowids that it reserved are written
 	r.timeUpAt += t.spent
@@ -125,7 +125,7 @@ func (r *run) checkOrder(kind sqltext.Kind) error {
 		return nil
 	}
 	r.db.hotspots.blame(r.tx.disorder)
-	r.shown = latest
+	r.look()
 	return cmp.Or(r.rewind(), error(errConflict))
 }
 

@@ -366,32 +366,17 @@ func TestAWrongGuessCostsNoUpdate(t *testing.T) {
 	})
 }
 
-func TestASnapshotIsProvedOnce(t *testing.T) {
+func TestEveryAnswerFromASnapshotNeedsProof(t *testing.T) {
 	atBank(t, func(t *testing.T, tn *tenant) {
-		proved := func(s *stream, sql string, want engine.Basis) {
-			t.Helper()
-			s.run(sql)
-			equal(t, s.basis, want)
-		}
-		for _, begin := range []string{`BEGIN TRANSACTION READONLY`, `BEGIN CONCURRENT`, `BEGIN`} {
+		for _, begin := range []string{`BEGIN TRANSACTION READONLY`, `BEGIN CONCURRENT`, `BEGIN`, `BEGIN IMMEDIATE`} {
 			s := tn.stream().script(begin)
-			tn.stream().script(increment)
-			at := tn.pages.TXID()
-			proved(s, count, engine.Basis{TXID: at})
-			if begin != `BEGIN` {
-				tn.stream().script(increment)
+			for _, sql := range []string{count, count, `ROLLBACK`} {
+				s.run(sql)
+				equal(t, s.basis, engine.Basis{TXID: tn.pages.TXID()})
+				if begin == `BEGIN TRANSACTION READONLY` || begin == `BEGIN CONCURRENT` { // neither holds the turn
+					tn.stream().script(increment)
+				}
 			}
-			proved(s, count, engine.Basis{TXID: at, Vouched: true})
-			other := s.fork("")
-			proved(s, `ROLLBACK`, engine.Basis{TXID: at, Vouched: true})
-			proved(s, count, engine.Basis{TXID: tn.pages.TXID()})
-			proved(other, count, engine.Basis{TXID: tn.pages.TXID()})
 		}
-
-		s, at := tn.stream(), tn.pages.TXID()
-		proved(s, `BEGIN IMMEDIATE`, engine.Basis{})
-		proved(s, increment, engine.Basis{TXID: at, Vouched: true})
-		s.send(execute(`ROLLBACK`), execute(count))
-		equal(t, s.basis.Vouched && s.basis.TXID == at, false)
 	})
 }

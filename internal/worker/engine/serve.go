@@ -117,7 +117,6 @@ func (r *run) perform(dst []byte) (reply, error) {
 			return reply{}, err
 		}
 	}
-	r.noteProof(out.Basis)
 	r.detach()
 	if s := r.stream; s != nil && r.held() {
 		s.seq++

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"paddock/internal/base/lease"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -19,9 +18,6 @@ type transaction struct {
 	// disorder is then the shape of the statement that gave a row a rowid out of order, if one did.
 	disorder uint64
 	habit    uint64 // the shape of its first query, if it is deferred and hasn't written
-
-	proved bool       // its client has had an answer since it took its snapshot (C7)
-	txid   lease.TXID // of that snapshot
 
 	transcript *transcript
 	overlay    *overlay

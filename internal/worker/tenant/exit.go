@@ -37,11 +37,8 @@ type outcome struct {
 func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
 	out := outcome{answer: call.Answer{TXID: basis.TXID, Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID}
 	switch {
-	case basis.Vouched && a.doubt: // by its own record
+	case basis.Vouched:
 		out.proof = byCommit
-	case basis.Vouched: // by its snapshot, which may be older than what its client has seen on other streams
-		out.proof, out.upTo = byCommit, max(basis.TXID, a.t.shown.get())
-		out.answer.TXID = out.upTo
 	case basis.TXID == 0: // it shows nothing, or a tenant with no commit yet
 		out.upTo, out.answer.TXID = a.last, a.applied
 	}
@@ -107,7 +104,6 @@ func (a *attempt) settle(condition lease.Condition, err error) {
 		return
 	}
 	if a.held.proof != byOthers {
-		a.t.shown.raise(a.held.upTo)
 		if condition.Stored.TXID == 0 {
 			a.t.committed.raise(a.held.upTo)
 		}
@@ -144,17 +140,18 @@ func (a *attempt) noteWait(delegated bool) {
 	}
 }
 
-// stream writes the later parts of a cursor whose first part has left.
+// stream writes the later parts of a cursor whose first part has left. Each needs the lease proved anew, since a
+// successor may have revoked the token meanwhile.
 func (a *attempt) stream(w io.Writer) error {
-	rest, cleared := a.held.rest, a.held.upTo
+	rest := a.held.rest
 	defer rest.stop()
 	for !rest.ended {
 		part, err := rest.next()
 		if err == nil {
 			err = a.mayShow()
 		}
-		if err == nil && part.upTo > cleared {
-			cleared, err = part.upTo, a.Confirm(a.caller, part.upTo)
+		if err == nil {
+			err = a.Confirm(a.caller, part.upTo)
 		}
 		if err != nil {
 			r := classify(err)

@@ -34,8 +34,7 @@ type activity struct {
 	pinned    moment        // until when the balancer leaves it here
 	moving    atomic.Bool
 	demanding atomic.Bool // its standbys are kept warm
-	shown     highWater   // of the answers that have left
-	committed highWater   // of those that waited here for their commit
+	committed highWater   // of the answers that waited here for their commit
 }
 
 func (a *activity) touch(now time.Duration) {

@@ -45,7 +45,7 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 		"hot statement meets the conflict":   {sighted(), []func(H){bySetting, early, absent, lost}, nil},
 		"early conflict with no setting":     {sighted(), []func(H){early, absent, lost}, []Promise{Atomic}},
 		"commit follows an early conflict":   {overlapped(), []func(H){bySetting, early}, []Promise{Atomic}},
-		"old lease answers from a snapshot":  {overlapped(), []func(H){superseded, lost, absent}, nil},
+		"old lease answers from a snapshot":  {overlapped(), []func(H){superseded, lost, absent}, []Promise{Fenced}},
 		"old lease answers the commit":       {overlapped(), []func(H){superseded}, []Promise{Fenced}},
 		"old lease gives the first snapshot": {overlapped(), []func(H){superseded, lost, absent, func(h H) { h.Ops[concurrent].Sends[1] = ok(history.Slip, 43) }}, []Promise{Fenced}},
 	} {

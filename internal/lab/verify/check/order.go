@@ -38,38 +38,25 @@ func inversions(spans []span) iter.Seq2[span, span] {
 	}
 }
 
-// asOf returns the time by which an answer must be up to date. Inside a transaction that is the start of
-// the request that took its snapshot (C7).
-func asOf(op *history.Op, send int) time.Duration {
-	switch s := op.Sends[send]; {
-	case op.Sends[0].Step != history.Begin || send == 0 || s.Step == history.Commit:
-		return s.Start
-	case len(op.Sends[0].Saw) > 0:
-		return op.Sends[0].Start
-	}
-	return op.Sends[1].Start
-}
-
 // checkHeaders checks what one tenant's answers said of its txid and its leases.
 func checkHeaders(r *Report, ops []*history.Op) {
 	var txids, leases []span
 	writers := map[uint64]string{}
 	for _, op := range ops {
-		for i, s := range op.Sends {
+		for _, s := range op.Sends {
 			// Any worker may report a lost transaction, and that answer reflects no commit.
 			if s.Writer == "" || !s.Answered() || s.Code == streamExpired || s.Step == history.Ghost {
 				continue
 			}
-			start := asOf(op, i)
 			if s.TXID != 0 || s.Step != history.Rollback {
-				txids = append(txids, span{op, start, s.End, s.TXID, s.TXID})
+				txids = append(txids, span{op, s.Start, s.End, s.TXID, s.TXID})
 			}
 			if w, ok := writers[s.Lease]; ok && w != s.Writer {
 				r.fail(OneWriter, op, "lease %d was also %s's", s.Lease, w)
 			}
 			writers[s.Lease] = s.Writer
 			if s.Lease != 0 || s.Step != history.Rollback {
-				leases = append(leases, span{op, start, s.End, s.Lease, s.Lease})
+				leases = append(leases, span{op, s.Start, s.End, s.Lease, s.Lease})
 			}
 		}
 	}

@@ -1,0 +1,21 @@
+# A replaced writer served a transaction's new reads, to a revoked token
+
+Status: fixed
+
+**Found by** an independent tester (a model). The guarantees had stated it as an exception.
+
+**How it showed.** A transaction read one table at its writer, which was then cut off. Another worker took over and acknowledged a write, and the tenant's tokens were revoked.
+15 s later the transaction read another table, and got 200 with its rows, at the old lease and txid.
+
+**Cause.** Rule C7 proved a transaction's snapshot once, to save a wait for a standby at each statement. Later answers asked nobody, so the writer never found out. The rows were
+those of a valid snapshot, and the model asked no more than that. But three promises are about the answer: a revocation holds once it returns, a superseded writer answers no later
+request, and `Paddock-Txid` never goes down. The guarantees and the verifier's check had been narrowed to fit. A cursor's later parts were confirmed only if their txid was higher.
+
+**Fix.** C7 is gone, with its code and its caveats. Every request of a transaction and every part of a cursor needs C5. The verifier judges each answer as of its own start again.
+The model keeps the transaction, for C5's proof by a later commit, and `snapshot/naive/C5-proved-once` is the old rule.
+
+**Cost.** A round trip to a standby for each statement, inside the write turn, and for each 128 KiB of a cursor. [The rule's own figures](../transactions.md#what-each-change-gained) had `BEGIN IMMEDIATE`
+at 29 to 52 transactions a second without it, and at 53 to 61 with it. A transaction in one request pays nothing.
+
+**Tests.** `TestEveryAnswerInsideATransactionNeedsTheLeaseProved` and `TestEveryPartOfACursorNeedsTheLeaseProved` in `worker/tenant`. `TestEveryAnswerFromASnapshotNeedsProof` replaces
+`TestASnapshotIsProvedOnce`, which required the bug. So did the checker's case "old lease answers from a snapshot", which must now be reported.
