@@ -64,17 +64,24 @@ const (
 	HeldImport   Hold = "imported" // with no word on which it has; it refuses writes
 	HeldSkip     Hold = "skipped"  // it had one migration already, so it may have the next
 	HeldUnlisted Hold = "unlisted" // it lists fewer than release 0.1.0 had counted
+	HeldUnclear  Hold = "unclear"  // its tables leave in doubt whether it has the next migration
 )
 
 // HasNone stands for a migration's name, to say that a database has none of them.
 const HasNone = "none"
+
+// Import is the query of PUT /v1/tenants/{tenant} with an SQLite file.
+type Import struct {
+	Has  string // ?has=: the last migration that the file has, or HasNone, if it doesn't list them
+	Hold bool   // ?hold=true: if it lacks a migration, it is held as after a restore
+}
 
 // ReleaseMigrations is the body of POST /v1/migrations/release, which has a held tenant take its
 // migrations. The answer is a MigrationResult.
 type ReleaseMigrations struct {
 	Tenant string `json:"tenant"`
 	// Has names the last migration that the tenant has already, or is HasNone. It may be left out if
-	// the tenant lists any.
+	// there is no doubt of that.
 	Has string `json:"has,omitempty"`
 }
 
@@ -95,6 +102,7 @@ type MigrationResult struct {
 	Tenant    string  `json:"tenant"`
 	Migration string  `json:"migration,omitempty"` // the one that failed, or that it is held before
 	Held      Hold    `json:"held,omitempty"`
+	Why       string  `json:"why,omitempty"` // what its tables leave in doubt, if they are why it is held
 	Error     string  `json:"error,omitempty"`
 	MS        float64 `json:"ms,omitempty"` // of a dry run: how long the tenant's writes would wait
 }

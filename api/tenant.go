@@ -22,6 +22,8 @@ type Tenant struct {
 	Migration int      `json:"migration,omitempty"` // how many of the fleet's migrations it has taken
 	Held      Hold     `json:"held,omitempty"`      // why it takes no more until it is released
 	Usage     Usage    `json:"usage,omitzero"`
+	// UndoTXID is only in the answer to a restore. It is the last txid before that, so a restore to it undoes the restore.
+	UndoTXID uint64 `json:"undo_txid,omitempty"`
 }
 
 // CreateTenant is the optional body of PUT /v1/tenants/{tenant}.

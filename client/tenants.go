@@ -45,7 +45,16 @@ func (c *Client) ImportTenant(ctx context.Context, name string, file io.Reader) 
 // ImportMigratedTenant is like [Client.ImportTenant], for a file that has the cluster's migrations up
 // to the named one but doesn't list them. [api.HasNone] says that it has none.
 func (c *Client) ImportMigratedTenant(ctx context.Context, name, has string, file io.Reader) (t api.Tenant, err error) {
-	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + "?has=" + url.QueryEscape(has), Upload: file}, nil, &t)
+	return c.ImportTenantWith(ctx, name, api.Import{Has: has}, file)
+}
+
+// ImportTenantWith is like [Client.ImportTenant], with all the options.
+func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Import, file io.Reader) (t api.Tenant, err error) {
+	query := url.Values{"has": {how.Has}}
+	if how.Hold {
+		query.Set("hold", "true")
+	}
+	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + "?" + query.Encode(), Upload: file}, nil, &t)
 	return t, err
 }
 

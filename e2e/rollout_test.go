@@ -44,8 +44,8 @@ func TestAMigrationGoesToSomeTenantsFirstAndCanBeRolledBack(t *testing.T) {
 	s.sql(tokens[0], "INSERT INTO t VALUES (7)").gives("")
 	s.admin("POST /v1/tenants/t1/sleep", "").is(http.StatusOK)
 	s.admin("POST /v1/tenants/t1/fork", `{"name": "copy"}`).is(http.StatusCreated)
-	// Each has also taken the migration after it, which is two records. The insert and the fork are one each.
-	cli.Prints(`(?s)copy .*isn't known.*t0 +\d+ +\d+ +3\nt1 +\d+ +\d+ +3`, "migrate roll-back cents --dry-run")
+	// Each has also taken the migration after it, which is one record. So are the insert and the fork.
+	cli.Prints(`(?s)copy .*isn't known.*t0 +\d+ +\d+ +2\nt1 +\d+ +\d+ +2`, "migrate roll-back cents --dry-run")
 	s.sql(tokens[0], rows).gives("1000,7")
 	cli.Fails("1 tenants may still have", "migrate roll-back cents")
 	s.sql(s.token("copy", ""), rows).gives("1000")

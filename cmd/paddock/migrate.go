@@ -131,7 +131,7 @@ func (m migrator) release() *cobra.Command {
 		Use:   "release TENANT",
 		Short: "Have a held tenant take its migrations",
 		Long: `Have a held tenant take its migrations. A tenant is held when it is restored or forked to before a
-migration, when it is imported with no word on which it has, and after a skip.`,
+migration, when it isn't clear which it has, and after a skip.`,
 		Example: "  paddock migrate release acme\n  paddock migrate release acme --has 0007_due_dates",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		release.Tenant = args[0]
@@ -158,8 +158,11 @@ func heldNote(t api.Tenant) string {
 	case "":
 		return ""
 	case api.HeldImport:
-		return fmt.Sprintf("\nThe file doesn't say which migrations it has, so the tenant takes none, and no write, until you say: "+
+		return fmt.Sprintf("\nThe file doesn't say which migrations it has, or not clearly, so the tenant takes none, and no write, until you say: "+
 			"`paddock migrate release %s --has NAME`, or --has none.", t.Name)
+	case api.HeldUnclear:
+		return fmt.Sprintf("\nIt isn't clear which migrations it has, and `paddock migrate status` says why. It takes none until you say: "+
+			"`paddock migrate release %s --has NAME`.", t.Name)
 	}
 	return fmt.Sprintf("\nIt is from before a migration, and takes none until `paddock migrate release %s`.", t.Name)
 }
@@ -302,7 +305,7 @@ func printHeld(w io.Writer, held []api.MigrationResult) {
 	}
 	fmt.Fprintln(w, "\nTENANT\tHELD BEFORE\tWHY")
 	for _, h := range held[:min(len(held), shown)] {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", h.Tenant, h.Migration, h.Held)
+		fmt.Fprintf(w, "%s\t%s\t%s\n", h.Tenant, h.Migration, strings.TrimSuffix(string(h.Held)+": "+printable(h.Why), ": "))
 	}
 	if len(held) > shown {
 		fmt.Fprintln(w, "... --json lists more")

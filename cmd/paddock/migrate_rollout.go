@@ -101,8 +101,18 @@ type undoing struct {
 	Error        string `json:"error,omitempty"`
 }
 
-// look counts the txids since the migration, but for the one that only notes the tenant's progress.
-// Orders such as a fork take one too, so there may be fewer commits.
+func undoingsOf(tenants []api.Taker) []undoing {
+	all := make([]undoing, len(tenants))
+	for i := range tenants {
+		all[i].Taker = tenants[i]
+	}
+	return all
+}
+
+// undoes notes the last txid that the rollback undoes. Orders such as a fork take one too, so there may be fewer commits.
+func (u *undoing) undoes(last uint64) { u.LastTXID, u.LaterCommits = last, last-min(u.TXID, last) }
+
+// look counts the txids since the migration.
 func (u *undoing) look(ctx context.Context, c *client.Client) error {
 	now, err := c.ShowTenant(ctx, u.Tenant)
 	switch {
@@ -111,9 +121,9 @@ func (u *undoing) look(ctx context.Context, c *client.Client) error {
 	case now.ID != u.ID:
 		return errors.New("it was deleted, and another tenant has its name")
 	case u.TXID == 0:
-		return errors.New("its commit of the migration isn't known, as in a copy or after a restore: use `paddock tenant restore --at-time`")
+		return errors.New("its commit of the migration isn't known, as in a copy or after a skip: undo it with SQL, or restore to a time")
 	}
-	u.LastTXID, u.LaterCommits = now.TXID, now.TXID-min(u.TXID+1, now.TXID)
+	u.undoes(now.TXID)
 	return nil
 }
 
@@ -121,7 +131,8 @@ func (u *undoing) restore(ctx context.Context, c *client.Client) error {
 	if err := u.look(ctx, c); err != nil {
 		return err
 	}
-	_, err := c.RestoreTenant(ctx, u.Tenant, api.Point{AtTXID: new(u.TXID - 1)})
+	restored, err := c.RestoreTenant(ctx, u.Tenant, api.Point{AtTXID: new(u.TXID - 1)})
+	u.undoes(restored.UndoTXID)
 	return err
 }
 
@@ -168,11 +179,7 @@ tenants have committed since, which it lists first. They are then held until 'pa
 		ctx, name := cmd.Context(), args[0]
 		list := func() ([]undoing, error) {
 			took, _, err := takersOf(ctx, c, name)
-			all := make([]undoing, len(took))
-			for i := range took {
-				all[i].Taker = took[i]
-			}
-			return all, err
+			return undoingsOf(took), err
 		}
 		all, err := list()
 		if err != nil {
@@ -223,17 +230,17 @@ func (m migrator) releaseAll() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		group, ctx := errgroup.WithContext(cmd.Context())
-		group.SetLimit(tenantsAtOnce)
-		for _, t := range held {
-			if t.Held == api.HeldRestore {
-				// A restored tenant's list is to be trusted, even if it is empty.
-				release := api.ReleaseMigrations{Tenant: t.Tenant, Has: api.HasNone}
-				group.Go(func() error { return c.Call(ctx, http.MethodPost, migrationsPath+"/release", release, nil) })
+		all := undoingsOf(slices.DeleteFunc(held, func(t api.Taker) bool { return t.Held != api.HeldRestore }))
+		failed := forEach(all, func(u *undoing) error {
+			return c.Call(cmd.Context(), http.MethodPost, migrationsPath+"/release", api.ReleaseMigrations{Tenant: u.Tenant}, nil)
+		})
+		for _, u := range all {
+			if u.Error != "" {
+				cmd.PrintErrf("%s: %s\n", u.Tenant, printable(u.Error))
 			}
 		}
-		if err := group.Wait(); err != nil {
-			return err
+		if failed > 0 {
+			return fmt.Errorf("%d tenants may still be held, and the others are released", failed)
 		}
 		return m.follow(cmd, c)
 	})

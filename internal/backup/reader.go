@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,11 +12,14 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
+	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 const pagesMemory = 256 << 20
@@ -26,15 +30,25 @@ type Reader struct {
 	snapshot *Snapshot
 	files    *files
 	cache    *pages.Cache
+	engine   *engine.Engine
+	plan     *migrate.Plan
 }
 
 // NewReader keeps the files of the tenants that are open in the temporary folder.
 func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
+	var record cluster.Record
+	if err := json.Unmarshal(s.Cluster.Record, &record); err != nil {
+		return nil, fmt.Errorf("the snapshot's cluster record: %w", err)
+	}
+	plan, err := migrate.ReadPlan(record.Migrations)
+	if err != nil {
+		return nil, err
+	}
 	dir, err := os.MkdirTemp("", "paddock-backup-")
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{place: place, snapshot: s, files: &files{place: place, dir: dir}}
+	r := &Reader{place: place, snapshot: s, plan: plan, files: &files{place: place, dir: dir}}
 	for template, err := range s.Templates.entries(ctx, place) {
 		if err != nil {
 			return nil, errors.Join(err, os.RemoveAll(dir))
@@ -45,17 +59,24 @@ func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
+	if r.engine, err = engine.New(engine.Config{BatonKey: []byte("it serves no stream"), TempDir: dir}); err != nil {
+		return nil, errors.Join(err, r.cache.Close(), os.RemoveAll(dir))
+	}
 	return r, nil
 }
 
 // Close removes what the Reader put on disk.
-func (r *Reader) Close() error { return errors.Join(r.cache.Close(), os.RemoveAll(r.files.dir)) }
+func (r *Reader) Close() error {
+	r.engine.Close()
+	return errors.Join(r.cache.Close(), os.RemoveAll(r.files.dir))
+}
 
 // A Copy is a tenant as an SQLite file.
 type Copy struct {
 	io.Reader
 	Size   int64
 	Limits api.Limits
+	Held   bool // it is from the past, or was held: it should take no migration unasked
 }
 
 // Read passes use a tenant as the snapshot has it, or as it was at an earlier point of its history.
@@ -88,7 +109,23 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	defer db.Close()
 	content := db.Snapshot()
 	defer content.Release()
-	return use(Copy{sqlitefile.Scrubbed(content.Reader(ctx), content.Size()), content.Size(), settings.Limits})
+	file, err := r.listed(ctx, content, settings.Migration, at != (api.Point{}))
+	if err != nil {
+		return err
+	}
+	return use(Copy{sqlitefile.Scrubbed(file, file.Size()), file.Size(), settings.Limits, at != (api.Point{}) || settings.Migration.Held() != ""})
+}
+
+// listed returns content as a file that lists the migrations that it has, whatever the tenant's SQL did to that list.
+func (r *Reader) listed(ctx context.Context, content *pages.Snapshot, at migrate.Progress, past bool) (*io.SectionReader, error) {
+	if past {
+		at = r.plan.Rewound(at, content.TXID(), api.HeldRestore)
+	}
+	if !at.Matters() {
+		return content.Reader(ctx), nil
+	}
+	edits, err := tenant.MendList(ctx, r.engine, content, r.plan, at)
+	return edits.Over(content.Reader(ctx)), err
 }
 
 // files serves a snapshot's files as storage would. Reading pages calls nothing else of storage. A file

@@ -170,7 +170,7 @@ func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error 
 // It goes on until the settings have stood still, since they must be those of the content's txid.
 func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content, error) {
 	for {
-		settings := t.settings.Load()
+		settings := t.settingsApplied(d)
 		content, err := t.uploadOnce(ctx, d, cold)
 		if err != nil || settings == t.settings.Load() {
 			content.Settings = t.forHead(d, *settings)

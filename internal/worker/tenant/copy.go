@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"strconv"
 
 	"paddock/api"
 	"paddock/internal/base/call"
@@ -74,27 +75,42 @@ func (a *attempt) export(ctx context.Context) (call.Answer, error) {
 	if err := json.Unmarshal(a.Body, &at); err != nil && len(a.Body) > 0 {
 		return call.Answer{}, call.Refuse(api.BadRequest, "the body isn't a point in history: %v", err)
 	}
-	listing, cancel := context.WithTimeout(ctx, a.patience())
-	defer cancel()
-	if err := a.t.completeList(listing, a.d); err != nil {
+	snapshot, progress, release, err := a.copyAt(ctx, at)
+	if err != nil {
 		return call.Answer{}, err
 	}
-	snapshot, release, err := a.snapshotAt(ctx, at)
+	file, err := a.listed(ctx, snapshot, progress)
 	if err != nil {
+		release()
 		return call.Answer{}, err
 	}
 	return call.Answer{TXID: snapshot.TXID(), Route: a.t.tenure.Route(), Rest: func(w io.Writer) error {
 		defer release()
-		_, err := io.Copy(w, sqlitefile.Export(snapshot.Reader(ctx), snapshot.Size()))
+		_, err := io.Copy(w, sqlitefile.Export(file, file.Size()))
 		return err
 	}}, nil
+}
+
+// listed returns a snapshot as a file that lists its migrations.
+func (a *attempt) listed(ctx context.Context, snapshot *pages.Snapshot, at migrate.Progress) (*io.SectionReader, error) {
+	if !at.Matters() {
+		return snapshot.Reader(ctx), nil
+	}
+	listing, cancel := a.allow(ctx, 0)
+	defer cancel()
+	plan, err := a.t.plan(listing)
+	if err != nil {
+		return nil, err
+	}
+	edits, err := MendList(listing, a.host.cfg.Engine, snapshot, plan, at)
+	return edits.Over(snapshot.Reader(ctx)), err
 }
 
 func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error) {
 	if !lease.ValidName(f.Name) {
 		return call.Answer{}, call.Refuse(api.BadRequest, "%q can't be a tenant's name", f.Name)
 	}
-	snapshot, at, release, err := a.forkPoint(ctx, f.Point)
+	snapshot, at, release, err := a.copyAt(ctx, f.Point)
 	if err != nil {
 		return call.Answer{}, err
 	}
@@ -114,17 +130,17 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	return describe(f.Name, head)
 }
 
-// forkPoint is like snapshotAt, and also returns the progress that a fork of the snapshot starts with.
-func (a *attempt) forkPoint(ctx context.Context, point api.Point) (_ *pages.Snapshot, _ migrate.Progress, release func(), _ error) {
+// copyAt is like snapshotAt, and also returns the progress of the snapshot's content.
+func (a *attempt) copyAt(ctx context.Context, point api.Point) (_ *pages.Snapshot, _ migrate.Progress, release func(), _ error) {
 	for {
-		at := a.t.settings.Load().Migration
+		before := a.t.settingsApplied(a.d).Migration
 		snapshot, release, err := a.snapshotAt(ctx, point)
-		switch {
+		switch at := a.t.settings.Load().Migration; {
 		case err != nil:
 			return nil, at, nil, err
 		case point != (api.Point{}):
-			return snapshot, a.host.plan.Load().Rewound(at, api.HeldFork), release, nil
-		case at == a.t.settings.Load().Migration:
+			return snapshot, a.host.plan.Load().Rewound(at, snapshot.TXID(), api.HeldFork), release, nil
+		case at == before:
 			return snapshot, at, release, nil
 		}
 		release() // a restore or a migration came between
@@ -158,24 +174,38 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 	defer release()
 	ctx, cancel := a.allow(ctx, 2*past.Size()+a.d.db.Size()) // it reads both, and stores one
 	defer cancel()
-	err = a.d.sql.Exclusive(ctx, func(w *pages.Writer) error {
-		if _, _, done, err := a.Recall(ctx); done || err != nil {
+	var undo []byte // the last txid with the content that it replaces, as the receipt keeps it
+	err = a.d.sql.Exclusive(ctx, func(w *pages.Writer) (err error) {
+		var done bool
+		if undo, _, done, err = a.Recall(ctx); done || err != nil {
 			return err
 		}
 		if err := history.Restore(ctx, w, past); err != nil {
 			return err
 		}
-		if err := a.t.rewind(a.d); err != nil {
-			return err
-		}
-		_, err := a.Commit(ctx, w, nil)
+		undo = strconv.AppendUint(nil, uint64(a.d.db.TXID()), 10)
+		then := a.host.plan.Load().For(a.t.name).Rewound(a.t.settings.Load().Migration, past.TXID(), api.HeldRestore)
+		a.t.migrated.Store(nil) // its SQL waits until its tables have had a look
+		_, err = a.t.commitProgress(ctx, a.d, w, a, receipt.New(a.Key, a.hash, undo, nil), func(txid lease.TXID) migrate.Progress {
+			return then.Restore(past.TXID(), txid)
+		})
+		a.doubt = a.doubt || err == nil
 		return err
 	})
 	if err == nil {
-		err = a.t.migrate(ctx, nil) // which only reads the list, so that the answer says whether the tenant is held
+		err = a.t.migrate(ctx, nil) // which runs no step, so that the answer says whether the tenant is held
 	}
 	if err != nil {
 		return call.Answer{}, err
 	}
-	return a.show(ctx)
+	answer, err := a.show(ctx)
+	if err != nil || len(undo) == 0 { // an earlier release's receipt doesn't say
+		return answer, err
+	}
+	var restored api.Tenant
+	err = errors.Join(json.Unmarshal(answer.Body, &restored), json.Unmarshal(undo, &restored.UndoTXID))
+	if err == nil {
+		answer.Body, err = json.Marshal(restored)
+	}
+	return answer, err
 }

@@ -82,14 +82,14 @@ type Host struct {
 	handovers         handovers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 
-	fleet       atomic.Pointer[[]replication.Worker]
-	plan        atomic.Pointer[migrate.Plan]
-	lastFailure atomic.Pointer[migrate.Step]
-	load        atomic.Pointer[Load]
-	dueBytes    atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
+	fleet    atomic.Pointer[[]replication.Worker]
+	plan     atomic.Pointer[migrate.Plan]
+	load     atomic.Pointer[Load]
+	dueBytes atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
 
-	mu      sync.RWMutex
-	tenants map[string]*tenant
+	mu       sync.RWMutex
+	tenants  map[string]*tenant
+	failures map[string]uint64 // see [Host.Failures]
 }
 
 // New returns a host. Give its methods Opened, Stopped and Hurry to a replicator, and that to Attach.
@@ -105,6 +105,7 @@ func New(cfg Config) *Host {
 		chores:    newQueue(pace.NewLane(choreLimits, chorePatience), (*tenant).tend),
 		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},
+		failures:  map[string]uint64{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.fleet.Store(new([]replication.Worker))

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/wire"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
 )
@@ -332,7 +333,7 @@ func TestALongCursorStreams(t *testing.T) {
 }
 
 func FuzzDecoders(f *testing.F) {
-	settings := Settings{Epoch: 3, Limits: api.Limits{MemoryBytes: 9}, Migration: migrate.Progress{Level: 2, Failure: "no"}, By: receipt.ID{1}}
+	settings := Settings{Epoch: 3, Limits: api.Limits{MemoryBytes: 9}, Migration: migrate.Progress{Failure: "no"}.Took(4).Took(9), By: receipt.ID{1}}
 	if got := must(ReadSettings(settings.encode())); got != settings {
 		f.Fatalf("got %+v, want %+v", got, settings)
 	}
@@ -340,6 +341,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(offer{takeOver: true, pin: time.Minute, hints: []byte{1}}.encode())
 	f.Add(receipt.New(receipt.ClientKey(receipt.Plain, "k", 1), 2, []byte("answer"), nil).Append([]byte{recordFormat}))
 	f.Add(append(receipt.Receipt{}.Append([]byte{settingsRecord}), settings.encode()...))
+	f.Add(append(wire.Bytes(receipt.Receipt{}.Append([]byte{progressRecord}), settings.encode()), "a change"...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := ReadSettings(b); err == nil && must(ReadSettings(s.encode())) != s {
 			t.Errorf("%+v doesn't survive encoding", s)

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"time"
 
@@ -70,8 +71,18 @@ func (h *Host) Sightings(ctx context.Context) map[string]migrate.Sighting {
 	return sightings
 }
 
-// LastFailure implements [migrate.Local].
-func (h *Host) LastFailure() *migrate.Step { return h.lastFailure.Load() }
+// Failures implements [migrate.Local].
+func (h *Host) Failures() map[string]uint64 {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return maps.Clone(h.failures)
+}
+
+func (h *Host) noteFailure(step migrate.Step) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failures[step.Name] = max(h.failures[step.Name], step.Attempt)
+}
 
 // Progress implements [migrate.Local].
 func (*Host) Progress(head lease.Head) migrate.Progress {
@@ -160,133 +171,91 @@ func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 
 // takeNext takes the tenant's next step, or finds that it has none to take.
 func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{}) (done bool, _ error) {
+	var plan *migrate.Plan
+	var at migrate.Progress
 	var step migrate.Step
-	var from, to migrate.Progress
-	err := t.update(ctx, d, func(s *engine.Script, plan *migrate.Plan, at migrate.Progress) (err error) {
+	var due bool
+	_, err := d.sql.Update(ctx, func(s *engine.Script) (err error) {
 		select {
 		case working <- struct{}{}:
 		default:
 		}
-		next, taking := plan.For(t.name).Next(at)
-		if !taking {
+		plan = t.host.plan.Load() // only now, since a step may be paused or amended while the turn is awaited
+		at, err = t.look(d, s, plan)
+		step, due = plan.For(t.name).Next(at)
+		if _, spoilt := errors.AsType[*hrana.Error](err); !due && (err == nil || spoilt) {
 			t.migrated.Store(plan) // within the write turn, so that a restore can't come between the look and the note
-			done = true
-			return nil
-		}
-		step, from = next, at
-		to, err = plan.Advance(s, at)
-		return err
-	}, func(txid lease.TXID) error {
-		if done {
-			return nil
-		}
-		t.host.metrics.migrations.WithLabelValues("ok").Inc()
-		return t.noteProgress(d, from, from.Took(to, txid))
-	})
-	failure, failed := errors.AsType[*hrana.Error](err)
-	switch {
-	case !failed:
-		return done, err
-	case step.Name != "":
-		t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", failure)
-		t.host.metrics.migrations.WithLabelValues("failed").Inc()
-		t.host.lastFailure.Store(&step)
-		return false, t.noteProgress(d, from, from.Fail(step, failure.Message))
-	}
-	// The tenant's own SQL has spoilt the list. It must still be able to mend that.
-	plan, at := t.host.plan.Load(), t.settings.Load().Migration
-	t.migrated.Store(plan)
-	return true, t.noteProgress(d, at, plan.Unreadable(at, failure.Message))
-}
-
-// update takes the write turn, brings the tenant's progress and its list into agreement, and calls fn.
-// All that they change is one record with no receipt, or nothing. If there is such a record, committed
-// is called after it and still in the turn, unless it is nil.
-func (t *tenant) update(ctx context.Context, d *data, fn func(*engine.Script, *migrate.Plan, migrate.Progress) error, committed func(lease.TXID) error) error {
-	_, err := d.sql.Update(ctx, func(s *engine.Script) error {
-		plan := t.host.plan.Load() // only now, since a step may be paused or amended while the turn is awaited
-		known := t.settings.Load().Migration
-		at, err := plan.Locate(s, known)
-		if err == nil {
-			err = t.noteProgress(d, known, at)
-		}
-		if err != nil {
+			return plan.Relist(queryOf(s), at)
+		} else if err != nil {
 			return err
 		}
-		return fn(s, plan, t.settings.Load().Migration)
+		return plan.Advance(queryOf(s), s.Exec, at)
 	}, func(w *pages.Writer) (lease.TXID, error) {
-		txid, err := t.commit(ctx, d, w, nil, nil)
-		if err == nil && committed != nil {
-			err = committed(txid)
+		if !due {
+			return t.commit(ctx, d, w, nil, nil)
+		}
+		txid, err := t.commitProgress(ctx, d, w, nil, receipt.Receipt{}, at.Took)
+		if err == nil {
+			t.host.metrics.migrations.WithLabelValues("ok").Inc()
 		}
 		return txid, err
 	})
+	failure, failed := errors.AsType[*hrana.Error](err)
+	switch {
+	case err != nil && (!failed || plan == nil):
+		return false, err
+	case !due: // even if its own SQL has spoilt the list, since it must be able to mend that
+		if plan.Failed(at) {
+			t.host.noteFailure(plan.Steps[at.Level]) // an earlier writer may have died before it could
+		}
+		return true, nil
+	case failed:
+		t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", failure)
+		t.host.metrics.migrations.WithLabelValues("failed").Inc()
+		return false, t.inTurn(ctx, d, func(*engine.Script, *migrate.Plan) error {
+			if t.settings.Load().Migration != at { // a restore or an order came between
+				return nil
+			}
+			return t.noteProgress(d, at.Fail(step, failure.Message))
+		})
+	}
+	return false, nil
+}
+
+func queryOf(s *engine.Script) migrate.Query {
+	return func(sql string) ([][]any, error) { return s.Query(sql) }
+}
+
+// inTurn calls fn in the write turn, with the plan of that moment, and keeps no change to the database.
+func (t *tenant) inTurn(ctx context.Context, d *data, fn func(*engine.Script, *migrate.Plan) error) error {
+	_, err := d.sql.Update(ctx, func(s *engine.Script) error { return fn(s, t.host.plan.Load()) }, nil)
 	return err
 }
 
-// locate is an update that does nothing more.
-func (t *tenant) locate(ctx context.Context, d *data) error {
-	return t.update(ctx, d, func(*engine.Script, *migrate.Plan, migrate.Progress) error { return nil }, nil)
+// look notes what the tenant's tables add to its progress, and returns that. It needs the write turn.
+func (t *tenant) look(d *data, s *engine.Script, plan *migrate.Plan) (migrate.Progress, error) {
+	at, err := plan.Locate(queryOf(s), t.settings.Load().Migration)
+	if failure, failed := errors.AsType[*hrana.Error](err); failed {
+		err = &hrana.Error{Code: failure.Code, Message: "reading libsql_migrations, or another tool's list: " + failure.Message}
+	} else if err == nil {
+		err = t.noteProgress(d, at)
+	}
+	return t.settings.Load().Migration, err
 }
 
-// noteProgress logs a change of the tenant's progress, unless that is no longer from.
-func (t *tenant) noteProgress(d *data, from, to migrate.Progress) error {
-	if from == to {
+// noteProgress logs the tenant's progress, if that is news. It needs the write turn, as every change to the progress does.
+func (t *tenant) noteProgress(d *data, at migrate.Progress) error {
+	if at == t.settings.Load().Migration && at.Dated() {
 		return nil
 	}
-	return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) {
-		if s.Migration == from {
-			s.Migration = to
-		}
-	})
-}
-
-// rewind comes before the record of a restore, in its write turn. The tenant's SQL then waits until
-// its list has been read again. If the restore fails after all, the list brings the level back.
-func (t *tenant) rewind(d *data) error {
-	t.migrated.Store(nil)
-	for {
-		at := t.settings.Load().Migration
-		rewound := t.host.plan.Load().For(t.name).Rewound(at, api.HeldRestore)
-		if at == rewound {
-			return nil
-		}
-		if err := t.noteProgress(d, at, rewound); err != nil {
-			return err
-		}
-	}
-}
-
-// completeList puts back what the tenant's own SQL has taken from its list of migrations, for a copy
-// that will have nothing else to go by. It waits for the write turn only if something is missing.
-func (t *tenant) completeList(ctx context.Context, d *data) error {
-	at := t.settings.Load().Migration
-	if at.Level == 0 {
-		return nil
-	}
-	plan, err := t.plan(ctx)
-	if err != nil {
-		return err
-	}
-	var complete bool
-	_, err = d.sql.View(ctx, func(s *engine.Script) (err error) {
-		complete, err = plan.Complete(s, at)
-		return err
-	})
-	if err == nil && !complete {
-		err = t.locate(ctx, d)
-	}
-	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt && ctx.Err() == nil {
-		return nil // an import of the copy can't read the list either, and takes no migration
-	}
-	return err
+	return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) { s.Migration = at.Since(t.tenure.Last() + 1) })
 }
 
 // mayWrite refuses the SQL of an import whose schema nobody has vouched for. Its rows could be in the
 // units of a migration that it has yet to take.
 func (a *attempt) mayWrite() error {
-	if a.Op.SQL() && a.t.settings.Load().Migration.Hold == api.HeldImport {
-		return call.Refuse(api.Conflict, "the tenant was imported from a file that doesn't say which migrations it has; "+
+	if a.Op.SQL() && a.t.settings.Load().Migration.Held() == api.HeldImport {
+		return call.Refuse(api.Conflict, "the tenant was imported from a file that doesn't say for certain which migrations it has; "+
 			"it takes no write until `paddock migrate release %s --has NAME` names the last that it has, or %s", a.Tenant, api.HasNone)
 	}
 	return nil

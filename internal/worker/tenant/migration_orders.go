@@ -35,10 +35,12 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 	case order.DryRun != "":
 		result, err = a.dryRun(ctx, order.DryRun)
 	case order.Examine:
-		err = t.locate(ctx, a.d)
+		err = t.inTurn(ctx, a.d, func(s *engine.Script, plan *migrate.Plan) error {
+			_, err := t.look(a.d, s, plan)
+			return err
+		})
 		result = t.migrationResult()
 	case order.Tell:
-		err = t.locate(ctx, a.d)
 		result = t.settings.Load().Migration
 	default:
 		result, err = a.steer(ctx, order)
@@ -70,24 +72,24 @@ func (a *attempt) steer(ctx context.Context, order migrate.Order) (api.Migration
 
 // override changes the tenant's progress as an operator has ordered. It runs no migration.
 func (t *tenant) override(ctx context.Context, d *data, order migrate.Order) error {
-	err := t.update(ctx, d, func(s *engine.Script, plan *migrate.Plan, at migrate.Progress) error {
-		t.migrated.Store(nil)
-		if order.Release != nil {
-			released, err := plan.Release(at, order.Release.Has)
-			if err != nil {
-				return err
-			}
-			return t.noteProgress(d, at, released)
-		}
-		if err := t.noteProgress(d, at, plan.For(t.name).Skipping(at, order.Skip)); err != nil {
+	return t.inTurn(ctx, d, func(s *engine.Script, plan *migrate.Plan) error {
+		at, err := t.look(d, s, plan)
+		if _, spoilt := errors.AsType[*hrana.Error](err); err != nil && !spoilt {
 			return err
 		}
-		return migrate.Skip(s, order.Skip)
-	}, nil)
-	if failure, failed := errors.AsType[*hrana.Error](err); failed {
-		return call.Refuse(api.Conflict, "listing the tenant's migrations in libsql_migrations: %s", failure.Message)
-	}
-	return err
+		if order.Release != nil {
+			at, err = plan.Release(at, order.Release.Has)
+		} else {
+			at, err = plan.For(t.name).Skip(at, order.Skip)
+		}
+		if err != nil {
+			return err
+		}
+		if t.migrated.Load() != nil { // it goes on serving, as in a rollout
+			t.migrated.Store(new(migrate.Plan))
+		}
+		return t.noteProgress(d, at)
+	})
 }
 
 func (t *tenant) migrationResult() api.MigrationResult {

@@ -9,6 +9,7 @@ import (
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 // A log record is a version, a receipt, and a change to the pages, which carries the commit time.
@@ -18,6 +19,10 @@ const recordFormat = 1
 // settingsRecord stands in place of the version in a record that has the tenant's new settings after
 // its receipt, and changes no page.
 const settingsRecord = 0x81
+
+// progressRecord likewise marks a record that has a receipt, the new settings and then a change. A migration or
+// a restore is one, so that the content and the count of its migrations survive together or not at all.
+const progressRecord = 0x82
 
 // maxScratch is the largest buffer that is kept for reuse.
 const maxScratch = 64 << 10
@@ -34,11 +39,15 @@ type record struct {
 }
 
 func readRecord(b []byte) (record, error) {
-	if len(b) > 0 && b[0] == settingsRecord {
+	if len(b) > 0 && (b[0] == settingsRecord || b[0] == progressRecord) {
 		in := wire.NewReader(b[1:])
-		r := receipt.Read(in)
-		settings, err := ReadSettings(in.Rest())
-		return record{receipt: r, settings: &settings}, cmp.Or(in.Close(), err)
+		r, encoded := record{receipt: receipt.Read(in)}, in.Rest
+		if b[0] == progressRecord {
+			encoded = in.Bytes
+		}
+		settings, err := ReadSettings(encoded())
+		r.settings, r.change = &settings, in.Rest()
+		return r, cmp.Or(in.Close(), err)
 	}
 	in := wire.NewReader(b)
 	in.Version("a log record", recordFormat)
@@ -47,7 +56,6 @@ func readRecord(b []byte) (record, error) {
 
 // commit appends a record of w's draft and the request's receipt, and applies it here. It doesn't
 // wait for any disk (C1). The caller has the write turn. After an error nothing is applied.
-// A migration has no request.
 func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attempt, answer []byte) (lease.TXID, error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
@@ -63,6 +71,36 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attem
 		s.record = record
 	}
 	return t.append(d, record, r, by, w.Apply)
+}
+
+// commitProgress is like commit, for a draft that changes what the tenant has of the migrations. The receipt is
+// empty unless there is a request.
+func (t *tenant) commitProgress(ctx context.Context, d *data, w *pages.Writer, by *attempt, r receipt.Receipt, at func(lease.TXID) migrate.Progress) (lease.TXID, error) {
+	change, err := w.Seal(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	if by != nil {
+		if err := by.recheck(); err != nil {
+			return 0, err
+		}
+	}
+	settings := *t.settings.Load()
+	settings.Migration = at(t.tenure.Last() + 1)
+	record := append(wire.Bytes(r.Append([]byte{progressRecord}), settings.encode()), change...)
+	return t.appendLocked(d, record, r, "", func(txid lease.TXID) {
+		t.configure(func(s *Settings) { *s = settings })
+		w.Apply(txid)
+	})
+}
+
+// settingsApplied returns the settings in force, at a moment when the pages have all the records that they reflect.
+func (t *tenant) settingsApplied(d *data) *Settings {
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	return t.settings.Load()
 }
 
 // note appends a record that holds only a receipt. It needs no write turn, so it neither waits for
@@ -95,7 +133,7 @@ func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Setting
 	settings := *t.settings.Load()
 	change(&settings)
 	_, err := t.appendLocked(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, "", func(txid lease.TXID) {
-		t.configure(change) // before any later record, and before any read shows this one
+		t.configure(func(s *Settings) { *s = settings }) // before any later record, and before any read shows this one
 		d.db.Advance(txid)
 	})
 	return err

@@ -11,8 +11,8 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 )
 
-// Version 1 of the settings lacks the end of the progress, Limits.Concurrent and the usage.
-const settingsFormat = 2
+// Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage.
+const settingsFormat = 3
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
@@ -51,11 +51,14 @@ func ReadSettings(b []byte) (s Settings, err error) {
 		return s, nil
 	}
 	r := wire.NewReader(b)
-	readProgress := migrate.ReadMirror
-	first := r.Skip([]byte{1})
-	if !first {
+	readProgress, first := migrate.ReadProgress, r.Skip([]byte{1})
+	switch {
+	case first:
+		readProgress = migrate.ReadFirstProgress
+	case r.Skip([]byte{2}):
+		readProgress = migrate.ReadSecondProgress
+	default:
 		r.Version("a tenant's settings", settingsFormat)
-		readProgress = migrate.ReadProgress
 	}
 	s.Epoch = r.Uint()
 	for _, limit := range s.limits() {
@@ -85,7 +88,7 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 	d := api.Tenant{
 		Name: name, ID: head.Tenant.String(), State: api.TenantOpen,
 		Lease: uint64(head.Lease), Writer: route.Writer, Standbys: append([]string{}, route.Standbys...),
-		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level, Held: s.Migration.Hold,
+		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level, Held: s.Migration.Held(),
 		Usage: s.Usage,
 	}
 	if head.Cold() {

@@ -60,9 +60,9 @@ func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTen
 	return t.created(ctx, name, head, err)
 }
 
-// Import makes a tenant of an SQLite file. If has isn't empty, it names the last migration that the file has.
-func (t *Tenants) Import(ctx context.Context, name, has string, file io.Reader) (api.Tenant, error) {
-	progress, err := t.Migrations.Import(ctx, has)
+// Import makes a tenant of an SQLite file.
+func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file io.Reader) (api.Tenant, error) {
+	progress, err := t.Migrations.Import(ctx, how)
 	if err != nil {
 		return api.Tenant{}, err
 	}
@@ -71,10 +71,10 @@ func (t *Tenants) Import(ctx context.Context, name, has string, file io.Reader) 
 	return t.examined(ctx, imported), err
 }
 
-// examined describes a new tenant, which counts as held until its writer has read its list of migrations.
+// examined describes a new tenant, which counts as held, or as having no migration, until its writer has read its tables.
 // If that takes long or fails, the tenant's first request does it.
 func (t *Tenants) examined(ctx context.Context, created api.Tenant) api.Tenant {
-	if created.Held == "" {
+	if created.Name == "" || created.Held == "" && (created.Migration > 0 || !t.Migrations.Any()) {
 		return created
 	}
 	ctx, cancel := context.WithTimeout(ctx, examineWait)

@@ -97,10 +97,6 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	if err != nil {
 		return lease.Head{}, err
 	}
-	settings, err := t.settingsOfRevived(ctx, old, at)
-	if err != nil {
-		return lease.Head{}, err
-	}
 	opening, cancel := context.WithTimeout(ctx, replayTime)
 	defer cancel()
 	past, err := history.At(opening, t.Pages, old.Name, old.Head, point, history.AnyAge)
@@ -110,11 +106,15 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	defer past.Close()
 	content := past.Snapshot()
 	defer content.Release()
+	settings, err := t.settingsOfRevived(ctx, old, at, content.TXID())
+	if err != nil {
+		return lease.Head{}, err
+	}
 	return t.Provisioner.Fork(ctx, as, since, content, settings)
 }
 
 // settingsOfRevived keeps the limits and the migrations taken. Content from the past is held, as a fork's is.
-func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at api.Point) ([]byte, error) {
+func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at api.Point, txid lease.TXID) ([]byte, error) {
 	was, err := tenant.ReadSettings(old.Head.Settings)
 	if err != nil {
 		return nil, err
@@ -128,7 +128,7 @@ func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at 
 		if err != nil {
 			return nil, err
 		}
-		was.Migration = plan.Rewound(was.Migration, api.HeldFork)
+		was.Migration = plan.Rewound(was.Migration, txid, api.HeldFork)
 	}
 	return was.OfCopy(), nil
 }

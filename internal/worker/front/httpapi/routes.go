@@ -125,7 +125,12 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 	body := bufio.NewReader(r.Body)
 	start, _ := body.Peek(len(sqliteMagic))
 	if strings.HasPrefix(r.Header.Get("Content-Type"), api.ContentSQLite) || bytes.Equal(start, []byte(sqliteMagic)) {
-		tenant, err := s.Tenants.Import(r.Context(), subject(r), r.URL.Query().Get("has"), body)
+		query := r.URL.Query()
+		hold, err := strconv.ParseBool(cmp.Or(query.Get("hold"), "false"))
+		if err != nil {
+			return api.Errorf(api.BadRequest, "hold must be true or false")
+		}
+		tenant, err := s.Tenants.Import(r.Context(), subject(r), api.Import{Has: query.Get("has"), Hold: hold}, body)
 		return w.reply(http.StatusCreated, tenant, err)
 	}
 	r.Body = io.NopCloser(body)

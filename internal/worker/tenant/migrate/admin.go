@@ -28,7 +28,7 @@ func (f *Fleet) Amend(ctx context.Context, name string, m api.Migration) (api.Ro
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	return f.changeStep(ctx, name, func(s *Step) { s.SQL, s.Attempt = sql, s.Attempt+1 })
+	return f.changeStep(ctx, name, func(s *Step) { s.amend(sql) })
 }
 
 // Retry has the tenants on which a migration failed try again.
@@ -80,14 +80,21 @@ func (f *Fleet) Release(ctx context.Context, r api.ReleaseMigrations) (api.Migra
 	return f.order(ctx, r.Tenant, Order{Release: &r, Revision: plan.Revision})
 }
 
-// Import returns the progress that an imported database starts with. See [Plan.Imported].
-func (f *Fleet) Import(ctx context.Context, has string) (Progress, error) {
+// Import returns the progress that an imported database starts with. See [Plan.Imported] and [Plan.Restored].
+func (f *Fleet) Import(ctx context.Context, how api.Import) (Progress, error) {
 	plan, err := f.freshPlan(ctx)
 	if err != nil {
 		return Progress{}, err
 	}
-	return plan.Imported(has)
+	at, err := plan.Imported(how.Has)
+	if how.Hold {
+		at = plan.Restored(at)
+	}
+	return at, err
 }
+
+// Any says whether the cluster has migrations, as far as this worker knows. A nil fleet has none.
+func (f *Fleet) Any() bool { return f != nil && len(f.Records.Current().Migrations) > 0 }
 
 // Examine has a tenant's writer read its list, and says whether that leaves it held. It runs no migration.
 func (f *Fleet) Examine(ctx context.Context, tenant string) (api.MigrationResult, error) {

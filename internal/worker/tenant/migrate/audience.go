@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -77,23 +78,24 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 	list.Silent = rollout.Silent
 
 	var entries []storage.Entry
+	templates := f.templates(plan)
 	for inTime, more := within(surveyTime), true; more; more = after != "" && inTime() && len(list.Tenants) < 10*listPage {
 		entries = entries[:0]
 		after, err = f.each(ctx, after, func() bool { return false }, func(e storage.Entry) { entries = append(entries, e) })
 		if err != nil {
 			return list, err
 		}
-		progress, err := f.exactProgress(ctx, entries)
+		progress, err := f.exactProgress(ctx, entries, templates)
 		if err != nil {
 			return list, err
 		}
 		for i, e := range entries {
 			taker := api.Taker{Tenant: e.Name, ID: e.Head.Tenant.String()}
 			switch at := progress[i]; {
-			case at.Level > step:
+			case at.Has(step):
 				taker.TXID = uint64(at.TookAt(step))
-			case at.Level == step && at.Hold != "":
-				taker.Held = at.Hold
+			case at.Level == step && at.Held() != "":
+				taker.Held = at.Held()
 			default:
 				continue
 			}
@@ -106,9 +108,9 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 
 // exactProgress asks the writer of each tenant that is open, since its log may be ahead of its head. A poll of
 // the workers won't do: it lacks the tenants that are between writers, or whose new writer has yet to read the log.
-func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry) ([]Progress, error) {
+func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry, templates *templates) ([]Progress, error) {
 	progress := make([]Progress, len(entries))
-	asking, ctx := errgroup.WithContext(ctx)
+	asking, askingCtx := errgroup.WithContext(ctx)
 	asking.SetLimit(writersAskedAtOnce)
 	for i, e := range entries {
 		if e.Head.Cold() {
@@ -116,12 +118,16 @@ func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry) ([]P
 			continue
 		}
 		asking.Go(func() (err error) {
-			progress[i], err = send[Progress](ctx, f.Router, e.Name, Order{Tell: true})
-			if api.CodeOf(err) == api.TenantNotFound {
-				return nil
+			progress[i], err = send[Progress](askingCtx, f.Router, e.Name, Order{Tell: true})
+			if code := api.CodeOf(err); err != nil && code != api.TenantNotFound {
+				return api.Errorf(cmp.Or(code, api.Unavailable), "asking the writer of %s: %v", e.Name, err)
 			}
-			return err
+			return nil
 		})
 	}
-	return progress, asking.Wait()
+	err := asking.Wait()
+	for i := 0; i < len(entries) && err == nil; i++ {
+		progress[i], err = templates.complete(ctx, entries[i], progress[i])
+	}
+	return progress, err
 }

@@ -25,7 +25,9 @@ type census struct {
 	api.MigrationStatus
 	plan      *Plan
 	sightings map[string]Sighting
-	unsure    []string // tenants whose writers must be asked
+	unsure    []storage.Entry // tenants whose writers must be asked
+	templates *templates
+	failed    map[string]uint64 // as [Local.Failures]
 }
 
 // Status counts the tenants at each step. It wakes no cold one.
@@ -38,9 +40,9 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "%v", err)
 	}
-	c := newCensus(plan)
+	c := newCensus(plan, f.templates(plan))
 	c.Rollout, c.sightings = f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
-	c.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) { c.list(e, f.Local) })
+	c.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) { c.list(ctx, e, f.Local) })
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
@@ -48,14 +50,17 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 		if at == nil {
 			c.Unknown++
 		} else {
-			c.count(c.unsure[i], *at)
+			c.count(ctx, c.unsure[i], *at)
 		}
+	}
+	if err := f.noteFailures(ctx, c.failed); err != nil { // their writers may have died before they could
+		f.Logger.Warn("can't note that a migration has failed", "err", err)
 	}
 	return c.MigrationStatus, nil
 }
 
-func newCensus(plan *Plan) *census {
-	c := &census{plan: plan}
+func newCensus(plan *Plan, templates *templates) *census {
+	c := &census{plan: plan, templates: templates, failed: map[string]uint64{}}
 	c.Failures, c.Held, c.SweepPerS = []api.MigrationResult{}, []api.MigrationResult{}, plan.SweepPerS
 	c.Migrations = make([]api.MigrationProgress, len(plan.Steps))
 	for i, step := range plan.Steps {
@@ -64,25 +69,33 @@ func newCensus(plan *Plan) *census {
 	return c
 }
 
-func (c *census) list(e storage.Entry, local Local) {
+func (c *census) list(ctx context.Context, e storage.Entry, local Local) {
 	c.Tenants++
 	switch seen, ok := c.sightings[e.Name]; {
 	case len(c.plan.Steps) == 0:
 	case e.Head.Cold():
-		c.count(e.Name, local.Progress(e.Head))
+		c.count(ctx, e, local.Progress(e.Head))
 	case ok && seen.Lease >= e.Head.Lease:
-		c.count(e.Name, seen.Progress)
+		c.count(ctx, e, seen.Progress)
 	default:
-		c.unsure = append(c.unsure, e.Name)
+		c.unsure = append(c.unsure, e)
 	}
 }
 
-func (c *census) count(tenant string, at Progress) {
-	for i := range min(at.Level, len(c.plan.Steps)) {
-		c.Migrations[i].Applied++
+func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
+	at, err := c.templates.complete(ctx, e, at)
+	if err != nil {
+		c.Unknown++
+		return
 	}
-	switch result := c.plan.Result(tenant, at); {
+	for i := range c.plan.Steps {
+		if at.Has(i) {
+			c.Migrations[i].Applied++
+		}
+	}
+	switch result := c.plan.Result(e.Name, at); {
 	case result.Error != "":
+		c.failed[result.Migration] = c.plan.Steps[at.Level].Attempt
 		c.Migrations[at.Level].Failed++
 		c.Failures = appendFew(c.Failures, result)
 	case result.Held != "":
@@ -99,7 +112,7 @@ func appendFew(results []api.MigrationResult, r api.MigrationResult) []api.Migra
 }
 
 // askWriters returns each tenant's progress, or nil if its writer hasn't told in time.
-func (f *Fleet) askWriters(ctx context.Context, tenants []string) []*Progress {
+func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry) []*Progress {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	told := make([]*Progress, len(tenants))
@@ -107,7 +120,7 @@ func (f *Fleet) askWriters(ctx context.Context, tenants []string) []*Progress {
 	asking.SetLimit(writersAskedAtOnce)
 	for i := 0; i < len(tenants) && ctx.Err() == nil; i++ {
 		asking.Go(func() error {
-			if at, err := send[Progress](ctx, f.Router, tenants[i], Order{Tell: true}); err == nil {
+			if at, err := send[Progress](ctx, f.Router, tenants[i].Name, Order{Tell: true}); err == nil {
 				told[i] = &at
 			}
 			return nil

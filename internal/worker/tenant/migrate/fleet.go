@@ -32,8 +32,10 @@ type Local interface {
 	Migrating() int
 	// Sightings returns the progress of the tenants for which it is sure without opening them.
 	Sightings(context.Context) map[string]Sighting
-	// LastFailure returns the step that last failed on one of its tenants, or nil.
-	LastFailure() *Step
+	// Failures returns, by name, the latest attempt of each step that has failed on one of its tenants.
+	Failures() map[string]uint64
+	// Inspect returns the progress that a look at a head's stored tables gives a new tenant.
+	Inspect(ctx context.Context, name string, head lease.Head, plan *Plan) (Progress, error)
 	// Progress returns what a head mirrors.
 	Progress(lease.Head) Progress
 }
@@ -51,10 +53,7 @@ type Config struct {
 }
 
 // A Fleet is one worker's share in running migrations everywhere.
-type Fleet struct {
-	Config
-	noted *Step // the last of Local's failures that the plan has
-}
+type Fleet struct{ Config }
 
 // New returns a fleet, which from now on keeps cfg.Local's plan current.
 func New(cfg Config) *Fleet {
@@ -86,23 +85,29 @@ func (f *Fleet) freshPlan(ctx context.Context) (*Plan, error) {
 	return f.adopt(r)
 }
 
-// change edits the plan, and returns once the workers have it, so that no tenant opens without it.
-func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout, error) {
-	var revision uint64
-	updating, cancel := context.WithTimeout(ctx, storageWait)
+// store edits the plan in storage, and returns the result.
+func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	_, err := f.Records.Update(updating, func(r *cluster.Record) error {
-		plan, err := ReadPlan(r.Migrations)
-		if err != nil {
+	_, err := f.Records.Update(ctx, func(r *cluster.Record) (err error) {
+		if plan, err = ReadPlan(r.Migrations); err != nil {
 			return err
 		}
 		if err := edit(plan); err != nil {
 			return err
 		}
 		plan.Revision++
-		revision, r.Migrations = plan.Revision, encode(plan)
+		r.Migrations = encode(plan)
 		return plan.check()
 	})
+	return plan, err
+}
+
+// change edits the plan, and returns once the workers have it, so that no tenant opens without it.
+func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout, error) {
+	updating, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	plan, err := f.store(updating, edit)
 	if err != nil {
 		return api.Rollout{}, err
 	}
@@ -110,7 +115,7 @@ func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout
 	if err != nil {
 		return api.Rollout{}, api.Errorf(api.OutcomeUnknown, "the change is stored, but no worker has confirmed it, so send it again: %v", err)
 	}
-	rollout, _ := f.poll(updating, workers, poll{Revision: revision, Wait: rolloutWait})
+	rollout, _ := f.poll(updating, workers, poll{Revision: plan.Revision, Wait: rolloutWait})
 	return rollout, nil
 }
 

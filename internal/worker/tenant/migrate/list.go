@@ -1,119 +1,158 @@
 package migrate
 
 import (
+	"errors"
 	"slices"
+	"strings"
 
 	"paddock/internal/base/hrana"
 )
 
-// A Script runs SQL on one tenant. All that it changes is kept or dropped together.
-type Script interface {
-	Exec(sql string) error
-	Query(sql string, args ...any) ([][]any, error)
-}
-
-// listTable has the steps that a database has taken. Tools that compare schemas, such as drizzle-kit,
-// leave tables named libsql_* alone.
+// listTable has the steps that a database has taken, for the sake of its copies. Tools that compare
+// schemas, such as drizzle-kit, leave tables named libsql_* alone.
 const listTable = "libsql_migrations"
 
-// names returns the set of a query's first values.
-func names(s Script, sql string) (map[any]bool, error) {
-	rows, err := s.Query(sql)
-	set := make(map[any]bool, len(rows))
-	for _, row := range rows {
-		set[row[0]] = true
-	}
-	return set, err
+const createList = `CREATE TABLE IF NOT EXISTS ` + listTable + `(name TEXT PRIMARY KEY, applied_at TEXT NOT NULL) WITHOUT ROWID`
+
+// unsureRow is in the list of a copy that may have more than it lists. No step can have this name.
+const unsureRow = "(perhaps more)"
+
+func (q Query) tables() ([]row, error) {
+	return q.rows(`SELECT lower(name), 1 FROM sqlite_schema WHERE type = 'table'`)
 }
 
-// readList returns the database's tables that may list migrations, and the steps in its own list.
-func readList(s Script) (tables, listed map[any]bool, err error) {
-	tables, err = names(s, `SELECT lower(name) FROM sqlite_schema WHERE type = 'table'`)
-	if err == nil && tables[listTable] {
-		listed, err = names(s, `SELECT CAST(name AS TEXT) FROM `+listTable)
+func (q Query) list() ([]row, error) { return q.rows(`SELECT name, 1 FROM ` + listTable) }
+
+// listed returns the names in the database's list, if it has one.
+func (q Query) listed() (map[string]bool, error) {
+	rows, err := q.tables()
+	if err != nil || !hasKey(rows, listTable) {
+		return nil, err
 	}
-	return tables, listed, err
+	rows, err = q.list()
+	names := make(map[string]bool, len(rows))
+	for _, r := range rows {
+		names[r.key] = true
+	}
+	return names, err
 }
 
-// unlisted returns those of the plan's first steps that aren't listed.
-func (p *Plan) unlisted(level int, listed map[any]bool) []Step {
-	return slices.DeleteFunc(slices.Clone(p.Steps[:min(level, len(p.Steps))]), func(step Step) bool { return listed[step.Name] })
-}
-
-// Locate returns the tenant's progress, raised by what its database shows. It lists there again
-// any step that the tenant has taken and its own SQL has removed.
-func (p *Plan) Locate(s Script, at Progress) (Progress, error) {
-	tables, listed, err := readList(s)
-	if err != nil {
-		return at, err
+func (q Query) enlist(names []string) error {
+	if len(names) == 0 {
+		return nil
 	}
-	var failure error
-	now := p.reconcile(at, func(step Step) bool {
-		if listed[step.Name] || failure != nil {
-			return failure == nil
-		}
-		var applied bool
-		applied, failure = appliedByTool(s, tables, step)
-		return applied
-	}, len(tables) == 0)
-	if failure != nil {
-		return at, failure
+	_, err := q(createList)
+	if err == nil { // no name has a quotation mark
+		_, err = q(`INSERT OR IGNORE INTO ` + listTable + ` VALUES ('` + strings.Join(names, `', datetime()), ('`) + `', datetime())`)
 	}
-	for _, step := range p.unlisted(now.Level, listed) {
-		if _, err := list(s, step.Name); err != nil {
-			return at, err
-		}
-	}
-	return now, nil
-}
-
-// Complete says whether the database lists all that the tenant has taken.
-func (p *Plan) Complete(s Script, at Progress) (bool, error) {
-	_, listed, err := readList(s)
-	return len(p.unlisted(at.Level, listed)) == 0, err
-}
-
-// Unreadable returns the progress of a tenant on which Locate failed.
-func (p *Plan) Unreadable(at Progress, why string) Progress {
-	if at.Level >= len(p.Steps) {
-		return at
-	}
-	return at.Fail(p.Steps[at.Level], "reading "+listTable+": "+why)
-}
-
-// Advance takes the step after at. That fails unless the database then lists it and all before it,
-// since a copy of the database has nothing else to go by.
-func (p *Plan) Advance(s Script, at Progress) (Progress, error) {
-	step := p.Steps[at.Level]
-	added, err := list(s, step.Name)
-	if err == nil && added {
-		err = s.Exec(step.SQL)
-	}
-	if err != nil {
-		return at, err
-	}
-	_, listed, err := readList(s)
-	if missing := p.unlisted(at.Level+1, listed); err == nil && len(missing) > 0 {
-		err = &hrana.Error{Code: "SQLITE_CONSTRAINT", Message: "afterwards " + listTable + " wouldn't list " + missing[0].Name +
-			"; neither a migration nor a trigger may change that table"}
-	}
-	if err != nil {
-		return at, err
-	}
-	return at.Reach(at.Level + 1), nil
-}
-
-// Skip lists the named step without running it.
-func Skip(s Script, name string) error {
-	_, err := list(s, name)
 	return err
 }
 
-// list notes a step as taken, and says whether that is new.
-func list(s Script, name string) (added bool, _ error) {
-	if err := s.Exec(`CREATE TABLE IF NOT EXISTS ` + listTable + `(name TEXT PRIMARY KEY, applied_at TEXT NOT NULL) WITHOUT ROWID`); err != nil {
-		return false, err
+// names returns those of the steps that a standing has.
+func (p *Plan) names(s Standing) (names []string) {
+	for i, step := range p.Steps {
+		if s.Has(i) {
+			names = append(names, step.Name)
+		}
 	}
-	rows, err := s.Query(`INSERT OR IGNORE INTO `+listTable+` VALUES (?, datetime()) RETURNING 1`, name)
-	return len(rows) > 0, err
+	return names
+}
+
+func unlisted(names []string, listed map[string]bool) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return listed[name] })
+}
+
+// Relist adds to the tenant's list what it has and doesn't list, as after its own SQL has removed rows.
+func (p *Plan) Relist(q Query, at Progress) error {
+	names := p.names(at.Standing)
+	if len(names) == 0 {
+		return nil
+	}
+	listed, err := q.listed()
+	if err != nil {
+		return err
+	}
+	return q.enlist(unlisted(names, listed))
+}
+
+// Advance has run take the step after at, and lists it. It fails unless the database then lists all that it has.
+func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
+	after := at.reach(at.Level + 1)
+	if err := p.Relist(q, after); err != nil {
+		return err
+	}
+	if err := run(p.Steps[at.Level].SQL); err != nil {
+		return err
+	}
+	listed, err := q.listed()
+	if missing := unlisted(p.names(after.Standing), listed); err == nil && len(missing) > 0 {
+		err = &hrana.Error{Code: "SQLITE_CONSTRAINT", Message: "afterwards " + listTable + " wouldn't list " + missing[0] +
+			"; neither a migration nor a trigger may change that table"}
+	}
+	return err
+}
+
+// Matters says whether the list of a copy must be checked against the progress.
+func (at Progress) Matters() bool { return at.Level > 0 || at.ahead != "" || at.unsure }
+
+// Mend makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
+// go by. It changes nothing if the two agree, or if the list can't be read: an import then takes no step.
+func (p *Plan) Mend(q Query, at Progress) error {
+	listed, err := q.listed()
+	if err == nil {
+		at, err = p.Locate(q, at)
+	}
+	if _, spoilt := errors.AsType[*hrana.Error](err); spoilt {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	names := p.names(at.Standing)
+	beyond := at.Level > len(p.Steps) // a backup's plan may be older than its tenants
+	if beyond || at.Level > 0 && at.remembered().unsure {
+		names = append(names, unsureRow)
+	}
+	missing := unlisted(names, listed)
+	mayList := beyond || at.basis == byTables
+	if len(missing) == 0 && (mayList || len(listed) == len(names)) {
+		return nil
+	}
+	return q.rewriteList(names, mayList)
+}
+
+// rewriteList makes a new list of the names, and of the old one's other rows if they are to be kept. The old table
+// is never written, since it may have triggers.
+func (q Query) rewriteList(names []string, keepOthers bool) error {
+	taken, err := q.rows(`SELECT type, 1 FROM sqlite_schema WHERE lower(name) = '` + listTable + `' AND type <> 'trigger'`)
+	switch {
+	case err != nil:
+		return err
+	case len(taken) == 0:
+		return q.enlist(names)
+	case !hasKey(taken, "table"):
+		return nil
+	}
+	dates, err := q.rows(`SELECT name, 1 FROM pragma_table_info('` + listTable + `')`)
+	date, kept := "NULL", "name IN ('"+strings.Join(names, "', '")+"')"
+	if hasKey(dates, "applied_at") {
+		date = "applied_at"
+	}
+	if keepOthers {
+		kept = "name IS NOT NULL"
+	}
+	for _, sql := range []string{
+		`PRAGMA foreign_keys = OFF`,
+		`CREATE TEMP TABLE kept AS SELECT CAST(name AS TEXT), coalesce(` + date + `, datetime()) FROM main.` + listTable + ` WHERE ` + kept,
+		`DROP TABLE main.` + listTable,
+		createList,
+		`INSERT OR IGNORE INTO ` + listTable + ` SELECT * FROM temp.kept`,
+	} {
+		if err == nil {
+			_, err = q(sql)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return q.enlist(names)
 }

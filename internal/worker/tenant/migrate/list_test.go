@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
@@ -23,11 +24,12 @@ func planOf(steps ...string) *Plan {
 	return p
 }
 
-// A database is a Script on plain SQLite, with the progress that a writer would keep for it.
+// A database is plain SQLite, with the progress that a writer would keep for it.
 type database struct {
 	*testing.T
 	conn *sqlite3.Conn
 	at   Progress
+	txid lease.TXID
 }
 
 func newDatabase(t *testing.T, sql string) *database {
@@ -57,16 +59,13 @@ func sqlError(err error) error {
 
 func (db *database) Exec(sql string) error { return sqlError(db.conn.Exec(sql)) }
 
-func (db *database) Query(sql string, args ...any) (rows [][]any, _ error) {
+func (db *database) Query(sql string) (rows [][]any, _ error) {
 	stmt, _, err := db.conn.Prepare(sql)
 	if err != nil {
 		return nil, sqlError(err)
 	}
-	for i, arg := range args {
-		db.must(stmt.BindText(i+1, arg.(string)))
-	}
 	for stmt.Step() {
-		rows = append(rows, []any{stmt.ColumnText(0)})
+		rows = append(rows, []any{stmt.ColumnText(0), stmt.ColumnText(stmt.ColumnCount() - 1)})
 	}
 	return rows, sqlError(stmt.Close())
 }
@@ -77,69 +76,128 @@ func (db *database) value(sql string) string {
 	return rows[0][0].(string)
 }
 
+// commit counts a commit, which logs the progress.
+func (db *database) commit(at func(lease.TXID) Progress) {
+	db.txid++
+	db.at = ReadProgress(wire.NewReader(at(db.txid).Append(nil)))
+}
+
+func (db *database) note(at Progress, err error) {
+	db.Helper()
+	db.must(err)
+	db.commit(at.Since)
+}
+
 // catchUp does what a writer does.
 func (db *database) catchUp(p *Plan) {
 	db.Helper()
 	for {
-		at, err := p.Locate(db, db.at)
-		db.must(err)
-		db.at = ReadProgress(wire.NewReader(at.Append(nil)))
+		db.note(p.Locate(db.Query, db.at))
 		if _, due := p.Next(db.at); !due {
+			db.must(p.Relist(db.Query, db.at))
 			return
 		}
-		db.at, err = p.Advance(db, db.at)
-		db.must(err)
+		db.must(p.Advance(db.Query, db.Exec, db.at))
+		db.commit(db.at.Took)
 	}
 }
 
-const listed = `CREATE TABLE t(n); CREATE TABLE libsql_migrations(name PRIMARY KEY, applied_at); INSERT INTO libsql_migrations VALUES ('a', 0);`
+// listing returns the SQL of a database with the table t, and a list of the names.
+func listing(names ...string) string {
+	return `CREATE TABLE t(n); CREATE TABLE libsql_migrations(name PRIMARY KEY, applied_at);
+		INSERT INTO libsql_migrations VALUES ('` + strings.Join(names, "', 0), ('") + `', 0);`
+}
+
+var abc = planOf("a", "CREATE TABLE IF NOT EXISTS t(n); INSERT INTO t VALUES ('a')", "b", "INSERT INTO t VALUES ('b')", "c", "INSERT INTO t VALUES ('c')")
 
 func TestWhatATenantDoesNext(t *testing.T) {
-	p := planOf("a", "CREATE TABLE IF NOT EXISTS t(n); INSERT INTO t VALUES ('a')", "b", "INSERT INTO t VALUES ('b')", "c", "INSERT INTO t VALUES ('c')")
-	imported := func(has string) Progress {
-		at, err := p.Imported(has)
+	p, listed := abc, listing("a")
+	sure := func(at Progress, err error) Progress {
 		if err != nil {
 			t.Fatal(err)
 		}
 		return at
 	}
+	imported := func(has string) Progress { return sure(p.Imported(has)) }
 	for name, c := range map[string]struct {
 		content string
 		at      Progress
 		ran     string
 		held    api.Hold
 	}{
-		"new":                         {"", Progress{}, "abc", ""},
-		"from a migrated template":    {listed, Progress{}, "bc", ""},
-		"it dropped its list":         {"CREATE TABLE t(n)", Progress{Level: 2}, "c", ""},
-		"restored":                    {listed, p.Rewound(Progress{Level: 3}, api.HeldRestore), "", api.HeldRestore},
-		"restored while it was stuck": {listed, p.Rewound(Progress{Level: 1, Failure: "no"}, api.HeldRestore), "", api.HeldRestore},
-		"an export is imported":       {listed, imported(""), "bc", ""},
-		"an empty file is imported":   {"", imported(""), "abc", ""},
-		"an unknown file is imported": {"CREATE TABLE t(n)", imported(""), "", api.HeldImport},
-		"it is said to have two":      {"CREATE TABLE t(n)", imported("b"), "c", ""},
-		"it is said to have none":     {"CREATE TABLE t(n)", imported(api.HasNone), "abc", ""},
-		"0.1.0 counted what it lists": {listed, Progress{Level: 1, Mirrored: true}, "bc", ""},
-		"0.1.0 counted more":          {listed, Progress{Level: 2, Mirrored: true}, "", api.HeldUnlisted},
+		"new":                           {"", Progress{}, "abc", ""},
+		"from a migrated template":      {listed, Progress{}, "bc", ""},
+		"it dropped its list":           {"CREATE TABLE t(n)", afterSteps(2), "c", ""},
+		"it listed a step by itself":    {listing("a", "b"), afterSteps(1), "bc", ""},
+		"it skipped a later step":       {"CREATE TABLE t(n)", sure(p.Skip(afterSteps(1), "c")), "b", ""},
+		"restored":                      {listed, p.Rewound(afterSteps(3), 100, api.HeldRestore), "", api.HeldRestore},
+		"restored to a short list":      {listed, p.Rewound(afterSteps(3), 102, api.HeldRestore), "", ""},
+		"restored while it was stuck":   {listed, p.Rewound(afterSteps(1).Fail(Step{}, "no"), 100, api.HeldRestore), "", api.HeldRestore},
+		"restored to before a release":  {"CREATE TABLE t(n)", p.Rewound(sure(p.Release(imported(""), "c")).Since(1), 0, api.HeldRestore), "", api.HeldImport},
+		"an export is imported":         {listed, imported(""), "bc", ""},
+		"a held backup is imported":     {listed, p.Restored(imported("")), "", api.HeldRestore},
+		"an empty file is imported":     {"", imported(""), "abc", ""},
+		"an unknown file is imported":   {"CREATE TABLE t(n)", imported(""), "", api.HeldImport},
+		"its list has a gap":            {listing("a", "c"), imported(""), "", api.HeldImport},
+		"its list is another cluster's": {listing("a", "x"), Progress{}, "", api.HeldUnclear},
+		"it is said to have two":        {"CREATE TABLE t(n)", imported("b"), "c", ""},
+		"it is said to have none":       {"CREATE TABLE t(n)", imported(api.HasNone), "abc", ""},
+		"0.1.0 counted what it lists":   {listed, firstProgress(1), "bc", ""},
+		"0.1.0 counted more":            {listed, firstProgress(2), "", api.HeldUnlisted},
+		"0.2.0 died before it counted":  {listing("a", "b"), secondProgress(1, "", 0, 7), "c", ""},
+		"0.2.0 listed a skip":           {listing("a", "c"), secondProgress(1, "", 0, 7), "b", ""},
+		"0.2.0 counted a lost row":      {listed, secondProgress(2, "", 0, 9, 7), "c", ""},
+		"0.2.0 held it":                 {listed, secondProgress(0, api.HeldFork, 3), "", api.HeldFork},
+		"0.2.0 held its import":         {"CREATE TABLE t(n)", secondProgress(0, api.HeldImport, 3), "", api.HeldImport},
 	} {
 		db := newDatabase(t, c.content)
-		db.at = c.at
+		db.at, db.txid = c.at, 200
 		db.catchUp(p)
-		if ran := db.value("SELECT group_concat(n, '') FROM t"); ran != c.ran || db.at.Hold != c.held {
+		if ran := db.value("SELECT group_concat(n, '') FROM t"); ran != c.ran || db.at.Held() != c.held {
 			t.Errorf("%s: it ran %q, and is at %+v", name, ran, db.at)
 		}
-		if complete, err := p.Complete(db, db.at); !complete || err != nil {
+		if listed, err := Query(db.Query).listed(); len(unlisted(p.names(db.at.Standing), listed)) > 0 || err != nil {
 			t.Errorf("%s: its list isn't complete: %v", name, err)
 		}
 	}
 }
 
-func TestAReleaseNeedsToKnowWhatTheTenantHas(t *testing.T) {
-	p := planOf("a", "SELECT 1")
-	held := p.Rewound(Progress{}, api.HeldRestore)
-	for has, want := range map[string]api.Code{"": api.Conflict, "typo": api.NotFound, "a": "", api.HasNone: ""} {
-		if at, err := p.Release(held, has); api.CodeOf(err) != want || (err == nil) != (at.Hold == "") {
-			t.Errorf("%q gave %+v, %v", has, at, err)
+func TestAListThatAgreesEndsTheDistrustOfTheFirstRelease(t *testing.T) {
+	db := newDatabase(t, listing("a", "b", "c"))
+	db.at = firstProgress(3)
+	db.catchUp(abc)
+	db.must(db.Exec("DELETE FROM libsql_migrations WHERE name = 'c'"))
+	db.catchUp(abc)
+	if db.at.Level != 3 || db.at.Held() != "" || db.value("SELECT count(*) FROM t") != "0" {
+		t.Errorf("it is at %+v", db.at)
+	}
+}
+
+func TestTheListOfACopySaysWhatTheCountDoes(t *testing.T) {
+	const trap = "CREATE TRIGGER trap AFTER INSERT ON libsql_migrations BEGIN INSERT INTO t VALUES ('x'); END"
+	skipped, _ := abc.Skip(afterSteps(1), "b")
+	for name, c := range map[string]struct {
+		content string
+		at      Progress
+		list    string
+	}{
+		"short":                  {listing("a") + trap, afterSteps(2), "a b"},
+		"dropped":                {"CREATE TABLE t(n)", afterSteps(2), "a b"},
+		"too long":               {listing("a", "b", "d"), afterSteps(1), "a"},
+		"of steps yet to come":   {listing("b", "c", "d"), Progress{Standing: Standing{Level: 1}}, "a b c d"},
+		"of a tenant in doubt":   {listing("a"), skipped, unsureRow + " a b"},
+		"newer than its backup":  {listing("a", "b", "c"), afterSteps(4), unsureRow + " a b c"},
+		"from an unknown moment": {listing("a"), abc.Rewound(firstProgress(3), 5, api.HeldFork), unsureRow + " a"},
+	} {
+		db := newDatabase(t, c.content)
+		db.must(abc.Mend(db.Query, c.at))
+		if list := db.value("SELECT group_concat(name, ' ' ORDER BY name) FROM libsql_migrations"); list != c.list || db.value("SELECT count(*) FROM t") != "0" {
+			t.Errorf("%s: it lists %q, want %q", name, list, c.list)
+		}
+		db.at, _ = abc.Imported("")
+		db.note(abc.Locate(db.Query, db.at))
+		if held := db.at.Held() != ""; held != (strings.Contains(c.list, unsureRow) && db.at.Level < 3) {
+			t.Errorf("%s: its import is at %+v", name, db.at)
 		}
 	}
 }
@@ -147,85 +205,78 @@ func TestAReleaseNeedsToKnowWhatTheTenantHas(t *testing.T) {
 // Each step appends its number to a text, so the content shows any that ran twice or not at all.
 func TestNoOrderOfOrdinaryActionsRunsAStepTwice(t *testing.T) {
 	const content = "SELECT v FROM books"
-	for seed := range uint64(60) {
+	type moment struct {
+		txid   lease.TXID
+		script string // brings back its content
+	}
+	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		p, db, want := new(Plan), newDatabase(t, "CREATE TABLE books(v); INSERT INTO books VALUES ('')"), ""
-		var past []string // scripts that bring back earlier content
-		truth := func() string {
-			if had := strings.Count(db.value(content), ";"); had > 0 {
-				return p.Steps[had-1].Name
+		var past []moment
+		remember := func() {
+			db.note(db.at, nil)
+			script := fmt.Sprintf("UPDATE books SET v = '%s'; DROP TABLE IF EXISTS libsql_migrations;", db.value(content))
+			if listed, _ := Query(db.Query).listed(); listed != nil {
+				script += createList + ";" + db.value("SELECT group_concat(format('INSERT INTO libsql_migrations VALUES (%Q, 0)', name), ';') FROM libsql_migrations")
 			}
-			return api.HasNone
+			past = append(past, moment{db.txid, script})
 		}
-		release := func() {
-			at, err := p.Release(db.at, "")
-			if err != nil { // it asks, and the operator looks
-				at, err = p.Release(db.at, truth())
-			}
-			db.must(err)
-			db.at = at
+		had := func() int { return strings.Count(db.value(content), ";") }
+		add := func() Step {
+			n := fmt.Sprint(len(p.Steps))
+			step := planOf(n, "UPDATE books SET v = v || '"+n+";'").Steps[0]
+			p.Steps, want = append(p.Steps, step), want+n+";"
+			return step
 		}
 		for range 40 {
-			before, frozen := db.value(content), db.at.Hold != ""
-			switch action := random.IntN(8); {
+			before, frozen := db.value(content), db.at.Held() != ""
+			switch action := random.IntN(10); {
 			case action < 2:
-				n := fmt.Sprint(len(p.Steps))
-				p.Steps, want = append(p.Steps, planOf(n, "UPDATE books SET v = v || '"+n+";'").Steps[0]), want+n+";"
+				add()
 			case action == 2:
 				db.must(db.Exec("DROP TABLE IF EXISTS libsql_migrations"))
-				past = append(past, fmt.Sprintf("UPDATE books SET v = '%s'; DROP TABLE IF EXISTS libsql_migrations", before))
 			case action == 3 && len(past) > 0:
-				db.must(db.Exec(past[random.IntN(len(past))]))
-				db.at, before, frozen = p.Rewound(db.at, api.HeldRestore), db.value(content), true
-			case action == 4: // it is imported again, without its list
-				db.must(db.Exec("DROP TABLE IF EXISTS libsql_migrations"))
+				then := past[random.IntN(len(past))]
+				db.must(db.Exec(then.script))
+				rewound := p.Rewound(db.at, then.txid, api.HeldRestore)
+				db.commit(func(txid lease.TXID) Progress { return rewound.Restore(then.txid, txid) })
+				before, frozen = db.value(content), true
+			case action == 4: // it is exported and imported, perhaps without its list
+				if random.IntN(2) == 0 {
+					db.must(db.Exec("DROP TABLE IF EXISTS libsql_migrations"))
+					frozen = true
+				} else {
+					db.must(p.Mend(db.Query, db.at))
+					db.must(db.Exec("DROP TABLE IF EXISTS temp.kept"))
+					frozen = false
+				}
 				db.at, _ = p.Imported("")
-				frozen = true
-			case action == 5 && db.at.Level < strings.Count(before, ";"):
-				name := p.Steps[db.at.Level].Name
-				db.at = p.Skipping(db.at, name)
-				db.must(Skip(db, name))
-			case action == 6 && (db.at.Hold != api.HeldSkip || db.at.Level == strings.Count(before, ";")):
-				release()
+				past = nil
+			case action == 5 && db.at.Level < had():
+				db.note(p.Skip(db.at, p.Steps[db.at.Level].Name))
+			case action == 6 && (db.at.Held() != api.HeldSkip || db.at.Level == had()):
+				at, err := p.Release(db.at, "")
+				if err != nil && had() == 0 { // it asks, and the operator looks
+					at, err = p.Release(db.at, api.HasNone)
+				} else if err != nil {
+					at, err = p.Release(db.at, p.Steps[had()-1].Name)
+				}
+				db.note(at, err)
 				frozen = false
+			case action == 7 && db.at.basis == byCount:
+				db.must(Query(db.Query).enlist([]string{fmt.Sprint(len(p.Steps))}))
+			case action == 8 && !frozen: // the operator makes the next change by hand, and then says so
+				step := add()
+				db.must(db.Exec(step.SQL))
+				remember()
+				db.note(p.Release(db.at, step.Name))
 			}
+			remember()
 			db.catchUp(p)
 			now := db.value(content)
-			if !strings.HasPrefix(want, now) || frozen && now != before || db.at.Hold == "" && now != want {
+			if !strings.HasPrefix(want, now) || frozen && now != before || db.at.Held() == "" && now != want {
 				t.Fatalf("seed %d: %q became %q, of %q, at %+v", seed, before, now, want, db.at)
 			}
-			if db.at.Level > 0 && db.at.Level == strings.Count(now, ";") {
-				past = append(past, fmt.Sprintf("UPDATE books SET v = '%s'; DROP TABLE IF EXISTS libsql_migrations; "+
-					"CREATE TABLE libsql_migrations(name PRIMARY KEY, applied_at); INSERT INTO libsql_migrations VALUES %s",
-					now, db.value("SELECT group_concat(format('(%Q, 0)', name)) FROM libsql_migrations")))
-			}
-		}
-	}
-}
-
-func TestWhatAnotherToolAppliedCountsAsTaken(t *testing.T) {
-	const first, second = "INSERT INTO t VALUES (1);\n", "INSERT INTO t VALUES (2);\n"
-	for tool, c := range map[string]struct{ names, mark, table, rows, ran string }{
-		"goose":           {"001_a 002_b", "-- +goose Up\n", "goose_db_version(id, version_id, is_applied)", "(1,0,1), (2,1,1), (3,2,1), (4,2,0)", "2"},
-		"dbmate":          {"001_a 002_b", "-- migrate:up\n", "schema_migrations(version)", "('001')", "2"},
-		"golang-migrate":  {"1_a.up 2_b.up", "", "schema_migrations(version, dirty)", "(2, 1)", "2"},
-		"its last only":   {"1_a.up 2_b.up", "", "schema_migrations(version, dirty)", "(2, 0)", ""},
-		"sqlx":            {"1_a_b.up 2_b.up", "", "_sqlx_migrations(version, description, success)", "(1, 'a b', 1), (2, 'other', 1)", "2"},
-		"Atlas":           {"01_a 02_b", "", "atlas_schema_revisions(version, description, applied, total)", "('01','a',1,1), ('02','b',0,1)", "2"},
-		"diesel":          {"2027-01-05-090000_a 2027-01-06-090000_b", "", "__diesel_schema_migrations(version)", "('20270105090000')", "2"},
-		"Prisma":          {"1_a 2_b", "", "_prisma_migrations(migration_name, finished_at, rolled_back_at)", "('1_a',1,NULL), ('2_b',NULL,NULL)", "2"},
-		"Flyway":          {"V1__a V2__b", "", "flyway_schema_history(script, success, type)", "('V1__a.sql',1,'SQL'), ('V2__b.sql',0,'SQL')", "2"},
-		"sql-migrate":     {"1_a 2_b", "", "gorp_migrations(id)", "('1_a.sql')", "2"},
-		"Drizzle":         {"0000_a 0001_b", "", "__drizzle_migrations(hash)", "('" + digest(first) + "')", "2"},
-		"unrelated files": {"001_a 002_b", "", "goose_db_version(id, version_id, is_applied)", "(1,1,1), (2,2,1)", "12"},
-		"another's table": {"1_a.up 2_b.up", "", "schema_migrations(version)", "('20270105090000')", "12"},
-	} {
-		table, _, _ := strings.Cut(c.table, "(")
-		db := newDatabase(t, "CREATE TABLE t(n); CREATE TABLE "+c.table+"; INSERT INTO "+table+" VALUES "+c.rows)
-		names := strings.Fields(c.names)
-		db.catchUp(planOf(names[0], c.mark+first, names[1], c.mark+second))
-		if ran := db.value("SELECT group_concat(n, '') FROM t"); ran != c.ran || db.value("SELECT count(*) FROM libsql_migrations") != "2" {
-			t.Errorf("%s: it ran %q, want %q", tool, ran, c.ran)
 		}
 	}
 }

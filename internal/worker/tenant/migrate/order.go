@@ -12,10 +12,10 @@ import (
 // An Order is the body of a call.Migrate request. It has at most one of its fields. With none, the
 // writer only brings the tenant up to the plan.
 type Order struct {
-	Skip    string                 `json:"skip,omitempty"` // a step's name: list it without running it
+	Skip    string                 `json:"skip,omitempty"` // a step's name: count it without running it
 	Release *api.ReleaseMigrations `json:"release,omitempty"`
-	Examine bool                   `json:"examine,omitempty"` // only read the list
-	Tell    bool                   `json:"tell,omitempty"`    // likewise, and answer with the Progress
+	Examine bool                   `json:"examine,omitempty"` // only read its tables
+	Tell    bool                   `json:"tell,omitempty"`    // only answer with the Progress
 	DryRun  string                 `json:"dry_run,omitempty"` // SQL to run and drop
 	// Revision is that of the plan in which the order's names were found.
 	Revision uint64 `json:"revision,omitempty"`

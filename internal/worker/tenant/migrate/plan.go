@@ -1,10 +1,11 @@
 // Package migrate changes the schema of every tenant. The fleet's Plan lives in the cluster record.
-// Each tenant's writer applies what is missing, and lists it in a table of the same database in the
-// same log record, so a migration is taken whole and once wherever the database goes. The tenant's
-// Progress, which its own SQL can't change, stands behind that list.
+// Each tenant's writer applies what is missing, and counts it in the tenant's Progress, in the same log
+// record. That count is beyond the reach of SQL, and has a history by txid. A table of the database
+// repeats it, for copies that leave the cluster.
 package migrate
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -19,6 +20,9 @@ import (
 
 // MaxSQL bounds the SQL of all migrations together, since every worker keeps a copy.
 const MaxSQL = 1 << 20
+
+// maxPlan keeps the encoded plan, and so the cluster record, within what storage takes for a head.
+const maxPlan = 5 << 19
 
 const format = 1
 
@@ -38,6 +42,8 @@ type Step struct {
 	Attempt uint64 `json:"attempt"`
 	// Failures is above Attempt if the present attempt has failed on some tenant.
 	Failures uint64 `json:"failures,omitempty"`
+	// Was has the traits of the versions that amendments have replaced, since another tool may have applied one.
+	Was []string `json:"was,omitempty"`
 }
 
 // ReadPlan decodes the cluster record's field. No bytes are a plan with no steps.
@@ -72,7 +78,7 @@ func (p *Plan) holder(name string) string {
 
 // Failed says whether a tenant is stuck: its next step failed, and nobody has asked for a retry.
 func (p *Plan) Failed(at Progress) bool {
-	return at.Failure != "" && at.Hold == "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt
+	return at.Failure != "" && at.Held() == "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt
 }
 
 // Result says where a tenant is stuck or held, if it is.
@@ -80,15 +86,15 @@ func (p *Plan) Result(tenant string, at Progress) api.MigrationResult {
 	switch {
 	case p.Failed(at):
 		return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Error: at.Failure}
-	case at.Hold != "" && at.Level < len(p.Steps):
-		return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Held: at.Hold}
+	case at.Held() != "" && at.Level < len(p.Steps):
+		return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Held: at.Held(), Why: at.doubt}
 	}
 	return api.MigrationResult{Tenant: tenant}
 }
 
 // Next returns the step that a tenant should take now, if there is one.
 func (p *Plan) Next(at Progress) (Step, bool) {
-	if released := p.Released(); at.Level < len(released) && at.Hold == "" && !p.Failed(at) {
+	if released := p.Released(); at.Level < len(released) && at.Held() == "" && !p.Failed(at) {
 		return released[at.Level], true
 	}
 	return Step{}, false
@@ -128,6 +134,8 @@ func (p *Plan) add(m api.Migration) (err error) {
 	p.Steps = append(p.Steps, Step{Migration: m})
 	return nil
 }
+
+func (s *Step) amend(sql string) { s.Was, s.SQL, s.Attempt = s.traits(), sql, s.Attempt+1 }
 
 // sameAs says why the step's SQL isn't the given, if it isn't.
 func (s Step) sameAs(sql string) error {
@@ -173,13 +181,19 @@ func (p *Plan) check() error {
 	if size > MaxSQL {
 		return api.Errorf(api.TooLarge, "all migrations together would have %d bytes of SQL, and the limit is %d", size, MaxSQL)
 	}
+	if size = len(encode(p)); size > maxPlan {
+		return api.Errorf(api.TooLarge, "all migrations together would take %d bytes as JSON, with their audiences, and the limit is %d", size, maxPlan)
+	}
 	return nil
 }
 
 // encode and decode are the form of the plan and of this package's messages: a version, then JSON.
 func encode(v any) []byte {
-	b, _ := json.Marshal(v) // of plain structs
-	return append([]byte{format}, b...)
+	b := bytes.NewBuffer([]byte{format})
+	encoder := json.NewEncoder(b)
+	encoder.SetEscapeHTML(false) // or each < of SQL would take six bytes
+	_ = encoder.Encode(v)        // of plain structs
+	return b.Bytes()
 }
 
 func decode(b []byte, what string, v any) error {

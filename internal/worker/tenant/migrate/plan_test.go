@@ -64,12 +64,12 @@ func TestNext(t *testing.T) {
 		{Migration: api.Migration{Name: "c"}},
 	}}
 	for at, want := range map[Progress]string{
-		{}:                          "a",
-		{Failure: "no", Attempt: 0}: "a", // a retry was asked for since
-		{Failure: "no", Attempt: 1}: "",
-		{Level: 1}:                  "",
-		{Level: 2}:                  "", // it took b before the pause, which holds back c too
-		{Level: 9, Failure: "no"}:   "", // from a later plan
+		{}:                             "a",
+		{Failure: "no", Attempt: 0}:    "a", // a retry was asked for since
+		{Failure: "no", Attempt: 1}:    "",
+		{Standing: Standing{Level: 1}}: "",
+		{Standing: Standing{Level: 2}}: "", // it took b before the pause, which holds back c too
+		{Standing: Standing{Level: 9}, Failure: "no"}: "", // from a later plan
 	} {
 		if step, _ := p.Next(at); step.Name != want {
 			t.Errorf("after %+v comes %q, want %q", at, step.Name, want)

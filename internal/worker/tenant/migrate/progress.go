@@ -1,57 +1,68 @@
 package migrate
 
 import (
-	"math"
+	"math/big"
 
 	"paddock/api"
-	"paddock/internal/base/lease"
-	"paddock/internal/base/wire"
 )
 
 // maxFailure bounds the error that a head keeps.
 const maxFailure = 400
 
+// A basis says which of a database's tables may still add to its level.
+type basis uint8
+
+const (
+	byTables   basis = iota // Paddock has run no step on it: its list counts, and other tools' tables
+	byTools                 // its list has said all that it can, so only the tools' tables count
+	byCount                 // no table counts
+	byOldCount              // release 0.1.0 only mirrored the list, perhaps before a restore, so the list must confirm the level
+)
+
+// A Standing is what a database's content has of the plan. It goes wherever that content goes.
+type Standing struct {
+	Level int // how many of the plan's first steps it has
+
+	ahead     steps // the later ones that it has too
+	basis     basis
+	unvouched bool // it was imported, and nothing has said what it has
+	unsure    bool // it may have more, so only an operator can say where it goes on
+}
+
 // Progress is how far one tenant has come. It is part of the tenant's settings, which its own SQL
-// can't change, and every change to it is a record in the log.
+// can't change. It changes in the same log record as the content that it describes.
 type Progress struct {
-	// Level is how many of the plan's first steps it has taken, at least. The list in its database may
-	// raise the level, and never lowers it.
-	Level   int    `json:"level"`
-	Failure string `json:"failure,omitempty"` // why the next one failed
-	Attempt uint64 `json:"attempt,omitempty"` // the Step.Attempt that failed
+	Standing
+	Failure string // why the next step failed
+	Attempt uint64 // the Step.Attempt that failed
 
-	// Hold says why the tenant takes no step until an operator releases it. It ends by itself if the
-	// tenant turns out to have the first Until steps.
-	Hold  api.Hold `json:"hold,omitempty"`
-	Until int      `json:"until,omitempty"`
+	// hold keeps the tenant from its steps until an operator releases it, or it turns out to have the first until.
+	hold  api.Hold
+	until int
+	doubt string // what its tables left unclear
+	// cleared is how many of the first steps no table can cast doubt on, since an operator has spoken for them.
+	cleared int
 
-	// Mirrored marks a level that release 0.1.0 wrote. It only mirrored the list, and may be from
-	// before a restore.
-	Mirrored bool `json:"mirrored,omitempty"`
-
-	// Commits has the txids at which it took its last steps, the latest first, and 0 where that isn't known.
-	Commits [8]lease.TXID `json:"commits,omitzero"`
+	past timeline
 }
 
-// Took returns to, the progress after one more step, with that step's txid.
-func (at Progress) Took(to Progress, txid lease.TXID) Progress {
-	to.Commits[0] = txid
-	copy(to.Commits[1:], at.Commits[:])
-	return to
-}
+// steps is a set of a plan's indexes, as the bytes of a number.
+type steps string
 
-// TookAt returns the txid at which the tenant took a step that it has, or 0 if that isn't known.
-func (at Progress) TookAt(step int) lease.TXID {
-	if back := at.Level - 1 - step; back < len(at.Commits) {
-		return at.Commits[back]
+func (s steps) bits() *big.Int   { return new(big.Int).SetBytes([]byte(s)) }
+func (s steps) has(i int) bool   { return s != "" && s.bits().Bit(i) == 1 }
+func (s steps) with(i int) steps { return steps(new(big.Int).SetBit(s.bits(), i, 1).Bytes()) }
+func (s steps) end() int         { return s.bits().BitLen() }
+
+// Has says whether the content has the step with that index.
+func (s Standing) Has(step int) bool { return step < s.Level || s.ahead.has(step) }
+
+// Held says why the tenant takes no step until it is released, if it doesn't.
+func (at Progress) Held() api.Hold {
+	if at.unvouched {
+		return api.HeldImport
 	}
-	return 0
-}
-
-// OfCopy returns the progress of a new tenant with the same content, whose txids start again.
-func (at Progress) OfCopy() Progress {
-	clear(at.Commits[:])
-	return at
+	return at.hold
 }
 
 // Fail returns the progress of a tenant on which step, its next, has failed.
@@ -60,47 +71,52 @@ func (at Progress) Fail(step Step, why string) Progress {
 	return at
 }
 
-// Reach returns the progress of a tenant that is known to have so many steps.
-func (at Progress) Reach(level int) Progress {
-	if level > at.Level {
-		at = Progress{Level: level, Hold: at.Hold, Until: at.Until}
+// reach returns the progress of a tenant that is known to have so many steps.
+func (at Progress) reach(level int) Progress {
+	for at.Level < level || at.ahead.has(at.Level) {
+		at.Level, at.Failure, at.Attempt = at.Level+1, "", 0
 	}
-	if at.Level >= at.Until {
-		at.Hold, at.Until = "", 0
+	if at.ahead.end() <= at.Level {
+		at.ahead = ""
+	}
+	if at.cleared <= at.Level {
+		at.cleared = 0
+	}
+	if at.Level >= at.until {
+		at.hold, at.until, at.doubt, at.unsure = "", 0, "", false
 	}
 	return at
 }
 
 // held returns at, held while it has fewer than so many steps.
 func (at Progress) held(why api.Hold, until int) Progress {
-	at.Hold, at.Until = why, max(at.Until, until)
-	return at.Reach(0)
-}
-
-// Rewound returns the progress of content from the past of a tenant. Only its list can say what it
-// has, and it is held unless that is all that the tenant has or is due.
-func (p *Plan) Rewound(at Progress, why api.Hold) Progress {
-	return Progress{}.held(why, max(at.Level, at.Until, len(p.Released())))
+	at.hold, at.until = why, max(at.until, until)
+	return at.reach(0)
 }
 
 // Imported returns the progress of an imported database that has the steps up to the named one.
 // With no name it is held, unless it turns out to be empty or to list some.
-func (p *Plan) Imported(has string) (Progress, error) {
+func (p *Plan) Imported(has string) (at Progress, err error) {
 	if has == "" {
-		return Progress{}.held(api.HeldImport, len(p.Steps)), nil
+		at.unvouched = len(p.Steps) > 0
+	} else {
+		at, err = p.Release(at, has)
 	}
-	return p.Release(Progress{}, has)
+	return at.OfCopy(), err
 }
 
+// Restored returns at, for an import that is to stay as it is if it lacks a step.
+func (p *Plan) Restored(at Progress) Progress { return at.held(api.HeldRestore, len(p.Released())) }
+
 // Release ends a tenant's hold. The operator may say that it has the steps up to the named one, and
-// must say so if nothing else does.
+// must say so if nothing else is sure.
 func (p *Plan) Release(at Progress, has string) (Progress, error) {
 	level := 0
 	switch has {
 	case "":
-		if at.Hold != "" && at.Level == 0 {
-			return at, api.Errorf(api.Conflict, "the tenant lists no migration as taken, so say which is the last that it has, "+
-				"with --has NAME; or --has %s, and it takes them all", api.HasNone)
+		if at.unvouched || at.unsure {
+			return at, api.Errorf(api.Conflict, "it isn't certain which migrations the tenant has, so look at it and say which is the last, "+
+				"with --has NAME; or --has %s", api.HasNone)
 		}
 	case api.HasNone:
 	default:
@@ -110,68 +126,28 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 		}
 		level = i + 1
 	}
-	at.Hold, at.Until = "", 0
-	return at.Reach(level), nil
+	if level > at.Level {
+		at.past = at.past.doubted()
+	}
+	at.until, at.unvouched = 0, false
+	at = at.reach(level)
+	if has != "" && at.Level < len(p.Steps) {
+		at.cleared = at.Level + 1
+	}
+	return at, nil
 }
 
-// Skipping returns the progress of a tenant that is about to list the named step without running it.
-// One that had this step may have the next too, so it stops there.
-func (p *Plan) Skipping(at Progress, name string) Progress {
-	if at.Hold != "" || at.Level < len(p.Steps) && p.Steps[at.Level].Name == name {
-		return at.held(api.HeldSkip, len(p.Released()))
+// Skip returns the progress of a tenant that has the named step without having run it. One that had its
+// next step may have the one after too, so it stops there.
+func (p *Plan) Skip(at Progress, name string) (Progress, error) {
+	i, err := p.index(name)
+	if err != nil || at.Has(i) {
+		return at, err
 	}
-	return at
+	at.past, at.ahead = at.past.doubted(), at.ahead.with(i)
+	if i > at.Level {
+		return at, nil
+	}
+	at.unvouched, at.unsure, at.doubt = false, false, ""
+	return at.held(api.HeldSkip, len(p.Released())), nil
 }
-
-// reconcile returns a tenant's progress, given which steps its database shows as taken.
-func (p *Plan) reconcile(at Progress, shows func(Step) bool, empty bool) Progress {
-	level := at.Level
-	if at.Mirrored {
-		level = 0
-	}
-	for level < len(p.Steps) && shows(p.Steps[level]) {
-		level++
-	}
-	if level < min(at.Level, len(p.Steps)) {
-		return Progress{Level: level}.held(api.HeldUnlisted, at.Level)
-	}
-	if at.Hold == api.HeldImport && (level > 0 || empty) {
-		at.Until = 0
-	}
-	return at.Reach(level)
-}
-
-// Append encodes the progress onto b.
-func (at Progress) Append(b []byte) []byte {
-	b = wire.Uint(wire.Bytes(wire.Len(b, at.Level), at.Failure), at.Attempt)
-	b = wire.Bool(wire.Len(wire.Bytes(b, at.Hold), at.Until), at.Mirrored)
-	for _, txid := range at.Commits {
-		b = wire.Uint(b, txid)
-		if txid == 0 {
-			break
-		}
-	}
-	return b
-}
-
-// ReadProgress decodes what [Progress.Append] wrote.
-func ReadProgress(r *wire.Reader) Progress {
-	at := ReadMirror(r)
-	at.Hold, at.Until, at.Mirrored = api.Hold(r.Text()), readLevel(r), r.Bool()
-	for i := range at.Commits {
-		at.Commits[i] = lease.TXID(r.Uint())
-		if at.Commits[i] == 0 {
-			break
-		}
-	}
-	return at
-}
-
-// ReadMirror decodes the progress as release 0.1.0 wrote it.
-func ReadMirror(r *wire.Reader) Progress {
-	at := Progress{Level: readLevel(r), Failure: r.Text(), Attempt: r.Uint()}
-	at.Mirrored = at.Level > 0
-	return at
-}
-
-func readLevel(r *wire.Reader) int { return int(min(r.Uint(), math.MaxInt32)) }

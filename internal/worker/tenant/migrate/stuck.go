@@ -20,19 +20,27 @@ func (p *Plan) Stuck() (names []string) {
 	return names
 }
 
-// noteFailure puts this worker's latest failure into the plan, unless it is there or has been retried.
-func (f *Fleet) noteFailure(ctx context.Context) error {
-	failed := f.Local.LastFailure()
-	if failed == nil || failed == f.noted {
+// noteFailures puts failures, as [Local.Failures] gives them, into the plan, unless they are there or have been retried.
+func (f *Fleet) noteFailures(ctx context.Context, failures map[string]uint64) error {
+	if len(failures) == 0 {
 		return nil
 	}
+	isNews := func(s Step) bool {
+		attempt, failed := failures[s.Name]
+		return failed && attempt >= max(s.Attempt, s.Failures)
+	}
 	plan, err := ReadPlan(f.Records.Current().Migrations)
-	if err == nil && !slices.Contains(plan.Stuck(), failed.Name) {
-		_, err = f.changeStep(ctx, failed.Name, func(s *Step) { s.Failures = max(s.Failures, failed.Attempt+1) })
+	if err != nil || !slices.ContainsFunc(plan.Steps, isNews) {
+		return err
 	}
-	if err == nil {
-		f.noted = failed
-	}
+	_, err = f.store(ctx, func(p *Plan) error {
+		for i, s := range p.Steps {
+			if isNews(s) {
+				p.Steps[i].Failures = failures[s.Name] + 1
+			}
+		}
+		return nil
+	})
 	return err
 }
 

@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 
 	"paddock/api"
@@ -10,16 +11,15 @@ import (
 	"paddock/internal/storage/memory"
 )
 
-// A failingLocal has no tenants, and remembers one failure.
+// A failingLocal has no tenants, and remembers failures.
 type failingLocal struct {
 	Local
-	failed *Step
+	failed map[string]uint64
 }
 
 func (*failingLocal) SetPlan(*Plan)                                 {}
 func (*failingLocal) Migrating() int                                { return 0 }
 func (*failingLocal) Sightings(context.Context) map[string]Sighting { return nil }
-func (l *failingLocal) LastFailure() *Step                          { return l.failed }
 
 func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	ctx := t.Context()
@@ -34,11 +34,11 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	defer node.Close()
 	records, err := node.OpenRecord(ctx, memory.New())
 	must(records, err)
-	local := new(failingLocal)
+	local := &failingLocal{failed: map[string]uint64{}}
 	f := New(Config{Local: local, Peers: node.Peers(), Records: records, View: node.View})
 	stuckAfter := func(what string, want ...string) (revision uint64) {
 		t.Helper()
-		must(nil, f.noteFailure(ctx))
+		must(nil, f.noteFailures(ctx, local.failed))
 		plan, err := f.freshPlan(ctx)
 		must(plan, err)
 		if !slices.Equal(plan.Stuck(), want) {
@@ -46,7 +46,7 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 		}
 		return plan.Revision
 	}
-	failAt := func(attempt uint64) { local.failed = &Step{Migration: api.Migration{Name: "b"}, Attempt: attempt} }
+	failAt := func(attempt uint64) { local.failed["b"] = attempt }
 
 	must(f.Add(ctx, api.Migration{Name: "a", SQL: "CREATE TABLE a(x)"}))
 	must(f.Add(ctx, api.Migration{Name: "b", SQL: "CREATE TABLE b(x)"}))
@@ -65,4 +65,12 @@ func TestAMigrationIsStuckFromAFailureUntilItsRetry(t *testing.T) {
 	stuckAfter("a failure of the retry", "b")
 	must(f.Amend(ctx, "b", api.Migration{SQL: "CREATE TABLE IF NOT EXISTS b(x)"}))
 	stuckAfter("an amendment")
+	failAt(2)
+	local.failed["a"] = 0
+	stuckAfter("two failures at once", "a", "b")
+
+	must(f.Add(ctx, api.Migration{Name: "signs", SQL: "SELECT '" + strings.Repeat("<", 600_000) + "'"}))
+	if _, err := f.Add(ctx, api.Migration{Name: "bells", SQL: "SELECT '" + strings.Repeat("\a", 400_000) + "'"}); api.CodeOf(err) != api.TooLarge {
+		t.Errorf("a plan that storage wouldn't take gave %v", err)
+	}
 }

@@ -23,7 +23,7 @@ const (
 // position: whoever takes over starts again, and the heads show what is done.
 func (f *Fleet) Run(ctx context.Context) {
 	for range pulse.Every(ctx, time.Second) {
-		if err := f.noteFailure(ctx); err != nil && ctx.Err() == nil {
+		if err := f.noteFailures(ctx, f.Local.Failures()); err != nil && ctx.Err() == nil {
 			f.Logger.Warn("can't note that a migration has failed; will try again", "err", err)
 		}
 		if !f.Sweeper() {

@@ -1,57 +1,132 @@
 package migrate
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
+	"regexp"
+	"slices"
 	"strings"
-
-	"paddock/internal/base/hrana"
 )
 
-// A toolList is the table in which another tool lists the migrations that it has applied.
-type toolList struct {
+// A tool keeps a table of the migrations that it has applied.
+type tool struct {
 	table string
-	// A number alone could be that of an unrelated file, so a tool that lists only numbers counts only
-	// for a step with its mark: in the SQL, or at the end of the name.
-	mark, suffix string
-	lists        string // a condition on a row, and on the step's facts
+	// rows selects, for each migration that the tool has begun and not undone, a key and whether it ended.
+	// It fails with "no such column" on another tool's table of that name.
+	rows string
+	// keys returns those under which the tool would list a step. A number alone could be an unrelated file's, so
+	// a tool that lists no more has keys only for a step with its mark.
+	keys func(Step) []string
+	// wrote says whether a step looks like one of the tool's own files, even if no row matches.
+	wrote func(Step) bool
+	// read, if set, replaces the pairing of rows with steps.
+	read func(*Plan, tool, []row) reading
 }
 
-var toolLists = []toolList{
-	{table: "goose_db_version", mark: "+goose", lists: `version_id = step_number AND version_id > 0 AND is_applied
-		AND id = (SELECT max(id) FROM goose_db_version WHERE version_id = step_number)`},
-	{table: "schema_migrations", mark: "migrate:up", lists: `version = step_version`},                     // dbmate
-	{table: "schema_migrations", suffix: ".up", lists: `version - (dirty IN (1, 'true')) >= step_number`}, // golang-migrate
-	{table: "_sqlx_migrations", lists: `version = step_number AND description = replace(step_title, '_', ' ') AND success`},
-	{table: "atlas_schema_revisions", lists: `version = step_version AND description = step_title AND applied = total`},
-	{table: "__diesel_schema_migrations", lists: `version = step_version AND length(version) >= 14`},
-	{table: "_prisma_migrations", lists: `migration_name = step_name AND finished_at IS NOT NULL AND rolled_back_at IS NULL`},
-	{table: "flyway_schema_history", lists: `script = step_name || '.sql' AND success AND type = 'SQL'`},
-	{table: "gorp_migrations", lists: `id = step_name || '.sql'`}, // sql-migrate
-	{table: "__drizzle_migrations", lists: `hash IN (step_hash, step_crlf_hash)`},
+// The marks of the tools that list only numbers.
+const (
+	gooseMark  = "+goose"
+	dbmateMark = "migrate:up"
+)
+
+var tools = []tool{
+	numbersTool("goose_db_version", gooseMark, `SELECT version_id, 1 FROM goose_db_version
+		WHERE version_id > 0 AND is_applied AND id IN (SELECT max(id) FROM goose_db_version GROUP BY version_id)`),
+	numbersTool("schema_migrations", dbmateMark, `SELECT ltrim(version, '0'), 1 FROM schema_migrations`),
+	{ // golang-migrate
+		table: "schema_migrations", rows: `SELECT version, dirty NOT IN (1, 'true') FROM schema_migrations`,
+		wrote: func(s Step) bool { return strings.HasSuffix(s.Name, ".up") && numbered.MatchString(s.Name) }, read: readLastVersion,
+	},
+	{
+		table: "_sqlx_migrations", rows: `SELECT version || ' ' || description, success FROM _sqlx_migrations`, wrote: dated,
+		keys: func(s Step) []string {
+			_, title := versionAndTitle(s)
+			return []string{cmp.Or(number(s.Name), "0") + " " + strings.ReplaceAll(title, "_", " ")}
+		},
+	},
+	{
+		table: "atlas_schema_revisions", wrote: dated,
+		rows: `SELECT version || ' ' || description, applied = total FROM atlas_schema_revisions WHERE version NOT LIKE '.%'`,
+		keys: func(s Step) []string {
+			version, title := versionAndTitle(s)
+			return []string{version + " " + title, strings.ReplaceAll(version, "-", "") + " " + title}
+		},
+	},
+	{
+		table: "__diesel_schema_migrations", rows: `SELECT version, 1 FROM __diesel_schema_migrations WHERE length(version) >= 14`, wrote: dated,
+		keys: func(s Step) []string {
+			version, _ := versionAndTitle(s)
+			return []string{strings.ReplaceAll(version, "-", "")}
+		},
+	},
+	{
+		table: "_prisma_migrations", wrote: dated, keys: named(""),
+		rows: `SELECT migration_name, finished_at IS NOT NULL FROM _prisma_migrations WHERE rolled_back_at IS NULL`,
+	},
+	{
+		table: "flyway_schema_history", wrote: func(s Step) bool { return flywayName.MatchString(s.Name) }, keys: named(".sql"),
+		rows: `SELECT iif(type = 'SQL', script, version), success FROM flyway_schema_history WHERE NOT (type LIKE 'UNDO%' AND success)
+			AND installed_rank IN (SELECT max(installed_rank) FROM flyway_schema_history WHERE version <> '0' GROUP BY version)`,
+	},
+	{table: "gorp_migrations", rows: `SELECT id, 1 FROM gorp_migrations`, wrote: dated, keys: named(".sql")}, // sql-migrate
+	{
+		table: "__drizzle_migrations", rows: `SELECT substr(hash, 1, 16), 1 FROM __drizzle_migrations ORDER BY rowid`,
+		keys: Step.traits, wrote: func(s Step) bool { return strings.HasPrefix(s.Name, "0000_") }, read: readHashes,
+	},
 }
 
-const stepFacts = `(SELECT ?1 AS step_name, ?2 AS step_version, iif(?2 GLOB '*[^0-9]*', NULL, CAST(?2 AS INTEGER)) AS step_number,
-	?3 AS step_title, ?4 AS step_hash, ?5 AS step_crlf_hash)`
+func numbersTool(table, mark, rows string) tool {
+	marked := func(s Step) bool {
+		return numbered.MatchString(s.Name) && (strings.Contains(s.SQL, mark) || slices.Contains(s.Was, mark))
+	}
+	return tool{table: table, rows: rows, wrote: marked, keys: func(s Step) []string {
+		if !marked(s) {
+			return nil
+		}
+		return []string{number(s.Name), strings.TrimLeft(digits.FindString(s.Name), "0")} // which differ for a date with dashes
+	}}
+}
 
-// appliedByTool says whether the tool that a step was written for has applied it to the database.
-func appliedByTool(s Script, tables map[any]bool, step Step) (bool, error) {
-	version, title, _ := strings.Cut(strings.TrimSuffix(step.Name, ".up"), "_")
-	for _, tool := range toolLists {
-		if !tables[tool.table] || !strings.Contains(step.SQL, tool.mark) || !strings.HasSuffix(step.Name, tool.suffix) {
-			continue
-		}
-		rows, err := s.Query(`SELECT 1 FROM `+tool.table+`, `+stepFacts+` WHERE `+tool.lists,
-			step.Name, strings.ReplaceAll(version, "-", ""), title, digest(step.SQL), digest(strings.ReplaceAll(step.SQL, "\n", "\r\n")))
-		if failure, failed := errors.AsType[*hrana.Error](err); failed && strings.HasPrefix(failure.Message, "no such column") {
-			continue // the table is another tool's
-		}
-		if err != nil || len(rows) > 0 {
-			return err == nil, err
+func named(suffix string) func(Step) []string {
+	return func(s Step) []string { return []string{s.Name + suffix} }
+}
+
+var (
+	digits      = regexp.MustCompile(`\d+`)
+	numbered    = regexp.MustCompile(`^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+)`)
+	flywayName  = regexp.MustCompile(`^V\d[\d._]*?__`)
+	drizzleName = regexp.MustCompile(`^(\d{4})_`)
+)
+
+// number returns the number that a name or a key starts with. It has no leading zeros, so 0 is "".
+func number(name string) string {
+	return strings.TrimLeft(strings.ReplaceAll(numbered.FindString(name), "-", ""), "Vv0")
+}
+
+func compareNumbers(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+
+func dated(s Step) bool { return len(number(s.Name)) >= len("20060102") }
+
+func versionAndTitle(s Step) (version, title string) {
+	version, title, _ = strings.Cut(strings.TrimSuffix(s.Name, ".up"), "_")
+	return version, title
+}
+
+// traits returns what tools know any version of the step by, apart from its name: their marks, and the start of
+// its hash in each form that its file may have had.
+func (s Step) traits() []string {
+	traits := slices.Clone(s.Was)
+	for _, mark := range []string{gooseMark, dbmateMark} {
+		if strings.Contains(s.SQL, mark) {
+			traits = append(traits, mark)
 		}
 	}
-	return false, nil
+	for _, text := range []string{s.SQL, strings.ReplaceAll(s.SQL, "\n", "\r\n")} {
+		traits = append(traits, digest(text)[:16], digest("\uFEFF" + text)[:16])
+	}
+	slices.Sort(traits)
+	return slices.Compact(traits)
 }
 
 func digest(text string) string {

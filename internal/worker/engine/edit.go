@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/worker/admit"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// maxEdits bounds the bytes that one Edit may change, since they stay in memory.
+const maxEdits = 32 << 20
+
+var errTooManyEdits = fmt.Errorf("that would change over %d bytes of a copy", maxEdits)
+
+// Edits are changes to a database file that are kept apart from it.
+type Edits struct{ overlay }
+
+// Edit lets fn run single statements on a file, which it only reads, and returns what they changed. A statement's own
+// failure is a *hrana.Error. After a write has failed, the edits are of no use.
+func (e *Engine) Edit(ctx context.Context, file *io.SectionReader, fn func(query func(sql string) ([][]any, error)) error) (Edits, error) {
+	watcher, draft := &check{engine: e, ctx: ctx, file: file}, new(editing)
+	draft.over(watcher)
+	e.cpu.Start(&watcher.task, new(admit.Share), e.now())
+	defer watcher.task.End()
+	limits := Limits{DatabaseBytes: file.Size() + maxEdits}.WithDefaults()
+	conn, err := e.pool.OpenAlone(sqlite.Binding{
+		Ctx: ctx, Pages: draft, Draft: draft, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(sqlite.Session), Watcher: watcher,
+	})
+	if err != nil {
+		return Edits{}, err
+	}
+	defer conn.Close()
+	err = fn(func(sql string) ([][]any, error) {
+		var rows table
+		_, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows)
+		return rows, err
+	})
+	return Edits{draft.overlay}, err
+}
+
+// An editing is an overlay that keeps all of SQLite's commits.
+type editing struct{ overlay }
+
+func (*editing) Commit()   {}
+func (*editing) Rollback() {}
+
+func (e *editing) WriteAt(ctx context.Context, p []byte, off int64) error {
+	if e.PendingBytes() >= maxEdits {
+		return errTooManyEdits
+	}
+	return e.overlay.WriteAt(ctx, p, off)
+}
+
+// Over returns the file with the edits.
+func (e Edits) Over(file *io.SectionReader) *io.SectionReader {
+	if len(e.pages) == 0 {
+		return file
+	}
+	return io.NewSectionReader(edited{e, file}, 0, e.size)
+}
+
+type edited struct {
+	Edits
+	file *io.SectionReader
+}
+
+func (e edited) ReadAt(p []byte, off int64) (int, error) {
+	old := max(0, min(int64(len(p)), e.file.Size()-off))
+	if n, err := e.file.ReadAt(p[:old], off); int64(n) < old {
+		return n, err
+	}
+	clear(p[old:])
+	for start := off - off%e.pageSize; start < off+int64(len(p)); start += e.pageSize {
+		if page := e.pages[start]; page != nil {
+			copy(p[max(0, start-off):], page[max(0, off-start):])
+		}
+	}
+	return len(p), nil
+}

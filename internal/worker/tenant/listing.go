@@ -1,0 +1,37 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/tenant/history"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// MendList returns the edits after which a copy of a snapshot lists just the migrations that it has.
+func MendList(ctx context.Context, e *engine.Engine, content *pages.Snapshot, plan *migrate.Plan, at migrate.Progress) (engine.Edits, error) {
+	return e.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) error { return plan.Mend(query, at) })
+}
+
+// Inspect implements [migrate.Local].
+func (h *Host) Inspect(ctx context.Context, name string, head lease.Head, plan *migrate.Plan) (at migrate.Progress, _ error) {
+	db, err := history.At(ctx, h.cfg.Pages, name, head, history.Point{TXID: &head.TXID}, history.AnyAge)
+	if err != nil {
+		return at, err
+	}
+	defer db.Close()
+	content := db.Snapshot()
+	defer content.Release()
+	_, err = h.cfg.Engine.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) (err error) {
+		at, err = plan.Locate(query, at)
+		if _, spoilt := errors.AsType[*hrana.Error](err); spoilt { // so it will take no step
+			return nil
+		}
+		return err
+	})
+	return at, err
+}

@@ -1,0 +1,256 @@
+package migrate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"paddock/api"
+	"paddock/internal/base/hrana"
+)
+
+// A tenant can put anything into its tables, so only so much of one is read.
+const (
+	maxRows = 50_000
+	maxKey  = 200
+)
+
+// A Query runs one statement on a database. Its own failure is a *hrana.Error.
+type Query func(sql string) ([][]any, error)
+
+// A row stands for one migration in a table.
+type row struct {
+	key   string
+	ended bool
+}
+
+// rows runs a SELECT of keys, and of whether each has ended.
+func (q Query) rows(sql string) ([]row, error) {
+	values, err := q(fmt.Sprintf(`WITH listed(key, ended) AS (%s) SELECT substr(CAST(key AS TEXT), 1, %d), iif(ended, 'yes', '') FROM listed LIMIT %d`,
+		sql, maxKey, maxRows))
+	rows := make([]row, len(values))
+	for i, v := range values {
+		rows[i].key, _ = v[0].(string)
+		rows[i].ended = v[1] == "yes"
+	}
+	return rows, err
+}
+
+func hasKey(rows []row, key string) bool {
+	return slices.ContainsFunc(rows, func(r row) bool { return r.key == key })
+}
+
+// A reading is what one table says of a plan.
+type reading struct {
+	tool
+	shows    steps  // as applied
+	suspects steps  // may have been applied, or in part
+	stray    string // a row that stands for no step that it shows
+}
+
+// pair gives each step the first row that it matches. A row stands for one step at most, since a
+// later migration may have an earlier one's text. The first rows may be from before the plan begins.
+func (p *Plan) pair(t tool, rows []row, early func(i int) bool) reading {
+	r, free := reading{tool: t}, map[string][]int{}
+	for i, row := range rows {
+		free[row.key] = append(free[row.key], i)
+	}
+	paired := make([]bool, len(rows))
+	for i, step := range p.Steps {
+		keys := t.keys(step)
+		k := slices.IndexFunc(keys, func(key string) bool { return len(free[key]) > 0 })
+		if k < 0 {
+			continue
+		}
+		first := free[keys[k]][0]
+		free[keys[k]] = free[keys[k]][1:]
+		if rows[first].ended {
+			r.shows, paired[first] = r.shows.with(i), true
+		} else {
+			r.suspects = r.suspects.with(i)
+		}
+	}
+	for i, row := range rows {
+		if !paired[i] && (!row.ended || !early(i)) {
+			r.stray = strconv.Quote(row.key)
+			break
+		}
+	}
+	return r
+}
+
+// precedes says whether a key has a number, and that is below the number of the plan's first step.
+func (p *Plan) precedes(key string) bool {
+	return numbered.MatchString(key) && compareNumbers(number(key), number(p.Steps[0].Name)) < 0
+}
+
+// readHashes reads Drizzle's table. That has a row for each file, in the order of their numbers, which start at 0000.
+func readHashes(p *Plan, t tool, rows []row) reading {
+	place := func(s Step) int {
+		if match := drizzleName.FindStringSubmatch(s.Name); match != nil {
+			n, _ := strconv.Atoi(match[1])
+			return n
+		}
+		return -1
+	}
+	first := place(p.Steps[0])
+	if first >= len(rows) { // the plan begins where Drizzle ended, whatever its text
+		return reading{tool: t}
+	}
+	r := p.pair(t, rows, func(i int) bool { return i < first })
+	for i, step := range p.Steps {
+		if n := place(step); r.shows != "" && !r.shows.has(i) && 0 <= n && n < len(rows) && r.stray != "" {
+			r.suspects = r.suspects.with(i)
+		}
+	}
+	return r
+}
+
+// readLastVersion reads golang-migrate's table, which has only the number of the last file that it began. That
+// speaks for the steps up to the one that it names. A lower number after that one came too late for the tool.
+func readLastVersion(p *Plan, t tool, rows []row) reading {
+	r := reading{tool: t}
+	if len(rows) == 0 {
+		return r
+	}
+	last, named := rows[0], false
+	for i, step := range p.Steps {
+		switch order := compareNumbers(number(step.Name), number(last.key)); {
+		case !t.wrote(step) || order > 0:
+		case named || order == 0 && !last.ended:
+			r.suspects = r.suspects.with(i)
+		default:
+			r.shows, named = r.shows.with(i), order == 0
+		}
+	}
+	if !last.ended || !named && !p.precedes(last.key) {
+		r.stray = strconv.Quote(last.key)
+	}
+	return r
+}
+
+// evidence is what all of a database's tables say of a plan.
+type evidence struct {
+	empty  bool // it has no table
+	listed []row
+	list   reading
+	tools  []reading
+}
+
+var listTool = tool{table: listTable, keys: named("")}
+
+func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
+	tables, err := q.tables()
+	if err == nil && withList && hasKey(tables, listTable) {
+		e.listed, err = q.list()
+		e.list = p.pair(listTool, e.listed, func(int) bool { return false })
+	}
+	if err != nil {
+		return e, err
+	}
+	e.empty = len(tables) == 0
+	for _, t := range tools {
+		if !hasKey(tables, t.table) {
+			continue
+		}
+		rows, err := q.rows(t.rows)
+		failure, failed := errors.AsType[*hrana.Error](err)
+		switch {
+		case failed && strings.HasPrefix(failure.Message, "no such column"): // the table is another tool's
+		case err != nil:
+			return e, err
+		case t.read != nil:
+			e.tools = append(e.tools, t.read(p, t, rows))
+		default:
+			e.tools = append(e.tools, p.pair(t, rows, func(i int) bool { return p.precedes(rows[i].key) }))
+		}
+	}
+	return e, nil
+}
+
+func (e evidence) toolShows(step int) bool {
+	return slices.ContainsFunc(e.tools, func(r reading) bool { return r.shows.has(step) })
+}
+
+// Locate returns the progress of a tenant after a look at its tables. They add to its level only until
+// Paddock's first step. At any time they hold it, if they leave in doubt whether it has its next step.
+func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
+	if len(p.Steps) == 0 || at.basis == byCount && (at.Level >= len(p.Steps) || at.unsure) {
+		return at, nil
+	}
+	e, err := p.readEvidence(q, at.basis == byTables || at.basis == byOldCount)
+	if err != nil {
+		return at, err
+	}
+	counted := at.Level
+	if at.basis != byCount {
+		at = p.adopt(e, at)
+	}
+	if at.Level < len(p.Steps) && at.Level >= at.cleared && at.doubt == "" {
+		if at.doubt = p.doubt(e, at, counted); at.doubt != "" {
+			at.unsure = true
+			at = at.held(cmp.Or(at.hold, api.HeldUnclear), at.Level+1)
+		}
+	}
+	at.unvouched = at.unvouched && (at.unsure || at.Level == 0 && !e.empty)
+	return at, nil
+}
+
+// adopt counts the steps that the tables show.
+func (p *Plan) adopt(e evidence, at Progress) Progress {
+	mirrored := at
+	if at.basis == byOldCount {
+		at.Level, at.basis = 0, byTables
+	}
+	for i := at.Level; i < len(p.Steps); i++ {
+		if e.list.shows.has(i) || e.toolShows(i) {
+			at.ahead = at.ahead.with(i)
+		}
+	}
+	at = at.reach(0)
+	switch {
+	case at.Level < min(mirrored.Level, len(p.Steps)):
+		at.unsure, at.Failure, at.Attempt = true, "", 0
+		at = at.held(api.HeldUnlisted, mirrored.Level)
+	case at.Level == mirrored.Level:
+		at.Failure, at.Attempt = mirrored.Failure, mirrored.Attempt
+	}
+	if at.Level == 0 || e.list.stray != "" { // which may be of steps that are about to be added
+		return at
+	}
+	at.basis = byTools
+	for i := range min(at.Level, len(p.Steps)) {
+		if !e.toolShows(i) { // so Paddock ran it, here or in the source of a copy, or an operator has spoken for it
+			at.basis = byCount
+		}
+	}
+	return at
+}
+
+// doubt says why the tenant may have its next step already, or "". Its level was counted before this look.
+func (p *Plan) doubt(e evidence, at Progress, counted int) string {
+	next := p.Steps[at.Level]
+	switch {
+	case hasKey(e.listed, unsureRow):
+		return "it was exported from a tenant that may have had " + next.Name
+	case e.list.shows != "" && e.list.stray != "":
+		return listTable + " has the row " + e.list.stray + ", which is none of the migrations"
+	case e.list.shows.end() > at.Level && (counted == 0 || counted < at.Level):
+		return listTable + " has later migrations, and lacks " + next.Name
+	}
+	for _, r := range e.tools {
+		switch {
+		case r.shows.has(at.Level) || r.suspects.has(at.Level):
+			return r.table + " suggests that another tool has applied " + next.Name + ", or part of it"
+		case at.basis == byCount || r.shows == "" && !r.wrote(next):
+		case r.stray != "":
+			return r.table + " has the row " + r.stray + ", which is unfinished or none of the migrations"
+		case r.shows.end() > at.Level:
+			return r.table + " has later migrations, and lacks " + next.Name
+		}
+	}
+	return ""
+}

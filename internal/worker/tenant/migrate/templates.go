@@ -1,0 +1,51 @@
+package migrate
+
+import (
+	"context"
+
+	"paddock/api"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+)
+
+// templates knows what each template's tables show of one plan. It reads each once, when it is first asked.
+type templates struct {
+	fleet *Fleet
+	plan  *Plan
+	read  map[string]inspected
+}
+
+type inspected struct {
+	at  Progress
+	err error
+}
+
+func (f *Fleet) templates(plan *Plan) *templates {
+	return &templates{fleet: f, plan: plan, read: map[string]inspected{}}
+}
+
+// complete returns a tenant's progress, or its template's if no writer has looked at its tables yet.
+func (t *templates) complete(ctx context.Context, e storage.Entry, at Progress) (Progress, error) {
+	if at != (Progress{}) {
+		return at, nil
+	}
+	manifest, err := pagefile.ParseManifest(e.Head.Manifest)
+	name := manifest.Template.Name
+	if err != nil || name == "" {
+		return at, nil //nolint:nilerr // as for settings that can't be read
+	}
+	template, known := t.read[name]
+	if !known {
+		ctx, cancel := context.WithTimeout(ctx, storageWait)
+		defer cancel()
+		state, err := t.fleet.Storage.Read(ctx, name)
+		if err == nil {
+			template.at, err = t.fleet.Local.Inspect(ctx, name, state.Head, t.plan)
+		}
+		if err != nil {
+			template.err = api.Errorf(api.Unavailable, "reading the template of %s: %v", e.Name, err)
+		}
+		t.read[name] = template
+	}
+	return template.at, template.err
+}

@@ -1,0 +1,122 @@
+package migrate
+
+import (
+	"slices"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+)
+
+// maxEntries bounds a timeline, which every head carries. What came before its first entry is unknown.
+const maxEntries = 128
+
+// A timeline has each standing that a tenant has had, oldest first. It stays encoded, so that settings can be
+// compared and shared. An empty one stands for the zero standing since txid 0.
+type timeline string
+
+// An entry is the standing from one txid until the next entry's.
+type entry struct {
+	Standing
+	from lease.TXID
+
+	ran      int  // if that commit ran a step, its index and one
+	restored bool // that commit brought back the content of source
+	source   lease.TXID
+}
+
+// unknown is the standing of content that only its tables can speak for, though they may have lost rows.
+var unknown = Standing{unsure: true}
+
+// doubted returns the timeline of a tenant that turns out to have more than was counted. Nobody knows since when.
+func (t timeline) doubted() timeline {
+	entries := t.entries()
+	for i := range entries {
+		entries[i].unsure = true
+	}
+	return timelineOf(entries)
+}
+
+// upTo returns the entries that begin at or before txid.
+func upTo(entries []entry, txid lease.TXID) []entry {
+	if i := slices.IndexFunc(entries, func(e entry) bool { return e.from > txid }); i >= 0 {
+		return entries[:i]
+	}
+	return entries
+}
+
+// remembered returns the standing as its timeline keeps it. The hold after a skip stands for a doubt, which a
+// restore to that time must bring back.
+func (at Progress) remembered() Standing {
+	at.unsure = at.unsure || at.hold == api.HeldSkip
+	return at.Standing
+}
+
+func (at Progress) with(e entry) Progress {
+	e.Standing = at.remembered()
+	entries := append(at.past.entries(), e)
+	at.past = timelineOf(entries[max(0, len(entries)-maxEntries):])
+	return at
+}
+
+// Dated says whether the timeline ends with the present standing.
+func (at Progress) Dated() bool {
+	entries := at.past.entries()
+	return entries[len(entries)-1].Standing == at.remembered()
+}
+
+// Since returns the progress to log at txid, in a record that neither runs a step nor restores.
+func (at Progress) Since(txid lease.TXID) Progress {
+	if at.Dated() {
+		return at
+	}
+	return at.with(entry{from: txid})
+}
+
+// Took returns the progress to log at txid, with the changes of the tenant's next step.
+func (at Progress) Took(txid lease.TXID) Progress {
+	at.basis = byCount
+	return at.reach(at.Level + 1).with(entry{from: txid, ran: at.Level + 1})
+}
+
+// Restore returns the progress to log at txid, with the content of source. at is from [Plan.Rewound].
+func (at Progress) Restore(source, txid lease.TXID) Progress {
+	return at.with(entry{from: txid, restored: true, source: source})
+}
+
+// OfCopy returns the progress of a new tenant with the same content, whose txids start again.
+func (at Progress) OfCopy() Progress {
+	at.past = timelineOf([]entry{{Standing: at.remembered()}})
+	return at
+}
+
+// TookAt returns the txid at which the tenant's present content took a step, or 0 if it never ran on this
+// tenant or that is no longer known. It follows restores back to their sources.
+func (at Progress) TookAt(step int) lease.TXID {
+	for entries := at.past.entries(); len(entries) > 0; {
+		last := entries[len(entries)-1]
+		entries = entries[:len(entries)-1]
+		switch {
+		case !last.Has(step):
+			return 0
+		case last.ran == step+1:
+			return last.from
+		case last.restored:
+			entries = upTo(entries, last.source)
+		}
+	}
+	return 0
+}
+
+// Rewound returns the progress of the content that a tenant had at txid. It is held unless that has all that the
+// tenant has or is due.
+func (p *Plan) Rewound(at Progress, txid lease.TXID, why api.Hold) Progress {
+	then := Progress{Standing: unknown, past: at.past}
+	if entries := upTo(at.past.entries(), txid); len(entries) > 0 {
+		then.Standing = entries[len(entries)-1].Standing
+	}
+	until := max(at.Level, at.until, at.ahead.end(), len(p.Released()))
+	if then.unsure && then.Standing != unknown { // of its next step, even if that is paused
+		until = max(until, min(then.Level+1, len(p.Steps)))
+	}
+	return then.held(why, until)
+}
