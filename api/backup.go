@@ -21,7 +21,7 @@ type StoredFile struct {
 	Hash uint64 `json:"hash,omitempty,string"` // XXH3-64, in a backup
 }
 
-// A StoredList is a page of names, in order. The page after the last is empty.
+// A StoredList is a page of names, in order, with those of deleted tenants among them. The page after the last is empty.
 type StoredList struct {
 	Names []Stored `json:"names"`
 }

@@ -234,6 +234,10 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 		if err := errors.Join(err, seekErr); err != nil {
 			return nil, errors.Join(err, group.Wait())
 		}
+		if !listed.head.Exists() {
+			names[i] = api.Stored{}
+			continue
+		}
 		if unchanged(was, listed) {
 			names[i] = was.Stored
 			continue

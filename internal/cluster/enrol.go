@@ -51,23 +51,17 @@ func (r *Records) tryEnrol(ctx context.Context, name string) error {
 
 // Workers returns, in no order, the workers that enrolled before the call and aren't removed.
 func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
-	for after := ""; ; {
-		page, err := r.storage.List(ctx, enrolledPrefix, after, enrolledPage)
+	for entry, err := range storage.Scan(ctx, r.storage, enrolledPrefix) {
 		if err != nil {
 			return nil, fmt.Errorf("listing the workers: %w", err)
 		}
-		for _, entry := range page {
-			var name string
-			if err := decode("a worker's head", entry.Head.Settings, &name); err != nil {
-				return nil, err
-			}
-			after = entry.Name
-			if !slices.Contains(r.Current().Removed, name) {
-				names = append(names, name)
-			}
+		var name string
+		if err := decode("a worker's head", entry.Head.Settings, &name); err != nil {
+			return nil, err
 		}
-		if len(page) < enrolledPage {
-			return names, nil
+		if !slices.Contains(r.Current().Removed, name) {
+			names = append(names, name)
 		}
 	}
+	return names, nil
 }

@@ -87,13 +87,9 @@ func Identify(ctx context.Context, s Storage) (Identity, error) {
 // InUse says whether s has any head but its identity.
 func InUse(ctx context.Context, s Storage) (bool, error) {
 	for _, prefix := range []string{".", ""} {
-		entries, err := s.List(ctx, prefix, "", 2)
-		if err != nil {
-			return false, err
-		}
-		for _, entry := range entries {
-			if entry.Name != IdentityName {
-				return true, nil
+		for entry, err := range Scan(ctx, s, prefix) {
+			if err != nil || entry.Name != IdentityName {
+				return err == nil, err
 			}
 		}
 	}

@@ -48,8 +48,8 @@ func (s intercepted) Reopen(ctx context.Context, name string, cold lease.Version
 	return s.around(ctx, Call{"reopen", name, 0}, func(ctx context.Context) error { return s.inner.Reopen(ctx, name, cold, head) })
 }
 
-func (s intercepted) List(ctx context.Context, prefix, after string, limit int) ([]Entry, error) {
-	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) ([]Entry, error) { return s.inner.List(ctx, prefix, after, limit) })
+func (s intercepted) List(ctx context.Context, prefix, after string, limit int) (Page, error) {
+	return get(ctx, s, Call{Kind: "list"}, func(ctx context.Context) (Page, error) { return s.inner.List(ctx, prefix, after, limit) })
 }
 
 func (s intercepted) Due(ctx context.Context, now int64, limit int) ([]string, error) {

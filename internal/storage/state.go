@@ -51,11 +51,6 @@ func (s State) Merge(o State) State {
 	return s
 }
 
-// Listed says whether [Storage.List] with this prefix covers name.
-func Listed(name, prefix string) bool {
-	return strings.HasPrefix(name, prefix) && (prefix != "" || !strings.HasPrefix(name, "."))
-}
-
 // CheckFile returns an error unless storage can hold a file of this name and size.
 func CheckFile(file string, size int) error {
 	foreign := func(c rune) bool { return (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' && c != '.' }

@@ -28,8 +28,25 @@ type State struct {
 
 // An Entry is one name in a listing.
 type Entry struct {
-	Name string
-	Head lease.Head
+	Name  string
+	Head  lease.Head
+	Doubt Doubt
+}
+
+// Doubt says how far a listed head is from being settled (S3).
+type Doubt int
+
+// The degrees.
+const (
+	Settled   Doubt = iota
+	Contested       // two stores have it, but a later claim may have missed it
+	Lone            // one store has it, and a later claim keeps it from the others
+)
+
+// A Page is a stretch of a listing.
+type Page struct {
+	Entries []Entry
+	Next    string // the name to go on after, or "" at the end. Only this ends a listing
 }
 
 // A File is one in a listing.
@@ -57,9 +74,9 @@ type Storage interface {
 	// the same writer has. Storage that needs two steps anyway returns [errors.ErrUnsupported].
 	Reopen(ctx context.Context, name string, cold lease.Version, head lease.Head) error
 
-	// List returns, in order, up to limit names after the given one that start with prefix and whose
-	// heads exist. An empty prefix leaves out Paddock's own names. Fewer than limit means the end.
-	List(ctx context.Context, prefix, after string, limit int) ([]Entry, error)
+	// List returns, in order, up to limit of the names after the given one that start with prefix and have
+	// a head, tombstones included. An empty prefix leaves out Paddock's own names. Its cost goes by limit alone.
+	List(ctx context.Context, prefix, after string, limit int) (Page, error)
 	// Due returns up to limit names, tombstones included, whose heads have 0 < SweepAt <= now.
 	// Its cost doesn't depend on how many names aren't due.
 	Due(ctx context.Context, now int64, limit int) ([]string, error)

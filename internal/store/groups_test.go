@@ -120,10 +120,10 @@ func TestSlotsMoveUnderLoadWhileStoresFail(t *testing.T) {
 	stop()
 	must(t, load.Wait())
 
-	entries, err := early.List(t.Context(), "", "", 1000)
+	page, err := early.List(t.Context(), "", "", 1000)
 	must(t, err)
-	if len(entries) != idle+busy {
-		t.Errorf("listed %d tenants of %d", len(entries), idle+busy)
+	if len(page.Entries) != idle+busy {
+		t.Errorf("listed %d tenants of %d", len(page.Entries), idle+busy)
 	}
 	r.await("the old group to forget what has moved", func() bool {
 		return r.largeFiles("b")+r.largeFiles("e") == idle/2

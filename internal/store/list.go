@@ -14,21 +14,72 @@ import (
 	"paddock/internal/store/slots"
 )
 
-// List implements [storage.Storage].
-func (c *Client) List(ctx context.Context, prefix, after string, limit int) ([]storage.Entry, error) {
-	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (entries []storage.Entry, err error) {
+// List implements [storage.Storage]. It settles a head that only one of two stores has, where it can, so
+// that no later listing shows an earlier one.
+func (c *Client) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
 		q := prefixQuery(disk.Heads, prefix, owned)
-		q.from, q.limit = max(q.from, disk.After(after)), max(limit, 64)
-		err = c.eachState(ctx, group, q, func(name string, state storage.State) bool {
-			if state.Head.Exists() && storage.Listed(name, prefix) {
-				entries = append(entries, storage.Entry{Name: name, Head: state.Head})
+		q.from, q.limit = max(q.from, disk.After(storage.ListAfter(prefix, after))), max(limit+1, 64)
+		err = c.eachState(ctx, group, q, func(name string, a, b storage.State) bool {
+			if state := a.Merge(b); state.Head.Lease != 0 {
+				heads = append(heads, listed{name, state, a.Head.Version == b.Head.Version})
 			}
-			return len(entries) < limit
+			return len(heads) <= limit
 		})
-		return entries, err
+		return heads, err
 	})
-	slices.SortFunc(all, func(a, b storage.Entry) int { return cmp.Compare(a.Name, b.Name) })
-	return all[:min(len(all), max(limit, 0))], err
+	if err != nil {
+		return storage.Page{}, err
+	}
+	return c.firstPage(ctx, all, limit)
+}
+
+func (c *Client) firstPage(ctx context.Context, all []listed, limit int) (storage.Page, error) {
+	slices.SortFunc(all, func(a, b listed) int { return cmp.Compare(a.name, b.name) })
+	entries := make([]storage.Entry, min(len(all), limit+1))
+	settling, ctx := errgroup.WithContext(ctx)
+	settling.SetLimit(settledAtOnce)
+	for i := range entries {
+		e, l := &entries[i], all[i]
+		*e = storage.Entry{Name: l.name, Head: l.Head, Doubt: l.doubt()}
+		if i < limit && e.Doubt == storage.Lone && l.Admits(l.Head.Lease) {
+			settling.Go(func() error { return c.settle(ctx, e) })
+		}
+	}
+	if err := settling.Wait(); err != nil {
+		return storage.Page{}, err
+	}
+	return storage.FirstPage(entries, limit), nil
+}
+
+const settledAtOnce = 32
+
+// listed is what two stores have under a name.
+type listed struct {
+	name string
+	storage.State
+	onBoth bool // the head
+}
+
+// doubt counts a head as settled if both stores took it before they promised a later lease, as a Publish would.
+func (l listed) doubt() storage.Doubt {
+	switch {
+	case !l.onBoth:
+		return storage.Lone
+	case l.Promised > l.Head.Lease:
+		return storage.Contested
+	}
+	return storage.Settled
+}
+
+func (c *Client) settle(ctx context.Context, e *storage.Entry) error {
+	switch err := c.Publish(ctx, e.Name, e.Head); {
+	case err == nil:
+		e.Doubt = storage.Settled
+	case !errors.Is(err, storage.ErrStale):
+		return err
+	}
+	return nil
 }
 
 // Due implements [storage.Storage].
@@ -100,15 +151,15 @@ func prefixQuery(t disk.Table, prefix string, owned []int) query {
 	return query{table: t, from: prefix, to: prefix + "\xff", limit: pageRows, slots: owned}
 }
 
-func (c *Client) eachState(ctx context.Context, group []string, q query, yield func(string, storage.State) bool) error {
+// eachState yields what each of two stores has under a name, which for one of them may be nothing.
+func (c *Client) eachState(ctx context.Context, group []string, q query, yield func(name string, a, b storage.State) bool) error {
 	var bad error
 	err := c.eachRow(ctx, group, q, func(copies []row) bool {
-		var merged storage.State
-		for _, row := range copies {
-			state, err := disk.DecodeState(row.value)
-			merged, bad = merged.Merge(state), cmp.Or(bad, err)
+		var states [2]storage.State
+		for i := 0; i < len(copies) && bad == nil; i++ {
+			states[i], bad = disk.DecodeState(copies[i].value)
 		}
-		return bad == nil && yield(copies[0].key, merged)
+		return bad == nil && yield(copies[0].key, states[0], states[1])
 	})
 	return cmp.Or(err, bad)
 }

@@ -147,7 +147,8 @@ func (m *mover) copyHeads(ctx context.Context, source []string, batch []int) err
 	adopts, ctx := errgroup.WithContext(ctx)
 	adopts.SetLimit(adoptsAtOnce)
 	q := query{table: disk.Heads, limit: pageRows, slots: batch, sealed: true}
-	err := m.client.eachState(ctx, source, q, func(name string, state storage.State) bool {
+	err := m.client.eachState(ctx, source, q, func(name string, a, b storage.State) bool {
+		state := a.Merge(b)
 		adopts.Go(func() error {
 			_, err := m.node.heads.call(ctx, quorum.Request{Op: quorum.Adopt, Name: name, State: state})
 			return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"paddock/internal/base/lease"
@@ -68,15 +69,16 @@ func (s *Storage) change(ctx context.Context, name string, rule func(storage.Sta
 }
 
 // List implements [storage.Storage].
-func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (entries []storage.Entry, err error) {
+func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var entries []storage.Entry
 	for _, name := range slices.Sorted(maps.Keys(s.states)) {
-		if head := s.states[name].Head; len(entries) < limit && name > after && storage.Listed(name, prefix) && head.Exists() {
+		if head := s.states[name].Head; name > storage.ListAfter(prefix, after) && strings.HasPrefix(name, prefix) && head.Lease != 0 {
 			entries = append(entries, storage.Entry{Name: name, Head: head})
 		}
 	}
-	return entries, ctx.Err()
+	return storage.FirstPage(entries, limit), ctx.Err()
 }
 
 // Due implements [storage.Storage].

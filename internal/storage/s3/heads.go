@@ -163,25 +163,27 @@ func (s *Storage) publish(ctx context.Context, name string, rule func(storage.St
 }
 
 // List implements [storage.Storage].
-func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (entries []storage.Entry, _ error) {
-	for names, err := range s.pages(ctx, headsFolder, prefix, after, max(limit, 16)) {
+func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, _ error) {
+	var names []string
+	for more, err := range s.pages(ctx, headsFolder, prefix, storage.ListAfter(prefix, after), limit+1) {
 		if err != nil {
-			return nil, err
+			return page, err
 		}
-		states, err := s.loadAll(ctx, names)
-		if err != nil {
-			return nil, err
-		}
-		for i, name := range names {
-			if len(entries) < limit && storage.Listed(name, prefix) && states[i].Head.Exists() {
-				entries = append(entries, storage.Entry{Name: name, Head: states[i].Head})
-			}
-		}
-		if len(entries) >= limit {
+		if names = append(names, more...); len(names) > limit {
+			names, page.Next = names[:limit], names[limit-1]
 			break
 		}
 	}
-	return entries, nil
+	states, err := s.loadAll(ctx, names)
+	if err != nil {
+		return storage.Page{}, err
+	}
+	for i, name := range names {
+		if head := states[i].Head; head.Lease != 0 {
+			page.Entries = append(page.Entries, storage.Entry{Name: name, Head: head})
+		}
+	}
+	return page, nil
 }
 
 func (s *Storage) loadAll(ctx context.Context, names []string) ([]storage.State, error) {

@@ -151,9 +151,12 @@ func retry(ctx context.Context, size int, request func(context.Context) error) (
 func mayPass(err error) bool {
 	var reply *awshttp.ResponseError
 	if !errors.As(err, &reply) {
-		return errors.Is(err, errCutShort) || errors.Is(err, context.DeadlineExceeded)
+		return errors.Is(err, errBadReply) || errors.Is(err, context.DeadlineExceeded)
 	}
-	if code := code(err); code == "" || code == "RequestTimeout" { // no whole reply came, or no whole request
+	switch code(err) {
+	case "", "RequestTimeout": // no whole reply came, or no whole request
+		return true
+	case "RequestTimeTooSkewed": // the SDK has learnt the server's time from this reply
 		return true
 	}
 	status := reply.HTTPStatusCode()
@@ -181,10 +184,13 @@ func (s *Storage) put(ctx context.Context, key string, data []byte, c condition)
 		out, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: s.bucket, Key: s.key(key), Body: bytes.NewReader(data), IfMatch: c.match, IfNoneMatch: c.noneMatch,
 		})
-		if err == nil {
-			etag = aws.ToString(out.ETag)
+		if err != nil {
+			return err
 		}
-		return err
+		if etag = aws.ToString(out.ETag); etag == "" {
+			return fmt.Errorf("%w: it has no ETag", errBadReply)
+		}
+		return nil
 	})
 	if code(err) == "PreconditionFailed" || missing(err) {
 		return "", errConflict
@@ -192,7 +198,17 @@ func (s *Storage) put(ctx context.Context, key string, data []byte, c condition)
 	return etag, err
 }
 
-var errCutShort = errors.New("the reply was cut short")
+// errBadReply is a 200 that isn't the answer to its request, as a faulty gateway may send.
+var errBadReply = errors.New("the reply was cut short, or isn't S3's")
+
+// checkListing refuses a reply that doesn't say whether it is the last, or where to go on. The SDK reads
+// an empty body, or a page of HTML, as a listing of nothing.
+func checkListing(truncated *bool, next *string) error {
+	if truncated == nil || *truncated && aws.ToString(next) == "" {
+		return fmt.Errorf("%w: it is no listing", errBadReply)
+	}
+	return nil
+}
 
 // get reads an object, or a range of it, into dst if that has the reply's size.
 func (s *Storage) get(ctx context.Context, key string, byteRange *string, dst []byte) (data []byte, etag string, err error) {
@@ -209,7 +225,7 @@ func (s *Storage) get(ctx context.Context, key string, byteRange *string, dst []
 			data, err = io.ReadAll(io.LimitReader(out.Body, storage.MaxFile))
 		}
 		if err != nil {
-			return fmt.Errorf("%w: %w", errCutShort, err)
+			return fmt.Errorf("%w: %w", errBadReply, err)
 		}
 		return nil
 	})
@@ -263,8 +279,10 @@ func (s *Storage) objects(ctx context.Context, prefix, after string, size int) i
 		for {
 			var out *s3.ListObjectsV2Output
 			if err := retry(ctx, 0, func(ctx context.Context) (err error) {
-				out, err = s.client.ListObjectsV2(ctx, in)
-				return err
+				if out, err = s.client.ListObjectsV2(ctx, in); err != nil {
+					return err
+				}
+				return checkListing(out.IsTruncated, out.NextContinuationToken)
 			}); err != nil {
 				yield(nil, err)
 				return

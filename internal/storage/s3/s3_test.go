@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -31,6 +32,47 @@ func TestOnARealServer(t *testing.T) {
 	t.Run("contract", func(t *testing.T) { storagetest.Run(t, open(t, server, "plain")) })
 	t.Run("contract under faults", func(t *testing.T) {
 		storagetest.Run(t, open(t, s3test.Proxy(t, server, s3test.Sometimes(3, 1)), "faulty/deep/"))
+	})
+	t.Run("a reply that is no answer is asked for again", func(t *testing.T) {
+		for _, fault := range []s3test.Fault{s3test.Blank, s3test.Skewed} {
+			var spoil atomic.Bool
+			s := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+				if (r.Method == http.MethodPut || r.URL.Query().Has("list-type")) && spoil.Swap(false) {
+					return fault
+				}
+				return s3test.None
+			}), fmt.Sprint("spoilt", fault))
+			ctx := t.Context()
+			spoil.Store(true)
+			must(t, s.PutFile(ctx, "t", 1, "1-a", []byte("a")))
+			must(t, s.Publish(ctx, "t", storagetest.Head(1, 0)))
+			spoil.Store(true)
+			files, err := s.ListFiles(ctx, "t")
+			must(t, err)
+			spoil.Store(true)
+			page, err := s.List(ctx, "", "", 10)
+			if err != nil || len(files) != 1 || len(page.Entries) != 1 {
+				t.Errorf("with fault %d there are the files %v and the heads %v: %v", fault, files, page, err)
+			}
+		}
+	})
+	t.Run("a page of a listing reads no more heads than its limit", func(t *testing.T) {
+		var reads atomic.Int32
+		s := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/heads/") {
+				reads.Add(1)
+			}
+			return s3test.None
+		}), "gone")
+		tombstone := storagetest.Head(1, 0)
+		tombstone.Deleted = true
+		for i := range 40 {
+			must(t, s.Publish(t.Context(), fmt.Sprint([]string{".deleted.t", "t"}[i%2], i), tombstone))
+		}
+		reads.Store(0)
+		if page, err := s.List(t.Context(), "", "", 2); err != nil || page.Next != "t11" || reads.Load() != 2 {
+			t.Errorf("%d reads gave %+v, %v", reads.Load(), page, err)
+		}
 	})
 	t.Run("a claim knows its own write after a lost reply", func(t *testing.T) {
 		var lose atomic.Bool

@@ -37,14 +37,18 @@ func (s *Storage) eraseDeleted(ctx context.Context, prefix string) error {
 
 func (s *Storage) deletedVersions(ctx context.Context, prefix string) (contents, markers []version, _ error) {
 	deleted := map[string]bool{}
-	for pages := s3.NewListObjectVersionsPaginator(s.client, &s3.ListObjectVersionsInput{Bucket: s.bucket, Prefix: s.key(prefix)}); pages.HasMorePages(); {
+	in := &s3.ListObjectVersionsInput{Bucket: s.bucket, Prefix: s.key(prefix)}
+	for more := true; more; {
 		var page *s3.ListObjectVersionsOutput
 		if err := retry(ctx, 0, func(ctx context.Context) (err error) {
-			page, err = pages.NextPage(ctx)
-			return err
+			if page, err = s.client.ListObjectVersions(ctx, in); err != nil {
+				return err
+			}
+			return checkListing(page.IsTruncated, page.NextKeyMarker)
 		}); err != nil {
 			return nil, nil, err
 		}
+		more, in.KeyMarker, in.VersionIdMarker = *page.IsTruncated, page.NextKeyMarker, page.NextVersionIdMarker
 		for _, v := range page.Versions {
 			contents = append(contents, version{v.Key, v.VersionId})
 		}

@@ -147,9 +147,7 @@ func listing(t *testing.T, s storage.Storage) {
 	for i := range 30 {
 		name, head := fmt.Sprintf("t%02d", i/2)+[]string{"", "-b"}[i%2], Head(1, 0)
 		head.Deleted = i >= 10 && i < 20
-		if !head.Deleted {
-			tenants = append(tenants, name)
-		}
+		tenants = append(tenants, name)
 		Must(t, s.Publish(ctx, name, head))
 	}
 	for _, name := range []string{".cluster", ".template.a", ".template.b", "0", "u"} {
@@ -158,16 +156,19 @@ func listing(t *testing.T, s storage.Storage) {
 	want(t, lease.Head{})(s.Claim(ctx, "t-only-claimed", 1))
 
 	list := func(prefix string, limit int) (names []string, err error) {
-		for after := ""; ; after = names[len(names)-1] {
-			page, err := s.List(ctx, prefix, after, limit)
-			for _, e := range page {
-				want(t, Head(1, 0))(e.Head, nil)
+		for page, err := range storage.Pages(ctx, s, prefix, "", limit) {
+			if err != nil {
+				return nil, err
+			}
+			want(t, true)(len(page.Entries) <= limit, nil)
+			for _, e := range page.Entries {
+				head := Head(1, 0)
+				head.Deleted = e.Name >= "t05" && e.Name < "t10"
+				want(t, storage.Entry{Name: e.Name, Head: head})(e, nil)
 				names = append(names, e.Name)
 			}
-			if err != nil || len(page) != limit {
-				return names, err
-			}
 		}
+		return names, nil
 	}
 	want(t, slices.Concat([]string{"0"}, tenants, []string{"u"}))(list("", 7))
 	want(t, tenants)(list("t", 1))

@@ -26,6 +26,8 @@ const (
 	IgnoreConds       // the request's conditions are dropped, and the client gets a 200
 	Deny              // 403
 	Missing           // 404, as if the object had been deleted
+	Blank             // a 200 with nothing in it, from a gateway that never asked the server
+	Skewed            // 403, for a request signed at another time than the server's
 )
 
 // Sometimes picks a passing fault for about one request in n.
@@ -54,6 +56,9 @@ func Proxy(t testing.TB, endpoint string, pick func(*http.Request) Fault) string
 		switch fault := pick(r); {
 		case fault == Deny:
 			refuse(w, http.StatusForbidden, "AccessDenied")
+		case fault == Blank:
+		case fault == Skewed:
+			refuse(w, http.StatusForbidden, "RequestTimeTooSkewed")
 		case fault == Missing:
 			refuse(w, http.StatusNotFound, "NoSuchKey")
 		case fault == SlowDown:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,13 +26,20 @@ func checkStored(name string) error {
 	return CheckName(strings.TrimPrefix(name, provision.TemplatePrefix))
 }
 
-// ListStored returns a page of the tenants' heads, or of the templates'.
+// ListStored returns a page of the tenants' settled heads, or of the templates', tombstones included.
 func (t *Tenants) ListStored(ctx context.Context, templates bool, after string) (api.StoredList, error) {
 	prefix := ""
 	if templates {
 		prefix = provision.TemplatePrefix
 	}
-	entries, err := page(ctx, t.Storage, prefix, after, maxPage)
+	entries, err := read(ctx, func(ctx context.Context) ([]storage.Entry, error) {
+		for page, err := range storage.Pages(ctx, t.Storage, prefix, after, maxPage) {
+			if err != nil || len(page.Entries) > 0 {
+				return page.Entries, cmp.Or(err, t.settle(ctx, page.Entries))
+			}
+		}
+		return nil, nil
+	})
 	list := api.StoredList{Names: []api.Stored{}}
 	for _, e := range entries {
 		list.Names = append(list.Names, api.Stored{Name: e.Name, Head: e.Head.Append(nil)})

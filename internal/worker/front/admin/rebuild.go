@@ -31,10 +31,15 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Stored
 	if err != nil {
 		return api.Token{}, api.Errorf(api.BadRequest, "%v", err)
 	}
-	tenants, tenantsErr := page(ctx, f.Storage, "", "", 1)
-	templates, templatesErr := page(ctx, f.Storage, provision.TemplatePrefix, "", 1)
-	if err := errors.Join(tenantsErr, templatesErr); err != nil {
-		return api.Token{}, err
+	inUse := false
+	for _, prefix := range []string{"", provision.TemplatePrefix} {
+		for _, err := range storage.Scan(ctx, f.Storage, prefix) {
+			if err != nil {
+				return api.Token{}, noStorage(err)
+			}
+			inUse = true
+			break
+		}
 	}
 	ring.Admin += 1<<20 + rand.IntN(1<<30)
 	err = f.update(ctx, func(r *cluster.Record) error {
@@ -42,7 +47,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Stored
 			ring, err = token.ParseRing(r.Keys)
 			return err
 		}
-		if len(tenants)+len(templates) > 0 || len(r.Migrations) > 0 {
+		if inUse || len(r.Migrations) > 0 {
 			return api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations: restore a whole backup into a new one, or restore single tenants")
 		}
 		r.Adopt(saved)

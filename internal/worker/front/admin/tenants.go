@@ -133,40 +133,6 @@ func (t *Tenants) Templates(ctx context.Context) (api.TemplateList, error) {
 	return list, err
 }
 
-// List returns one page of tenants, in order of name.
-func (t *Tenants) List(ctx context.Context, after string, limit int) (api.TenantList, error) {
-	limit = min(limit, maxPage)
-	entries, err := page(ctx, t.Storage, "", after, limit+1)
-	list := api.TenantList{Tenants: []api.TenantEntry{}}
-	if len(entries) > limit {
-		entries, list.Next = entries[:limit], entries[limit-1].Name
-	}
-	for _, e := range entries {
-		d, _ := tenant.Describe(e.Name, e.Head) // one whose settings can't be read is still listed
-		list.Tenants = append(list.Tenants, api.TenantEntry{
-			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage,
-		})
-	}
-	return list, err
-}
-
-func page(ctx context.Context, s storage.Storage, prefix, after string, limit int) ([]storage.Entry, error) {
-	return read(ctx, func(ctx context.Context) ([]storage.Entry, error) { return s.List(ctx, prefix, after, limit) })
-}
-
-func scan(ctx context.Context, s storage.Storage, prefix string, visit func(storage.Entry)) error {
-	for after := ""; ; {
-		entries, err := page(ctx, s, prefix, after, maxPage)
-		for _, e := range entries {
-			visit(e)
-			after = e.Name
-		}
-		if err != nil || len(entries) < maxPage {
-			return err
-		}
-	}
-}
-
 // CreateToken issues a token for the tenant that has the name now.
 func (t *Tenants) CreateToken(ctx context.Context, name string, options api.CreateToken) (api.Token, error) {
 	if options.ExpiresInS < 0 || options.ExpiresInS > maxTokenLife {

@@ -21,21 +21,28 @@ const replayTime = time.Minute
 
 // Deleted returns a page of the tenants that can be brought back. One shows within seconds of its deletion.
 func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, error) {
-	kept, err := read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) {
-		return deleted.List(ctx, t.Storage, "", after, maxPage)
-	})
-	list := api.DeletedList{Tenants: []api.DeletedTenant{}}
-	for _, k := range kept {
+	page, err := t.existing(ctx, deleted.Prefix, after, maxPage)
+	list := api.DeletedList{Tenants: []api.DeletedTenant{}, Next: page.Next}
+	for _, e := range page.Entries {
+		k, err := deleted.Read(e.Name, e.Head)
+		if err != nil {
+			return list, err
+		}
+		if t.expired(k) {
+			continue
+		}
 		d, _ := tenant.Describe(k.Name, k.Head) // as in [Tenants.List]
 		list.Tenants = append(list.Tenants, api.DeletedTenant{
 			Name: d.Name, ID: d.ID, TXID: d.TXID, SizeBytes: d.SizeBytes, Usage: d.Usage,
-			DeletedAt: k.At.UTC(), KeptUntil: k.At.Add(t.Retention()).UTC(),
+			DeletedAt: k.At.UTC(), KeptUntil: k.Until(t.Retention()).UTC(),
 		})
 	}
-	if len(kept) == maxPage {
-		list.Next = kept[maxPage-1].Key()
-	}
 	return list, err
+}
+
+// expired says whether a deleted tenant has outlived today's retention, though the janitor has yet to come.
+func (t *Tenants) expired(k deleted.Tenant) bool {
+	return t.Pages.Clock().Passed().After(k.Until(t.Retention()))
 }
 
 // kept returns the deleted tenants that had the name, the latest last.
@@ -57,7 +64,9 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	kept = slices.DeleteFunc(kept, func(k deleted.Tenant) bool { return order.ID != "" && k.Head.Tenant.String() != order.ID })
+	kept = slices.DeleteFunc(kept, func(k deleted.Tenant) bool {
+		return t.expired(k) || order.ID != "" && k.Head.Tenant.String() != order.ID
+	})
 	if len(kept) == 0 {
 		return api.Tenant{}, api.Errorf(api.TenantNotFound, "no such deleted tenant %q is kept: `paddock tenant deleted` shows those that are", name)
 	}
@@ -140,6 +149,11 @@ func (t *Tenants) Purge(ctx context.Context, name string) error {
 		return missing
 	}
 	kept, err := t.kept(ctx, name)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, storageWait)
+		defer cancel()
+		err = deleted.Hasten(ctx, t.Storage, name)
+	}
 	if err != nil {
 		return api.Errorf(api.OutcomeUnknown, "the name's deleted tenants may not be erased: %v", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/storage"
@@ -17,7 +18,7 @@ func TestAnUndeleteThatRacesADeletionRevivesNoEarlierTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, heads := t.Context(), memory.New()
 		cache := pagestest.NewCache(t, heads)
-		tenants := &Tenants{Pages: cache, Provisioner: provision.New(heads, cache, "", nil)}
+		tenants := &Tenants{Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Retention: func() time.Duration { return time.Hour }}
 		create := func() (remove func() error) {
 			head, err := tenants.Provisioner.Empty(ctx, "a", nil)
 			return func() error {
@@ -43,6 +44,30 @@ func TestAnUndeleteThatRacesADeletionRevivesNoEarlierTenant(t *testing.T) {
 		tenants.Storage = heads
 		if _, err := tenants.Undelete(ctx, "a", api.Undelete{}); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+func TestADeletedTenantEndsWithTodaysRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, heads, retention := t.Context(), memory.New(), 24*time.Hour
+		cache := pagestest.NewCache(t, heads)
+		tenants := &Tenants{Storage: heads, Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Retention: func() time.Duration { return retention }}
+		head, err := tenants.Provisioner.Empty(ctx, "a", nil)
+		head.Seq, head.Deleted, head.SweepAt = head.Seq+1, true, 1
+		if err := errors.Join(err, heads.Publish(ctx, "a", head)); err != nil {
+			t.Fatal(err)
+		}
+		if kept, err := tenants.kept(ctx, "a"); len(kept) != 1 {
+			t.Fatal(kept, err)
+		}
+		time.Sleep(12 * time.Hour)
+		retention = time.Hour
+		if list, err := tenants.Deleted(ctx, ""); err != nil || len(list.Tenants) > 0 {
+			t.Errorf("it is listed as %+v, %v", list, err)
+		}
+		if _, err := tenants.Undelete(ctx, "a", api.Undelete{}); api.CodeOf(err) != api.TenantNotFound {
+			t.Errorf("an undelete gave %v", err)
 		}
 	})
 }

@@ -3,6 +3,7 @@
 // A deletion leaves the tenant's manifest in its tombstone. Whoever next holds the name, a janitor or a
 // creation, settles that tombstone and then moves the manifest to a record of its own. The files stay
 // beneath the tenant's name. Their leases tell them from those of its other tenants, whose sweeps leave them alone.
+// A purge leaves a record too, ended from the start, which leads the janitor to uploads that land late.
 package deleted
 
 import (
@@ -20,9 +21,9 @@ import (
 )
 
 const (
-	prefix = ".deleted."
+	// Prefix starts the key of every record.
+	Prefix = ".deleted."
 	format = 1
-	page   = 1000
 )
 
 // A Tenant is one that was deleted, and is kept.
@@ -36,25 +37,31 @@ type Tenant struct {
 }
 
 // Key is the record's name in storage. Keys sort by name, and then by age.
-func (t Tenant) Key() string { return fmt.Sprintf("%s%s.%016x", prefix, t.Name, uint64(t.Head.Born)) }
+func (t Tenant) Key() string { return fmt.Sprintf("%s%s.%016x", Prefix, t.Name, uint64(t.Head.Born)) }
 
 // IsKey says whether a name in storage is that of a record.
-func IsKey(name string) bool { return strings.HasPrefix(name, prefix) }
+func IsKey(name string) bool { return strings.HasPrefix(name, Prefix) }
+
+// Until returns when the retention ends for the tenant.
+func (t Tenant) Until(retention time.Duration) time.Time { return t.At.Add(retention) }
 
 func (t Tenant) wrote(n lease.Number) bool { return t.Head.Born <= n && n < t.before }
 
 // Pending says whether a head is a tombstone whose tenant may have no record yet.
 func Pending(head lease.Head) bool { return head.Deleted && len(head.Manifest) > 0 }
 
-// Keep makes the record for a pending tombstone, unless it has one or had one. A later lease than the
+// Keep makes the record for a tombstone's tenant, unless it has one or had one. A later lease than the
 // tenant's last must have settled the tombstone, and be its Lease: one that isn't settled may come to nothing.
 func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.Head, now time.Time) error {
-	if !Pending(tombstone) {
+	if tombstone.Tenant == (lease.TenantID{}) {
 		return nil
 	}
 	record := lease.Head{Tenant: tombstone.Tenant, Born: tombstone.Born, Content: tombstone.Content}
 	record.Settings = wire.Bytes(wire.Uint(wire.Int([]byte{format}, now.Unix()), tombstone.Lease), tombstone.Settings)
 	record.SweepAt = 1 // the janitor knows the retention, and sets the real time
+	if !Pending(tombstone) {
+		record = Ended(record)
+	}
 	key := Tenant{Name: name, Head: record}.Key()
 	state, err := s.Read(ctx, key)
 	if err == nil && state.Head.Lease != 0 && s.Publish(ctx, key, state.Head) == nil {
@@ -72,39 +79,26 @@ func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.H
 // Read decodes a record, which may be one that has been ended.
 func Read(key string, record lease.Head) (Tenant, error) {
 	t := Tenant{Head: record}
-	t.Name, _, _ = strings.Cut(strings.TrimPrefix(key, prefix), ".")
+	t.Name, _, _ = strings.Cut(strings.TrimPrefix(key, Prefix), ".")
 	r := wire.NewReader(record.Settings)
 	r.Version("a deleted tenant's record", format)
 	t.At, t.before, t.Head.Settings = time.Unix(r.Int(), 0), lease.Number(r.Uint()), r.Bytes()
 	return t, r.Close()
 }
 
-// List returns up to limit of the tenants that are kept, after the one with the given key. If name isn't
-// empty, it returns only those that had it.
-func List(ctx context.Context, s storage.Storage, name, after string, limit int) ([]Tenant, error) {
-	start := prefix
-	if name != "" {
-		start += name + "."
-	}
-	entries, err := s.List(ctx, start, after, limit)
-	kept := make([]Tenant, len(entries))
-	for i, e := range entries {
-		var unreadable error
-		kept[i], unreadable = Read(e.Name, e.Head)
-		err = errors.Join(err, unreadable)
-	}
-	return kept, err
-}
-
 // Named returns all the kept tenants that had a name, the latest last.
 func Named(ctx context.Context, s storage.Storage, name string) (all []Tenant, _ error) {
-	for after := ""; ; after = all[len(all)-1].Key() {
-		kept, err := List(ctx, s, name, after, page)
-		all = append(all, kept...)
-		if err != nil || len(kept) < page {
-			return all, err
+	for e, err := range storage.Scan(ctx, s, Prefix+name+".") {
+		if err != nil {
+			return nil, err
 		}
+		kept, err := Read(e.Name, e.Head)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, kept)
 	}
+	return all, nil
 }
 
 var errNotPending = errors.New("the tombstone has been dealt with")
@@ -147,10 +141,45 @@ func Purge(ctx context.Context, s storage.Storage, t Tenant) error {
 	return err
 }
 
-// Sweep deletes the files that leases before n wrote beneath the name, but for those of tenants that are
-// kept. Lease n must have settled a tombstone, and [Keep] must have seen that.
-func Sweep(ctx context.Context, s storage.Storage, name string, n lease.Number) error {
-	return sweep(ctx, s, name, n, n)
+// Hasten calls the janitor at once to a name that has no tenant, if a creation may have left files there.
+func Hasten(ctx context.Context, s storage.Storage, name string) error {
+	waits := func(head lease.Head) bool { return head.Deleted && head.SweepAt > 1 }
+	state, err := s.Read(ctx, name)
+	if err != nil || !waits(state.Head) {
+		return err
+	}
+	_, err = storage.Update(ctx, s, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		if !waits(head) {
+			return head, errNotPending
+		}
+		head.SweepAt = 1
+		return head, nil
+	})
+	if errors.Is(err, errNotPending) {
+		return nil
+	}
+	return err
+}
+
+// Sweep deletes what was written beneath the name between its last tenant's birth and the tombstone's lease,
+// but for that tenant's files if it is kept. That lease must have settled the tombstone, and [Keep] must have seen it.
+func Sweep(ctx context.Context, s storage.Storage, name string, tombstone lease.Head) error {
+	from := tombstone.Born
+	if tombstone.Tenant != (lease.TenantID{}) {
+		key := Tenant{Name: name, Head: tombstone}.Key()
+		state, err := s.Read(ctx, key)
+		if err != nil {
+			return err
+		}
+		last, err := Read(key, state.Head)
+		if err != nil {
+			return fmt.Errorf("the record of the deleted %s can't be read, so its files stay: %w", name, err)
+		}
+		if last.Head.Exists() {
+			from = last.before
+		}
+	}
+	return pagefile.DeleteWrittenBy(ctx, s, name, tombstone.Lease, func(n lease.Number) bool { return from <= n && n < tombstone.Lease })
 }
 
 // Erase deletes the files of a tenant whose record has been ended.
@@ -162,15 +191,5 @@ func Erase(ctx context.Context, s storage.Storage, t Tenant) error {
 	if state.Head.Exists() && state.Head.Born < t.before {
 		return fmt.Errorf("storage has %s both as deleted and as alive, so its files stay", t.Name)
 	}
-	return sweep(ctx, s, t.Name, t.before, max(state.Promised, state.Head.Lease))
-}
-
-func sweep(ctx context.Context, s storage.Storage, name string, before, fence lease.Number) error {
-	kept, err := Named(ctx, s, name)
-	if err != nil {
-		return err
-	}
-	return pagefile.DeleteWrittenBy(ctx, s, name, fence, func(n lease.Number) bool {
-		return n < before && !slices.ContainsFunc(kept, func(t Tenant) bool { return t.wrote(n) })
-	})
+	return pagefile.DeleteWrittenBy(ctx, s, t.Name, max(state.Promised, state.Head.Lease), t.wrote)
 }

@@ -92,7 +92,7 @@ func TestTheJanitorClaimsNoOpenTenant(t *testing.T) {
 		return lease.Head{Members: []lease.Member{{Node: "worker-0"}}, Content: lease.Content{SweepAt: 1}}, nil
 	})
 	must(t, err)
-	janitor := history.Janitor{Storage: s, Cache: pagestest.NewCache(t, s), Logger: slog.Default()}
+	janitor := history.Janitor{Storage: s, Cache: pagestest.NewCache(t, s), Retention: func() time.Duration { return time.Hour }, Logger: slog.Default()}
 	janitor.Round(t.Context())
 	if state, _ := s.Read(t.Context(), "books"); state.Promised != head.Lease {
 		t.Errorf("lease %d was claimed", state.Promised)

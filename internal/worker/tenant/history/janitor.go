@@ -20,6 +20,8 @@ const (
 	janitorBatch = 1000
 	tidyTimeout  = 5 * time.Minute
 	stragglers   = 30 * time.Second
+	// lastStraggler is how long after a deletion an upload is still looked for.
+	lastStraggler = 24 * time.Hour
 )
 
 var janitorLimits = pace.Limits{Floor: 2, Usual: 4, Ceiling: 16}
@@ -34,6 +36,10 @@ type Janitor struct {
 	// but get in each other's way.
 	Active func() bool
 	Logger *slog.Logger
+
+	planned time.Duration // the retention that the deleted tenants' records are being checked against
+	after   string        // how far that check has come
+	checked bool          // it has come to the end
 }
 
 // Run works until ctx ends.
@@ -43,6 +49,9 @@ func (j *Janitor) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-tick:
+		}
+		if !j.Active() {
+			j.planned = 0 // another may plan meanwhile
 		}
 		for j.Active() {
 			if tidied := j.Round(ctx); tidied < janitorBatch/2 {
@@ -54,6 +63,9 @@ func (j *Janitor) Run(ctx context.Context) {
 
 // Round tidies one batch of the tenants that are due, and returns how many it finished.
 func (j *Janitor) Round(ctx context.Context) int {
+	if err := j.replan(ctx); err != nil && ctx.Err() == nil {
+		j.Logger.Warn("can't check the deleted tenants against the retention; will try again", "error", err)
+	}
 	names, err := j.Storage.Due(ctx, j.dueBy(), janitorBatch)
 	if err != nil && ctx.Err() == nil {
 		j.Logger.Warn("can't list the tenants whose history is due to expire", "error", err)
@@ -75,6 +87,50 @@ func (j *Janitor) Round(ctx context.Context) int {
 	}
 	tidying.Wait()
 	return int(tidied.Load())
+}
+
+// replan makes due the records whose visits were planned under a longer retention. It looks at them all when
+// this janitor starts, and when the retention is lowered, for a while in each round.
+func (j *Janitor) replan(ctx context.Context) error {
+	retention := j.Retention()
+	if j.planned == 0 || retention < j.planned {
+		j.after, j.checked = "", false
+	}
+	if j.planned = retention; j.checked {
+		return nil
+	}
+	began := time.Now()
+	for page, err := range storage.Pages(ctx, j.Storage, deleted.Prefix, j.after, janitorBatch) {
+		for i := 0; err == nil && i < len(page.Entries); i++ {
+			err = j.advance(ctx, page.Entries[i], retention)
+		}
+		if err != nil {
+			return err
+		}
+		if j.after, j.checked = page.Next, page.Next == ""; time.Since(began) > janitorEvery {
+			break
+		}
+	}
+	return nil
+}
+
+func (j *Janitor) advance(ctx context.Context, record storage.Entry, retention time.Duration) error {
+	kept, unreadable := deleted.Read(record.Name, record.Head)
+	if unreadable != nil || !record.Head.Exists() || record.Head.SweepAt <= endOf(kept, retention) {
+		return nil //nolint:nilerr // its visit reports that
+	}
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	_, err := storage.Update(ctx, j.Storage, record.Name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		head.SweepAt = min(head.SweepAt, endOf(kept, retention))
+		return head, nil
+	})
+	return err
+}
+
+// endOf returns the sweep time of a tenant that is kept.
+func endOf(kept deleted.Tenant, retention time.Duration) int64 {
+	return kept.Until(retention).Unix() + 1
 }
 
 var errNotDue = errors.New("the tenant is open, or has been tidied")
@@ -126,7 +182,7 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 // review ends the record of a deleted tenant that has outlived the retention.
 func (j *Janitor) review(key string, record lease.Head, retention time.Duration) (lease.Head, error) {
 	kept, err := deleted.Read(key, record)
-	if err == nil && record.Exists() && j.passed().After(kept.At.Add(retention)) {
+	if err == nil && record.Exists() && j.passed().After(kept.Until(retention)) {
 		record = deleted.Ended(record)
 	}
 	return record, err
@@ -136,10 +192,10 @@ func (j *Janitor) review(key string, record lease.Head, retention time.Duration)
 func (j *Janitor) sweepKept(ctx context.Context, key string, record lease.Head, retention time.Duration) (int64, error) {
 	kept, err := deleted.Read(key, record)
 	if err != nil || record.Exists() {
-		return kept.At.Add(retention).Unix() + 1, err
+		return endOf(kept, retention), err
 	}
 	j.Cache.Purge(record.Tenant)
-	return j.secondVisit(record), deleted.Erase(ctx, j.Storage, kept)
+	return j.nextVisit(kept), deleted.Erase(ctx, j.Storage, kept)
 }
 
 func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, retention time.Duration) (lease.Head, error) {
@@ -165,7 +221,7 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 		if err := deleted.Keep(ctx, j.Storage, name, head, j.Cache.Clock().Now()); err != nil {
 			return 0, err
 		}
-		return j.secondVisit(head), deleted.Sweep(ctx, j.Storage, name, head.Lease)
+		return j.secondVisit(head), deleted.Sweep(ctx, j.Storage, name, head)
 	}
 	files, manifest, err := j.Cache.Files(name, head)
 	if err != nil {
@@ -174,8 +230,19 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 	return manifest.ExpiresAt(retention), files.SweepCold(ctx, head.Lease, manifest)
 }
 
-// secondVisit returns when to look at a tombstone's files again, or 0. An upload that was under way at
-// the deletion may land after the first look.
+// nextVisit returns when to look again for the files of a tenant that is no longer kept, or 0. Storage may take
+// any time to store an upload that was given up, so the visits come at growing intervals.
+func (j *Janitor) nextVisit(ended deleted.Tenant) int64 {
+	now := j.Cache.Clock().Now()
+	age := now.Sub(ended.At)
+	if age > lastStraggler {
+		return 0
+	}
+	return now.Add(max(age/2, stragglers)).Unix()
+}
+
+// secondVisit returns when to look at a tombstone's files again, or 0. An upload of a creation
+// that failed may land after the first look.
 func (j *Janitor) secondVisit(tombstone lease.Head) int64 {
 	if tombstone.SweepAt != 1 {
 		return 0

@@ -24,24 +24,20 @@ const (
 // each calls visit for the tenants after the given one, a page at a time while more says so.
 // It returns where to go on, or "" at the end.
 func (f *Fleet) each(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
-	for {
-		listing, cancel := context.WithTimeout(ctx, storageWait)
-		page, err := f.Storage.List(listing, "", after, listPage)
-		cancel()
+	for page, err := range storage.Pages(ctx, f.Storage, "", after, listPage) {
 		if err != nil {
 			return after, api.Errorf(api.Unavailable, "listing tenants: %v", err)
 		}
-		for _, entry := range page {
-			visit(entry)
-			after = entry.Name
+		for _, entry := range page.Entries {
+			if entry.Head.Exists() {
+				visit(entry)
+			}
 		}
-		if len(page) < listPage {
-			return "", nil
-		}
-		if !more() {
-			return after, nil
+		if after = page.Next; after != "" && !more() {
+			break
 		}
 	}
+	return after, nil
 }
 
 func within(d time.Duration) func() bool {

@@ -159,7 +159,7 @@ func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombsto
 	n := tombstone.Lease
 	err = deleted.Keep(ctx, p.storage, name, tombstone, p.cache.Clock().Now())
 	if err == nil && n > 1 {
-		err = deleted.Sweep(ctx, p.storage, name, n)
+		err = deleted.Sweep(ctx, p.storage, name, tombstone)
 	}
 	if err == nil && from != nil {
 		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, from.open()); err == nil {

@@ -128,8 +128,8 @@ func TestAForkOutlivesItsSource(t *testing.T) {
 	s.must(s.FromFile(ctx, "a", bytes.NewReader(file), 1<<30, nil))
 	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil))
 	s.deleteA()
-	if n := s.tidy(); n != 1 || s.tidy() != 0 {
-		t.Errorf("the janitor tidied %d tenants, or came back for more", n)
+	if tombstones, records := s.tidy(), s.tidy(); tombstones != 1 || records != 1 || s.tidy() != 0 {
+		t.Errorf("the janitor tidied %d tombstones and %d records, or came back for more", tombstones, records)
 	}
 	s.wantFiles("a", 0)
 	s.want("b", file)

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"context"
+	"iter"
+
+	"paddock/internal/base/timing"
+)
+
+const (
+	scanPage = 1000
+	pageWait = timing.Hold
+)
+
+// ListAfter returns the name after which [Storage.List] starts. No tenant's name sorts before Paddock's own.
+func ListAfter(prefix, after string) string {
+	if prefix == "" {
+		return max(after, ".~")
+	}
+	return after
+}
+
+// FirstPage returns the first limit of some entries that are in order. If it leaves any, the page has a next.
+func FirstPage(entries []Entry, limit int) Page {
+	if len(entries) <= limit {
+		return Page{Entries: entries}
+	}
+	return Page{entries[:limit], entries[limit-1].Name}
+}
+
+// Pages yields the pages of a listing. Each has its own time, so that a long listing fails only if storage does.
+func Pages(ctx context.Context, s Storage, prefix, after string, limit int) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		for next := after; ; {
+			ctx, cancel := context.WithTimeout(ctx, pageWait)
+			page, err := s.List(ctx, prefix, next, limit)
+			cancel()
+			if !yield(page, err) || err != nil || page.Next == "" {
+				return
+			}
+			next = page.Next
+		}
+	}
+}
+
+// Scan yields the names with the prefix whose heads exist.
+func Scan(ctx context.Context, s Storage, prefix string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for page, err := range Pages(ctx, s, prefix, "", scanPage) {
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, e := range page.Entries {
+				if e.Head.Exists() && !yield(e, nil) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/api"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/storage"
+	"paddock/internal/worker/tenant"
+	"paddock/internal/worker/tenant/provision"
+)
+
+const (
+	// fillTime is how long a listing goes on past deleted tenants, before it returns a short page.
+	fillTime = 2 * time.Second
+	// leastRead is the fewest heads that a listing asks storage for, since some may be tombstones.
+	leastRead = 100
+	// takeoverWait is how long a listing waits for a tenant that is changing writer to get its next head.
+	takeoverWait  = 2 * time.Second
+	settledAtOnce = 32
+)
+
+// List returns one page of tenants, in order of name.
+func (t *Tenants) List(ctx context.Context, after string, limit int) (api.TenantList, error) {
+	page, err := t.existing(ctx, "", after, min(limit, maxPage))
+	list := api.TenantList{Tenants: []api.TenantEntry{}, Next: page.Next}
+	for _, e := range page.Entries {
+		d, _ := tenant.Describe(e.Name, e.Head) // one whose settings can't be read is still listed
+		list.Tenants = append(list.Tenants, api.TenantEntry{
+			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage,
+		})
+	}
+	return list, err
+}
+
+// existing returns a page of heads that are settled and exist. It may be short, or empty, before the end.
+func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+	return read(ctx, func(ctx context.Context) (found storage.Page, _ error) {
+		began := time.Now()
+		for page, err := range storage.Pages(ctx, t.Storage, prefix, after, max(limit, leastRead)) {
+			if err == nil {
+				err = t.settle(ctx, page.Entries)
+			}
+			if err != nil {
+				return storage.Page{}, err
+			}
+			for _, e := range page.Entries {
+				if e.Head.Exists() {
+					found.Entries = append(found.Entries, e)
+				}
+			}
+			if len(found.Entries) > limit {
+				return storage.FirstPage(found.Entries, limit), nil
+			}
+			if found.Next = page.Next; len(found.Entries) == limit || time.Since(began) > fillTime {
+				break
+			}
+		}
+		return found, nil
+	})
+}
+
+// settle replaces each head that is in doubt with one that no later claim can miss (S3).
+func (t *Tenants) settle(ctx context.Context, entries []storage.Entry) error {
+	giveUp := time.Now().Add(takeoverWait)
+	settling, ctx := errgroup.WithContext(ctx)
+	settling.SetLimit(settledAtOnce)
+	for i := range entries {
+		if entries[i].Doubt != storage.Settled {
+			settling.Go(func() error { return t.settleEntry(ctx, &entries[i], giveUp) })
+		}
+	}
+	return settling.Wait()
+}
+
+// settleEntry can't claim an open tenant, and so waits for whoever has. If that takes long, the takeover is
+// stuck or has failed, and a head that two stores have is the one that its next try will find.
+func (t *Tenants) settleEntry(ctx context.Context, e *storage.Entry, giveUp time.Time) error {
+	for {
+		head, err := t.Provisioner.Settled(ctx, e.Name)
+		if !errors.Is(err, provision.ErrUnsettled) {
+			e.Head = head
+			return err
+		}
+		if time.Now().After(giveUp) || !ctxtime.Sleep(ctx, showPause) {
+			break
+		}
+	}
+	page, err := t.Storage.List(ctx, e.Name, "", 1)
+	if err != nil {
+		return err
+	}
+	if len(page.Entries) == 0 || page.Entries[0].Name != e.Name || page.Entries[0].Doubt == storage.Lone {
+		return fmt.Errorf("its stores disagree about %s, which is changing writer", e.Name)
+	}
+	*e = page.Entries[0]
+	return nil
+}
+
+// scan visits the names with the prefix whose heads exist.
+func scan(ctx context.Context, s storage.Storage, prefix string, visit func(storage.Entry)) error {
+	for e, err := range storage.Scan(ctx, s, prefix) {
+		if err != nil {
+			return noStorage(err)
+		}
+		visit(e)
+	}
+	return nil
+}
