@@ -83,7 +83,11 @@ var ErrBadGroup = errors.New("can't add the store group")
 // AddGroup records a new group of three running stores, which then fetch their share of the slots
 // by themselves. Adding a group again changes nothing.
 func (c *Client) AddGroup(ctx context.Context, stores []string) error {
-	known, err := c.refresh(ctx)
+	var known *knownMap
+	err := c.retry(ctx, func(ctx context.Context, _ *slots.Map) (err error) {
+		known, err = c.refresh(ctx)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -108,11 +112,13 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 	return err
 }
 
-// awaitReport gives a store that runs, but is still opening its directory, the time to do so.
+// awaitReport gives a store that runs, but is still opening its directory, the time to do so. One that
+// is out of reach gets less, but enough for a busy machine not to pass for a missing one.
 func (c *Client) awaitReport(ctx context.Context, store string) (r *report, err error) {
+	began := time.Now()
 	for range retries.Within(timing.Hold).Tries(ctx) {
 		r, err = askReport(ctx, c.stores.peers, store)
-		if err == nil || !c.stores.peers.Reachable(store) {
+		if err == nil || !c.stores.peers.Reachable(store) && time.Since(began) > timing.StormSilence {
 			break
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )
@@ -56,6 +57,26 @@ func TestAGroupCanBeAddedWhileAStoreIsStarting(t *testing.T) {
 	r.await("the first try", func() bool { return len(starting.Health().VitalsOf([]string{"client"}, starting.Now())) > 0 })
 	r.run(starting)
 	must(t, <-added)
+}
+
+// A busy machine looks like this: the first group has no quorum for a moment, or a new store can't be reached.
+func TestAGroupCanBeAddedThroughABriefOutage(t *testing.T) {
+	t.Parallel()
+	for _, absent := range [][]string{first[1:], second[:1]} {
+		r := newRig(t, first, second)
+		for _, store := range absent {
+			r.stop(store)
+		}
+		added := make(chan error, 1)
+		go func() { added <- r.AddGroup(t.Context(), second) }()
+		time.Sleep(timing.Silence)
+		for _, store := range absent {
+			r.start(store)
+		}
+		if err := <-added; err != nil {
+			t.Errorf("with %v away for a moment: %v", absent, err)
+		}
+	}
 }
 
 func TestAGroupWithNoSlotsNeverSaysThatATenantIsAbsent(t *testing.T) {

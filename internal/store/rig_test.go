@@ -43,6 +43,12 @@ func newRig(t testing.TB, groups ...[]string) *rig {
 	}
 	r.Client = r.newClient("client")
 	r.awaitUp()
+	for _, name := range slices.Concat(groups...) { // the status knows only the first group yet
+		r.await("store "+name+" to open its directory", func() bool {
+			_, err := askReport(t.Context(), r.stores.peers, name)
+			return err == nil
+		})
+	}
 	return r
 }
 

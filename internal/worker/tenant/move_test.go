@@ -155,8 +155,11 @@ func TestChoose(t *testing.T) {
 func TestCallsThatNeedACheckpointGiveUpOnSilentStorage(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
+	for len(f.head("a").Route().Standbys) < 2 { // without one, only a checkpoint could commit
+		time.Sleep(time.Millisecond)
+	}
+	f.storage.hangs.Store(true)                                                   // first, or a checkpoint that is already due could store what follows
 	f.expect("a", "INSERT INTO t VALUES (zeroblob(1)), (randomblob(150000))", "") // more log than a move leaves to its target
-	f.storage.hangs.Store(true)
 	for op, body := range map[call.Op]string{call.Restore: `{"at_txid":1}`, call.Fork: `{"name":"b","at_txid":1}`, call.Move: `{"to":"w1"}`} {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		req := request("a", op, body)

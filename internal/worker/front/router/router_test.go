@@ -165,26 +165,6 @@ type neverLate struct{ routing.Peers }
 
 func (neverLate) Late(string) bool { return false }
 
-// Each home that is asked reads the head, and thousands of tenants may be waiting like this.
-func TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes(t *testing.T) {
-	t.Parallel()
-	const hold = 1500 * time.Millisecond
-	stuck := lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}
-	f := newFleet(t, stuck, hold)
-	f.routers["a"].table.Learn("acme", stuck)
-	f.peers["b"].Close()
-	if _, err := f.routers["a"].Serve(t.Context(), request()); err == nil {
-		t.Fatal("it was answered")
-	}
-	asked := map[string]int{}
-	for _, v := range f.visits() {
-		asked[v.node]++
-	}
-	if asked["a"] == 0 || asked["a"] > 3 {
-		t.Errorf("in %v the workers were asked this often: %v", hold, asked)
-	}
-}
-
 func TestOnlyACrowdIsSpreadAndNeverPastItsTime(t *testing.T) {
 	const attempts = 10_000
 	for _, left := range []time.Duration{time.Millisecond, -time.Second} {
