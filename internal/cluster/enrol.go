@@ -15,8 +15,6 @@ import (
 // changes the record and then lists the heads either finds the worker, or was read by it.
 const enrolledPrefix = ".worker."
 
-const enrolledPage = 1000
-
 // enrolmentName hashes a worker's name, since storage's names have no capitals.
 func enrolmentName(worker string) string {
 	return fmt.Sprintf("%s%x", enrolledPrefix, sha256.Sum256([]byte(worker)))
