@@ -10,7 +10,7 @@ transaction again, which left two rows.
 **Cause.** `abort` took every `BAD_REQUEST` for a fault of the request itself, which no earlier send could have passed. But a cut body, a damaged header and a
 tenant that was replaced have that code too.
 
-**Fix.** Every refusal of a keyed request leaves its earlier sends in doubt. One exception stays, since it is certain: a body over the 32 MiB that no worker
-takes. A keyed body inside a transaction that isn't valid JSON now gets `OUTCOME_UNKNOWN` too.
+**Fix.** Every refusal of a keyed request leaves its earlier sends in doubt, unless the body itself shows that no worker could run it: it is over 32 MiB,
+or it came whole and isn't Hrana. A first version lacked the second case, and the stock clients' tests through the proxy, which gives every request a key, caught that.
 
 **Test.** `TestAKeyedCommitWhoseBodyBreaksOffMayHaveCommitted` and `TestEveryRefusalInsideATransactionComesInBand` in `worker/front/httpapi`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
@@ -15,8 +16,9 @@ func (s *Server) abort(req *sqlRequest, op call.Op, rest io.Reader, err error) (
 	s.auditSQL(req, err)
 	r := call.AsRefusal(err)
 	// A refusal speaks only for this send. An earlier one with the client's key may have committed,
-	// unless no worker takes a body of this size.
-	sentBefore := req.resendable && !errors.Is(err, errTooLarge)
+	// unless no worker could run this body: it is over the size that any takes, or is whole and isn't Hrana.
+	sentBefore := req.resendable && !errors.Is(err, errTooLarge) &&
+		(r.Code != api.BadRequest || rest != nil || new(hrana.Body).Decode(req.body, op == call.Cursor, nil) == nil)
 	why := hrana.Refusal{Code: string(r.Code), Message: r.Message, MaybeApplied: sentBefore || !r.NeverRan()}
 	body, ok := hrana.Abort(req.body, rest, op == call.Cursor, why)
 	if !ok {

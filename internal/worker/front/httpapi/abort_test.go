@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -85,25 +84,31 @@ func TestEveryRefusalInsideATransactionComesInBand(t *testing.T) {
 }
 
 func TestAKeyedCommitWhoseBodyBreaksOffMayHaveCommitted(t *testing.T) {
-	r := newRig(t, echoLength)
+	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{}, call.Refuse(api.BadRequest, "invalid Hrana request")
+	})
 	for _, padding := range []int{200, 20 << 10, 1 << 20} {
-		socket, err := net.Dial("tcp", r.addr)
-		if err != nil {
-			t.Fatal(err)
-		}
 		body := pipelineOf("+b", "COMMIT"+strings.Repeat(" ", padding))
-		fmt.Fprintf(socket, "POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n%s: k\r\nContent-Length: %d\r\n\r\n%s",
-			token.Admin(secret), api.HeaderKey, len(body), body[:len(body)-100])
-		_ = socket.(*net.TCPConn).CloseWrite()
-		resp, err := http.ReadResponse(bufio.NewReader(socket), nil)
-		if err != nil {
-			t.Fatal(err)
+		part := body[:len(body)-100]
+		for how, framed := range map[string]string{
+			"short of its length":   fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), part),
+			"within a chunk":        fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s", len(body), part),
+			"at the end of a chunk": fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s", len(part), part),
+			"between chunks":        fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", len(part), part),
+		} {
+			socket, err := net.Dial("tcp", r.addr)
+			if err != nil {
+				t.Fatal(err)
+			}
+			fmt.Fprintf(socket, "POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n%s: k\r\n%s", token.Admin(secret), api.HeaderKey, framed)
+			_ = socket.(*net.TCPConn).CloseWrite()
+			if got := r.finish(socket); got.status == http.StatusOK && !strings.Contains(got.body, `"code":"OUTCOME_UNKNOWN"`) {
+				t.Errorf("%d bytes that break off %s get %s", len(body), how, got.body)
+			}
+			socket.Close()
 		}
-		answer, _ := io.ReadAll(resp.Body)
-		resp.Body.Close()
-		socket.Close()
-		if resp.StatusCode == http.StatusOK && !strings.Contains(string(answer), `"code":"OUTCOME_UNKNOWN"`) {
-			t.Errorf("with %d bytes, it says %s", len(body), answer)
-		}
+	}
+	if got := r.verdict(`{"baton":"+b","requests":[{"type":"execute"},{}]}`, api.HeaderKey, "k"); got != "STREAM_EXPIRED !b" {
+		t.Errorf("a whole body that no worker could run gets %s", got)
 	}
 }
