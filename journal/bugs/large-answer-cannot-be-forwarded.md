@@ -1,6 +1,6 @@
 # An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -10,8 +10,9 @@ Status: open
 
 **Cause.** Replies between workers are limited to `peer.MaxBody`, and nothing ties `result_bytes` to that. The router takes the error for a lost answer, and resends.
 
-**What would be right.** The answer, or a limit that can't be set so high.
-
 **Of the same kind.** By reading: a cursor that doesn't stream (`readStream`, internal/worker/front/router/forward.go). A write with such an answer commits, and then gets `ANSWER_LOST` or 504.
 
-**Test.** None yet.
+**Fix.** Replies have a limit of their own, 2 GiB, which the highest `memory_bytes` keeps every answer under. A highest `result_bytes` was rejected: it also bounds stored rows,
+and backups hold limits that a restore must be able to set. The forwarding worker needs memory for twice such an answer.
+
+**Test.** `TestAnAnswerMayBeLargerThanAnyRequest` in `worker/front/router`, under the tag `long`.

@@ -1,6 +1,6 @@
 # After a refused upload, the next request on that connection fails, even another client's
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -10,8 +10,8 @@ Status: open
 
 **Cause.** When a chunked body is left unread, fasthttp writes the answer with no `Connection: close`, and only then finds too much left and closes. `handle` (internal/base/httpconn/server.go) knows that the body is unread, but doesn't set the header. The socket lingers for half a second, so the sender's pool uses it again. The proxy sends every SQL body that it doesn't keep as chunks (`serveSQL` sets no `UploadBytes`).
 
-**What would be right.** An answer that leaves a body of unknown length unread says `Connection: close`.
-
 **Of the same kind.** By reading: any early refusal of a chunked body, such as a 401, a 429, or the 409 of an import. The proxy and the Go client also count the reset against a healthy worker.
 
-**Test.** None yet.
+**Fix.** The server that workers and the proxy share sets `Connection: close` on any answer that leaves a chunked body unread. That costs such a client a new connection.
+
+**Test.** `TestARefusalThatLeavesChunksUnreadSaysThatTheConnectionEnds` in `worker/front/httpapi`.

@@ -53,9 +53,17 @@ func (b *Body) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// CanStream refuses a client that knows no chunks. Without them, an answer that fails would look whole.
+func CanStream(x *fasthttp.RequestCtx) error {
+	if !x.Request.Header.IsHTTP11() {
+		return api.Errorf(api.BadRequest, "this answer is streamed, which takes HTTP/1.1: set the client or its load balancer to that version")
+	}
+	return nil
+}
+
 // Stream gives the answer a body that may likewise take any time. Exactly one of write and abandon is
 // called. If write fails the connection is cut, since a stock client takes a body that ends cleanly
-// for a success.
+// for a success. Ask [CanStream] first.
 func Stream(x *fasthttp.RequestCtx, write func(io.Writer) error, abandon func()) {
 	x.SetBodyStream(&streamedBody{write: write, abandon: abandon}, -1)
 }

@@ -94,7 +94,8 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	if err != nil {
 		s.config.Refuse(x, err)
 	}
-	if c.leaving.Load() {
+	// fasthttp may give up on the unread chunks of a body only after its answer has kept the connection open.
+	if c.leaving.Load() || !c.body.Ended() && x.Request.Header.ContentLength() < 0 {
 		x.SetConnectionClose()
 	}
 }

@@ -189,7 +189,7 @@ func (c *call) take() (chunk []byte, err error) {
 // collect returns the whole reply. One that comes in chunks is gathered in room, if it fits.
 func (c *call) collect(ctx context.Context, room []byte, budget Budget) ([]byte, error) {
 	var chunks [][]byte
-	for size := 0; size <= MaxBody; {
+	for size := 0; size <= MaxReply; {
 		chunk, err := c.next(ctx)
 		last := err == io.EOF
 		switch {
@@ -212,7 +212,7 @@ func (c *call) collect(ctx context.Context, room []byte, budget Budget) ([]byte,
 			return nil, err
 		}
 	}
-	return nil, fmt.Errorf("the reply from %s is over the limit of %d bytes", c.conn.link.node, MaxBody)
+	return nil, fmt.Errorf("the reply from %s is over the limit of %d bytes", c.conn.link.node, MaxReply)
 }
 
 // gather joins a reply's chunks, and keeps their memory for others.

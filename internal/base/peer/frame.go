@@ -10,8 +10,10 @@ import (
 const (
 	// MaxMessage is the largest one-way message, in bytes.
 	MaxMessage = 8 << 20
-	// MaxBody is the largest body of a call, and the largest reply that [Transport.Call] collects.
+	// MaxBody is the largest body of a call.
 	MaxBody = 256 << 20
+	// MaxReply is the largest reply that [Transport.Call] collects. No tenant's memory holds a larger answer.
+	MaxReply = 2 << 30
 
 	// A call with a larger body takes the bulk lane.
 	bulkBody = 256 << 10

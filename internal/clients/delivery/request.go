@@ -77,6 +77,7 @@ type Reply struct {
 	mux.Answer
 	Header http.Header   // nil if it came on a shared connection
 	Stream io.ReadCloser // in place of Body, if the kind of request streams and the answer is long
+	Length int64         // of Stream; negative if it isn't known
 }
 
 // Open returns the body, whether it is streamed or not. Close it when done.
@@ -142,7 +143,7 @@ func (r *Request) readReply(resp *http.Response) (reply Reply, err error) {
 	reply.TXID, _ = strconv.ParseUint(h.Get(api.HeaderTXID), 10, 64)
 	long := resp.ContentLength < 0 || resp.ContentLength > wholeUpTo
 	if long && r.Kind.streams() && resp.StatusCode == http.StatusOK {
-		reply.Stream = resp.Body
+		reply.Stream, reply.Length = resp.Body, resp.ContentLength
 		return reply, nil
 	}
 	defer resp.Body.Close()

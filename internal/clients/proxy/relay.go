@@ -39,6 +39,9 @@ func (p *Proxy) relay(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 		r.Upload, r.UploadBytes = upload, int64(body.Left())
 	}
 	reply, err := p.sender.Send(httpconn.Context(x), r)
+	if err == nil {
+		err = deliverable(x, reply)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -44,5 +46,35 @@ func TestAVersionCheckAllowsItsOriginOnce(t *testing.T) {
 	got := start(t, w.URL).do(http.MethodGet, "/db/acme/v2", "", "Origin", "https://app.example")
 	if len(got.header.Values("Access-Control-Allow-Origin")) != 1 || len(got.header.Values("Access-Control-Expose-Headers")) != 1 {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestHTTP10GetsALongAnswerOnlyIfItsLengthIsKnown(t *testing.T) {
+	long := strings.Repeat("x", 2<<20)
+	unsized := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, long) }
+	sized := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", fmt.Sprint(len(long)))
+		unsized(w, r)
+	}
+	for _, c := range []struct {
+		call   string
+		worker http.HandlerFunc
+		status int
+	}{
+		{"GET /v1/tenants/acme/export", unsized, http.StatusBadRequest},
+		{"POST /db/acme/v3/cursor", unsized, http.StatusGatewayTimeout},
+		{"POST /db/acme/v3/cursor", sized, http.StatusOK},
+	} {
+		socket, err := net.Dial("tcp", strings.TrimPrefix(start(t, startWorker(t, c.worker).URL).url, "http://"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		fmt.Fprintf(socket, "%s HTTP/1.0\r\nContent-Length: 0\r\n\r\n", c.call)
+		whole, _ := io.ReadAll(socket)
+		socket.Close()
+		head, body, _ := strings.Cut(string(whole), "\r\n\r\n")
+		if !strings.HasPrefix(head, fmt.Sprint("HTTP/1.1 ", c.status)) || body != long && !strings.Contains(body, "HTTP/1.1") {
+			t.Errorf("%s gave %q, %.200q", c.call, head, body)
+		}
 	}
 }

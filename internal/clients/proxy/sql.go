@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -92,7 +93,26 @@ func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request) (reply deliver
 	began := time.Now()
 	reply, err = p.sender.Send(httpconn.Context(x), r)
 	p.metrics.observe(r, time.Since(began))
+	if err == nil {
+		err = deliverable(x, reply)
+	}
 	return reply, err
+}
+
+// deliverable drops a reply that the client couldn't read.
+func deliverable(x *fasthttp.RequestCtx, reply delivery.Reply) error {
+	if reply.Stream == nil || reply.Length >= 0 {
+		return nil
+	}
+	err := httpconn.CanStream(x)
+	if err == nil {
+		return nil
+	}
+	reply.Stream.Close()
+	if x.IsGet() {
+		return err
+	}
+	return fmt.Errorf("%w: %w", delivery.ErrOutcomeUnknown, err) // a gateway may have put a write's answer into chunks
 }
 
 // reserve returns how much of a body to read: all if it can be kept for sending again, and else only
@@ -123,6 +143,8 @@ func writeAnswer(x *fasthttp.RequestCtx, reply delivery.Reply) {
 
 func writeBody(x *fasthttp.RequestCtx, reply delivery.Reply) {
 	switch stream := reply.Stream; {
+	case stream != nil && reply.Length >= 0:
+		x.SetBodyStream(stream, int(reply.Length)) // fasthttp closes it
 	case stream != nil:
 		httpconn.Stream(x, func(w io.Writer) error {
 			defer stream.Close()

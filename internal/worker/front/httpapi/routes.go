@@ -145,7 +145,7 @@ func (s *Server) exportTenant(w *exchange, r *http.Request) error {
 		return err
 	}
 	answer, err := s.Tenants.Export(r.Context(), subject(r), at)
-	if err == nil {
+	if answer, err = deliverable(w.x, answer, err); err == nil {
 		s.writeAnswer(w.x, api.ContentSQLite, answer)
 	}
 	return err

@@ -98,6 +98,7 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	}
 	req.begin(s.Answers, httpconn.Client(x))
 	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
+	answer, err = deliverable(x, answer, err)
 	return s.conclude(req, answer, err)
 }
 
@@ -166,4 +167,15 @@ func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) (call.
 		return answer, nil
 	}
 	return s.abort(req, req.Op, nil, err)
+}
+
+// deliverable abandons an answer with a rest that the client couldn't read. Only requests that change nothing have one.
+func deliverable(x *fasthttp.RequestCtx, a call.Answer, err error) (call.Answer, error) {
+	if err == nil && a.Rest != nil {
+		if err = httpconn.CanStream(x); err != nil {
+			a.Abandon()
+			return call.Answer{}, err
+		}
+	}
+	return a, err
 }

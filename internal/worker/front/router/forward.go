@@ -82,7 +82,7 @@ func readStream(node string, stream io.Reader) (call.Answer, error) {
 		return call.Answer{}, unanswered(node, err)
 	}
 	size := binary.LittleEndian.Uint32(prefix[1:])
-	if size > peer.MaxBody {
+	if size > peer.MaxReply {
 		return call.Answer{}, wire.ErrMalformed
 	}
 	reply := make([]byte, size)

@@ -1,0 +1,62 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"paddock/internal/base/call"
+	"paddock/internal/cluster/token"
+)
+
+// ask sends a request as it is written, and returns the answer with its body.
+func (r rig) ask(request string) (*http.Response, string) {
+	socket, err := net.Dial("tcp", r.addr)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer socket.Close()
+	_, _ = io.WriteString(socket, request)
+	resp, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	body, _ := io.ReadAll(resp.Body)
+	return resp, string(body)
+}
+
+func TestARefusalThatLeavesChunksUnreadSaysThatTheConnectionEnds(t *testing.T) {
+	r := newRig(t, echoLength)
+	const head = "POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\nAuthorization: Bearer %s\r\n\r\n"
+	chunk := "8000\r\n" + strings.Repeat(" ", 0x8000) + "\r\n"
+	if resp, body := r.ask(fmt.Sprintf(head, "forged") + chunk); resp.StatusCode != http.StatusUnauthorized || !resp.Close {
+		t.Errorf("an unread body got %s, and the connection ends: %v", body, resp.Close)
+	}
+	if resp, body := r.ask(fmt.Sprintf(head, token.Admin(secret)) + chunk + "0\r\n\r\n"); resp.StatusCode != http.StatusOK || resp.Close {
+		t.Errorf("a whole body got %s, and the connection ends: %v", body, resp.Close)
+	}
+}
+
+func TestHTTP10GetsNoStreamedAnswer(t *testing.T) {
+	request := fmt.Sprintf("POST /db/acme/v3/cursor HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: 2\r\n\r\n{}", token.Admin(secret))
+	abandoned := make(chan error, 1)
+	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{Body: []byte("first"), Rest: func(w io.Writer) error {
+			_, err := io.WriteString(w, "rest")
+			abandoned <- err
+			return err
+		}}, nil
+	})
+	if resp, body := r.ask(request); resp.StatusCode != http.StatusBadRequest || !strings.Contains(body, "HTTP/1.1") || <-abandoned == nil {
+		t.Errorf("a streamed answer came as %d %q", resp.StatusCode, body)
+	}
+	if resp, body := newRig(t, echoLength).ask(request); resp.StatusCode != http.StatusOK {
+		t.Errorf("a whole answer came as %d %q", resp.StatusCode, body)
+	}
+}
