@@ -14,8 +14,8 @@ import (
 	"paddock/internal/cluster/token"
 )
 
-// ask sends a request as it is written, and returns the answer with its body.
-func (r rig) ask(request string) (*http.Response, string) {
+// ask sends a request as it is written, and says whether the answer ends the connection.
+func (r rig) ask(request string) (status int, body string, ends bool) {
 	socket, err := net.Dial("tcp", r.addr)
 	if err != nil {
 		r.t.Fatal(err)
@@ -27,19 +27,19 @@ func (r rig) ask(request string) (*http.Response, string) {
 		r.t.Fatal(err)
 	}
 	defer resp.Body.Close()
-	body, _ := io.ReadAll(resp.Body)
-	return resp, string(body)
+	content, _ := io.ReadAll(resp.Body)
+	return resp.StatusCode, string(content), resp.Close
 }
 
 func TestARefusalThatLeavesChunksUnreadSaysThatTheConnectionEnds(t *testing.T) {
 	r := newRig(t, echoLength)
 	const head = "POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\nAuthorization: Bearer %s\r\n\r\n"
 	chunk := "8000\r\n" + strings.Repeat(" ", 0x8000) + "\r\n"
-	if resp, body := r.ask(fmt.Sprintf(head, "forged") + chunk); resp.StatusCode != http.StatusUnauthorized || !resp.Close {
-		t.Errorf("an unread body got %s, and the connection ends: %v", body, resp.Close)
+	if status, body, ends := r.ask(fmt.Sprintf(head, "forged") + chunk); status != http.StatusUnauthorized || !ends {
+		t.Errorf("an unread body got %s, and the connection ends: %v", body, ends)
 	}
-	if resp, body := r.ask(fmt.Sprintf(head, token.Admin(secret)) + chunk + "0\r\n\r\n"); resp.StatusCode != http.StatusOK || resp.Close {
-		t.Errorf("a whole body got %s, and the connection ends: %v", body, resp.Close)
+	if status, body, ends := r.ask(fmt.Sprintf(head, token.Admin(secret)) + chunk + "0\r\n\r\n"); status != http.StatusOK || ends {
+		t.Errorf("a whole body got %s, and the connection ends: %v", body, ends)
 	}
 }
 
@@ -53,10 +53,10 @@ func TestHTTP10GetsNoStreamedAnswer(t *testing.T) {
 			return err
 		}}, nil
 	})
-	if resp, body := r.ask(request); resp.StatusCode != http.StatusBadRequest || !strings.Contains(body, "HTTP/1.1") || <-abandoned == nil {
-		t.Errorf("a streamed answer came as %d %q", resp.StatusCode, body)
+	if status, body, _ := r.ask(request); status != http.StatusBadRequest || !strings.Contains(body, "HTTP/1.1") || <-abandoned == nil {
+		t.Errorf("a streamed answer came as %d %q", status, body)
 	}
-	if resp, body := newRig(t, echoLength).ask(request); resp.StatusCode != http.StatusOK {
-		t.Errorf("a whole answer came as %d %q", resp.StatusCode, body)
+	if status, body, _ := newRig(t, echoLength).ask(request); status != http.StatusOK {
+		t.Errorf("a whole answer came as %d %q", status, body)
 	}
 }
