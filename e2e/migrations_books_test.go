@@ -61,6 +61,16 @@ func TestMigrationsNeverDamageBooks(t *testing.T) {
 		s.migrate(true, "", "release", "acme")
 		s.sql(acme, amounts).gives("701,801")
 	})
+	s.run("a dump", func(s site) {
+		const rows = "INSERT INTO entries VALUES(5);\n"
+		const tables = "CREATE TABLE IF NOT EXISTS \"entries\"(amount);\n" + rows
+		loaded := s.create("loaded", "")
+		for _, dump := range []string{"PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n" + tables + "COMMIT;\n", "PRAGMA defer_foreign_keys=TRUE;\n" + tables} {
+			shell.With(dump).Fails("paddock tenant import", "shell loaded --cluster", s.Dir)
+		}
+		shell.With("PRAGMA defer_foreign_keys=TRUE;\n"+rows).Prints("", "shell loaded --cluster", s.Dir)
+		s.sql(loaded, amounts).gives("5")
+	})
 	s.run("imports", func(s site) {
 		path := filepath.Join(dir, "cents.db")
 		s.plainSQLite(path, "CREATE TABLE entries(amount); INSERT INTO entries VALUES (700)", "SELECT 1")

@@ -22,12 +22,16 @@ var newRelease = flag.String("save-release", "", "save this version's data as te
 //
 //	go test -tags faults ./e2e -run TestDataOfEveryRelease -save-release NAME
 func saveRelease(t *testing.T) {
-	archive := filepath.Join(releasedDir, *newRelease+".tar.gz")
+	saveArchive(t, filepath.Join(releasedDir, *newRelease+".tar.gz"), "", site.fillRelease)
+}
+
+// saveArchive has fill use a cluster of the program, by default this version, and saves its disks after a kill.
+func saveArchive(t *testing.T, archive, program string, fill func(site) releasedFacts) {
 	if _, err := os.Stat(archive); err == nil {
 		t.Fatal(archive, " exists, and must never change")
 	}
-	s := startSite(t, devcluster.Config{Coordinators: 1, IdleAfter: time.Hour, WorkerArgs: []string{"--checkpoint-after=1h", "--balance=false"}})
-	facts := s.fillRelease()
+	s := startSite(t, devcluster.Config{Binary: program, Coordinators: 1, IdleAfter: time.Hour, WorkerArgs: []string{"--checkpoint-after=1h", "--balance=false"}})
+	facts := fill(s)
 	s.awaitStatus(true, "")
 	s.Kill()
 	facts.Saved = time.Now()
@@ -38,7 +42,7 @@ func saveRelease(t *testing.T) {
 	for _, n := range slices.Concat(s.Role("worker"), s.Role("store")) {
 		args = append(args, n.Name)
 	}
-	s.ok(os.MkdirAll(releasedDir, 0o755))
+	s.ok(os.MkdirAll(filepath.Dir(archive), 0o755))
 	tar(t, args...)
 }
 

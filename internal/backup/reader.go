@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -113,7 +114,10 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	if err != nil {
 		return err
 	}
-	return use(Copy{sqlitefile.Scrubbed(file, file.Size()), file.Size(), settings.Limits, at != (api.Point{}) || settings.Migration.Held() != ""})
+	return use(Copy{
+		Reader: sqlitefile.Export(file, file.Size()), Size: cmp.Or(file.Size(), int64(len(sqlitefile.Empty()))),
+		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "",
+	})
 }
 
 // listed returns content as a file that lists the migrations that it has, whatever the tenant's SQL did to that list.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"paddock/client"
@@ -18,7 +19,13 @@ var (
 	dumpStatement = regexp.MustCompile(`^(?i:CREATE\s|INSERT INTO\s|ANALYZE\b|COMMIT;|PRAGMA writable_schema\b|DELETE FROM "?sqlite_)`)
 )
 
-const d1Opening = "PRAGMA defer_foreign_keys=TRUE;"
+const (
+	d1Opening     = "PRAGMA defer_foreign_keys=TRUE;"
+	sqliteOpening = "PRAGMA foreign_keys=OFF;"
+)
+
+var errMigrated = errors.New("the script is a dump with tables of its own, and the tenant has taken migrations that the dump may lack, " +
+	"so none of it was loaded: make a file of it with `sqlite3 new.db < DUMP`, and import that with `paddock tenant import`")
 
 var errNoLongerADump = errors.New("the script began as a dump does, so foreign keys are off in this transaction, which was rolled back: " +
 	"make `PRAGMA foreign_keys=ON;` or `=OFF;` its first line")
@@ -52,11 +59,11 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 			break
 		}
 		pattern := dumpStatement
-		if len(taken) == 0 {
+		if len(taken) == 0 || len(taken) == 1 && taken[0].text == sqliteOpening {
 			pattern = dumpOpening
 		}
 		taken, size = append(taken, next), size+len(next.text)
-		matches := pattern.MatchString(next.text)
+		matches := pattern.MatchString(next.text) || len(taken) == 1 && next.text == sqliteOpening
 		if next.unended { // a cut can leave any text, but a script on one line was typed
 			matches = next.line > 1 && taken[0].text == d1Opening
 		}
@@ -67,6 +74,9 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 	if len(taken) == 0 {
 		return nil, nil
 	}
+	if err := s.refuseIfMigrated(ctx, taken); err != nil || taken[0].text == sqliteOpening {
+		return taken, err
+	}
 	err = s.session.QueryRow(ctx, "SELECT count(*) = 0 FROM sqlite_schema").Scan(&s.dump.keysOff)
 	if s.dump.keysOff {
 		_, err = s.session.Exec(ctx, "PRAGMA foreign_keys=OFF")
@@ -76,6 +86,21 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 		_, err = s.session.Exec(ctx, "BEGIN IMMEDIATE")
 	}
 	return taken, err
+}
+
+// refuseIfMigrated keeps a dump's rows out of tables that migrations have made, where they would never take those that
+// they lack. Python's dumps open as any script may, but never say IF NOT EXISTS, so they fail by themselves.
+func (s *Shell) refuseIfMigrated(ctx context.Context, dump []statement) error {
+	if dump[0].text != d1Opening && dump[0].text != sqliteOpening ||
+		!slices.ContainsFunc(dump, func(s statement) bool { return strings.HasPrefix(s.text, "CREATE TABLE ") }) {
+		return nil
+	}
+	var migrated bool
+	err := s.session.QueryRow(ctx, "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'libsql_migrations'").Scan(&migrated)
+	if migrated {
+		return errMigrated
+	}
+	return err
 }
 
 // endDump commits the dump if it doesn't do so itself, turns foreign keys on again, and says if it had rows

@@ -129,6 +129,9 @@ func (p *Plan) Release(at Progress, has string) (Progress, error) {
 	if level > at.Level {
 		at.past = at.past.doubted()
 	}
+	if at.doubt != "" { // its tables have been overruled
+		at.basis = byCount
+	}
 	at.until, at.unvouched = 0, false
 	at = at.reach(level)
 	if has != "" && at.Level < len(p.Steps) {
