@@ -236,8 +236,8 @@ func (w *worker) serveClients(context.Context) error {
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Host: w.host,
 		Replicas: w.replicator,
 	})
-	events := audit.New(audit.Config{Worker: w.Node.Name, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
-	w.tasks.Go(func() { events.Run(w.ctx) })
+	events := audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
+	w.runUntilClosed(events.Run) // and so until the server has answered its last request
 	w.server = httpapi.New(httpapi.Config{
 		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
 		Tenants: &admin.Tenants{
@@ -271,7 +271,20 @@ func (w *worker) serveClients(context.Context) error {
 	return nil
 }
 
-// close undoes the steps of Run, the last first. The caches are left to the end of the process,
+// runUntilClosed starts a task that outlasts the background tasks, and every part that is started after it.
+func (w *worker) runUntilClosed(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
+	w.closers = append(w.closers, func() error {
+		cancel()
+		running.Wait()
+		return nil
+	})
+}
+
+// close undoes the steps of Run, the last first: the server, the audit log, the tenures, their data, and the membership.
+// The caches are left to the end of the process,
 // since a query that was cut off may still be reading them.
 func (w *worker) close() (err error) {
 	w.fail(nil)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -42,6 +43,8 @@ type Config struct {
 type Server struct {
 	config Config
 	http   *fasthttp.Server
+
+	clients atomic.Pointer[listener]
 }
 
 // NewServer returns a server that isn't listening yet.
@@ -73,12 +76,26 @@ func (s *Server) Serve(l net.Listener) error {
 		Listener: l, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout), closed: accepting.Done(), close: stopAccepting,
 		places: make(chan struct{}, min(cmp.Or(s.config.Connections, MaxConnections), MaxConnections)),
 	}
+	s.clients.Store(clients)
 	go clients.watch(ctx)
 	return s.http.Serve(clients)
 }
 
 // Shutdown stops listening, and waits for the requests under way until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
+
+// Interrupt makes it look to every handler as if its client had hung up, and says whether any is still running.
+func (s *Server) Interrupt() (running bool) {
+	if clients := s.clients.Load(); clients != nil {
+		for key := range clients.open.Range {
+			c := key.(*conn)
+			c.cancel()
+			c.evict()
+			running = running || c.handling.Load()
+		}
+	}
+	return running
+}
 
 func (s *Server) handle(x *fasthttp.RequestCtx) {
 	c := connOf(x)

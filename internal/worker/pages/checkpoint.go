@@ -22,6 +22,7 @@ type archive struct {
 	turn  chan struct{}
 	log   Log
 	lease func() lease.Number
+	renew func(context.Context, lease.Number) bool
 
 	// Guarded by the turn. The manifest moves on when a checkpoint is uploaded, published or not.
 	manifest pagefile.Manifest
@@ -49,7 +50,7 @@ func (a *archive) release() { <-a.turn }
 
 func (db *DB) newBuilder(ctx context.Context) *pagefile.Builder {
 	b := db.files.NewBuilder(ctx, db.archive.lease)
-	b.Cache = true
+	b.Cache, b.Renew = true, db.archive.renew
 	return b
 }
 

@@ -24,6 +24,8 @@ type Source struct {
 	Log Log
 	// Lease returns the number under which to write files. It is nil for a read-only database.
 	Lease func() lease.Number
+	// Renew is as in [pagefile.Builder].
+	Renew func(context.Context, lease.Number) bool
 }
 
 // A state is what is known of the whole database at one txid.
@@ -97,7 +99,7 @@ func (c *Cache) openCheckpoint(ctx context.Context, source Source) (*DB, error) 
 	}
 	db := &DB{cache: c, files: files, current: table{}}
 	db.archive = archive{
-		turn: make(chan struct{}, 1), log: source.Log, lease: source.Lease,
+		turn: make(chan struct{}, 1), log: source.Log, lease: source.Lease, renew: source.Renew,
 		manifest: manifest, back: catalog.Back, sections: catalog.Sections, swept: manifest.Oldest.Number,
 	}
 	db.writer = Writer{db: db}

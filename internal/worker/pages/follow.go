@@ -288,7 +288,7 @@ func (c *Cache) adopt(source Source) *DB {
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.archive.log, db.archive.lease = source.Log, source.Lease
+	db.archive.log, db.archive.lease, db.archive.renew = source.Log, source.Lease, source.Renew
 	c.adoptions.Inc()
 	return db
 }

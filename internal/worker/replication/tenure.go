@@ -3,8 +3,10 @@ package replication
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/worker/replication/protocol"
 )
 
@@ -123,6 +125,28 @@ func (t *Tenure) Delete(ctx context.Context, kept lease.Content) error {
 
 // Doubt reports that storage has refused this lease's number (C6).
 func (t *Tenure) Doubt() { t.replicator.do(t.core.Doubt) }
+
+// Renew is Doubt for a number that storage has refused. It says whether the tenure goes on under a later one, as it does
+// if the claim was its own (T6), or came to nothing.
+func (t *Tenure) Renew(ctx context.Context, refused lease.Number) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.Install)
+	defer cancel()
+	t.replicator.do(func() {
+		if t.core.Head().Lease == refused {
+			t.core.Doubt()
+		}
+	})
+	for t.Head().Lease == refused {
+		select {
+		case <-time.After(protocol.TickInterval / 5):
+		case <-t.done:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
 
 // Stop ends the tenure. The next Open takes the tenant over afresh.
 func (t *Tenure) Stop() { t.replicator.do(t.core.Stop) }

@@ -160,7 +160,7 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	settings.Usage = api.Usage{}
 	db, err := t.host.cfg.Pages.Open(ctx, pages.Source{
 		Name: t.name, Head: head, Last: last, Log: t.changes,
-		Lease: func() lease.Number { return t.tenure.Head().Lease },
+		Lease: func() lease.Number { return t.tenure.Head().Lease }, Renew: t.tenure.Renew,
 	})
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +47,7 @@ func hourName(t time.Time) string { return ".audit." + t.UTC().Format("200601021
 // Config is what a Log needs.
 type Config struct {
 	Worker  string
+	Dir     string // the worker's
 	Storage storage.Storage
 	Now     func() time.Time
 	Logger  *slog.Logger
@@ -57,6 +59,7 @@ type Log struct {
 	wake   chan struct{}
 	headed string  // the last name whose head was published
 	unsent []batch // oldest first
+	onDisk bool    // a file has the first of them, from an earlier start
 
 	mu      sync.Mutex
 	pending map[api.AuditEvent]tally // by the event without its time and count
@@ -65,9 +68,9 @@ type Log struct {
 
 // A batch is one file's events. A write that fails may have been stored, so it is tried again under the same name.
 type batch struct {
-	hour   time.Time
-	name   string
-	events []api.AuditEvent
+	Hour    time.Time `json:"hour"`
+	Name    string    `json:"name"`
+	Content []byte    `json:"content"`
 }
 
 type tally struct {
@@ -124,17 +127,27 @@ func (l *Log) rouse() {
 	}
 }
 
-// Run stores events until ctx ends. While storage is down, they wait in memory.
+// Run stores events until ctx ends. While storage is down, they wait in memory, and from then on the disk.
 func (l *Log) Run(ctx context.Context) {
-	for {
+	if err := l.loadUnsent(); err != nil {
+		l.Logger.Error("audit events from before this start are lost", "error", err)
+	}
+	for ctx.Err() == nil {
+		l.flush(ctx, storeWait)
+		ctxtime.Sleep(ctx, storeEvery)
 		select {
 		case <-l.wake:
-			l.flush(ctx, storeWait)
-			ctxtime.Sleep(ctx, storeEvery)
 		case <-ctx.Done():
-			l.flush(context.WithoutCancel(ctx), stopWait)
-			return
 		}
+	}
+	l.flush(context.WithoutCancel(ctx), stopWait)
+	if l.unsent = append(l.unsent, l.takeBatches()...); len(l.unsent) == 0 {
+		return
+	}
+	if err := l.keepUnsent(); err != nil {
+		l.Logger.Error("audit events are lost, since neither storage nor the disk takes them", "error", err)
+	} else {
+		l.Logger.Warn("storage doesn't answer, so audit events wait for this worker's next start", "file", l.unsentPath())
 	}
 }
 
@@ -169,7 +182,8 @@ func (l *Log) takeBatches() (batches []batch) {
 		slices.SortFunc(events, byTime)
 		// The name gives the span of the events' times, so that a reader can pass over it.
 		first, last := events[0].Time.Sub(hour)/time.Second, events[len(events)-1].Time.Sub(hour)/time.Second
-		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), events})
+		text, _ := json.Marshal(file{format, events}) // package api's types always encode
+		batches = append(batches, batch{hour, fmt.Sprintf(fileName, first, last, rand.Int64N(1e10)), s2.Encode(nil, text)})
 	}
 	return batches
 }
@@ -181,24 +195,23 @@ func (l *Log) storeUnsent(ctx context.Context) error {
 		}
 	}
 	l.unsent = nil
+	if l.onDisk {
+		l.onDisk = os.Remove(l.unsentPath()) != nil
+	}
 	return nil
 }
 
 func (l *Log) store(ctx context.Context, b batch) error {
 	const n = 1 // the lease of every file, and of the head until the janitor comes
-	name := hourName(b.hour)
+	name := hourName(b.Hour)
 	if l.headed != name {
-		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: b.hour.Add(Retention).Unix()}}
+		head := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: b.Hour.Add(Retention).Unix()}}
 		if err := l.Storage.Publish(ctx, name, head); err != nil {
 			return err
 		}
 		l.headed = name
 	}
-	text, err := json.Marshal(file{format, b.events})
-	if err != nil {
-		return err
-	}
-	return l.Storage.PutFile(ctx, name, n, b.name, s2.Encode(nil, text))
+	return l.Storage.PutFile(ctx, name, n, b.Name, b.Content)
 }
 
 const (

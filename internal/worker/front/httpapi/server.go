@@ -83,11 +83,16 @@ func New(cfg Config) *Server {
 // Serve answers requests until [Server.Shutdown].
 func (s *Server) Serve(l net.Listener) error { return s.http.Serve(l) }
 
-// Shutdown stops listening, and waits for the requests under way until ctx ends.
+// Shutdown stops listening, and waits for the requests under way until ctx ends. It then interrupts the rest,
+// which may have taken effect, so that they reach the audit log.
 func (s *Server) Shutdown(ctx context.Context) {
 	s.stop()
 	if err := s.http.Shutdown(ctx); err != nil {
 		s.Logger.Warn("some requests are still under way", "error", err)
+	}
+	const interruptWait = 5 * time.Second
+	for began := time.Now(); (s.http.Interrupt() || s.shared.Load() > 0) && time.Since(began) < interruptWait; {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 	"paddock/internal/worker/admit"
 )
 
@@ -42,6 +44,8 @@ type Builder struct {
 	Cache bool
 	// Tight spends several times the CPU on pages and the log, for about a third fewer bytes.
 	Tight bool
+	// Renew, if set, hears of a lease number that storage has refused, and says whether there is now a later one to write under.
+	Renew func(context.Context, lease.Number) bool
 
 	files   *Files
 	lease   func() lease.Number
@@ -129,7 +133,7 @@ func (s *stream) flush() {
 	defer Waiting(b.ctx)()
 	b.uploads.Go(func() error {
 		defer b.buffered.Add(-int64(counted))
-		if err := f.store.storage.PutFile(b.ctx, f.own.Name, b.lease(), id.String(), *buf); err != nil {
+		if err := b.put(id, *buf); err != nil {
 			return fmt.Errorf("%w: write file %s of %s: %w", ErrUnavailable, id, f.own.Name, err)
 		}
 		f.store.storedBytes.Add(float64(len(*buf)))
@@ -143,6 +147,16 @@ func (s *stream) flush() {
 		}
 		return nil
 	})
+}
+
+func (b *Builder) put(id FileID, content []byte) error {
+	for {
+		n := b.lease()
+		err := b.files.store.storage.PutFile(b.ctx, b.files.own.Name, n, id.String(), content)
+		if !errors.Is(err, storage.ErrStale) || b.Renew == nil || !b.Renew(b.ctx, n) {
+			return err
+		}
+	}
 }
 
 func (b *Builder) codec() codec {
