@@ -3,6 +3,9 @@
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are
 those of their day. [The manual](../docs/performance.md) has the current ones.
 
+[`bugs/`](bugs) has a file for each bug, open or fixed: who found it, how it showed, its cause, and its fix with the cost. The open ones are the
+[known issues](../README.md#known-issues). [`leads/`](leads) has what testers suspected, and had no time to show.
+
 ## Leases and failures
 
 | Entry | Outcome |
@@ -99,4 +102,5 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The checker](checker.md) | A chained hash makes the order of writes exact |
 | [What is promised, and what judges it](promises.md) | Three bugs, all where a head, a list or the log was ahead of another |
 | [The suite on two cores](test-suite.md) | The fault tests run last and alone, and a few long tests need a tag |
+| [Expected failures](expected-failures.md) | Each open bug runs on the real program, with its own cores and namespaces |
 | [Reviews](review.md) | What random faults don't reach |

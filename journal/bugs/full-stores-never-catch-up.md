@@ -1,0 +1,22 @@
+# After a restart, full stores can neither delete nor give slots to a new group
+
+Status: open
+
+An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
+
+- A nearly full store still reads and deletes. A node exits on a failed fsync.
+- After a purge or the retention, content leaves storage and bucket versions in a minute, and workers' disks in an hour. A purge covers deleted namesakes, not forks.
+
+## How it showed
+
+Three stores with unequal room are filled by imports, and restarted one at a time. All tenants but one are purged, each with 204. A minute later no byte is freed. `add-stores` gets 202, and moves no slot. Imports still hang, and the status says "Wait". In 3 runs of 3. Without the restart, the same purges free the space and the slots move.
+
+## Cause
+
+A full store lacks files that a roomier peer took. Its pass retries the first of them for ever (internal/store/pass.go), so it never counts as caught up. It then refuses to list files (internal/store/node.go). Every sweep and every move begins with a listing from two stores, so nothing can free the room that catching up needs. It also skips `tidy` (internal/store/tidy.go), and never reaches the peer's later deletion marks.
+
+## A right result
+
+Purges, expiry and a new group all free space, restarted or not.
+
+The expected failure [`full_stores_never_catch_up.py`](../../openbugs/cases/full_stores_never_catch_up.py) shows it.

@@ -1,0 +1,25 @@
+# While one group of stores is down, tenants of a healthy group get 429 from a log that is under half live
+
+Status: open
+
+An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
+
+- With storage down, open tenants commit until the log is full, then get 429.
+
+## How it showed
+
+There are two groups of stores, and workers with disks of 1 GiB, so logs of 128 MiB. Two stores of the second group are killed. Its tenants write 52 MB, and go quiet. Tenants of the first group then write about 6 MB a second, and their checkpoints succeed. Yet 2 to 18% of their writes get 429, "the log's backlog is full", again and again. 3 runs of 3. The control restarts the stores first, and none of 10,035 writes is refused.
+
+## Cause
+
+Records that can't be checkpointed are moved to the log's end only once they are three quarters of the log old, and each review starts only about 4 MiB of such moves (internal/worker/replication/protocol/logbook.go). The log's front stays pinned meanwhile, so it reaches its limit with mostly dead entries.
+
+## A right result
+
+Tenants of a healthy group go on committing while the live records fit.
+
+## Of the same kind
+
+Any tenant whose checkpoints keep failing pins the log in that way.
+
+The expected failure [`other_groups_outage_refuses_writes.py`](../../openbugs/cases/other_groups_outage_refuses_writes.py) shows it.

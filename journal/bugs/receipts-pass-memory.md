@@ -1,0 +1,26 @@
+# While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's
+
+Status: open
+
+An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
+
+- From 512 MB up, resident memory stays within `--memory`, apart from open tenants and an import's check.
+- With storage down, open tenants commit until the log is full, then get 429.
+
+## How it showed
+
+With `--memory 512MB` and two stores down, one tenant sends 10,000 keyed `UPDATE ... RETURNING *`, each with an answer of 50 KB. None gets 429. The writer peaks at 1,289 to 1,497 MB. Once it is killed and storage is back, its successor peaks at 1,241 to 2,249 MB, and the tenant waits 25 to 55 s. 3 runs of 3. The control keeps storage up, and peaks at 177 MB. A container of that size would kill each in turn. The proxy and the Go client key every write.
+
+## Cause
+
+Each receipt since the last checkpoint is appended to one slice on the heap (internal/base/receipt/shelf.go). Only the log's size bounds it, which is up to 8 GiB, and the quota of 8 GiB. A new writer reads them all back before it serves (internal/worker/tenant/tenant.go), and `Save` builds all their sections in memory at once.
+
+## A right result
+
+Keyed writes get 429 before memory runs out, or their answers stay in the log.
+
+## Of the same kind
+
+Small receipts do the same more slowly, with an entry in `offsets` for each.
+
+The expected failure [`receipts_pass_memory.py`](../../openbugs/cases/receipts_pass_memory.py) shows it.

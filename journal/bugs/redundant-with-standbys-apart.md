@@ -1,0 +1,21 @@
+# The status says redundant while a tenant's standbys can't reach each other
+
+Status: open
+
+An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
+
+- `redundant` means one more failure loses and blocks nothing, failure domains included. Opens, sleeps and moves don't change it.
+
+## How it showed
+
+The link between a tenant's two standbys is cut. 20 s later, the status from its writer says "All is well: any one node may fail". The writer is killed. The tenant then gets 503 from both standbys, still after 35 s. Seen in 2 of 2 runs. The control has no cut, and fails over.
+
+## Cause
+
+A takeover needs both standbys (T2; `internal/worker/replication/protocol/policy.go`). But a standby's only partner is its writer (`internal/worker/replication/protocol/standby.go`). So `ailing` (`internal/worker/replication/protocol/status.go`) never looks at the other standby.
+
+## A right result
+
+The status says not redundant and names the link, or the writer picks other standbys, or the tenant fails over.
+
+The expected failure [`redundant_with_standbys_apart.py`](../../openbugs/cases/redundant_with_standbys_apart.py) shows it.

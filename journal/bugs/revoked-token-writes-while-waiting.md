@@ -1,0 +1,26 @@
+# A waiting write still applies after its named token, admin token or key has been ended
+
+Status: open
+
+An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
+
+- A revocation, change of limits or restore applies once, and holds for waiting requests.
+- A retired key, old admin token or revoked named token fails at once on workers that answer in 5 s, and on others 10 s after they reach storage.
+
+## How it showed
+
+An insert waits behind another client's transaction. `paddock token revoke` returns. The same worker now gives that token 401, and the table is still empty. Two seconds later the other client commits. The waiting insert then runs, and gets 200. `key rotate-admin` and `key retire` do the same. 3 of 3 runs, for all three. After `tenant revoke`, the waiting insert gets 401 and isn't applied.
+
+## Cause
+
+These tokens are checked only on arrival (internal/worker/front/httpapi/sql.go). The writer's `recheck` (tenant/authorize.go) knows only the tenant's own epoch.
+
+## A right result
+
+A write that hasn't begun when the command returns gets 401. Or the manual says that it may still apply.
+
+## Of the same kind
+
+Seen once: a cursor goes on to its next statement after `token revoke` or `key retire`, while `tenant revoke` ends it.
+
+The expected failure [`revoked_token_writes_while_waiting.py`](../../openbugs/cases/revoked_token_writes_while_waiting.py) shows it.

@@ -1,0 +1,23 @@
+# A tenant waits without bound when its writer is gone and a standby has restarted
+
+Status: open
+
+An independent tester (a model) found it in 0.2.0, which the paths and figures here describe.
+
+## How it showed
+
+A tenant's writer and one standby are killed, and the standby starts again at once. Reads get 503 for all of 60 s. The tenant is served only when the writer returns. Seen in 2 of 2 runs. The control kills only the writer, and fails over.
+
+## Cause
+
+T2 needs the writer intact, every standby intact, or all three members (`internal/worker/replication/protocol/takeover.go`). A restarted standby is never intact, since its disk might be an old copy. So a fix must change the rule, and the model first.
+
+## A right result
+
+The tenant is served within a bound, with every acknowledged commit.
+
+## Of the same kind
+
+Another case, a silent writer whose standbys' logs are both full, isn't shown here.
+
+The expected failure [`unbounded_wait_standby_restarted.py`](../../openbugs/cases/unbounded_wait_standby_restarted.py) shows it.

@@ -1,0 +1,223 @@
+"""A cluster whose nodes are processes of the real program."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import uuid
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from rig import web
+from rig.hrana import Statement
+from rig.system import firewall
+from rig.tenant import Tenant
+from rig.waiting import until
+from rig.web import Body, Reply
+
+# The nodes and commands get no other settings, so that S3 can only be a case's own.
+ENV = {
+    "PATH": os.defpath,
+    "AWS_ACCESS_KEY_ID": "test",
+    "AWS_SECRET_ACCESS_KEY": "test",
+    "AWS_EC2_METADATA_DISABLED": "true",
+    "AWS_REGION": "us-east-1",
+}
+
+
+@dataclass
+class Node:
+    name: str
+    folder: Path
+    port: int  # for its peers, with the next two. It is also the process's group id, by which the firewall knows its packets.
+    argv: list[str] = field(default_factory=list)
+    process: subprocess.Popen[bytes] = field(init=False)
+
+    @property
+    def http(self) -> int:
+        return self.port + 5
+
+    @property
+    def url(self) -> str:
+        return f"http://127.0.0.1:{self.http}"
+
+    @property
+    def log(self) -> str:
+        return self.folder.with_suffix(".log").read_text(errors="replace")
+
+    @property
+    def last_words(self) -> str:
+        return self.log.splitlines()[-1].replace(str(self.folder), "")[-200:]
+
+    @property
+    def running(self) -> bool:
+        return self.process.poll() is None
+
+    @property
+    def free_mib(self) -> int:
+        return shutil.disk_usage(self.folder).free >> 20
+
+    @property
+    def peak_mb(self) -> int:
+        """The most resident memory that the process has had."""
+        return int(Path(f"/proc/{self.process.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024 // 10**6
+
+    def start(self) -> None:
+        with self.folder.with_suffix(".log").open("ab") as log:
+            env = ENV | {"PADDOCK_FAULT_FILE": str(self.folder.with_suffix(".fault"))}
+            self.process = subprocess.Popen(self.argv, env=env, stdout=log, stderr=log, group=self.port)
+
+    def kill(self, how: signal.Signals = signal.SIGKILL) -> None:
+        self.process.send_signal(how)
+        self.process.wait()
+
+    def set_faults(self, **seconds: float) -> None:
+        """Sets clock_skew, sync_delay or read_delay, and ends the faults that aren't given."""
+        new = self.folder.with_suffix(".new")
+        new.write_text(json.dumps({name: int(value * 1e9) for name, value in seconds.items()}))
+        new.rename(self.folder.with_suffix(".fault"))
+
+    def is_ready(self) -> bool:
+        return web.send(self.http, "GET", "/readyz", "", timeout=10).ok
+
+    def starts(self) -> bool:
+        """Starts a worker, and says whether it gets ready or exits."""
+        self.start()
+        assert until(lambda: not self.running or self.is_ready(), 60), f"{self.name} neither serves nor exits"
+        return self.running
+
+
+def addresses(nodes: Sequence[Node]) -> str:
+    return ",".join(f"{node.name}=127.0.0.1:{node.port}" for node in nodes)
+
+
+class Cluster:
+    """Its nodes run once `start` is called. Stores beyond the third wait for `add_group`."""
+
+    def __init__(
+        self, binary: str, folder: Path, port: int, flags: Sequence[str], counts: tuple[int, int, int], storage: str, secret: str
+    ) -> None:
+        folder.mkdir()
+        self.secret = secret or uuid.uuid4().hex + uuid.uuid4().hex
+        (folder / "secret").write_text(self.secret)
+        self.token = subprocess.check_output([binary, "admin-token", "--secret-file", folder / "secret"], env=ENV, text=True).strip()
+        ports = iter(range(port, port + 1000, 10))
+        self.workers, self.stores, self.coordinators = (
+            [Node(f"{role}-{i}", folder / f"{role}-{i}", next(ports)) for i in range(count)]
+            for role, count in zip(("worker", "store", "coordinator"), counts, strict=True)
+        )
+        self.nodes = self.coordinators + self.stores + self.workers
+        # A connection is marked with the node that dialled it. Clients' are left alone, since the machine can track only so many.
+        firewall("output", [f"ct state new meta skgid {node.port} ct mark set {node.port}" for node in self.nodes])
+        firewall("output", [f"tcp {end} {node.http} notrack" for node in self.nodes for end in ("sport", "dport")], priority="raw")
+
+        def configure(node: Node, more: str) -> None:
+            at = f"127.0.0.1:{node.port}"
+            common = f"--name {node.name} --domain {node.name} --dir {node.folder} --peer-listen {at} --peer-advertise {at}"
+            shared = f"--secret-file {folder}/secret --coordinators {addresses(self.coordinators)}"
+            node.argv = [binary, node.name.partition("-")[0], *f"{common} {shared} {more}".split()]
+
+        where = f"--storage {storage}" if storage else f"--stores {addresses(self.stores[:3])}"
+        for node in self.workers:
+            sizes = f"--workers-on-host {len(self.workers)} --memory 1GiB"
+            configure(node, f"{where} --listen 127.0.0.1:{node.http} --url {node.url} {sizes} --balance=false {' '.join(flags)}")
+        for i, node in enumerate(self.stores):
+            configure(node, f"{where} --metrics-listen 127.0.0.1:{node.http} --group {addresses(self.stores[i - i % 3 :][:3])}")
+        for node in self.coordinators:
+            etcd, raft = f"127.0.0.1:{node.port + 1}", f"127.0.0.1:{node.port + 2}"
+            configure(node, f"--etcd-listen {etcd} --etcd-advertise {etcd} --raft-listen {raft} --raft-advertise {raft}")
+
+    def start(self) -> "Cluster":
+        for node in self.nodes:
+            node.start()
+        self.await_well()
+        return self
+
+    def kill(self, *nodes: Node) -> None:
+        """Kills the nodes at once."""
+        for node in nodes:
+            node.process.kill()
+        for node in nodes:
+            node.process.wait()
+
+    def others(self, node: Node) -> list[Node]:
+        return [other for other in self.nodes if other is not node]
+
+    def call(
+        self, method: str, path: str, body: Body = None, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40
+    ) -> Reply:
+        """Calls a worker with the admin token."""
+        return web.send(self.workers[via].http, method, path, self.token, body, headers, timeout)
+
+    def must(self, method: str, path: str, body: Body = None, via: int = 0) -> Any:
+        """Makes a call that must succeed, and returns its JSON."""
+        reply = self.call(method, path, body, via)
+        assert reply.ok, f"{method} {path} got {reply}"
+        return reply.json if reply.body else None
+
+    def status(self, via: int = 0) -> Any:
+        reply = self.call("GET", "/v1/status", via=via)
+        return reply.json if reply.ok else {"redundant": False, "summary": str(reply), "problems": [{"what": "no status"}]}
+
+    def told(self, via: int = 0) -> str:
+        """Returns what the status says, in words."""
+        status = self.status(via)
+        return " ".join([status["summary"], *(problem["what"] for problem in status["problems"])])
+
+    def is_well(self) -> bool:
+        return all(worker.is_ready() for worker in self.workers) and (status := self.status())["redundant"] and not status["problems"]
+
+    def await_well(self) -> None:
+        assert until(self.is_well, 90, 0.2), self.told()
+
+    def add_group(self) -> Reply:
+        return self.call("POST", "/v1/store-groups", {"stores": [store.name for store in self.stores[3:6]]})
+
+    def metric(self, nodes: Sequence[Node], name: str) -> int:
+        """Returns a metric's sum over the nodes and its labels."""
+        text = "".join(web.send(node.http, "GET", "/metrics", self.token).body.decode() for node in nodes)
+        return int(sum(float(value) for value in re.findall(rf"^{name}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))
+
+    def as_admin(self, name: str) -> Tenant:
+        return Tenant(name, self.token, [worker.http for worker in self.workers])
+
+    def tenant(self, name: str, *statements: Statement, on: int | None = 0) -> Tenant:
+        """Creates a tenant with a token of its own, which that worker writes, and runs the statements."""
+        tenant = self.as_admin(name)
+        self.must("PUT", tenant.path)
+        if on is not None:
+            self.move(tenant, on)
+        tenant = tenant.using(self.must("POST", tenant.path + "/tokens")["token"])
+        if statements:
+            tenant.do(*statements)
+        return tenant
+
+    def move(self, tenant: Tenant, to: int) -> None:
+        self.must("POST", tenant.path + "/move", {"to": self.workers[to].name})
+
+    def sleep(self, tenant: Tenant) -> None:
+        self.must("POST", tenant.path + "/sleep")
+
+    def limit(self, tenant: Tenant, **limits: int) -> None:
+        self.must("PUT", tenant.path + "/limits", dict(limits))
+
+    def show(self, tenant: Tenant, via: int = 0) -> Any:
+        return self.must("GET", tenant.path, via=via)
+
+    def await_standbys(self, tenant: Tenant) -> None:
+        assert until(lambda: len(self.show(tenant).get("standbys") or []) == 2, 30), self.show(tenant)
+        self.await_well()
+
+    def named_token(self, name: str, scope: str = "sql") -> str:
+        return str(self.must("PUT", "/v1/tokens/named/" + name, {"scopes": [scope]})["token"])
+
+    def load(self, name: str, file: bytes, via: int = 0, timeout: float = 40) -> Reply:
+        """Imports an SQLite file as a tenant."""
+        return self.call("PUT", "/v1/tenants/" + name, file, via, {"Content-Type": "application/vnd.sqlite3"}, timeout)
+
+    def audit(self, query: str = "", via: int = 0) -> list[Any]:
+        return list(self.must("GET", "/v1/audit?" + query, via=via)["events"] or [])

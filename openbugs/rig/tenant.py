@@ -1,0 +1,115 @@
+"""A tenant's clients."""
+
+import time
+import uuid
+from collections import Counter
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+from rig import hrana, web
+from rig.hrana import Json, Result, Rows, Statement
+from rig.waiting import background
+from rig.web import Reply
+
+
+@dataclass
+class Tenant:
+    name: str
+    token: str
+    ports: list[int]  # of the workers, which `via` counts
+
+    @property
+    def path(self) -> str:
+        return "/v1/tenants/" + self.name
+
+    def using(self, token: str) -> "Tenant":
+        return Tenant(self.name, token, self.ports)
+
+    def post(self, body: web.Body, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40, to: str = "pipeline") -> Reply:
+        return web.send(self.ports[via], "POST", f"/db/{self.name}/v3/{to}", self.token, body, headers, timeout)
+
+    def sql(self, *statements: Statement, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40) -> Reply:
+        """Runs the statements in one request, on a new stream."""
+        return self.post(hrana.pipeline(*statements), via, headers, timeout)
+
+    def do(self, *statements: Statement, via: int = 0) -> Rows:
+        """Runs statements that must succeed, and returns the last one's rows."""
+        return self.insist(*statements, via=via).rows
+
+    def insist(self, *statements: Statement, via: int = 0, seconds: float = 30) -> Reply:
+        """Sends the statements under one key, until they are run or the time is up."""
+        end, key = time.monotonic() + seconds, new_key()
+        while (reply := self.sql(*statements, via=via, headers=key)).status in (0, 429, 503, 504) and time.monotonic() < end:
+            time.sleep(0.3)
+        return reply
+
+    def seconds_for(self, statement: str) -> float:
+        """Returns the least time that the statement takes in a few runs."""
+        replies = [self.sql(statement) for _ in range(5)]
+        assert all(reply.good for reply in replies), replies[0]
+        return min(reply.seconds for reply in replies)
+
+    def slow_query(self, seconds: float) -> str:
+        """Returns a SELECT of one number that takes about so long here."""
+        query, rows = "{} SELECT max(i) FROM n", 500_000
+        return query.format(hrana.series(rows * seconds / self.seconds_for(query.format(hrana.series(rows)))))
+
+
+def new_key() -> dict[str, str]:
+    return {"Idempotency-Key": uuid.uuid4().hex}
+
+
+@dataclass
+class Stream:
+    """Requests that each carry the baton of the last answer."""
+
+    tenant: Tenant
+    via: int = 0
+    baton: str | None = None
+
+    def send(self, *requests: Json, headers: dict[str, str] | None = None) -> Reply:
+        reply = self.tenant.post({"baton": self.baton, "requests": requests}, self.via, headers)
+        if reply.ok:
+            self.baton = reply.json["baton"]
+        return reply
+
+    def sql(self, *statements: Statement, headers: dict[str, str] | None = None) -> Reply:
+        return self.send(*map(hrana.execute, statements), headers=headers)
+
+    def do(self, *statements: Statement) -> Rows:
+        return self.sql(*statements).rows
+
+    def last(self, *statements: Statement) -> Result:
+        return self.sql(*statements).results[-1]
+
+
+@dataclass
+class Load:
+    """Inserts rows of a size into each tenant's table t, with a pause after each, and counts the outcomes."""
+
+    tenants: list[Tenant]
+    size: int
+    pause: float
+    outcomes: list[str] = field(default_factory=list)  # "ok", or the status
+
+    def __post_init__(self) -> None:
+        self.running = True
+        self.writers = [self.start(tenant) for tenant in self.tenants]
+
+    def start(self, tenant: Tenant) -> Future[None]:
+        def write() -> None:
+            via = 0
+            while self.running:
+                reply = tenant.sql(f"INSERT INTO t VALUES (hex(randomblob({self.size // 2})))", via=via, headers=new_key())
+                self.outcomes.append("ok" if reply.good else str(reply.status))
+                if not reply.status:
+                    via = (via + 1) % len(tenant.ports)
+                time.sleep(self.pause if reply.good else 0.1)
+
+        return background(write)
+
+    def stop(self) -> dict[str, int]:
+        self.running = False
+        for writer in self.writers:
+            writer.result()
+        return dict(Counter(self.outcomes))

@@ -1,0 +1,117 @@
+//go:build long
+
+package openbugs
+
+// A bug's name is that of its entry in journal/bugs, and with underscores that of its case.
+type bug struct {
+	name    string
+	shows   frequency
+	cores   int
+	seconds int // roughly, so that the longest start first
+}
+
+type frequency int
+
+const (
+	always    frequency = iota
+	sometimes           // it is a race, or a matter of timing or load, so a run that misses it is only reported
+)
+
+var open = []bug{
+	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
+	{"audit-omits-statement", always, 1, 5},
+	{"audit-refusals-lack-tenant", always, 1, 10},
+	{"blind-inserts-conflict", always, 1, 5},
+	{"compile-ignores-limits", always, 1, 20},
+	{"concurrent-reuses-autoincrement-id", always, 1, 5},
+	{"conditional-begin-leaves-no-receipt", always, 1, 5},
+	{"crash-loses-audit-events", always, 1, 15},
+	{"cut-mover-keeps-slots-sealed", sometimes, 2, 35},
+	{"damaged-tenant-cannot-be-purged", always, 1, 40},
+	{"describe-gives-old-columns", always, 1, 5},
+	{"drained-worker-keeps-tenants", always, 1, 15},
+	{"empty-storage-revives-admin-token", always, 1, 10},
+	{"empty-value-widens-command", always, 1, 5},
+	{"escaped-text-passes-memory", sometimes, 3, 15},
+	{"failed-rtree-write-pins-old-snapshot", always, 1, 5},
+	{"failed-script-unguards-transaction", always, 1, 5},
+	{"first-concurrent-insert-conflicts", always, 1, 5},
+	{"full-disk-keeps-its-tenants", always, 1, 35},
+	{"full-group-cannot-move", sometimes, 2, 120},
+	{"full-stores-never-catch-up", sometimes, 2, 120},
+	{"full-tenant-cannot-delete", always, 1, 10},
+	{"future-snapshot-ends-pruning", always, 1, 5},
+	{"hung-disk-stays-ready", always, 1, 85},
+	{"keyed-read-gets-old-answer", always, 1, 5},
+	{"large-batch-passes-memory", always, 2, 15},
+	{"large-import-with-unknown-function", always, 1, 15},
+	{"large-migration-list-passes-memory", always, 2, 20},
+	{"lost-keyed-transaction-never-reruns", always, 1, 5},
+	{"malformed-point-exports-now", always, 1, 5},
+	{"missed-tenant-stops-pruning", always, 1, 5},
+	{"move-overloads-itself", sometimes, 3, 70},
+	{"moves-postpone-checkpoint", always, 1, 35},
+	{"mtu-black-hole-no-failover", always, 1, 35},
+	{"neighbour-uses-up-memory-limit", always, 1, 5},
+	{"new-plan-writes-old-secret", always, 1, 5},
+	{"old-copy-of-storage-accepted", always, 1, 25},
+	{"old-figures-shown-as-current", always, 1, 20},
+	{"one-wrong-clock-misdates-history", always, 1, 20},
+	{"open-transaction-refuses-neighbours", sometimes, 2, 90},
+	{"other-groups-outage-refuses-writes", sometimes, 2, 60},
+	{"overload-harms-light-tenants", sometimes, 4, 30},
+	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
+	{"own-cache-fills-disk-for-good", always, 2, 25},
+	{"padded-txid-is-octal", always, 1, 5},
+	{"proxy-old-lease-loses-transactions", always, 1, 5},
+	{"read-only-cursor-hits-result-limit", always, 1, 5},
+	{"read-only-open-tenant-never-expires", always, 1, 115},
+	{"receipts-pass-memory", always, 2, 40},
+	{"recent-copies-lose-commits", sometimes, 1, 20},
+	{"redundant-after-power-loss", sometimes, 1, 35},
+	{"redundant-while-all-workers-dead", always, 2, 60},
+	{"redundant-with-hung-store-disk", always, 1, 40},
+	{"redundant-with-standbys-apart", always, 1, 40},
+	{"refused-store-sql-runs-old-text", always, 1, 5},
+	{"replay-without-room-keeps-lease", sometimes, 2, 50},
+	{"resend-ends-its-own-transaction", always, 1, 10},
+	{"resend-in-transaction-changes-answer", always, 1, 5},
+	{"restarted-worker-takes-revoked-token", always, 1, 20},
+	{"restore-cluster-revives-tokens", always, 1, 10},
+	{"revoke-after-restore-cluster", always, 1, 10},
+	{"revoke-skips-unlisted-worker", always, 1, 20},
+	{"revoke-through-cut-off-worker", always, 1, 15},
+	{"revoked-token-on-cut-off-worker", always, 1, 35},
+	{"revoked-token-writes-while-waiting", always, 1, 10},
+	{"rolled-back-rank-serves-later-streams", always, 1, 5},
+	{"saturated-links-pass-bound", sometimes, 4, 60},
+	{"sealed-batch-copied-again", sometimes, 2, 60},
+	{"shell-paste-alters-text", always, 1, 5},
+	{"slow-cursor-cut", always, 1, 90},
+	{"slow-export-stops-commits", always, 2, 40},
+	{"slow-link-gives-429", sometimes, 3, 55},
+	{"slow-worker-keeps-moved-tenant", sometimes, 1, 35},
+	{"sort-fills-disk-worker-exits", sometimes, 2, 35},
+	{"status-misses-absent-coordinator", always, 1, 20},
+	{"status-well-while-stuck", always, 1, 15},
+	{"storage-pause-commits-half-a-transaction", always, 1, 20},
+	{"swamped-group-stays-down", sometimes, 3, 130},
+	{"temp-table-cancels-defer-foreign-keys", always, 1, 5},
+	{"template-keeps-deleted-words", always, 1, 5},
+	{"template-reindexes-search", always, 1, 5},
+	{"token-expiry-trusts-one-clock", always, 1, 25},
+	{"two-empty-stores-lose-writes", always, 1, 15},
+	{"unbounded-wait-standby-restarted", always, 1, 35},
+}
+
+// untested are the open bugs that have no case, with the reason.
+var untested = map[string]string{
+	"accepted-loss-leaves-two-writers": "no case is written; it needs two sets of workers under the same names",
+	"dropped-baton-commits-half":       "the server can't tell such a statement from another client's, so no answer would be right",
+	"edges-of-the-time-bound":          "no case is written",
+	"forwarding-collapses-at-size":     "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants":   "it was seen only on fleets of many machines",
+	"marooning-has-gaps":               "it was found by reading, and never run",
+	"memory-outside-the-budget":        "it was seen once, under a container's limit",
+	"replaced-node-is-accepted-again":  "no case is written",
+}
