@@ -3,13 +3,16 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/partition"
 )
 
@@ -100,5 +103,27 @@ func TestARestartedWorkerServesNoOldSchema(t *testing.T) {
 	for _, store := range s.Role("store") {
 		store.Resume()
 	}
+	s.sql(token, "SELECT count(*) FROM t").gives("1")
+}
+
+// The writer reaches its standbys, and so serves, but can't read the new migration.
+func TestAddingNeverSucceedsWhileAnOldSchemaIsServed(t *testing.T) {
+	t.Parallel()
+	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
+	token := s.create("a", "")
+	s.sql(token, "CREATE TABLE t(n)").gives("")
+	tenant := s.show("a")
+	cli := s.through(tenant.Standbys[0]).terminal()
+	heal := network.Split([]string{tenant.Writer}, []string{"store-0", "store-1", "store-2"})
+
+	add := exec.CommandContext(t.Context(), devtest.Binary(t), "migrate", "add", "-", "--name", "1")
+	add.Env, add.Stdin = append(os.Environ(), cli.Env...), strings.NewReader("INSERT INTO t VALUES (1)")
+	if output, err := add.CombinedOutput(); err == nil { // as it may, if the tenant has left that writer
+		s.through(tenant.Writer).sql(token, "SELECT count(*) FROM t").gives("1")
+	} else if !strings.Contains(string(output), "may still be served as before by "+tenant.Writer) {
+		t.Errorf("%v: %s", err, output)
+	}
+	heal()
+	cli.With("INSERT INTO t VALUES (1)").Prints("", "migrate add - --name 1")
 	s.sql(token, "SELECT count(*) FROM t").gives("1")
 }

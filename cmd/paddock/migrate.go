@@ -254,9 +254,15 @@ func awaitOpenTenants(cmd *cobra.Command, c *client.Client) error {
 	}
 }
 
-// follow waits until the open tenants have had their turn, and reports. It fails if one is stuck.
+// silentWait is how long a worker that can reach storage may take to read a change that it wasn't told of.
+const silentWait = 10 * time.Second
+
+// follow waits until the open tenants have had their turn, and reports. After a command that runs migrations,
+// it fails if a tenant is stuck, or may be served by a worker that hasn't heard.
 func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
-	for {
+	runs := slices.Contains([]string{"add", "amend", "retry", "resume", "roll-out", "release-all"}, cmd.Name())
+	for start := time.Now(); ; {
+		late := time.Since(start) > silentWait
 		if err := awaitOpenTenants(cmd, c); err != nil {
 			return err
 		}
@@ -267,11 +273,21 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 		if s.OpenWaiting > 0 { // of a worker that was silent
 			continue
 		}
-		runs := slices.Contains([]string{"add", "amend", "retry", "resume", "roll-out", "release-all"}, cmd.Name())
-		if err = m.report(cmd, s); err == nil && len(s.Failures) > 0 && runs {
-			return errors.New("a migration has failed on some tenants")
+		if runs && len(s.Silent) > 0 && !late {
+			cmd.PrintErrf("Waiting for %s to confirm, or to lose its tenants\n", strings.Join(s.Silent, ", "))
+			time.Sleep(2 * time.Second)
+			continue
 		}
-		return err
+		switch err = m.report(cmd, s); {
+		case err != nil || !runs:
+			return err
+		case len(s.Failures) > 0:
+			return errors.New("a migration has failed on some tenants")
+		case len(s.Silent) > 0 && s.Unknown > 0:
+			return fmt.Errorf("the change is stored, but %d open tenants may still be served as before by %s: "+
+				"mend or stop that, and run this again", s.Unknown, strings.Join(s.Silent, ", "))
+		}
+		return nil
 	}
 }
 

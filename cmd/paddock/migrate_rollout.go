@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -185,7 +186,15 @@ tenants have committed since, which it lists first. They are then held until 'pa
 		if err != nil {
 			return err
 		}
-		forEach(all, func(u *undoing) error { return u.look(ctx, c) })
+		var forbidden atomic.Bool
+		forEach(all, func(u *undoing) error {
+			err := u.look(ctx, c)
+			forbidden.CompareAndSwap(false, api.CodeOf(err) == api.Forbidden)
+			return err
+		})
+		if forbidden.Load() {
+			return fmt.Errorf("a rollback needs a token with the scopes %s, %s and %s", api.ScopeMigrate, api.ScopeTenants, api.ScopeData)
+		}
 		if *dryRun {
 			return m.print(cmd, all, func(w io.Writer) { printUndoings(w, all) })
 		}

@@ -46,7 +46,7 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
-	for i, at := range f.askWriters(ctx, c.unsure) {
+	for i, at := range f.askWriters(ctx, c.unsure, plan.Revision) {
 		if at == nil {
 			c.Unknown++
 		} else {
@@ -111,8 +111,9 @@ func appendFew(results []api.MigrationResult, r api.MigrationResult) []api.Migra
 	return append(results, r)
 }
 
-// askWriters returns each tenant's progress, or nil if its writer hasn't told in time.
-func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry) []*Progress {
+// askWriters returns each tenant's progress, or nil if its writer hasn't told in time. A writer that lacks the
+// revision doesn't tell, since it goes on serving an old schema. One that is gone is replaced by the asking.
+func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry, revision uint64) []*Progress {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	told := make([]*Progress, len(tenants))
@@ -120,7 +121,7 @@ func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry) []*Prog
 	asking.SetLimit(writersAskedAtOnce)
 	for i := 0; i < len(tenants) && ctx.Err() == nil; i++ {
 		asking.Go(func() error {
-			if at, err := send[Progress](ctx, f.Router, tenants[i].Name, Order{Tell: true}); err == nil {
+			if at, err := send[Progress](ctx, f.Router, tenants[i].Name, Order{Tell: true, Revision: revision}); err == nil {
 				told[i] = &at
 			}
 			return nil
