@@ -24,6 +24,8 @@ type TakerList struct {
 	Tenants []Taker  `json:"tenants"`
 	Silent  []string `json:"silent_workers,omitempty"` // whose tenants may be missing
 	Next    string   `json:"next,omitempty"`
+	// Templates, on the last page, are those whose tenants start out with the migration.
+	Templates []string `json:"templates,omitempty"`
 }
 
 // A Taker is a tenant that has a migration, or else is held just before it.

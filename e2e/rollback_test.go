@@ -36,7 +36,7 @@ func TestARollbackKnowsWhoHasAMigration(t *testing.T) {
 	}
 	narrow := bodyOf[api.Token](s.admin("PUT /v1/tokens/named/deploy", `{"scopes": ["migrate"]}`).is(http.StatusCreated)).Token
 	cli.Fails("scopes migrate, tenants and data", "migrate roll-back bad --dry-run --token", narrow)
-	cli.Fails("3 tenants may still have", "migrate roll-back bad")
+	cli.Fails("(?s)templates start out with bad .*: model.*3 tenants may still have", "migrate roll-back bad")
 	s.sql(restored, "SELECT n FROM t").gives("5")
 }
 

@@ -1,5 +1,7 @@
 # Migrating two million databases
 
+Where the count is kept, and what may change it, has since been [decided anew](levels.md).
+
 ## The problem
 
 A release must change every tenant's schema exactly once. 95% of the tenants are cold, and waking them all is the stampede

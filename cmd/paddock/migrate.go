@@ -142,6 +142,9 @@ migration, when it isn't clear which it has, and after a skip.`,
 		if result.Error != "" {
 			return fmt.Errorf("%s is no longer held, but %s failed on it: %s", result.Tenant, result.Migration, printable(result.Error))
 		}
+		if result.Held != "" {
+			return fmt.Errorf("%s is held again, before %s: %s", result.Tenant, result.Migration, printable(cmp.Or(result.Why, string(result.Held))))
+		}
 		return m.printLine(cmd, result, "%s has taken its migrations.", result.Tenant)
 	})
 	addHasFlag(cmd, &release.Has)

@@ -48,9 +48,9 @@ func (m migrator) rollOut() *cobra.Command {
 	})
 }
 
-// takersOf returns the tenants that have a migration, and those that are held before it.
-func takersOf(ctx context.Context, c *client.Client, name string) (took, held []api.Taker, _ error) {
-	took = []api.Taker{}
+// takersOf returns the tenants that have a migration, and those that are held before it. It notes the templates that have it.
+func takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []api.Taker, _ error) {
+	ctx, took := cmd.Context(), []api.Taker{}
 	for after, more := "", true; more; more = after != "" {
 		var page api.TakerList
 		if err := c.Call(ctx, http.MethodGet, migrationsPath+"/"+url.PathEscape(name)+"/tenants?after="+url.QueryEscape(after), nil, &page); err != nil {
@@ -66,6 +66,9 @@ func takersOf(ctx context.Context, c *client.Client, name string) (took, held []
 				held = append(held, t)
 			}
 		}
+		if len(page.Templates) > 0 {
+			cmd.PrintErrf("New tenants of these templates start out with %s as it was when they were made: %s\n", name, strings.Join(page.Templates, ", "))
+		}
 		after = page.Next
 	}
 	return took, held, nil
@@ -74,7 +77,7 @@ func takersOf(ctx context.Context, c *client.Client, name string) (took, held []
 func (m migrator) tenants() *cobra.Command {
 	cmd := &cobra.Command{Use: "tenants NAME", Short: "List the tenants that have taken a migration", Example: "  paddock migrate tenants 0008_cents"}
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		took, _, err := takersOf(cmd.Context(), c, args[0])
+		took, _, err := takersOf(cmd, c, args[0])
 		if err != nil {
 			return err
 		}
@@ -179,7 +182,7 @@ tenants have committed since, which it lists first. They are then held until 'pa
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		ctx, name := cmd.Context(), args[0]
 		list := func() ([]undoing, error) {
-			took, _, err := takersOf(ctx, c, name)
+			took, _, err := takersOf(cmd, c, name)
 			return undoingsOf(took), err
 		}
 		all, err := list()
@@ -235,7 +238,7 @@ func (m migrator) releaseAll() *cobra.Command {
 		Example: "  paddock migrate release-all 0008_cents",
 	}
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		_, held, err := takersOf(cmd.Context(), c, args[0])
+		_, held, err := takersOf(cmd, c, args[0])
 		if err != nil {
 			return err
 		}

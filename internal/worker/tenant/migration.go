@@ -235,9 +235,7 @@ func (t *tenant) inTurn(ctx context.Context, d *data, fn func(*engine.Script, *m
 // look notes what the tenant's tables add to its progress, and returns that. It needs the write turn.
 func (t *tenant) look(d *data, s *engine.Script, plan *migrate.Plan) (migrate.Progress, error) {
 	at, err := plan.Locate(queryOf(s), t.settings.Load().Migration)
-	if failure, failed := errors.AsType[*hrana.Error](err); failed {
-		err = &hrana.Error{Code: failure.Code, Message: "reading libsql_migrations, or another tool's list: " + failure.Message}
-	} else if err == nil {
+	if err == nil {
 		err = t.noteProgress(d, at)
 	}
 	return t.settings.Load().Migration, err

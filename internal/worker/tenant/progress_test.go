@@ -47,7 +47,7 @@ func TestARepeatedRestoreNamesTheSameTxidToUndoIt(t *testing.T) {
 func TestReadsGoOnWhileAReleasedTenantMigrates(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
-	one, endless := step("one", "INSERT INTO t VALUES (1)"), step("endless", "WITH c(n) AS (SELECT 1 UNION ALL SELECT n FROM c) SELECT count(*) FROM c")
+	one := step("one", "INSERT INTO t VALUES (1)")
 	f.plan(one)
 	f.admin("a", call.Restore, `{"at_txid":1}`)
 	f.plan(one, endless)

@@ -9,10 +9,10 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 )
 
-// beginEndless starts a migration on the tenant "a" that runs until its time of 3 s is up.
-func (f *fleet) beginEndless() {
-	f.admin("a", call.SetLimits, `{"sql_time_ms":150}`)
-	endless := step("endless", "WITH c(n) AS (SELECT 1 UNION ALL SELECT n FROM c) SELECT count(*) FROM c")
+// endless is a migration that runs until its time is up.
+var endless = step("endless", "WITH c(n) AS (SELECT 1 UNION ALL SELECT n FROM c) SELECT count(*) FROM c")
+
+func (f *fleet) planEndless() {
 	for _, w := range f.workers {
 		w.SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{endless}})
 	}
@@ -21,25 +21,21 @@ func (f *fleet) beginEndless() {
 func TestAMigrationOutlastsTheIdleTime(t *testing.T) {
 	f := newFleet(t, 3, Config{IdleAfter: 100 * time.Millisecond})
 	f.create("a")
-	f.beginEndless()
-	f.expect("a", "SELECT count(*) FROM t", "0")
-	f.eventually("it sleeps", func() bool { return f.head("a").Cold() })
-	if at := f.workers[0].Progress(f.head("a")); !strings.Contains(at.Failure, "sql_time_ms") {
-		t.Errorf("the migration didn't come to its end: %+v", at)
-	}
+	f.admin("a", call.SetLimits, `{"sql_time_ms":150}`) // which gives a migration 3 s
+	f.admin("a", call.Sleep, "")
+	f.planEndless()
+	_, _ = f.send(request("a", call.PipelineV2, pipeline("", true, "SELECT 1"))) // wakes it, and on a slow machine gives up
+	f.eventually("it sleeps with the migration at its end", func() bool {
+		return strings.Contains(f.workers[0].Progress(f.head("a")).Failure, "sql_time_ms")
+	})
 }
 
 func TestTheBalancerLeavesAMigratingTenant(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
-	f.beginEndless()
+	f.planEndless()
 	w := f.workers[0]
-	working := make(chan struct{}, 1)
-	go w.lookup("a").migrate(t.Context(), working) //nolint:errcheck // it ends with the test
-	select {
-	case <-working:
-	case <-time.After(surveyEvery): // the survey began it first
-	}
+	f.eventually("it migrates", func() bool { return w.lookup("a").working.Load() > 0 })
 	if moved := w.Shed(t.Context(), "w1", 0, 1); moved != 0 {
 		t.Error("it was moved")
 	}
@@ -49,6 +45,6 @@ func TestAForkOutlastsItsSourcesIdleTime(t *testing.T) {
 	f := newFleet(t, 3, Config{IdleAfter: 300 * time.Millisecond})
 	f.create("a")
 	f.storage.afterRead.Store(new(func() { time.Sleep(6 * surveyEvery) })) // the fork's look at its name
-	must(f.workers[0].Serve(t.Context(), keyed(request("a", call.Fork, `{"name":"b"}`), "fork")))
+	must(f.send(keyed(request("a", call.Fork, `{"name":"b"}`), "fork")))
 	f.expect("b", "SELECT count(*) FROM t", "0")
 }

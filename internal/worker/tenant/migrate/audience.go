@@ -102,8 +102,10 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 			list.Tenants = append(list.Tenants, taker)
 		}
 	}
-	list.Next = after
-	return list, nil
+	if list.Next = after; after == "" {
+		list.Templates, err = templates.having(ctx, step)
+	}
+	return list, err
 }
 
 // exactProgress asks the writer of each tenant that is open, since its log may be ahead of its head. A poll of

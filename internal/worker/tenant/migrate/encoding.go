@@ -148,16 +148,14 @@ func ReadSecondProgress(r *wire.Reader) Progress {
 	}
 
 	var entries []entry
-	for level := at.Level; len(entries) < 8; level-- {
+	for back := range 8 {
 		txid := lease.TXID(r.Uint())
 		if txid == 0 {
 			break
 		}
-		if level < 1 || len(entries) > 0 && txid >= entries[0].from {
-			r.Fail(wire.ErrMalformed)
-			return at
+		if level := at.Level - back; level > 0 {
+			entries = slices.Insert(entries, 0, entry{Standing: Standing{Level: level}, from: txid, ran: level})
 		}
-		entries = slices.Insert(entries, 0, entry{Standing: Standing{Level: level}, from: txid, ran: level})
 	}
 	switch {
 	case len(entries) > 0:

@@ -109,24 +109,25 @@ func readHashes(p *Plan, t tool, rows []row) reading {
 	return r
 }
 
-// readLastVersion reads golang-migrate's table, which has only the number of the last file that it began. That
-// speaks for the steps up to the one that it names. A lower number after that one came too late for the tool.
+// readLastVersion reads golang-migrate's table, which has only the number of the last file that it began. That speaks
+// for the steps up to the one that it names. Any other lower number may be of a file that the tool never saw.
 func readLastVersion(p *Plan, t tool, rows []row) reading {
 	r := reading{tool: t}
 	if len(rows) == 0 {
 		return r
 	}
-	last, named := rows[0], false
+	last := rows[0]
+	named := slices.IndexFunc(p.Steps, func(s Step) bool { return t.wrote(s) && number(s.Name) == number(last.key) })
 	for i, step := range p.Steps {
-		switch order := compareNumbers(number(step.Name), number(last.key)); {
-		case !t.wrote(step) || order > 0:
-		case named || order == 0 && !last.ended:
-			r.suspects = r.suspects.with(i)
+		switch {
+		case !t.wrote(step) || compareNumbers(number(step.Name), number(last.key)) > 0:
+		case i < named || i == named && last.ended:
+			r.shows = r.shows.with(i)
 		default:
-			r.shows, named = r.shows.with(i), order == 0
+			r.suspects = r.suspects.with(i)
 		}
 	}
-	if !last.ended || !named && !p.precedes(last.key) {
+	if !last.ended || named < 0 && !p.precedes(last.key) {
 		r.stray = strconv.Quote(last.key)
 	}
 	return r
@@ -183,7 +184,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 	}
 	e, err := p.readEvidence(q, at.basis == byTables || at.basis == byOldCount)
 	if err != nil {
-		return at, err
+		return at, during("reading "+listTable+", or another tool's list", err)
 	}
 	counted := at.Level
 	if at.basis != byCount {

@@ -62,6 +62,14 @@ func unlisted(names []string, listed map[string]bool) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return listed[name] })
 }
 
+// during adds to an error of SQL what Paddock was doing, since it is none of the migration's.
+func during(what string, err error) error {
+	if failure, failed := errors.AsType[*hrana.Error](err); failed {
+		return &hrana.Error{Code: failure.Code, Message: what + ": " + failure.Message}
+	}
+	return err
+}
+
 // Relist adds to the tenant's list what it has and doesn't list, as after its own SQL has removed rows.
 func (p *Plan) Relist(q Query, at Progress) error {
 	names := p.names(at.Standing)
@@ -79,7 +87,7 @@ func (p *Plan) Relist(q Query, at Progress) error {
 func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 	after := at.reach(at.Level + 1)
 	if err := p.Relist(q, after); err != nil {
-		return err
+		return during("writing "+listTable, err)
 	}
 	if err := run(p.Steps[at.Level].SQL); err != nil {
 		return err

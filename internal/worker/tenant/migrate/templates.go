@@ -2,10 +2,12 @@ package migrate
 
 import (
 	"context"
+	"strings"
 
 	"paddock/api"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/provision"
 )
 
 // templates knows what each template's tables show of one plan. It reads each once, when it is first asked.
@@ -34,6 +36,11 @@ func (t *templates) complete(ctx context.Context, e storage.Entry, at Progress) 
 	if err != nil || name == "" {
 		return at, nil //nolint:nilerr // as for settings that can't be read
 	}
+	return t.progress(ctx, name)
+}
+
+// progress takes a template's name in storage.
+func (t *templates) progress(ctx context.Context, name string) (Progress, error) {
 	template, known := t.read[name]
 	if !known {
 		ctx, cancel := context.WithTimeout(ctx, storageWait)
@@ -43,9 +50,25 @@ func (t *templates) complete(ctx context.Context, e storage.Entry, at Progress) 
 			template.at, err = t.fleet.Local.Inspect(ctx, name, state.Head, t.plan)
 		}
 		if err != nil {
-			template.err = api.Errorf(api.Unavailable, "reading the template of %s: %v", e.Name, err)
+			template.err = api.Errorf(api.Unavailable, "reading the template %s: %v", strings.TrimPrefix(name, provision.TemplatePrefix), err)
 		}
 		t.read[name] = template
 	}
 	return template.at, template.err
+}
+
+// having returns the templates that have a step. One that can't be read is left out, since no tenant of it would serve.
+func (t *templates) having(ctx context.Context, step int) (names []string, _ error) {
+	for e, err := range storage.Scan(ctx, t.fleet.Storage, provision.TemplatePrefix) {
+		if err != nil {
+			return nil, api.Errorf(api.Unavailable, "listing templates: %v", err)
+		}
+		if !e.Head.Exists() {
+			continue
+		}
+		if at, _ := t.progress(ctx, e.Name); at.Has(step) {
+			names = append(names, strings.TrimPrefix(e.Name, provision.TemplatePrefix))
+		}
+	}
+	return names, nil
 }

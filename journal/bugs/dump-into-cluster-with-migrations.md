@@ -1,0 +1,13 @@
+# A dump that was loaded into a migrated tenant never took the migrations that it lacked
+
+Status: fixed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A dump with the first of two migrations loaded with exit 0. Its amounts stayed in dollars, and both counted as taken.
+
+**Cause.** A new tenant takes every migration before its first SQL, and `sqlite3` writes `CREATE TABLE IF NOT EXISTS` for quoted names.
+
+**Fix.** The shell refuses a dump of `sqlite3` or D1 that creates tables, if the tenant lists migrations, and says to import a file. A dump of rows alone still loads. So does a dump that another client sends as plain SQL: the server can't tell it from any other statements.
+
+**Tests.** `TestMigrationsNeverDamageBooks/a_dump`.

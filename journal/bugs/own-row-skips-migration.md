@@ -1,0 +1,13 @@
+# A tenant that listed a future migration never took it
+
+Status: fixed
+
+**Found by** a reviewer of the code (a model), who then ran it.
+
+**How it showed.** After an INSERT into `libsql_migrations`, the migration counted as applied and the amounts stayed.
+
+**Cause.** Any row could raise the count at any time.
+
+**Fix.** Once the list has given a first count, it is only written. A row that is there before the tenant has any migration still counts: it can't be told from a loaded dump's. See [the count of migrations](../levels.md).
+
+**Tests.** `TestEachMigrationIsTakenOnceThroughTheWholeLifeCycle`, `TestWhatATenantDoesNext`.
