@@ -58,6 +58,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as text |
 | [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |
 | [Migrations](migrations.md) | Listed in the tenant's own database, and taken when it is next used |
+| [The count of migrations](levels.md) | One record that commits with the pages, with a history by txid. A doubt holds the tenant |
 
 ## Storage
 
