@@ -11,7 +11,7 @@ import (
 type Stored struct {
 	Name  string       `json:"name"`
 	Head  []byte       `json:"head"`            // in the format of docs/formats.md
-	Files []StoredFile `json:"files,omitempty"` // left out of a list
+	Files []StoredFile `json:"files,omitempty"` // left out of a list; a restore sends only one of the highest lease
 }
 
 // A StoredFile is one of the immutable files beneath a name.
@@ -28,8 +28,9 @@ type StoredList struct {
 
 // A StoredCluster is what a cluster keeps beside its tenants and templates.
 type StoredCluster struct {
-	Storage string          `json:"storage"` // its identity
-	Record  json.RawMessage `json:"record"`  // keys, migrations and settings; no secret
+	Storage string          `json:"storage"`       // its identity
+	Record  json.RawMessage `json:"record"`        // keys, migrations and settings; no secret
+	Time    time.Time       `json:"time,omitzero"` // by the cluster's clock, when it was asked
 }
 
 // A BackupNote tells the cluster of a backup that has finished, for its status.

@@ -76,6 +76,8 @@ const HasNone = "none"
 type Import struct {
 	Has  string // ?has=: the last migration that the file has, or HasNone, if it doesn't list them
 	Hold bool   // ?hold=true: if it lacks a migration, it is held as after a restore
+	// MaxBytes, as ?max_bytes=, lets a file of this size in, if that is more than the default limit on a database.
+	MaxBytes int64
 }
 
 // ReleaseMigrations is the body of POST /v1/migrations/release, which has a held tenant take its

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"paddock/api"
 	"paddock/internal/clients/delivery"
@@ -53,6 +54,9 @@ func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Impo
 	query := url.Values{"has": {how.Has}}
 	if how.Hold {
 		query.Set("hold", "true")
+	}
+	if how.MaxBytes > 0 {
+		query.Set("max_bytes", strconv.FormatInt(how.MaxBytes, 10))
 	}
 	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + "?" + query.Encode(), Upload: file}, nil, &t)
 	return t, err

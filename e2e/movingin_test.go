@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"errors"
 	"net/http"
 	"os"
@@ -69,6 +70,13 @@ func TestMovingIn(t *testing.T) {
 		cli.Redirected(file).Fails("live.db-wal", "tenant import lossy -")
 		s.must(os.Remove(path + "-wal"))
 		cli.Redirected(file).Prints("Created", "tenant import whole -")
+	})
+	s.run("an import may be told to take more than the default limit, as a backup's is", func(s site) {
+		header := append([]byte("SQLite format 3\x00\x10\x00\x01\x01\x00\x40\x20\x20"), make([]byte, 76)...)
+		binary.BigEndian.PutUint32(header[28:], 3_000_000) // pages, or 12 GB
+		header[59] = 1                                     // UTF-8
+		s.admin("PUT /v1/tenants/huge", string(header)).refused(api.TooLarge)
+		s.admin("PUT /v1/tenants/huge?max_bytes=20000000000", string(header)).refused(api.BadDatabase) // let in, and cut short
 	})
 	s.run("an export can be of the past", func(s site) {
 		token := s.create("past", "")

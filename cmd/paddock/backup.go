@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -61,7 +60,7 @@ func (conn *connection) backupRun() *cobra.Command {
 		Use:   "run PLACE",
 		Short: "Copy what has changed, once or continuously",
 		Long: `Add a snapshot that has every commit acknowledged before the command began, with the tenants' history.
-It copies only what the place lacks, and wakes no tenant. The first snapshot of a day also prunes old ones.`,
+It copies only what the place lacks, and wakes no tenant. It also prunes the snapshots of earlier days.`,
 		Example: `  paddock backup run /mnt/backups
   paddock backup run s3://backups/books --every 15m`,
 	}
@@ -79,11 +78,13 @@ It copies only what the place lacks, and wakes no tenant. The first snapshot of 
 		ctx, log := cmd.Context(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		once := func() error {
 			r, err := backup.Run(ctx, cluster, place, *every, log)
-			if err != nil {
+			if r.Snapshot == "" {
 				return err
 			}
-			err = conn.printLine(cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds)
-			return errors.Join(err, pruneIfDue(ctx, place, int(*days)))
+			if err == nil {
+				err = conn.printLine(cmd, r, "Snapshot %s has %d tenants. It read %d, and copied %s in %.1f s.", r.Snapshot, r.Tenants, r.Changed, bytesText(r.CopiedBytes), r.Seconds)
+			}
+			return errors.Join(err, backup.PruneIfDue(ctx, place, int(*days)))
 		}
 		if *every == 0 {
 			return once()
@@ -97,14 +98,6 @@ It copies only what the place lacks, and wakes no tenant. The first snapshot of 
 		}
 		return nil
 	})
-}
-
-func pruneIfDue(ctx context.Context, place backup.Place, days int) error {
-	ids, err := backup.IDs(ctx, place)
-	if err == nil && backup.Due(ids) {
-		_, err = backup.Prune(ctx, place, days)
-	}
-	return err
 }
 
 func (conn *connection) backupPrune() *cobra.Command {

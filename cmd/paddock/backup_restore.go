@@ -32,12 +32,24 @@ func (conn *connection) copyCommand(cmd *cobra.Command, run func(*cobra.Command,
 		if err != nil {
 			return err
 		}
+		if err := warnIfStale(cmd, place, s, args[0]); err != nil {
+			return err
+		}
 		r, err := backup.NewReader(cmd.Context(), place, s)
 		if err != nil {
 			return err
 		}
 		return errors.Join(r.Read(cmd.Context(), args[0], at, func(c backup.Copy) error { return run(cmd, c, args) }), r.Close())
 	})
+}
+
+// warnIfStale says if the snapshot has only an older copy of a name, and fails if its run left it with none.
+func warnIfStale(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, name string) error {
+	warning, err := s.Stale(cmd.Context(), place, name)
+	if err == nil && warning != "" {
+		cmd.PrintErrf("Warning: %s.\n", warning)
+	}
+	return err
 }
 
 func (conn *connection) backupCheck() *cobra.Command {
@@ -112,7 +124,7 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		defer c.Close()
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
-		t, err := c.ImportTenantWith(cmd.Context(), name, api.Import{Has: has, Hold: tenant.Held}, metered)
+		t, err := c.ImportTenantWith(cmd.Context(), name, api.Import{Has: has, Hold: tenant.Held, MaxBytes: tenant.Size}, metered)
 		stop()
 		if err == nil && tenant.Limits != (api.Limits{}) {
 			t, err = c.SetLimits(cmd.Context(), name, tenant.Limits)
@@ -152,6 +164,9 @@ If it is interrupted, run it again with the new token.`,
 		}
 		tenants, _ := s.Size()
 		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants, s.ID)
-		return nil
+		for _, name := range s.Missed {
+			err = errors.Join(err, warnIfStale(cmd, place, s, name))
+		}
+		return err
 	})
 }

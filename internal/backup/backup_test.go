@@ -1,275 +1,267 @@
 package backup
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
 	"maps"
-	"net/http"
-	"net/http/httptest"
+	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"paddock/api"
-	"paddock/client"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage/s3"
+	"paddock/internal/worker/pages"
 )
-
-// A pretend cluster has tenants whose files hold their own keys.
-type pretend struct {
-	mu      sync.Mutex
-	tenants map[string]entry
-	broken  string // a tenant whose files are missing
-	reads   atomic.Int64
-}
-
-func contentOf(e entry, file string) []byte { return []byte(e.fileKey(file)) }
-
-// commit gives the tenant one more file, and lets its oldest expire.
-func (c *pretend) commit(name string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e, ok := c.tenants[name]
-	if !ok {
-		e.Name, e.head = name, lease.Head{Version: lease.Version{Lease: 1}, Tenant: lease.NewTenantID()}
-	}
-	e.head.TXID++
-	file := fmt.Sprint("1-", e.head.TXID)
-	e.Files = append(slices.Clone(e.Files[max(len(e.Files)-2, 0):]), api.StoredFile{Name: file, Size: int64(len(contentOf(e, file)))})
-	e.Head = e.head.Append(nil)
-	c.tenants[name] = e
-}
-
-func (c *pretend) remove(name string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.tenants, name)
-}
-
-func (c *pretend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var answer any = api.StoredCluster{Storage: "one", Record: []byte("{}")}
-	switch path := strings.Split(strings.TrimPrefix(r.URL.Path, "/v1/backup/"), "/"); {
-	case path[0] != "names":
-	case len(path) == 1:
-		var list api.StoredList
-		for _, name := range slices.Sorted(maps.Keys(c.tenants)) {
-			if r.FormValue("of") == "tenants" && name > r.FormValue("after") && len(list.Names) < 7 {
-				list.Names = append(list.Names, api.Stored{Name: name, Head: c.tenants[name].Head})
-			}
-		}
-		answer = list
-	case len(path) == 2:
-		answer = c.tenants[path[1]].Stored
-	case path[1] == c.broken:
-		w.WriteHeader(http.StatusNotFound)
-		answer = api.Errorf(api.NotFound, "no such file")
-	default:
-		c.reads.Add(1)
-		_, _ = w.Write(contentOf(c.tenants[path[1]], path[3]))
-		return
-	}
-	_ = json.NewEncoder(w).Encode(answer)
-}
-
-// A flakyPlace fails its writes once so many have been made.
-type flakyPlace struct {
-	Place
-	writesLeft atomic.Int64
-}
 
 var errFull = errors.New("the disk is full")
 
-func (p *flakyPlace) Put(ctx context.Context, key string, data []byte) error {
-	if p.writesLeft.Add(-1) < 0 {
-		return errFull
-	}
-	return p.Place.Put(ctx, key, data)
+// A life is a random course of commits, faults, runs and prunes.
+type life struct {
+	*rig
+	dice  *rand.Rand
+	names []string
+	good  map[string]map[string]books // by the id of each snapshot whose run succeeded
 }
 
-// A memoryPlace has a clock that ticks with each write.
-type memoryPlace struct {
-	objects sync.Map
-	clock   atomic.Int64
-}
+func (l *life) name() string { return l.names[l.dice.IntN(len(l.names))] }
 
-type object struct {
-	data    []byte
-	written time.Time
-}
-
-func (p *memoryPlace) Put(_ context.Context, key string, data []byte) error {
-	p.objects.Store(key, object{data, time.Unix(p.clock.Add(1), 0)})
-	return nil
-}
-
-func (p *memoryPlace) Get(_ context.Context, key string) ([]byte, error) {
-	if o, ok := p.objects.Load(key); ok {
-		return o.(object).data, nil
-	}
-	return nil, fs.ErrNotExist
-}
-
-func (p *memoryPlace) Delete(_ context.Context, key string) error {
-	p.objects.Delete(key)
-	return nil
-}
-
-func (p *memoryPlace) List(_ context.Context, folder string, visit func(string, time.Time) error) (err error) {
-	for key, o := range p.objects.Range {
-		if strings.HasPrefix(key.(string), folder+"/") {
-			err = errors.Join(err, visit(key.(string), o.(object).written))
+func (l *life) write() {
+	for range 1 + l.dice.IntN(4) {
+		size := pages.PageSize * (1 + l.dice.IntN(4))
+		if l.dice.IntN(40) == 0 {
+			size = 3 << 20 // uploaded before its commit
 		}
+		l.commit(l.name(), l.dice.IntN(8), size, l.dice.IntN(4) == 0)
 	}
-	return err
 }
 
-type rig struct {
-	*pretend
-	place   *flakyPlace
-	cluster *Cluster
-}
-
-func newRig(t interface{ Cleanup(func()) }) rig {
-	r := rig{pretend: &pretend{tenants: map[string]entry{}}, place: &flakyPlace{Place: new(memoryPlace)}}
-	server := httptest.NewServer(r.pretend)
-	r.cluster, _ = Connect(client.Config{URLs: []string{server.URL}})
-	t.Cleanup(func() { r.cluster.Close(); server.Close() })
-	return r
-}
-
-func (r rig) run(writes int64) (Result, error) {
-	r.place.writesLeft.Store(writes)
-	return Run(context.Background(), r.cluster, r.place, 0, slog.New(slog.DiscardHandler))
-}
-
-// holds returns an error unless the snapshot has exactly these tenants, with all their files.
-func (r rig) holds(id string, want map[string]entry) error {
-	ctx := context.Background()
-	s, err := Load(ctx, r.place, id)
-	if err != nil {
-		return err
+// backUp makes a run, with whatever faults are set. It may fail only in the ways given.
+func (l *life) backUp(excuses ...error) {
+	want := maps.Clone(l.tenants)
+	result, err := l.run()
+	switch {
+	case err == nil:
+		l.good[result.Snapshot] = want
+		l.must(l.holds(result.Snapshot, want))
+	case !slices.ContainsFunc(excuses, func(excuse error) bool { return errors.Is(err, excuse) }):
+		l.Fatal(err)
 	}
-	for name, is := range want {
-		e, err := s.Tenants.find(ctx, r.place, name)
-		if err != nil || e.head.Tenant != is.head.Tenant || e.head.TXID != is.head.TXID || len(e.Files) != len(is.Files) {
-			return fmt.Errorf("%s is %+v, and not %+v: %w", name, e, is, err)
+}
+
+// atWrite has something happen once, before one of the next writes to the place.
+func (l *life) atWrite(happen func() error) {
+	var left atomic.Int64
+	left.Store(l.dice.Int64N(12))
+	before := func(key string) error {
+		if left.Add(-1) == -1 || left.Load() >= 0 && strings.HasPrefix(key, snapshotsFolder) {
+			l.place.before.Store(nil)
+			return happen()
 		}
-		for _, file := range e.Files {
-			if data, err := e.readFile(ctx, r.place, file); err != nil || string(data) != string(contentOf(is, file.Name)) {
-				return fmt.Errorf("%s has %q: %w", name, data, err)
-			}
-		}
+		return nil
 	}
-	if tenants, _ := s.Size(); tenants != len(want) {
-		return fmt.Errorf("it has %d tenants, and not %d", tenants, len(want))
-	}
-	return nil
+	l.place.before.Store(&before)
 }
 
-// someNames has one name in four that ends a part.
-func someNames(n int) (names []string) {
-	for i := 0; len(names) < n; i++ {
-		if name := fmt.Sprint("t", i); endsPart(name) == (len(names)%4 == 0) {
-			names = append(names, name)
-		}
-	}
-	return names
+func (l *life) interrupt() {
+	l.atWrite(func() error { return errFull })
+	l.backUp(errFull)
 }
 
-func TestEverySnapshotThatIsKeptStaysWhole(t *testing.T) {
-	names := rapid.SampledFrom(someNames(24))
+// overlap has a second run, and a prune, begin and end within the first.
+func (l *life) overlap() {
+	l.atWrite(func() error {
+		l.ahead.Add(int64(time.Second))
+		if _, err := l.run(); err == nil {
+			_, _ = Prune(l.Context(), l.place, 0) // it may see a snapshot that isn't whole
+		}
+		return nil
+	})
+	l.backUp(errRival)
+}
+
+// miss has a run fail on one tenant, and then prunes.
+func (l *life) miss() {
+	fault, name := []*atomic.Value{&l.unreadable, &l.unlisted}[l.dice.IntN(2)], l.name()
+	l.touch(name)
+	l.backUp()
+	want := maps.Clone(l.tenants)
+	l.touch(name)
+	fault.Store(name)
+	result, err := l.run()
+	fault.Store("")
+	if err == nil || !slices.Equal(result.Missed, []string{name}) {
+		l.Fatalf("the run that couldn't read %s gave %+v, %v", name, result, err)
+	}
+	l.prune()
+	l.must(l.holds("", want))
+}
+
+// loseInStorage has storage lose all but the newest files of a tenant that is backed up, and ends that tenant.
+func (l *life) loseInStorage() {
+	name := l.name()
+	l.commit(name, 0, 8*pages.PageSize, false)
+	l.backUp()
+	old := l.files(name)
+	l.commit(name, 9, pages.PageSize, false)
+	l.lose(name, old...)
+	l.backUp()
+	l.prune()
+	l.must(l.holds("", l.tenants))
+	l.remove(name)
+}
+
+// loseInPlace has the place lose an object, which the next run must replace.
+func (l *life) loseInPlace() {
+	if keys := slices.Concat(l.place.keys(filesFolder), l.place.keys(partsFolder)); len(keys) > 0 {
+		l.place.objects.Delete(keys[l.dice.IntN(len(keys))])
+		clear(l.good)
+		l.backUp()
+	}
+}
+
+func TestEverySnapshotThatWasCalledGoodRestoresExactly(t *testing.T) {
 	defer func(usual time.Duration) { progressEvery = usual }(progressEvery)
 	progressEvery = 0
-	rapid.Check(t, func(t *rapid.T) {
-		r, taken := newRig(t), map[string]map[string]entry{}
-		pass := func(t *rapid.T, writes int64) {
-			result, err := r.run(writes)
-			if ids, _ := IDs(context.Background(), r.place); err != nil && (!errors.Is(err, errFull) || len(ids) != len(taken)) {
-				t.Fatal(err, ids)
-			} else if err == nil {
-				taken[result.Snapshot] = maps.Clone(r.tenants)
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			l := &life{newRig(t), rand.New(rand.NewPCG(seed, 0)), someNames(8), map[string]map[string]books{}}
+			steps := []func(){
+				l.write, l.write, l.write, func() { l.remove(l.name()) }, func() { l.backUp() }, l.interrupt, l.overlap,
+				l.miss, l.loseInStorage, l.loseInPlace, func() { _, _ = Prune(t.Context(), l.place, 0) },
 			}
-		}
-		t.Repeat(map[string]func(*rapid.T){
-			"commit": func(t *rapid.T) {
-				for _, name := range rapid.SliceOfN(names, 1, 12).Draw(t, "names") {
-					r.commit(name)
+			for range 25 {
+				steps[l.dice.IntN(len(steps))]()
+			}
+			l.backUp()
+			ids, err := IDs(t.Context(), l.place)
+			l.must(err)
+			for _, id := range ids {
+				if want, ok := l.good[id]; ok {
+					l.must(l.holds(id, want))
 				}
-			},
-			"delete":    func(t *rapid.T) { r.remove(names.Draw(t, "name")) },
-			"back up":   func(t *rapid.T) { pass(t, 1e9) },
-			"interrupt": func(t *rapid.T) { pass(t, rapid.Int64Range(0, 30).Draw(t, "writes")) },
-			"prune": func(t *rapid.T) {
-				_, err := Prune(context.Background(), r.place, 0)
-				ids, _ := IDs(context.Background(), r.place)
-				if err != nil || len(taken) > 0 && !slices.Equal(ids, []string{slices.Max(slices.Collect(maps.Keys(taken)))}) {
-					t.Fatal(err, ids)
-				}
-				maps.DeleteFunc(taken, func(id string, _ map[string]entry) bool { return !slices.Contains(ids, id) })
-			},
+			}
 		})
-		for id, want := range taken {
-			if err := r.holds(id, want); err != nil {
-				t.Fatalf("snapshot %s: %v", id, err)
-			}
-		}
-	})
+	}
 }
 
 func TestAPassReadsOnlyNewFilesAndPruningErasesTheDeleted(t *testing.T) {
 	r, names := newRig(t), someNames(40)
-	for _, name := range names {
-		r.commit(name)
-	}
-	_, first := r.run(1e9)
+	r.touch(names...)
+	r.mustRun()
 	r.reads.Store(0)
-	r.commit(names[5])
-	gone := r.tenants[names[6]]
+	r.touch(names[5])
+	gone := r.tenants[names[6]].id.String()
 	r.remove(names[6])
-	result, second := r.run(1e9)
-	_, pruned := Prune(t.Context(), r.place, 0)
-	if err := errors.Join(first, second, pruned, r.holds("", r.tenants)); err != nil || r.reads.Load() != 1 || result.Changed != 1 {
-		t.Fatalf("%+v after %d reads: %v", result, r.reads.Load(), err)
+	if result := r.mustRun(); r.reads.Load() != 1 || result.Changed != 1 {
+		t.Fatalf("%+v after %d reads", result, r.reads.Load())
 	}
-	if _, err := r.place.Get(t.Context(), gone.fileKey("1-1")); !errors.Is(err, fs.ErrNotExist) {
-		t.Fatalf("the deleted tenant's file: %v", err)
+	r.prune()
+	r.must(r.holds("", r.tenants))
+	if left := r.place.keys(filesFolder + "/" + gone[:2] + "/" + gone); len(left) > 0 {
+		t.Fatalf("the deleted tenant has the files %v", left)
 	}
 }
 
 func TestATenantThatCantBeReadKeepsItsEarlierBackup(t *testing.T) {
 	r := newRig(t)
-	r.commit("a")
-	r.commit("b")
-	_, first := r.run(1e9)
+	r.touch("a", "b")
+	r.mustRun()
 	want := maps.Clone(r.tenants)
-	r.commit("a")
-	r.commit("b")
-	r.broken, want["b"] = "a", r.tenants["b"]
-	result, second := r.run(1e9)
-	if err := errors.Join(first, r.holds("", want)); err != nil || second == nil || !slices.Equal(result.Missed, []string{"a"}) {
-		t.Fatalf("%+v, %v, %v", result, second, err)
+	r.touch("a", "b")
+	after := time.Now()
+	r.unreadable.Store("a")
+	want["b"] = r.tenants["b"]
+	if result, err := r.run(); err == nil || !slices.Equal(result.Missed, []string{"a"}) {
+		t.Fatalf("%+v, %v", result, err)
+	}
+	r.must(r.holds("", want))
+
+	reader := r.reader("")
+	if warning, err := reader.snapshot.Stale(t.Context(), r.place, "a"); err != nil || !strings.Contains(warning, "older") {
+		t.Errorf("the warning is %q, %v", warning, err)
+	}
+	if err := reader.Read(t.Context(), "a", api.Point{AtTime: &after}, func(Copy) error { return nil }); err == nil || !strings.Contains(err.Error(), "older") {
+		t.Errorf("reading it at a time after its copy gave %v", err)
+	}
+}
+
+func TestAFileThatNobodyHasIsReported(t *testing.T) {
+	r := newRig(t)
+	r.commit("content", 0, 8*pages.PageSize, false)
+	r.touch("history", "history")
+	lost := map[string][]string{"content": r.files("content"), "history": r.files("history")[:1]}
+	r.touch("content", "history")
+	for name, files := range lost {
+		r.lose(name, files...)
+	}
+	if result, err := r.run(); err == nil || !slices.Equal(result.Missed, []string{"content"}) || !slices.Equal(result.Gaps, []string{"history"}) {
+		t.Errorf("the run gave %+v, %v", result, err)
+	}
+	if problems, err := r.reader("").Check(t.Context(), false); err != nil || len(problems) != 1 || !strings.Contains(problems[0].What, "history") {
+		t.Errorf("the check gave %+v, %v", problems, err)
+	}
+}
+
+func TestPruningDeletesOnlyWhatARunWrote(t *testing.T) {
+	r := newRig(t)
+	id := lease.NewTenantID().String()
+	foreign := []string{"files/ab/2-1", "files/contracts/2026.pdf", "index/index.html", "snapshots/2026-12-01-vm.img", "snapshots/vm/disk.img"}
+	ours := []string{"files/" + id[:2] + "/" + id + "-2-1", "files/" + id[:2] + "/" + id + "-2-2.20200101T000000.000Z.partial-77"}
+	for _, key := range slices.Concat(foreign, ours) {
+		r.place.objects.Store(key, []byte("old"))
+	}
+	r.mustRun()
+	r.prune()
+	if left := r.place.keys(""); len(left) != len(foreign)+1 || slices.ContainsFunc(foreign, func(key string) bool { return !slices.Contains(left, key) }) {
+		t.Errorf("the place has %v", left)
+	}
+	r.place.objects.Store(s3.IdentityKey, []byte("a cluster's"))
+	if _, err := r.run(); !errors.Is(err, errStorage) {
+		t.Errorf("a run into a cluster's storage gave %v", err)
+	}
+}
+
+func TestNothingIsPrunedWhileTheLatestSnapshotIsNotWhole(t *testing.T) {
+	r := newRig(t)
+	r.touch("a")
+	first, want, old := r.mustRun(), maps.Clone(r.tenants), r.place.keys(filesFolder)
+	r.touch("a")
+	r.mustRun()
+	for _, key := range r.place.keys(filesFolder) {
+		if !slices.Contains(old, key) {
+			r.place.objects.Delete(key)
+		}
+	}
+	if _, err := Prune(t.Context(), r.place, 0); err == nil {
+		t.Error("it pruned")
+	}
+	r.must(r.holds(first.Snapshot, want))
+}
+
+func TestPruningGoesOnAfterAClockThatWasAhead(t *testing.T) {
+	r := newRig(t)
+	for _, day := range []time.Duration{-3, 365, -2, -1, 0, 0} {
+		r.ahead.Store(int64(day * 24 * time.Hour))
+		r.mustRun()
+	}
+	r.must(PruneIfDue(t.Context(), r.place, 2))
+	if ids := r.place.keys(snapshotsFolder); len(ids) != 3 {
+		t.Errorf("the snapshots are %v", ids)
 	}
 }
 
 func TestOneSnapshotIsKeptForEachDayThatHasAny(t *testing.T) {
-	ids := []string{"20260101T01", "20270104T01", "20270104T23", "20270106T01", "20270107T01", "20270107T02"}
-	for days, want := range map[int][]string{0: ids[5:], 2: {ids[5], ids[3], ids[2]}, 7: {ids[5], ids[3], ids[2], ids[0]}} {
-		if got := kept(ids, days); !slices.Equal(got, want) {
+	all := []dated{{"1", "Jan 1"}, {"2", "Jan 4"}, {"3", "Jan 4"}, {"4", "Jan 6"}, {"5", "Jan 7"}, {"6", "Jan 7"}}
+	for days, want := range map[int][]dated{0: all[5:], 2: {all[5], all[3], all[2]}, 7: {all[5], all[3], all[2], all[0]}} {
+		if got := kept(all, days); !slices.Equal(got, want) {
 			t.Errorf("for %d days: %q", days, got)
 		}
 	}
-	if Due(ids) || !Due(ids[:5]) {
-		t.Error("only a day's first snapshot prunes")
+	if !due(all, 7) || due(all[2:], 7) || !due(all[2:], 1) || due(nil, 7) {
+		t.Error("pruning is due exactly when an earlier day has a snapshot too many")
 	}
 }

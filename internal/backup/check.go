@@ -2,12 +2,15 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"sync"
 
 	"paddock/api"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 // A Problem is a tenant or a template that can't be restored whole.
@@ -16,16 +19,27 @@ type Problem struct {
 	What string `json:"what"`
 }
 
-// Check reads every file of the snapshot, and compares it with its checksum. With pages it also puts
-// together each tenant's every page, as a restore would.
-func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, _ error) {
+// Check reads every file of the snapshot, compares it with its checksum, and looks for any that a head needs
+// and the snapshot lacks. With pages it also puts together each tenant's every page, as a restore would.
+func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, err error) {
+	auditor, err := newAuditor(r.place)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, auditor.close()) }()
 	var mu sync.Mutex
 	budget := newBudget()
 	check := func(ctx context.Context, e entry) error {
-		err := budget.each(ctx, e.Files, func(ctx context.Context, file *api.StoredFile) error {
-			_, err := e.readFile(ctx, r.place, *file)
+		err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
+			_, err := e.readFile(ctx, r.place, *f)
 			return err
 		})
+		if err == nil {
+			v := auditor.audit(ctx, e, pagefile.Link{})
+			if err = v.content; v.history != nil {
+				err = fmt.Errorf("part of its history: %w", v.history)
+			}
+		}
 		if isTemplate := strings.HasPrefix(e.Name, "."); err == nil && pages && !isTemplate {
 			err = r.read(ctx, e, api.Point{}, func(c Copy) error {
 				_, err := io.Copy(io.Discard, c)
@@ -39,7 +53,7 @@ func (r *Reader) Check(ctx context.Context, pages bool) (problems []Problem, _ e
 		}
 		return ctx.Err()
 	}
-	err := slices.Concat(r.snapshot.Templates, r.snapshot.Tenants).each(ctx, r.place, check)
+	err = slices.Concat(r.snapshot.Templates, r.snapshot.Tenants).each(ctx, r.place, check)
 	slices.SortFunc(problems, func(a, b Problem) int { return strings.Compare(a.Name, b.Name) })
 	return problems, err
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"paddock/api"
 	"paddock/client"
 	"paddock/internal/clients/delivery"
 )
@@ -65,8 +64,8 @@ func namePath(name string) string { return "names/" + url.PathEscape(name) }
 
 func filePath(name, file string) string { return namePath(name) + "/files/" + url.PathEscape(file) }
 
-func (c *Cluster) readFile(ctx context.Context, name string, file api.StoredFile) ([]byte, error) {
-	return c.send(ctx, http.MethodGet, fmt.Sprint(filePath(name, file.Name), "?size=", file.Size), nil)
+func (c *Cluster) readFile(ctx context.Context, name string, f file) ([]byte, error) {
+	return c.send(ctx, http.MethodGet, fmt.Sprint(filePath(name, f.Name), "?size=", f.Size), nil)
 }
 
 // A budget bounds the bytes of the files that are on their way.
@@ -75,7 +74,7 @@ type budget struct{ *semaphore.Weighted }
 func newBudget() budget { return budget{semaphore.NewWeighted(bytesAtOnce)} }
 
 // each runs move for the files side by side, and stops at the first error.
-func (b budget) each(ctx context.Context, files []api.StoredFile, move func(context.Context, *api.StoredFile) error) error {
+func (b budget) each(ctx context.Context, files []file, move func(context.Context, *file) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce)
 	for i := range files {

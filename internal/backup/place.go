@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/storage/s3"
@@ -27,7 +26,7 @@ type Place interface {
 	// Get returns [fs.ErrNotExist] for an object that is missing.
 	Get(ctx context.Context, key string) ([]byte, error)
 	Delete(ctx context.Context, key string) error
-	List(ctx context.Context, folder string, visit func(key string, written time.Time) error) error
+	List(ctx context.Context, folder string, visit func(key string) error) error
 }
 
 // OpenPlace takes an s3:// URL, or a directory. That must exist: one that doesn't may be a disk that isn't mounted.
@@ -76,16 +75,16 @@ func (d *directory) Get(_ context.Context, key string) ([]byte, error) {
 }
 
 func (d *directory) Delete(_ context.Context, key string) error {
-	return os.RemoveAll(filepath.Join(d.root, key))
+	if err := os.Remove(filepath.Join(d.root, key)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
-func (d *directory) List(_ context.Context, folder string, visit func(string, time.Time) error) error {
+func (d *directory) List(_ context.Context, folder string, visit func(string) error) error {
 	return fs.WalkDir(os.DirFS(d.root), folder, func(key string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
-				return visit(key, info.ModTime())
-			}
+			return visit(key)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil

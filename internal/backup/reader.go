@@ -101,6 +101,9 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	if at.AtTime != nil && at.AtTime.After(r.snapshot.Time) {
 		return fmt.Errorf("the snapshot was taken at %s, before that time", r.snapshot.Time.Format(time.RFC3339))
 	}
+	if at.AtTime != nil && slices.Contains(r.snapshot.Missed, e.Name) && at.AtTime.After(e.asOf()) {
+		return errors.New(e.missed())
+	}
 	r.files.add(e)
 	defer r.files.remove(e.Name)
 	db, err := history.At(ctx, r.cache, e.Name, e.head, point, history.AnyAge)
@@ -178,11 +181,7 @@ func (f *files) ReadFile(ctx context.Context, name, file string, offset int64, d
 }
 
 func (f *files) fetch(ctx context.Context, e entry, file string) (path string, _ error) {
-	i := slices.IndexFunc(e.Files, func(listed api.StoredFile) bool { return listed.Name == file })
-	if i < 0 {
-		return "", fmt.Errorf("%w: the snapshot lacks file %s of %s", storage.ErrNoFile, file, e.Name)
-	}
-	data, err := e.readFile(ctx, f.place, e.Files[i])
+	data, err := e.readNamed(ctx, f.place, file)
 	if err != nil {
 		return "", err
 	}

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 // Restore fills a new cluster from a snapshot. Tenants keep their ids, and so their tokens, limits, keys and
@@ -32,29 +37,51 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, ro
 		return err
 	}
 	budget := newBudget()
+	var mu sync.Mutex
+	var problems []error
 	restore := func(ctx context.Context, e entry) error {
-		err := budget.each(ctx, e.Files, func(ctx context.Context, file *api.StoredFile) error {
-			data, err := e.readFile(ctx, place, *file)
-			if err == nil {
-				_, err = cluster.send(ctx, http.MethodPut, filePath(e.Name, file.Name), data)
-			}
-			return err
-		})
+		err := cluster.restore(ctx, place, budget, e)
 		if err == nil {
-			err = cluster.put(ctx, namePath(e.Name), e.Stored)
+			return nil
 		}
-		if err != nil {
-			return fmt.Errorf("restoring %s: %w", e.Name, err)
+		err = fmt.Errorf("restoring %s: %w", e.Name, err)
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && api.CodeOf(err) != api.AlreadyExists {
+			return err
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		problems = append(problems, err) // it is this name's alone, and stops no other
 		return nil
 	}
-	for _, names := range []index{s.Templates, s.Tenants} { // a tenant may be used as soon as it appears
-		if err := names.each(ctx, place, restore); err != nil {
-			return err
-		}
+	if err := s.Templates.each(ctx, place, restore); err != nil { // first, since a tenant may be used as soon as it appears
+		return err
+	}
+	if err := s.Tenants.each(ctx, place, restore); err != nil {
+		return err
+	}
+	if len(problems) > 0 {
+		return fmt.Errorf("all but %d names are restored; mend these and run it again:\n%w", len(problems), errors.Join(problems...))
 	}
 	_, err = cluster.send(ctx, http.MethodPost, "restores/finish", nil)
 	return err
+}
+
+func (c *Cluster) restore(ctx context.Context, place Place, budget budget, e entry) error {
+	if err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
+		data, err := e.readFile(ctx, place, *f)
+		if err == nil {
+			_, err = c.send(ctx, http.MethodPut, filePath(e.Name, f.Name), data)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	stored := api.Stored{Name: e.Name, Head: e.Head}
+	if len(e.Files) > 0 { // the cluster needs only the highest lease among them
+		newest := slices.MaxFunc(e.Files, func(a, b file) int { return cmp.Compare(pagefile.WrittenBy(a.Name), pagefile.WrittenBy(b.Name)) })
+		stored.Files = []api.StoredFile{newest.StoredFile}
+	}
+	return c.put(ctx, namePath(e.Name), stored)
 }
 
 // each runs visit for the index's names side by side, and stops at the first error.

@@ -18,17 +18,13 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 const (
-	format = 1
-
-	snapshotsFolder = "snapshots"
-	partsFolder     = "index"
-	filesFolder     = "files"
-	progressKey     = "progress"
-
-	idLayout = "20060102T150405.000Z"
+	// Format 1 has no run in its keys, and no entry of it is checked.
+	format = 2
 )
 
 // A Snapshot is the result of one pass over a cluster. Each tenant in it is as it was at some moment of
@@ -36,7 +32,8 @@ const (
 type Snapshot struct {
 	Format  int               `json:"format"`
 	ID      string            `json:"id"`
-	Time    time.Time         `json:"time"` // when the pass began
+	Base    string            `json:"base,omitempty"` // the id of the snapshot that it was built on
+	Time    time.Time         `json:"time"`           // when the pass began, by the cluster's clock
 	Cluster api.StoredCluster `json:"cluster"`
 	Tenants index             `json:"tenants"`
 	// Templates and the cluster record are read after the tenants, and so have all that those need.
@@ -50,7 +47,8 @@ type Snapshot struct {
 type index []part
 
 type part struct {
-	Hash  string `json:"hash"` // SHA-256 of the stored object, and its name
+	Hash  string `json:"hash"`          // SHA-256 of the stored object
+	Run   string `json:"run,omitempty"` // that stored it
 	Last  string `json:"last"`
 	Names int    `json:"names"`
 	Bytes int64  `json:"bytes"` // of their files
@@ -58,7 +56,7 @@ type part struct {
 
 func endsPart(name string) bool { return xxh3.HashString(name)%256 == 0 }
 
-func (p part) key() string { return partsFolder + "/" + p.Hash }
+func (p part) key() string { return withRun(partsFolder+"/"+p.Hash, p.Run) }
 
 // Size returns how many tenants the snapshot has, and the bytes of all its files.
 func (s *Snapshot) Size() (tenants int, bytes int64) {
@@ -71,36 +69,71 @@ func (s *Snapshot) Size() (tenants int, bytes int64) {
 	return tenants, bytes
 }
 
-// An entry is one name in an index.
+// A record is one name in an index.
+type record struct {
+	Name  string `json:"name"`
+	Head  []byte `json:"head"`
+	Files []file `json:"files,omitempty"`
+	// Checked says that its files were compared with what its head needs.
+	Checked bool `json:"checked,omitempty"`
+}
+
+type file struct {
+	api.StoredFile
+	Run string `json:"run,omitempty"` // that stored it
+}
+
+// An entry is a record with its head decoded.
 type entry struct {
-	api.Stored
+	record
 	head lease.Head
 }
 
-func newEntry(stored api.Stored) (entry, error) {
-	in := wire.NewReader(stored.Head)
-	e := entry{stored, lease.ReadHead(in)}
+func newEntry(r record) (entry, error) {
+	in := wire.NewReader(r.Head)
+	e := entry{r, lease.ReadHead(in)}
 	if err := in.Close(); err != nil {
-		return e, fmt.Errorf("the head of %s: %w", stored.Name, err)
+		return e, fmt.Errorf("the head of %s: %w", r.Name, err)
 	}
 	return e, nil
 }
 
 // fileKey goes by the tenant's id, since a later tenant of the name may have files of the same names.
-func (e entry) fileKey(file string) string {
+func (e entry) fileKey(f file) string {
 	id := e.head.Tenant.String()
-	return filesFolder + "/" + id[:2] + "/" + id + "-" + file
+	return withRun(filesFolder+"/"+id[:2]+"/"+id+"-"+f.Name, f.Run)
 }
 
-func (e entry) readFile(ctx context.Context, place Place, file api.StoredFile) ([]byte, error) {
-	data, err := place.Get(ctx, e.fileKey(file.Name))
-	if err == nil && xxh3.Hash(data) != file.Hash {
-		err = fmt.Errorf("%s is damaged", e.fileKey(file.Name))
+var errDamaged = errors.New("is damaged")
+
+func (e entry) readFile(ctx context.Context, place Place, f file) ([]byte, error) {
+	data, err := place.Get(ctx, e.fileKey(f))
+	if err == nil && xxh3.Hash(data) != f.Hash {
+		err = fmt.Errorf("%s %w", e.fileKey(f), errDamaged)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("a file of %s: %w", e.Name, err)
 	}
 	return data, nil
+}
+
+// readNamed reads a file that the entry's head leads to.
+func (e entry) readNamed(ctx context.Context, place Place, name string) ([]byte, error) {
+	i := slices.IndexFunc(e.Files, func(f file) bool { return f.Name == name })
+	if i < 0 {
+		return nil, e.lacks(name)
+	}
+	return e.readFile(ctx, place, e.Files[i])
+}
+
+func (e entry) lacks(file string) error {
+	return fmt.Errorf("%w: the snapshot lacks file %s of %s", storage.ErrNoFile, file, e.Name)
+}
+
+// asOf returns a time up to which the entry surely has every commit: that of its last.
+func (e entry) asOf() time.Time {
+	m, _ := pagefile.ParseManifest(e.head.Manifest) // opening it reports that
+	return time.UnixMicro(m.Latest.Time).UTC()
 }
 
 // Neither fails without options.
@@ -125,7 +158,7 @@ func load(ctx context.Context, place Place, key string, into any) error {
 		err = json.Unmarshal(text, into)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is damaged: %w", key, err)
+		return fmt.Errorf("%s %w: %w", key, errDamaged, err)
 	}
 	return nil
 }
@@ -138,7 +171,7 @@ func save(ctx context.Context, place Place, key string, value any) error {
 	return place.Put(ctx, key, data)
 }
 
-func newPart(entries []api.Stored) (part, []byte, error) {
+func newPart(entries []record) (part, []byte, error) {
 	data, err := encode(entries)
 	sum := sha256.Sum256(data)
 	p := part{Hash: hex.EncodeToString(sum[:]), Last: entries[len(entries)-1].Name, Names: len(entries)}
@@ -154,7 +187,7 @@ func newPart(entries []api.Stored) (part, []byte, error) {
 func (x index) entries(ctx context.Context, place Place) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
 		for _, p := range x {
-			var listed []api.Stored
+			var listed []record
 			if err := load(ctx, place, p.key(), &listed); err != nil {
 				yield(entry{}, err)
 				return
@@ -193,7 +226,7 @@ var ErrEmpty = errors.New("there is no finished backup there")
 
 // IDs returns the ids of the place's snapshots, the oldest first.
 func IDs(ctx context.Context, place Place) (ids []string, _ error) {
-	err := place.List(ctx, snapshotsFolder, func(key string, _ time.Time) error {
+	err := place.List(ctx, snapshotsFolder, func(key string) error {
 		id := strings.TrimPrefix(key, snapshotsFolder+"/")
 		if _, err := time.Parse(idLayout, id); err == nil {
 			ids = append(ids, id)
@@ -225,8 +258,8 @@ func loadSnapshot(ctx context.Context, place Place, key string) (*Snapshot, erro
 	if err := load(ctx, place, key, s); err != nil {
 		return nil, err
 	}
-	if s.Format != format {
-		return nil, fmt.Errorf("%s has format %d, and this release reads format %d", key, s.Format, format)
+	if s.Format < 1 || s.Format > format {
+		return nil, fmt.Errorf("%s has format %d, and this release reads formats up to %d", key, s.Format, format)
 	}
 	return s, nil
 }

@@ -1,25 +1,11 @@
-# If the day's first run misses a tenant, nothing is pruned that day
+# If the day's first run missed a tenant, nothing was pruned that day
 
-Status: open
+Status: fixed
 
-An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
+**Found** by an independent tester (a model), with twelve days of snapshots.
 
-- Pruning keeps the last snapshot of 7 days, each whole. A deleted tenant goes in 8 days, or at once with `--keep-days 0`.
+**Cause** Only a day's first snapshot pruned, and only if its run had no error.
 
-## How it showed
+**Fix** Any run that saved a snapshot prunes, whenever an earlier day has one too many.
 
-A place has snapshots of 12 earlier days, which the script writes itself. Today's first run can't read one tenant, saves its snapshot and fails. Two more runs succeed. All 12 old snapshots are still there. Seen in 4 of 4 runs. In the control no tenant is missed, and 7 are left.
-
-## Cause
-
-cmd/paddock/backup.go returns before `pruneIfDue` when a tenant was missed, though the snapshot was saved. `Due` (internal/backup/prune.go) is true only for a day's first snapshot, so later runs don't make up for it. So a tenant that stays unreadable stops pruning for good: the place grows, and keeps every deleted tenant.
-
-## A right result
-
-Pruning follows any run that saved a snapshot, or the next run does what is overdue.
-
-## Of the same kind
-
-From the code: a run that is stopped after its snapshot, or whose prune fails, or whose last call to the cluster fails (pass.go).
-
-The expected failure [`missed_tenant_stops_pruning.py`](../../openbugs/cases/missed_tenant_stops_pruning.py) shows it.
+**Test** `TestOneSnapshotIsKeptForEachDayThatHasAny`.

@@ -1,4 +1,4 @@
-// Package ctxtime has a sleep that a context can cut short.
+// Package ctxtime has a sleep that a context can cut short, and a context that a stall ends.
 package ctxtime
 
 import (

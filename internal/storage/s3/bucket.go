@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"paddock/internal/storage"
 )
+
+// IdentityKey is an object that a bucket has if a cluster keeps its storage beneath the same prefix.
+const IdentityKey = headsFolder + storage.IdentityName
 
 // A Bucket holds plain objects beneath a prefix, with no fence. Backups use one.
 type Bucket struct{ s *Storage }
@@ -37,14 +41,14 @@ func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
 // Delete removes an object. A bucket with versioning keeps its versions.
 func (b Bucket) Delete(ctx context.Context, key string) error { return b.s.unlink(ctx, key) }
 
-// List calls visit with the key of each object beneath a folder, and when it was written.
-func (b Bucket) List(ctx context.Context, folder string, visit func(key string, written time.Time) error) error {
+// List calls visit with the key of each object beneath a folder.
+func (b Bucket) List(ctx context.Context, folder string, visit func(key string) error) error {
 	for page, err := range b.s.objects(ctx, folder+"/", "", 1000) {
 		if err != nil {
 			return err
 		}
 		for _, o := range page {
-			if err := visit(strings.TrimPrefix(aws.ToString(o.Key), b.s.prefix), aws.ToTime(o.LastModified)); err != nil {
+			if err := visit(strings.TrimPrefix(aws.ToString(o.Key), b.s.prefix)); err != nil {
 				return err
 			}
 		}

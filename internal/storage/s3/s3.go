@@ -27,6 +27,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"paddock/internal/base/backoff"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/storage"
 )
 
@@ -130,21 +131,41 @@ var errConflict = errors.New("the object has changed")
 
 var retries = backoff.Policy{First: 10 * time.Millisecond, Last: time.Second, Budget: time.Minute}
 
-// retry repeats a request of about size bytes, for as long as its failure may pass.
+// retry repeats a request of about size bytes, for as long as its failure may pass. An attempt is given up
+// once it has been still for too long: see [moving].
 func retry(ctx context.Context, size int, request func(context.Context) error) (err error) {
 	patience := attemptTimeout + time.Duration(size)*time.Second/slowBytesPerS
 	for range retries.Tries(ctx) {
-		attempt, cancel := context.WithTimeout(ctx, patience)
-		err = request(attempt)
-		if attempt.Err() != nil {
-			patience *= 2
-		}
+		attempt, moved, cancel := ctxtime.WithStall(ctx, patience)
+		err = request(context.WithValue(attempt, movedKey{}, moved))
+		stalled := attempt.Err() != nil && ctx.Err() == nil
 		cancel()
+		if stalled && err != nil {
+			patience, err = 2*patience, fmt.Errorf("%w: %s", context.DeadlineExceeded, err.Error()) // nobody cancelled it
+			continue
+		}
 		if !mayPass(err) {
 			return err
 		}
 	}
 	return errors.Join(err, ctx.Err())
+}
+
+type movedKey struct{}
+
+// A moving body tells its attempt of every read, so that a slow link isn't taken for a dead one.
+type moving struct {
+	io.Reader
+	moved func()
+}
+
+func newMoving(attempt context.Context, body io.Reader) moving {
+	return moving{body, attempt.Value(movedKey{}).(func())}
+}
+
+func (m moving) Read(p []byte) (int, error) {
+	defer m.moved()
+	return m.Reader.Read(p)
 }
 
 // mayPass says whether a request failed on the way, or at a server that is busy or in trouble.
@@ -181,8 +202,13 @@ type condition struct{ match, noneMatch *string }
 // put returns errConflict if the condition fails, which may be the work of its own earlier attempt.
 func (s *Storage) put(ctx context.Context, key string, data []byte, c condition) (etag string, err error) {
 	err = retry(ctx, len(data), func(ctx context.Context) error {
+		content := bytes.NewReader(data)
+		body := struct {
+			moving
+			io.Seeker
+		}{newMoving(ctx, content), content}
 		out, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: s.bucket, Key: s.key(key), Body: bytes.NewReader(data), IfMatch: c.match, IfNoneMatch: c.noneMatch,
+			Bucket: s.bucket, Key: s.key(key), Body: body, IfMatch: c.match, IfNoneMatch: c.noneMatch,
 		})
 		if err != nil {
 			return err
@@ -220,9 +246,9 @@ func (s *Storage) get(ctx context.Context, key string, byteRange *string, dst []
 		defer out.Body.Close()
 		data, etag = dst, aws.ToString(out.ETag)
 		if len(dst) > 0 && aws.ToInt64(out.ContentLength) == int64(len(dst)) {
-			_, err = io.ReadFull(out.Body, dst)
+			_, err = io.ReadFull(newMoving(ctx, out.Body), dst)
 		} else {
-			data, err = io.ReadAll(io.LimitReader(out.Body, storage.MaxFile))
+			data, err = io.ReadAll(io.LimitReader(newMoving(ctx, out.Body), storage.MaxFile))
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", errBadReply, err)

@@ -58,9 +58,8 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 	head, err := t.flushed(ctx, name)
 	for err == nil {
 		var files []storage.File
-		files, err = read(ctx, func(ctx context.Context) ([]storage.File, error) { return t.Storage.ListFiles(ctx, name) })
-		if err != nil {
-			break
+		if files, err = t.Storage.ListFiles(ctx, name); err != nil { // it takes a call for each thousand
+			return api.Stored{}, noStorage(err)
 		}
 		listed := head
 		head, err = t.head(ctx, name)
@@ -72,6 +71,11 @@ func (t *Tenants) Capture(ctx context.Context, name string) (api.Stored, error) 
 				}
 			}
 			return stored, nil
+		}
+	}
+	if api.CodeOf(err) == api.TenantNotFound { // the name leaves the backup, so that must be sure (S3)
+		if _, err = t.settled(ctx, name); err == nil {
+			err = api.Errorf(api.Conflict, "%s is being created or deleted", name)
 		}
 	}
 	return api.Stored{}, err
@@ -121,15 +125,16 @@ func (t *Tenants) ReadStored(ctx context.Context, name, file string, size int) (
 }
 
 // Stored returns what the cluster keeps beside its tenants and templates.
-func (f *Fleet) Stored(ctx context.Context) (api.StoredCluster, error) {
+func (t *Tenants) Stored(ctx context.Context) (api.StoredCluster, error) {
+	now := t.Pages.Clock().Now()
 	return read(ctx, func(ctx context.Context) (api.StoredCluster, error) {
-		record, recordErr := f.Records.Refresh(ctx)
-		identity, identityErr := storage.ReadIdentity(ctx, f.Storage)
+		record, recordErr := t.Fleet.Records.Refresh(ctx)
+		identity, identityErr := storage.ReadIdentity(ctx, t.Storage)
 		if err := errors.Join(recordErr, identityErr); err != nil {
 			return api.StoredCluster{}, err
 		}
 		encoded, err := json.Marshal(record.Portable())
-		return api.StoredCluster{Storage: identity.ID.String(), Record: encoded}, err
+		return api.StoredCluster{Storage: identity.ID.String(), Record: encoded, Time: now}, err
 	})
 }
 

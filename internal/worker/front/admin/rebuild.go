@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
@@ -31,15 +32,16 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Stored
 	if err != nil {
 		return api.Token{}, api.Errorf(api.BadRequest, "%v", err)
 	}
-	inUse := false
-	for _, prefix := range []string{"", provision.TemplatePrefix} {
-		for _, err := range storage.Scan(ctx, f.Storage, prefix) {
-			if err != nil {
-				return api.Token{}, noStorage(err)
-			}
-			inUse = true
-			break
-		}
+	identity, err := read(ctx, func(ctx context.Context) (storage.Identity, error) { return storage.ReadIdentity(ctx, f.Storage) })
+	if err != nil {
+		return api.Token{}, err
+	}
+	if identity.ID.String() == from.Storage {
+		return api.Token{}, errNotNew
+	}
+	used, err := everUsed(ctx, f.Storage)
+	if err != nil {
+		return api.Token{}, err
 	}
 	ring.Admin += 1<<20 + rand.IntN(1<<30)
 	err = f.update(ctx, func(r *cluster.Record) error {
@@ -47,8 +49,8 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Stored
 			ring, err = token.ParseRing(r.Keys)
 			return err
 		}
-		if inUse || len(r.Migrations) > 0 {
-			return api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations: restore a whole backup into a new one, or restore single tenants")
+		if used || len(r.Migrations) > 0 {
+			return errNotNew
 		}
 		r.Adopt(saved)
 		r.Restoring = backup
@@ -57,6 +59,27 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Stored
 	})
 	return api.Token{Token: f.Tokens.Admin(ring.Admin)}, err
 }
+
+var errNotNew = api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations, or has had them: restore a whole backup into a new one, or restore single tenants")
+
+// everUsed says whether storage has had a tenant or a template.
+func everUsed(ctx context.Context, s storage.Storage) (bool, error) {
+	for _, prefix := range []string{"", provision.TemplatePrefix} {
+		for page, err := range storage.Pages(ctx, s, prefix, "", leastRead) {
+			if err != nil {
+				return false, noStorage(err)
+			}
+			if slices.ContainsFunc(page.Entries, func(e storage.Entry) bool { return !unused(e.Head) }) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// unused says whether a name never had a tenant, and has no sweep due that would take a restore's files. A request
+// for such a name may leave a tombstone.
+func unused(head lease.Head) bool { return head.Tenant == lease.TenantID{} && head.SweepAt == 0 }
 
 // FinishRebuild ends the time in which a backup's names can be written.
 func (f *Fleet) FinishRebuild(ctx context.Context, _ string) error {
@@ -84,7 +107,7 @@ func (t *Tenants) stateForRebuild(ctx context.Context, name string) (storage.Sta
 // WriteStored stores one of a backup's files, unless its name has a head already.
 func (t *Tenants) WriteStored(ctx context.Context, name, file string, body io.Reader) error {
 	state, err := t.stateForRebuild(ctx, name)
-	if err != nil || state.Head.Lease != 0 {
+	if err != nil || !unused(state.Head) {
 		return err // PublishStored says whose head that is
 	}
 	data, err := io.ReadAll(io.LimitReader(body, storage.MaxFile+1))
@@ -110,14 +133,14 @@ func (t *Tenants) PublishStored(ctx context.Context, name string, stored api.Sto
 		return struct{}{}, err
 	}
 	found := state.Head
-	if found.Lease == 0 {
+	if unused(found) {
 		// Files are named after their leases, and no name may be used again.
 		n := max(state.Promised, head.Lease) + 1
 		for _, file := range stored.Files {
 			n = max(n, pagefile.WrittenBy(file.Name)+1)
 		}
 		found, err = t.Storage.Claim(ctx, name, n)
-		if err == nil && found.Lease == 0 {
+		if err == nil && unused(found) {
 			return struct{}{}, t.Storage.Publish(ctx, name, asCold(head, n))
 		}
 	}

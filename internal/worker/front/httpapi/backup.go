@@ -8,7 +8,7 @@ import (
 )
 
 func (s *Server) backupRoutes() {
-	s.admin("GET /v1/backup/cluster", whole(http.StatusOK, s.Fleet.Stored))
+	s.admin("GET /v1/backup/cluster", whole(http.StatusOK, s.Tenants.Stored))
 	s.admin("GET /v1/backup/names", s.listStored)
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
 	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored)

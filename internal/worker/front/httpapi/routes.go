@@ -130,7 +130,11 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 		if err != nil {
 			return api.Errorf(api.BadRequest, "hold must be true or false")
 		}
-		tenant, err := s.Tenants.Import(r.Context(), subject(r), api.Import{Has: query.Get("has"), Hold: hold}, body)
+		maxBytes, err := strconv.ParseInt(cmp.Or(query.Get("max_bytes"), "0"), 10, 64)
+		if err != nil {
+			return api.Errorf(api.BadRequest, "max_bytes must be a whole number")
+		}
+		tenant, err := s.Tenants.Import(r.Context(), subject(r), api.Import{Has: query.Get("has"), Hold: hold, MaxBytes: maxBytes}, body)
 		return w.reply(http.StatusCreated, tenant, err)
 	}
 	r.Body = io.NopCloser(body)

@@ -61,11 +61,7 @@ func (f *Files) Expire(ctx context.Context, m Manifest, cutoff time.Time) (Manif
 // Each image of a tenant is built on the one before it, so a file that is older than m.Oldest and
 // that m.Oldest doesn't use is in no later image either.
 func (f *Files) Sweep(ctx context.Context, n lease.Number, m Manifest, inUse []FileID) error {
-	boundary := m.Oldest.Catalog.file
-	if boundary.Shared {
-		boundary = FileID{}
-	}
-	return f.sweep(ctx, n, m, boundary, inUse)
+	return f.sweep(ctx, n, m, m.boundary(), inUse)
 }
 
 // SweepCold is [Files.Sweep] for a head with no members that lease n itself has settled. No log

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"context"
+	"regexp"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	snapshotsFolder = "snapshots"
+	partsFolder     = "index"
+	filesFolder     = "files"
+	progressKey     = "progress"
+
+	idLayout = "20060102T150405.000Z"
+)
+
+// withRun ends a key with the id of the run that stores the object. So no run writes a key that
+// a prune may be about to delete, and a prune can tell a run's objects without trusting any clock.
+func withRun(key, run string) string {
+	if run == "" {
+		return key
+	}
+	return key + "." + run
+}
+
+// ownKey matches what a run writes, and what a write that was cut short leaves in a directory.
+var ownKey = regexp.MustCompile(`^(?:snapshots/|(?:index/[0-9a-f]{64}|files/[0-9a-f]{2}/[0-9a-f]{32}-\d+-\d+)\.?)(\d{8}T\d{6}\.\d{3}Z)?(?:\.?partial-\d+)?$`)
+
+// runOf returns the id of the run that wrote a key, which is "" in format 1, and whether any did.
+func runOf(key string) (run string, ours bool) {
+	match := ownKey.FindStringSubmatch(key)
+	if match == nil || key == snapshotsFolder+"/" {
+		return "", false
+	}
+	return match[1], true
+}
+
+// A keySet has the keys' hashes, since a place may have tens of millions.
+type keySet map[uint64]struct{}
+
+func (s keySet) add(key string) { s[xxh3.HashString(key)] = struct{}{} }
+
+func (s keySet) has(key string) bool {
+	_, ok := s[xxh3.HashString(key)]
+	return ok
+}
+
+// contents returns the parts and files that a place has.
+func contents(ctx context.Context, place Place) (keySet, error) {
+	present := keySet{}
+	for _, folder := range []string{partsFolder, filesFolder} {
+		if err := place.List(ctx, folder, func(key string) error {
+			present.add(key)
+			return ctx.Err()
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return present, nil
+}
