@@ -148,7 +148,7 @@ func TestEveryFaultOnEveryRole(t *testing.T) {
 			tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Disposable: true, Cluster: restless(4)})
 			tr.Start(lightTraffic)
 			for i, kind := range nemesis.Kinds() {
-				if kind == "storm" || kind == "blackout" || kind == "empty-storage" || (kind == "drain" || kind == "abandon" || kind == "no-storage") && role != "worker" {
+				if !nemesis.Single(kind) || (kind == "drain" || kind == "abandon" || kind == "no-storage") && role != "worker" {
 					continue
 				}
 				if !tr.n.Inflict(t.Context(), kind, fmt.Sprint(role, "-", i%3), 2*time.Second) {

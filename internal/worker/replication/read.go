@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/worker/replication/protocol"
 	"paddock/internal/worker/replication/wal"
 )
@@ -17,7 +18,18 @@ const (
 	// first and the last. To copy such a gap costs less than another call.
 	maxGap = 8 << 10
 	maxRun = 256 << 10
+	// The log is read back at 8 MiB a second at most, with a rest after each pass.
+	scrubPause, scrubRest = 500 * time.Millisecond, 10 * time.Second
 )
+
+// scrub ends the process if its log is damaged, so that the other members make new copies while theirs are sound.
+func (r *Replicator) scrub() {
+	for ctxtime.Sleep(r.ctx, scrubRest) {
+		if err := r.log.Scrub(func() bool { return ctxtime.Sleep(r.ctx, scrubPause) }); err != nil {
+			r.fatal(err)
+		}
+	}
+}
 
 // readSome is [protocol.Disk.Read], but waits. Nothing is returned once the replicator is closed.
 func (r *Replicator) readSome(refs []protocol.Ref) (entries [][]byte) {

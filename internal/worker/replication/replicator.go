@@ -127,6 +127,7 @@ func Start(cfg Config) (*Replicator, error) {
 	r.released = r.dispatch
 	r.log.Sync()
 	<-started
+	go r.scrub()
 
 	cfg.Peers.OnMessages(peer.Replication, r.receive)
 	cfg.Peers.OnMessages(peer.Heartbeat, r.receiveHeartbeats)

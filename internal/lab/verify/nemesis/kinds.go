@@ -36,6 +36,7 @@ const (
 	workersOnly                   // the victim is a worker
 	skews                         // it sets a clock wrong
 	alone                         // it is never part of a storm
+	needsStores                   // it can't harm a cluster on S3
 )
 
 func (k kind) is(t trait) bool { return k.traits&t != 0 }

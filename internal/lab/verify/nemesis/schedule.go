@@ -27,7 +27,16 @@ func Kinds() []string {
 	for _, k := range kinds {
 		names = append(names, k.name)
 	}
-	return append(names, blackout, storm, emptyStorage)
+	names = append(names, blackout, storm, emptyStorage)
+	for _, s := range stops {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+// Single says whether a kind of fault hits one node, so that [Nemesis.Inflict] takes it.
+func Single(kindName string) bool {
+	return slices.ContainsFunc(kinds, func(k kind) bool { return k.name == kindName })
 }
 
 // A Schedule says which faults to draw.
@@ -49,15 +58,16 @@ func (n *Nemesis) Run(ctx context.Context, s Schedule) error {
 	if err != nil {
 		return err
 	}
-	// Changes of membership draw from streams of their own, so a seed without them keeps its faults.
+	// Changes of membership and stops draw from streams of their own, so they leave a seed its other faults.
 	var growing sync.WaitGroup
 	defer growing.Wait()
 	growing.Go(func() { n.addGroups(ctx, s, rand.New(rand.NewPCG(s.Seed, 1<<62))) })
 	removals := rand.New(rand.NewPCG(s.Seed, 1<<61))
+	stopping := rand.New(rand.NewPCG(s.Seed, 1<<60))
 
 	for end := time.Now().Add(s.For); time.Now().Before(end) && ctx.Err() == nil; {
 		ctxtime.Sleep(ctx, time.Duration(d.random.Int64N(int64(time.Second))))
-		if !d.next(ctx) || !n.removeSome(ctx, s, removals) {
+		if !d.next(ctx) || !n.removeSome(ctx, s, removals) || !d.stopSometimes(ctx, stopping) {
 			return nil
 		}
 	}
@@ -72,13 +82,17 @@ func (n *Nemesis) Inflict(ctx context.Context, kindName, victim string, length t
 }
 
 func (n *Nemesis) single(s *strike) bool {
-	return n.Record(s.ctx, history.Fault{Kind: s.name, Victims: []string{s.victim.Name}, Silences: s.is(silences), Skews: s.is(skews)}, func(f *history.Fault) {
-		s.harm(s)
+	return n.Record(s.ctx, history.Fault{Kind: s.name, Victims: []string{s.victim.Name}, Silences: s.is(silences), Skews: s.is(skews)}, s.inflict(s.harm))
+}
+
+func (s *strike) inflict(harm func(*strike)) func(*history.Fault) {
+	return func(f *history.Fault) {
+		harm(s)
 		f.Detail = s.detail
 		if s.err != nil {
 			f.Error = s.err.Error()
 		}
-	})
+	}
 }
 
 type drawer struct {
@@ -86,6 +100,7 @@ type drawer struct {
 	n      *Nemesis
 	random *rand.Rand
 	usable []kind // what storms are made of
+	stops  []stop // that this cluster allows
 	wheel  []string
 }
 
@@ -114,8 +129,22 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 	if len(n.Role("store")) > 0 {
 		add(emptyStorage, 1)
 	}
+	for _, stop := range stops {
+		named := slices.Contains(s.Kinds, stop.name)
+		switch {
+		case stop.traits&injected != 0 && !n.injectable:
+			if named {
+				return nil, errNotInjectable
+			}
+		case stop.traits&needsStores == 0 || len(n.Role("store")) > 0:
+			d.stops = append(d.stops, stop)
+			if named {
+				add(stop.name, 2)
+			}
+		}
+	}
 	if len(d.wheel) == 0 {
-		return nil, fmt.Errorf("%s needs stores, and this cluster has none", emptyStorage)
+		return nil, fmt.Errorf("%s needs stores, and this cluster has none", strings.Join(s.Kinds, ", "))
 	}
 	return d, nil
 }
@@ -129,6 +158,9 @@ func (d *drawer) next(ctx context.Context) bool {
 	case emptyStorage:
 		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 	default:
+		if i := slices.IndexFunc(d.stops, func(s stop) bool { return s.name == name }); i >= 0 {
+			return d.stop(ctx, d.stops[i], d.random)
+		}
 		return d.n.single(d.strike(ctx, d.usable[slices.IndexFunc(d.usable, func(k kind) bool { return k.name == name })]))
 	}
 }

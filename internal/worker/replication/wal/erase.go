@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,7 @@ type segment struct {
 	written    int64 // the writer's, until it has left the segment
 	dirty      int64
 	recycledAt time.Time
+	stored     atomic.Uint64 // the offset at which its entries on disk end, or 0
 }
 
 var zeros [writeBlock]byte

@@ -93,6 +93,7 @@ func (l *Log) wrote(err error) {
 		l.fail(err)
 		return
 	}
+	l.segments.current.stored.Store(f.left[0].offset + uint64(len(f.left[0].data)))
 	f.left = f.left[1:]
 	if len(f.left) > 0 {
 		l.write()

@@ -84,6 +84,7 @@ func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uin
 		}
 		if len(entries) > 0 {
 			last, buf, spare = chunk{firstEntry(start), entries}, spare, buf
+			s.files[start].stored.Store(last.offset + uint64(len(entries)))
 		}
 		s.next = start + SegmentSize
 	}
