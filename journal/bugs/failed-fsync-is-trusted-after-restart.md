@@ -33,3 +33,4 @@ The failing disk now lists the bytes of a failed fsync in an attribute of their 
 - Labels and the files in `cluster/` are written to a new file each time, and renamed after its fsync.
 
 **Tests.** `TestWhatAStartFindsAfterAFailedFsyncSurvivesAPowerCut`, in `worker/replication/wal` and in `store/disk`. Only the first failed before.
+`paddock verify --faults failed-fsyncs` reported a lost write at its first fault with the fix taken out, and passes with it.

@@ -13,7 +13,11 @@ replay found the damage. It didn't name the old writer, which therefore dropped 
 **Fix.** T4 now counts an adopted record only once it has been read back. A damaged one ends its process before that, so no head frees the sound copy. The rule also holds
 when a writer replaces its own standbys, since that head frees a copy too. In the model, `worker/ok/rot` holds, and `worker/naive/T4-adopt-unread` loses a commit in 23 steps.
 
+The status had also said "All is well" after each flip, since nothing read a running standby's log. With one standby, that left a single copy. So each worker now reads its log back, at 8 MiB a second with 10 s
+between passes, and exits at any damage, which has the other members make new copies. It reads through the kernel's cache, so it finds just the damage that a takeover would meet. To read past the cache
+would compete with commits for the disk, and wasn't measured.
+
 **Cost.** Each member that stays reads the tenant's log, about 2 MB at most, at each failover, move and change of standbys. Answers wait until two have. On a slow disk that could
 outlast the 5 s that a takeover had to settle its head, and it would then have begun again for ever. So those 5 s now count from its last progress.
 
-**Tests.** `TestTheOneSoundCopyOutlastsATakeoverByDamagedOnes` and `TestATakeoverWaitsWhileASlowDiskReadsWhatItAdopted`, in `worker/replication/protocol`.
+**Tests.** `TestTheOneSoundCopyOutlastsATakeoverByDamagedOnes` and `TestATakeoverWaitsWhileASlowDiskReadsWhatItAdopted`, in `worker/replication/protocol`, and `TestAScrubFindsDamageAndNothingElse` in `worker/replication/wal`.
