@@ -1,6 +1,6 @@
 # A tenant's large `libsql_migrations` takes its worker past `--memory`
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -14,12 +14,8 @@ With `--memory 512MB`, a tenant's own SQL puts 600 names of 1 MB into that table
 
 internal/worker/tenant/migrate/list.go selects every name. internal/worker/engine/script.go copies all rows to the heap, with no limit and no claim on a pool.
 
-## A right result
+## The fix
 
-Memory stays within the flag. The worker asks only for its plan's names, or the migration fails on that tenant alone.
+Every read of the list, or of another tool's table, goes through one query. That takes at most 50,000 rows, and 200 characters of each. The tester's script then peaked at 317 MB.
 
-## Of the same kind
-
-By reading, other tools' tables are read through the same `Query`.
-
-The expected failure [`large_migration_list_passes_memory.py`](../../openbugs/cases/large_migration_list_passes_memory.py) shows it.
+`TestOnlySoMuchOfAListIsRead` shows it.

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -138,4 +139,17 @@ func TestADoubtOutlastsTheTableThatCausedIt(t *testing.T) {
 	if got := db.outcome(); got != "held" {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestOnlySoMuchOfAListIsRead(t *testing.T) {
+	db := newDatabase(t, listing("a", strings.Repeat("x", 100_000))+
+		"WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 60000) INSERT INTO libsql_migrations SELECT 'z' || i, 0 FROM n")
+	_, err := abc.Locate(func(sql string) ([][]any, error) {
+		rows, err := db.Query(sql)
+		if len(rows) > maxRows || slices.ContainsFunc(rows, func(row []any) bool { return len(row[0].(string)) > maxKey }) {
+			t.Errorf("%s gave too much", sql)
+		}
+		return rows, err
+	}, Progress{})
+	db.must(err)
 }
