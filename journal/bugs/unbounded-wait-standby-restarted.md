@@ -16,6 +16,11 @@ T2 needs the writer intact, every standby intact, or all three members (`interna
 
 The tenant is served within a bound, with every acknowledged commit.
 
+## Why it stays
+
+No rule can give that while a commit needs only one standby and one disk may be old. The survivors look the same whether or not the writer and the restarted standby had acknowledged one more commit.
+[The argument](../old-disks.md#a-tenant-waits-when-its-writer-is-gone-and-a-standby-has-restarted) has the model's trace of the loss, in 11 steps. It doesn't cover the case of full logs below, which can be fixed and hasn't been.
+
 ## Of the same kind
 
 Another case, a silent writer whose standbys' logs are both full, isn't shown here.
