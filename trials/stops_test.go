@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/verify"
 	"paddock/internal/lab/verify/nemesis"
 )
 
 func TestWorkersStopWhileSomethingElseIsWrong(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Disposable: true, Cluster: restless(4)})
 	tr.Start(lightTraffic)
