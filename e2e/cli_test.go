@@ -140,6 +140,8 @@ func TestMistakesInWorkersFlagsAreRefusedAtOnce(t *testing.T) {
 	term.Fails("unknown flag: --idle-afterr", "fleet plan /dev/stdin -- --idle-afterr 10m")
 	term.Fails(`"false" is not a flag`, "fleet plan /dev/stdin -- --balance false")
 	term.Fails("s3://BUCKET", "fleet plan /dev/stdin --storage books")
+	term.Fails("--storage is empty", "fleet plan /dev/stdin --storage=")
+	term.Fails("--tls-key is empty", "fleet plan /dev/stdin -- --tls-cert= --tls-key=")
 	term.Prints("Planned 3 hosts", "fleet plan /dev/stdin -- --idle-after 10m")
 	term.Fails("own URL", "worker --name w --dir w --secret-file fleet/secret --coordinators c=127.0.0.1:1 --url 127.0.0.1:7400")
 	term.Env = []string{"PADDOCK_URL=http://127.0.0.1:1", "PADDOCK_WORKER_URL=mine"} // the first is for the other commands

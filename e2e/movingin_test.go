@@ -86,7 +86,22 @@ func TestMovingIn(t *testing.T) {
 		cli.Prints("Created", "tenant import copy past.db")
 		s.sql(s.token("copy", ""), "SELECT group_concat(n) FROM t").gives("1")
 		s.admin("GET /v1/tenants/past/export?at_txid=99", "").refused(api.OutOfRange)
+		s.admin("GET /v1/tenants/past/export?at_txid=1;", "").refused(api.BadRequest)
+		s.admin("GET /v1/tenants/past/export?at_txid=1%2", "").refused(api.BadRequest)
 		s.admin("GET /v1/tenants/past/export?txid=1", "").refused(api.BadRequest)
+	})
+	s.run("a flag means what it says, or is refused", func(s site) {
+		token := s.create("flags", "")
+		s.sql(token, "CREATE TABLE t(n)").is(http.StatusOK)
+		for range 10 {
+			s.sql(token, "INSERT INTO t VALUES (1)").is(http.StatusOK)
+		}
+		cli.Prints("", "tenant fork flags padded --at-txid 010")
+		cli.Prints("^9\n$", "shell padded", "SELECT count(*) FROM t")
+		cli.Fails("not a size", "tenant limits flags --database 1,5GB")
+		cli.Fails("not a size", "tenant limits flags --database 0.5")
+		cli.Fails("at least 1s", "tenant token flags --expires-in 0s")
+		cli.Fails("holds no token", "shell flags --token-file "+os.DevNull, "DELETE FROM t")
 	})
 	s.run("browsers can call the SQL paths, and no others", func(s site) {
 		const allow = "Access-Control-Allow-Origin"

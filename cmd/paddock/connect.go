@@ -61,7 +61,9 @@ func (c *connection) reach() (client.Config, error) {
 		if err != nil {
 			return config, err
 		}
-		config.Token = strings.Trim(string(token), "\ufeff \t\r\n")
+		if config.Token = strings.Trim(string(token), "\ufeff \t\r\n"); config.Token == "" { // or the admin's would stand in
+			return config, fmt.Errorf("%s is empty, and holds no token", c.tokenFile)
+		}
 	}
 	if c.ca != "" {
 		pem, err := os.ReadFile(c.ca)
@@ -160,17 +162,6 @@ func (c *connection) command(cmd *cobra.Command, run action) *cobra.Command {
 		return withFix(run(cmd, cluster, args))
 	}
 	return cmd
-}
-
-// refuseEmpty catches a script's unset variable. With `--url "$URL"` a command would otherwise act on
-// the cluster in this folder, and with `--template "$T"` make an empty tenant.
-func refuseEmpty(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(f *pflag.Flag) {
-		if value := f.Value.String(); (value == "" || value == "[]") && f.Name != "after" {
-			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
-		}
-	})
-	return err
 }
 
 var fixes = map[api.Code]string{

@@ -27,7 +27,7 @@ starts it again.`,
   paddock dev --dir /tmp/books --workers 5 --port 0
   paddock dev -- --standbys 1`,
 		// The environment is not read: there, PADDOCK_STORES and the like are a node's settings.
-		PersistentPreRun: func(*cobra.Command, []string) {},
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd.Flags()) },
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q: flags for the workers go after --", args[0])

@@ -88,12 +88,12 @@ Then run here:
 
 // mergeWorkerFlags returns the given flags, and those earlier ones that are neither given again nor unset.
 func mergeWorkerFlags(earlier, given, unset []string) ([]string, error) {
-	kept, err := parseWorkerFlags(earlier)
+	kept, _, err := parseWorkerFlags(earlier)
 	if err != nil {
 		return nil, fmt.Errorf("the earlier plan's workers' flags: %w", err)
 	}
-	added, err := parseWorkerFlags(given)
-	if err != nil {
+	added, flags, err := parseWorkerFlags(given)
+	if err = cmp.Or(err, refuseEmpty(flags)); err != nil {
 		return nil, fmt.Errorf("after --: %w (see `paddock worker --help`)", err)
 	}
 	for _, name := range unset {
@@ -113,7 +113,7 @@ func mergeWorkerFlags(earlier, given, unset []string) ([]string, error) {
 
 // parseWorkerFlags finds a mistake in flags that workers will be given only later, on other hosts.
 // It returns each flag's uses as --name=value, by name.
-func parseWorkerFlags(args []string) (map[string][]string, error) {
+func parseWorkerFlags(args []string) (map[string][]string, *pflag.FlagSet, error) {
 	flags, uses := newWorkerCommand().Flags(), map[string][]string{}
 	err := flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
 		uses[flag.Name] = append(uses[flag.Name], "--"+flag.Name+"="+value)
@@ -122,7 +122,7 @@ func parseWorkerFlags(args []string) (map[string][]string, error) {
 	if err == nil && flags.NArg() > 0 {
 		err = fmt.Errorf("%q is not a flag", flags.Arg(0))
 	}
-	return uses, err
+	return uses, flags, err
 }
 
 func newFleetRunCommand() *cobra.Command {

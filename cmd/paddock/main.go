@@ -17,6 +17,7 @@ func main() {
 	if completion, _, err := root.Find([]string{"completion"}); err == nil {
 		group(completion) // or a start-up file with a mistyped shell would run its help text
 	}
+	makeDecimal(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "paddock:", err)
 		os.Exit(1)

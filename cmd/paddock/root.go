@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -26,10 +27,12 @@ A node's flags, and those that choose a cluster, can also come from the environm
 		Example: `  paddock dev                       # a whole cluster on this machine
   paddock tenant create acme
   paddock shell acme "SELECT 1"`,
-		Version:           version.String(),
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return readEnvironment(cmd.Flags()) },
+		Version:       version.String(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			return cmp.Or(refuseEmpty(cmd.Flags()), readEnvironment(cmd.Flags()))
+		},
 	}
 	// Known here only so that in `paddock --json tenant list`, "tenant" isn't taken for its value.
 	cmd.Flags().Bool("json", false, "")

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"paddock/api"
@@ -27,7 +25,7 @@ func (conn *connection) tenantToken() *cobra.Command {
 		Example: `  TOKEN=$(paddock tenant token acme)
   paddock tenant token acme --read-only --expires-in 24h`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		if lifetime != 0 && lifetime < time.Second {
+		if cmd.Flag("expires-in").Changed && lifetime < time.Second {
 			return errors.New("--expires-in must be at least 1s")
 		}
 		token, err := c.CreateToken(cmd.Context(), args[0], api.CreateToken{ReadOnly: readOnly, ExpiresInS: int64(lifetime.Seconds())})
@@ -69,14 +67,6 @@ var limits = []limit{
 	{"transaction", "the `size` of a transaction", func(l *api.Limits) *int64 { return &l.TransactionBytes }, parseBytes, bytesText},
 	{"memory", "the `size` of SQLite's memory", func(l *api.Limits) *int64 { return &l.MemoryBytes }, parseBytes, bytesText},
 	{"sql-time", "the `duration` of a request's SQL", func(l *api.Limits) *int64 { return &l.SQLTimeMS }, parseMS, msText},
-}
-
-func parseBytes(text string) (int64, error) {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n > math.MaxInt64 {
-		return 0, fmt.Errorf("%q is not a size: write it like 500MB or 2GiB", text)
-	}
-	return int64(n), nil
 }
 
 func parseMS(text string) (int64, error) {

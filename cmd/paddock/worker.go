@@ -104,7 +104,7 @@ func (s *byteSize) String() string {
 }
 
 func (s *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
+	size, err := parseBytes(text)
 	*s = byteSize(min(size, math.MaxInt64/100))
 	return err
 }

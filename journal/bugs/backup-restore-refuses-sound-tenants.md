@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause** `integrity_check` evaluates `CHECK` constraints, and any finding was taken for damage.
 
-**Fix** After such a finding the file is checked again without them, for every import. They are still evaluated first, since that is what finds a missing function.
+**Fix** Every import is checked without them. They are still compiled, since that is what finds a missing function.
 
 **Test** `TestARowThatBreaksACheckIsNoDamage`.

@@ -1,25 +1,11 @@
-# Text that is pasted at the shell's prompt is stored altered, with no error
+# Text that was pasted at the shell's prompt was stored altered
 
-Status: open
+Status: fixed
 
-An independent tester (a model) found it in 0.2.0, which the paths and figures here describe.
+**Found** by an independent tester (a model), with U+FFFD, a form feed, and CRLF line ends.
 
-## How it showed
+**Cause** Pasted text reached the line editor as keystrokes, and the terminal left raw mode between lines.
 
-An INSERT with a string is pasted into `paddock shell` on a terminal. 3 of 3 runs:
+**Fix** The prompt asks the terminal to mark pastes, and reads each whole. CRLF becomes one line end. A paste with a character that the editor would drop is refused, with the statement so far. A terminal that doesn't mark pastes can't be told from typing.
 
-- `caf<U+FFFD> au lait` is stored as `caf au lait`. Paddock itself prints that character for bad UTF-8.
-- A form feed is dropped, and so are escape sequences.
-- A text of 400 lines that end in CRLF gains empty lines: it is stored with 435 to 449.
-
-Tabs and LF line ends are kept.
-
-## Cause
-
-internal/clients/shell/editor.go hands pasted text to `term.Terminal` as keystrokes, without bracketed paste, and rescues only the tab. That drops U+FFFD and takes control characters for editing keys. It counts CRLF as two line ends if a read ends between them (editor.go). `readRaw` (internal/clients/shell/prompt.go) also leaves raw mode after each line, and the terminal then turns CR into LF.
-
-## A right result
-
-Pasted text is stored as it is, with CRLF as one line end, or the statement is refused.
-
-The expected failure [`shell_paste_alters_text.py`](../../openbugs/cases/shell_paste_alters_text.py) shows it.
+**Test** `TestTheEditorRunsOnlyWhatWasTyped`.

@@ -1,9 +1,13 @@
 package shell
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/term"
@@ -22,11 +26,13 @@ var errLongLine = fmt.Errorf("a typed line must have under %d characters: break 
 // An editor turns keystrokes into statements.
 type editor struct {
 	*term.Terminal
-	input splitter
+	console *console
+	input   splitter
 }
 
 func newEditor(keyboard io.Reader, screen io.Writer) *editor {
-	e := &editor{Terminal: term.NewTerminal(console{keyboard, screen}, "")}
+	e := &editor{console: &console{keyboard: bufio.NewReader(keyboard), Writer: screen}}
+	e.Terminal = term.NewTerminal(e.console, "")
 	e.AutoCompleteCallback = func(line string, pos int, key rune) (string, int, bool) {
 		switch key {
 		case '\t': // dropped otherwise, even from a pasted string
@@ -46,6 +52,10 @@ func (e *editor) readStatements() ([]statement, error) {
 	if err != nil {
 		return nil, err
 	}
+	if e.console.refused {
+		e.console.refused = false
+		return nil, errBadPaste
+	}
 	if utf8.RuneCountInString(line) >= maxTypedLine {
 		e.input.take()
 		return nil, errLongLine
@@ -53,12 +63,56 @@ func (e *editor) readStatements() ([]statement, error) {
 	return e.input.feed(line), nil
 }
 
+// A terminal that was asked to puts these around what is pasted.
+const pasteStart, pasteEnd = "\x1b[200~", "\x1b[201~"
+
+var errBadPaste = errors.New("the pasted text has a control character, or one that isn't UTF-8, which the prompt would drop: run it from a file")
+
+// A console gives the editor its keys. It takes in a paste whole, while the terminal is still raw.
 type console struct {
-	keyboard io.Reader
+	keyboard *bufio.Reader
 	io.Writer
+	keys    []byte // that the editor has yet to get
+	refused bool   // a paste, in whose place the statement is cancelled
 }
 
-func (c console) Read(p []byte) (int, error) {
-	n, err := c.keyboard.Read(p[:len(p)/2])
-	return copy(p, bytes.ReplaceAll(p[:n], []byte(ctrlC), []byte{cancelKey, '\r'})), err
+func (c *console) Read(p []byte) (int, error) {
+	for len(c.keys) == 0 {
+		if err := c.fill(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, c.keys)
+	c.keys = c.keys[n:]
+	return n, nil
+}
+
+func (c *console) fill() error {
+	if _, err := c.keyboard.Peek(1); err != nil {
+		return err
+	}
+	if next, _ := c.keyboard.Peek(min(c.keyboard.Buffered(), len(pasteStart))); string(next) == pasteStart {
+		return c.paste()
+	}
+	key, err := c.keyboard.ReadByte()
+	if c.keys = []byte{key}; key == ctrlC[0] {
+		c.keys = []byte{cancelKey, '\r'}
+	}
+	return err
+}
+
+func (c *console) paste() error {
+	var text []byte
+	for !bytes.HasSuffix(text, []byte(pasteEnd)) {
+		more, err := c.keyboard.ReadBytes('~')
+		if err != nil {
+			return err
+		}
+		text = append(text, more...)
+	}
+	c.keys = []byte(strings.NewReplacer("\r\n", "\r", "\n", "\r").Replace(string(text[len(pasteStart) : len(text)-len(pasteEnd)])))
+	if bytes.ContainsFunc(c.keys, func(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && r != '\t' && r != '\r' }) {
+		c.keys, c.refused = []byte{cancelKey, '\r'}, true
+	}
+	return nil
 }

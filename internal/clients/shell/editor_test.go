@@ -12,6 +12,9 @@ func TestTheEditorRunsOnlyWhatWasTyped(t *testing.T) {
 	for keys, want := range map[string][]string{
 		"SELECT 'a\tb'\tAS c;\r":                                                  {"SELECT 'a\tb'\tAS c;"},
 		"SELECT 1;\rDELETE FROM t\rWHERE 1;" + ctrlC + "SELECT 2;\r":              {"SELECT 1;", "SELECT 2;"},
+		pasteStart + "SELECT 'é~\r\n\tb\nc';" + pasteEnd + "\r":                   {"SELECT 'é~\n\tb\nc';"},
+		"SELECT '" + pasteStart + "caf\uFFFD" + pasteEnd + "SELECT 2;\r":          {"refused", "SELECT 2;"},
+		pasteStart + "SELECT 1;\rSELECT 'a\fb';" + pasteEnd + "\r":                {"refused"},
 		"SELECT 'open\r" + ctrlC + "SELECT 2;\r":                                  {"SELECT 2;"},
 		"DELETE FROM t" + strings.Repeat(" ", maxTypedLine) + "WHERE id = 1\r;\r": {"too long"},
 	} {
@@ -19,10 +22,10 @@ func TestTheEditorRunsOnlyWhatWasTyped(t *testing.T) {
 		e := newEditor(strings.NewReader(keys), io.Discard)
 		for {
 			statements, err := e.readStatements()
-			if errors.Is(err, errLongLine) {
-				got = append(got, "too long")
-			} else if err != nil {
+			if errors.Is(err, io.EOF) {
 				break
+			} else if err != nil {
+				got = append(got, map[error]string{errLongLine: "too long", errBadPaste: "refused"}[err])
 			}
 			for _, s := range statements {
 				got = append(got, s.text)

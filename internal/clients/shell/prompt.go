@@ -30,7 +30,7 @@ func (s *Shell) Prompt(ctx context.Context, keyboard *os.File, screen io.Writer,
 			return nil
 		case err == nil:
 			err = s.runAll(ctx, statements)
-		case !errors.Is(err, errLongLine):
+		case !errors.Is(err, errLongLine) && !errors.Is(err, errBadPaste):
 			return err
 		}
 		switch {
@@ -53,6 +53,8 @@ func readRaw(editor *editor, fd int) ([]statement, error) {
 	if width, height, err := term.GetSize(fd); err == nil && width > 0 {
 		_ = editor.SetSize(width, height) // it fails only if the screen does, as ReadLine will
 	}
+	editor.SetBracketedPasteMode(true)
 	statements, err := editor.readStatements()
+	editor.SetBracketedPasteMode(false)
 	return statements, errors.Join(err, term.Restore(fd, cooked))
 }

@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
+	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/deploy/devcluster"
 )
@@ -29,6 +31,9 @@ func Write(dir string, configs []Config) error {
 	if err != nil {
 		return err
 	}
+	if err := checkSecrets(dir, secret); err != nil {
+		return err
+	}
 	manifest := devcluster.Manifest{AdminToken: token.Admin(secret)}
 	for _, c := range configs {
 		if err := c.write(filepath.Join(dir, "hosts", c.Host), secret); err != nil {
@@ -39,6 +44,25 @@ func Write(dir string, configs []Config) error {
 		}
 	}
 	return manifest.Write(dir)
+}
+
+// checkSecrets refuses to overwrite a host's secret with another, which may be one that has leaked.
+func checkSecrets(dir string, secret []byte) error {
+	hosts, err := fs.Glob(os.DirFS(dir), "hosts/*/"+secretFile)
+	if err != nil {
+		return err
+	}
+	for _, host := range hosts {
+		path := filepath.Join(dir, host)
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(cluster.TrimSecret(text), secret) {
+			return fmt.Errorf("%s differs from %s: put the secret that the cluster should have in that file and in every host's", path, filepath.Join(dir, secretFile))
+		}
+	}
+	return nil
 }
 
 func (c Config) write(dir string, secret []byte) error {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -91,5 +92,18 @@ func TestALaterConfigurationIsRefusedForItsVersion(t *testing.T) {
 	}
 	if _, err := readConfig(dir); err == nil || !strings.Contains(err.Error(), "has version 2") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestANewPlanPutsNoOldSecretBack(t *testing.T) {
+	dir := t.TempDir()
+	configs, err := plan("a\nb\nc")
+	path := filepath.Join(dir, "hosts", "b", secretFile)
+	if err := cmp.Or(err, Write(dir, configs), os.WriteFile(path, []byte("new"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	err = Write(dir, configs)
+	if secret, _ := os.ReadFile(path); err == nil || string(secret) != "new" {
+		t.Errorf("the plan gave %v, and left the secret %q", err, secret)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strings"
 	"sync/atomic"
 
 	"paddock/internal/base/hrana"
@@ -34,25 +33,17 @@ func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error 
 		return err
 	}
 	defer conn.Close()
-	ask := func(sql string) (first any, err error) {
-		var rows table
-		if _, err = conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows); len(rows) > 0 {
-			first = rows[0][0]
-		}
-		return first, err
-	}
-	// A row that breaks a CHECK is no damage: it may have held when the row was written. They are
-	// evaluated at first all the same, since that finds the functions that are missing.
-	verdict, err := ask(sql)
-	if err == nil && strings.HasPrefix(fmt.Sprint(verdict), "CHECK constraint failed") {
-		if _, err = ask("PRAGMA ignore_check_constraints = ON"); err == nil {
-			verdict, err = ask(sql)
+	var rows table
+	for _, step := range []string{
+		"EXPLAIN PRAGMA integrity_check",       // compiles every index and CHECK, and so finds the functions that are missing
+		"PRAGMA ignore_check_constraints = ON", // a row that breaks one is no damage: it may have held when it was written
+		sql,
+	} {
+		if _, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(step)}, SkipRows: step != sql}, &rows); err != nil {
+			return explainMissing(conn, err)
 		}
 	}
-	if err != nil {
-		return explainMissing(conn, err)
-	}
-	if verdict != "ok" {
+	if verdict := rows[0][0]; verdict != "ok" {
 		return fmt.Errorf("%s says: %v", sql, verdict)
 	}
 	return nil

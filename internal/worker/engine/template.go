@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -9,18 +11,10 @@ import (
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 )
-
-// forgetting lists the statements that remove the traces of deleted rows from SQLite's own tables.
-// A full-text index keeps their words until it is merged, and ANALYZE keeps samples of keys.
-const forgetting = `
-	SELECT format('INSERT INTO "%w"("%w") VALUES (%Q)', name, name,
-		iif(EXISTS (SELECT 1 FROM sqlite_schema AS shadow WHERE shadow.name = t.name || '_content'), 'rebuild', 'optimize'))
-	FROM sqlite_schema AS t
-	WHERE rootpage = 0 AND sql LIKE '%fts5%' AND EXISTS (SELECT 1 FROM sqlite_schema AS shadow WHERE shadow.name = t.name || '_idx')
-	UNION ALL SELECT 'DELETE FROM sqlite_stat4' FROM sqlite_schema WHERE name = 'sqlite_stat4'`
 
 // Forget removes from a file, which [Engine.Check] has passed, what SQLite's own tables still hold of
 // deleted rows. It returns the file's new size. After an error the file is of no use.
@@ -36,17 +30,79 @@ func (e *Engine) Forget(ctx context.Context, file *fsutil.TempFile, size int64) 
 		return 0, err
 	}
 	defer conn.Close()
-	var statements table
-	if _, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(forgetting)}}, &statements); err != nil {
-		return 0, err
-	}
-	for _, row := range statements {
-		_, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Append(nil, row[0])}}, new(table))
-		if err != nil && !strings.Contains(err.Error(), "no such tokenizer") { // no statement can use such a table
-			return 0, fmt.Errorf("%v: %w", row[0], err)
+	err = forget(func(format string, args ...any) (rows table, err error) {
+		_, err = conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, format, args...)}}, &rows)
+		return rows, err
+	})
+	return f.Size(), err
+}
+
+type query func(format string, args ...any) (table, error)
+
+// forget has the indexes forget the words of deleted rows, and ANALYZE its samples of keys.
+func forget(run query) error {
+	tables, err := run(`SELECT format('"%%w"', name), sql, name = 'sqlite_stat4' FROM sqlite_schema AS t WHERE name = 'sqlite_stat4' OR type = 'table' AND rootpage = 0
+		AND EXISTS (SELECT 1 FROM sqlite_schema AS shadow WHERE shadow.type = 'table' AND substr(shadow.name, 1, length(t.name) + 1) = t.name || '_')`)
+	for i := 0; err == nil && i < len(tables); i++ {
+		if name := fmt.Sprint(tables[i][0]); tables[i][2] == int64(1) {
+			_, err = run("DELETE FROM %s", name)
+		} else if err = forgetIn(run, name, fmt.Sprint(tables[i][1])); err != nil {
+			err = fmt.Errorf("the virtual table %s may hold rows that were deleted, and can't be cleaned; drop or rebuild it first: %w", name, err)
 		}
 	}
-	return f.Size(), nil
+	return err
+}
+
+var errStaleIndex = errors.New("it has rows that its content table lacks")
+
+// forgetIn cleans a virtual table, and changes the result of no search. An index of another table's content
+// isn't rebuilt, since it may cover only some of those rows, or other words than they have.
+func forgetIn(run query, name, create string) error {
+	module, content, hasContent := virtualTableOf(create)
+	if module != "fts5" {
+		_, err := run("SELECT 1 FROM %s LIMIT 0", name) // it fails for a module that Paddock lacks
+		return err
+	}
+	command := "optimize"
+	if !hasContent {
+		command = "rebuild"
+	} else if content != "" {
+		if _, err := run("CREATE VIRTUAL TABLE temp.libsql_words USING fts5vocab(main, %s, instance)", name); err != nil {
+			return err
+		}
+		stale, err := run("SELECT 1 FROM temp.libsql_words WHERE doc NOT IN (SELECT rowid FROM main.%s) LIMIT 1", name)
+		if len(stale) > 0 {
+			return errStaleIndex
+		}
+		if _, dropped := run("DROP TABLE temp.libsql_words"); err != nil || dropped != nil {
+			return cmp.Or(err, dropped)
+		}
+	}
+	_, err := run("INSERT INTO main.%s(%[1]s) VALUES ('%s')", name, command)
+	return err
+}
+
+// virtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.
+func virtualTableOf(create string) (module, content string, hasContent bool) {
+	var words []string
+	for rest := []byte(strings.ToLower(create)); len(rest) > 0; {
+		n, blank := sqltext.Piece(rest)
+		if !blank {
+			words = append(words, string(rest[:n]))
+		}
+		rest = rest[n:]
+	}
+	option := "content"
+	const quotes = "\"'`[]"
+	for i := 1; i < len(words); i++ {
+		switch before := words[i-1]; {
+		case before == "using" && module == "":
+			module = strings.Trim(words[i], quotes)
+		case before == "=" && i > 2 && (words[i-3] == "(" || words[i-3] == ",") && strings.HasPrefix(option, words[i-2]):
+			content, hasContent = strings.Trim(words[i], quotes+",)"), true
+		}
+	}
+	return module, content, hasContent
 }
 
 // An editedFile takes SQLite's writes at once.

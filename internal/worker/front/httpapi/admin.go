@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -32,6 +33,9 @@ func (w *exchange) Write(b []byte) (int, error) { return w.x.Write(b) }
 
 func (s *Server) serveOther(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 	r, err := http.NewRequestWithContext(httpconn.Context(x), string(x.Method()), string(x.URI().RequestURI()), body)
+	if err == nil { // or a parameter that can't be read would count as left out
+		_, err = url.ParseQuery(r.URL.RawQuery)
+	}
 	if err != nil {
 		return api.Errorf(api.BadRequest, "%v", err)
 	}
