@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** A silent worker counted as a remark. Yet such a worker can't tell its own cut from an outage of storage, in which it must serve.
 
 **Fix.** The command's answer is made true. With a silent worker it waits 10 s, and has each open tenant's writer confirm the plan's revision. That replaces a writer that is gone, and fails on one that is only cut off. Failing on every silent worker would have stopped all deploys while one machine is down.
-It costs 10 s for each such command while a worker is down and not removed. One gap is left, and the manual states it: a worker that has just got storage back can wake a cold tenant before its next read of the record, which comes within about 2 s. Closing that needs a read of the record for every cold open, and would tie all groups of stores to the first.
+It costs 10 s for each such command while a worker is down and not removed. One gap is left, and the manual states it: a worker that has just got storage back can wake a cold tenant before its next read of the record, which comes within 10 s. Closing that needs a read of the record for every cold open, and would tie all groups of stores to the first.
 
 **Tests.** `TestAddingNeverSucceedsWhileAnOldSchemaIsServed`.
