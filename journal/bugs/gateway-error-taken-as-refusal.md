@@ -18,3 +18,6 @@ The cost is that a wrong URL now gives `ErrOutcomeUnknown`. `TestARedirectIsNoSu
 the redirect isn't followed. The proxy's make-believe workers now send whole refusals.
 
 **Test.** `TestAGatewaysAnswerLeavesACallInDoubt` in `client`, and `TestAGatewaysRefusalIsNotPassedOnAsAWorkers` in `clients/proxy`.
+
+**Review.** An independent tester (a model) judged the changed tests. `TestARedirectIsNoSuccess` was rightly replaced, and is stricter: it still refuses a
+success, and now checks that the target got nothing. The proxy's make-believe refusals are now the bytes that a worker sends, and no assertion was loosened.

@@ -17,3 +17,6 @@ have lost its zeros. No UTC text that `time.RFC3339Nano` gives back unchanged ca
 instant in other text. `TestSQLDriver` now expects that string in UTC.
 
 **Test.** `TestTimesComeBackAndSortAsTheyAre`, with `TestTimesThatEarlierReleasesWroteComeBack` and `TestOtherProgramsTimesStayTheSameText`, in `client`.
+
+**Review.** An independent tester (a model) judged the change to `TestSQLDriver`. It is still an exact comparison, but no longer of the same thing: the old one
+checked that a string gets the stored text, and the new one accepts other text. That [breaks programs that pass the string back](scanned-time-misses-its-row.md).

@@ -13,3 +13,6 @@ there.
 gateway's 4xx too. Redirects are no longer followed. The tests' make-believe workers now send whole refusals.
 
 **Test.** "takes no gateway's answer for 'not applied'" in `clients/js/test/fetch.test.ts`.
+
+**Review.** An independent tester (a model) judged the make-believe refusals rightly changed. They now have the three fields that a worker sends, no assertion was
+loosened, and the new test covers a refusal without `error` as a gateway's.
