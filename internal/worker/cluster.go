@@ -96,6 +96,7 @@ func (w *worker) followKeys() *token.Authority {
 		}
 		return token.ParseRing(record.Keys)
 	})
+	tokens.Clock = w.clock
 	w.records.OnChange(func(record *cluster.Record) {
 		if ring, err := token.ParseRing(record.Keys); err != nil {
 			w.fail(err) // or retired keys would go on working

@@ -21,7 +21,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/fault"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/stack"
@@ -67,6 +67,9 @@ type verified struct {
 
 // An Authority issues and checks one cluster's tokens. It is safe for concurrent use.
 type Authority struct {
+	// Clock is the cluster's, by which tokens expire. It is set before any use, and nil means this machine's.
+	Clock *clock.Clock
+
 	secret []byte
 	ring   atomic.Pointer[Ring]
 	stored refresher
@@ -158,7 +161,7 @@ func (a *Authority) check(text []byte, ring *Ring) (Claims, error) {
 		return Claims{}, errRotated(ring)
 	case !v.Admin && !ring.accepts(v.number):
 		return Claims{}, api.Errorf(api.Unauthorized, "the token's key, %d, was retired: ask for a new token", v.number)
-	case v.Expires != 0 && fault.Now().Unix() >= v.Expires:
+	case v.Expires != 0 && a.Clock.Now().Unix() >= v.Expires:
 		return Claims{}, api.Errorf(api.Unauthorized, "the token expired at %s: ask for a new one",
 			time.Unix(v.Expires, 0).UTC().Format(time.RFC3339))
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"paddock/api"
-	"paddock/internal/base/fault"
 	"paddock/internal/cluster/token"
 )
 
@@ -24,7 +23,7 @@ func (f *Fleet) NamedTokens(ctx context.Context) (api.NamedTokenList, error) {
 // CreateNamedToken makes a token with some of the admin token's rights.
 func (f *Fleet) CreateNamedToken(ctx context.Context, name string, wanted api.NamedToken) (api.Token, error) {
 	t := token.Named{ID: 1 + rand.IntN(1<<52)} // which JSON's readers keep whole
-	t.Name, t.Scopes, t.Created = name, slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), fault.Now().UTC().Truncate(time.Second)
+	t.Name, t.Scopes, t.Created = name, slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), f.Tokens.Clock.Now().UTC().Truncate(time.Second)
 	_, err := f.changeRing(ctx, func(r *token.Ring) error { return r.Add(t) })
 	return api.Token{Token: f.Tokens.Named(t.ID)}, err
 }

@@ -10,7 +10,6 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
-	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
@@ -145,7 +144,7 @@ func (t *Tenants) CreateToken(ctx context.Context, name string, options api.Crea
 	grant.ReadOnly = options.ReadOnly
 	claims := token.Claims{Tenant: name, Grant: grant}
 	if options.ExpiresInS > 0 {
-		claims.Expires = fault.Now().Add(time.Second-1).Unix() + options.ExpiresInS
+		claims.Expires = t.Fleet.Tokens.Clock.Now().Add(time.Second-1).Unix() + options.ExpiresInS
 	}
 	return t.Fleet.issue(ctx, claims)
 }

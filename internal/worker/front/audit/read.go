@@ -59,7 +59,7 @@ func (l *Log) Read(ctx context.Context, q Query) (api.AuditPage, error) {
 			return page, err
 		}
 		for _, e := range events {
-			if !e.Time.Before(from) && e.Time.Before(until) && (q.Tenant == "" || e.Tenant == q.Tenant) && (q.Token == "" || e.Token == q.Token) {
+			if !e.Time.Before(from) && e.Time.Before(until) && (q.Tenant == "" || concerns(e, q.Tenant)) && (q.Token == "" || e.Token == q.Token) {
 				page.Events = append(page.Events, e)
 			}
 		}
@@ -70,6 +70,21 @@ func (l *Log) Read(ctx context.Context, q Query) (api.AuditPage, error) {
 	}
 	slices.SortStableFunc(page.Events, byTime)
 	return page, nil
+}
+
+// concerns says whether an event is the tenant's own, or that of a call that made it from another, or tried SQL on it.
+func concerns(e api.AuditEvent, tenant string) bool {
+	if e.Tenant == tenant {
+		return true
+	}
+	var body struct {
+		Name, As string
+		Tenants  []string
+	}
+	if !strings.Contains(e.Detail, tenant) || json.Unmarshal([]byte(e.Detail), &body) != nil {
+		return false
+	}
+	return e.Tenant != "" && (body.Name == tenant || body.As == tenant) || slices.Contains(body.Tenants, tenant)
 }
 
 // choose returns every file with events from a time on, up to one within the same hour that keeps them few enough.

@@ -3,8 +3,10 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -61,6 +63,10 @@ func (s *Server) auditCall(c caller, w *exchange, r *http.Request, took time.Dur
 	if strings.Contains(r.Pattern, " /v1/tenants/") {
 		tenant = r.PathValue("name")
 	}
+	var named struct{ Tenant string } // as by a skip or a release of migrations
+	if tenant == "" && json.Unmarshal(w.body, &named) == nil {
+		tenant = named.Tenant
+	}
 	s.Audit.Add(c.event(r.Method+" "+r.URL.RequestURI(), tenant, body, status))
 	if !denied(status) {
 		s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", body, "status", status, "by", c.Who(), "from", c.from.String(), "took", took)
@@ -94,14 +100,17 @@ func statementsOf(body []byte, cursor bool) string {
 		return "(not Hrana)"
 	}
 	var text []byte
+	var listed [][]byte
 	add := func(sql hrana.SQL) {
 		before := len(text)
 		text = sqltext.AppendMasked(text, sql.Text, maxAuditedBody)
 		if len(text) > before {
 			text = append(text, "; "...)
 		}
-		if bytes.Contains(text[:before], text[before:]) {
+		if stmt := text[before:]; slices.ContainsFunc(listed, func(earlier []byte) bool { return bytes.Equal(earlier, stmt) }) {
 			text = text[:before]
+		} else {
+			listed = append(listed, stmt)
 		}
 	}
 	for _, request := range decoded.Requests {

@@ -33,7 +33,10 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	if string(x.Request.Header.Peek("Upgrade")) != mux.Protocol {
 		return api.Errorf(api.BadRequest, "%s is only for upgrading to %s", mux.Path, mux.Protocol)
 	}
-	if _, err := s.authenticate(x); err != nil {
+	if claims, err := s.authenticate(x); err != nil {
+		if status := call.AsRefusal(err).Code.Status(); denied(status) {
+			s.Audit.Add(caller{claims, x.RemoteAddr()}.event("GET "+mux.Path, "", "", status))
+		}
 		return err
 	}
 	c := x.Conn()
@@ -71,7 +74,9 @@ func (s *Server) routeShared(ctx context.Context, from origin, in mux.Request[[]
 	if err == nil {
 		err = authorize(claims, httpconn.Target{Endpoint: httpconn.PipelineV3, Tenant: in.Tenant}, in.Key, in.Stamp, &req.Request)
 	}
-	if err == nil {
+	if err != nil {
+		req.nameRefused(in.Tenant)
+	} else {
 		err = s.Spool.Check(req.Tenant)
 	}
 	if err == nil && len(in.Body) > admit.FreeBody {

@@ -45,6 +45,13 @@ func (r *sqlRequest) begin(answers *admit.Pool, client call.Client) {
 	r.began = time.Now()
 }
 
+// nameRefused gives a request that wasn't let in the tenant of its path, if that has one, for the audit log.
+func (r *sqlRequest) nameRefused(path []byte) {
+	if name, _, _ := cutLease(path); len(name) > 0 {
+		r.Tenant = string(name)
+	}
+}
+
 var requestPool = sync.Pool{New: func() any { return new(sqlRequest) }}
 
 var ops = [...]call.Op{httpconn.PipelineV2: call.PipelineV2, httpconn.PipelineV3: call.PipelineV3, httpconn.Cursor: call.Cursor}
@@ -84,6 +91,9 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	req.caller, req.Request = caller{claims, x.RemoteAddr()}, call.Request{}
 	if err == nil {
 		err = authorize(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
+	}
+	if err != nil {
+		req.nameRefused(target.Tenant)
 	}
 	if err == nil {
 		req.Throttled = len(x.Request.Header.Peek(api.HeaderThrottled)) > 0
