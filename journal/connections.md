@@ -48,7 +48,7 @@ a new connection.
 | Page cache | Dropped unless the open database and its txid are the same. SQLite's own check, a counter in the header, is equal across copies of a template |
 | Parsed schema, statistics, virtual tables | See [schemas.md](schemas.md) |
 | Page size, encoding, vacuum mode | Fixed for a connection's life |
-| Bound values | Every parameter must be bound on every run |
+| Bound values | Freed after every run |
 | `last_insert_rowid()`, `changes()`, `total_changes()`, eight PRAGMAs | Set from the stream's baton |
 | Other PRAGMAs that set something | Never reach SQLite. Many act when *prepared*, even for `describe`, so the authorizer stops them |
 | The planner's marks on tables | Even a plain query leaves them, so `PRAGMA optimize` is told to ignore them |

@@ -53,6 +53,9 @@ At first they were disconnected at each change of tenant. FTS5 already copes wit
 tenants can have in common. So it now stays connected if the tenants' `_config` tables are equal and the connection has written none. A posting that a trigger
 indexes took 150 to 167 µs before and 93 to 98 after (three runs each, side by side). R\*Tree is still disconnected.
 
+That was wrong. A statement could hold a table that had been disconnected, and [corrupted indexes for good](bugs/shared-statement-corrupts-full-text-index.md). No virtual table now passes
+from one database to another: a connection that has parsed one forgets all that it has parsed and prepared.
+
 Our first way to go from a catalog to the whole schema in mid-transaction was to make FTS5 flush, with a savepoint. The differential test saw
 `total_changes()` four short. The connected tables are now carried over as they are.
 

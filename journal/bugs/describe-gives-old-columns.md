@@ -1,8 +1,8 @@
 # `describe` gives a table's old columns after its own transaction has changed them
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 
 **The promise.** "A client sees its own acknowledged writes." "Tenants speak Hrana, in versions 2 and 3."
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** `Describe` (internal/worker/engine/sqlite/execute.go) takes the connection's cached statement. SQLite prepares an expired one again only when it is stepped, and `describe` never steps.
 
-**What would be right.** The columns that `execute` would give, or its error.
+**Fix.** A connection that may have changed its schema prepares the statement anew for `describe`.
 
-**Test.** None yet.
+**Test.** `TestDescribeSeesItsTransactionsSchema`.

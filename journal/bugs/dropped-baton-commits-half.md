@@ -5,6 +5,17 @@ Status: open
 Developers (models) saw it while trying stock clients. `@tursodatabase/serverless` drops its baton after its own timeout or a broken connection, and the `libsql` npm
 package sends a statement that was prepared outside the transaction on another stream. The statements that follow commit one by one.
 
-The server can't fix it: such a statement has the same bytes as another client's autocommit, which must commit. The fix belongs in those clients.
+The server can't fix it. Take two histories that are the same up to a request with no baton and one INSERT. In the first, a client has dropped its
+transaction's baton and sends that transaction's next statement. In the second, that client has died, or has rolled back, and another with the same token sends an INSERT of its own.
+The server gets the same bytes in both, and must commit in the second. So it commits in the first. A second developer (a model) checked this, and looked for anything else that tells the two apart:
+
+| The server could | But |
+|---|---|
+| Go by the TCP connection or the address | The baton is often dropped because the connection broke. Pools, proxies and load balancers mix clients on one connection |
+| Go by the token | An application's clients share one |
+| Refuse writes with no baton while the tenant has a silent transaction, or for a time after it lost one | That refuses every correct client meanwhile, and the statement may come later than any such time. The `libsql` package closes its stream first, which is just what a correct client does to roll back |
+| Demand a header that names the client | Stock clients send none, and they are the ones at fault |
+
+The fix belongs in those clients. [The manual](../../docs/sql.md#transactions) says how to avoid it in each.
 
 No test shows it: the server can't tell such a statement from another client's, so no answer would be right.

@@ -1,8 +1,8 @@
 # A keyed transaction that is lost to a move uses up its key, and can never be run again
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 
 **The promise.** "During failover or a move, requests may be delayed or refused with a retryable error." "Run it again from the start."
 
@@ -10,8 +10,8 @@ Status: open
 
 **Cause.** On a lost transaction, a request with a write and a COMMIT still takes the turn (`admit`, internal/worker/engine/turn.go). `needsReceipt` (basis.go) then stores its answer under the transaction's key, though nothing of it ran.
 
-**What would be right.** A COMMIT that finds its transaction lost leaves the key unused.
-
 **Of the same kind.** By reading: a transaction lost to a failover, to silence or to a refusal.
 
-**Test.** None yet.
+**Fix.** A request of a keyed transaction that was begun earlier leaves a receipt only if it comes to run its COMMIT.
+
+**Test.** `TestAKeyedTransactionThatWasLostCanRunAgain`.

@@ -1,8 +1,8 @@
 # A refused request is told that its SQL was stored, and the id then runs the old text
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 
 **The promise.** "Outside a transaction a stream never expires, and keeps up to 8 KiB of stored SQL." "Requests are never silently lost."
 
@@ -10,8 +10,8 @@ Status: open
 
 **Cause.** The stand-in for a refusal (`standIn.requests`, internal/base/hrana/abort.go) answers `store_sql` and `close_sql` as done. But it can't sign a baton, so it returns the old one, with the old texts. Any refusal does it, at a worker or at the proxy.
 
-**What would be right.** Both get an error, or the stream ends, or the baton's mark makes the writer drop the stored texts.
-
 **Of the same kind.** Today only the baton of a transaction that is already lost has texts. Once every transaction's baton carries them, a refusal of any request in a transaction will do this.
 
-**Test.** None yet.
+**Fix.** The stand-in adds a second mark to the baton, and the writer then closes the stream after its transaction. Failing the `store_sql` instead looked simpler, but a client that takes that for a broken stream would hide the refusal.
+
+**Test.** `TestARefusedChangeOfStoredSQLNeverRunsTheOldText`.

@@ -1,8 +1,8 @@
 # A resend waits 5 s for its own first send's transaction, and then ends it
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 
 **The promise.** "`Idempotency-Key` makes any request safe to repeat."
 
@@ -10,8 +10,8 @@ Status: open
 
 **Cause.** `serve` (internal/worker/engine/serve.go) looks for the stream that the key opened only if the plan means to leave a transaction open. With a COMMIT in the text it doesn't. So the resend queues for the write turn to look for its receipt, and counts as a writer that waits for a silent transaction.
 
-**What would be right.** The first answer at once, with its transaction still open.
-
 **Of the same kind.** By reading: any script or batch that stops at an error between its BEGIN and COMMIT, and a resend that is queued for the turn before its first send has opened the stream.
 
-**Test.** None yet.
+**Fix.** Any request that may begin a transaction looks for the stream that its key opened. What remains: a resend that is queued before its first send has opened the stream still waits as any writer does, and may end a silent transaction. Nothing is applied twice.
+
+**Test.** `TestAResendLeavesItsFirstSendsTransactionOpen`.

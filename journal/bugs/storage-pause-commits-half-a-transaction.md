@@ -1,25 +1,17 @@
-# A statement that outlasted a pause of storage rolled its transaction back silently, and the rest committed
+# A statement that outlasts a pause of storage rolls its transaction back silently, and the rest commits
 
-Status: open
+Status: fixed
 
-An independent tester (a model) found it, by looking for places where the error of a failed read of storage is dropped.
+**Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 
-## How it showed
+**The promise.** "Half a transaction never commits"
 
-1. Import a database of 6 MB with two accounts of 1000, and an FTS5 table `notes` whose pages lie far from them.
-2. Send `BEGIN IMMEDIATE` and a debit of 100, and keep the baton.
-3. Pause all stores for 10 s, and send `PRAGMA quick_check(notes)` on that baton. It answers `ok` when they are back.
-4. Send the credit, and `COMMIT`.
+**How it showed.** A transaction debits one account. All stores pause for 10 s. The transaction sends `PRAGMA quick_check(notes)`, where `notes` is an FTS5 table that the writer hasn't read yet. After 10 s that gets `ok`, with a baton. The credit that follows commits by itself, COMMIT says "no transaction is active", and the books have 1000 and 1100. 3 of 3 runs. `SELECT count(*) FROM pragma_table_info('accounts'), notes` does the same. The control pauses for 3 s, and gets 900 and 1100.
 
-The credit commits by itself, the COMMIT says "no transaction is active", and the accounts have 1000 and 1100.
-`SELECT count(*) FROM pragma_table_info('accounts'), notes` does the same. After a pause of 3 s all is right.
+**Cause.** Compiling the statement connects the virtual table, which reads a page. That fails after 8 s, and `Conn.abort` sets `broken` and `cause`. The statement has marked the connection, so `prepare` (`internal/worker/engine/sqlite/stmt.go`) clears `cause` and compiles again, which succeeds once storage is back. `Conn.run` and `execute` then return the nil `cause` of a broken connection as success. `afterCall` (`internal/worker/engine/statement.go`) closes the connection, and sets `r.lost = failed`, which is false.
 
-`PRAGMA table_list` and a bare `PRAGMA quick_check` didn't show it. The statement must both mark its connection and connect
-a virtual table in its first compilation, which sees only the tables that it names.
+**Of the same kind.** `declareVirtualTable` (`sqlite/dump.go`) clears `cause` too. `describe` goes through the same `prepare` and `afterCall`. `AlterColumn` can set `broken` and return nil.
 
-## Cause
+**Fix.** A call on a broken connection never returns success, and such a connection compiles nothing again. Apart from that, closing a connection in a transaction always loses it, whatever the statement returned.
 
-Connecting the virtual table reads a page. That read gives up after 8 s, which breaks the connection and sets its cause.
-`Conn.prepare` compiles a marking statement a second time, and clears the cause first. The second compilation succeeds, and
-`Conn.execute` returns the empty cause of the broken connection as success. `run.afterCall` closes the connection, but
-counts the transaction as lost only if the statement failed.
+**Test.** `TestAStatementFailsWhicheverOfItsReadsDoes`.

@@ -31,19 +31,37 @@ func CutMark(baton []byte) (Mark, []byte) {
 	return Unmarked, baton
 }
 
-// RolledBackUnasked says whether a batch that began inside a transaction has ended it by a ROLLBACK
-// that the application may not know of. One stock client adds that to any script, on the condition
-// that a statement fails. The transaction then counts as lost, or its later statements would commit.
-func (r *Request) RolledBackUnasked(outcomes []Outcome) bool {
+// spoilt follows the mark once a request that changes the stored SQL has been answered in the writer's place. The
+// stream's ids may then mean other texts than its client does, so it ends with the transaction.
+const spoilt = "*"
+
+// CutSpoilt takes what [CutMark] has left, and says whether the stream must end with its transaction.
+func CutSpoilt(rest []byte) (signed []byte, found bool) { return bytes.CutPrefix(rest, []byte(spoilt)) }
+
+// RolledBackUnasked says whether a batch has ended a transaction by a ROLLBACK that the application may
+// not know of. One stock client adds that to any script, on the condition that a statement fails. The
+// transaction then counts as lost, or its later statements would commit. inherited says that the batch
+// began inside one.
+func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
 	last := len(r.Steps) - 1
-	if last < 1 || outcomes[last] != Succeeded || len(r.Steps[last].Condition) == 0 {
+	if last < 1 || outcomes[last] != Succeeded || len(r.Steps[last].Condition) == 0 || sqltext.Classify(r.Steps[last].SQL.Text) != sqltext.Rollback {
 		return false
 	}
-	firstEnd := slices.IndexFunc(r.Steps, func(step Step) bool {
-		kind := sqltext.Classify(step.SQL.Text)
-		return kind == sqltext.Commit || kind == sqltext.Rollback
-	})
-	return firstEnd == last && sqltext.Classify(r.Steps[last].SQL.Text) == sqltext.Rollback
+	if r.Steps[last].Condition.Holds(slices.Repeat([]Outcome{Succeeded}, last), false) {
+		return false // it is the application's own, which needs no failure
+	}
+	own, bySavepoint, meantToEnd := !inherited, !inherited, false // of the transaction
+	for i, step := range r.Steps[:last] {
+		switch sqltext.Classify(step.SQL.Text) {
+		case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly:
+			own, bySavepoint, meantToEnd = own || outcomes[i] == Succeeded, false, false
+		case sqltext.Commit, sqltext.Rollback:
+			meantToEnd = meantToEnd || own || outcomes[i] != Skipped
+		case sqltext.Release:
+			meantToEnd = meantToEnd || bySavepoint
+		}
+	}
+	return !meantToEnd
 }
 
 // InTransaction says whether a request's baton belongs to a transaction that may still commit.
@@ -103,7 +121,11 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	if a.closed {
 		return a.answer.Finish(nil), true
 	}
-	return a.answer.Finish(append([]byte{byte(a.mark)}, signed...)), true
+	baton := []byte{byte(a.mark)}
+	if _, already := CutSpoilt(signed); a.spoils && !already {
+		baton = append(baton, spoilt...)
+	}
+	return a.answer.Finish(append(baton, signed...)), true
 }
 
 // ownError repeats the code in the message, because one stock client shows nothing else.
@@ -208,6 +230,7 @@ type standIn struct {
 	answer        Answer
 	mark          Mark
 	closed        bool
+	spoils        bool   // it has passed over a change of the stored SQL
 	lost, refused *Error // for a statement before the ROLLBACK, and after it
 }
 
@@ -243,7 +266,7 @@ func (a *standIn) requests(requests []Request) {
 		case req.Type == GetAutocommit:
 			a.answer.Autocommit(a.mark == RolledBack)
 		default:
-			a.closed = req.Type == Close
+			a.closed, a.spoils = req.Type == Close, true
 			a.answer.Done(req.Type)
 		}
 	}
@@ -266,7 +289,7 @@ func (a *standIn) steps(req *Request) {
 			a.answer.EndStep(Effect{})
 		}
 	}
-	if inherited && req.RolledBackUnasked(outcomes) {
+	if req.RolledBackUnasked(outcomes, inherited) {
 		a.mark = Aborted
 	}
 	a.answer.EndSteps()

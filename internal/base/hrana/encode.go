@@ -13,6 +13,7 @@ type Error struct {
 	Code     string // such as SQLITE_CONSTRAINT or STREAM_EXPIRED
 	Extended string // such as SQLITE_CONSTRAINT_UNIQUE; may be empty
 	Message  string
+	Imposed  bool // by a limit or a cancel, on a statement that may be sound; clients aren't told
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -56,7 +56,10 @@ func (r *run) bind() error {
 	default:
 		on.Pages = r.snapshot
 	}
-	r.chance.numbers = d.rowIDs.Load()
+	r.chance.numbers, r.chance.txid = d.rowIDs.Load(), r.version().TXID
+	if r.chance.numbers != nil && r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
+		r.chance.numbers.watch(r.chance.txid)
+	}
 	if r.tx.transcript != nil || r.chance.numbers != nil || r.chance.stream != nil {
 		on.Chance = &r.chance
 	}
@@ -97,9 +100,7 @@ func (r *run) version() sqlite.Version {
 func (r *run) detach() {
 	if r.defines && (r.conn == nil || !r.conn.Writing()) {
 		r.defines = false
-		if numbers := r.db.rowIDs.Load(); numbers != nil {
-			numbers.forget()
-		}
+		r.db.forgetRowIDs()
 		r.db.schema.Store(nil)
 	}
 	if r.attachment == detached {

@@ -34,15 +34,3 @@ func (r *run) basis() Basis {
 	}
 	return Basis{TXID: r.txid}
 }
-
-// mayHaveReceipt says whether an earlier attempt could have left one (E3).
-func (r *run) mayHaveReceipt() bool {
-	return r.orphaned || r.turn == writing && (r.plan.ends || !r.inTransaction())
-}
-
-// needsReceipt says, after the request has run, whether any attempt at it could commit (E2).
-// Statements inside a transaction can't.
-func (r *run) needsReceipt() bool {
-	p := &r.plan
-	return r.turn == writing && (r.db.pages.Writer().Drafted() || r.exposed || p.commits || p.writes && (p.ends || !r.inTransaction()))
-}

@@ -19,13 +19,14 @@ type baton struct {
 	tenant        lease.TenantID
 	inTransaction bool // as far as the client knows
 	lost          bool // the client's transaction has been rolled back
-	hasTemp       bool // the client takes it to have temporary tables
+	needsWriter   bool // it has temporary tables or much stored SQL, and so can't outlast the stream that the writer holds
+	spoilt        bool // see [hrana.CutSpoilt]
 
 	// A stream that the writer holds, if any, and how many requests it has answered.
 	stream, seq uint64
 
 	session sqlite.Session
-	stored  storedSQL // only if the writer doesn't hold the stream
+	stored  storedSQL // unless it is over maxBatonSQL
 }
 
 const (
@@ -54,7 +55,7 @@ func (s *signer) sign(tenant string, content []byte) []byte {
 
 func (s *signer) encode(tenant string, b *baton) []byte {
 	raw := append(append(make([]byte, 0, 96), batonVersion), b.tenant[:]...)
-	raw = wire.Bool(wire.Bool(wire.Bool(raw, b.inTransaction), b.lost), b.hasTemp)
+	raw = wire.Bool(wire.Bool(wire.Bool(raw, b.inTransaction), b.lost), b.needsWriter)
 	raw = wire.Uint(wire.Uint(raw, b.stream), b.seq)
 	raw = wire.Uint(raw, b.session.Settings)
 	raw = wire.Int(wire.Int(wire.Int(raw, b.session.LastRowID), b.session.Changes), b.session.TotalChanges)
@@ -71,6 +72,7 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 
 func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	mark, signed := hrana.CutMark(text)
+	signed, b.spoilt = hrana.CutSpoilt(signed)
 	raw, err := base64.RawURLEncoding.AppendDecode(nil, signed)
 	size := len(raw) - signatureBytes
 	if err != nil || size < 0 || !hmac.Equal(s.sign(tenant, raw[:size:size]), raw) {
@@ -79,7 +81,7 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	r := wire.NewReader(raw[:size])
 	r.Version("a baton", batonVersion)
 	copy(b.tenant[:], r.Take(len(b.tenant)))
-	b.inTransaction, b.lost, b.hasTemp = r.Bool(), r.Bool(), r.Bool()
+	b.inTransaction, b.lost, b.needsWriter = r.Bool(), r.Bool(), r.Bool()
 	b.stream, b.seq = r.Uint(), r.Uint()
 	b.session = sqlite.Session{Settings: sqlite.Settings(r.Uint()), LastRowID: r.Int(), Changes: r.Int(), TotalChanges: r.Int()}
 	for range r.Len() {
@@ -91,11 +93,9 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	if b.inTransaction {
 		b.obey(mark)
 	}
+	b.needsWriter = b.needsWriter || b.spoilt
 	return b, nil
 }
-
-// noStream is the id of a stream that no writer holds. Real ones are odd.
-const noStream = 2
 
 // obey takes on what [hrana.Abort] has told the client since the baton was signed.
 func (b *baton) obey(mark hrana.Mark) {
@@ -104,8 +104,5 @@ func (b *baton) obey(mark hrana.Mark) {
 		b.lost = true
 	case hrana.RolledBack:
 		b.inTransaction, b.lost, b.stream, b.seq = false, false, 0, 0
-		if b.hasTemp {
-			b.stream = noStream
-		}
 	}
 }

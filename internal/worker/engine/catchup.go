@@ -32,7 +32,7 @@ func (r *run) mustCatchUp(kind sqltext.Kind) bool {
 //
 // If the client has seen something else, a concurrent transaction is rolled back. A deferred one goes back
 // to its snapshot, where it can only read, as in SQLite.
-func (r *run) catchUp() error {
+func (r *run) catchUp() (err error) {
 	t := r.tx.transcript
 	r.tx.keepsTurn = r.tx.concurrent()
 	if !r.behind() {
@@ -40,7 +40,12 @@ func (r *run) catchUp() error {
 		return nil
 	}
 	r.look()
-	old, concurrent := r.snapshot, r.tx.concurrent()
+	old, concurrent, told := r.snapshot, r.tx.concurrent(), r.session
+	defer func() {
+		if err != nil {
+			r.session = told // and not that of the statement at which running it again stopped
+		}
+	}()
 	defer r.tx.makeOrdinary(r.db) // not before the rowids that it reserved are written
 	r.timeUpAt += t.spent
 	if err := r.rewind(); err != nil {

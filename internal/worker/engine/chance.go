@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"time"
+
+	"paddock/internal/base/lease"
 )
 
 // chance is a run's [sqlite.Chance]. For a statement of a transcript it defers to that one's take.
@@ -11,6 +13,13 @@ type chance struct {
 	take    *take
 	stream  *mathrand.ChaCha8 // of random bytes, if the run has been rehearsed
 	numbers *rowIDs           // nil until the tenant has had a concurrent transaction
+	txid    lease.TXID        // of the pages that the run is attached to
+	cleared row               // the last whose rowid is known to be reserved for no other
+}
+
+type row struct {
+	table uint32
+	id    int64
 }
 
 func (c *chance) Now() time.Time {
@@ -31,15 +40,36 @@ func (c *chance) Random(p []byte) {
 	}
 }
 
-func (c *chance) NewRowID(table uint32, proposed int64) int64 {
-	switch {
-	case c.numbers == nil:
+func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
+	if c.numbers == nil {
 		return proposed
-	case c.take != nil:
-		return c.take.newRowID(c.numbers, table, proposed)
 	}
-	return c.numbers.take(table, proposed)
+	if c.drafting() {
+		c.take.snapshot = c.txid
+		return c.take.noteRowID(table, c.numbers.reserve(table, proposed))
+	}
+	id, reserved := c.take.nextRowID(table)
+	intact := reserved && c.numbers.intact(table, id, c.take.snapshot)
+	if !reserved || counted && !intact && id < proposed { // the counter may have handed it out meanwhile
+		id, intact = c.numbers.take(table, proposed), true
+	} else {
+		c.take.outOfOrder = c.take.outOfOrder || id < proposed
+		c.numbers.claim(table, id)
+	}
+	if c.cleared = (row{}); intact {
+		c.cleared = row{table, id}
+	}
+	return id
 }
+
+func (c *chance) Inserted(table uint32, id int64) {
+	if c.numbers != nil && !c.drafting() && c.cleared != (row{table, id}) {
+		c.numbers.noteStray(table, id, c.txid)
+	}
+}
+
+// drafting says whether the statement writes to an overlay, if at all.
+func (c *chance) drafting() bool { return c.take != nil && !c.take.again }
 
 func (c *chance) Wrote(table uint32, key int64, content []byte) {
 	if c.take != nil {

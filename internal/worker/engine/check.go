@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/admit"
@@ -54,6 +55,7 @@ type check struct {
 	ctx    context.Context
 	file   *io.SectionReader
 	task   admit.Task
+	stuck  int // calls of Stuck since the last Tick
 }
 
 func (c *check) ReadAt(_ context.Context, p []byte, off int64) (int, error) {
@@ -63,7 +65,18 @@ func (c *check) Size() int64 { return c.file.Size() }
 
 func (*check) Grow(int64) error { return nil }
 
+// maxStuckSeconds is how long one call into SQLite may take while a file is examined.
+const maxStuckSeconds = 30
+
+func (c *check) Stuck() error {
+	if c.stuck++; c.stuck >= maxStuckSeconds {
+		return (&Limits{SQLTime: maxStuckSeconds * time.Second}).TimeError()
+	}
+	return c.ctx.Err()
+}
+
 func (c *check) Tick() error {
+	c.stuck = 0
 	if c.task.Due(c.engine.now()) {
 		if err := c.task.Yield(c.engine.now, c.ctx.Err); err != nil {
 			return err

@@ -111,6 +111,7 @@ func (d *Database) Exclusive(ctx context.Context, fn func(*pages.Writer) error) 
 		return d.refusal(&d.turn, err)
 	}
 	defer d.turn.Leave()
+	d.forgetRowIDs()
 	err := fn(d.pages.Writer())
 	if err != nil {
 		d.pages.Writer().Discard()

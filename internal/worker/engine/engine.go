@@ -97,6 +97,7 @@ type Engine struct {
 	held    *admit.Pool // the memory of streams and cursors that wait for their clients
 	crew    *fair.Crew
 	longSQL longSQL
+	spent   spentBatons
 	batons  *signer
 	metrics *metrics
 	born    time.Time
@@ -154,7 +155,7 @@ func (e *Engine) tend(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case now := <-tick:
-			e.pool.Watch(now)
+			e.pool.Watch()
 			e.makeRoom()
 			e.pool.Trim(now.Add(-time.Minute))
 		case <-ctx.Done():

@@ -77,8 +77,22 @@ func (r *run) Tick() error {
 	return r.offTheClock(r.yield)
 }
 
+// Stuck stops a statement that has to stop, where SQLite calls no Tick.
+func (r *run) Stuck() error {
+	if r.engine.now() > r.timeUpAt {
+		return r.limits.TimeError()
+	}
+	r.show()
+	return r.unwanted()
+}
+
 // Grow claims memory before SQLite takes it. To fill a large piece takes long, so that needs a core too.
 func (r *run) Grow(bytes int64) error {
+	if r.req.task.Since(r.engine.now()) >= time.Second { // a call that keeps growing never seems stuck
+		if err := r.Stuck(); err != nil {
+			return err
+		}
+	}
 	return r.offTheClock(func() error {
 		if err := r.claimMemory(bytes); err != nil || bytes <= longBytes {
 			return err
@@ -112,7 +126,7 @@ func (r *run) unwanted() error {
 	switch d := r.db; {
 	case d.closed.Load() || r.turn == writing && d.evicting.Load():
 		return ErrClosed
-	case r.sighting != nil && r.sighting.cancelled.Load():
+	case r.cancelled():
 		return errCancelled
 	case r.turn == reserved && (d.evicting.Load() || r.engine.now()-r.turnAt >= reservedTotal && d.turn.Contended()):
 		r.leaveTurn(d)
@@ -128,7 +142,7 @@ func (r *run) footprint() int64 { return r.conn.Memory() + r.tx.memory() }
 
 // countMemory fails if the connection has grown, and the tenant's together are now over the limit.
 func (r *run) countMemory() error {
-	growth := max(0, r.footprint()-ordinaryMemory) - r.memory
+	growth := max(0, r.footprint()-max(ordinaryMemory, r.conn.Inherited())) - r.memory
 	if growth == 0 {
 		return nil
 	}

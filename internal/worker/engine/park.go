@@ -3,17 +3,18 @@ package engine
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"paddock/internal/base/call"
 )
 
-// held says whether the stream has state that no baton can carry.
-func (r *run) held() bool {
-	if r.closed || r.lost {
-		return false
-	}
-	return r.conn != nil && (r.conn.InTransaction() || r.conn.Private()) || r.stored.size() > maxBatonSQL
+// needsWriter says whether the stream has state that outlasts a transaction, and that no baton can carry.
+func (r *run) needsWriter() bool {
+	return r.conn != nil && r.conn.Private() || r.stored.size() > maxBatonSQL
 }
+
+// held says whether the writer keeps the stream until its next request.
+func (r *run) held() bool { return !r.closed && !r.gone && (r.open() || r.needsWriter()) }
 
 func (r *run) holdIfNeeded() (err error) {
 	if !r.held() {
@@ -32,7 +33,7 @@ func (r *run) holdIfNeeded() (err error) {
 		return err
 	}
 	if r.stream == nil {
-		r.stream, err = r.db.newStream(r.req)
+		r.stream, err = r.db.newStream(r.req, r.opener())
 	}
 	return err
 }
@@ -42,11 +43,15 @@ func (r *run) nextBaton() []byte {
 	if r.closed {
 		return nil
 	}
-	b := baton{tenant: r.db.id, inTransaction: r.inTransaction(), lost: r.lost, session: r.session}
-	b.hasTemp = r.tempLost || r.conn != nil && r.conn.Private()
-	if r.held() {
+	return r.batonOf(r.inTransaction(), r.held())
+}
+
+func (r *run) batonOf(inTransaction, held bool) []byte {
+	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.lost, needsWriter: r.gone || r.needsWriter(), session: r.session}
+	if held {
 		b.stream, b.seq = r.stream.id, r.stream.seq+1
-	} else if r.stored.size() <= maxBatonSQL {
+	}
+	if r.stored.size() <= maxBatonSQL {
 		b.stored = r.stored
 	}
 	return r.engine.batons.encode(r.db.name, &b)
@@ -63,22 +68,29 @@ func (r *run) leave() {
 		return
 	}
 	defer s.mu.Unlock()
-	if !r.held() {
+	r.park(s, r.held(), r.engine.now())
+}
+
+// park hands the holdings back to a locked stream, whose client was last heard at the given time.
+// Unless it is to be held, that ends it.
+func (r *run) park(s *stream, held bool, lastAt time.Duration) {
+	d := r.db
+	if !held {
 		s.holdings = r.holdings
 		d.endStream(s)
 		return
 	}
 	r.shed()
-	s.holdings, s.lastAt = r.holdings, r.engine.now()
+	s.holdings, s.session = r.holdings, r.session
 	d.mu.Lock()
-	s.inTransaction = r.inTransaction()
+	s.status = status{lastAt: lastAt, inTransaction: r.open(), writing: r.turn == writing}
 	d.mu.Unlock()
 	d.police(s)
 }
 
 // shed keeps only the holdings that a held stream's state depends on.
 func (r *run) shed() {
-	if r.plan.habit != 0 && r.inTransaction() {
+	if r.plan.habit != 0 && r.open() {
 		r.tx.habit = r.plan.habit
 	}
 	if t := r.tx.transcript; t != nil && !r.tx.triedToWrite && t.full(r.limits) {

@@ -10,20 +10,23 @@ import (
 // A plan is what a request may do, going by its text. Every attempt at a request that could commit takes
 // the turn, whatever the database holds by then, and so each knows to look for a receipt.
 type plan struct {
-	writes   bool // it needs the write turn
-	reads    bool
-	commits  bool // it has a COMMIT or a RELEASE
-	ends     bool // it has a COMMIT, a RELEASE or a ROLLBACK
-	controls bool // it has statements other than queries, which may change the stream
-	unknown  bool // it names SQL that isn't stored
-	rebuilds bool // it has a statement that goes through a whole table, or more
-	stores   bool // it changes the stored SQL
+	writes    bool // it needs the write turn
+	reads     bool
+	begins    bool // it may begin a transaction
+	commits   bool // it has a COMMIT or a RELEASE
+	ends      bool // it has a COMMIT, a RELEASE or a ROLLBACK
+	concludes bool // it has a COMMIT, a RELEASE that may be one, or a write outside any transaction
+	risks     bool // it has a write in a transaction whose beginning an attempt may skip
+	unknown   bool // it names SQL that isn't stored
+	rebuilds  bool // it has a statement that goes through a whole table, or more
+	stores    bool // it changes the stored SQL
 
 	open       bool   // it means to leave a transaction open
-	readOnly   bool   // that transaction may never write
+	begun      bool   // no RELEASE ends that transaction
+	skippable  bool   // an attempt may not come to begin it
+	readOnly   bool   // it may never write
 	concurrent bool   // that transaction writes to an overlay, without the turn
 	drafts     bool   // the overlay has been written to, or may be in this request
-	tunes      bool   // it has a PRAGMA outside a transaction, whose effect a transcript would lack
 	hot        bool   // the concurrent transaction has a statement over which others have conflicted
 	firstRead  []byte // in the transaction
 	habit      uint64 // its shape, if it takes a deferred transaction's snapshot
@@ -40,7 +43,7 @@ var errPlanTooLarge = fmt.Errorf("%w: with its stored SQL written out it has ove
 // makePlan also carries out the requests that store SQL, and replaces ids by their texts.
 func (r *run) makePlan() error {
 	p, size := &r.plan, 0
-	*p = plan{open: r.inTransaction(), readOnly: r.tx.readOnly, concurrent: r.tx.concurrent(), drafts: r.tx.concurrent() && r.tx.triedToWrite}
+	*p = plan{open: r.inTransaction(), begun: r.tx.begun || r.lost, readOnly: r.tx.readOnly, concurrent: r.tx.concurrent(), drafts: r.tx.concurrent() && r.tx.triedToWrite}
 	defer r.planCatchUp()
 	fits := func(sql *hrana.SQL) bool {
 		r.stored.resolve(sql)
@@ -56,15 +59,18 @@ func (r *run) makePlan() error {
 					return errPlanTooLarge
 				}
 				p.unknown = p.unknown || !sql.HasText
-				r.planStatement(sql.Text, len(req.Steps[j].Condition) > 0)
+				conditional := len(req.Steps[j].Condition) > 0
+				r.planStatement(sql.Text, conditional, conditional)
 			}
 		case hrana.Sequence:
 			if !fits(&req.SQL) {
 				return errPlanTooLarge
 			}
 			p.unknown = p.unknown || !req.SQL.HasText
+			later := false // a script stops at its first error
 			for stmt, rest := sqltext.Cut(req.SQL.Text); stmt != nil; stmt, rest = sqltext.Cut(rest) {
-				r.planStatement(stmt, false)
+				r.planStatement(stmt, false, later)
+				later = true
 			}
 		case hrana.Describe:
 			r.stored.resolve(&req.SQL)
@@ -81,6 +87,9 @@ func (r *run) makePlan() error {
 			return nil
 		}
 	}
+	if p.open && p.concludes && r.req.keyedTransaction() {
+		return errKeyedInParts
+	}
 	return nil
 }
 
@@ -89,7 +98,7 @@ func (r *run) planCatchUp() {
 	p := &r.plan
 	full := r.tx.transcript != nil && r.tx.transcript.full(r.limits)
 	p.hot = p.hot && p.open
-	p.writes = p.writes || p.hot || p.drafts && (p.tunes || full)
+	p.writes = p.writes || p.hot || p.drafts && full
 }
 
 func (p *plan) refuse(index int, err *hrana.Error) {
@@ -99,7 +108,7 @@ func (p *plan) refuse(index int, err *hrana.Error) {
 	p.refused[index] = err
 }
 
-func (r *run) planStatement(sql []byte, conditional bool) {
+func (r *run) planStatement(sql []byte, conditional, skippable bool) {
 	p, kind := &r.plan, sqltext.Classify(sql)
 	concurrent := r.req.beginsConcurrent(kind, sql)
 	p.rebuilds = p.rebuilds || kind == sqltext.Define && rebuilds(sql)
@@ -112,10 +121,12 @@ func (r *run) planStatement(sql []byte, conditional bool) {
 	case kind.Writes(), kind == sqltext.BeginWrite && !concurrent, kind == sqltext.Commit && p.drafts:
 		p.writes = true
 	}
-	p.controls = p.controls || kind != sqltext.Query && kind != sqltext.Explain
+	if kind.Writes() {
+		p.concludes, p.risks = p.concludes || !p.open, p.risks || p.skippable
+	}
 	switch kind {
 	case sqltext.Query, sqltext.Pragma:
-		p.reads, p.tunes = true, p.tunes || kind == sqltext.Pragma && !p.open
+		p.reads = true
 		if p.open && p.firstRead == nil {
 			p.firstRead = sql
 		}
@@ -123,11 +134,12 @@ func (r *run) planStatement(sql []byte, conditional bool) {
 		if !p.open {
 			// Writes go without the turn only after a BEGIN that is sure to take effect.
 			p.open, p.readOnly, p.concurrent = true, kind == sqltext.BeginReadOnly, concurrent && !conditional && !p.ends
+			p.begins, p.begun, p.skippable = true, kind != sqltext.Savepoint, skippable
 		}
 	case sqltext.Commit:
-		p.commits, p.ends, p.open = true, true, false
+		p.commits, p.concludes, p.ends, p.open = true, true, true, false
 	case sqltext.Release:
-		p.commits, p.ends = true, true
+		p.commits, p.concludes, p.ends = true, p.concludes || !p.begun, true
 	case sqltext.Rollback:
 		p.ends, p.open = true, false
 	}

@@ -155,3 +155,6 @@ func (h *rehearsal) Tick() error {
 
 // Grow implements [sqlite.Watcher]. The rehearsal's own limits bound its memory.
 func (*rehearsal) Grow(int64) error { return nil }
+
+// Stuck implements [sqlite.Watcher].
+func (*rehearsal) Stuck() error { return errRehearsed }

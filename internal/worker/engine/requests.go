@@ -10,12 +10,7 @@ import (
 	"paddock/internal/worker/engine/sqlite"
 )
 
-var (
-	errTransactionLost = sqlite.NewError("STREAM_EXPIRED", "the transaction was rolled back: a statement aborted it, "+
-		"it was silent for 60 s (5 s while others wait), or the tenant was overloaded or changed its writer. "+
-		"Send ROLLBACK, then run it again")
-	errStreamClosed = sqlite.NewError("STREAM_CLOSED", "an earlier request of this pipeline closed the stream")
-)
+var errStreamClosed = sqlite.NewError("STREAM_CLOSED", "an earlier request of this pipeline closed the stream")
 
 // requests answers each request of the body. An error fails them all.
 func (r *run) requests() error {
@@ -27,7 +22,7 @@ func (r *run) requests() error {
 			return err
 		}
 	}
-	return nil
+	return r.keepPromise()
 }
 
 // ownFailure returns err if it is one that belongs in the answer.
@@ -43,8 +38,8 @@ func (r *run) ownFailure(err error) *hrana.Error {
 }
 
 func (r *run) request(index int, req *hrana.Request) error {
-	if r.refusal == errStreamClosed {
-		return r.refusal
+	if r.finished {
+		return errStreamClosed
 	}
 	switch req.Type {
 	case hrana.Execute, hrana.Batch:
@@ -63,7 +58,7 @@ func (r *run) request(index int, req *hrana.Request) error {
 			return err
 		}
 	case hrana.Close:
-		r.closed, r.refusal = true, errStreamClosed
+		r.closed, r.finished = true, true
 	}
 	r.answer.Done(req.Type)
 	return nil
@@ -89,7 +84,9 @@ func (r *run) steps(req *hrana.Request) error {
 		}
 		r.outcomes = append(r.outcomes, outcome)
 	}
-	r.lost = r.lost || inherited && req.RolledBackUnasked(r.outcomes)
+	if req.RolledBackUnasked(r.outcomes, inherited) {
+		r.loseTransaction()
+	}
 	r.answer.EndSteps()
 	return nil
 }
@@ -118,9 +115,10 @@ func (noRows) Row([]hrana.Value) error { return nil }
 func (r *run) unusable(sql hrana.SQL) error {
 	switch {
 	case r.lost:
-		return errTransactionLost
-	case r.refusal != nil:
-		return r.refusal
+		return r.lossError()
+	case r.gone:
+		r.closed = true // not before its client has had an error, as some take a missing baton for a new stream
+		return errStreamGone
 	case !sql.HasText:
 		return sqlite.NewError("SQL_NOT_FOUND", fmt.Sprintf("no SQL is stored as %d on this stream", sql.ID))
 	case int64(r.answer.Len()) > r.limits.ResultBytes && sqltext.Classify(sql.Text) != sqltext.Rollback:
@@ -141,11 +139,11 @@ func (r *run) describe(sql hrana.SQL) error {
 		sql.Text = sqltext.AsDeferred(sql.Text)
 	}
 	r.look()
-	was := r.inTransaction()
+	was := r.open()
 	err := r.attach()
 	if err == nil {
 		err = r.conn.Describe(sql.Text, &r.answer)
 	}
-	r.afterCall(was, err != nil)
+	r.afterCall(was, sqltext.Query, err)
 	return err
 }

@@ -13,11 +13,12 @@ import (
 type standing struct {
 	stream   *stream // locked, if the writer holds it
 	session  sqlite.Session
-	orphaned bool         // the baton names a stream that the writer doesn't hold, or no longer in that state
-	lost     bool         // the client's transaction is rolled back, and it hasn't said ROLLBACK yet
-	tempLost bool         // its temporary tables are gone, so the stream ends with the transaction
-	closed   bool         // the answer gets no baton
-	refusal  *hrana.Error // of every statement
+	orphaned bool // the baton names a stream that the writer doesn't hold, or no longer in that state
+	spent    bool // and a transaction has committed on that baton
+	lost     bool // the client's transaction is rolled back, and it hasn't said ROLLBACK yet
+	gone     bool // its temporary tables or stored SQL are, so its next statement outside that transaction closes it
+	closed   bool // the answer gets no baton
+	finished bool // the client has closed it
 }
 
 // read decodes the request, and takes on the part of its stream that the baton carries.
@@ -29,17 +30,17 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 		b, err = r.engine.batons.decode(tenant, r.body.Baton)
 	}
 	r.session, r.stored = b.session, append(r.stored, b.stored...)
+	if !b.inTransaction {
+		r.session.StopDeferring()
+	}
 	return b, err
 }
-
-var errStreamLost = sqlite.NewError("STREAM_EXPIRED", "the stream's temporary tables or stored SQL are gone, "+
-	"because it was idle for 5 minutes, exceeded a limit, or the tenant changed its writer; start a new stream")
 
 // resume takes on the stream that the writer holds for b. If the request is that stream's last one
 // again, it returns the answer instead.
 func (r *run) resume(b *baton) (*exchange, error) {
 	if b.stream == 0 {
-		r.lost, r.tempLost = b.lost, b.hasTemp
+		r.lost, r.gone = b.lost, b.needsWriter
 		return nil, nil
 	}
 	if s := r.db.lockStream(b.stream); s != nil {
@@ -47,30 +48,31 @@ func (r *run) resume(b *baton) (*exchange, error) {
 		case s.readOnlyToken != r.req.ReadOnly:
 			s.mu.Unlock()
 			return nil, fmt.Errorf("%w: the stream was opened with a token of other rights", ErrBadRequest)
-		case b.lost: // another worker has told the client so
+		case b.spoilt:
 			r.db.endStream(s)
 		case b.seq == s.seq:
 			r.stream, r.holdings, s.holdings = s, s.holdings, holdings{}
-			r.stored = append(r.stored, s.stored...)
+			r.stored = append(r.stored[:0], s.stored...)
+			if b.lost || b.inTransaction && !r.open() {
+				r.forfeit()
+			}
 			return nil, nil
 		case b.seq == s.seq-1:
 			if last := r.repeats(s); last != nil {
 				s.mu.Unlock()
 				return last, nil
 			}
+			// Its client got a refusal in place of the last answer, or is about to be told of a loss instead.
+			if b.lost || b.inTransaction && s.inTransaction && s.last.request == xxh3.Hash(r.req.Body) {
+				r.db.endStream(s)
+			}
 		}
 		s.mu.Unlock()
 	}
-	r.orphaned = true
-	r.lost, r.tempLost = b.inTransaction, b.hasTemp
-	if !r.lost {
-		r.loseStream()
-	}
+	r.orphaned, r.spent = true, !b.lost && r.engine.spent.has(b.stream, b.seq)
+	r.lost, r.gone = b.inTransaction, b.needsWriter || !b.inTransaction
 	return nil, nil
 }
-
-// loseStream ends a stream whose statements could now mean other tables than the client does.
-func (r *run) loseStream() { r.refusal, r.closed = errStreamLost, true }
 
 // repeats returns s's last exchange, if the request is that one again.
 func (r *run) repeats(s *stream) *exchange {
@@ -80,10 +82,18 @@ func (r *run) repeats(s *stream) *exchange {
 	return nil
 }
 
+// opener returns the key by which a later attempt finds the stream that this one opens. A read ignores its key.
+func (r *run) opener() []byte {
+	if r.req.ReadOnly || !r.plan.writes && !r.plan.drafts {
+		return nil
+	}
+	return r.req.Key
+}
+
 // resent returns the answer to an earlier attempt that opened a stream. Running this one too would
 // leave that stream behind, with the write turn.
 func (r *run) resent() *exchange {
-	s := r.db.lockStream(r.db.openedBy(r.req.Key))
+	s := r.db.lockStream(r.db.openedBy(r.opener()))
 	if s == nil {
 		return nil
 	}

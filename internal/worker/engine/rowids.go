@@ -3,21 +3,36 @@ package engine
 import (
 	"math"
 	"sync"
+
+	"paddock/internal/base/lease"
 )
 
 // rowIDs keeps a tenant's concurrent transactions from numbering their new rows alike. Each sees only
 // its own snapshot, in which the next rowid is the same for all. Tables go by their root pages.
 //
-// Nothing but the rate of conflicts depends on it: SQLite never takes a rowid that is in use.
+// SQLite never takes a rowid that is in use. But AUTOINCREMENT must not give one that was, so it also
+// knows since when it has seen every new row, and which rows got their rowids past it.
 type rowIDs struct {
 	mu       sync.Mutex
 	users    int              // concurrent transactions that are open
 	reserved map[uint32]int64 // the highest that one of them was given
 	written  map[uint32]int64 // the latest in the write turn, which their snapshots may lack
+
+	since  lease.TXID // it has seen all commits after this one
+	strays map[uint32]stray
 }
 
+// A stray sums up the rows of a table whose rowids may have been reserved for others.
+type stray struct {
+	highest int64
+	after   lease.TXID // the last of them was written on top of this
+}
+
+// unwatched is rowIDs.since while a write may be under way that it hasn't heard all of.
+const unwatched lease.TXID = math.MaxUint64
+
 func newRowIDs() *rowIDs {
-	return &rowIDs{reserved: map[uint32]int64{}, written: map[uint32]int64{}}
+	return &rowIDs{reserved: map[uint32]int64{}, written: map[uint32]int64{}, since: unwatched, strays: map[uint32]stray{}}
 }
 
 func (n *rowIDs) join() {
@@ -42,6 +57,30 @@ func (n *rowIDs) forget() {
 	defer n.mu.Unlock()
 	clear(n.reserved)
 	clear(n.written)
+	clear(n.strays)
+	n.since = unwatched
+}
+
+// watch is called in the write turn, when nothing has been written on top of the latest commit.
+func (n *rowIDs) watch(latest lease.TXID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.since = min(n.since, latest)
+}
+
+// noteStray hears of a row in the write turn whose rowid was not kept clear of the reserved ones.
+func (n *rowIDs) noteStray(table uint32, id int64, latest lease.TXID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.strays[table] = stray{highest: max(n.strays[table].highest, id), after: latest}
+}
+
+// intact says whether no other row can have had a rowid that was reserved on this snapshot.
+func (n *rowIDs) intact(table uint32, id int64, snapshot lease.TXID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := n.strays[table]
+	return snapshot >= n.since && (id > s.highest || snapshot > s.after)
 }
 
 // reserve returns the rowid for a concurrent transaction's row, for which SQLite proposes one.
@@ -74,4 +113,10 @@ func above(taken map[uint32]int64, table uint32, id int64) int64 {
 		return last + 1
 	}
 	return id
+}
+
+func (d *Database) forgetRowIDs() {
+	if numbers := d.rowIDs.Load(); numbers != nil {
+		numbers.forget()
+	}
 }

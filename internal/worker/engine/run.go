@@ -25,9 +25,10 @@ type run struct {
 	meter
 	watched
 
-	chance  chance
-	reading bool // it is one of the tenant's reads
-	queued  queuedRun
+	chance   chance
+	forecast forecast
+	reading  bool // it is one of the tenant's reads
+	queued   queuedRun
 }
 
 // buffers is what a run keeps for the next.

@@ -67,7 +67,7 @@ func (r *run) serve(dst []byte) (reply, error) {
 	}
 	last, err := r.resume(&b)
 	if last == nil && err == nil {
-		if err = r.makePlan(); err == nil && r.plan.open && b.stream == 0 {
+		if err = r.makePlan(); err == nil && r.plan.begins && b.stream == 0 {
 			last = r.resent()
 		}
 	}
@@ -101,9 +101,10 @@ func (r *run) proceed(dst []byte) (reply, error) {
 func (r *run) perform(dst []byte) (reply, error) {
 	r.startExposure()
 	r.answer.Reset(dst, r.req.Cursor)
+	inherited := r.open()
 	err := r.metered(r.requests)
 	if err == nil {
-		err = r.holdIfNeeded()
+		err = r.conclude()
 	}
 	if err != nil {
 		r.abandon()
@@ -111,10 +112,14 @@ func (r *run) perform(dst []byte) (reply, error) {
 	}
 	out := reply{r.answer.Finish(r.nextBaton()), r.basis()}
 	if r.needsReceipt() {
+		spends := inherited && r.db.pages.Writer().Drafted()
 		out.Vouched = true
 		if out.TXID, err = r.req.Log.Commit(r.ctx, r.db.pages.Writer(), out.body[len(dst):]); err != nil {
 			r.abandon()
 			return reply{}, err
+		}
+		if spends {
+			r.engine.spent.add(r.stream.id, r.stream.seq)
 		}
 	}
 	r.detach()
@@ -129,4 +134,13 @@ func (r *run) perform(dst []byte) (reply, error) {
 		}
 	}
 	return out, nil
+}
+
+// conclude settles what becomes of the stream, after its statements have run.
+func (r *run) conclude() error {
+	r.heedCancel()
+	if r.open() && r.req.keyedTransaction() && r.needsReceipt() { // its COMMIT failed or was skipped
+		r.loseTransaction()
+	}
+	return r.holdIfNeeded()
 }

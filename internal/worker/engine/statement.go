@@ -17,7 +17,8 @@ var (
 
 // statement runs one statement.
 func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
-	kind, was, session := sqltext.Classify(step.SQL.Text), r.inTransaction(), r.session
+	r.heedCancel()
+	kind, was, session := sqltext.Classify(step.SQL.Text), r.open(), r.session
 	concurrent := r.req.beginsConcurrent(kind, step.SQL.Text)
 	if concurrent || kind == sqltext.BeginWrite && r.tx.concurrent() {
 		step = asDeferred(step)
@@ -28,13 +29,12 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	}
 	if r.lost && kind == sqltext.Rollback {
 		r.lost = false
-		if r.tempLost {
-			r.loseStream()
-		}
+		r.endTransaction()
 		rows.Begin(hrana.NoColumns)
 		return effect, nil
 	}
 	if err := r.unusable(step.SQL); err != nil {
+		r.afterCall(was, kind, err)
 		return effect, err
 	}
 	r.exposed = r.exposed || kind.Writes() && !was
@@ -54,9 +54,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	if err != nil {
 		r.look()
 	}
-	r.afterCall(was, err != nil && kind != sqltext.Rollback)
+	r.afterCall(was, kind, err)
 	switch {
-	case r.lost || !r.inTransaction():
+	case !r.open():
 	case !was:
 		r.begin(kind, concurrent, step.SQL.Text, session)
 	case kind.Writes() && !r.tx.readOnly:
@@ -78,6 +78,11 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 	}
 	if r.mustCatchUp(kind) {
 		if err := r.catchUp(); err != nil {
+			return err
+		}
+	}
+	if kind == sqltext.Commit || kind == sqltext.Release && !r.tx.begun {
+		if err := r.shutOutCancel(); err != nil {
 			return err
 		}
 	}
@@ -113,22 +118,6 @@ func (r *run) permits(kind sqltext.Kind) error {
 		return errBehind
 	}
 	return nil
-}
-
-// afterCall notices what a call into SQLite did to the connection and its transaction. If SQLite
-// rolled back by itself, the client's next statements must not commit one by one.
-func (r *run) afterCall(wasInTransaction, failed bool) {
-	if r.conn != nil && r.conn.Broken() {
-		r.tempLost = r.conn.Private()
-		r.closeConn()
-	}
-	if wasInTransaction && !r.inTransaction() {
-		r.lost = failed
-		r.tx.end(r.db)
-	}
-	if r.tempLost && !r.lost {
-		r.loseStream()
-	}
 }
 
 func changesRows(kind sqltext.Kind) bool { return kind == sqltext.Insert || kind == sqltext.Modify }

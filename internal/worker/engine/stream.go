@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/worker/admit"
@@ -91,18 +92,27 @@ func (h *holdings) release(d *Database) {
 // A stream is one that the writer holds between requests.
 type stream struct {
 	id            uint64
-	opener        []byte // the key of the request that opened it
+	opener        []byte // the key of the request that opened it, if that can write
 	readOnlyToken bool
 	timer         *time.Timer
-	inTransaction bool // guarded by the Database's mutex too
+	status                    // guarded by the Database's mutex too
+	cancelled     atomic.Bool // an operator has ended its transaction, which is yet to be rolled back
 
 	mu sync.Mutex // held by the request that runs on it, which has the holdings meanwhile
 	holdings
-	stored storedSQL
-	seq    uint64
-	last   exchange
-	lastAt time.Duration
-	gone   bool
+	session sqlite.Session
+	stored  storedSQL
+	seq     uint64
+	last    exchange
+	gone    bool
+}
+
+// A status is how a stream's last request left it.
+type status struct {
+	lastAt        time.Duration
+	inTransaction bool
+	writing       bool // it has the turn for that
+	committing    bool // the present request has come to a COMMIT, so it is too late to cancel
 }
 
 // An exchange is a stream's last request and its answer, kept in case it is sent again.
@@ -123,13 +133,13 @@ func (d *Database) roomForStream() error {
 }
 
 // newStream returns a stream that is held and locked.
-func (d *Database) newStream(req *Request) (*stream, error) {
+func (d *Database) newStream(req *Request, opener []byte) (*stream, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err := d.roomForStream(); err != nil {
 		return nil, err
 	}
-	s := &stream{id: rand.Uint64() | 1, opener: bytes.Clone(req.Key), readOnlyToken: req.ReadOnly}
+	s := &stream{id: rand.Uint64() | 1, opener: bytes.Clone(opener), readOnlyToken: req.ReadOnly}
 	s.mu.Lock()
 	s.timer = time.AfterFunc(streamIdle, func() { d.check(s) })
 	if d.streams == nil {
@@ -228,10 +238,15 @@ func (d *Database) police(s *stream) {
 	} else if s.turn != noTurn && !blocks {
 		d.abandoned = abandoned{} // nobody is left who waited for those
 	}
-	switch {
-	case d.closed.Load(), idle >= limit, forsaken, s.turn == writing && evicted:
+	switch cancelled := s.cancelled.Swap(false); {
+	case d.closed.Load(), s.turn == writing && evicted, idle >= streamIdle:
 		d.engine.metrics.expired.Inc()
 		d.endStream(s)
+	case idle >= limit, forsaken:
+		d.engine.metrics.expired.Inc()
+		d.forfeit(s)
+	case cancelled && s.inTransaction:
+		d.forfeit(s)
 	case s.turn == noTurn:
 		s.timer.Reset(limit - idle)
 	default:

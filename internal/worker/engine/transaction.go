@@ -12,6 +12,7 @@ import (
 // A deferred transaction does that at its first write. A concurrent one writes to an overlay
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
+	begun        bool // by BEGIN, so no RELEASE ends it
 	readOnly     bool
 	triedToWrite bool // so its COMMIT gets a receipt even if nothing changed
 	keepsTurn    bool // it was concurrent, and has caught up
@@ -49,8 +50,17 @@ func (t *transaction) end(d *Database) {
 	*t = transaction{}
 }
 
+// open says whether SQLite has a transaction open.
+func (r *run) open() bool { return r.conn != nil && r.conn.InTransaction() }
+
 // inTransaction says whether the client takes the stream to be in a transaction.
-func (r *run) inTransaction() bool { return r.lost || r.conn != nil && r.conn.InTransaction() }
+func (r *run) inTransaction() bool { return r.lost || r.open() }
+
+// endTransaction follows a commit or a rollback.
+func (r *run) endTransaction() {
+	r.tx.end(r.db)
+	r.session.StopDeferring()
+}
 
 // beginsConcurrent says whether a statement asks for a concurrent transaction, or the tenant's setting makes it one.
 func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
@@ -63,9 +73,9 @@ func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
 
 // begin notes the transaction that a statement has begun, from the given session.
 func (r *run) begin(kind sqltext.Kind, concurrent bool, sql []byte, session sqlite.Session) {
-	r.tx.readOnly = kind == sqltext.BeginReadOnly
+	r.tx.begun, r.tx.readOnly = kind != sqltext.Savepoint, kind == sqltext.BeginReadOnly
 	endsInTheTurn := r.turn == writing && !r.plan.open
-	if kind == sqltext.BeginWrite || r.tx.readOnly || r.req.ReadOnly || r.plan.tunes || endsInTheTurn || !concurrent && !r.plan.open {
+	if kind == sqltext.BeginWrite || r.tx.readOnly || r.req.ReadOnly || endsInTheTurn || !concurrent && !r.plan.open {
 		return
 	}
 	r.tx.transcript = newTranscript(sql, session)

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -32,12 +33,13 @@ type transcript struct {
 
 // An entry is one statement of a transcript, with all that chance gave it.
 type entry struct {
-	step   hrana.Step
-	at     time.Time
-	seed   *[32]byte          // of its random bytes; nil if it took none
-	rowIDs map[uint32][]int64 // of its new rows, by table
-	seen   digest             // a hash of its outcome
-	wrote  digest             // a hash of the rows that it wrote, if it has a subquery
+	step     hrana.Step
+	at       time.Time
+	seed     *[32]byte          // of its random bytes; nil if it took none
+	rowIDs   map[uint32][]int64 // of its new rows, by table
+	snapshot lease.TXID         // on which they were reserved
+	seen     digest             // a hash of its outcome
+	wrote    digest             // a hash of the rows that it wrote, if it has a subquery
 }
 
 type digest = xxh3.Uint128
@@ -98,27 +100,25 @@ func (t *take) random(p []byte) {
 	_, _ = t.stream.Read(p)
 }
 
-func (t *take) newRowID(numbers *rowIDs, table uint32, proposed int64) int64 {
-	switch given := t.rowIDs[table]; {
-	case !t.again:
-		if t.rowIDs == nil {
-			t.rowIDs = map[uint32][]int64{}
-		}
-		id := numbers.reserve(table, proposed)
-		t.rowIDs[table], t.newRows = append(given, id), t.newRows+1
-		return id
-	case t.used[table] == len(given):
-		return numbers.take(table, proposed)
-	default:
-		if t.used == nil {
-			t.used = map[uint32]int{}
-		}
-		id := given[t.used[table]]
-		t.used[table]++
-		t.outOfOrder = t.outOfOrder || id < proposed
-		numbers.claim(table, id)
-		return id
+// noteRowID keeps the rowid of a new row for later takes, and returns it.
+func (t *take) noteRowID(table uint32, id int64) int64 {
+	if t.rowIDs == nil {
+		t.rowIDs = map[uint32][]int64{}
 	}
+	t.rowIDs[table], t.newRows = append(t.rowIDs[table], id), t.newRows+1
+	return id
+}
+
+// nextRowID returns what the first take gave the table's next new row, if it came so far. t may be nil.
+func (t *take) nextRowID(table uint32) (id int64, found bool) {
+	if t == nil || t.used[table] == len(t.rowIDs[table]) {
+		return 0, false
+	}
+	if t.used == nil {
+		t.used = map[uint32]int{}
+	}
+	t.used[table]++
+	return t.rowIDs[table][t.used[table]-1], true
 }
 
 func (t *take) noteWrite(table uint32, rowID int64, record []byte) {

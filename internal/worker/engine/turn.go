@@ -16,7 +16,7 @@ func (r *run) admit() error {
 			return err
 		}
 	}
-	barred := r.req.ReadOnly || r.refusal != nil || (r.lost || r.tx.readOnly) && !p.ends
+	barred := r.req.ReadOnly || r.gone || (r.lost || r.tx.readOnly) && !p.ends
 	switch {
 	case (p.writes || p.commits && r.tx.triedToWrite && !r.tx.concurrent()) && !barred:
 		return r.takeTurn()

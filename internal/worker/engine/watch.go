@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -21,7 +20,7 @@ const (
 	maxShown   = 400 // bytes of a statement
 )
 
-var errCancelled = sqlite.NewError("SQLITE_INTERRUPT", "an operator cancelled the request")
+var errCancelled = sqlite.Imposed("SQLITE_INTERRUPT", "an operator cancelled the request")
 
 // A watch is what an operator can see of a Database. Only long requests touch it.
 type watch struct {
@@ -58,7 +57,11 @@ func (r *run) show() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if r.sighting == nil {
-		r.sighting = &sighting{Running: api.Running{ID: idText(rand.Uint64())}, arrived: r.req.tab.opened}
+		id := rand.Uint64()
+		if r.stream != nil {
+			id = r.stream.id // so that a transaction has one name, whether or not a request runs in it
+		}
+		r.sighting = &sighting{Running: api.Running{ID: idText(id)}, arrived: r.req.tab.opened}
 		if w.running == nil {
 			w.running = map[*sighting]struct{}{}
 		}
@@ -73,6 +76,40 @@ func (r *run) hide() {
 		defer w.mu.Unlock()
 		delete(w.running, r.sighting)
 	}
+}
+
+// cancelled says whether an operator has ended the request, or its transaction.
+func (r *run) cancelled() bool {
+	return r.sighting != nil && r.sighting.cancelled.Load() || r.stream != nil && r.stream.cancelled.Load()
+}
+
+// heedCancel comes before each statement, and after the last.
+func (r *run) heedCancel() {
+	if !r.cancelled() {
+		return
+	}
+	if r.stream != nil {
+		r.stream.cancelled.Store(false)
+	}
+	if r.open() {
+		r.loseTransaction()
+	}
+}
+
+// shutOutCancel comes just before a commit. An operator is not told afterwards that its transaction was cancelled.
+func (r *run) shutOutCancel() error {
+	s := r.stream
+	if s != nil {
+		r.db.mu.Lock()
+		defer r.db.mu.Unlock()
+	}
+	if r.open() && r.cancelled() {
+		return errCancelled
+	}
+	if s != nil {
+		s.committing = true
+	}
+	return nil
 }
 
 // timeStatement ends the time of the present statement, and keeps it if it was slow.
@@ -113,20 +150,21 @@ func (d *Database) Activity(cancel api.Cancel) (a api.Activity) {
 
 	d.watch.mu.Lock()
 	a.Slowest = slices.Clone(d.watch.slowest)
+	sighted := map[string]bool{}
 	for s := range d.watch.running {
+		sighted[s.ID] = true
 		list(s.Running, s.arrived, func() { s.cancelled.Store(true) })
 	}
 	d.watch.mu.Unlock()
 
 	d.mu.Lock()
-	streams := slices.Collect(maps.Values(d.streams))
-	d.mu.Unlock()
-	for _, s := range streams {
-		if s.mu.TryLock() { // or else a request runs on it
-			if !s.gone && s.inTransaction {
-				list(api.Running{ID: idText(s.id), Writing: s.turn == writing}, s.lastAt, func() { d.endStream(s) })
-			}
-			s.mu.Unlock()
+	defer d.mu.Unlock()
+	for _, s := range d.streams {
+		if id := idText(s.id); s.inTransaction && !s.committing && !s.cancelled.Load() && !sighted[id] {
+			list(api.Running{ID: id, Writing: s.writing}, s.lastAt, func() {
+				s.cancelled.Store(true)
+				go d.check(s)
+			})
 		}
 	}
 	return a

@@ -123,6 +123,9 @@ func (p *Plain) must(err error) {
 // Exec runs a script.
 func (p *Plain) Exec(sql string) { p.must(p.conn.Exec(sql)) }
 
+// InTransaction says whether one has begun and not ended.
+func (p *Plain) InTransaction() bool { return !p.conn.GetAutocommit() }
+
 // Reconnect does what closing a stream and opening another does.
 func (p *Plain) Reconnect() {
 	p.must(p.conn.Close())

@@ -25,7 +25,6 @@ type btrees struct {
 
 const (
 	interiorTablePage = 5
-	leafIndexPage     = 10
 	leafTablePage     = 13
 )
 
@@ -99,27 +98,6 @@ func (t *btrees) scan(number uint32, wanted rowids, visit func(rowid int64, row 
 	if kind == interiorTablePage {
 		t.scan(binary.BigEndian.Uint32(head[8:]), wanted, visit)
 	}
-}
-
-// smallIndex appends the entries of an index, if it is one page of short ones.
-func (t *btrees) smallIndex(dst []byte, root uint32) (entries []byte, ok bool) {
-	const short = 90 // so that it can't overflow, whatever the size of a page
-	page := t.page(root)
-	if page == nil || page[0] != leafIndexPage {
-		return dst, false
-	}
-	cells, pointers := int(binary.BigEndian.Uint16(page[3:])), page[8:]
-	if 2*cells > len(pointers) {
-		return dst, false
-	}
-	for i := range cells {
-		cell := page[min(int(binary.BigEndian.Uint16(pointers[2*i:])), len(page)):]
-		if len(cell) == 0 || cell[0] > short || int(cell[0]) >= len(cell) {
-			return dst, false
-		}
-		dst = append(dst, cell[:1+cell[0]]...)
-	}
-	return dst, true
 }
 
 // A record is a row's first columns, each as the bytes that are stored. They are borrowed from the row.

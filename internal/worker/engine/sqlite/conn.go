@@ -65,6 +65,9 @@ type Watcher interface {
 	Tick() error
 	// Grow is called before the connection takes so many more bytes. An error breaks the connection.
 	Grow(bytes int64) error
+	// Stuck is called about once a second while SQLite stays in one call. That is on another goroutine, but the
+	// statement's own can't leave SQLite meanwhile. It must not block, and an error breaks the connection.
+	Stuck() error
 }
 
 // A Conn is one SQLite connection, with a memory of its own. One goroutine uses it at a time.
@@ -81,10 +84,10 @@ type Conn struct {
 	version        Version // what db's page cache holds
 	settings       Settings
 	limits         Limits
+	inherited      inheritance
 	guard          guard
 	stmts          stmtCache
 	statisticsRoom statisticsRoom
-	virtual        virtualState
 	progresses     uint8
 	pageRoom       []byte
 	row            []hrana.Value
@@ -188,20 +191,20 @@ func (c *Conn) trust() (end func()) {
 
 func (c *Conn) exec(sql string) error {
 	defer c.trust()()
-	return c.db.Exec(sql)
+	return c.leashed(func() error { return c.db.Exec(sql) })
 }
 
 // query runs SQL of our own, and returns the first column of its rows. Text is cloned.
 func (c *Conn) query(sql string) ([]hrana.Value, error) {
 	defer c.trust()()
-	s, _, err := c.db.Prepare([]byte(sql))
+	s, _, err := c.prepareLeashed([]byte(sql))
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
 	var values []hrana.Value
 	for {
-		more, err := s.Step()
+		more, err := c.step(s)
 		if !more {
 			return values, err
 		}
@@ -223,7 +226,7 @@ func (c *Conn) Attach(on Binding, schema *Schema) error {
 		}
 		if c.version != on.Version || on.Version == (Version{}) {
 			c.db.DropCache()
-			c.version, c.virtual.vouched = on.Version, false
+			c.version = on.Version
 		}
 		if err := c.useSchema(schema); err != nil {
 			return err
@@ -253,7 +256,7 @@ func (c *Conn) Reading() bool { return c.main.reading() }
 // Writing says whether the open transaction has the right to write.
 func (c *Conn) Writing() bool { return c.main.writing() }
 
-// Private says whether c holds temporary tables, and so belongs to its stream.
+// Private says whether c holds temporary objects, or a rollback may bring some back, and so belongs to its stream.
 func (c *Conn) Private() bool { return c.guard.hasTemp }
 
 // Broken says whether c is good only for closing. That loses the open transaction.
@@ -261,6 +264,9 @@ func (c *Conn) Broken() bool { return c.broken }
 
 // Break makes c Broken.
 func (c *Conn) Break() { c.broken = true }
+
+// Inherited returns the bytes that c occupied when it left the pool.
+func (c *Conn) Inherited() int64 { return c.inherited.memory }
 
 // Memory returns the bytes that c occupies.
 func (c *Conn) Memory() int64 { return c.db.Memory() }

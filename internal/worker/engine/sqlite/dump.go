@@ -20,6 +20,9 @@ var (
 
 // runDumped carries out a statement that the sandbox refused with err, if it is one of a dump's.
 func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
+	if c.broken {
+		return err
+	}
 	if match := dumpedVirtualTable.FindSubmatch(sql); match != nil {
 		rows.Begin(hrana.NoColumns)
 		return c.declareVirtualTable(match[1])

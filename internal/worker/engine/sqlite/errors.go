@@ -15,8 +15,15 @@ func NewError(code, message string) *hrana.Error {
 	return &hrana.Error{Code: code, Message: code + ": " + message}
 }
 
+// Imposed is NewError for a limit or a cancel.
+func Imposed(code, message string) *hrana.Error {
+	e := NewError(code, message)
+	e.Imposed = true
+	return e
+}
+
 // safely calls into SQLite. What the statement did wrong comes back as a *hrana.Error; any other
-// error is from the pages or the Watcher.
+// error is from the pages or the Watcher. A broken connection never succeeds, though SQLite may overlook why.
 func (c *Conn) safely(call func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -25,11 +32,13 @@ func (c *Conn) safely(call func() error) (err error) {
 		}
 		c.cause = nil
 	}()
-	if err = call(); err == nil {
+	switch err = call(); {
+	case err == nil && !c.broken:
 		return nil
-	}
-	if c.cause != nil {
+	case c.cause != nil:
 		return c.cause
+	case err == nil:
+		return errBug
 	}
 	return c.translate(err)
 }

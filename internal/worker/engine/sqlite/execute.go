@@ -36,10 +36,13 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	return effect, err
 }
 
-// Selected says whether the last statement had a SELECT anywhere, its triggers included.
+// Selected says whether the last statement had a SELECT from a table anywhere, its triggers included.
 func (c *Conn) Selected() bool { return c.guard.selected }
 
 func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
+	if err := c.applySettings(); err != nil {
+		return hrana.Effect{}, c.abort(err)
+	}
 	s, err := c.prepare(step.SQL.Text)
 	if err != nil {
 		return hrana.Effect{}, c.runDumped(step.SQL.Text, rows, err)
@@ -72,14 +75,28 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if c.broken {
 		return hrana.Effect{}, cmp.Or(err, c.cause)
 	}
-	if c.guard.usedTemp && s.kind != sqltext.Query {
-		err = cmp.Or(err, c.checkTemp())
+	if failure := c.settle(s); failure != nil {
+		return hrana.Effect{}, c.abort(c.translate(failure))
 	}
 	c.count()
 	if !s.changesRows() {
 		return hrana.Effect{}, err
 	}
 	return hrana.Effect{Affected: c.on.Session.Changes, RowID: c.on.Session.LastRowID, Inserted: s.kind == sqltext.Insert}, err
+}
+
+// settle follows a statement, whether or not that failed.
+func (c *Conn) settle(s *stmt) error {
+	if !c.InTransaction() && c.Reading() {
+		// After a rollback with an R*Tree's node open, SQLite keeps its snapshot until a statement ends.
+		if err := c.exec(`SELECT 1 FROM main.sqlite_schema WHERE 0`); err != nil || c.Reading() {
+			return cmp.Or(err, error(errBug))
+		}
+	}
+	if c.guard.usedTemp && s.kind != sqltext.Query {
+		return c.checkTemp()
+	}
+	return nil
 }
 
 // run steps through s, and resets it unless that breaks the connection.
@@ -112,6 +129,9 @@ func (c *Conn) readRow(s *stmt) []hrana.Value {
 // Describe answers a request to describe sql, without running it.
 func (c *Conn) Describe(sql []byte, answer *hrana.Answer) error {
 	return c.safely(func() error {
+		if c.whole { // its schema may have changed, which a statement notices only when it runs
+			c.stmts.clear()
+		}
 		s, err := c.prepare(sql)
 		if err == nil && s.pragma.name != "" {
 			if query := c.pragmaQuery(s.pragma); query != "" {

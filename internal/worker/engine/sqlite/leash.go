@@ -4,30 +4,28 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
-// A leash ends a call that SQLite can't interrupt, such as instr() on two huge strings, which may
-// take days. Pulling it takes away the sandbox's memory, so the call's next access panics. That is
+// A leash ends a call that SQLite can't interrupt, such as instr() on two huge strings, or compiling a
+// huge CASE, which may take days. Pulling it takes away the sandbox's memory, so the call's next access panics. That is
 // safe only while the goroutine is inside SQLite, where it holds no lock of anyone else's.
 type leash struct {
-	state atomic.Int64 // counts steps into and out of SQLite, so odd is inside; negative once pulled
-	limit atomic.Int64 // a time.Duration
+	state atomic.Int64 // counts steps into and out of SQLite, so odd is inside; negative while it is held or pulled
 
 	pulling sync.Mutex
-	memory  []byte // all that the sandbox may grow into
-
-	seen   int64 // the state that the watchdog last saw
-	seenAt time.Time
+	memory  []byte       // all that the sandbox may grow into
+	stuck   func() error // says why to pull it
+	why     error        // it was pulled
+	seen    int64        // the state that the watchdog last saw
 }
 
 const pulled = -1 << 62
 
-var errPulled = errors.New("the statement overran its time in a call that can't be interrupted")
+var errPulled = errors.New("the statement was ended in a call that can't be interrupted")
 
 // step asks the Watcher, and then runs s up to its next row, on the leash.
 func (c *Conn) step(s *core.Stmt) (more bool, err error) {
@@ -40,9 +38,31 @@ func (c *Conn) step(s *core.Stmt) (more bool, err error) {
 	return more, err
 }
 
+// leashed makes any other call that may take long.
+func (c *Conn) leashed(call func() error) error {
+	c.leash.state.Add(1)
+	err := call()
+	c.leash.cross()
+	return err
+}
+
+// prepareLeashed is [core.Conn.Prepare], on the leash.
+func (c *Conn) prepareLeashed(sql []byte) (s *core.Stmt, rest int, err error) {
+	err = c.leashed(func() error {
+		s, rest, err = c.db.Prepare(sql)
+		return err
+	})
+	return s, rest, err
+}
+
 // cross steps into or out of SQLite.
 func (l *leash) cross() {
-	if l.state.Add(1) < 0 {
+	if l.state.Add(1) >= 0 {
+		return
+	}
+	l.pulling.Lock() // the watchdog is making up its mind
+	defer l.pulling.Unlock()
+	if l.why != nil {
 		panic(errPulled)
 	}
 }
@@ -62,33 +82,44 @@ func (l *leash) tighten(wasInside bool) {
 	}
 }
 
-// unhook is called after a panic, and says whether the leash was pulled. The sandbox then has its
+// unhook is called after a panic, and says why the leash was pulled, if it was. The sandbox then has its
 // memory back, and the leash can't be pulled again.
-func (l *leash) unhook() (wasPulled bool) {
+func (l *leash) unhook() (why error) {
 	l.pulling.Lock()
 	defer l.pulling.Unlock()
 	if l.state.Swap(0) >= 0 {
-		return false
+		return nil
 	}
 	_ = unix.Mprotect(l.memory, unix.PROT_READ|unix.PROT_WRITE) // the connection is about to be closed in any case
-	return true
+	why, l.why = l.why, nil
+	return why
 }
 
-// watch pulls the leash if the connection has stayed inside SQLite for its whole time limit.
-func (l *leash) watch(now time.Time) {
+// watch holds a connection that has stayed inside SQLite since the last call, and pulls the leash if there is a reason.
+func (l *leash) watch() {
 	l.pulling.Lock()
 	defer l.pulling.Unlock()
-	switch state := l.state.Load(); {
-	case state != l.seen:
-		l.seen, l.seenAt = state, now
-	case state > 0 && state&1 == 1 && now.Sub(l.seenAt) >= time.Duration(l.limit.Load()) && l.state.CompareAndSwap(state, pulled):
-		_ = unix.Mprotect(l.memory, unix.PROT_NONE) // at worst, the call runs to its end
+	state, seen := l.state.Load(), l.seen
+	l.seen = state
+	if state != seen || state < 0 || state&1 == 0 || !l.state.CompareAndSwap(state, pulled) {
+		return
 	}
+	if l.why = l.stuck(); l.why == nil {
+		l.state.Add(state - pulled) // with any step that it has taken meanwhile
+		return
+	}
+	_ = unix.Mprotect(l.memory, unix.PROT_NONE) // at worst, the call runs to its end
 }
 
 // attachLeash finds the sandbox's memory, which never moves.
 func (c *Conn) attachLeash() {
 	c.leash.memory = c.db.AddressSpace()
+	c.leash.stuck = func() error {
+		if c.on.Watcher == nil {
+			return nil
+		}
+		return c.on.Watcher.Stuck()
+	}
 	c.pool.leashes.Store(&c.leash, nil)
 }
 
@@ -100,10 +131,10 @@ func (p *Pool) Open() (count int64) {
 	return count
 }
 
-// Watch ends the statements that have spent their whole time limit in one call. Call it about once
-// a second.
-func (p *Pool) Watch(now time.Time) {
+// Watch tells the Watchers of the statements that have been in one call since the last Watch. Call it
+// about once a second.
+func (p *Pool) Watch() {
 	for l := range p.leashes.Range {
-		l.(*leash).watch(now)
+		l.(*leash).watch()
 	}
 }

@@ -30,7 +30,7 @@ func (l Limits) WithDefaults() Limits {
 }
 
 func exceeded(code, what, limit string, value int64, advice string) *hrana.Error {
-	return NewError(code, fmt.Sprintf("%s exceeds the limit %s = %d; %s", what, limit, value, advice))
+	return Imposed(code, fmt.Sprintf("%s exceeds the limit %s = %d; %s", what, limit, value, advice))
 }
 
 func (l *Limits) databaseError() *hrana.Error {
@@ -60,12 +60,22 @@ func (l *Limits) TimeError() *hrana.Error {
 	return exceeded("SQL_TIMEOUT", "the request's running time", "sql_time_ms", l.SQLTime.Milliseconds(), "add an index, or do the work in smaller parts")
 }
 
+// Below these floors SQLite couldn't read its own schema.
+func (l *Limits) heapBytes() int64  { return max(l.MemoryBytes, 8<<20) }
+func (l *Limits) valueBytes() int32 { return int32(min(max(l.ResultBytes, 1<<20), core.MaxMemory)) }
+
+// An inheritance is what earlier streams have left in a connection, mostly statements. It counts against no limit.
+type inheritance struct{ memory, heap int64 }
+
+// inherit comes before a stream's first Attach.
+func (c *Conn) inherit() {
+	c.inherited, c.limits = inheritance{memory: c.Memory(), heap: c.db.HeapUsed()}, Limits{}
+}
+
 func (c *Conn) applyLimits() {
 	if c.limits != *c.on.Limits {
 		c.limits = *c.on.Limits
-		c.leash.limit.Store(int64(c.limits.SQLTime))
-		// Below these floors SQLite couldn't read its own schema.
-		c.db.LimitHeap(max(c.limits.MemoryBytes, 8<<20))
-		c.db.LimitLength(int32(min(max(c.limits.ResultBytes, 1<<20), core.MaxMemory)))
+		c.db.LimitHeap(c.limits.heapBytes() + c.inherited.heap)
+		c.db.LimitLength(c.limits.valueBytes())
 	}
 }

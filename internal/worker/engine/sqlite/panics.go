@@ -19,9 +19,9 @@ func (c *Conn) recovered(p any) error {
 	c.broken = true
 	err, _ := p.(error)
 	own, _ := p.(*core.Error)
-	switch {
-	case c.leash.unhook():
-		return c.limits.TimeError()
+	switch pulled := c.leash.unhook(); {
+	case pulled != nil:
+		return pulled
 	case c.cause != nil:
 		return c.cause
 	case own != nil:

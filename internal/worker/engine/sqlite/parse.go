@@ -14,11 +14,16 @@ func (c *Conn) useSchema(schema *Schema) error {
 	switch {
 	case c.whole && c.schema.sum == schema.sum && c.schema.cookie == schema.cookie:
 		return nil
+	case c.whole && c.db.HasWritten():
+		// A reset would forget what the transaction did to temporary objects. SQLite checks the cookie itself.
+		c.schema = *schema
+		return c.extendFor(schema)
 	case c.whole || schema.catalog == nil:
 		c.whole = true
 		return c.reset(schema)
 	case c.schema.catalog == schema.catalog:
 		return nil
+	case c.db.HasVirtualTables(): // which remember their database
 	case c.schema.sum == schema.sum || c.canTake(schema) && c.db.Fits(schema.catalog):
 		c.db.Use(schema.catalog)
 		c.schema = *schema
@@ -37,10 +42,7 @@ func (c *Conn) reset(schema *Schema) error {
 	} else {
 		c.db.Reset(schema.catalog)
 	}
-	if schema.virtual {
-		return c.extend()
-	}
-	return nil
+	return c.extendFor(schema)
 }
 
 // parseWhole has SQLite read the schema itself, from now on. That may be in the middle of a transaction.
@@ -48,7 +50,7 @@ func (c *Conn) parseWhole() error {
 	defer c.trust()()
 	c.stmts.clear()
 	c.whole = true
-	err := c.db.ParseWhole()
+	err := c.leashed(c.db.ParseWhole)
 	c.broken = c.broken || err != nil
 	return err
 }

@@ -86,6 +86,7 @@ func (p *Pool) Get(on Binding, schema *Schema) (_ *Conn, err error) {
 	}
 	if err == nil {
 		c.borrowed = !hit && !frequent
+		c.inherit()
 	}
 	return c, err
 }

@@ -30,8 +30,8 @@ var pragmaClasses = func() map[string]pragmaClass {
 		maintains:   `incremental_vacuum optimize`,
 		tunes: `auto_vacuum cache_size cache_spill cell_size_check checkpoint_fullfsync encoding fullfsync page_size
 			read_uncommitted schema_version synchronous temp_store trusted_schema writable_schema`,
-		tunesAndEchoes: `analysis_limit busy_timeout hard_heap_limit journal_size_limit locking_mode max_page_count
-			mmap_size secure_delete soft_heap_limit threads wal_autocheckpoint`,
+		tunesAndEchoes: `analysis_limit busy_timeout journal_size_limit locking_mode max_page_count
+			mmap_size secure_delete threads wal_autocheckpoint`,
 		forbidden: `data_store_directory temp_store_directory`,
 	} {
 		for name := range strings.FieldsSeq(names) {
@@ -82,6 +82,8 @@ func (c *Conn) pragmaQuery(p pragma) string {
 		return `SELECT 0 AS busy, 0 AS log, 0 AS checkpointed`
 	case p.name == "data_version":
 		return fmt.Sprintf(`SELECT %d AS data_version`, c.on.Version.TXID)
+	case p.name == "hard_heap_limit", p.name == "soft_heap_limit": // SQLite's own would tell what others have left
+		return fmt.Sprintf(`SELECT %d AS %s`, c.limits.heapBytes(), p.name)
 	case p.name == "optimize":
 		return fmt.Sprintf(`PRAGMA optimize(%d)`, optimizeMask(p.arg)|allTables)
 	case pragmaClasses[p.name] == tunesAndEchoes:

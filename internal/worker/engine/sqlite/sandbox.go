@@ -11,12 +11,12 @@ import (
 type guard struct {
 	trusted  bool  // our own SQL is running
 	running  *stmt // the tenant's statement that is being prepared or run
-	selected bool  // the last one that ran has a SELECT
+	selected bool  // the last one that ran has a SELECT from a table
 
 	marked   bool // it has done something that isn't on the list in sharing.go
 	usedTemp bool // something was created in the temporary database
-	hasTemp  bool // the temporary database isn't empty now
-	deferred bool // defer_foreign_keys may be on
+	hasTemp  bool // the temporary database isn't empty, or wasn't at some time in the open transaction
+	tuned    bool // FTS5 has taken a setting, which it keeps even after a rollback
 }
 
 var (
@@ -41,8 +41,6 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 			_ = c.fail(errAttach)
 			return core.Deny
 		}
-	case core.Select:
-		s.selects = true
 	case core.Read:
 		s.checks = s.checks || checksIntegrity(name, "pragma_")
 	case core.Pragma:
@@ -58,10 +56,17 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 	case core.CreateVirtualTable:
 		s.virtualTable = strings.Clone(name)
 	case core.Insert:
-		c.virtual.configured = c.virtual.configured || strings.HasSuffix(name, configSuffix)
+		// FTS5 prepares its own statements while the tenant's runs.
+		c.guard.tuned = c.guard.tuned || c.extended && s.Stmt != nil && strings.HasSuffix(name, "_config")
 		c.guard.usedTemp = c.guard.usedTemp || database == "temp"
 	}
 	return core.Allow
+}
+
+func (h *host) Selects() {
+	if s := h.guard.running; s != nil && !h.guard.trusted {
+		s.selects = true
+	}
 }
 
 // authorizePragma lets through only what changes no setting. Many PRAGMAs act as soon as they are
@@ -75,9 +80,6 @@ func (c *Conn) authorizePragma(s *stmt, p pragma, database string) core.Verdict 
 		writes && (!own || s.kind != sqltext.Define || strings.EqualFold(database, "temp")):
 		_ = c.fail(errPragma)
 		return core.Deny
-	case p.name == "defer_foreign_keys":
-		c.guard.deferred = true
-		return core.Allow
 	case p.name == "data_version" && c.extended && !own: // FTS5 asks
 		return core.Allow
 	case p.name == "optimize" && !optimizesAll(p.arg):
@@ -96,6 +98,6 @@ func (c *Conn) authorizePragma(s *stmt, p pragma, database string) core.Verdict 
 // checkTemp finds out whether any temporary table, view or trigger is left.
 func (c *Conn) checkTemp() error {
 	found, err := c.query(`SELECT 1 FROM temp.sqlite_schema WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\' LIMIT 1`)
-	c.guard.hasTemp = len(found) > 0
+	c.guard.hasTemp = len(found) > 0 || c.guard.hasTemp && c.InTransaction()
 	return err
 }

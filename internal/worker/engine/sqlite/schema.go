@@ -24,7 +24,6 @@ type Schema struct {
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
 	lastGet    *int64        // the pool's count of requests when it last served one for this; guarded by its mutex
-	configs    *[]uint32     // see configRoots
 	statistics *statistics   // nil if it has none
 }
 
@@ -87,14 +86,10 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 	file := btrees{ctx: ctx, pages: pages, layout: s.layout, budget: maxSchemaPages}
 	understood := s.layout.encoding == utf8
 	var said []byte
-	tables := map[string]uint32{}
 	if pages.Size() > 0 && understood {
 		file.scan(1, allRowids, func(_ int64, row []byte) {
 			columns := decode(row)
 			understood = s.add(columns) && understood
-			if columns[kindColumn] == "table" {
-				tables[columns[nameColumn]] = s.catalog.Roots[len(s.catalog.Roots)-1]
-			}
 			said = said[:0]
 			for _, i := range []int{kindColumn, nameColumn, tableColumn, sqlColumn} {
 				said = append(wire.Len(said, len(columns[i])), columns[i]...)
@@ -102,7 +97,6 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 			sum.Write(said)
 		})
 	}
-	s.configs = configRoots(tables)
 	if file.unreadable || !understood {
 		// Assume the worst, and let SQLite judge the file.
 		s.virtual, s.catalog, s.statistics = true, nil, nil

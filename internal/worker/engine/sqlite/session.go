@@ -31,7 +31,18 @@ var switches = []struct {
 	{pragma: "reverse_unordered_selects"},
 	{pragma: "automatic_index", on: true},
 	{pragma: "case_sensitive_like"},
+	{pragma: deferral},
 }
+
+const deferral = "defer_foreign_keys"
+
+var defers = Settings(1) << pragma{name: deferral}.switchIndex()
+
+// StopDeferring turns off defer_foreign_keys, which lasts for one transaction, or outside any for one request.
+func (s *Session) StopDeferring() { s.Settings &^= defers }
+
+// IsSwitch says whether a Session keeps what the PRAGMA of this name sets.
+func IsSwitch(name string) bool { return pragma{name: name}.switchIndex() >= 0 }
 
 // flip turns a switch on or off.
 func (c *Conn) flip(pragma string, on bool) error {
@@ -42,7 +53,8 @@ func (c *Conn) flip(pragma string, on bool) error {
 	return c.exec(fmt.Sprintf("PRAGMA %s = %t", pragma, on))
 }
 
-// applySettings makes the connection's switches the session's.
+// applySettings makes the connection's switches the session's. They shape what SQLite compiles, so no
+// statement is kept through a change: SQLite would compile it again unseen, or not at all.
 func (c *Conn) applySettings() error {
 	want := c.on.Session.Settings
 	for i := 0; i < len(switches) && c.settings != want; i++ {
@@ -51,7 +63,11 @@ func (c *Conn) applySettings() error {
 				return err
 			}
 			c.settings ^= bit
+			c.stmts.clear()
 		}
+	}
+	if want&defers != 0 && !c.InTransaction() {
+		return c.flip(deferral, true) // SQLite turns it off at each commit, even a query's
 	}
 	return nil
 }

@@ -14,7 +14,8 @@ import (
 //   - Queries, changes of rows and transaction control. They may call any function,
 //     and use the main database's tables and sharedTables.
 //   - The PRAGMAs in sharedPragmas, and those that never reach SQLite.
-//   - Setting a switch, which the next stream sets for itself.
+//   - Setting a switch, which the next stream sets for itself. No statement outlasts that.
+//   - Using a virtual table, unless that changes its settings. It is gone before another database is attached.
 //   - Parsing a schema. If that names a collation which doesn't exist, it must be the last one.
 
 // sharedTables are the table-valued functions that SQLite registers when they are first used. Each
@@ -22,8 +23,8 @@ import (
 // prefix keeps a tenant's tables of these names out of the way.
 const sharedTables = `temp.json_each, temp.json_tree, temp.jsonb_each, temp.jsonb_tree`
 
-// sharedPragmas read the schema or the file. defer_foreign_keys is turned off again before pooling.
-var sharedPragmas = strings.Fields(`application_id data_version defer_foreign_keys foreign_key_list freelist_count
+// sharedPragmas read the schema or the file.
+var sharedPragmas = strings.Fields(`application_id data_version foreign_key_list freelist_count
 	index_info index_list index_xinfo page_count table_info table_xinfo user_version`)
 
 // sharedKind says whether a statement may be on the list.
@@ -59,20 +60,11 @@ func sharedPragma(p pragma) bool {
 
 // scrub ends the transaction that c's stream left open, and says whether c is then fit for any other.
 func (c *Conn) scrub() bool {
-	if c.broken || c.marked() || c.Writing() || c.extended && !c.schema.virtual || c.Memory() > maxIdleConnBytes {
+	if c.broken || c.marked() || c.guard.tuned || c.Writing() || c.extended && !c.schema.virtual || c.Memory() > maxIdleConnBytes {
 		return false
 	}
-	err := c.safely(func() error {
-		if c.InTransaction() {
-			if err := c.exec(`ROLLBACK`); err != nil {
-				return err
-			}
-		}
-		if !c.guard.deferred {
-			return nil
-		}
-		c.guard.deferred = false
-		return c.exec(`PRAGMA defer_foreign_keys = OFF`)
-	})
-	return err == nil && !c.Reading()
+	if c.InTransaction() && c.safely(func() error { return c.exec(`ROLLBACK`) }) != nil {
+		return false
+	}
+	return !c.Reading()
 }

@@ -21,7 +21,7 @@ type stmt struct {
 	ownPragma    string // that its text names; virtual tables run others
 	ownArgument  bool   // the authorizer can't tell an empty argument from none
 	vacuums      bool
-	selects      bool   // it has a SELECT, perhaps in a view or a trigger
+	selects      bool   // it has a SELECT from a table, perhaps in a view or a trigger
 	checks       bool   // the database's integrity, perhaps through a view or a trigger
 	virtualTable string // that it creates
 
@@ -45,14 +45,7 @@ var (
 
 // prepare returns the statement for sql, and makes it the running one. The caller calls finish.
 func (c *Conn) prepare(sql []byte) (*stmt, error) {
-	s := c.cached(sql)
-	if (s == nil || s.Virtual) && !c.virtual.vouched && c.db.Connected() {
-		if err := c.vouchForVirtualTables(); err != nil {
-			return nil, err
-		}
-		s = c.cached(sql)
-	}
-	if s != nil {
+	if s := c.cached(sql); s != nil {
 		c.guard.running = s
 		return s, nil
 	}
@@ -63,13 +56,10 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	kind := sqltext.Classify(first)
 	c.guard.marked = c.guard.marked || !sharedKind(kind)
 	s, err := c.compile(first, kind)
-	if c.marked() && !c.whole { // only compiling it has shown that
+	if c.marked() && !c.whole && !c.broken { // only compiling it has shown that
 		c.finish()
 		c.cause = nil
 		s, err = c.compile(first, kind)
-	}
-	if !c.virtual.vouched && c.db.Connected() { // just now, so to this database
-		err = cmp.Or(c.noteFullTextSettings(), err)
 	}
 	if err != nil {
 		return nil, err
@@ -99,11 +89,13 @@ func (c *Conn) compile(sql []byte, kind sqltext.Kind) (*stmt, error) {
 			return nil, err
 		}
 	}
-	prepared, rest, err := c.db.Prepare(sql)
+	prepared, rest, err := c.prepareLeashed(sql)
 	s.Stmt = prepared
 	switch {
 	case err != nil:
 		return nil, err
+	case c.broken:
+		return nil, cmp.Or(c.cause, error(errBug))
 	case prepared == nil:
 		return nil, errNoStatement
 	case rest > 0:

@@ -17,6 +17,14 @@ func (c *Conn) extend() error {
 	return err
 }
 
+// extendFor calls extend if schema needs that.
+func (c *Conn) extendFor(schema *Schema) error {
+	if !schema.virtual {
+		return nil
+	}
+	return c.extend()
+}
+
 // checksIntegrity says whether name is that of a PRAGMA that does, behind the prefix.
 func checksIntegrity(name, prefix string) bool {
 	return strings.EqualFold(name, prefix+"integrity_check") || strings.EqualFold(name, prefix+"quick_check")
@@ -33,7 +41,7 @@ func (c *Conn) refreshVirtualTables() error {
 	}
 	for _, sql := range queries {
 		// What is wrong with a table is for the check to say.
-		if query, _, err := c.db.Prepare(sql.Bytes); err == nil {
+		if query, _, err := c.prepareLeashed(sql.Bytes); err == nil {
 			_, _ = c.step(query)
 			query.Close()
 		}

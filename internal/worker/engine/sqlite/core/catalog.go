@@ -76,8 +76,7 @@ type parsed struct {
 	parents map[string]bool // whose foreign keys it has looked for
 	tables  map[int32]*estimates
 
-	virtual   []int32 // tables
-	connected bool    // some of those may have read from the database
+	virtual []int32 // tables
 }
 
 // Reset forgets the parsed schema, and goes on with a catalog. With nil, SQLite reads the schema itself.
@@ -151,7 +150,7 @@ func (m *machine) clearSchema(schema int32) {
 		clear(p.names)
 		clear(p.parents)
 		clear(p.tables)
-		p.virtual, p.connected = p.virtual[:0], false
+		p.virtual = p.virtual[:0]
 	}
 	m._sqlite3SchemaClear(schema)
 }
@@ -191,9 +190,6 @@ func (m *machine) findTable(hash, name int32) int32 {
 	if table == 0 {
 		m.parseTable(Fold(m.peekString(name)))
 		table = m._sqlite3HashFind(hash, name)
-	}
-	if table != 0 && m.memory[table+tableKind] == virtualTable {
-		m.compiled.Virtual, m.parsed.connected = true, true
 	}
 	return table
 }
@@ -385,17 +381,8 @@ func (m *machine) translateCookie(btree, cookie int32) {
 	m.set32(cookie, m.get32(m.mainSchema()+schemaCookie))
 }
 
-// Connected says whether any of the catalog's virtual tables may have read from the database.
-func (c *Conn) Connected() bool { return c.m.parsed.connected }
-
-// DisconnectVirtualTables makes them forget what they have read from the database, and connect again when
-// they are next used. The statements that use them must have been closed.
-func (c *Conn) DisconnectVirtualTables() {
-	for _, table := range c.m.parsed.virtual {
-		c.m._sqlite3VtabDisconnect(c.m.db, table)
-	}
-	c.m.parsed.connected = false
-}
+// HasVirtualTables says whether the connection has parsed any of the catalog's.
+func (c *Conn) HasVirtualTables() bool { return len(c.m.parsed.virtual) > 0 }
 
 // Modules counts the modules of virtual tables. SQLite registers some when a statement first names them.
 func (c *Conn) Modules() int { return int(c.m.get32(c.m.db + dbModuleCount)) }

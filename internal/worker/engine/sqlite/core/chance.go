@@ -12,8 +12,11 @@ type Chance interface {
 	// Random fills p for random() and randomblob().
 	Random(p []byte)
 	// NewRowID may replace the rowid that SQLite proposes for a new row of the table with this root
-	// page in the main database. SQLite's own stands if a row has the other already.
-	NewRowID(root uint32, proposed int64) int64
+	// page in the main database. SQLite's own stands if a row has the other already. With
+	// AUTOINCREMENT, the table is counted.
+	NewRowID(root uint32, proposed int64, counted bool) int64
+	// Inserted hears of each new row that has a rowid in the main database, whoever chose that.
+	Inserted(root uint32, rowID int64)
 	// Wrote hears of each row or index entry that is put into the main database or deleted from it,
 	// but for SQLite's own counters and whole tables that are copied.
 	// Of an index entry, key is the size. The content may be cut short.
@@ -51,7 +54,8 @@ func (m *machine) newRowID(op, cursor, sequence int32, proposed int64) int64 {
 	if chance == nil || m.get32(btCursor+btCursorBtree) != m.mainBtree() {
 		return proposed
 	}
-	chosen := chance.NewRowID(uint32(m.get32(btCursor+btCursorRoot)), proposed)
+	counted := m.get32(op+opP3) != 0
+	chosen := chance.NewRowID(uint32(m.get32(btCursor+btCursorRoot)), proposed, counted)
 	if chosen == proposed {
 		return proposed
 	}
@@ -63,7 +67,7 @@ func (m *machine) newRowID(op, cursor, sequence int32, proposed int64) int64 {
 	if !free {
 		return proposed // the insert seeks again, and meets the error if there was one
 	}
-	if m.get32(op+opP3) != 0 {
+	if counted {
 		m.set64(sequence, max(m.lastSequence, chosen))
 	}
 	return chosen
@@ -74,6 +78,9 @@ const preformatted = 0x80
 
 // insertRow is OP_Insert's call of sqlite3BtreeInsert. Only a statement's own rows name their table.
 func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int32 {
+	if chance := m.host.Chance(); chance != nil && m.get16(op+opP5)&p5Updates == 0 && m.get32(btCursor+btCursorBtree) == m.mainBtree() {
+		chance.Inserted(uint32(m.get32(btCursor+btCursorRoot)), m.get64(payload+payloadKeySize))
+	}
 	if m.memory[uint32(op+opP4Type)] == p4Table && flags&preformatted == 0 {
 		m.wrote(btCursor, m.get64(payload+payloadKeySize), m.get32(payload+payloadData), m.get32(payload+payloadDataSize))
 	}

@@ -26,6 +26,9 @@ type Host interface {
 	// Authorize is asked about each part of each statement that SQLite prepares. The strings are valid
 	// during the call.
 	Authorize(action Action, name, arg, database string) Verdict
+	// Selects hears that a statement which is being prepared has a SELECT from a table, perhaps in a view or a
+	// trigger. What virtual tables run for themselves doesn't count.
+	Selects()
 	// Statistics returns those of a table, whose name is folded, in the current [Catalog]'s database.
 	// They are valid until the next call.
 	Statistics(table string) Statistics
@@ -115,6 +118,15 @@ func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {
 	return int32(m.host.Authorize(Action(action), m.peekString(name), m.peekString(arg), m.peekString(database)))
 }
 
+// selectFrom finds a table that a SELECT names.
+func (m *machine) selectFrom(parse, flags, source int32) int32 {
+	table := m._sqlite3LocateTableItem(parse, flags, source)
+	if table != 0 && m.nested == 0 && !m.parsing() && m.get32(table+tableFlags)&eponymous == 0 {
+		m.host.Selects()
+	}
+	return table
+}
+
 func bit(b bool) int32 {
 	if b {
 		return 1
@@ -169,6 +181,12 @@ func (c *Conn) Exec(sql string) error {
 
 // InTransaction says whether a transaction has begun and not ended.
 func (c *Conn) InTransaction() bool { return c.m.memory[c.m.db+dbAutocommit] == 0 }
+
+// HasWritten says whether the open transaction has, to the main database or the temporary one.
+func (c *Conn) HasWritten() bool {
+	const writing = 2
+	return c.m.Xsqlite3_txn_state(c.m.db, 0) == writing
+}
 
 // Counts are what last_insert_rowid(), changes() and total_changes() return.
 type Counts struct{ LastRowID, Changes, TotalChanges int64 }

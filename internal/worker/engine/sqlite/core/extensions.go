@@ -58,7 +58,31 @@ func (l *linkage) Xmemory() fts5.Memory               { return l }
 func (l *linkage) Slice() *[]byte                     { return &l.memory }
 func (l *linkage) Grow(pages, _ int64) int64          { return l.grow(pages) }
 
+func (l *linkage) Xsqlite3_prepare_v2(db, sql, size, stmt, tail int32) int32 {
+	return l.unnest(l.nest().Xsqlite3_prepare_v2(db, sql, size, stmt, tail))
+}
+
+func (l *linkage) Xsqlite3_prepare_v3(db, sql, size, flags, stmt, tail int32) int32 {
+	return l.unnest(l.nest().Xsqlite3_prepare_v3(db, sql, size, flags, stmt, tail))
+}
+
+func (l *linkage) Xsqlite3_step(stmt int32) int32 { return l.unnest(l.nest().Xsqlite3_step(stmt)) }
+
+func (l *linkage) Xsqlite3_exec(db, sql, callback, arg, message int32) int32 {
+	return l.unnest(l.nest().Xsqlite3_exec(db, sql, callback, arg, message))
+}
+
 //revive:enable:var-naming
+
+func (m *machine) nest() *machine {
+	m.nested++
+	return m
+}
+
+func (m *machine) unnest(code int32) int32 {
+	m.nested--
+	return code
+}
 
 // addBase64 registers the one function that is written in Go.
 func (m *machine) addBase64() {

@@ -4,6 +4,8 @@ package core
 // They are read off the generated code. A test checks the version, and the tests that compare
 // tenants with plain SQLite fail if one is wrong.
 const (
+	heapUsed = 168824 // the address of SQLITE_STATUS_MEMORY_USED
+
 	// sqlite3
 	dbDatabases      = 16 // aDb, whose first is the main one
 	dbFlags          = 24 // mDbFlags
@@ -39,6 +41,7 @@ const (
 	tableRoot                        = 20
 	tableFlags                       = 28
 	hasStat1, withoutRowID, hasStat4 = 0x10, 0x80, 0x2000 // some of those
+	eponymous                        = 0x8000             // another
 	tableRows                        = 38
 	defaultRows                      = 200 // a million, as a LogEst
 	tableRowSize                     = 40
@@ -105,6 +108,8 @@ const (
 
 	// VdbeOp
 	opP4Type      = 1
+	opP5          = 2
+	p5Updates     = 4 // one of its flags, in an OP_Insert
 	opP3          = 12
 	opP4          = 16
 	opSize        = 20

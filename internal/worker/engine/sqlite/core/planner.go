@@ -24,7 +24,6 @@ type Sample struct{ Index, Equal, Less, DistinctLess, Key string }
 
 // Compiled is what came to light while a statement was prepared with a catalog.
 type Compiled struct {
-	Virtual bool   // it uses one of the schema's virtual tables
 	Planned bool   // statistics could change its plan; they can't for a search by rowid or by a unique key
 	Plan    uint64 // a hash of its programs, the same on every connection
 }

@@ -27,6 +27,9 @@ func (c *Conn) LimitAttached(count int32) { c.m.Xsqlite3_limit(c.m.db, 7, count)
 // LimitLength bounds the bytes of a string, blob or row.
 func (c *Conn) LimitLength(bytes int32) { c.m.Xsqlite3_limit(c.m.db, 0, bytes) }
 
+// HeapUsed returns the bytes that SQLite has allocated now.
+func (c *Conn) HeapUsed() int64 { return int64(c.m.get32(heapUsed)) }
+
 // LimitHeap bounds the bytes that SQLite may allocate.
 func (c *Conn) LimitHeap(bytes int64) {
 	c.m.Xsqlite3_hard_heap_limit64(bytes)

@@ -40,8 +40,12 @@ func (s *Stmt) Step() (bool, error) {
 	return false, s.m.check(code)
 }
 
-// Reset ends the statement's run.
-func (s *Stmt) Reset() error { return s.m.check(s.m.Xsqlite3_reset(s.at)) }
+// Reset ends the statement's run, and frees its arguments.
+func (s *Stmt) Reset() error {
+	err := s.m.check(s.m.Xsqlite3_reset(s.at))
+	s.m.Xsqlite3_clear_bindings(s.at)
+	return err
+}
 
 // ReadOnly says whether the statement makes no change.
 func (s *Stmt) ReadOnly() bool { return s.m.Xsqlite3_stmt_readonly(s.at) != 0 }

@@ -58,6 +58,7 @@ var patches = []patch{
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1757,", "m.insertRow(v5, t1757,"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1446,", "m.insertKey(t1446,"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeDelete(t1649,", "m.deleteRow(t1649,"},
+	{"_selectExpander", "m._sqlite3LocateTableItem(", "m.selectFrom("},
 	{"_sqlite3InitOne", "m.Xsqlite3_exec(", "m.readSchemaRows("},
 	{"_sqlite3Prepare", "m._sqlite3BtreeGetMeta(", "m.readCookie("},
 	{"_malloc", "m.memImp.Grow(int64(v1), maxMem)", "m.grow(int64(v1))"},

@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"fmt"
+
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// The baton leads a cursor. So a cursor can start early only once its remaining steps tell what they will
+// make of the stream, and it fails if they then do otherwise.
+
+// chunkBytes is how much of a cursor is sent at a time.
+const chunkBytes = 128 << 10
+
+var errNotAsForeseen = fmt.Errorf("%w: a BEGIN, COMMIT or ROLLBACK of this cursor failed or was skipped after its baton was sent, "+
+	"so its transaction is rolled back; start a new stream", ErrBadRequest)
+
+// A forecast is what a cursor's steps will do to its stream. It counts them from 1.
+type forecast struct {
+	made     bool
+	unknown  int  // the last step whose effect only running it shows
+	boundary int  // the last that begins or ends a transaction
+	opens    bool // that one begins it
+	promised bool // the baton that has left is in a transaction
+}
+
+// streams says whether the answer so far may leave.
+func (r *run) streams() bool {
+	if !r.req.Cursor || r.req.Flush == nil || r.turn == writing {
+		return false
+	}
+	if !r.forecast.made {
+		r.foresee()
+	}
+	return r.forecast.unknown < r.stepNumber()
+}
+
+func (r *run) stepNumber() int { return len(r.outcomes) + 1 }
+
+func (r *run) foresee() {
+	f := forecast{made: true}
+	for i, step := range r.body.Requests[0].Steps {
+		switch kind := sqltext.Classify(step.SQL.Text); kind {
+		case sqltext.Query, sqltext.Explain:
+		case sqltext.Pragma:
+			if name, sets := sqltext.PragmaOf(step.SQL.Text); sets && sqlite.IsSwitch(name) {
+				f.unknown = i + 1
+			}
+		case sqltext.Begin, sqltext.BeginReadOnly, sqltext.Commit, sqltext.Rollback:
+			f.boundary, f.opens = i+1, kind == sqltext.Begin || kind == sqltext.BeginReadOnly
+		default:
+			f.unknown = i + 1
+		}
+	}
+	r.forecast = f
+}
+
+// flush sends the cursor's lines so far. A slow client holds up nobody, and uses no SQL time.
+func (r *run) flush() error {
+	r.req.task.Pause()
+	r.leaveTurn(r.db)
+	return r.offTheClock(func() (err error) {
+		if err := r.keepCursor(); err != nil {
+			return err
+		}
+		var baton []byte
+		if !r.flushed {
+			if baton, err = r.earlyBaton(); err != nil {
+				return err
+			}
+		}
+		r.flushed, r.req.task.Refusable = true, false
+		chunk := r.answer.Chunk(baton)
+		r.req.tab.bytes += int64(len(chunk))
+		return r.req.Flush(chunk, r.basis())
+	})
+}
+
+// earlyBaton returns the baton for the stream as the cursor will leave it.
+func (r *run) earlyBaton() (_ []byte, err error) {
+	f := &r.forecast
+	f.promised = r.open()
+	if f.boundary > r.stepNumber() {
+		f.promised = f.opens
+	}
+	held := f.promised || r.needsWriter()
+	if held && r.stream == nil {
+		if r.stream, err = r.db.newStream(r.req, nil); err != nil {
+			return nil, err
+		}
+	}
+	return r.batonOf(f.promised, held), nil
+}
+
+// keepPromise fails a cursor whose baton has turned out wrong, once its steps' own errors have left.
+func (r *run) keepPromise() error {
+	if !r.flushed || r.forecast.promised == r.inTransaction() {
+		return nil
+	}
+	if err := r.flush(); err != nil {
+		return err
+	}
+	return errNotAsForeseen
+}

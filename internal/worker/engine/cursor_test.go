@@ -1,0 +1,56 @@
+package engine_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"paddock/internal/worker/engine"
+)
+
+// cursor runs a batch as a cursor, takes on its baton, and counts its rows.
+func (s *stream) cursor(t *testing.T, request object) (rows int, err error) {
+	body, err := json.Marshal(object{"baton": s.baton, "batch": request["batch"]})
+	must(t, err)
+	var all []byte
+	req := s.tn.request("", body)
+	req.Cursor, req.Flush = true, func(chunk []byte, _ engine.Basis) error {
+		all = append(all, chunk...)
+		return nil
+	}
+	rest, _, err := s.tn.Serve(t.Context(), req, nil)
+	head, lines, _ := bytes.Cut(append(all, rest...), []byte("\n"))
+	_, undecoded := s.take(head)
+	must(t, undecoded)
+	return bytes.Count(lines, []byte(`"type":"row"`)), err
+}
+
+func TestACursorThatOnlyReadsHasNoLimit(t *testing.T) {
+	const many = `SELECT value FROM counter, generate_series(1, 30000)`
+	tn := newTenant(t, newEngine(t), counter)
+	tn.SetLimits(engine.Limits{ResultBytes: 1 << 20})
+	s := tn.stream()
+	streams := func(open bool, statements ...string) {
+		t.Helper()
+		request := batch(statements...)
+		if open { // so without the ROLLBACK
+			request["batch"] = object{"steps": request["batch"].(object)["steps"].([]object)[:len(statements)]}
+		}
+		rows, err := s.cursor(t, request)
+		must(t, err)
+		equal(t, rows, 30000)
+		equal(t, []bool{!s.send(object{"type": "get_autocommit"})[0].Response.Autocommit, tn.Busy()}, []bool{open, open})
+	}
+	streams(false, `BEGIN TRANSACTION READONLY`, many, `COMMIT`)
+	streams(false, `PRAGMA foreign_keys = off`, many)
+	s.want(`PRAGMA foreign_keys`, "0")
+	streams(true, `BEGIN`, many)
+	streams(false, many, `COMMIT`)
+
+	// Its baton says that the transaction has ended, so it can't end cleanly if that stays open.
+	_, err := s.cursor(t, object{"batch": object{"steps": []object{
+		{"stmt": stmt(`BEGIN`)}, {"stmt": stmt(many)}, {"stmt": stmt(`COMMIT`), "condition": object{"type": "error", "step": 1}},
+	}}})
+	is(t, err, engine.ErrBadRequest)
+	equal(t, tn.Busy(), false)
+}

@@ -1,0 +1,107 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+// A transaction that ends without its client's asking is lost. Its stream then fails every statement until
+// ROLLBACK, and goes on with all that it had before the transaction. If any of that is gone, it is closed instead.
+
+const whyLost = "a statement or a limit aborted it, an operator cancelled it, it was silent for 60 s (5 s while others wait), " +
+	"or the tenant was overloaded or changed its writer. Send ROLLBACK, then run it again"
+
+var (
+	errTransactionLost = sqlite.NewError("STREAM_EXPIRED", "the transaction was rolled back: "+whyLost)
+	errCommitTooLate   = sqlite.NewError("STREAM_EXPIRED", "the transaction is gone, and this request didn't commit it. "+
+		"Unless you have sent its COMMIT before, without this request's idempotency key, it was rolled back: "+whyLost)
+	errBatonSpent = sqlite.NewError("OUTCOME_UNKNOWN", "an earlier request with this baton may have committed the transaction, "+
+		"and this one did nothing. Send ROLLBACK, and read the data to find out. With an idempotency key, a resend gets the first answer")
+	errStreamGone = sqlite.NewError("STREAM_EXPIRED", "the stream's temporary tables or stored SQL are gone, because it was "+
+		"idle for 5 minutes, exceeded a limit, had a request refused, or the tenant changed its writer; start a new stream")
+)
+
+// loseTransaction rolls back whatever is left of the client's transaction. Nothing else does so and keeps the stream.
+func (r *run) loseTransaction() {
+	if r.open() && (!r.conn.Private() || r.attach() != nil || r.rewind() != nil) {
+		r.conn.Break() // closing it is the quickest rollback
+	}
+	r.closeIfBroken()
+	r.endTransaction()
+	r.lost = true
+}
+
+// forfeit is loseTransaction between requests.
+func (r *run) forfeit() {
+	r.loseTransaction()
+	r.detach()
+	r.shed()
+}
+
+// forfeit loses the transaction of a locked stream, and ends the stream if its baton has all the rest.
+func (d *Database) forfeit(s *stream) {
+	ctx, cancel := context.WithTimeout(context.Background(), blockingIdle)
+	defer cancel()
+	r := d.newRun(ctx, &Request{})
+	defer r.free()
+	r.holdings, r.session, r.stored = s.holdings, s.session, append(r.stored, s.stored...)
+	needed := r.needsWriter() // as its client's baton says, even if the rollback ends the need
+	r.forfeit()
+	r.park(s, needed && !r.gone, s.lastAt)
+}
+
+func (r *run) closeIfBroken() {
+	if r.conn != nil && r.conn.Broken() {
+		r.gone = r.gone || r.conn.Private()
+		r.closeConn()
+	}
+}
+
+// afterCall notices what a statement's end did to the connection, and to the transaction if one was open.
+func (r *run) afterCall(wasOpen bool, kind sqltext.Kind, err error) {
+	failed := err != nil || r.conn != nil && r.conn.Broken()
+	r.closeIfBroken()
+	switch {
+	case !wasOpen:
+	case r.open():
+		if r.cutShort(kind, err) {
+			r.loseTransaction()
+		}
+	case failed && kind != sqltext.Rollback:
+		r.loseTransaction() // or the client's next statements would commit one by one
+	default:
+		r.endTransaction()
+	}
+}
+
+// cutShort says whether a limit or a cancel has ended a part of a transaction that writes, or is about to.
+func (r *run) cutShort(kind sqltext.Kind, err error) bool {
+	own, is := errors.AsType[*hrana.Error](err)
+	return is && own.Imposed && !r.tx.readOnly && (r.tx.triedToWrite || kind != sqltext.Query)
+}
+
+// lossError is what a statement of a lost transaction gets.
+func (r *run) lossError() error {
+	switch {
+	case !r.orphaned || !r.plan.commits:
+		return errTransactionLost
+	case r.spent:
+		return errBatonSpent
+	}
+	return errCommitTooLate
+}
+
+// spentBatons remembers the batons on which transactions have lately committed. A stream is gone after
+// a commit as it is after a loss, and only a request with a key finds its receipt.
+type spentBatons [1 << 16]atomic.Uint64
+
+func (b *spentBatons) add(stream, seq uint64) { b.place(stream + seq).Store(stream + seq) }
+
+func (b *spentBatons) has(stream, seq uint64) bool { return b.place(stream+seq).Load() == stream+seq }
+
+func (b *spentBatons) place(sum uint64) *atomic.Uint64 { return &b[sum%uint64(len(b))] }

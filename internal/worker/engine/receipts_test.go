@@ -1,0 +1,133 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/worker/engine"
+)
+
+// keyed sends a request of the transaction that a key stands for.
+func (s *stream) keyed(key string, requests ...object) ([]result, error) {
+	body := append([]byte(`{"keyed_transaction":true,`), s.body(requests...)[1:]...)
+	answer, _, err := s.tn.Serve(s.tn.t.(*testing.T).Context(), s.tn.request(key, body), nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.take(answer)
+}
+
+func TestAKeyedTransactionHasNoReceiptBeforeItsCommit(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		s := tn.stream()
+		send := func(key string, requests ...object) []result {
+			t.Helper()
+			results, err := s.keyed(key, requests...)
+			must(t, err)
+			return results
+		}
+		savepoint := []object{execute(`SAVEPOINT a`), execute(increment), execute(`RELEASE a`)}
+		send("k", batch(`BEGIN IMMEDIATE`, `SELECT nonsense`), closeStream) // a run that fails uses up no key
+		for range 2 {
+			send("k", append([]object{execute(`BEGIN IMMEDIATE`)}, savepoint...)...)
+			if s.baton != nil {
+				send("k", savepoint...)
+				send("k", execute(`COMMIT`), closeStream)
+			}
+			tn.stream().want(count, "2")
+		}
+
+		_, err := s.keyed("early", execute(increment), execute(`BEGIN IMMEDIATE`))
+		is(t, err, engine.ErrBadRequest)
+		tn.stream().want(count, "2")
+
+		// The receipt of a COMMIT that fails would answer the next one.
+		tn.stream().script(lineage)
+		send("failing", execute(`BEGIN IMMEDIATE`), execute(`PRAGMA defer_foreign_keys = on`), execute(`INSERT INTO child VALUES (1)`))
+		equal(t, send("failing", execute(`COMMIT`))[0].String(), "SQLITE_CONSTRAINT")
+		wantLost(t, s)
+	})
+}
+
+func TestAWriteAfterABeginThatMayBeSkippedHasAReceipt(t *testing.T) {
+	const probe = `SELECT * FROM gate`
+	for name, requests := range map[string][]object{
+		"by its condition": {{"type": "batch", "batch": object{"steps": []object{
+			{"stmt": stmt(probe)}, {"stmt": stmt(`BEGIN`), "condition": object{"type": "ok", "step": 0}}, {"stmt": stmt(increment)},
+		}}}},
+		"by its script": {{"type": "sequence", "sql": probe + `; BEGIN`}, execute(increment)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tn := newTenant(t, newEngine(t), counter+`CREATE TABLE gate(a)`)
+			s := tn.stream().fork("k")
+			s.send(requests...)
+			s.send(closeStream)
+			s.script(`DROP TABLE gate`)
+			tn.stream().fork("k").send(requests...)
+			s.want(count, "0")
+		})
+	}
+}
+
+func TestAReadThatOpensATransactionIgnoresItsKey(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter)
+	for _, want := range []string{"0", "1"} {
+		equal(t, tn.stream().fork("k").send(execute(`BEGIN TRANSACTION READONLY`), execute(count))[1].String(), want)
+		tn.stream().script(increment)
+	}
+}
+
+func TestACommitThatIsResentWithoutAKeyIsNotCalledRolledBack(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter)
+	s := tn.stream().script(`BEGIN IMMEDIATE;` + increment)
+	s.fork("").want(`COMMIT`, "")
+	s.fork("").want(`COMMIT`, "OUTCOME_UNKNOWN")
+	tn.moveTo(newEngine(t))
+	equal(t, strings.Contains(s.want(`COMMIT`, "STREAM_EXPIRED").Error.Message, "Unless you have sent its COMMIT before"), true)
+}
+
+func TestAResendLeavesItsFirstSendsTransactionOpen(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		tn.stream().script(lineage)
+		script := object{"type": "sequence", "sql": `BEGIN; PRAGMA defer_foreign_keys = on; INSERT INTO child VALUES (1); COMMIT`}
+		s, start := tn.stream(), time.Now()
+		for range 2 {
+			s.baton, s.key = nil, "k"
+			equal(t, s.send(script)[0].String(), "SQLITE_CONSTRAINT")
+		}
+		s.script(`INSERT INTO parent VALUES (1); COMMIT`)
+		equal(t, time.Since(start), 0)
+	})
+}
+
+func TestAResentStatementThatEndedItsTransactionGetsItsFirstAnswer(t *testing.T) {
+	s := newTenant(t, newEngine(t), bank).stream().script(`BEGIN IMMEDIATE`)
+	for range 2 {
+		s.fork("k").want(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`, "SQLITE_CONSTRAINT")
+	}
+}
+
+func TestAResendWhoseAnswerWasTooLargeToKeepFreesTheTurn(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter)
+	s := tn.stream().script(`BEGIN IMMEDIATE`)
+	s.fork("k").run(`SELECT zeroblob(2e6)`)
+	s.fork("k").want(`SELECT zeroblob(2e6)`, "STREAM_EXPIRED")
+	equal(t, tn.Busy(), false)
+}
+
+func TestAKeyedTransactionThatWasLostCanRunAgain(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter)
+	for _, want := range []string{"STREAM_EXPIRED", ""} {
+		s := tn.stream()
+		_, err := s.keyed("k", execute(`BEGIN IMMEDIATE`))
+		must(t, err)
+		if want != "" {
+			tn.moveTo(newEngine(t))
+		}
+		results, err := s.keyed("k", execute(increment), execute(`COMMIT`), closeStream)
+		must(t, err)
+		equal(t, results[1].String(), want)
+	}
+	tn.stream().want(count, "1")
+}

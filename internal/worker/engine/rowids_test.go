@@ -1,0 +1,77 @@
+package engine_test
+
+import "testing"
+
+func TestAutoincrementNeverGivesAnIDTwice(t *testing.T) {
+	const add, clean = `INSERT INTO entries DEFAULT VALUES RETURNING id`, `DELETE FROM entries`
+	mine := func(tn *tenant) *stream {
+		s := tn.concurrent()
+		s.want(add, "1")
+		return s
+	}
+	for name, meet := range map[string]func(*tenant) *stream{
+		"after a statement that may change the schema": func(tn *tenant) *stream {
+			s := mine(tn)
+			tn.stream().script(`PRAGMA optimize`).want(add, "1")
+			return s
+		},
+		"to a writer that began before the first concurrent transaction": func(tn *tenant) *stream {
+			other := tn.stream().script(`BEGIN IMMEDIATE;` + add)
+			s := mine(tn)
+			other.script(`COMMIT`)
+			return s
+		},
+		"that a statement named": func(tn *tenant) *stream {
+			s := mine(tn)
+			tn.stream().script(`INSERT INTO entries(id) VALUES (1)`)
+			return s
+		},
+		"to two concurrent transactions": func(tn *tenant) *stream {
+			other := mine(tn)
+			tn.stream().script(`PRAGMA optimize`)
+			s := mine(tn)
+			other.script(`COMMIT`)
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atBank(t, func(_ *testing.T, tn *tenant) {
+				s := meet(tn)
+				tn.stream().script(clean)
+				s.wantConflict(`COMMIT`)
+			})
+		})
+	}
+}
+
+func TestBlindWritesDontConflictWhateverTheirTriggers(t *testing.T) {
+	const insert = `INSERT INTO lines(entry) VALUES ('a b')`
+	for name, c := range map[string]struct{ schema, writes string }{
+		"full text": {`CREATE VIRTUAL TABLE f USING fts5(entry, content = lines, content_rowid = id);
+			CREATE TRIGGER t AFTER INSERT ON lines BEGIN INSERT INTO f(rowid, entry) VALUES (new.id, new.entry); END`, insert + `;` + insert},
+		"several rows": {`CREATE TRIGGER t AFTER INSERT ON lines BEGIN ` + increment + `; END`,
+			insert + `, ('c'); INSERT INTO lines(entry) SELECT value FROM json_each('[1, 2]')`},
+		"a guard":   {`CREATE TRIGGER t AFTER UPDATE ON counter BEGIN SELECT RAISE(ABORT, 'no') WHERE new.n < 0; END`, insert + `;` + increment},
+		"an R*Tree": {`CREATE VIRTUAL TABLE places USING rtree(id, x0, x1)`, insert + `; INSERT INTO places(x0, x1) VALUES (1, 2)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atBank(t, func(_ *testing.T, tn *tenant) {
+				tn.stream().script(c.schema)
+				first, second := tn.concurrent().script(c.writes), tn.concurrent().script(c.writes)
+				second.want(`COMMIT`, "")
+				first.want(`COMMIT`, "")
+				first.want(`PRAGMA integrity_check`, "ok")
+			})
+		})
+	}
+}
+
+func TestATransactionAfterAPragmaCanCatchUp(t *testing.T) {
+	atBank(t, func(_ *testing.T, tn *tenant) {
+		s := tn.stream().script(lineage)
+		s.concurrent = true
+		s.script(`PRAGMA defer_foreign_keys = on; BEGIN IMMEDIATE; SELECT * FROM parent`)
+		tn.stream().script(increment)
+		s.script(`INSERT INTO child VALUES (1); INSERT INTO parent VALUES (1)`).want(`COMMIT`, "")
+	})
+}
