@@ -38,7 +38,7 @@ Release 0.1's directories have no label. Such a worker accepts only storage that
 
 ## Left open
 
-A copy of storage has its identity. The bucket and prefix are still compared, which catches most old copies, but not one behind another endpoint.
+A copy of storage has its identity. The bucket and prefix are still compared, and [marks](bugs/old-copy-of-storage-accepted.md) catch most other old copies.
 
 Two stores of three on empty directories copy from the third, as two replacements should, and what only they had is missing until they get their own back.
 Telling the two cases apart needs an operator's word, as for workers.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -26,8 +25,10 @@ type Binding struct {
 
 	checks    singleflight.Group
 	id        storage.ID  // 0 until the directory is bound; only a check uses it
+	toAsk     int         // for their marks, by the next check
 	confirmed atomic.Bool // a check has passed, and no call has met the wrong storage since
 	wrong     feed[wrongStorage]
+	marks     marks
 }
 
 // wrongStorage is an error that says why storage isn't this worker's.
@@ -36,10 +37,11 @@ type wrongStorage struct{ why string }
 func (e *wrongStorage) Error() string { return e.why }
 func (e *wrongStorage) Unwrap() error { return storage.ErrWrongStorage }
 
-// UseStorage binds a worker to s, whose location is an S3 URL, or "" for stores.
-func (n *Node) UseStorage(s storage.Bindable, location string) (*Binding, error) {
+// UseStorage binds a worker to s, whose location is an S3 URL, or "" for stores. The caches are where
+// the worker keeps copies of what it read there.
+func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string) (*Binding, error) {
 	location, _, _ = strings.Cut(location, "?") // the endpoint may change
-	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores"), id: n.label.Storage}
+	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores"), id: n.label.Storage, toAsk: askedAtStart}
 	// An old copy of a bucket has the bucket's identity, so only its location tells it apart.
 	var earlier string
 	if file := n.cache("storage"); file.load(&earlier) && earlier != b.location {
@@ -47,14 +49,18 @@ func (n *Node) UseStorage(s storage.Bindable, location string) (*Binding, error)
 			n.config.Dir, earlier, b.location, file.path)
 	}
 	if b.id == 0 && !n.hadLog { // a cached record may be another storage's
-		if err := os.Remove(n.cache("record").path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.RemoveAll(n.cache("record").path); err != nil {
 			return nil, err
 		}
 	}
+	if err := b.loadMark(caches); err != nil {
+		return nil, err
+	}
 	s.Bind(b.id)
+	n.tasks.Go(b.watch)
 	n.ReportLoad(func() Load { return Load{Starting: true, WrongStorage: b.Reason()} })
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "paddock_storage_wrong", Help: "1 while this worker's storage is empty or another cluster's, so that it serves nothing.",
+		Name: "paddock_storage_wrong", Help: "1 while this worker's storage is empty, another cluster's or an old copy, so that it serves nothing.",
 	}, func() float64 {
 		if b.Wrong() != nil {
 			return 1
@@ -86,13 +92,16 @@ func (b *Binding) Reason() string {
 // OnChange calls notify now, and then whenever [Binding.Wrong] changes.
 func (b *Binding) OnChange(notify func()) { b.wrong.subscribe(func(*wrongStorage) { notify() }) }
 
-func (b *Binding) guard(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context.Context) error) error {
 	if !b.confirmed.Load() {
 		if err := b.confirm(ctx); err != nil {
 			return err
 		}
 	}
 	err := run(ctx)
+	if call.Kind == "publish" || call.Kind == "reopen" {
+		signal(b.marks.written)
+	}
 	if errors.Is(err, storage.ErrWrongStorage) {
 		// The check may pass: then only a later group of stores is wrong, and only its tenants wait.
 		b.confirmed.Store(false)
@@ -124,9 +133,13 @@ func (b *Binding) check() error {
 	if errors.Is(err, storage.ErrWrongStorage) || err == nil && found.ID != b.id {
 		err = &wrongStorage{fmt.Sprintf("%v: this worker's directory belongs to the storage %v", storage.ErrWrongStorage, b.id)}
 	}
+	if err == nil {
+		_, err = b.compare(ctx, b.askMarks(ctx, b.toAsk))
+	}
 	if err != nil {
 		return b.judge(err)
 	}
+	b.toAsk = 0
 	var known string
 	if file := n.cache("storage"); !file.load(&known) {
 		file.save(b.location)

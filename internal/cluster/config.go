@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -68,4 +70,14 @@ func CheckAddress(addr string) error {
 		return fmt.Errorf("other nodes can't dial %q: give HOST:PORT, with a real host", addr)
 	}
 	return nil
+}
+
+// site tells a cluster from another that was started on the same storage, by where its coordinators are.
+func (c Config) site() string {
+	addresses := slices.Clone(c.Etcd)
+	for _, name := range c.Coordinators {
+		addresses = append(addresses, c.Seeds[name])
+	}
+	slices.Sort(addresses)
+	return strings.Join(addresses, " ")
 }

@@ -5,15 +5,41 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
 
-// Each worker that has ever run has a head under this prefix, whose settings are its name. Unlike a
+// Each worker that has ever run has a head under this prefix, whose settings are an enrolment. Unlike a
 // view, that list is never behind. A worker writes its head and then reads the record, and whoever
 // changes the record and then lists the heads either finds the worker, or was read by it.
 const enrolledPrefix = ".worker."
+
+// An enrolment describes the latest start of a worker.
+type enrolment struct {
+	Name      string            `json:"name"`
+	Start     lease.Number      `json:"start"` // the lease under which it enrolled
+	Directory lease.DirectoryID `json:"directory"`
+	Site      string            `json:"site,omitempty"`
+	Ousted    lease.Number      `json:"ousted,omitempty"` // the starts before this one were given up with a loss
+}
+
+// readEnrolment also reads those of releases 0.1 and 0.2, which are only the name.
+func readEnrolment(head lease.Head) (e enrolment, _ error) {
+	if decode("a worker's head", head.Settings, &e.Name) == nil {
+		return e, nil
+	}
+	err := decode("a worker's head", head.Settings, &e)
+	return e, err
+}
+
+// replaces says whether an earlier start must end. A twin in another cluster is more likely a mistake
+// than a replacement, and T2 keeps the two apart until the operator accepts a loss.
+func (e enrolment) replaces(start lease.Number, site string) bool {
+	return start < e.Ousted || start < e.Start && site == e.Site
+}
 
 // enrolmentName hashes a worker's name, since storage's names have no capitals.
 func enrolmentName(worker string) string {
@@ -37,29 +63,65 @@ func (r *Records) enrol() {
 func (r *Records) tryEnrol(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
-	_, err := storage.Update(ctx, r.storage, enrolmentName(name), func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		head.Settings = encode(name)
+	head, err := storage.Update(ctx, r.storage, enrolmentName(name), func(n lease.Number, head lease.Head) (lease.Head, error) {
+		earlier, _ := readEnrolment(head) // a new worker has none
+		head.Settings = encode(enrolment{name, n, r.node.Directory(), r.node.config.site(), earlier.Ousted})
 		return head, nil
 	})
 	if err == nil {
 		_, err = r.Refresh(ctx)
 	}
+	if err == nil { // only now, since another try would pass for a later start
+		r.node.enrolledAt.Store(uint64(head.Lease))
+	}
 	return err
 }
 
-// Workers returns, in no order, the workers that enrolled before the call and aren't removed.
-func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
+// Directories returns the directory on which each worker that has ever enrolled last did so, or 0 if that isn't known.
+func (r *Records) Directories(ctx context.Context) (map[string]lease.DirectoryID, error) {
+	directories := map[string]lease.DirectoryID{}
 	for entry, err := range storage.Scan(ctx, r.storage, enrolledPrefix) {
 		if err != nil {
 			return nil, fmt.Errorf("listing the workers: %w", err)
 		}
-		var name string
-		if err := decode("a worker's head", entry.Head.Settings, &name); err != nil {
+		e, err := readEnrolment(entry.Head)
+		if err != nil {
 			return nil, err
 		}
+		directories[e.Name] = e.Directory
+	}
+	return directories, nil
+}
+
+// Workers returns, in no order, the workers that enrolled before the call and aren't removed.
+func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
+	directories, err := r.Directories(ctx)
+	for name := range directories {
 		if !slices.Contains(r.Current().Removed, name) {
 			names = append(names, name)
 		}
 	}
-	return names, nil
+	return names, err
+}
+
+// Oust ends every start of these workers but the latest, in whatever cluster. It returns once those that
+// reach storage have had the time to notice.
+func (r *Records) Oust(ctx context.Context, workers []string) error {
+	for _, name := range workers {
+		step, cancel := context.WithTimeout(ctx, readTimeout)
+		_, err := storage.Update(step, r.storage, enrolmentName(name), func(_ lease.Number, head lease.Head) (lease.Head, error) {
+			e, _ := readEnrolment(head) // with none, there is no start to end
+			e.Name, e.Ousted = name, e.Start
+			head.Settings = encode(e)
+			return head, nil
+		})
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	if len(workers) > 0 && !ctxtime.Sleep(ctx, lookEvery+markWait+time.Second) {
+		return ctx.Err()
+	}
+	return nil
 }

@@ -28,6 +28,7 @@ import (
 // A Node is this process's place in the cluster.
 type Node struct {
 	config  Config
+	exit    func(int)
 	lock    *flock.Flock
 	label   label // of a worker's directory, as it was at the start
 	hadLog  bool  // the directory held a log at the start
@@ -36,6 +37,8 @@ type Node struct {
 	loads   loadMeter
 	records atomic.Pointer[Records]
 	view    feed[View]
+
+	enrolledAt atomic.Uint64 // the lease of its enrolment under which this start of a worker enrolled
 
 	overloaded atomic.Bool // in the current window of the vitals
 	trials     chan health.Trial
@@ -67,7 +70,7 @@ func Join(c Config) (*Node, error) {
 	if err := errors.Join(CheckName(c.Name), err); err != nil {
 		return nil, err
 	}
-	n := &Node{config: c, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
+	n := &Node{config: c, exit: os.Exit, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
 	n.trials = make(chan health.Trial)
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
@@ -168,7 +171,7 @@ func (n *Node) resolve(name string) (string, bool) {
 // superseded ends the process at once: a clean stop would announce that the name is down.
 func (n *Node) superseded() {
 	n.config.Logger.Error("stopping, since another process runs under this node's name: keep only one of the two")
-	os.Exit(1)
+	n.exit(1)
 }
 
 func (n *Node) member() Member {

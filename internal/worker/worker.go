@@ -118,7 +118,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if w.binding, err = w.node.UseStorage(shared, w.Storage); err != nil {
+	if w.binding, err = w.node.UseStorage(shared, w.Storage, w.pagesDir()); err != nil {
 		return err
 	}
 	select { // before the first call to storage, which a new directory checks against the other workers'
@@ -138,13 +138,15 @@ func (w *worker) join(ctx context.Context) (err error) {
 	return nil
 }
 
+func (w *worker) pagesDir() string { return filepath.Join(w.Node.Dir, "pages") }
+
 func (w *worker) openData(context.Context) (err error) {
 	temp := filepath.Join(w.Node.Dir, "temp")
 	if err := errors.Join(os.RemoveAll(temp), os.MkdirAll(temp, 0o700)); err != nil {
 		return err
 	}
 	if w.pages, err = pages.NewCache(pages.Config{
-		Storage: w.storage, Clock: w.clock, Dir: filepath.Join(w.Node.Dir, "pages"),
+		Storage: w.storage, Clock: w.clock, Dir: w.pagesDir(),
 		MemoryBytes: w.budget.pages, DiskBytes: w.budget.cacheDisk, Metrics: w.Node.Metrics,
 	}); err != nil {
 		return err

@@ -1,6 +1,6 @@
 # An old copy of the bucket is taken for the original
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -15,12 +15,26 @@ The bucket is copied. A tenant then takes a second row, at lease 4 and txid 2, a
 
 Storage's identity is one random number that never changes (`internal/storage/identity.go`). `internal/cluster/binding.go` compares only that. Workers keep no mark of how far storage had got.
 
-## A right result
+## The fix
 
-Workers that have seen later storage refuse the copy, drop nothing and say why, until the right storage returns or the operator accepts it.
+After a worker has changed any head, it raises the version of its enrolment, at most once a second, and saves that *mark* on its disk (`internal/cluster/mark.go`).
+Storage that shows less than a mark is wrong storage. A worker checks before its first call, after an outage, and every 2 s. It also asks others for their marks,
+since a new worker, or one that was long down, has none that is later than the copy.
 
-## Of the same kind
+That costs each worker three small reads every 2 s, and up to one write and two fsyncs a second while it changes heads. No commit waits for them.
 
-By the code, the same holds for a whole group of stores that is restored from snapshots.
+- The first plan raised the mark every 5 s, and kept it in the label. Raising it after a change leaves a shorter gap, and an idle cluster writes nothing. In a file of its own, deleting it can be the operator's consent.
+- Consent must also drop the disk cache and the cached record. The copy will use the same lease numbers again, and so the same file names.
 
-The expected failure [`old_copy_of_storage_accepted.py`](../../openbugs/cases/old_copy_of_storage_accepted.py) shows it.
+## Where no node can tell
+
+| Case | Why |
+|---|---|
+| The workers' directories went back with storage | Every disk is then as it would be after a power cut at that moment, when the cluster must serve |
+| The copy lacks only changes after the last mark, and the workers crashed | No disk holds a trace of a cold tenant's later head. To close that, each sleep would have to wait for a mark and its fsync |
+| An unfinished copy has the marks, but lacks other objects | A missing head looks like a name that was never used. A tenant's workers notice, if it was open |
+| Only a worker with no later mark runs | It has nobody to ask. It stops once another starts |
+
+Storage that is swapped beneath running workers, with no outage, is served until the next look. Only a check with every call would close that.
+
+`TestAnOldCopyOfTheStoresServesNothing` and `TestAnOldCopyOfStorageIsRefusedUntilTheMarkIsDeleted` show it.

@@ -23,6 +23,7 @@ const (
 	Migrate
 	Witness
 	Time
+	Mark
 
 	kindCount
 )

@@ -28,7 +28,8 @@ func (s survey) judgeIdentities(f *findings) {
 	}
 	if len(wrong) > 0 {
 		f.risk("Check --storage, or that the stores have their own directories. The workers keep their logs, and go on once storage is right. "+
-			"If it is gone for good, empty their directories to start afresh.",
+			"If it is gone for good, empty their directories to start afresh. To go on with an old copy, stop every worker, "+
+			"delete each one's cluster/mark, and start them.",
 			"Workers that serve nothing, since they are on the wrong storage: %s (%s).", names(wrong), why)
 	}
 	if len(foreign) > 0 {

@@ -1,0 +1,186 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+	"paddock/internal/storage"
+)
+
+// A copy of storage has its identity. So a worker that has changed a head goes on to raise the version of
+// its enrolment, and keeps that version, its mark, on its disk. Heads never go back, so storage that
+// shows less than any worker's mark is an old copy.
+
+const (
+	lookEvery = 2 * time.Second // a worker reads its enrolment at least so often
+	raiseGap  = time.Second     // and raises it at most so often
+	// A worker that starts asks a few others for their marks, since its own may be older than the copy.
+	askedAtStart = 3
+	markWait     = 500 * time.Millisecond
+	// outageLooks is how many looks must fail before storage is checked afresh. That is when it gets restored.
+	outageLooks = 2
+)
+
+type marks struct {
+	written chan struct{} // a head has changed since the last raise
+
+	mu    sync.Mutex
+	known map[string]lease.Version // this worker's, and those of others that storage has fallen short of
+}
+
+// loadMark takes a missing file for the operator's word that the storage is right. Whatever is cached may then
+// be from a history that storage lacks, and whose versions and file names it will use again.
+func (b *Binding) loadMark(caches []string) error {
+	n, file := b.node, b.node.cache("mark")
+	var own lease.Version
+	if _, err := os.Stat(file.path); errors.Is(err, fs.ErrNotExist) {
+		for _, path := range append(caches, n.cache("record").path) {
+			if err := os.RemoveAll(path); err != nil {
+				return err
+			}
+		}
+		file.save(own)
+	}
+	file.load(&own)
+	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own}}
+	n.peers.Handle(peer.Mark, func(r *peer.Request) error { return r.Reply(encode(b.marks.all()[n.config.Name])) })
+	return nil
+}
+
+func (m *marks) all() map[string]lease.Version {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.known)
+}
+
+func (m *marks) keep(worker string, mark lease.Version) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.known[worker] = mark
+}
+
+// askMarks returns the marks that are known, and those of up to so many other workers.
+func (b *Binding) askMarks(ctx context.Context, most int) map[string]lease.Version {
+	n := b.node
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	self := n.member()
+	others := slices.DeleteFunc(n.View().Workers(), func(m Member) bool { return m.Name == self.Name || m.Storage != self.Storage || !m.Up() })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), most)]
+	heard := make([]lease.Version, len(others))
+	var asking sync.WaitGroup
+	for i, m := range others {
+		asking.Go(func() {
+			if reply, err := n.peers.Call(ctx, m.Name, peer.Mark); err == nil {
+				_ = decode("a worker's mark", reply, &heard[i]) // one that can't be read proves nothing
+			}
+		})
+	}
+	asking.Wait()
+	all := b.marks.all()
+	for i, m := range others {
+		if heard[i].Compare(all[m.Name]) > 0 {
+			all[m.Name] = heard[i]
+		}
+	}
+	return all
+}
+
+// compare holds storage to marks that were taken before the call, and returns this worker's enrolment.
+func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (own lease.Head, _ error) {
+	for worker, mark := range marks {
+		state, err := b.storage.Read(ctx, enrolmentName(worker))
+		if err != nil {
+			return own, err
+		}
+		if state.Head.Compare(mark) < 0 {
+			if worker != b.node.config.Name {
+				b.marks.keep(worker, mark)
+			}
+			return own, &wrongStorage{fmt.Sprintf("the storage is an old copy: the worker %s has seen it in a later state", worker)}
+		}
+		if worker == b.node.config.Name {
+			own = state.Head
+		}
+	}
+	return own, nil
+}
+
+// watch looks at storage until the node closes, and leaves a mark that covers all that the worker wrote.
+func (b *Binding) watch() {
+	n := b.node
+	var written bool
+	for failures, closing := 0, false; !closing; {
+		ctxtime.Sleep(n.ctx, raiseGap)
+		select {
+		case <-b.marks.written:
+			written = true
+		case <-time.After(lookEvery - raiseGap):
+		case <-n.ctx.Done():
+			written = written || len(b.marks.written) > 0
+		}
+		ctx, wait, others := n.ctx, readTimeout, 1
+		if closing = n.ctx.Err() != nil; closing {
+			ctx, wait, others = context.Background(), raiseGap, 0
+		}
+		if !b.confirmed.Load() || closing && !written { // the record's poll has storage checked again
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		err := b.look(ctx, others, written)
+		cancel()
+		if _, old := errors.AsType[*wrongStorage](err); err == nil {
+			written, failures = false, 0
+		} else if failures++; old || failures >= outageLooks || errors.Is(err, storage.ErrWrongStorage) {
+			b.confirmed.Store(false)
+			_ = b.confirm(n.ctx) // which gives the verdict
+		}
+	}
+}
+
+func (b *Binding) look(ctx context.Context, others int, raise bool) error {
+	n := b.node
+	started := lease.Number(n.enrolledAt.Load())
+	head, err := b.compare(ctx, b.marks.all())
+	if err != nil {
+		return err
+	}
+	if e, err := readEnrolment(head); err == nil && started != 0 && e.replaces(started, n.config.site()) {
+		n.superseded()
+	}
+	if raise && head.Exists() {
+		if err := b.raise(ctx, head); err != nil {
+			return err
+		}
+	}
+	marks := b.askMarks(ctx, others)
+	delete(marks, n.config.Name)
+	_, err = b.compare(ctx, marks)
+	return err
+}
+
+func (b *Binding) raise(ctx context.Context, head lease.Head) error {
+	name := b.node.config.Name
+	head.Seq++
+	err := b.storage.Publish(ctx, enrolmentName(name), head)
+	if errors.Is(err, storage.ErrStale) { // whoever claimed it may never finish
+		head, err = storage.Update(ctx, b.storage, enrolmentName(name), func(_ lease.Number, same lease.Head) (lease.Head, error) { return same, nil })
+	}
+	if err == nil {
+		b.marks.keep(name, head.Version)
+		b.node.cache("mark").save(head.Version)
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+)
+
+// work runs a worker until it has enrolled and changed the cluster record, and stops it cleanly.
+func work(t *testing.T, dir string, s storage.Storage, removes string) *Record {
+	t.Helper()
+	n, err := Join(config("a", dir))
+	must(t, err)
+	defer n.Close()
+	b, err := n.UseStorage(unchecked{s}, "", filepath.Join(dir, "pages"))
+	must(t, err)
+	r := open(t, n, b.Storage())
+	<-r.Enrolled()
+	remove(t, r, removes)
+	return r.Current()
+}
+
+func copyOf(t *testing.T, s storage.Storage) storage.Storage {
+	t.Helper()
+	copied := memory.New()
+	for e, err := range storage.Scan(t.Context(), s, ".") {
+		must(t, errors.Join(err, copied.Publish(t.Context(), e.Name, e.Head)))
+	}
+	return copied
+}
+
+func TestAnOldCopyOfStorageIsRefusedUntilTheMarkIsDeleted(t *testing.T) {
+	dir, own := t.TempDir(), memory.New()
+	work(t, dir, own, "x")
+	old := copyOf(t, own)
+	work(t, dir, own, "y")
+	if err := reach(t, "a", dir, old, ""); !errors.Is(err, storage.ErrWrongStorage) || !strings.Contains(err.Error(), "old copy") {
+		t.Fatalf("on an old copy: %v", err)
+	}
+	must(t, reach(t, "a", dir, own, ""))
+	must(t, reach(t, "a", dir, copyOf(t, own), ""))
+
+	cached := filepath.Join(dir, "pages")
+	must(t, errors.Join(os.Mkdir(cached, 0o700), os.Remove(filepath.Join(dir, "cluster", "mark"))))
+	if got := work(t, dir, old, "z").Removed; strings.Join(got, " ") != "x z" {
+		t.Errorf("on the copy that was accepted, the record has %q", got)
+	}
+	if _, err := os.Stat(cached); err == nil {
+		t.Error("files of the later history are still cached")
+	}
+}
+
+func TestWhichStartsAreReplaced(t *testing.T) {
+	e := enrolment{Start: 7, Site: "here", Ousted: 4}
+	for _, c := range []struct {
+		start lease.Number
+		site  string
+		ends  bool
+	}{{7, "here", false}, {6, "here", true}, {6, "there", false}, {4, "there", false}, {3, "there", true}} {
+		if e.replaces(c.start, c.site) != c.ends {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestAnEnrolmentOfAnEarlierReleaseIsRead(t *testing.T) {
+	e, err := readEnrolment(lease.Head{Content: lease.Content{Settings: encode("a")}})
+	if err != nil || e != (enrolment{Name: "a"}) {
+		t.Errorf("got %+v, %v", e, err)
+	}
+}
+
+func TestAReplacedWorkerEndsThoughNoPeerTellsIt(t *testing.T) {
+	s, ended := memory.New(), make(chan string, 16)
+	for _, which := range []string{"old", "new"} {
+		n := join(t, "a", t.TempDir())
+		n.exit = func(int) { ended <- which }
+		b, err := n.UseStorage(unchecked{s}, "")
+		must(t, err)
+		<-open(t, n, b.Storage()).Enrolled()
+	}
+	select {
+	case which := <-ended:
+		if which != "old" {
+			t.Error("the replacement ended")
+		}
+	case <-time.After(time.Minute):
+		t.Error("both still run")
+	}
+}
