@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/cluster"
 )
 
@@ -12,6 +13,7 @@ const (
 	// handoverWait bounds the handover at a SIGTERM. What is left then fails over, as after a crash.
 	handoverWait = 25 * time.Second
 	drainPoll    = 20 * time.Millisecond
+	drainedPoll  = 250 * time.Millisecond
 )
 
 // live follows the operator's wish to drain until ctx ends, and then drains for good.
@@ -51,7 +53,7 @@ func (w *worker) startDrain() (undo func()) {
 	done := make(chan struct{})
 	w.tasks.Go(func() {
 		defer close(done)
-		w.drain(ctx)
+		w.keepDrained(ctx)
 	})
 	return func() {
 		cancel()
@@ -59,6 +61,31 @@ func (w *worker) startDrain() (undo func()) {
 		w.node.SetState(cluster.Up)
 		w.Node.Logger.Info("taking tenants again")
 	}
+}
+
+// keepDrained drains until ctx ends, since a drained worker still takes tenants over as a last resort.
+// It keeps those until another worker can have them: asleep, nobody would wake them.
+func (w *worker) keepDrained(ctx context.Context) {
+	w.drain(ctx)
+	for holding := false; ctxtime.Sleep(ctx, drainedPoll); {
+		holds := w.replicator.Status().Holds()
+		if holds && !holding {
+			w.node.SetState(cluster.Draining)
+		}
+		if holding = holding || holds; holding && (!holds || w.hasHeir(ctx)) {
+			w.drain(ctx)
+			holding = false
+		}
+	}
+}
+
+// hasHeir says whether some worker that takes tenants is serving.
+func (w *worker) hasHeir(ctx context.Context) bool {
+	loads, _ := w.node.Loads(ctx)
+	return slices.ContainsFunc(w.node.View().Workers(), func(m cluster.Member) bool {
+		load, answered := loads[m.Name]
+		return answered && m.Up() && !m.Draining() && !load.Starting && !load.Marooned
+	})
 }
 
 // drain returns once the worker neither writes nor stands by for any tenant, or when ctx ends.

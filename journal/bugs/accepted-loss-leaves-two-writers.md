@@ -7,7 +7,17 @@ Developers (models) reasoned it out while designing [what happens to lost direct
 `accept-loss` lets a takeover go on without the old members' answers, so it fences none of them. An old writer and its standby that are only cut off go on
 acknowledging commits, which then vanish.
 
-No full fix is known: the old pair can't tell "storage is down", when it must go on, from "cut off, and the loss accepted". The window could be narrowed if workers
-polled storage for a later start under their name, and `accept-loss` waited out one poll. That hasn't been tried.
+## Narrowed
 
-No test shows it: no case is written; it needs two sets of workers under the same names.
+`accept-loss` now writes into each replaced worker's enrolment that all its earlier starts must end. Workers read theirs every 2 s, and the command waits 3.5 s before its first takeover.
+`TestAcceptingALossEndsTheWorkersOnTheFormerDirectories` shows it, with a second cluster on one bucket.
+
+Ending a worker at *any* later start under its name would be simpler. But then a second cluster that is started on the bucket by mistake would kill the first.
+So without consent that holds only between processes that have the same coordinators.
+
+## What is left
+
+No fix is possible for an old writer and standby that reach each other and their clients, but not storage. They see the same in two runs: storage is down, when they must go on, and
+they are cut off and the loss was accepted, when they must stop. They exit once they reach storage.
+
+`node remove --accept-loss` doesn't wait for the removed workers to read the record, which takes them up to 10 s.

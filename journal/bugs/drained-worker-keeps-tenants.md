@@ -1,6 +1,6 @@
 # A drained worker takes tenants over and keeps them, and `node drain` calls it empty
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it. It breaks this promise: a drain returns once the worker holds nothing, and keeps it empty.
 
@@ -17,6 +17,9 @@ The drained workers write all six tenants, with the state `drained`, and still d
 
 `worker.drain` (internal/worker/drain.go) sets `Drained` and returns, and nothing looks again. A drained worker still takes over as a last resort (`judge` in replication/protocol/policy.go only adds `ReluctantTurn`). `Fleet.Drain` and `checkRemoval` trust the state, not what the worker holds, and the balancer leaves the worker alone.
 
-## A right result
+## The fix
 
-While the drain is wished, a worker that holds anything is `draining` again, and hands it over once it can. `node drain` returns only when it holds nothing. No test shows it yet.
+The drain goes on looking for as long as it is wished. A worker that holds anything is `draining` again, and one that is asked for its state checks first.
+It hands the tenants over only once another worker serves. Draining at once would put them to sleep, and a draining worker wakes no cold tenant.
+
+`TestADrainedWorkerHandsOverWhatItTookAsALastResort` shows it.

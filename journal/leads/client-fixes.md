@@ -1,9 +1,7 @@
 # Leads from the clients' fixes
 
-A developer (a model) saw these while fixing other bugs. Only the first was run.
+A developer (a model) saw these while fixing other bugs. None was run.
 
-- With every directory empty, and a tenant's writer and one standby dead, `accept-loss` for it answered 200 with no tenants within a millisecond. The last worker
-  seems to have left the tenant to the dead writer, which counts as "didn't wait". The tenant can't be served, and the answer doesn't say so.
 - The backup commands still resend their PUTs. A late `PUT /v1/backup/latest` would put back an older time and schedule, which the status reports.
 - Inside a `Tx`, a statement that makes SQLite end the transaction, such as a literal `COMMIT`, leaves the later ones to commit by themselves.
 - The `ROLLBACK` after a refused statement has a baton that is marked as aborted, so it waits for a place in the client like any other call.

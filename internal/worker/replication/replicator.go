@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -224,6 +225,7 @@ func (r *Replicator) Take(ctx context.Context, tenant string, from lease.Number)
 // AcceptLoss opens a tenant that waits with what is left of it, and returns once it serves or is gone.
 // It reports false, and does no more than Open, for a tenant that doesn't wait.
 func (r *Replicator) AcceptLoss(ctx context.Context, tenant string) (waited bool, _ error) {
+	defer r.post(func() { r.node.WithdrawConsent(tenant) })
 	for {
 		var t *Tenure
 		var err error
@@ -312,8 +314,13 @@ func (r *Replicator) Inheritance() (tenants int) {
 	return tenants
 }
 
-// Waiting returns the tenants that this worker knows to wait because of a [Loss].
-func (r *Replicator) Waiting() []string { return r.Status().Waiting }
+// Lacking returns those of the replicas that this worker has lost, or has dropped for a later lease.
+func (r *Replicator) Lacking(ids []lease.ReplicaID) (lacking []lease.ReplicaID, _ error) {
+	if !r.do(func() { lacking = slices.DeleteFunc(ids, func(id lease.ReplicaID) bool { return !r.node.Lacks(id) }) }) {
+		return nil, ErrUnavailable
+	}
+	return lacking, nil
+}
 
 // Close leaves the protocol as a crash would, and closes the log.
 func (r *Replicator) Close() error {

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -11,6 +13,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
+	"paddock/internal/worker/replication"
 )
 
 // maxAccepting is how many tenants are taken over at once.
@@ -18,8 +21,9 @@ const maxAccepting = 64
 
 // Replicas is what the administration needs of this worker's share of the lease protocol.
 type Replicas interface {
-	// Waiting returns the tenants that this worker knows to wait.
-	Waiting() []string
+	Status() replication.Status
+	// Lacking returns those of the replicas that this worker has lost, or has dropped for a later lease.
+	Lacking([]lease.ReplicaID) ([]lease.ReplicaID, error)
 	// AcceptLoss opens a tenant with what is left of it, and says whether it waited.
 	AcceptLoss(ctx context.Context, tenant string) (waited bool, _ error)
 }
@@ -27,16 +31,20 @@ type Replicas interface {
 // AcceptLoss lets tenants that wait go on. The consent isn't stored, so it covers no later loss.
 func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) (api.AcceptedLoss, error) {
 	accepted := api.AcceptedLoss{Tenants: []string{}}
-	deciders, err := f.deciders(ctx, which)
+	plan, err := f.planAcceptance(ctx, which)
 	if err != nil {
 		return accepted, err
+	}
+	// A takeover that goes on without a member can't fence it, so a process on a former directory must end first.
+	if err := f.Records.Oust(ctx, slices.Sorted(maps.Keys(plan.replaced))); err != nil {
+		return accepted, api.Errorf(api.OutcomeUnknown, "no loss was accepted, though workers on former directories may have been stopped: %v", err)
 	}
 	var (
 		mu    sync.Mutex
 		group errgroup.Group
 	)
 	group.SetLimit(maxAccepting)
-	for tenant, worker := range deciders {
+	for tenant, worker := range plan.deciders {
 		group.Go(func() error {
 			r, err := f.askWithin(ctx, storageWait, worker, question{Record: f.Records.Current().Version, AcceptLoss: tenant})
 			if err != nil {
@@ -50,7 +58,7 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 			return nil
 		})
 	}
-	err = group.Wait()
+	err = cmp.Or(group.Wait(), plan.stuck)
 	slices.Sort(accepted.Tenants)
 	if err != nil { // it may have applied even to a tenant that isn't open yet
 		return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted for %s, and perhaps for more, but %v. "+
@@ -59,42 +67,65 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 	return accepted, nil
 }
 
-// deciders returns, for each tenant that may be waiting, the worker that would take it over: one that
-// knows it to wait, or else the first that runs under a member's name.
-func (f *Fleet) deciders(ctx context.Context, which api.AcceptLoss) (map[string]string, error) {
+// An acceptance is what a call of [Fleet.AcceptLoss] has to do.
+type acceptance struct {
+	// deciders has, for each tenant that may be waiting, the worker that would take it over: one that
+	// knows it to wait, or else the first that runs under a member's name.
+	deciders map[string]string
+	replaced map[string]bool // the workers whose former directories are given up
+	stuck    error           // about a tenant that no consent can open
+}
+
+func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
+	plan := acceptance{deciders: map[string]string{}, replaced: map[string]bool{}}
 	if which.All == (len(which.Tenants) > 0) {
-		return nil, api.Errorf(api.BadRequest, `give either "tenants" or "all"`)
+		return plan, api.Errorf(api.BadRequest, `give either "tenants" or "all"`)
 	}
-	deciders, running := map[string]string{}, map[string]bool{}
+	workers, err := f.currentRoll(ctx)
+	if err != nil {
+		return plan, err
+	}
+	running := map[string]bool{}
 	for _, r := range f.askAll(ctx, question{Waiting: true}) {
 		running[r.From] = true
 		for _, tenant := range r.Waiting {
 			if which.All || slices.Contains(which.Tenants, tenant) {
-				deciders[tenant] = r.From
+				plan.deciders[tenant] = r.From
 			}
 		}
 	}
 	consider := func(e storage.Entry) {
+		if awaited := workers.awaited(e.Head); len(awaited) > 0 {
+			plan.stuck = fmt.Errorf("%s can't be opened while these of its workers are down: %s", e.Name, names(nodesOf(awaited)))
+			delete(plan.deciders, e.Name)
+			return
+		}
+		if workers.hasLostTwo(e.Head) {
+			for _, m := range workers.replaced(e.Head) {
+				plan.replaced[m.Node] = true
+			}
+		}
 		i := slices.IndexFunc(e.Head.Members, func(m lease.Member) bool { return running[m.Node] })
-		if i >= 0 && deciders[e.Name] == "" {
-			deciders[e.Name] = e.Head.Members[i].Node
+		if i >= 0 && plan.deciders[e.Name] == "" {
+			plan.deciders[e.Name] = e.Head.Members[i].Node
 		}
 	}
 	if which.All {
-		return deciders, scan(ctx, f.Storage, "", consider)
+		err := scan(ctx, f.Storage, "", consider)
+		return plan, err
 	}
 	for _, tenant := range which.Tenants {
 		if err := CheckName(tenant); err != nil {
-			return nil, err
+			return plan, err
 		}
 		state, err := read(ctx, func(ctx context.Context) (storage.State, error) { return f.Storage.Read(ctx, tenant) })
 		if err != nil {
-			return nil, err
+			return plan, err
 		}
-		if !state.Head.Exists() && deciders[tenant] == "" {
-			return nil, api.Errorf(api.TenantNotFound, "there is no tenant %s", tenant)
+		if !state.Head.Exists() && plan.deciders[tenant] == "" {
+			return plan, api.Errorf(api.TenantNotFound, "there is no tenant %s", tenant)
 		}
 		consider(storage.Entry{Name: tenant, Head: state.Head})
 	}
-	return deciders, nil
+	return plan, nil
 }

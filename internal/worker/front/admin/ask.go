@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
@@ -31,18 +32,21 @@ type question struct {
 	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
 	AcceptLoss string `json:"accept_loss,omitempty"` // of this tenant
 
+	Replicas []lease.ReplicaID `json:"replicas,omitempty"` // of which the lacking ones are wanted
+
 	Top    time.Duration `json:"top,omitempty"`   // for how long to watch the tenants
 	Watch  string        `json:"watch,omitempty"` // the tenant whose activity is wanted
 	Cancel api.Cancel    `json:"cancel,omitzero"` // of that activity
 }
 
 type reply struct {
-	State     cluster.State   `json:"state"`
-	Handovers []api.Handover  `json:"handovers,omitempty"`
-	Waiting   []string        `json:"waiting,omitempty"`
-	Waited    bool            `json:"waited,omitempty"`
-	Top       []api.TopTenant `json:"top,omitempty"`
-	Activity  api.Activity    `json:"activity,omitzero"`
+	State     cluster.State     `json:"state"`
+	Handovers []api.Handover    `json:"handovers,omitempty"`
+	Waiting   []string          `json:"waiting,omitempty"`
+	Waited    bool              `json:"waited,omitempty"`
+	Lacking   []lease.ReplicaID `json:"lacking,omitempty"`
+	Top       []api.TopTenant   `json:"top,omitempty"`
+	Activity  api.Activity      `json:"activity,omitzero"`
 
 	From string `json:"-"` // empty if no reply came
 }
@@ -59,6 +63,9 @@ func (f *Fleet) answer(in *peer.Request) error {
 	}
 	member, _ := f.Node.View().Member(q.Node)
 	r := reply{State: member.State}
+	if r.State == cluster.Drained && q.Node == f.Node.Peers().Name() && f.Replicas.Status().Holds() { // its drain is about to notice
+		r.State = cluster.Draining
+	}
 	if q.Tenant != "" {
 		r.Handovers = f.Host.Handovers(q.Tenant)
 	}
@@ -69,7 +76,13 @@ func (f *Fleet) answer(in *peer.Request) error {
 		r.Activity = f.Host.Activity(q.Watch, q.Cancel)
 	}
 	if q.Waiting {
-		r.Waiting = f.Replicas.Waiting()
+		r.Waiting = f.Replicas.Status().Waiting
+	}
+	if len(q.Replicas) > 0 {
+		var err error
+		if r.Lacking, err = f.Replicas.Lacking(q.Replicas); err != nil {
+			return err
+		}
 	}
 	if q.AcceptLoss != "" {
 		var err error

@@ -31,7 +31,7 @@ func TestWhichProblemsPutDataAtRisk(t *testing.T) {
 		{func(s *survey) { delete(s.loads, "w2"); s.change("w2", func(m *cluster.Member) { m.Storage = 7 }) }, false, "same storage as this worker's: w2"},
 		{func(s *survey) { s.stores[1].State = store.Misplaced }, false, "empty in their whole group: s1"},
 		{func(s *survey) { s.losses.waiting = []string{"acme"} }, false, "their heads: acme"},
-		{func(s *survey) { s.losses.searching = true }, true, "hasn't finished"},
+		{func(s *survey) { s.losses.searching = true }, false, "hasn't finished"},
 		{func(s *survey) { s.change("w0", slowAs(cluster.Slow)) }, true, "Workers that are slow: w0 (its disk)"},
 		{func(s *survey) { s.change("w0", slowAs(cluster.Up)) }, true, "too few others are at work: w0 (its disk)"},
 		{func(s *survey) { s.change("s0", slowAs(cluster.Up)) }, true, "Stores that are slow: s0 (its disk)"},

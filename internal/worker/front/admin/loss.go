@@ -21,18 +21,19 @@ import (
 const checkedName = ".directories"
 
 // directories are by worker.
-type directories map[string]lease.DirectoryID
+type directories = map[string]lease.DirectoryID
 
 type lossSearch struct {
-	running singleflight.Group
-	checked atomic.Pointer[directories] // as last read from storage
-	found   atomic.Pointer[[]string]    // by the last scan, which may have outlasted the call that began it
+	enrolled func(context.Context) (directories, error)
+	running  singleflight.Group
+	checked  atomic.Pointer[directories] // as last read from storage
+	found    atomic.Pointer[[]string]    // by the last scan, which may have outlasted the call that began it
 }
 
 // losses is the part of a survey about tenants that wait.
 type losses struct {
 	waiting   []string
-	searching bool
+	searching bool // it failed, or hasn't finished
 }
 
 func (f *Fleet) findLosses(ctx context.Context, s survey) (l losses) {
@@ -41,7 +42,8 @@ func (f *Fleet) findLosses(ctx context.Context, s survey) (l losses) {
 	}
 	if checked := f.search.checked.Load(); checked == nil || s.mayHaveLost(*checked) {
 		select {
-		case <-f.search.running.DoChan("", func() (any, error) { return nil, f.searchHeads(context.WithoutCancel(ctx), s) }):
+		case result := <-f.search.running.DoChan("", func() (any, error) { return nil, f.searchHeads(context.WithoutCancel(ctx), s) }):
+			l.searching = result.Err != nil && s.storage == nil
 		case <-ctx.Done():
 			l.searching = s.storage == nil
 		}
@@ -83,10 +85,13 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 		f.search.found.Store(nil)
 		return nil
 	}
+	r, err := s.callRoll(ctx, f.search.enrolled)
+	if err != nil {
+		return err
+	}
 	var found []string
-	now := s.directories()
 	err = scan(ctx, f.Storage, "", func(e storage.Entry) {
-		if s.hasLostTwo(e.Head, now) {
+		if r.hasLostTwo(e.Head) {
 			found = append(found, e.Name)
 		}
 	})
@@ -97,24 +102,10 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	_, err = storage.Update(ctx, f.Storage, checkedName, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
-		head.Settings, err = json.Marshal(now)
+		head.Settings, err = json.Marshal(s.directories())
 		return head, err
 	})
 	return err
-}
-
-// hasLostTwo says whether one of the head's members has another directory now, and a second has too, or is gone.
-func (s survey) hasLostTwo(head lease.Head, now directories) bool {
-	var replaced, gone int
-	for _, m := range head.Members {
-		switch id, running := now[m.Node]; {
-		case running && !m.In(id):
-			replaced++
-		case s.gone(m.Node):
-			gone++
-		}
-	}
-	return replaced > 0 && replaced+gone > 1
 }
 
 func (l losses) judge(f *findings) {
@@ -123,6 +114,6 @@ func (l losses) judge(f *findings) {
 			"runs on them any more, `paddock accept-loss --all` gives up the commits since each tenant's last checkpoint.",
 			"These tenants wait, since two of their workers have lost their directories, or storage their heads: %s.", names(l.waiting))
 	} else if l.searching {
-		f.note("Wait.", "Workers have new directories, and the search for tenants that needed the old ones hasn't finished.")
+		f.risk("Wait.", "Workers have new directories, and the search for tenants that needed the old ones hasn't finished.")
 	}
 }

@@ -35,7 +35,7 @@ func TestOnlyTenantsThatLostTwoDirectoriesWait(t *testing.T) {
 		{"w0 w3", "", ""}, // they share no lease
 		{"w0 w1 w2 w3", "", "acme bolt"},
 	} {
-		f := &Fleet{FleetConfig: FleetConfig{Storage: memory.New()}}
+		f := searcher(memory.New())
 		for tenant, workers := range map[string]string{"acme": "w0 w1 w2", "bolt": "w1 w2 w3", "cold": ""} {
 			head := lease.Head{Version: lease.Version{Lease: 1}}
 			for worker := range strings.FieldsSeq(workers) {

@@ -21,7 +21,7 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 	if err != nil || slices.Contains(record.Removed, name) {
 		return none, err
 	}
-	if err := f.checkRemoval(ctx, name, record.Removed, options); err != nil {
+	if err := f.checkRemoval(ctx, name, options); err != nil {
 		return none, err
 	}
 	return none, f.update(ctx, func(r *cluster.Record) error {
@@ -37,7 +37,7 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 	})
 }
 
-func (f *Fleet) checkRemoval(ctx context.Context, name string, removed []string, options api.RemoveNode) error {
+func (f *Fleet) checkRemoval(ctx context.Context, name string, options api.RemoveNode) error {
 	_, unknown := f.worker(ctx, name)
 	if errors.Is(unknown, errUnannounced) {
 		unknown = nil
@@ -48,25 +48,56 @@ func (f *Fleet) checkRemoval(ctx context.Context, name string, removed []string,
 	if state, err := f.stateOf(ctx, name); err == nil && state != cluster.Drained {
 		return api.Errorf(api.Conflict, "%s is running: `paddock node drain %[1]s` first, or stop it", name)
 	}
-	if unknown == nil && (len(removed) == 0 || options.AcceptLoss) {
+	if unknown == nil && options.AcceptLoss {
 		return nil
 	}
-	var atRisk []string
+	var named []storage.Entry
 	err := scan(ctx, f.Storage, "", func(e storage.Entry) {
-		if e.Head.Rank(name) < 0 {
-			return
-		}
-		unknown = nil
-		if slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return slices.Contains(removed, m.Node) }) {
-			atRisk = append(atRisk, e.Name)
+		if e.Head.Rank(name) >= 0 {
+			named = append(named, storage.Entry{Name: e.Name, Head: lease.Head{Version: e.Head.Version, Members: e.Head.Members}})
 		}
 	})
-	if len(atRisk) == 0 || options.AcceptLoss || err != nil {
+	switch {
+	case err != nil || len(named) == 0:
 		return cmp.Or(err, unknown)
+	case options.AcceptLoss:
+		return nil
+	}
+	atRisk, err := f.lastCopies(ctx, name, named)
+	if len(atRisk) == 0 || err != nil {
+		return err
 	}
 	return api.Errorf(api.WouldLoseData, "%s may hold the last copy of recent commits of %s, since another of their workers was "+
-		"removed already. Start it again with its disk, or give up those commits with --accept-loss. The tenants: %s",
+		"removed, or has lost its directory. Start it again with its disk, or give up those commits with --accept-loss. The tenants: %s",
 		name, count(len(atRisk), "tenant"), strings.Join(atRisk, ", "))
+}
+
+// lastCopies returns those of a worker's tenants that have lost another member.
+func (f *Fleet) lastCopies(ctx context.Context, worker string, tenants []storage.Entry) (atRisk []string, _ error) {
+	r, err := f.currentRoll(ctx)
+	if err == nil {
+		err = f.askForReplicas(ctx, r, tenants, worker)
+	}
+	if err != nil {
+		return nil, err
+	}
+	endangered := func(head lease.Head) bool {
+		return head.Rank(worker) >= 0 && slices.ContainsFunc(r.with(lost, head), func(m lease.Member) bool { return m.Node != worker })
+	}
+	for _, e := range tenants {
+		if !endangered(e.Head) {
+			continue
+		}
+		// A later lease may have freed the replica that seems lost.
+		state, err := read(ctx, func(ctx context.Context) (storage.State, error) { return f.Storage.Read(ctx, e.Name) })
+		if err != nil {
+			return nil, err
+		}
+		if endangered(state.Head) {
+			atRisk = append(atRisk, e.Name)
+		}
+	}
+	return atRisk, nil
 }
 
 func count(n int, noun string) string {

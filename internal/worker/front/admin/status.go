@@ -55,9 +55,9 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	}
 	wg.Wait()
 	s.drains = f.Records.Current().Draining
+	s.record, s.now = *f.Records.Current(), fault.Now()
 	s.findStranded(ctx, f.Storage)
 	s.losses = f.findLosses(ctx, s)
-	s.record, s.now = *f.Records.Current(), fault.Now()
 	status := s.judge()
 	status.LastBackup = s.record.Backup.Time
 	return status, nil

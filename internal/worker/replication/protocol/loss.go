@@ -54,6 +54,16 @@ func (n *Node) AcceptLoss(name string) {
 	n.Open(name)
 }
 
+// WithdrawConsent ends what [Node.AcceptLoss] began, for a caller that waits no longer.
+func (n *Node) WithdrawConsent(name string) {
+	if t := n.tenants[name]; t != nil {
+		t.accepted = false
+	}
+}
+
+// Lacks says whether this worker, if it was given the replica, would count as a lost member (T2).
+func (n *Node) Lacks(id lease.ReplicaID) bool { return n.byID[id] == nil && !n.ids.cutShort(id) }
+
 // known is the least that storage must know of a tenant, going by this worker's replicas.
 type known struct {
 	highest  lease.Number // of any replica

@@ -38,6 +38,9 @@ type Status struct {
 	Needs map[string]uint64
 }
 
+// Holds says whether the node writes or stands by for any tenant.
+func (s Status) Holds() bool { return s.Writing+s.StandingBy > 0 }
+
 // Status counts what the node holds. Its cost grows with the number of replicas.
 func (n *Node) Status() Status {
 	c := n.Census()

@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
+	"paddock/internal/storage"
+)
+
+// A fate is what has become of one member of a lease. The status, `node remove` and `accept-loss` all go by it.
+type fate int
+
+const (
+	kept   fate = iota
+	absent      // its worker is down, and may return with the replica
+	lost        // as in T2: its worker was removed, has another directory now, or lacks the replica
+)
+
+// A roll is what is known of the workers that heads may name.
+type roll struct {
+	survey
+	directories directories // as each worker says, or as it last enrolled
+	lacking     map[lease.ReplicaID]bool
+}
+
+// callRoll also knows a directory whose worker has stopped again, or is late with its answer.
+func (s survey) callRoll(ctx context.Context, enrolled func(context.Context) (directories, error)) (roll, error) {
+	all, err := read(ctx, enrolled)
+	r := roll{survey: s, directories: directories{}, lacking: map[lease.ReplicaID]bool{}}
+	maps.Copy(r.directories, all)
+	maps.Copy(r.directories, s.directories())
+	return r, err
+}
+
+// currentRoll is for a command, which can't count on a worker that doesn't answer, whatever the view says of it.
+func (f *Fleet) currentRoll(ctx context.Context) (roll, error) {
+	s := survey{view: &cluster.View{}, loads: f.loads(ctx), record: *f.Records.Current()}
+	return s.callRoll(ctx, f.Records.Directories)
+}
+
+func (r roll) fate(m lease.Member) fate {
+	switch directory := r.directories[m.Node]; {
+	case slices.Contains(r.record.Removed, m.Node), directory != 0 && !m.In(directory), r.lacking[m.Replica]:
+		return lost
+	case r.gone(m.Node):
+		return absent
+	}
+	return kept
+}
+
+// with returns the head's members that have met the fate.
+func (r roll) with(want fate, head lease.Head) []lease.Member {
+	return slices.DeleteFunc(slices.Clone(head.Members), func(m lease.Member) bool { return r.fate(m) != want })
+}
+
+// replaced returns the lost members whose names live on. A lease that has lost only the other kind doesn't wait.
+func (r roll) replaced(head lease.Head) []lease.Member {
+	return slices.DeleteFunc(r.with(lost, head), func(m lease.Member) bool { return slices.Contains(r.record.Removed, m.Node) })
+}
+
+// hasLostTwo says whether one of the head's members was replaced, and a second is lost or absent.
+func (r roll) hasLostTwo(head lease.Head) bool {
+	return len(r.replaced(head)) > 0 && len(head.Members)-len(r.with(kept, head)) > 1
+}
+
+// awaited returns the members that are down, and without whose answers no takeover can finish, with consent or without (T2).
+func (r roll) awaited(head lease.Head) []lease.Member {
+	if len(head.Members)-len(r.with(kept, head)) < 2 || r.fate(head.Members[0]) == kept {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(head.Members), func(m lease.Member) bool {
+		return !r.gone(m.Node) || slices.Contains(r.record.Removed, m.Node)
+	})
+}
+
+// askForReplicas finds the members that an old copy of their own directory has lost. No head shows those.
+func (f *Fleet) askForReplicas(ctx context.Context, r roll, tenants []storage.Entry, except string) error {
+	replicas := map[string][]lease.ReplicaID{}
+	for _, e := range tenants {
+		for _, m := range r.with(kept, e.Head) {
+			if m.Node != except {
+				replicas[m.Node] = append(replicas[m.Node], m.Replica)
+			}
+		}
+	}
+	for worker, ids := range replicas {
+		answer, err := f.askWithin(ctx, recordWait, worker, question{Replicas: ids})
+		if err != nil {
+			return api.Errorf(api.Unavailable, "%s didn't say whether it has its replicas: %v", worker, err)
+		}
+		for _, id := range answer.Lacking {
+			r.lacking[id] = true
+		}
+	}
+	return nil
+}
+
+func nodesOf(members []lease.Member) (nodes []string) {
+	for _, m := range members {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
