@@ -220,4 +220,5 @@ func TestASlowTargetHoldsUpNeitherItsMoveNorOtherCalls(t *testing.T) {
 	if _, err := f.workers[0].Serve(t.Context(), req); api.CodeOf(err) != api.Conflict || f.head("b").Route().Writer != "w0" {
 		t.Errorf("the move gave %v, and the tenant is at %v", err, f.head("b").Route())
 	}
+	f.expect("b", "SELECT count(*) FROM t", "1")
 }

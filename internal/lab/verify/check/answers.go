@@ -30,6 +30,9 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 		if promise, ok := permitted(s); !ok && !conflicted(op, s) {
 			r.fail(promise, op, "send %d must not get this answer", i)
 		}
+		if op.To != "" && s.Status == http.StatusConflict && !mayRefuseMove(faults, op.To, s) {
+			r.fail(Documented, op, "send %d, a move to a healthy worker, was refused", i)
+		}
 
 		if s.Answered() && (s.Step == history.Write || s.Step == history.Commit) {
 			if verdict == nil {
@@ -73,6 +76,17 @@ func removed(faults []history.Fault, worker string, by time.Duration) bool {
 	})
 }
 
+// mayRefuseMove says whether a fault could have made the target seem down, draining or too slow to take a tenant.
+// A fault ends when one worker says that all is well, and others hear of that later.
+func mayRefuseMove(faults []history.Fault, target string, s history.Send) bool {
+	return removed(faults, target, s.End) || slices.ContainsFunc(faults, func(f history.Fault) bool {
+		if f.End += patience / 3; slices.Contains(f.Victims, target) {
+			f.End += patience
+		}
+		return overlaps(f, s)
+	})
+}
+
 // conflicted says whether the send rightly failed because of another transaction.
 func conflicted(op *history.Op, s history.Send) bool {
 	early := op.BySetting && s.Step != history.Begin && s.Step != history.Rollback
@@ -103,7 +117,7 @@ func permitted(s history.Send) (Promise, bool) {
 	case history.Ghost:
 		return StaysDeleted, transient || s.Status == http.StatusNotFound
 	case history.Admin:
-		// A move may name a worker that is down or draining.
+		// For a move's 409, see mayRefuseMove.
 		return Documented, transient || s.Status/100 == 2 || s.Status == http.StatusConflict
 	case history.OutOfScope:
 		return Scoped, transient || s.Status == http.StatusForbidden

@@ -96,6 +96,11 @@ func moveFindsNoNode(h *history.History, to string) {
 	h.Ops[len(h.Ops)-1].To = to
 }
 
+func moveIsRefused(h *history.History, to string, second int) {
+	refuse(add(h, ok(history.Admin, second)), 409, "CONFLICT")
+	h.Ops[len(h.Ops)-1].To = to
+}
+
 func wantBroken(t *testing.T, h *history.History, want ...Promise) {
 	t.Helper()
 	r := History(h)
@@ -218,6 +223,16 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			during(h, history.Fault{Kind: history.Removed, Victims: []string{"v"}})
 			moveFindsNoNode(h, "v")
 		}, nil},
+		"move is refused for no reason": {func(h H) { moveIsRefused(h, "v", 40) }, []Promise{Documented}},
+		"move is refused in a fault, and just after its target's": {func(h H) {
+			during(h, history.Fault{Victims: []string{"v"}})
+			moveIsRefused(h, "u", 40)
+			moveIsRefused(h, "v", 70)
+		}, nil},
+		"move is refused after another's fault": {func(h H) {
+			during(h, history.Fault{Victims: []string{"v"}})
+			moveIsRefused(h, "u", 70)
+		}, []Promise{Documented}},
 		"another worker is unknown": {func(h H) {
 			during(h, history.Fault{Kind: history.Removed, Victims: []string{"v"}})
 			moveFindsNoNode(h, "u")
