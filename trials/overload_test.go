@@ -8,7 +8,7 @@ import (
 
 // The audit fails if a posting that was refused is there. Package admit tests who is refused, on fake time.
 func TestOverloadKeepsTheBooksAndTheWriters(t *testing.T) {
-	const unhurt = `(?s)errors other than 429 +≤ 0 +0\n.*healthy writers replaced +≤ 0 +0\n.*books +ok +ok\n`
+	const unhurt = `(?s)longest wait for an answer or a refusal, ms +≤ 10,?000 +[0-9.,]+\n.*errors other than 429 +≤ 0 +0\n.*healthy writers replaced +≤ 0 +0\n.*books +ok +ok\n`
 	for _, flags := range []string{
 		"--via any --peak 2000 --times 3 --duration 1s",
 		"--via writer --mbit 4 --peak 1400 --times 3 --duration 2s --kill",

@@ -1,3 +1,5 @@
+//go:build long
+
 package trials
 
 import (
@@ -20,17 +22,16 @@ import (
 )
 
 var (
-	rollbacksFor = flag.Duration("rollbacks", 0, "how long to roll migrations out and back under random faults; 0 skips that test")
+	rollbacksFor = flag.Duration("rollbacks", time.Minute, "how long to roll migrations out and back under random faults")
 	rollbackSeed = flag.Uint64("rollback-seed", 1, "decides those faults")
 )
 
 // A canary is a tenant whose every write notes whether a bad migration was in place.
 type canary struct {
 	*client.DB
-	name    string
-	mu      sync.Mutex
-	clean   []int64 // the acknowledged writes that came before the bad migration, or after its rollback
-	excused bool    // roll-back said that it doesn't know the migration's commit
+	name  string
+	mu    sync.Mutex
+	clean []int64 // the acknowledged writes that came before the bad migration, or after its rollback
 }
 
 func (c *canary) write(ctx context.Context) {
@@ -61,8 +62,8 @@ func (c *canary) check(t *testing.T, steps string) {
 	}
 }
 
-// insist runs a `paddock migrate` command until it succeeds, or until done accepts what it printed.
-func (tr *trial) insist(input, line string, done func(output string) bool) {
+// insist runs a `paddock migrate` command until it succeeds.
+func (tr *trial) insist(input, line string) {
 	tr.Helper()
 	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		cmd := exec.CommandContext(tr.Context(), devtest.Binary(tr.T), strings.Fields("migrate "+line)...)
@@ -70,7 +71,7 @@ func (tr *trial) insist(input, line string, done func(output string) bool) {
 		cmd.Stdin = strings.NewReader(input)
 		output, err := cmd.CombinedOutput()
 		tr.Logf("%.3f s: migrate %s: %v\n%s", tr.History.Now().Seconds(), line, err, output)
-		if err == nil || done != nil && done(string(output)) {
+		if err == nil {
 			return
 		}
 		if time.Since(start) > time.Minute {
@@ -80,14 +81,11 @@ func (tr *trial) insist(input, line string, done func(output string) bool) {
 }
 
 func TestMigrationsRollOutAndBackUnderFaults(t *testing.T) {
-	if *rollbacksFor == 0 {
-		t.Skip("takes minutes: run it with -rollbacks 5m")
-	}
 	tr := startTrial(t, verify.Config{Tenants: 1, Cluster: restless(4)})
 	admin, err := client.New(client.Config{URLs: tr.n.URLs(), Token: tr.n.AdminToken, RetryFor: time.Minute})
 	tr.check(err)
 	defer admin.Close()
-	tr.insist("CREATE TABLE entries(id PRIMARY KEY, bad); CREATE TABLE steps(round, version)", "add - --name tables", nil)
+	tr.insist("CREATE TABLE entries(id PRIMARY KEY, bad); CREATE TABLE steps(round, version)", "add - --name tables")
 
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -108,30 +106,20 @@ func TestMigrationsRollOutAndBackUnderFaults(t *testing.T) {
 		}
 	})
 
-	excuse := func(output string) bool {
-		for _, c := range canaries {
-			c.excused = c.excused || slices.ContainsFunc(strings.Split(output, "\n"), func(line string) bool {
-				return strings.HasPrefix(line, c.name+" ") && strings.Contains(line, "isn't known")
-			})
-		}
-		unknown := strings.Count(output, "isn't known")
-		return strings.Contains(output, fmt.Sprintf(" %d tenants may still have", unknown))
-	}
 	var steps []string
 	for round, end := 1, time.Now().Add(*rollbacksFor); time.Now().Before(end); round++ {
 		name, step := fmt.Sprint("round-", round), fmt.Sprintf("INSERT INTO steps VALUES (%d, 'bad')", round)
-		tr.insist(step, "add - --percent 30 --name "+name, nil)
-		tr.insist("", "roll-out --percent 70 "+name, nil)
-		tr.insist("", "roll-back "+name, excuse)
-		tr.insist(strings.Replace(step, "bad", "good", 1), "amend "+name+" -", nil)
-		tr.insist("", "roll-out --percent 100 "+name, nil)
-		tr.insist("", "resume "+name, nil)
-		tr.insist("", "release-all "+name, nil)
+		tr.insist(step, "add - --percent 30 --name "+name)
+		tr.insist("", "roll-out --percent 70 "+name)
+		tr.insist("", "roll-back "+name)
+		tr.insist(strings.Replace(step, "bad", "good", 1), "amend "+name+" -")
+		tr.insist("", "roll-out --percent 100 "+name)
+		tr.insist("", "resume "+name)
+		tr.insist("", "release-all "+name)
 		steps = append(steps, fmt.Sprint(round, "good"))
-		canaries = slices.DeleteFunc(canaries, func(c *canary) bool { return c.excused })
 		for _, c := range canaries {
 			c.check(t, strings.Join(steps, " "))
 		}
 	}
-	t.Logf("%d rounds, with %d tenants judged to the end", len(steps), len(canaries))
+	t.Logf("%d rounds", len(steps))
 }

@@ -58,11 +58,19 @@ type world struct {
 }
 
 // Run simulates one seed, and returns the first broken promise. With trace, it writes what happens.
-func Run(seed uint64, trace io.Writer) (Result, error) {
+func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, true) }
+
+// run can leave workers unannounced: each then knows only those that started before it, until a fault spreads the news.
+func run(seed uint64, trace io.Writer, announced bool) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, bucket: bucket{}, elsewhere: bucket{}}
 	w.weather = drawWeather(w.rand)
 	w.logf("%+v", w.weather)
 	w.build()
+	if announced {
+		for _, k := range w.workers {
+			k.readFleet() // the coordinator tells the first of those that started later
+		}
+	}
 
 	w.runFor(time.Second)
 	for i := range w.Clients {
@@ -112,9 +120,6 @@ func (w *world) build() {
 	}
 	for _, k := range w.workers {
 		k.start()
-	}
-	for _, k := range w.workers {
-		k.readFleet() // the coordinator tells the first of those that started later
 	}
 }
 

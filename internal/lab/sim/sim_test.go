@@ -15,6 +15,8 @@ var (
 	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
 	first = flag.Uint64("first", 1, "the first seed")
 	trace = flag.Uint64("trace", 0, "replay this seed alone, and print what happens")
+
+	unannounced = flag.Bool("unannounced", false, "with -trace, don't tell workers of those that start after them")
 )
 
 func TestMain(m *testing.M) {
@@ -52,7 +54,7 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 
 func TestPromisesHold(t *testing.T) {
 	if *trace != 0 {
-		if _, err := Run(*trace, os.Stdout); err != nil {
+		if _, err := run(*trace, os.Stdout, !*unannounced); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -64,7 +66,7 @@ func TestPromisesHold(t *testing.T) {
 		t.Error("the seeds no longer reach a swap, a relay, a delegated answer, an accepted loss, or a wait for a directory")
 	}
 	for _, err := range failures {
-		t.Errorf("%v (replay it with -trace)", err)
+		t.Errorf("%v (replay it with -args -trace)", err)
 	}
 }
 

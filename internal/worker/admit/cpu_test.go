@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"flag"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,8 @@ func TestReportsEndInTurnAndShortQueriesPassThem(t *testing.T) {
 	})
 }
 
+var shareSlack = flag.Float64("share-slack", 1.6, "how many times the time of an equal share of the CPU a tenant may take")
+
 func TestManyTasksGetATenantNoMore(t *testing.T) {
 	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
 		for range 3 {
@@ -72,7 +75,7 @@ func TestManyTasksGetATenantNoMore(t *testing.T) {
 			}
 		}
 		// An equal share for each tenant would take 20 s, and for each task 245 s.
-		if got, _ := work(cpu, new(Share), 10*time.Second, 20*time.Millisecond); got > 32*time.Second {
+		if got, _ := work(cpu, new(Share), 10*time.Second, 20*time.Millisecond); got.Seconds() > 20**shareSlack {
 			t.Errorf("a tenant's one task of 10 s took %v", got)
 		}
 	})
