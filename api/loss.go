@@ -5,9 +5,12 @@ package api
 type AcceptLoss struct {
 	Tenants []string `json:"tenants,omitempty"`
 	All     bool     `json:"all,omitempty"`
+	// Stores, which goes alone, lets each group of stores that waits for two directories go on with what the third has.
+	Stores bool `json:"stores,omitempty"`
 }
 
 // AcceptedLoss answers POST /v1/accept-loss.
 type AcceptedLoss struct {
-	Tenants []string `json:"tenants"` // that waited, and may now lack their latest commits
+	Tenants []string `json:"tenants"`          // that waited, and may now lack their latest commits
+	Stores  []string `json:"stores,omitempty"` // whose former directories were given up
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +14,7 @@ import (
 )
 
 func init() {
-	var all bool
+	var all, stores bool
 	cmd := &cobra.Command{
 		Use:   "accept-loss [TENANT]",
 		Short: "Let tenants that wait for a lost directory go on without it",
@@ -22,27 +24,38 @@ A tenant waits when two of its workers have come back without their directories,
 lost its head. Bring back what is missing if you can, and it goes on by itself with nothing lost.
 
 Otherwise this gives up its commits since the last checkpoint, unless a third worker has them. First
-stop for good any worker that still runs on a former directory. The workers keep their names.`,
+stop for good any worker that still runs on a former directory. The workers keep their names.
+
+A whole group of stores waits when two of them have come back without their directories. --stores lets
+it go on with what the third has. Any of its tenants may then be at an earlier state, or gone. Never
+start a store on one of the former directories afterwards.`,
 		Example: `  paddock accept-loss acme
-  paddock accept-loss --all`,
+  paddock accept-loss --all
+  paddock accept-loss --stores`,
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "every tenant that waits")
+	cmd.Flags().BoolVar(&stores, "stores", false, "every group of stores that waits")
+	cmd.MarkFlagsMutuallyExclusive("all", "stores")
 	addYesFlag(cmd)
 	conn := addConnectFlags(cmd)
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, tenants []string) error {
-		if all == (len(tenants) > 0) {
-			return errors.New("name a tenant, or else give --all")
+		if (all || stores) == (len(tenants) > 0) {
+			return errors.New("name a tenant, or else give --all or --stores")
 		}
 		if err := confirm(cmd, "Acknowledged commits may be lost for good.", "accept"); err != nil {
 			return err
 		}
 		stop := showWaiting(cmd, "Opening the tenants")
-		accepted, err := c.AcceptLoss(cmd.Context(), api.AcceptLoss{Tenants: tenants, All: all})
+		accepted, err := c.AcceptLoss(cmd.Context(), api.AcceptLoss{Tenants: tenants, All: all, Stores: stores})
 		stop()
 		if err != nil {
 			return err
 		}
 		return conn.print(cmd, accepted, func(w io.Writer) {
+			if stores {
+				fmt.Fprintln(w, "Stores whose former directories were given up:", cmp.Or(strings.Join(accepted.Stores, ", "), "none, since no group was waiting"))
+				return
+			}
 			if len(accepted.Tenants) == 0 {
 				fmt.Fprintln(w, "No tenant was waiting, so nothing was given up.")
 				return

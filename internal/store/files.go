@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -25,9 +26,11 @@ type files struct {
 	disk    *disk.Disk
 	peers   *caller
 	links   [2]*link
+	seated  *atomic.Bool
 	metrics *metrics
 	log     *slog.Logger
 
+	damage   damage
 	wanted   chan string
 	fetching singleflight.Group
 	taking   sync.Map // the keys that a pass is fetching
@@ -35,8 +38,8 @@ type files struct {
 
 func newFiles(cfg Config, d *disk.Disk, links [2]*link, m *metrics) *files {
 	return &files{
-		disk: d, peers: cfg.calls, links: links, metrics: m, log: cfg.Logger,
-		wanted: make(chan string, 1024),
+		disk: d, peers: cfg.calls, links: links, seated: cfg.seated, metrics: m, log: cfg.Logger,
+		wanted: make(chan string, 1024), damage: damage{beyondRepair: map[string]bool{}},
 	}
 }
 
@@ -110,9 +113,14 @@ func (f *files) want(key string, why error) {
 
 func (f *files) noteDamage(key string, err error) {
 	if errors.Is(err, disk.ErrDamaged) {
-		f.metrics.damaged.Inc()
-		f.log.Warn("fetching a damaged file from a peer", "file", key, "error", err)
+		f.damage.note(key)
+		f.logDamage(key, err)
 	}
+}
+
+func (f *files) logDamage(key string, err error) {
+	f.metrics.damaged.Inc()
+	f.log.Warn("fetching a damaged file from a peer", "file", key, "error", err)
 }
 
 func (f *files) repair(ctx context.Context) {
@@ -138,29 +146,46 @@ func (f *files) repair(ctx context.Context) {
 func (f *files) fetch(ctx context.Context, key string, firstPeer int) error {
 	_, err, _ := f.fetching.Do(key, func() (any, error) {
 		_, own := f.disk.ReadFile(key, 0, disk.Whole)
-		if own == nil || errors.Is(own, disk.ErrDeleted) {
-			return nil, nil
+		var damagedPeers int
+		var err error
+		if own != nil && !errors.Is(own, disk.ErrDeleted) {
+			damagedPeers, err = f.copyFromPeer(ctx, key, firstPeer)
 		}
-		damaged, unanswered := errors.Is(own, disk.ErrDamaged), error(nil)
-		for _, l := range []*link{f.links[firstPeer], f.links[1-firstPeer]} {
-			switch data, err := ask(ctx, f.peers, l.name, fileRequest(opFetch, key, nil)); {
-			case err == nil:
-				f.metrics.fetched.Add(float64(len(data)))
-				return nil, f.keep(key, data)
-			case errors.Is(err, disk.ErrDeleted):
-				f.disk.DeleteFile(key, 0)
-				return nil, nil
-			case errors.Is(err, disk.ErrDamaged):
-				damaged = true
-			case !errors.Is(err, storage.ErrNoFile):
-				unanswered = err
+		switch {
+		case errors.Is(err, storage.ErrNoFile) && errors.Is(own, disk.ErrDamaged):
+			if f.damage.giveUp(key, damagedPeers > 0) {
+				f.metrics.lost.Inc()
+				f.log.Error("no store of the group has a sound copy of a file", "file", key)
 			}
+		case err == nil || errors.Is(err, storage.ErrNoFile):
+			f.damage.forget(key)
+		default:
+			return nil, err
 		}
-		if damaged && unanswered == nil {
-			f.metrics.lost.Inc()
-			f.log.Error("no store of the group has a sound copy of a file", "file", key)
-		}
-		return nil, unanswered
+		return nil, nil
 	})
 	return err
+}
+
+// copyFromPeer takes a peer's copy or its deletion. Its error is storage.ErrNoFile if both say that they have no sound copy.
+func (f *files) copyFromPeer(ctx context.Context, key string, firstPeer int) (damaged int, failure error) {
+	if !f.seated.Load() { // a call would make an empty peer part of this storage
+		return 0, errUnavailable
+	}
+	failure = storage.ErrNoFile
+	for _, l := range []*link{f.links[firstPeer], f.links[1-firstPeer]} {
+		switch data, err := ask(ctx, f.peers, l.name, fileRequest(opFetch, key, nil)); {
+		case err == nil:
+			f.metrics.fetched.Add(float64(len(data)))
+			return damaged, f.keep(key, data)
+		case errors.Is(err, disk.ErrDeleted):
+			f.disk.DeleteFile(key, 0)
+			return damaged, nil
+		case errors.Is(err, disk.ErrDamaged):
+			damaged++
+		case !errors.Is(err, storage.ErrNoFile):
+			failure = err
+		}
+	}
+	return damaged, failure
 }

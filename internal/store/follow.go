@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/backoff"
@@ -16,16 +17,32 @@ const (
 
 var passRetries = backoff.Policy{First: passPause / 4, Last: 2 * passPause}
 
-// follow goes through a peer's heads and files after this store has started, and again whenever
-// the peer has restarted or says that this store has missed something.
-func (n *node) follow(l *link) {
-	period := func() time.Duration {
-		if n.caughtUp.Load() {
+// untilSet returns a period that is short while a store is starting.
+func untilSet(started *atomic.Bool) func() time.Duration {
+	return func() time.Duration {
+		if started.Load() {
 			return watchEvery
 		}
 		return followEvery
 	}
-	for range pulse.Varying(n.ctx, period) {
+}
+
+// insist tries until step succeeds, or else the node stops.
+func (n *node) insist(what string, step func() error) bool {
+	for range passRetries.Tries(n.ctx) {
+		err := step()
+		if err == nil {
+			return true
+		}
+		n.Logger.Debug(what, "error", err)
+	}
+	return false
+}
+
+// follow goes through a peer's heads and files after this store has started, and again whenever
+// the peer has restarted or says that this store has missed something.
+func (n *node) follow(l *link) {
+	for range pulse.Varying(n.ctx, untilSet(&n.caughtUp)) {
 		latest := l.report()
 		if latest == nil || l.inStep() {
 			continue
@@ -37,6 +54,7 @@ func (n *node) follow(l *link) {
 			return
 		}
 		l.taken.Store(&latest.Offer)
+		signal(n.heard)
 		if n.links[1-l.index].taken.Load() != nil && n.caughtUp.CompareAndSwap(false, true) {
 			n.Logger.Info("caught up with both peers")
 			n.metrics.catchingUp.Set(0)

@@ -135,12 +135,14 @@ const (
 
 // NodeStatus describes one store. Storage is redundant when every store is Up.
 type NodeStatus struct {
-	Name   string
-	Group  int
-	State  string
-	Detail string // what is wrong, in plain words
-	Slots  int    // that its group has
-	Owed   int    // that are still to move to its group
+	Name    string
+	Group   int
+	State   string
+	Detail  string   // what is wrong, in plain words
+	Remedy  string   // for that, if waiting is none
+	Awaited []string // the stores for whose directories its group waits (S4)
+	Slots   int      // that its group has
+	Owed    int      // that are still to move to its group
 }
 
 // Status asks every store how it is, for a second at most. Its error is always ctx's.
@@ -167,7 +169,7 @@ func (c *Client) Status(ctx context.Context) ([]NodeStatus, error) {
 			} else if c.stores.peers.misplaced(r) {
 				s.State = Misplaced
 			} else if r.Trouble != "" {
-				s.State, s.Detail = CatchingUp, r.Trouble
+				s.State, s.Detail, s.Remedy, s.Awaited = CatchingUp, r.Trouble, r.Remedy, r.Awaited
 			}
 		})
 	}

@@ -47,7 +47,7 @@ func newHeads(cfg Config, d *disk.Disk, m *metrics) (*heads, error) {
 	h.core = quorum.New(quorum.Config{
 		Peers: cfg.peers(), Start: h.start, Table: t, Refused: m.fenced.Inc,
 		Send: func(to string, msg []byte) {
-			if d.Err() == nil {
+			if d.Err() == nil && cfg.seated.Load() {
 				cfg.Peers.Send(to, peer.StorePeer, cfg.calls.label(), msg)
 			}
 		},

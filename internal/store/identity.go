@@ -48,6 +48,9 @@ func (n *node) join(id storage.ID) bool {
 
 // receive takes a peer's messages. A store with a new directory belongs where its peers do.
 func (n *node) receive(from string, batch [][]byte) {
+	if !n.seated.Load() { // S4
+		return
+	}
 	var heard [][]byte
 	for _, b := range batch {
 		id, msg := cutLabel(b)

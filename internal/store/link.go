@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -46,60 +45,16 @@ func (l *link) report() *report {
 	return l.latest.Load()
 }
 
-// A report is a store's account of itself.
-type report struct {
-	First      []string `json:"first"`
-	Group      []string `json:"group"`
-	Able       bool     `json:"able"`  // it has the peers that it needs to answer a call
-	Leads      bool     `json:"leads"` // it is fit to move slots
-	Rebuilding bool     `json:"rebuilding,omitempty"`
-	Trouble    string   `json:"trouble,omitempty"` // why it would be unwise to lose another store now
-	Offer      offer    `json:"offer"`             // only for a peer
+func (l *link) inStep() bool { return l.tookAll(l.report()) }
 
-	Storage storage.ID `json:"storage,omitempty"`
-	Emptied bool       `json:"emptied,omitempty"` // its whole group has lost its slots
-}
-
-// An offer changes whenever a store may have something that the peer who asks has not been sent.
-type offer struct {
-	Start  uint64 `json:"start"`
-	Missed uint64 `json:"missed"`
-}
-
-func (n *node) report(to string) report {
-	caughtUp, answering := n.caughtUp.Load(), 0
-	r := report{First: n.First, Group: n.Group, Rebuilding: n.rebuilding && !caughtUp, Storage: n.calls.storage(), Emptied: n.emptied.Load()}
-	for _, l := range n.links {
-		if l.name == to {
-			r.Offer = offer{n.heads.start, n.heads.missed[l.index].Load() + l.missed.Load()}
-		}
-		if l.report() == nil {
-			r.Trouble = "can't reach store " + l.name
-			continue
-		}
-		answering++
-		if r.Trouble == "" && !l.inStep() {
-			r.Trouble = "copying from store " + l.name
-		}
-	}
-	room, _ := n.disk.Room()
-	if !room {
-		r.Trouble = "its disk is full"
-	} else if r.Trouble == "" && !caughtUp {
-		r.Trouble = "catching up"
-	}
-	r.Able = answering == 2 || answering == 1 && n.heads.merged.Load()
-	r.Leads = r.Able && room
-	return r
-}
-
-func (l *link) inStep() bool {
-	latest, taken := l.report(), l.taken.Load()
-	return latest != nil && taken != nil && latest.Offer == *taken
+// tookAll says whether this store has all that the peer had when it gave a report.
+func (l *link) tookAll(r *report) bool {
+	taken := l.taken.Load()
+	return r != nil && taken != nil && r.Offer == *taken
 }
 
 // watch follows the peer's reports, and calls heard after each.
-func (l *link) watch(ctx context.Context, peers *caller, heard func()) {
+func (l *link) watch(ctx context.Context, peers *caller, period func() time.Duration, heard func()) {
 	look := func() {
 		r, err := askReport(ctx, peers, l.name)
 		ready := err == nil && (r.Emptied || !peers.misplaced(r)) // a misplaced peer is as good as absent
@@ -110,7 +65,7 @@ func (l *link) watch(ctx context.Context, peers *caller, heard func()) {
 		heard()
 	}
 	look()
-	for range pulse.Every(ctx, watchEvery) {
+	for range pulse.Varying(ctx, period) {
 		look()
 	}
 }
@@ -147,18 +102,4 @@ func ask(ctx context.Context, peers *caller, store string, q *request) ([]byte, 
 		return nil, fmt.Errorf("store %s: %w", store, err)
 	}
 	return reply, nil
-}
-
-func askReport(ctx context.Context, peers *caller, store string) (*report, error) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	reply, err := ask(ctx, peers, store, &request{op: opStatus})
-	if err != nil {
-		return nil, err
-	}
-	r := new(report)
-	if err := json.Unmarshal(reply, r); err != nil {
-		return nil, err
-	}
-	return r, nil
 }

@@ -26,6 +26,8 @@ const (
 // A node is one start of a store.
 type node struct {
 	Config
+	seating
+	heard      chan struct{}   // the roster wants a review
 	ctx        context.Context // ends when the node stops
 	disk       *disk.Disk
 	metrics    *metrics
@@ -39,11 +41,13 @@ type node struct {
 }
 
 func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuilding bool) (n *node, err error) {
-	n = &node{Config: cfg, ctx: ctx, disk: d, metrics: m, rebuilding: rebuilding}
+	cfg.seated = new(atomic.Bool)
+	n = &node{Config: cfg, ctx: ctx, disk: d, metrics: m, rebuilding: rebuilding, heard: make(chan struct{}, 1)}
 	cfg.calls.bound.Store(uint64(d.Storage()))
 	for i, name := range cfg.peers() {
 		n.links[i] = newLink(i, name, cfg.Peers.Health())
 	}
+	n.loadRoster()
 	n.files = newFiles(cfg, d, n.links, m)
 	n.heads, err = newHeads(cfg, d, m)
 	m.catchingUp.Set(1)
@@ -57,9 +61,14 @@ func (n *node) start(work *sync.WaitGroup) {
 	work.Go(func() { n.files.repair(n.ctx) })
 	work.Go(n.tidy)
 	work.Go(n.scrub)
+	work.Go(n.probeDisk)
+	work.Go(n.keepRoster)
 	for _, l := range n.links {
 		work.Go(func() {
-			l.watch(n.ctx, n.calls, func() { n.Peers.Health().SetTrouble(health.NoQuorum, !n.report("").Able) })
+			l.watch(n.ctx, n.calls, untilSet(n.seated), func() {
+				n.Peers.Health().SetTrouble(health.NoQuorum, !n.report("").Able)
+				signal(n.heard)
+			})
 		})
 		work.Go(func() { n.follow(l) })
 	}
@@ -69,7 +78,7 @@ func (n *node) start(work *sync.WaitGroup) {
 }
 
 func (n *node) serve(from string, id storage.ID, q *request) ([]byte, error) {
-	if q.op != opStatus {
+	if q.op != opStatus && q.op != opAcceptLoss {
 		if err := n.admit(from, id); err != nil {
 			return nil, err
 		}
@@ -117,7 +126,9 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 		n.files.erase(q.name, q.files)
 		return nil, n.second(q)
 	case opFetch:
-		return n.disk.ReadFile(q.key(), 0, disk.Whole)
+		return n.fetch(q.key())
+	case opAcceptLoss:
+		return n.acceptLoss()
 	default:
 		return json.Marshal(n.report(from))
 	}
@@ -169,9 +180,19 @@ func (n *node) read(q *request) ([]byte, error) {
 	return data, err
 }
 
+// fetch serves another store.
+func (n *node) fetch(key string) ([]byte, error) {
+	data, err := n.disk.ReadFile(key, 0, disk.Whole)
+	n.files.noteDamage(key, err)
+	if errors.Is(err, storage.ErrNoFile) && !n.seated.Load() {
+		return nil, fmt.Errorf("%w: it is starting", errUnavailable)
+	}
+	return data, err
+}
+
 // scan returns a page. A peer that is catching up gets whatever the store has.
 func (n *node) scan(q query, forPeer bool) (page, error) {
-	if forPeer && len(q.slots) == 0 {
+	if forPeer && len(q.slots) == 0 && n.seated.Load() {
 		return n.page(q, func(string) bool { return true }), nil
 	}
 	if q.table == disk.Files && !n.caughtUp.Load() || !n.heads.merged.Load() {

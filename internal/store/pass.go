@@ -31,28 +31,17 @@ func newPass(n *node, peer *link) *pass {
 func (p *pass) run() bool {
 	q := query{table: disk.Files}
 	for more := true; more; more = q.from != "" {
-		if !p.insist(func() error { return p.takePage(&q) }) {
+		if !p.insist("copying the files of store "+p.peer.name, func() error { return p.takePage(&q) }) {
 			return false
 		}
 		maps.DeleteFunc(p.left, func(key string, _ bool) bool { return !p.lacks(key) })
 	}
 	for key := range p.left {
-		if !p.insist(func() error { return p.files.fetch(p.ctx, key, p.peer.index) }) {
+		if !p.insist("copying the files of store "+p.peer.name, func() error { return p.files.fetch(p.ctx, key, p.peer.index) }) {
 			return false
 		}
 	}
 	return p.disk.Sync() == nil
-}
-
-func (p *pass) insist(step func() error) bool {
-	for range passRetries.Tries(p.ctx) {
-		err := step()
-		if err == nil {
-			return true
-		}
-		p.Logger.Debug("copying a peer's files", "peer", p.peer.name, "error", err)
-	}
-	return false
 }
 
 // takePage moves q on if it succeeds.

@@ -29,14 +29,15 @@ const (
 	opRead
 	opScan
 	opStatus
-	opCopy     // from a peer: store a file
-	opErase    // from a peer: delete files
-	opFetch    // from another store: a whole file
-	opPeerScan // opScan at one of the store's peers, for a client that can't reach those
+	opCopy       // from a peer: store a file
+	opErase      // from a peer: delete files
+	opFetch      // from another store: a whole file
+	opPeerScan   // opScan at one of the store's peers, for a client that can't reach those
+	opAcceptLoss // the operator's consent (S4)
 	ops
 )
 
-var opNames = [ops]string{"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "peer_scan"}
+var opNames = [ops]string{"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "peer_scan", "accept_loss"}
 
 type request struct {
 	op             op
@@ -68,7 +69,7 @@ func (q *request) parts() [][]byte {
 		b = q.head.Append(b)
 	case opScan, opPeerScan:
 		b = q.query.append(b)
-	case opStatus:
+	case opStatus, opAcceptLoss:
 	default:
 		b = wire.Len(wire.Bool(wire.Uint(wire.Bytes(b, q.name), q.lease), q.moving), len(q.files))
 		for _, file := range q.files {
@@ -89,7 +90,7 @@ func decodeRequest(b []byte) (*request, error) {
 		q.name = q.head.Name
 	case opScan, opPeerScan:
 		q.query = readQuery(r)
-	case opStatus:
+	case opStatus, opAcceptLoss:
 	default:
 		q.name, q.lease, q.moving = r.Text(), lease.Number(r.Uint()), r.Bool()
 		for range r.Len() {
@@ -108,7 +109,7 @@ func (q *request) check() error {
 		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("-_.", c)
 	}
 	switch head := q.head.State.Head; {
-	case q.op == opScan || q.op == opPeerScan || q.op == opStatus:
+	case q.op == opScan || q.op == opPeerScan || q.op == opStatus || q.op == opAcceptLoss:
 		return nil
 	case q.op >= ops || q.op != opHead && q.op != opDelete && q.op != opErase && len(q.files) != 1:
 		return wire.ErrMalformed

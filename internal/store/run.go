@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,7 +33,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	Logger   *slog.Logger
 
-	calls *caller // over Peers
+	calls  *caller      // over Peers
+	seated *atomic.Bool // this start takes part in its group (S4)
 }
 
 // Run serves until ctx ends or the disk fails.

@@ -1,24 +1,18 @@
 package store
 
 import (
-	"errors"
 	"iter"
 	"time"
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
-	"paddock/internal/base/pace"
 	"paddock/internal/store/disk"
 )
 
 const (
-	markLife   = time.Hour // of a deleted file's mark
-	tidyEvery  = 20 * time.Minute
-	scrubEvery = 24 * time.Hour
+	markLife  = time.Hour // of a deleted file's mark
+	tidyEvery = 20 * time.Minute
 )
-
-// scrubLimits are shares of the time. A disk that reads 500 MB a second is scrubbed at up to 31.
-var scrubLimits = pace.Limits{Floor: 1.0 / 64, Usual: 1.0 / 16, Ceiling: 1.0 / 16}
 
 // tidy forgets slots that have moved to another group, and old marks of deleted files.
 func (n *node) tidy() {
@@ -69,32 +63,11 @@ func (n *node) tidyFiles(place *place) {
 	}
 }
 
-// scrub reads every file, slowly, after each start and then daily, and repairs what is damaged.
-func (n *node) scrub() {
-	for pause := time.Second; ctxtime.Sleep(n.ctx, pause); {
-		if !n.caughtUp.Load() {
-			continue
-		}
-		pause = scrubEvery
-		if !n.scrubOnce() {
-			pause = time.Minute
-		}
+// probeDisk gives even an idle store fsyncs, or it couldn't tell that they hang.
+func (n *node) probeDisk() {
+	for ctxtime.Sleep(n.ctx, disk.StallAfter/2) {
+		_ = n.disk.Sync() // a failure stops the node
 	}
-}
-
-func (n *node) scrubOnce() (whole bool) {
-	whole = true
-	turn, _ := pace.NewLane(scrubLimits, 0).Enter(n.ctx) // if the node stops, so does the walk
-	defer turn.Leave()
-	for key := range n.walk(disk.Files) {
-		_, err := n.disk.ReadFile(key, 0, disk.Whole)
-		n.files.noteDamage(key, err)
-		if errors.Is(err, disk.ErrDamaged) && n.files.fetch(n.ctx, key, 0) != nil {
-			whole = false
-		}
-		_ = turn.Yield(n.ctx)
-	}
-	return whole
 }
 
 // walk yields a table a page at a time, so that slow work pins no old version of the database.

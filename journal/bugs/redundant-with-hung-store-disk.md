@@ -1,6 +1,6 @@
 # The status says redundant while a store's disk hangs
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -16,8 +16,12 @@ The status does turn once store-2 has missed a change to a head. It then says on
 
 A store's report (`internal/store/link.go`) looks at its peers and its free space, but not at whether its fsyncs finish. Only workers use `timing.DiskStall`.
 
-## A right result
+## The fix
 
-Within seconds the status says not redundant, and names the store's disk.
+A store watches the fsyncs of its index and those of its packs. If one kind has finished none for 3 s, its report names the disk, and it
+leaves any move of slots to a peer. That lasts 6 s beyond the late fsync, or a disk whose every fsync is late would seem well between two.
+A hung disk shows only to someone who uses it, so an idle store fsyncs every 1.5 s, which is the cost.
 
-The expected failure [`redundant_with_hung_store_disk.py`](../../openbugs/cases/redundant_with_hung_store_disk.py) shows it.
+The workers' `DiskStall` was too short for this: one fsync may cover a file of 64 MiB.
+
+`TestAnIdleStoreWhoseFsyncsHangIsNotUp` and `TestADiskIsLateOnlyWithoutProgress` show it.

@@ -1,6 +1,6 @@
 # Two stores on empty directories serve on without confirmed writes
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -15,8 +15,23 @@ store-2 is down while a tenant takes a second row and sleeps. Then all three sto
 
 A store merges from both peers (`internal/store/quorum/merge.go`), and counts an empty peer's answer as a full one. `internal/store/identity.go` lets each empty directory take the third's identity. Only a whole group of empty directories is noticed.
 
-## A right result
+## The fix
 
-The group refuses, and the status names the two stores, until their directories return or the operator accepts the loss. Workers already wait like that.
+Rule S4, in `model/directory.go` first. Each directory has a random id. The stores keep a *roster* of the directory on which each last caught up,
+with a version for each seat, and merge it from each other's reports. A store that starts sends and takes no message until it has both peers' reports,
+nor while two of the three are on other directories than the roster's. `paddock accept-loss --stores` seats those very directories, so it covers no later loss.
+The messages between stores didn't change, so stores can be upgraded one at a time. All directories of earlier releases share the id 1.
 
-The expected failure [`two_empty_stores_lose_writes.py`](../../openbugs/cases/two_empty_stores_lose_writes.py) shows it.
+What failed:
+
+- Having the third store refuse to answer a merge. It would have to know both peers' present directories before it answered either.
+- Having a waiting store only refrain from merging. A peer that had heard the report of its earlier start then merges from the empty directory. The model shows that.
+- A flag for "has never caught up". It can't tell a group's birth from a loss, or notice a directory that was left behind.
+- Holding back only the messages that a waiting store takes. Start all three on empty directories, and mend one mount: the mended store's questions
+  made the two empty ones part of its storage, and they answered that no tenant existed. 0.2.0 did that too.
+
+Cost: a start waits for one more round trip to both peers. Left: a copy of a directory has its id, so an old copy still counts as the one loss that a group bears.
+The first roster is written within 200 ms of the storage's identity, and a store that is down from then on has none.
+
+`TestTwoStoresOnEmptyDirectoriesWaitUntilOneHasItsOwn`, `TestAGroupOnEmptyDirectoriesWaitsUntilTwoHaveTheirOwn`,
+`TestConsentLetsAGroupGoOnAndCoversNoLaterLoss` and the model's cases `S4` show it.

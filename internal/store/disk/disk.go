@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -37,7 +38,7 @@ const (
 	smallFiles  Table = 'd' // FileKey: the file's bytes; only release 0.1 wrote it
 	holesToMake Table = 'u' // a pack and an offset, as eight big-endian bytes each: the size of a deleted file
 	unsearched  Table = 'p' // the same, for offset 0: nothing. A crash may have left unlisted files in the pack
-	identity    Table = 'v' // one key: the directory's format and its owner
+	identity    Table = 'v' // the directory's format and its owner, and what identity.go adds
 )
 
 func (t Table) key(k string) []byte { return append(append(make([]byte, 0, 1+len(k)), byte(t)), k...) }
@@ -64,6 +65,8 @@ type Disk struct {
 	growth atomic.Int64
 	failed context.Context
 	fail   context.CancelCauseFunc
+
+	indexSyncs, packSyncs stall
 
 	holesOrdered atomic.Bool // since the last round of holes
 	stopHoles    func()
@@ -122,7 +125,10 @@ func (d *Disk) options(log *slog.Logger) *pebble.Options {
 func (d *Disk) claim(owner string) error {
 	value, ok := d.get(identity, "")
 	if !ok {
-		d.write(func(b *pebble.Batch) { _ = b.Set(identity.key(""), wire.Bytes([]byte{directoryFormat}, owner), nil) })
+		d.write(func(b *pebble.Batch) {
+			_ = b.Set(identity.key(""), wire.Bytes([]byte{directoryFormat}, owner), nil)
+			_ = b.Set(identity.key(directoryKey), wire.Fixed(nil, max(rand.Uint64(), EarlierDirectory+1)), nil)
+		})
 		return d.Sync()
 	}
 	r := wire.NewReader(value)
@@ -157,6 +163,7 @@ func (d *Disk) Failed() <-chan struct{} { return d.failed.Done() }
 
 // Sync makes all writes so far durable. Calls at the same time share one fsync.
 func (d *Disk) Sync() error {
+	defer d.indexSyncs.watch()()
 	if d.check(fault.Disk(fault.Sync)) {
 		d.check(d.db.LogData(nil, pebble.Sync))
 	}

@@ -1,24 +1,62 @@
 package disk
 
 import (
+	"cmp"
+	"encoding/json"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 )
 
-const storageKey = "storage"
+const (
+	storageKey   = "storage"
+	directoryKey = "directory"
+)
+
+// EarlierDirectory is the id of every directory that was made before they had ids.
+const EarlierDirectory uint64 = 1
+
+// Directory returns the directory's random id. A new index gets a new one.
+func (d *Disk) Directory() uint64 { return cmp.Or(d.id(directoryKey), EarlierDirectory) }
 
 // Storage returns the storage that the directory is part of, or 0 if it doesn't know yet.
-func (d *Disk) Storage() storage.ID {
-	value, ok := d.get(identity, storageKey)
+func (d *Disk) Storage() storage.ID { return storage.ID(d.id(storageKey)) }
+
+func (d *Disk) id(key string) uint64 {
+	value, ok := d.get(identity, key)
 	if !ok {
 		return 0
 	}
 	r := wire.NewReader(value)
-	id := storage.ID(r.Fixed())
+	id := r.Fixed()
 	d.check(r.Close())
 	return id
+}
+
+// A Note is something small that a store keeps about its group, as JSON.
+type Note string
+
+// The notes.
+const (
+	RosterNote Note = "roster"
+)
+
+// Note reads one into v, and says whether there is one.
+func (d *Disk) Note(name Note, v any) bool {
+	value, ok := d.get(identity, string(name))
+	return ok && d.check(json.Unmarshal(value, v))
+}
+
+// SetNote returns once the note is durable.
+func (d *Disk) SetNote(name Note, v any) error {
+	value, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	d.write(func(b *pebble.Batch) { _ = b.Set(identity.key(string(name)), value, nil) })
+	return d.Sync()
 }
 
 // SetStorage records it. No later write becomes durable before this one.

@@ -104,6 +104,7 @@ func (p *packs) read(e extent) ([]byte, error) {
 
 // writePacked puts data on disk, and only then has list record where it is.
 func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err error) {
+	defer d.packSyncs.watch()()
 	e, err := d.packs.reserve(len(data))
 	if err != nil {
 		return err

@@ -58,6 +58,15 @@ func (s *Store) Rescan(peer int) {
 	}
 }
 
+// AskAgain repeats the scans' questions now, for a store whose messages were held back.
+func (s *Store) AskAgain() {
+	for p := range s.merge.scans {
+		if s.Scanning(p) {
+			s.askPage(p)
+		}
+	}
+}
+
 // whenMerged runs run once the store may answer about name. It may also never run it.
 func (s *Store) whenMerged(name string, run func()) {
 	m := &s.merge

@@ -30,6 +30,9 @@ type Replicas interface {
 
 // AcceptLoss lets tenants that wait go on. The consent isn't stored, so it covers no later loss.
 func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) (api.AcceptedLoss, error) {
+	if which.Stores {
+		return f.acceptLossOfStores(ctx, which)
+	}
 	accepted := api.AcceptedLoss{Tenants: []string{}}
 	plan, err := f.planAcceptance(ctx, which)
 	if err != nil {

@@ -135,7 +135,7 @@ func (s survey) judgeStorage(f *findings) {
 			"Storage doesn't answer (%v).", s.storage)
 	}
 	var down, behind []string
-	owed := map[int]int{}
+	owed, explained := map[int]int{}, s.judgeStoresInNeed(f)
 	for _, node := range s.stores {
 		// A sound store also calls itself behind while a peer is down, which is said already.
 		m, _ := s.view.Member(node.Name)
@@ -145,7 +145,7 @@ func (s survey) judgeStorage(f *findings) {
 		switch {
 		case node.State == api.NodeDown:
 			down = append(down, node.Name)
-		case node.State == api.NodeCatchingUp && !onlyWaiting:
+		case node.State == api.NodeCatchingUp && !onlyWaiting && !explained[node.Name]:
 			behind = append(behind, fmt.Sprintf("%s (%s)", node.Name, node.Detail))
 		}
 		owed[node.Group] = node.Owed

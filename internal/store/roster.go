@@ -1,0 +1,129 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/store/disk"
+	"paddock/internal/store/quorum"
+)
+
+// seating carries out S4: a store that starts takes no part in its group until it has heard from both
+// peers, nor while two of the three are on directories that haven't caught up.
+type seating struct {
+	directory uint64
+	roster    atomic.Pointer[quorum.Roster]
+	lost      atomic.Pointer[[]string] // the stores whose directories it waits for
+
+	reviewing sync.Mutex
+}
+
+func (n *node) loadRoster() {
+	var roster quorum.Roster
+	n.directory = n.disk.Directory()
+	if !n.disk.Note(disk.RosterNote, &roster) && n.directory == disk.EarlierDirectory && n.calls.storage() != 0 {
+		for _, store := range n.Group {
+			roster = roster.Found(quorum.Directories{store: disk.EarlierDirectory})
+		}
+	}
+	n.roster.Store(&roster)
+	n.lost.Store(new([]string))
+	n.seated.Store(fault.Off(fault.S2))
+}
+
+// reviewRoster acts on the peers' latest reports. It returns the stores whose loss it has accepted.
+func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
+	n.reviewing.Lock()
+	defer n.reviewing.Unlock()
+	a, b := n.links[0].report(), n.links[1].report()
+	if a == nil || b == nil || a.Storage != b.Storage && min(a.Storage, b.Storage) != 0 {
+		n.lost.Store(new([]string))
+		return nil
+	}
+	self, theirs := n.Peers.Name(), max(a.Storage, b.Storage)
+	now := quorum.Directories{
+		self:            n.directory,
+		n.links[0].name: cmp.Or(a.Directory, disk.EarlierDirectory),
+		n.links[1].name: cmp.Or(b.Directory, disk.EarlierDirectory),
+	}
+	roster := n.roster.Load().Merge(a.Roster).Merge(b.Roster)
+	if !n.seated.Load() {
+		if acceptLoss {
+			accepted, roster = roster.Lost(now), roster.Accept(now)
+		}
+		lost := roster.Lost(now)
+		if before := n.lost.Swap(&lost); len(lost) > 0 && len(*before) == 0 {
+			n.Logger.Error("serving nothing, since two stores of the group are on new directories, and may lack confirmed writes: "+
+				"start them on their own, or run `paddock accept-loss --stores`", "stores", lost)
+		}
+		if len(lost) > 0 || !n.join(theirs) {
+			return nil
+		}
+	}
+	// Three empty directories are no group yet. A roster of theirs could pass for that of the real ones.
+	if own := n.calls.storage(); own != 0 && (theirs == own || theirs == 0 && len(roster) > 0) {
+		roster = roster.Found(now)
+		if n.links[0].tookAll(a) && n.links[1].tookAll(b) {
+			roster = roster.CaughtUp(self, n.directory)
+		}
+		if !maps.Equal(roster, *n.roster.Load()) {
+			if n.disk.SetNote(disk.RosterNote, roster) != nil {
+				return nil
+			}
+			n.roster.Store(&roster)
+		}
+	}
+	if !n.seated.Swap(true) {
+		n.heads.with((*quorum.Store).AskAgain)
+	}
+	return accepted
+}
+
+// keepRoster reviews it after each report. That may wait for the disk, which the links must not.
+func (n *node) keepRoster() {
+	for {
+		select {
+		case <-n.heard:
+			n.reviewRoster(false)
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *node) acceptLoss() ([]byte, error) {
+	accepted := n.reviewRoster(true)
+	if len(accepted) > 0 {
+		n.Logger.Warn("going on without the former directories, as the operator has asked", "stores", accepted)
+	}
+	return json.Marshal(accepted)
+}
+
+// AcceptLoss lets each group that waits for two directories go on with what is left, and returns the
+// stores whose former directories it has given up. One store's consent reaches the others in its roster.
+func (c *Client) AcceptLoss(ctx context.Context) (accepted []string, err error) {
+	all, err := c.Status(ctx)
+	done := map[int]bool{}
+	for _, s := range all {
+		if len(s.Awaited) == 0 || done[s.Group] {
+			continue
+		}
+		done[s.Group] = true
+		var stores []string
+		reply, failure := ask(ctx, c.stores.peers, s.Name, &request{op: opAcceptLoss})
+		if failure = cmp.Or(failure, json.Unmarshal(reply, &stores)); failure != nil {
+			err = errors.Join(err, fmt.Errorf("accepting the loss of %q: %w", s.Awaited, failure))
+		}
+		accepted = append(accepted, stores...)
+	}
+	slices.Sort(accepted)
+	return accepted, err
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"paddock/internal/storage"
+)
+
+// newFoundedRig has a storage identity, which all its stores have recorded with their roster.
+func newFoundedRig(t *testing.T) *rig {
+	r := newRig(t, first)
+	identity, err := storage.Identify(t.Context(), r.Client)
+	must(t, err)
+	r.Bind(identity.ID)
+	r.fill(0, 1)
+	for _, store := range first {
+		r.await("the roster of "+store, func() bool { return len(r.report(store).Roster) == len(first) })
+	}
+	return r
+}
+
+// report is empty if the store doesn't answer.
+func (r *rig) report(store string) report {
+	if got, err := askReport(r.Context(), r.stores.peers, store); err == nil {
+		return *got
+	}
+	return report{}
+}
+
+// unmount stops stores, and leaves them with empty directories.
+func (r *rig) unmount(stores ...string) {
+	for _, store := range stores {
+		r.stop(store)
+		must(r, os.Rename(r.path(store), r.path(store+".own")))
+	}
+}
+
+func (r *rig) remount(store string) {
+	r.stop(store)
+	must(r, errors.Join(os.RemoveAll(r.path(store)), os.Rename(r.path(store+".own"), r.path(store))))
+	r.start(store)
+}
+
+// mustWaitFor checks that the group names these stores, and says nothing about a tenant that c lacks.
+func (r *rig) mustWaitFor(stores ...string) {
+	r.Helper()
+	r.await("the group to wait", func() bool {
+		ctx, cancel := context.WithTimeout(r.Context(), 500*time.Millisecond)
+		defer cancel()
+		if state, err := r.Read(ctx, tenant(9)); err == nil {
+			r.Fatalf("with %v on empty directories, the group answered %+v", stores, state)
+		}
+		all, err := r.Status(r.Context())
+		must(r, err)
+		return slices.ContainsFunc(all, func(s NodeStatus) bool { return s.State != Up && slices.Equal(s.Awaited, stores) })
+	})
+}
+
+func TestTwoStoresOnEmptyDirectoriesWaitUntilOneHasItsOwn(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.stop("c")
+	r.fill(1, 10)
+	r.unmount("a", "b")
+	for _, store := range first {
+		r.start(store)
+	}
+	r.mustWaitFor("a", "b")
+	r.remount("b")
+	r.check(10)
+	r.awaitUp()
+	r.wipe("b") // a has caught up, so this is one loss
+	r.check(10)
+}
+
+func TestAGroupOnEmptyDirectoriesWaitsUntilTwoHaveTheirOwn(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.stop("c")
+	r.fill(1, 10)
+	r.unmount(first...)
+	for _, store := range first {
+		r.start(store)
+	}
+	r.awaitUp()
+	r.remount("c")
+	r.mustWaitFor("a", "b")
+	r.remount("a")
+	r.awaitUp()
+	r.check(10)
+}
+
+func TestConsentLetsAGroupGoOnAndCoversNoLaterLoss(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.fill(1, 10)
+	for range 2 {
+		r.stop("c")
+		r.start("c")
+		r.awaitUp() // c has everything
+		if accepted, err := r.AcceptLoss(t.Context()); err != nil || len(accepted) > 0 {
+			t.Fatalf("a sound group accepted the loss of %v: %v", accepted, err)
+		}
+		r.stop("b")
+		r.wipe("a")
+		r.wipe("b")
+		r.mustWaitFor("a", "b")
+		if accepted, err := r.AcceptLoss(t.Context()); err != nil || !slices.Equal(accepted, first[:2]) {
+			t.Fatalf("accepted the loss of %v: %v", accepted, err)
+		}
+		r.check(10)
+		r.awaitUp()
+	}
+}

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"paddock/api"
+)
+
+// judgeStoresInNeed finds the stores that won't get well by waiting, and returns those that it has explained.
+func (s survey) judgeStoresInNeed(f *findings) (explained map[string]bool) {
+	explained = map[string]bool{}
+	waiting := map[int][]string{}
+	for _, node := range s.stores {
+		if len(node.Awaited) > 0 {
+			waiting[node.Group] = node.Awaited
+		}
+		if node.Remedy != "" {
+			f.risk(node.Remedy, "Store %s: %s.", node.Name, node.Detail)
+		}
+	}
+	for _, group := range slices.Sorted(maps.Keys(waiting)) {
+		f.risk("Start them on their own directories: check the mounts. If those are gone for good, "+
+			"`paddock accept-loss --stores` goes on with what is left, which may lack confirmed writes.",
+			"A group of stores serves nothing, since these have come back without their data: %s.", names(waiting[group]))
+	}
+	for _, node := range s.stores {
+		explained[node.Name] = node.Remedy != "" || waiting[node.Group] != nil
+	}
+	return explained
+}
+
+func (f *Fleet) acceptLossOfStores(ctx context.Context, which api.AcceptLoss) (accepted api.AcceptedLoss, err error) {
+	accepted.Tenants = []string{}
+	switch {
+	case which.All || len(which.Tenants) > 0:
+		return accepted, api.Errorf(api.BadRequest, `give "stores" alone`)
+	case f.Stores == nil:
+		return accepted, api.Errorf(api.Conflict, "this cluster keeps its data in S3, and has no stores")
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	if accepted.Stores, err = f.Stores.AcceptLoss(ctx); err != nil {
+		return accepted, api.Errorf(api.OutcomeUnknown, "the loss may have been accepted, but %v. Look at the status, and try again", err)
+	}
+	return accepted, nil
+}
