@@ -11,3 +11,5 @@ Status: fixed
 The tester's script waits for the janitor's listing of that name's records, in order to spoil it. There is none now, so its set-up fails. With that wait removed it passes.
 
 **Test** `TestAListingThatLacksADeletedTenantErasesNothing`, and `TestOnARealServer`, in `internal/storage/s3`.
+
+**Review** An independent tester (a model) agrees that the script rejects a right fix: it stops in its set-up, since the listing that it waits for never comes. Passing without that wait proves little, as nothing is then spoilt. So the tester blanked every other listing of heads and files, and then answered every listing of the records with a well-formed empty page. The files stayed, and the undelete gave every row. 0.2.0 loses them in the second case. The narrower sweeps have [a cost](purge-leaves-failed-imports-upload.md).

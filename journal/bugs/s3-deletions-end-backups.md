@@ -9,3 +9,5 @@ Status: fixed
 **Fix** A page's cost goes by its limit alone: it has tombstones, skips Paddock's own names unread, and ends by a cursor. The API's page may be short. The list for backups ends at an empty page, so it carries the tombstones: an earlier release's command then goes on past them, where an empty page would have ended its snapshot early.
 
 **Test** `TestAListingGetsPastAnyNumberOfDeletedTenants`, and `TestOnARealServer`, in `internal/storage/s3`.
+
+**Review** An independent tester (a model) finds the contract's `listing` rightly replaced, and as strict: tombstones are now part of the interface, and it checks every entry's head and doubt, and each page's size.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix** A purge now leaves a record of its own, ended from the start, which a new tenant of the name doesn't touch. The janitor visits it every 30 s, and then after half its age, for a day. That costs a head for each purge, and about twenty visits. An upload that lands over a day late stays.
 
 **Test** `TestAnUploadThatLandsAfterAPurgeIsErased`.
+
+**Review** An independent tester (a model) finds `TestAForkOutlivesItsSource` as strict as before. The extra round is the purge's new record, the counts are still exact, and the checks of files and content are unchanged.
