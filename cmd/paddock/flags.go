@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -12,11 +13,13 @@ import (
 	"github.com/spf13/pflag"
 )
 
+var emptyMeansNone = []string{"after", "metrics-listen"}
+
 // refuseEmpty catches a script's unset variable. With `--url "$URL"` a command would otherwise act on
 // the cluster in this folder, and with `--template "$T"` make an empty tenant.
 func refuseEmpty(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(f *pflag.Flag) {
-		if value := f.Value.String(); (value == "" && f.Value.Type() == "string" || value == "[]") && f.Name != "after" {
+		if value := f.Value.String(); (value == "" && f.Value.Type() == "string" || value == "[]") && !slices.Contains(emptyMeansNone, f.Name) {
 			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
 		}
 	})

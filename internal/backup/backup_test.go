@@ -265,3 +265,25 @@ func TestOneSnapshotIsKeptForEachDayThatHasAny(t *testing.T) {
 		t.Error("pruning is due exactly when an earlier day has a snapshot too many")
 	}
 }
+
+func TestARunAfterAnInterruptedOneHasEachTenantOnce(t *testing.T) {
+	defer func(usual time.Duration) { progressEvery = usual }(progressEvery)
+	progressEvery = 0
+	r, end := newRig(t), someNames(1)[0]
+	r.touch("a", "b", "z")
+	r.mustRun()
+	r.remove("b")
+	r.touch("c", "d", end, "y", "z") // a new part ends on the second page, inside the old one
+	full := func(key string) error {
+		if strings.HasPrefix(key, filesFolder) && len(r.place.keys(progressKey)) > 0 {
+			return errFull
+		}
+		return nil
+	}
+	r.place.before.Store(&full)
+	if _, err := r.run(); !errors.Is(err, errFull) {
+		t.Fatal(err)
+	}
+	r.place.before.Store(nil)
+	r.must(r.holds(r.mustRun().Snapshot, r.tenants))
+}

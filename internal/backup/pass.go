@@ -259,18 +259,21 @@ func (p *pass) saveProgress(ctx context.Context, base index) error {
 // A cursor goes through an index beside a listing.
 type cursor struct {
 	next func() (entry, error, bool)
-	at   entry // the first that hasn't been taken, once it is read
+	at   entry  // the first that hasn't been taken, once it is read
+	last string // the highest name read. In a pass's progress the base's rest may begin before its own parts end
 }
 
 // takeThrough returns the entries up to the name, or all if that is "".
 func (c *cursor) takeThrough(name string) (taken []entry, _ error) {
 	for {
-		if c.at.Name == "" {
+		for c.at.Name == "" {
 			e, err, more := c.next()
 			if err != nil || !more {
 				return taken, err
 			}
-			c.at = e
+			if e.Name > c.last {
+				c.at, c.last = e, e.Name
+			}
 		}
 		if name != "" && c.at.Name > name {
 			return taken, nil

@@ -1,11 +1,11 @@
-# `retryingFetch` over cross-fetch applied each write, and reported `OUTCOME_UNKNOWN`
+# With another fetch, retryingFetch applied each write and reported 504
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found** by an independent tester (a model), with cross-fetch, while trying to break [the timeout's fix](js-send-timeout.md). No release had it.
 
-**How it showed.** Make `retryingFetch({ fetch: crossFetch })` on Node 20, and post an INSERT to a healthy cluster. It is resent until `giveUpAfterMs`, and ends
-in a 504 with `response.body?.getReader is not a function`. The row is there, once. With 0.2.0's package it gets 200.
+**Cause** Answers were read through a web stream, which those of node-fetch lack.
 
-**Cause.** [The timeout that each part restarts](js-send-timeout.md) reads the answer as a web stream, where `arrayBuffer()` was used before. node-fetch's body is
-one of Node's streams. By reading, an answer with no `body`, as a browser's polyfill gives, becomes an empty 200.
+**Fix** Such an answer is read whole, as before.
+
+**Test** "takes the answers of a fetch that has no streams", in `clients/js/test/fetch.test.ts`.

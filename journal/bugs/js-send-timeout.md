@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** One timeout covered the upload, the wait and the download.
 
 **Fix.** Each part of an answer starts the timeout again. An upload's progress can't be seen: browsers take no streamed body over HTTP/1.1, and a socket's
-buffer hides megabytes. So a body gets a millisecond more for each byte, up to the 10 minutes for which its key lasts. A large request that a gateway swallows
+buffer hides megabytes. So a body gets a second more for each 8 kB, up to 4 minutes. A large request that a gateway swallows
 is resent that much later.
 
 **Test.** "lets a large request, and an answer that keeps coming, take longer than the timeout" in `clients/js/test/fetch.test.ts`.

@@ -1,12 +1,11 @@
-# `retryingFetch` never resent a swallowed request of over 15 kB
+# retryingFetch never resent a large request that a gateway had swallowed
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found** by an independent tester (a model), while trying to break [the timeout's fix](js-send-timeout.md). No release had it.
 
-**How it showed.** A load balancer swallows one POST of 20 kB, and passes its health checks. With `sendTimeoutMs: 1000` and `giveUpAfterMs: 10000`, the request
-is sent once, and gets 504 after 22 s. With 0.2.0's package it is resent, and gets 200 after 1 s. With no options it is sent once, and gets 504 after 65 s. A small
-request is resent.
+**Cause** The time allowed for an upload, a second for each kB, used up the time for retries.
 
-**Cause.** [The allowance for uploads](js-send-timeout.md), a second for each kB, has no option, and counts against `giveUpAfterMs`. So no time for retries is
-left when the first send ends. By reading, 600 kB waits for over 10 minutes, whatever the options.
+**Fix** It is added to that time too, and is an eighth as long. A swallowed request is still resent later than it was before that fix, since an upload's progress can't be seen.
+
+**Test** "resends a large request that was swallowed", in `clients/js/test/fetch.test.ts`.

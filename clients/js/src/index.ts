@@ -18,8 +18,8 @@ const adminToken = /^Bearer +paddock-admin-/i;
 const noStatements = JSON.stringify({ requests: [{ type: "close" }] });
 const hranaPath = /(?:\/db(?:\/([^/]+))?)?\/v[23]\/(?:pipeline|cursor)$/;
 
-/** No `fetch` tells how an upload goes, so a body gets the time that it takes at 1 kB/s, while its key lasts. */
-const uploadMs = (body: ArrayBuffer | string) => Math.min(typeof body === "string" ? body.length : body.byteLength, 600_000);
+/** No `fetch` tells how an upload goes, so a body gets the time that it takes at 8 kB/s, while its key can outlast a resend. */
+const uploadMs = (body: ArrayBuffer | string) => Math.min((typeof body === "string" ? body.length : body.byteLength) / 8, 240_000);
 
 /** The codes whose status is no plain 4xx. */
 const statuses: Partial<Record<string, number>> = { OVERLOADED: 429, UNAVAILABLE: 503, OUTCOME_UNKNOWN: 504, KEY_EXPIRED: 504, ANSWER_LOST: 504 };
@@ -80,7 +80,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
     const ownKey = !headers.get(keyHeader); // Paddock takes an empty one for none
     if (ownKey) mintKey(headers);
 
-    const deadline = performance.now() + giveUpAfterMs;
+    const deadline = performance.now() + giveUpAfterMs + uploadMs(body);
     let inDoubt = false;
     for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, 2000)) {
       const response = await attempt(request, url, headers, body, inDoubt);
@@ -144,12 +144,15 @@ function clusterOf(url: URL): string {
 }
 
 async function readWhole(response: Response, progress: () => void): Promise<Response> {
-  const reader = (response.body as ReadableStream<Uint8Array<ArrayBuffer>> | null)?.getReader();
+  const body: unknown = response.body;
+  // The answers of node-fetch and its like have no such stream.
+  if (!(body instanceof ReadableStream)) return new Response(await response.arrayBuffer(), response);
+  const reader = (body as ReadableStream<Uint8Array<ArrayBuffer>>).getReader();
   const parts = [];
   for (;;) {
     progress();
-    const part = await reader?.read();
-    if (!part || part.done) return new Response(new Blob(parts), response);
+    const part = await reader.read();
+    if (part.done) return new Response(new Blob(parts), response);
     parts.push(part.value);
   }
 }

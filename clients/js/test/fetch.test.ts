@@ -210,3 +210,16 @@ test("lets a large request, and an answer that keeps coming, take longer than th
     ["x".repeat(100), 1],
   ]);
 });
+
+test("resends a large request that was swallowed", async () => {
+  let sends = 0;
+  const server: typeof fetch = (_, init) => (init?.method === "POST" && ++sends === 1 ? setTimeout(60_000, ok(), { signal: init.signal ?? undefined }) : Promise.resolve(ok()));
+  const send = retryingFetch({ fetch: server, sendTimeoutMs: 100, giveUpAfterMs: 2500 });
+  const response = await send("http://a/v2/pipeline", { method: "POST", body: "x".repeat(20_000) });
+  assert.deepEqual([await response.text(), sends], ["answer", 2]);
+});
+
+test("takes the answers of a fetch that has no streams", async () => {
+  const got = await postSlowly("{}", 1000, () => Promise.resolve(Object.defineProperty(ok(), "body", { value: {} })));
+  assert.deepEqual(got, ["answer", 1]);
+});

@@ -12,7 +12,7 @@ import (
 // transaction open. If they have none of their own they share one, so that deferred foreign keys
 // are judged at the end. Dropping a table deletes no row of another: see [alter.Drops].
 func (s *Script) Exec(sql string) error {
-	drops, wrap := alter.WatchDrops(s.scan), !needsAutocommit([]byte(sql))
+	drops, wrap := alter.WatchDrops(s.scan, []byte(sql)), !needsAutocommit([]byte(sql))
 	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
 		if wrap {
 			if err := s.wrap(stmt); err != nil {

@@ -149,3 +149,17 @@ func TestAlterColumnChecksEachForeignKeyByItself(t *testing.T) {
 		CREATE UNIQUE INDEX codes ON currencies(code); COMMIT`)
 	s.want("SELECT count(*) FROM pragma_foreign_key_check", "1")
 }
+
+func TestARebuildHidesNoOtherBrokenKey(t *testing.T) {
+	const refill = `CREATE TABLE copy AS SELECT * FROM invoices; DROP TABLE invoices; CREATE TABLE invoices(id INTEGER PRIMARY KEY);
+		INSERT INTO invoices SELECT * FROM copy; DROP TABLE copy;`
+	tn := newTenant(t, newEngine(t), `CREATE TABLE accounts(id INTEGER PRIMARY KEY); CREATE TABLE entries(account REFERENCES accounts, note);
+		CREATE TABLE invoices(id INTEGER PRIMARY KEY); CREATE TABLE lines(invoice REFERENCES invoices);
+		INSERT INTO accounts VALUES (1); INSERT INTO entries VALUES (1, ''); INSERT INTO invoices VALUES (1); INSERT INTO lines VALUES (1);
+		PRAGMA foreign_keys = off; INSERT INTO entries VALUES (404, '')`)
+	const deferred = "PRAGMA defer_foreign_keys = on;"
+	if got := tn.migrate(t, deferred+"DELETE FROM accounts;"+refill); !strings.Contains(got, "FOREIGN KEY constraint failed") {
+		t.Errorf("it gave %q", got)
+	}
+	equal(t, tn.migrate(t, deferred+refill+"ALTER TABLE entries ALTER COLUMN note TO note TEXT"), "")
+}

@@ -24,11 +24,12 @@ func (s Statement) Run(conn Conn) error {
 		j.refuse("no such column: %s", name(s.column))
 	}
 	keys := j.ownKeys()
-	j.noteOrphans(keys)
+	const before census = "libsql_orphans_before_alter"
+	j.noteOrphans(before, keys)
 	enforced := slices.DeleteFunc(keys, func(k key) bool { return !sameName(k.parent, j.table) || !j.enforceable(k) })
 	j.rebuild(create)
 	keys = j.ownKeys()
-	j.checkOrphans(keys, "")
+	j.checkOrphans(before, keys, "")
 	for _, k := range keys {
 		if slices.ContainsFunc(enforced, func(was key) bool { return was.id() == k.id() }) && !j.enforceable(k) {
 			j.violate("FOREIGNKEY", "a foreign key of %s needs what it refers to in %s to stay unique; repeat UNIQUE", k.child, k.parent)

@@ -11,43 +11,51 @@ import (
 // With foreign keys on, DROP TABLE first deletes every row, and that cascades. Most tools run their
 // files with them off, and rebuild a table by dropping it. So a table that others refer to is
 // dropped with them off, and the migration fails if that has left new orphans at its end.
+//
+// Every key is checked then. SQLite keeps one count of broken keys, and putting the dropped rows back
+// takes their children off it, though they were never on it. That hides any other key's.
 type Drops struct {
 	steps
-	untouched map[string]bool // the keys at the first drop, less those whose parent has been dropped
+	drops   bool // the migration has a DROP TABLE
+	noted   bool // its orphans, before it first wrote with foreign keys on
+	dropped bool // a table, with them turned off for that
 }
 
+const beforeDrops census = "libsql_orphans_before_migration"
+
 // WatchDrops returns the watch for a migration that runs on conn.
-func WatchDrops(conn Conn) *Drops { return &Drops{steps: steps{conn: conn}} }
+func WatchDrops(conn Conn, script []byte) *Drops {
+	d := &Drops{steps: steps{conn: conn}}
+	for stmt, rest := sqltext.Cut(script); stmt != nil && !d.drops; stmt, rest = sqltext.Cut(rest) {
+		d.drops = isDrop(stmt)
+	}
+	return d
+}
+
+func isDrop(stmt []byte) bool { return sqltext.Starts(stmt, "drop", "table") }
 
 // Before is called before each statement. It says whether to turn foreign keys off for that one.
 func (d *Drops) Before(stmt []byte) (unenforced bool, _ error) {
-	if !sqltext.Starts(stmt, "drop", "table") || d.value("PRAGMA foreign_keys") != "1" {
+	matters := isDrop(stmt) || d.drops && !d.noted && sqltext.Classify(stmt).Writes()
+	if !matters || d.value("PRAGMA foreign_keys") != "1" {
 		return false, d.err
 	}
-	table, keys := droppedTable(stmt), d.keys()
-	refers := func(k key) bool { return sameName(k.parent, table) }
-	if !slices.ContainsFunc(keys, refers) {
-		return false, d.err
+	keys := d.keys()
+	if !d.noted {
+		d.noteOrphans(beforeDrops, keys)
+		d.noted = true
 	}
-	if d.untouched == nil {
-		d.untouched = map[string]bool{}
-		for _, k := range keys {
-			d.untouched[k.id()] = true
-		}
-	}
-	keys = slices.DeleteFunc(keys, func(k key) bool { return !refers(k) || !d.untouched[k.id()] })
-	for _, k := range keys {
-		delete(d.untouched, k.id())
-	}
-	d.noteOrphans(keys)
-	return true, d.err
+	unenforced = isDrop(stmt) && slices.ContainsFunc(keys, func(k key) bool { return sameName(k.parent, droppedTable(stmt)) })
+	d.dropped = d.dropped || unenforced
+	return unenforced, d.err
 }
 
 // Check is called after the migration's last statement.
 func (d *Drops) Check() error {
-	if d.untouched != nil {
-		d.checkOrphans(slices.DeleteFunc(d.keys(), func(k key) bool { return d.untouched[k.id()] }),
-			". DROP TABLE doesn't cascade in a migration: if those rows should go, delete them first")
+	if d.dropped {
+		d.checkOrphans(beforeDrops, d.keys(), ". DROP TABLE doesn't cascade in a migration: if those rows should go, delete them first")
+	} else if d.noted {
+		d.run("DROP TABLE IF EXISTS temp.%s", beforeDrops)
 	}
 	return d.err
 }

@@ -79,30 +79,31 @@ func (s *steps) orphans(k key) string {
 	return fmt.Sprintf("SELECT %s AS missing FROM %s WHERE %s", strings.Join(values, " || ', ' || "), tables, strings.Join(conditions, " AND "))
 }
 
-// oldOrphans holds the orphans from before a change, which it isn't blamed for.
-const (
-	oldOrphans       = "temp.libsql_old_orphans"
-	createOldOrphans = "CREATE TABLE IF NOT EXISTS " + oldOrphans + "(id, missing, PRIMARY KEY (id, missing)) WITHOUT ROWID"
-)
+// A census is a temporary table of the orphans from before a change, which that isn't blamed for.
+type census string
 
-func (s *steps) noteOrphans(keys []key) {
-	s.run(createOldOrphans)
+func (s *steps) open(c census) {
+	s.run("CREATE TABLE IF NOT EXISTS temp.%s(id, missing, PRIMARY KEY (id, missing)) WITHOUT ROWID", c)
+}
+
+func (s *steps) noteOrphans(c census, keys []key) {
+	s.open(c)
 	for _, k := range keys {
-		s.run("INSERT OR IGNORE INTO %s SELECT %s, missing FROM (%s)", oldOrphans, text(k.id()), s.orphans(k))
+		s.run("INSERT OR IGNORE INTO temp.%s SELECT %s, missing FROM (%s)", c, text(k.id()), s.orphans(k))
 	}
 }
 
 // checkOrphans fails if any of the keys has an orphan that wasn't noted, and then forgets those.
-func (s *steps) checkOrphans(keys []key, advice string) {
-	s.run(createOldOrphans)
+func (s *steps) checkOrphans(c census, keys []key, advice string) {
+	s.open(c)
 	for _, k := range keys {
 		missing := s.value(`SELECT substr(missing, 1, 60) FROM (%s) AS o
-			WHERE NOT EXISTS (SELECT 1 FROM %s WHERE id = %s AND missing = o.missing) LIMIT 1`, s.orphans(k), oldOrphans, text(k.id()))
+			WHERE NOT EXISTS (SELECT 1 FROM temp.%s WHERE id = %s AND missing = o.missing) LIMIT 1`, s.orphans(k), c, text(k.id()))
 		if missing != "" {
 			s.violate("FOREIGNKEY", "FOREIGN KEY constraint failed: rows of %s would refer to %s, which isn't in %s%s", k.child, missing, k.parent, advice)
 		}
 	}
-	s.run("DROP TABLE %s", oldOrphans)
+	s.run("DROP TABLE temp.%s", c)
 }
 
 // enforceable says whether SQLite finds the unique index that it needs for the key.

@@ -57,7 +57,7 @@ func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.H
 		return nil
 	}
 	record := lease.Head{Tenant: tombstone.Tenant, Born: tombstone.Born, Content: tombstone.Content}
-	record.Settings = wire.Bytes(wire.Uint(wire.Int([]byte{format}, now.Unix()), tombstone.Lease), tombstone.Settings)
+	record.Settings = encode(now, tombstone.Lease, tombstone.Settings)
 	record.SweepAt = 1 // the janitor knows the retention, and sets the real time
 	if !Pending(tombstone) {
 		record = Ended(record)
@@ -74,6 +74,10 @@ func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.H
 		return record, nil
 	})
 	return err
+}
+
+func encode(at time.Time, before lease.Number, settings []byte) []byte {
+	return wire.Bytes(wire.Uint(wire.Int([]byte{format}, at.Unix()), before), settings)
 }
 
 // Read decodes a record, which may be one that has been ended.
@@ -164,22 +168,50 @@ func Hasten(ctx context.Context, s storage.Storage, name string) error {
 // Sweep deletes what was written beneath the name between its last tenant's birth and the tombstone's lease,
 // but for that tenant's files if it is kept. That lease must have settled the tombstone, and [Keep] must have seen it.
 func Sweep(ctx context.Context, s storage.Storage, name string, tombstone lease.Head) error {
+	last, err := lastOf(ctx, s, name, tombstone)
+	if err != nil {
+		return err
+	}
 	from := tombstone.Born
-	if tombstone.Tenant != (lease.TenantID{}) {
-		key := Tenant{Name: name, Head: tombstone}.Key()
-		state, err := s.Read(ctx, key)
-		if err != nil {
-			return err
-		}
-		last, err := Read(key, state.Head)
-		if err != nil {
-			return fmt.Errorf("the record of the deleted %s can't be read, so its files stay: %w", name, err)
-		}
-		if last.Head.Exists() {
-			from = last.before
-		}
+	if last.Head.Exists() {
+		from = last.before
 	}
 	return pagefile.DeleteWrittenBy(ctx, s, name, tombstone.Lease, func(n lease.Number) bool { return from <= n && n < tombstone.Lease })
+}
+
+// lastOf returns the record of a tombstone's tenant, or the zero Tenant if the name never had one.
+func lastOf(ctx context.Context, s storage.Storage, name string, tombstone lease.Head) (Tenant, error) {
+	if tombstone.Tenant == (lease.TenantID{}) {
+		return Tenant{}, nil
+	}
+	key := Tenant{Name: name, Head: tombstone}.Key()
+	state, err := s.Read(ctx, key)
+	if err != nil {
+		return Tenant{}, err
+	}
+	last, err := Read(key, state.Head)
+	if err != nil {
+		return last, fmt.Errorf("the record of the deleted %s can't be read, so its files stay: %w", name, err)
+	}
+	return last, nil
+}
+
+// Outlast leaves an ended record for the leases since the name's last tenant, if there are any. A creation is
+// about to replace the tombstone, and the uploads of one that failed before it may still land. It follows [Keep].
+func Outlast(ctx context.Context, s storage.Storage, name string, tombstone lease.Head, now time.Time) error {
+	last, err := lastOf(ctx, s, name, tombstone)
+	gap := lease.Head{Born: max(last.before, tombstone.Born, 1)}
+	if err != nil || gap.Born >= tombstone.Lease {
+		return err
+	}
+	gap.Settings = encode(now, tombstone.Lease, nil)
+	_, err = storage.Update(ctx, s, Tenant{Name: name, Head: gap}.Key(), func(_ lease.Number, found lease.Head) (lease.Head, error) {
+		if found.Tenant != (lease.TenantID{}) { // a creation that was fenced has come late
+			return found, nil
+		}
+		return Ended(gap), nil
+	})
+	return err
 }
 
 // Erase deletes the files of a tenant whose record has been ended.

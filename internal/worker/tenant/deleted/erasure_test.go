@@ -97,31 +97,49 @@ func TestAnUploadThatLandsAfterAPurgeIsErased(t *testing.T) {
 	}
 }
 
+// dieCreating has a worker die after its upload for a new tenant of the name, so that nothing more reaches storage.
+func (s *story) dieCreating() {
+	s.delete(false)
+	s.wait(time.Minute)
+	var dead bool
+	dying := storage.Intercept(s.storage, func(ctx context.Context, c storage.Call, run func(context.Context) error) error {
+		if dead {
+			return io.ErrClosedPipe
+		}
+		dead = c.Kind == "put_file"
+		return run(ctx)
+	})
+	source := pagestest.Open(s, s.cache, s.storage, s.other())
+	defer source.Close()
+	content := source.Snapshot()
+	defer content.Release()
+	_, err := provision.New(dying, pagestest.NewCache(s, dying), "", nil).Fork(s.Context(), name, lease.Number(1<<40), content, nil)
+	if !errors.Is(err, io.ErrClosedPipe) || len(s.files()) == 0 {
+		s.Fatal(err, s.files())
+	}
+}
+
 func TestAPurgeErasesWhatADeadCreationStored(t *testing.T) {
 	tell(t, func(s *story) {
-		s.delete(false)
-		s.wait(time.Minute)
-		// The worker dies after its upload, so nothing more reaches storage.
-		var dead bool
-		dying := storage.Intercept(s.storage, func(ctx context.Context, c storage.Call, run func(context.Context) error) error {
-			if dead {
-				return io.ErrClosedPipe
-			}
-			dead = c.Kind == "put_file"
-			return run(ctx)
-		})
-		source := pagestest.Open(s, s.cache, s.storage, s.other())
-		defer source.Close()
-		content := source.Snapshot()
-		defer content.Release()
-		_, err := provision.New(dying, pagestest.NewCache(s, dying), "", nil).Fork(s.Context(), name, lease.Number(1<<40), content, nil)
-		if !errors.Is(err, io.ErrClosedPipe) || len(s.files()) == 0 {
-			s.Fatal(err, s.files())
-		}
+		s.dieCreating()
 		s.must(deleted.Hasten(s.Context(), s.storage, name))
 		if s.wait(time.Minute); len(s.files()) > 0 {
 			s.Errorf("%v are still there", s.files())
 		}
+	})
+}
+
+func TestADeadCreationsUploadIsErasedIfItLandsAfterTheNext(t *testing.T) {
+	tell(t, func(s *story) {
+		s.dieCreating()
+		file := s.anyFile()
+		s.write()
+		s.wait(10 * time.Second)
+		s.land(file)
+		if s.wait(time.Minute); s.files()[file] {
+			s.Error("it is still there")
+		}
+		s.check()
 	})
 }
 

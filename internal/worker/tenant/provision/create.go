@@ -105,6 +105,7 @@ func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, 
 	}
 	fresh.Born = state.Promised + 1 // of rivals that saw the same state, at most one gets it
 	head, err := p.storage.Claim(ctx, name, fresh.Born)
+	unswept := head.SweepAt != 0
 	switch {
 	case err != nil:
 		return head, err
@@ -122,7 +123,7 @@ func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, 
 	if err := p.storage.Publish(ctx, name, head); err != nil || taken(head) {
 		return head, err
 	}
-	return p.replaceTombstone(ctx, name, head, fresh, from)
+	return p.replaceTombstone(ctx, name, head, unswept, fresh, from)
 }
 
 // awaitRivals returns the name's state once it has a tenant, or nobody seems to be at work on it.
@@ -154,10 +155,13 @@ func due(state storage.State) time.Duration {
 	return 0
 }
 
-// replaceTombstone does the rest under the lease that settled the tombstone.
-func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombstone, fresh lease.Head, from *source) (_ lease.Head, err error) {
+// replaceTombstone does the rest under the lease that settled the tombstone. If that was unswept, the janitor had yet to finish with it.
+func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombstone lease.Head, unswept bool, fresh lease.Head, from *source) (_ lease.Head, err error) {
 	n := tombstone.Lease
 	err = deleted.Keep(ctx, p.storage, name, tombstone, p.cache.Clock().Now())
+	if err == nil && unswept {
+		err = deleted.Outlast(ctx, p.storage, name, tombstone, p.cache.Clock().Now())
+	}
 	if err == nil && n > 1 {
 		err = deleted.Sweep(ctx, p.storage, name, tombstone)
 	}
