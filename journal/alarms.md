@@ -50,8 +50,7 @@ The first 55,000 seeds of the simulation then passed, but 89994 and 90721 didn't
 own publish or read, and saw a higher number. That counted as a rival, and so as a repair, until the new lease was settled. If the writer then
 wins the very next number, there was no rival.
 
-One case is left. If no running member of a lease wrote its replica down before a power cut, no worker knows of the tenant. Its next
-takeover needs all three members, and the status can't say so. Only the first option above, or a scan of all heads, would close that.
+One case was left: no running member of a lease had written its replica down before a power cut. [A scan of the heads](bugs/redundant-after-power-loss.md) now closes it.
 
 ## "Redundant" is not "go ahead"
 

@@ -49,7 +49,7 @@ case that used to clean itself up: a create whose head reached one store, was op
 ## Finding tenants that nobody knows of
 
 With every member emptied, no worker has a replica, and the status said "All is well" until a request came. It now scans the heads
-when two workers' directories differ from those at the last scan that found nothing, which storage remembers. A scan by each new
+when two workers' starts differ from those at [the last check](bugs/redundant-after-power-loss.md) that found nothing, which storage remembers. A scan by each new
 worker would need no such record, but 300 emptied workers would read 2 million heads each.
 
 ## The simulation

@@ -45,6 +45,8 @@ type Load struct {
 	Start uint64            `json:"start,omitempty"`
 	Needs map[string]uint64 `json:"needs,omitempty"`
 
+	Unheard map[string]bool `json:"unheard,omitempty"` // the workers that it stands by with, and takes for down
+
 	// Filled in by this package.
 	Version    string  `json:"version,omitempty"`
 	CPU        float64 `json:"cpu"`         // cores in use lately

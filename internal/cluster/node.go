@@ -127,6 +127,9 @@ func (n *Node) Close() error {
 // Peers returns the transport, which finds nodes by the view.
 func (n *Node) Peers() *peer.Transport { return n.peers }
 
+// Coordinators returns the names of those that are configured, whether or not they have ever run.
+func (n *Node) Coordinators() []string { return n.config.Coordinators }
+
 // View returns the current membership, which always includes this node.
 func (n *Node) View() *View { return n.view.current() }
 

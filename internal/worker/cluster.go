@@ -139,7 +139,7 @@ func (w *worker) load() cluster.Load {
 	replicas, tenants := w.replicator.Status(), w.host.Load()
 	load := cluster.Load{
 		OpenTenants: replicas.Writing, StandingBy: replicas.StandingBy,
-		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected, Start: replicas.Start, Needs: replicas.Needs,
+		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected, Start: replicas.Start, Needs: replicas.Needs, Unheard: replicas.Unheard,
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),

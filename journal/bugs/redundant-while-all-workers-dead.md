@@ -1,6 +1,6 @@
 # The status says `redundant` while all of a tenant's workers are dead
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -15,12 +15,11 @@ Five workers on S3 have 1,200 cold tenants and an open one, `zed`. Each GET of S
 
 The search for such tenants runs out of time (internal/worker/front/admin/status.go). It records that as a note, and not as a risk.
 
-## A right result
+## The fix
 
-A check that failed or didn't finish means not redundant.
+A search that fails or runs out of time is now a risk. So is a failed search for lost directories, and a failure to list the stores: both errors had been dropped.
+A worker that is still starting counts as down for this search.
 
-## Of the same kind
+The cost: while workers of two failure domains are down, a cluster whose heads take over 3 s to read is not redundant, until they are started or removed.
 
-By reading, internal/worker/front/admin/loss.go is also a mere note, and it drops the scan's error.
-
-The expected failure [`redundant_while_all_workers_dead.py`](../../openbugs/cases/redundant_while_all_workers_dead.py) shows it.
+`TestWhatWasNotCheckedIsARisk` and `TestASearchThatFailedIsARisk` show it.

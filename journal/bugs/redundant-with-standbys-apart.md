@@ -1,6 +1,6 @@
 # The status says redundant while a tenant's standbys can't reach each other
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -14,8 +14,12 @@ The link between a tenant's two standbys is cut. 20 s later, the status from its
 
 A takeover needs both standbys (T2; `internal/worker/replication/protocol/policy.go`). But a standby's only partner is its writer (`internal/worker/replication/protocol/standby.go`). So `ailing` (`internal/worker/replication/protocol/status.go`) never looks at the other standby.
 
-## A right result
+## The fix
 
-The status says not redundant and names the link, or the writer picks other standbys, or the tenant fails over.
+The standbys of a lease now exchange heartbeats too. Each reports those that it takes for down, and the status names the pair if both answer it.
 
-The expected failure [`redundant_with_standbys_apart.py`](../../openbugs/cases/redundant_with_standbys_apart.py) shows it.
+Watching only when the status asks would be cheaper, but a new watch starts with the benefit of the doubt, so a single call would always pass.
+The cost is more heartbeats in a large fleet: a worker now also has the other buddies of its writers as partners. That hasn't been measured at scale.
+The writer doesn't pick other standbys, so the operator must mend the link.
+
+`TestStandbysThatCannotHearEachOtherSaySo` shows it.

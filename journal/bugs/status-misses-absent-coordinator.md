@@ -1,6 +1,6 @@
 # The status says "All is well" with a coordinator that has never come up
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -14,8 +14,10 @@ Every node lists c0, c1 and c2 in `--coordinators`, and c2 is never started. The
 
 `judgeCoordinators` counts the coordinators in the view, and not those that are configured (internal/worker/front/admin/status.go). With none of the two down, it doesn't look at the majority at all.
 
-## A right result
+## The fix
 
-Not redundant, and c2 named.
+The status counts the coordinators in `--coordinators` as well as those in the view.
 
-The expected failure [`status_misses_absent_coordinator.py`](../../openbugs/cases/status_misses_absent_coordinator.py) shows it.
+A cluster with one or two coordinators is still called redundant while all run. Losing the majority stops no tenant, and such a cluster could otherwise never pass `status --wait`.
+
+`TestWhatWasNotCheckedIsARisk` shows it.

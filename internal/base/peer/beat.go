@@ -17,11 +17,24 @@ const (
 	beatWait = timing.Heartbeat / 6
 	// ownLaneEvery keeps the heartbeats' connection open, so that no handshake is needed when things go wrong.
 	ownLaneEvery = 10 * time.Second
+
+	// A link with a wrong MTU passes heartbeats, and drops all that fills a packet. So at any sign of trouble
+	// heartbeats queue behind padding that fills even a jumbo frame, and get through only if records would.
+	paddingSize = 9000
+	padEvery    = 5 * time.Second
+	doubtTicks  = 5 // for which a connection must have waited, to be such a sign
 )
 
-// Beat sends a routine heartbeat. It may wait for company until a later [Transport.FlushBeats]. The two are for one caller.
+// Beat sends a routine heartbeat. It may wait for company until a later [Transport.FlushBeats]. The calls about heartbeats are for one caller.
 func (t *Transport) Beat(to string, heartbeat []byte) {
 	now, own := t.Now(), t.link(to, heartbeatLane)
+	if now < time.Duration(own.doubtedUntil.Load()) {
+		t.BeatInDoubt(to, heartbeat)
+		return
+	}
+	if c := own.current.Load(); c != nil {
+		c.padDue = 0 // the next doubt is a new one
+	}
 	c := t.link(to, mainLane).current.Load()
 	if c != nil && now-own.beatAt < ownLaneEvery && c.holdBeat(heartbeat, now) {
 		t.beating = append(t.beating, c)
@@ -29,6 +42,18 @@ func (t *Transport) Beat(to string, heartbeat []byte) {
 	}
 	own.beatAt = now
 	t.Send(to, Heartbeat, heartbeat)
+}
+
+// BeatInDoubt sends a heartbeat at once, on its own lane, and only over a link that takes large packets.
+func (t *Transport) BeatInDoubt(to string, heartbeat []byte) {
+	c, err := t.link(to, heartbeatLane).connection()
+	if now := t.Now(); err == nil && now >= c.padDue {
+		c.padDue = now + padEvery
+		c.sendMessage(padding, [][]byte{make([]byte, paddingSize)}, withCompany)
+	}
+	if err != nil || !c.sendMessage(Heartbeat, [][]byte{heartbeat}, atOnce) {
+		t.metrics.dropped.Inc()
+	}
 }
 
 // FlushBeats sends the heartbeats that have found no company.

@@ -29,6 +29,7 @@ type conn struct {
 	wake        chan struct{} // tells the writer that the queue is due
 	activity    activity
 	sendingBody chan struct{} // full while a large body is sent
+	padDue      time.Duration // by [Transport.BeatInDoubt]
 	counted     Traffic       // by [Transport.Traffic]
 	writing     sync.Mutex    // held from taking the queue until it is written
 

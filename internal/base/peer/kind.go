@@ -24,6 +24,7 @@ const (
 	Witness
 	Time
 	Mark
+	padding // has no receiver
 
 	kindCount
 )

@@ -35,6 +35,8 @@ type link struct {
 	current atomic.Pointer[conn] // open or being dialled
 	beatAt  time.Duration        // of the last routine heartbeat on this lane; see [Transport.Beat]
 
+	doubtedUntil atomic.Int64 // of the heartbeats' lane: some connection to the peer has been stuck
+
 	mu       sync.Mutex
 	failure  error // of the last dial
 	failures int   // in a row

@@ -72,6 +72,9 @@ func (t *Transport) watch() {
 		for _, c := range t.connections() {
 			err := c.tick()
 			rawconn.Relax(c.socket.Conn)
+			if a := &c.activity; a.stuck > 0 && a.waited >= doubtTicks {
+				t.link(c.link.node, heartbeatLane).doubtedUntil.Store(int64(t.Now() + padEvery))
+			}
 			if c.activity.idle == 1 {
 				expectReply(c.socket.raw)
 			}

@@ -156,11 +156,6 @@ func TestADeadPeerIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 
 // gate relays connections to target, and holds their bytes while it is locked: all, or those for target.
 func gate(t *testing.T, target string, bothWays bool) (addr string, lock *sync.RWMutex, connections *atomic.Int32) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { listener.Close() })
 	lock, connections = new(sync.RWMutex), new(atomic.Int32)
 	back := lock
 	if !bothWays {
@@ -178,6 +173,23 @@ func gate(t *testing.T, target string, bothWays bool) (addr string, lock *sync.R
 			lock.RUnlock()
 		}
 	}
+	return relayTo(t, target, func(to, from net.Conn, forth bool) {
+		if forth {
+			relay(to, from, lock)
+			return
+		}
+		connections.Add(1)
+		relay(to, from, back)
+	}), lock, connections
+}
+
+// relayTo returns an address whose connections lead to target, with relay running in each direction.
+func relayTo(t *testing.T, target string, relay func(to, from net.Conn, forth bool)) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
 			near, err := listener.Accept()
@@ -185,13 +197,12 @@ func gate(t *testing.T, target string, bothWays bool) (addr string, lock *sync.R
 				return
 			}
 			if far, err := net.Dial("tcp", target); err == nil {
-				connections.Add(1)
-				go relay(near, far, back)
-				go relay(far, near, lock)
+				go relay(near, far, false)
+				go relay(far, near, true)
 			}
 		}
 	}()
-	return listener.Addr().String(), lock, connections
+	return listener.Addr().String()
 }
 
 func TestSilenceFailsCallsButCostsNoNewHandshake(t *testing.T) {

@@ -60,7 +60,7 @@ func (w *world) poll() {
 }
 
 // fragile says whether one more failure could block a takeover from the head. It passes over a head
-// with no intact member, of which no worker need know: see docs/guarantees.md.
+// with no intact member, of which no worker need know. The status finds those by a scan of the heads.
 func (w *world) fragile(head lease.Head) bool {
 	intact := 0
 	for _, m := range head.Members {

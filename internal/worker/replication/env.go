@@ -33,7 +33,7 @@ func (n *network) Beat(to string, h health.Heartbeat) {
 	if h.Able && len(h.Accuses) == 0 {
 		n.peers.Beat(to, n.buf)
 	} else {
-		n.peers.Send(to, peer.Heartbeat, n.buf)
+		n.peers.BeatInDoubt(to, n.buf)
 	}
 }
 

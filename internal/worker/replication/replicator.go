@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -314,12 +313,23 @@ func (r *Replicator) Inheritance() (tenants int) {
 	return tenants
 }
 
-// Lacking returns those of the replicas that this worker has lost, or has dropped for a later lease.
-func (r *Replicator) Lacking(ids []lease.ReplicaID) (lacking []lease.ReplicaID, _ error) {
-	if !r.do(func() { lacking = slices.DeleteFunc(ids, func(id lease.ReplicaID) bool { return !r.node.Lacks(id) }) }) {
+// Revive begins to open a tenant, as a request would, and doesn't wait.
+func (r *Replicator) Revive(tenant string) { r.post(func() { r.node.Open(tenant) }) }
+
+// Missing returns those of the replicas that this worker doesn't hold, each with whether it must have had
+// it on disk. It has then lost it, or dropped it for a later lease.
+func (r *Replicator) Missing(ids []lease.ReplicaID) (map[lease.ReplicaID]bool, error) {
+	missing := map[lease.ReplicaID]bool{}
+	if !r.do(func() {
+		for _, id := range ids {
+			if held, lost := r.node.Trace(id); !held {
+				missing[id] = lost
+			}
+		}
+	}) {
 		return nil, ErrUnavailable
 	}
-	return lacking, nil
+	return missing, nil
 }
 
 // Close leaves the protocol as a crash would, and closes the log.

@@ -22,8 +22,10 @@ const maxAccepting = 64
 // Replicas is what the administration needs of this worker's share of the lease protocol.
 type Replicas interface {
 	Status() replication.Status
-	// Lacking returns those of the replicas that this worker has lost, or has dropped for a later lease.
-	Lacking([]lease.ReplicaID) ([]lease.ReplicaID, error)
+	// Missing returns those of the replicas that this worker doesn't hold, each with whether it counts as lost.
+	Missing([]lease.ReplicaID) (map[lease.ReplicaID]bool, error)
+	// Revive begins to open a tenant.
+	Revive(tenant string)
 	// AcceptLoss opens a tenant with what is left of it, and says whether it waited.
 	AcceptLoss(ctx context.Context, tenant string) (waited bool, _ error)
 }

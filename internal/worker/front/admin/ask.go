@@ -32,7 +32,8 @@ type question struct {
 	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
 	AcceptLoss string `json:"accept_loss,omitempty"` // of this tenant
 
-	Replicas []lease.ReplicaID `json:"replicas,omitempty"` // of which the lacking ones are wanted
+	Replicas []lease.ReplicaID `json:"replicas,omitempty"` // of which the missing ones are wanted
+	Reopen   []string          `json:"reopen,omitempty"`   // tenants to open, since no worker knows that they need it
 
 	Top    time.Duration `json:"top,omitempty"`   // for how long to watch the tenants
 	Watch  string        `json:"watch,omitempty"` // the tenant whose activity is wanted
@@ -40,13 +41,13 @@ type question struct {
 }
 
 type reply struct {
-	State     cluster.State     `json:"state"`
-	Handovers []api.Handover    `json:"handovers,omitempty"`
-	Waiting   []string          `json:"waiting,omitempty"`
-	Waited    bool              `json:"waited,omitempty"`
-	Lacking   []lease.ReplicaID `json:"lacking,omitempty"`
-	Top       []api.TopTenant   `json:"top,omitempty"`
-	Activity  api.Activity      `json:"activity,omitzero"`
+	State     cluster.State            `json:"state"`
+	Handovers []api.Handover           `json:"handovers,omitempty"`
+	Waiting   []string                 `json:"waiting,omitempty"`
+	Waited    bool                     `json:"waited,omitempty"`
+	Missing   map[lease.ReplicaID]bool `json:"missing,omitempty"`
+	Top       []api.TopTenant          `json:"top,omitempty"`
+	Activity  api.Activity             `json:"activity,omitzero"`
 
 	From string `json:"-"` // empty if no reply came
 }
@@ -80,9 +81,12 @@ func (f *Fleet) answer(in *peer.Request) error {
 	}
 	if len(q.Replicas) > 0 {
 		var err error
-		if r.Lacking, err = f.Replicas.Lacking(q.Replicas); err != nil {
+		if r.Missing, err = f.Replicas.Missing(q.Replicas); err != nil {
 			return err
 		}
+	}
+	for _, tenant := range q.Reopen {
+		f.Replicas.Revive(tenant)
 	}
 	if q.AcceptLoss != "" {
 		var err error

@@ -47,6 +47,7 @@ type Fleet struct {
 // NewFleet returns a fleet, which at once starts to answer other workers' questions.
 func NewFleet(cfg FleetConfig) *Fleet {
 	f := &Fleet{FleetConfig: cfg, search: lossSearch{enrolled: cfg.Records.Directories}}
+	f.search.ask = f.askWithin
 	cfg.Node.Peers().Handle(peer.Admin, f.answer)
 	return f
 }

@@ -10,46 +10,55 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 )
 
-// A worker knows that a tenant waits only if it has a replica of it, or has been asked for it. To find
-// the others takes a scan of all heads. So storage remembers with which directories a scan last found
-// none, and there is no other until two workers differ from that.
+// A worker knows of a lease only if it has a replica of it. A new directory has none, and a power cut may take
+// those of a tenant that was just opening. To find such leases takes a scan of all heads. But one member that
+// still runs is enough to report a lease. So storage remembers with which starts of the workers every lease was
+// last known to be sound, and there is no scan until two workers differ from that.
 
-// checkedName is the head whose settings are those directories, as JSON.
-const checkedName = ".directories"
+// checkedName is the head whose settings are those starts, as JSON.
+const checkedName = ".starts"
 
-// directories are by worker.
-type directories = map[string]lease.DirectoryID
+// starts and directories are by worker.
+type (
+	starts      map[string]uint64
+	directories = map[string]lease.DirectoryID
+)
 
 type lossSearch struct {
 	enrolled func(context.Context) (directories, error)
-	running  singleflight.Group
-	checked  atomic.Pointer[directories] // as last read from storage
-	found    atomic.Pointer[[]string]    // by the last scan, which may have outlasted the call that began it
+	ask      asker
+
+	running singleflight.Group
+	checked atomic.Pointer[starts] // as last read from storage, or written
+	found   atomic.Pointer[losses] // by the last scan, which may have outlasted the call that began it
 }
 
-// losses is the part of a survey about tenants that wait.
+// losses is the part of a survey about tenants that no replica may speak for.
 type losses struct {
 	waiting   []string
-	searching bool // it failed, or hasn't finished
+	forgotten []string // open by their heads, though no running worker holds them
+	searching bool     // a scan is due, and has failed or not finished
 }
 
 func (f *Fleet) findLosses(ctx context.Context, s survey) (l losses) {
+	if checked := f.search.checked.Load(); checked == nil || s.restarted(*checked) > 0 {
+		select {
+		case <-f.search.running.DoChan("", func() (any, error) { return nil, f.searchHeads(context.WithoutCancel(ctx), s) }):
+		case <-ctx.Done():
+		}
+		if checked = f.search.checked.Load(); checked == nil || s.mayHaveLost(*checked) {
+			l.searching = s.storage == nil
+			if found := f.search.found.Load(); found != nil {
+				l.waiting, l.forgotten = slices.Clone(found.waiting), found.forgotten
+			}
+		}
+	}
 	for _, load := range s.loads {
 		l.waiting = append(l.waiting, load.Waiting...)
-	}
-	if checked := f.search.checked.Load(); checked == nil || s.mayHaveLost(*checked) {
-		select {
-		case result := <-f.search.running.DoChan("", func() (any, error) { return nil, f.searchHeads(context.WithoutCancel(ctx), s) }):
-			l.searching = result.Err != nil && s.storage == nil
-		case <-ctx.Done():
-			l.searching = s.storage == nil
-		}
-		if found := f.search.found.Load(); found != nil {
-			l.waiting = append(l.waiting, *found...)
-		}
 	}
 	slices.Sort(l.waiting)
 	l.waiting = slices.Compact(l.waiting)
@@ -66,11 +75,38 @@ func (s survey) directories() directories {
 	return now
 }
 
-// mayHaveLost says whether a directory is new, and a second is new or gone.
-func (s survey) mayHaveLost(checked directories) bool {
-	fresh := s.directories()
-	maps.DeleteFunc(fresh, func(worker string, id lease.DirectoryID) bool { return checked[worker] == id })
-	return len(fresh) > 1 || len(fresh) == 1 && slices.ContainsFunc(slices.Collect(maps.Keys(checked)), s.gone)
+func (s survey) starts() starts {
+	now := starts{}
+	for worker, load := range s.loads {
+		if load.Start != 0 {
+			now[worker] = load.Start
+		}
+	}
+	return now
+}
+
+// restarted counts the workers that have started since the check.
+func (s survey) restarted(checked starts) int {
+	fresh := s.starts()
+	maps.DeleteFunc(fresh, func(worker string, start uint64) bool { return checked[worker] == start })
+	return len(fresh)
+}
+
+// mayHaveLost says whether a worker has started since the check, and a second has too, or is out.
+func (s survey) mayHaveLost(checked starts) bool {
+	workers := slices.Collect(maps.Keys(checked))
+	for _, m := range s.view.Workers() {
+		workers = append(workers, m.Name)
+	}
+	restarted := s.restarted(checked)
+	return restarted > 1 || restarted == 1 && slices.ContainsFunc(workers, s.out)
+}
+
+// repaired says whether every worker has answered, and none holds a lease that has lost a member.
+func (s survey) repaired() bool {
+	var f findings
+	s.judgeTenants(&f)
+	return len(f.risks) == 0 && !slices.ContainsFunc(s.view.Workers(), func(m cluster.Member) bool { return !s.serves(m.Name) })
 }
 
 func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
@@ -78,34 +114,76 @@ func (f *Fleet) searchHeads(ctx context.Context, s survey) error {
 	if err != nil {
 		return err
 	}
-	var checked directories
-	_ = json.Unmarshal(state.Head.Settings, &checked) // with none, every directory is new
+	var checked starts
+	_ = json.Unmarshal(state.Head.Settings, &checked) // with none, every start is new
 	f.search.checked.Store(&checked)
-	if !s.mayHaveLost(checked) {
-		f.search.found.Store(nil)
+	switch {
+	case s.mayHaveLost(checked):
+		found, err := f.scanForLosses(ctx, s)
+		f.search.found.Store(&found)
+		if err != nil || len(found.waiting)+len(found.forgotten) > 0 {
+			return err
+		}
+	case s.restarted(checked) == 0 || !s.repaired(): // or else a rolling restart needs no scan
 		return nil
 	}
-	r, err := s.callRoll(ctx, f.search.enrolled)
-	if err != nil {
-		return err
-	}
-	var found []string
-	err = scan(ctx, f.Storage, "", func(e storage.Entry) {
-		if r.hasLostTwo(e.Head) {
-			found = append(found, e.Name)
-		}
-	})
-	f.search.found.Store(&found)
-	if err != nil || len(found) > 0 {
-		return err
-	}
+	f.search.found.Store(nil)
+	now := s.starts()
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	_, err = storage.Update(ctx, f.Storage, checkedName, func(_ lease.Number, head lease.Head) (_ lease.Head, err error) {
-		head.Settings, err = json.Marshal(s.directories())
+		head.Settings, err = json.Marshal(now)
 		return head, err
 	})
+	if err == nil {
+		f.search.checked.Store(&now)
+	}
 	return err
+}
+
+// scanForLosses also has each forgotten tenant opened, since nothing else would repair its lease.
+func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ error) {
+	r, err := s.callRoll(ctx, f.search.enrolled)
+	if err != nil {
+		return found, err
+	}
+	var open []storage.Entry
+	err = scan(ctx, f.Storage, "", func(e storage.Entry) {
+		if r.hasLostTwo(e.Head) {
+			found.waiting = append(found.waiting, e.Name)
+		} else if len(e.Head.Members) > 1 {
+			open = append(open, membersOf(e))
+		}
+	})
+	if err == nil {
+		err = r.askForReplicas(ctx, f.search.ask, open, s.serves)
+	}
+	if err != nil {
+		return found, err
+	}
+	reopen := map[string][]string{}
+	for _, e := range open {
+		if !r.forgotten(e.Head) {
+			continue
+		}
+		state, err := read(ctx, func(ctx context.Context) (storage.State, error) { return f.Storage.Read(ctx, e.Name) })
+		if err != nil {
+			return found, err
+		}
+		if state.Head.Lease != e.Head.Lease || state.Head.Cold() { // its replicas were freed since the scan
+			continue
+		}
+		found.forgotten = append(found.forgotten, e.Name)
+		opener := s.self
+		if i := slices.IndexFunc(e.Head.Members, func(m lease.Member) bool { return s.serves(m.Node) }); i >= 0 {
+			opener = e.Head.Members[i].Node
+		}
+		reopen[opener] = append(reopen[opener], e.Name)
+	}
+	for worker, tenants := range reopen {
+		_, _ = f.search.ask(ctx, askWait, worker, question{Reopen: tenants}) // the next scan asks again
+	}
+	return found, nil
 }
 
 func (l losses) judge(f *findings) {
@@ -113,7 +191,12 @@ func (l losses) judge(f *findings) {
 		f.risk("Start their workers with their former directories, and the storage as it was. If those are lost, and no worker "+
 			"runs on them any more, `paddock accept-loss --all` gives up the commits since each tenant's last checkpoint.",
 			"These tenants wait, since two of their workers have lost their directories, or storage their heads: %s.", names(l.waiting))
-	} else if l.searching {
-		f.risk("Wait.", "Workers have new directories, and the search for tenants that needed the old ones hasn't finished.")
+	}
+	if len(l.forgotten) > 0 {
+		f.risk("Start the workers that are down, with their disks. These tenants then go on by themselves.",
+			"These tenants were open, and no running worker has their logs: %s.", names(l.forgotten))
+	}
+	if l.searching && len(l.waiting)+len(l.forgotten) == 0 {
+		f.risk("Wait. It reads every tenant's head once.", "Several workers have restarted, and the search for tenants that they have lost hasn't finished.")
 	}
 }

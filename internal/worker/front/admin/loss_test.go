@@ -19,7 +19,7 @@ func withDirectories(replaced string) *survey {
 		if slices.Contains(strings.Fields(replaced), worker) {
 			id += 100
 		}
-		s.loads[worker] = cluster.Load{Directory: id}
+		s.loads[worker] = cluster.Load{Directory: id, Start: uint64(id)}
 	}
 	return s
 }
@@ -57,12 +57,12 @@ func TestOnlyTenantsThatLostTwoDirectoriesWait(t *testing.T) {
 }
 
 func TestOneNewDirectoryNeedsNoScan(t *testing.T) {
-	if withDirectories("w0").mayHaveLost(firstDirectories) {
+	if withDirectories("w0").mayHaveLost(withDirectories("").starts()) {
 		t.Error("one new directory is taken for a loss")
 	}
 	late := withDirectories("w0")
 	delete(late.loads, "w1")
-	if late.mayHaveLost(firstDirectories) {
+	if late.mayHaveLost(withDirectories("").starts()) {
 		t.Error("a worker that is only late is taken for gone")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
@@ -20,17 +21,20 @@ const (
 	lost        // as in T2: its worker was removed, has another directory now, or lacks the replica
 )
 
+// An asker is [Fleet.askWithin].
+type asker func(ctx context.Context, wait time.Duration, worker string, q question) (reply, error)
+
 // A roll is what is known of the workers that heads may name.
 type roll struct {
 	survey
-	directories directories // as each worker says, or as it last enrolled
-	lacking     map[lease.ReplicaID]bool
+	directories directories              // as each worker says, or as it last enrolled
+	missing     map[lease.ReplicaID]bool // replicas that their workers don't hold: true if lost, and false if never on disk
 }
 
 // callRoll also knows a directory whose worker has stopped again, or is late with its answer.
 func (s survey) callRoll(ctx context.Context, enrolled func(context.Context) (directories, error)) (roll, error) {
 	all, err := read(ctx, enrolled)
-	r := roll{survey: s, directories: directories{}, lacking: map[lease.ReplicaID]bool{}}
+	r := roll{survey: s, directories: directories{}, missing: map[lease.ReplicaID]bool{}}
 	maps.Copy(r.directories, all)
 	maps.Copy(r.directories, s.directories())
 	return r, err
@@ -44,7 +48,7 @@ func (f *Fleet) currentRoll(ctx context.Context) (roll, error) {
 
 func (r roll) fate(m lease.Member) fate {
 	switch directory := r.directories[m.Node]; {
-	case slices.Contains(r.record.Removed, m.Node), directory != 0 && !m.In(directory), r.lacking[m.Replica]:
+	case slices.Contains(r.record.Removed, m.Node), directory != 0 && !m.In(directory), r.missing[m.Replica]:
 		return lost
 	case r.gone(m.Node):
 		return absent
@@ -77,24 +81,35 @@ func (r roll) awaited(head lease.Head) []lease.Member {
 	})
 }
 
-// askForReplicas finds the members that an old copy of their own directory has lost. No head shows those.
-func (f *Fleet) askForReplicas(ctx context.Context, r roll, tenants []storage.Entry, except string) error {
+// forgotten says whether no running member holds its replica, so that none knows of the lease.
+func (r roll) forgotten(head lease.Head) bool {
+	return len(head.Members) > 1 && !slices.ContainsFunc(r.with(kept, head), func(m lease.Member) bool {
+		_, missing := r.missing[m.Replica]
+		return !missing && r.serves(m.Node)
+	})
+}
+
+// membersOf keeps only what a roll needs of an entry, since a scan may find many.
+func membersOf(e storage.Entry) storage.Entry {
+	return storage.Entry{Name: e.Name, Head: lease.Head{Version: e.Head.Version, Members: e.Head.Members}}
+}
+
+// askForReplicas finds the replicas that a power cut or an old copy of a directory has taken. No head shows those.
+func (r roll) askForReplicas(ctx context.Context, ask asker, tenants []storage.Entry, whom func(worker string) bool) error {
 	replicas := map[string][]lease.ReplicaID{}
 	for _, e := range tenants {
 		for _, m := range r.with(kept, e.Head) {
-			if m.Node != except {
+			if whom(m.Node) {
 				replicas[m.Node] = append(replicas[m.Node], m.Replica)
 			}
 		}
 	}
 	for worker, ids := range replicas {
-		answer, err := f.askWithin(ctx, recordWait, worker, question{Replicas: ids})
+		answer, err := ask(ctx, recordWait, worker, question{Replicas: ids})
 		if err != nil {
 			return api.Errorf(api.Unavailable, "%s didn't say whether it has its replicas: %v", worker, err)
 		}
-		for _, id := range answer.Lacking {
-			r.lacking[id] = true
-		}
+		maps.Copy(r.missing, answer.Missing)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -16,7 +17,8 @@ func enrolledWith(d directories) func(context.Context) (directories, error) {
 }
 
 func searcher(s storage.Storage) *Fleet {
-	return &Fleet{FleetConfig: FleetConfig{Storage: s}, search: lossSearch{enrolled: enrolledWith(firstDirectories)}}
+	holdsAll := func(context.Context, time.Duration, string, question) (reply, error) { return reply{}, nil }
+	return &Fleet{FleetConfig: FleetConfig{Storage: s}, search: lossSearch{enrolled: enrolledWith(firstDirectories), ask: holdsAll}}
 }
 
 func TestEveryWayToLoseAMemberCounts(t *testing.T) {
@@ -32,7 +34,7 @@ func TestEveryWayToLoseAMemberCounts(t *testing.T) {
 		"removed":             {func(r *roll) { r.lose("w1"); r.record.Removed = []string{"w1"} }, lost, false, "w0"},
 		"emptied":             {func(r *roll) { r.directories["w1"] = 99 }, lost, true, "w0"},
 		"emptied, and down":   {func(r *roll) { r.lose("w1"); r.directories["w1"] = 99 }, lost, true, "w0 w1"},
-		"an old copy":         {func(r *roll) { r.lacking[2] = true }, lost, true, "w0"},
+		"an old copy":         {func(r *roll) { r.missing[2] = true }, lost, true, "w0"},
 		"of an older release": {func(r *roll) { r.directories["w1"] = 0 }, kept, false, ""},
 	} {
 		s := withDirectories("")

@@ -54,7 +54,7 @@ func (f *Fleet) checkRemoval(ctx context.Context, name string, options api.Remov
 	var named []storage.Entry
 	err := scan(ctx, f.Storage, "", func(e storage.Entry) {
 		if e.Head.Rank(name) >= 0 {
-			named = append(named, storage.Entry{Name: e.Name, Head: lease.Head{Version: e.Head.Version, Members: e.Head.Members}})
+			named = append(named, membersOf(e))
 		}
 	})
 	switch {
@@ -76,7 +76,7 @@ func (f *Fleet) checkRemoval(ctx context.Context, name string, options api.Remov
 func (f *Fleet) lastCopies(ctx context.Context, worker string, tenants []storage.Entry) (atRisk []string, _ error) {
 	r, err := f.currentRoll(ctx)
 	if err == nil {
-		err = f.askForReplicas(ctx, r, tenants, worker)
+		err = r.askForReplicas(ctx, f.askWithin, tenants, func(other string) bool { return other != worker })
 	}
 	if err != nil {
 		return nil, err

@@ -28,12 +28,14 @@ const (
 
 // A survey is what was found out about the cluster at one moment.
 type survey struct {
-	self    string
-	view    *cluster.View
-	loads   map[string]cluster.Load // of the nodes that answered
-	stores  []store.NodeStatus
-	storage error
-	drains  []string // the workers that the operator has drained
+	self         string
+	view         *cluster.View
+	loads        map[string]cluster.Load // of the nodes that answered
+	stores       []store.NodeStatus
+	storage      error
+	unlisted     error    // why the stores are unknown
+	coordinators []string // that are configured
+	drains       []string // the workers that the operator has drained
 
 	stranded []string // tenants whose members are all down
 	unsure   bool     // the search for those didn't finish
@@ -46,12 +48,12 @@ type survey struct {
 func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
-	s := survey{self: f.Node.Peers().Name(), view: f.Node.View()}
+	s := survey{self: f.Node.Peers().Name(), view: f.Node.View(), coordinators: f.Node.Coordinators()}
 	var wg sync.WaitGroup
 	wg.Go(func() { s.loads = f.loads(ctx) })
 	wg.Go(func() { _, s.storage = f.Records.Refresh(ctx) })
 	if f.Stores != nil {
-		s.stores, _ = f.Stores.Status(ctx) // if it fails, so does the read above
+		s.stores, s.unlisted = f.Stores.Status(ctx)
 	}
 	wg.Wait()
 	s.drains = f.Records.Current().Draining
@@ -69,7 +71,7 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 	domains := map[string]bool{}
 	for _, m := range s.view.Workers() {
-		if s.gone(m.Name) {
+		if s.out(m.Name) {
 			domains[m.Domain] = true
 		}
 	}
@@ -77,7 +79,7 @@ func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
 		return
 	}
 	err := scan(ctx, heads, "", func(e storage.Entry) {
-		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.gone(m.Node) }) {
+		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.out(m.Node) }) {
 			s.stranded = append(s.stranded, e.Name)
 		}
 	})
@@ -88,6 +90,11 @@ func (s survey) gone(worker string) bool {
 	m, known := s.view.Member(worker)
 	return !s.answered(worker) && (!known || !m.Up())
 }
+
+// out says whether a worker is gone, or hasn't opened its log yet.
+func (s survey) out(worker string) bool { return s.gone(worker) || s.loads[worker].Starting }
+
+func (s survey) serves(worker string) bool { return s.answered(worker) && !s.loads[worker].Starting }
 
 func (s survey) answered(node string) bool {
 	_, ok := s.loads[node]
@@ -112,6 +119,7 @@ func (s survey) judge() api.Status {
 	s.losses.judge(&f)
 	s.judgeWorkers(&f)
 	s.judgeTenants(&f)
+	s.judgeLinks(&f)
 	s.judgeCoordinators(&f)
 	s.judgeDomains(&f)
 	s.judgeSpeed(&f)
@@ -133,6 +141,9 @@ func (s survey) judgeStorage(f *findings) {
 	if s.storage != nil && !errors.Is(s.storage, storage.ErrWrongStorage) {
 		f.risk("Bring it back. Open tenants keep committing until their workers' logs fill, but cold ones can't open and none can fail over.",
 			"Storage doesn't answer (%v).", s.storage)
+	}
+	if s.unlisted != nil && s.storage == nil {
+		f.risk("Try again. If it lasts, check the first group of stores.", "The stores couldn't be checked (%v).", s.unlisted)
 	}
 	var down, behind []string
 	owed, explained := map[int]int{}, s.judgeStoresInNeed(f)
@@ -231,8 +242,8 @@ func (s survey) judgeTenants(f *findings) {
 		f.risk("Start those workers with their disks. If they are gone for good, `paddock node remove` them, which loses the latest commits.",
 			"These tenants can't be served, since all their workers are down: %s.", names(s.stranded))
 	} else if s.unsure {
-		f.note("Start them with their disks. `paddock node remove` says first whether it would lose anything.",
-			"Workers of several failure domains are down, and there are too many tenants to tell whether one had only those.")
+		f.risk("Start them with their disks, or `paddock node remove` those that are gone for good. That says first whether it would lose anything.",
+			"Workers of several failure domains are down, and the search for tenants that had only those didn't finish.")
 	}
 	if total.Repairing > 0 {
 		f.risk("Wait. If it lasts over a minute, start the workers that are down, or remove those that are gone for good.",
@@ -251,6 +262,22 @@ func (s survey) judgeTenants(f *findings) {
 	}
 }
 
+// judgeLinks goes by those who run. A standby that is down is its writer's to report.
+func (s survey) judgeLinks(f *findings) {
+	apart := map[string]bool{}
+	for worker, load := range s.loads {
+		for other := range load.Unheard {
+			if s.serves(other) {
+				apart[min(worker, other)+" and "+max(worker, other)] = true
+			}
+		}
+	}
+	if len(apart) > 0 {
+		f.risk("Check the network between them. Until then those tenants can't fail over.",
+			"Workers that stand by for the same tenants, and can't work with each other: %s.", names(slices.Sorted(maps.Keys(apart))))
+	}
+}
+
 func (s survey) judgeMigrations(f *findings) {
 	plan, _ := migrate.ReadPlan(s.record.Migrations) // one that can't be read is logged when it comes
 	if stuck := plan.Stuck(); len(stuck) > 0 {
@@ -265,13 +292,15 @@ func (s survey) judgeCoordinators(f *findings) {
 			"This worker can't reach the coordinators.")
 		return
 	}
-	all := s.view.WithRole(cluster.Coordinator)
-	var out []string
-	for _, m := range all {
-		if !s.answered(m.Name) || m.State != cluster.Up {
-			out = append(out, m.Name)
-		}
+	all := slices.Clone(s.coordinators)
+	for _, m := range s.view.WithRole(cluster.Coordinator) {
+		all = append(all, m.Name)
 	}
+	all = slices.Compact(slices.Sorted(slices.Values(all)))
+	out := slices.DeleteFunc(slices.Clone(all), func(name string) bool {
+		m, _ := s.view.Member(name)
+		return s.answered(name) && m.State == cluster.Up
+	})
 	report := f.note
 	if len(all)-len(out)-1 <= len(all)/2 {
 		report = f.risk

@@ -61,8 +61,11 @@ func (n *Node) WithdrawConsent(name string) {
 	}
 }
 
-// Lacks says whether this worker, if it was given the replica, would count as a lost member (T2).
-func (n *Node) Lacks(id lease.ReplicaID) bool { return n.byID[id] == nil && !n.ids.cutShort(id) }
+// Trace says whether this worker holds a replica that it was given, and if not, whether it counts as a lost member (T2).
+func (n *Node) Trace(id lease.ReplicaID) (held, lost bool) {
+	held = n.byID[id] != nil
+	return held, !held && !n.ids.cutShort(id)
+}
 
 // known is the least that storage must know of a tenant, going by this worker's replicas.
 type known struct {

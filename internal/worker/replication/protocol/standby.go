@@ -117,11 +117,22 @@ func (n *Node) onGone(m *Message) {
 
 // reviewStandby asks after the writer whenever there is reason to doubt that it still writes (L4).
 func (n *Node) reviewStandby(r *replica) {
+	for _, m := range r.standbys() {
+		n.down(m.Node) // keeps watch, so that the status knows of a link that only a takeover would use
+	}
 	writer := n.env.Health.Watch(r.writer)
 	doubt := r.state != open && n.now-r.closedAt >= reviewInterval || r.members == nil && r.heardAt < n.now
 	if !writer.Down && !r.orphaned && (doubt || writer.StartedAt > r.heardAt || n.now-r.heardAt > quietLink) {
 		n.check(r, false)
 	}
+}
+
+// standbys returns those of an open replica's lease, once that is settled.
+func (r *replica) standbys() []lease.Member {
+	if r.state != open || len(r.members) == 0 {
+		return nil
+	}
+	return r.members[1:]
 }
 
 func (n *Node) check(r *replica, hurry bool) {

@@ -36,6 +36,9 @@ type Status struct {
 	// a repair is due that this worker may not know of yet.
 	Start uint64
 	Needs map[string]uint64
+
+	// Unheard has the workers that stand by beside this one, and that it takes for down. A takeover needs both (T2).
+	Unheard map[string]bool
 }
 
 // Holds says whether the node writes or stands by for any tenant.
@@ -60,7 +63,7 @@ type Census struct {
 func (n *Node) Census() *Census {
 	c := &Census{node: n, left: slices.Clone(n.replicas), counted: map[*tenant]bool{}, Status: Status{
 		Peers: n.env.Health.Partners(), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
-		Start: n.run, Needs: map[string]uint64{},
+		Start: n.run, Needs: map[string]uint64{}, Unheard: map[string]bool{},
 	}}
 	for _, t := range n.waiting {
 		if t.loss != nil {
@@ -101,6 +104,11 @@ func (c *Census) add(r *replica) {
 		}
 	case r == r.tenant.newest():
 		c.StandingBy++
+		for _, m := range r.standbys() {
+			if c.node.down(m.Node) {
+				c.Unheard[m.Node] = true
+			}
+		}
 	default:
 		return
 	}
