@@ -44,3 +44,22 @@ A tool's table that matches nothing holds nobody, or a fleet that adds only its 
 - That the history alone makes a restore safe. An operator who converts a tenant by hand, and then says `--has`, leaves a stretch of commits that have more than their count. Nobody knows where it begins, so a skip or a `--has` marks all earlier entries as unsure.
 - That the hold after a skip belongs to the tenant. The property test restored to a moment within one, released it, and ran two steps again. The doubt is the content's.
 - That golang-migrate's number covers all lower ones until its own file arrives. A fleet that starts again from 1 would then never run anything.
+
+## An independent review
+
+An independent tester (a model) judged the tests that changed with the count.
+
+| Test | Verdict |
+|---|---|
+| `list_test.go` | Rightly replaced, and stricter: each earlier case stays or has a successor, and the property test has more seeds and actions. A dirty or unmatched row now holds the tenant, as the changelog says. Its `catchUp` counts a step even if no page changed, which a writer didn't, so it hid [a loop](bugs/idle-migration-loops-for-ever.md) |
+| "Drizzle, only new files", in `evidence_test.go` | Too lax. It expects a step to run though its hash is in the table, and [that rule ran files twice](bugs/drizzle-row-ignored-by-number.md) |
+| `progress_test.go` | Stricter: it wants exact txids where it wanted none. A plain release of content from before the first step is now rightly allowed, since that count is certain |
+| `stuck_test.go` | As strict, with two more cases |
+| `e2e/rollout_test.go` | As strict. A migration is one record, so the count of later commits is 2 |
+| `TestAMigrationOutlastsTheIdleTime` | Sound. With `isIdle` ignoring `working`, it failed 3 of 3 times. It no longer checks directly that the tenant sleeps |
+| `TestAForkOutlastsItsSourcesIdleTime` | **It doesn't show its fix.** It passed 3 of 3 times with that change, and 2 of 2 with the `dozing` gate off too |
+| A skipper from 0.1.0 is `unclear` | Right, and in the changelog. With real data from 0.1.0, one whose head lagged was held, and `--has` then ran just the missing step. A cold one wasn't held, which no test on the archives shows |
+
+Random restores, forks, exports, undeletes, backups, rollbacks, spoilt lists and kills found nothing in the count itself, in eight runs, five of which began on an earlier release.
+Nor did 63 migrations under 13,000 keyed writes, 292 forks, and 19 kills and pauses. All four finds were at its edges: the two above,
+[writes after a release](bugs/released-import-takes-writes-too-soon.md), and [early rows](bugs/earlier-rows-hold-tenants.md).
