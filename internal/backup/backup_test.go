@@ -24,13 +24,14 @@ type life struct {
 	*rig
 	dice  *rand.Rand
 	names []string
+	most  int                         // commits in a step, and a third of the writes before a fault
 	good  map[string]map[string]books // by the id of each snapshot whose run succeeded
 }
 
 func (l *life) name() string { return l.names[l.dice.IntN(len(l.names))] }
 
 func (l *life) write() {
-	for range 1 + l.dice.IntN(4) {
+	for range 1 + l.dice.IntN(l.most) {
 		size := pages.PageSize * (1 + l.dice.IntN(4))
 		if l.dice.IntN(40) == 0 {
 			size = 3 << 20 // uploaded before its commit
@@ -55,7 +56,7 @@ func (l *life) backUp(excuses ...error) {
 // atWrite has something happen once, before one of the next writes to the place.
 func (l *life) atWrite(happen func() error) {
 	var left atomic.Int64
-	left.Store(l.dice.Int64N(12))
+	left.Store(l.dice.Int64N(3 * int64(l.most)))
 	before := func(key string) error {
 		if left.Add(-1) == -1 || left.Load() >= 0 && strings.HasPrefix(key, snapshotsFolder) {
 			l.place.before.Store(nil)
@@ -68,7 +69,11 @@ func (l *life) atWrite(happen func() error) {
 
 func (l *life) interrupt() {
 	l.atWrite(func() error { return errFull })
+	before := l.place.keys(snapshotsFolder)
 	l.backUp(errFull)
+	if after := l.place.keys(snapshotsFolder); !slices.Equal(before, after) {
+		l.Fatalf("an interrupted run changed the snapshots from %v to %v", before, after)
+	}
 }
 
 // overlap has a second run, and a prune, begin and end within the first.
@@ -123,16 +128,22 @@ func (l *life) loseInPlace() {
 	}
 }
 
-func TestEverySnapshotThatWasCalledGoodRestoresExactly(t *testing.T) {
+// pruneAll may be refused, after a run that overlapped another. Otherwise it leaves exactly the latest snapshot.
+func (l *life) pruneAll() {
+	before := l.place.keys(snapshotsFolder)
+	_, err := Prune(l.Context(), l.place, 0)
+	if after := l.place.keys(snapshotsFolder); err == nil && !slices.Equal(after, before[max(len(before)-1, 0):]) {
+		l.Fatalf("of %v a prune left %v", before, after)
+	}
+}
+
+func live(t *testing.T, seeds uint64, names, most int, more func(*life) []func()) {
 	defer func(usual time.Duration) { progressEvery = usual }(progressEvery)
 	progressEvery = 0
-	for seed := range uint64(12) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			l := &life{newRig(t), rand.New(rand.NewPCG(seed, 0)), someNames(8), map[string]map[string]books{}}
-			steps := []func(){
-				l.write, l.write, l.write, func() { l.remove(l.name()) }, func() { l.backUp() }, l.interrupt, l.overlap,
-				l.miss, l.loseInStorage, l.loseInPlace, func() { _, _ = Prune(t.Context(), l.place, 0) },
-			}
+			l := &life{newRig(t), rand.New(rand.NewPCG(seed, 0)), someNames(names), most, map[string]map[string]books{}}
+			steps := append(more(l), l.write, l.write, l.write, func() { l.remove(l.name()) }, func() { l.backUp() }, l.interrupt, l.pruneAll)
 			for range 25 {
 				steps[l.dice.IntN(len(steps))]()
 			}
@@ -145,6 +156,26 @@ func TestEverySnapshotThatWasCalledGoodRestoresExactly(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestEverySnapshotThatWasCalledGoodRestoresExactly(t *testing.T) {
+	live(t, 12, 8, 4, func(l *life) []func() { return []func(){l.overlap, l.miss, l.loseInStorage, l.loseInPlace} })
+}
+
+func TestRunsThatAreOftenInterruptedLeaveWholeSnapshots(t *testing.T) {
+	live(t, 30, 24, 12, func(l *life) []func() { return []func(){l.interrupt, l.interrupt} })
+}
+
+func TestAMissedTenantIsNotGivenItsNamesakesCopy(t *testing.T) {
+	r := newRig(t)
+	r.touch("a")
+	r.mustRun()
+	r.remove("a")
+	r.touch("a")
+	r.unreadable.Store("a")
+	if result, err := r.run(); err == nil || result.Tenants != 0 {
+		t.Errorf("the run gave %+v, %v", result, err)
 	}
 }
 

@@ -310,6 +310,9 @@ func (p *pass) update(ctx context.Context, names []api.Stored, earlier *cursor) 
 		case p.unchanged(was, listed):
 			records[i] = was.record
 		default:
+			if was.head.Tenant != listed.head.Tenant { // that one has been deleted, and must never stand in for this
+				was = entry{}
+			}
 			group.Go(func() (err error) {
 				records[i], err = p.capture(ctx, stored.Name, was)
 				return err

@@ -1,19 +1,11 @@
-# A file that Drizzle had applied ran again, because of the number of the cluster's first migration
+# A file that Drizzle had applied ran again, because of the first migration's number
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model).
+**Found** by an independent tester (a model), who was trying to break [the count of migrations](../levels.md). No release had it. It took a gap in the files' numbers, or an index of one's own named `0007_`.
 
-**The promise.** What the tool applied counts as taken. After Paddock's first migration, a tool's row for the next one holds the tenant.
+**Cause** Drizzle's table was ignored if the plan seemed to begin where that ends, so that a new file with an old one's text would run.
 
-**How it showed.** Import a tenant on which Drizzle has applied two files, the second of which multiplies amounts by 100. Then do either:
+**Fix** Those two can't be told apart, so a step whose hash is there holds the tenant. A case of `TestWhatAnotherToolAppliedCountsAsTaken` expected it to run. The tester judged that wrong, and it now expects the hold, beside one with new text that runs.
 
-- Add an index of your own as `0007_index`, and later Drizzle's whole folder, `0000_init` (with `IF NOT EXISTS`) and `0001_cents`.
-- With the files numbered 0000 and 0002, as after a dropped one, add `0002_cents` and a new `0003_due`.
-
-The amount 500 becomes 50000, and `add` succeeds. Each hash is in the tenant's table. 0.2.0 is right in both cases, and so is the second with no gap.
-
-**Cause.** [The fix for a skipped Drizzle migration](drizzle-new-migration-skipped.md). `readHashes` ignores the whole table, for good, if the plan's first step has a four-digit number that is at least
-the count of rows. It assumes that this step is Drizzle's, and that the numbers have no gap.
-
-**What would be right.** A step whose hash is in the table counts as taken, or holds the tenant. It never runs unasked.
+**Test** `TestRowsFromBeforeThePlanHoldNobodyAndAKnownHashNeverRunsAgain`.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix** The cursor drops any name that isn't after the last.
 
-**Test** `TestARunAfterAnInterruptedOneHasEachTenantOnce`.
+**Test** `TestARunAfterAnInterruptedOneHasEachTenantOnce`. The tester judged the rewritten property test stricter about content and weaker about interruptions than the one before. `TestRunsThatAreOftenInterruptedLeaveWholeSnapshots` has the earlier sizes, and both again assert that an interrupted run adds no snapshot, and that a prune leaves exactly the latest.

@@ -67,6 +67,9 @@ func (r *run) script(fn func(*Script) error) error {
 	return err
 }
 
+// Changed says whether the script has changed any page so far, outside a transaction that is still open.
+func (s *Script) Changed() bool { return s.run.db.pages.Writer().Drafted() }
+
 // Query runs one statement. Arguments and values are nil, int64, float64, string or []byte, and an
 // argument may be an int too.
 func (s *Script) Query(sql string, args ...any) ([][]any, error) {

@@ -184,12 +184,19 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 		at, err = t.look(d, s, plan)
 		step, due = plan.For(t.name).Next(at)
 		if _, spoilt := errors.AsType[*hrana.Error](err); !due && (err == nil || spoilt) {
+			if plan.Failed(at) {
+				t.host.noteFailure(plan.Steps[at.Level]) // an earlier writer may have died before it could
+			}
+			t.catchingUp.Store(false)
 			t.migrated.Store(plan) // within the write turn, so that a restore can't come between the look and the note
 			return plan.Relist(queryOf(s), at)
 		} else if err != nil {
 			return err
 		}
-		return plan.Advance(queryOf(s), s.Exec, at)
+		if err := plan.Advance(queryOf(s), s.Exec, at); err != nil || s.Changed() {
+			return err
+		}
+		return t.noteProgress(d, at.Took(t.tenure.Last()+1)) // it was listed already, and changed no page
 	}, func(w *pages.Writer) (lease.TXID, error) {
 		if !due {
 			return t.commit(ctx, d, w, nil, nil)
@@ -205,9 +212,6 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 	case err != nil && (!failed || plan == nil):
 		return false, err
 	case !due: // even if its own SQL has spoilt the list, since it must be able to mend that
-		if plan.Failed(at) {
-			t.host.noteFailure(plan.Steps[at.Level]) // an earlier writer may have died before it could
-		}
 		return true, nil
 	case failed:
 		t.host.cfg.Logger.Warn("a migration failed", "tenant", t.name, "migration", step.Name, "err", failure)
@@ -246,6 +250,9 @@ func (t *tenant) noteProgress(d *data, at migrate.Progress) error {
 	if at == t.settings.Load().Migration && at.Dated() {
 		return nil
 	}
+	if t.settings.Load().Migration.Held() == api.HeldImport && at.Held() != api.HeldImport {
+		t.catchingUp.Store(true)
+	}
 	return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) { s.Migration = at.Since(t.tenure.Last() + 1) })
 }
 
@@ -255,6 +262,9 @@ func (a *attempt) mayWrite() error {
 	if a.Op.SQL() && a.t.settings.Load().Migration.Held() == api.HeldImport {
 		return call.Refuse(api.Conflict, "the tenant was imported from a file that doesn't say for certain which migrations it has; "+
 			"it takes no write until `paddock migrate release %s --has NAME` names the last that it has, or %s", a.Tenant, api.HasNone)
+	}
+	if a.Op.SQL() && a.t.catchingUp.Load() {
+		return call.Refuse(api.Unavailable, "the imported tenant takes no write until it has taken its migrations")
 	}
 	return nil
 }

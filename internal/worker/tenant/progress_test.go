@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/tenant/migrate"
 )
 
 // Wherever a log ends, the count must be that of its pages.
@@ -106,4 +109,41 @@ func TestAPageThatCannotBeFetchedIsNoErrorOfTheCopysSQL(t *testing.T) {
 	if _, own := errors.AsType[*hrana.Error](err); own || err == nil {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAStepThatChangesNoPageIsCounted(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	one := step("one", "SELECT 1")
+	f.plan(one)
+	f.expect("a", "INSERT INTO libsql_migrations VALUES ('two', '')", "")
+	f.plan(one, step("two", "CREATE TABLE IF NOT EXISTS t(n)"), step("three", "INSERT INTO t VALUES (3)"))
+	f.expect("a", "SELECT group_concat(n) FROM t", "3")
+}
+
+func TestAReleasedImportTakesNoWriteBeforeItsMigrations(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	file := rest(must(f.send(request("a", call.Export, ""))))
+	f.plan(step("cents", "UPDATE t SET n = n * 100"))
+	w := f.workers[0]
+	must(w.provisioner.FromFile(t.Context(), "b", bytes.NewReader(file), 1<<30, FirstSettings(must(w.plan.Load().Imported("")))))
+	f.expect("b", "SELECT count(*) FROM t", "0")
+	b := w.lookup("b")
+	var refusal error
+	// Only within the write turn is it certain that no rollout has come to the tenant yet.
+	err := b.inTurn(t.Context(), b.data.Load(), func(_ *engine.Script, plan *migrate.Plan) error {
+		err := b.noteProgress(b.data.Load(), must(plan.Release(b.settings.Load().Migration, api.HasNone)))
+		b.migrated.Store(new(migrate.Plan))
+		write := new(attempt)
+		write.Request, write.t = request("b", call.PipelineV3, ""), b
+		refusal = write.mayWrite()
+		return err
+	})
+	if err != nil || refusal == nil {
+		t.Fatalf("the release gave %v, and a write %v", err, refusal)
+	}
+	f.admin("b", call.Migrate, "\x01{}")
+	f.expect("b", "INSERT INTO t VALUES (500)", "")
+	f.expect("b", "SELECT n FROM t", "500")
 }

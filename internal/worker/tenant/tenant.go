@@ -50,6 +50,8 @@ type tenant struct {
 	backlog
 	activity
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
+	// catchingUp is set from the end of an import's hold until it has no step left to take.
+	catchingUp atomic.Bool
 }
 
 // data is a tenant's database, opened.

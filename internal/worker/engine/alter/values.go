@@ -1,6 +1,7 @@
 package alter
 
 import (
+	"bytes"
 	"math"
 	"strconv"
 	"strings"
@@ -37,6 +38,8 @@ func sameNumber(old, now hrana.Value) bool {
 	case old.Type == hrana.Float:
 		back, err := strconv.ParseFloat(string(now.Bytes), 64)
 		return err == nil && back == old.Float && !math.IsInf(back, 0)
+	case now.Type == hrana.Float && !bytes.ContainsAny(old.Bytes, ".eE"): // a whole number, whose last zeros count too
+		return parseDecimal(spell(old)) == parseDecimal(strconv.FormatFloat(now.Float, 'f', 0, 64))
 	}
 	return parseDecimal(spell(old)) == parseDecimal(spell(now))
 }

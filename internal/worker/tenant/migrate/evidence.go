@@ -84,7 +84,7 @@ func (p *Plan) pair(t tool, rows []row, early func(i int) bool) reading {
 
 // precedes says whether a key has a number, and that is below the number of the plan's first step.
 func (p *Plan) precedes(key string) bool {
-	return numbered.MatchString(key) && compareNumbers(number(key), number(p.Steps[0].Name)) < 0
+	return numbered.MatchString(key) && slices.CompareFunc(version(key), version(p.Steps[0].Name), compareNumbers) < 0
 }
 
 // readHashes reads Drizzle's table. That has a row for each file, in the order of their numbers, which start at 0000.
@@ -97,10 +97,10 @@ func readHashes(p *Plan, t tool, rows []row) reading {
 		return -1
 	}
 	first := place(p.Steps[0])
-	if first >= len(rows) { // the plan begins where Drizzle ended, whatever its text
-		return reading{tool: t}
-	}
 	r := p.pair(t, rows, func(i int) bool { return i < first })
+	if first >= len(rows) { // the plan may begin where Drizzle ended, with an earlier file's text; or the numbers may have a gap
+		return reading{tool: t, suspects: r.shows}
+	}
 	for i, step := range p.Steps {
 		if n := place(step); r.shows != "" && !r.shows.has(i) && 0 <= n && n < len(rows) && r.stray != "" {
 			r.suspects = r.suspects.with(i)
@@ -147,7 +147,7 @@ func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
 	tables, err := q.tables()
 	if err == nil && withList && hasKey(tables, listTable) {
 		e.listed, err = q.list()
-		e.list = p.pair(listTool, e.listed, func(int) bool { return false })
+		e.list = p.pair(listTool, e.listed, func(i int) bool { return p.precedes(e.listed[i].key) })
 	}
 	if err != nil {
 		return e, err

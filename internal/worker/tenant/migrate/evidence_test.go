@@ -72,9 +72,10 @@ func TestWhatAnotherToolAppliedCountsAsTaken(t *testing.T) {
 		"Drizzle, a BOM and CRLF":    {"0000_a 0001_b", "", drizzle, hashes("\uFEFF"+first, strings.ReplaceAll(second, "\n", "\r\n")), ""},
 		"Drizzle, edited":            {"0000_a 0001_b", "", drizzle, hashes(first, second+"-- reviewed"), "held"},
 		"Drizzle, its first edited":  {"0000_a 0001_b", "", drizzle, hashes(first+"-- reviewed", second), "held"},
-		"Drizzle, only new files":    {"0002_a 0003_b", "", drizzle, hashes(first, "DELETE FROM t"), "12"},
-		"unrelated files":            {"001_a 002_b", "", goose, "(1,1,1), (2,2,1)", "12"},
-		"another's table":            {"1_a.up 2_b.up", "", dbmate, "('20270105090000')", "12"},
+		"Drizzle, only new files":    {"0002_a 0003_b", "", drizzle, hashes("SELECT 1", "DELETE FROM t"), "12"},
+		"Drizzle, a new file with an old one's text": {"0002_a 0003_b", "", drizzle, hashes(first, "DELETE FROM t"), "held"},
+		"unrelated files": {"001_a 002_b", "", goose, "(1,1,1), (2,2,1)", "12"},
+		"another's table": {"1_a.up 2_b.up", "", dbmate, "('20270105090000')", "12"},
 	} {
 		names := strings.Fields(c.names)
 		p := planOf(names[0], c.mark+first, names[1], c.mark+second)

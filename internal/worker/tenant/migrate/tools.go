@@ -96,12 +96,25 @@ var (
 	digits      = regexp.MustCompile(`\d+`)
 	numbered    = regexp.MustCompile(`^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+)`)
 	flywayName  = regexp.MustCompile(`^V\d[\d._]*?__`)
+	dotted      = regexp.MustCompile(`^[Vv]?\d+(\.\d+)+`)
 	drizzleName = regexp.MustCompile(`^(\d{4})_`)
 )
 
 // number returns the number that a name or a key starts with. It has no leading zeros, so 0 is "".
 func number(name string) string {
 	return strings.TrimLeft(strings.ReplaceAll(numbered.FindString(name), "-", ""), "Vv0")
+}
+
+// version returns the numbers that a name or a key starts with, of which Flyway's may have several.
+func version(name string) (numbers []string) {
+	all := cmp.Or(flywayName.FindString(name), dotted.FindString(name))
+	if all == "" {
+		return []string{number(name)}
+	}
+	for _, n := range digits.FindAllString(all, -1) {
+		numbers = append(numbers, strings.TrimLeft(n, "0"))
+	}
+	return numbers
 }
 
 func compareNumbers(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
