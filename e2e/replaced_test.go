@@ -86,6 +86,26 @@ func TestAnOldCopyOfTheStoresServesNothing(t *testing.T) {
 	s.sql(token, "SELECT v FROM t").gives("kept later")
 }
 
+func TestAnOldCopyOfALaterGroupOfStoresServesNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Workers: 1, Stores: 6, Coordinators: 1})
+	s.soon("the second group has its slots", func() bool {
+		return !strings.Contains(string(s.admin("GET /v1/status", "").body), "still to fetch")
+	})
+	later, worker, tokens := s.Role(api.RoleStore)[3:], s.Node("worker-0"), s.counters(8)
+	s.must(devcluster.StopInOrder(s.Nodes))
+	s.must(copyDirs(later, "", ".old"))
+	s.must(s.Restart(t.Context()))
+	for _, token := range tokens {
+		s.sql(token, "UPDATE counter SET n = 1").gives("")
+	}
+	s.must(devcluster.StopInOrder(s.Nodes))
+
+	s.must(copyDirs(later, ".old", ""))
+	s.must(process.Each(s.Nodes, (*devcluster.Node).Start))
+	s.soon("the worker refuses the copy", func() bool { return strings.Contains(worker.LogTail(30), "an old copy: its group of stores") })
+}
+
 func TestAcceptingALossEndsTheWorkersOnTheFormerDirectories(t *testing.T) {
 	t.Parallel()
 	config := devcluster.Config{

@@ -29,6 +29,7 @@ type Binding struct {
 	confirmed atomic.Bool // a check has passed, and no call has met the wrong storage since
 	wrong     feed[wrongStorage]
 	marks     marks
+	landmarks landmarks
 }
 
 // wrongStorage is an error that says why storage isn't this worker's.
@@ -71,7 +72,9 @@ func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string)
 }
 
 // Storage returns storage whose calls fail with [storage.ErrWrongStorage] while it isn't the worker's own.
-func (b *Binding) Storage() storage.Storage { return storage.Intercept(b.storage, b.guard) }
+func (b *Binding) Storage() storage.Storage {
+	return storage.Intercept(marking{b.storage, &b.landmarks}, b.guard)
+}
 
 // Wrong returns an error, which says why, from when storage is found to be wrong until it is right again.
 func (b *Binding) Wrong() error {
@@ -98,7 +101,10 @@ func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context
 			return err
 		}
 	}
-	err := run(ctx)
+	err := b.seek(ctx, b.landmarks.inDoubt(call.Name))
+	if err == nil {
+		err = run(ctx)
+	}
 	if call.Kind == "publish" || call.Kind == "reopen" {
 		signal(b.marks.written)
 	}
@@ -134,7 +140,7 @@ func (b *Binding) check() error {
 		err = &wrongStorage{fmt.Sprintf("%v: this worker's directory belongs to the storage %v", storage.ErrWrongStorage, b.id)}
 	}
 	if err == nil {
-		_, err = b.compare(ctx, b.askMarks(ctx, b.toAsk))
+		err = b.checkMarks(ctx, b.toAsk)
 	}
 	if err != nil {
 		return b.judge(err)

@@ -32,6 +32,12 @@ const (
 	outageLooks = 2
 )
 
+// A mark is what a worker keeps on its disk, and tells others.
+type mark struct {
+	lease.Version                  // of its enrolment
+	Landmarks     map[int]landmark `json:"landmarks,omitempty"`
+}
+
 type marks struct {
 	written chan struct{} // a head has changed since the last raise
 
@@ -43,7 +49,7 @@ type marks struct {
 // be from a history that storage lacks, and whose versions and file names it will use again.
 func (b *Binding) loadMark(caches []string) error {
 	n, file := b.node, b.node.cache("mark")
-	var own lease.Version
+	var own mark
 	if _, err := os.Stat(file.path); errors.Is(err, fs.ErrNotExist) {
 		for _, path := range append(caches, n.cache("record").path) {
 			if err := os.RemoveAll(path); err != nil {
@@ -53,9 +59,17 @@ func (b *Binding) loadMark(caches []string) error {
 		file.save(own)
 	}
 	file.load(&own)
-	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own}}
-	n.peers.Handle(peer.Mark, func(r *peer.Request) error { return r.Reply(encode(b.marks.all()[n.config.Name])) })
+	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
+	groups, _ := b.storage.(grouped)
+	b.landmarks = landmarks{grouped: groups, own: map[int]landmark{}, doubted: map[landmark]bool{}}
+	maps.Copy(b.landmarks.own, own.Landmarks)
+	b.landmarks.doubt(own.Landmarks)
+	n.peers.Handle(peer.Mark, func(r *peer.Request) error { return r.Reply(encode(b.ownMark())) })
 	return nil
+}
+
+func (b *Binding) ownMark() mark {
+	return mark{b.marks.all()[b.node.config.Name], b.landmarks.latest()}
 }
 
 func (m *marks) all() map[string]lease.Version {
@@ -64,14 +78,14 @@ func (m *marks) all() map[string]lease.Version {
 	return maps.Clone(m.known)
 }
 
-func (m *marks) keep(worker string, mark lease.Version) {
+func (m *marks) keep(worker string, version lease.Version) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.known[worker] = mark
+	m.known[worker] = version
 }
 
-// askMarks returns the marks that are known, and those of up to so many other workers.
-func (b *Binding) askMarks(ctx context.Context, most int) map[string]lease.Version {
+// askMarks returns the marks that are known, and those of up to so many other workers, and the replies that they came in.
+func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Version, []mark) {
 	n := b.node
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
@@ -79,7 +93,7 @@ func (b *Binding) askMarks(ctx context.Context, most int) map[string]lease.Versi
 	others := slices.DeleteFunc(n.View().Workers(), func(m Member) bool { return m.Name == self.Name || m.Storage != self.Storage || !m.Up() })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), most)]
-	heard := make([]lease.Version, len(others))
+	heard := make([]mark, len(others))
 	var asking sync.WaitGroup
 	for i, m := range others {
 		asking.Go(func() {
@@ -92,22 +106,22 @@ func (b *Binding) askMarks(ctx context.Context, most int) map[string]lease.Versi
 	all := b.marks.all()
 	for i, m := range others {
 		if heard[i].Compare(all[m.Name]) > 0 {
-			all[m.Name] = heard[i]
+			all[m.Name] = heard[i].Version
 		}
 	}
-	return all
+	return all, heard
 }
 
 // compare holds storage to marks that were taken before the call, and returns this worker's enrolment.
 func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (own lease.Head, _ error) {
-	for worker, mark := range marks {
+	for worker, version := range marks {
 		state, err := b.storage.Read(ctx, enrolmentName(worker))
 		if err != nil {
 			return own, err
 		}
-		if state.Head.Compare(mark) < 0 {
+		if state.Head.Compare(version) < 0 {
 			if worker != b.node.config.Name {
-				b.marks.keep(worker, mark)
+				b.marks.keep(worker, version)
 			}
 			return own, &wrongStorage{fmt.Sprintf("the storage is an old copy: the worker %s has seen it in a later state", worker)}
 		}
@@ -116,6 +130,18 @@ func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (
 		}
 	}
 	return own, nil
+}
+
+// checkMarks is the part of a check that looks for an old copy.
+func (b *Binding) checkMarks(ctx context.Context, others int) error {
+	marks, heard := b.askMarks(ctx, others)
+	if _, err := b.compare(ctx, marks); err != nil {
+		return err
+	}
+	for _, m := range heard {
+		b.landmarks.doubt(m.Landmarks)
+	}
+	return b.checkGroups(ctx)
 }
 
 // watch looks at storage until the node closes, and leaves a mark that covers all that the worker wrote.
@@ -165,7 +191,10 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 			return err
 		}
 	}
-	marks := b.askMarks(ctx, others)
+	if err := b.seekBriefly(ctx, slices.Collect(maps.Values(b.landmarks.latest()))); err != nil {
+		return err
+	}
+	marks, _ := b.askMarks(ctx, others)
 	delete(marks, n.config.Name)
 	_, err = b.compare(ctx, marks)
 	return err
@@ -180,7 +209,7 @@ func (b *Binding) raise(ctx context.Context, head lease.Head) error {
 	}
 	if err == nil {
 		b.marks.keep(name, head.Version)
-		b.node.cache("mark").save(head.Version)
+		b.node.cache("mark").save(b.ownMark())
 	}
 	return err
 }

@@ -24,6 +24,15 @@ type knownMap struct {
 	head lease.Head
 }
 
+// GroupOf returns the group that has a name, by the last map that was read.
+func (c *Client) GroupOf(name string) int { return int(c.known.Load().Owner[slots.Of(name)]) }
+
+// ReadMap brings [Client.GroupOf] up to date.
+func (c *Client) ReadMap(ctx context.Context) error {
+	_, err := c.refresh(ctx)
+	return err
+}
+
 // refresh reads the map from the first group.
 func (c *Client) refresh(ctx context.Context) (*knownMap, error) {
 	q := headRequest(quorum.Request{Op: quorum.Read, Name: quorum.MapName})

@@ -9,7 +9,7 @@ acknowledging commits, which then vanish.
 
 ## Narrowed
 
-`accept-loss` now writes into each replaced worker's enrolment that all its earlier starts must end. Workers read theirs every 2 s, and the command waits 3.5 s before its first takeover.
+`accept-loss` now writes into each replaced worker's enrolment that all its earlier starts must end. Workers read theirs every 2 s, and the command waits 4 s before its first takeover.
 `TestAcceptingALossEndsTheWorkersOnTheFormerDirectories` shows it, with a second cluster on one bucket.
 
 Ending a worker at *any* later start under its name would be simpler. But then a second cluster that is started on the bucket by mistake would kill the first.

@@ -21,7 +21,10 @@ After a worker has changed any head, it raises the version of its enrolment, at 
 Storage that shows less than a mark is wrong storage. A worker checks before its first call, after an outage, and every 2 s. It also asks others for their marks,
 since a new worker, or one that was long down, has none that is later than the copy.
 
-That costs each worker three small reads every 2 s, and up to one write and two fsyncs a second while it changes heads. No commit waits for them.
+Enrolments are all in the first group of stores. For each later group the mark has the last head that the worker published there (`landmarks.go`), and no call goes to that group until it has shown that head.
+A group that is down holds up no other.
+
+That costs each worker two small reads every 2 s, one more for each later group, and up to one write and two fsyncs a second while it changes heads. No commit waits for them.
 
 - The first plan raised the mark every 5 s, and kept it in the label. Raising it after a change leaves a shorter gap, and an idle cluster writes nothing. In a file of its own, deleting it can be the operator's consent.
 - Consent must also drop the disk cache and the cached record. The copy will use the same lease numbers again, and so the same file names.
@@ -37,4 +40,4 @@ That costs each worker three small reads every 2 s, and up to one write and two 
 
 Storage that is swapped beneath running workers, with no outage, is served until the next look. Only a check with every call would close that.
 
-`TestAnOldCopyOfTheStoresServesNothing` and `TestAnOldCopyOfStorageIsRefusedUntilTheMarkIsDeleted` show it.
+`TestAnOldCopyOfTheStoresServesNothing`, `TestAnOldCopyOfALaterGroupIsRefused` and `TestAnOldCopyOfStorageIsRefusedUntilTheMarkIsDeleted` show it.

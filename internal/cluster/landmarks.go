@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+)
+
+// Enrolments are all in the first group of stores, and a later group can be restored by itself. So a worker's
+// mark also has a landmark for each later group: the last head that it published there.
+
+type landmark struct {
+	Name    string        `json:"name"`
+	Version lease.Version `json:"version"`
+}
+
+// grouped is storage whose parts can go back separately.
+type grouped interface {
+	// GroupOf goes by the map that ReadMap, or any other call, last found.
+	GroupOf(name string) int
+	ReadMap(context.Context) error
+}
+
+type landmarks struct {
+	grouped // nil with S3
+
+	mu      sync.Mutex
+	own     map[int]landmark  // by group
+	doubted map[landmark]bool // no call goes to their groups until they have been found
+}
+
+// marking is storage that leaves landmarks.
+type marking struct {
+	storage.Storage
+	*landmarks
+}
+
+func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
+	err := m.Storage.Publish(ctx, name, head)
+	if err == nil && m.grouped != nil {
+		if group := m.GroupOf(name); group > 0 {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.own[group] = landmark{name, head.Version}
+		}
+	}
+	return err
+}
+
+func (l *landmarks) latest() map[int]landmark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.own)
+}
+
+func (l *landmarks) doubt(these map[int]landmark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, one := range these {
+		if l.grouped != nil {
+			l.doubted[one] = true
+		}
+	}
+}
+
+// inDoubt returns the doubted landmarks of a name's group, or with no name, all.
+func (l *landmarks) inDoubt(name string) []landmark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(l.doubted)), func(one landmark) bool {
+		return name != "" && l.GroupOf(one.Name) != l.GroupOf(name)
+	})
+}
+
+// seek looks for landmarks, and leaves in doubt those that it doesn't find.
+func (b *Binding) seek(ctx context.Context, these []landmark) error {
+	if len(these) == 0 {
+		return nil
+	}
+	errs := make([]error, len(these))
+	var seeking sync.WaitGroup
+	for i, one := range these {
+		seeking.Go(func() {
+			var state storage.State
+			if state, errs[i] = b.storage.Read(ctx, one.Name); errs[i] == nil && state.Head.Compare(one.Version) < 0 {
+				errs[i] = &wrongStorage{fmt.Sprintf("the storage is an old copy: its group of stores that has %s has been seen in a later state", one.Name)}
+			}
+		})
+	}
+	seeking.Wait()
+	l := &b.landmarks
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, one := range these {
+		delete(l.doubted, one)
+		if errs[i] != nil {
+			l.doubted[one] = true
+		}
+	}
+	if wrong, old := errors.AsType[*wrongStorage](errors.Join(errs...)); old {
+		return wrong
+	}
+	return cmp.Or(errs...)
+}
+
+// seekBriefly fails only if a group is old. One that is down must hold up no other.
+func (b *Binding) seekBriefly(ctx context.Context, these []landmark) error {
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	if wrong, old := errors.AsType[*wrongStorage](b.seek(ctx, these)); old {
+		return wrong
+	}
+	return nil
+}
+
+// checkGroups is the part of a check that is about later groups.
+func (b *Binding) checkGroups(ctx context.Context) error {
+	doubted := b.landmarks.inDoubt("")
+	if len(doubted) == 0 {
+		return nil
+	}
+	if err := b.landmarks.ReadMap(ctx); err != nil {
+		return err
+	}
+	return b.seekBriefly(ctx, doubted)
+}
