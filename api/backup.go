@@ -33,6 +33,13 @@ type StoredCluster struct {
 	Time    time.Time       `json:"time,omitzero"` // by the cluster's clock, when it was asked
 }
 
+// A Rebuild begins the restore of a whole cluster.
+type Rebuild struct {
+	StoredCluster
+	// KeepTokens keeps the snapshot's signing keys, and so the tenants' and monitors' tokens that were valid then.
+	KeepTokens bool `json:"keep_tokens,omitempty"`
+}
+
 // A BackupNote tells the cluster of a backup that has finished, for its status.
 type BackupNote struct {
 	// Time is when it began. It has every commit that was acknowledged by then.

@@ -1,5 +1,7 @@
 package api
 
+import "strings"
+
 // CreateToken is the optional body of POST /v1/tenants/{tenant}/tokens. DELETE on that path revokes
 // every token that the tenant has so far.
 type CreateToken struct {
@@ -11,6 +13,17 @@ type CreateToken struct {
 // POST /v1/tokens/monitoring and POST /v1/tokens/admin.
 type Token struct {
 	Token string `json:"token"`
+	// Untold names the workers that may still take the admin token which this one replaces.
+	Untold []string `json:"untold,omitempty"`
+}
+
+// Untold returns the error of a call that ended tokens but couldn't tell these workers, or nil if there are none.
+func Untold(workers []string) error {
+	if len(workers) == 0 {
+		return nil
+	}
+	return Errorf(OutcomeUnknown, "the change is stored, but these workers didn't answer, and any of them that is running "+
+		"may take the ended tokens until it reaches storage: %s", strings.Join(workers, ", "))
 }
 
 // A KeyList answers GET /v1/keys. POST /v1/keys adds a key, which signs from then on, and

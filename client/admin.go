@@ -98,9 +98,13 @@ func (c *Client) keys(ctx context.Context, method, path string) ([]api.Key, erro
 }
 
 // RotateAdminToken returns a new admin token. The old one, which this Client holds, stops working.
+// If some worker couldn't be told, it returns both the new token and an error that names the worker.
 func (c *Client) RotateAdminToken(ctx context.Context) (string, error) {
 	var answer api.Token
 	err := c.Call(ctx, http.MethodPost, "/v1/tokens/admin", nil, &answer)
+	if err == nil {
+		err = api.Untold(answer.Untold)
+	}
 	return answer.Token, err
 }
 

@@ -100,7 +100,7 @@ func testBackup(t *testing.T, place string) {
 		t.Fatal(err)
 	}
 	cli().Fails("another cluster", "backup run", place)
-	s.AdminToken = cli().Prints("^paddock-admin-", "backup restore-cluster", place)
+	s.AdminToken = cli().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", place)
 
 	keyed().is(http.StatusOK)
 	for name, want := range map[string]string{"cold": "10,2", "open": "10,3,4", "untouched": "10"} {

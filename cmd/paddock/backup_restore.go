@@ -140,11 +140,12 @@ func (conn *connection) backupRestoreCluster() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore-cluster PLACE",
 		Short: "Fill a new, empty cluster from a snapshot",
-		Long: `Fill a new, empty cluster with a snapshot's tenants, templates, migrations, keys and settings. If it has the old
-cluster's secret, the tenants' tokens work. It prints a new admin token, and every other one ends.
+		Long: `Fill a new, empty cluster with a snapshot's tenants, templates, migrations and settings.
+It prints a new admin token. Every other token ends, since the snapshot can't know which were revoked after it.
 If it is interrupted, run it again with the new token.`,
 		Example: "  paddock backup restore-cluster s3://backups/books",
 	}
+	keep := cmd.Flags().Bool("keep-tokens", false, "with the old secret, keep the tenants' and monitors' tokens as at the snapshot, even those revoked since")
 	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, _ []string) error {
 		cluster, err := conn.backupCluster()
 		if err != nil {
@@ -152,7 +153,7 @@ If it is interrupted, run it again with the new token.`,
 		}
 		defer cluster.Close()
 		stop := func() {}
-		err = backup.Restore(cmd.Context(), cluster, place, s, func(token string) error {
+		err = backup.Restore(cmd.Context(), cluster, place, s, *keep, func(token string) error {
 			cmd.PrintErrln("The admin token is now:")
 			err := conn.printToken(cmd, token)
 			stop = showWaiting(cmd, "Restoring")
@@ -164,6 +165,9 @@ If it is interrupted, run it again with the new token.`,
 		}
 		tenants, _ := s.Size()
 		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants, s.ID)
+		if !*keep {
+			cmd.PrintErrln("Every earlier token has ended: make new ones with `paddock tenant token` and `paddock token create`.")
+		}
 		for _, name := range s.Missed {
 			err = errors.Join(err, warnIfStale(cmd, place, s, name))
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -63,10 +64,10 @@ func (conn *connection) keyRotateAdmin() *cobra.Command {
 		Example: "  export PADDOCK_TOKEN=$(paddock key rotate-admin)",
 	}, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		token, err := c.RotateAdminToken(cmd.Context())
-		if err != nil {
+		if token == "" {
 			return err
 		}
-		return conn.printToken(cmd, token)
+		return errors.Join(conn.printToken(cmd, token), err)
 	})
 }
 

@@ -17,10 +17,10 @@ import (
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// Restore fills a new cluster from a snapshot. Tenants keep their ids, and so their tokens, limits, keys and
-// history. It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
-func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, rotated func(adminToken string) error) error {
-	order, err := json.Marshal(s.Cluster)
+// Restore fills a new cluster from a snapshot. Tenants keep their ids, limits, keys and history, and their tokens
+// if keepTokens is set. It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
+func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, keepTokens bool, rotated func(adminToken string) error) error {
+	order, err := json.Marshal(api.Rebuild{StoredCluster: s.Cluster, KeepTokens: keepTokens})
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, ro
 		return err
 	}
 	cluster.token = admin.Token
-	if err := rotated(admin.Token); err != nil {
+	if err := cmp.Or(rotated(admin.Token), api.Untold(admin.Untold)); err != nil {
 		return err
 	}
 	budget := newBudget()

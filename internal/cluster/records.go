@@ -146,13 +146,19 @@ func (r *Records) adopt(head lease.Head) error {
 	if err != nil {
 		return err
 	}
+	r.Learn(record)
+	return nil
+}
+
+// Learn takes a settled record, such as another worker's current one. When it returns, OnChange has shown
+// that version or a later one.
+func (r *Records) Learn(record *Record) {
 	r.record.update(func(old *Record) *Record {
 		if record.Version <= old.Version {
 			return old
 		}
 		return record
 	})
-	return nil
 }
 
 // Update applies change to a copy of the latest record, and stores the result. If a rival gets in

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/cluster"
-	"paddock/internal/cluster/token"
 	"paddock/internal/storage/maroon"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/replication"
@@ -87,26 +85,6 @@ func (w *worker) witnesses() []string {
 	return far
 }
 
-// followKeys returns an authority that follows the cluster record.
-func (w *worker) followKeys() *token.Authority {
-	tokens := token.New(w.Node.Secret, func(ctx context.Context) (token.Ring, error) {
-		record, err := w.records.Refresh(ctx)
-		if err != nil {
-			return token.Ring{}, err
-		}
-		return token.ParseRing(record.Keys)
-	})
-	tokens.Clock = w.clock
-	w.records.OnChange(func(record *cluster.Record) {
-		if ring, err := token.ParseRing(record.Keys); err != nil {
-			w.fail(err) // or retired keys would go on working
-		} else {
-			tokens.SetRing(ring)
-		}
-	})
-	return tokens
-}
-
 // elected returns a function that is true on about one worker at a time, for chores that are safe
 // but wasteful to do twice.
 func (w *worker) elected(chore string) func() bool {
@@ -129,7 +107,10 @@ func (w *worker) ready() error {
 	if self, _ := w.node.View().Member(w.Node.Name); self.State != cluster.Up {
 		return fmt.Errorf("this worker is %s", self.State)
 	}
-	return w.withoutStorage()
+	if err := w.withoutStorage(); err != nil || !w.tokens.Unsure() {
+		return err
+	}
+	return errNotEnrolled
 }
 
 // maxWaitingNamed keeps a load small when every tenant waits.

@@ -59,6 +59,7 @@ type worker struct {
 	maroon  *maroon.Watch
 	records *cluster.Records
 	clock   *clock.Clock
+	tokens  *token.Authority
 
 	pages       *pages.Cache
 	engine      *engine.Engine
@@ -135,6 +136,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 		return err
 	}
 	w.clock = w.node.FollowTime()
+	w.tokens = w.followKeys()
 	return nil
 }
 
@@ -170,7 +172,7 @@ func (w *worker) openData(context.Context) (err error) {
 
 func (w *worker) startTenants(context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
-		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock,
+		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock, Recheck: w.tokens.Recheck,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
@@ -233,15 +235,14 @@ func (w *worker) serveClients(context.Context) error {
 	if err != nil {
 		return err
 	}
-	tokens := w.followKeys()
 	fleet := admin.NewFleet(admin.FleetConfig{
-		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: tokens, Host: w.host,
+		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: w.tokens, Host: w.host,
 		Replicas: w.replicator,
 	})
 	events := audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
 	w.runUntilClosed(events.Run) // and so until the server has answered its last request
 	w.server = httpapi.New(httpapi.Config{
-		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
+		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: w.tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
 		Tenants: &admin.Tenants{
 			Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
 			Pages: w.pages, Retention: w.retention,
@@ -254,6 +255,7 @@ func (w *worker) serveClients(context.Context) error {
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.
+	w.enrolledWithin(enrolWaitAtStart)
 	listener, err := net.Listen("tcp", w.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

@@ -30,7 +30,7 @@ const (
 	Export                    // the answer is an SQLite file
 	Fork                      // the body is a ForkOrder, and the answer describes the new tenant
 	Restore                   // the body is an api.Point
-	Revoke                    // raises the token epoch
+	Revoke                    // gives the tenant a new token epoch
 	SetLimits                 // the body is an api.Limits
 	Move                      // the body is an api.Move
 	Take                      // makes the worker that gets it the writer: the last step of a move
@@ -52,9 +52,28 @@ func (op Op) OpensNothing() bool { return op == Show || op == Checkpoint }
 type Grant struct {
 	Admin    bool           // Epoch means nothing, and with a zero ID, Request.Seen says which tenant is meant
 	ID       lease.TenantID // must be the tenant's
-	Epoch    uint64         // must not be below the tenant's
+	Epoch    uint64         // must be the tenant's
 	ReadOnly bool
+	Source   Source `json:"-"`
 }
+
+// A Source names what a token depends on in the cluster record, so that the writer can tell whether it has
+// ended since it was checked. The zero value is for a worker's own requests.
+type Source struct {
+	Kind    SourceKind
+	Number  int    // of the key, the admin token's generation, or the named token's id
+	Checked uint64 // the version of the record by which it was found valid
+}
+
+// A SourceKind is a kind of token.
+type SourceKind byte
+
+// The kinds of token.
+const (
+	SigningKey SourceKind = iota + 1
+	AdminToken
+	NamedToken
+)
 
 // A Request is one attempt at one client request.
 type Request struct {

@@ -9,13 +9,14 @@ import (
 	"paddock/internal/base/wire"
 )
 
-const format = 2
+const format = 3
 
 // AppendHeader encodes all of the request but its body, which must follow, onto b.
 func (q *Request) AppendHeader(b []byte) []byte {
 	b = wire.Bytes(append(b, format, byte(q.Op)), q.Tenant)
 	b = wire.Bool(wire.Bool(b, q.Grant.Admin), q.Grant.ReadOnly)
 	b = wire.Uint(append(b, q.Grant.ID[:]...), q.Grant.Epoch)
+	b = wire.Uint(wire.Int(append(b, byte(q.Grant.Source.Kind)), int64(q.Grant.Source.Number)), q.Grant.Source.Checked)
 	return wire.Bool(wire.Int(wire.Uint(wire.Uint(q.Key.Append(b), q.Seen), q.Meant), q.Patience), q.Throttled)
 }
 
@@ -27,6 +28,7 @@ func (q *Request) Decode(b []byte) error {
 	q.Grant.Admin, q.Grant.ReadOnly = r.Bool(), r.Bool()
 	copy(q.Grant.ID[:], r.Take(len(q.Grant.ID)))
 	q.Grant.Epoch = r.Uint()
+	q.Grant.Source = Source{Kind: SourceKind(r.Byte()), Number: int(r.Int()), Checked: r.Uint()}
 	q.Key, q.Seen, q.Meant = receipt.ReadKey(r), lease.Number(r.Uint()), lease.Number(r.Uint())
 	q.Patience, q.Throttled, q.Body = time.Duration(r.Int()), r.Bool(), r.Rest()
 	if !lease.ValidName(q.Tenant) {

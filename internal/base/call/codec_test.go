@@ -20,7 +20,7 @@ func decodeRequest(b []byte) (*Request, error) {
 
 func FuzzRequest(f *testing.F) {
 	want := &Request{
-		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true},
+		Tenant: "acme", Op: Cursor, Grant: Grant{ID: lease.NewTenantID(), Epoch: 3, ReadOnly: true, Source: Source{NamedToken, 1 << 50, 9}},
 		Key: receipt.ClientKey(receipt.Stamped, "k", 12), Seen: 4, Meant: 3, Patience: time.Second, Body: []byte("{}"),
 	}
 	seed := append(want.AppendHeader(nil), want.Body...)

@@ -53,15 +53,12 @@ func (r *Ring) findNamed(name string) (int, bool) {
 	return slices.BinarySearchFunc(r.Named, name, func(t Named, name string) int { return strings.Compare(t.Name, name) })
 }
 
-// claimsOf returns what the named token with that id allows, if it is in force.
-func (r *Ring) claimsOf(id int) (c Claims, ok bool) {
-	i := slices.IndexFunc(r.Named, func(t Named) bool { return t.ID == id })
-	if i < 0 {
-		return c, false
+// named returns the named token with that id, if it is in force.
+func (r *Ring) named(id int) *Named {
+	if i := slices.IndexFunc(r.Named, func(t Named) bool { return t.ID == id }); i >= 0 {
+		return &r.Named[i]
 	}
-	c.Named = &r.Named[i]
-	c.Admin = slices.Contains(c.Named.Scopes, api.ScopeSQL)
-	return c, true
+	return nil
 }
 
 // Named returns the text of the named token with that id.

@@ -3,10 +3,12 @@ package token
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 )
 
 // A Ring says which keys and which admin token are valid. It lives in the cluster record, and holds
@@ -18,6 +20,8 @@ type Ring struct {
 	Admin   int   `json:"admin"`           // the generation of the admin token
 
 	Named []Named `json:"named,omitempty"` // by name
+
+	Version uint64 `json:"-"` // of the record that has it
 }
 
 // ParseRing decodes a ring's JSON. No bytes at all are the zero Ring.
@@ -59,6 +63,35 @@ func (r Ring) List() (list api.KeyList) {
 	return list
 }
 
-// accepts counts a key later than the signing one as valid: only a worker with a newer ring can
-// have signed with it.
-func (r *Ring) accepts(key int) bool { return key >= r.Signing || slices.Contains(r.Older, key) }
+// Restored returns the ring for a cluster that is restored from a backup with this one. The backup can't know what
+// was ended or issued after it. So no token lasts, unless its keys are kept, and the numbers go on from
+// random ones, which no other cluster with this past has used.
+func (r Ring) Restored(keepKeys bool) Ring {
+	jump := func() int { return 1<<20 + rand.IntN(1<<30) }
+	restored := Ring{Signing: r.Signing + jump(), Admin: r.Admin + jump()}
+	if keepKeys {
+		restored.Older = append(slices.Clip(r.Older), r.Signing)
+	}
+	return restored
+}
+
+// judge returns nil if a token from that source is in force. Otherwise it returns the refusal, and
+// whether a later ring could lift that.
+func (r *Ring) judge(s call.Source) (early bool, _ error) {
+	switch s.Kind {
+	case call.SigningKey:
+		if s.Number != r.Signing && !slices.Contains(r.Older, s.Number) {
+			return s.Number > r.Signing, api.Errorf(api.Unauthorized, "the token's key, %d, was retired: ask for a new token", s.Number)
+		}
+	case call.AdminToken:
+		if s.Number != r.Admin {
+			return s.Number > r.Admin, api.Errorf(api.Unauthorized, "the admin token was rotated: on a node, "+
+				"`paddock admin-token --generation %d` prints the current one", r.Admin)
+		}
+	case call.NamedToken:
+		if r.named(s.Number) == nil {
+			return true, api.Errorf(api.Unauthorized, "the named token was revoked")
+		}
+	}
+	return false, nil
+}

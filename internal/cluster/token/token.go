@@ -5,13 +5,13 @@
 package token
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -58,29 +58,24 @@ const (
 	monitor   = "monitor"
 )
 
-// verified is a token whose signature is good. It may have expired, or been rotated out.
-type verified struct {
-	Claims
-	number int // of its key, the admin token's generation, or a named token's id
-	named  bool
-}
-
 // An Authority issues and checks one cluster's tokens. It is safe for concurrent use.
 type Authority struct {
 	// Clock is the cluster's, by which tokens expire. It is set before any use, and nil means this machine's.
 	Clock *clock.Clock
+	// Sure, if it is set before any use, is closed once the ring has every revocation. Until then refresh must not succeed.
+	Sure <-chan struct{}
 
 	secret []byte
 	ring   atomic.Pointer[Ring]
 	stored refresher
-	cache  *hint.Cache[[sha256.Size]byte, verified] // checking a signature costs half as much as a commit
-	keys   *hint.Cache[int, ed25519.PrivateKey]     // and deriving its key as much again
+	cache  *hint.Cache[[sha256.Size]byte, Claims] // checking a signature costs half as much as a commit
+	keys   *hint.Cache[int, ed25519.PrivateKey]   // and deriving its key as much again
 }
 
 // New returns an authority with the zero Ring. It calls refresh for the latest ring when it meets
-// an admin token that is newer than its own.
+// a token that may be newer than its own.
 func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority {
-	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize), keys: hint.New[int, ed25519.PrivateKey](maxKeys)}
+	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, Claims](cacheSize), keys: hint.New[int, ed25519.PrivateKey](maxKeys)}
 	a.stored.read, a.stored.turn = refresh, make(chan struct{}, 1)
 	a.SetRing(Ring{})
 	return a
@@ -109,8 +104,8 @@ func (a *Authority) Issue(key int, c Claims) (string, error) {
 	return t.SignedString(signingKey(a.secret, key))
 }
 
-// ErrNewer means that an admin or a named token is genuine, but only storage can say whether it is valid.
-var ErrNewer = errors.New("the token is newer than this worker's keys")
+// ErrNewer means that a token is genuine, but only storage can say whether it is valid.
+var ErrNewer = errors.New("this worker's keys may be too old to judge the token")
 
 // Check returns what the token allows. It keeps no reference to text.
 func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
@@ -125,89 +120,112 @@ func (a *Authority) Check(ctx context.Context, text []byte) (Claims, error) {
 		}
 		return claims, err
 	}
-	if claims, err = a.check(text, &ring); errors.Is(err, ErrNewer) {
-		err = errRotated(&ring)
-		if bytes.HasPrefix(text, []byte(namedPrefix)) {
-			err = api.Errorf(api.Unauthorized, "the named token was revoked")
-		}
-	}
+	claims, _, err = a.check(text, &ring)
 	return claims, err
 }
 
 // CheckNow is [Authority.Check] for a caller that can't wait. Where that would, it returns [ErrNewer].
-func (a *Authority) CheckNow(text []byte) (Claims, error) { return a.check(text, a.ring.Load()) }
-
-func (a *Authority) check(text []byte, ring *Ring) (Claims, error) {
-	sum := sha256.Sum256(text)
-	v, ok := a.cache.Get(sum)
-	if !ok {
-		var err error
-		if v, err = a.verifyAside(string(text)); err != nil {
-			return Claims{}, api.Errorf(api.Unauthorized, "the token is not valid for this cluster: %v", err)
-		}
-		a.cache.Put(sum, v)
-	}
-	if v.named {
-		claims, inForce := ring.claimsOf(v.number)
-		if !inForce {
-			return claims, ErrNewer
-		}
-		return claims, nil
-	}
-	switch {
-	case v.Admin && v.number > ring.Admin:
+func (a *Authority) CheckNow(text []byte) (Claims, error) {
+	unsure := a.Unsure() // before the ring is loaded
+	claims, early, err := a.check(text, a.ring.Load())
+	if early || err == nil && unsure {
 		return Claims{}, ErrNewer
-	case v.Admin && v.number < ring.Admin:
-		return Claims{}, errRotated(ring)
-	case !v.Admin && !ring.accepts(v.number):
-		return Claims{}, api.Errorf(api.Unauthorized, "the token's key, %d, was retired: ask for a new token", v.number)
-	case v.Expires != 0 && a.Clock.Now().Unix() >= v.Expires:
-		return Claims{}, api.Errorf(api.Unauthorized, "the token expired at %s: ask for a new one",
-			time.Unix(v.Expires, 0).UTC().Format(time.RFC3339))
 	}
-	return v.Claims, nil
+	return claims, err
 }
 
-func errRotated(ring *Ring) error {
-	return api.Errorf(api.Unauthorized, "the admin token was rotated: on a node, "+
-		"`paddock admin-token --generation %d` prints the current one", ring.Admin)
+// Unsure says whether the ring may be an old one from the worker's disk.
+func (a *Authority) Unsure() bool {
+	select {
+	case <-a.Sure:
+		return false
+	default:
+		return a.Sure != nil
+	}
+}
+
+// CheckUnsure checks a token by the ring at hand, however old. It is for calls that an operator needs to bring storage back.
+func (a *Authority) CheckUnsure(text []byte) (Claims, error) {
+	claims, _, err := a.check(text, a.ring.Load())
+	return claims, err
+}
+
+// Recheck refuses a token that has ended since it was checked, here or by another worker.
+func (a *Authority) Recheck(s call.Source) error {
+	ring := a.ring.Load()
+	if ring.Version <= s.Checked {
+		return nil
+	}
+	_, err := ring.judge(s)
+	return err
+}
+
+// check also says whether a later ring could lift its refusal.
+func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err error) {
+	sum := sha256.Sum256(text)
+	c, ok := a.cache.Get(sum)
+	if !ok {
+		if c, err = a.verifyAside(string(text)); err != nil {
+			return Claims{}, false, api.Errorf(api.Unauthorized, "the token is not valid for this cluster: %v", err)
+		}
+		a.cache.Put(sum, c)
+	}
+	if early, err := ring.judge(c.Source); err != nil {
+		return Claims{}, early, err
+	}
+	if c.Expires != 0 && a.Clock.Now().Unix() >= c.Expires {
+		return Claims{}, false, api.Errorf(api.Unauthorized, "the token expired at %s: ask for a new one",
+			time.Unix(c.Expires, 0).UTC().Format(time.RFC3339))
+	}
+	if c.Source.Kind == call.NamedToken {
+		c.Named = ring.named(c.Source.Number)
+		c.Admin = slices.Contains(c.Named.Scopes, api.ScopeSQL)
+	}
+	c.Source.Checked = ring.Version
+	return c, false, nil
 }
 
 // verifyAside is verify, which needs twice the stack that a connection otherwise does.
-func (a *Authority) verifyAside(text string) (v verified, err error) {
-	stack.Aside(func() { v, err = a.verify(text) })
-	return v, err
+func (a *Authority) verifyAside(text string) (c Claims, err error) {
+	stack.Aside(func() { c, err = a.verify(text) })
+	return c, err
 }
 
-func (a *Authority) verify(text string) (v verified, err error) {
+// verify checks a token's signature. It may have expired, or been rotated out.
+func (a *Authority) verify(text string) (c Claims, err error) {
 	if len(text) > maxLength {
-		return v, errors.New("it is too long")
+		return c, errors.New("it is too long")
 	}
 	if strings.HasPrefix(text, adminPrefix) {
+		var genuine bool
 		if strings.HasPrefix(text, namedPrefix) {
-			v.number, v.named = a.namedID(text)
+			c.Source.Kind = call.NamedToken
+			c.Source.Number, genuine = a.namedID(text)
 		} else {
-			v.number, v.Admin = adminGeneration(a.secret, text)
+			c.Source.Kind, c.Admin = call.AdminToken, true
+			c.Source.Number, genuine = adminGeneration(a.secret, text)
 		}
-		if !v.Admin && !v.named {
-			return v, errors.New("it wasn't made from this cluster's secret")
+		if !genuine {
+			return Claims{}, errors.New("it wasn't made from this cluster's secret")
 		}
-		return v, nil
+		return c, nil
 	}
 	var p payload
 	t, parts, err := jwt.NewParser(jwt.WithStrictDecoding()).ParseUnverified(text, &p) // Check looks at the expiry each time
 	if err != nil {
-		return v, err
+		return c, err
 	}
 	id, _ := t.Header["kid"].(string)
-	if v.number, err = strconv.Atoi(id); err != nil {
-		return v, errors.New("it names no key")
+	key, err := strconv.Atoi(id)
+	if err != nil {
+		return c, errors.New("it names no key")
 	}
-	if !a.signed(v.number, parts[0]+"."+parts[1], parts[2]) {
-		return v, jwt.ErrTokenSignatureInvalid
+	if !a.signed(key, parts[0]+"."+parts[1], parts[2]) {
+		return c, jwt.ErrTokenSignatureInvalid
 	}
-	v.Claims, err = p.claims()
-	return v, err
+	c, err = p.claims()
+	c.Source = call.Source{Kind: call.SigningKey, Number: key}
+	return c, err
 }
 
 // signed says whether the key made the signature. Ed25519 gives a message only one, and to make

@@ -19,7 +19,7 @@ import (
 
 var (
 	secret = []byte("a secret for tests only")
-	acme   = Claims{Tenant: "acme", Grant: call.Grant{ID: lease.TenantID{1}, Epoch: 4, ReadOnly: true}}
+	acme   = Claims{Tenant: "acme", Grant: call.Grant{ID: lease.TenantID{1}, Epoch: 4, ReadOnly: true, Source: call.Source{Kind: call.SigningKey}}}
 )
 
 func authority(stored *Ring) *Authority {
@@ -47,6 +47,7 @@ func expect(t *testing.T, a *Authority, text string, valid bool) {
 func TestClaimsComeBack(t *testing.T) {
 	a := authority(&Ring{})
 	for _, want := range []Claims{acme, {Monitor: true}, {Tenant: "b", Expires: time.Now().Unix() + 3600}} {
+		want.Source.Kind = call.SigningKey
 		if got, err := a.Check(t.Context(), []byte(issue(t, a, 0, want))); err != nil || got != want {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
 		}
@@ -73,11 +74,12 @@ func TestKeyRotation(t *testing.T) {
 	var ring Ring
 	a := authority(&ring)
 	old, fresh := issue(t, a, 0, acme), issue(t, a, 1, acme)
-	expect(t, a, fresh, true) // before this worker has heard of the key
+	expect(t, a, fresh, false) // another cluster with this secret made it
 	if err := ring.Retire("0"); api.CodeOf(err) != api.Conflict {
 		t.Fatalf("retiring the signing key: %v", err)
 	}
 	ring.Rotate(1)
+	expect(t, a, fresh, true) // before this worker has heard of the key
 	a.SetRing(ring)
 	expect(t, a, old, true)
 	if err := ring.Retire("0"); err != nil {

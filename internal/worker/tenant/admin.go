@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"paddock/api"
@@ -149,8 +150,9 @@ func flush(ctx context.Context, a *attempt) (call.Answer, error) {
 	return call.Answer{TXID: head.TXID, Route: a.t.tenure.Route()}, err
 }
 
+// revoke draws the epoch at random, so that a tenant from a backup doesn't come to one that it had after that.
 func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
-	return a.reconfigure(ctx, func(s *Settings) { s.Epoch++ })
+	return a.reconfigure(ctx, func(s *Settings) { s.Epoch = 1 + rand.Uint64N(1<<52) })
 }
 
 func setLimits(ctx context.Context, a *attempt, limits api.Limits) (call.Answer, error) {

@@ -12,6 +12,9 @@ import (
 var errLimitsChanged = errors.New("the tenant's limits changed while the request ran")
 
 func (a *attempt) authorize() error {
+	if err := a.checkSource(); err != nil {
+		return err
+	}
 	switch g := a.Grant; {
 	case a.Meant != 0 && a.Meant < a.t.born:
 		return call.Refuse(api.TenantNotFound, "the tenant that had lease %d was deleted, and another has its name", a.Meant)
@@ -25,8 +28,19 @@ func (a *attempt) authorize() error {
 		return call.Refuse(api.Forbidden, "this call needs the admin token")
 	case g.ID != a.t.id:
 		return call.Refuse(api.Unauthorized, "the token is for an earlier tenant of this name, which was deleted; make a new token")
-	case g.Epoch < a.t.settings.Load().Epoch:
+	case g.Epoch != a.t.settings.Load().Epoch:
 		return call.Refuse(api.Unauthorized, "the token was revoked; make a new one")
+	}
+	return nil
+}
+
+// checkSource refuses a named token, an admin token or a key that has ended since a worker took the request.
+func (a *attempt) checkSource() error {
+	if a.host.cfg.Recheck == nil {
+		return nil
+	}
+	if err := a.host.cfg.Recheck(a.Grant.Source); err != nil {
+		return call.AsRefusal(err)
 	}
 	return nil
 }
@@ -41,7 +55,7 @@ func (a *attempt) predatesTenant() bool {
 func (a *attempt) recheck() error {
 	now := a.t.settings.Load()
 	if now == a.settings {
-		return nil
+		return a.checkSource()
 	}
 	if a.Op.SQL() && now.Limits != a.settings.Limits {
 		return errLimitsChanged // it will be sent again
@@ -51,8 +65,11 @@ func (a *attempt) recheck() error {
 
 // mayShow comes before an answer that has no record, which may hold what was written after a revocation.
 func (a *attempt) mayShow() error {
-	if a.doubt || a.t.settings.Load() == a.settings {
+	if a.doubt {
 		return nil
+	}
+	if a.t.settings.Load() == a.settings {
+		return a.checkSource()
 	}
 	return a.authorize()
 }

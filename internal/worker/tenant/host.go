@@ -57,6 +57,8 @@ type Config struct {
 	Retention func() time.Duration // of history
 	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.
 	Planned <-chan struct{}
+	// Recheck, if set, refuses a token that the cluster has ended. It must not block.
+	Recheck func(call.Source) error
 
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes

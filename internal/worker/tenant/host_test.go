@@ -191,14 +191,16 @@ func TestTokensAndLimits(t *testing.T) {
 	if _, err := f.send(as(id, 0)); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a revoked token caused a failover, and got %v", err)
 	}
-	must(f.send(as(id, 1)))
+	epoch := must(ReadSettings(f.head("a").Settings)).Epoch
+	must(f.send(as(id, epoch)))
+	f.refused(as(id, epoch+1), api.Unauthorized) // from a cluster with the same past
 	f.refused(as(id, 0), api.Unauthorized)
 	f.refused(request("a", call.PipelineV2, pipeline("", true, "SELECT 1"+strings.Repeat(" ", 200))), api.TooLarge)
 
 	must(f.send(request("a", call.Delete, "")))
-	f.refused(as(id, 1), api.TenantNotFound)
+	f.refused(as(id, epoch), api.TenantNotFound)
 	must(f.workers[1].provisioner.Empty(t.Context(), "a", nil))
-	f.refused(as(id, 1), api.Unauthorized)
+	f.refused(as(id, epoch), api.Unauthorized)
 	f.expect("a", "SELECT count(*) FROM sqlite_schema", "0")
 }
 

@@ -111,7 +111,7 @@ func TestAChangeOfSettingsAppliesOnceThroughAFailover(t *testing.T) {
 	f.admin("a", call.SetLimits, `{"result_bytes":8}`)
 	must(f.send(revoke()))
 	must(f.send(limit()))
-	if s := must(ReadSettings(f.head("a").Settings)); s.Epoch != 1 || s.Limits.ResultBytes != 8 {
+	if s := must(ReadSettings(f.head("a").Settings)); s.Epoch != seen || seen == 0 || s.Limits.ResultBytes != 8 {
 		t.Errorf("the repeats left %+v", s)
 	}
 }

@@ -16,7 +16,7 @@ const settingsFormat = 3
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
-	Epoch     uint64 // tokens of an earlier epoch are revoked
+	Epoch     uint64 // tokens of any other epoch are revoked
 	Limits    api.Limits
 	Migration migrate.Progress
 	// By stands for the request that forked this tenant into being. It tells a second attempt of

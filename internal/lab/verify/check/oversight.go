@@ -12,20 +12,20 @@ import (
 
 // checkOversight judges what an op's cancellation, revocation or refusal means for its later requests.
 func (t timing) checkOversight(op *history.Op) {
-	var cancelled bool
-	var withdrawal, refusal history.Send
+	var cancelled, withdrawn bool
+	var refusal history.Send
 	for i, s := range op.Sends {
 		switch {
 		case s.Step == history.Cancel && s.Found > 0:
 			cancelled = true
-		case s.Step == history.Withdraw && s.Succeeded():
-			withdrawal = s
+		case s.Step == history.Withdraw && (s.Succeeded() || s.Status == http.StatusNotFound):
+			withdrawn = true
 		case s.Step == history.OutOfScope:
 			refusal = s
 		case !s.OK():
 		case s.Step == history.Commit && cancelled:
 			t.fail(Cancels, op, "send %d succeeded", i)
-		case s.Step == history.Withdrawn && withdrawal.Succeeded() && !t.cutOff(withdrawal, s):
+		case s.Step == history.Withdrawn && withdrawn:
 			t.fail(Scoped, op, "send %d succeeded after the revocation", i)
 		case s.Step == history.Inquiry && s.Found > 1:
 			t.fail(Audited, op, "it has one refusal %d times", s.Found)
@@ -33,13 +33,6 @@ func (t timing) checkOversight(op *history.Op) {
 			t.fail(Audited, op, "it lacks the last refusal")
 		}
 	}
-}
-
-// cutOff says whether the worker of a use may have missed the revocation, and not yet have had its 10 s to catch up.
-func (t timing) cutOff(withdrawal, use history.Send) bool {
-	since := max(withdrawal.Start, use.Start-patience)
-	unannounced := t.harmed(withdrawal.Worker, withdrawal.Start, withdrawal.End) && use.Start < withdrawal.End+patience
-	return unannounced || t.harmed(use.Worker, since, use.End)
 }
 
 // harmed says whether a worker was a victim during some span, or there were several faults at once.

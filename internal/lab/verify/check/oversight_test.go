@@ -30,7 +30,7 @@ func TestOversightIsJudged(t *testing.T) {
 		"nothing was cancelled":               {found(history.Cancel, 1, 0), ok(history.Commit, 2), "", ""},
 		"a call beyond the scopes":            {ok(history.Grant, 1), ok(history.OutOfScope, 2), "w", Scoped},
 		"a revoked token":                     {ok(history.Withdraw, 1), ok(history.Withdrawn, 2), "other", Scoped},
-		"at a worker that was cut off":        {ok(history.Withdraw, 1), ok(history.Withdrawn, 11), "w", ""},
+		"at a worker that was cut off":        {ok(history.Withdraw, 1), ok(history.Withdrawn, 11), "w", Scoped},
 		"at one that has had time":            {ok(history.Withdraw, 1), ok(history.Withdrawn, 13), "w", Scoped},
 		"a refusal is audited":                {refusal, found(history.Inquiry, 7, 1), "", ""},
 		"twice":                               {refusal, found(history.Inquiry, 7, 2), "w", Audited},

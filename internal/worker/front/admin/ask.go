@@ -18,7 +18,7 @@ import (
 const (
 	askFormat = 1
 	askWait   = time.Second
-	// recordWait lets a busy worker read the record while a store is down. A silent one fails its call sooner.
+	// recordWait lets a busy worker take in the record. A silent one fails its call sooner.
 	recordWait   = 5 * time.Second
 	maxHandovers = 20
 )
@@ -28,6 +28,8 @@ type question struct {
 	Record uint64 `json:"record"`           // a version of the cluster record that the worker must know first
 	Node   string `json:"node,omitempty"`   // whose state is wanted, as the worker sees it
 	Tenant string `json:"tenant,omitempty"` // whose handovers are wanted
+
+	News *cluster.Record `json:"news,omitempty"` // the record itself, for a worker that may not reach storage
 
 	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
 	AcceptLoss string `json:"accept_loss,omitempty"` // of this tenant
@@ -56,6 +58,9 @@ func (f *Fleet) answer(in *peer.Request) error {
 	var q question
 	if err := decode(in.Body, &q); err != nil {
 		return err
+	}
+	if q.News != nil {
+		f.Records.Learn(q.News)
 	}
 	if q.Record > f.Records.Current().Version {
 		if _, err := f.Records.Refresh(in.Context()); err != nil {
@@ -150,7 +155,34 @@ func (f *Fleet) askAllWithin(ctx context.Context, wait time.Duration, q question
 // announce brings every worker that answers up to this one's cluster record. The others learn from
 // the coordinator, or by polling.
 func (f *Fleet) announce(ctx context.Context) {
-	f.askAllWithin(ctx, recordWait, question{Record: f.Records.Current().Version})
+	f.askAllWithin(ctx, recordWait, question{News: f.Records.Current()})
+}
+
+// announceToAll is announce for a change that ends tokens. It goes by the enrolments, since a worker that is
+// listed as down may serve. It returns the workers that didn't answer, in order.
+func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
+	workers, err := f.Records.Workers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	self, _ := f.Node.View().Member(f.Node.Peers().Name())
+	for _, m := range f.Node.View().Workers() { // in case the listing is short
+		if m.Up() && m.Storage == self.Storage {
+			workers = append(workers, m.Name)
+		}
+	}
+	slices.Sort(workers)
+	workers = slices.Compact(workers)
+	var wg sync.WaitGroup
+	for i, name := range workers {
+		wg.Go(func() {
+			if _, err := f.askWithin(ctx, recordWait, name, question{News: f.Records.Current()}); err == nil {
+				workers[i] = ""
+			}
+		})
+	}
+	wg.Wait()
+	return slices.DeleteFunc(workers, func(name string) bool { return name == "" }), nil
 }
 
 func (f *Fleet) stateOf(ctx context.Context, worker string) (cluster.State, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -21,17 +22,19 @@ func (f *Fleet) RotateKey(ctx context.Context) (api.KeyList, error) {
 	if err != nil {
 		return api.KeyList{}, err
 	}
-	ring, err := f.changeRing(ctx, func(r *token.Ring) error {
+	var ring token.Ring
+	err = f.update(ctx, onRing(func(r *token.Ring) error {
 		r.Rotate(before.Signing + 1)
+		ring = *r
 		return nil
-	})
+	}))
 	return ring.List(), err
 }
 
 // RetireKey ends every token that the key signed.
 func (f *Fleet) RetireKey(ctx context.Context, id string) (api.KeyList, error) {
-	ring, err := f.changeRing(ctx, func(r *token.Ring) error { return r.Retire(id) })
-	return ring.List(), err
+	ring, untold, err := f.endTokens(ctx, onRing(func(r *token.Ring) error { return r.Retire(id) }))
+	return ring.List(), cmp.Or(err, api.Untold(untold))
 }
 
 // RotateAdmin replaces the admin token.
@@ -40,11 +43,11 @@ func (f *Fleet) RotateAdmin(ctx context.Context) (api.Token, error) {
 	if err != nil {
 		return api.Token{}, err
 	}
-	_, err = f.changeRing(ctx, func(r *token.Ring) error {
+	_, untold, err := f.endTokens(ctx, onRing(func(r *token.Ring) error {
 		r.Admin = max(r.Admin, before.Admin+1)
 		return nil
-	})
-	return api.Token{Token: f.Tokens.Admin(before.Admin + 1)}, err
+	}))
+	return api.Token{Token: f.Tokens.Admin(before.Admin + 1), Untold: untold}, err
 }
 
 // MonitoringToken issues a token that can only read metrics, nodes and status.
@@ -69,10 +72,11 @@ func (f *Fleet) ring(ctx context.Context) (token.Ring, error) {
 	return token.ParseRing(record.Keys)
 }
 
-// changeRing may run change more than once, and on its own result.
-func (f *Fleet) changeRing(ctx context.Context, change func(*token.Ring) error) (ring token.Ring, _ error) {
-	err := f.update(ctx, func(r *cluster.Record) (err error) {
-		if ring, err = token.ParseRing(r.Keys); err != nil {
+// onRing makes a change of the record from one of its ring, which may run more than once, and on its own result.
+func onRing(change func(*token.Ring) error) func(*cluster.Record) error {
+	return func(r *cluster.Record) error {
+		ring, err := token.ParseRing(r.Keys)
+		if err != nil {
 			return err
 		}
 		if err := change(&ring); err != nil {
@@ -80,6 +84,20 @@ func (f *Fleet) changeRing(ctx context.Context, change func(*token.Ring) error) 
 		}
 		r.Keys, err = json.Marshal(ring)
 		return err
-	})
-	return ring, err
+	}
+}
+
+// endTokens is update for a change that ends tokens. It returns the new ring, and the workers that may still take them.
+func (f *Fleet) endTokens(ctx context.Context, change func(*cluster.Record) error) (ring token.Ring, untold []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	record, err := f.Records.Update(ctx, change)
+	if err != nil {
+		return ring, nil, err
+	}
+	if untold, err = f.announceToAll(ctx); err != nil {
+		untold = []string{"any that storage failed to list"}
+	}
+	ring, err = token.ParseRing(record.Keys)
+	return ring, untold, err
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -24,19 +25,20 @@ func (f *Fleet) NamedTokens(ctx context.Context) (api.NamedTokenList, error) {
 func (f *Fleet) CreateNamedToken(ctx context.Context, name string, wanted api.NamedToken) (api.Token, error) {
 	t := token.Named{ID: 1 + rand.IntN(1<<52)} // which JSON's readers keep whole
 	t.Name, t.Scopes, t.Created = name, slices.Compact(slices.Sorted(slices.Values(wanted.Scopes))), f.Tokens.Clock.Now().UTC().Truncate(time.Second)
-	_, err := f.changeRing(ctx, func(r *token.Ring) error { return r.Add(t) })
+	err := f.update(ctx, onRing(func(r *token.Ring) error { return r.Add(t) }))
 	return api.Token{Token: f.Tokens.Named(t.ID)}, err
 }
 
-// RevokeNamedToken returns once every worker that answers refuses the token.
+// RevokeNamedToken succeeds once every worker refuses the token. It tells them even if the token is gone, since an
+// earlier call may have failed to.
 func (f *Fleet) RevokeNamedToken(ctx context.Context, name string) error {
 	found := false
-	_, err := f.changeRing(ctx, func(r *token.Ring) error {
+	_, untold, err := f.endTokens(ctx, onRing(func(r *token.Ring) error {
 		found = r.Revoke(name) || found // it may be shown its own earlier result
-		if !found {
-			return api.Errorf(api.NotFound, "there is no token named %s", name)
-		}
 		return nil
-	})
-	return err
+	}))
+	if err := cmp.Or(err, api.Untold(untold)); err != nil || found {
+		return err
+	}
+	return api.Errorf(api.NotFound, "there is no token named %s, and every worker knows that", name)
 }

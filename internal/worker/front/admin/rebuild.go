@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"slices"
 
 	"paddock/api"
@@ -20,10 +19,9 @@ import (
 
 // This file fills a new cluster from a backup. Every step may be repeated.
 
-// BeginRebuild takes on a backup's keys, migrations and settings, before any tenant can need them. It
-// returns a new admin token. That has a random generation, since the new cluster's first, and any that
-// follows the backup's, may be one that the lost cluster had ended.
-func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.StoredCluster) (api.Token, error) {
+// BeginRebuild takes on a backup's migrations and settings, before any tenant can need them. It
+// returns a new admin token, and ends every other token but those that the order keeps.
+func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuild) (api.Token, error) {
 	var saved cluster.Record
 	if err := json.Unmarshal(from.Record, &saved); err != nil {
 		return api.Token{}, api.Errorf(api.BadRequest, "the backup's cluster record can't be read: %v", err)
@@ -43,21 +41,23 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Stored
 	if err != nil {
 		return api.Token{}, err
 	}
-	ring.Admin += 1<<20 + rand.IntN(1<<30)
-	err = f.update(ctx, func(r *cluster.Record) error {
-		if r.Restoring == backup {
-			ring, err = token.ParseRing(r.Keys)
-			return err
+	restored := ring.Restored(from.KeepTokens)
+	ring, untold, err := f.endTokens(ctx, func(r *cluster.Record) error {
+		if r.Restoring == backup { // the latest run says what is kept
+			return onRing(func(now *token.Ring) error {
+				now.Older = restored.Older
+				return nil
+			})(r)
 		}
 		if used || len(r.Migrations) > 0 {
 			return errNotNew
 		}
 		r.Adopt(saved)
 		r.Restoring = backup
-		r.Keys, err = json.Marshal(ring)
+		r.Keys, err = json.Marshal(restored)
 		return err
 	})
-	return api.Token{Token: f.Tokens.Admin(ring.Admin)}, err
+	return api.Token{Token: f.Tokens.Admin(ring.Admin), Untold: untold}, err
 }
 
 var errNotNew = api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations, or has had them: restore a whole backup into a new one, or restore single tenants")

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAClusterThatHasHadATenantTakesNoWholeBackup(t *testing.T) {
-	order := api.StoredCluster{Record: []byte("{}")}
+	order := api.Rebuild{StoredCluster: api.StoredCluster{Record: []byte("{}")}}
 	heads := memory.New()
 	identity, err := storage.Identify(t.Context(), heads)
 	if err != nil {

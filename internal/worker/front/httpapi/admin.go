@@ -103,10 +103,21 @@ func (s *Server) handle(h handler, w *exchange, r *http.Request) {
 	}
 }
 
+// mendsStorage says whether a call shows why there is no storage, or brings it back, and so can't wait for it.
+func mendsStorage(scope api.Scope, r *http.Request) bool {
+	return scope == api.ScopeMonitor || r.Pattern == acceptLossRoute
+}
+
 func (s *Server) guard(scope api.Scope, h handler) handler {
 	return func(w *exchange, r *http.Request) error {
 		start := time.Now()
 		claims, err := s.authenticate(w.x)
+		if api.CodeOf(err) == api.Unavailable && s.Tokens.Unsure() && mendsStorage(scope, r) {
+			text, _ := httpconn.BearerToken(w.x)
+			if old, refusal := s.Tokens.CheckUnsure(text); refusal == nil {
+				claims, err = old, nil
+			}
+		}
 		if err == nil && !claims.Allows(scope) {
 			err = errNeeds(scope)
 		}

@@ -18,6 +18,8 @@ import (
 	"paddock/internal/worker/front/dashboard"
 )
 
+const acceptLossRoute = "POST /v1/accept-loss"
+
 func (s *Server) routes() {
 	s.public("/", s.notFound)
 	s.public("GET /healthz", probe(func() error { return nil }))
@@ -31,7 +33,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/nodes/{node}/drain", done(s.Fleet.Drain))
 	s.admin("DELETE /v1/nodes/{node}/drain", done(s.Fleet.Undrain))
 	s.admin("POST /v1/nodes/{node}/remove", withBody(http.StatusNoContent, s.Fleet.Remove))
-	s.admin("POST /v1/accept-loss", withBody(http.StatusOK, s.Fleet.AcceptLoss))
+	s.admin(acceptLossRoute, withBody(http.StatusOK, s.Fleet.AcceptLoss))
 	s.admin("POST /v1/store-groups", withBody(http.StatusAccepted, s.Fleet.AddStores))
 	s.admin("GET /v1/settings", whole(http.StatusOK, s.Fleet.Settings))
 	s.admin("PUT /v1/settings", withBody(http.StatusOK, s.Fleet.SetSettings))
