@@ -16,9 +16,9 @@ func (s site) named(name string) string {
 	return bodyOf[api.Token](s.admin("PUT /v1/tokens/named/"+name, `{"scopes": ["sql"]}`).is(http.StatusCreated)).Token
 }
 
-func (s site) sqlOn(tenant, token string, baton any, sql ...string) siteReply {
+func (s site) sqlOnAcme(token string, baton any, sql ...string) siteReply {
 	s.t.Helper()
-	return s.send(token, "POST /db/"+tenant+"/v2/pipeline", statements(baton, sql...))
+	return s.send(token, "POST /db/acme/v2/pipeline", statements(baton, sql...))
 }
 
 func TestARevocationNamesAWorkerThatItCouldNotTell(t *testing.T) {
@@ -34,7 +34,7 @@ func TestARevocationNamesAWorkerThatItCouldNotTell(t *testing.T) {
 		s.admin(what, "").refused(api.OutcomeUnknown).has(": worker-2")
 	}
 	s.AdminToken = bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK).has(`"untold":["worker-2"]`)).Token
-	s.sqlOn("acme", job, nil, "SELECT 1").refused(api.Unauthorized)
+	s.sqlOnAcme(job, nil, "SELECT 1").refused(api.Unauthorized)
 
 	if err := absent.Start(); err != nil {
 		t.Fatal(err)
@@ -54,6 +54,7 @@ func TestAWorkerThatStartsWithoutStorageTakesNoOldToken(t *testing.T) {
 	if err := absent.Stop(); err != nil {
 		t.Fatal(err)
 	}
+	s.sqlOnAcme(job, nil, "CREATE TABLE t(v)").gives("") // the tenant is open, and needs no storage
 	s.admin("DELETE /v1/tokens/named/job", "")
 	for _, store := range s.Role("store") {
 		store.Kill()
@@ -71,7 +72,7 @@ func TestAWorkerThatStartsWithoutStorageTakesNoOldToken(t *testing.T) {
 		}
 	}
 	via := viaWorker(t, absent.URL, s.AdminToken)
-	via.sqlOn("acme", job, nil, "SELECT 1").refused(api.Unavailable).has("which tokens were revoked")
+	via.sqlOnAcme(job, nil, "SELECT 1").refused(api.Unavailable).has("which tokens were revoked")
 	via.admin("GET /v1/nodes", "").is(http.StatusOK)
 	via.admin("POST /v1/accept-loss", `{"stores": true, "all": true}`).refused(api.BadRequest) // and so it got past its token
 }
@@ -85,22 +86,22 @@ func TestAWaitingWriteEndsWithItsToken(t *testing.T) {
 	for _, c := range []struct{ token, end string }{
 		{s.named("job"), "DELETE /v1/tokens/named/job"}, {own, "DELETE /v1/keys/0"}, {s.AdminToken, "POST /v1/tokens/admin"},
 	} {
-		baton := bodyOf[siteResults](s.sqlOn("acme", holder, nil, "BEGIN IMMEDIATE").gives("")).Baton
+		baton := bodyOf[siteResults](s.sqlOnAcme(holder, nil, "BEGIN IMMEDIATE").gives("")).Baton
 		waiting := make(chan siteReply, 1)
 		go func() {
 			defer close(waiting)
-			waiting <- s.sqlOn("acme", c.token, nil, "INSERT INTO t VALUES (1)")
+			waiting <- s.sqlOnAcme(c.token, nil, "INSERT INTO t VALUES (1)")
 		}()
 		time.Sleep(300 * time.Millisecond) // if it arrives later still, it is refused all the same
 		if ended := s.admin(c.end, ""); ended.status/100 != 2 {
 			t.Fatalf("%s: %s", c.end, ended.body)
 		}
-		s.sqlOn("acme", holder, baton, "COMMIT")
+		s.sqlOnAcme(holder, baton, "COMMIT")
 		if reply := <-waiting; reply.status != http.StatusUnauthorized {
 			t.Errorf("after %s, the write got %d %s", c.end, reply.status, reply.body)
 		}
 	}
-	s.sqlOn("acme", holder, nil, "SELECT count(*) FROM t").gives("0")
+	s.sqlOnAcme(holder, nil, "SELECT count(*) FROM t").gives("0")
 }
 
 func TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep(t *testing.T) {
@@ -131,7 +132,7 @@ func TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep(t *testing.T) {
 			} else {
 				reply.gives("1")
 			}
-			s.sqlOn("acme", job, nil, "SELECT 1").refused(api.Unauthorized)
+			s.sqlOnAcme(job, nil, "SELECT 1").refused(api.Unauthorized)
 			s.admin("DELETE /v1/tenants/acme/tokens", "").is(http.StatusNoContent)
 			s.admin("POST /v1/keys", "").is(http.StatusOK)
 			for _, token := range []string{early, laterEpoch, laterKey} {

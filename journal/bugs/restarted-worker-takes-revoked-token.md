@@ -1,6 +1,6 @@
 # A worker that missed a revocation, and restarts while storage is down, takes the revoked token
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,13 @@ The token is refused. A worker that starts takes no token until it has the prese
 
 `revoked-token-on-cut-off-worker`. By reading, retired keys and old admin tokens.
 
-The expected failure [`restarted_worker_takes_revoked_token.py`](../../openbugs/cases/restarted_worker_takes_revoked_token.py) shows it.
+## The fix
+
+A worker takes no token until it has enrolled: by then it has read every earlier revocation, and every later one finds it. Until then it answers 503, and isn't ready.
+
+The cost: a worker that restarts while storage is down no longer passes requests on to warm writers, and listens 2 s later.
+
+What is left: the status, the nodes, the metrics and `accept-loss` still go by the record on disk. Without that, a cluster that restarts with two stores' directories lost could never be told to go on.
+A revocation that such a worker missed has named it.
+
+`TestAWorkerThatStartsWithoutStorageTakesNoOldToken` shows it.

@@ -1,10 +1,15 @@
 # `restore-cluster` brings back tokens that were revoked since the snapshot
 
-Status: open
+Status: fixed
 
 Developers (models) saw it while designing [backups](../backups.md).
 
-A revocation after the snapshot is in nothing that a restore reads, so the restored cluster takes those tokens again. A restore could end every token unless the operator
-says to keep them. That hasn't been tried.
+A revocation after the snapshot is in nothing that a restore reads, so the restored cluster took those tokens again.
 
-The expected failure [`restore_cluster_revives_tokens.py`](../../openbugs/cases/restore_cluster_revives_tokens.py) shows it.
+## The fix
+
+A restore drops the snapshot's keys and named tokens. `--keep-tokens` keeps the keys, and so the tenants' and monitors' tokens. Named tokens are few and can do much, so they always end.
+
+The cost: by default every application needs a new token after a restore.
+
+`TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep` shows it.

@@ -1,6 +1,6 @@
 # After `restore-cluster`, revoking doesn't end some tokens that were issued after the snapshot
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -19,4 +19,11 @@ Epochs and key numbers go back to the snapshot's, and are used again. internal/w
 
 A revocation, or the retirement of all earlier keys, ends every token issued before it, by the lost cluster too.
 
-The expected failure [`revoke_after_restore_cluster.py`](../../openbugs/cases/revoke_after_restore_cluster.py) shows it.
+## The fix
+
+A revocation draws the tenant's epoch at random, and a token must have exactly that one. A restored cluster signs with a key whose number jumps at random. A key above the signing one is no longer
+taken on trust: the worker asks storage, as for a newer admin token.
+
+The cost: a worker that has missed a rotation, and has no storage, answers the new key's tokens with 503.
+
+`TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep` and `TestTokensAndLimits` show it.

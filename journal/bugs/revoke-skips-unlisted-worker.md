@@ -1,6 +1,6 @@
 # A revocation passes over a serving worker that is listed as down
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,8 @@ Every worker that isn't removed is asked. One that doesn't answer is waited out 
 
 Retiring a key and rotating the admin token. Every caller of `askAll` passes over such a worker too.
 
-The expected failure [`revoke_skips_unlisted_worker.py`](../../openbugs/cases/revoke_skips_unlisted_worker.py) shows it.
+## The fix
+
+As for [a revocation through a cut-off worker](revoke-through-cut-off-worker.md): every enrolled worker is sent the record, or is named. The other callers of `askAll` still go by the view.
+
+`TestARevocationNamesAWorkerThatItCouldNotTell` shows that a worker which is listed as down is asked.

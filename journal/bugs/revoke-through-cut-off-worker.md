@@ -1,6 +1,6 @@
 # A revocation through a cut-off worker succeeds, and healthy workers go on taking the token
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,14 @@ The call succeeds only once no worker takes the token. Otherwise it fails, or na
 
 Retiring a key, rotating the admin token and lowering the retention use the same `update`.
 
-The expected failure [`revoke_through_cut_off_worker.py`](../../openbugs/cases/revoke_through_cut_off_worker.py) shows it.
+## The fix
+
+`Fleet.endTokens` sends the record itself to every enrolled worker that isn't removed, whatever the view says. If one doesn't answer, the call gets 504 and names it. A retry tells them
+all again, though the token is gone. A rotation of the admin token must return the new one, so it lists such workers in `untold`, and the command fails after printing it.
+The verifier's excuse for a revoked token near a fault is gone.
+
+The cost: while a worker is down and not removed, these calls take effect but don't succeed. Nobody can tell a dead worker from one that is cut off.
+
+`TestARevocationNamesAWorkerThatItCouldNotTell` shows it, and so does the verifier under faults.
+
+A change of the retention still succeeds without a silent worker, which learns of it by polling.

@@ -1,6 +1,6 @@
 # A worker without storage and coordinators takes a revoked token for as long as that lasts
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,9 @@ The token is refused, by that worker or by the writer. Otherwise the revocation 
 
 Retired keys and old admin tokens.
 
-The expected failure [`revoked_token_on_cut_off_worker.py`](../../openbugs/cases/revoked_token_on_cut_off_worker.py) shows it.
+## The fix
+
+As for [a revocation through a cut-off worker](revoke-through-cut-off-worker.md): every enrolled worker is sent the record, or is named. It needs no storage to take that in.
+The writer also [checks the token's source](revoked-token-writes-while-waiting.md). Having a worker stop serving when its record is old was rejected: it can't tell its own cut from storage being down, when it must serve.
+
+`TestARevocationNamesAWorkerThatItCouldNotTell` shows that a worker which is listed as down is asked.

@@ -1,6 +1,6 @@
 # A waiting write still applies after its named token, admin token or key has been ended
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,13 @@ A write that hasn't begun when the command returns gets 401. Or the manual says 
 
 Seen once: a cursor goes on to its next statement after `token revoke` or `key retire`, while `tenant revoke` ends it.
 
-The expected failure [`revoked_token_writes_while_waiting.py`](../../openbugs/cases/revoked_token_writes_while_waiting.py) shows it.
+## The fix
+
+A request's grant carries its source: the key, the admin token's generation or the named token's id, with the version of the record that let it in. The writer judges that again when
+the request starts, before its record, and before each answer or part of a cursor, if its own record is later. A writer with an earlier record doesn't, since it would take a new token for a revoked one.
+
+The cost: a few bytes in a forwarded request, whose format is now 3, and an atomic load at each check.
+
+What is left: an administrative call that has arrived runs to its end. Its requests to the writer carry no source.
+
+`TestAWaitingWriteEndsWithItsToken` shows it.
