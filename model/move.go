@@ -5,8 +5,8 @@ import "math/bits"
 // Moving a slot to a new group (M1-M3), as more steps of the store group in store.go. Each half is
 // checked apart, under all of that file's faults.
 //
-// At the old group, a seal is one more call. The mover then reads two stores, at different times, and
-// what it has read is all that the new group will know. The invariants:
+// At the old group, a seal is one more call. The mover then reads two stores that have caught up, or all three, at
+// different times, and what it has read is all that the new group will know. The invariants:
 //   - That copy has every number ever won, every head ever settled, and every file ever confirmed.
 //   - Once the copy is made, no two stores confirm a lease: the new group may have granted the next.
 //
@@ -27,20 +27,24 @@ var (
 // adopt brings a head, and the promise of its lease.
 func adopt(lease, seq uint8) call { return call{adoptCall, headOf(lease, seq), 0} }
 
-// The zero value of each switch is the rule in docs/protocol.md.
+// The zero value of each switch but the first is the rule in docs/protocol.md.
 type moveSwitches struct {
+	orAllThree bool // the mover may also read all three stores, caught up or not, as it does for files
+
 	copyBeforeSettled bool // M1, naive: it is enough that the stores which are read have the seal
 	copyUnsealed      bool // M2 off: once the seal is settled, any two stores will do
 	copyOne           bool // M2 off: one sealed store will do
 	copyWhileMerging  bool // M2 off: a store that is catching up gives what it has
 	noSecondLook      bool // M2 off: a store confirms a file with no look at the seal after storing it
+	allThreeAnyTime   bool // M2, naive: three stores that haven't all caught up will do, whatever restarts between the reads
 	openEarly         bool // M3 off: the slot opens once one store has adopted it
 }
 
 type moveState struct {
-	read uint8 // the stores that the mover has read
-	copy register
-	done bool
+	read   uint8 // the stores that the mover has read while they were caught up
+	recent uint8 // those that it has read in any state since the last restart of any
+	copy   register
+	done   bool
 }
 
 func (m *storeModel) applyMove(r *register, c call) bool {
@@ -77,11 +81,18 @@ func (x storeStep) copyFrom(i uint8) {
 	serving, isSealed := n.need == 0, n.mem.marks&sealed != 0
 
 	mayCopy := x.succeeded(x.s, seal) || x.copyBeforeSettled
-	if mayCopy && !move.done && (serving || x.copyWhileMerging) && (isSealed || x.copyUnsealed) {
-		move.read, move.copy = move.read|1<<i, move.copy.merge(n.mem)
-		if bits.OnesCount8(move.read) == 2 || x.copyOne {
+	counts := serving || x.copyWhileMerging
+	if mayCopy && !move.done && (counts || x.orAllThree) && (isSealed || x.copyUnsealed) {
+		if x.orAllThree {
+			move.recent |= 1 << i
+		}
+		if counts {
+			move.read |= 1 << i
+		}
+		move.copy = move.copy.merge(n.mem)
+		if bits.OnesCount8(move.read) == 2 || move.recent == 7 || x.copyOne {
 			// From here on, every lease that this group knows may be superseded.
-			move.read, move.done, x.t.won, x.t.low = 0, true, 255, 0
+			move.read, move.recent, move.done, x.t.won, x.t.low = 0, 0, true, 255, 0
 		}
 		x.do("the mover copies from store %d", i, 0, 0)
 	}

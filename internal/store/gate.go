@@ -29,7 +29,8 @@ func newGates() [ops]*gate {
 	writes, peerWrites := newGate(64), newGate(128)
 	return [ops]*gate{
 		opHead: newGate(1024), opRead: newGate(64), opScan: newGate(16), opStatus: newGate(64), opFetch: newGate(32),
-		opPut: writes, opDelete: writes, opCopy: peerWrites, opErase: peerWrites, opPeerScan: newGate(16), opAcceptLoss: newGate(1),
+		opPut: writes, opDelete: writes, opCopy: peerWrites, opErase: peerWrites, opPeerScan: newGate(16),
+		opAcceptLoss: newGate(1), opScanBehind: newGate(16), opHandOver: newGate(32),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,8 +177,16 @@ type table struct {
 // A place is a store's own copy of the map, and its group in that map, or -1.
 type place struct {
 	*slots.Map
-	version lease.Version
-	group   int
+	version  lease.Version
+	group    int
+	sealedAt time.Time // when this store first saw the slots that are now arriving, if any are
+}
+
+func (p *place) sealedFor() time.Duration {
+	if p.sealedAt.IsZero() {
+		return 0
+	}
+	return time.Since(p.sealedAt)
 }
 
 func (p *place) gone(name string) bool { return p.Gone(p.group, slots.Of(name)) }
@@ -185,10 +194,17 @@ func (p *place) gone(name string) bool { return p.Gone(p.group, slots.Of(name)) 
 func (t *table) setPlace(head lease.Head) error {
 	m, err := decodeMap(head, t.first)
 	if err != nil {
-		t.place.Store(&place{slots.First(t.first), head.Version, -1})
+		t.place.Store(&place{Map: slots.First(t.first), version: head.Version, group: -1})
 		return err
 	}
-	t.place.Store(&place{m, head.Version, m.Group(t.store)})
+	next := &place{Map: m, version: head.Version, group: m.Group(t.store)}
+	if arriving := m.Arriving(next.group); len(arriving) > 0 {
+		next.sealedAt = time.Now()
+		if old := t.place.Load(); old != nil && slices.Contains(old.Arriving(next.group), arriving[0]) {
+			next.sealedAt = old.sealedAt
+		}
+	}
+	t.place.Store(next)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,9 @@ type link struct {
 	health  *health.Table
 	latest  atomic.Pointer[report] // read it through [link.report]
 	taken   atomic.Pointer[offer]  // as of the start of the last finished pass over the peer's data
+
+	saving sync.Mutex
+	saved  peer.Lineage // what the disk has of the peer's starts
 }
 
 func newLink(index int, name string, table *health.Table) *link {
@@ -91,7 +95,7 @@ func ask(ctx context.Context, peers *caller, store string, q *request) ([]byte, 
 		defer cancel()
 	}
 	kind := peer.Store
-	if q.length > bulkBytes || q.op == opFetch {
+	if q.length > bulkBytes || q.op == opFetch || q.op == opHandOver {
 		kind = peer.StoreBulk
 	}
 	reply, err := peers.CallInto(ctx, q.room, store, kind, append([][]byte{peers.label()}, q.parts()...)...)

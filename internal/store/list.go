@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -181,85 +180,4 @@ func (c *Client) eachFile(ctx context.Context, group []string, q query, yield fu
 		return bad == nil
 	})
 	return cmp.Or(err, bad)
-}
-
-// eachRow yields each key's rows from two stores of a group, which between them have every write
-// that has succeeded.
-func (c *Client) eachRow(ctx context.Context, group []string, q query, yield func(copies []row) bool) error {
-	for {
-		a, b, err := c.twoPages(ctx, group, q)
-		if err != nil {
-			return err
-		}
-		next := min(cmp.Or(a.next, b.next), cmp.Or(b.next, a.next))
-		rows := slices.Concat(a.rows, b.rows)
-		slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.key, b.key) })
-		for len(rows) > 0 && (next == "" || rows[0].key < next) {
-			n := 1
-			if len(rows) > 1 && rows[1].key == rows[0].key {
-				n = 2
-			}
-			if !yield(rows[:n]) {
-				return nil
-			}
-			rows = rows[n:]
-		}
-		q.from = next
-		if next == "" {
-			return nil
-		}
-	}
-}
-
-// twoPages asks all three stores, and takes the first two answers. If only one store answers, it
-// asks that one for a peer's page, so that a listing, like any other call, needs to reach only one.
-func (c *Client) twoPages(ctx context.Context, group []string, q query) (a, b page, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replies, running := make(chan scanned, len(group)+1), 0
-	start := func(store string, op op) {
-		running++
-		go func() { replies <- askPage(ctx, c.stores.peers, store, op, q) }()
-	}
-	for _, store := range group {
-		start(store, opScan)
-	}
-	var first scanned
-	var alone <-chan time.Time // set from the first page until its store has been asked for a second
-	for running > 0 || alone != nil {
-		if running == 0 {
-			alone = time.After(0)
-		}
-		select {
-		case <-alone:
-			alone = nil
-			start(first.store, opPeerScan)
-		case got := <-replies:
-			running--
-			switch {
-			case got.err != nil:
-				err = errors.Join(err, got.err)
-			case first.store != "":
-				return first.page, got.page, nil
-			default:
-				first, alone = got, time.After(slowAfter)
-			}
-		}
-	}
-	return a, b, err
-}
-
-type scanned struct {
-	store string
-	page
-	err error
-}
-
-func askPage(ctx context.Context, peers *caller, store string, op op, q query) scanned {
-	data, err := ask(ctx, peers, store, &request{op: op, query: q})
-	if err != nil {
-		return scanned{err: err}
-	}
-	p, err := decodePage(data)
-	return scanned{store, p, err}
 }

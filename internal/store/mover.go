@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,10 +18,13 @@ import (
 )
 
 const (
-	moveEvery      = 500 * time.Millisecond
-	slotsAtOnce    = 128 // sealed together, so their tenants can't open, sleep or checkpoint
-	adoptsAtOnce   = 512
-	listingsAtOnce = 16
+	moveEvery    = 500 * time.Millisecond
+	slotsAtOnce  = 128 // sealed together, so their tenants can't open, sleep or checkpoint
+	adoptsAtOnce = 512
+	// After so long under a seal, every store of the new group works on the batch, whatever holds up the first.
+	sealPatience = 2 * time.Second
+	// movePatience is how long the store that leads may get nowhere before the next joins in.
+	movePatience = 30 * time.Second
 )
 
 // A mover brings a new group its share of the slots (M1 to M3). Each step may be repeated, by any
@@ -30,27 +33,46 @@ type mover struct {
 	node      *node
 	client    *Client
 	transfers transfers
+
+	failing    atomic.Bool // the latest step
+	advancedAt atomic.Pointer[time.Time]
+}
+
+func newMover(n *node) *mover {
+	m := &mover{node: n, client: newClient(n.calls, n.First), transfers: newTransfers(2 * storage.MaxFile)}
+	m.advance()
+	return m
+}
+
+func (m *mover) advance() {
+	now := time.Now()
+	m.advancedAt.Store(&now)
+}
+
+func (m *mover) getsOn() bool {
+	return !m.failing.Load() && time.Since(*m.advancedAt.Load()) < movePatience
 }
 
 func (m *mover) run() {
 	for ctx := m.node.ctx; ctxtime.Sleep(ctx, moveEvery); {
-		for more := true; more && m.node.report("").Able; {
+		for more := true; more && m.node.able(); {
 			var err error
 			if more, err = m.step(ctx); err != nil && ctx.Err() == nil {
 				m.node.Logger.Warn("moving slots; will try again", "error", err)
 			}
+			m.failing.Store(err != nil)
+			m.advance()
 		}
 	}
 }
 
-// leads says whether this is the group's first store that can do the work.
+// leads says whether this store should do the work: no earlier one does, or a seal has lasted too long.
 func (m *mover) leads() bool {
-	for _, l := range m.node.links {
-		if r := l.report(); r != nil && r.Leads && l.name < m.node.Peers.Name() {
-			return false
-		}
-	}
-	return m.node.report("").Leads
+	another := slices.ContainsFunc(m.node.links[:], func(l *link) bool {
+		r := l.report()
+		return r != nil && r.Leads && l.name < m.node.Peers.Name()
+	})
+	return m.node.fit() && (!another || m.node.heads.table.place.Load().sealedFor() > sealPatience)
 }
 
 // step brings the group's copy of the map up to date. Then, on the store that leads, it moves one
@@ -102,9 +124,14 @@ func (m *mover) updateCopy(ctx context.Context, now *knownMap) error {
 
 func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to int) error {
 	source := now.Groups[from]
-	copied := new(sync.Map)
-	if err := m.copyFiles(ctx, source, batch, false, copied); err != nil {
+	files := &copier{mover: m, source: source, batch: batch}
+	if err := files.findCopied(ctx); err != nil {
 		return err
+	}
+	if now.Serves(from, batch[0]) { // not sealed yet
+		if err := files.run(ctx, false); err != nil {
+			return err
+		}
 	}
 	// changeMap settles the change at the first group, and then at the old one.
 	changeMap := func(change func(*slots.Map) (*slots.Map, error)) (lease.Head, error) {
@@ -120,7 +147,7 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 		return err
 	}
 	copies, copyCtx := errgroup.WithContext(ctx) // M2
-	copies.Go(func() error { return m.copyFiles(copyCtx, source, batch, true, copied) })
+	copies.Go(func() error { return files.run(copyCtx, true) })
 	copies.Go(func() error { return m.copyHeads(copyCtx, source, batch) })
 	if err := copies.Wait(); err != nil {
 		return err
@@ -156,48 +183,4 @@ func (m *mover) copyHeads(ctx context.Context, source []string, batch []int) err
 		return true
 	})
 	return errors.Join(adopts.Wait(), err)
-}
-
-// copyFiles brings over files and deletions. copied holds the files that need no second copy.
-func (m *mover) copyFiles(ctx context.Context, source []string, batch []int, sealed bool, copied *sync.Map) error {
-	copies, ctx := errgroup.WithContext(ctx)
-	var listings errgroup.Group
-	listings.SetLimit(listingsAtOnce)
-	for _, slot := range batch {
-		q := prefixQuery(disk.Files, disk.SlotPrefix(slot), []int{slot})
-		q.sealed = sealed
-		listings.Go(func() error {
-			return m.client.eachFile(ctx, source, q, func(key string, info disk.FileInfo) {
-				_, own := m.node.disk.Stat(key)
-				if _, done := copied.Load(key); info.DeletedAt != 0 && own == nil {
-					m.transfers.start(ctx, copies, 0, func() error { return m.node.files.delete(m.node.ctx, movedFile(key, nil)) })
-				} else if info.DeletedAt == 0 && !done && !errors.Is(own, disk.ErrDeleted) {
-					copied.Store(key, nil) // or the move fails
-					m.transfers.start(ctx, copies, info.Size, func() error { return m.copyFile(ctx, source, key) })
-				}
-			})
-		})
-	}
-	return errors.Join(listings.Wait(), copies.Wait())
-}
-
-func (m *mover) copyFile(ctx context.Context, source []string, key string) error {
-	data, err := m.node.disk.ReadFile(key, 0, disk.Whole) // from a move that was cut short
-	if err != nil {
-		q := fileRequest(opFetch, key, nil)
-		q.length = storage.MaxFile // only so that a slow answer is not hedged soon
-		data, err = m.client.stores.race(ctx, source, q)
-	}
-	if errors.Is(err, disk.ErrDeleted) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return m.node.files.put(m.node.ctx, movedFile(key, data))
-}
-
-func movedFile(key string, data []byte) request {
-	q := fileRequest(opCopy, key, data)
-	q.moving = true
-	return *q
 }

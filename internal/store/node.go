@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +33,7 @@ type node struct {
 	heads      *heads
 	files      *files
 	links      [2]*link
+	mover      *mover
 	rebuilding bool // it started with no index, since the last one was damaged
 	caughtUp   atomic.Bool
 	joining    sync.Mutex  // held while the directory becomes part of a storage
@@ -48,6 +48,8 @@ func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuildi
 		n.links[i] = newLink(i, name, cfg.Peers.Health())
 	}
 	n.loadRoster()
+	n.recallStarts()
+	n.mover = newMover(n)
 	n.files = newFiles(cfg, d, n.links, m)
 	n.heads, err = newHeads(cfg, d, m)
 	m.catchingUp.Set(1)
@@ -66,14 +68,14 @@ func (n *node) start(work *sync.WaitGroup) {
 	for _, l := range n.links {
 		work.Go(func() {
 			l.watch(n.ctx, n.calls, untilSet(n.seated), func() {
-				n.Peers.Health().SetTrouble(health.NoQuorum, !n.report("").Able)
+				n.Peers.Health().SetTrouble(health.NoQuorum, !n.able())
 				signal(n.heard)
 			})
 		})
 		work.Go(func() { n.follow(l) })
 	}
 	if !slices.Equal(n.Group, n.First) {
-		work.Go((&mover{n, newClient(n.calls, n.First), newTransfers(2 * storage.MaxFile)}).run)
+		work.Go(n.mover.run)
 	}
 }
 
@@ -112,8 +114,8 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 		return nil, n.fenced(q, func() error { return n.files.delete(n.ctx, *q) })
 	case opRead:
 		return n.read(q)
-	case opScan:
-		p, err := n.scan(q.query, slices.Contains(n.Group, from))
+	case opScan, opScanBehind:
+		p, err := n.scan(q.query, slices.Contains(n.Group, from), q.op == opScanBehind)
 		return p.encode(), err
 	case opPeerScan:
 		return n.peerScan(q.query)
@@ -126,11 +128,13 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 		n.files.erase(q.name, q.files)
 		return nil, n.second(q)
 	case opFetch:
-		return n.fetch(q.key())
+		return n.fetch(q.key(), n.seated.Load())
+	case opHandOver:
+		return n.fetch(q.key(), n.caughtUp.Load())
 	case opAcceptLoss:
 		return n.acceptLoss()
 	default:
-		return json.Marshal(n.report(from))
+		return n.encodeReport(from)
 	}
 }
 
@@ -180,22 +184,29 @@ func (n *node) read(q *request) ([]byte, error) {
 	return data, err
 }
 
-// fetch serves another store.
-func (n *node) fetch(key string) ([]byte, error) {
+// fetch serves another store. It says that a file is missing only if it may.
+func (n *node) fetch(key string, mayDeny bool) ([]byte, error) {
 	data, err := n.disk.ReadFile(key, 0, disk.Whole)
 	n.files.noteDamage(key, err)
-	if errors.Is(err, storage.ErrNoFile) && !n.seated.Load() {
-		return nil, fmt.Errorf("%w: it is starting", errUnavailable)
+	if errors.Is(err, storage.ErrNoFile) && !mayDeny {
+		return nil, fmt.Errorf("%w: it is catching up", errUnavailable)
 	}
 	return data, err
 }
 
 // scan returns a page. A peer that is catching up gets whatever the store has.
-func (n *node) scan(q query, forPeer bool) (page, error) {
+func (n *node) scan(q query, forPeer, evenBehind bool) (page, error) {
 	if forPeer && len(q.slots) == 0 && n.seated.Load() {
-		return n.page(q, func(string) bool { return true }), nil
+		p := n.page(q, func(string) bool { return true })
+		if q.sealed {
+			return p, n.disk.Sync()
+		}
+		return p, nil
 	}
-	if q.table == disk.Files && !n.caughtUp.Load() || !n.heads.merged.Load() {
+	switch {
+	case !n.heads.merged.Load() || !n.able(): // a process that was replaced has no peers (S5)
+		return page{}, fmt.Errorf("%w: it needs its peers", errUnavailable)
+	case q.table == disk.Files && !evenBehind && !n.caughtUp.Load():
 		return page{}, fmt.Errorf("%w: it is catching up", errUnavailable)
 	}
 	if err := n.holds(q); err != nil {

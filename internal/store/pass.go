@@ -1,23 +1,29 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 )
+
+// longestRest is between two walks. A full store with many files would otherwise do nothing else.
+const longestRest = 10 * time.Second
 
 // A pass brings over one peer's files and deletions. The passes over both peers share the work: each
 // takes the next file that the other hasn't, so a slow link doesn't set the pace of a fast one.
 type pass struct {
 	*node
-	peer      *link
-	transfers transfers
+	peer       *link
+	transfers  transfers
+	incomplete atomic.Bool // this walk has set a file aside
 
 	mu   sync.Mutex
 	left map[string]bool // to the other pass, which may yet fail
@@ -27,29 +33,37 @@ func newPass(n *node, peer *link) *pass {
 	return &pass{node: n, peer: peer, transfers: newTransfers(storage.MaxFile), left: map[string]bool{}}
 }
 
-// run gives up only when the node stops.
+// run gives up only when the node stops. A file that it can't take holds up nothing else, least of all
+// the deletions that would make room for it: it goes through the peer's list again.
 func (p *pass) run() bool {
-	q := query{table: disk.Files}
+	for range passRetries.Tries(p.ctx) {
+		began := time.Now()
+		p.incomplete.Store(false)
+		if p.walk() && !p.incomplete.Load() {
+			return p.disk.Sync() == nil
+		}
+		ctxtime.Sleep(p.ctx, min(time.Since(began), longestRest))
+	}
+	return false
+}
+
+func (p *pass) walk() bool {
+	clear(p.left)
+	q := query{table: disk.Files, limit: pageRows}
 	for more := true; more; more = q.from != "" {
-		if !p.insist("copying the files of store "+p.peer.name, func() error { return p.takePage(&q) }) {
+		if !p.insist("listing the files of store "+p.peer.name, func() error { return p.takePage(&q) }) {
 			return false
 		}
 		maps.DeleteFunc(p.left, func(key string, _ bool) bool { return !p.lacks(key) })
 	}
 	for key := range p.left {
-		if !p.insist("copying the files of store "+p.peer.name, func() error { return p.files.fetch(p.ctx, key, p.peer.index) }) {
-			return false
-		}
+		p.fetch(key)
 	}
-	return p.disk.Sync() == nil
+	return true
 }
 
 // takePage moves q on if it succeeds.
 func (p *pass) takePage(q *query) error {
-	q.limit = pageRows
-	if room, _ := p.disk.Room(); !room {
-		q.limit = 1 // no use in fetching many files only to drop them
-	}
 	reply, err := ask(p.ctx, p.calls, p.peer.name, &request{op: opScan, query: *q})
 	if err != nil {
 		return err
@@ -58,7 +72,7 @@ func (p *pass) takePage(q *query) error {
 	if err != nil {
 		return err
 	}
-	fetches, ctx := errgroup.WithContext(p.ctx)
+	var fetches errgroup.Group
 	place := p.heads.table.place.Load()
 	for _, row := range page.rows {
 		theirs, err := disk.DecodeFileInfo(row.value)
@@ -69,7 +83,10 @@ func (p *pass) takePage(q *query) error {
 		case theirs.DeletedAt != 0:
 			p.disk.DeleteFile(row.key, theirs.DeletedAt)
 		case p.lacks(row.key):
-			p.transfers.start(ctx, fetches, theirs.Size, func() error { return p.take(ctx, row.key) })
+			p.transfers.start(p.ctx, &fetches, theirs.Size, func() error {
+				p.take(row.key)
+				return nil
+			})
 		}
 	}
 	if err := fetches.Wait(); err != nil {
@@ -79,18 +96,27 @@ func (p *pass) takePage(q *query) error {
 	return nil
 }
 
-func (p *pass) take(ctx context.Context, key string) error {
+func (p *pass) take(key string) {
 	if !p.lacks(key) { // it came during the wait for memory
-		return nil
+		return
 	}
 	if _, taken := p.files.taking.LoadOrStore(key, nil); !taken {
 		defer p.files.taking.Delete(key)
-		return p.files.fetch(ctx, key, p.peer.index)
+		p.fetch(key)
+		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.left[key] = true
-	return nil
+}
+
+func (p *pass) fetch(key string) {
+	if room, _ := p.disk.Room(); !room {
+		p.incomplete.Store(true)
+	} else if err := p.files.fetch(p.ctx, key, p.peer.index); err != nil {
+		p.incomplete.Store(true)
+		p.Logger.Debug("copying a peer's file", "file", key, "error", err)
+	}
 }
 
 func (p *pass) lacks(key string) bool {

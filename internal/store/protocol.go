@@ -34,15 +34,19 @@ const (
 	opFetch      // from another store: a whole file
 	opPeerScan   // opScan at one of the store's peers, for a client that can't reach those
 	opAcceptLoss // the operator's consent (S4)
+	opScanBehind // opScan, even of the files of a store that hasn't caught up
+	opHandOver   // opFetch for another group: only a store that has caught up says that the file is missing
 	ops
 )
 
-var opNames = [ops]string{"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "peer_scan", "accept_loss"}
+var opNames = [ops]string{
+	"head", "put", "delete", "read", "scan", "status", "copy", "erase", "fetch", "peer_scan", "accept_loss", "scan_behind", "hand_over",
+}
 
 type request struct {
 	op             op
 	head           quorum.Request // opHead
-	query          query          // opScan, opPeerScan
+	query          query          // for the scans
 	name           string         // the rest is for calls about files
 	lease          lease.Number
 	moving         bool     // the change comes from the slot's old group, and passed the fence there
@@ -58,7 +62,7 @@ type query struct {
 	from, to string // to is past the end; empty for no end
 	limit    int
 	slots    []int
-	sealed   bool // the slots must be sealed, so that the page is final
+	sealed   bool // the slots must be sealed, so that the page is final. With no slots: it must be on disk
 }
 
 // parts encodes the request without copying its data.
@@ -67,7 +71,7 @@ func (q *request) parts() [][]byte {
 	switch q.op {
 	case opHead:
 		b = q.head.Append(b)
-	case opScan, opPeerScan:
+	case opScan, opPeerScan, opScanBehind:
 		b = q.query.append(b)
 	case opStatus, opAcceptLoss:
 	default:
@@ -88,7 +92,7 @@ func decodeRequest(b []byte) (*request, error) {
 	case opHead:
 		q.head = quorum.ReadRequest(r)
 		q.name = q.head.Name
-	case opScan, opPeerScan:
+	case opScan, opPeerScan, opScanBehind:
 		q.query = readQuery(r)
 	case opStatus, opAcceptLoss:
 	default:
@@ -109,7 +113,7 @@ func (q *request) check() error {
 		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("-_.", c)
 	}
 	switch head := q.head.State.Head; {
-	case q.op == opScan || q.op == opPeerScan || q.op == opStatus || q.op == opAcceptLoss:
+	case q.op == opScan || q.op == opPeerScan || q.op == opScanBehind || q.op == opStatus || q.op == opAcceptLoss:
 		return nil
 	case q.op >= ops || q.op != opHead && q.op != opDelete && q.op != opErase && len(q.files) != 1:
 		return wire.ErrMalformed

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -15,11 +16,12 @@ type report struct {
 	First      []string `json:"first"`
 	Group      []string `json:"group"`
 	Able       bool     `json:"able"`  // it has the peers that it needs to answer a call
-	Leads      bool     `json:"leads"` // it is fit to move slots
+	Leads      bool     `json:"leads"` // it is fit to move slots, and gets on with that
 	Rebuilding bool     `json:"rebuilding,omitempty"`
 	Trouble    string   `json:"trouble,omitempty"` // why it would be unwise to lose another store now
 	Remedy     string   `json:"remedy,omitempty"`  // if waiting is none
-	Offer      offer    `json:"offer"`             // only for a peer
+	Offer      offer    `json:"offer"`             // Missed is only for a peer
+	Former     []uint64 `json:"former,omitempty"`  // for a peer: the former starts of the third store
 
 	Storage storage.ID `json:"storage,omitempty"`
 	Emptied bool       `json:"emptied,omitempty"` // its whole group has lost its slots
@@ -35,25 +37,45 @@ type offer struct {
 	Missed uint64 `json:"missed"`
 }
 
+func (n *node) encodeReport(to string) ([]byte, error) {
+	for _, l := range n.links {
+		if l.name != to {
+			continue
+		}
+		if err := n.saveStart(l); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(n.report(to))
+}
+
+// able says whether the store has the peers that it needs to answer a call.
+func (n *node) able() bool {
+	a, b := n.links[0].report() != nil, n.links[1].report() != nil
+	return a && b && n.seated.Load() || (a || b) && n.heads.merged.Load()
+}
+
+// fit says whether the store could move slots.
+func (n *node) fit() bool {
+	room, _ := n.disk.Room()
+	return n.able() && room && !n.disk.Stalled()
+}
+
 func (n *node) report(to string) report {
 	r := report{
 		First: n.First, Group: n.Group, Rebuilding: n.rebuilding && !n.caughtUp.Load(),
 		Storage: n.calls.storage(), Emptied: n.emptied.Load(),
 		Directory: n.directory, Roster: *n.roster.Load(), Awaited: *n.lost.Load(),
 	}
-	answering := 0
+	r.Offer.Start = n.heads.start
 	for _, l := range n.links {
 		if l.name == to {
-			r.Offer = offer{n.heads.start, n.heads.missed[l.index].Load() + l.missed.Load()}
-		}
-		if l.report() != nil {
-			answering++
+			r.Offer.Missed = n.heads.missed[l.index].Load() + l.missed.Load()
+			r.Former = n.Peers.Lineage(n.links[1-l.index].name).Former
 		}
 	}
 	r.Trouble, r.Remedy = n.trouble()
-	room, _ := n.disk.Room()
-	r.Able = answering == 2 && n.seated.Load() || answering == 1 && n.heads.merged.Load()
-	r.Leads = r.Able && room && !n.disk.Stalled()
+	r.Able, r.Leads = n.able(), n.fit() && n.mover.getsOn()
 	return r
 }
 
@@ -64,6 +86,10 @@ func (n *node) trouble() (what, remedy string) {
 	}
 	if room, _ := n.disk.Room(); !room {
 		return "its disk is full", "Free space, purge tenants, or add a group of stores."
+	}
+	if place := n.heads.table.place.Load(); place.sealedFor() > timing.Hold {
+		return fmt.Sprintf("%d slots stay sealed on their way to its group, so their tenants can't open", len(place.Arriving(place.group))),
+			"Read the logs of its group's stores, and check that they reach the other groups."
 	}
 	for _, l := range n.links {
 		if l.report() == nil {

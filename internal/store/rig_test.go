@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/peer"
@@ -34,10 +35,13 @@ type rig struct {
 	network *peertest.Network
 	addrs   map[string]string
 	stops   map[string]func() error
+
+	registries map[string]*prometheus.Registry
 }
 
 func newRig(t testing.TB, groups ...[]string) *rig {
 	r := &rig{TB: t, atOnce: 256, dir: t.TempDir(), network: peertest.New(t), addrs: map[string]string{}, stops: map[string]func() error{}}
+	r.registries = map[string]*prometheus.Registry{}
 	for _, name := range slices.Concat(groups...) {
 		r.start(name)
 	}
@@ -62,7 +66,8 @@ func (r *rig) start(name string) { r.run(r.network.Start(name)) }
 
 func (r *rig) run(peers *peer.Transport) {
 	name := peers.Name()
-	cfg := Config{First: first, Dir: r.path(name), Peers: peers}
+	r.registries[name] = prometheus.NewRegistry()
+	cfg := Config{First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name]}
 	cfg.Logger = slog.New(slog.NewTextHandler(r.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("store", name)
 	for _, group := range [][]string{second, third} {
 		if slices.Contains(group, name) {

@@ -56,6 +56,9 @@ func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
 	}
 	roster := n.roster.Load().Merge(a.Roster).Merge(b.Roster)
 	if !n.seated.Load() {
+		if !n.learnStarts([2]*report{a, b}) {
+			return nil
+		}
 		if acceptLoss {
 			accepted, roster = roster.Lost(now), roster.Accept(now)
 		}

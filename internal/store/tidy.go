@@ -25,7 +25,7 @@ func (n *node) tidy() {
 		due := losesSlots && place != tidied && place == seen || // the map has changed, and then rested
 			time.Since(last) >= tidyEvery
 		seen = place
-		if !due || !n.caughtUp.Load() {
+		if !due || !n.heads.merged.Load() { // a full store catches up only after this
 			continue
 		}
 		n.tidyFiles(place)

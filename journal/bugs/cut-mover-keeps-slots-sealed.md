@@ -1,6 +1,6 @@
 # A new store that is cut from the old group keeps slots sealed for as long as the cut lasts
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -15,12 +15,12 @@ While `add-stores` moves slots, s3 is cut from s0, s1 and s2. Every other link w
 
 `Leads` says only that a store reaches a peer and has room (internal/store/link.go). s4 and s5 defer to s3 whether or not it makes progress (internal/store/mover.go).
 
-## A right result
+## The fix
 
-Another store finishes a sealed batch within seconds, whatever holds up the first. The status names slots that stay sealed.
+Any step of a move may be made by several stores at once. So once a batch has been sealed for 2 s, all three work on it. A store also stops saying that it leads when its
+last step failed, when it has got nowhere for 30 s, or when its fsyncs are late. It keeps trying, but the next joins in. The status names slots that stay sealed for about 10 s.
+The tester's tenant now waits 2.5 s.
 
-## Of the same kind
+Cost: the last files of a batch may be fetched three times.
 
-When the disk of s3 hung, the move also stood still, though not in a seal.
-
-The expected failure [`cut_mover_keeps_slots_sealed.py`](../../openbugs/cases/cut_mover_keeps_slots_sealed.py) shows it.
+`TestSlotsMoveThoughTheFirstNewStoreCannotReachTheOldGroup` shows it.

@@ -1,6 +1,6 @@
 # A store forgets a hole that it failed to punch, so purged bytes stay on its disk
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -14,12 +14,15 @@ A tenant is purged while `fallocate` fails with ENOSPC on one store, as it can o
 
 internal/base/fsutil/sparse.go drops the error: "Nothing depends on that". Erasure does. internal/store/disk/holes.go goes on as if it had worked, and it deletes the order for the hole. `Reclaim` searches a pack only once 1 MiB of it is wasted, or after a crash.
 
-## A right result
+## The fix
 
-The hole stays listed and is tried again, or the range is overwritten with zeros. A lasting failure shows in the log or the status.
+`Punch` overwrites the range with zeros if it can't make a hole, which mends its callers on workers too, and file systems that have no holes. It skips what reads as zeros,
+so it takes no more room. If that fails as well, a store keeps the hole listed, logs it, and tries again each second. A pack that a crash left unsearched likewise stays marked.
+A worker's cache and spill file don't try again: on a disk that takes no writes at all, such a slot stays until its next use.
 
-## Of the same kind
+A model that read this code found two more faults, which are fixed with it:
 
-The other callers of `Punch`: internal/store/disk/packs.go, internal/worker/pages/spill.go and :108, and internal/worker/pages/pagefile/diskcache.go.
+- A failed fsync after a hole was tried again, and the second could succeed having written nothing. The store now exits, as after any other.
+- Free space was counted in `Bsize` and not `Frsize`, which overrated it on some FUSE and shared mounts.
 
-The expected failure [`failed_hole_is_forgotten.py`](../../openbugs/cases/failed_hole_is_forgotten.py) shows it.
+`TestARangeIsErasedOrTheCallerHearsWhyNot`, `TestAFailedFsyncOfAHoleFailsTheDisk` and `TestFreeSpaceIsCountedInFragments` show them.

@@ -1,6 +1,6 @@
 # Adding a group, the remedy for full stores, trips over files that only one store took
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -15,8 +15,12 @@ s0 and s1 are full, and s2 has room. Tenants commit for 70 s while their checkpo
 
 Each failed upload leaves its file on s2 alone. A listing that includes s2 names it. The fetch ends once two stores lack it (internal/store/hedge.go), and `copyFile` takes that as a failure of the batch (internal/store/mover.go).
 
-## A right result
+## The fix
 
-The mover skips a file that was never confirmed, or fetches it from the store that listed it.
+The mover has a call of its own for a file, which only a store that has caught up answers with "missing". Two such answers mean what a listing from
+those two would: the file was never confirmed. The mover skips it. Otherwise it goes on to the store that has it.
 
-The expected failure [`full_group_cannot_move.py`](../../openbugs/cases/full_group_cannot_move.py) shows it.
+Skipping on any two answers would have been wrong: an emptied store and one that lags can both lack a confirmed file. Always fetching from the store that listed it
+would stop a move at a stray file that is damaged. The call is new, so that a store of 0.2.0 refuses it, and a move waits for the upgrade.
+
+`TestAMoveGetsPastFilesThatOnlyOneStoreTook` shows it.

@@ -1,6 +1,6 @@
 # A new group's own fetches overload an idle old group, and each refusal starts the batch again
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -14,8 +14,9 @@ An idle cluster has 5,000 files of 4 KiB in one batch of slots. Its disks take 2
 
 Each fetch claims a length of 64 MiB (internal/store/mover.go), which the source's gate counts as memory (internal/store/gate.go). So a store admits three at once, and the mover sends 64. One refusal by all three stores fails the step, since that call isn't retried (mover.go). The next step sends every earlier file again (mover.go).
 
-## A right result
+## The fix
 
-A move runs at the speed of the disks and links, and copies a file once.
+A fetch claims the file's true size. A file that fails is tried again for 2 s, and stops no other. The next step [copies only what is lacking](sealed-batch-copied-again.md).
+The tester's 5,000 files now move in 5 s, each sent once.
 
-The expected failure [`move_overloads_itself.py`](../../openbugs/cases/move_overloads_itself.py) shows it.
+`TestAMoveFromSlowDisksSendsEachFileOnce` shows it.

@@ -1,11 +1,20 @@
 # A replaced node's old process can be accepted again
 
-Status: open
+Status: fixed
 
 Developers (models) reasoned it out, and it has been in the guarantees since 0.1.0.
 
 Nodes remember the latest start of each peer, and refuse an earlier one. They keep that in memory, so a node that has restarted since takes the old process for the real one.
-Stores could fsync their peers' starts before they answer a merge. That hasn't been tried.
+
+## Stores
+
+Rule S5. A store fsyncs a peer's starts before it gives that peer a report, and a store takes no part without both peers' reports (S4). So both peers of a replacement refuse the old process
+for good. A store that starts also takes each peer's word for the other's former starts, since a new directory has met none. A store that reaches no peer lists nothing, or a worker that has
+restarted could take a page from the old process. The models have one process for each name, which is what this rule gives them.
+
+Cost: one fsync on each peer when a store starts. Left: 64 former starts are kept. An old process that reaches a new directory before that has heard its peers may make the replacement exit, though it gets no vote.
+
+`TestAReplacedProcessIsRefusedByPeersThatHaveRestarted` shows it.
 
 ## Workers
 

@@ -1,6 +1,6 @@
 # If the moving store dies, its successor copies the whole batch again while it is sealed
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -14,12 +14,11 @@ A batch of slots has 440 MiB, and the new stores' links carry 160 Mbit/s, which 
 
 `move` always begins with the first copy, also for slots that are already sealed, and knows of no file as copied (internal/store/mover.go). `copyFile` then reads each file from its own disk and sends it whole to both peers, who have it.
 
-## A right result
+## The fix
 
-The successor copies only what the group lacks, so the seal ends within seconds.
+Before a batch, the mover lists its peers' files in those slots, and they and it fsync. What it and one peer both have is done. A batch that is already sealed
+gets no first copy. The tester's tenant now waits 2.4 s.
 
-## Of the same kind
+Still true: a successor that had fallen behind its peers must get those files under the seal, since two running stores must have each.
 
-Any error after the seal does this too, such as the refusal in `move-overloads-itself`.
-
-The expected failure [`sealed_batch_copied_again.py`](../../openbugs/cases/sealed_batch_copied_again.py) shows it.
+`TestASealedBatchIsNotCopiedAgain` shows it.

@@ -1,17 +1,44 @@
 package fsutil
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// Punch gives a range of a file back to the disk, where the file system can. The range then reads
-// as zeros. Nothing depends on that, so it reports no error.
-func Punch(f *os.File, offset, length int64) {
+// Punch erases a range of a file that is open for reading and writing. It gives the range back to the disk,
+// or, where the file system can't or is too full for that, overwrites it with zeros.
+func Punch(f *os.File, offset, length int64) error {
+	err := os.ErrClosed
 	WhileOpen(f, func(fd uintptr) {
-		_ = unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+		err = unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
+	if err == nil {
+		return nil
+	}
+	return zero(f, offset, length)
+}
+
+// zero leaves alone what reads as zeros already, which may be a hole.
+func zero(f *os.File, offset, length int64) error {
+	var block, zeros [4 << 10]byte
+	for end := offset + length; offset < end; offset += int64(len(block)) {
+		n, err := f.ReadAt(block[:min(int64(len(block)), end-offset)], offset)
+		if !bytes.Equal(block[:n], zeros[:n]) {
+			if _, err := f.WriteAt(zeros[:n], offset); err != nil {
+				return err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Uncache drops a range of a file, which has been synced, from the kernel's cache.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-const maxFormerStarts = 16
+const maxFormerStarts = 64
 
 var (
 	errRestarted  = errors.New("another process has started under the peer's name")
@@ -32,10 +32,59 @@ func (s *starts) admit(start uint64, began, now time.Time) (replaces bool, err e
 		// These may be the delayed last words of a dead process. A live one will dial again.
 		return false, errRestarted
 	}
-	replaces = !s.since.IsZero()
+	replaces = s.current != 0
 	if replaces {
-		s.former = append(s.former[max(len(s.former)-maxFormerStarts+1, 0):], s.current)
+		s.retire(s.current)
 	}
 	s.current, s.since = start, now
 	return replaces, nil
+}
+
+func (s *starts) retire(start uint64) {
+	if !slices.Contains(s.former, start) {
+		s.former = append(s.former[max(len(s.former)-maxFormerStarts+1, 0):], start)
+	}
+}
+
+// A Lineage is the processes that a node has met under one name.
+type Lineage struct {
+	Current uint64   `json:"current"`
+	Former  []uint64 `json:"former,omitempty"`
+}
+
+// recall takes in what was known before this process started.
+func (s *starts) recall(known Lineage) {
+	if slices.Contains(known.Former, s.current) { // it has come back, and so is no reason to refuse any other
+		*s = starts{}
+	}
+	for _, start := range known.Former {
+		s.retire(start)
+	}
+	if s.current == 0 {
+		s.current = known.Current
+	} else if known.Current != 0 && known.Current != s.current {
+		s.retire(known.Current)
+	}
+}
+
+// Lineage returns what a later start of this node should pass to [Transport.Recall].
+func (t *Transport) Lineage(node string) Lineage {
+	t.link(node, mainLane)
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	s := t.remotes[node].starts
+	return Lineage{s.current, slices.Clone(s.former)}
+}
+
+// Recall refuses a peer's former starts from now on, and breaks any connection to one.
+func (t *Transport) Recall(node string, known Lineage) {
+	t.link(node, mainLane)
+	t.mu.Lock()
+	t.remotes[node].starts.recall(known)
+	t.mu.Unlock()
+	for _, c := range t.connections() {
+		if c.link.node == node && slices.Contains(known.Former, c.remote.start) {
+			c.close(errSuperseded)
+		}
+	}
 }

@@ -58,6 +58,7 @@ var ErrIndexDamaged = errors.New("the store's index is damaged")
 // back empty. So nothing that was read may leave the store before a look at Err.
 type Disk struct {
 	dir    string
+	log    *slog.Logger
 	db     *pebble.DB
 	packs  packs
 	space  space
@@ -74,7 +75,7 @@ type Disk struct {
 
 // Open opens or creates a store's directory. owner describes the store, and may never change.
 func Open(dir, owner string, log *slog.Logger) (*Disk, error) {
-	d := &Disk{dir: dir, space: space{dir: dir}, packs: packs{dir: filepath.Join(dir, packsDir), writing: map[uint64]int{}}}
+	d := &Disk{dir: dir, log: log, space: space{dir: dir}, packs: packs{dir: filepath.Join(dir, packsDir), writing: map[uint64]int{}}}
 	d.stopHoles = func() {}
 	d.failed, d.fail = context.WithCancelCause(context.Background())
 	if err := cmp.Or(os.MkdirAll(d.packs.dir, 0o700), fsutil.SyncDir(dir), fsutil.SyncDir(filepath.Dir(dir))); err != nil {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"os"
@@ -64,7 +65,10 @@ func (d *Disk) makeHoles(ctx context.Context) {
 		return ctx.Err()
 	}
 	for pack, holes := range byPack {
-		if d.Err() != nil || d.packs.punch(pack, holes, between) != nil {
+		if err := d.punch(pack, holes, between); err != nil {
+			if ctx.Err() == nil {
+				d.log.Warn("can't erase deleted files; will try again", "error", err)
+			}
 			d.holesOrdered.Store(true)
 			continue
 		}
@@ -78,8 +82,11 @@ func (d *Disk) makeHoles(ctx context.Context) {
 
 // punch makes holes, given in order, in one pack, and syncs it. Neighbours become one hole.
 // It calls between after each, and stops if that fails.
-func (p *packs) punch(pack uint64, holes []extent, between func() error) error {
-	f, err := os.OpenFile(p.path(pack), os.O_WRONLY, 0)
+func (d *Disk) punch(pack uint64, holes []extent, between func() error) error {
+	if err := d.Err(); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(d.packs.path(pack), os.O_RDWR, 0)
 	if os.IsNotExist(err) {
 		return nil
 	}
@@ -92,10 +99,9 @@ func (p *packs) punch(pack uint64, holes []extent, between func() error) error {
 		for len(holes) > 0 && holes[0].offset == to {
 			to, holes = holes[0].end(), holes[1:]
 		}
-		fsutil.Punch(f, from, to-from)
-		if err := between(); err != nil {
+		if err := cmp.Or(fsutil.Punch(f, from, to-from), between()); err != nil {
 			return err
 		}
 	}
-	return f.Sync()
+	return d.syncPack(f)
 }

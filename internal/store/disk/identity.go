@@ -38,10 +38,11 @@ func (d *Disk) id(key string) uint64 {
 // A Note is something small that a store keeps about its group, as JSON.
 type Note string
 
-// The notes.
-const (
-	RosterNote Note = "roster"
-)
+// RosterNote holds the group's roster.
+const RosterNote Note = "roster"
+
+// StartsNote holds the starts of a peer.
+func StartsNote(peer string) Note { return Note("starts " + peer) }
 
 // Note reads one into v, and says whether there is one.
 func (d *Disk) Note(name Note, v any) bool {

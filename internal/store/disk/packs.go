@@ -113,7 +113,7 @@ func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err e
 	if e.offset == 0 {
 		d.write(func(b *pebble.Batch) { _ = b.Set(unsearched.key(e.key()), nil, nil) })
 	}
-	f, err := os.OpenFile(d.packs.path(e.pack), os.O_WRONLY, 0)
+	f, err := os.OpenFile(d.packs.path(e.pack), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
@@ -124,12 +124,10 @@ func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err e
 		_, err = f.WriteAt(padding[:e.end()-e.offset-e.size], e.offset+e.size)
 	}
 	if err == nil {
-		if err = errors.Join(fault.Disk(fault.Sync), f.Sync()); !errors.Is(err, syscall.ENOSPC) {
-			d.check(err)
-		}
+		err = d.syncPack(f)
 	}
 	if err != nil {
-		fsutil.Punch(f, e.offset, e.end()-e.offset)
+		_ = fsutil.Punch(f, e.offset, e.end()-e.offset) // or else Reclaim finds it: the pack is finished, and unsearched
 		return err
 	}
 	if uncached {
@@ -137,6 +135,15 @@ func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err e
 	}
 	list(e)
 	return nil
+}
+
+// syncPack fails the disk if the fsync fails. A second one could succeed without having written anything.
+func (d *Disk) syncPack(f *os.File) error {
+	err := errors.Join(fault.Disk(fault.Sync), f.Sync())
+	if !errors.Is(err, syscall.ENOSPC) {
+		d.check(err)
+	}
+	return err
 }
 
 // Reclaim removes the packs that hold no file, and frees the space that a crash has left in others.
@@ -165,7 +172,9 @@ func (d *Disk) Reclaim() error {
 		}
 	}
 	if len(wasteful) > 0 {
-		d.freeGaps(wasteful)
+		if failure := d.freeGaps(wasteful); failure != nil {
+			return errors.Join(err, failure) // the packs stay unsearched
+		}
 	}
 	d.write(func(b *pebble.Batch) {
 		for _, e := range searched {
@@ -176,7 +185,7 @@ func (d *Disk) Reclaim() error {
 }
 
 // freeGaps frees what no file uses in some packs. Each comes with an empty extent at its end.
-func (d *Disk) freeGaps(extents map[uint64][]extent) {
+func (d *Disk) freeGaps(extents map[uint64][]extent) (err error) {
 	d.eachExtent(func(e extent) {
 		if others, ok := extents[e.pack]; ok {
 			extents[e.pack] = append(others, e)
@@ -192,10 +201,9 @@ func (d *Disk) freeGaps(extents map[uint64][]extent) {
 			}
 			from = e.end()
 		}
-		if d.Err() == nil {
-			_ = d.packs.punch(pack, gaps, d.Err) // the next Reclaim finds what stays, if it is much
-		}
+		err = errors.Join(err, d.punch(pack, gaps, d.Err))
 	}
+	return err
 }
 
 func (d *Disk) eachExtent(visit func(extent)) {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"sync"
 	"syscall"
 	"time"
@@ -34,12 +35,17 @@ func (s *space) room() (forFiles, forHeads bool) {
 	if time.Since(s.checkedAt) >= spaceEvery {
 		var fs syscall.Statfs_t
 		err := syscall.Statfs(s.dir, &fs)
-		free, reserve := fs.Bavail*uint64(fs.Bsize), min(max(fs.Blocks*uint64(fs.Bsize)/16, minReserve), maxReserve)
+		free, reserve := freeAndReserve(&fs)
 		s.checkedAt = time.Now()
 		s.forHeads = err == nil && free > reserve/4
 		s.forFiles = s.forHeads && free > reserve && (fs.Files == 0 || fs.Ffree > inodeReserve)
 	}
 	return s.forFiles, s.forHeads
+}
+
+func freeAndReserve(fs *syscall.Statfs_t) (free, reserve uint64) {
+	block := uint64(cmp.Or(fs.Frsize, fs.Bsize)) // Bsize is only the best size for a write, and may be far larger
+	return fs.Bavail * block, min(max(fs.Blocks*block/16, minReserve), maxReserve)
 }
 
 // Room says whether the disk takes more files, and whether it takes more heads.

@@ -84,7 +84,7 @@ func (s *spillFile) trim() {
 	}
 	s.slots.trim(readySlots, func(first, n uint32) {
 		if n >= minHole {
-			fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize)
+			_ = fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize) // only on a disk that takes no writes; the slot is overwritten at its next use
 		}
 	})
 }
@@ -105,7 +105,7 @@ func (s *spillFile) eraseNext() (found bool) {
 	if s.slots.erased == len(s.slots.free) {
 		return false
 	}
-	fsutil.Punch(s.file, int64(s.slots.free[s.slots.erased])*PageSize, PageSize)
+	_ = fsutil.Punch(s.file, int64(s.slots.free[s.slots.erased])*PageSize, PageSize) // only on a disk that takes no writes; the slot is overwritten at its next use
 	s.slots.erased++
 	return true
 }

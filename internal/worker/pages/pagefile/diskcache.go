@@ -293,7 +293,7 @@ func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
 	c.mu.Unlock()
 	for _, slot := range slots {
 		c.describe(slot, diskSlot{})
-		fsutil.Punch(c.file, int64(slot)*chunkSize, chunkSize)
+		_ = fsutil.Punch(c.file, int64(slot)*chunkSize, chunkSize) // only on a disk that takes no writes; the slot is overwritten at its next use
 	}
 	c.release(slots)
 }

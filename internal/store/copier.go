@@ -1,0 +1,116 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/storage"
+	"paddock/internal/store/disk"
+)
+
+const (
+	listingsAtOnce = 16
+	// retryFile is how long a file is tried before the batch is listed again, which may no longer show it.
+	retryFile = 2 * time.Second
+)
+
+// A copier brings one batch's files and deletions to the new group.
+type copier struct {
+	*mover
+	source []string
+	batch  []int
+	copied sync.Map // the keys of the files that two stores of the new group have on disk
+}
+
+// findCopied notes what earlier tries have brought, here or on another store. It may miss some.
+func (c *copier) findCopied(ctx context.Context) error {
+	var asking sync.WaitGroup
+	for _, l := range c.node.links {
+		if l.report() != nil {
+			asking.Go(func() { c.findCopiedAt(ctx, l.name) })
+		}
+	}
+	asking.Wait()
+	return c.node.disk.Sync()
+}
+
+func (c *copier) findCopiedAt(ctx context.Context, peer string) {
+	last := disk.SlotPrefix(c.batch[len(c.batch)-1])
+	q := query{table: disk.Files, from: disk.SlotPrefix(c.batch[0]), to: last + "\xff", limit: pageRows, sealed: true}
+	for q.from != "" {
+		short, cancel := context.WithTimeout(ctx, reportTimeout)
+		got := askPage(short, c.node.calls, peer, opScan, q) // after a failure it is the last, and empty
+		cancel()
+		for _, row := range got.rows {
+			_, own := c.node.disk.Stat(row.key)
+			if theirs, err := disk.DecodeFileInfo(row.value); own == nil && err == nil && theirs.DeletedAt == 0 {
+				c.copied.Store(row.key, nil)
+			}
+		}
+		q.from = got.next
+	}
+}
+
+// run goes on past a file that fails, so that the next try has only that one to bring.
+func (c *copier) run(ctx context.Context, sealed bool) error {
+	var listings, copies errgroup.Group
+	listings.SetLimit(listingsAtOnce)
+	start := func(size int64, transfer func() error) {
+		c.transfers.start(ctx, &copies, size, func() (err error) {
+			for range retries.Within(retryFile).Tries(ctx) {
+				if err = transfer(); err == nil {
+					c.advance()
+					break
+				}
+			}
+			return errors.Join(err, ctx.Err())
+		})
+	}
+	for _, slot := range c.batch {
+		q := prefixQuery(disk.Files, disk.SlotPrefix(slot), []int{slot})
+		q.sealed = sealed
+		listings.Go(func() error {
+			return c.client.eachFile(ctx, c.source, q, func(key string, info disk.FileInfo) {
+				_, own := c.node.disk.Stat(key)
+				switch _, copied := c.copied.Load(key); {
+				case errors.Is(own, disk.ErrDeleted):
+				case info.DeletedAt != 0:
+					start(0, func() error { return c.node.files.delete(c.node.ctx, movedFile(key, nil)) })
+				case !copied:
+					start(info.Size, func() error { return c.copyFile(ctx, key, info.Size) })
+				}
+			})
+		})
+	}
+	return errors.Join(listings.Wait(), copies.Wait())
+}
+
+func (c *copier) copyFile(ctx context.Context, key string, size int64) error {
+	data, err := c.node.disk.ReadFile(key, 0, disk.Whole) // from a move that was cut short
+	if err != nil {
+		q := fileRequest(opHandOver, key, nil)
+		q.length = size
+		data, err = c.client.stores.race(ctx, c.source, q)
+	}
+	// Two stores that have caught up lack only a file that isn't confirmed. If it is later, the listing under the seal has it.
+	if errors.Is(err, disk.ErrDeleted) || errors.Is(err, storage.ErrNoFile) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := c.node.files.put(c.node.ctx, movedFile(key, data)); err != nil {
+		return err
+	}
+	c.copied.Store(key, nil)
+	return nil
+}
+
+func movedFile(key string, data []byte) request {
+	q := fileRequest(opCopy, key, data)
+	q.moving = true
+	return *q
+}

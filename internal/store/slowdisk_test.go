@@ -1,0 +1,42 @@
+//go:build faults
+
+package store
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/store/disk"
+)
+
+// The plan is the whole process's, so these tests run alone.
+
+func TestAnIdleStoreWhoseFsyncsHangIsNotUp(t *testing.T) {
+	r := newRig(t, first)
+	fault.Set(fault.Plan{SyncDelay: disk.StallAfter * 5 / 4})
+	defer fault.Set(fault.Plan{})
+	r.await("the status to name the disk", func() bool {
+		all, err := r.Status(t.Context())
+		must(t, err)
+		return all[0].State != Up && strings.Contains(all[0].Detail, "fsyncs") && all[0].Remedy != ""
+	})
+}
+
+func TestAMoveFromSlowDisksSendsEachFileOnce(t *testing.T) {
+	r := newRig(t, first, second)
+	_, numbers := firstBatch(t, 500)
+	r.plant(first, numbers)
+	fault.Set(fault.Plan{ReadDelay: 10 * time.Millisecond})
+	defer fault.Set(fault.Plan{})
+	must(t, r.AddGroup(t.Context(), second))
+	r.await("the move", func() bool {
+		if sent := r.copies(); sent > 3*2*len(numbers) { // even if all three stores do the work
+			t.Fatalf("%d copies of %d files were sent", sent, len(numbers))
+		}
+		known, err := r.refresh(t.Context())
+		return err == nil && len(known.Owned(1)) > 0
+	})
+	r.mustHave(numbers)
+}
