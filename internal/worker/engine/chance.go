@@ -45,11 +45,14 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 		return proposed
 	}
 	if c.drafting() {
-		c.take.snapshot = c.txid
-		return c.take.noteRowID(table, c.numbers.reserve(table, proposed))
+		id, forgets := c.numbers.reserve(table, proposed)
+		if c.take.ground == nil { // its first row's, which is the least sure
+			c.take.ground = &ground{c.txid, forgets}
+		}
+		return c.take.noteRowID(table, id)
 	}
 	id, reserved := c.take.nextRowID(table)
-	intact := reserved && c.numbers.intact(table, id, c.take.snapshot)
+	intact := reserved && c.numbers.intact(table, id, *c.take.ground)
 	if !reserved || counted && !intact && id < proposed { // the counter may have handed it out meanwhile
 		id, intact = c.numbers.take(table, proposed), true
 	} else {
@@ -64,7 +67,7 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 
 func (c *chance) Inserted(table uint32, id int64) {
 	if c.numbers != nil && !c.drafting() && c.cleared != (row{table, id}) {
-		c.numbers.noteStray(table, id, c.txid)
+		c.numbers.noteStray(table, id)
 	}
 }
 

@@ -33,13 +33,15 @@ func (r *run) streams() bool {
 	if !r.forecast.made {
 		r.foresee()
 	}
-	return r.forecast.unknown < r.stepNumber()
+	// A COMMIT of writes may fail, or never run. Its early baton would then let the client's next writes commit alone.
+	return r.forecast.unknown < r.stepNumber() && (r.forecast.boundary < r.stepNumber() || !r.tx.triedToWrite)
 }
 
 func (r *run) stepNumber() int { return len(r.outcomes) + 1 }
 
 func (r *run) foresee() {
 	f := forecast{made: true}
+	sure, commits, mayBeOpen := true, false, r.open()
 	for i, step := range r.body.Requests[0].Steps {
 		switch kind := sqltext.Classify(step.SQL.Text); kind {
 		case sqltext.Query, sqltext.Explain:
@@ -49,9 +51,16 @@ func (r *run) foresee() {
 			}
 		case sqltext.Begin, sqltext.BeginReadOnly, sqltext.Commit, sqltext.Rollback:
 			f.boundary, f.opens = i+1, kind == sqltext.Begin || kind == sqltext.BeginReadOnly
+			// A ROLLBACK behind a COMMIT is there in case that doesn't end the transaction.
+			mayBeOpen = mayBeOpen || f.opens
+			sure = f.opens || !mayBeOpen || len(step.Condition) == 0 || kind == sqltext.Rollback && commits
+			commits = kind == sqltext.Commit
 		default:
 			f.unknown = i + 1
 		}
+	}
+	if !sure {
+		f.unknown = max(f.unknown, f.boundary)
 	}
 	r.forecast = f
 }

@@ -50,7 +50,20 @@ func TestACursorThatOnlyReadsHasNoLimit(t *testing.T) {
 	// Its baton says that the transaction has ended, so it can't end cleanly if that stays open.
 	_, err := s.cursor(t, object{"batch": object{"steps": []object{
 		{"stmt": stmt(`BEGIN`)}, {"stmt": stmt(many)}, {"stmt": stmt(`COMMIT`), "condition": object{"type": "error", "step": 1}},
+		{"stmt": stmt(`ROLLBACK`), "condition": object{"type": "error", "step": 1}},
 	}}})
 	is(t, err, engine.ErrBadRequest)
 	equal(t, tn.Busy(), false)
+}
+
+func TestALongCursorWithAConditionalRollbackLeavesItsTransactionWhole(t *testing.T) {
+	for _, begin := range []string{"BEGIN", "BEGIN CONCURRENT;" + increment} {
+		tn := newTenant(t, newEngine(t), counter)
+		s := tn.stream().script(begin)
+		_, err := s.cursor(t, object{"batch": object{"steps": []object{
+			{"stmt": stmt(`SELECT value FROM generate_series(1, 30000)`)}, {"stmt": stmt(`ROLLBACK`), "condition": object{"type": "error", "step": 0}},
+		}}})
+		must(t, err)
+		s.script(increment).script(`ROLLBACK`).want(`SELECT n FROM counter`, "0")
+	}
 }

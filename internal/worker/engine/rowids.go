@@ -18,14 +18,22 @@ type rowIDs struct {
 	reserved map[uint32]int64 // the highest that one of them was given
 	written  map[uint32]int64 // the latest in the write turn, which their snapshots may lack
 
-	since  lease.TXID // it has seen all commits after this one
-	strays map[uint32]stray
+	since     lease.TXID // it has seen all commits after this one
+	strays    map[uint32]stray
+	unsettled []uint32 // the tables whose last stray may not be committed yet
+	forgets   uint64   // how often it has forgotten the reservations
+}
+
+// A ground is what a rowid was reserved on.
+type ground struct {
+	snapshot lease.TXID
+	forgets  uint64
 }
 
 // A stray sums up the rows of a table whose rowids may have been reserved for others.
 type stray struct {
 	highest int64
-	after   lease.TXID // the last of them was written on top of this
+	known   lease.TXID // a commit that has the last of them, or unwatched
 }
 
 // unwatched is rowIDs.since while a write may be under way that it hasn't heard all of.
@@ -58,7 +66,8 @@ func (n *rowIDs) forget() {
 	clear(n.reserved)
 	clear(n.written)
 	clear(n.strays)
-	n.since = unwatched
+	n.since, n.unsettled = unwatched, nil
+	n.forgets++
 }
 
 // watch is called in the write turn, when nothing has been written on top of the latest commit.
@@ -66,30 +75,38 @@ func (n *rowIDs) watch(latest lease.TXID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.since = min(n.since, latest)
+	for _, table := range n.unsettled {
+		n.strays[table] = stray{n.strays[table].highest, latest}
+	}
+	n.unsettled = n.unsettled[:0]
 }
 
 // noteStray hears of a row in the write turn whose rowid was not kept clear of the reserved ones.
-func (n *rowIDs) noteStray(table uint32, id int64, latest lease.TXID) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.strays[table] = stray{highest: max(n.strays[table].highest, id), after: latest}
-}
-
-// intact says whether no other row can have had a rowid that was reserved on this snapshot.
-func (n *rowIDs) intact(table uint32, id int64, snapshot lease.TXID) bool {
+func (n *rowIDs) noteStray(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.strays[table]
-	return snapshot >= n.since && (id > s.highest || snapshot > s.after)
+	if s.known != unwatched {
+		n.unsettled = append(n.unsettled, table)
+	}
+	n.strays[table] = stray{max(s.highest, id), unwatched}
+}
+
+// intact says whether no other row can have had a rowid that was reserved on that ground.
+func (n *rowIDs) intact(table uint32, id int64, on ground) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := n.strays[table]
+	return on.forgets == n.forgets && on.snapshot >= n.since && (id > s.highest || on.snapshot >= s.known)
 }
 
 // reserve returns the rowid for a concurrent transaction's row, for which SQLite proposes one.
-func (n *rowIDs) reserve(table uint32, proposed int64) int64 {
+func (n *rowIDs) reserve(table uint32, proposed int64) (id int64, forgets uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	id := above(n.written, table, above(n.reserved, table, proposed))
+	id = above(n.written, table, above(n.reserved, table, proposed))
 	n.reserved[table] = id
-	return id
+	return id, n.forgets
 }
 
 // take is reserve for a row that is made in the write turn.

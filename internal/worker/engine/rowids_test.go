@@ -15,6 +15,14 @@ func TestAutoincrementNeverGivesAnIDTwice(t *testing.T) {
 			tn.stream().script(`PRAGMA optimize`).want(add, "1")
 			return s
 		},
+		"after a schema statement that committed nothing": func(tn *tenant) *stream {
+			s := mine(tn)
+			reader := tn.stream()
+			reader.readOnly = true
+			reader.want(`PRAGMA optimize`, "SQLITE_READONLY")
+			tn.stream().want(add, "1")
+			return s
+		},
 		"to a writer that began before the first concurrent transaction": func(tn *tenant) *stream {
 			other := tn.stream().script(`BEGIN IMMEDIATE;` + add)
 			s := mine(tn)

@@ -13,7 +13,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -33,13 +32,13 @@ type transcript struct {
 
 // An entry is one statement of a transcript, with all that chance gave it.
 type entry struct {
-	step     hrana.Step
-	at       time.Time
-	seed     *[32]byte          // of its random bytes; nil if it took none
-	rowIDs   map[uint32][]int64 // of its new rows, by table
-	snapshot lease.TXID         // on which they were reserved
-	seen     digest             // a hash of its outcome
-	wrote    digest             // a hash of the rows that it wrote, if it has a subquery
+	step   hrana.Step
+	at     time.Time
+	seed   *[32]byte          // of its random bytes; nil if it took none
+	rowIDs map[uint32][]int64 // of its new rows, by table
+	ground *ground            // that its rowids were reserved on
+	seen   digest             // a hash of its outcome
+	wrote  digest             // a hash of the rows that it wrote, if it has a subquery
 }
 
 type digest = xxh3.Uint128
