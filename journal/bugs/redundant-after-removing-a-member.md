@@ -1,0 +1,16 @@
+# The status says redundant while a tenant can't be served, once all but one of its dead workers are removed
+
+Status: open
+
+An independent tester (a model) found it. It breaks this promise: `redundant` means that one more failure loses and blocks nothing.
+
+## How it showed
+
+1. Start six workers, commit to a tenant, and kill its three workers. The status names the tenant, and advises `paddock node remove`.
+2. Remove two of them, the second with `--accept-loss`. With `--standbys 1`, one plain removal does it.
+
+The status says "Redundant: any one more node may fail", and names no tenant. The tenant gets 503 until the last worker returns or is removed. The control removes none.
+
+## Cause
+
+`findStranded` (internal/worker/front/admin/status.go) scans only if workers of two failure domains are out, and counts them in the view, which has no removed worker. `findLosses` scans only after a restart.
