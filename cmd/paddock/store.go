@@ -34,6 +34,7 @@ data from the other two before it answers.`,
 	}
 	flags, metrics := addNodeFlags(cmd, cluster.Store), addMetricsFlag(cmd)
 	group := cmd.Flags().StringSlice("group", nil, "the three stores of this one's group, as NAME=HOST:PORT,... (default: --stores)")
+	acceptLoss := cmd.Flags().String("accept-loss", "", "go on without two lost directories of the group, and perhaps confirmed writes; the `CODE` is in the log, and covers no later loss")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := flags.config()
 		if err != nil {
@@ -52,13 +53,14 @@ data from the other two before it answers.`,
 			return err
 		}
 		err = store.Run(cmd.Context(), store.Config{
-			First:    c.Stores,
-			Group:    names,
-			Dir:      c.Dir,
-			CaughtUp: func() { node.SetState(cluster.Up) },
-			Peers:    node.Peers(),
-			Metrics:  c.Metrics,
-			Logger:   c.Logger,
+			First:      c.Stores,
+			Group:      names,
+			AcceptLoss: *acceptLoss,
+			Dir:        c.Dir,
+			CaughtUp:   func() { node.SetState(cluster.Up) },
+			Peers:      node.Peers(),
+			Metrics:    c.Metrics,
+			Logger:     c.Logger,
 		})
 		return errors.Join(err, node.Close())
 	}

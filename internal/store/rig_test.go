@@ -36,6 +36,7 @@ type rig struct {
 	addrs   map[string]string
 	stops   map[string]func() error
 
+	consent    string // for the stores that start from now on
 	registries map[string]*prometheus.Registry
 }
 
@@ -67,7 +68,7 @@ func (r *rig) start(name string) { r.run(r.network.Start(name)) }
 func (r *rig) run(peers *peer.Transport) {
 	name := peers.Name()
 	r.registries[name] = prometheus.NewRegistry()
-	cfg := Config{First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name]}
+	cfg := Config{First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name], AcceptLoss: r.consent}
 	cfg.Logger = slog.New(slog.NewTextHandler(r.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("store", name)
 	for _, group := range [][]string{second, third} {
 		if slices.Contains(group, name) {

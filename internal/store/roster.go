@@ -23,7 +23,8 @@ type seating struct {
 	roster    atomic.Pointer[quorum.Roster]
 	lost      atomic.Pointer[[]string] // the stores whose directories it waits for
 
-	reviewing sync.Mutex
+	reviewing  sync.Mutex
+	loggedLoss string // its code
 }
 
 func (n *node) loadRoster() {
@@ -59,13 +60,17 @@ func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
 		if !n.learnStarts([2]*report{a, b}) {
 			return nil
 		}
-		if acceptLoss {
+		code := roster.LossCode(now)
+		if acceptLoss || n.AcceptLoss == code {
 			accepted, roster = roster.Lost(now), roster.Accept(now)
 		}
 		lost := roster.Lost(now)
-		if before := n.lost.Swap(&lost); len(lost) > 0 && len(*before) == 0 {
-			n.Logger.Error("serving nothing, since two stores of the group are on new directories, and may lack confirmed writes: "+
-				"start them on their own, or run `paddock accept-loss --stores`", "stores", lost)
+		n.lost.Store(&lost)
+		if len(lost) > 0 && code != n.loggedLoss {
+			n.loggedLoss = code
+			n.Logger.Error("serving nothing, since two stores of the group are on new directories, and may lack confirmed writes. "+
+				"Start them on their own. If those are gone for good, run `paddock accept-loss --stores`, "+
+				"or restart one store of the group with --accept-loss="+code, "stores", lost)
 		}
 		if len(lost) > 0 || !n.join(theirs) {
 			return nil
@@ -83,6 +88,9 @@ func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
 			}
 			n.roster.Store(&roster)
 		}
+	}
+	if len(accepted) > 0 {
+		n.Logger.Warn("going on without the former directories, as the operator has asked", "stores", accepted)
 	}
 	if !n.seated.Swap(true) {
 		n.heads.with((*quorum.Store).AskAgain)
@@ -103,11 +111,7 @@ func (n *node) keepRoster() {
 }
 
 func (n *node) acceptLoss() ([]byte, error) {
-	accepted := n.reviewRoster(true)
-	if len(accepted) > 0 {
-		n.Logger.Warn("going on without the former directories, as the operator has asked", "stores", accepted)
-	}
-	return json.Marshal(accepted)
+	return json.Marshal(n.reviewRoster(true))
 }
 
 // AcceptLoss lets each group that waits for two directories go on with what is left, and returns the

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/storage"
+	"paddock/internal/store/quorum"
 )
 
 // newFoundedRig has a storage identity, which all its stores have recorded with their roster.
@@ -113,6 +114,42 @@ func TestConsentLetsAGroupGoOnAndCoversNoLaterLoss(t *testing.T) {
 		if accepted, err := r.AcceptLoss(t.Context()); err != nil || !slices.Equal(accepted, first[:2]) {
 			t.Fatalf("accepted the loss of %v: %v", accepted, err)
 		}
+		r.check(10)
+		r.awaitUp()
+	}
+}
+
+// A worker with an empty directory takes no call until storage answers, so a store must take the consent by itself.
+func TestAStoreTakesConsentToOneLossAtItsStart(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.fill(1, 10)
+	for range 2 {
+		r.stop("c")
+		r.start("c") // the second time, it still has the first code
+		r.awaitUp()
+		r.stop("b")
+		r.wipe("a")
+		r.wipe("b")
+		r.mustWaitFor("a", "b")
+		now := quorum.Directories{}
+		for _, store := range first {
+			r.await("a report", func() bool {
+				now[store] = r.report(store).Directory
+				return now[store] != 0
+			})
+		}
+		r.stop("c")
+		r.start("c")
+		var roster quorum.Roster
+		r.await("c to wait too", func() bool {
+			got := r.report("c")
+			roster = got.Roster
+			return len(got.Awaited) > 0
+		})
+		r.consent = roster.LossCode(now)
+		r.stop("c")
+		r.start("c")
 		r.check(10)
 		r.awaitUp()
 	}

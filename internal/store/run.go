@@ -30,8 +30,10 @@ type Config struct {
 	Dir      string
 	Peers    *peer.Transport
 	CaughtUp func() // optional: the store has all its peers' heads and files
-	Metrics  prometheus.Registerer
-	Logger   *slog.Logger
+	// AcceptLoss, if set, is the operator's consent to the one loss of directories that has this code (S4).
+	AcceptLoss string
+	Metrics    prometheus.Registerer
+	Logger     *slog.Logger
 
 	calls  *caller      // over Peers
 	seated *atomic.Bool // this start takes part in its group (S4)

@@ -1,6 +1,6 @@
 # The loss of two stores can't be accepted if no worker has its directory
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it. The roster of stores' directories brought it in: 0.2.0 recovers. It breaks this promise: each disaster loses only what its
 row of the table says, which for two stores of a group is what the third hadn't received.
@@ -19,3 +19,12 @@ The consent goes through a worker's API. A worker with no cached record waits fo
 A worker whose `cluster/mark` is missing drops its cached record, so the same holds at the first start after an upgrade, and for an operator who deletes the marks first.
 
 The table of disasters in docs/operate.md also still says only "Start both empty. They copy from the third".
+
+## The fix
+
+A store takes the consent itself: `paddock store --accept-loss=CODE`. A store that waits logs the code, a hash of the new directories and of their seats' versions.
+A plain switch would have stayed in a unit file, and accepted the next loss too. Having workers listen without a record was no way out: they could check no token.
+
+The first fix had been tried with workers that restarted, but only on their own directories. The tester's script knew only the API, and its `recovered` now restarts a store with the logged code.
+
+`TestAStoreTakesConsentToOneLossAtItsStart` shows it.

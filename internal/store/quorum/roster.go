@@ -2,8 +2,11 @@ package quorum
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Roster is S4: the directory on which each store of a group last caught up. Every store keeps a copy,
@@ -64,6 +67,15 @@ func (r Roster) Lost(now Directories) []string {
 		return nil
 	}
 	return behind
+}
+
+// LossCode names the loss for which the group waits, so that consent to it covers no other.
+func (r Roster) LossCode(now Directories) string {
+	digest := xxhash.New()
+	for _, store := range r.Lost(now) {
+		fmt.Fprintln(digest, store, r[store].Version, now[store])
+	}
+	return fmt.Sprintf("%016x", digest.Sum64())
 }
 
 // Accept lets the group go on with these very directories, and so covers no later loss.
