@@ -104,8 +104,17 @@ func (p *Process) PID() int {
 // Running says whether the process exists, paused or not.
 func (p *Process) Running() bool { return p.current() != nil }
 
-// Pause freezes the process.
-func (p *Process) Pause() { p.current().signal(syscall.SIGSTOP) }
+// Pause freezes the process, and waits up to a second for that. On busy cores, its threads go on
+// answering until the one that was sent the signal gets to run.
+func (p *Process) Pause() {
+	r := p.current()
+	r.signal(syscall.SIGSTOP)
+	for start := time.Now(); time.Since(start) < time.Second; time.Sleep(time.Millisecond) {
+		if state := r.stat().State; state == "T" || state == "" {
+			return
+		}
+	}
+}
 
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.current().signal(syscall.SIGCONT) }
@@ -117,7 +126,7 @@ func (p *Process) Stutter() (stop func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
 		for !stopped.Load() {
-			p.Pause()
+			p.current().signal(syscall.SIGSTOP)
 			time.Sleep(stretch)
 			p.Resume()
 			time.Sleep(stretch)
