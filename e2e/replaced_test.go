@@ -103,7 +103,7 @@ func TestAnOldCopyOfALaterGroupOfStoresServesNothing(t *testing.T) {
 
 	s.must(copyDirs(later, ".old", ""))
 	s.must(process.Each(s.Nodes, (*devcluster.Node).Start))
-	s.soon("the worker refuses the copy", func() bool { return strings.Contains(worker.LogTail(30), "an old copy: its group of stores") })
+	s.soon("the worker refuses the copy", func() bool { return strings.Contains(worker.LogTail(30), "an old copy: its head counter-") })
 }
 
 func TestAcceptingALossEndsTheWorkersOnTheFormerDirectories(t *testing.T) {

@@ -101,7 +101,7 @@ func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context
 			return err
 		}
 	}
-	err := b.seek(ctx, b.landmarks.inDoubt(call.Name))
+	err := b.seek(ctx, b.landmarks.before(call.Name))
 	if err == nil {
 		err = run(ctx)
 	}

@@ -28,8 +28,14 @@ type grouped interface {
 	ReadMap(context.Context) error
 }
 
+// oneGroup describes S3.
+type oneGroup struct{}
+
+func (oneGroup) GroupOf(string) int            { return 0 }
+func (oneGroup) ReadMap(context.Context) error { return nil }
+
 type landmarks struct {
-	grouped // nil with S3
+	grouped
 
 	mu      sync.Mutex
 	own     map[int]landmark  // by group
@@ -44,12 +50,10 @@ type marking struct {
 
 func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
 	err := m.Storage.Publish(ctx, name, head)
-	if err == nil && m.grouped != nil {
-		if group := m.GroupOf(name); group > 0 {
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.own[group] = landmark{name, head.Version}
-		}
+	if group := m.GroupOf(name); err == nil && group > 0 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.own[group] = landmark{name, head.Version}
 	}
 	return err
 }
@@ -64,18 +68,20 @@ func (l *landmarks) doubt(these map[int]landmark) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, one := range these {
-		if l.grouped != nil {
-			l.doubted[one] = true
-		}
+		l.doubted[one] = true
 	}
 }
 
-// inDoubt returns the doubted landmarks of a name's group, or with no name, all.
-func (l *landmarks) inDoubt(name string) []landmark {
+func (l *landmarks) inDoubt() []landmark {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(l.doubted)), func(one landmark) bool {
-		return name != "" && l.GroupOf(one.Name) != l.GroupOf(name)
+	return slices.Collect(maps.Keys(l.doubted))
+}
+
+// before returns the doubted landmarks of a name's group. A listing goes by the first, since it may need no other.
+func (l *landmarks) before(name string) []landmark {
+	return slices.DeleteFunc(l.inDoubt(), func(one landmark) bool {
+		return l.GroupOf(one.Name) != l.GroupOf(cmp.Or(name, storage.IdentityName))
 	})
 }
 
@@ -90,7 +96,7 @@ func (b *Binding) seek(ctx context.Context, these []landmark) error {
 		seeking.Go(func() {
 			var state storage.State
 			if state, errs[i] = b.storage.Read(ctx, one.Name); errs[i] == nil && state.Head.Compare(one.Version) < 0 {
-				errs[i] = &wrongStorage{fmt.Sprintf("the storage is an old copy: its group of stores that has %s has been seen in a later state", one.Name)}
+				errs[i] = &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
 			}
 		})
 	}
@@ -122,7 +128,7 @@ func (b *Binding) seekBriefly(ctx context.Context, these []landmark) error {
 
 // checkGroups is the part of a check that is about later groups.
 func (b *Binding) checkGroups(ctx context.Context) error {
-	doubted := b.landmarks.inDoubt("")
+	doubted := b.landmarks.inDoubt()
 	if len(doubted) == 0 {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -13,11 +14,11 @@ import (
 	"paddock/internal/storage/storagetest"
 )
 
-// twoGroups keeps the tenant "far" in a second group, which may be down.
+// twoGroups keeps the tenant "far" in a second group.
 type twoGroups struct {
 	unchecked
 	later storage.Storage
-	down  *atomic.Bool
+	down  *[2]atomic.Bool // by group
 }
 
 func (twoGroups) ReadMap(context.Context) error { return nil }
@@ -29,7 +30,7 @@ func (g twoGroups) of(name string) storage.Storage {
 }
 
 func (g twoGroups) Read(ctx context.Context, name string) (storage.State, error) {
-	if g.down.Load() && g.GroupOf(name) > 0 {
+	if g.down[g.GroupOf(name)].Load() {
 		return storage.State{}, errors.New("down")
 	}
 	return g.of(name).Read(ctx, name)
@@ -40,7 +41,7 @@ func (g twoGroups) Publish(ctx context.Context, name string, head lease.Head) er
 }
 
 func TestAnOldCopyOfALaterGroupIsRefused(t *testing.T) {
-	dir, first, own, old, down := t.TempDir(), memory.New(), memory.New(), memory.New(), new(atomic.Bool)
+	dir, first, own, old, down := t.TempDir(), memory.New(), memory.New(), memory.New(), new([2]atomic.Bool)
 	run := func(later storage.Storage, use func(*Node, *Binding)) {
 		n, err := Join(config("a", dir))
 		must(t, err)
@@ -58,13 +59,51 @@ func TestAnOldCopyOfALaterGroupIsRefused(t *testing.T) {
 		<-open(t, n, b.Storage()).Enrolled()
 		must(t, b.Storage().Publish(t.Context(), "far", storagetest.Head(2, 1)))
 	})
-	down.Store(true)
+	down[1].Store(true)
 	run(old, func(_ *Node, b *Binding) {
 		must(t, read(b, "near"))
-		down.Store(false)
+		down[1].Store(false)
 		if err := read(b, "far"); !errors.Is(err, storage.ErrWrongStorage) || b.Wrong() == nil {
 			t.Errorf("the old group gave %v, and the verdict is %v", err, b.Wrong())
 		}
 	})
 	run(own, func(_ *Node, b *Binding) { must(t, read(b, "far")) })
+}
+
+// switchable is storage that can be restored beneath a worker.
+type switchable struct {
+	storage.Storage
+	now *atomic.Pointer[storage.Storage]
+}
+
+func (s switchable) Read(ctx context.Context, name string) (storage.State, error) {
+	return (*s.now.Load()).Read(ctx, name)
+}
+
+func TestAnOutageOfTheFirstGroupHoldsUpOnlyItsOwnCalls(t *testing.T) {
+	dir, down, now := t.TempDir(), new([2]atomic.Bool), new(atomic.Pointer[storage.Storage])
+	var first storage.Storage = memory.New()
+	work(t, dir, first, "x")
+	old := copyOf(t, first)
+	work(t, dir, first, "y")
+	now.Store(&first)
+	b, err := join(t, "a", dir).UseStorage(twoGroups{unchecked{switchable{first, now}}, memory.New(), down}, "")
+	must(t, err)
+	_, err = b.Storage().Read(t.Context(), "near")
+	must(t, err)
+
+	down[0].Store(true)
+	for start := time.Now(); len(b.landmarks.inDoubt()) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the outage went unnoticed")
+		}
+	}
+	_, err = b.Storage().Read(t.Context(), "far")
+	must(t, err)
+
+	now.Store(&old)
+	down[0].Store(false)
+	if _, err := b.Storage().Read(t.Context(), "near"); !errors.Is(err, storage.ErrWrongStorage) {
+		t.Errorf("the first call to an old copy after the outage gave %v", err)
+	}
 }

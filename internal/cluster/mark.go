@@ -28,8 +28,6 @@ const (
 	// A worker that starts asks a few others for their marks, since its own may be older than the copy.
 	askedAtStart = 3
 	markWait     = 500 * time.Millisecond
-	// outageLooks is how many looks must fail before storage is checked afresh. That is when it gets restored.
-	outageLooks = 2
 )
 
 // A mark is what a worker keeps on its disk, and tells others.
@@ -60,7 +58,10 @@ func (b *Binding) loadMark(caches []string) error {
 	}
 	file.load(&own)
 	b.marks = marks{written: make(chan struct{}, 1), known: map[string]lease.Version{n.config.Name: own.Version}}
-	groups, _ := b.storage.(grouped)
+	groups, ok := b.storage.(grouped)
+	if !ok {
+		groups = oneGroup{}
+	}
 	b.landmarks = landmarks{grouped: groups, own: map[int]landmark{}, doubted: map[landmark]bool{}}
 	maps.Copy(b.landmarks.own, own.Landmarks)
 	b.landmarks.doubt(own.Landmarks)
@@ -148,7 +149,7 @@ func (b *Binding) checkMarks(ctx context.Context, others int) error {
 func (b *Binding) watch() {
 	n := b.node
 	var written bool
-	for failures, closing := 0, false; !closing; {
+	for closing := false; !closing; {
 		ctxtime.Sleep(n.ctx, raiseGap)
 		select {
 		case <-b.marks.written:
@@ -167,17 +168,26 @@ func (b *Binding) watch() {
 		ctx, cancel := context.WithTimeout(ctx, wait)
 		err := b.look(ctx, others, written)
 		cancel()
-		if _, old := errors.AsType[*wrongStorage](err); err == nil {
-			written, failures = false, 0
-		} else if failures++; old || failures >= outageLooks || errors.Is(err, storage.ErrWrongStorage) {
+		switch {
+		case err == nil:
+			written = false
+		case errors.Is(err, storage.ErrWrongStorage):
 			b.confirmed.Store(false)
 			_ = b.confirm(n.ctx) // which gives the verdict
+		default: // storage is restored during an outage. This holds up only the first group's calls
+			b.landmarks.doubt(map[int]landmark{0: {enrolmentName(n.config.Name), b.ownMark().Version}})
 		}
 	}
 }
 
 func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 	n := b.node
+	if raise { // with the latest landmarks, even if the first group is down
+		defer func() { n.cache("mark").save(b.ownMark()) }()
+	}
+	if err := b.seekBriefly(ctx, slices.Collect(maps.Values(b.landmarks.latest()))); err != nil {
+		return err
+	}
 	started := lease.Number(n.enrolledAt.Load())
 	head, err := b.compare(ctx, b.marks.all())
 	if err != nil {
@@ -190,9 +200,6 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 		if err := b.raise(ctx, head); err != nil {
 			return err
 		}
-	}
-	if err := b.seekBriefly(ctx, slices.Collect(maps.Values(b.landmarks.latest()))); err != nil {
-		return err
 	}
 	marks, _ := b.askMarks(ctx, others)
 	delete(marks, n.config.Name)
@@ -209,7 +216,6 @@ func (b *Binding) raise(ctx context.Context, head lease.Head) error {
 	}
 	if err == nil {
 		b.marks.keep(name, head.Version)
-		b.node.cache("mark").save(b.ownMark())
 	}
 	return err
 }
