@@ -12,6 +12,9 @@ acknowledging commits, which then vanish.
 `accept-loss` now writes into each replaced worker's enrolment that all its earlier starts must end. Workers read theirs every 2 s, and the command waits 4 s before its first takeover.
 `TestAcceptingALossEndsTheWorkersOnTheFormerDirectories` shows it, with a second cluster on one bucket.
 
+The old workers end at different moments, and the rest take over meanwhile. At first the command then asked a worker that was no longer a member, and answered that nothing had waited.
+That test showed it once in five runs. The command now reads the heads again after each wait.
+
 Ending a worker at *any* later start under its name would be simpler. But then a second cluster that is started on the bucket by mistake would kill the first.
 So without consent that holds only between processes that have the same coordinators.
 

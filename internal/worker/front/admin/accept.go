@@ -36,13 +36,9 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 		return f.acceptLossOfStores(ctx, which)
 	}
 	accepted := api.AcceptedLoss{Tenants: []string{}}
-	plan, err := f.planAcceptance(ctx, which)
+	plan, err := f.clearTheWay(ctx, which)
 	if err != nil {
 		return accepted, err
-	}
-	// A takeover that goes on without a member can't fence it, so a process on a former directory must end first.
-	if err := f.Records.Oust(ctx, slices.Sorted(maps.Keys(plan.replaced))); err != nil {
-		return accepted, api.Errorf(api.OutcomeUnknown, "no loss was accepted, though workers on former directories may have been stopped: %v", err)
 	}
 	var (
 		mu    sync.Mutex
@@ -79,6 +75,25 @@ type acceptance struct {
 	deciders map[string]string
 	replaced map[string]bool // the workers whose former directories are given up
 	stuck    error           // about a tenant that no consent can open
+}
+
+// clearTheWay ends the processes on former directories, which a takeover without them couldn't fence.
+// As they end one by one, the rest take over from them, so only a plan made afterwards holds.
+func (f *Fleet) clearTheWay(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
+	for ousted := map[string]bool{}; ; {
+		plan, err := f.planAcceptance(ctx, which)
+		maps.DeleteFunc(plan.replaced, func(worker string, _ bool) bool { return ousted[worker] })
+		if err == nil && len(plan.replaced) > 0 {
+			maps.Copy(ousted, plan.replaced)
+			if err = f.Records.Oust(ctx, slices.Sorted(maps.Keys(plan.replaced))); err == nil {
+				continue
+			}
+		}
+		if err != nil && len(ousted) > 0 {
+			err = api.Errorf(api.OutcomeUnknown, "no loss was accepted, though workers on former directories may have been stopped: %v", err)
+		}
+		return plan, err
+	}
 }
 
 func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
