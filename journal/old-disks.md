@@ -65,3 +65,11 @@ The shortest trace has worker 0 take over without hearing from its own replica, 
 takeover will read to acknowledge all it can. A log whose last entries are damaged is such an old disk too, so run A needs no operator's mistake.
 
 The first two ways out above would end this wait, at the same price. So T2 stays. The operator, who can know that the writer is gone for good, ends the wait with `paddock node remove`.
+
+## Review
+
+An independent tester (a model) checked both arguments, and ran both of the model's cases. They hold, within three limits.
+
+- "Byte for byte" is true of a volume's snapshot. A copy of the files has new inodes, which a worker could notice. That would narrow the first limit, and not end it.
+- The second argument needs a standby that crashed. One that stops cleanly could note where each replica ends. A restarted replica takes no more records, so any copy with that note is whole. It would seldom help, since a clean stop hands over first.
+- Only damage to a log's last entries looks like a power cut. Damage with sound entries after it can be told from one, and to treat it alike [lost commits](bugs/damage-before-a-record-loses-it.md).

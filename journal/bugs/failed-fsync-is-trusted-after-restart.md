@@ -34,3 +34,7 @@ The failing disk now lists the bytes of a failed fsync in an attribute of their 
 
 **Tests.** `TestWhatAStartFindsAfterAFailedFsyncSurvivesAPowerCut`, in `worker/replication/wal` and in `store/disk`. Only the first failed before.
 `paddock verify --faults failed-fsyncs` reported a lost write at its first fault with the fix taken out, and passes with it.
+
+**Review** of the verifier's stops, by an independent tester (a model). `TestEveryFaultOnEveryRole` is as strict as it was: `nemesis.Single` leaves out the three kinds that it named before, and the new stops,
+and each kind keeps its victim. The stops draw from their own stream, so a seed keeps the order of its other faults, though a run of fixed length reaches fewer. They only add checks of safety.
+Each counts as several faults with every worker as a victim, so while it lasts no tenant has to be served, and redundancy has no 30 s limit. That is more than `stop-slow-storage` needs.

@@ -19,3 +19,8 @@ at 29 to 52 transactions a second without it, and at 53 to 61 with it. A transac
 
 **Tests.** `TestEveryAnswerInsideATransactionNeedsTheLeaseProved` and `TestEveryPartOfACursorNeedsTheLeaseProved` in `worker/tenant`. `TestEveryAnswerFromASnapshotNeedsProof` replaces
 `TestASnapshotIsProvedOnce`, which required the bug. So did the checker's case "old lease answers from a snapshot", which must now be reported.
+
+**Review** by an independent tester (a model). The old test was rightly replaced: it required the bug. The new one no longer looks at the answer to `BEGIN IMMEDIATE`, at a write inside a transaction,
+or at a read after `ROLLBACK`. That loses little, since only a request's own record is now taken as proof. `model/snapshot.go` is stricter: every request that arrives after the takeover counts as stale, where only
+the one that took the snapshot did. So is the verifier's check of order. On real processes, a cut-off writer refused every later request of four kinds of transaction, a repeated baton, and a stream with a temporary table.
+Cursors of 25 s ran to their end, and shorter ones outlasted paused stores and a killed standby.

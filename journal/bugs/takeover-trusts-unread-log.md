@@ -21,3 +21,6 @@ would compete with commits for the disk, and wasn't measured.
 outlast the 5 s that a takeover had to settle its head, and it would then have begun again for ever. So those 5 s now count from its last progress.
 
 **Tests.** `TestTheOneSoundCopyOutlastsATakeoverByDamagedOnes` and `TestATakeoverWaitsWhileASlowDiskReadsWhatItAdopted`, in `worker/replication/protocol`, and `TestAScrubFindsDamageAndNothingElse` in `worker/replication/wal`.
+
+**Review** by an independent tester (a model). The model's new cases only add states, and the switches that restrict faults apply to the new cases alone. But a log rots as a whole there, and reading takes no time.
+So it missed [damage before a record](damage-before-a-record-loses-it.md) and [the wait for a slow disk](slow-log-read-stops-commits.md).
