@@ -25,4 +25,11 @@ A log that is cut within a series' life looks like a power cut's, so both member
 
 The model can't show it: there a log rots as a whole, and a read-back always notices.
 
-**Ideas, not tried.** Have a start look past damage, since each entry's checksum covers its offset. At least, take sound entries after damage as a sign that the log is lost. Scrub the header too.
+**Fixed in part.** A start now reads a segment whose header is damaged, so the third form is gone (`TestADamagedHeaderHidesNoEntry`). The others need damage on both standbys, and the writer's death, within one pass of the scrub.
+
+**Ideas, weighed and not built.**
+
+- Look past a bad entry by its length. A start can't tell damage from a write that a power cut tore. After a tear, a later record that was never acknowledged would become the replica's end, and
+  `Recovery` keeps only the chain that leads back from there, so it would drop the acknowledged records before the gap. That would turn an ordinary power cut into a loss. `Recovery` must first learn to prefer an unbroken chain, and the simulation to tear writes.
+- Search byte by byte for the next entry. Every segment's unused tail looks like damage, and a tenant's own bytes could pass for an entry.
+- Have T4 read back all of the segment before the adopted records, since a restart needs that too. This looks soundest. It reads up to the whole log in a failover, so it needs a memory of what was read lately, and a measurement.

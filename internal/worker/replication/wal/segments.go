@@ -115,11 +115,12 @@ func (s *segments) replay(start uint64, buf []byte, replay func(uint64, []byte) 
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if n < headerSize || !bytes.HasPrefix(buf, []byte(magic)) {
+	if n < headerSize {
 		return nil, nil // damaged, which is no worse than an old disk
 	}
+	// A damaged header hides nothing, since each entry's checksum covers its offset.
 	version, check := buf[len(magic)], buf[len(magic)+1]
-	if version != format && check == ^version {
+	if bytes.HasPrefix(buf, []byte(magic)) && version != format && check == ^version {
 		r := wire.NewReader([]byte{version})
 		r.Version("the log", format)
 		return nil, r.Err()

@@ -175,3 +175,16 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestADamagedHeaderHidesNoEntry(t *testing.T) {
+	dir := t.TempDir()
+	l := openLog(t, dir)
+	written := l.add(rand.New(rand.NewPCG(13, 14)), 5, 1000)
+	l.mustClose()
+	overwrite(t, dir, segmentOf(written[0].offset), []byte("P"))
+	l = openLog(t, dir)
+	defer l.mustClose()
+	if !slices.EqualFunc(l.found, written, stored.equal) {
+		t.Errorf("replayed %d entries of %d", len(l.found), len(written))
+	}
+}
