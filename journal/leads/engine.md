@@ -1,0 +1,17 @@
+# Leads in the SQL engine
+
+From an independent tester (a model), who was trying to break the fixes of lost transactions and shared connections.
+
+Seen once, and not recorded as bugs:
+
+- A body with `keyed_transaction` of `SAVEPOINT a`, a write and `RELEASE a` gets 400, though it leaves nothing open. 0.2.0 ran it. The plan never takes a `RELEASE` to end a transaction.
+- A keyed transaction whose stream has a temporary table or over 8 KiB of stored SQL is lost to silence. The next run with that key gets the lost stream's baton from `resent`, and fails. The one after it succeeded. In 0.2.0 the first did.
+- While other streams create temporary tables, blind concurrent inserts into an `AUTOINCREMENT` table conflict in about a third of transactions, since each schema statement makes the writer forget its reservations.
+
+By reading, and untried:
+
+- A cancel of a running request sets its flag outside the lock that `shutOutCancel` takes. One that comes during a long `COMMIT` may be reported for a transaction that commits.
+- `forfeit` runs outside `metered`, with no time left. A `Tick` during its rollback would close a stream whose temporary tables could have been kept.
+- Compiling is now on the leash, and reads statistics from pages. A pause of storage there may count against `sql_time_ms`.
+- A silent transaction's stream with temporary tables now keeps one of the tenant's 256 places for 5 minutes, not 60 s.
+- A script of `SAVEPOINT a; SAVEPOINT b; …; RELEASE b` that fails counts as meant to end, so later statements commit one by one.
