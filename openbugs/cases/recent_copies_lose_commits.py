@@ -22,4 +22,4 @@ def check(w: World) -> Verdict:
     for worker in c.workers:
         worker.start()
     read = t.insist("SELECT count(*) FROM t")
-    return read.results != [[(0,)]], f"after an acknowledged INSERT, a count of the rows got {read}"
+    return not read.ok or read.results == [[(1,)]], f"after an acknowledged INSERT, a count of the rows got {read}"
