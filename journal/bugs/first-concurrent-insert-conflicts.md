@@ -13,3 +13,5 @@ Status: open
 **What would be right.** Both commit, or the manual names this conflict.
 
 **Test.** None yet.
+
+The expected failure [`first_concurrent_insert_conflicts.py`](../../openbugs/cases/first_concurrent_insert_conflicts.py) shows it.

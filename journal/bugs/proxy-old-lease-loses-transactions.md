@@ -15,3 +15,5 @@ Status: open
 **Of the same kind.** By reading: an undelete, or a fork onto a deleted name, and a named token with the SQL scope.
 
 **Test.** None yet.
+
+The expected failure [`proxy_old_lease_loses_transactions.py`](../../openbugs/cases/proxy_old_lease_loses_transactions.py) shows it.

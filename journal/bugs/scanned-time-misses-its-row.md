@@ -10,3 +10,5 @@ Status: open
 
 **Cause.** [The new spelling of times](go-times.md). The driver returns a `time.Time` for it, and package `sql` respells that for a string. The client's manual
 says so, but the changelog's upgrade steps don't, and the conversion that they ask for brings old rows into the same state.
+
+The expected failure [`scanned_time_misses_its_row.py`](../../openbugs/cases/scanned_time_misses_its_row.py) shows it.

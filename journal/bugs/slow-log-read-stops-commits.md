@@ -19,3 +19,5 @@ The reads run one after another, one for each record that lies over 8 KiB from t
 The takeover's deadline moves with its progress, and slow reads don't make a worker hand its tenants over, so nothing ends the wait.
 
 **Ideas, not tried.** Let a renewal serve at once, and hold back only the freeing of the replaced copy. Count what the scrub has lately read. Read in parallel.
+
+The expected failure [`slow_log_read_stops_commits.py`](../../openbugs/cases/slow_log_read_stops_commits.py) shows it.

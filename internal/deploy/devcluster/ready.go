@@ -26,7 +26,13 @@ const (
 
 // WaitReady returns once every running worker serves, and the first of them sees every running node.
 func (c *Cluster) WaitReady(ctx context.Context) error {
-	return c.await(ctx, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !n.Running() }))
+	err := c.await(ctx, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !n.Running() }))
+	for _, n := range c.Nodes {
+		if err != nil && !n.Running() { // it may have been stopped on purpose, or be the cause
+			err = fmt.Errorf("%w\n%s isn't running. Its log ends:\n%s", err, n.Name, n.LogTail(10))
+		}
+	}
+	return err
 }
 
 func (c *Cluster) await(ctx context.Context, nodes []*Node) error {

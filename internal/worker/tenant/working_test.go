@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,7 +45,21 @@ func TestTheBalancerLeavesAMigratingTenant(t *testing.T) {
 func TestAForkOutlastsItsSourcesIdleTime(t *testing.T) {
 	f := newFleet(t, 3, Config{IdleAfter: 300 * time.Millisecond})
 	f.create("a")
-	f.storage.afterRead.Store(new(func() { time.Sleep(6 * surveyEvery) })) // the fork's look at its name
-	must(f.send(keyed(request("a", call.Fork, `{"name":"b"}`), "fork")))
+	var stall func() // at the fork's look at its name
+	var stayed atomic.Bool
+	stall = func() {
+		source := f.workers[0].lookup("a")
+		if source == nil { // it went idle before the fork began, and this read is for opening it
+			f.storage.afterRead.Store(&stall)
+			return
+		}
+		time.Sleep(6 * surveyEvery)
+		stayed.Store(!ended(source.tenure))
+	}
+	f.storage.afterRead.Store(&stall)
+	// Not through a router, which would hide a failed attempt by making another.
+	if _, err := f.workers[0].Serve(t.Context(), keyed(request("a", call.Fork, `{"name":"b"}`), "fork")); err != nil || !stayed.Load() {
+		t.Fatalf("the fork gave %v, and its source stayed open: %v", err, stayed.Load())
+	}
 	f.expect("b", "SELECT count(*) FROM t", "0")
 }
