@@ -21,7 +21,6 @@ var open = []bug{
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
 	{"cpu-shares-are-unequal", always, 2, 15},
 	{"crash-loses-audit-events", always, 1, 15},
-	{"cursor-rollback-commits-half", always, 1, 5},
 	{"damage-before-a-record-loses-it", sometimes, 1, 20},
 	{"damaged-tenant-cannot-be-purged", always, 1, 40},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
@@ -38,6 +37,7 @@ var open = []bug{
 	{"lone-worker-fails-requests", sometimes, 2, 15},
 	{"moves-postpone-checkpoint", always, 1, 35},
 	{"old-figures-shown-as-current", always, 1, 20},
+	{"old-later-group-is-served", sometimes, 1, 45},
 	{"one-wrong-clock-misdates-history", always, 1, 20},
 	{"open-transaction-refuses-neighbours", sometimes, 2, 90},
 	{"other-groups-outage-refuses-writes", sometimes, 2, 60},
@@ -48,6 +48,7 @@ var open = []bug{
 	{"read-only-open-tenant-never-expires", always, 1, 115},
 	{"receipts-pass-memory", always, 2, 40},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
+	{"redundant-after-removing-a-member", always, 1, 30},
 	{"replay-without-room-keeps-lease", sometimes, 2, 50},
 	{"returning-worker-wakes-old-schema", sometimes, 1, 40},
 	{"saturated-links-pass-bound", sometimes, 4, 60},
@@ -62,7 +63,6 @@ var open = []bug{
 	{"swamped-group-stays-down", sometimes, 3, 130},
 	{"transactions-pass-max-conns", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"uncommitted-schema-statement-reuses-id", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.

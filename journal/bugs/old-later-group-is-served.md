@@ -18,3 +18,5 @@ and the status says "All is well". Nobody consented to the loss. The control sta
 
 `Binding.look` (internal/cluster/mark.go) seeks only the worker's own landmarks, and drops those that `askMarks` brings. `check` asks other workers only at the start. And a landmark
 is a tenant's version, which another history can reach too.
+
+The expected failure [`old_later_group_is_served.py`](../../openbugs/cases/old_later_group_is_served.py) shows it.

@@ -14,3 +14,5 @@ The status says "Redundant: any one more node may fail", and names no tenant. Th
 ## Cause
 
 `findStranded` (internal/worker/front/admin/status.go) scans only if workers of two failure domains are out, and counts them in the view, which has no removed worker. `findLosses` scans only after a restart.
+
+The expected failure [`redundant_after_removing_a_member.py`](../../openbugs/cases/redundant_after_removing_a_member.py) shows it.

@@ -50,8 +50,6 @@ def results(answer: Json) -> list[Result]:
     return found
 
 
-def failed(result: Result) -> bool:
-    return isinstance(result, str)
 
 
 def series(count: float) -> str:

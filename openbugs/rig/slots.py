@@ -7,7 +7,6 @@ from rig.cluster import Cluster
 from rig.world import World
 
 MASK = 2**64 - 1
-BATCH = 128  # slots move so many at a time
 
 
 def slot(name: str) -> int:
@@ -41,12 +40,6 @@ def names_in(slots: Sequence[int], count: int, letter: str = "t") -> list[str]:
     return list(itertools.islice((name for i in range(10**6) if slot(name := f"{letter}{i}") in wanted), count))
 
 
-def sleepers(c: Cluster) -> list[str]:
-    """Makes a cold tenant in each batch that will move, and returns their names."""
-    names = [names_in(MOVING[i : i + BATCH], 1, "s")[0] for i in range(0, len(MOVING), BATCH)]
-    for name in names:
-        c.sleep(c.tenant(name, "CREATE TABLE t(a)", on=None))
-    return names
 
 
 def moved(c: Cluster) -> int:

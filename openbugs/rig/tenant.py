@@ -43,16 +43,7 @@ class Tenant:
             time.sleep(0.3)
         return reply
 
-    def seconds_for(self, statement: str) -> float:
-        """Returns the least time that the statement takes in a few runs."""
-        replies = [self.sql(statement) for _ in range(5)]
-        assert all(reply.good for reply in replies), replies[0]
-        return min(reply.seconds for reply in replies)
 
-    def slow_query(self, seconds: float) -> str:
-        """Returns a SELECT of one number that takes about so long here."""
-        query, rows = "{} SELECT max(i) FROM n", 500_000
-        return query.format(hrana.series(rows * seconds / self.seconds_for(query.format(hrana.series(rows)))))
 
 
 def new_key() -> dict[str, str]:
