@@ -1,7 +1,7 @@
 """What the cases share. Each runs in namespaces of its own, whose end takes its processes, mounts and firewall rules with it."""
 
 from rig.cluster import Cluster, Node
-from rig.hrana import CLOSE, execute, failed, fill, pipeline
+from rig.hrana import CLOSE, execute, fill, pipeline
 from rig.s3 import S3
 from rig.tenant import Load, Stream, Tenant
 from rig.waiting import background, each, until
@@ -22,7 +22,6 @@ __all__ = [
     "background",
     "each",
     "execute",
-    "failed",
     "fill",
     "pipeline",
     "until",

@@ -50,8 +50,6 @@ def results(answer: Json) -> list[Result]:
     return found
 
 
-
-
 def series(count: float) -> str:
     """Returns a WITH clause whose table n(i) counts from 1."""
     return f"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {int(count)})"

@@ -40,8 +40,6 @@ def names_in(slots: Sequence[int], count: int, letter: str = "t") -> list[str]:
     return list(itertools.islice((name for i in range(10**6) if slot(name := f"{letter}{i}") in wanted), count))
 
 
-
-
 def moved(c: Cluster) -> int:
     return c.metric(c.stores[3:], "paddock_store_slots_moved_total")
 

@@ -44,8 +44,6 @@ class Tenant:
         return reply
 
 
-
-
 def new_key() -> dict[str, str]:
     return {"Idempotency-Key": uuid.uuid4().hex}
 
