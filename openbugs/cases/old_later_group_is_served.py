@@ -1,11 +1,10 @@
 """Running workers serve an old copy of a later group of stores."""
 
 import time
-from rig import slots
-from rig import each
-from rig import until
+
+from rig import Verdict, World, each, slots, until
 from rig.copies import lose_a_row
-from rig import Verdict, World
+
 
 def check(w: World) -> Verdict:
     c = w.plan(stores=6).start()
