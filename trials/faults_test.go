@@ -28,6 +28,7 @@ type trial struct {
 	*verify.Run
 	*testing.T
 	n      *nemesis.Nemesis
+	off    []fault.Rule
 	report func() *check.Report // ends the run
 }
 
@@ -40,7 +41,7 @@ func startTrial(t *testing.T, c verify.Config) *trial {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tr := &trial{Run: run, T: t, n: run.Nemesis}
+	tr := &trial{Run: run, T: t, n: run.Nemesis, off: c.Off}
 	tr.report = sync.OnceValue(func() *check.Report {
 		report, err := run.Finish(t.Context())
 		if err != nil {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"paddock/api"
+	"paddock/client"
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/verify"
@@ -106,9 +108,21 @@ func deposedWriterFlushes(tr *trial) {
 		for _, store := range tr.n.Names("store") {
 			heal[store]()
 		}
-		defer tempt(tr.Client(0, firstWriter).Write)()
+		wait := tempt(tr.Client(0, firstWriter).Write)
 		for _, h := range heal {
 			h()
+		}
+		wait()
+		// If the old writer's head has won, it names replicas that are gone, and the tenant waits. Only an
+		// operator's consent then shows what was lost. On a sound cluster there is nothing to consent to.
+		defer tempt(tr.Client(0, firstWriter).Read)()
+		admin, err := client.New(client.Config{URLs: tr.n.URLs(), Token: tr.n.AdminToken})
+		tr.check(err)
+		defer admin.Close()
+		accepted, err := admin.AcceptLoss(tr.Context(), api.AcceptLoss{All: true})
+		tr.check(err)
+		if len(accepted.Tenants) > 0 && len(tr.off) == 0 {
+			tr.Errorf("with every safeguard, %v waited for an operator", accepted.Tenants)
 		}
 	})
 }
