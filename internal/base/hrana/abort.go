@@ -31,12 +31,19 @@ func CutMark(baton []byte) (Mark, []byte) {
 	return Unmarked, baton
 }
 
-// spoilt follows the mark once a request that changes the stored SQL has been answered in the writer's place. The
-// stream's ids may then mean other texts than its client does, so it ends with the transaction.
-const spoilt = "*"
+// Signs may follow the mark, once a request has been answered in the writer's place. If that changed the stored SQL, the
+// stream's ids may mean other texts than its client does, so it ends with the transaction.
+const (
+	spoilt = "*" // it did
+	unread = "?" // nobody knows
+)
 
-// CutSpoilt takes what [CutMark] has left, and says whether the stream must end with its transaction.
-func CutSpoilt(rest []byte) (signed []byte, found bool) { return bytes.CutPrefix(rest, []byte(spoilt)) }
+// CutSpoilt takes what [CutMark] has left, and says whether a request that no writer saw has changed the stored SQL, or may have.
+func CutSpoilt(rest []byte) (signed []byte, has, mayHave bool) {
+	signed = bytes.TrimLeft(rest, spoilt+unread)
+	signs := rest[:len(rest)-len(signed)]
+	return signed, bytes.Contains(signs, []byte(spoilt)), bytes.Contains(signs, []byte(unread))
+}
 
 // RolledBackUnasked says whether a batch has ended a transaction by a ROLLBACK that the application may
 // not know of. One stock client adds that to any script, on the condition that a statement fails. The
@@ -122,8 +129,11 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 		return a.answer.Finish(nil), true
 	}
 	baton := []byte{byte(a.mark)}
-	if _, already := CutSpoilt(signed); a.spoils && !already {
+	switch _, has, mayHave := CutSpoilt(signed); {
+	case a.spoils && !has:
 		baton = append(baton, spoilt...)
+	case a.guesses && !mayHave:
+		baton = append(baton, unread...)
 	}
 	return a.answer.Finish(append(baton, signed...)), true
 }
@@ -231,6 +241,7 @@ type standIn struct {
 	mark          Mark
 	closed        bool
 	spoils        bool   // it has passed over a change of the stored SQL
+	guesses       bool   // at requests that it couldn't read
 	lost, refused *Error // for a statement before the ROLLBACK, and after it
 }
 
@@ -243,6 +254,7 @@ func (a *standIn) doubt(why Refusal) {
 
 // unread fails n requests whose types aren't known.
 func (a *standIn) unread(n int) {
+	a.guesses = !a.answer.cursor // which stores no SQL
 	if a.answer.cursor {
 		a.answer.buf = CursorError(a.answer.buf, a.lost.Code, a.lost.Message)
 		return

@@ -72,7 +72,7 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 
 func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	mark, signed := hrana.CutMark(text)
-	signed, b.spoilt = hrana.CutSpoilt(signed)
+	signed, spoilt, mayBeSpoilt := hrana.CutSpoilt(signed)
 	raw, err := base64.RawURLEncoding.AppendDecode(nil, signed)
 	size := len(raw) - signatureBytes
 	if err != nil || size < 0 || !hmac.Equal(s.sign(tenant, raw[:size:size]), raw) {
@@ -93,6 +93,7 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	if b.inTransaction {
 		b.obey(mark)
 	}
+	b.spoilt = spoilt || mayBeSpoilt && (len(b.stored) > 0 || b.needsWriter)
 	b.needsWriter = b.needsWriter || b.spoilt
 	return b, nil
 }

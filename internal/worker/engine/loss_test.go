@@ -200,3 +200,28 @@ func TestARefusedChangeOfStoredSQLNeverRunsTheOldText(t *testing.T) {
 		s.want(count, "0")
 	})
 }
+
+func TestARequestThatWasNotReadMayHaveChangedTheStoredSQL(t *testing.T) {
+	for _, stores := range []bool{true, false} {
+		s := newTenant(t, newEngine(t), counter).stream()
+		if stores {
+			s.send(store(1, increment))
+		}
+		s.script(`BEGIN`)
+		answer, _ := hrana.Abort(s.body(store(1, count)), strings.NewReader(""), false, hrana.Refusal{Code: "TOO_LARGE"})
+		_, err := s.take(answer)
+		must(t, err)
+		s.script(`ROLLBACK`)
+		if stores {
+			equal(t, s.runStored(1), "STREAM_EXPIRED")
+		}
+		s.want(count, "0")
+	}
+}
+
+func TestATransactionOnTemporaryTablesLeavesNoOldSchemaBehind(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter+`; CREATE INDEX by_n ON counter(n)`)
+	s := tn.stream().script(`CREATE TEMP TABLE scratch(n); SELECT * FROM counter`).script(`BEGIN; INSERT INTO scratch VALUES (1)`)
+	tn.stream().script(`DROP INDEX by_n`)
+	s.script(`COMMIT`).want(`CREATE INDEX by_n ON counter(n)`, "")
+}

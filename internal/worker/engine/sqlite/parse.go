@@ -15,8 +15,10 @@ func (c *Conn) useSchema(schema *Schema) error {
 	case c.whole && c.schema.sum == schema.sum && c.schema.cookie == schema.cookie:
 		return nil
 	case c.whole && c.db.HasWritten():
-		// A reset would forget what the transaction did to temporary objects. SQLite checks the cookie itself.
+		// A reset would forget what the transaction did to temporary objects. SQLite checks the cookie itself,
+		// but only once a statement runs on the main database. So c doesn't count as having read this schema.
 		c.schema = *schema
+		c.schema.sum = Schema{}.sum
 		return c.extendFor(schema)
 	case c.whole || schema.catalog == nil:
 		c.whole = true

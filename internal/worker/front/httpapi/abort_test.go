@@ -74,13 +74,14 @@ func TestEveryRefusalInsideATransactionComesInBand(t *testing.T) {
 
 	r := newRig(t, echoLength)
 	large, huge := write+strings.Repeat(" ", 1<<20), write+strings.Repeat(" ", api.MaxRequestBytes)
+	unread := strings.NewReplacer("!", "!?").Replace // the baton says so, since the stored SQL may have changed
 	check("a bad token", r.verdict(pipelineOf("+b", write), "Authorization", "Bearer forged"), lost)
-	check("a bad token, with a large body", r.verdict(pipelineOf("+b", large), "Authorization", "Bearer forged"), lost)
+	check("a bad token, with a large body", r.verdict(pipelineOf("+b", large), "Authorization", "Bearer forged"), unread(lost))
 	check("a bad stamp", r.verdict(pipelineOf("+b", write), api.HeaderKey, "k", api.HeaderStamp, "noon"), lost)
-	check("too large a body", r.verdict(pipelineOf("+b", huge), api.HeaderKey, "k"), lost)
+	check("too large a body", r.verdict(pipelineOf("+b", huge), api.HeaderKey, "k"), unread(lost))
 	r.fillSpool()
-	check("no room", r.verdict(pipelineOf("+b", large)), lost)
-	check("no room, with a key", r.verdict(pipelineOf("+b", large), api.HeaderKey, "k"), unknown)
+	check("no room", r.verdict(pipelineOf("+b", large)), unread(lost))
+	check("no room, with a key", r.verdict(pipelineOf("+b", large), api.HeaderKey, "k"), unread(unknown))
 }
 
 func TestAKeyedCommitWhoseBodyBreaksOffMayHaveCommitted(t *testing.T) {
@@ -108,7 +109,7 @@ func TestAKeyedCommitWhoseBodyBreaksOffMayHaveCommitted(t *testing.T) {
 			socket.Close()
 		}
 	}
-	if got := r.verdict(`{"baton":"+b","requests":[{"type":"execute"},{}]}`, api.HeaderKey, "k"); got != "STREAM_EXPIRED !b" {
+	if got := r.verdict(`{"baton":"+b","requests":[{"type":"execute"},{}]}`, api.HeaderKey, "k"); got != "STREAM_EXPIRED !?b" {
 		t.Errorf("a whole body that no worker could run gets %s", got)
 	}
 }
