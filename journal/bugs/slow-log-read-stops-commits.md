@@ -1,6 +1,6 @@
 # A change of standbys stops a tenant's commits until a slow disk has read its whole log
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). The [fix for unread logs](takeover-trusts-unread-log.md) caused it.
 
@@ -18,6 +18,24 @@ The guarantees say that under one fault every tenant is served within 10 s, and 
 The reads run one after another, one for each record that lies over 8 KiB from the last. So the time goes by the number of records, and the bound of 2 MB says little.
 The takeover's deadline moves with its progress, and slow reads don't make a worker hand its tenants over, so nothing ends the wait.
 
-**Ideas, not tried.** Let a renewal serve at once, and hold back only the freeing of the replaced copy. Count what the scrub has lately read. Read in parallel.
+**Fix.** A writer reads its log back before it claims, while the old lease goes on committing with the standby that stays. What it appends meanwhile counts unread, as a new standby's copy does.
+If nothing can commit, it claims at once, and the rest of the reading holds up the head as before. So every older record is still read before a head frees a copy.
 
-The expected failure [`slow_log_read_stops_commits.py`](../../openbugs/cases/slow_log_read_stops_commits.py) shows it.
+A slow standby had the same effect where no third worker could take a new copy. Now, once answers have waited a second for T4's two disks, the writer also asks for a checkpoint.
+If that comes first, the lease goes ahead with no standby, and the repair that follows has almost nothing to read. The model is unchanged: it has both forms of T4 already, and doesn't say when a log is read.
+
+| With 1,000 records, at 20 ms a read | Longest pause | Standby replaced after |
+|---|---|---|
+| Slow writer, a standby drained (4 workers) or killed (3) | 0.1 s | 20.7 s |
+| Slow standby, the other killed, 4 workers | 0.1 s | 0.1 s |
+| The same with 3 workers | 1.0 s | 1.0 s |
+
+**Cost.** A slow writer replaces a standby only once it has read its log, and then reads it again for the new one. So the tenant has two copies for twice as long as in 0.2.0.
+The finder's script wanted the replacement within 5 s, as a check of its set-up, and so ends with "the standby was not replaced". The figures come from a copy that goes on writing until 5 s after the replacement.
+
+**Left.** If the writer and the standby that stays both read slowly, commits still wait for that standby, or for the checkpoint. That takes two slow disks and a change of standbys, and wasn't measured.
+
+**Wrong guesses.** The checkpoint alone left the pause at 20.7 s, since a checkpoint reads the log too, for the tenant's history. To serve at once and free the replaced copy later
+wouldn't help: once the head doesn't name a copy, no takeover asks for it.
+
+**Tests.** `TestCommitsGoOnWhileASlowWriterReadsItsLogToReplaceAStandby`, `TestACheckpointOvertakesAStandbyThatIsSlowToReadItsLog` and the others in `worker/replication/protocol/slowread_test.go`.

@@ -135,10 +135,14 @@ func (n *Node) tickCopying() {
 	n.resumeCopies()
 }
 
+// stuck says whether a lease that serves has long let no answer go.
+func (t *Tenure) stuck() bool {
+	return t.serving() && len(t.waiters) > 0 && t.node.now-t.stuckAt > 2*timing.Silence
+}
+
 // commitsWithout says whether another standby has all of the log, or is an earlier member that soon will.
 func (t *Tenure) commitsWithout(s *stream) bool {
-	stuck := t.serving() && len(t.waiters) > 0 && t.node.now-t.stuckAt > 2*timing.Silence
-	return !stuck && slices.ContainsFunc(t.standbys, func(other *stream) bool {
+	return !t.stuck() && slices.ContainsFunc(t.standbys, func(other *stream) bool {
 		returning := other.prior != 0 && !other.held && (other.replica == 0 || other.sent >= s.sent)
 		return other != s && (other.sent == t.own.last() || returning) && t.fit(other)
 	})

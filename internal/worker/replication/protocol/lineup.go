@@ -14,6 +14,9 @@ import (
 // attachGrace is how long a ready lease waits for its second standby.
 const attachGrace = 25 * time.Millisecond
 
+// logPatience is how long a new lease's answers wait for the log alone, before a checkpoint is asked for too.
+const logPatience = timing.Silence
+
 // A lineup is the part of a tenure that belongs to its current lease: the members, and the heads
 // that name them (T4, T5).
 type lineup struct {
@@ -121,7 +124,7 @@ func (t *Tenure) gather() bool {
 	joined := slices.ContainsFunc(t.standbys, func(s *stream) bool { return !pending(s) })
 	if !joined || t.quorum() < t.floor {
 		t.stage = attaching
-		return false
+		return joined && t.goAlone()
 	}
 	if t.stage == attaching {
 		t.stage, t.readyAt = ready, now
@@ -132,6 +135,21 @@ func (t *Tenure) gather() bool {
 	t.hasty = (!t.served || t.swapping) && slices.ContainsFunc(t.standbys, pending)
 	t.standbys = slices.DeleteFunc(t.standbys, pending)
 	return true
+}
+
+// goAlone lets a checkpoint overtake a log that is slow to reach two members, since no answer leaves meanwhile. If the
+// checkpoint comes first, the lease goes ahead with no standby (T4), and the repair that follows has little to read.
+func (t *Tenure) goAlone() bool {
+	switch {
+	case t.node.now-t.installedAt < logPatience || len(t.waiters) == 0 && t.change == nil:
+		return false
+	case t.change != nil && t.change.content.TXID >= t.floor:
+		t.standbys = nil
+		return true
+	}
+	t.endChange(errBehind)
+	t.node.env.Host.Hurry(t)
+	return false
 }
 
 // Publish settles a head with new content: a checkpoint, or other settings. One that fails may

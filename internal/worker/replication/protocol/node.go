@@ -115,7 +115,7 @@ func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Po
 		base: base, lowest: math.MaxUint64, synced: base.TXID, link: link{heardAt: n.now},
 	}
 	if prior != nil && prior.tenant == t && prior.holds(base) {
-		n.adopt(r, prior, upTo)
+		r.adopt(prior, upTo)
 	}
 	n.add(t.name, r)
 	n.log.mark(r)

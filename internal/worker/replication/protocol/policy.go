@@ -187,7 +187,7 @@ func (k *takeover) decide(state storage.State) {
 	promised := max(state.Promised, head.Lease)
 	if k.known.forgottenBy(promised, head) {
 		if t.accepted {
-			k.claim(max(promised, k.known.highest, t.claimed) + 1)
+			k.prepare(max(promised, k.known.highest, t.claimed) + 1)
 		} else {
 			k.wait(nil)
 		}
@@ -214,7 +214,7 @@ func (k *takeover) decide(state storage.State) {
 	case v == act && n.cfg.Reopens && head.Exists() && head.Cold() && promised == head.Lease && len(t.replicas) == 0:
 		k.reopen(head)
 	case v == act:
-		k.claim(max(promised, k.known.highest, t.claimed) + 1)
+		k.prepare(max(promised, k.known.highest, t.claimed) + 1)
 	case t.tenure == nil && promised == head.Lease && (outdated || head.Deleted):
 		k.settle(head)
 	default:

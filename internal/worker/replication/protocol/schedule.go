@@ -171,7 +171,7 @@ func (n *Node) start(t *tenant, nd need) {
 	n.window(nd).Enter()
 	n.schedule.running = append(n.schedule.running, k)
 	if number != 0 {
-		k.claim(number)
+		k.prepare(number)
 	} else {
 		k.read()
 	}

@@ -51,6 +51,7 @@ func (n *Node) onAttach(from string, m *Message) {
 			}
 		}
 		r = n.mint(t, m.Lease, from, m.Base, n.byID[m.To], m.End.TXID)
+		n.checkAdopted(r)
 		r.writerID, r.partners = m.From, []partner{{from, m.Round}}
 		n.env.Health.Trust(from)
 		t.loss = nil // its writer has got past T2

@@ -31,6 +31,8 @@ type takeover struct {
 	source    int          // the member that has it
 	replica   *replica     // the new writer's
 	stored    lease.TXID   // how much of its log two members had at the last tick
+	renews    *replica     // the writer's own, if it takes over from itself
+	ahead     adoption     // how much of that it has read back before the claim
 
 	readTook           time.Duration // for the head
 	resendAt, deadline time.Duration
@@ -40,6 +42,7 @@ type step byte
 
 const (
 	reading    step = iota // is a takeover called for?
+	preparing              // a writer reads its log back
 	claiming               // T1
 	fencing                // T2
 	doubting               // two members have lost their replicas, unless a later lease freed them
@@ -162,7 +165,12 @@ func (k *takeover) renew(t *Tenure) {
 	if t.regrouping && t.swapping {
 		event = Regroup
 	}
-	k.install(t, k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last()), t.keepers())
+	own := k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last())
+	if old == k.renews {
+		own.adoption = k.ahead
+	}
+	k.node.checkAdopted(own)
+	k.install(t, own, t.keepers())
 	k.node.env.Host.Count(event)
 	k.node.env.Host.Changed(t)
 	t.publish()
@@ -254,6 +262,7 @@ func (k *takeover) choose() {
 		k.chosen = k.answers[k.source].end
 	}
 	k.replica = k.node.mint(k.tenant, k.lease, k.node.cfg.Name, k.head.Checkpoint(), prior, chosen)
+	k.node.checkAdopted(k.replica)
 	k.fetch()
 }
 
@@ -316,6 +325,8 @@ func (k *takeover) tick() {
 	n, t := k.node, k.tenant.tenure
 	late, resend := n.now >= k.deadline, n.now >= k.resendAt
 	switch k.step {
+	case preparing:
+		k.mayReadAhead()
 	case fencing:
 		if late || resend && !k.hopeful() {
 			k.abandon()
