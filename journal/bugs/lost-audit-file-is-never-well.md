@@ -1,0 +1,18 @@
+# A lost file of the audit log keeps the status at "not redundant", with no remedy
+
+Status: open
+
+An independent tester (a model) found it. The fix for [damaged packs](redundant-with-damaged-packs.md) brought it in. It takes damage to every copy of one file, and breaks this promise:
+`redundant` means that one more failure loses and blocks nothing, and `status --wait` returns once that holds.
+
+## How it showed
+
+1. Commit to a tenant, and put it to sleep. Stop the three stores, delete their `packs/`, and start them.
+2. The status advises to purge those tenants and restore them from a backup. Purge every tenant.
+
+It goes on saying "Not redundant", and names a file of `.audit.HOUR`. No command deletes that, and the log is kept for 400 days. Every `status --wait`, with `--redundant` too, then fails,
+so a rolling restart has nothing to wait for. The control spares one store's packs.
+
+## Cause
+
+`node.trouble` (internal/store/report.go) counts every file with no sound copy, Paddock's own too. By the code, a template's file does the same, since a template never goes away.
