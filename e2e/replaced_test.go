@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/process"
 	"paddock/internal/storage/s3/s3test"
+	"paddock/internal/store/slots"
 )
 
 // soon waits for something that takes a few seconds at most.
@@ -104,6 +106,31 @@ func TestAnOldCopyOfALaterGroupOfStoresServesNothing(t *testing.T) {
 	s.must(copyDirs(later, ".old", ""))
 	s.must(process.Each(s.Nodes, (*devcluster.Node).Start))
 	s.soon("the worker refuses the copy", func() bool { return strings.Contains(worker.LogTail(30), "an old copy: its head counter-") })
+}
+
+func TestEveryRunningWorkerRefusesAnOldCopyOfALaterGroup(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Stores: 6, Coordinators: 1})
+	s.awaitStatus(true, "All is well")
+	later, name := s.Role(api.RoleStore)[3:], "t"
+	groups, err := slots.First([]string{"a", "b", "c"}).With([]string{"d", "e", "f"})
+	s.must(err)
+	for !slices.Contains(groups.Owed(1), slots.Of(name)) {
+		name += "t"
+	}
+	s.must(devcluster.StopInOrder(later))
+	s.must(copyDirs(later, "", ".old"))
+	s.must(s.Restart(t.Context()))
+	s.awaitStatus(true, "All is well")
+	s.withRow(name) // so at least one worker has written nothing there
+	s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
+
+	killAll(later)
+	s.must(copyDirs(later, ".old", ""))
+	s.must(process.Each(later, (*devcluster.Node).Start))
+	for _, n := range s.Role(api.RoleWorker) {
+		s.soon(n.Name+" refuses the copy", func() bool { return strings.Contains(n.LogTail(30), "the storage is an old copy") })
+	}
 }
 
 func TestAcceptingALossEndsTheWorkersOnTheFormerDirectories(t *testing.T) {

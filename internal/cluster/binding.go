@@ -42,7 +42,7 @@ func (e *wrongStorage) Unwrap() error { return storage.ErrWrongStorage }
 // the worker keeps copies of what it read there.
 func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string) (*Binding, error) {
 	location, _, _ = strings.Cut(location, "?") // the endpoint may change
-	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores"), id: n.label.Storage, toAsk: askedAtStart}
+	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores"), id: n.label.Storage, toAsk: askedInDoubt}
 	// An old copy of a bucket has the bucket's identity, so only its location tells it apart.
 	var earlier string
 	if file := n.cache("storage"); file.load(&earlier) && earlier != b.location {

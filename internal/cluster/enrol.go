@@ -120,7 +120,7 @@ func (r *Records) Oust(ctx context.Context, workers []string) error {
 			return err
 		}
 	}
-	if len(workers) > 0 && !ctxtime.Sleep(ctx, lookEvery+2*markWait+time.Second) {
+	if len(workers) > 0 && !ctxtime.Sleep(ctx, lookEvery+3*markWait+time.Second) {
 		return ctx.Err()
 	}
 	return nil

@@ -37,9 +37,10 @@ func (oneGroup) ReadMap(context.Context) error { return nil }
 type landmarks struct {
 	grouped
 
-	mu      sync.Mutex
-	own     map[int]landmark  // by group
-	doubted map[landmark]bool // no call goes to their groups until they have been found
+	mu       sync.Mutex
+	own      map[int]landmark  // by group
+	borrowed map[int]landmark  // the last that another worker gave, so that this one too notices an outage
+	doubted  map[landmark]bool // no call goes to their groups until they have been found
 }
 
 // marking is storage that leaves landmarks.
@@ -64,7 +65,35 @@ func (l *landmarks) latest() map[int]landmark {
 	return maps.Clone(l.own)
 }
 
-func (l *landmarks) doubt(these map[int]landmark) {
+// known returns all that a look seeks.
+func (l *landmarks) known() []landmark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all := maps.Clone(l.doubted)
+	for _, byGroup := range []map[int]landmark{l.own, l.borrowed} {
+		for _, one := range byGroup {
+			all[one] = true
+		}
+	}
+	return slices.Collect(maps.Keys(all))
+}
+
+// borrow returns other workers' landmarks, but none of a group that has enough in doubt already.
+func (l *landmarks) borrow(from []mark) (these []landmark) {
+	for _, m := range from {
+		for group, one := range m.Landmarks {
+			if len(l.before(one.Name)) < 2*askedInDoubt {
+				these = append(these, one)
+			}
+			l.mu.Lock()
+			l.borrowed[group] = one
+			l.mu.Unlock()
+		}
+	}
+	return these
+}
+
+func (l *landmarks) doubt(these ...landmark) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, one := range these {

@@ -25,8 +25,9 @@ import (
 const (
 	lookEvery = 2 * time.Second // a worker reads its enrolment at least so often
 	raiseGap  = time.Second     // and raises it at most so often
-	// A worker that starts asks a few others for their marks, since its own may be older than the copy.
-	askedAtStart = 3
+	// A worker's own mark may be older than the copy. So it asks another at each look, and
+	// several when it starts, or while a group is out.
+	askedInDoubt = 8
 	markWait     = 500 * time.Millisecond
 )
 
@@ -62,9 +63,9 @@ func (b *Binding) loadMark(caches []string) error {
 	if !ok {
 		groups = oneGroup{}
 	}
-	b.landmarks = landmarks{grouped: groups, own: map[int]landmark{}, doubted: map[landmark]bool{}}
+	b.landmarks = landmarks{grouped: groups, own: map[int]landmark{}, borrowed: map[int]landmark{}, doubted: map[landmark]bool{}}
 	maps.Copy(b.landmarks.own, own.Landmarks)
-	b.landmarks.doubt(own.Landmarks)
+	b.landmarks.doubt(b.landmarks.known()...)
 	n.peers.Handle(peer.Mark, func(r *peer.Request) error { return r.Reply(encode(b.ownMark())) })
 	return nil
 }
@@ -139,9 +140,7 @@ func (b *Binding) checkMarks(ctx context.Context, others int) error {
 	if _, err := b.compare(ctx, marks); err != nil {
 		return err
 	}
-	for _, m := range heard {
-		b.landmarks.doubt(m.Landmarks)
-	}
+	b.landmarks.doubt(b.landmarks.borrow(heard)...)
 	return b.checkGroups(ctx)
 }
 
@@ -175,7 +174,7 @@ func (b *Binding) watch() {
 			b.confirmed.Store(false)
 			_ = b.confirm(n.ctx) // which gives the verdict
 		default: // storage is restored during an outage. This holds up only the first group's calls
-			b.landmarks.doubt(map[int]landmark{0: {enrolmentName(n.config.Name), b.ownMark().Version}})
+			b.landmarks.doubt(landmark{enrolmentName(n.config.Name), b.ownMark().Version})
 		}
 	}
 }
@@ -185,7 +184,14 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 	if raise { // with the latest landmarks, even if the first group is down
 		defer func() { n.cache("mark").save(b.ownMark()) }()
 	}
-	if err := b.seekBriefly(ctx, slices.Collect(maps.Values(b.landmarks.latest()))); err != nil {
+	if err := b.seekBriefly(ctx, b.landmarks.known()); err != nil {
+		return err
+	}
+	if len(b.landmarks.inDoubt()) > 0 {
+		others *= askedInDoubt
+	}
+	marks, heard := b.askMarks(ctx, others)
+	if err := b.seekBriefly(ctx, b.landmarks.borrow(heard)); err != nil {
 		return err
 	}
 	started := lease.Number(n.enrolledAt.Load())
@@ -201,7 +207,6 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 			return err
 		}
 	}
-	marks, _ := b.askMarks(ctx, others)
 	delete(marks, n.config.Name)
 	_, err = b.compare(ctx, marks)
 	return err

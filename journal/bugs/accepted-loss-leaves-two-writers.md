@@ -9,7 +9,7 @@ acknowledging commits, which then vanish.
 
 ## Narrowed
 
-`accept-loss` now writes into each replaced worker's enrolment that all its earlier starts must end. Workers read theirs every 2 s, and the command waits 4 s before its first takeover.
+`accept-loss` now writes into each replaced worker's enrolment that all its earlier starts must end. Workers read theirs every 2 s, and the command waits 4.5 s before its first takeover.
 `TestAcceptingALossEndsTheWorkersOnTheFormerDirectories` shows it, with a second cluster on one bucket.
 
 The old workers end at different moments, and the rest take over meanwhile. At first the command then asked a worker that was no longer a member, and answered that nothing had waited.

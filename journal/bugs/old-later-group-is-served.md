@@ -1,6 +1,6 @@
 # Running workers serve an old copy of a later group of stores, and their writes end the alarm
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it, in the fix for [an old copy of storage](old-copy-of-storage-accepted.md). It breaks these promises: a client sees its own acknowledged writes; and a
 worker "holds storage to its own mark and other workers' at its start, after an outage, and every 2 s".
@@ -19,4 +19,14 @@ and the status says "All is well". Nobody consented to the loss. The control sta
 `Binding.look` (internal/cluster/mark.go) seeks only the worker's own landmarks, and drops those that `askMarks` brings. `check` asks other workers only at the start. And a landmark
 is a tenant's version, which another history can reach too.
 
-The expected failure [`old_later_group_is_served.py`](../../openbugs/cases/old_later_group_is_served.py) shows it.
+## The fix
+
+Each look now seeks the landmarks of the worker that it asked, and keeps one for each group, so a worker that wrote nothing there notices the outage too.
+While a group is out, a worker asks eight others at each look, and no call goes to that group until it has shown all their landmarks. So nobody writes to the copy, and the alarm lasts.
+
+`TestEveryRunningWorkerRefusesAnOldCopyOfALaterGroup` shows it.
+
+## What is left
+
+A group that is swapped within a few seconds may be back before a worker has noticed, and is then served until that worker asks the right one. Writes in that time can still pass a landmark, and end the alarm.
+Closing that needs a head in each group that only one worker raises, and Paddock's own names are all in the first group. With more than nine workers, those who are asked are a sample.

@@ -1,6 +1,6 @@
 # The status says redundant while a tenant can't be served, once all but one of its dead workers are removed
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it. It breaks this promise: `redundant` means that one more failure loses and blocks nothing.
 
@@ -15,4 +15,10 @@ The status says "Redundant: any one more node may fail", and names no tenant. Th
 
 `findStranded` (internal/worker/front/admin/status.go) scans only if workers of two failure domains are out, and counts them in the view, which has no removed worker. `findLosses` scans only after a restart.
 
-The expected failure [`redundant_after_removing_a_member.py`](../../openbugs/cases/redundant_after_removing_a_member.py) shows it.
+## The fix
+
+A removal now counts as a restart, for [the search of the heads](redundant-after-power-loss.md). That names each tenant that no running worker holds, until it is served again.
+
+Counting removed workers as failure domains that are down would be shorter. But they stay in the record for good, so from then on one dead worker would cost a scan at every call.
+
+`TestATenantWhoseOtherWorkersWereRemovedIsNamed` shows it.

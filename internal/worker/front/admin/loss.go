@@ -22,6 +22,9 @@ import (
 // checkedName is the head whose settings are those starts, as JSON.
 const checkedName = ".starts"
 
+// removedStart makes a removal count as a restart.
+const removedStart = 1
+
 // starts and directories are by worker.
 type (
 	starts      map[string]uint64
@@ -82,10 +85,13 @@ func (s survey) starts() starts {
 			now[worker] = load.Start
 		}
 	}
+	for _, worker := range s.record.Removed { // the view no longer shows that it is gone
+		now[worker] = removedStart
+	}
 	return now
 }
 
-// restarted counts the workers that have started since the check.
+// restarted counts the workers that have started, or been removed, since the check.
 func (s survey) restarted(checked starts) int {
 	fresh := s.starts()
 	maps.DeleteFunc(fresh, func(worker string, start uint64) bool { return checked[worker] == start })
@@ -94,7 +100,7 @@ func (s survey) restarted(checked starts) int {
 
 // mayHaveLost says whether a worker has started since the check, and a second has too, or is out.
 func (s survey) mayHaveLost(checked starts) bool {
-	workers := slices.Collect(maps.Keys(checked))
+	workers := slices.DeleteFunc(slices.Collect(maps.Keys(checked)), func(worker string) bool { return checked[worker] == removedStart })
 	for _, m := range s.view.Workers() {
 		workers = append(workers, m.Name)
 	}
@@ -193,10 +199,10 @@ func (l losses) judge(f *findings) {
 			"These tenants wait, since two of their workers have lost their directories, or storage their heads: %s.", names(l.waiting))
 	}
 	if len(l.forgotten) > 0 {
-		f.risk("Start the workers that are down, with their disks. These tenants then go on by themselves.",
+		f.risk("Start the workers that are down, with their disks, or `paddock node remove` them. These tenants then go on by themselves.",
 			"These tenants were open, and no running worker has their logs: %s.", names(l.forgotten))
 	}
 	if l.searching && len(l.waiting)+len(l.forgotten) == 0 {
-		f.risk("Wait. It reads every tenant's head once.", "Several workers have restarted, and the search for tenants that they have lost hasn't finished.")
+		f.risk("Wait. It reads every tenant's head once.", "Workers have restarted or been removed, and the search for tenants that they have lost hasn't finished.")
 	}
 }

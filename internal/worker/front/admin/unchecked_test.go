@@ -87,3 +87,21 @@ func TestARollingRestartNeedsNoScan(t *testing.T) {
 		t.Error("a second restart before the repair of the first led to no scan")
 	}
 }
+
+func TestATenantWhoseOtherWorkersWereRemovedIsNamed(t *testing.T) {
+	f := searcher(memory.New())
+	f.findLosses(t.Context(), *afterRestarts(""))
+	head := lease.Head{Version: lease.Version{Lease: 1}, Members: []lease.Member{{Node: "w0"}, {Node: "w1"}}}
+	if err := f.Storage.Publish(t.Context(), "acme", head); err != nil {
+		t.Fatal(err)
+	}
+	s := afterRestarts("")
+	s.lose("w0", "w1")
+	s.record.Removed = []string{"w0"}
+	s.view.Members = slices.DeleteFunc(s.view.Members, func(m cluster.Member) bool { return m.Name == "w0" })
+	s.findStranded(t.Context(), f.Storage)
+	s.losses = f.findLosses(t.Context(), *s)
+	if got := s.judge(); got.Redundant || !strings.Contains(fmt.Sprint(got), "acme") {
+		t.Error(got)
+	}
+}
