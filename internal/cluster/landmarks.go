@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
 	"paddock/internal/storage"
 )
 
@@ -82,7 +83,7 @@ func (l *landmarks) known() []landmark {
 func (l *landmarks) borrow(from []mark) (these []landmark) {
 	for _, m := range from {
 		for group, one := range m.Landmarks {
-			if len(l.before(one.Name)) < 2*askedInDoubt {
+			if l.hasRoom(one.Name) {
 				these = append(these, one)
 			}
 			l.mu.Lock()
@@ -92,6 +93,9 @@ func (l *landmarks) borrow(from []mark) (these []landmark) {
 	}
 	return these
 }
+
+// hasRoom keeps a long outage from putting every worker's landmark in doubt.
+func (l *landmarks) hasRoom(name string) bool { return len(l.before(name)) < 2*askedInDoubt }
 
 func (l *landmarks) doubt(these ...landmark) {
 	l.mu.Lock()
@@ -122,12 +126,7 @@ func (b *Binding) seek(ctx context.Context, these []landmark) error {
 	errs := make([]error, len(these))
 	var seeking sync.WaitGroup
 	for i, one := range these {
-		seeking.Go(func() {
-			var state storage.State
-			if state, errs[i] = b.storage.Read(ctx, one.Name); errs[i] == nil && state.Head.Compare(one.Version) < 0 {
-				errs[i] = &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
-			}
-		})
+		seeking.Go(func() { errs[i] = b.find(ctx, one) })
 	}
 	seeking.Wait()
 	l := &b.landmarks
@@ -143,6 +142,24 @@ func (b *Binding) seek(ctx context.Context, these []landmark) error {
 		return wrong
 	}
 	return cmp.Or(errs...)
+}
+
+// find makes one read for all the calls that wait, since a group may be in doubt only for being overloaded.
+func (b *Binding) find(ctx context.Context, one landmark) error {
+	select {
+	case result := <-b.checks.DoChan(fmt.Sprint(one), func() (any, error) {
+		ctx, cancel := context.WithTimeout(b.node.ctx, timing.StorageCall)
+		defer cancel()
+		state, err := b.storage.Read(ctx, one.Name)
+		if err == nil && state.Head.Compare(one.Version) < 0 {
+			err = &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
+		}
+		return nil, err
+	}):
+		return result.Err
+	case <-ctx.Done():
+		return fmt.Errorf("storage gave no answer about how far it has got: %w", ctx.Err())
+	}
 }
 
 // seekBriefly fails only if a group is old. One that is down must hold up no other.

@@ -14,6 +14,8 @@ import (
 	"paddock/internal/storage/storagetest"
 )
 
+var errDown = errors.New("down")
+
 // twoGroups keeps the tenant "far" in a second group.
 type twoGroups struct {
 	unchecked
@@ -31,7 +33,7 @@ func (g twoGroups) of(name string) storage.Storage {
 
 func (g twoGroups) Read(ctx context.Context, name string) (storage.State, error) {
 	if g.down[g.GroupOf(name)].Load() {
-		return storage.State{}, errors.New("down")
+		return storage.State{}, errDown
 	}
 	return g.of(name).Read(ctx, name)
 }
@@ -63,7 +65,7 @@ func TestAnOldCopyOfALaterGroupIsRefused(t *testing.T) {
 	run(old, func(_ *Node, b *Binding) {
 		must(t, read(b, "near"))
 		down[1].Store(false)
-		if err := read(b, "far"); !errors.Is(err, storage.ErrWrongStorage) || b.Wrong() == nil {
+		if err := readAfterOutage(t, b, "far"); !errors.Is(err, storage.ErrWrongStorage) || b.Wrong() == nil {
 			t.Errorf("the old group gave %v, and the verdict is %v", err, b.Wrong())
 		}
 	})
@@ -103,7 +105,49 @@ func TestAnOutageOfTheFirstGroupHoldsUpOnlyItsOwnCalls(t *testing.T) {
 
 	now.Store(&old)
 	down[0].Store(false)
-	if _, err := b.Storage().Read(t.Context(), "near"); !errors.Is(err, storage.ErrWrongStorage) {
+	if err := readAfterOutage(t, b, "near"); !errors.Is(err, storage.ErrWrongStorage) {
 		t.Errorf("the first call to an old copy after the outage gave %v", err)
+	}
+}
+
+func TestAnIdleWorkerGoesByOthersMarksAfterAnOutage(t *testing.T) {
+	own, down, now := storage.Storage(memory.New()), new([2]atomic.Bool), new(atomic.Pointer[storage.Storage])
+	now.Store(&own)
+	var nodes []*Node
+	var bindings []*Binding
+	for _, name := range []string{"idle", "busy"} {
+		n := join(t, name, t.TempDir())
+		b, err := n.UseStorage(twoGroups{unchecked{switchable{own, now}}, memory.New(), down}, "")
+		must(t, err)
+		_, err = b.Storage().Read(t.Context(), "near")
+		must(t, err)
+		nodes, bindings = append(nodes, n), append(bindings, b)
+	}
+	old := copyOf(t, own)
+	head := storagetest.Head(1, 1)
+	must(t, own.Publish(t.Context(), enrolmentName("busy"), head))
+	must(t, bindings[1].raise(t.Context(), head))
+	nodes[0].change(func() { nodes[0].roster.announced(nodes[1].member()) })
+	nodes[0].rebuild()
+
+	down[0].Store(true)
+	for start := time.Now(); len(bindings[0].landmarks.inDoubt()) < 2; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the other worker's mark was never put in doubt")
+		}
+	}
+	now.Store(&old)
+	down[0].Store(false)
+	if err := readAfterOutage(t, bindings[0], "near"); !errors.Is(err, storage.ErrWrongStorage) {
+		t.Errorf("the old copy gave %v", err)
+	}
+}
+
+// readAfterOutage passes over the failure of a shared read that began during the outage.
+func readAfterOutage(t *testing.T, b *Binding, name string) error {
+	for {
+		if _, err := b.Storage().Read(t.Context(), name); !errors.Is(err, errDown) {
+			return err
+		}
 	}
 }

@@ -173,8 +173,19 @@ func (b *Binding) watch() {
 		case errors.Is(err, storage.ErrWrongStorage):
 			b.confirmed.Store(false)
 			_ = b.confirm(n.ctx) // which gives the verdict
-		default: // storage is restored during an outage. This holds up only the first group's calls
-			b.landmarks.doubt(landmark{enrolmentName(n.config.Name), b.ownMark().Version})
+		case !closing:
+			b.doubtFirstGroup()
+		}
+	}
+}
+
+// doubtFirstGroup holds up its calls, and no other group's, until it has shown this worker's mark and
+// several others'. Storage is restored during an outage, and an idle worker's own mark proves little.
+func (b *Binding) doubtFirstGroup() {
+	marks, _ := b.askMarks(b.node.ctx, askedInDoubt)
+	for worker, version := range marks {
+		if name := enrolmentName(worker); worker == b.node.config.Name || b.landmarks.hasRoom(name) {
+			b.landmarks.doubt(landmark{name, version})
 		}
 	}
 }
