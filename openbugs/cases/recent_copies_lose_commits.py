@@ -1,6 +1,8 @@
 """Two workers of a lease that go back to recent copies of their disks lose commits unnoticed."""
 
+import os
 import shutil
+import signal
 
 from rig import Verdict, World
 from rig.system import sh
@@ -12,7 +14,10 @@ def check(w: World) -> Verdict:
     c.await_standbys(t)
     restored = c.workers[: 1 if w.control else 2]
     for worker in restored:
+        worker.process.send_signal(signal.SIGSTOP)  # or a file could vanish as it is copied
+        os.waitid(os.P_PID, worker.process.pid, os.WSTOPPED)
         sh(f"cp -a --sparse=always {worker.folder} {worker.folder}.copy")
+        worker.process.send_signal(signal.SIGCONT)
     c.workers[2].kill()  # so the commit is on the other two alone
     t.do("INSERT INTO t VALUES (1)")
     c.kill(*c.workers)

@@ -138,11 +138,11 @@ class Cluster:
         return self
 
     def kill(self, *nodes: Node) -> None:
-        """Kills the nodes at once."""
+        """Kills the nodes at once: none runs long enough to see another's connections close."""
         for node in nodes:
-            node.process.kill()
+            node.process.send_signal(signal.SIGSTOP)
         for node in nodes:
-            node.process.wait()
+            node.kill()
 
     def others(self, node: Node) -> list[Node]:
         return [other for other in self.nodes if other is not node]
