@@ -1,4 +1,4 @@
-"""Stores that come back from an outage on old copies of their disks."""
+"""Stores that come back on old copies of their disks."""
 
 import shutil
 import signal
@@ -10,7 +10,7 @@ from rig.tenant import Tenant
 from rig.world import World
 
 
-def lose_a_row(w: World, c: Cluster, name: str, group: list[Node], outage: float) -> Tenant:
+def lose_a_row(w: World, c: Cluster, name: str, group: list[Node]) -> Tenant:
     """Returns a tenant whose table t had the rows 1 and 2, and whose stores are starting on copies that lack the second."""
     t = c.tenant(name, "CREATE TABLE t(a)", "INSERT INTO t VALUES (1)", on=None)
     c.sleep(t)
@@ -25,7 +25,6 @@ def lose_a_row(w: World, c: Cluster, name: str, group: list[Node], outage: float
     c.sleep(t)
     time.sleep(5)
     c.kill(*group)
-    time.sleep(outage)
     for store in group:
         if not w.control:
             shutil.rmtree(store.folder)
