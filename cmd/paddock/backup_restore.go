@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -153,13 +154,19 @@ If it is interrupted, run it again with the new token.`,
 		}
 		defer cluster.Close()
 		stop := func() {}
-		err = backup.Restore(cmd.Context(), cluster, place, s, *keep, func(token string) error {
+		var untold []string
+		err = backup.Restore(cmd.Context(), cluster, place, s, *keep, func(admin api.Token) error {
+			untold = admin.Untold
 			cmd.PrintErrln("The admin token is now:")
-			err := conn.printToken(cmd, token)
+			err := conn.printToken(cmd, admin.Token)
 			stop = showWaiting(cmd, "Restoring")
 			return err
 		})
 		stop()
+		if len(untold) > 0 {
+			cmd.PrintErrf("Warning: these workers didn't answer, and any of them that is running may take the ended tokens until it reaches storage: %s.\n",
+				strings.Join(untold, ", "))
+		}
 		if err != nil {
 			return err
 		}

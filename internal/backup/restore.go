@@ -19,7 +19,8 @@ import (
 
 // Restore fills a new cluster from a snapshot. Tenants keep their ids, limits, keys and history, and their tokens
 // if keepTokens is set. It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
-func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, keepTokens bool, rotated func(adminToken string) error) error {
+// A worker that wasn't told of that token stops nothing, since each tenant's writer checks tokens again.
+func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, keepTokens bool, rotated func(admin api.Token) error) error {
 	order, err := json.Marshal(api.Rebuild{StoredCluster: s.Cluster, KeepTokens: keepTokens})
 	if err != nil {
 		return err
@@ -33,7 +34,7 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, ke
 		return err
 	}
 	cluster.token = admin.Token
-	if err := cmp.Or(rotated(admin.Token), api.Untold(admin.Untold)); err != nil {
+	if err := rotated(admin); err != nil {
 		return err
 	}
 	budget := newBudget()

@@ -34,7 +34,7 @@ func TestARestoreSendsNoListOfFilesAndOneBadTenantStopsNoOther(t *testing.T) {
 	cluster, err := Connect(client.Config{URLs: []string{server.URL}})
 	r.must(err)
 	defer cluster.Close()
-	if err := Restore(t.Context(), cluster, r.place, r.reader("").snapshot, false, func(string) error { return nil }); err == nil || !strings.Contains(err.Error(), "restoring "+names[0]+":") {
+	if err := Restore(t.Context(), cluster, r.place, r.reader("").snapshot, false, func(api.Token) error { return nil }); err == nil || !strings.Contains(err.Error(), "restoring "+names[0]+":") {
 		t.Errorf("the restore gave %v", err)
 	}
 	for _, name := range names {

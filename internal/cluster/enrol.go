@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"paddock/internal/base/ctxtime"
@@ -50,14 +51,42 @@ func enrolmentName(worker string) string {
 // from storage. Until then the record may be an old copy from the disk.
 func (r *Records) Enrolled() <-chan struct{} { return r.enrolled }
 
+// Informed is like [Records.Enrolled], but an earlier start's enrolment will do if this one's can't be
+// written, as on full stores. Either way the worker has every earlier change, and later ones find it.
+func (r *Records) Informed() <-chan struct{} { return r.informed }
+
 func (r *Records) enrol() {
-	for range recordRetries.Tries(r.node.ctx) {
-		if r.tryEnrol(r.node.ctx, r.node.config.Name) == nil {
-			r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
+	ctx, name := r.node.ctx, r.node.config.Name
+	inform := sync.OnceFunc(func() {
+		r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
+		close(r.informed)
+	})
+	earlier := r.enrolledEarlier(ctx, name) // first, since a failed try may leave a head that listings miss
+	for range recordRetries.Tries(ctx) {
+		if r.tryEnrol(ctx, name) == nil {
+			r.record.update(func(same *Record) *Record { return same }) // likewise
+			inform()
 			close(r.enrolled)
 			return
 		}
+		if earlier && r.refreshWithin(ctx, readTimeout) == nil {
+			earlier = false
+			inform()
+		}
 	}
+}
+
+// enrolledEarlier waits until storage says whether the worker has a head.
+func (r *Records) enrolledEarlier(ctx context.Context, name string) bool {
+	for range recordRetries.Tries(ctx) {
+		step, cancel := context.WithTimeout(ctx, readTimeout)
+		state, err := r.storage.Read(step, enrolmentName(name))
+		cancel()
+		if err == nil {
+			return len(state.Head.Settings) > 0
+		}
+	}
+	return false
 }
 
 func (r *Records) tryEnrol(ctx context.Context, name string) error {

@@ -18,8 +18,8 @@ const (
 
 var errNotEnrolled = errors.New("this worker hasn't reached storage since it started, so it doesn't know which tokens were revoked")
 
-// followKeys returns an authority that follows the cluster record. It takes no token before the worker has
-// enrolled, since only then does it have every earlier revocation, and is told of every later one.
+// followKeys returns an authority that follows the cluster record. It takes no token before the worker is
+// enrolled, by this start or an earlier one, since only then does it have every earlier revocation, and is told of every later one.
 func (w *worker) followKeys() *token.Authority {
 	tokens := token.New(w.Node.Secret, func(ctx context.Context) (token.Ring, error) {
 		if !w.enrolledWithin(enrolWait) {
@@ -31,7 +31,7 @@ func (w *worker) followKeys() *token.Authority {
 		}
 		return ringOf(record)
 	})
-	tokens.Clock, tokens.Sure = w.clock, w.records.Enrolled()
+	tokens.Clock, tokens.Sure = w.clock, w.records.Informed()
 	w.records.OnChange(func(record *cluster.Record) {
 		if ring, err := ringOf(record); err != nil {
 			w.fail(err) // or retired keys would go on working
@@ -44,7 +44,7 @@ func (w *worker) followKeys() *token.Authority {
 
 func (w *worker) enrolledWithin(wait time.Duration) bool {
 	select {
-	case <-w.records.Enrolled():
+	case <-w.records.Informed():
 		return true
 	case <-time.After(wait):
 		return false

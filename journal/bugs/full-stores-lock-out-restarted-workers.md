@@ -1,6 +1,6 @@
 # A worker that restarts while the stores are full refuses every token
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it.
 
@@ -13,3 +13,11 @@ An independent tester (a model) found it.
 A worker whose earlier start is enrolled is already found by every revocation, so for tokens it needs only to read its head and then the record.
 
 **Right** The read and the listing get 200.
+
+**Fix** A starting worker first reads its head. If an earlier start left one, and its own enrolment fails, it takes tokens once it has read the record, and goes on trying to enrol.
+It costs one read at each start. A worker that has never enrolled still refuses tokens on full stores, since no revocation would find it.
+
+One gap is left, by reading. If a worker's only earlier start died with its head on one store, a listing may miss that head. A revocation then overlooks the worker
+only if it is also listed as down, and still hasn't enrolled although the stores take heads again.
+
+`TestOnlyAnEarlierEnrolmentInformsAWorkerThatCannotWriteItsOwn` shows it.

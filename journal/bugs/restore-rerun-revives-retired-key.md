@@ -1,6 +1,6 @@
 # Running `restore-cluster` again revives a retired key, and ends tokens that nobody ended
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it.
 
@@ -18,3 +18,8 @@ The retired key's token now writes, and the new token gets 401, "was retired". T
 Without `--keep-tokens` that still ends every key that was rotated out since the first run.
 
 **Right** A rerun adds no key that was retired, and drops none that the new cluster made.
+
+**Fix** A rerun moves only the snapshot's keys, between the ring's accepted keys and a new list, `withheld`. Retiring a key takes it off both, so no run brings it back.
+Leaving the ring alone on a rerun would have been shorter, but would silently ignore a `--keep-tokens` that was added or dropped. It costs one optional field in the ring.
+
+`TestARestoreThatIsRunAgainLeavesRetiredAndNewKeysAlone` shows it.

@@ -21,6 +21,8 @@ type Ring struct {
 
 	Named []Named `json:"named,omitempty"` // by name
 
+	Withheld []int `json:"withheld,omitempty"` // a backup's keys that its restore didn't keep, and that nobody has retired
+
 	Version uint64 `json:"-"` // of the record that has it
 }
 
@@ -51,7 +53,8 @@ func (r *Ring) Retire(id string) error {
 	case key == r.Signing:
 		return api.Errorf(api.Conflict, "key %d signs new tokens: rotate the keys first, and give clients new tokens", key)
 	}
-	r.Older = slices.DeleteFunc(slices.Clone(r.Older), func(k int) bool { return k == key })
+	retired := func(k int) bool { return k == key }
+	r.Older, r.Withheld = slices.DeleteFunc(slices.Clone(r.Older), retired), slices.DeleteFunc(slices.Clone(r.Withheld), retired)
 	return nil
 }
 
@@ -68,11 +71,19 @@ func (r Ring) List() (list api.KeyList) {
 // random ones, which no other cluster with this past has used.
 func (r Ring) Restored(keepKeys bool) Ring {
 	jump := func() int { return 1<<20 + rand.IntN(1<<30) }
-	restored := Ring{Signing: r.Signing + jump(), Admin: r.Admin + jump()}
-	if keepKeys {
-		restored.Older = append(slices.Clip(r.Older), r.Signing)
-	}
+	restored := Ring{Signing: r.Signing + jump(), Admin: r.Admin + jump(), Older: append(slices.Clip(r.Older), r.Signing)}
+	restored.KeepKeysOf(r, keepKeys)
 	return restored
+}
+
+// KeepKeysOf accepts or withholds the keys of the backup that the ring was restored from. Those
+// that were retired or made since stay as they are.
+func (r *Ring) KeepKeysOf(backup Ring, keep bool) {
+	keys, withheld := slices.Concat(r.Withheld, r.Older), 0 // oldest first
+	for !keep && withheld < len(keys) && keys[withheld] <= backup.Signing {
+		withheld++
+	}
+	r.Withheld, r.Older = keys[:withheld], keys[withheld:]
 }
 
 // judge returns nil if a token from that source is in force. Otherwise it returns the refusal, and

@@ -159,12 +159,11 @@ func (f *Fleet) announce(ctx context.Context) {
 }
 
 // announceToAll is announce for a change that ends tokens. It goes by the enrolments, since a worker that is
-// listed as down may serve. It returns the workers that didn't answer, in order.
+// listed as down may serve. It returns the workers that didn't answer, in order. If the enrolments can't
+// be listed it still tells those that are up, and returns the error too.
 func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
 	workers, err := f.Records.Workers(ctx)
-	if err != nil {
-		return nil, err
-	}
+	ctx = context.WithoutCancel(ctx) // the listing may have used up its time
 	self, _ := f.Node.View().Member(f.Node.Peers().Name())
 	for _, m := range f.Node.View().Workers() { // in case the listing is short
 		if m.Up() && m.Storage == self.Storage {
@@ -182,7 +181,7 @@ func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
 		})
 	}
 	wg.Wait()
-	return slices.DeleteFunc(workers, func(name string) bool { return name == "" }), nil
+	return slices.DeleteFunc(workers, func(name string) bool { return name == "" }), err
 }
 
 func (f *Fleet) stateOf(ctx context.Context, worker string) (cluster.State, error) {

@@ -96,7 +96,7 @@ func (f *Fleet) endTokens(ctx context.Context, change func(*cluster.Record) erro
 		return ring, nil, err
 	}
 	if untold, err = f.announceToAll(ctx); err != nil {
-		untold = []string{"any that storage failed to list"}
+		untold = append(untold, "any that storage failed to list")
 	}
 	ring, err = token.ParseRing(record.Keys)
 	return ring, untold, err

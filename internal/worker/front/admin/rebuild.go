@@ -42,10 +42,10 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 		return api.Token{}, err
 	}
 	restored := ring.Restored(from.KeepTokens)
-	ring, untold, err := f.endTokens(ctx, func(r *cluster.Record) error {
+	current, untold, err := f.endTokens(ctx, func(r *cluster.Record) error {
 		if r.Restoring == backup { // the latest run says what is kept
 			return onRing(func(now *token.Ring) error {
-				now.Older = restored.Older
+				now.KeepKeysOf(ring, from.KeepTokens)
 				return nil
 			})(r)
 		}
@@ -57,7 +57,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 		r.Keys, err = json.Marshal(restored)
 		return err
 	})
-	return api.Token{Token: f.Tokens.Admin(ring.Admin), Untold: untold}, err
+	return api.Token{Token: f.Tokens.Admin(current.Admin), Untold: untold}, err
 }
 
 var errNotNew = api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations, or has had them: restore a whole backup into a new one, or restore single tenants")
