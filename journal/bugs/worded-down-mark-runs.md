@@ -1,16 +1,11 @@
-# A down half runs if its `-- Down` has words after it
+# A down half ran if its mark had words after it
 
-Status: open
+Status: fixed
 
-An independent tester (a model) found it.
+**Found** by an independent tester (a model), with `-- Down (rollback)` in a file that opened with `-- Up`. Every tenant lost a table.
 
-**Breaks** "Files run without down halves. An unclear file adds nothing." The manual lists `-- Up` and `-- Down`, and says that "a mark with other words after it" is refused.
+**Cause** Only the bare word was a mark, and any other comment was prose.
 
-**Shows** Add a file with `-- Up`, `CREATE TABLE IF NOT EXISTS entries(amount);`, `-- Down (rollback)` and `DROP TABLE entries;`. `add` succeeds, and every tenant loses the table. 0.2.0 does the same.
-So do `-- Down: undo it`, `-- Down script`, `-- Downgrade`, and `-- Down` at the end of a line of SQL. The control has a bare `-- Down`.
+**Fix** In a file that a bare `-- Up` opens, SQL after a comment that begins with down, undo, rollback or revert is refused, even if a bare `-- Down` follows: the worker reads the file again without that. So is SQL after `/* Down */` or `-- goose Down`, in any file. Other wordings still pass for prose.
 
-**Cause** `markerOf` (internal/base/migrationfile) calls only a tool's mark garbled. Any other comment that begins with "down" is prose, even in a file that a bare `-- Up` has opened.
-
-**Right** In a file that opens with a bare `-- Up` and has no bare `-- Down`, SQL after a comment that begins with down, undo, rollback or revert is refused.
-
-**Same kind** `/* Up */` with `/* Down */`, and `-- goose Down` after `-- +goose Up`.
+**Test** `TestUpRefusesWhatIsUnclear`.

@@ -19,6 +19,7 @@ const (
 	wordUp             // the bare word, on a line of its own
 	wordDown           // likewise
 	wordUndo           // words that people put above the way back, and that no tool reads
+	likeUndo           // prose that begins with such a word, or has it behind SQL
 	unsupported        // it changes how the tool runs the file
 )
 
@@ -41,10 +42,12 @@ var toolMarkers = []struct {
 	{"MyBatis", soleDown, regexp.MustCompile(`^// ?@undo$`)},
 	{"tern", soleDown, regexp.MustCompile(`^create above / drop below`)},
 	{"", garbled, regexp.MustCompile(`^(\+ ?(goose|migrate) |migrate:)(up|down)\b`)},
-	{"", wordUndo, regexp.MustCompile(`^migrate: down\b`)},
+	{"", wordUndo, regexp.MustCompile(`^(migrate:|goose) down\b`)},
 	{"", toolsOwn, regexp.MustCompile(`^(> statement-breakpoint|liquibase formatted sql)`)},
 	{"", unsupported, regexp.MustCompile(`^(\+\s*goose\s+envsub\s+on|atlas:(checkpoint|delimiter|import)|checks(/\S+)?\.sql --$|preconditions\b.*:|changeset\s.*\b(dbms|context|contextfilter|labels|ignore|runalways|runonchange):)`)},
 }
+
+var undoStart = regexp.MustCompile(`^(down|downgrade|undo|roll ?back|revert)\b`)
 
 func markerOf(comment string, ownLine bool) (_ marker, tool string) {
 	text := strings.ToLower(strings.Join(strings.Fields(strings.TrimLeft(comment, "-")), " "))
@@ -53,10 +56,14 @@ func markerOf(comment string, ownLine bool) (_ marker, tool string) {
 			return m.is, m.tool
 		}
 	}
-	if !ownLine {
-		return prose, ""
-	}
 	word := strings.TrimFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
+	otherwise := prose
+	if undoStart.MatchString(word) {
+		otherwise = likeUndo
+	}
+	if !ownLine {
+		return otherwise, ""
+	}
 	bare := !strings.ContainsFunc(text, unicode.IsDigit) // unlike "2. Down" and "down 10%"
 	switch word := strings.TrimPrefix(strings.TrimSuffix(word, " migration"), "migrate "); {
 	case word == "up" && bare:
@@ -66,5 +73,5 @@ func markerOf(comment string, ownLine bool) (_ marker, tool string) {
 	case word == "down", word == "undo", word == "rollback", word == "revert":
 		return wordUndo, ""
 	}
-	return prose, ""
+	return otherwise, ""
 }

@@ -60,6 +60,10 @@ func (r *upReader) take(piece string, blank bool) (err error) {
 	case r.section == down:
 	case unclosed(piece):
 		err = fmt.Errorf("%.1s opens a comment or a quotation that never ends", piece)
+	case strings.HasPrefix(piece, "/*"):
+		if m, _ := markerOf(strings.Trim(piece, "/*"), r.ownLine); m == wordDown || m == wordUndo {
+			r.doubt = piece
+		}
 	case !blank && !strings.ContainsAny(piece[:1], "'\"`[") && strings.ContainsFunc(piece, unicode.IsSpace):
 		err = fmt.Errorf("%+q has a non-breaking or other special space, which SQLite takes for a letter; use plain spaces", piece)
 	case !blank && r.doubt != "":
@@ -90,7 +94,7 @@ func (r *upReader) comment(text string) error {
 		r.noWords = true
 	case m == wordDown && !r.noWords && r.hasUp:
 		r.section, r.byWord = down, true
-	case m == wordDown, m == wordUndo:
+	case m == wordDown, m == wordUndo, m == likeUndo && r.hasUp && r.tool == "":
 		r.doubt = text
 	case m == unsupported:
 		return fmt.Errorf("the directive %q isn't supported; write the migration as plain SQL", text)
