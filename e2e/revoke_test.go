@@ -142,3 +142,12 @@ func TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep(t *testing.T) {
 		})
 	}
 }
+
+func TestARevocationNeedsNoLaterGroupOfStores(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Stores: 6, Coordinators: 1})
+	s.awaitStatus(true, "All is well")
+	s.named("job")
+	killAll(s.Role(api.RoleStore)[3:])
+	s.admin("DELETE /v1/tokens/named/job", "").is(http.StatusNoContent)
+}

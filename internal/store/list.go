@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ import (
 // that no later listing shows an earlier one.
 func (c *Client) List(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
 	all, err := gather(ctx, c, func(ctx context.Context, group []string, owned []int) (heads []listed, err error) {
+		if strings.HasPrefix(prefix, ".") && !slices.Contains(owned, slots.Of(prefix)) {
+			return nil, nil // Paddock's own names share one slot, so they don't wait for the other groups
+		}
 		q := prefixQuery(disk.Heads, prefix, owned)
 		q.from, q.limit = max(q.from, disk.After(storage.ListAfter(prefix, after))), max(limit+1, 64)
 		err = c.eachState(ctx, group, q, func(name string, a, b storage.State) bool {
