@@ -172,6 +172,12 @@ The checker's verdict would have shown neither of the last two. It doesn't ask f
 The store that was emptied in the last run had two equal links. So that run doesn't show the gain with unequal ones, which only the test with relays does.
 It does show that the limit of 30 s is now one on data and bandwidth: the copy used about four fifths of what plain TCP got.
 
+## The attack on the store's fence consents to its loss
+
+With that fence off, the old writer's head wins and the tenant waits, so `deposedWriterFlushes` now calls `accept-loss` before the books are read. An independent tester (a model) judged it as strict as before, and ran both halves.
+With every safeguard, any tenant that waits fails the test, so the consent can hide nothing. Without the fence, the checker must still report a lost commit.
+That half now shows a little less: the loss is seen after an operator's consent, and the test doesn't tell a silent loss from a wait.
+
 ## Wrong guesses
 
 We expected the first runs to lose commits in takeovers. None did: that code had been through the model and the

@@ -33,9 +33,12 @@ If that comes first, the lease goes ahead with no standby, and the repair that f
 **Cost.** A slow writer replaces a standby only once it has read its log, and then reads it again for the new one. So the tenant has two copies for twice as long as in 0.2.0.
 The finder's script wanted the replacement within 5 s, as a check of its set-up, and so ends with "the standby was not replaced". The figures come from a copy that goes on writing until 5 s after the replacement.
 
-**Left.** If the writer and the standby that stays both read slowly, commits still wait for that standby, or for the checkpoint. That takes two slow disks and a change of standbys, and wasn't measured.
+**Left.** If the writer and the standby that stays both read slowly, commits still wait for that standby, or for the checkpoint. That takes two slow disks and a change of standbys. With every worker at 20 ms a read and a standby killed, commits went on for 21 s and then stopped for 21 s, where 0.2.0 pauses for 0.1 s.
 
 **Wrong guesses.** The checkpoint alone left the pause at 20.7 s, since a checkpoint reads the log too, for the tenant's history. To serve at once and free the replaced copy later
 wouldn't help: once the head doesn't name a copy, no takeover asks for it.
 
 **Tests.** `TestCommitsGoOnWhileASlowWriterReadsItsLogToReplaceAStandby`, `TestACheckpointOvertakesAStandbyThatIsSlowToReadItsLog` and the others in `worker/replication/protocol/slowread_test.go`.
+
+**Review** by the finder. The script was rightly changed. Its 5 s were no promise, and a script that stops before the replacement misses the moment that matters. The copy keeps the limit of 10 s and allows no error.
+With one slow writer the pause is 0.1 s, through a drain's replacement, and in a move. No commit was lost in 67 rounds of slow reads with kills or power cuts, on three workers under load, some of which reached a lease with no standby.
