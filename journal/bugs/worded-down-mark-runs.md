@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause** Only the bare word was a mark, and any other comment was prose.
 
-**Fix** In a file that a bare `-- Up` opens, SQL after a comment that begins with down, undo, rollback or revert is refused, even if a bare `-- Down` follows: the worker reads the file again without that. So is SQL after `/* Down */` or `-- goose Down`, in any file. Other wordings still pass for prose.
+**Fix** In a file that a bare `-- Up` opens, SQL after a comment that begins with down, undo, rollback or revert is refused, even if a bare `-- Down` follows: the worker reads the file again without that. So is SQL after `/* Down */` `-- goose Down` or `-- migrate : down`, in any file. Play's `-- --- !Downs` is now a mark. Other wordings still pass for prose.
 
 **Test** `TestUpRefusesWhatIsUnclear`.

@@ -42,7 +42,7 @@ var toolMarkers = []struct {
 	{"MyBatis", soleDown, regexp.MustCompile(`^// ?@undo$`)},
 	{"tern", soleDown, regexp.MustCompile(`^create above / drop below`)},
 	{"", garbled, regexp.MustCompile(`^(\+ ?(goose|migrate) |migrate:)(up|down)\b`)},
-	{"", wordUndo, regexp.MustCompile(`^(migrate:|goose) down\b`)},
+	{"", wordUndo, regexp.MustCompile(`^(migrate ?:|goose) down\b`)},
 	{"", toolsOwn, regexp.MustCompile(`^(> statement-breakpoint|liquibase formatted sql)`)},
 	{"", unsupported, regexp.MustCompile(`^(\+\s*goose\s+envsub\s+on|atlas:(checkpoint|delimiter|import)|checks(/\S+)?\.sql --$|preconditions\b.*:|changeset\s.*\b(dbms|context|contextfilter|labels|ignore|runalways|runonchange):)`)},
 }
@@ -50,7 +50,7 @@ var toolMarkers = []struct {
 var undoStart = regexp.MustCompile(`^(down|downgrade|undo|roll ?back|revert)\b`)
 
 func markerOf(comment string, ownLine bool) (_ marker, tool string) {
-	text := strings.ToLower(strings.Join(strings.Fields(strings.TrimLeft(comment, "-")), " "))
+	text := strings.ToLower(strings.Join(strings.Fields(strings.TrimLeft(comment, "- \t")), " "))
 	for _, m := range toolMarkers {
 		if m.text.MatchString(text) {
 			return m.is, m.tool
