@@ -31,7 +31,6 @@ var open = []bug{
 	{"first-concurrent-insert-conflicts", always, 1, 5},
 	{"full-disk-keeps-its-tenants", always, 1, 35},
 	{"full-standby-logs-block-failover", sometimes, 2, 15},
-	{"full-stores-lock-out-restarted-workers", always, 1, 25},
 	{"full-tenant-cannot-delete", always, 1, 10},
 	{"hung-disk-stays-ready", always, 1, 85},
 	{"large-batch-passes-memory", always, 2, 15},
@@ -50,12 +49,12 @@ var open = []bug{
 	{"receipts-pass-memory", always, 2, 40},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"replay-without-room-keeps-lease", sometimes, 2, 50},
-	{"restore-needs-every-worker", always, 1, 20},
-	{"restore-rerun-revives-retired-key", always, 1, 10},
 	{"returning-worker-wakes-old-schema", sometimes, 1, 40},
 	{"saturated-links-pass-bound", sometimes, 4, 60},
 	{"scanned-time-misses-its-row", always, 2, 10},
+	{"slow-bucket-stops-starts", sometimes, 2, 50},
 	{"slow-cursor-cut", always, 1, 90},
+	{"slow-disks-stop-commits", sometimes, 1, 45},
 	{"slow-export-stops-commits", always, 2, 40},
 	{"slow-link-gives-429", sometimes, 3, 55},
 	{"slow-worker-keeps-moved-tenant", sometimes, 1, 35},
@@ -64,7 +63,6 @@ var open = []bug{
 	{"transactions-pass-max-conns", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 	{"upgrade-with-two-empty-stores", always, 4, 120},
-	{"worded-down-mark-runs", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.
