@@ -140,7 +140,7 @@ func (b *Binding) check() error {
 		err = &wrongStorage{fmt.Sprintf("%v: this worker's directory belongs to the storage %v", storage.ErrWrongStorage, b.id)}
 	}
 	if err == nil {
-		err = b.checkMarks(ctx, b.toAsk)
+		err = b.checkMarks(b.toAsk)
 	}
 	if err != nil {
 		return b.judge(err)

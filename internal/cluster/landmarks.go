@@ -138,10 +138,7 @@ func (b *Binding) seek(ctx context.Context, these []landmark) error {
 			l.doubted[one] = true
 		}
 	}
-	if wrong, old := errors.AsType[*wrongStorage](errors.Join(errs...)); old {
-		return wrong
-	}
-	return cmp.Or(errs...)
+	return gravest(errs)
 }
 
 // find makes one read for all the calls that wait, since a group may be in doubt only for being overloaded.

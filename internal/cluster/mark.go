@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,27 +116,43 @@ func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Vers
 }
 
 // compare holds storage to marks that were taken before the call, and returns this worker's enrolment.
+// It reads all at once, or slow storage would never get through them in time.
 func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (own lease.Head, _ error) {
-	for worker, version := range marks {
-		state, err := b.storage.Read(ctx, enrolmentName(worker))
-		if err != nil {
-			return own, err
-		}
-		if state.Head.Compare(version) < 0 {
-			if worker != b.node.config.Name {
-				b.marks.keep(worker, version)
+	workers := slices.Collect(maps.Keys(marks))
+	errs := make([]error, len(workers))
+	var reading sync.WaitGroup
+	for i, worker := range workers {
+		reading.Go(func() {
+			state, err := b.storage.Read(ctx, enrolmentName(worker))
+			switch self := worker == b.node.config.Name; {
+			case err != nil:
+				errs[i] = err
+			case state.Head.Compare(marks[worker]) < 0:
+				if !self {
+					b.marks.keep(worker, marks[worker])
+				}
+				errs[i] = &wrongStorage{fmt.Sprintf("the storage is an old copy: the worker %s has seen it in a later state", worker)}
+			case self:
+				own = state.Head
 			}
-			return own, &wrongStorage{fmt.Sprintf("the storage is an old copy: the worker %s has seen it in a later state", worker)}
-		}
-		if worker == b.node.config.Name {
-			own = state.Head
-		}
+		})
 	}
-	return own, nil
+	reading.Wait()
+	return own, gravest(errs)
 }
 
-// checkMarks is the part of a check that looks for an old copy.
-func (b *Binding) checkMarks(ctx context.Context, others int) error {
+// gravest returns a proof that storage is wrong, or else the first error.
+func gravest(errs []error) error {
+	if wrong, old := errors.AsType[*wrongStorage](errors.Join(errs...)); old {
+		return wrong
+	}
+	return cmp.Or(errs...)
+}
+
+// checkMarks is the part of a check that looks for an old copy. It has its own time, whatever the identity took.
+func (b *Binding) checkMarks(others int) error {
+	ctx, cancel := context.WithTimeout(b.node.ctx, markWait+readTimeout)
+	defer cancel()
 	marks, heard := b.askMarks(ctx, others)
 	if _, err := b.compare(ctx, marks); err != nil {
 		return err

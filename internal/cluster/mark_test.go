@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"paddock/internal/base/lease"
@@ -94,4 +96,22 @@ func TestAReplacedWorkerEndsThoughNoPeerTellsIt(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Error("both still run")
 	}
+}
+
+func TestComparingManyMarksTakesAsLongAsOneRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := storage.Intercept(memory.New(), func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+			time.Sleep(time.Second)
+			return run(ctx)
+		})
+		b := &Binding{node: &Node{config: Config{Name: "a"}}, storage: unchecked{slow}, marks: marks{known: map[string]lease.Version{}}}
+		began := time.Now()
+		_, err := b.compare(t.Context(), map[string]lease.Version{"a": {}, "b": {}, "c": {Lease: 1}, "d": {}})
+		if took := time.Since(began); took != time.Second || !errors.Is(err, storage.ErrWrongStorage) {
+			t.Errorf("after %v: %v", took, err)
+		}
+		if _, kept := b.marks.all()["c"]; !kept {
+			t.Error("the mark that storage fell short of is forgotten")
+		}
+	})
 }

@@ -1,6 +1,6 @@
 # While storage is slow, a restarted worker serves nothing, and the status says "All is well"
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it. The check for [an old copy of storage](old-copy-of-storage-accepted.md) brought it in: 0.2.0 serves after 3 s. It breaks these promises:
 under one fault every tenant is served again in 10 s; and "All is well" means that no worker is down, slow or starting.
@@ -17,3 +17,12 @@ The control takes 100 ms.
 
 `Binding.check` has 5 s for all its reads, and `compare` (internal/cluster/mark.go) makes them one after another: the identity, its own enrolment and those of eight others.
 So it can't pass once a read takes 500 ms, and each try starts afresh. A worker whose check has never passed reports nothing to the status.
+
+## The fix
+
+`compare` makes its reads at once, and the check of the marks has its own 5 s after that of the identity. So the number of workers no longer matters.
+Cost: up to nine reads at a time, and no more reads than before.
+
+Left: the status still says nothing of a worker whose first check hasn't passed, as when its reads take over 5 s each.
+
+`TestComparingManyMarksTakesAsLongAsOneRead` shows it.
