@@ -30,7 +30,7 @@ type seating struct {
 func (n *node) loadRoster() {
 	var roster quorum.Roster
 	n.directory = n.disk.Directory()
-	if !n.disk.Note(disk.RosterNote, &roster) && n.directory == disk.EarlierDirectory && n.calls.storage() != 0 {
+	if !n.disk.Note(disk.RosterNote, &roster) && n.directory == disk.EarlierDirectory {
 		for _, store := range n.Group {
 			roster = roster.Found(quorum.Directories{store: disk.EarlierDirectory})
 		}
@@ -77,7 +77,8 @@ func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
 		}
 	}
 	// Three empty directories are no group yet. A roster of theirs could pass for that of the real ones.
-	if own := n.calls.storage(); own != 0 && (theirs == own || theirs == 0 && len(roster) > 0) {
+	// Directories of 0.1.0 have a roster before they have an identity.
+	if own := n.calls.storage(); own != 0 && theirs == own || theirs == 0 && len(roster) > 0 {
 		roster = roster.Found(now)
 		if n.links[0].tookAll(a) && n.links[1].tookAll(b) {
 			roster = roster.CaughtUp(self, n.directory)

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"paddock/internal/storage"
 	"paddock/internal/store/quorum"
@@ -153,4 +156,39 @@ func TestAStoreTakesConsentToOneLossAtItsStart(t *testing.T) {
 		r.check(10)
 		r.awaitUp()
 	}
+}
+
+// backdate stops a store, and leaves its directory with no id, as earlier releases did.
+func (r *rig) backdate(store string) {
+	r.stop(store)
+	db, err := pebble.Open(r.path(store, "index"), nil)
+	must(r, err)
+	keys, err := db.NewIter(nil)
+	must(r, err)
+	for keys.First(); keys.Valid(); keys.Next() {
+		if bytes.Equal(keys.Key()[1:], []byte("directory")) {
+			must(r, db.Delete(keys.Key(), pebble.Sync))
+		}
+	}
+	must(r, errors.Join(keys.Close(), db.Close()))
+}
+
+func TestAGroupFromBeforeIdentitiesWaitsForTwoDirectoriesOrForConsent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	r.fill(0, 10)
+	r.stop("c")
+	r.start("c")
+	r.awaitUp() // c has everything
+	r.backdate("c")
+	r.unmount("a", "b")
+	for _, store := range first {
+		r.start(store)
+	}
+	r.mustWaitFor("a", "b")
+	if accepted, err := r.AcceptLoss(t.Context()); err != nil || !slices.Equal(accepted, first[:2]) {
+		t.Fatalf("accepted the loss of %v: %v", accepted, err)
+	}
+	r.check(10)
+	r.awaitUp()
 }

@@ -1,6 +1,6 @@
 # At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it, as a gap in the fix for [two empty stores](two-empty-stores-lose-writes.md). It breaks this promise: a client sees its own acknowledged writes.
 
@@ -14,3 +14,15 @@ The tenant has one row, and the status says "All is well". Nobody consented. The
 ## Cause
 
 `loadRoster` (internal/store/roster.go) gives an earlier release's directory a roster only if it knows its storage's identity. 0.1.0 had no identities, so the three directories pass for a new group.
+
+## The fix
+
+Every directory of an earlier release now starts with a roster, whether it knows its storage or not.
+That alone isn't enough: a store kept no roster until it had an identity, so consent to the loss would never reach its peers, and without them no identity can be made.
+A roster that exists is now kept and passed on before that too. Three new directories still make none.
+
+While the group waits, workers of that upgrade take no calls, so the consent goes by `--accept-loss`, as the stores' logs say.
+
+Cost: a directory that an earlier release made and never used also makes its group wait for consent, if both others are new.
+
+`TestAGroupFromBeforeIdentitiesWaitsForTwoDirectoriesOrForConsent` shows it.
