@@ -149,6 +149,7 @@ type NodeStatus struct {
 	State   string
 	Detail  string   // what is wrong, in plain words
 	Remedy  string   // for that, if waiting is none
+	LostOwn string   // describes the files of the audit log or of templates that have no sound copy
 	Awaited []string // the stores for whose directories its group waits (S4)
 	Slots   int      // that its group has
 	Owed    int      // that are still to move to its group
@@ -173,12 +174,15 @@ func (c *Client) Status(ctx context.Context) ([]NodeStatus, error) {
 	for i := range all {
 		asking.Go(func() {
 			s := &all[i]
-			if r, err := askReport(short, c.stores.peers, s.Name); err != nil {
+			switch r, err := askReport(short, c.stores.peers, s.Name); {
+			case err != nil:
 				s.State, s.Detail = Down, "doesn't answer"
-			} else if c.stores.peers.misplaced(r) {
+			case c.stores.peers.misplaced(r):
 				s.State = Misplaced
-			} else if r.Trouble != "" {
+			case r.Trouble != "":
 				s.State, s.Detail, s.Remedy, s.Awaited = CatchingUp, r.Trouble, r.Remedy, r.Awaited
+			default:
+				s.LostOwn = r.LostOwn
 			}
 		})
 	}

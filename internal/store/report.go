@@ -23,6 +23,9 @@ type report struct {
 	Offer      offer    `json:"offer"`             // Missed is only for a peer
 	Former     []uint64 `json:"former,omitempty"`  // for a peer: the former starts of the third store
 
+	// LostOwn names lost files of the audit log or of templates. Nobody can purge those, so they are no trouble.
+	LostOwn string `json:"lost_own,omitempty"`
+
 	Storage storage.ID `json:"storage,omitempty"`
 	Emptied bool       `json:"emptied,omitempty"` // its whole group has lost its slots
 
@@ -75,6 +78,7 @@ func (n *node) report(to string) report {
 		}
 	}
 	r.Trouble, r.Remedy = n.trouble()
+	r.LostOwn = n.lostFiles(true)
 	r.Able, r.Leads = n.able(), n.fit() && n.mover.getsOn()
 	return r
 }
@@ -107,12 +111,20 @@ func (n *node) trouble() (what, remedy string) {
 	if _, inDoubt := n.files.damage.doubt(); inDoubt {
 		return "checking and repairing its files", ""
 	}
-	if files, first := n.files.damage.lost(); files > 0 {
-		name, file := disk.SplitFileKey(first)
-		return fmt.Sprintf("no store has a sound copy of %d of its files, such as %s of %s", files, file, name),
-			"Its log names each. Bring back a store's packs, or purge those tenants and restore them from a backup."
+	if lost := n.lostFiles(false); lost != "" {
+		return lost, "Its log names each. Bring back a store's packs, or purge those tenants and restore them from a backup."
 	}
 	return "", ""
+}
+
+// lostFiles describes the files with no sound copy, if there are any: Paddock's own, or else the tenants'.
+func (n *node) lostFiles(own bool) string {
+	files, first := n.files.damage.lost(own)
+	if files == 0 {
+		return ""
+	}
+	name, file := disk.SplitFileKey(first)
+	return fmt.Sprintf("no store has a sound copy of %d of its files, such as %s of %s", files, file, name)
 }
 
 func askReport(ctx context.Context, peers *caller, store string) (*report, error) {

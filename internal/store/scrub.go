@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -76,11 +77,12 @@ func (d *damage) givenUp() []string {
 }
 
 // lost counts the confirmed files with no sound copy, and returns the key of the first.
-func (d *damage) lost() (files int, first string) {
+// They are Paddock's own, or else the tenants'.
+func (d *damage) lost(own bool) (files int, first string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for key, confirmed := range d.beyondRepair {
-		if !confirmed {
+		if name, _ := disk.SplitFileKey(key); !confirmed || strings.HasPrefix(name, ".") != own {
 			continue
 		}
 		if files++; first == "" || key < first {

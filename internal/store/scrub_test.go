@@ -56,3 +56,25 @@ func TestAFileWithNoSoundCopyIsNamedUntilItIsDeleted(t *testing.T) {
 	must(t, r.DeleteFiles(t.Context(), tenant(1), 1, []string{"1-a"}))
 	r.awaitUp()
 }
+
+func TestALostFileThatNobodyCanPurgeIsNamedAndLeavesTheStoresUp(t *testing.T) {
+	t.Parallel()
+	const name = ".audit.2026010100"
+	r := newRig(t, first)
+	must(t, r.PutFile(t.Context(), name, 1, "1-a", content(1)))
+	r.await("every copy", func() bool { return r.largeFiles("a")+r.largeFiles("b")+r.largeFiles("c") == 3 })
+	for _, store := range first {
+		r.losePacks(store)
+	}
+	for _, store := range first {
+		r.start(store)
+	}
+	r.await("the file to be named", func() bool {
+		all, err := r.Status(t.Context())
+		must(t, err)
+		if strings.Contains(all[0].Detail, name) {
+			t.Fatalf("the store is %s: %s", all[0].State, all[0].Detail)
+		}
+		return all[0].State == Up && strings.Contains(all[0].LostOwn, "1-a of "+name)
+	})
+}

@@ -1,6 +1,6 @@
 # A lost file of the audit log keeps the status at "not redundant", with no remedy
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it. The fix for [damaged packs](redundant-with-damaged-packs.md) brought it in. It takes damage to every copy of one file, and breaks this promise:
 `redundant` means that one more failure loses and blocks nothing, and `status --wait` returns once that holds.
@@ -16,3 +16,11 @@ so a rolling restart has nothing to wait for. The control spares one store's pac
 ## Cause
 
 `node.trouble` (internal/store/report.go) counts every file with no sound copy, Paddock's own too. By the code, a template's file does the same, since a template never goes away.
+
+## The fix
+
+A store reports lost files of Paddock's own apart from the tenants', and the status names them in a note. Nobody can purge them, and one more failure takes nothing more from them.
+
+Cost: `redundant` can be true while a template's file is lost, and with it pages of its tenants. The note says so, and stays as long as the file is listed.
+
+`TestALostFileThatNobodyCanPurgeIsNamedAndLeavesTheStoresUp` shows it.
