@@ -1,0 +1,72 @@
+# What the fixes cost
+
+Many fixes since 0.2.0 (`98a7e9d`) touch the commit path, so it was timed against `5ce4806`. The posting shows no cost that these runs can tell from noise.
+Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. Nothing was tuned or profiled.
+
+## Method
+
+A fresh sandbox of 32 cores (AMD EPYC, on a shared host) held all nodes and the generator, with their data on one ext4 disk. The two builds took turns, three times,
+0.2.0 first, with no warm-up round. Each ran its own generator, whose benchmark code is the same in both. A run was:
+
+```sh
+go build -o bin/paddock ./cmd/paddock   # once for each build
+bin/paddock bench --tenants 2000 --clients 512 --warmup 3s --duration 8s --cores 8 --dir "$PWD/bdata"
+bin/paddock bench --schema migrated --tenants 1000 --clients 512 --warmup 3s --duration 8s --cores 8 --dir "$PWD/bdata"
+bin/paddock bench --tenants 2000 --rate 5000 --warmup 3s --duration 8s --cores 8 --dir "$PWD/bdata"
+bin/paddock bench orm --modes immediate,concurrent --rate 0 --duration 6s --cores 8 --dir "$PWD/bdata"
+```
+
+All requests went to a random worker. The ORM's loads are closed loops of 20 clients on one tenant.
+
+## Every run
+
+Runs are in order, and the ratio is of the medians, after over before. No request failed, and all books were correct. At most 0.02% of concurrent transactions conflicted.
+
+| Load | Figure | Before: `98a7e9d` | After: `5ce4806` | Median before | Median after | Ratio |
+|---|---|---|---|---|---|---|
+| Plain, at peak | Commits a second | 37,562; 46,975; 45,139 | 40,318; 46,240; 45,960 | 45,139 | 45,960 | 1.02 |
+| | p50, ms | 12.67; 10.37; 10.88 | 12.03; 10.49; 10.62 | 10.88 | 10.62 | 0.98 |
+| | p99, ms | 32.51; 23.55; 23.81 | 27.39; 23.81; 24.32 | 23.81 | 24.32 | 1.02 |
+| | Longest wait, ms | 59.73; 54.42; 52.37 | 45.26; 61.97; 51.95 | 54.42 | 51.95 | 0.95 |
+| | CPU µs a commit | 188.8; 163.0; 170.5 | 185.7; 166.9; 167.1 | 170.5 | 167.1 | 0.98 |
+| Migrated, at peak | Commits a second | 40,882; 46,334; 42,608 | 41,524; 47,594; 47,866 | 42,608 | 47,594 | 1.12 |
+| | p50, ms | 11.65; 10.49; 11.52 | 11.65; 10.24; 10.24 | 11.52 | 10.24 | 0.89 |
+| | p99, ms | 29.95; 23.55; 25.34 | 27.39; 23.04; 22.78 | 25.34 | 23.04 | 0.91 |
+| | Longest wait, ms | 63.22; 48.95; 52.55 | 59.48; 59.83; 44.45 | 52.55 | 59.48 | 1.13 |
+| | CPU µs a commit | 175.6; 166.7; 181.2 | 182.9; 162.4; 160.9 | 175.6 | 162.4 | 0.92 |
+| 5,000 a second | Commits a second | 5,033; 5,019; 5,008 | 4,956; 5,032; 5,008 | 5,019 | 5,008 | 1.00 |
+| | p50, ms | 1.58; 1.61; 1.52 | 1.66; 1.52; 1.47 | 1.58 | 1.52 | 0.96 |
+| | p99, ms | 2.88; 2.94; 2.75 | 2.88; 2.81; 2.81 | 2.88 | 2.81 | 0.98 |
+| | Longest wait, ms | 6.80; 5.22; 6.46 | 5.82; 5.04; 11.90 | 6.46 | 5.82 | 0.90 |
+| | CPU µs a commit | 602.1; 559.3; 579.6 | 646.2; 554.4; 560.1 | 579.6 | 560.1 | 0.97 |
+| ORM, immediate | Commits a second | 352; 373; 370 | 339; 336; 360 | 370 | 339 | 0.92 |
+| | p50, ms | 56.83; 53.25; 54.27 | 58.88; 58.88; 55.30 | 54.27 | 58.88 | 1.08 |
+| | p99, ms | 68.61; 63.49; 59.90 | 69.63; 72.70; 66.56 | 63.49 | 69.63 | 1.10 |
+| | Longest wait, ms | 70.25; 70.41; 62.67 | 70.10; 75.17; 67.54 | 70.25 | 70.10 | 1.00 |
+| ORM, concurrent | Commits a second | 2,944; 3,082; 3,102 | 2,373; 2,362; 2,428 | 3,082 | 2,373 | 0.77 |
+| | p50, ms | 6.72; 6.40; 6.33 | 8.32; 8.45; 8.19 | 6.40 | 8.32 | 1.30 |
+| | p99, ms | 10.49; 9.86; 9.86 | 12.29; 11.52; 11.52 | 9.86 | 11.52 | 1.17 |
+| | Longest wait, ms | 19.70; 15.25; 15.11 | 19.20; 16.87; 19.17 | 15.25 | 19.17 | 1.26 |
+
+- **Concurrent transactions are clearly slower.** The ranges are far apart.
+- **Immediate ones are probably slower.** They lost in each round, by 3 to 10%, but the ranges overlap.
+- **The posting's ratios are no gain.** At peak, one build's runs differ by up to a quarter, and the ranges overlap. There the first round was the slowest for both builds, and in it the
+  sandbox's cores waited longest for the host: 2.9 and 2.0 s, against at most 0.7 s later. A cost of a few percent would not show.
+
+## Which fix costs what
+
+These are **unmeasured guesses**: no fix was timed alone here.
+
+| Figure | Likely cause |
+|---|---|
+| Concurrent: 1.9 ms more at p50 | [A standby confirms each statement](bugs/replaced-writer-serves-reads.md) (`70f4b17`), where a snapshot was proved once. Twenty clients that each wait longer make fewer commits |
+| Immediate: 0.25 ms more for each turn | The same fix, whose waits are inside the write turn. Why it adds less than to a concurrent transaction is unknown; the cluster is far less busy |
+| The posting: level | It is one request, whose commit already waited for a standby. The added checks of tokens (`d161b6a`, `d5e857b`), and reading the log back (`cf092d4`), are probably too small to see |
+| Migrated: no loss | [Virtual tables no longer pass between tenants](bugs/shared-statement-corrupts-full-text-index.md) (`435e18d`), but the posting never uses the FTS5 table, so it probably never pays |
+
+## What this doesn't show
+
+- The cost to a commit that uses an FTS5 table. The migrated schema only has one.
+- The confirmations' cost over a real network, where each round trip to a standby is longer than on loopback.
+- Timed checkpoints and compaction, since the windows are seconds long, or 8,000 tenants.
+- Reads, cursors, large transactions, failovers, or any commit after `5ce4806`.
