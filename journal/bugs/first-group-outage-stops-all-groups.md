@@ -27,3 +27,5 @@ Landmarks are also checked and saved while the first group is down.
 The same mistake ran the other way: a listing of Paddock's own names waited for a later group's landmark. A listing now goes by the first group alone.
 
 `TestAnOutageOfTheFirstGroupHoldsUpOnlyItsOwnCalls` shows it.
+
+The tester's own script, unchanged, passes with the fix.

@@ -24,3 +24,5 @@ A store reports lost files of Paddock's own apart from the tenants', and the sta
 Cost: `redundant` can be true while a template's file is lost, and with it pages of its tenants. The note says so, and stays as long as the file is listed.
 
 `TestALostFileThatNobodyCanPurgeIsNamedAndLeavesTheStoresUp` shows it.
+
+The tester's own script passes with the fix. The note still keeps a plain `status --wait` from returning: add `--redundant`.

@@ -29,3 +29,5 @@ Each look that fails now asks eight other workers for their marks. No call goes 
 
 A look waits 5 s for storage, so an outage of under about 7 s may pass unnoticed. An idle worker then serves the copy until it asks one that has a later mark. In a fleet of over nine,
 those who are asked are a sample, which may have only idle workers.
+
+The tester's own script, unchanged, passes with the fix.

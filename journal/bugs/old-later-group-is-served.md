@@ -30,3 +30,5 @@ While a group is out, a worker asks eight others at each look, and no call goes 
 
 A group that is swapped within a few seconds may be back before a worker has noticed, and is then served until that worker asks the right one. Writes in that time can still pass a landmark, and end the alarm.
 Closing that needs a head in each group that only one worker raises, and Paddock's own names are all in the first group. With more than nine workers, those who are asked are a sample.
+
+The tester's own script, unchanged, passes with the fix.

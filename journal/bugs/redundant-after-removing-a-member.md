@@ -22,3 +22,5 @@ A removal now counts as a restart, for [the search of the heads](redundant-after
 Counting removed workers as failure domains that are down would be shorter. But they stay in the record for good, so from then on one dead worker would cost a scan at every call.
 
 `TestATenantWhoseOtherWorkersWereRemovedIsNamed` shows it.
+
+The tester's own script, unchanged, passes with the fix.

@@ -26,3 +26,5 @@ Cost: up to nine reads at a time, and no more reads than before.
 Left: the status still says nothing of a worker whose first check hasn't passed, as when its reads take over 5 s each.
 
 `TestComparingManyMarksTakesAsLongAsOneRead` shows it.
+
+The tester's own script, unchanged, passes with the fix.

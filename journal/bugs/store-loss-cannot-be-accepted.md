@@ -28,3 +28,5 @@ A plain switch would have stayed in a unit file, and accepted the next loss too.
 The first fix had been tried with workers that restarted, but only on their own directories. The tester's script knew only the API, and its `recovered` now restarts a store with the logged code.
 
 `TestAStoreTakesConsentToOneLossAtItsStart` shows it.
+
+The tester agrees with that change to the script. It also found that a wrong code accepts nothing, and that a code left in place covers no second loss, of the same two stores or of others.

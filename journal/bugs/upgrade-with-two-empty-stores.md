@@ -26,3 +26,5 @@ While the group waits, workers of that upgrade take no calls, so the consent goe
 Cost: a directory that an earlier release made and never used also makes its group wait for consent, if both others are new.
 
 `TestAGroupFromBeforeIdentitiesWaitsForTwoDirectoriesOrForConsent` shows it.
+
+The tester's own script passes with the fix. So do consent by code and a mended mount at that upgrade, in the first group, a later one, or both.

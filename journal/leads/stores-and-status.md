@@ -10,3 +10,7 @@ An independent tester (a model) left these. Each says how far it was taken.
 - A worker that was down while the others' marks were deleted stops them all when it returns. They keep its mark in memory, so deleting its file may not be enough. Not tried.
 - Two empty stores beside a third that still runs 0.2.0 have no roster to go by. Not tried.
 - A worker saves its mark in the loop that looks for a replacement, so a hung disk would stop both. Not tried.
+- The status says nothing of a worker whose first check of storage keeps timing out, if it isn't marooned. One that is cut from the stores is named. Reads of over 5 s weren't tried, nor a template's lost file.
+
+The same tester read three changes to tests, and found that none hides a fault. `judge_test.go` now expects "not redundant" from an unfinished search, which is stricter.
+`loss_test.go` goes by starts in place of directories, with the same expectations. `Process.Pause` only waits for the signal to take effect.
