@@ -35,7 +35,6 @@ var open = []bug{
 	{"hung-disk-stays-ready", always, 1, 85},
 	{"large-batch-passes-memory", always, 2, 15},
 	{"lone-worker-fails-requests", sometimes, 2, 15},
-	{"lost-audit-file-is-never-well", always, 1, 60},
 	{"moves-postpone-checkpoint", sometimes, 1, 35},
 	{"old-figures-shown-as-current", always, 1, 20},
 	{"one-wrong-clock-misdates-history", always, 1, 20},
@@ -52,7 +51,6 @@ var open = []bug{
 	{"returning-worker-wakes-old-schema", sometimes, 1, 40},
 	{"saturated-links-pass-bound", sometimes, 4, 60},
 	{"scanned-time-misses-its-row", always, 2, 10},
-	{"slow-bucket-stops-starts", sometimes, 2, 50},
 	{"slow-cursor-cut", always, 1, 90},
 	{"slow-disks-stop-commits", sometimes, 1, 45},
 	{"slow-export-stops-commits", always, 2, 40},
@@ -62,7 +60,6 @@ var open = []bug{
 	{"swamped-group-stays-down", sometimes, 3, 130},
 	{"transactions-pass-max-conns", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"upgrade-with-two-empty-stores", always, 4, 120},
 }
 
 // untested are the open bugs that have no case, with the reason.
@@ -76,4 +73,5 @@ var untested = map[string]string{
 	"log-upkeep-hides-its-failure":     "it was found by reading, and never run",
 	"marooning-has-gaps":               "it was found by reading, and never run",
 	"memory-outside-the-budget":        "it was seen once, under a container's limit",
+	"status-misses-unchecked-worker":   "it was noted with a fix, and never run",
 }

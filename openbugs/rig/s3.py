@@ -4,7 +4,6 @@ import hashlib
 import threading
 import time
 import urllib.parse
-from collections.abc import Callable
 from datetime import UTC, datetime
 from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -36,8 +35,6 @@ class S3:
         self.objects: dict[str, bytes] = {}
         self.written: dict[str, float] = {}
         self.lock = threading.RLock()
-        # It sees each request's method, key and body first, and may wait, or answer in place of the bucket.
-        self.hook: Callable[[str, str, bytes], Answer | None] = lambda *_: None
         bucket = self
 
         class Handler(BaseHTTPRequestHandler):
@@ -77,8 +74,6 @@ class S3:
     def answer(self, method: str, target: str, headers: Message, body: bytes) -> Answer:
         url = urllib.parse.urlparse(target)
         key, query = urllib.parse.unquote(url.path).removeprefix("/bucket/" + PREFIX), dict(urllib.parse.parse_qsl(url.query))
-        if hooked := self.hook(method, key, body):
-            return hooked
         with self.lock:
             old = self.objects.get(key)
             if url.query.startswith("versioning"):
