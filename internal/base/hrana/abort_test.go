@@ -12,7 +12,7 @@ func TestAbortAnswersEachRequestOfAnUnreadBody(t *testing.T) {
 	rest := strings.NewReader(`"},{"type":"batch","batch":{"steps":[{"stmt":{"sql_id":0}}]}},{"type":"close"}]}`)
 	answer, _ := Abort([]byte(head), rest, false, Refusal{Code: "TOO_LARGE"})
 	reply, err := DecodeReply(answer)
-	if err != nil || reply.Baton != "!b" || len(reply.Results) != 3 || reply.Results[2].Error.Code != "STREAM_EXPIRED" || rest.Len() > 0 {
+	if err != nil || reply.Baton != "!?b" || len(reply.Results) != 3 || reply.Results[2].Error.Code != "STREAM_EXPIRED" || rest.Len() > 0 {
 		t.Fatalf("got %s, %v", answer, err)
 	}
 }
