@@ -45,6 +45,8 @@ type Node struct {
 
 	// Versions of the record: the last that etcd announced, and the last that this node wrote.
 	announcedRecord, writtenRecord atomic.Uint64
+	// followedAt is when it was last known to be hearing etcd's announcements.
+	followedAt atomic.Pointer[time.Time]
 
 	recordNews chan struct{} // announcedRecord has changed
 	changed    chan struct{} // the view needs building again

@@ -20,7 +20,7 @@ const (
 	pollEvery       = 10 * time.Second
 	pollAloneEvery  = 2 * time.Second // while the coordinator is out of reach
 	readTimeout     = 5 * time.Second
-	cachedReadLimit = time.Second // how long a start waits for storage if it has the record on disk
+	cachedReadLimit = time.Second // how long to wait for storage if there may be a way without it
 )
 
 var recordRetries = backoff.Policy{First: 100 * time.Millisecond, Last: 500 * time.Millisecond}
@@ -39,6 +39,8 @@ type Records struct {
 	turn     chan struct{} // held while reading storage
 	reads    atomic.Uint64 // started so far
 	lastGood uint64        // the last read that succeeded; guarded by turn
+
+	readAt atomic.Pointer[time.Time] // when that read began
 }
 
 // OpenRecord reads the record from storage, or from the node's cache if storage is slow to answer.
@@ -98,13 +100,34 @@ func (r *Records) Refresh(ctx context.Context) (*Record, error) {
 		return nil, ctx.Err()
 	}
 	if r.lastGood <= before {
-		read := r.reads.Add(1)
+		read, began := r.reads.Add(1), time.Now()
 		if err := r.read(ctx); err != nil {
 			return nil, fmt.Errorf("reading the cluster record: %w", err)
 		}
 		r.lastGood = read
+		r.readAt.Store(&began)
 	}
 	return r.Current(), nil
+}
+
+// CatchUp returns once OnChange has shown every change that succeeded before the given moment. It reads storage
+// only if no read has begun since. If storage doesn't answer, it takes the coordinators' word that nothing is new.
+func (r *Records) CatchUp(ctx context.Context, moment time.Time) (err error) {
+	since := func(t *time.Time) bool { return t != nil && t.After(moment) }
+	limit := cachedReadLimit
+	for range recordRetries.Tries(ctx) {
+		if since(r.readAt.Load()) {
+			err = nil
+		} else {
+			err = r.refreshWithin(ctx, limit)
+		}
+		if err == nil || since(r.node.followedAt.Load()) && r.node.announcedRecord.Load() <= r.Current().Version {
+			r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
+			return nil
+		}
+		limit = readTimeout
+	}
+	return err
 }
 
 func (r *Records) refreshWithin(ctx context.Context, limit time.Duration) error {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
@@ -116,4 +117,33 @@ func FuzzReadRecord(f *testing.F) {
 			t.Errorf("version %d gave %v", b[0], err)
 		}
 	})
+}
+
+func TestCatchingUpNeedsARecentReadOrTheCoordinatorsWord(t *testing.T) {
+	s := memory.New()
+	a, b := open(t, join(t, "a", t.TempDir()), s), open(t, join(t, "b", t.TempDir()), s)
+	remove(t, a, "x")
+	if err := b.CatchUp(t.Context(), time.Now()); err != nil || len(b.Current().Removed) != 1 {
+		t.Errorf("got %v and %+v", err, b.Current())
+	}
+
+	dir := t.TempDir()
+	n := join(t, "c", dir)
+	version := open(t, n, s).Current().Version
+	n.Close()
+	n = join(t, "c", dir)
+	cutOff, moment := open(t, n, downStorage{}), time.Now()
+	for _, c := range []struct {
+		followed  time.Duration
+		announced uint64
+		sure      bool
+	}{{-time.Second, version, false}, {time.Second, version + 1, false}, {time.Second, version, true}} {
+		n.followedAt.Store(new(moment.Add(c.followed)))
+		n.announcedRecord.Store(c.announced)
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		if err := cutOff.CatchUp(ctx, moment); (err == nil) != c.sure {
+			t.Errorf("%+v: got %v", c, err)
+		}
+		cancel()
+	}
 }

@@ -240,8 +240,9 @@ func (s *session) follow(ctx context.Context) error {
 			return err
 		}
 		select {
-		case <-renewals.C:
+		case sent := <-renewals.C:
 			if err = s.renew(ctx, renewTimeout); err == nil {
+				s.node.followedAt.Store(&sent)
 				err = s.share(ctx)
 			}
 		case <-s.news:

@@ -176,7 +176,8 @@ func (w *worker) startTenants(context.Context) (err error) {
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
-		Retention: w.retention, Planned: w.records.Enrolled(), IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter,
+		Retention: w.retention, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
+		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	if w.replicator, err = replication.Start(replication.Config{

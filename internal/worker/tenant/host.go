@@ -57,6 +57,8 @@ type Config struct {
 	Retention func() time.Duration // of history
 	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.
 	Planned <-chan struct{}
+	// Replan, if set, returns once the plan in force has every change from before the given moment.
+	Replan func(context.Context, time.Time) error
 	// Recheck, if set, refuses a token that the cluster has ended. It must not block.
 	Recheck func(call.Source) error
 

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"time"
@@ -28,6 +29,9 @@ const (
 	sweptIdle = time.Second
 	// sightingWait is how long a report waits in all for its tenants' commits.
 	sightingWait = time.Second
+	// planAge is how old a plan a tenure may begin with. It is below the 10 s for which `migrate add` waits for a
+	// silent worker: whatever that worker opens earlier, the command finds open.
+	planAge = 9 * time.Second
 )
 
 var errNoPlan = errors.New("the tenant's writer hasn't read the cluster's migrations from storage since it started")
@@ -135,6 +139,12 @@ func (t *tenant) plan(ctx context.Context) (*migrate.Plan, error) {
 			return nil, errNoPlan
 		}
 	}
+	if replan := t.host.cfg.Replan; replan != nil && !t.planned.Load() {
+		if err := replan(ctx, time.Now().Add(-planAge)); err != nil {
+			return nil, fmt.Errorf("%w: %v", errOldPlan, err) //nolint:errorlint // it says nothing about the tenant's own storage
+		}
+		t.planned.Store(true)
+	}
 	return t.host.plan.Load(), nil
 }
 
@@ -146,7 +156,7 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 		if err != nil {
 			return err
 		}
-		if len(plan.Steps) == 0 {
+		if s := t.settings.Load(); len(plan.Steps) == 0 && s != nil && !s.Migration.Unpinned() {
 			t.migrated.Store(plan)
 		}
 		if t.migrated.Load() == plan {
@@ -187,9 +197,15 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 			if plan.Failed(at) {
 				t.host.noteFailure(plan.Steps[at.Level]) // an earlier writer may have died before it could
 			}
+			relisting := plan.Relist(queryOf(s), at)
+			pin, err := at.Pin(queryOf(s))
+			if err != nil {
+				return err
+			}
+			t.pin.Store(pin)
 			t.catchingUp.Store(false)
 			t.migrated.Store(plan) // within the write turn, so that a restore can't come between the look and the note
-			return plan.Relist(queryOf(s), at)
+			return relisting
 		} else if err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ const recordFormat = 1
 const settingsRecord = 0x81
 
 // progressRecord likewise marks a record that has a receipt, the new settings and then a change. A migration or
-// a restore is one, so that the content and the count of its migrations survive together or not at all.
+// a restore is one, so that the content and the count of its migrations survive together or not at all. So is a first write.
 const progressRecord = 0x82
 
 // maxScratch is the largest buffer that is kept for reuse.
@@ -63,6 +63,9 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attem
 	if by != nil && by.Key.Class != receipt.None {
 		r = receipt.New(by.Key, by.hash, answer, s.packed)
 	}
+	if t.pin.Load() != 0 && by != nil && w.Drafted() {
+		return t.commitFirst(ctx, d, w, by, r)
+	}
 	record, err := w.Seal(ctx, r.Append(append(s.record[:0], recordFormat)))
 	if err != nil {
 		return 0, err
@@ -71,6 +74,15 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attem
 		s.record = record
 	}
 	return t.append(d, record, r, by, w.Apply)
+}
+
+// commitFirst commits the first write of a tenant's own SQL, with the pin of the list of migrations that it had before.
+func (t *tenant) commitFirst(ctx context.Context, d *data, w *pages.Writer, by *attempt, r receipt.Receipt) (lease.TXID, error) {
+	txid, err := t.commitProgress(ctx, d, w, by, r, t.settings.Load().Migration.Pinned(t.pin.Load()).Since)
+	if err == nil {
+		t.pin.Store(0)
+	}
+	return txid, err
 }
 
 // commitProgress is like commit, for a draft that changes what the tenant has of the migrations. The receipt is
@@ -82,15 +94,14 @@ func (t *tenant) commitProgress(ctx context.Context, d *data, w *pages.Writer, b
 	}
 	d.appending.Lock()
 	defer d.appending.Unlock()
-	if by != nil {
-		if err := by.recheck(); err != nil {
-			return 0, err
-		}
+	sender, err := by.mayAppend()
+	if err != nil {
+		return 0, err
 	}
 	settings := *t.settings.Load()
 	settings.Migration = at(t.tenure.Last() + 1)
 	record := append(wire.Bytes(r.Append([]byte{progressRecord}), settings.encode()), change...)
-	return t.appendLocked(d, record, r, "", func(txid lease.TXID) {
+	return t.appendLocked(d, record, r, sender, func(txid lease.TXID) {
 		t.configure(func(s *Settings) { *s = settings })
 		w.Apply(txid)
 	})
@@ -143,14 +154,19 @@ func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Setting
 func (t *tenant) append(d *data, record []byte, r receipt.Receipt, by *attempt, apply func(lease.TXID)) (lease.TXID, error) {
 	d.appending.Lock()
 	defer d.appending.Unlock()
-	sender := ""
-	if by != nil {
-		sender = by.Sender
-		if err := cmp.Or(by.recheck(), by.mayWrite()); err != nil {
-			return 0, err
-		}
+	sender, err := by.mayAppend()
+	if err != nil {
+		return 0, err
 	}
 	return t.appendLocked(d, record, r, sender, apply)
+}
+
+// mayAppend also returns the worker that waits for the request's record. A nil request is the writer's own.
+func (a *attempt) mayAppend() (sender string, _ error) {
+	if a == nil {
+		return "", nil
+	}
+	return a.Sender, cmp.Or(a.recheck(), a.mayWrite())
 }
 
 func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender string, apply func(lease.TXID)) (lease.TXID, error) {

@@ -50,6 +50,8 @@ type tenant struct {
 	backlog
 	activity
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
+	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
+	pin      atomic.Uint64                // for its first write to log: see [migrate.Progress.Pinned]
 	// catchingUp is set from the end of an import's hold until it has no step left to take.
 	catchingUp atomic.Bool
 }

@@ -17,6 +17,7 @@ const (
 	flagUnvouched = 4
 	flagUnsure    = 8
 	flagAhead     = 16
+	flagPinned    = 32
 )
 
 func (s Standing) append(b []byte) []byte {
@@ -30,9 +31,15 @@ func (s Standing) append(b []byte) []byte {
 	if s.ahead != "" {
 		flags |= flagAhead
 	}
+	if s.pin != 0 {
+		flags |= flagPinned
+	}
 	b = append(wire.Len(b, s.Level), flags)
 	if s.ahead != "" {
 		b = wire.Bytes(b, s.ahead)
+	}
+	if s.pin != 0 {
+		b = wire.Uint(b, s.pin)
 	}
 	return b
 }
@@ -42,6 +49,9 @@ func readStanding(r *wire.Reader) Standing {
 	s := Standing{Level: level, basis: basis(flags & basisMask), unvouched: flags&flagUnvouched != 0, unsure: flags&flagUnsure != 0}
 	if flags&flagAhead != 0 {
 		s.ahead = steps(r.Text())
+	}
+	if flags&flagPinned != 0 {
+		s.pin = r.Uint()
 	}
 	return s
 }

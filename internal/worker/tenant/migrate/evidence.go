@@ -137,8 +137,10 @@ func readLastVersion(p *Plan, t tool, rows []row) reading {
 type evidence struct {
 	empty  bool // it has no table
 	listed []row
-	list   reading
-	tools  []reading
+	// altered means that the tenant's own SQL has changed the list, which then shows nothing as applied.
+	altered bool
+	list    reading
+	tools   []reading
 }
 
 var listTool = tool{table: listTable, keys: named("")}
@@ -187,6 +189,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 		return at, during("reading "+listTable+", or another tool's list", err)
 	}
 	counted := at.Level
+	e.altered = at.altered(e.listed)
 	if at.basis != byCount {
 		at = p.adopt(e, at)
 	}
@@ -207,7 +210,7 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 		at.Level, at.basis = 0, byTables
 	}
 	for i := at.Level; i < len(p.Steps); i++ {
-		if e.list.shows.has(i) || e.toolShows(i) {
+		if e.list.shows.has(i) && !e.altered || e.toolShows(i) {
 			at.ahead = at.ahead.with(i)
 		}
 	}
@@ -219,7 +222,7 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 	case at.Level == mirrored.Level:
 		at.Failure, at.Attempt = mirrored.Failure, mirrored.Attempt
 	}
-	if at.Level == 0 || e.list.stray != "" { // which may be of steps that are about to be added
+	if at.Level == 0 || e.list.stray != "" || e.altered { // which may be of steps that are about to be added
 		return at
 	}
 	at.basis = byTools
@@ -228,7 +231,7 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 			at.basis = byCount
 		}
 	}
-	return at
+	return at.reach(0)
 }
 
 // doubt says why the tenant may have its next step already, or "". Its level was counted before this look.
@@ -237,6 +240,8 @@ func (p *Plan) doubt(e evidence, at Progress, counted int) string {
 	switch {
 	case hasKey(e.listed, unsureRow):
 		return "it was exported from a tenant that may have had " + next.Name
+	case e.altered && (at.pin != noRows || e.list.shows.end() > at.Level):
+		return "its own SQL has changed " + listTable + ", which therefore doesn't say whether it has " + next.Name
 	case e.list.shows != "" && e.list.stray != "":
 		return listTable + " has the row " + e.list.stray + ", which is none of the migrations"
 	case e.list.shows.end() > at.Level && (counted == 0 || counted < at.Level):

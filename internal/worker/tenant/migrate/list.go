@@ -58,6 +58,13 @@ func (p *Plan) names(s Standing) (names []string) {
 	return names
 }
 
+func rowsOf(listed map[string]bool) (rows []row) {
+	for name := range listed {
+		rows = append(rows, row{key: name})
+	}
+	return rows
+}
+
 func unlisted(names []string, listed map[string]bool) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return listed[name] })
 }
@@ -101,7 +108,7 @@ func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 }
 
 // Matters says whether the list of a copy must be checked against the progress.
-func (at Progress) Matters() bool { return at.Level > 0 || at.ahead != "" || at.unsure }
+func (at Progress) Matters() bool { return at.Level > 0 || at.ahead != "" || at.unsure || at.pin != 0 }
 
 // Mend makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
 // go by. It changes nothing if the two agree, or if the list can't be read: an import then takes no step.
@@ -117,11 +124,12 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	}
 	names := p.names(at.Standing)
 	beyond := at.Level > len(p.Steps) // a backup's plan may be older than its tenants
-	if beyond || at.Level > 0 && at.remembered().unsure {
+	altered := at.altered(rowsOf(listed))
+	if beyond || altered || at.Level > 0 && at.remembered().unsure {
 		names = append(names, unsureRow)
 	}
 	missing := unlisted(names, listed)
-	mayList := beyond || at.basis == byTables
+	mayList := beyond || at.basis == byTables && !altered
 	if len(missing) == 0 && (mayList || len(listed) == len(names)) {
 		return nil
 	}

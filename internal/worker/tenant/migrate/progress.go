@@ -27,6 +27,9 @@ type Standing struct {
 	basis     basis
 	unvouched bool // it was imported, and nothing has said what it has
 	unsure    bool // it may have more, so only an operator can say where it goes on
+
+	// pin is a digest of the list as it was before the tenant's own SQL first wrote, while the list still counts. 0 is none.
+	pin uint64
 }
 
 // Progress is how far one tenant has come. It is part of the tenant's settings, which its own SQL
@@ -78,6 +81,9 @@ func (at Progress) reach(level int) Progress {
 	}
 	if at.ahead.end() <= at.Level {
 		at.ahead = ""
+	}
+	if at.basis != byTables {
+		at.pin = 0
 	}
 	if at.cleared <= at.Level {
 		at.cleared = 0

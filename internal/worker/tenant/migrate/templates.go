@@ -28,7 +28,7 @@ func (f *Fleet) templates(plan *Plan) *templates {
 
 // complete returns a tenant's progress, or its template's if no writer has looked at its tables yet.
 func (t *templates) complete(ctx context.Context, e storage.Entry, at Progress) (Progress, error) {
-	if at != (Progress{}) {
+	if at != (Progress{Standing: Standing{pin: at.pin}, past: at.past}) || at.pin == 0 && at.past != "" {
 		return at, nil
 	}
 	manifest, err := pagefile.ParseManifest(e.Head.Manifest)
