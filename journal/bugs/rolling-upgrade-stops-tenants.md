@@ -1,0 +1,19 @@
+# An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well
+
+Status: open
+
+Found by an independent tester (a model), following "Restart or upgrade" in [operating](../../docs/operate.md#restart-or-upgrade) under load.
+
+**Promise** That page asks for a full stop only from 0.1.0: "Otherwise go a host at a time, and wait until all is well before the next". "Clients that retry with keys see no error."
+Only the changelog says to stop every worker for this upgrade.
+
+**Steps** Run four workers of 0.2.0 with eight open tenants. Stop one with SIGTERM, and start it with this program. `paddock status --wait` exits 0 with "All is well", and its `/readyz` is 200.
+Send a keyed insert for each tenant to it: all eight get 504 after 9 s. Two runs of two, and two more on a planned fleet.
+
+On the planned fleet, with keyed clients that send to any worker, commits fell from about 250 a second to under 20 after the first host. The status still said "All is well" after the second.
+With `--idle-after 2s`, tenants were out for up to 107 s, until the last host was done. No commit was lost or doubled.
+
+**Control** With all four workers stopped and upgraded together, all eight succeed.
+
+**Cause** A forwarded request went from format 2 to 3, and neither side reads the other's, but the two releases still connect. So they pass for well to the status and to `/readyz`, and stand by for each other.
+The refusal ("a forwarded request has version 3, and this release reads version 2") also counts as an unknown outcome, though nothing ran.
