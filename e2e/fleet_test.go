@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -243,7 +244,14 @@ func TestDashboard(t *testing.T) {
 
 	test := exec.CommandContext(t.Context(), "npm", "run", "browser-test")
 	test.Dir = dir
-	test.Env = append(os.Environ(), "DASHBOARD_URL="+s.url(), "DASHBOARD_TOKEN="+s.AdminToken, "CHROMIUM="+chromium)
+	workers, pids := s.Role("worker"), map[string]int{}
+	for _, w := range workers {
+		pids[w.Name] = w.PID()
+	}
+	encoded, err := json.Marshal(pids)
+	s.must(err)
+	test.Env = append(os.Environ(), "DASHBOARD_URL="+workers[0].URL, "DASHBOARD_WORKER="+workers[0].Name, "DASHBOARD_PIDS="+string(encoded),
+		"DASHBOARD_TOKEN="+s.AdminToken, "CHROMIUM="+chromium)
 	if out, err := test.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

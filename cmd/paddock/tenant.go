@@ -101,8 +101,21 @@ func (conn *connection) tenantShow() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return conn.printLine(cmd, t, "Name\t%s\nState\t%s\nWriter\t%s\nStandbys\t%s\nLease\t%d\nTxid\t%d\nSize\t%s",
-			t.Name, t.State, cmp.Or(t.Writer, "-"), cmp.Or(strings.Join(t.Standbys, ", "), "-"), t.Lease, t.TXID, bytesText(t.SizeBytes))
+		return conn.print(cmd, t, func(w io.Writer) {
+			var silent, old string
+			if t.Stale {
+				silent, old = " (doesn't answer)", " (at its last checkpoint)"
+			}
+			fmt.Fprintf(w, "Name\t%s\nState\t%s\nWriter\t%s\nStandbys\t%s\nLease\t%d\nTxid\t%d%s\nSize\t%s%s\n", t.Name, t.State,
+				cmp.Or(t.Writer, "-")+silent, cmp.Or(strings.Join(t.Standbys, ", "), "-"), t.Lease, t.TXID, old, bytesText(t.SizeBytes), old)
+			if t.Held != "" {
+				refused := "migration"
+				if t.Held == api.HeldImport {
+					refused = "write"
+				}
+				fmt.Fprintf(w, "Held\t%s: it takes no %s until `paddock migrate release`\n", t.Held, refused)
+			}
+		})
 	})
 }
 

@@ -1,6 +1,6 @@
 # During an outage, the dashboard shows old or invented figures as current
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe.
 
@@ -19,6 +19,13 @@ Seen in a real browser. Paths are under internal/worker/front/, and scripts in d
 | Keep the cluster page open with a `monitor` token | A 403 in the audit log every 2 s | None | It polls `/v1/top` |
 | Click a link or a heading | 1 click in 20 is lost, and so are scroll, selection and focus | They last through a refresh | `replaceChildren`: tenants.js, nodes.js |
 
-The browser test only aborts requests. Cover a worker that hangs, and a gateway's errors.
+**Fix.** A tenant's description has `stale` when it comes from the head of an open tenant, and both the page and `tenant show` say so, and say when it is held. A page is marked old
+once a refresh has taken 4 s, and stays so across pages until one succeeds. Totals name the workers that they lack. Handovers from before the tenant's first lease are dropped.
+A refresh changes the nodes that are there (`show`, in dom.js), and replaces none that it needn't.
 
-The expected failure [`old_figures_shown_as_current.py`](../../openbugs/cases/old_figures_shown_as_current.py) shows the first of these.
+**Not done.** A `monitor` token still gets one 403 each time the page is loaded. No call tells a token its scopes, so the page has to try once.
+
+**Cost.** The list of handovers now reads the tenant's head, and so needs storage.
+
+**Tests.** `TestDashboard` has a browser test for each row but the handovers, two of them with paused workers. Also `TestShowMarksWhatIsOldOrHeld` and
+`TestANewTenantHasNoneOfItsNamesakesHandovers`. All are in `e2e`.

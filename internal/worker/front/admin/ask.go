@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -19,8 +18,7 @@ const (
 	askFormat = 1
 	askWait   = time.Second
 	// recordWait lets a busy worker take in the record. A silent one fails its call sooner.
-	recordWait   = 5 * time.Second
-	maxHandovers = 20
+	recordWait = 5 * time.Second
 )
 
 // A question goes from one worker to another, as a version byte and JSON.
@@ -187,14 +185,4 @@ func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
 func (f *Fleet) stateOf(ctx context.Context, worker string) (cluster.State, error) {
 	r, err := f.ask(ctx, worker, question{Record: f.Records.Current().Version, Node: worker})
 	return r.State, err
-}
-
-// Handovers returns a tenant's latest changes of writer, as far as the running workers remember.
-func (f *Fleet) Handovers(ctx context.Context, tenant string) (api.HandoverList, error) {
-	all := []api.Handover{}
-	for _, r := range f.askAll(ctx, question{Tenant: tenant}) {
-		all = append(all, r.Handovers...)
-	}
-	slices.SortFunc(all, func(a, b api.Handover) int { return cmp.Compare(b.Lease, a.Lease) })
-	return api.HandoverList{Handovers: all[:min(len(all), maxHandovers)]}, nil
 }

@@ -20,8 +20,8 @@ const (
 	showPause = 50 * time.Millisecond
 )
 
-// Show describes a tenant without waking it. If its writer doesn't answer, the txid and the size are
-// those of its last checkpoint.
+// Show describes a tenant without waking it. If its writer doesn't answer, the description is
+// that of its last checkpoint, and says so.
 func (t *Tenants) Show(ctx context.Context, name string) (api.Tenant, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
@@ -36,7 +36,9 @@ func (t *Tenants) Show(ctx context.Context, name string) (api.Tenant, error) {
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	return tenant.Describe(name, head)
+	stored, err := tenant.Describe(name, head)
+	stored.Stale = !head.Cold()
+	return stored, err
 }
 
 // live returns what the head's writer says of the tenant, if it has one that answers.

@@ -9,7 +9,10 @@ import (
 	"paddock/api"
 )
 
-const topSpan = time.Second
+const (
+	topSpan      = time.Second
+	maxHandovers = 20
+)
 
 // A Host knows the tenants that this worker writes.
 type Host interface {
@@ -60,4 +63,19 @@ func (t *Tenants) watch(ctx context.Context, name string, cancel api.Cancel) (ap
 	all.Running, all.Slowest = append(all.Running, r.Activity.Running...), append(all.Slowest, r.Activity.Slowest...)
 	slices.SortFunc(all.Running, func(a, b api.Running) int { return cmp.Compare(b.Seconds, a.Seconds) })
 	return all, nil
+}
+
+// Handovers returns a tenant's latest changes of writer, as far as the running workers remember.
+func (t *Tenants) Handovers(ctx context.Context, name string) (api.HandoverList, error) {
+	all := []api.Handover{}
+	state, err := t.state(ctx, name)
+	if err != nil || !state.Head.Exists() {
+		return api.HandoverList{Handovers: all}, err
+	}
+	for _, r := range t.Fleet.askAll(ctx, question{Tenant: name}) {
+		all = append(all, r.Handovers...)
+	}
+	all = slices.DeleteFunc(all, func(h api.Handover) bool { return h.Lease < uint64(state.Head.Born) }) // an earlier tenant's of the name
+	slices.SortFunc(all, func(a, b api.Handover) int { return cmp.Compare(b.Lease, a.Lease) })
+	return api.HandoverList{Handovers: all[:min(len(all), maxHandovers)]}, nil
 }

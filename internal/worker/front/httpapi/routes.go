@@ -55,7 +55,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
 	s.admin("POST /v1/tenants/{name}/restore", withBody(http.StatusOK, s.Tenants.Restore))
 	s.admin("GET /v1/tenants/{name}/export", s.exportTenant)
-	s.admin("GET /v1/tenants/{name}/handovers", named(s.Fleet.Handovers))
+	s.admin("GET /v1/tenants/{name}/handovers", named(s.Tenants.Handovers))
 	s.admin("GET /v1/tenants/{name}/activity", named(s.Tenants.Activity))
 	s.admin("POST /v1/tenants/{name}/cancel", withBody(http.StatusOK, s.Tenants.Cancel))
 	s.admin("GET /v1/top", whole(http.StatusOK, s.Fleet.Top))

@@ -7,10 +7,10 @@
  *   cpu_cores: number, repairing: number, moving: number, hottest?: HotTenant[]}} ClusterNode
  * @typedef {{redundant: boolean, summary: string, problems: {what: string, do: string}[]}} Status
  * @typedef {{name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
- *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage}} Tenant
+ *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage, held?: string, stale?: boolean}} Tenant
  * @typedef {{requests: number, rows_read: number, rows_written: number, cpu_us: number, time_us: number, bytes: number}} Usage
  * @typedef {Usage & {name: string}} TopTenant
- * @typedef {{seconds: number, tenants: TopTenant[]}} Top
+ * @typedef {{seconds: number, tenants: TopTenant[], silent_workers?: string[]}} Top
  * @typedef {{running: {id: string, sql?: string, seconds: number}[], slowest: {sql: string, count: number, max_ms: number}[]}} Activity
  * @typedef {{name: string, state: string, writer?: string, size_bytes: number}} TenantEntry
  * @typedef {{time: string, lease: number, writer: string}} Handover
@@ -18,6 +18,10 @@
 
 const tokenKey = "paddock-token";
 const timeoutMs = 12_000;
+
+export const refreshMs = 2000;
+/** Figures count as old once they have missed three refreshes. */
+export const staleMs = 3 * refreshMs;
 
 /** The token lasts as long as the tab, and never enters a URL. */
 export const session = {
@@ -37,15 +41,22 @@ export class Refusal extends Error {
   }
 }
 
+/** A token's scopes never change, and each refusal is an event in the audit log. @type {Map<string, Refusal>} */
+const forbidden = new Map();
+
 /** @param {string} path */
 async function get(path) {
+  const attempt = `${session.token()} ${path}`;
+  if (forbidden.has(attempt)) throw forbidden.get(attempt);
   const response = await fetch(`../v1/${path}`, {
     headers: { Authorization: `Bearer ${session.token()}` },
     signal: AbortSignal.timeout(timeoutMs),
   });
-  const body = await response.json();
-  if (!response.ok) throw new Refusal(response.status, body.message);
-  return body;
+  if (response.ok) return response.json();
+  const body = await response.json().catch(() => undefined); // a gateway may have answered
+  const refusal = new Refusal(response.status, body?.message || `HTTP status ${response.status}`);
+  if (body?.code === "FORBIDDEN") forbidden.set(attempt, refusal);
+  throw refusal;
 }
 
 /** @returns {Promise<Status>} */

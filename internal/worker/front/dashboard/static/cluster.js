@@ -1,5 +1,5 @@
 import { getNodes, getStatus } from "./api.js";
-import { card, h, hint, number, table, tenantLink, tile } from "./dom.js";
+import { card, h, hint, number, show, table, tenantLink, tile, without } from "./dom.js";
 import { nodesCard } from "./nodes.js";
 import { plot, plotSpanMs } from "./plot.js";
 import { topCard } from "./top.js";
@@ -16,6 +16,9 @@ let samples = [];
 
 /** @type {(nodes: ClusterNode[], value: (node: ClusterNode) => number) => number} */
 const sum = (nodes, value) => nodes.reduce((total, node) => total + value(node), 0);
+
+/** @type {(nodes: ClusterNode[]) => string[]} */
+const silent = (nodes) => nodes.filter((node) => node.role === "worker" && node.state === "down").map((node) => node.name);
 
 /** @param {ClusterNode[]} nodes */
 function record(nodes) {
@@ -45,10 +48,11 @@ function banner({ redundant, summary, problems }) {
 /** @type {(nodes: ClusterNode[], now: Sample) => HTMLElement[]} */
 function tiles(nodes, now) {
   const live = nodes.filter((node) => node.state !== "down");
+  const unlessSilent = (/** @type {string} */ note) => (silent(nodes).length ? "at the workers that answer" : note);
   return [
-    tile("Commits per second", number(now.commits), "all tenants"),
+    tile("Commits per second", number(now.commits), unlessSilent("all tenants")),
     tile("p99 latency", `${number(now.p99)} ms`, "at the slowest worker"),
-    tile("Open tenants", number(sum(nodes, (node) => node.open_tenants)), "the rest are cold"),
+    tile("Open tenants", number(sum(nodes, (node) => node.open_tenants)), unlessSilent("the rest are cold")),
     tile("Nodes alive", `${number(live.length)} of ${number(nodes.length)}`, `using ${number(sum(live, (node) => node.cpu_cores))} cores`),
   ];
 }
@@ -65,7 +69,7 @@ function hottest(nodes) {
       { title: "Commits/s", numeric: true, cell: (tenant) => number(tenant.commits_per_s) },
     ],
     tenants.slice(0, maxListed),
-    "No tenant is committing.",
+    silent(nodes).length ? "None at the workers that answer." : "No tenant is committing.",
   );
 }
 
@@ -80,7 +84,7 @@ function underWay(nodes) {
       { title: "Moves", numeric: true, cell: (node) => number(node.moving) },
     ],
     busy.slice(0, maxListed),
-    "None under way.",
+    silent(nodes).length ? "None at the workers that answer." : "None under way.",
   );
   return busy.length > maxListed ? [list, hint(`And ${number(busy.length - maxListed)} more workers.`)] : [list];
 }
@@ -88,15 +92,16 @@ function underWay(nodes) {
 /** @returns {import("./dom.js").Page} */
 export function clusterPage() {
   const top = h("div", { className: "stack" });
-  const side = h("div", { className: "stack" });
   const nodeList = nodesCard();
-  const busiest = topCard();
+  const [hot, busiest, work] = [h("div"), topCard(), h("div")];
+  const side = h("div", { className: "stack" }, hot, busiest.root, work);
   return {
     root: h("div", { className: "stack" }, top, h("div", { className: "columns" }, nodeList.root, side)),
     async refresh() {
       const [status, nodes] = await Promise.all([getStatus(), getNodes()]);
       const now = record(nodes);
-      top.replaceChildren(
+      show(
+        top,
         banner(status),
         h("div", { className: "tiles" }, ...tiles(nodes, now)),
         h(
@@ -105,10 +110,12 @@ export function clusterPage() {
           card("Commits per second", plot([series("all tenants", "commits")])),
           card("Latency, ms", plot([series("p50, typical worker", "p50"), series("p99, slowest worker", "p99")])),
         ),
+        ...without(silent(nodes)),
       );
       nodeList.update(nodes);
       void busiest.update();
-      side.replaceChildren(card("Hottest tenants", hottest(nodes)), busiest.root, card("Repairs and moves", ...underWay(nodes)));
+      show(hot, card("Hottest tenants", hottest(nodes)));
+      show(work, card("Repairs and moves", ...underWay(nodes)));
     },
   };
 }

@@ -19,6 +19,36 @@ export function h(tag, properties = {}, ...children) {
   return element;
 }
 
+/**
+ * Is `replaceChildren`, but changes the nodes that are there, so that a click, the focus, a selection and a scroll last.
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function show(parent, ...children) {
+  const wanted = children.map((child) => (typeof child === "string" ? new Text(child) : child));
+  const present = [...parent.childNodes];
+  present.slice(wanted.length).forEach((node) => node.remove());
+  wanted.forEach((node, i) => (present[i] ? change(present[i], node) : parent.append(node)));
+}
+
+/** @type {(node: ChildNode, wanted: Node) => void} */
+function change(node, wanted) {
+  if (node.nodeName !== wanted.nodeName) {
+    node.replaceWith(wanted);
+  } else if (node instanceof Text) {
+    if (node.data !== wanted.nodeValue) node.data = wanted.nodeValue ?? "";
+  } else {
+    const [element, model] = /** @type {[HTMLElement, HTMLElement]} */ ([node, wanted]);
+    for (const { name } of [...element.attributes]) if (!model.hasAttribute(name)) element.removeAttribute(name);
+    for (const { name, value } of model.attributes) {
+      if (name === "style") element.style.cssText = value; // the page's security policy forbids the attribute
+      else if (element.getAttribute(name) !== value) element.setAttribute(name, value);
+    }
+    element.onclick = model.onclick;
+    show(element, ...model.childNodes);
+  }
+}
+
 /** @type {(title: string, ...children: Child[]) => HTMLElement} */
 export const card = (title, ...children) => h("section", { className: "card" }, h("h2", {}, title), ...children);
 
@@ -31,6 +61,15 @@ export const badge = (state) => h("span", { className: `badge ${state}` }, state
 
 /** @type {(text: string) => HTMLElement} */
 export const hint = (text) => h("p", { className: "hint" }, text);
+
+/** @type {(text: string) => HTMLElement} */
+export const caution = (text) => h("p", { className: "caution" }, text);
+
+/** Says which workers some figures leave out, if any. @type {(workers: string[]) => HTMLElement[]} */
+export function without(workers) {
+  const more = workers.length > 5 ? ` and ${number(workers.length - 5)} more` : "";
+  return workers.length ? [caution(`These figures lack the workers that don't answer: ${workers.slice(0, 5).join(", ")}${more}.`)] : [];
+}
 
 /** @type {(name: string) => HTMLElement} */
 export const tenantLink = (name) => h("a", { href: `#/tenant/${encodeURIComponent(name)}` }, name);

@@ -1,9 +1,7 @@
-import { Refusal, session } from "./api.js";
+import { Refusal, refreshMs, session, staleMs } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { card, h, hint } from "./dom.js";
 import { tenantPage, tenantsPage } from "./tenants.js";
-
-const refreshMs = 2000;
 
 /** @type {(selector: string) => HTMLElement} */
 const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
@@ -11,10 +9,17 @@ const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(se
 /** The page on show. Any other stops refreshing. @type {import("./dom.js").Page | undefined} */
 let current;
 
-/** @param {string} message */
-function complain(message) {
-  find("#trouble").textContent = message;
-  find("#trouble").hidden = !message;
+/** Whether the complaint is about the worker, and so holds for the next page too. */
+let outage = false;
+
+/** Shows why the page isn't current, or with no error that it is. @param {Error} [error] */
+function complain(error) {
+  outage = error !== undefined && !(error instanceof Refusal && error.status < 500);
+  const cause = error instanceof Refusal ? "This worker can't say how things stand" : "This worker doesn't answer";
+  const warning = `${cause}, so what you see may be out of date. Any other worker serves this page too. (${error?.message})`;
+  find("#trouble").textContent = outage ? warning : (error?.message ?? "");
+  find("#trouble").hidden = !error;
+  current?.root.classList.toggle("stale", error !== undefined);
 }
 
 function signInForm() {
@@ -38,22 +43,22 @@ function pageForAddress() {
 /** @param {import("./dom.js").Page} page */
 async function keepFresh(page) {
   while (page === current) {
+    const late = setTimeout(() => page === current && complain(new Error("still waiting")), staleMs - refreshMs);
     const error = await page.refresh().then(() => undefined, (/** @type {Error} */ error) => error);
+    clearTimeout(late);
     if (page !== current) return;
     if (error instanceof Refusal && error.status === 401) {
       session.signOut();
       navigate();
     }
-    if (error === undefined || error instanceof Refusal) complain(error?.message ?? "");
-    else complain(`This worker doesn't answer, so what you see may be out of date. Any other worker serves this page too. (${error.message})`);
-    page.root.classList.toggle("stale", error !== undefined);
+    complain(error);
     await new Promise((resolve) => setTimeout(resolve, refreshMs));
   }
 }
 
 function navigate() {
-  complain("");
   current = session.token() ? pageForAddress() : undefined;
+  if (!outage || !current) complain();
   find("nav").hidden = !current;
   find("main").replaceChildren(current?.root ?? signInForm());
   if (current) void keepFresh(current);

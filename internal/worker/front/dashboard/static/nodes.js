@@ -1,4 +1,4 @@
-import { badge, card, h, hint, number, table } from "./dom.js";
+import { badge, card, h, hint, number, show, table } from "./dom.js";
 
 /** @import {ClusterNode} from "./api.js" */
 
@@ -74,14 +74,14 @@ export function nodesCard() {
 
   function draw() {
     const busiest = Math.max(1, ...nodes.map((node) => node.commits_per_s));
-    map.replaceChildren(...nodes.map((node) => square(node, busiest)));
+    show(map, ...nodes.map((node) => square(node, busiest)));
     map.classList.toggle("dense", nodes.length > 200);
 
     const text = filter.value.trim().toLowerCase();
     const matches = nodes.filter((node) => [node.name, node.role, node.state, node.domain].some((field) => field.toLowerCase().includes(text)));
     const sortable = columns.map((column) => ({ ...column, title: heading(column) }));
-    list.replaceChildren(table(sortable, matches.sort(order).slice(0, maxRows), "No node matches."));
-    if (matches.length > maxRows) list.append(hint(`${maxRows} of ${number(matches.length)} nodes. Filter or sort to see others.`));
+    const more = matches.length > maxRows ? hint(`${maxRows} of ${number(matches.length)} nodes. Filter or sort to see others.`) : "";
+    show(list, table(sortable, matches.sort(order).slice(0, maxRows), "No node matches."), more);
   }
 
   return {

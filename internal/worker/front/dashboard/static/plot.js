@@ -1,3 +1,4 @@
+import { staleMs } from "./api.js";
 import { h, number } from "./dom.js";
 
 /** @typedef {{label: string, points: {time: number, value: number}[]}} Series */
@@ -20,6 +21,12 @@ function ceiling(value) {
   return power * ([1, 2, 3, 4, 6, 8].find((step) => step * power >= value) ?? 10);
 }
 
+/** Cuts a series where nobody was looking. @type {(points: Series["points"]) => Series["points"][]} */
+function runs(points) {
+  const starts = points.flatMap((point, i) => (point.time - (points[i - 1]?.time ?? -Infinity) > staleMs ? [i] : []));
+  return starts.map((start, i) => points.slice(start, starts[i + 1]));
+}
+
 /**
  * Draws the last two minutes of some series, on an axis that starts at zero.
  * @param {Series[]} series
@@ -32,12 +39,14 @@ export function plot(series) {
   canvas.append(svg("path", { class: "grid", d: [0, height / 2, height].map((y) => `M0 ${y}H${width}`).join("") }));
 
   series.forEach(({ points }, i) => {
-    const xs = points.map((point) => width * (1 - (now - point.time) / plotSpanMs));
-    const d = `M${points.map((point, j) => `${xs[j]} ${height * (1 - point.value / top)}`).join("L")}`;
-    canvas.append(
-      svg("path", { class: `area series-${i}`, d: `${d}V${height}H${xs[0]}Z` }),
-      svg("path", { class: `line series-${i}`, d }),
-    );
+    for (const run of runs(points)) {
+      const xs = run.map((point) => width * (1 - (now - point.time) / plotSpanMs));
+      const d = `M${run.map((point, j) => `${xs[j]} ${height * (1 - point.value / top)}`).join("L")}`;
+      canvas.append(
+        svg("path", { class: `area series-${i}`, d: `${d}V${height}H${xs[0]}Z` }),
+        svg("path", { class: `line series-${i}`, d }),
+      );
+    }
   });
 
   const labels = (/** @type {string} */ className, /** @type {string[]} */ texts) =>

@@ -1,5 +1,5 @@
 import { getActivity, getHandovers, getTenant, getTenants } from "./api.js";
-import { badge, bytes, card, h, hint, number, table, tenantLink, tile } from "./dom.js";
+import { badge, bytes, card, caution, h, hint, number, show, table, tenantLink, tile } from "./dom.js";
 
 /** @import {Page} from "./dom.js" */
 
@@ -18,10 +18,10 @@ export function tenantsPage(after) {
           { title: "Size at last checkpoint", numeric: true, cell: (tenant) => bytes(tenant.size_bytes) },
         ],
         tenants,
-        "No tenants. Make one with: paddock tenant create NAME",
+        next ? "None on this page." : after ? "This is the end of the list." : "No tenants. Make one with: paddock tenant create NAME",
       );
       const more = next ? h("p", {}, h("a", { href: `#/tenants/${next}` }, "Next page")) : "";
-      root.replaceChildren(card("Tenants", list, more));
+      show(root, card("Tenants", list, more));
     },
   };
 }
@@ -47,6 +47,16 @@ function activityCards({ running, slowest }) {
     "None has been slow since it was opened.",
   );
   return [card("Running", now), card("Slowest statements", slow)];
+}
+
+/** @param {import("./api.js").Tenant} tenant */
+function heading({ name, state, writer, stale, held }) {
+  const marks = [stale ? "unreachable" : state, held ? "held" : ""].filter(Boolean);
+  const cautions = [
+    stale && `Its writer, ${writer}, doesn't answer. All this is as of its last checkpoint, and leaves out later commits.`,
+    held && `It is held as ${held}, and takes no ${held === "imported" ? "write" : "migration"} until: paddock migrate release`,
+  ];
+  return h("div", {}, h("h1", {}, name, ...marks.flatMap((mark) => [" ", badge(mark)])), ...cautions.map((text) => (text ? caution(text) : "")));
 }
 
 /** @type {(name: string) => Page} */
@@ -75,15 +85,16 @@ export function tenantPage(name) {
         Object.entries(tenant.limits),
         "It has the default limits.",
       );
-      root.replaceChildren(
-        h("h1", {}, tenant.name, " ", badge(tenant.state)),
+      show(
+        root,
+        heading(tenant),
         h(
           "div",
           { className: "tiles" },
           tile("Writer", tenant.writer || "none", `lease ${tenant.lease}`),
           tile("Standbys", String(tenant.standbys.length), tenant.standbys.join(", ")),
-          tile("Last commit", number(tenant.txid), "txid"),
-          tile("Size", bytes(tenant.size_bytes), `id ${tenant.id.slice(0, 12)}`),
+          tile(tenant.stale ? "Last checkpoint" : "Last commit", number(tenant.txid), "txid"),
+          tile(tenant.stale ? "Size at last checkpoint" : "Size", bytes(tenant.size_bytes), `id ${tenant.id.slice(0, 12)}`),
           tile("Requests", number(tenant.usage?.requests ?? 0), `${number((tenant.usage?.cpu_us ?? 0) / 1e6)} s of CPU`),
         ),
         ...activity,

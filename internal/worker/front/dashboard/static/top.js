@@ -1,5 +1,5 @@
-import { getTop } from "./api.js";
-import { bytes, card, h, hint, number, table, tenantLink } from "./dom.js";
+import { getTop, refreshMs, staleMs } from "./api.js";
+import { bytes, card, h, hint, number, show, table, tenantLink, without } from "./dom.js";
 
 /** @typedef {"cpu_us" | "time_us" | "bytes"} Measure */
 
@@ -12,6 +12,7 @@ export function topCard() {
   let order = "cpu_us";
   /** @type {import("./api.js").Top} */
   let top = { seconds: 1, tenants: [] };
+  let asking = false;
 
   /** @type {(title: string, measure: Measure, format: (rate: number) => string) => import("./dom.js").Column<import("./api.js").TopTenant>} */
   const column = (title, measure, format) => ({
@@ -25,18 +26,25 @@ export function topCard() {
     const perSecond = (/** @type {number} */ micros) => `${number(micros / 1000)} ms`;
     const columns = [column("CPU/s", "cpu_us", perSecond), column("Time/s", "time_us", perSecond), column("Bytes/s", "bytes", bytes)];
     const rows = [...top.tenants].sort((a, b) => b[by] - a[by]).slice(0, maxListed);
-    list.replaceChildren(table([{ title: "Tenant", cell: (tenant) => tenantLink(tenant.name) }, ...columns], rows, "No tenant is running SQL."));
+    const silent = top.silent_workers ?? [];
+    const none = silent.length ? "None at the workers that answer." : "No tenant is running SQL.";
+    show(list, table([{ title: "Tenant", cell: (tenant) => tenantLink(tenant.name) }, ...columns], rows, none), ...without(silent));
   }
 
   return {
     root: card("Busiest tenants", list),
     async update() {
+      if (asking) return;
+      asking = true;
+      const late = setTimeout(() => show(list, hint("Waiting for an answer.")), staleMs - refreshMs);
       try {
         top = await getTop();
         draw(order);
       } catch (error) {
-        list.replaceChildren(hint(/** @type {Error} */ (error).message));
+        show(list, hint(/** @type {Error} */ (error).message));
       }
+      clearTimeout(late);
+      asking = false;
     },
   };
 }

@@ -1,10 +1,12 @@
 // Drives the dashboard in headless Chromium. The Go test TestDashboard starts a cluster with an open
 // tenant "acme" that was moved once, and runs this with DASHBOARD_URL, DASHBOARD_TOKEN and CHROMIUM set.
+// DASHBOARD_PIDS has the workers' processes, as JSON by name, and DASHBOARD_WORKER names the one at that URL.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const { DASHBOARD_URL: url = "", DASHBOARD_TOKEN: token = "", CHROMIUM: executablePath } = process.env;
+const { DASHBOARD_PIDS: pids = "{}", DASHBOARD_WORKER: serving = "" } = process.env;
 const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 after(() => browser.close());
 
@@ -122,5 +124,117 @@ test("it says when its worker stops answering", async (t) => {
   await page.route("**/v1/**", (route) => route.abort());
   await page.getByRole("alert").getByText("out of date").waitFor();
   await page.unroute("**/v1/**");
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+});
+
+test("a gateway's error gives a warning, whatever its body", async (t) => {
+  const page = await open(t);
+  await signIn(page, token);
+  await page.getByText("All is well").waitFor();
+  for (const [status, body] of /** @type {[number, string][]} */ ([[503, "{}"], [502, "<h1>Bad gateway</h1>"], [504, "null"]])) {
+    await page.route("**/v1/**", (route) => route.fulfill({ status, body }));
+    await page.getByRole("alert").getByText(new RegExp(`out of date.*${status}`)).waitFor();
+  }
+});
+
+test("a plot has a gap where nobody looked", async (t) => {
+  const page = await open(t);
+  await page.clock.install();
+  await signIn(page, token);
+  await page.getByText("All is well").waitFor();
+  await page.getByRole("link", { name: "Tenants" }).click();
+  await page.getByRole("cell", { name: "open" }).waitFor();
+  await page.clock.fastForward(25_000);
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await page.locator(".plot").first().locator(".line").nth(1).waitFor({ state: "attached" });
+});
+
+test("an empty page isn't an empty cluster", async (t) => {
+  const page = await open(t);
+  await signIn(page, token);
+  await page.goto(`${url}/dashboard/#/tenants/zzz`);
+  await page.getByText("end of the list").waitFor();
+  await page.route("**/v1/tenants?*", (route) => route.fulfill({ json: { tenants: [], next: "m" } }));
+  await page.getByRole("link", { name: "Tenants" }).click();
+  await page.getByText("None on this page").waitFor();
+});
+
+test("a held tenant is shown as held", async (t) => {
+  const page = await open(t);
+  await page.route("**/v1/tenants/acme", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), held: "imported" } }));
+  await signIn(page, token);
+  await page.goto(`${url}/dashboard/#/tenant/acme`);
+  await page.getByText("takes no write").waitFor();
+  assert.equal(await page.locator("h1 .held").count(), 1);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a monitor's token isn't refused again and again", async (t) => {
+  const answer = await fetch(`${url}/v1/tokens/monitoring`, { method: "POST", headers: { Authorization: `Bearer ${token}` } });
+  const page = await open(t);
+  let refusals = 0;
+  page.on("response", (response) => (refusals += Number(response.status() === 403)));
+  await signIn(page, (await answer.json()).token);
+  await page.getByText("needs the admin token").waitFor();
+  for (let i = 0; i < 3; i++) await page.waitForResponse("**/v1/nodes");
+  assert.equal(refusals, 1);
+});
+
+test("a click and the focus last through a refresh", async (t) => {
+  const page = await open(t);
+  const twoRefreshes = async (/** @type {string} */ path) => [await page.waitForResponse(path), await page.waitForResponse(path)];
+  await signIn(page, token);
+  await page.getByRole("button", { name: "Domain" }).focus();
+  await twoRefreshes("**/v1/nodes");
+  assert.equal(await page.locator(":focus").innerText(), "Domain");
+
+  await page.getByRole("link", { name: "Tenants" }).click();
+  await page.getByRole("cell", { name: "open" }).waitFor();
+  await page.getByRole("link", { name: "acme" }).hover();
+  await page.mouse.down();
+  await twoRefreshes("**/v1/tenants?*");
+  await page.mouse.up();
+  await page.getByText("Recent handovers").waitFor();
+});
+
+// The tests from here on pause real workers, and so come last.
+
+/** @type {(t: import("node:test").TestContext, workers: string[]) => () => void} */
+function pause(t, workers) {
+  const signal = (/** @type {string} */ name) => workers.forEach((worker) => process.kill(JSON.parse(pids)[worker], name));
+  signal("SIGSTOP");
+  t.after(() => signal("SIGCONT"));
+  return () => signal("SIGCONT");
+}
+
+test("figures that lack silent workers say so", async (t) => {
+  const others = Object.keys(JSON.parse(pids)).filter((worker) => worker !== serving);
+  const move = { method: "POST", headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify({ to: others[0] }) };
+  const page = await open(t);
+  await signIn(page, token);
+  await page.getByText("All is well").waitFor();
+  assert.ok((await fetch(`${url}/v1/tenants/acme/move`, move)).ok);
+  pause(t, others);
+  await page.locator("section", { hasText: "Busiest tenants" }).getByText(others.join(", ")).waitFor();
+  await page.locator(".plots + .caution").getByText(others.join(", ")).waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /the rest are cold|No tenant is/);
+
+  await page.goto(`${url}/dashboard/#/tenant/acme`);
+  await page.getByText("as of its last checkpoint").waitFor();
+  assert.equal(await page.locator("h1 .badge").innerText(), "unreachable");
+  assert.doesNotMatch(await page.locator(".tiles").innerText(), /Last commit/);
+});
+
+test("when its worker hangs it says so before its calls give up, on the next page too", async (t) => {
+  const page = await open(t);
+  await signIn(page, token);
+  await page.locator("main > :not(.stale) .banner").waitFor();
+  const resume = pause(t, [serving]);
+  await page.getByRole("alert").getByText(/out of date.*still waiting/).waitFor();
+  assert.equal(await page.locator("main > .stale").count(), 1);
+  await page.getByRole("link", { name: "Tenants" }).click();
+  await page.locator(".banner").waitFor({ state: "detached" });
+  assert.ok(await page.getByRole("alert").isVisible());
+  resume();
   await page.getByRole("alert").waitFor({ state: "hidden" });
 });
