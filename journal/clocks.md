@@ -19,5 +19,5 @@ and stands still without them. With only two machines that disagree, `Passed` is
 
 ## Limits
 
-A cluster on one machine has one clock, however many nodes vote. A worker that starts with a wrong clock and reaches no other
-node dates commits by its own, until one answers.
+A cluster on one machine has one clock, however many nodes vote. `Now` may be wrong in a tie, or before any node answers, so commits
+have [dates with two ends](bugs/one-wrong-clock-misdates-history.md) instead.

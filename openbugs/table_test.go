@@ -36,7 +36,6 @@ var open = []bug{
 	{"large-batch-passes-memory", always, 2, 15},
 	{"lone-worker-fails-requests", sometimes, 2, 15},
 	{"moves-postpone-checkpoint", sometimes, 1, 35},
-	{"one-wrong-clock-misdates-history", always, 1, 20},
 	{"open-transaction-refuses-neighbours", sometimes, 2, 90},
 	{"other-groups-outage-refuses-writes", sometimes, 2, 60},
 	{"overload-harms-light-tenants", sometimes, 4, 30},

@@ -133,7 +133,7 @@ func (e entry) lacks(file string) error {
 // asOf returns a time up to which the entry surely has every commit: that of its last.
 func (e entry) asOf() time.Time {
 	m, _ := pagefile.ParseManifest(e.head.Manifest) // opening it reports that
-	return time.UnixMicro(m.Latest.Time).UTC()
+	return time.UnixMicro(m.Latest.Time.Earliest).UTC()
 }
 
 // Neither fails without options.

@@ -65,10 +65,11 @@ func (n *Node) vote(c *clock.Clock) {
 	var asking sync.WaitGroup
 	for _, voter := range voters(n.View(), n.config.Name) {
 		asking.Go(func() {
+			asked := time.Now()
 			reply, err := n.peers.Call(ctx, voter, peer.Time)
 			r := wire.NewReader(reply)
 			a := answer{time.UnixMicro(r.Int()), time.Now()}
-			if err == nil && r.Close() == nil {
+			if err == nil && r.Close() == nil && a.heard.Sub(asked) < voteTimeout { // this process may have been paused
 				mu.Lock()
 				defer mu.Unlock()
 				answers = append(answers, a)

@@ -15,6 +15,8 @@ const (
 	tolerance = time.Second
 	// coast is how long after a vote its confirmed time keeps advancing.
 	coast = 10 * time.Second
+	// course is how long the monotonic clock can break a tie. It may drift by the tolerance in some hours.
+	course = time.Hour
 )
 
 // A Clock follows the votes that it is given. Between votes it runs on the monotonic clock, so setting
@@ -27,18 +29,42 @@ type Clock struct{ latest atomic.Pointer[verdict] }
 type verdict struct {
 	now    reading
 	passed reading // zero until two machines have voted
+	// The right time is early or late, unless two clocks are wrong. Both are now, but in a tie.
+	early, late reading
+	settled     time.Time // when that was last known without the monotonic clock's help
 }
 
 // A reading is a time of day, and when it held by the monotonic clock.
 type reading struct{ wall, taken time.Time }
 
-// Now returns the time with which to stamp what is stored.
+func (r reading) at(instant time.Time) time.Time { return r.wall.Add(instant.Sub(r.taken)) }
+
+// Now returns the likeliest time. What is stored for long takes [Clock.Date].
 func (c *Clock) Now() time.Time {
 	if c == nil || c.latest.Load() == nil {
 		return fault.Now()
 	}
-	now := c.latest.Load().now
-	return now.wall.Add(time.Since(now.taken))
+	return c.latest.Load().now.at(time.Now())
+}
+
+// Date returns the date of this moment, which is right even if one machine's clock isn't.
+func (c *Clock) Date() Date {
+	if c == nil {
+		return At(fault.Now().UnixMicro())
+	}
+	v, instant := c.latest.Load(), time.Now()
+	if v == nil {
+		return Date{0, Unbounded}
+	}
+	return Date{v.early.at(instant).UnixMicro(), v.late.at(instant).UnixMicro()}
+}
+
+// Latest returns a time that isn't before this moment, or the zero Time until another machine has answered.
+func (c *Clock) Latest() time.Time {
+	if d := c.Date(); d.Latest != Unbounded {
+		return time.UnixMicro(d.Latest)
+	}
+	return time.Time{}
 }
 
 // Passed returns a time that has come by at least two machines' clocks, and that is not after
@@ -64,16 +90,43 @@ func (c *Clock) Vote(own time.Time, others ...time.Time) {
 	slices.SortFunc(votes, time.Time.Compare)
 	early, late := votes[(len(votes)-1)/2], votes[len(votes)/2] // the same, with an odd number
 
-	// In a tie the clock keeps its course. With no course yet it takes the later time, since a late
-	// stamp only keeps things longer.
+	before, taken := c.latest.Load(), time.Now()
+	v := &verdict{settled: taken}
+	passed := early
+
+	if before != nil && !near(early, late) && taken.Sub(before.settled) < course {
+		switch fitsEarly, fitsLate := before.allows(early, taken), before.allows(late, taken); {
+		case fitsEarly && !fitsLate:
+			late = early
+		case fitsLate && !fitsEarly:
+			early = late
+		}
+		if early.Equal(late) && before.early == before.late {
+			v.settled = before.settled
+		}
+	}
+	// In a tie that nothing breaks the clock keeps its course. With no course yet it takes the later time.
 	now := late
-	if c.latest.Load() != nil && c.Now().Sub(early).Abs() < c.Now().Sub(late).Abs() {
+	if before != nil && c.Now().Sub(early).Abs() < c.Now().Sub(late).Abs() {
 		now = early
 	}
-	if own.Sub(now).Abs() < tolerance {
+	if near(own, now) {
 		now = own
 	}
-	passed := slices.MinFunc([]time.Time{early, now}, time.Time.Compare)
-	taken := time.Now()
-	c.latest.Store(&verdict{now: reading{now.Round(0), taken}, passed: reading{passed.Round(0), taken}})
+	if near(early, late) {
+		early, late = now, now
+	}
+	if now.Before(passed) {
+		passed = now
+	}
+	read := func(wall time.Time) reading { return reading{wall.Round(0), taken} }
+	v.now, v.passed, v.early, v.late = read(now), read(passed), read(early), read(late)
+	c.latest.Store(v)
 }
+
+// allows says whether a time may be right at an instant, going by the verdict.
+func (v *verdict) allows(wall, instant time.Time) bool {
+	return near(wall, v.early.at(instant)) || near(wall, v.late.at(instant))
+}
+
+func near(a, b time.Time) bool { return a.Sub(b).Abs() < tolerance }

@@ -1,6 +1,8 @@
 package clock_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +62,47 @@ func TestNothingPassesWithoutASecondClock(t *testing.T) {
 		c.Vote(time.Now())
 		if c.Passed().Sub(start) > time.Minute || !c.Now().Equal(time.Now()) {
 			t.Errorf("now is %s, and %s has passed", c.Now(), c.Passed())
+		}
+	})
+}
+
+func TestADateHoldsTheRightTimeWhateverOneClockDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		skews := []time.Duration{0, month, -month, time.Hour, -5 * time.Second}
+		for seed := range uint64(300) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var c clock.Clock
+			var skew time.Duration
+			var last clock.Date
+			wrong := random.IntN(3)
+			for range 30 {
+				if random.IntN(3) == 0 {
+					skew = skews[random.IntN(len(skews))]
+				}
+				votes := slices.Repeat([]time.Time{time.Now()}, 4)
+				votes[wrong] = votes[wrong].Add(skew)
+				answers := random.IntN(4)
+				c.Vote(votes[0], votes[1:1+answers]...)
+				time.Sleep(time.Duration(random.Int64N(int64(time.Hour))))
+				last = c.Date().After(last)
+				if now := time.Now().UnixMicro(); now < last.Earliest || last.Latest < now || answers > 1 && !last.Sure() {
+					t.Fatalf("seed %d: %d is dated %+v", seed, now, last)
+				}
+			}
+		}
+	})
+}
+
+func TestADriftingClockDoesNotBreakTiesForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c clock.Clock // this machine's wall clock and its monotonic one drift together
+		c.Vote(time.Now(), time.Now())
+		for minutes := range 120 {
+			time.Sleep(time.Minute)
+			c.Vote(time.Now(), time.Now().Add(time.Duration(minutes)*100*time.Millisecond))
+		}
+		if c.Date().Sure() {
+			t.Error("two clocks that are 12 s apart give a sure date")
 		}
 	})
 }

@@ -99,6 +99,17 @@ func (r *Reader) Version(format string, want byte) {
 	}
 }
 
+// VersionUpTo is like Version, for a format whose earlier versions are read too. It returns the version.
+func (r *Reader) VersionUpTo(format string, latest byte) byte {
+	for version := byte(1); version < latest; version++ {
+		if r.Skip([]byte{version}) {
+			return version
+		}
+	}
+	r.Version(format, latest)
+	return latest
+}
+
 // Byte takes one byte.
 func (r *Reader) Byte() byte {
 	if b := r.Take(1); len(b) == 1 {

@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"sync"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages/delta"
 	"paddock/internal/worker/pages/pagefile"
 )
 
 const (
-	changeFormat = 1
+	// Only a change whose date is in doubt has format 2.
+	changeFormat = 2
 	// MaxChange is the largest change, in bytes.
 	MaxChange = 1 << 20
 	// maxDeltaPages is how many pages a change may write, or cut off, and still be sent as deltas.
@@ -29,32 +31,36 @@ const (
 // group is a list of page numbers, and one delta for those pages laid end to end.
 type changeHeader struct {
 	uploaded bool
-	time     int64
+	time     clock.Date
 	size     int64
 	sum      uint64 // of the whole database afterwards
 }
 
-const maxChangeHeader = 2 + 2*binary.MaxVarintLen64 + 8
+const maxChangeHeader = 2 + 3*binary.MaxVarintLen64 + 8
 
 func (h changeHeader) append(b []byte) []byte {
-	return wire.Fixed(wire.Int(wire.Int(wire.Bool(append(b, changeFormat), h.uploaded), h.time), h.size), h.sum)
+	format := byte(changeFormat)
+	if h.time.Sure() {
+		format = 1
+	}
+	return wire.Fixed(wire.Int(h.time.Append(wire.Bool(append(b, format), h.uploaded), format > 1), h.size), h.sum)
 }
 
 func readChangeHeader(r *wire.Reader) changeHeader {
-	r.Version("a change", changeFormat)
-	h := changeHeader{uploaded: r.Bool(), time: r.Int(), size: r.Int(), sum: r.Fixed()}
+	format := r.VersionUpTo("a change", changeFormat)
+	h := changeHeader{uploaded: r.Bool(), time: clock.ReadDate(r, format > 1), size: r.Int(), sum: r.Fixed()}
 	if h.size < 0 || h.size > pagefile.MaxSize {
 		r.Fail(wire.ErrMalformed)
 	}
 	return h
 }
 
-// ChangeTime returns when a change was made, in Unix microseconds.
-func ChangeTime(change []byte) (int64, error) {
+// ChangeTime returns when a change was made.
+func ChangeTime(change []byte) (clock.Date, error) {
 	r := wire.NewReader(change)
 	h := readChangeHeader(r)
 	if r.Err() != nil {
-		return 0, fmt.Errorf("read a change: %w", r.Err())
+		return clock.Date{}, fmt.Errorf("read a change: %w", r.Err())
 	}
 	return h.time, nil
 }

@@ -145,7 +145,7 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 	if err != nil {
 		return catalog, err
 	}
-	a.manifest, a.back = m.Extend(s.TXID(), s.state.time, block, preload), catalog.Back
+	a.manifest, a.back = m.Extend(s.TXID(), s.state.time.Before(db.cache.clock.Date()), block, preload), catalog.Back
 	return catalog, nil
 }
 
@@ -156,7 +156,7 @@ const maxWholeAtSleep = 512
 // expired returns the manifest without the history that is due to go. If that can't be worked out
 // now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor.
 func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifest {
-	m, now := db.archive.manifest, db.cache.clock.Passed()
+	m, now := db.archive.manifest.Before(db.cache.clock.Date()), db.cache.clock.Passed()
 	if due := m.ExpiresAt(o.Retention); due != 0 && due <= now.Unix() && !o.Cold {
 		if shorter, err := db.files.Expire(ctx, m, now.Add(-o.Retention)); err == nil {
 			return shorter

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -32,8 +33,8 @@ type Source struct {
 type state struct {
 	txid lease.TXID
 	size int64
-	sum  uint64 // see pagefile.Term
-	time int64  // of the last record, in Unix microseconds; it never goes down
+	sum  uint64     // see pagefile.Term
+	time clock.Date // of the last record
 }
 
 // A base is a stored image of the database at one txid.
@@ -108,7 +109,7 @@ func (c *Cache) openCheckpoint(ctx context.Context, source Source) (*DB, error) 
 }
 
 // reset makes the database equal to an image. Nobody is reading or writing it yet.
-func (db *DB) reset(image *pagefile.Image, txid lease.TXID, time int64) {
+func (db *DB) reset(image *pagefile.Image, txid lease.TXID, time clock.Date) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.current, db.dirty = db.freeAll(db.current), nil
@@ -171,7 +172,7 @@ func (db *DB) Advance(txid lease.TXID) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	if txid > db.state.txid {
-		db.state.txid, db.state.time = txid, max(db.state.time, db.cache.clock.Now().UnixMicro())
+		db.state.txid, db.state.time = txid, db.cache.clock.Date().After(db.state.time)
 	}
 }
 

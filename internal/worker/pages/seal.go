@@ -38,7 +38,7 @@ func (w *Writer) Seal(ctx context.Context, dst []byte) ([]byte, error) {
 	var room [maxChangeHeader]byte
 	h := &w.sealed.header
 	provisional := len(h.append(room[:0]))
-	h.time = max(w.db.state.time, w.db.cache.clock.Now().UnixMicro())
+	h.time = w.db.cache.clock.Date().After(w.db.state.time)
 	return slices.Replace(change, len(dst), len(dst)+provisional, h.append(room[:0])...), nil
 }
 

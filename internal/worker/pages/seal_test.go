@@ -81,7 +81,7 @@ func TestAChangeIsDatedAfterItsLastWaitForStorage(t *testing.T) {
 		if len(lastCall) == 0 {
 			t.Fatalf("a change of %d bytes needed no storage", size)
 		}
-		if early := (<-lastCall).UnixMicro() - dated; early > 0 {
+		if early := (<-lastCall).UnixMicro() - dated.Earliest; early > 0 {
 			t.Errorf("a change of %d bytes is dated %d µs before a call that it waited for", size, early)
 		}
 	}

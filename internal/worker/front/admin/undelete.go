@@ -42,13 +42,13 @@ func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, e
 
 // expired says whether a deleted tenant has outlived today's retention, though the janitor has yet to come.
 func (t *Tenants) expired(k deleted.Tenant) bool {
-	return t.Pages.Clock().Passed().After(k.Until(t.Retention()))
+	return k.Expired(t.Pages.Clock().Passed(), t.Retention())
 }
 
 // kept returns the deleted tenants that had the name, the latest last.
 func (t *Tenants) kept(ctx context.Context, name string) ([]deleted.Tenant, error) {
 	return read(ctx, func(ctx context.Context) ([]deleted.Tenant, error) {
-		return deleted.Collect(ctx, t.Storage, name, t.Pages.Clock().Now())
+		return deleted.Collect(ctx, t.Storage, name, t.Pages.Clock().Latest())
 	})
 }
 

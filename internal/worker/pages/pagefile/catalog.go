@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
@@ -25,8 +26,8 @@ type Catalog struct {
 type Link struct {
 	Number  uint64 // checkpoints count from 0, the tenant's creation
 	TXID    lease.TXID
-	Time    int64 // of the record at TXID, in Unix microseconds
-	Catalog Block // the zero Block for a tenant that was created empty
+	Time    clock.Date // of the record at TXID
+	Catalog Block      // the zero Block for a tenant that was created empty
 }
 
 // BackLinks returns Back for the checkpoint after previous, given previous's own.
@@ -40,12 +41,14 @@ func BackLinks(previous Link, itsBack []Link, oldest uint64) []Link {
 	return links
 }
 
-func (l Link) append(b []byte) []byte {
-	return l.Catalog.Append(wire.Int(wire.Uint(wire.Uint(b, l.Number), l.TXID), l.Time))
+func (l Link) inDoubt() bool { return !l.Time.Sure() }
+
+func (l Link) append(b []byte, doubt bool) []byte {
+	return l.Catalog.Append(l.Time.Append(wire.Uint(wire.Uint(b, l.Number), l.TXID), doubt))
 }
 
-func readLink(r *wire.Reader) Link {
-	return Link{Number: r.Uint(), TXID: lease.TXID(r.Uint()), Time: r.Int(), Catalog: ReadBlock(r)}
+func readLink(r *wire.Reader, doubt bool) Link {
+	return Link{Number: r.Uint(), TXID: lease.TXID(r.Uint()), Time: clock.ReadDate(r, doubt), Catalog: ReadBlock(r)}
 }
 
 // extents returns the files that hold the catalog's pages and sections, and where in each they end.
@@ -74,35 +77,36 @@ func (f *Files) Retire(old, next Catalog) {
 	}
 }
 
-// Format 1 has no patches.
-const catalogFormat = 2
+// Format 1 has no patches. Only a catalog with a date in doubt has format 3.
+const catalogFormat = 3
 
 func (c Catalog) bytes() []byte {
-	b := wire.Len(c.Image.append([]byte{catalogFormat}), len(c.Sections))
+	format := byte(2)
+	if slices.ContainsFunc(c.Back, Link.inDoubt) {
+		format = catalogFormat
+	}
+	b := wire.Len(c.Image.append([]byte{format}), len(c.Sections))
 	for _, name := range slices.Sorted(maps.Keys(c.Sections)) {
 		b = appendBlocks(wire.Bytes(b, name), c.Sections[name])
 	}
 	b = wire.Len(appendBlocks(b, c.Span), len(c.Back))
 	for _, l := range c.Back {
-		b = l.append(b)
+		b = l.append(b, format > 2)
 	}
 	return b
 }
 
 func parseCatalog(b []byte) (Catalog, error) {
 	r := wire.NewReader(b)
-	first := r.Skip([]byte{1})
-	if !first {
-		r.Version("a checkpoint's catalog", catalogFormat)
-	}
-	c := Catalog{Image: readImage(r, !first), Sections: map[string][]Block{}}
+	format := r.VersionUpTo("a checkpoint's catalog", catalogFormat)
+	c := Catalog{Image: readImage(r, format > 1), Sections: map[string][]Block{}}
 	for range r.Len() {
 		name := r.Text()
 		c.Sections[name] = readBlocks(r)
 	}
 	c.Span = readBlocks(r)
 	for range r.Len() {
-		c.Back = append(c.Back, readLink(r))
+		c.Back = append(c.Back, readLink(r, format > 2))
 	}
 	return c, r.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -29,9 +30,10 @@ func (f *Files) Search(ctx context.Context, m Manifest, after func(Link) bool) (
 			return c.Back[0], next, nil
 		}
 		for _, l := range c.Back {
-			if beyond(l) {
-				next = l
+			if !beyond(l) {
+				break
 			}
+			next = l
 		}
 	}
 }
@@ -42,15 +44,18 @@ func (m Manifest) ExpiresAt(retention time.Duration) int64 {
 	if m.Oldest.Number == m.Latest.Number {
 		return 0
 	}
+	if m.NextTime == clock.Unbounded {
+		return 1 // whoever knows the time bounds it, with [Manifest.Before]
+	}
 	slack := max(retention/8, min(retention, time.Minute))
 	return time.UnixMicro(m.NextTime).Add(retention+slack).Unix() + 1
 }
 
-// Expire returns m without the history that ended before cutoff.
+// Expire returns m without the history that surely ended before cutoff.
 func (f *Files) Expire(ctx context.Context, m Manifest, cutoff time.Time) (Manifest, error) {
-	oldest, next, err := f.Search(ctx, m, func(l Link) bool { return l.Time > cutoff.UnixMicro() })
+	oldest, next, err := f.Search(ctx, m, func(l Link) bool { return l.Time.Latest > cutoff.UnixMicro() })
 	if err == nil {
-		m.Oldest, m.NextTime = oldest, next.Time
+		m.Oldest, m.NextTime = oldest, min(next.Time.Latest, m.Latest.Time.Latest)
 	}
 	return m, err
 }

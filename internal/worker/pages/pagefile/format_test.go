@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"testing"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage/memory"
@@ -40,7 +41,7 @@ func chain(t testing.TB, f *Files, n int) (m Manifest, c Catalog) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		m = m.Extend(lease.TXID(10*(i+1)), int64(10*(i+1)), block, preload)
+		m = m.Extend(lease.TXID(10*(i+1)), clock.Date{Earliest: int64(10 * (i + 1)), Latest: int64(10*(i+1) + i%2)}, block, preload)
 	}
 	return m, c
 }
@@ -64,11 +65,10 @@ func TestSearchFindsEveryCheckpoint(t *testing.T) {
 
 func TestUnknownVersionsAreRefused(t *testing.T) {
 	m, c := chain(t, newFiles(t, 1<<20), 2)
-	later := func(b []byte) []byte { return append([]byte{b[0] + 1}, b[1:]...) }
-	if _, err := ParseManifest(later(m.Bytes())); !errors.Is(err, wire.ErrVersion) {
+	if _, err := ParseManifest(append([]byte{manifestFormat + 1}, m.Bytes()[1:]...)); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("manifest: %v", err)
 	}
-	if _, err := parseCatalog(later(c.bytes())); !errors.Is(err, wire.ErrVersion) {
+	if _, err := parseCatalog(append([]byte{catalogFormat + 1}, c.bytes()[1:]...)); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("catalog: %v", err)
 	}
 }
@@ -76,7 +76,7 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 func FuzzManifest(f *testing.F) {
 	m, _ := chain(f, newFiles(f, 1<<20), 3)
 	f.Add(m.Bytes())
-	f.Add(m.Instance(Owner{Name: ".template.t", ID: lease.TenantID{1}}, 5).Bytes())
+	f.Add(m.Instance(Owner{Name: ".template.t", ID: lease.TenantID{1}}, clock.At(5)).Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if m, err := ParseManifest(b); err == nil {
 			if again, err := ParseManifest(m.Bytes()); err != nil || again != m {

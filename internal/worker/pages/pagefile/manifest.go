@@ -3,6 +3,7 @@ package pagefile
 import (
 	"fmt"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
@@ -16,19 +17,18 @@ type Manifest struct {
 	Latest   Link   // the head's checkpoint
 	Preload  uint32 // where, in Latest's file, the log ends and what an open needs begins
 	Oldest   Link   // where history begins
-	NextTime int64  // the Time of the checkpoint after Oldest, if there is one
+	NextTime int64  // the latest time of the checkpoint after Oldest, if there is one
 }
 
-// NewManifest returns the manifest of a tenant that is created at the given time, in Unix
-// microseconds, with the catalog's content.
-func NewManifest(catalog Block, time int64) Manifest {
+// NewManifest returns the manifest of a tenant that is created at the given time, with the catalog's content.
+func NewManifest(catalog Block, time clock.Date) Manifest {
 	first := Link{Time: time, Catalog: catalog}
 	return Manifest{Latest: first, Oldest: first}
 }
 
 // Instance returns the manifest of a tenant that starts out sharing the files of a template, whose
 // manifest m is.
-func (m Manifest) Instance(template Owner, time int64) Manifest {
+func (m Manifest) Instance(template Owner, time clock.Date) Manifest {
 	catalog := m.Latest.Catalog
 	catalog.file.Shared = catalog != Block{}
 	instance := NewManifest(catalog, time)
@@ -37,23 +37,35 @@ func (m Manifest) Instance(template Owner, time int64) Manifest {
 }
 
 // Extend returns the manifest with one more checkpoint.
-func (m Manifest) Extend(txid lease.TXID, time int64, catalog Block, preload uint32) Manifest {
+func (m Manifest) Extend(txid lease.TXID, time clock.Date, catalog Block, preload uint32) Manifest {
 	if m.Oldest.Number == m.Latest.Number {
-		m.NextTime = time
+		m.NextTime = time.Latest
 	}
 	m.Latest, m.Preload = Link{Number: m.Latest.Number + 1, TXID: txid, Time: time, Catalog: catalog}, preload
+	return m.Before(time)
+}
+
+// Before returns the manifest with less doubt, given that all its checkpoints were no later than now.
+func (m Manifest) Before(now clock.Date) Manifest {
+	m.Latest.Time = m.Latest.Time.Before(now)
+	m.Oldest.Time, m.NextTime = m.Oldest.Time.Before(m.Latest.Time), min(m.NextTime, m.Latest.Time.Latest)
 	return m
 }
 
-const manifestFormat = 1
+// Only a manifest with a date in doubt has format 2.
+const manifestFormat = 2
 
 // Bytes encodes the manifest.
 func (m Manifest) Bytes() []byte {
-	b := wire.Bytes(append(make([]byte, 0, 128), manifestFormat), m.Template.Name)
+	format, doubt := byte(1), m.Latest.inDoubt() || m.Oldest.inDoubt()
+	if doubt {
+		format = manifestFormat
+	}
+	b := wire.Bytes(append(make([]byte, 0, 128), format), m.Template.Name)
 	if m.Template.Name != "" {
 		b = append(b, m.Template.ID[:]...)
 	}
-	return wire.Int(m.Oldest.append(wire.Uint(m.Latest.append(b), m.Preload)), m.NextTime)
+	return wire.Int(m.Oldest.append(wire.Uint(m.Latest.append(b, doubt), m.Preload), doubt), m.NextTime)
 }
 
 // ParseManifest decodes what [Manifest.Bytes] wrote. No bytes at all stand for an empty database.
@@ -62,13 +74,13 @@ func ParseManifest(b []byte) (m Manifest, err error) {
 		return m, nil
 	}
 	r := wire.NewReader(b)
-	r.Version("a tenant's manifest", manifestFormat)
+	doubt := r.VersionUpTo("a tenant's manifest", manifestFormat) > 1
 	m.Template.Name = r.Text()
 	if m.Template.Name != "" {
 		copy(m.Template.ID[:], r.Take(len(m.Template.ID)))
 	}
-	m.Latest, m.Preload = readLink(r), uint32(r.Uint())
-	m.Oldest, m.NextTime = readLink(r), r.Int()
+	m.Latest, m.Preload = readLink(r, doubt), uint32(r.Uint())
+	m.Oldest, m.NextTime = readLink(r, doubt), r.Int()
 	if err := r.Close(); err != nil {
 		return Manifest{}, fmt.Errorf("read the manifest: %w", err)
 	}

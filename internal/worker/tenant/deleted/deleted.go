@@ -31,7 +31,7 @@ type Tenant struct {
 	Name string
 	// Head is the tenant's as it was deleted, but for its Version.
 	Head lease.Head
-	At   time.Time // about when
+	At   time.Time // about when, or zero until a worker that knows the time has seen the record
 	// before is a lease after all that wrote its files, and no later than the birth of the name's next tenant.
 	before lease.Number
 }
@@ -44,6 +44,17 @@ func IsKey(name string) bool { return strings.HasPrefix(name, Prefix) }
 
 // Until returns when the retention ends for the tenant.
 func (t Tenant) Until(retention time.Duration) time.Time { return t.At.Add(retention) }
+
+// Expired says whether the retention has ended by a time that has passed.
+func (t Tenant) Expired(passed time.Time, retention time.Duration) bool {
+	return !t.At.IsZero() && passed.After(t.Until(retention))
+}
+
+// Dated returns t's record with another time of deletion.
+func Dated(record lease.Head, t Tenant, at time.Time) lease.Head {
+	record.Settings = encode(at, t.before, t.Head.Settings)
+	return record
+}
 
 func (t Tenant) wrote(n lease.Number) bool { return t.Head.Born <= n && n < t.before }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
@@ -81,40 +82,61 @@ func At(ctx context.Context, cache *pages.Cache, name string, head lease.Head, p
 func (p past) resolve(ctx context.Context, point Point, now time.Time, retention time.Duration) (lease.TXID, error) {
 	now = now.Truncate(time.Microsecond)
 	kept := &RangeError{
-		OldestTXID: p.manifest.Oldest.TXID, Oldest: time.UnixMicro(p.manifest.Oldest.Time),
-		NewestTXID: p.manifest.Latest.TXID, Newest: time.UnixMicro(max(now.UnixMicro(), p.manifest.Latest.Time)),
+		OldestTXID: p.manifest.Oldest.TXID, Oldest: time.UnixMicro(p.manifest.Oldest.Time.Earliest),
+		NewestTXID: p.manifest.Latest.TXID, Newest: time.UnixMicro(max(now.UnixMicro(), p.manifest.Latest.Time.Earliest)),
 	}
 	if cutoff := now.Add(-retention); cutoff.After(kept.Oldest) {
-		txid, err := p.txidAt(ctx, cutoff)
+		last, _, err := p.around(ctx, func(d clock.Date) bool { return d.Latest > cutoff.UnixMicro() })
 		if err != nil {
 			return 0, err
 		}
-		kept.OldestTXID, kept.Oldest = txid, cutoff
+		kept.OldestTXID, kept.Oldest = last.txid, cutoff
 	}
 	switch {
 	case point.TXID != nil && kept.OldestTXID <= *point.TXID && *point.TXID <= kept.NewestTXID:
 		return *point.TXID, nil
 	case point.TXID == nil && !point.Time.Before(kept.Oldest) && point.Time.Before(kept.Newest.Add(clockSlack)):
-		return p.txidAt(ctx, point.Time)
+		return p.txidAt(ctx, point.Time.UnixMicro(), now)
 	}
 	return 0, kept
 }
 
-// txidAt returns a txid with the content that the tenant had at a time.
-func (p past) txidAt(ctx context.Context, at time.Time) (lease.TXID, error) {
-	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return l.Time > at.UnixMicro() })
-	if err != nil {
+// txidAt returns a txid with the content that the tenant had at a time. It refuses if the dates leave that open.
+func (p past) txidAt(ctx context.Context, at int64, now time.Time) (lease.TXID, error) {
+	last, next, err := p.around(ctx, func(d clock.Date) bool { return d.Earliest > at })
+	switch {
+	case err != nil:
 		return 0, err
+	case last.date.Latest > at:
+		return 0, api.Errorf(api.OutOfRange, "no two machines agreed on the time of txid %d, so it may be before or after that time: name a txid instead", last.txid)
+	case next.date.Earliest > now.Add(clockSlack).UnixMicro():
+		return 0, api.Errorf(api.OutOfRange, "txid %d is dated in the future, so it may be before or after that time: name a txid instead", next.txid)
 	}
-	found := checkpoint.TXID
-	err = log(found, math.MaxUint64, func(txid lease.TXID, change []byte) error {
+	return last.txid, nil
+}
+
+type commit struct {
+	txid lease.TXID
+	date clock.Date
+}
+
+// around returns the last commit that isn't after a point, and the one that follows it, if any.
+func (p past) around(ctx context.Context, after func(clock.Date) bool) (last, next commit, _ error) {
+	checkpoint, log, err := p.search(ctx, func(l pagefile.Link) bool { return after(l.Time) })
+	if err != nil {
+		return last, next, err
+	}
+	last = commit{checkpoint.TXID, checkpoint.Time}
+	err = log(last.txid, math.MaxUint64, func(txid lease.TXID, change []byte) error {
 		made, err := pages.ChangeTime(change)
-		if made <= at.UnixMicro() {
-			found = txid
+		if !after(made) {
+			last, next = commit{txid, made}, commit{}
+		} else if next.txid == 0 {
+			next = commit{txid, made}
 		}
 		return err
 	})
-	return found, err
+	return last, next, err
 }
 
 // search returns the last checkpoint that isn't after a point, and the log from there to the next.

@@ -130,7 +130,7 @@ func (j *Janitor) advance(ctx context.Context, record storage.Entry, retention t
 
 // endOf returns the sweep time of a tenant that is kept.
 func endOf(kept deleted.Tenant, retention time.Duration) int64 {
-	return kept.Until(retention).Unix() + 1
+	return max(kept.Until(retention).Unix()+1, 1)
 }
 
 var errNotDue = errors.New("the tenant is open, or has been tidied")
@@ -179,10 +179,14 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 	return j.Storage.Publish(ctx, name, head)
 }
 
-// review ends the record of a deleted tenant that has outlived the retention.
+// review ends the record of a deleted tenant that has outlived the retention, and dates one that has no date.
 func (j *Janitor) review(key string, record lease.Head, retention time.Duration) (lease.Head, error) {
 	kept, err := deleted.Read(key, record)
-	if err == nil && record.Exists() && j.passed().After(kept.Until(retention)) {
+	switch {
+	case err != nil:
+	case kept.At.IsZero():
+		record = deleted.Dated(record, kept, j.Cache.Clock().Latest())
+	case record.Exists() && kept.Expired(j.passed(), retention):
 		record = deleted.Ended(record)
 	}
 	return record, err
@@ -206,7 +210,7 @@ func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, ret
 	if err != nil {
 		return head, err
 	}
-	manifest, err = files.Expire(ctx, manifest, j.passed().Add(-retention))
+	manifest, err = files.Expire(ctx, manifest.Before(j.Cache.Clock().Date()), j.passed().Add(-retention))
 	head.Manifest = manifest.Bytes()
 	return head, err
 }
@@ -218,7 +222,7 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 	}
 	if head.Deleted {
 		j.Cache.Purge(head.Tenant)
-		if err := deleted.Keep(ctx, j.Storage, name, head, j.Cache.Clock().Now()); err != nil {
+		if err := deleted.Keep(ctx, j.Storage, name, head, j.Cache.Clock().Latest()); err != nil {
 			return 0, err
 		}
 		return j.secondVisit(head), deleted.Sweep(ctx, j.Storage, name, head)
@@ -234,6 +238,9 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 // any time to store an upload that was given up, so the visits come at growing intervals.
 func (j *Janitor) nextVisit(ended deleted.Tenant) int64 {
 	now := j.Cache.Clock().Now()
+	if ended.At.IsZero() {
+		return now.Add(stragglers).Unix()
+	}
 	age := now.Sub(ended.At)
 	if age > lastStraggler {
 		return 0

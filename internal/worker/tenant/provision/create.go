@@ -158,7 +158,7 @@ func due(state storage.State) time.Duration {
 // replaceTombstone does the rest under the lease that settled the tombstone. If that was unswept, the janitor had yet to finish with it.
 func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombstone lease.Head, unswept bool, fresh lease.Head, from *source) (_ lease.Head, err error) {
 	n := tombstone.Lease
-	err = deleted.Keep(ctx, p.storage, name, tombstone, p.cache.Clock().Now())
+	err = deleted.Keep(ctx, p.storage, name, tombstone, p.cache.Clock().Latest())
 	if err == nil && unswept {
 		err = deleted.Outlast(ctx, p.storage, name, tombstone, p.cache.Clock().Now())
 	}
@@ -211,5 +211,5 @@ func (p *Provisioner) upload(ctx context.Context, name string, n lease.Number, f
 		return nil, err
 	}
 	catalog, _, err := builder.Finish(pagefile.Catalog{Image: image})
-	return pagefile.NewManifest(catalog, p.cache.Clock().Now().UnixMicro()).Bytes(), err
+	return pagefile.NewManifest(catalog, p.cache.Clock().Date()).Bytes(), err
 }

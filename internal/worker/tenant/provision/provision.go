@@ -61,7 +61,7 @@ func New(s storage.Storage, cache *pages.Cache, tempDir string, check sqlitefile
 
 // Empty creates a tenant with an empty database.
 func (p *Provisioner) Empty(ctx context.Context, name string, settings []byte) (lease.Head, error) {
-	manifest := pagefile.NewManifest(pagefile.Block{}, p.cache.Clock().Now().UnixMicro())
+	manifest := pagefile.NewManifest(pagefile.Block{}, p.cache.Clock().Date())
 	return p.create(ctx, name, lease.Content{Manifest: manifest.Bytes(), Settings: settings}, nil)
 }
 
@@ -75,7 +75,7 @@ func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, s
 	if err != nil {
 		return lease.Head{}, fmt.Errorf("template %s: %w", template, err)
 	}
-	manifest = manifest.Instance(pagefile.Owner{Name: TemplatePrefix + template, ID: head.Tenant}, p.cache.Clock().Now().UnixMicro())
+	manifest = manifest.Instance(pagefile.Owner{Name: TemplatePrefix + template, ID: head.Tenant}, p.cache.Clock().Date())
 	return p.create(ctx, name, lease.Content{Size: head.Size, Manifest: manifest.Bytes(), Settings: settings}, nil)
 }
 
