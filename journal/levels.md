@@ -33,6 +33,8 @@ if a later file explains it. It doesn't end when the table goes, since `prisma d
 
 A tool's table that matches nothing holds nobody, or a fleet that adds only its new files would be held whole. The exception is a next step that looks like that tool's file: it has the tool's mark, a date, or Drizzle's `0000_`.
 
+The list itself counts only as it came with the file: [a tenant's first write pins it](bugs/early-list-row-skips-migration.md).
+
 ## What it costs
 
 - Settings have version 3, and the log a new kind of record. Ordinary commits are as they were, and a migration takes one record where it took two.

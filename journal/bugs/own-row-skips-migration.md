@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Any row could raise the count at any time.
 
-**Fix.** Once the list has given a first count, it is only written. A row that is there before the tenant has any migration still counts: it can't be told from a loaded dump's. See [the count of migrations](../levels.md).
+**Fix.** Once the list has given a first count, it is only written. A row from before the tenant has any migration was [another bug](early-list-row-skips-migration.md). See [the count of migrations](../levels.md).
 
 **Tests.** `TestEachMigrationIsTakenOnceThroughTheWholeLifeCycle`, `TestWhatATenantDoesNext`.
