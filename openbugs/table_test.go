@@ -19,6 +19,7 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
+	{"accepted-copy-poisons-backups", sometimes, 1, 45},
 	{"brief-swap-of-storage-is-served", sometimes, 1, 30},
 	{"cpu-shares-are-unequal", always, 2, 15},
 	{"crash-loses-audit-events", always, 1, 15},
@@ -40,6 +41,7 @@ var open = []bug{
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"own-cache-fills-disk-for-good", sometimes, 2, 25},
+	{"plan-forgets-where-stores-are", always, 1, 5},
 	{"proxy-old-lease-loses-transactions", always, 1, 5},
 	{"read-only-open-tenant-never-expires", always, 1, 115},
 	{"receipts-pass-memory", always, 2, 40},
@@ -69,5 +71,6 @@ var untested = map[string]string{
 	"log-upkeep-hides-its-failure":     "it was found by reading, and never run",
 	"marooning-has-gaps":               "it was found by reading, and never run",
 	"memory-outside-the-budget":        "it was seen once, under a container's limit",
+	"rolling-upgrade-stops-tenants":    "it needs the program of release 0.2.0",
 	"status-misses-unchecked-worker":   "it was noted with a fix, and never run",
 }
