@@ -1,0 +1,18 @@
+# A migration that diesel has applied runs again, if its version is no timestamp
+
+Status: open
+
+**Found by** an independent tester (a model).
+
+**The promise.** "What the tool that wrote the files has applied counts as taken … That holds for all the tools named above".
+
+**Steps.** Diesel takes whatever comes before a folder's first underscore as its version. That is from its source: diesel itself wasn't run.
+
+1. Import a file with an amount of 500, whose `__diesel_schema_migrations` lists `0001` and `0002`.
+2. Add the folder with `0001_entries/up.sql`, which has `CREATE TABLE IF NOT EXISTS`, and `0002_cents/up.sql`, which multiplies by 100.
+
+The amount is 50,000, and nothing is held.
+
+**Control.** With versions of 14 digits, it stays 500.
+
+**Cause.** internal/worker/tenant/migrate/tools.go reads only rows with `length(version) >= 14`, since a short number could be an unrelated file's. But such a row doesn't hold the tenant either, and the manual names no such limit.
