@@ -110,7 +110,7 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	}
 	a.answer.Reset(nil, cursor)
 	var parsed Body
-	if rest == nil && parsed.Decode(body, cursor, nil) == nil {
+	if rest == nil && parsed.outline(body, cursor) == nil {
 		resolveStored(parsed.Requests)
 		if intent := intentOf(parsed.Requests); why.MaybeApplied && intent.mayCommit {
 			if !intent.staysOpen {

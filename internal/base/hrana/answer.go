@@ -26,7 +26,7 @@ type Answer struct {
 
 // Reset starts an answer at the end of dst, whose memory it takes over.
 func (a *Answer) Reset(dst []byte, cursor bool) {
-	*a = Answer{buf: dst, start: len(dst), cursor: cursor, stepErrors: a.stepErrors}
+	*a = Answer{buf: dst, start: len(dst), cursor: cursor, stepErrors: a.stepErrors[:0]}
 	if !cursor {
 		a.write(`{"results":[`)
 	}
@@ -34,8 +34,11 @@ func (a *Answer) Reset(dst []byte, cursor bool) {
 
 func (a *Answer) write(s string) { a.buf = append(a.buf, s...) }
 
+// markup is about the most that stands around a value's bytes, or a row.
+const markup = 64
+
 // Len returns the number of bytes that are waiting in the answer.
-func (a *Answer) Len() int { return len(a.buf) - a.start }
+func (a *Answer) Len() int { return len(a.buf) - a.start + len(a.stepErrors) }
 
 // Finish returns dst with the rest of the answer appended. An empty baton closes the stream.
 func (a *Answer) Finish(baton []byte) []byte {
@@ -120,7 +123,7 @@ func (a *Answer) inBatch() bool { return !a.cursor && a.request == Batch }
 // EndSteps ends what BeginSteps started.
 func (a *Answer) EndSteps() {
 	if a.inBatch() {
-		a.buf = append(append(a.buf, a.stepErrors...), "]}}}"...)
+		a.buf, a.stepErrors = append(buffer.Append(a.buf, a.stepErrors), "]}}}"...), a.stepErrors[:0]
 	}
 }
 
@@ -163,6 +166,7 @@ func (a *Answer) FailStep(e *Error) {
 
 // BeginStep starts a step's result.
 func (a *Answer) BeginStep(cols Columns) {
+	a.buf = buffer.Regrow(a.buf, len(cols)+2*markup)
 	if a.cursor {
 		a.buf = strconv.AppendInt(append(a.buf, `{"type":"step_begin","step":`...), int64(a.step), 10)
 		a.buf = append(append(append(a.buf, `,"cols":`...), cols...), "}\n"...)
@@ -174,14 +178,22 @@ func (a *Answer) BeginStep(cols Columns) {
 	a.buf = append(append(append(a.buf, `{"cols":`...), cols...), `,"rows":[`...)
 }
 
-// Row adds a row to the current step.
-func (a *Answer) Row(values []Value) {
-	const markup = 64 // about the most that stands around a value's bytes, or a row
-	size := markup
+// RowBytes returns how many bytes a row's texts and blobs take in an answer. The rest is a few dozen for each value.
+func RowBytes(values []Value) (size int) {
 	for i := range values {
-		size += markup + len(values[i].Bytes)/3*4
+		switch v := &values[i]; v.Type {
+		case Text:
+			size += escapedLen(v.Bytes)
+		case Blob:
+			size += len(v.Bytes) * 4 / 3
+		}
 	}
-	b := buffer.Regrow(a.buf, size)
+	return size
+}
+
+// Row adds a row to the current step. size is its [RowBytes].
+func (a *Answer) Row(values []Value, size int) {
+	b := buffer.Regrow(a.buf, size+markup*(len(values)+2))
 	if a.cursor {
 		b = append(b, `{"type":"row","row":[`...)
 	} else {

@@ -1,7 +1,10 @@
 package hrana
 
 import (
+	"errors"
 	"strconv"
+
+	"paddock/internal/base/buffer"
 )
 
 // Decode replaces b with what data holds: a cursor request if cursor is set, else a pipeline.
@@ -15,15 +18,58 @@ func (b *Body) Decode(data []byte, cursor bool, known *Shapes) error {
 
 // decode also notes where each argument's value stands, if values isn't nil.
 func (b *Body) decode(data []byte, cursor bool, values *[]span) error {
+	if len(data) > measuredFrom {
+		b.makeRoom(measure(data))
+	}
 	d := b.newDecoder(data)
 	d.values = values
+	return d.whole(cursor)
+}
+
+// maxOutline bounds the memory of a body that is decoded where nothing has claimed any: some 100,000 statements.
+const maxOutline = 16 << 20
+
+var errLongOutline = errors.New("the request has too many statements to be read here")
+
+// outline is decode, but it drops the arguments.
+func (b *Body) outline(data []byte, cursor bool) error {
+	n := measure(data)
+	if n.args = 0; n.lists() > maxOutline {
+		return errLongOutline
+	}
+	b.makeRoom(n)
+	d := b.newDecoder(data)
+	d.dropsArgs = true
+	return d.whole(cursor)
+}
+
+// Invalid says whether a body surely isn't Hrana.
+func Invalid(body []byte, cursor bool) bool {
+	err := new(Body).outline(body, cursor)
+	return err != nil && !errors.Is(err, errLongOutline)
+}
+
+// makeRoom matters since what is decoded points into the lists, and so would keep every array that they outgrew.
+func (b *Body) makeRoom(n size) {
+	b.Requests, b.steps = roomFor(b.Requests, n.requests+1), roomFor(b.steps, n.steps+1)
+	b.args, b.conds, b.text = roomFor(b.args, n.args+1), roomFor(b.conds, n.conds+1), buffer.Grow(b.text[:0], n.text)
+}
+
+func roomFor[T any](list []T, n int) []T {
+	if n <= cap(list) {
+		return list
+	}
+	return make([]T, 0, n)
+}
+
+func (d *decoder) whole(cursor bool) error {
 	d.word("\uFEFF")
 	d.body(cursor)
 	d.peek()
 	if d.pos < len(d.in) {
 		d.fail("text follows the request")
 	}
-	b.text = d.text
+	d.out.text = d.text
 	return d.err
 }
 
@@ -31,6 +77,8 @@ type decoder struct {
 	scanner
 	out    *Body
 	values *[]span
+
+	dropsArgs bool
 }
 
 func (b *Body) newDecoder(data []byte) decoder {
@@ -224,13 +272,13 @@ func (d *decoder) stmt(step *Step) {
 		case "args":
 			start := len(d.out.args)
 			for more := d.array(); more; more = d.nextItem() {
-				d.out.args = append(d.out.args, Arg{Value: d.value()})
+				d.addArg(Arg{Value: d.value()})
 			}
 			step.Args = d.out.args[start:]
 		case "named_args":
 			start := len(d.out.args)
 			for more := d.array(); more; more = d.nextItem() {
-				d.out.args = append(d.out.args, d.namedArg())
+				d.addArg(d.namedArg())
 			}
 			step.NamedArgs = d.out.args[start:]
 		case "want_rows":
@@ -240,6 +288,12 @@ func (d *decoder) stmt(step *Step) {
 		}
 	}
 	d.requireOneSQL(step.SQL)
+}
+
+func (d *decoder) addArg(arg Arg) {
+	if !d.dropsArgs {
+		d.out.args = append(d.out.args, arg)
+	}
 }
 
 func (d *decoder) namedArg() (arg Arg) {

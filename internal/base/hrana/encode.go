@@ -3,6 +3,7 @@ package hrana
 import (
 	"math"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"paddock/internal/base/buffer"
@@ -18,8 +19,15 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
+// maxMessage is where a message is cut. It may quote a value of any size.
+const maxMessage = 64 << 10
+
 func appendError(b []byte, e *Error) []byte {
-	b = appendString(append(b, `{"message":`...), []byte(e.Message))
+	message := e.Message
+	if len(message) > maxMessage {
+		message = strings.ToValidUTF8(message[:maxMessage], "") + "..."
+	}
+	b = appendString(append(b, `{"message":`...), []byte(message))
 	b = appendString(append(b, `,"code":`...), []byte(e.Code))
 	if e.Extended != "" {
 		b = appendString(append(b, `,"extended_code":`...), []byte(e.Extended))
@@ -42,14 +50,21 @@ type Columns string
 // NoColumns belongs to a statement that returns no rows.
 const NoColumns Columns = "[]"
 
-// EncodeColumns encodes cols.
-func EncodeColumns(cols []Column) Columns {
-	b := []byte{'['}
+// EncodeColumns encodes cols, unless their names and types would take over limit bytes.
+func EncodeColumns(cols []Column, limit int) (_ Columns, ok bool) {
+	size := 0
+	for _, c := range cols {
+		size += escapedLen([]byte(c.Name)) + escapedLen([]byte(c.DeclType))
+	}
+	if size > limit {
+		return NoColumns, false
+	}
+	b := append(make([]byte, 0, size+len(cols)*len(`{"name":"","decltype":null},`)+2), '[')
 	for _, c := range cols {
 		b = appendString(append(comma(b), `{"name":`...), []byte(c.Name))
 		b = append(appendOptional(append(b, `,"decltype":`...), []byte(c.DeclType)), '}')
 	}
-	return Columns(append(b, ']'))
+	return Columns(append(b, ']')), true
 }
 
 // comma appends a comma, unless an array has only just been opened.
@@ -105,6 +120,27 @@ func appendOptional(b, s []byte) []byte {
 		return append(b, "null"...)
 	}
 	return appendString(b, s)
+}
+
+// escapedLen returns how many bytes appendString puts between the quotes.
+func escapedLen(s []byte) (length int) {
+	for {
+		n := plainRun(s)
+		length, s = length+n, s[n:]
+		if len(s) == 0 {
+			return length
+		}
+		r, size := utf8.DecodeRune(s)
+		s = s[size:]
+		switch {
+		case r == '"' || r == '\\' || r == '\n':
+			length += 2
+		case r < ' ':
+			length += 6
+		default:
+			length += utf8.RuneLen(r)
+		}
+	}
 }
 
 // appendString writes each byte that is not valid UTF-8 as U+FFFD.

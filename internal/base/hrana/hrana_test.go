@@ -78,7 +78,15 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte(`{"baton":"a\/b","batch":{"steps":[{"stmt":{"sql":"\ud83d\u0041"}}]}}`), true)
 	f.Fuzz(func(t *testing.T, data []byte, cursor bool) {
 		var b, again Body
-		if b.Decode(data, cursor, nil) != nil {
+		err := b.Decode(data, cursor, nil)
+		if n := measure(data); len(b.Requests) > n.requests+1 || len(b.steps) > n.steps+1 || len(b.args) > n.args+1 ||
+			len(b.conds) > n.conds+maxDepth || err == nil && len(b.text) > n.text {
+			t.Fatalf("measured %+v, and decoded %+v", n, b)
+		}
+		if Invalid(data, cursor) != (err != nil) {
+			t.Fatalf("Invalid disagrees with %v", err)
+		}
+		if err != nil {
 			return
 		}
 		data = bytes.TrimPrefix(data, []byte("\uFEFF"))
@@ -129,7 +137,11 @@ func TestValuesEncodeAsJSONReadsThem(t *testing.T) {
 		a.Reset([]byte(" "), false)
 		a.BeginSteps(Execute)
 		a.BeginStep(NoColumns)
-		a.Row([]Value{{Type: Text, Bytes: text}, {Type: Blob, Bytes: text}, {Type: Integer, Int: n}, {Type: Float, Float: x}, {}})
+		row := []Value{{Type: Text, Bytes: text}, {Type: Blob, Bytes: text}, {Type: Integer, Int: n}, {Type: Float, Float: x}, {}}
+		a.Row(row, RowBytes(row))
+		if want := len(appendString(nil, text)) - len(`""`) + base64.RawStdEncoding.EncodedLen(len(text)); RowBytes(row) != want && RowBytes(row) != want-1 {
+			t.Fatalf("the row was measured at %d bytes, and has %d", RowBytes(row), want)
+		}
 		a.EndStep(Effect{})
 		a.EndSteps()
 		var got struct {

@@ -66,6 +66,9 @@ type Request struct {
 	task   admit.Task
 	tab    tab
 	memory *admit.Claim // nil until it needs one
+
+	// Of a large body: what its decoded lists take, and the least that it claims.
+	decoded, bodyMemory int64
 }
 
 // A Log is the tenant's log and receipts, as one request sees them.

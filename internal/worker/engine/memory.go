@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/worker/admit"
 )
 
@@ -14,6 +17,8 @@ import (
 const (
 	// freeMemory is what a run may take without a claim.
 	freeMemory = 512 << 10
+	// freeAnswer is by how much an answer may grow between two claims.
+	freeAnswer = 192 << 10
 	// bodyCopies is how often a large body is in memory again: decoded, bound, as a row, and in its log record.
 	bodyCopies = 4
 	// A run pays for what its connection came with once it has run for so long.
@@ -30,11 +35,18 @@ type restartError struct{ bytes int64 }
 
 func (*restartError) Error() string { return "the request needs more memory than is free" }
 
-func bodyMemory(req *Request) int64 {
+// measureBody works out what a large body will take once it is decoded, and refuses one that can never have that.
+func (e *Engine) measureBody(req *Request) error {
 	if len(req.Body) <= admit.SmallBody {
-		return 0
+		return nil
 	}
-	return bodyCopies * int64(len(req.Body))
+	lists, size := hrana.Memory(req.Body), int64(len(req.Body))
+	if most := e.cfg.StatementMemory; most > 0 && lists > most {
+		return call.Refuse(api.TooLarge, "the request has so many statements and arguments that they take %d bytes, and its writer's "+
+			"--memory allows one request %d; send it in parts", lists, most)
+	}
+	req.decoded, req.bodyMemory = lists, max(bodyCopies*size, lists+size)
+	return nil
 }
 
 // reserve waits until the request has so many bytes, before it holds anything else.
@@ -57,6 +69,16 @@ func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error
 	return err
 }
 
+// claimAnswer claims the memory for the answer with so many bytes more, before they are added.
+func (r *run) claimAnswer(more int) error {
+	size := r.answer.Len() + more
+	if size <= r.answerClaimed+freeAnswer {
+		return nil
+	}
+	r.answerClaimed = size
+	return r.offTheClock(func() error { return r.claimMemory(0) })
+}
+
 // claimMemory claims what the running statement has come to use, and so many bytes more.
 func (r *run) claimMemory(more int64) error {
 	ran, paid := r.req.task.Ran(), r.kept.Bytes()
@@ -64,8 +86,11 @@ func (r *run) claimMemory(more int64) error {
 		paid = max(paid, r.inherited)
 	}
 	// Sorts keep the ends of their files in memory, and an answer is copied as it grows.
-	sql := max(0, r.footprint()+more-paid)
-	need := max(sql+sql/4, bodyMemory(r.req)) + 2*int64(r.answer.Len())
+	if r.conn != nil {
+		more += r.footprint()
+	}
+	sql := max(0, more-paid)
+	need := max(sql+sql/4+r.req.decoded, r.req.bodyMemory) + 2*int64(max(r.answer.Len(), r.answerClaimed))
 	if need <= max(freeMemory, r.req.memory.Bytes()) {
 		return nil
 	}
@@ -104,7 +129,7 @@ func (r *run) keepStream() error {
 // would hold up others. Only its first chunk can still be refused.
 func (r *run) keepCursor() (err error) {
 	defer r.engine.makeRoom()
-	switch bytes := r.keptMemory() + 2*int64(r.answer.Len()) + bodyMemory(r.req); {
+	switch bytes := r.keptMemory() + 2*int64(r.answer.Len()) + r.req.bodyMemory; {
 	case bytes <= r.kept.Bytes():
 	case r.flushed:
 		r.kept.Force(bytes)
@@ -112,6 +137,7 @@ func (r *run) keepCursor() (err error) {
 		err = r.kept.Await(bytes, cursorPatience, r.unwanted)
 	}
 	r.req.memory.Release()
+	r.answerClaimed = 0
 	return err
 }
 

@@ -12,6 +12,9 @@ type meter struct {
 	ticks     int
 	notedLong bool
 	inherited int64 // the memory that its connection came with, which the pool had counted
+
+	answerClaimed int   // the answer's size at its last claim
+	fullAt        int64 // its size when it first passed the limit
 }
 
 // Stalled says that the request has begun to wait for storage. Any goroutine may call it.

@@ -21,6 +21,9 @@ func (r *run) requests() error {
 		} else if err != nil {
 			return err
 		}
+		if err := r.checkAnswer(); err != nil {
+			return err
+		}
 	}
 	return r.keepPromise()
 }
@@ -83,6 +86,9 @@ func (r *run) steps(req *hrana.Request) error {
 			return err
 		}
 		r.outcomes = append(r.outcomes, outcome)
+		if err := r.checkAnswer(); err != nil {
+			return err
+		}
 	}
 	if req.RolledBackUnasked(r.outcomes, inherited) {
 		r.loseTransaction()

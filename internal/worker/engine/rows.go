@@ -1,26 +1,48 @@
 package engine
 
-import "paddock/internal/base/hrana"
+import (
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+)
 
 // Begin starts a step's result in the answer.
 func (r *run) Begin(columns hrana.Columns) { r.answer.BeginStep(columns) }
 
 // Row adds a row to the answer.
 func (r *run) Row(values []hrana.Value) error {
-	size := int64(r.answer.Len())
-	for i := range values {
-		size += int64(len(values[i].Bytes))
+	more := hrana.RowBytes(values)
+	if int64(r.answer.Len()+more) > r.limits.ResultBytes {
+		return r.limits.ResultError()
 	}
-	if size <= r.limits.ResultBytes {
-		r.answer.Row(values)
-		r.req.tab.rowsRead++
-		size = int64(r.answer.Len())
+	if err := r.claimAnswer(more); err != nil {
+		return err
 	}
-	switch {
+	r.answer.Row(values, more)
+	r.req.tab.rowsRead++
+	switch size := int64(r.answer.Len()); {
 	case size > r.limits.ResultBytes:
 		return r.limits.ResultError()
 	case size >= min(chunkBytes, r.limits.ResultBytes/2) && r.streams():
 		return r.flush()
 	}
 	return nil
+}
+
+// maxErrorBytes is how far an answer may pass result_bytes with the errors of the statements that are left.
+const maxErrorBytes = 8 << 20
+
+// checkAnswer comes after each request and each step. They all need a result, even once the answer is full.
+func (r *run) checkAnswer() error {
+	// The last one's columns may have taken it to twice the limit.
+	if size := int64(r.answer.Len()); r.fullAt == 0 && size > r.limits.ResultBytes {
+		r.fullAt = size
+	} else if r.fullAt > 0 && size > r.fullAt+maxErrorBytes {
+		return call.Refuse(api.TooLarge, "the request has too many statements for their results to fit in the limit result_bytes = %d; "+
+			"send it in parts", r.limits.ResultBytes)
+	}
+	if err := r.claimAnswer(0); r.ownFailure(err) == nil {
+		return err
+	}
+	return nil // a cancel, which the next statement hears of
 }

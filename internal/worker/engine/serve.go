@@ -22,7 +22,10 @@ func (d *Database) Serve(ctx context.Context, req *Request, dst []byte) ([]byte,
 	req.tab.open(d.engine.now())
 	req.tab.bytes = int64(len(req.Body))
 	defer d.finish(req)
-	for need := bodyMemory(req); ; {
+	if err := d.engine.measureBody(req); err != nil {
+		return nil, Basis{}, err
+	}
+	for need := req.bodyMemory; ; {
 		if err := d.reserve(ctx, req, need); err != nil {
 			return nil, Basis{}, err
 		}

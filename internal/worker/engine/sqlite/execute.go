@@ -102,8 +102,8 @@ func (c *Conn) settle(s *stmt) error {
 // run steps through s, and resets it unless that breaks the connection.
 func (c *Conn) run(s *stmt, rows Rows, skipRows bool) error {
 	more, err := c.step(s.Stmt)
-	if s.width > 0 && s.Prepares() != s.prepares {
-		s.describe()
+	if s.width > 0 && s.Prepares() != s.prepares && c.fail(s.describe(&c.limits)) != nil {
+		more = false
 	}
 	rows.Begin(s.columns)
 	for more && (skipRows || c.fail(rows.Row(c.readRow(s))) == nil) {
@@ -140,7 +140,9 @@ func (c *Conn) Describe(sql []byte, answer *hrana.Answer) error {
 			}
 		}
 		if err == nil {
-			s.describe()
+			err = s.describe(&c.limits)
+		}
+		if err == nil {
 			answer.Describe(s.params, s.columns, s.kind == sqltext.Explain, s.ReadOnly())
 		}
 		c.finish()

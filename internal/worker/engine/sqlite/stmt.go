@@ -33,9 +33,14 @@ type stmt struct {
 func (s *stmt) changesRows() bool { return s.kind == sqltext.Insert || s.kind == sqltext.Modify }
 
 // describe notes the columns. They can change whenever SQLite prepares the statement again.
-func (s *stmt) describe() {
+func (s *stmt) describe(limits *Limits) error {
 	columns := s.Columns()
-	s.width, s.columns, s.prepares = len(columns), hrana.EncodeColumns(columns), s.Prepares()
+	encoded, fits := hrana.EncodeColumns(columns, int(limits.valueBytes()))
+	if !fits {
+		return limits.ResultError()
+	}
+	s.width, s.columns, s.prepares = len(columns), encoded, s.Prepares()
+	return nil
 }
 
 var (
@@ -65,7 +70,9 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 		return nil, err
 	}
 	s.params = s.Params()
-	s.describe()
+	if err := s.describe(&c.limits); err != nil {
+		return nil, err
+	}
 	// The others run seldom, or do their work while they are prepared.
 	if sharedKind(kind) && kind != sqltext.Pragma {
 		c.cache(sql, s)

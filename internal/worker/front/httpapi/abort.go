@@ -18,7 +18,7 @@ func (s *Server) abort(req *sqlRequest, op call.Op, rest io.Reader, err error) (
 	// A refusal speaks only for this send. An earlier one with the client's key may have committed,
 	// unless no worker could run this body: it is over the size that any takes, or is whole and isn't Hrana.
 	sentBefore := req.resendable && !errors.Is(err, errTooLarge) &&
-		(r.Code != api.BadRequest || rest != nil || new(hrana.Body).Decode(req.body, op == call.Cursor, nil) == nil)
+		(r.Code != api.BadRequest || rest != nil || !hrana.Invalid(req.body, op == call.Cursor))
 	why := hrana.Refusal{Code: string(r.Code), Message: r.Message, MaybeApplied: sentBefore || !r.NeverRan()}
 	body, ok := hrana.Abort(req.body, rest, op == call.Cursor, why)
 	if !ok {
