@@ -17,11 +17,12 @@ type Body struct {
 	conn   *conn
 	stream io.Reader // nil if there is no body
 	left   int
+	err    error // the first: read again, a broken stream of chunks might pass for a sound one
 }
 
 func newBody(x *fasthttp.RequestCtx) *Body {
 	c := connOf(x)
-	c.body = Body{c, x.RequestBodyStream(), x.Request.Header.ContentLength()}
+	c.body = Body{conn: c, stream: x.RequestBodyStream(), left: x.Request.Header.ContentLength()}
 	c.unread.Store(c.body.stream != nil && c.body.left != 0)
 	return &c.body
 }
@@ -32,12 +33,19 @@ func (b *Body) Left() int { return b.left }
 // Ended says whether the body has been read to its end.
 func (b *Body) Ended() bool { return !b.conn.unread.Load() }
 
-func (b *Body) Read(p []byte) (int, error) {
+func (b *Body) Read(p []byte) (n int, _ error) {
+	if b.err == nil {
+		n, b.err = b.read(p)
+	}
+	return n, b.err
+}
+
+func (b *Body) read(p []byte) (int, error) {
 	if b.stream == nil {
 		return 0, io.EOF
 	}
 	idle := b.conn.patience
-	b.conn.patience = stallTimeout
+	b.conn.patience = b.conn.from.stall
 	n, err := b.stream.Read(p)
 	b.conn.patience = idle
 	b.left -= n

@@ -30,6 +30,7 @@ type conn struct {
 	unread   atomic.Bool // the last request's body wasn't read to its end
 	leaving  atomic.Bool // it is to free its place, after any answer
 	handling atomic.Bool // its handler runs, and may read for further calls while some are under way
+	writing  atomic.Bool
 
 	reads           atomic.Uint64 // begun, plus those ended: so it is odd during one
 	patience        time.Duration // of the next read
@@ -58,9 +59,11 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
-	if c.writeBy.move(stallTimeout) {
-		_ = c.SetWriteDeadline(c.writeBy.Time)
+	if c.writeBy.move(c.from.stall) {
+		_ = c.SetWriteDeadline(c.writeBy.Time) // the listener moves it on while the client takes bytes
 	}
+	c.writing.Store(true)
+	defer c.writing.Store(false)
 	return c.Conn.Write(p)
 }
 

@@ -25,8 +25,9 @@ const (
 type listener struct {
 	net.Listener
 	tls  *tls.Config // or nil
-	idle time.Duration
-	open sync.Map // *conn → *suspect
+	open sync.Map    // *conn → *suspect
+
+	idle, stall time.Duration
 
 	places chan struct{} // has one for each open connection
 	closed <-chan struct{}
@@ -42,6 +43,7 @@ func (l *listener) Close() error {
 type suspect struct {
 	reads uint64        // at the last look
 	quiet time.Duration // for how long that hasn't changed
+	taken uint64        // bytes that the client had acknowledged, at the last look during a write
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -65,11 +67,14 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 // watch ends the contexts of connections whose clients have hung up. It asks the kernel only about
-// those that nobody has read since the last look, which have a slow request.
+// those that nobody has read since the last look, which have a slow request. It also gives more time to writes that get on.
 func (l *listener) watch(ctx context.Context) {
 	for range pulse.Every(ctx, hangUpPoll) {
 		for key, value := range l.open.Range {
 			c, s := key.(*conn), value.(*suspect)
+			if c.writing.Load() && c.hasTakenMore(&s.taken) {
+				_ = c.SetWriteDeadline(time.Now().Add(l.stall))
+			}
 			if reads := c.reads.Load(); reads != s.reads {
 				s.reads, s.quiet = reads, 0
 				continue
@@ -111,6 +116,16 @@ func (l *listener) freePlaces() {
 func (c *conn) evict() bool {
 	c.leaving.Store(true)
 	return c.socket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) == nil
+}
+
+// hasTakenMore asks the kernel, which wakes a blocked write only once megabytes of its buffer are free.
+func (c *conn) hasTakenMore(taken *uint64) (more bool) {
+	_ = c.socket.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			more, *taken = info.Bytes_acked != *taken, info.Bytes_acked
+		}
+	})
+	return more
 }
 
 // HungUp asks the kernel, which knows even while requests that came before the end are unread.

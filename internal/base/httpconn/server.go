@@ -34,6 +34,7 @@ type Config struct {
 	Refuse func(*fasthttp.RequestCtx, error)
 	TLS    *tls.Config   // nil for plain HTTP
 	Idle   time.Duration // after which a quiet connection is closed; 0 for the default
+	Stall  time.Duration // after which a body or an answer that stands still is cut; 0 for the default
 	Logger *slog.Logger
 	// Connections is how many clients it takes at once, up to MaxConnections, which 0 stands for. Further ones wait.
 	Connections int
@@ -73,7 +74,8 @@ func (s *Server) Serve(l net.Listener) error {
 	defer stop()
 	accepting, stopAccepting := context.WithCancel(ctx)
 	clients := &listener{
-		Listener: l, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout), closed: accepting.Done(), close: stopAccepting,
+		Listener: l, tls: s.config.TLS, idle: cmp.Or(s.config.Idle, idleTimeout), stall: cmp.Or(s.config.Stall, stallTimeout),
+		closed: accepting.Done(), close: stopAccepting,
 		places: make(chan struct{}, min(cmp.Or(s.config.Connections, MaxConnections), MaxConnections)),
 	}
 	s.clients.Store(clients)
