@@ -122,6 +122,20 @@ func (b *Book) Add(txid lease.TXID, r Receipt, now Time) {
 	}
 }
 
+// Memory returns the bytes of the receipts that a Save would free, and of those of made keys.
+func (b *Book) Memory() (unsaved, made int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.stamped.recent.memory() + b.plain.recent.memory(), b.made.bytes
+}
+
+// Prune forgets the receipts of made keys that are old enough, as Save does too.
+func (b *Book) Prune(now Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.made.prune(b.lifetime(now))
+}
+
 // Pin keeps a made key from expiring until Unpin, however long its attempt waits or runs.
 func (b *Book) Pin(key Key) {
 	if key.Class == Made {

@@ -16,6 +16,7 @@ type origins struct {
 	horizon int64 // the latest stamp of any origin that was forgotten
 	byID    map[uint64]*origin
 	pinned  []ID // once for each attempt that is under way
+	bytes   int  // of all that are held
 }
 
 type origin struct {
@@ -34,7 +35,7 @@ type heldReceipt struct {
 func (o *origins) find(key Key, wall int64) (Receipt, bool, error) {
 	from := o.byID[key.ID.origin()]
 	if from != nil {
-		from.raise(key.Floor)
+		o.raise(from, key.Floor)
 		for i := range from.held {
 			if from.held[i].seq == key.ID.seq() {
 				return Receipt{Key: key, packed: from.held[i].packed}, true, nil
@@ -49,10 +50,10 @@ func (o *origins) find(key Key, wall int64) (Receipt, bool, error) {
 
 func (o *origins) add(txid lease.TXID, r Receipt, now Time) {
 	from := o.get(r.Key.ID.origin())
-	from.raise(r.Key.Floor)
+	o.raise(from, r.Key.Floor)
 	from.stamp = max(from.stamp, r.Key.Stamp)
 	if seq := r.Key.ID.seq(); seq >= from.floor {
-		from.held = append(from.held, heldReceipt{seq, txid, now.date(), bytes.Clone(r.packed)})
+		o.hold(from, heldReceipt{seq, txid, now.date(), bytes.Clone(r.packed)})
 	}
 }
 
@@ -66,11 +67,23 @@ func (o *origins) get(id uint64) *origin {
 	return o.byID[id]
 }
 
-func (o *origin) raise(floor uint64) {
-	if floor > o.floor {
-		o.floor = floor
-		o.held = slices.DeleteFunc(o.held, func(h heldReceipt) bool { return h.seq < floor })
+func (h heldReceipt) size() int { return len(h.packed) + entryOverhead }
+
+func (o *origins) hold(from *origin, h heldReceipt) {
+	from.held, o.bytes = append(from.held, h), o.bytes+h.size()
+}
+
+func (o *origins) raise(from *origin, floor uint64) {
+	if floor <= from.floor {
+		return
 	}
+	from.floor = floor
+	from.held = slices.DeleteFunc(from.held, func(h heldReceipt) bool {
+		if h.seq < floor {
+			o.bytes -= h.size()
+		}
+		return h.seq < floor
+	})
 }
 
 // prune forgets old receipts, and origins that have long been silent, unless that would refuse a pinned key.
@@ -88,7 +101,7 @@ func (o *origins) prune(now Time) {
 				floor, inUse = min(floor, pin.seq()), true
 			}
 		}
-		from.raise(floor)
+		o.raise(from, floor)
 		if !inUse && len(from.held) == 0 && now.Passed-from.stamp > MaxSkew.Milliseconds() {
 			o.horizon = max(o.horizon, from.stamp)
 			delete(o.byID, id)
@@ -119,7 +132,7 @@ func (o *origins) read(r *wire.Reader) {
 		from := o.get(r.Fixed())
 		from.floor, from.stamp = r.Uint(), r.Int()
 		for range r.Len() {
-			from.held = append(from.held, heldReceipt{seq: r.Uint(), at: readDate(r), packed: bytes.Clone(r.Bytes())})
+			o.hold(from, heldReceipt{seq: r.Uint(), at: readDate(r), packed: bytes.Clone(r.Bytes())})
 		}
 	}
 }

@@ -38,6 +38,17 @@ func (r Receipt) Answer(hash uint64) ([]byte, error) {
 	return unpack(r.packed)
 }
 
+// entryOverhead is about what a book takes to index a receipt.
+const entryOverhead = 56
+
+// Size returns about the memory that a book takes for the receipt.
+func (r Receipt) Size() int {
+	if r.Key.Class == None {
+		return 0
+	}
+	return len(r.packed) + entryOverhead
+}
+
 // Append encodes the receipt onto b. The zero Receipt takes one byte.
 func (r Receipt) Append(b []byte) []byte {
 	b = r.Key.Append(b)

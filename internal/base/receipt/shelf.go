@@ -105,6 +105,8 @@ func (u *run) add(txid lease.TXID, r Receipt) {
 	u.entries = r.Append(wire.Uint(u.entries, txid))
 }
 
+func (u *run) memory() int { return cap(u.entries) + len(u.offsets)*entryOverhead }
+
 func (u *run) find(id ID) (r Receipt, found bool) {
 	if at, found := u.offsets[id]; found {
 		_, r = readEntry(wire.NewReader(u.entries[at:]))

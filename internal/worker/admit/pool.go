@@ -97,6 +97,21 @@ func (c *Claim) Grow(bytes int64) error {
 	return nil
 }
 
+// Share is Grow for a claim that never ends by itself, and so may not be the one outside the rule.
+func (c *Claim) Share(bytes int64) error {
+	if bytes <= c.bytes {
+		return nil
+	}
+	p := c.pool
+	p.mu.Lock()
+	defer p.unlock()
+	if !p.fits(c.tenant, bytes-c.bytes) {
+		return p.full
+	}
+	p.set(c, bytes)
+	return nil
+}
+
 // Keep is Grow for a claim that stays long, and whose refusal wastes work. Once it has any bytes it may
 // take all that is free. A tenant's only claim may also take from a reserve, which is a quarter of the
 // pool again, so that others' greed can't get it refused.

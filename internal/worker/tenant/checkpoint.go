@@ -197,6 +197,7 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 	})
 	if err == nil && receipts != nil {
 		receipts.Done()
+		d.recountReceipts()
 		d.booked = content.TXID
 	}
 	return content, err

@@ -65,6 +65,8 @@ type Config struct {
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
 
+	ReceiptMemory int64 // bytes for the receipts that only memory has at hand; 0 is 256 MiB
+
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
 }
@@ -78,6 +80,7 @@ type Host struct {
 	started    time.Time
 	metrics    *metrics
 	slow       *slowlog.Log
+	receipts   *admit.Pool
 
 	crew              *crew.Crew[*attempt]
 	opening           semaphore
@@ -100,7 +103,9 @@ type Host struct {
 func New(cfg Config) *Host {
 	cfg.IdleAfter = cmp.Or(cfg.IdleAfter, 2*time.Minute)
 	cfg.CheckpointAfter = cmp.Or(cfg.CheckpointAfter, 10*time.Minute)
+	cfg.ReceiptMemory = cmp.Or(cfg.ReceiptMemory, 256<<20)
 	h := &Host{
+		receipts:  admit.NewPool("writer's memory for the answers that are kept for repeats", cfg.ReceiptMemory),
 		cfg:       cfg,
 		slow:      slowlog.New(cfg.Logger, "slow request at its writer"),
 		started:   time.Now(),
@@ -117,6 +122,7 @@ func New(cfg Config) *Host {
 	h.load.Store(new(Load))
 	h.dueBytes.Store(backlogBytes)
 	h.metrics = newMetrics(cfg.Metrics, h.Load)
+	admit.Report(cfg.Metrics, "receipts", h.receipts)
 	admit.Report(cfg.Metrics, "checkpoints", h.chores)
 	admit.Report(cfg.Metrics, "migrations", h.migrating)
 	return h

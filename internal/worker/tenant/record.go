@@ -62,6 +62,9 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attem
 	var r receipt.Receipt
 	if by != nil && by.Key.Class != receipt.None {
 		r = receipt.New(by.Key, by.hash, answer, s.packed)
+		if err := by.makeRoomFor(ctx, r); err != nil {
+			return 0, err
+		}
 	}
 	if t.pin.Load() != 0 && by != nil && w.Drafted() {
 		return t.commitFirst(ctx, d, w, by, r)
@@ -178,6 +181,7 @@ func (t *tenant) appendLocked(d *data, record []byte, r receipt.Receipt, sender 
 		return 0, err
 	}
 	d.book.Add(txid, r, d.now()) // first, since a checkpoint may begin at any txid that is applied
+	d.countReceipts()
 	apply(txid)
 	t.commits.Add(1)
 	t.host.metrics.commits.Inc()

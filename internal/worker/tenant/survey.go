@@ -101,8 +101,9 @@ func (h *Host) survey(now, elapsed time.Duration) {
 	h.load.Store(&load)
 	h.dueBytes.Store(dueBytes(tenants, load.BacklogBytes-backlogBytes))
 	if h.cfg.Pages.Strained() {
-		relieve(tenants)
+		relieve(tenants, func(d *data) float64 { return float64(d.db.DirtyBytes()) })
 	}
+	h.relieveReceipts(tenants)
 }
 
 // sample folds the commits of the last elapsed time into the tenant's rate, and returns that.
@@ -128,11 +129,11 @@ func (l *Load) count(name string, rate float64) {
 	}
 }
 
-// relieve checkpoints the tenants that hold the most unsaved pages.
-func relieve(tenants []*tenant) {
+// relieve checkpoints the tenants that hold the most of something unsaved.
+func relieve(tenants []*tenant, unsaved func(*data) float64) {
 	dirtiest := rankBy(tenants, func(t *tenant) float64 {
 		if d := t.data.Load(); d != nil {
-			return float64(d.db.DirtyBytes())
+			return unsaved(d)
 		}
 		return 0
 	})

@@ -3,7 +3,6 @@ package tenant
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/stack"
 	"paddock/internal/storage"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
@@ -66,6 +66,10 @@ type data struct {
 	appending sync.Mutex   // keeps the log, the book, the pages and the settings in one order
 	booked    lease.TXID   // up to which the book is saved; guarded by tenant.saving
 	users     sync.RWMutex // read-locked by those who may need db after the tenure, such as an export
+
+	// Guarded by appending.
+	receipts *admit.Claim // the book's memory
+	closed   bool
 }
 
 func newTenant(h *Host, tenure *replication.Tenure) *tenant {
@@ -169,20 +173,13 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &data{db: db, book: receipt.NewBook(db.ReadSection), opened: time.Now(), clock: t.host.cfg.Clock, booked: head.TXID}
-	if slices.Contains(db.Sections(), receipt.IndexSection) {
-		d.book, err = receipt.OpenBook(ctx, db.ReadSection)
-	}
-	if err == nil && last > head.TXID {
-		err = t.records(head.TXID, last, func(txid lease.TXID, r record) error {
-			d.book.Add(txid, r.receipt, d.now())
-			t.unsaved.Add(int64(len(r.change)))
-			if r.settings != nil {
-				settings = *r.settings
-			}
-			return nil
-		})
-	}
+	d := &data{db: db, receipts: t.host.receipts.Claim(t.name), opened: time.Now(), clock: t.host.cfg.Clock, booked: head.TXID}
+	err = t.readReceipts(ctx, d, last, func(r record) {
+		t.unsaved.Add(int64(len(r.change) + r.receipt.Size()))
+		if r.settings != nil {
+			settings = *r.settings
+		}
+	})
 	if err == nil {
 		err = t.tenure.AwaitClaim(ctx)
 	}
@@ -193,6 +190,7 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 		err = engine.ErrClosed
 	}
 	if err != nil {
+		d.releaseReceipts()
 		db.Close()
 		return nil, err
 	}
@@ -227,6 +225,7 @@ func (t *tenant) close() {
 		d.sql.Close()
 		d.users.Lock() // for good
 		d.db.Close()
+		d.releaseReceipts()
 	}
 }
 
