@@ -27,13 +27,11 @@ var open = []bug{
 	{"damaged-tenant-cannot-be-purged", always, 1, 40},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
-	{"escaped-text-passes-memory", sometimes, 3, 15},
 	{"first-concurrent-insert-conflicts", always, 1, 5},
 	{"full-disk-keeps-its-tenants", always, 1, 35},
 	{"full-standby-logs-block-failover", sometimes, 2, 15},
 	{"full-tenant-cannot-delete", always, 1, 10},
 	{"hung-disk-stays-ready", always, 1, 85},
-	{"large-batch-passes-memory", always, 2, 15},
 	{"lone-worker-fails-requests", sometimes, 2, 15},
 	{"moves-postpone-checkpoint", sometimes, 1, 35},
 	{"open-transaction-refuses-neighbours", sometimes, 2, 90},
@@ -63,7 +61,6 @@ var open = []bug{
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
 	"accepted-loss-leaves-two-writers": "no case is written; it needs two sets of workers under the same names",
-	"bad-chunk-size-waits-a-minute":    "it was found by reading, and never run",
 	"dropped-baton-commits-half":       "the server can't tell such a statement from another client's, so no answer would be right",
 	"edges-of-the-time-bound":          "no case is written",
 	"forwarding-collapses-at-size":     "it needs about 1,000 workers",

@@ -1,6 +1,6 @@
 # A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,11 @@ Encoding stops at `result_bytes`, and its memory is claimed first.
 
 Invalid UTF-8 (three bytes for one), column names and error messages.
 
-The expected failure [`escaped_text_passes_memory.py`](../../openbugs/cases/escaped_text_passes_memory.py) shows it.
+## Fix
+
+A row's encoded size is worked out first (`hrana.RowBytes`), compared with `result_bytes`, and claimed. Only then is it written, into room that was made for it once.
+Column names are measured likewise, and an error's message is cut at 64 KiB. The writer of the six tenants now peaks at 192 MB.
+
+**Cost.** Each text of an answer is scanned twice.
+
+**Tests.** `TestWhatGrowsWhenItIsEscapedIsMeasuredFirst`, `TestAnAnswerIsClaimedBeforeItIsWritten`. The second passed without the fix at first, since the old code did claim, afterwards. It now counts what was allocated.

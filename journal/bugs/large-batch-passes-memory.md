@@ -1,6 +1,6 @@
 # One batch within `request_bytes` takes a worker far past `--memory`
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,16 @@ Memory stays within the limit. The request succeeds, waits or is clearly refused
 
 `hrana.Abort` decodes a whole refused body with no claim, in workers and in the proxy.
 
-The expected failure [`large_batch_passes_memory.py`](../../openbugs/cases/large_batch_passes_memory.py) shows it.
+## Fix
+
+A body over 64 KiB is measured before it is decoded (`hrana.Memory`). The writer claims that size, and each list is made once. A body whose lists exceed the worker's
+allowance for a statement, at least 128 MB, gets 413. The answer is claimed as it grows, with a batch's errors counted in it. Once those run 8 MiB past `result_bytes`, the whole request gets 413 and nothing is applied.
+`Abort` drops the arguments, and treats a body of over about 100,000 statements as unread.
+
+The first idea was a limit on a request's statements. None was needed: no request that used to succeed whole is refused at `--memory` of 1 GB or more.
+
+The two requests now peak at 235 MB (200) and 373 MB (413).
+
+**Cost.** A body over 64 KiB is scanned twice more. On a worker of 512 MB, a request may have about 1.7 million arguments or 700,000 statements.
+
+**Tests.** `TestDecodingTakesNoMoreThanWasMeasured`, `TestRefusingALargeBodyTakesLittleMemory`, `TestARequestWhoseErrorsOutgrowItsAnswerIsRefusedWhole`, `TestABodyThatCanNeverBeDecodedIsRefusedByName`.
