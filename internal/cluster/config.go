@@ -33,7 +33,8 @@ type Config struct {
 	Stores       []string          // the names of the first group
 	Seeds        map[string]string // addresses of those nodes, used until the view has them
 
-	StayAtWork bool // never say that this node is slow
+	StayAtWork bool         // never say that this node is slow
+	MakeRoom   func() error // a worker's; it is called once Dir is known to be its own, before anything is written there
 
 	Metrics *prometheus.Registry
 	Logger  *slog.Logger

@@ -129,6 +129,11 @@ func (n *Node) ownDir() error {
 	}
 	l.Worker = name
 	n.label = l
+	if makeRoom := n.config.MakeRoom; makeRoom != nil {
+		if err := makeRoom(); err != nil {
+			return err
+		}
+	}
 	return l.write(dir) // which also mends a damaged copy
 }
 

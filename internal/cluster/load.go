@@ -37,6 +37,7 @@ type Load struct {
 	Hottest     []TenantLoad `json:"hottest,omitempty"` // the busiest few, the busiest first
 
 	WrongStorage string `json:"wrong_storage,omitempty"` // why the worker takes its storage for another's
+	Disk         string `json:"disk,omitempty"`          // what is wrong with the worker's disk
 
 	Directory lease.DirectoryID `json:"directory,omitempty"` // a worker's
 	Waiting   []string          `json:"waiting,omitempty"`   // some of the tenants that wait because of a loss

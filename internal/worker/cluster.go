@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/room"
 	"paddock/internal/cluster"
 	"paddock/internal/storage/maroon"
 	"paddock/internal/worker/front/admin"
@@ -104,6 +105,9 @@ func (w *worker) ready() error {
 	default:
 		return errors.New("this worker hasn't heard from the coordinators yet")
 	}
+	if err := w.disk.err(); err != nil && (!errors.Is(err, room.ErrFull) || w.disk.leaving.Load()) {
+		return err // but if all disks are full, small requests are better served than not
+	}
 	if self, _ := w.node.View().Member(w.Node.Name); self.State != cluster.Up {
 		return fmt.Errorf("this worker is %s", self.State)
 	}
@@ -125,6 +129,9 @@ func (w *worker) load() cluster.Load {
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
+	}
+	if err := w.disk.err(); err != nil {
+		load.Disk = err.Error()
 	}
 	load.P50Ms, load.P99Ms = w.server.Latency()
 	for _, hot := range tenants.Hottest {

@@ -16,20 +16,21 @@ const (
 	drainedPoll  = 250 * time.Millisecond
 )
 
-// live follows the operator's wish to drain until ctx ends, and then drains for good.
+func (w *worker) reconsiderDrain() {
+	select {
+	case w.drainNews <- struct{}{}:
+	default:
+	}
+}
+
+// live drains while the operator wishes it or the disk is full, until ctx ends. Then it drains for good.
 func (w *worker) live(ctx context.Context) error {
-	changed := make(chan struct{}, 1)
-	w.records.OnChange(func(*cluster.Record) {
-		select {
-		case changed <- struct{}{}:
-		default:
-		}
-	})
+	w.records.OnChange(func(*cluster.Record) { w.reconsiderDrain() })
 	var undrain func() // nil unless draining
 	for {
 		select {
-		case <-changed:
-			switch wished := slices.Contains(w.records.Current().Draining, w.Node.Name); {
+		case <-w.drainNews:
+			switch wished := slices.Contains(w.records.Current().Draining, w.Node.Name) || w.disk.leaving.Load(); {
 			case wished && undrain == nil:
 				undrain = w.startDrain()
 			case !wished && undrain != nil:
@@ -79,12 +80,12 @@ func (w *worker) keepDrained(ctx context.Context) {
 	}
 }
 
-// hasHeir says whether some worker that takes tenants is serving.
+// hasHeir says whether another worker that takes tenants is serving.
 func (w *worker) hasHeir(ctx context.Context) bool {
 	loads, _ := w.node.Loads(ctx)
 	return slices.ContainsFunc(w.node.View().Workers(), func(m cluster.Member) bool {
 		load, answered := loads[m.Name]
-		return answered && m.Up() && !m.Draining() && !load.Starting && !load.Marooned
+		return m.Name != w.Node.Name && answered && m.Up() && !m.Draining() && !load.Starting && !load.Marooned && load.Disk == ""
 	})
 }
 

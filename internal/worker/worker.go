@@ -51,6 +51,7 @@ const (
 type worker struct {
 	Config
 	budget budget
+	disk   diskWatch
 
 	node    *cluster.Node
 	storage storage.Storage
@@ -76,6 +77,8 @@ type worker struct {
 	fail    context.CancelCauseFunc
 	tasks   sync.WaitGroup
 	closers []func() error
+
+	drainNews chan struct{}
 }
 
 // Run serves until ctx ends. Then it hands its tenants over, and returns.
@@ -83,7 +86,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := cfg.check(); err != nil {
 		return err
 	}
-	w := &worker{Config: cfg}
+	w := &worker{Config: cfg, drainNews: make(chan struct{}, 1)}
 	if w.budget, err = cfg.divide(); err != nil {
 		return err
 	}
@@ -105,6 +108,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 
 func (w *worker) join(ctx context.Context) (err error) {
 	w.Node.StayAtWork = !w.Balance // it would never get its tenants back
+	w.Node.MakeRoom = w.clearDisk
 	if w.node, err = cluster.Join(w.Node); err != nil {
 		return err
 	}
@@ -143,8 +147,8 @@ func (w *worker) join(ctx context.Context) (err error) {
 func (w *worker) pagesDir() string { return filepath.Join(w.Node.Dir, "pages") }
 
 func (w *worker) openData(context.Context) (err error) {
-	temp := filepath.Join(w.Node.Dir, "temp")
-	if err := errors.Join(os.RemoveAll(temp), os.MkdirAll(temp, 0o700)); err != nil {
+	temp := w.tempDir()
+	if err := os.MkdirAll(temp, 0o700); err != nil {
 		return err
 	}
 	if w.pages, err = pages.NewCache(pages.Config{
@@ -218,10 +222,11 @@ func (w *worker) startChores(context.Context) error {
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
 	w.tasks.Go(func() { w.keepReserve(w.ctx) })
+	w.watchDisk()
 	if w.Balance {
 		w.tasks.Go(func() {
 			slow.Run(w.ctx, slow.Config{
-				Node: w.node, Evict: w.host.Evict, TempDir: filepath.Join(w.Node.Dir, "temp"), Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+				Node: w.node, Evict: w.host.Evict, TempDir: w.tempDir(), Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 			})
 		})
 		w.tasks.Go(func() {
@@ -251,7 +256,7 @@ func (w *worker) serveClients(context.Context) error {
 		Bodies:      w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
 		SmallBodies: w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
 		Answers:     w.pool("answers", "worker's memory for large answers", w.budget.bodies),
-		Spool:       w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: filepath.Join(w.Node.Dir, "temp"),
+		Spool:       w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: w.tempDir(),
 		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil), Audit: events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 

@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,6 +57,9 @@ func Disk(op DiskOp) error {
 	}
 	return nil
 }
+
+// FreeDisk returns the measured room on a disk, or what a test has put in its place.
+func FreeDisk(measured int64) int64 { return cmp.Or(plan.Load().FreeDisk, measured) }
 
 // Wrote is told of bytes that were written to a file, and of whether their fsync succeeded. See [PowerCut].
 func Wrote(f *os.File, offset, length int64, synced bool) {

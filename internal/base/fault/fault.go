@@ -43,5 +43,6 @@ type Plan struct {
 	ReadDelay time.Duration `json:"read_delay"` // of a worker's log and cached files, and of a store's files
 	SyncFails bool          `json:"sync_fails"`
 	DiskFull  bool          `json:"disk_full"`
+	FreeDisk  int64         `json:"free_disk"` // the bytes that a worker finds free, unless it is 0
 	ClockSkew time.Duration `json:"clock_skew"`
 }

@@ -13,6 +13,9 @@ func Off(Rule) bool { return false }
 // Disk is called before each read, write and fsync of a node's own disk. A test may delay or fail it.
 func Disk(DiskOp) error { return nil }
 
+// FreeDisk returns the measured room on a disk, or what a test has put in its place.
+func FreeDisk(measured int64) int64 { return measured }
+
 // Wrote is told of bytes that were written to a file, and of whether their fsync succeeded. See [PowerCut].
 func Wrote(*os.File, int64, int64, bool) {}
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"paddock/internal/base/room"
 )
 
 const (
@@ -30,6 +32,7 @@ var (
 // Reads may run side by side, but not beside a change.
 type TempFile struct {
 	file   *os.File
+	claim  room.Claim
 	size   int64
 	sums   []uint32 // the last covers only the bytes before size
 	failed atomic.Pointer[error]
@@ -37,6 +40,9 @@ type TempFile struct {
 
 // CreateTemp returns an empty file on the disk of dir, which it creates if need be.
 func CreateTemp(dir, prefix string) (*TempFile, error) {
+	if err := room.Local().Fits(0); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -51,7 +57,10 @@ func CreateTemp(dir, prefix string) (*TempFile, error) {
 }
 
 // Close frees the file's room.
-func (f *TempFile) Close() error { return f.file.Close() }
+func (f *TempFile) Close() error {
+	defer f.claim.Release()
+	return f.file.Close()
+}
 
 // Err returns the file's first failure. Every call after that fails too.
 func (f *TempFile) Err() error {
@@ -62,7 +71,11 @@ func (f *TempFile) Err() error {
 }
 
 // fail hides the cause's identity, so that a file that was cut short doesn't pass for one at its end.
+// It leaves out the path, since tenants see the error.
 func (f *TempFile) fail(cause error) error {
+	if onPath, is := errors.AsType[*os.PathError](cause); is {
+		cause = fmt.Errorf("%s: %w", onPath.Op, onPath.Err)
+	}
 	if cause != nil {
 		f.failed.CompareAndSwap(nil, new(fmt.Errorf("%w: %s", ErrTempFile, cause.Error())))
 	}
@@ -71,11 +84,11 @@ func (f *TempFile) fail(cause error) error {
 
 // ReadAt implements [io.ReaderAt].
 func (f *TempFile) ReadAt(p []byte, off int64) (n int, _ error) {
-	room := tempBuffers.Get().(*[tempRead]byte)
-	defer tempBuffers.Put(room)
+	buffer := tempBuffers.Get().(*[tempRead]byte)
+	defer tempBuffers.Put(buffer)
 	for end := min(off+int64(len(p)), f.size); off < end && f.Err() == nil; {
 		first := off - off%tempBlock
-		blocks := room[:min(end+tempBlock-1-(end-1)%tempBlock, f.size, first+tempRead)-first]
+		blocks := buffer[:min(end+tempBlock-1-(end-1)%tempBlock, f.size, first+tempRead)-first]
 		if f.fail(f.readBlocks(blocks, first)) == nil {
 			step := copy(p[n:], blocks[off-first:])
 			n, off = n+step, off+int64(step)
@@ -89,11 +102,11 @@ func (f *TempFile) ReadAt(p []byte, off int64) (n int, _ error) {
 
 func (f *TempFile) readBlocks(blocks []byte, at int64) error {
 	if _, err := f.file.ReadAt(blocks, at); err != nil {
-		return fmt.Errorf("read %s at offset %d: %w", f.file.Name(), at, err)
+		return fmt.Errorf("read at offset %d: %w", at, err)
 	}
 	for block := range slices.Chunk(blocks, tempBlock) {
 		if crc32.Checksum(block, castagnoli) != f.sums[at/tempBlock] {
-			return fmt.Errorf("%s fails its checksum at offset %d", f.file.Name(), at)
+			return fmt.Errorf("it fails its checksum at offset %d", at)
 		}
 		at += tempBlock
 	}
@@ -108,6 +121,7 @@ func (f *TempFile) WriteAt(p []byte, off int64) (int, error) {
 	if off > f.size {
 		_ = f.Truncate(off) // its failure stays
 	}
+	_ = f.fail(f.claim.Resize(max(f.size, off+int64(len(p))))) // and so does this one
 	for rest, at := p, off; len(rest) > 0 && f.Err() == nil; {
 		part := rest[:min(int64(len(rest)), tempBlock-at%tempBlock)]
 		f.sum(part, at)
@@ -143,6 +157,9 @@ func (f *TempFile) sum(part []byte, at int64) {
 
 // Truncate cuts the file, or adds zeros.
 func (f *TempFile) Truncate(size int64) error {
+	if err := f.claim.Resize(size); err != nil {
+		return f.fail(err)
+	}
 	if size < f.size {
 		last := make([]byte, size%tempBlock)
 		_, _ = f.ReadAt(last, size-size%tempBlock) // its failure stays

@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/rawfile"
+	"paddock/internal/base/room"
 	"paddock/internal/worker/pages/pagefile"
 )
 
@@ -22,6 +23,7 @@ type spillFile struct {
 
 	mu    sync.Mutex
 	slots slotList
+	claim room.Claim
 }
 
 func openSpillFile(path string, bytes int64) (*spillFile, error) {
@@ -40,16 +42,25 @@ func (s *spillFile) write(p *page) uint32 {
 	if fault.Disk(fault.Write) != nil {
 		return 0
 	}
-	s.mu.Lock()
-	slot := s.slots.take()
-	s.mu.Unlock()
+	slot := s.take()
 	if slot == 0 {
 		return 0
 	}
-	s.inUse.Add(1)
 	if _, err := s.file.WriteAt(p[:], int64(slot)*PageSize); err != nil {
 		s.free(slot)
 		return 0
+	}
+	return slot
+}
+
+func (s *spillFile) take() (slot uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.claim.Resize((s.inUse.Load()+1)*PageSize) == nil {
+		slot = s.slots.take()
+	}
+	if slot != 0 {
+		s.inUse.Add(1)
 	}
 	return slot
 }
@@ -65,8 +76,8 @@ func (s *spillFile) read(slot uint32, hash uint64, dst *page) error {
 }
 
 func (s *spillFile) free(slot uint32) {
-	s.inUse.Add(-1)
 	s.mu.Lock()
+	_ = s.claim.Resize(s.inUse.Add(-1) * PageSize) // only growth can fail
 	s.slots.put(slot)
 	s.mu.Unlock()
 }

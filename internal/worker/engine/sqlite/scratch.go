@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/room"
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
@@ -111,8 +112,14 @@ func (f *scratchFile) count(bytes int64) int64 {
 	return f.total.Add(bytes)
 }
 
-// spill moves the tail to the disk, and makes the file there so long.
+// spill moves the tail to the disk, and makes the file there so long. A tenant leaves others as much room as it takes.
+// A disk that is full or hung is no fault of the statement's, which can run on another worker.
 func (f *scratchFile) spill(size int64) (err error) {
+	if err = room.Local().Fits(size - f.stored + f.count(0)); errors.Is(err, room.ErrTooLarge) {
+		return Imposed("SQLITE_FULL", "the temporary space needed exceeds what this worker's disk can spare; do the work in smaller parts")
+	} else if err != nil {
+		return err
+	}
 	if f.disk == nil {
 		if f.disk, err = fsutil.CreateTemp(f.conn.pool.tempDir, "scratch-"); err != nil {
 			return err

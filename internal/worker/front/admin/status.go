@@ -177,7 +177,7 @@ func (s survey) judgeStorage(f *findings) {
 }
 
 func (s survey) judgeWorkers(f *findings) {
-	var down, silent, starting, stopping, marooned, full []string
+	var down, silent, starting, stopping, marooned, disks, full []string
 	domains := map[string]bool{}
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
@@ -191,6 +191,8 @@ func (s survey) judgeWorkers(f *findings) {
 			starting = append(starting, m.Name)
 		case load.Marooned:
 			marooned = append(marooned, m.Name)
+		case load.Disk != "":
+			disks = append(disks, fmt.Sprintf("%s (%s)", m.Name, load.Disk))
 		case !m.Draining():
 			domains[m.Domain] = true
 		case !slices.Contains(s.drains, m.Name):
@@ -219,6 +221,9 @@ func (s survey) judgeWorkers(f *findings) {
 	if len(marooned) > 0 {
 		f.note("Check their network, and their keys if storage is S3. Others have their tenants until then.",
 			"Workers that can't reach storage, though others can: %s.", names(marooned))
+	}
+	if len(disks) > 0 {
+		f.note("Free some room, or mend the disk. Others take their tenants until then, if they can.", "Workers whose disks are in trouble: %s.", names(disks))
 	}
 	if len(full) > 0 {
 		f.note("Check that storage keeps up. A worker whose log is full refuses writes.", "Workers whose logs are nearly full: %s.", names(full))

@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/rawfile"
+	"paddock/internal/base/room"
 )
 
 const (
@@ -117,7 +118,7 @@ func (c *diskCache) missing(key fileKey, at extent) extent {
 // write caches data, which starts at a chunk's start. If the disk refuses, or is being passed by, it isn't cached.
 func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
 	for len(data) > 0 && !c.detour.on.Load() && fault.Disk(fault.Write) == nil {
-		slots := c.reserve(min((len(data)+chunkSize-1)/chunkSize, writeChunks))
+		slots := c.reserve(min((len(data)+chunkSize-1)/chunkSize, writeChunks), room.Local().CacheMayGrow())
 		if len(slots) == 0 {
 			return
 		}
@@ -193,27 +194,32 @@ func (c *diskCache) writeBehind(chunks int) {
 	}()
 }
 
-// reserve returns up to n slots, ascending, which are then the caller's.
-func (c *diskCache) reserve(n int) (slots []int) {
+// reserve returns up to n slots, ascending, which are then the caller's. Unless the file may grow, they have their room on the disk already.
+func (c *diskCache) reserve(n int, grow bool) (slots []int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for range n {
-		if slot, ok := c.vacate(); ok {
-			slots = append(slots, slot)
+		slot, ok := c.vacate(grow)
+		if !ok {
+			break
 		}
+		slots = append(slots, slot)
 	}
 	slices.Sort(slots)
 	return slots
 }
 
 // vacate is called with c.mu held.
-func (c *diskCache) vacate() (int, bool) {
-	if last := len(c.free) - 1; last >= 0 {
+func (c *diskCache) vacate(grow bool) (int, bool) {
+	if last := len(c.free) - 1; last >= 0 && (grow || c.dirty[c.free[last]] > 0) {
 		slot := c.free[last]
 		c.free = c.free[:last]
 		return slot, true
 	}
-	if len(c.slots) < c.limit {
+	if !grow && len(c.index) == 0 {
+		return 0, false
+	}
+	if grow && len(c.slots) < c.limit {
 		c.slots, c.dirty = append(c.slots, diskSlot{}), append(c.dirty, 0)
 		return len(c.slots) - 1, true
 	}
@@ -281,6 +287,19 @@ func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
 			slots = append(slots, slot)
 		}
 	}
+	c.mu.Unlock()
+	c.erase(slots)
+}
+
+// shrink gives so many bytes back to the disk, or all that the cache has.
+func (c *diskCache) shrink(bytes int64) {
+	bytes -= c.erase(nil)
+	c.erase(c.reserve(int((bytes+chunkSize-1)/chunkSize), false))
+}
+
+// erase frees the room of slots that are the caller's, and of all free ones. It returns how much they held.
+func (c *diskCache) erase(slots []int) (bytes int64) {
+	c.mu.Lock()
 	c.free = slices.DeleteFunc(c.free, func(slot int) bool {
 		if c.dirty[slot] > 0 {
 			slots = append(slots, slot)
@@ -288,6 +307,7 @@ func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
 		return c.dirty[slot] > 0
 	})
 	for _, slot := range slots {
+		bytes += int64(c.dirty[slot])
 		c.dirty[slot] = 0
 	}
 	c.mu.Unlock()
@@ -296,6 +316,7 @@ func (c *diskCache) purge(doomed func(lease.TenantID) bool) {
 		_ = fsutil.Punch(c.file, int64(slot)*chunkSize, chunkSize) // only on a disk that takes no writes; the slot is overwritten at its next use
 	}
 	c.release(slots)
+	return bytes
 }
 
 func (c *diskCache) bytes() int64 {

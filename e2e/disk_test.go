@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"paddock/internal/base/fault"
+	"paddock/internal/deploy/devcluster"
+)
+
+// A diskSite is a cluster whose workers' disks can be made to fail.
+type diskSite struct {
+	site
+	plans, token, writer string
+}
+
+func startDiskSite(t *testing.T) diskSite {
+	t.Parallel()
+	plans := t.TempDir()
+	s := diskSite{plans: plans, site: startSite(t, devcluster.Config{Workers: 3, Prepare: func(n *devcluster.Node) {
+		n.Env = append(n.Env, "PADDOCK_FAULT_FILE="+filepath.Join(plans, n.Name))
+	}})}
+	s.token = s.create("books", "")
+	s.sql(s.token, "CREATE TABLE t(v, pad)", "INSERT INTO t SELECT 0, randomblob(200) FROM generate_series(1, 20000)").gives("")
+	s.writer = s.show("books").Writer
+	return s
+}
+
+func (s diskSite) set(worker string, plan fault.Plan) {
+	s.ok(writeJSON(filepath.Join(s.plans, worker), plan))
+}
+
+func (s diskSite) awaitReady(worker string, want int) {
+	s.t.Helper()
+	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		reply, err := s.client.Get(s.Node(worker).URL + "/readyz")
+		s.ok(err)
+		s.ok(reply.Body.Close())
+		if reply.StatusCode == want {
+			return
+		}
+		if time.Since(start) > time.Minute {
+			s.t.Fatalf("%s's /readyz is still %d", worker, reply.StatusCode)
+		}
+	}
+}
+
+func TestAWorkerWithAFullDiskGivesUpItsTenantsIfOthersHaveRoom(t *testing.T) {
+	s := startDiskSite(t)
+	s.set(s.writer, fault.Plan{FreeDisk: 1})
+	s.awaitReady(s.writer, http.StatusServiceUnavailable)
+	s.sql(s.token, "UPDATE t SET v = v + 1", "SELECT sum(v) FROM t").gives("20000")
+	if now := s.show("books").Writer; now == s.writer {
+		t.Errorf("%s is still the writer", now)
+	}
+	s.awaitStatus(true, s.writer+" (this worker's disk is full)")
+
+	for _, worker := range s.Role("worker") {
+		s.set(worker.Name, fault.Plan{FreeDisk: 1})
+	}
+	s.awaitReady(s.writer, http.StatusOK)
+	s.sql(s.create("other", ""), "SELECT 1").gives("1")
+	for _, worker := range s.Role("worker") {
+		s.set(worker.Name, fault.Plan{})
+	}
+	s.awaitStatus(true, "All is well")
+}
+
+func TestASortThatWouldFillTheDiskIsRefused(t *testing.T) {
+	s := startDiskSite(t)
+	for _, worker := range s.Role("worker") {
+		s.set(worker.Name, fault.Plan{FreeDisk: 140 << 20})
+	}
+	s.sql(s.token, "UPDATE t SET v = v + 1").gives("")
+	s.sql(s.token, "SELECT zeroblob(9999) FROM t ORDER BY pad LIMIT 1 OFFSET 19999").is(http.StatusOK).has("SQLITE_FULL").has("disk can spare")
+	s.sql(s.token, "UPDATE t SET v = v + 1", "SELECT sum(v) FROM t").gives("40000")
+}
+
+func TestAStartOnAFullDiskDropsTheCache(t *testing.T) {
+	s := startDiskSite(t)
+	worker := s.Node(s.writer)
+	worker.Kill()
+	left := filepath.Join(worker.Dir, "pages", "left")
+	s.ok(os.WriteFile(left, nil, 0o600))
+	s.set(s.writer, fault.Plan{FreeDisk: 1})
+	s.ok(worker.Start())
+	for start := time.Now(); !strings.Contains(worker.LogTail(50), "the disk is in trouble"); time.Sleep(100 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatalf("the worker hasn't noticed:\n%s", worker.LogTail(50))
+		}
+	}
+	if _, err := os.Stat(left); err == nil {
+		t.Error("the cache's folder is still there")
+	}
+}
+
+func TestAWorkerWhoseDiskHangsIsNotReady(t *testing.T) {
+	s := startDiskSite(t)
+	s.admin("POST /v1/tenants/books/sleep", "").is(http.StatusOK) // so that only the worker's own probe can tell
+	s.set(s.writer, fault.Plan{SyncDelay: 20 * time.Second})
+	s.awaitReady(s.writer, http.StatusServiceUnavailable)
+	s.awaitStatus(true, s.writer+" (this worker's disk doesn't answer)")
+	s.set(s.writer, fault.Plan{})
+	s.awaitReady(s.writer, http.StatusOK)
+}

@@ -1,0 +1,143 @@
+// Package room shares what is really free on a worker's disk. The log comes first, then temporary files and
+// unsaved pages, and the disk cache has what is left. journal/full-disks.md has the reasons.
+package room
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/fault"
+)
+
+const (
+	// Step is the unit in which room is claimed.
+	Step = 1 << 20
+	// leastFree is never claimed. It holds four segments of the log.
+	leastFree = 64 << 20
+	// FullBelow is the free room under which a disk is full. It stays so until it has [leastFree] more.
+	FullBelow = 2 * leastFree
+	// mostSpared is the most that the cache leaves for the log to grow into, between two looks at the disk.
+	mostSpared = 512 << 20
+)
+
+var (
+	// ErrTooLarge means that the disk is well, but can't spare so much.
+	ErrTooLarge = errors.New("this worker's disk can't spare so much room")
+	// ErrFull means that other files have left the disk with too little room to work in.
+	ErrFull = errors.New("this worker's disk is full")
+	// ErrHung means that the disk doesn't answer.
+	ErrHung = errors.New("this worker's disk doesn't answer")
+)
+
+// A Disk is the file system that a worker's directory is on. A nil one has room for everything.
+type Disk struct {
+	Free     func() int64
+	LogBytes int64 // the most that the log may take
+
+	claimed    atomic.Int64
+	full, hung atomic.Bool
+	shrink     atomic.Pointer[func(bytes int64)]
+}
+
+var local atomic.Pointer[Disk]
+
+// Local returns this process's disk, which is nil unless it is a worker.
+func Local() *Disk { return local.Load() }
+
+// SetLocal makes d this process's disk.
+func SetLocal(d *Disk) { local.Store(d) }
+
+// FreeIn measures the file system of dir. One that can't be measured has no room.
+func FreeIn(dir string) int64 {
+	var fs unix.Statfs_t
+	if unix.Statfs(dir, &fs) != nil {
+		return 0
+	}
+	return fault.FreeDisk(int64(fs.Bavail) * cmp.Or(fs.Frsize, fs.Bsize))
+}
+
+// SetCache names the function that gives so many bytes of the cache back to the disk, or all that it has.
+func (d *Disk) SetCache(shrink func(bytes int64)) {
+	if d != nil {
+		d.shrink.Store(&shrink)
+	}
+}
+
+// SetHung says whether the disk has stopped answering. Nothing fits on such a disk.
+func (d *Disk) SetHung(hung bool) { d.hung.Store(hung) }
+
+// makeFree shrinks the cache until so much is free, and returns what is.
+func (d *Disk) makeFree(bytes int64) int64 {
+	free := d.Free()
+	if shrink := d.shrink.Load(); free < bytes && shrink != nil {
+		(*shrink)(bytes - free)
+		return d.Free()
+	}
+	return free
+}
+
+func (d *Disk) cacheLeaves() int64 { return FullBelow + leastFree + min(d.LogBytes, mostSpared) }
+
+// CacheMayGrow says whether the disk has room to spare.
+func (d *Disk) CacheMayGrow() bool { return d == nil || d.Free() > d.cacheLeaves()+Step }
+
+// Review takes from the cache what others have come to need, and says whether the disk is full.
+// What is claimed counts as free, since it soon will be.
+func (d *Disk) Review() (full bool) {
+	needed := int64(FullBelow)
+	if d.full.Load() {
+		needed += leastFree
+	}
+	full = d.makeFree(d.cacheLeaves())+d.claimed.Load() < needed
+	d.full.Store(full)
+	return full
+}
+
+// Fits says whether so many more bytes may be claimed. All claims together leave the log as much as they take, up to its limit.
+func (d *Disk) Fits(bytes int64) error {
+	switch {
+	case d == nil:
+		return nil
+	case d.hung.Load():
+		return ErrHung
+	}
+	needed := leastFree + bytes + min(d.LogBytes, d.claimed.Load()+bytes)
+	switch {
+	case d.makeFree(needed) >= needed:
+		return nil
+	case d.Review():
+		return ErrFull
+	}
+	return ErrTooLarge
+}
+
+// A Claim is one file's room on the local disk. Its zero value is empty, and one goroutine uses it at a time.
+type Claim struct {
+	disk  *Disk
+	bytes int64
+}
+
+// Resize comes before a file grows, and after it has shrunk. It asks the disk only once for each [Step].
+func (c *Claim) Resize(size int64) error {
+	if c.bytes == 0 {
+		c.disk = Local()
+	}
+	change := (size+Step-1)/Step*Step - c.bytes
+	if c.disk == nil || change == 0 {
+		return nil
+	}
+	if change > 0 {
+		if err := c.disk.Fits(change); err != nil {
+			return err
+		}
+	}
+	c.bytes += change
+	c.disk.claimed.Add(change)
+	return nil
+}
+
+// Release empties the claim.
+func (c *Claim) Release() { _ = c.Resize(0) } // only growth can fail
