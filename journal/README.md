@@ -19,6 +19,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Lost directories](lost-directories.md) | A member is a directory, and a tenant that has lost two waits for the operator |
 | [Identities](identity.md) | Storage has an identity, which every call carries |
 | [Two signals](alarms.md) | "Redundant" is judged from each lease's members being intact |
+| [Full disks](full-disks.md) | Everything but the log asks what is really free, and a full worker drains only if another has room |
 | [Marooned workers](marooned.md) | A worker that lacks storage asks others, and steps aside only if they have it |
 | [One table of health](health.md) | Every verdict on a node is made in one place, and silence is found by asking |
 | [Slow machines](slow-machines.md) | Judged by a commit's waits against the peers' spread, and only while the others have room |

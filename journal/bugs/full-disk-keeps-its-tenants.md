@@ -1,6 +1,6 @@
 # A writer with a full disk keeps its tenants, and fails their larger statements
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,7 @@ The worker hands its tenants over, as one without storage does, and the status n
 
 Sorts, temporary tables, and pages that can't be spilled. The error shows the worker's paths to the tenant.
 
-The expected failure [`full_disk_keeps_its_tenants.py`](../../openbugs/cases/full_disk_keeps_its_tenants.py) shows it.
+## The fix
+
+A worker with under 128 MiB free is named in the status, and [drains while another worker has room](../full-disks.md#who-gives-up-tenants). The idea of doing as a worker without storage does was wrong: it would stop a cluster whose disks are all full.
+`TestAWorkerWithAFullDiskGivesUpItsTenantsIfOthersHaveRoom` shows both.

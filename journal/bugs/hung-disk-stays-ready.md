@@ -1,6 +1,6 @@
 # A worker whose disk hangs stays ready, and leaves requests unanswered
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,7 @@ The worker knows (`StalledLog`, internal/worker/replication/protocol/node.go), b
 
 `redundant-with-hung-store-disk`.
 
-The expected failure [`hung_disk_stays_ready.py`](../../openbugs/cases/hung_disk_stays_ready.py) shows it.
+## The fix
+
+Each worker [probes its disk](../full-disks.md#who-gives-up-tenants). Once a probe has failed, or has taken 5 s, `/readyz` fails and the status names it. With a hung disk it refuses large bodies at once, and sends large answers from memory.
+`TestAWorkerWhoseDiskHangsIsNotReady` shows it. The cost is one small fsync every two seconds.

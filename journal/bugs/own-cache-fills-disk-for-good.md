@@ -1,6 +1,6 @@
 # A worker's own cache takes its log's room, and then keeps it from starting
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,7 @@ The cache leaves the log its room. A start first frees what is disposable.
 
 One large transaction does it through the spill file, which is "emptied at every start" (3 runs of 3). `sort-fills-disk-worker-exits` is the exit alone.
 
-The expected failure [`own_cache_fills_disk_for_good.py`](../../openbugs/cases/own_cache_fills_disk_for_good.py) shows it.
+## The fix
+
+The cache grows only into [room that is really spare](../full-disks.md), and gives it back when others need it. A start empties `temp/` before it writes its label, and `pages/` too if the disk is full.
+`TestTheDiskCacheTakesOnlySpareRoomAndGivesItBack`, `TestTheLogKeepsItsRoom` and `TestAStartOnAFullDiskDropsTheCache` show it. The cost: a worker with under about 700 MiB free has no disk cache.

@@ -1,6 +1,6 @@
 # One tenant's sort fills its worker's disk, and the worker exits
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,7 @@ The sort is refused or waits, and the log keeps its room.
 
 Temporary tables; the rollback journal, which nothing counts; uploads of imports (pages/sqlitefile/receive.go). A sort larger than the disk gets 503, with the worker's own path in it.
 
-The expected failure [`sort_fills_disk_worker_exits.py`](../../openbugs/cases/sort_fills_disk_worker_exits.py) shows it.
+## The fix
+
+Every temporary file, and the spill file, [claims its room](../full-disks.md) before it grows. A statement that the disk can't spare gets `SQLITE_FULL`, and errors no longer have the worker's paths.
+`TestASortThatWouldFillTheDiskIsRefused` shows it. The cost: one tenant's sorts get at most half of what is free, and there is a `statfs` or two for each MiB of them.
