@@ -10,8 +10,7 @@ Seen, and judged small:
 
 From the code, untried:
 
-- The verifier judges nothing after a revocation that got 504, as each does while a worker is down. The manual says that the other workers go by it.
-- A revocation goes to a name. A replaced process of that name that is cut off from storage isn't told or named, and its administrative calls to a writer carry no source.
+- A revocation goes to a name. A replaced process of that name that is cut off from storage isn't told or named.
 - A template whose FTS5 index is over another table keeps a deleted row's words if a later row has its rowid.
 
 Tried with no find: 83,000 writes against 350 revocations of three kinds, under kills, pauses and cuts; tokens and eight kinds of migration file through an upgrade from 0.2.0;

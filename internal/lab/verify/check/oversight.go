@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"paddock/internal/lab/verify/history"
@@ -12,20 +13,21 @@ import (
 
 // checkOversight judges what an op's cancellation, revocation or refusal means for its later requests.
 func (t timing) checkOversight(op *history.Op) {
-	var cancelled, withdrawn bool
+	var cancelled bool
+	var withdrawals []history.Send
 	var refusal history.Send
 	for i, s := range op.Sends {
 		switch {
 		case s.Step == history.Cancel && s.Found > 0:
 			cancelled = true
-		case s.Step == history.Withdraw && (s.Succeeded() || s.Status == http.StatusNotFound):
-			withdrawn = true
+		case s.Step == history.Withdraw:
+			withdrawals = append(withdrawals, s)
 		case s.Step == history.OutOfScope:
 			refusal = s
 		case !s.OK():
 		case s.Step == history.Commit && cancelled:
 			t.fail(Cancels, op, "send %d succeeded", i)
-		case s.Step == history.Withdrawn && withdrawn:
+		case s.Step == history.Withdrawn && slices.ContainsFunc(withdrawals, func(w history.Send) bool { return holdsAt(w, s.Worker) }):
 			t.fail(Scoped, op, "send %d succeeded after the revocation", i)
 		case s.Step == history.Inquiry && s.Found > 1:
 			t.fail(Audited, op, "it has one refusal %d times", s.Found)
@@ -33,6 +35,16 @@ func (t timing) checkOversight(op *history.Op) {
 			t.fail(Audited, op, "it lacks the last refusal")
 		}
 	}
+}
+
+// holdsAt says whether a revocation's answer promises that the worker refuses the token. One that couldn't tell
+// some workers names them, and promises it for the others, unless it couldn't list them all.
+func holdsAt(revocation history.Send, worker string) bool {
+	if revocation.Succeeded() || revocation.Status == http.StatusNotFound {
+		return true
+	}
+	_, untold, stored := strings.Cut(revocation.Message, "may take the ended tokens until it reaches storage: ")
+	return stored && !strings.Contains(untold, "failed to list") && !slices.Contains(strings.Split(untold, ", "), worker)
 }
 
 // harmed says whether a worker was a victim during some span, or there were several faults at once.
