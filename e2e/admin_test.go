@@ -342,15 +342,16 @@ func auditLog(s site) {
 func adminRotation(s site) {
 	tenant := s.create("unaffected", "")
 	fresh := bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)).Token
+	generation := strings.Split(fresh, "-")[2]
 	for range s.Role("worker") {
-		s.admin("GET /v1/status", "").refused(api.Unauthorized).has("--generation 1")
+		s.admin("GET /v1/status", "").refused(api.Unauthorized).has("--generation " + generation + "`")
 	}
 	s.send(fresh, "GET /v1/status", "").is(http.StatusOK)
 	s.sql(tenant, "SELECT 1").gives("1")
 
 	argv := s.Node("worker-0").Argv
 	secretFile := argv[slices.Index(argv, "--secret-file")+1]
-	out, err := exec.Command(argv[0], "admin-token", "--secret-file", secretFile, "--generation", "1").Output()
+	out, err := exec.Command(argv[0], "admin-token", "--secret-file", secretFile, "--generation", generation).Output()
 	if err != nil || strings.TrimSpace(string(out)) != fresh {
 		s.t.Fatalf("paddock admin-token gave %q, %v", out, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/client"
 	"paddock/internal/base/mux"
 	"paddock/internal/deploy/devcluster"
 )
@@ -47,5 +48,33 @@ func auditOf(s site, query string) (all string) {
 			return all
 		}
 		since = "&since=" + next.UTC().Format(time.RFC3339Nano)
+	}
+}
+
+func TestACrashLosesNoAuditEvent(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	own, support, worker := s.create("acme", ""), s.named("support"), s.Node("worker-0")
+	s.sql(own, "CREATE TABLE salaries AS SELECT 1 AS v").gives("")
+	s.awaitStatus(true, "All is well")
+	via := s.through(worker.Name)
+	shared, err := client.New(client.Config{URLs: []string{worker.URL}, Token: support})
+	s.must(err)
+	defer shared.Close()
+	s.admin("POST /v1/tenants/acme/move", `{"to": "worker-0"}`).is(http.StatusOK)
+	s.awaitStatus(true, "All is well")
+
+	killAll(s.Role(api.RoleStore))
+	via.sqlOnAcme(support, nil, "UPDATE salaries SET v = 2").gives("")
+	_, err = shared.Tenant("acme").Exec(t.Context(), "DELETE FROM salaries")
+	s.must(err)
+	via.admin("PUT /v1/settings", `{"retention_s": -77}`).refused(api.BadRequest)
+	worker.Kill()
+	for _, node := range append(s.Role(api.RoleStore), worker) {
+		s.must(node.Start())
+	}
+	s.must(s.WaitReady(t.Context()))
+	for _, text := range []string{"UPDATE salaries", "DELETE FROM salaries", "-77"} {
+		s.awaitAudited(text)
 	}
 }

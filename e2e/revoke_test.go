@@ -1,8 +1,14 @@
 package e2e
 
 import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,4 +156,112 @@ func TestARevocationNeedsNoLaterGroupOfStores(t *testing.T) {
 	s.named("job")
 	killAll(s.Role(api.RoleStore)[3:])
 	s.admin("DELETE /v1/tokens/named/job", "").is(http.StatusNoContent)
+}
+
+func TestACallWhoseBodyComesAfterItsTokenEndedIsRefused(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	file := string(s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body)
+	calls := map[string]string{
+		"PUT /v1/tokens/named/late": `{"scopes": ["sql"]}`, "POST /v1/tenants/acme/tokens": "{}",
+		"POST /v1/tenants/acme/fork": `{"name": "late"}`, "PUT /v1/tenants/imported": file, "PUT /v1/templates/late": file,
+	}
+	held := map[string]net.Conn{}
+	for what, body := range calls {
+		c, err := net.Dial("tcp", strings.TrimPrefix(s.url(), "http://"))
+		s.must(err)
+		defer c.Close()
+		fmt.Fprintf(c, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", what, s.AdminToken, len(body), body)
+		held[what] = c
+	}
+	time.Sleep(300 * time.Millisecond) // if they arrive later still, they are refused all the same
+	s.AdminToken = bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)).Token
+	for what, c := range held {
+		fmt.Fprint(c, "0\r\n\r\n")
+		if status, err := bufio.NewReader(c).ReadString('\n'); !strings.Contains(status, " 401 ") {
+			t.Errorf("%s got %q, %v", what, status, err)
+		}
+	}
+	for _, list := range []string{"tokens/named", "tenants", "templates"} {
+		if body := string(s.admin("GET /v1/"+list, "").is(http.StatusOK).body); strings.Contains(body, "late\"") || strings.Contains(body, "imported") {
+			t.Errorf("the %s are %s", list, body)
+		}
+	}
+}
+
+func TestAWaitingRestoreEndsWithItsToken(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	own := s.create("acme", "")
+	s.sql(own, "CREATE TABLE t(v)").gives("")
+	before := s.show("acme").TXID
+	s.sql(own, "INSERT INTO t VALUES (1)").gives("")
+	job := bodyOf[api.Token](s.admin("PUT /v1/tokens/named/job", `{"scopes": ["data"]}`).is(http.StatusCreated)).Token
+	baton := bodyOf[siteResults](s.sqlOnAcme(own, nil, "BEGIN IMMEDIATE").gives("")).Baton
+	waiting := make(chan siteReply, 1)
+	go func() {
+		defer close(waiting)
+		waiting <- s.send(job, "POST /v1/tenants/acme/restore", fmt.Sprintf(`{"at_txid": %d}`, before))
+	}()
+	time.Sleep(300 * time.Millisecond) // if it arrives later still, it is refused all the same
+	s.admin("DELETE /v1/tokens/named/job", "").is(http.StatusNoContent)
+	s.sqlOnAcme(own, baton, "COMMIT")
+	if reply := <-waiting; reply.status != http.StatusUnauthorized && reply.status != http.StatusGatewayTimeout {
+		t.Errorf("the restore got %d %s", reply.status, reply.body)
+	}
+	s.sql(own, "INSERT INTO t VALUES (2)", "SELECT count(*) FROM t").gives("2")
+}
+
+func TestAnExportEndsWithItsToken(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	own := s.create("acme", "")
+	s.sql(own, "CREATE TABLE t(v)").gives("")
+	for range 40 { // more than the sockets hold
+		s.sql(own, "INSERT INTO t VALUES (zeroblob(1 << 20))").gives("")
+	}
+	job := bodyOf[api.Token](s.admin("PUT /v1/tokens/named/job", `{"scopes": ["data"]}`).is(http.StatusCreated)).Token
+	req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.url()+"/v1/tenants/acme/export", nil)
+	req.Header.Set("Authorization", "Bearer "+job)
+	resp, err := s.client.Do(req)
+	s.must(err)
+	defer resp.Body.Close()
+	s.admin("DELETE /v1/tokens/named/job", "").is(http.StatusNoContent)
+	if n, err := io.Copy(io.Discard, resp.Body); err == nil {
+		t.Errorf("the export ended cleanly, with status %d and %d bytes", resp.StatusCode, n)
+	}
+}
+
+func TestOnlyOneOfTwoRotationsGetsANewAdminToken(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	for range 10 {
+		var replies [2]siteReply
+		var racing sync.WaitGroup
+		for i := range replies {
+			racing.Go(func() { replies[i] = s.admin("POST /v1/tokens/admin", "") })
+		}
+		racing.Wait()
+		won := slices.DeleteFunc(replies[:], func(r siteReply) bool { return r.status != http.StatusOK })
+		if len(won) != 1 {
+			t.Fatalf("%d of them succeeded", len(won))
+		}
+		s.AdminToken = bodyOf[api.Token](won[0]).Token
+	}
+}
+
+func TestEmptyStorageRevivesNoAdminTokenThatARotationMade(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	first := s.AdminToken
+	leaked := bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)).Token
+	s.send(leaked, "POST /v1/tokens/admin", "").is(http.StatusOK)
+	for _, node := range s.Nodes {
+		s.must(node.Wipe())
+	}
+	s.must(s.Restart(t.Context()))
+	s.send(leaked, "GET /v1/tenants", "").refused(api.Unauthorized)
+	s.send(first, "POST /v1/tokens/admin", "").is(http.StatusOK)
+	s.send(leaked, "GET /v1/tenants", "").refused(api.Unauthorized)
 }

@@ -86,6 +86,6 @@ a table gives it one, so a new call is the admin token's alone until someone dec
 |---|---|
 | Each worker's disk, gathered when read | A lost or emptied worker takes its part along, and a reader needs every worker up |
 | A tenant of Paddock's own | One writer for the whole fleet, with receipts and replication for each refusal of a forged token |
-| **Files in storage, one a second for each worker that has events** | A crash loses the last second |
+| **Files in storage, one a second for each worker that has events** | Until then they must wait [on the worker's disk](bugs/crash-loses-audit-events.md) |
 
 The files lie beneath a tombstone for each hour, so the janitor expires them with no code of its own. Statements are stored without their literals. Otherwise the log would keep, for 400 days, rows that a purge had erased.

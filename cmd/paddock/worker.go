@@ -80,7 +80,7 @@ func newAdminTokenCommand() *cobra.Command {
 	cmd.Flags().StringVar(&node.secretFile, "secret-file", "", "the file that holds the cluster's secret")
 	cmd.Flags().StringVar(&node.secret, "secret", "", "the secret itself; pass it as PADDOCK_SECRET")
 	cmd.MarkFlagsOneRequired("secret-file", "secret")
-	generation := cmd.Flags().Int("generation", 0, "how often the token was rotated; a worker names the number when it refuses an older token")
+	generation := cmd.Flags().Int("generation", 0, "after a rotation, the number that a worker names when it refuses an older token")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		secret, err := node.readSecret()
 		if err != nil {

@@ -15,7 +15,6 @@ and encode them again would not do: text that isn't UTF-8 comes back as other by
 
 **Cost.** A stop may take 5 s longer, if a request ignores its interruption. A worker that never starts again takes its file with it.
 
-**Not done.** A crash still loses the events that aren't stored yet, as the manual says. To store each event before its call runs would end that, but the admin token and named ones could then run no SQL
-while storage is down.
+Crashes [were mended later](crash-loses-audit-events.md).
 
 **Tests.** `TestACleanStopLosesNoAuditEvent` in `e2e`, `TestRequestsThatOutlastTheShutdownAreAudited` in `worker/front/httpapi`, and `TestEventsThatAStopCouldNotStoreAreStoredOnceAfterAStart` in `worker/front/audit`.

@@ -1,10 +1,22 @@
-# An admin token that was rotated out works again on empty storage
+# A secret's first admin token works again on empty storage, though it was rotated out
 
 Status: open
 
 Developers (models) saw it while designing [backups](../backups.md).
 
 The admin token derives from the secret and a generation, which storage keeps. A cluster that starts on empty storage with the old secret is at the first generation again,
-so it takes the first token, however that leaked. New storage could draw a random first generation, and deployment tools would then have to ask a worker for it. That hasn't been tried.
+so it takes the first token, however that leaked. Likewise it takes a monitoring token of a key that the earlier cluster had retired, once it has a key of that number.
 
-The expected failure [`empty_storage_revives_admin_token.py`](../../openbugs/cases/empty_storage_revives_admin_token.py) shows it.
+**Fixed: the later tokens.** Generations counted up, so each rotation in the new cluster revived the earlier cluster's next token. A rotation now draws its generation at random.
+So a cluster whose first token is used only to rotate it has nothing to revive. `TestEmptyStorageRevivesNoAdminTokenThatARotationMade` shows it.
+
+**Left: the first token.** `paddock admin-token` and `fleet plan` make it from the secret alone, before any node runs. The secret and empty storage are also all that the *first* cluster
+had when it started. So whatever token that cluster took, the second takes too, unless one of these changes:
+
+| Option | Against |
+|---|---|
+| New storage draws its first generation, and tools ask a worker for it | It is a whole fix, but ends every deployment that makes the token before the cluster, and a plan's manifest |
+| The first token has the time at which it was printed, and must be little older than the storage | One wrong clock locks the operator out of a new cluster, and a recent token still revives |
+| A rotation leaves a note beside the secret | The units can't write there, and the note is lost with the machines |
+
+None was built. The expected failure [`empty_storage_revives_admin_token.py`](../../openbugs/cases/empty_storage_revives_admin_token.py) shows what is left.

@@ -30,6 +30,6 @@ the request starts, before its record, and before each answer or part of a curso
 
 The cost: a few bytes in a forwarded request, whose format is now 3, and an atomic load at each check.
 
-What is left: an administrative call that has arrived runs to its end. Its requests to the writer carry no source.
+Administrative calls [were mended later](admin-call-outlives-its-token.md).
 
 `TestAWaitingWriteEndsWithItsToken` shows it.

@@ -1,4 +1,4 @@
-"""An admin token that was rotated out works again on a cluster that starts on empty storage with the same secret."""
+"""The first admin token, though it was rotated out, works again on a cluster that starts on empty storage with the same secret."""
 
 from rig import Verdict, World, until, web
 

@@ -17,7 +17,7 @@ const adminPrefix = api.AdminTokenPrefix
 // Admin returns a cluster's first admin token.
 func Admin(secret []byte) string { return AdminAt(secret, 0) }
 
-// AdminAt returns the admin token that is valid after so many rotations.
+// AdminAt returns the admin token of a generation.
 func AdminAt(secret []byte, generation int) string {
 	mac := derive(secret, "admin token", generation)
 	return fmt.Sprintf("%s%d-%s", adminPrefix, generation, base64.RawURLEncoding.EncodeToString(mac))

@@ -66,12 +66,16 @@ func (r Ring) List() (list api.KeyList) {
 	return list
 }
 
+// NextAdmin draws a later generation. If it only counted, another cluster with this secret would come to the same tokens.
+func (r Ring) NextAdmin() int { return r.Admin + jump() }
+
+func jump() int { return 1<<20 + rand.IntN(1<<30) }
+
 // Restored returns the ring for a cluster that is restored from a backup with this one. The backup can't know what
 // was ended or issued after it. So no token lasts, unless its keys are kept, and the numbers go on from
 // random ones, which no other cluster with this past has used.
 func (r Ring) Restored(keepKeys bool) Ring {
-	jump := func() int { return 1<<20 + rand.IntN(1<<30) }
-	restored := Ring{Signing: r.Signing + jump(), Admin: r.Admin + jump(), Older: append(slices.Clip(r.Older), r.Signing)}
+	restored := Ring{Signing: r.Signing + jump(), Admin: r.NextAdmin(), Older: append(slices.Clip(r.Older), r.Signing)}
 	restored.KeepKeysOf(r, keepKeys)
 	return restored
 }
@@ -86,8 +90,13 @@ func (r *Ring) KeepKeysOf(backup Ring, keep bool) {
 	r.Withheld, r.Older = keys[:withheld], keys[withheld:]
 }
 
-// judge returns nil if a token from that source is in force. Otherwise it returns the refusal, and
-// whether a later ring could lift that.
+// Check refuses a token from that source, unless it is in force.
+func (r *Ring) Check(s call.Source) error {
+	_, err := r.judge(s)
+	return err
+}
+
+// judge is Check, and also says whether a later ring could lift the refusal.
 func (r *Ring) judge(s call.Source) (early bool, _ error) {
 	switch s.Kind {
 	case call.SigningKey:

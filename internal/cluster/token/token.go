@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -65,11 +66,12 @@ type Authority struct {
 	// Sure, if it is set before any use, is closed once the ring has every revocation. Until then refresh must not succeed.
 	Sure <-chan struct{}
 
-	secret []byte
-	ring   atomic.Pointer[Ring]
-	stored refresher
-	cache  *hint.Cache[[sha256.Size]byte, Claims] // checking a signature costs half as much as a commit
-	keys   *hint.Cache[int, ed25519.PrivateKey]   // and deriving its key as much again
+	secret  []byte
+	ring    atomic.Pointer[Ring]
+	stored  refresher
+	watches sync.Map                               // of *watch
+	cache   *hint.Cache[[sha256.Size]byte, Claims] // checking a signature costs half as much as a commit
+	keys    *hint.Cache[int, ed25519.PrivateKey]   // and deriving its key as much again
 }
 
 // New returns an authority with the zero Ring. It calls refresh for the latest ring when it meets
@@ -82,7 +84,12 @@ func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority 
 }
 
 // SetRing puts a new ring in force.
-func (a *Authority) SetRing(r Ring) { a.ring.Store(&r) }
+func (a *Authority) SetRing(r Ring) {
+	a.ring.Store(&r)
+	for w := range a.watches.Range {
+		a.look(w.(*watch))
+	}
+}
 
 // Admin returns the admin token of the given generation.
 func (a *Authority) Admin(generation int) string { return AdminAt(a.secret, generation) }
@@ -152,12 +159,10 @@ func (a *Authority) CheckUnsure(text []byte) (Claims, error) {
 
 // Recheck refuses a token that has ended since it was checked, here or by another worker.
 func (a *Authority) Recheck(s call.Source) error {
-	ring := a.ring.Load()
-	if ring.Version <= s.Checked {
-		return nil
+	if ring := a.ring.Load(); ring.Version > s.Checked {
+		return ring.Check(s)
 	}
-	_, err := ring.judge(s)
-	return err
+	return nil
 }
 
 // check also says whether a later ring could lift its refusal.

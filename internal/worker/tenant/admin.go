@@ -63,8 +63,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 
 type operation func(context.Context, *attempt) (call.Answer, error)
 
-// detach runs op to its end whether or not the caller stays. A second attempt of the same request
-// waits for the first.
+// detach runs op to its end whether or not the caller stays, unless its token ends. A second attempt of the
+// same request waits for the first.
 func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error) {
 	req := *a.Request
 	req.Body = bytes.Clone(a.Body)
@@ -77,6 +77,10 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 	answer, err := share(ctx, a.t, fmt.Sprint(a.Op, a.Key.ID, a.hash), func(ctx context.Context) (call.Answer, error) {
 		ctx, cancel := context.WithTimeout(ctx, time.Hour)
 		defer cancel()
+		if while := own.host.cfg.While; while != nil {
+			ctx, cancel = while(ctx, req.Grant.Source)
+			defer cancel()
+		}
 		return op(ctx, &own)
 	})
 	a.doubt = err == nil || !final(classify(err))

@@ -61,6 +61,8 @@ type Config struct {
 	Replan func(context.Context, time.Time) error
 	// Recheck, if set, refuses a token that the cluster has ended. It must not block.
 	Recheck func(call.Source) error
+	// While, if set, returns a context that ends with the token.
+	While func(context.Context, call.Source) (context.Context, context.CancelFunc)
 
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes

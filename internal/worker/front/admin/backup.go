@@ -95,7 +95,7 @@ func (t *Tenants) flushed(ctx context.Context, name string) (lease.Head, error) 
 		if err != nil || head.Cold() {
 			return head, err
 		}
-		req := request(name, call.Checkpoint, nil)
+		req := request(ctx, name, call.Checkpoint, nil)
 		req.Grant.ID, req.Patience = head.Tenant, flushWait
 		_, err = t.Router.Ask(ctx, head.Route().Writer, req)
 		if err == nil {

@@ -225,7 +225,7 @@ func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.
 func (f *Fleet) update(ctx context.Context, change func(*cluster.Record) error) error {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	if _, err := f.Records.Update(ctx, change); err != nil {
+	if _, err := f.Records.Update(ctx, whileInForce(ctx, change)); err != nil {
 		return err
 	}
 	f.announce(ctx)

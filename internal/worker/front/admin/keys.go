@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 
 	"paddock/api"
+	"paddock/internal/base/call"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 )
@@ -43,11 +45,12 @@ func (f *Fleet) RotateAdmin(ctx context.Context) (api.Token, error) {
 	if err != nil {
 		return api.Token{}, err
 	}
+	next := before.NextAdmin()
 	_, untold, err := f.endTokens(ctx, onRing(func(r *token.Ring) error {
-		r.Admin = max(r.Admin, before.Admin+1)
+		r.Admin = next
 		return nil
 	}))
-	return api.Token{Token: f.Tokens.Admin(before.Admin + 1), Untold: untold}, err
+	return api.Token{Token: f.Tokens.Admin(next), Untold: untold}, err
 }
 
 // MonitoringToken issues a token that can only read metrics, nodes and status.
@@ -69,7 +72,27 @@ func (f *Fleet) ring(ctx context.Context) (token.Ring, error) {
 	if err != nil {
 		return token.Ring{}, err
 	}
-	return token.ParseRing(record.Keys)
+	ring, err := token.ParseRing(record.Keys)
+	return ring, cmp.Or(err, ring.Check(call.SourceOf(ctx)))
+}
+
+// whileInForce makes a change of the record depend on its caller's token, so that none comes after the change that ends that.
+func whileInForce(ctx context.Context, change func(*cluster.Record) error) func(*cluster.Record) error {
+	var tried bool
+	var left []byte // the keys, by the last try
+	return func(r *cluster.Record) error {
+		if !tried || !bytes.Equal(r.Keys, left) { // or else the change itself may have ended the token
+			ring, err := token.ParseRing(r.Keys)
+			if err = cmp.Or(err, ring.Check(call.SourceOf(ctx))); err != nil && tried {
+				return token.ErrEnded // and the last try may have been stored
+			} else if err != nil {
+				return err
+			}
+		}
+		err := change(r)
+		tried, left = true, r.Keys
+		return err
+	}
 }
 
 // onRing makes a change of the record from one of its ring, which may run more than once, and on its own result.
@@ -89,9 +112,12 @@ func onRing(change func(*token.Ring) error) func(*cluster.Record) error {
 
 // endTokens is update for a change that ends tokens. It returns the new ring, and the workers that may still take them.
 func (f *Fleet) endTokens(ctx context.Context, change func(*cluster.Record) error) (ring token.Ring, untold []string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	if ctx.Err() != nil {
+		return ring, nil, noStorage(context.Cause(ctx))
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storageWait) // it may end its own token
 	defer cancel()
-	record, err := f.Records.Update(ctx, change)
+	record, err := f.Records.Update(ctx, whileInForce(ctx, change))
 	if err != nil {
 		return ring, nil, err
 	}

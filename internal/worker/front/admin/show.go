@@ -48,7 +48,7 @@ func (t *Tenants) live(ctx context.Context, name string, head lease.Head) (_ api
 	}
 	ctx, cancel := context.WithTimeout(ctx, showWait)
 	defer cancel()
-	req := request(name, call.Show, nil)
+	req := request(ctx, name, call.Show, nil)
 	req.Grant.ID = head.Tenant
 	live, err := described(t.Router.Ask(ctx, head.Route().Writer, req))
 	return live, err == nil

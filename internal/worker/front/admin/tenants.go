@@ -161,7 +161,7 @@ func (t *Tenants) grant(ctx context.Context, name string) (grant call.Grant, _ e
 		settings, err := tenant.ReadSettings(head.Settings)
 		return call.Grant{ID: head.Tenant, Epoch: settings.Epoch}, err
 	}
-	req := request(name, call.NewGrant, nil)
+	req := request(ctx, name, call.NewGrant, nil)
 	req.Grant.ID, req.Grant.ReadOnly = head.Tenant, true
 	answer, err := t.Router.Serve(ctx, req)
 	if err == nil {
@@ -270,7 +270,7 @@ func (t *Tenants) change(ctx context.Context, began time.Time, name string, op c
 	if err != nil && head.Tenant == (lease.TenantID{}) {
 		return call.Answer{}, err
 	}
-	req, err := order(name, head.Tenant, op, body)
+	req, err := order(ctx, name, head.Tenant, op, body)
 	if err != nil {
 		return call.Answer{}, err
 	}
@@ -279,25 +279,25 @@ func (t *Tenants) change(ctx context.Context, began time.Time, name string, op c
 }
 
 func (t *Tenants) sendTo(ctx context.Context, name string, id lease.TenantID, op call.Op, body any) (call.Answer, error) {
-	req, err := order(name, id, op, body)
+	req, err := order(ctx, name, id, op, body)
 	if err != nil {
 		return call.Answer{}, err
 	}
 	return t.Router.Serve(ctx, req)
 }
 
-func order(name string, id lease.TenantID, op call.Op, body any) (*call.Request, error) {
+func order(ctx context.Context, name string, id lease.TenantID, op call.Op, body any) (*call.Request, error) {
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		return nil, api.Errorf(api.BadRequest, "%v", err)
 	}
-	req := request(name, op, encoded)
+	req := request(ctx, name, op, encoded)
 	req.Grant.ID = id
 	return req, nil
 }
 
-func request(name string, op call.Op, body []byte) *call.Request {
-	return &call.Request{Tenant: name, Op: op, Grant: call.Grant{Admin: true}, Body: body}
+func request(ctx context.Context, name string, op call.Op, body []byte) *call.Request {
+	return &call.Request{Tenant: name, Op: op, Grant: call.Grant{Admin: true, Source: call.SourceOf(ctx)}, Body: body}
 }
 
 func described(answer call.Answer, err error) (t api.Tenant, _ error) {

@@ -1,6 +1,6 @@
 // Package audit keeps, in storage, a record of what tokens did and were refused.
 //
-// A worker gathers its events, and stores them as one file a second at most. The files lie beneath a name for
+// A worker gathers its events on its own disk, and stores them as one file a second at most. The files lie beneath a name for
 // each hour, whose head is a tombstone, so the janitor deletes them when that is due.
 package audit
 
@@ -12,8 +12,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,7 +47,7 @@ func hourName(t time.Time) string { return ".audit." + t.UTC().Format("200601021
 // Config is what a Log needs.
 type Config struct {
 	Worker  string
-	Dir     string // the worker's
+	Dir     string // the worker's; with none, events wait only in memory
 	Storage storage.Storage
 	Now     func() time.Time
 	Logger  *slog.Logger
@@ -57,13 +57,15 @@ type Config struct {
 type Log struct {
 	Config
 	wake   chan struct{}
-	headed string  // the last name whose head was published
-	unsent []batch // oldest first
-	onDisk bool    // a file has the first of them, from an earlier start
+	headed string // the last name whose head was published
+	file   diaryWriter
 
 	mu      sync.Mutex
-	pending map[api.AuditEvent]tally // by the event without its time and count
-	classes map[int]int              // how many are pending, by the class's limit
+	diary   diary
+	unsent  []batch // oldest first
+	pending tallies
+	running tallies     // the calls under way, as they will be recorded if this process doesn't see their end
+	classes map[int]int // how many are pending, by the class's limit
 }
 
 // A batch is one file's events. A write that fails may have been stored, so it is tried again under the same name.
@@ -78,9 +80,36 @@ type tally struct {
 	count int
 }
 
-// New returns a log that stores nothing until it runs.
+// tallies count events by all but their time, count and worker.
+type tallies map[api.AuditEvent]tally
+
+func (ts tallies) add(e api.AuditEvent, at time.Time, count int) {
+	t, known := ts[e]
+	if !known || at.Before(t.first) {
+		t.first = at
+	}
+	t.count += count
+	if ts[e] = t; t.count <= 0 {
+		delete(ts, e)
+	}
+}
+
+// event returns e with its time and count.
+func (ts tallies) event(e api.AuditEvent) api.AuditEvent {
+	e.Time, e.Count = ts[e].first.UTC(), ts[e].count
+	return e
+}
+
+// New returns a log with what an earlier start left on the disk. It stores nothing until it runs.
 func New(config Config) *Log {
-	return &Log{Config: config, wake: make(chan struct{}, 1), pending: map[api.AuditEvent]tally{}, classes: map[int]int{}}
+	l := &Log{
+		Config: config, wake: make(chan struct{}, 1), pending: tallies{}, running: tallies{}, classes: map[int]int{},
+		file: newDiaryWriter(config.Dir), diary: diary{outdated: true, urgent: make(chan struct{}, 1)},
+	}
+	if err := l.loadDiary(); err != nil {
+		l.Logger.Warn("audit events from before this start may be lost", "error", err)
+	}
+	return l
 }
 
 func limitOf(e api.AuditEvent) int {
@@ -93,14 +122,50 @@ func limitOf(e api.AuditEvent) int {
 	return maxCalls
 }
 
-// Add records an event that has no time, count or worker. It never waits for storage.
-func (l *Log) Add(e api.AuditEvent) {
+// plain returns e as it will be read back.
+func plain(e api.AuditEvent) api.AuditEvent {
+	for _, text := range []*string{&e.Action, &e.Tenant, &e.Detail} {
+		*text = strings.ToValidUTF8(*text, "\uFFFD")
+	}
+	return e
+}
+
+// A Call is one that has begun. The zero value is none.
+type Call struct{ event api.AuditEvent }
+
+// Begin comes before a call runs, and returns once a crash would record it, as one whose outcome is unknown.
+// The event has no status, time, count or worker. [Log.End] must follow.
+func (l *Log) Begin(e api.AuditEvent) Call {
+	if l == nil {
+		return Call{}
+	}
+	e.Status = http.StatusGatewayTimeout
+	e = plain(e)
+	now := l.Now()
+	l.mu.Lock()
+	l.running[e] = tally{now, l.running[e].count + 1} // the first of an unbroken run of them may have ended long ago
+	l.note(entry{e, true})
+	l.mu.Unlock()
+	l.Sync()
+	return Call{e}
+}
+
+// Add records an event that has no time, count or worker. It never waits.
+func (l *Log) Add(e api.AuditEvent) { l.End(Call{}, e) }
+
+// End is Add for the event of a call that may have begun.
+func (l *Log) End(c Call, e api.AuditEvent) {
 	if l == nil {
 		return
 	}
+	e = plain(e)
 	now := l.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if c != (Call{}) {
+		l.running.add(c.event, now, -1)
+		l.note(entry{c.event, true})
+	}
 	if _, known := l.pending[e]; !known {
 		limit := limitOf(e)
 		l.classes[limit]++
@@ -111,27 +176,20 @@ func (l *Log) Add(e api.AuditEvent) {
 			}
 		}
 	}
-	t, known := l.pending[e]
-	if !known || now.Before(t.first) {
-		t.first = now
-	}
-	t.count++
-	l.pending[e] = t
-	l.rouse()
+	l.pending.add(e, now, 1)
+	l.note(entry{e, false})
+	signal(l.wake)
 }
 
-func (l *Log) rouse() {
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
 
-// Run stores events until ctx ends. While storage is down, they wait in memory, and from then on the disk.
+// Run stores events until ctx ends. What is left then waits on the disk for the next start.
 func (l *Log) Run(ctx context.Context) {
-	if err := l.loadUnsent(); err != nil {
-		l.Logger.Error("audit events from before this start are lost", "error", err)
-	}
 	for ctx.Err() == nil {
 		l.flush(ctx, storeWait)
 		ctxtime.Sleep(ctx, storeEvery)
@@ -140,41 +198,50 @@ func (l *Log) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	l.flush(context.WithoutCancel(ctx), stopWait)
-	if l.unsent = append(l.unsent, l.takeBatches()...); len(l.unsent) == 0 {
-		return
-	}
-	if err := l.keepUnsent(); err != nil {
+	stored := l.flush(context.WithoutCancel(ctx), stopWait)
+	switch err := l.awaitDiary(storeWait); {
+	case stored:
+	case err != nil:
 		l.Logger.Error("audit events are lost, since neither storage nor the disk takes them", "error", err)
-	} else {
-		l.Logger.Warn("storage doesn't answer, so audit events wait for this worker's next start", "file", l.unsentPath())
+	default:
+		l.Logger.Warn("storage doesn't answer, so audit events wait for this worker's next start", "file", l.file.path)
 	}
 }
 
 // flush takes new events only once the earlier ones are stored, so that their limits hold while storage is down.
-func (l *Log) flush(ctx context.Context, wait time.Duration) {
+func (l *Log) flush(ctx context.Context, wait time.Duration) (stored bool) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	err := l.storeUnsent(ctx)
-	if err == nil {
-		l.unsent = l.takeBatches()
+	if err == nil && l.seal() {
+		_ = l.awaitDiary(wait / 2) // or else a start after a crash would store them again, under another name
 		err = l.storeUnsent(ctx)
 	}
 	if err != nil {
 		l.Logger.Debug("audit events wait for storage", "error", err)
-		l.rouse()
+		signal(l.wake)
 	}
+	return err == nil
 }
 
-func (l *Log) takeBatches() (batches []batch) {
+// seal makes batches of the pending events, and says whether there were any.
+func (l *Log) seal() bool {
 	l.mu.Lock()
-	taken := l.pending
-	l.pending, l.classes = map[api.AuditEvent]tally{}, map[int]int{}
-	l.mu.Unlock()
+	defer l.mu.Unlock()
+	if len(l.pending) == 0 {
+		return false
+	}
+	l.unsent = append(l.unsent, l.batchesOf(l.pending)...)
+	l.pending, l.classes = tallies{}, map[int]int{}
+	l.rewrite()
+	return true
+}
 
+func (l *Log) batchesOf(taken tallies) (batches []batch) {
 	hours := map[time.Time][]api.AuditEvent{}
-	for e, t := range taken {
-		e.Time, e.Count, e.Worker = t.first.UTC(), t.count, l.Worker
+	for e := range taken {
+		e = taken.event(e)
+		e.Worker = l.Worker
 		hours[e.Time.Truncate(time.Hour)] = append(hours[e.Time.Truncate(time.Hour)], e)
 	}
 	for _, hour := range slices.SortedFunc(maps.Keys(hours), time.Time.Compare) {
@@ -189,14 +256,14 @@ func (l *Log) takeBatches() (batches []batch) {
 }
 
 func (l *Log) storeUnsent(ctx context.Context) error {
-	for ; len(l.unsent) > 0; l.unsent = l.unsent[1:] {
+	for len(l.unsent) > 0 { // which only this goroutine changes
 		if err := l.store(ctx, l.unsent[0]); err != nil {
 			return err
 		}
-	}
-	l.unsent = nil
-	if l.onDisk {
-		l.onDisk = os.Remove(l.unsentPath()) != nil
+		l.mu.Lock()
+		l.unsent = slices.Clone(l.unsent[1:])
+		l.rewrite()
+		l.mu.Unlock()
 	}
 	return nil
 }

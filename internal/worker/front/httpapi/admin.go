@@ -12,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/worker/front/audit"
 )
 
 const maxAdminBody = 2 << 20 // a migration is the largest
@@ -25,6 +26,7 @@ type exchange struct {
 	x      *fasthttp.RequestCtx
 	header http.Header
 	body   []byte // the request's JSON, for the audit log. None of them holds a secret.
+	begun  audit.Call
 }
 
 func (w *exchange) Header() http.Header         { return w.header }
@@ -60,7 +62,7 @@ func (w *exchange) decode(r *http.Request, into any) error {
 	if len(body) > maxAdminBody {
 		return api.Errorf(api.TooLarge, "the body is over the limit of %d bytes", maxAdminBody)
 	}
-	w.body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
+	w.body = trimJSON(body)
 	if len(w.body) == 0 {
 		return nil
 	}
@@ -74,6 +76,8 @@ func (w *exchange) decode(r *http.Request, into any) error {
 	}
 	return nil
 }
+
+func trimJSON(body []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff"))) }
 
 // reply sends value, unless there is an error to return.
 func (w *exchange) reply(status int, value any, err error) error {
@@ -125,13 +129,17 @@ func (s *Server) guard(scope api.Scope, h handler) handler {
 			err = checkSubject(r)
 		}
 		w.Header().Set("Cache-Control", "no-store")
+		by := caller{claims, w.x.RemoteAddr()}
 		if err == nil {
-			err = h(w, r)
+			err = s.beginCall(by, w, r)
+		}
+		if err == nil {
+			err = s.whileInForce(claims.Source, h, w, r)
 		}
 		if err != nil {
 			s.refuse(w.x, err)
 		}
-		s.auditCall(caller{claims, w.x.RemoteAddr()}, w, r, time.Since(start))
+		s.auditCall(by, w, r, time.Since(start))
 		return nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/timing"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/audit"
@@ -53,12 +55,7 @@ func audited(r *http.Request) bool {
 	return r.Method != http.MethodGet || strings.HasSuffix(r.Pattern, "/export") || strings.Contains(r.Pattern, "/debug/")
 }
 
-// auditCall records a call other than SQL, once it is answered.
-func (s *Server) auditCall(c caller, w *exchange, r *http.Request, took time.Duration) {
-	status := w.x.Response.StatusCode()
-	if !audited(r) && !denied(status) {
-		return
-	}
+func (c caller) callEvent(w *exchange, r *http.Request, status int) api.AuditEvent {
 	tenant, body := "", string(w.body[:min(len(w.body), maxAuditedBody)])
 	if strings.Contains(r.Pattern, " /v1/tenants/") {
 		tenant = r.PathValue("name")
@@ -67,10 +64,46 @@ func (s *Server) auditCall(c caller, w *exchange, r *http.Request, took time.Dur
 	if tenant == "" && json.Unmarshal(w.body, &named) == nil {
 		tenant = named.Tenant
 	}
-	s.Audit.Add(c.event(r.Method+" "+r.URL.RequestURI(), tenant, body, status))
-	if !denied(status) {
-		s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", body, "status", status, "by", c.Who(), "from", c.from.String(), "took", took)
+	return c.event(r.Method+" "+r.URL.RequestURI(), tenant, body, status)
+}
+
+// beginCall comes before a call other than SQL runs, and reads as much of its body as the log keeps.
+func (s *Server) beginCall(c caller, w *exchange, r *http.Request) (err error) {
+	if !audited(r) {
+		return nil
 	}
+	start, err := io.ReadAll(io.LimitReader(r.Body, maxAuditedBody))
+	if err != nil {
+		return api.Errorf(api.BadRequest, "reading the request: %v", err)
+	}
+	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body))
+	if text := trimJSON(start); bytes.HasPrefix(text, []byte("{")) {
+		w.body = text
+	}
+	w.begun = s.Audit.Begin(c.callEvent(w, r, 0))
+	return nil
+}
+
+// auditCall records a call other than SQL, before its answer leaves.
+func (s *Server) auditCall(c caller, w *exchange, r *http.Request, took time.Duration) {
+	status := w.x.Response.StatusCode()
+	if !audited(r) && !denied(status) {
+		return
+	}
+	e := c.callEvent(w, r, status)
+	s.Audit.End(w.begun, e)
+	if w.begun != (audit.Call{}) && took < timing.Hold { // after which its answer has no time to spare
+		s.Audit.Sync()
+	}
+	if !denied(status) {
+		s.Logger.Info("admin action", "method", r.Method, "path", r.URL.Path, "body", e.Detail, "status", status, "by", c.Who(), "from", c.from.String(), "took", took)
+	}
+}
+
+// beginSQL comes before SQL with a token for all tenants runs. It waits for the disk.
+func (s *Server) beginSQL(req *sqlRequest) {
+	req.statements = statementsOf(req.body, req.Op == call.Cursor)
+	req.begun = s.Audit.Begin(req.caller.event("SQL", req.Tenant, req.statements, 0))
 }
 
 // auditSQL records SQL that came with a token for all tenants, or whose token was refused.
@@ -81,10 +114,13 @@ func (s *Server) auditSQL(req *sqlRequest, err error) {
 	}
 	switch {
 	case denied(status):
-		s.Audit.Add(req.caller.event("SQL", req.Tenant, "", status))
+		s.Audit.End(req.begun, req.caller.event("SQL", req.Tenant, "", status))
+	case req.begun != audit.Call{}:
+		s.Audit.End(req.begun, req.caller.event("SQL", req.Tenant, req.statements, status))
 	case req.caller.Admin:
 		s.Audit.Add(req.caller.event("SQL", req.Tenant, statementsOf(req.body, req.Op == call.Cursor), status))
 	}
+	req.begun = audit.Call{}
 }
 
 var decodedBodies = sync.Pool{New: func() any { return new(hrana.Body) }}

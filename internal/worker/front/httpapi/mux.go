@@ -95,6 +95,17 @@ func (s *Server) routeShared(ctx context.Context, from origin, in mux.Request[[]
 	if in.Patience < timing.Hold {
 		req.Patience = in.Patience
 	}
+	if claims.Admin {
+		go func() {
+			s.beginSQL(req)
+			s.sendShared(ctx, req, slot)
+		}()
+	} else {
+		s.sendShared(ctx, req, slot)
+	}
+}
+
+func (s *Server) sendShared(ctx context.Context, req *sqlRequest, slot *mux.Slot) {
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		req.release()
 		answer, err = s.conclude(req, answer, err)

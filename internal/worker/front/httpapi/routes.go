@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/httpconn"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/dashboard"
 )
@@ -150,7 +152,13 @@ func (s *Server) exportTenant(w *exchange, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	answer, err := s.Tenants.Export(r.Context(), subject(r), at)
+	source := call.SourceOf(r.Context())
+	answer, err := s.Tenants.Export(call.WithSource(httpconn.Context(w.x), source), subject(r), at) // its rest outlasts the handler
+	if rest := answer.Rest; rest != nil {
+		answer.Rest = func(to io.Writer) error {
+			return rest(guardedWriter{to, func() error { return s.Tokens.Recheck(source) }})
+		}
+	}
 	if answer, err = deliverable(w.x, answer, err); err == nil {
 		s.writeAnswer(w.x, api.ContentSQLite, answer)
 	}

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/admin"
+	"paddock/internal/worker/front/audit"
 )
 
 // answerRoom holds a usual answer without growing.
@@ -33,6 +34,9 @@ type sqlRequest struct {
 	caller     caller
 	began      time.Time
 	resendable bool // the client gave it a key
+
+	begun      audit.Call
+	statements string // for the audit log
 }
 
 // begin readies a request that has been admitted and read.
@@ -107,6 +111,9 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 		return s.abortUnread(req, ops[target.Endpoint], from, err)
 	}
 	req.begin(s.Answers, httpconn.Client(x))
+	if claims.Admin {
+		s.beginSQL(req)
+	}
 	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
 	answer, err = deliverable(x, answer, err)
 	return s.conclude(req, answer, err)

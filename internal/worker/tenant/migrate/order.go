@@ -37,6 +37,7 @@ func send[T any](ctx context.Context, router call.Server, tenant string, o Order
 		return result, api.Errorf(api.BadRequest, "%q can't be a tenant's name", tenant)
 	}
 	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != "" || o.Tell} // so that their outcomes are never unknown
+	grant.Source = call.SourceOf(ctx)
 	answer, err := router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
 	if err == nil {
 		err = json.Unmarshal(answer.Body, &result)

@@ -1,0 +1,266 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"paddock/api"
+	"paddock/internal/base/fsutil"
+)
+
+// The diary is a file with all that storage doesn't have yet. It is pages of JSON in S2 streams, which have checksums:
+// one with everything, and then some with what has changed. A batch may stay there after it is stored, since to store it
+// again changes nothing.
+const (
+	diaryFile = "audit"
+	// diaryWait bounds a call's wait for the disk. One that fails or hangs must not stop a revocation or a drain.
+	diaryWait = 400 * time.Millisecond
+	// diaryGap gathers the changes that nobody waits for.
+	diaryGap = 10 * time.Millisecond
+	// diarySlack is how far the file may grow beyond twice its first page.
+	diarySlack = 1 << 20
+)
+
+var errSlowDisk = errors.New("the disk doesn't answer")
+
+// A page's counts replace those of earlier pages.
+type page struct {
+	Format  int              `json:"format"`
+	Batches []batch          `json:"batches,omitempty"`
+	Pending []api.AuditEvent `json:"pending,omitempty"`
+	Running []api.AuditEvent `json:"running,omitempty"`
+}
+
+// An entry names one of a log's tallies.
+type entry struct {
+	event   api.AuditEvent
+	running bool
+}
+
+// A write is one page's way to the disk.
+type write struct {
+	done chan struct{}
+	err  error
+}
+
+// A diary is guarded by its log's lock.
+type diary struct {
+	changed  map[entry]bool
+	outdated bool // so that the next write replaces the file
+	next     *write
+	urgent   chan struct{}
+
+	due, writing bool
+	stuck        bool // the write under way has outlasted somebody's wait
+}
+
+// note has a tally's new count written.
+func (l *Log) note(e entry) {
+	if d := &l.diary; !d.outdated && len(d.changed) < maxCalls { // as there may be while the disk hangs
+		d.changed[e] = true
+		l.write()
+	} else {
+		l.rewrite()
+	}
+}
+
+func (l *Log) rewrite() {
+	l.diary.changed, l.diary.outdated = nil, true
+	l.write()
+}
+
+// write returns the next one, which will have all changes so far.
+func (l *Log) write() *write {
+	d := &l.diary
+	if !d.due {
+		d.due, d.next = true, &write{done: make(chan struct{})}
+	}
+	if !d.writing {
+		d.writing = true
+		go l.writeDiary()
+	}
+	return d.next
+}
+
+// Sync returns once all that has been recorded is on the disk, unless that fails or is far too slow.
+func (l *Log) Sync() {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	stuck := l.diary.stuck
+	l.mu.Unlock()
+	if !stuck {
+		_ = l.awaitDiary(diaryWait) // the writer logs a failure
+	}
+}
+
+func (l *Log) awaitDiary(wait time.Duration) error {
+	l.mu.Lock()
+	w := l.write()
+	signal(l.diary.urgent)
+	l.mu.Unlock()
+	select {
+	case <-w.done:
+		return w.err
+	case <-time.After(wait):
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.diary.stuck = l.diary.writing
+		return errSlowDisk
+	}
+}
+
+// writeDiary runs for as long as a write is due.
+func (l *Log) writeDiary() {
+	for d, more := &l.diary, true; more; {
+		select {
+		case <-d.urgent:
+		case <-time.After(diaryGap):
+		}
+		p, whole, w := l.nextPage()
+		if w.err = l.file.write(p, whole); w.err != nil && !l.file.failing {
+			l.Logger.Error("audit events can't be kept on the disk, so a crash would lose those that aren't stored", "error", w.err)
+		}
+		l.file.failing = w.err != nil
+		l.mu.Lock()
+		if w.err != nil || l.file.room < 0 {
+			d.changed, d.outdated = nil, true
+		}
+		more, d.writing, d.stuck = d.due, d.due, false
+		l.mu.Unlock()
+		close(w.done)
+	}
+}
+
+func (l *Log) nextPage() (p page, whole bool, _ *write) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	d := &l.diary
+	if p.Format, whole = format, d.outdated; whole {
+		p.Batches, p.Pending, p.Running = l.unsent, l.pending.list(), l.running.list()
+	}
+	for e := range d.changed {
+		if e.running {
+			p.Running = append(p.Running, l.running.event(e.event))
+		} else {
+			p.Pending = append(p.Pending, l.pending.event(e.event))
+		}
+	}
+	d.changed, d.outdated, d.due = map[entry]bool{}, false, false
+	return p, whole, d.next
+}
+
+func (ts tallies) list() (events []api.AuditEvent) {
+	for e := range ts {
+		events = append(events, ts.event(e))
+	}
+	return events
+}
+
+type diaryWriter struct {
+	path    string
+	encoder *s2.Writer
+	exists  bool // as this start made it
+	room    int
+	failing bool
+}
+
+func newDiaryWriter(dir string) diaryWriter {
+	if dir == "" {
+		return diaryWriter{}
+	}
+	return diaryWriter{path: filepath.Join(dir, diaryFile), encoder: s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(64<<10))}
+}
+
+func (w *diaryWriter) write(p page, whole bool) error {
+	if w.path == "" {
+		return nil
+	}
+	if len(p.Batches)+len(p.Pending)+len(p.Running) == 0 {
+		if !whole {
+			return nil
+		}
+		w.exists, w.room = false, 0
+		if err := os.Remove(w.path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	var content bytes.Buffer
+	w.encoder.Reset(&content)
+	if err := errors.Join(json.NewEncoder(w.encoder).Encode(p), w.encoder.Close()); err != nil {
+		return err
+	}
+	if whole || !w.exists {
+		w.exists, w.room = true, content.Len()+diarySlack
+		err := fsutil.Replace(w.path, &content)
+		if err != nil {
+			_ = os.Remove(w.path) // it may have events as pending that are about to be stored
+		}
+		return err
+	}
+	w.room -= content.Len()
+	file, err := os.OpenFile(w.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = content.WriteTo(file)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// loadDiary keeps the pages before one that is damaged, as the last may be after a crash.
+func (l *Log) loadDiary() error {
+	partial, _ := filepath.Glob(filepath.Join(l.Dir, diaryFile+".partial-*")) // a pattern that is malformed finds none
+	for _, path := range partial {
+		_ = os.Remove(path) // it only takes up room
+	}
+	content, err := os.ReadFile(l.file.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	counted := map[entry]api.AuditEvent{}
+	for pages := json.NewDecoder(s2.NewReader(bytes.NewReader(content))); err == nil; {
+		var p page
+		if err = pages.Decode(&p); err == nil && p.Format != format {
+			err = fmt.Errorf("its format is %d, and not %d", p.Format, format)
+		}
+		if err == nil {
+			l.unsent = append(l.unsent, p.Batches...)
+			for i, e := range slices.Concat(p.Pending, p.Running) {
+				key := e
+				key.Time, key.Count = time.Time{}, 0
+				counted[entry{key, i >= len(p.Pending)}] = e
+			}
+		}
+	}
+	left := tallies{}
+	for key, e := range counted {
+		if e.Count > 0 {
+			left.add(key.event, e.Time, e.Count)
+		}
+	}
+	// Storage refuses an hour that the janitor has been to.
+	expired := func(hour time.Time) bool { return l.Now().Sub(hour.Truncate(time.Hour)) >= Retention }
+	l.unsent = slices.DeleteFunc(l.unsent, func(b batch) bool { return expired(b.Hour) })
+	maps.DeleteFunc(left, func(_ api.AuditEvent, t tally) bool { return expired(t.first) })
+	l.pending = left
+	for e := range left {
+		l.classes[limitOf(e)]++
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return fmt.Errorf("%s can't be read to its end: %w", l.file.path, err)
+}
