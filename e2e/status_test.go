@@ -55,3 +55,27 @@ func TestPlanningAgainKeepsEveryChoice(t *testing.T) {
 	}
 	term.Fails(`no flag "idle"`, "fleet plan /dev/stdin --unset idle")
 }
+
+func TestPlanningAgainGoesByTheLatestPlan(t *testing.T) {
+	t.Parallel()
+	for _, earlierRelease := range []bool{false, true} {
+		term := devtest.Terminal{T: t, Dir: t.TempDir()}
+		for _, hosts := range []string{"a\nb\nc\n", "d\nb\nc\n", "d\ne\nc\n"} {
+			term.With(hosts).Prints("Planned", "fleet plan /dev/stdin --workers 2 -- --idle-after 5m")
+		}
+		if earlierRelease {
+			if err := os.Remove(filepath.Join(term.Dir, "fleet/plan.json")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		term.With("a\nb\nc\n").Fails("would leave their hosts", "fleet plan /dev/stdin")
+		term.With("d\ne\nc\nf\n").Prints("flags: --idle-after=5m", "fleet plan /dev/stdin")
+	}
+
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}
+	term.With("a workers=0\n").Prints("Planned", "fleet plan /dev/stdin --workers 4 --storage s3://books -- --idle-after 5m")
+	term.With("a workers=0\nb\n").Prints("flags: --idle-after=5m", "fleet plan /dev/stdin")
+	if text, err := os.ReadFile(filepath.Join(term.Dir, "fleet/hosts/b/host.json")); strings.Count(string(text), "s3://books") != 4 {
+		t.Errorf("the new host lacks four workers on the bucket: %s, %v", text, err)
+	}
+}

@@ -48,10 +48,10 @@ the workers' flags, unless it is given again.`,
 		if err != nil {
 			return err
 		}
-		if options.WorkerArgs, err = mergeWorkerFlags(earlier.WorkerArgs(), args[1:], *unset); err != nil {
+		if options.WorkerArgs, err = mergeWorkerFlags(earlier.WorkerArgs, args[1:], *unset); err != nil {
 			return err
 		}
-		options.Storage = cmp.Or(options.Storage, earlier.Storage())
+		options.Storage = cmp.Or(options.Storage, earlier.Storage)
 		if options.Storage != "" && !strings.HasPrefix(options.Storage, "s3://") {
 			return fmt.Errorf("--storage %q should be s3://BUCKET/PREFIX", options.Storage)
 		}
@@ -60,8 +60,9 @@ the workers' flags, unless it is given again.`,
 			return err
 		}
 		if !cmd.Flags().Changed("workers") {
-			*workers = earlier.Workers(string(text))
+			*workers = earlier.WorkersFor(string(text))
 		}
+		options.Workers = workers
 		hosts, err := fleet.ParseHosts(string(text), *workers)
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
@@ -70,7 +71,7 @@ the workers' flags, unless it is given again.`,
 		if err != nil {
 			return err
 		}
-		if err := fleet.Write(*out, configs); err != nil {
+		if err := fleet.Write(*out, configs, options); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), `Planned %d hosts. The workers' flags: %[3]s

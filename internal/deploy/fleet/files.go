@@ -23,8 +23,8 @@ const (
 
 // Write gives each host a directory beneath dir, and adds a manifest for the command line. It keeps
 // the secret of an earlier plan, so that a fleet can grow.
-func Write(dir string, configs []Config) error {
-	if err := cmp.Or(checkReplan(dir, configs), os.MkdirAll(dir, 0o700)); err != nil {
+func Write(dir string, configs []Config, o Options) error {
+	if err := cmp.Or(checkReplan(dir, configs, o.Storage), os.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
 	secret, err := devcluster.KeepSecret(filepath.Join(dir, secretFile))
@@ -43,7 +43,7 @@ func Write(dir string, configs []Config) error {
 			manifest.Nodes = append(manifest.Nodes, devcluster.NodeInfo{Name: n.Name, Role: string(n.Role), URL: n.URL})
 		}
 	}
-	return manifest.Write(dir)
+	return errors.Join(writeChoices(dir, configs, o), manifest.Write(dir))
 }
 
 // checkSecrets refuses to overwrite a host's secret with another, which may be one that has leaked.

@@ -24,8 +24,9 @@ const groupSize = 3
 
 // Options are the choices that hold for all hosts.
 type Options struct {
-	Storage    string // an S3 URL, in place of stores
-	WorkerArgs []string
+	Storage    string   `json:"storage,omitempty"` // an S3 URL, in place of stores
+	WorkerArgs []string `json:"worker_args,omitempty"`
+	Workers    *int     `json:"workers,omitempty"` // that the hosts were parsed with, for the next plan
 }
 
 // A Config is all that one host needs, apart from the secret.

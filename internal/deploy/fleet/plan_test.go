@@ -25,7 +25,7 @@ func TestAGrownFleetKeepsItsSecretAndItsOldHosts(t *testing.T) {
 	for _, text := range []string{list, list + "fd00::4\n"} {
 		configs, err := plan(text)
 		if err == nil {
-			err = Write(dir, configs)
+			err = Write(dir, configs, Options{})
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -99,10 +99,10 @@ func TestANewPlanPutsNoOldSecretBack(t *testing.T) {
 	dir := t.TempDir()
 	configs, err := plan("a\nb\nc")
 	path := filepath.Join(dir, "hosts", "b", secretFile)
-	if err := cmp.Or(err, Write(dir, configs), os.WriteFile(path, []byte("new"), 0o600)); err != nil {
+	if err := cmp.Or(err, Write(dir, configs, Options{}), os.WriteFile(path, []byte("new"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	err = Write(dir, configs)
+	err = Write(dir, configs, Options{})
 	if secret, _ := os.ReadFile(path); err == nil || string(secret) != "new" {
 		t.Errorf("the plan gave %v, and left the secret %q", err, secret)
 	}

@@ -9,14 +9,14 @@ import (
 
 // checkReplan refuses a plan that would part the cluster from the data of the plan in dir. Stores are
 // named by their place in the list, and a store on another host starts empty.
-func checkReplan(dir string, configs []Config) error {
+func checkReplan(dir string, configs []Config, storage string) error {
 	const anew = "If no cluster runs on the earlier plan, plan into a new directory"
 	plan, err := ReadPlan(dir)
 	if err != nil {
 		return err
 	}
 	earlier := plan.configs
-	if was := bucket(earlier); len(earlier) > 0 && was != bucket(configs) {
+	if was := plan.Storage; len(earlier) > 0 && was != storage {
 		return fmt.Errorf("the plan in %s has --storage %q, and the cluster's data is there. %s", dir, was, anew)
 	}
 	before, after := storeHosts(earlier), storeHosts(configs)
@@ -36,8 +36,8 @@ func checkReplan(dir string, configs []Config) error {
 	return nil
 }
 
-// storeHosts returns the hosts of each store. The directory of a host that was replaced stays, so
-// there may be several.
+// storeHosts returns the hosts of each store. Only a plan that kept no choices can have several, if a host
+// without workers was replaced.
 func storeHosts(configs []Config) map[string][]string {
 	hosts := map[string][]string{}
 	for _, c := range configs {
