@@ -22,7 +22,6 @@ var open = []bug{
 	{"accepted-copy-poisons-backups", sometimes, 1, 45},
 	{"brief-swap-of-storage-is-served", sometimes, 1, 30},
 	{"cpu-shares-are-unequal", always, 2, 15},
-	{"crash-loses-audit-events", always, 1, 15},
 	{"damage-before-a-record-loses-it", sometimes, 1, 20},
 	{"damaged-tenant-cannot-be-purged", always, 1, 40},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
