@@ -35,7 +35,6 @@ var open = []bug{
 	{"other-groups-outage-refuses-writes", sometimes, 2, 60},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
-	{"plan-forgets-where-stores-are", always, 1, 5},
 	{"proxy-old-lease-loses-transactions", always, 1, 5},
 	{"read-only-open-tenant-never-expires", always, 1, 115},
 	{"receipts-pass-memory", always, 2, 40},

@@ -1,6 +1,6 @@
 # A plan may move two stores of a group, if it is to hosts that they once had
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), reading the guard.
 
@@ -14,3 +14,8 @@ So does 1, 2, 6, which moves all three. Every time. Only the plan was run: on th
 **Cause** A replaced host's directory stays in the plan, and `checkReplan` takes any host whose `host.json` names a store for that store's present one. The manifest doesn't say where stores are.
 
 Likewise, `--workers 4` is forgotten if the only host that used it is replaced, and a plan with no workers forgets `--storage` and the workers' flags.
+
+**Fix** Each plan writes `plan.json`, with its hosts and what it was given, and the next goes by that. In a directory of an earlier release, a host counts as replaced if its workers
+aren't in the manifest. There a replaced host without workers still passes for present, until the first new plan.
+
+**Test** `TestPlanningAgainGoesByTheLatestPlan` in `e2e`.

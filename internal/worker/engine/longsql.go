@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/sqltext"
 )
 
 // longSQL remembers which requests' SQL ran long the last time, for any tenant. Such a request waits
@@ -15,7 +17,10 @@ type longSQL struct {
 	until atomic.Int64 // on the engine's clock; after that no request pays for a look
 }
 
-const longSQLLife = 10 * time.Second
+const (
+	longSQLLife = 10 * time.Second
+	maskedBytes = 1 << 10 // of each statement, which tell it from others
+)
 
 func (l *longSQL) place(sum uint64) *atomic.Uint64 { return &l.sums[sum%uint64(len(l.sums))] }
 
@@ -28,16 +33,19 @@ func (l *longSQL) any(now time.Duration) bool { return int64(now) < l.until.Load
 func (l *longSQL) has(sum uint64) bool        { return sum != 0 && l.place(sum).Load() == sum }
 func (l *longSQL) remove(sum uint64)          { l.place(sum).CompareAndSwap(sum, 0) }
 
-// sumSQL hashes the request's statements, without their arguments. It is 0 for a script.
+// sumSQL hashes the request's statements, without their arguments or literals, so that no tenant can test a guess at
+// another's. It is 0 for a script.
 func (r *run) sumSQL() (sum uint64) {
 	if r.req.Log == nil {
 		return 0
 	}
+	var room [maskedBytes]byte
+	add := func(sql []byte) uint64 { return xxh3.HashSeed(sqltext.AppendMasked(room[:0], sql, maskedBytes), sum) }
 	for i := range r.body.Requests {
 		req := &r.body.Requests[i]
-		sum = xxh3.HashSeed(req.SQL.Text, sum)
+		sum = add(req.SQL.Text)
 		for j := range req.Steps {
-			sum = xxh3.HashSeed(req.Steps[j].SQL.Text, sum)
+			sum = add(req.Steps[j].SQL.Text)
 		}
 	}
 	return sum

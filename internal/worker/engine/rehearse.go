@@ -84,7 +84,7 @@ func (r *run) rehearse() {
 		ResultBytes: rehearsalBytes, TransactionBytes: rehearsalBytes, MemoryBytes: rehearsalBytes,
 	}
 	on := sqlite.Binding{
-		Ctx: ctx, Pages: &h.pages, Draft: &h.pages, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()},
+		Ctx: ctx, Owner: d.serial, Pages: &h.pages, Draft: &h.pages, Version: sqlite.Version{Database: d.serial, TXID: snapshot.TXID()},
 		Limits: &limits, TempBytes: &d.tempBytes, Session: &h.session, Watcher: h, Chance: &h.chance,
 	}
 	schema, err := d.schemaOf(on, &r.probe)

@@ -1,6 +1,10 @@
 package sqlite
 
-import "github.com/zeebo/xxh3"
+import (
+	"github.com/zeebo/xxh3"
+
+	"paddock/internal/base/sqltext"
+)
 
 const (
 	maxCachedStatements = 256
@@ -17,6 +21,8 @@ type stmtCache struct {
 type stmtKey struct {
 	sql  string
 	plan uint64 // a hash, or one of these
+	// owner is 0, unless the text has values. To find that prepared would confirm a guess at another tenant's.
+	owner uint64
 }
 
 const (
@@ -26,7 +32,7 @@ const (
 
 // cached returns the statement for sql, with the plan that the tenant's statistics give, or nil.
 func (c *Conn) cached(sql []byte) *stmt {
-	s, known := c.stmts.get(sql, defaultPlan), c.statistics()
+	s, known := c.stmts.get(sql, defaultPlan, c.on.Owner), c.statistics()
 	if known == nil || s != nil && !s.Planned {
 		return s
 	}
@@ -34,7 +40,7 @@ func (c *Conn) cached(sql []byte) *stmt {
 	if !found {
 		return nil
 	}
-	s = c.stmts.get(sql, plan)
+	s = c.stmts.get(sql, plan, c.on.Owner)
 	if s != nil && plan == fluidPlan && s.plannedFor != known {
 		s.Expire()
 		s.plannedFor = known
@@ -55,7 +61,11 @@ func (c *Conn) cache(sql []byte, s *stmt) {
 		}
 		known.notePlan(xxh3.Hash(sql), plan)
 	}
-	c.stmts.put(stmtKey{string(sql), plan}, s)
+	key := stmtKey{sql: string(sql), plan: plan}
+	if sqltext.HasValues(sql) {
+		key.owner = c.on.Owner
+	}
+	c.stmts.put(key, s)
 }
 
 // statistics returns the tenant's, unless it has none or SQLite has read them itself.
@@ -66,8 +76,11 @@ func (c *Conn) statistics() *statistics {
 	return c.schema.statistics
 }
 
-func (sc *stmtCache) get(sql []byte, plan uint64) *stmt {
-	s := sc.byKey[stmtKey{string(sql), plan}]
+func (sc *stmtCache) get(sql []byte, plan, owner uint64) *stmt {
+	s := sc.byKey[stmtKey{string(sql), plan, 0}]
+	if s == nil {
+		s = sc.byKey[stmtKey{string(sql), plan, owner}]
+	}
 	if s != nil {
 		sc.uses++
 		s.lastUse = sc.uses

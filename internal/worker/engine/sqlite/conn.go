@@ -45,6 +45,7 @@ type Version struct {
 // A Binding is what a connection works on.
 type Binding struct {
 	Ctx       context.Context
+	Owner     uint64 // tells the database from all others; may be 0 for a connection that isn't shared
 	Pages     Pages
 	Draft     Draft // nil if the connection may not write
 	Version   Version

@@ -56,3 +56,34 @@ func TestCollationsOfASchemaStayWithIt(t *testing.T) {
 		t.Fatal(names)
 	}
 }
+
+func TestNoStatementWithValuesServesAnotherDatabase(t *testing.T) {
+	pages, limits := fileOf(t, `CREATE TABLE t(a)`), Limits{}.WithDefaults()
+	on := Binding{Ctx: t.Context(), Pages: pages, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(Session), Watcher: patient{}}
+	c, err := NewPool(t.TempDir(), 1<<30).OpenAlone(on)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for sql, shared := range map[string]bool{
+		`SELECT a FROM t WHERE a = ?`:                true,
+		`SELECT "a" FROM "t" WHERE a > 0 LIMIT 1`:    true,
+		`SELECT a FROM t WHERE a = 'alice'`:          false,
+		`SELECT a FROM t WHERE a = 4711`:             false,
+		`SELECT a FROM t WHERE a = 0.5`:              false,
+		`SELECT a FROM t WHERE a = x'00'`:            false,
+		`SELECT a FROM t WHERE a = ? /* user=bob */`: false,
+	} {
+		var prepared []*stmt
+		for _, c.on.Owner = range []uint64{1, 2, 1} {
+			s, err := c.prepare([]byte(sql))
+			if c.finish(); err != nil {
+				t.Fatal(err)
+			}
+			prepared = append(prepared, s)
+		}
+		if prepared[0] == prepared[1] != shared || prepared[0] != prepared[2] {
+			t.Errorf("%s: the two databases got %p, %p, and then %p", sql, prepared[0], prepared[1], prepared[2])
+		}
+	}
+}
