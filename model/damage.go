@@ -5,10 +5,14 @@ package main
 // In place of the bad disk, the records of lease 1 rot on up to two members, once all three have them on disk. Such
 // a member runs on, is intact, and reports its log's end. To read the log ends its process, and a restart finds no record.
 
-// But for rots, the zero value of each switch is the rule in docs/protocol.md.
-type damage struct {
-	rots bool
+// With hurts, again in place of the bad disk, two workers restart at any time with logs that they know to be damaged (T2).
+// Each has lost the end of one replica, and may or may not know how far that went.
 
+// But for rots and hurts, the zero value of each switch is the rule in docs/protocol.md.
+type damage struct {
+	rots, hurts bool
+
+	hurtIsEmpty bool // T2, naive: a damaged log counts for what is left of it, as after a power cut
 	adoptUnread bool // T4, naive: a new replica counts the records that it shares with an earlier one as stored
 }
 
@@ -45,4 +49,32 @@ func (m *workerModel) adoptRotten(l, old *leaseState) {
 			l.replica[w].mem, l.replica[w].rotten = min(prior.mem, l.hist.len()), true
 		}
 	}
+}
+
+const unknownEnd = 255
+
+// hurtSteps damages the log of worker w, which restart has started again.
+func (m *workerModel) hurtSteps(s, t *workerState, w uint8, restart func(), do doFunc) {
+	for n := uint8(1); m.hurts && s.hurt < 2 && n <= s.promised; n++ {
+		was := s.lease[n].replica[w]
+		for end := was.base; end < was.end; end++ {
+			for _, owes := range []uint8{max(was.end, was.owes), unknownEnd} {
+				restart()
+				r := &t.lease[n].replica[w]
+				t.hurt, r.mem, r.end, r.owes = s.hurt+1, end, end, owes
+				do("worker %d restarts with a damaged log, in which lease %d ends at txid %d", w, n, end)
+			}
+		}
+	}
+}
+
+// lostSoFar returns the members that the takeover l counts as lost: those too that may have had more than any log it has heard of.
+func (m *workerModel) lostSoFar(l *leaseState) uint8 {
+	lost := l.lost
+	for w, owes := range l.owes {
+		if owes > l.longest && !m.hurtIsEmpty {
+			lost |= 1 << w
+		}
+	}
+	return lost
 }

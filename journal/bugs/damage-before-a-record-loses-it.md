@@ -1,6 +1,6 @@
 # Damage earlier in a segment loses sound records that a takeover had counted
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), trying the [fix for unread logs](takeover-trusts-unread-log.md).
 
@@ -25,11 +25,28 @@ A log that is cut within a series' life looks like a power cut's, so both member
 
 The model can't show it: there a log rots as a whole, and a read-back always notices.
 
-**Fixed in part.** A start now reads a segment whose header is damaged, so the third form is gone (`TestADamagedHeaderHidesNoEntry`). The others need damage on both standbys, and the writer's death, within one pass of the scrub.
+**Fix.** A start now finds every sound entry, and knows when one is missing.
 
-**Ideas, weighed and not built.**
+- Each write begins with a *beacon* of 28 bytes, which says where the write before it ended. A write starts only once that one is on disk. So bad bytes before a beacon are damage, and those after
+  the last one may be a tear, at which a start stops as before. A missing file, a short one and a bad sector count as damage too.
+- Within damage a start searches byte by byte. Checksums and beacons take in a key, made from the directory's identity, so a tenant's own bytes can't pass for an entry.
+- A replica says what damage has taken from it. If one of its entries follows the last damage, it knows its true end, and otherwise it may have had any. T2 counts it as lost unless another member's log reaches that far.
+  After damage, a replica that is missing altogether is lost, whatever its series. A replica's marks carry all this on, once the damage has left the log.
+- Before the scrub or a failed read ends the process, the worker writes down where each replica ends. So damage that hit no needed entry costs nothing, even on all three members at once.
+- The scrub notices a segment that was deleted or replaced, and the worker puts it back from its open file before it exits. To exit without that would have turned one `find -name '*.log' -delete` on three machines into a loss.
 
-- Look past a bad entry by its length. A start can't tell damage from a write that a power cut tore. After a tear, a later record that was never acknowledged would become the replica's end, and
-  `Recovery` keeps only the chain that leads back from there, so it would drop the acknowledged records before the gap. That would turn an ordinary power cut into a loss. `Recovery` must first learn to prefer an unbroken chain, and the simulation to tear writes.
-- Search byte by byte for the next entry. Every segment's unused tail looks like damage, and a tenant's own bytes could pass for an entry.
-- Have T4 read back all of the segment before the adopted records, since a restart needs that too. This looks soundest. It reads up to the whole log in a failover, so it needs a memory of what was read lately, and a measurement.
+In the model, `worker/ok/damaged-logs` holds with two damaged logs, and `worker/naive/T2c-damaged-is-empty` loses a commit in 13 steps. The simulation now damages two members' logs as well as emptying them.
+
+**Cost.** The log's format is version 2, and each fsync writes 28 bytes more. If two members are damaged and die before a scrub comes by, a tenant that was idle since before both damages waits, though it has most likely lost nothing.
+
+**What it can't tell.** Damage to a log's very last write, if the worker dies before a scrub, still looks like a power cut. An idle log writes every 10 s. That is [the limit for recent copies](../old-disks.md).
+Segments of version 1 have no beacons, so damage in one hides the rest of it until the first checkpoints after the upgrade.
+
+**Wrong guesses.**
+
+- To look past a bad entry by its length alone. After a tear, a later record that was never acknowledged would become the replica's end. `Recovery` now also prefers the unbroken chain from the checkpoint.
+- To have T4 read all of a segment before the adopted records. It would read up to the whole log in a failover, and a start would still lose what is sound.
+- That a beacon may bring any key. The test of forged entries then had its own beacon believed. Only a segment's first may, where no tenant's bytes ever lie.
+
+**Tests.** `TestDamagedLogsLoseNoSoundRecord` in `e2e`; `wal/replay_test.go` and `protocol/recovery_test.go` in `worker/replication`. `TestDamageHidesOnlyTheRestOfItsSegment` required the bug, and
+`TestDamageHidesNoSoundEntryAndIsReported` replaces it. `TestATornWriteLosesNothingAcknowledged` now tears one write at a time, as a power cut does, and also requires that no tear is taken for damage.

@@ -22,7 +22,7 @@ type disk struct {
 
 type entry struct {
 	ref  protocol.Ref
-	data []byte
+	data []byte // nil where a start will find damage
 }
 
 // from returns the index of the first entry at or after the offset.
@@ -103,21 +103,26 @@ func (d *disk) crash() {
 	d.entries = slices.Clone(d.entries[:safe+d.worker.world.rand.IntN(len(d.entries)-safe+1)])
 }
 
-// age makes the disk empty, old, or damaged in the middle. Where two may go bad, it is always empty:
+// age makes the disk empty, old, or damaged in the middle. Where two may go bad, it is empty or knows of its damage:
 // a disk that lacks only its last entries looks like a power cut, so nothing could tell.
 func (d *disk) age() {
-	rand := d.worker.world.rand
-	switch how := rand.IntN(3); {
-	case how == 0 || d.worker.world.SecondLoss || d.worker.world.Strangers:
+	w := d.worker.world
+	switch how := w.rand.IntN(3); {
+	case how == 0 || how == 1 && w.SecondLoss || w.Strangers:
 		d.entries, d.old, d.replicas = nil, nil, nil
-		if rand.IntN(4) > 0 { // otherwise only the log was deleted
-			d.id = d.worker.world.newDirectory()
+		if w.rand.IntN(4) > 0 { // otherwise only the log was deleted
+			d.id = w.newDirectory()
 		}
 	case how == 1:
 		d.entries = slices.Clone(d.old)
 	default:
-		i := rand.IntN(len(d.entries) + 1)
-		d.entries = slices.Delete(d.entries, i, i+rand.IntN(len(d.entries)-i+1))
+		i := w.rand.IntN(len(d.entries) + 1)
+		j := i + w.rand.IntN(len(d.entries)-i+1)
+		if i < j && (w.SecondLoss || i%2 == 0) {
+			d.entries[i].data, d.replicas = nil, nil
+			i++
+		}
+		d.entries = slices.Delete(d.entries, i, j)
 	}
 }
 
@@ -125,7 +130,9 @@ func (d *disk) recover() *protocol.Recovery {
 	var found protocol.Recovery
 	d.end = 0
 	for _, e := range d.entries {
-		if err := found.Add(e.ref, e.data); err != nil {
+		if e.data == nil {
+			found.Damage()
+		} else if err := found.Add(e.ref, e.data); err != nil {
 			d.worker.world.fail("%s: %v", d.worker.name, err)
 		}
 		d.end = e.ref.End()

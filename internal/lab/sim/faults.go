@@ -197,7 +197,7 @@ func (w *world) loseDiskOf(p *process, d time.Duration) {
 	p.ageDisk()
 }
 
-// loseMembers empties the disks of two members of a lease, once any third has had time to fall behind.
+// loseMembers empties or damages the disks of two members of a lease, once any third has had time to fall behind.
 func (w *world) loseMembers(d time.Duration) {
 	members := slices.Clone(w.heads(oneOf(w.rand, w.tenants...).name)[0].Members)
 	if len(members) < 2 || w.spoiled > 0 {

@@ -20,13 +20,15 @@ const (
 	maxRun = 256 << 10
 	// The log is read back at 8 MiB a second at most, with a rest after each pass.
 	scrubPause, scrubRest = 500 * time.Millisecond, 10 * time.Second
+	// lastWords is how long a worker that gives its log up waits for the disk.
+	lastWords = time.Minute
 )
 
 // scrub ends the process if its log is damaged, so that the other members make new copies while theirs are sound.
 func (r *Replicator) scrub() {
 	for ctxtime.Sleep(r.ctx, scrubRest) {
 		if err := r.log.Scrub(func() bool { return ctxtime.Sleep(r.ctx, scrubPause) }); err != nil {
-			r.fatal(err)
+			r.giveUp(err)
 		}
 	}
 }
@@ -60,8 +62,12 @@ func (r *Replicator) readRun(refs []protocol.Ref, buf []byte) (entries [][]byte,
 		buf = make([]byte, size)
 	}
 	entries, err := r.log.Read(offsets, buf[:end-first])
-	if err != nil && !errors.Is(err, wal.ErrReleased) {
-		r.fatal(err)
+	switch {
+	case err == nil || errors.Is(err, wal.ErrReleased):
+	case len(offsets) > 1: // a bad sector may lie between two entries
+		return r.readRun(refs[:1], buf)
+	default:
+		r.giveUp(err)
 	}
 	return entries, buf
 }

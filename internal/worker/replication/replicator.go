@@ -81,6 +81,7 @@ type Replicator struct {
 	ctx        context.Context // ends at Close
 	stop       context.CancelFunc
 	ticking    sync.Once
+	givingUp   sync.Once
 	started    func()        // called after each fsync; Start waits for the first
 	readers    chan struct{} // a place for each read of the log that the protocol has under way
 	openings   sync.Map      // *opening, by tenant
@@ -109,8 +110,19 @@ func Start(cfg Config) (*Replicator, error) {
 
 	var found protocol.Recovery
 	var err error
-	r.log, err = wal.Open(wal.Config{Dir: filepath.Join(cfg.Dir, "log"), Synced: r.synced, Timed: r.timed, Failed: r.fatal},
-		func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) })
+	r.log, err = wal.Open(wal.Config{
+		Dir: filepath.Join(cfg.Dir, "log"), Secret: uint64(cfg.Directory), Synced: r.synced, Timed: r.timed, Failed: r.fatal,
+		Stuck: func(err error) {
+			<-started
+			r.giveUp(err)
+		},
+	}, wal.Replay{
+		Entry: func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) },
+		Damage: func(offset uint64) {
+			found.Damage()
+			cfg.Logger.Error("the log is damaged, so this worker may lack commits that the others have; check its disk", "offset", offset)
+		},
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +169,16 @@ func (r *Replicator) timed(sync time.Duration) { r.cfg.Peers.Health().Waited(hea
 func (r *Replicator) fatal(err error) {
 	r.cfg.Logger.Error("stopping, because the log's disk has failed; repair or empty it, and start again", "error", err)
 	os.Exit(1)
+}
+
+// giveUp ends the process for a log that may still take writes. Only this process knows how far each replica went, and
+// it may hold the last copy of a deleted file. So it first leaves both for the next start.
+func (r *Replicator) giveUp(err error) {
+	r.givingUp.Do(func() {
+		time.AfterFunc(lastWords, func() { r.fatal(err) })
+		r.do(func() { r.node.MarkAll() })
+		r.fatal(errors.Join(err, r.Close()))
+	})
 }
 
 func (r *Replicator) receive(from string, batch [][]byte) {

@@ -42,8 +42,9 @@ func FuzzRecovery(f *testing.F) {
 			return
 		}
 		for _, f := range found.replicas() {
-			if f.replica.state != restarted || f.replica.end() != f.end {
-				t.Fatalf("recovered %+v, which should end at %v", f.replica, f.end)
+			end := f.ends[len(f.ends)-1]
+			if r := f.replica; r.state != restarted || end.TXID > r.base.TXID && r.end() != end && !r.short() {
+				t.Fatalf("recovered %+v, which should end at %v, or say that it is short", r, end)
 			}
 		}
 	})

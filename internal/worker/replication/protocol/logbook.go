@@ -14,7 +14,7 @@ import (
 // The entries in a worker's log. Each stands alone, so the log can be cut at any point from the
 // front, and an entry can be written again further on.
 const (
-	markEntry   = 1 // id, lease, base, end, tenant, writer: a replica holds the chain from base to end
+	markEntry   = 1 // id, lease, base, end, tenant, writer, perhaps what it owes: a replica holds the chain from base to end
 	recordEntry = 2 // id, the position before it, payload: a replica took a record
 	eraseEntry  = 3 // id: a replica was dropped
 	seriesEntry = 4 // first ids: replicas of these series may be missing from the log's end
@@ -94,7 +94,11 @@ func (l *logbook) await(r *replica) {
 // mark writes down what the replica is and holds.
 func (l *logbook) mark(r *replica) {
 	b := appendPos(appendPos(wire.Uint(l.begin(markEntry, r), r.lease), r.base), r.end())
-	r.marked = l.write(wire.Bytes(wire.Bytes(b, r.tenant.name), r.writer), nil).Offset
+	b = wire.Bytes(wire.Bytes(b, r.tenant.name), r.writer)
+	if r.short() {
+		b = wire.Uint(b, r.owes)
+	}
+	r.marked = l.write(b, nil).Offset
 	l.await(r)
 }
 

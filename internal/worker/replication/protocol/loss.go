@@ -36,7 +36,7 @@ func (l *Loss) Error() string {
 	for _, m := range l.Members {
 		names = append(names, m.Node)
 	}
-	return fmt.Sprintf("the tenant waits, since its latest commits may be only in directories that %s no longer have. "+
+	return fmt.Sprintf("the tenant waits, since its latest commits may be only in directories that %s no longer have, or in parts of their logs that are damaged. "+
 		"Start those workers with their former directories, %s", strings.Join(names, " and "), remedy)
 }
 
@@ -61,10 +61,12 @@ func (n *Node) WithdrawConsent(name string) {
 	}
 }
 
-// Trace says whether this worker holds a replica that it was given, and if not, whether it counts as a lost member (T2).
+// Trace says whether this worker holds all of a replica that it was given, and if not, whether it counts as a lost member (T2).
 func (n *Node) Trace(id lease.ReplicaID) (held, lost bool) {
-	held = n.byID[id] != nil
-	return held, !held && !n.ids.cutShort(id)
+	if r := n.byID[id]; r != nil {
+		return !r.short(), r.short()
+	}
+	return false, !n.ids.cutShort(id)
 }
 
 // known is the least that storage must know of a tenant, going by this worker's replicas.
@@ -93,10 +95,14 @@ func (k known) forgottenBy(promised lease.Number, head lease.Head) bool {
 	return (missing || promised < k.promised || head.Lease < k.settled) && !fault.Off(fault.MissingHead)
 }
 
-// lost returns the members that have answered without their replicas.
+// lost returns the members that have answered without their replicas, or may have had more than any log that is left.
 func (k *takeover) lost() (members []lease.Member) {
+	longest := k.head.TXID
+	for _, a := range k.answers {
+		longest = max(longest, a.end.TXID)
+	}
 	for i, a := range k.answers {
-		if a.lost {
+		if a.lost || a.owes > longest {
 			members = append(members, k.head.Members[i])
 		}
 	}

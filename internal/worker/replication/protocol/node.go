@@ -87,7 +87,7 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	if found.series != nil {
 		n.log.oldest = min(n.log.oldest, found.seriesAt)
 	}
-	n.ids = newMinter(&n.log, cfg.Rand, found.series)
+	n.ids = newMinter(&n.log, cfg.Rand, found.unfinished())
 	env.Disk.Release(n.log.oldest)
 	return n
 }
@@ -249,6 +249,13 @@ func (n *Node) beat() {
 	}
 	if changed {
 		n.hurryReview()
+	}
+}
+
+// MarkAll writes down where every replica ends. After damage, that tells the next start which have lost nothing.
+func (n *Node) MarkAll() {
+	for _, r := range n.replicas {
+		n.log.mark(r)
 	}
 }
 

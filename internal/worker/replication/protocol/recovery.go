@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"paddock/internal/base/lease"
@@ -12,7 +13,8 @@ import (
 //
 // Records are found by position rather than by owner: a replica's log is the hash chain that leads
 // back from its end. So a record serves every replica that adopted it, and it doesn't matter if it
-// appears twice. Entries that are missing only shorten a log, as an old disk would.
+// appears twice. Entries that are missing from the log's end only shorten a replica, as a power cut would.
+// Damage is different: a replica that it may have shortened says so (T2).
 type Recovery struct {
 	records map[lease.Pos]foundRecord
 	byID    map[lease.ReplicaID]*foundReplica
@@ -20,7 +22,11 @@ type Recovery struct {
 
 	series   []lease.ReplicaID // from the last series entry
 	seriesAt Offset
+	damages  int // so far
 }
+
+// unknownEnd is what a replica owes if its last entry comes before damage.
+const unknownEnd = lease.TXID(math.MaxUint64)
 
 type foundRecord struct {
 	ref       Ref
@@ -30,8 +36,12 @@ type foundRecord struct {
 type foundReplica struct {
 	tenant  string // empty unless a mark was found, and no erasure after it
 	replica *replica
-	end     lease.Pos
+	ends    []lease.Pos // that its log has had, rising
+	damages int         // how many came before the last entry that said where it ended
 }
+
+// Damage says that entries are missing before the next, though they had been on disk.
+func (c *Recovery) Damage() { c.damages++ }
 
 // Add takes the log's next entry.
 func (c *Recovery) Add(ref Ref, entry []byte) error {
@@ -60,31 +70,71 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 		f = &foundReplica{replica: &replica{id: id, state: restarted}}
 		c.byID[id], c.order = f, append(c.order, f)
 	}
-	end := f.end
 	switch kind {
 	case markEntry:
-		f.replica.lease, f.replica.base, end = lease.Number(r.Uint()), readPos(r), readPos(r)
-		f.tenant, f.replica.writer, f.replica.marked = r.Text(), r.Text(), ref.Offset
+		f.replica.lease, f.replica.base = lease.Number(r.Uint()), readPos(r)
+		f.reach(readPos(r))
+		f.tenant, f.replica.writer, f.replica.marked, f.damages = r.Text(), r.Text(), ref.Offset, c.damages
+		if r.More() {
+			f.replica.owes = lease.TXID(r.Uint())
+		}
 	case recordEntry:
 		before := readPos(r)
-		end = next(before, r.Rest())
+		end := next(before, r.Rest())
 		c.records[end] = foundRecord{ref, before.Sum}
+		if f.reach(end) { // otherwise it was only rewritten
+			f.damages = c.damages
+		}
 	case eraseEntry:
-		f.tenant = ""
+		f.tenant, f.replica.erased = "", true
 	default:
 		r.Fail(wire.ErrMalformed)
 	}
-	if end.TXID >= f.end.TXID {
-		f.end = end
-	}
 }
 
-func (c *Recovery) replicas() []*foundReplica {
-	found := slices.DeleteFunc(c.order, func(f *foundReplica) bool { return f.tenant == "" })
-	for _, f := range found {
-		var records []record
-		p := f.end
-		for p.TXID > f.replica.base.TXID {
+// reach notes a position in the replica's log, and says whether that is the furthest yet.
+func (f *foundReplica) reach(p lease.Pos) bool {
+	further := len(f.ends) == 0 || p.TXID > f.ends[len(f.ends)-1].TXID
+	if further {
+		f.ends = append(f.ends, p)
+	}
+	return further
+}
+
+// unfinished returns the series whose replicas may be missing with no harm. After damage there are none: it may have taken
+// a whole replica. Records with no mark are such a sign too.
+func (c *Recovery) unfinished() []lease.ReplicaID {
+	if c.damages > 0 || slices.ContainsFunc(c.order, func(f *foundReplica) bool { return f.tenant == "" && !f.replica.erased }) {
+		return nil
+	}
+	return c.series
+}
+
+func (c *Recovery) replicas() (found []*foundReplica) {
+	for _, f := range c.order {
+		if f.tenant == "" {
+			continue
+		}
+		r := f.replica
+		r.setRecords(c.chain(r.base, f.ends))
+		r.synced, r.owes = r.last(), max(r.owes, f.ends[len(f.ends)-1].TXID)
+		if f.damages < c.damages {
+			r.owes = unknownEnd
+		}
+		found = append(found, f)
+	}
+	return found
+}
+
+// chain returns the records from base to the furthest of the ends that leads back to it.
+func (c *Recovery) chain(base lease.Pos, ends []lease.Pos) (records []record) {
+	missing := unknownEnd
+	for _, p := range slices.Backward(ends) {
+		if p.TXID >= missing {
+			continue
+		}
+		records = records[:0]
+		for p.TXID > base.TXID {
 			rec, ok := c.records[p]
 			if !ok {
 				break
@@ -92,9 +142,11 @@ func (c *Recovery) replicas() []*foundReplica {
 			records = append(records, record{rec.ref, p.Sum})
 			p = lease.Pos{TXID: p.TXID - 1, Sum: rec.sumBefore}
 		}
-		slices.Reverse(records)
-		f.replica.base, f.replica.synced = p, f.end.TXID
-		f.replica.setRecords(records)
+		if p.TXID <= base.TXID {
+			slices.Reverse(records)
+			return records
+		}
+		missing = p.TXID
 	}
-	return found
+	return nil
 }

@@ -36,6 +36,7 @@ type replica struct {
 	flushed lease.TXID // the last that an fsync has covered
 	synced  lease.TXID // the last that counts as stored; base.TXID <= synced <= end().TXID
 	marked  Offset     // the log entry that describes this replica
+	owes    lease.TXID // the last that it had, if damage has taken any; perhaps unknownEnd
 	adoption
 
 	erased              bool // it was dropped
@@ -75,6 +76,9 @@ func next(p lease.Pos, payload []byte) lease.Pos {
 func (r *replica) last() lease.TXID { return r.base.TXID + lease.TXID(len(r.records)) }
 
 func (r *replica) end() lease.Pos { return r.at(r.last()) }
+
+// short says whether damage has taken some of the replica's records, or may have.
+func (r *replica) short() bool { return r.owes > r.last() }
 
 func (r *replica) covers(txid lease.TXID) bool { return r.base.TXID <= txid && txid <= r.last() }
 

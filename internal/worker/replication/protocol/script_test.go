@@ -70,7 +70,9 @@ func (s *script) restart(name string) {
 	w.entries, w.held, w.noSync, w.tenure = w.entries[:w.synced], false, false, nil
 	var found Recovery
 	for i, entry := range w.entries {
-		if err := found.Add(Ref{Offset(i), 1}, entry); err != nil {
+		if entry == nil {
+			found.Damage()
+		} else if err := found.Add(Ref{Offset(i), 1}, entry); err != nil {
 			s.t.Fatal(err)
 		}
 	}

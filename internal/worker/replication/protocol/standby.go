@@ -167,7 +167,7 @@ func (n *Node) fenceReply(m *Message) Message {
 	}
 	// A replica that lags behind the checkpoint has nothing to add, and can still vouch for that.
 	if r.holds(m.Base) || r.last() < m.Base.TXID {
-		reply.Kind, reply.OK = FenceReply, r.state == fenced
+		reply.Kind, reply.OK, reply.Base.TXID = FenceReply, r.state == fenced, r.owes
 	}
 	return reply
 }

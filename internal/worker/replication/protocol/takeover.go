@@ -54,12 +54,13 @@ const (
 type answer struct {
 	heard, intact, lost bool
 	end                 lease.Pos
+	owes                lease.TXID
 }
 
 // answerOf reads the answer that came under a member's name. Another directory can't vouch for the member.
 func answerOf(member lease.Member, m *Message) answer {
 	own := member.In(m.Directory)
-	return answer{heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica, end: m.End}
+	return answer{heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica, end: m.End, owes: m.Base.TXID}
 }
 
 func (k *takeover) claiming() bool { return k != nil && k.step == claiming }

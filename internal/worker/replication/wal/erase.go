@@ -22,7 +22,10 @@ type segment struct {
 	written    int64 // the writer's, until it has left the segment
 	dirty      int64
 	recycledAt time.Time
-	stored     atomic.Uint64 // the offset at which its entries on disk end, or 0
+	key        uint64
+	stored     atomic.Uint64 // the offset at which the entries that this start has put on disk end, or 0
+	found      []span        // those of an earlier start
+	flawed     bool          // part of the file is missing, or can't be read
 }
 
 var zeros [writeBlock]byte

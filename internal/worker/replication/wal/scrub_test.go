@@ -3,8 +3,13 @@ package wal
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
 )
 
@@ -39,5 +44,55 @@ func TestAScrubFindsDamageAndNothingElse(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestADeletedSegmentIsNoticedAndPutBack(t *testing.T) {
+	for _, harm := range []func(dir string) error{
+		func(dir string) error { return os.Remove(segmentFile(dir, 0)) },
+		func(dir string) error { return fsutil.Replace(segmentFile(dir, 0), strings.NewReader("another file")) },
+		os.RemoveAll,
+	} {
+		dir, r := t.TempDir(), rand.New(rand.NewPCG(13, 14))
+		l := openLog(t, dir)
+		written := l.addTogether(r, 3, 100)
+		l.awaitSpare()
+		if err := harm(dir); err != nil {
+			t.Fatal(err)
+		}
+		written = append(written, l.addTogether(r, 3, 100)...)
+		if err := l.Scrub(func() bool { return true }); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("the scrub gave %v", err)
+		}
+		l.mustClose()
+		l = openLog(t, dir)
+		if !slices.EqualFunc(l.found, written, stored.equal) || l.damage != nil {
+			t.Errorf("found %d entries of %d, with damage after %v", len(l.found), len(written), l.damage)
+		}
+		l.mustClose()
+	}
+}
+
+func TestAFailureOfTheUpkeepIsReportedAtOnce(t *testing.T) {
+	dir, r := t.TempDir(), rand.New(rand.NewPCG(15, 16))
+	l := openLog(t, dir)
+	l.addTogether(r, 1, 10)
+	l.mustClose()
+	l = openLog(t, dir)
+	defer l.mustClose()
+	l.addTogether(r, 1, 10)
+	stuck := make(chan error)
+	l.segments.stuck = func(err error) { stuck <- err }
+	if err := os.Remove(segmentFile(dir, 0)); err != nil {
+		t.Fatal(err)
+	}
+	l.Release(l.End())
+	select {
+	case err := <-stuck:
+		if !errors.Is(err, os.ErrNotExist) {
+			t.Error(err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("nobody heard that a segment couldn't be recycled")
 	}
 }

@@ -6,22 +6,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/pace"
-	"paddock/internal/base/wire"
 )
 
 const (
 	magic      = "paddock-log"
-	format     = 1
+	format     = 2
 	headerSize = 16
 	nameFormat = "%016x.log"
 	// Recycled segments are kept ready up to minRecycled, or a quarter of all. Segments are released in
@@ -31,6 +31,8 @@ const (
 	fillStep     = 512 << 10
 	fillPatience = 15 * time.Millisecond
 	writeBlock   = 16 << 10
+	// fullRetry is how often a full disk is tried for a segment that isn't needed yet.
+	fullRetry = time.Second
 )
 
 var fillLimits = pace.Limits{Floor: 1.0 / 16, Usual: 1.0 / 8, Ceiling: 1.0 / 8}
@@ -43,6 +45,10 @@ func firstEntry(offset uint64) uint64 { return segmentOf(offset) + headerSize }
 // commit waits for a file to grow: an fsync that changes no metadata takes half as long.
 type segments struct {
 	dir      string
+	folder   *os.File          // dir, as it was at the start
+	key      uint64            // of what this start writes
+	keys     map[uint64]uint64 // of the segments that it found
+	stuck    func(error)
 	released atomic.Uint64
 	position atomic.Uint64 // of the latest write
 	closed   atomic.Bool
@@ -59,97 +65,76 @@ type segments struct {
 	err     error
 }
 
-// openSegments replays the files. It returns the offset at which to go on, which is in a segment
-// with no entry, so that a torn tail is never appended to.
-func openSegments(dir string, replay func(uint64, []byte) error) (*segments, uint64, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, 0, err
+// openSegments replays the files, and returns where their last write ended. The next goes to a new segment, so that a
+// torn tail is never appended to.
+func openSegments(cfg Config, replay Replay) (_ *segments, end uint64, err error) {
+	s := &segments{
+		dir: cfg.Dir, key: keyOf(cfg.Secret), keys: map[uint64]uint64{}, stuck: cfg.Stuck,
+		files: map[uint64]*segment{}, work: make(chan struct{}, 1), done: make(chan struct{}),
 	}
-	names, err := os.ReadDir(dir) // sorted, and so by offset
-	if err != nil {
-		return nil, 0, err
-	}
-	s := &segments{dir: dir, files: map[uint64]*segment{}, work: make(chan struct{}, 1), done: make(chan struct{})}
 	s.changed, s.filling = sync.NewCond(&s.mu), pace.NewLane(fillLimits, fillPatience)
-	buf, spare := make([]byte, SegmentSize), make([]byte, SegmentSize)
-	var last chunk // of the last segment that has entries
-	for _, name := range names {
-		var start uint64
-		if _, err := fmt.Sscanf(name.Name(), nameFormat, &start); err != nil {
-			continue
-		}
-		entries, err := s.replay(start, buf, replay)
-		if err != nil {
-			return nil, 0, errors.Join(fmt.Errorf("%s: %w", name.Name(), err), s.closeFiles())
-		}
-		if len(entries) > 0 {
-			last, buf, spare = chunk{firstEntry(start), entries}, spare, buf
-			s.files[start].stored.Store(last.offset + uint64(len(entries)))
-		}
-		s.next = start + SegmentSize
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, 0, err
 	}
-	if err := s.writeAgain(last); err != nil {
+	if s.folder, err = os.Open(s.dir); err != nil {
+		return nil, 0, err
+	}
+	if end, err = s.recover(replay); err != nil {
 		return nil, 0, errors.Join(err, s.closeFiles())
 	}
-	// Start past every existing name: a file whose first entry is damaged may hold sound ones further
-	// on, which new entries must not lead into.
 	s.writing = s.next
 	s.position.Store(s.next)
 	go s.maintain()
 	s.signal()
-	return s, firstEntry(s.writing), nil
+	return s, end, nil
+}
+
+func (s *segments) recover(replay Replay) (end uint64, _ error) {
+	names, err := os.ReadDir(s.dir) // sorted, and so by offset
+	if err != nil {
+		return 0, err
+	}
+	var starts []uint64
+	for _, name := range names {
+		var start uint64
+		if _, err := fmt.Sscanf(name.Name(), nameFormat, &start); err == nil && name.Name() == fmt.Sprintf(nameFormat, start) {
+			starts = append(starts, start)
+		}
+	}
+	if end, err = (&reader{Replay: replay, segments: s}).read(starts); err != nil {
+		return 0, err
+	}
+	// The segments that lay ready are made anew, since one may hold parts of a torn write. To skip them instead would
+	// count them toward the log's limit, which they can fill.
+	s.next = segmentOf(end + SegmentSize - 1)
+	for _, start := range slices.Backward(starts) {
+		f := s.files[start]
+		if start < s.next {
+			s.keys[start] = f.key
+			continue
+		}
+		delete(s.files, start)
+		if err := s.remove(start, f); err != nil {
+			return 0, err
+		}
+	}
+	return end, nil
 }
 
 func (s *segments) path(start uint64) string {
 	return filepath.Join(s.dir, fmt.Sprintf(nameFormat, start))
 }
 
-// replay returns the part of buf that holds the segment's entries.
-func (s *segments) replay(start uint64, buf []byte, replay func(uint64, []byte) error) (entries []byte, _ error) {
-	f, err := os.OpenFile(s.path(start), os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
+func (s *segments) keyAt(offset uint64) uint64 {
+	if key, found := s.keys[segmentOf(offset)]; found {
+		return key
 	}
-	s.files[start] = &segment{File: f, written: SegmentSize}
-	n, err := f.ReadAt(buf, 0)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	if n < headerSize {
-		return nil, nil // damaged, which is no worse than an old disk
-	}
-	// A damaged header hides nothing, since each entry's checksum covers its offset.
-	version, check := buf[len(magic)], buf[len(magic)+1]
-	if bytes.HasPrefix(buf, []byte(magic)) && version != format && check == ^version {
-		r := wire.NewReader([]byte{version})
-		r.Version("the log", format)
-		return nil, r.Err()
-	}
-	for at := uint64(headerSize); ; {
-		content, ok := parse(buf[at:n], start+at)
-		if !ok {
-			return buf[headerSize:at], f.Sync() // a copy that was just restored may be only in the kernel's memory
-		}
-		if err := replay(start+at, content); err != nil {
-			return nil, err
-		}
-		at += Overhead + uint64(len(content))
-	}
+	return s.key
 }
 
-// writeAgain puts entries that were read at a start on disk. After a failed fsync, Linux keeps the pages in its cache
-// and calls them clean, so they can be read, and another fsync writes nothing. Only the last segment with entries can have
-// such pages: a write begins once the one before is on disk, and a start comes here before it writes anything new.
-func (s *segments) writeAgain(c chunk) error {
-	if len(c.data) == 0 {
-		return nil
-	}
-	f, at := s.files[segmentOf(c.offset)], int64(c.offset%SegmentSize)
-	_, err := f.WriteAt(c.data, at)
-	if err = cmp.Or(err, f.Sync(), fault.Disk(fault.Sync)); err == nil {
-		fault.Wrote(f.File, at, int64(len(c.data)), true)
-	}
-	return err
+// remove syncs each time, since a file that came back after a power cut would make those next to it seem lost.
+func (s *segments) remove(start uint64, f *segment) error {
+	return errors.Join(f.Close(), os.Remove(s.path(start)), fsutil.SyncDir(s.dir))
 }
 
 func (s *segments) signal() {
@@ -233,12 +218,16 @@ func (s *segments) maintain() {
 		defer s.mu.Unlock()
 		s.err = err
 		s.changed.Broadcast()
+		if !s.closed.Load() {
+			go s.stuck(fmt.Errorf("keep up the log in %s: %w", s.dir, err))
+		}
 	}
 }
 
 // step recycles or removes the oldest released segment, or else creates the next one if it is due.
 func (s *segments) step() (more bool, err error) {
 	s.mu.Lock()
+	needed := s.next <= s.writing
 	oldest, next, ahead := s.writing, s.next, (s.next-min(s.next, s.writing))/SegmentSize
 	for start := range s.files {
 		oldest = min(oldest, start)
@@ -253,22 +242,26 @@ func (s *segments) step() (more bool, err error) {
 
 	from := filepath.Join(s.dir, "next")
 	switch {
-	case f != nil && (ahead >= maxAhead || !whole(f.File)):
-		return true, errors.Join(f.Close(), os.Remove(s.path(oldest)))
+	case f != nil && (ahead >= maxAhead || f.flawed || !whole(f.File)):
+		return true, s.remove(oldest, f)
 	case f != nil:
 		// What is left from the use before last could otherwise outlast any number of uses.
 		if err := s.erase(oldest, f); err != nil {
 			return false, errors.Join(err, f.Close())
 		}
-		from, f = s.path(oldest), &segment{File: f.File, written: headerSize, dirty: max(f.written, f.dirty), recycledAt: time.Now()}
+		from, f = s.path(oldest), &segment{File: f.File, key: s.key, written: headerSize, dirty: max(f.written, f.dirty), recycledAt: time.Now()}
 	case ahead >= 2:
 		return false, nil
 	default:
 		file, err := s.create(from, next)
+		if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && !needed {
+			time.AfterFunc(fullRetry, s.signal)
+			return false, nil
+		}
 		if err != nil {
 			return false, err
 		}
-		f = &segment{File: file, written: headerSize}
+		f = &segment{File: file, key: s.key, written: headerSize}
 	}
 	if err := errors.Join(os.Rename(from, s.path(next)), fsutil.SyncDir(s.dir)); err != nil {
 		return false, errors.Join(err, f.Close())
@@ -333,7 +326,7 @@ func (s *segments) close() error {
 	s.closed.Store(true)
 	s.signal()
 	<-s.done
-	return s.closeFiles()
+	return errors.Join(s.putBack(), s.closeFiles())
 }
 
 func (s *segments) closeFiles() (err error) {
@@ -343,5 +336,5 @@ func (s *segments) closeFiles() (err error) {
 		err = errors.Join(err, f.Close())
 	}
 	clear(s.files)
-	return err
+	return errors.Join(err, s.folder.Close())
 }

@@ -7,14 +7,11 @@
 package wal
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/rawfile"
 	"paddock/internal/base/threads"
@@ -37,6 +34,8 @@ var (
 // Config says where a log is and who hears of its progress. The callbacks run on goroutines of the log.
 type Config struct {
 	Dir string
+	// Secret is the same at each start, and unknown to whoever chooses the entries' bytes. With another, damage hides more.
+	Secret uint64
 	// Synced reports that everything before the offset is on disk.
 	Synced func(upTo uint64)
 	// Timed, if set, hears how long each write took with its fsync.
@@ -44,6 +43,8 @@ type Config struct {
 	// Failed reports that a write or an fsync has failed. Nothing is synced afterwards, since the
 	// kernel may have dropped the data: the process should end.
 	Failed func(error)
+	// Stuck reports that segments can't be made, recycled or erased any more. The process should close the log, and end.
+	Stuck func(error)
 }
 
 // A Log is safe for concurrent use.
@@ -54,7 +55,8 @@ type Log struct {
 	flush    flush
 
 	mu      sync.Mutex
-	end     uint64   // the offset of the next entry
+	end     uint64   // the offset of the next entry, or of its beacon
+	before  uint64   // where the last entry ended
 	pending []*chunk // entries that may not be in the files yet, in order
 	sealed  int      // how many of those are in the flush
 	due     bool     // the rest is wanted on disk
@@ -71,14 +73,15 @@ type chunk struct {
 	data   []byte
 }
 
-// Open reads the log in cfg.Dir, creating it if need be, and passes each entry to replay along with
-// its offset. The entry is valid only during the call. A damaged entry hides the rest of its segment.
-func Open(cfg Config, replay func(offset uint64, entry []byte) error) (*Log, error) {
-	segments, end, err := openSegments(cfg.Dir, replay)
+// Open reads the log in cfg.Dir, creating it if need be. It finds every sound entry that a later write has followed, whatever
+// is damaged around it. Of the last write, which a power cut may have torn, it finds those before the first bad one.
+func Open(cfg Config, replay Replay) (*Log, error) {
+	segments, before, err := openSegments(cfg, replay)
 	if err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", cfg.Dir, err)
 	}
-	l := &Log{cfg: cfg, segments: segments, end: end}
+	end := firstEntry(segments.position.Load())
+	l := &Log{cfg: cfg, segments: segments, end: end, before: before}
 	l.rested.L = &l.mu
 	l.flush = flush{pace: newPacer(threads.Cores()), segment: segmentOf(end), entered: time.Now()}
 	if l.flush.syncer, err = rawfile.NewSyncer(l.wrote); err != nil {
@@ -100,24 +103,21 @@ func (l *Log) Append(header, payload []byte) (offset uint64) {
 	size := uint64(Overhead + len(header) + len(payload))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.end%SegmentSize+size >= SegmentSize || l.aged {
+	if l.end%SegmentSize+beaconSize+size >= SegmentSize || l.aged {
 		l.end, l.aged = firstEntry(l.end+SegmentSize), false
 	}
-	offset, l.end = l.end, l.end+size
+	c := l.lastChunk()
+	offset = c.offset + uint64(len(c.data))
+	c.data = appendEntry(c.data, header, payload, offset, l.segments.key)
+	l.end, l.before = offset+size, offset+size
 	l.entries.Add(1)
-	c := l.chunkAt(offset)
-	start := len(c.data)
-	c.data = append(append(append(c.data, make([]byte, Overhead)...), header...), payload...)
-	entry := c.data[start:]
-	binary.LittleEndian.PutUint32(entry, uint32(size-Overhead))
-	binary.LittleEndian.PutUint64(entry[4:], xxh3.HashSeed(entry[Overhead:], offset))
 	return offset
 }
 
-// chunkAt returns a chunk that ends at offset and may still grow.
-func (l *Log) chunkAt(offset uint64) *chunk {
+// lastChunk returns a chunk that may still grow at the log's end. Each is a write of its own, so a new one gets a beacon.
+func (l *Log) lastChunk() *chunk {
 	if n := len(l.pending); n > l.sealed {
-		if c := l.pending[n-1]; c.offset+uint64(len(c.data)) == offset {
+		if c := l.pending[n-1]; c.offset+uint64(len(c.data)) == l.end {
 			return c
 		}
 	}
@@ -125,22 +125,9 @@ func (l *Log) chunkAt(offset uint64) *chunk {
 	if n := len(l.free); n > 0 {
 		c, l.free = l.free[n-1], l.free[:n-1]
 	}
-	c.offset, c.data = offset, c.data[:0]
+	c.offset, c.data = l.end, beacon{l.segments.key, l.before}.append(c.data[:0], l.end)
 	l.pending = append(l.pending, c)
 	return c
-}
-
-// parse returns the content of the entry at the start of b, if a whole and sound one is there.
-func parse(b []byte, offset uint64) (content []byte, ok bool) {
-	if len(b) < Overhead {
-		return nil, false
-	}
-	size := uint64(binary.LittleEndian.Uint32(b))
-	if size > uint64(len(b)-Overhead) {
-		return nil, false
-	}
-	content = b[Overhead : Overhead+size]
-	return content, xxh3.HashSeed(content, offset) == binary.LittleEndian.Uint64(b[4:])
 }
 
 // Read returns the contents of the entries at the offsets, which rise within one segment. buf must
@@ -152,9 +139,9 @@ func (l *Log) Read(offsets []uint64, buf []byte) ([][]byte, error) {
 			return nil, err
 		}
 	}
-	contents := make([][]byte, len(offsets))
+	contents, key := make([][]byte, len(offsets)), l.segments.keyAt(first)
 	for i, offset := range offsets {
-		content, ok := parse(buf[offset-first:], offset)
+		content, ok := parse(buf[offset-first:], offset, key)
 		if !ok {
 			return nil, fmt.Errorf("%w at offset %d of %s", ErrCorrupt, offset, l.cfg.Dir)
 		}
@@ -181,7 +168,7 @@ func (l *Log) readPending(offset uint64, buf []byte) (inFile []byte) {
 // Release lets the log reuse the segments that end before the offset. It doesn't wait.
 func (l *Log) Release(before uint64) { l.segments.release(before) }
 
-// Close syncs what was appended, and closes the files.
+// Close syncs what was appended, puts back the files that were deleted beneath it, and closes them.
 func (l *Log) Close() error {
 	l.mu.Lock()
 	l.closed = true

@@ -28,17 +28,27 @@ type testLog struct {
 	t      *testing.T
 	synced chan uint64
 	found  []stored
+	damage []int // how many entries were found before each
+}
+
+const testSecret = 42
+
+func (l *testLog) replay() Replay {
+	return Replay{
+		Entry: func(offset uint64, entry []byte) error {
+			l.found = append(l.found, stored{offset, bytes.Clone(entry)})
+			return nil
+		},
+		Damage: func(uint64) { l.damage = append(l.damage, len(l.found)) },
+	}
 }
 
 func openLog(t *testing.T, dir string) *testLog {
 	t.Helper()
 	l := &testLog{t: t, synced: make(chan uint64, 1<<16)}
 	var err error
-	l.Log, err = Open(Config{Dir: dir, Synced: func(upTo uint64) { l.synced <- upTo }, Failed: func(err error) { t.Error(err) }},
-		func(offset uint64, entry []byte) error {
-			l.found = append(l.found, stored{offset, bytes.Clone(entry)})
-			return nil
-		})
+	fail := func(err error) { t.Error(err) }
+	l.Log, err = Open(Config{Dir: dir, Secret: testSecret, Synced: func(upTo uint64) { l.synced <- upTo }, Failed: fail, Stuck: fail}, l.replay())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,6 +61,17 @@ func (l *testLog) add(r *rand.Rand, count, maxSize int) (added []stored) {
 		added = append(added, stored{l.Append(content[:1], content[1:]), content})
 		l.Sync()
 	}
+	return added
+}
+
+// addTogether puts the entries on disk in one write, or two if a segment ends.
+func (l *testLog) addTogether(r *rand.Rand, count, maxSize int) (added []stored) {
+	for range count {
+		content := bytes.Repeat([]byte{1 + byte(r.IntN(200))}, 1+r.IntN(maxSize))
+		added = append(added, stored{l.Append(nil, content), content})
+	}
+	l.Sync()
+	l.sync()
 	return added
 }
 
@@ -94,8 +115,8 @@ func TestEntriesCanBeReadAtOnceAndAfterRestarts(t *testing.T) {
 	var want []stored
 	for range 3 {
 		l := openLog(t, dir)
-		if !slices.EqualFunc(l.found, want, stored.equal) {
-			t.Fatalf("replayed %d entries, want the %d that were written", len(l.found), len(want))
+		if !slices.EqualFunc(l.found, want, stored.equal) || l.damage != nil {
+			t.Fatalf("replayed %d entries, want the %d that were written. Damage: %v", len(l.found), len(want), l.damage)
 		}
 		want = append(want, l.add(r, 200, 200_000)...)
 		for _, s := range want {
@@ -128,28 +149,8 @@ func TestRecycledSegmentsShowNothingOld(t *testing.T) {
 
 	l = openLog(t, dir)
 	defer l.mustClose()
-	if !slices.EqualFunc(l.found[len(l.found)-len(last):], last, stored.equal) {
-		t.Error("the log doesn't end with the last entries written")
-	}
-}
-
-func TestDamageHidesOnlyTheRestOfItsSegment(t *testing.T) {
-	dir, r := t.TempDir(), rand.New(rand.NewPCG(5, 6))
-	l := openLog(t, dir)
-	written := l.add(r, 60, 1<<20)
-	l.sync()
-	damaged := written[5]
-	overwrite(t, dir, damaged.offset+Overhead, []byte{^damaged.content[0]})
-	if _, err := l.read(damaged); !errors.Is(err, ErrCorrupt) {
-		t.Errorf("reading a damaged entry gave %v", err)
-	}
-	l.mustClose()
-
-	l = openLog(t, dir)
-	defer l.mustClose()
-	want := slices.DeleteFunc(written, func(s stored) bool { return s.offset >= damaged.offset && s.offset < SegmentSize })
-	if len(want) <= 5 || !slices.EqualFunc(l.found, want, stored.equal) {
-		t.Errorf("replayed %d entries, want %d", len(l.found), len(want))
+	if !slices.EqualFunc(l.found[len(l.found)-len(last):], last, stored.equal) || l.damage != nil {
+		t.Errorf("the log doesn't end with the last entries written, or seems damaged: %v", l.damage)
 	}
 }
 
@@ -160,7 +161,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	l.Sync()
 	l.mustClose()
 	overwrite(t, dir, uint64(len(magic)), []byte{format + 1, ^byte(format + 1)})
-	if _, err := Open(Config{Dir: dir}, nil); !errors.Is(err, wire.ErrVersion) {
+	if _, err := Open(Config{Dir: dir}, Replay{}); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("opening a later version's log gave %v", err)
 	}
 }
@@ -168,8 +169,8 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte("\x01\x00\x00\x00checksum!"), uint64(16))
 	f.Fuzz(func(t *testing.T, b []byte, offset uint64) {
-		if content, ok := parse(b, offset); ok {
-			if _, again := parse(b, offset+1); again || len(content) > len(b)-Overhead {
+		if content, ok := parse(b, offset, 0); ok {
+			if _, again := parse(b, offset+1, 0); again || len(content) > len(b)-Overhead {
 				t.Error("an entry must be sound at its own offset alone")
 			}
 		}

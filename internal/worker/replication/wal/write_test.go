@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -15,7 +14,7 @@ func TestATornWriteLosesNothingAcknowledged(t *testing.T) {
 	l := openLog(t, dir)
 	defer l.mustClose()
 	image := func() []byte {
-		b := make([]byte, used)
+		b := make([]byte, SegmentSize)
 		if err := l.segments.readAt(b, 0); err != nil {
 			t.Fatal(err)
 		}
@@ -23,27 +22,24 @@ func TestATornWriteLosesNothingAcknowledged(t *testing.T) {
 	}
 	written := l.add(r, 1, 10)
 	l.sync()
-	crashed := &segments{dir: t.TempDir(), files: map[uint64]*segment{}}
+	crashed := t.TempDir()
 	for range 40 {
 		torn, acknowledged := image(), len(written)
-		written = append(written, l.add(r, 1+r.IntN(4), 1500)...)
-		l.sync()
+		written = append(written, l.addTogether(r, 1+r.IntN(4), 1500)...)
 		for at, after := 0, image(); at < used; at += sector {
 			if r.IntN(2) == 0 {
 				copy(torn[at:at+sector], after[at:])
 			}
 		}
-		if err := os.WriteFile(crashed.path(0), torn, 0o600); err != nil {
+		if err := os.WriteFile(segmentFile(crashed, 0), torn, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		var found []stored
-		if _, err := crashed.replay(0, make([]byte, used), func(offset uint64, entry []byte) error {
-			found = append(found, stored{offset, bytes.Clone(entry)})
-			return nil
-		}); err != nil || crashed.closeFiles() != nil {
-			t.Fatal(err)
+		after := openLog(t, crashed)
+		after.mustClose()
+		if after.damage != nil {
+			t.Fatal("a torn write was taken for damage")
 		}
-		if len(found) < acknowledged || !slices.EqualFunc(found, written[:len(found)], stored.equal) {
+		if found := after.found; len(found) < acknowledged || !slices.EqualFunc(found, written[:len(found)], stored.equal) {
 			t.Fatalf("found %d entries, of %d acknowledged and %d written", len(found), acknowledged, len(written))
 		}
 	}

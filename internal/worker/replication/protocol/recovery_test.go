@@ -1,0 +1,112 @@
+package protocol
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+// spoil has the worker's next start find damage in place of these records.
+func (w *scripted) spoil(records ...string) {
+	for i, entry := range w.entries {
+		if entry != nil && entry[0] == recordEntry && slices.Contains(records, string(Payload(entry))) {
+			w.entries[i] = nil
+		}
+	}
+}
+
+// withCommit returns the two members that alone have the third record, and the one that lags.
+func withCommit(t *testing.T) (s *script, a, b, lags *scripted) {
+	s = newScript(t, "a", "b", "c")
+	a, b, lags = s.open("a"), s.workers["b"], s.workers["c"]
+	s.commit(a, "1", "2")
+	lags.held = true
+	s.commit(a, "3")
+	return s, a, b, lags
+}
+
+func (s *script) mustWait() {
+	s.t.Helper()
+	w := s.take("c")
+	if loss, ok := errors.AsType[*Loss](w.refusal); !ok || len(loss.Members) != 2 {
+		s.t.Fatalf("with a commit missing from both its copies, the takeover gave %v", w.refusal)
+	}
+}
+
+func (s *script) mustServe(records ...string) {
+	s.t.Helper()
+	if w := s.take("c"); w.tenure == nil || !slices.Equal(w.records(), records) {
+		s.t.Fatalf("the takeover gave %v, or other records than %q", w.refusal, records)
+	}
+}
+
+func TestADamagedLogNeverCountsAsMerelyShort(t *testing.T) {
+	for _, marked := range []bool{false, true} {
+		s, a, b, _ := withCommit(t)
+		for _, w := range []*scripted{a, b} {
+			if w.spoil("3"); marked {
+				w.MarkAll()
+			}
+		}
+		s.run()
+		s.restartAll()
+		s.mustWait()
+
+		for _, w := range []*scripted{a, b} { // the log's front goes, and the damage with it
+			w.MarkAll()
+			s.run()
+			w.entries = slices.DeleteFunc(w.entries, func(entry []byte) bool { return entry == nil })
+			w.synced = len(w.entries)
+		}
+		s.restartAll()
+		s.mustWait()
+		a.AcceptLoss(testTenant)
+		if s.elapse(5*time.Second, a, b, s.workers["c"]); a.tenure == nil || !slices.Equal(a.records(), []string{"1", "2"}) || !a.endangered {
+			t.Fatalf("accepting the loss gave %v, or not all that was left", a.refusal)
+		}
+	}
+}
+
+func TestAReplicaThatDamageTookWholeIsLost(t *testing.T) {
+	s, a, b, _ := withCommit(t)
+	for _, w := range []*scripted{a, b} {
+		for i, entry := range w.entries {
+			if entry[0] != seriesEntry {
+				w.entries[i] = nil
+			}
+		}
+	}
+	s.restartAll()
+	s.mustWait()
+}
+
+func TestDamageCostsNothingWhileAnotherLogHasAllThatWasThere(t *testing.T) {
+	s, a, _, c := withCommit(t)
+	a.spoil("1")
+	c.spoil("2")
+	s.restartAll()
+	s.mustServe("1", "2", "3")
+
+	s, a, b, _ := withCommit(t)
+	for _, w := range []*scripted{a, b} {
+		w.entries = append(w.entries, nil) // another tenant's
+		w.MarkAll()
+	}
+	s.run()
+	s.restartAll()
+	s.mustServe("1", "2", "3")
+}
+
+func TestARewrittenRecordDoesNotSayWhereItsReplicaEnded(t *testing.T) {
+	s, a, b, _ := withCommit(t)
+	for _, w := range []*scripted{a, b} {
+		second := slices.IndexFunc(w.entries, func(entry []byte) bool { return entry[0] == recordEntry && bytes.HasSuffix(entry, []byte("2")) })
+		w.spoil("3")
+		w.entries = append(w.entries, w.entries[second])
+		w.synced = len(w.entries)
+	}
+	s.restartAll()
+	s.mustWait()
+}
