@@ -62,6 +62,14 @@ const (
 	Vouched
 )
 
+// Between a writer that is slow to read its log back for the lease Round, and a standby that will stay (T6).
+const (
+	// Prepare asks the standby to read replica To back too.
+	Prepare Kind = iota + Vouched + 1
+	// Prepared says that replica From has been read back.
+	Prepared
+)
+
 // A Message travels between workers. See [Kind].
 type Message struct {
 	Kind      Kind

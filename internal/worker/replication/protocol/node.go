@@ -175,7 +175,9 @@ func (n *Node) Receive(from string, m *Message) {
 		n.onSettled(m)
 	case Gone:
 		n.onGone(m)
-	case Attached, Ack, Confirmed, Refused:
+	case Prepare:
+		n.onPrepare(from, m)
+	case Attached, Ack, Confirmed, Refused, Prepared:
 		if r := n.byID[m.To]; r != nil && r.tenure != nil {
 			r.tenure.hear(from, m)
 		}

@@ -38,6 +38,7 @@ type replica struct {
 	marked  Offset     // the log entry that describes this replica
 	owes    lease.TXID // the last that it had, if damage has taken any; perhaps unknownEnd
 	adoption
+	ahead *ahead
 
 	erased              bool // it was dropped
 	rewriting, fetching bool // its records are being read: to be written again, or for a takeover

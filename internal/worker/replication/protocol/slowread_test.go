@@ -121,3 +121,24 @@ func TestACheckpointOvertakesAStandbyThatIsSlowToReadItsLog(t *testing.T) {
 		t.Errorf("the members are %v, and the log holds %q", s.head().Members, a.records())
 	}
 }
+
+func TestCommitsGoOnWhileEveryMemberIsSlowToReadItsLog(t *testing.T) {
+	s, a, b, c := withLog(t)
+	nextOfWriter, nextOfStandby := a.slowReads(), b.slowReads()
+	a.loseStandby(c)
+	s.elapse(2*resendInterval, a, b)
+	for nextOfWriter() {
+		s.commit(a, "meanwhile")
+	}
+	for range 4 {
+		s.elapse(2*resendInterval, a, b)
+		if s.commit(a, "meanwhile"); s.head().Rank("c") < 0 {
+			t.Fatal("a copy was given up for one that nobody has read")
+		}
+		nextOfStandby()
+	}
+	s.elapse(2*resendInterval, a, b)
+	if s.commit(a, "after"); s.head().Rank("c") >= 0 || s.head().Rank("b") < 0 {
+		t.Errorf("the members are %v", s.head().Members)
+	}
+}

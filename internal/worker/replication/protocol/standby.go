@@ -162,6 +162,7 @@ func (n *Node) fenceReply(m *Message) Message {
 		return reply
 	}
 	n.fence(r)
+	r.ahead = nil // this takeover isn't the one that it was read for
 	if r.holds(m.Base) {
 		reply.End = r.end()
 	}

@@ -26,6 +26,7 @@ type stream struct {
 	held        bool          // its next batch waits for [Tenure.mayCopy]
 	queued      bool          // it is in copying.queued
 	flying      bool          // it may have a batch in copying.flying
+	prepared    lease.Number  // the lease for which it has read its log back
 	lost        bool          // it has refused this writer
 	lostAt      time.Duration
 }
@@ -120,6 +121,8 @@ func (t *Tenure) hear(from string, m *Message) {
 		t.confirmed, s.heardAt = max(t.confirmed, m.Round), t.node.now
 	case m.Kind == Ack:
 		t.onAck(s, m)
+	case m.Kind == Prepared:
+		s.prepared = lease.Number(m.Round)
 	}
 	if t.own != nil {
 		t.advance()

@@ -32,7 +32,7 @@ type takeover struct {
 	replica   *replica     // the new writer's
 	stored    lease.TXID   // how much of its log two members had at the last tick
 	renews    *replica     // the writer's own, if it takes over from itself
-	ahead     adoption     // how much of that it has read back before the claim
+	slow      bool         // to read that back took long, so a standby was asked to read its own
 
 	readTook           time.Duration // for the head
 	resendAt, deadline time.Duration
@@ -167,9 +167,6 @@ func (k *takeover) renew(t *Tenure) {
 		event = Regroup
 	}
 	own := k.node.mint(k.tenant, k.lease, k.node.cfg.Name, old.base, old, old.last())
-	if old == k.renews {
-		own.adoption = k.ahead
-	}
 	k.node.checkAdopted(own)
 	k.install(t, own, t.keepers())
 	k.node.env.Host.Count(event)
@@ -327,7 +324,9 @@ func (k *takeover) tick() {
 	late, resend := n.now >= k.deadline, n.now >= k.resendAt
 	switch k.step {
 	case preparing:
-		k.mayReadAhead()
+		if k.claimIfPrepared(); resend && k.current() && k.step == preparing {
+			k.askToPrepare()
+		}
 	case fencing:
 		if late || resend && !k.hopeful() {
 			k.abandon()
