@@ -19,7 +19,7 @@ that is already there, and a large transaction stands in everyone's way.
    back from there.
 
 With the chain, adopting a tail is one 60-byte mark. Moving an old record out of the way is writing it again, since
-a duplicate is harmless. A damaged segment only shortens a log, which the protocol already treats as an old disk. And
+a duplicate is harmless. Damage costs only the entries that it hits, and [a start knows of it](bugs/damage-before-a-record-loses-it.md). And
 every acknowledgement carries a hash of all that came before, so a standby that has stored anything else is noticed
 at once.
 
@@ -41,7 +41,7 @@ record. The cost is that such a transaction can't commit while storage is down.
 Rewriting whatever is oldest, once the log is twice its live bytes, was rejected on paper: with a checkpoint each
 minute and hot tenants trimmed far more often, live bytes are about a third of the span in the steady state, so it
 would run for ever. The log asks for a checkpoint of whatever is older than about half its limit, and rewrites only what is
-older than three quarters. Writers stop at seven eighths, and standbys at the limit, so what was accepted can commit.
+older than about eleven sixteenths, [a slice at a time](bugs/other-groups-outage-refuses-writes.md). Writers stop at seven eighths, and standbys at the limit, so what was accepted can commit.
 
 "About" is three to five eighths, by a hash of the tenant's name. With exactly a half, 2,700 tenants that had woken together were all
 asked in one review: see [speed.md](speed.md#a-burst-in-the-third-minute).

@@ -72,4 +72,4 @@ An independent tester (a model) checked both arguments, and ran both of the mode
 
 - "Byte for byte" is true of a volume's snapshot. A copy of the files has new inodes, which a worker could notice. That would narrow the first limit, and not end it.
 - The second argument needs a standby that crashed. One that stops cleanly could note where each replica ends. A restarted replica takes no more records, so any copy with that note is whole. It would seldom help, since a clean stop hands over first.
-- Only damage to a log's last entries looks like a power cut. Damage with sound entries after it can be told from one, and to treat it alike [lost commits](bugs/damage-before-a-record-loses-it.md).
+- Only damage to a log's last entries looks like a power cut. Damage with a later write after it can be told from one. To treat it alike [lost commits](bugs/damage-before-a-record-loses-it.md), so such a member now counts as lost.

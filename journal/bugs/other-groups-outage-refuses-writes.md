@@ -1,6 +1,6 @@
 # While one group of stores is down, tenants of a healthy group get 429 from a log that is under half live
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -22,4 +22,16 @@ Tenants of a healthy group go on committing while the live records fit.
 
 Any tenant whose checkpoints keep failing pins the log in that way.
 
-The expected failure [`other_groups_outage_refuses_writes.py`](../../openbugs/cases/other_groups_outage_refuses_writes.py) shows it.
+## Fix
+
+The slow pace was only half of it. Whole replicas were moved, one after another, and their records lie interleaved. So the front was freed only after the last one, and all the copies needed room beside their originals.
+
+A log that is over eleven sixteenths full, with an eighth of its limit dead, now moves a slice of its front at a time, whoever that belongs to. It goes on at the next tick once that slice is released, and waits while the disk is behind.
+So live records may fill about three quarters of the limit, where moves used to stop at a half. In the case above, none of 13,950 writes is refused.
+
+A tester had also seen 429 from a log of 128 MiB after power cuts, with storage up. A start skipped all the segments that lay ready, up to nine of 16 MiB, and they counted toward the limit until the replicas before them were gone.
+It now removes them, and skips only the rest of one segment. That run wasn't repeated.
+
+**Cost.** While 60% of the log can't be checkpointed, each byte that the others commit is written up to six times.
+
+**Tests.** `TestRecordsThatCannotBeCheckpointedLeaveRoomForOthers` in `worker/replication/protocol`, and `TestARestartSkipsNoSegment` in `worker/replication/wal`.

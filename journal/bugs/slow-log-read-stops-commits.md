@@ -33,7 +33,7 @@ If that comes first, the lease goes ahead with no standby, and the repair that f
 **Cost.** A slow writer replaces a standby only once it has read its log, and then reads it again for the new one. So the tenant has two copies for twice as long as in 0.2.0.
 The finder's script wanted the replacement within 5 s, as a check of its set-up, and so ends with "the standby was not replaced". The figures come from a copy that goes on writing until 5 s after the replacement.
 
-**Left.** If the writer and the standby that stays both read slowly, commits still wait for that standby, or for the checkpoint. That takes two slow disks and a change of standbys. With every worker at 20 ms a read and a standby killed, commits went on for 21 s and then stopped for 21 s, where 0.2.0 pauses for 0.1 s.
+**Left.** If the writer and the standby that stays both read slowly, commits still wait for that standby, or for the checkpoint. That takes two slow disks and a change of standbys. With every worker at 20 ms a read and a standby killed, commits went on for 21 s and then stopped for 21 s, where 0.2.0 pauses for 0.1 s. [That was fixed later](slow-disks-stop-commits.md).
 
 **Wrong guesses.** The checkpoint alone left the pause at 20.7 s, since a checkpoint reads the log too, for the tenant's history. To serve at once and free the replaced copy later
 wouldn't help: once the head doesn't name a copy, no takeover asks for it.

@@ -3,9 +3,7 @@
 From an independent tester (a model). None was tried.
 
 - The read-back of adopted records with thousands of tenants and a cold page cache: 32 readers serve them all.
-- A sector of the log that can't be read ends the worker at each start, since `replay` returns the error. The same sector with wrong bytes doesn't.
-- A start writes the last segment again. On a full copy-on-write file system that may keep the worker down.
-- The scrub reads through a descriptor, so it can't notice a segment that was deleted or replaced. The loss shows only at the next start.
+- A start writes the last write again. On a full copy-on-write file system that may keep the worker down.
 - A writer with no standby now reads a head from storage for each statement of a transaction, and for each 128 KiB of a cursor. On S3 that may hold a cursor to a few MB a second.
 - An `audit` file of a later format is removed after one error in the log, as a damaged one is.
 

@@ -50,6 +50,8 @@ type logbook struct {
 	stale, aging Offset
 	turnedAt     time.Duration
 
+	crowded bool // records are being moved to make room, which can't wait for a review
+
 	header  []byte
 	touched []*replica
 }
@@ -197,28 +199,28 @@ func (l *logbook) working(now time.Duration) bool {
 func (l *logbook) full() bool { return l.end-l.oldest >= l.limit }
 
 // reclaim frees the front of the log. It returns the replicas that hold it back and should be
-// checkpointed. Those that go on holding it back are rewritten at its end, if that frees enough.
+// checkpointed. Records that go on holding it back are rewritten at its end, if that frees enough.
 func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
+	if l.progressAt-l.turnedAt >= turnover {
+		l.stale, l.aging, l.turnedAt = l.aging, l.end, l.progressAt
+	}
 	var live, moved int64
 	for _, r := range replicas {
 		live += r.bytes
 	}
-	if l.progressAt-l.turnedAt >= turnover {
-		l.stale, l.aging, l.turnedAt = l.aging, l.end, l.progressAt
-	}
-	oldest := l.series
+	before, oldest := l.moveBefore(Offset(live)), l.series
 	for _, r := range replicas {
 		age, stale := l.end-r.oldest(), r.oldest() < l.stale
-		worthMoving := age > l.limit/4*3 && live < int64(l.limit/2) || stale && live < int64(l.limit/4)
 		switch {
-		case r.rewriting:
-			moved += r.bytes
 		case len(r.records) == 0 && (age > l.limit/16 || stale):
 			l.mark(r)
-		case worthMoving && moved < maxMoved:
-			moved += r.bytes
-			l.rewrite(r, l.end)
-		case stale && !worthMoving, age > l.limit/8*3 && age > l.limit/8*3+l.grace(r):
+		case r.rewriting:
+			moved += min(r.bytes, maxBatch)
+		case r.oldest() < before && moved < maxMoved:
+			moved += min(r.bytes, maxBatch)
+			l.rewrite(r, r.base.TXID, before)
+		}
+		if len(r.records) > 0 && (stale && before < l.stale || age > l.limit/8*3 && age > l.limit/8*3+l.grace(r)) {
 			lagging = append(lagging, r)
 		}
 		oldest = min(oldest, r.oldest())
@@ -230,23 +232,46 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 	return lagging
 }
 
+// moveBefore returns the offset before which entries should be rewritten now. A copy takes room until its original is
+// released. So a crowded log moves only a slice of its front at a time, whichever replicas that belongs to.
+func (l *logbook) moveBefore(live Offset) (before Offset) {
+	if live < l.limit/4 {
+		before = l.stale
+	}
+	span, writersStop := l.end-l.oldest, l.limit/8*7
+	l.crowded = span > l.limit/16*11 && span > live+l.limit/8
+	if l.crowded {
+		room := writersStop - min(span, writersStop)
+		before = max(before, l.oldest+max(room/4, l.limit/32))
+	}
+	return before
+}
+
 // grace is up to a quarter of the limit, and the same on all of a tenant's members. Without it,
 // tenants that woke together would all be asked for a checkpoint in one review.
 func (l *logbook) grace(r *replica) Offset {
 	return Offset(xxh3.HashString(r.tenant.name)%256) * l.limit / 1024
 }
 
-// rewrite writes again, a batch at a time, those of a replica's records that lie before the offset.
-func (l *logbook) rewrite(r *replica, before Offset) {
-	first := slices.IndexFunc(r.records, func(rec record) bool { return rec.ref.Offset < before })
-	r.rewriting = first >= 0
+// rewrite writes again, a batch at a time, those of a replica's records after a txid that lie before the offset, and its
+// mark. It leaves the rest for later if the disk falls behind.
+func (l *logbook) rewrite(r *replica, after lease.TXID, before Offset) {
+	after = max(after, r.base.TXID)
+	first := slices.IndexFunc(r.after(after), func(rec record) bool { return rec.ref.Offset < before })
+	r.rewriting = first >= 0 && l.end-l.synced < maxUnsynced/4
 	if !r.rewriting {
 		r.setRecords(r.records)
-		l.mark(r)
+		if r.marked < before {
+			l.mark(r)
+		}
 		return
 	}
-	txid := r.base.TXID + lease.TXID(first)
-	l.read(batch(r.records[first:]), func(payloads [][]byte) {
+	txid := after + lease.TXID(first)
+	refs := batch(r.after(txid))
+	if recent := slices.IndexFunc(refs, func(ref Ref) bool { return ref.Offset >= before }); recent >= 0 {
+		refs = refs[:recent]
+	}
+	l.read(refs, func(payloads [][]byte) {
 		if r.erased {
 			return
 		}
@@ -256,6 +281,6 @@ func (l *logbook) rewrite(r *replica, before Offset) {
 			}
 			txid++
 		}
-		l.rewrite(r, before)
+		l.rewrite(r, txid, before)
 	})
 }

@@ -30,6 +30,8 @@ func (n *Node) review() {
 	round := &n.round
 	if round.left == 0 && (round.hurried || n.now >= round.startAt) {
 		n.startRound()
+	} else if n.log.crowded {
+		n.log.reclaim(n.replicas)
 	}
 	round.left = min(round.left, len(n.replicas))
 	for range min(round.left, round.pace) {
