@@ -59,6 +59,7 @@ func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string)
 	}
 	s.Bind(b.id)
 	n.tasks.Go(b.watch)
+	n.tasks.Go(b.spread)
 	n.ReportLoad(func() Load { return Load{Starting: true, WrongStorage: b.Reason()} })
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_storage_wrong", Help: "1 while this worker's storage is empty, another cluster's or an old copy, so that it serves nothing.",
@@ -73,7 +74,7 @@ func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string)
 
 // Storage returns storage whose calls fail with [storage.ErrWrongStorage] while it isn't the worker's own.
 func (b *Binding) Storage() storage.Storage {
-	return storage.Intercept(marking{b.storage, &b.landmarks}, b.guard)
+	return marking{storage.Intercept(b.storage, b.guard), b}
 }
 
 // Wrong returns an error, which says why, from when storage is found to be wrong until it is right again.
@@ -102,12 +103,24 @@ func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context
 		}
 	}
 	err := b.seek(ctx, b.landmarks.before(call.Name))
+	writes := call.Kind == "publish" || call.Kind == "reopen"
+	if err == nil && writes && b.landmarks.groupOf(call.Name) > 0 { // there it might overwrite the evidence
+		err = b.prove(ctx, call.Name)
+	}
 	if err == nil {
 		err = run(ctx)
 	}
-	if call.Kind == "publish" || call.Kind == "reopen" {
+	if writes {
 		signal(b.marks.written)
 	}
+	if err == nil && (writes || call.Kind == "claim" || call.Kind == "list") {
+		err = b.prove(ctx, call.Name)
+	}
+	return b.recheck(ctx, err)
+}
+
+// recheck returns a call's error, after a check if it says that storage is wrong.
+func (b *Binding) recheck(ctx context.Context, err error) error {
 	if errors.Is(err, storage.ErrWrongStorage) {
 		// The check may pass: then only a later group of stores is wrong, and only its tenants wait.
 		b.confirmed.Store(false)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/timing"
@@ -37,28 +38,44 @@ func (oneGroup) ReadMap(context.Context) error { return nil }
 
 type landmarks struct {
 	grouped
+	proofs sync.Map // of *rounds, by group
 
-	mu       sync.Mutex
-	own      map[int]landmark  // by group
-	borrowed map[int]landmark  // the last that another worker gave, so that this one too notices an outage
-	doubted  map[landmark]bool // no call goes to their groups until they have been found
+	mu      sync.Mutex
+	own     map[int]landmark  // by group
+	newest  map[int]sighting  // of any worker's. The first group's is an enrolment
+	doubted map[landmark]bool // no call goes to their groups until they have been found
 }
 
 // marking is storage that leaves landmarks.
 type marking struct {
 	storage.Storage
-	*landmarks
+	binding *Binding
+}
+
+// Read proves only that a head is missing. One that is there is a mere hint (S3).
+func (m marking) Read(ctx context.Context, name string) (storage.State, error) {
+	state, err := m.Storage.Read(ctx, name)
+	if err == nil && !state.Head.Exists() {
+		err = m.binding.recheck(ctx, m.binding.prove(ctx, name))
+	}
+	return state, err
 }
 
 func (m marking) Publish(ctx context.Context, name string, head lease.Head) error {
+	began := time.Now()
 	err := m.Storage.Publish(ctx, name, head)
-	if group := m.GroupOf(name); err == nil && group > 0 {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.own[group] = landmark{name, head.Version}
+	l, left := &m.binding.landmarks, landmark{name, head.Version}
+	if group := l.GroupOf(name); err == nil && group > 0 {
+		l.sight(group, sighting{left, began})
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.own[group] = left
 	}
 	return err
 }
+
+// groupOf takes a listing to be of the first group, since it may need no other.
+func (l *landmarks) groupOf(name string) int { return l.GroupOf(cmp.Or(name, storage.IdentityName)) }
 
 func (l *landmarks) latest() map[int]landmark {
 	l.mu.Lock()
@@ -71,9 +88,12 @@ func (l *landmarks) known() []landmark {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	all := maps.Clone(l.doubted)
-	for _, byGroup := range []map[int]landmark{l.own, l.borrowed} {
-		for _, one := range byGroup {
-			all[one] = true
+	for _, one := range l.own {
+		all[one] = true
+	}
+	for group, s := range l.newest {
+		if group > 0 {
+			all[s.landmark] = true
 		}
 	}
 	return slices.Collect(maps.Keys(all))
@@ -82,13 +102,10 @@ func (l *landmarks) known() []landmark {
 // borrow returns other workers' landmarks, but none of a group that has enough in doubt already.
 func (l *landmarks) borrow(from []mark) (these []landmark) {
 	for _, m := range from {
-		for group, one := range m.Landmarks {
+		for _, one := range m.Landmarks {
 			if l.hasRoom(one.Name) {
 				these = append(these, one)
 			}
-			l.mu.Lock()
-			l.borrowed[group] = one
-			l.mu.Unlock()
 		}
 	}
 	return these
@@ -111,11 +128,9 @@ func (l *landmarks) inDoubt() []landmark {
 	return slices.Collect(maps.Keys(l.doubted))
 }
 
-// before returns the doubted landmarks of a name's group. A listing goes by the first, since it may need no other.
+// before returns the doubted landmarks of a name's group.
 func (l *landmarks) before(name string) []landmark {
-	return slices.DeleteFunc(l.inDoubt(), func(one landmark) bool {
-		return l.GroupOf(one.Name) != l.GroupOf(cmp.Or(name, storage.IdentityName))
-	})
+	return slices.DeleteFunc(l.inDoubt(), func(one landmark) bool { return l.GroupOf(one.Name) != l.groupOf(name) })
 }
 
 // seek looks for landmarks, and leaves in doubt those that it doesn't find.
@@ -147,16 +162,24 @@ func (b *Binding) find(ctx context.Context, one landmark) error {
 	case result := <-b.checks.DoChan(fmt.Sprint(one), func() (any, error) {
 		ctx, cancel := context.WithTimeout(b.node.ctx, timing.StorageCall)
 		defer cancel()
-		state, err := b.storage.Read(ctx, one.Name)
-		if err == nil && state.Head.Compare(one.Version) < 0 {
-			err = &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
-		}
-		return nil, err
+		return nil, b.read(ctx, one)
 	}):
 		return result.Err
 	case <-ctx.Done():
-		return fmt.Errorf("storage gave no answer about how far it has got: %w", ctx.Err())
+		return unanswered(ctx)
 	}
+}
+
+func unanswered(ctx context.Context) error {
+	return fmt.Errorf("storage gave no answer about how far it has got: %w", ctx.Err())
+}
+
+func (b *Binding) read(ctx context.Context, one landmark) error {
+	state, err := b.storage.Read(ctx, one.Name)
+	if err == nil && state.Head.Compare(one.Version) < 0 {
+		return &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
+	}
+	return err
 }
 
 // seekBriefly fails only if a group is old. One that is down must hold up no other.

@@ -36,6 +36,7 @@ const (
 type mark struct {
 	lease.Version                  // of its enrolment
 	Landmarks     map[int]landmark `json:"landmarks,omitempty"`
+	Rumours       map[int]rumour   `json:"rumours,omitempty"` // only between workers
 }
 
 type marks struct {
@@ -64,15 +65,22 @@ func (b *Binding) loadMark(caches []string) error {
 	if !ok {
 		groups = oneGroup{}
 	}
-	b.landmarks = landmarks{grouped: groups, own: map[int]landmark{}, borrowed: map[int]landmark{}, doubted: map[landmark]bool{}}
+	b.landmarks = landmarks{grouped: groups, own: map[int]landmark{}, newest: map[int]sighting{}, doubted: map[landmark]bool{}}
 	maps.Copy(b.landmarks.own, own.Landmarks)
+	longAgo := time.Now().AddDate(-10, 0, 0) // any that a running worker has left is newer
+	for group, one := range own.Landmarks {
+		b.landmarks.sight(group, sighting{one, longAgo})
+	}
+	if own.Lease != 0 {
+		b.landmarks.sight(0, sighting{landmark{enrolmentName(n.config.Name), own.Version}, longAgo})
+	}
 	b.landmarks.doubt(b.landmarks.known()...)
-	n.peers.Handle(peer.Mark, func(r *peer.Request) error { return r.Reply(encode(b.ownMark())) })
+	n.peers.Handle(peer.Mark, b.tellMark)
 	return nil
 }
 
 func (b *Binding) ownMark() mark {
-	return mark{b.marks.all()[b.node.config.Name], b.landmarks.latest()}
+	return mark{Version: b.marks.all()[b.node.config.Name], Landmarks: b.landmarks.latest()}
 }
 
 func (m *marks) all() map[string]lease.Version {
@@ -89,21 +97,15 @@ func (m *marks) keep(worker string, version lease.Version) {
 
 // askMarks returns the marks that are known, and those of up to so many other workers, and the replies that they came in.
 func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Version, []mark) {
-	n := b.node
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	self := n.member()
-	others := slices.DeleteFunc(n.View().Workers(), func(m Member) bool { return m.Name == self.Name || m.Storage != self.Storage || !m.Up() })
+	others := b.others()
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), most)]
 	heard := make([]mark, len(others))
 	var asking sync.WaitGroup
 	for i, m := range others {
-		asking.Go(func() {
-			if reply, err := n.peers.Call(ctx, m.Name, peer.Mark); err == nil {
-				_ = decode("a worker's mark", reply, &heard[i]) // one that can't be read proves nothing
-			}
-		})
+		asking.Go(func() { heard[i] = b.exchange(ctx, m.Name) })
 	}
 	asking.Wait()
 	all := b.marks.all()
@@ -115,12 +117,13 @@ func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Vers
 	return all, heard
 }
 
-// compare holds storage to marks that were taken before the call, and returns this worker's enrolment.
+// compare holds storage to marks that were taken before the call and to the newest, and returns this worker's enrolment.
 // It reads all at once, or slow storage would never get through them in time.
 func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (own lease.Head, _ error) {
 	workers := slices.Collect(maps.Keys(marks))
-	errs := make([]error, len(workers))
+	errs := make([]error, len(workers)+1)
 	var reading sync.WaitGroup
+	reading.Go(func() { errs[len(workers)] = b.prove(ctx, storage.IdentityName) })
 	for i, worker := range workers {
 		reading.Go(func() {
 			state, err := b.storage.Read(ctx, enrolmentName(worker))
@@ -235,20 +238,24 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 			return err
 		}
 	}
-	delete(marks, n.config.Name)
-	_, err = b.compare(ctx, marks)
+	if delete(marks, n.config.Name); len(marks) > 0 {
+		_, err = b.compare(ctx, marks)
+	}
 	return err
 }
 
 func (b *Binding) raise(ctx context.Context, head lease.Head) error {
 	name := b.node.config.Name
 	head.Seq++
+	began := time.Now()
 	err := b.storage.Publish(ctx, enrolmentName(name), head)
 	if errors.Is(err, storage.ErrStale) { // whoever claimed it may never finish
 		head, err = storage.Update(ctx, b.storage, enrolmentName(name), func(_ lease.Number, same lease.Head) (lease.Head, error) { return same, nil })
 	}
 	if err == nil {
 		b.marks.keep(name, head.Version)
+		b.landmarks.sight(0, sighting{landmark{enrolmentName(name), head.Version}, began})
+		b.tellFirst(ctx)
 	}
 	return err
 }

@@ -105,6 +105,7 @@ func TestComparingManyMarksTakesAsLongAsOneRead(t *testing.T) {
 			return run(ctx)
 		})
 		b := &Binding{node: &Node{config: Config{Name: "a"}}, storage: unchecked{slow}, marks: marks{known: map[string]lease.Version{}}}
+		b.landmarks.grouped = oneGroup{}
 		began := time.Now()
 		_, err := b.compare(t.Context(), map[string]lease.Version{"a": {}, "b": {}, "c": {Lease: 1}, "d": {}})
 		if took := time.Since(began); took != time.Second || !errors.Is(err, storage.ErrWrongStorage) {

@@ -1,0 +1,175 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/peer"
+	"paddock/internal/storage"
+)
+
+// Storage can be swapped for a copy between any two calls, with no sign. A copy that lacks any mark lacks the
+// newest, so workers spread that one, and a call that anything may come to depend on ends with a read of it.
+
+const (
+	spreadEvery = time.Second
+	// proofTimeout only frees what a lost read would hold. A call waits as long as its caller does.
+	proofTimeout = 30 * time.Second
+	// Calls share a read while so many are under way, but those may be lost, so none waits long for them.
+	proofsAtOnce = 4
+	roundWait    = 25 * time.Millisecond
+)
+
+// A sighting is a landmark, and when it was left, by this process's monotonic clock.
+type sighting struct {
+	landmark
+	at time.Time
+}
+
+// A rumour is a sighting between workers, whose clocks may differ.
+type rumour struct {
+	landmark
+	Age time.Duration `json:"age"`
+}
+
+// sight keeps a landmark if it is its group's newest.
+func (l *landmarks) sight(group int, s sighting) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old, known := l.newest[group]
+	newer := !known || s.at.After(old.at)
+	if old.Name == s.Name { // or one would get younger with each journey
+		newer = s.Version.Compare(old.Version) > 0
+	}
+	if newer {
+		l.newest[group] = s
+	}
+}
+
+func (l *landmarks) hear(rumours map[int]rumour, asOf time.Time) {
+	for group, r := range rumours {
+		l.sight(group, sighting{r.landmark, asOf.Add(-r.Age)})
+	}
+}
+
+func (l *landmarks) rumours() map[int]rumour {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all := map[int]rumour{}
+	for group, s := range l.newest {
+		all[group] = rumour{s.landmark, time.Since(s.at)}
+	}
+	return all
+}
+
+// tellMark answers another worker, and takes its rumours.
+func (b *Binding) tellMark(r *peer.Request) error {
+	var told mark
+	if decode("a worker's mark", r.Body, &told) == nil {
+		b.landmarks.hear(told.Rumours, time.Now())
+	}
+	own := b.ownMark()
+	own.Rumours = b.landmarks.rumours()
+	return r.Reply(encode(own))
+}
+
+// exchange returns another worker's mark, or the zero mark, and trades rumours with it.
+func (b *Binding) exchange(ctx context.Context, worker string) (heard mark) {
+	asked := time.Now()
+	reply, err := b.node.peers.Call(ctx, worker, peer.Mark, encode(mark{Rumours: b.landmarks.rumours()}))
+	if err != nil || decode("a worker's mark", reply, &heard) != nil {
+		return mark{}
+	}
+	b.landmarks.hear(heard.Rumours, asked)
+	return heard
+}
+
+// spread trades rumours with the first worker by name, so that in a fleet of any size they reach all in two steps.
+// While that one is silent, they spread by the looks.
+func (b *Binding) spread() {
+	for n := b.node; ctxtime.Sleep(n.ctx, spreadEvery); {
+		b.tellFirst(n.ctx)
+	}
+}
+
+func (b *Binding) tellFirst(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	if others := b.others(); len(others) > 0 && others[0].Name < b.node.config.Name {
+		b.exchange(ctx, others[0].Name)
+	}
+}
+
+// others returns the other workers of this storage that are up, in order of name.
+func (b *Binding) others() []Member {
+	self := b.node.member()
+	return slices.DeleteFunc(b.node.View().Workers(), func(m Member) bool { return m.Name == self.Name || m.Storage != self.Storage || !m.Up() })
+}
+
+// prove has a name's group show its newest landmark, to a read that begins after the call.
+func (b *Binding) prove(ctx context.Context, name string) error {
+	l := &b.landmarks
+	group := l.groupOf(name)
+	proofs, _ := l.proofs.LoadOrStore(group, &rounds{running: make(chan struct{}, proofsAtOnce)})
+	return proofs.(*rounds).join(ctx, func() error {
+		l.mu.Lock()
+		newest, known := l.newest[group]
+		l.mu.Unlock()
+		if !known || l.GroupOf(newest.Name) != group { // its slot may have moved
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), proofTimeout) // the last mark is left as the node closes
+		defer cancel()
+		err := b.read(ctx, newest.landmark)
+		if errors.Is(err, storage.ErrWrongStorage) {
+			l.doubt(newest.landmark)
+		}
+		return err
+	})
+}
+
+// rounds runs work for many callers at once, but never for one that came after it began.
+type rounds struct {
+	running chan struct{}
+
+	mu   sync.Mutex
+	next *round
+}
+
+type round struct {
+	done chan struct{}
+	err  error
+}
+
+func (r *rounds) join(ctx context.Context, work func() error) error {
+	r.mu.Lock()
+	if r.next == nil {
+		r.next = &round{done: make(chan struct{})}
+		go r.run(r.next, work)
+	}
+	joined := r.next
+	r.mu.Unlock()
+	select {
+	case <-joined.done:
+		return joined.err
+	case <-ctx.Done():
+		return unanswered(ctx)
+	}
+}
+
+func (r *rounds) run(this *round, work func() error) {
+	select {
+	case r.running <- struct{}{}:
+		defer func() { <-r.running }()
+	case <-time.After(roundWait):
+	}
+	r.mu.Lock()
+	r.next = nil
+	r.mu.Unlock()
+	this.err = work()
+	close(this.done)
+}

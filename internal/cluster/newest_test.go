@@ -1,0 +1,93 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+	"paddock/internal/storage/storagetest"
+)
+
+// swapping is storage in which one call, and all after it, reach a copy.
+type swapping struct {
+	storage.Storage
+	old     storage.Storage
+	swapped *atomic.Bool
+}
+
+func (s swapping) Read(ctx context.Context, name string) (storage.State, error) {
+	if name == "new" {
+		s.swapped.Store(true)
+	}
+	if s.swapped.Load() {
+		return s.old.Read(ctx, name)
+	}
+	return s.Storage.Read(ctx, name)
+}
+
+func (s swapping) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
+	s.swapped.Store(true)
+	return s.old.Claim(ctx, name, n)
+}
+
+func (s swapping) Publish(ctx context.Context, name string, head lease.Head) error {
+	if name[0] == '.' && !s.swapped.Load() {
+		return s.Storage.Publish(ctx, name, head)
+	}
+	s.swapped.Store(true)
+	return s.old.Publish(ctx, name, head)
+}
+
+func TestNoCallSucceedsOnACopyThatIsSwappedInDuringIt(t *testing.T) {
+	for kind, call := range map[string]func(storage.Storage) error{
+		"claim":   func(s storage.Storage) error { _, err := s.Claim(t.Context(), "near", 1); return err },
+		"publish": func(s storage.Storage) error { return s.Publish(t.Context(), "near", storagetest.Head(1, 1)) },
+		"missing": func(s storage.Storage) error { _, err := s.Read(t.Context(), "new"); return err },
+	} {
+		dir, own := t.TempDir(), memory.New()
+		work(t, dir, own, "x")
+		s := swapping{own, copyOf(t, own), new(atomic.Bool)}
+		work(t, dir, own, "y")
+		b, err := join(t, "a", dir).UseStorage(unchecked{s}, "")
+		must(t, err)
+		_, err = b.Storage().Read(t.Context(), "near")
+		must(t, err)
+		if err := call(b.Storage()); !errors.Is(err, storage.ErrWrongStorage) || b.Wrong() == nil {
+			t.Errorf("%s gave %v, and the verdict is %v", kind, err, b.Wrong())
+		}
+	}
+}
+
+func TestIdleWorkersKnowTheNewestMarkOfOneThatTheyNeverAsk(t *testing.T) {
+	own := memory.New()
+	_, err := storage.Identify(t.Context(), own)
+	must(t, err)
+	s := swapping{own, copyOf(t, own), new(atomic.Bool)}
+	var bindings []*Binding
+	for i := range 3 {
+		b, err := join(t, fmt.Sprint("w", i), t.TempDir()).UseStorage(unchecked{s}, "")
+		must(t, err)
+		_, err = b.Storage().Read(t.Context(), "near")
+		must(t, err)
+		if bindings = append(bindings, b); i > 0 { // each knows only the first
+			b.node.change(func() { b.node.roster.announced(bindings[0].node.member()) })
+			b.node.rebuild()
+		}
+	}
+	busy, idle := bindings[1], bindings[2]
+	must(t, busy.raise(t.Context(), storagetest.Head(1, 1)))
+	for start := time.Now(); len(idle.landmarks.rumours()) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the mark didn't spread")
+		}
+	}
+	if _, err := idle.Storage().Claim(t.Context(), "near", 1); !errors.Is(err, storage.ErrWrongStorage) {
+		t.Errorf("the copy gave %v", err)
+	}
+}
