@@ -13,8 +13,12 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
 	"paddock/internal/storage/s3"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/tenant/provision"
 )
 
 var errFull = errors.New("the disk is full")
@@ -317,4 +321,17 @@ func TestARunAfterAnInterruptedOneHasEachTenantOnce(t *testing.T) {
 	}
 	r.place.before.Store(nil)
 	r.must(r.holds(r.mustRun().Snapshot, r.tenants))
+}
+
+func TestABackupGoesOnAfterStorageHasGoneBackToACopy(t *testing.T) {
+	r, old := newRig(t), memory.New()
+	head, err := r.admin.Provisioner.Empty(t.Context(), "a", nil)
+	r.must(errors.Join(err, old.Publish(t.Context(), "a", head)))
+	for _, s := range []storage.Storage{r.storage, old} { // each with a new worker, and under the same lease
+		r.storage, r.admin.Storage, r.cache = s, s, pagestest.NewCache(t, s)
+		r.admin.Provisioner = provision.New(s, r.cache, "", nil)
+		r.tenants["a"] = books{id: head.Tenant, past: map[lease.TXID][]byte{}}
+		r.touch("a")
+		r.must(r.holds(r.mustRun().Snapshot, r.tenants))
+	}
 }

@@ -80,7 +80,7 @@ func (c *capture) try(ctx context.Context) (record, error) {
 	}
 	listed, lacking := map[string]bool{}, []file(nil)
 	for _, f := range stored.Files {
-		if listed[f.Name] = true; c.have[f.Name].Name == "" {
+		if listed[f.Name] = true; c.have[f.Name].Name == "" || c.have[f.Name].Size != f.Size {
 			lacking = append(lacking, file{f, c.next.ID})
 		}
 	}

@@ -27,6 +27,8 @@ type archive struct {
 	// Guarded by the turn. The manifest moves on when a checkpoint is uploaded, published or not.
 	manifest pagefile.Manifest
 	back     []pagefile.Link // of the latest checkpoint
+	littered bool            // a change has been uploaded since that checkpoint, and may never have been logged
+	spent    bool            // that checkpoint only ended all history, so there is nothing to gain by expiring the one before
 
 	// Guarded by db.mu. The map is replaced, never changed.
 	sections map[string][]pagefile.Block
@@ -48,7 +50,13 @@ func (a *archive) acquire(ctx context.Context) error {
 
 func (a *archive) release() { <-a.turn }
 
+// newBuilder is for a change. If that fails, a checkpoint puts its files into the history, with which they expire.
 func (db *DB) newBuilder(ctx context.Context) *pagefile.Builder {
+	db.archive.littered = true
+	return db.builder(ctx)
+}
+
+func (db *DB) builder(ctx context.Context) *pagefile.Builder {
 	b := db.files.NewBuilder(ctx, db.archive.lease)
 	b.Cache, b.Renew = true, db.archive.renew
 	return b
@@ -70,7 +78,7 @@ type CheckpointOptions struct {
 }
 
 // Checkpoint stores the database at its last txid while commits go on, and returns the content for
-// a head, without Settings. If nothing is new, it stores nothing.
+// a head, without Settings. If nothing is new and no history has expired, it stores nothing.
 //
 // Once it has succeeded, the next checkpoint builds on this one, whether or not it gets published.
 func (db *DB) Checkpoint(ctx context.Context, o CheckpointOptions) (lease.Content, error) {
@@ -124,12 +132,15 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 		}
 	}
 	pack := o.Cold && s.base.image.Scattered()
-	if s.TXID() == a.manifest.Latest.TXID && len(blobs) == 0 && !pack {
+	m := db.expired(ctx, o)
+	// Expiry alone gets a checkpoint too. So some history is always left, to call the janitor if the sweep is cut short.
+	untidy := m.Oldest.Number > a.manifest.Oldest.Number || a.littered || o.Cold && s.base.image.Wasteful()
+	if s.TXID() == m.Latest.TXID && len(blobs) == 0 && !pack && !untidy {
+		a.manifest = m // with less doubt, perhaps
 		return pagefile.Catalog{Image: s.base.image, Sections: db.sections()}, nil
 	}
 
-	m := db.expired(ctx, o)
-	builder := db.newBuilder(ctx)
+	builder := db.builder(ctx)
 	defer builder.Close()
 	builder.Tight = !o.Busy
 	patch := !o.Cold || len(changed) > maxWholeAtSleep
@@ -145,6 +156,8 @@ func (db *DB) writeCheckpoint(ctx context.Context, s *Snapshot, changed []uint32
 	if err != nil {
 		return catalog, err
 	}
+	idle := s.TXID() == m.Latest.TXID && len(blobs) == 0 && !a.littered && slices.Equal(catalog.Image.Files(), s.base.image.Files())
+	a.spent, a.littered = idle && m.Oldest.Number == m.Latest.Number, false
 	a.manifest, a.back = m.Extend(s.TXID(), s.state.time.Before(db.cache.clock.Date()), block, preload), catalog.Back
 	return catalog, nil
 }
@@ -156,13 +169,34 @@ const maxWholeAtSleep = 512
 // expired returns the manifest without the history that is due to go. If that can't be worked out
 // now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor.
 func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifest {
-	m, now := db.archive.manifest.Before(db.cache.clock.Date()), db.cache.clock.Passed()
-	if due := m.ExpiresAt(o.Retention); due != 0 && due <= now.Unix() && !o.Cold {
+	m := db.archive.manifest.Before(db.cache.clock.Date())
+	if now := db.cache.clock.Passed(); !o.Cold && db.archive.expires(now, o.Retention) {
 		if shorter, err := db.files.Expire(ctx, m, now.Add(-o.Retention)); err == nil {
 			return shorter
 		}
 	}
 	return m
+}
+
+func (a *archive) expires(now time.Time, retention time.Duration) bool {
+	due := a.manifest.ExpiresAt(retention)
+	return due != 0 && due <= now.Unix() && !a.spent
+}
+
+// Untidy says whether a checkpoint and [DB.Settled] would lead to files being deleted, though nothing has been
+// committed. It is false while anything is being uploaded.
+func (db *DB) Untidy(retention time.Duration) bool {
+	a := &db.archive
+	select {
+	case a.turn <- struct{}{}:
+		defer a.release()
+	default:
+		return false
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	failed := a.littered && db.state.txid == a.manifest.Latest.TXID
+	return failed || a.swept < a.manifest.Oldest.Number || a.expires(db.cache.clock.Passed(), retention)
 }
 
 // longWorkPages take about 10 ms to store. Commits must not wait behind more for a quiet worker's only thread.
@@ -229,14 +263,16 @@ func (db *DB) Settled(ctx context.Context, content lease.Content) error {
 	db.mu.Lock()
 	due := m.Oldest.Number > db.archive.swept
 	var inUse []pagefile.FileID
+	finished := true
 	for _, pin := range db.pins {
+		finished = finished && pin.base.txid >= m.Oldest.TXID
 		inUse = append(inUse, pin.base.image.Files()...)
 	}
 	db.mu.Unlock()
 	if !due {
 		return nil
 	}
-	if err := db.files.Sweep(ctx, db.archive.lease(), m, inUse); err != nil {
+	if err := db.files.Sweep(ctx, db.archive.lease(), m, inUse); err != nil || !finished {
 		return err
 	}
 	db.mu.Lock()

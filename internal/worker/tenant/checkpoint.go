@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	busyRate = 1500
 	// retryPause is about how long a tenant waits after a failed checkpoint.
 	retryPause = 2 * time.Second
+	// tidyPause is the least time from a checkpoint to one that only deletes files, since that may fail or have to wait.
+	tidyPause = 10 * time.Second
 )
 
 // errInUse ends an attempt to put an idle tenant to sleep.
@@ -36,6 +39,31 @@ type backlog struct {
 	limit   int64        // of those, from which a checkpoint is due at once
 	due     moment       // 0 if there is nothing
 	retry   moment       // after a failure, nothing is tried before this; 0 after a success
+	saved   moment       // when the last checkpoint began
+	undated atomic.Bool  // due doesn't yet go by the log that an earlier writer left
+}
+
+// dateBacklog counts the time to a checkpoint from the oldest commit in the log, so that no move or failover puts it off.
+func (t *tenant) dateBacklog() {
+	if !t.undated.Swap(false) {
+		return
+	}
+	head := t.tenure.Head()
+	if t.tenure.Last() == head.TXID {
+		return
+	}
+	manifest, _ := pagefile.ParseManifest(head.Manifest)
+	oldest := manifest.Latest.Time // stands in for a record that has no date, or can't be read
+	_ = t.changes(head.TXID, head.TXID+1, func(_ lease.TXID, change []byte) error {
+		made, err := pages.ChangeTime(change)
+		if err == nil {
+			oldest = made
+		}
+		return err
+	})
+	wait := jitter(t.host.cfg.CheckpointAfter)
+	age := min(t.host.cfg.Clock.Date().Latest-oldest.Earliest, wait.Microseconds())
+	t.due.lower(t.host.now() + wait - time.Duration(max(age, 0))*time.Microsecond)
 }
 
 // changed notes that there is more to checkpoint.
@@ -61,7 +89,12 @@ func (t *tenant) hurry() {
 
 func (t *tenant) isDue(now time.Duration) bool {
 	due := t.due.get()
-	return due != 0 && due <= now || t.unsaved.Load() >= min(t.limit, t.host.dueBytes.Load())
+	return due != 0 && due <= now || t.unsaved.Load() >= min(t.limit, t.host.dueBytes.Load()) || t.isUntidy(now)
+}
+
+func (t *tenant) isUntidy(now time.Duration) bool {
+	d, saved := t.data.Load(), t.saved.get()
+	return d != nil && (saved == 0 || now-saved >= tidyPause) && d.db.Untidy(t.retention())
 }
 
 // dueBytes returns the size of log from which tenants must checkpoint to remove so much excess.
@@ -82,6 +115,7 @@ func dueBytes(tenants []*tenant, excess int64) int64 {
 
 // tend is the job of the host's chores.
 func (t *tenant) tend() {
+	t.dateBacklog()
 	now := t.host.now()
 	if ended(t.tenure) || now < t.retry.get() {
 		return
@@ -109,13 +143,12 @@ func (t *tenant) checkpoint(ctx context.Context) (head lease.Head, err error) {
 	err = t.whileSaving(ctx, func(d *data) error {
 		content, err := t.upload(ctx, d, false)
 		head = t.tenure.Head()
-		if err != nil || same(head.Content, content) {
+		if err == nil && !same(head.Content, content) {
+			head.Content, err = content, t.tenure.Publish(ctx, content)
+		}
+		if err != nil {
 			return err
 		}
-		if err := t.tenure.Publish(ctx, content); err != nil {
-			return err
-		}
-		head.Content = content
 		if err := d.db.Settled(ctx, content); err != nil { // F4: only now may files be deleted
 			t.host.cfg.Logger.Debug("files are left for a later clean-up", "tenant", t.name, "err", err)
 		}
@@ -151,6 +184,7 @@ func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error 
 	if unsaved >= longCheckpoint {
 		threads.Widen()
 	}
+	t.saved.set(t.host.now())
 	t.due.set(0) // before the snapshot, so that any commit which misses it sets a new time
 	err = save(d)
 	if !errors.Is(err, errInUse) {
@@ -182,7 +216,7 @@ func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content,
 func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Content, error) {
 	var receipts *receipt.Saving
 	content, err := d.db.Checkpoint(ctx, pages.CheckpointOptions{
-		Retention: t.host.cfg.Retention(),
+		Retention: t.retention(),
 		Cold:      cold,
 		Busy:      t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
 		Sections: func(txid lease.TXID) (_ map[string][]byte, err error) {

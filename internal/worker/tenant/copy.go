@@ -38,7 +38,7 @@ func (a *attempt) snapshot(ctx context.Context) (_ *pages.Snapshot, release func
 }
 
 // snapshotAt is like snapshot, for any point within the retention.
-func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapshot, release func(), _ error) {
+func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapshot, release func(), err error) {
 	if at == (api.Point{}) {
 		return a.snapshot(ctx)
 	}
@@ -46,6 +46,12 @@ func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapsh
 	if err != nil {
 		return nil, nil, call.AsRefusal(err)
 	}
+	unpin := a.t.pinPast()
+	defer func() {
+		if err != nil {
+			unpin()
+		}
+	}()
 	ctx, cancel := a.allow(ctx, a.d.db.Size())
 	defer cancel()
 	if _, err := a.t.plan(ctx); err != nil { // which says what the past is held before
@@ -67,6 +73,7 @@ func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapsh
 	return snapshot, func() {
 		snapshot.Release()
 		past.Close()
+		unpin()
 	}, nil
 }
 

@@ -115,7 +115,9 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 	cfg.Pages = must(pages.NewCache(pages.Config{Storage: f.storage, Dir: f.TempDir(), MemoryBytes: 32 << 20, DiskBytes: 64 << 20}))
 	cfg.Engine = must(engine.New(engine.Config{BatonKey: make([]byte, 32), TempDir: dir}))
 	w.provisioner = provision.New(f.storage, cfg.Pages, dir, cfg.Engine.Check)
-	cfg.Retention = func() time.Duration { return time.Hour }
+	if cfg.Retention == nil {
+		cfg.Retention = func() time.Duration { return time.Hour }
+	}
 	cfg.Ask = func(ctx context.Context, node string, req *call.Request) (answer call.Answer, err error) {
 		send := func() { answer, err = w.router.Ask(ctx, node, req) }
 		if between := f.ask.Load(); between != nil {

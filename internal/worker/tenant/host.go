@@ -198,6 +198,13 @@ type moment struct{ atomic.Int64 }
 func (m *moment) get() time.Duration   { return time.Duration(m.Load()) }
 func (m *moment) set(at time.Duration) { m.Store(int64(at)) }
 
+// lower moves a moment that is set to an earlier time.
+func (m *moment) lower(to time.Duration) {
+	for old := m.Load(); old > int64(to) && !m.CompareAndSwap(old, int64(to)); {
+		old = m.Load()
+	}
+}
+
 func ended(tenure *replication.Tenure) bool {
 	select {
 	case <-tenure.Done():

@@ -58,8 +58,9 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 			return outcome{}, err
 		}
 	}
-	a.d, a.settings, a.last = a.t.data.Load(), a.t.settings.Load(), a.t.tenure.Last()
-	a.applied = a.d.db.TXID()
+	a.d, a.settings = a.t.data.Load(), a.t.settings.Load()
+	a.applied = a.d.db.TXID() // first, so that an answer which names it and waits for last has waited for it
+	a.last = a.t.tenure.Last()
 	if err := a.authorize(); err != nil {
 		return outcome{}, err
 	}

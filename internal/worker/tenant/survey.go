@@ -80,7 +80,7 @@ func (h *Host) survey(now, elapsed time.Duration) {
 	load, weight := Load{Open: len(tenants)}, 1-math.Exp(-elapsed.Seconds()/rateMemory.Seconds())
 	for _, t := range tenants {
 		retry := t.retry.get()
-		if now >= retry && (t.isDue(now) || t.isIdle(now)) {
+		if now >= retry && (t.undated.Load() || t.isDue(now) || t.isIdle(now)) {
 			h.chores.push(t, routine)
 		}
 		if t.awaitsMigration() {

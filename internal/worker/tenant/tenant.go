@@ -48,6 +48,7 @@ type tenant struct {
 	settings  atomic.Pointer[Settings] // set with data; in force, but perhaps not published yet
 
 	backlog
+	pasts
 	activity
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
 	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
@@ -82,6 +83,7 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 	t.used.set(h.now())
 	if tenure.Last() > head.TXID {
 		t.changed(0)
+		t.undated.Store(true)
 	}
 	return t
 }

@@ -95,7 +95,7 @@ func (s *stream) full() bool { return s.buf != nil && len(*s.buf) >= fileTarget 
 // write adds data to the current file, however full that is, or to a new one if there is none.
 func (s *stream) write(data []byte, compress codec) extent {
 	if s.buf == nil {
-		s.file = FileID{Lease: s.builder.lease(), Seq: s.builder.files.store.lastSeq.Add(1)}
+		s.file = FileID{Lease: s.builder.lease(), Seq: s.builder.files.store.nextSeq()}
 		s.buf, s.logEnd = fileBuffers.get(0), 0
 		*s.buf = append(*s.buf, fileFormat)
 	}

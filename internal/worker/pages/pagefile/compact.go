@@ -33,6 +33,18 @@ func (im *Image) Scattered() bool {
 	return files > packFiles && live <= packLimit
 }
 
+// Wasteful says whether the image's files are mostly garbage. A rewrite chooses what to empty before it applies its
+// edit, so that takes another.
+func (im *Image) Wasteful() bool {
+	var live, garbage int
+	for _, u := range im.files {
+		if u.live > 0 && !u.file.Shared {
+			live, garbage = live+u.live, garbage+u.garbage()
+		}
+	}
+	return garbage > max(2*live, 4*garbageFloor)
+}
+
 // garbage includes the span of the log that comes before the pages.
 func (u usage) garbage() int { return int(u.pages.end) - u.live }
 

@@ -3,6 +3,7 @@ package pagefile
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -17,6 +18,13 @@ type FileID struct {
 	Lease  lease.Number // 0: no file
 	Seq    uint64
 	Shared bool // the file belongs to the tenant's template
+}
+
+// nextSeq starts at random, since storage that has gone back to an old copy grants the same leases again,
+// and a backup or a cache may still have their earlier files.
+func (s *Store) nextSeq() uint64 {
+	s.lastSeq.CompareAndSwap(0, 1<<28+rand.Uint64N(1<<34))
+	return s.lastSeq.Add(1)
 }
 
 func (id FileID) String() string { return fmt.Sprintf("%d-%d", id.Lease, id.Seq) }

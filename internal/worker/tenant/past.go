@@ -1,0 +1,41 @@
+package tenant
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// pasts are the reads of a tenant's history that are under way.
+type pasts struct {
+	reading sync.Mutex
+	cutoffs []time.Duration // where the history began for each, by the host's clock
+}
+
+// pinPast keeps the history that is within the retention now, until unpin. The tenant doesn't go cold meanwhile,
+// since the janitor knows of no readers.
+func (t *tenant) pinPast() (unpin func()) {
+	cutoff := t.host.now() - t.host.cfg.Retention()
+	t.working.Add(1)
+	t.reading.Lock()
+	defer t.reading.Unlock()
+	t.cutoffs = append(t.cutoffs, cutoff)
+	return sync.OnceFunc(func() {
+		t.working.Add(-1)
+		t.reading.Lock()
+		defer t.reading.Unlock()
+		i := slices.Index(t.cutoffs, cutoff)
+		t.cutoffs = slices.Delete(t.cutoffs, i, i+1)
+	})
+}
+
+// retention returns how much history must stay.
+func (t *tenant) retention() time.Duration {
+	retention := t.host.cfg.Retention()
+	t.reading.Lock()
+	defer t.reading.Unlock()
+	for _, cutoff := range t.cutoffs {
+		retention = max(retention, t.host.now()-cutoff)
+	}
+	return retention
+}
