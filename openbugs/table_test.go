@@ -19,8 +19,6 @@ const (
 
 var open = []bug{
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
-	{"accepted-copy-poisons-backups", sometimes, 1, 45},
-	{"brief-swap-of-storage-is-served", sometimes, 1, 30},
 	{"cpu-shares-are-unequal", always, 2, 15},
 	{"damaged-tenant-cannot-be-purged", always, 1, 40},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
@@ -29,12 +27,10 @@ var open = []bug{
 	{"full-standby-logs-block-failover", sometimes, 2, 15},
 	{"full-tenant-cannot-delete", always, 1, 10},
 	{"lone-worker-fails-requests", sometimes, 2, 15},
-	{"moves-postpone-checkpoint", sometimes, 1, 35},
 	{"open-transaction-refuses-neighbours", sometimes, 2, 90},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"proxy-old-lease-loses-transactions", always, 1, 5},
-	{"read-only-open-tenant-never-expires", always, 1, 115},
 	{"receipts-pass-memory", always, 2, 40},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"replay-without-room-keeps-lease", sometimes, 2, 50},

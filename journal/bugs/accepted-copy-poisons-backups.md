@@ -1,6 +1,6 @@
 # After an old copy of storage was accepted, backups keep the lost history's files, and are called sound
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), following the manual's steps for going on with an old copy.
 
@@ -23,3 +23,8 @@ Three runs of three. The names must collide, which the restart in step 1 makes s
 `capture.try` takes a listed file for copied if the earlier entry has one of that name. It compares neither the size nor anything else.
 The audit reads only catalogs and logs, and for pages accepts any file that is long enough. `check` compares a file with the hash taken when it was copied.
 `accept-loss --stores` can grant a lease number twice too. The manual doesn't say to start a new place after either.
+
+**Fix** Each process now starts to count its files at a random number, out of 2^34. So a lease that is granted twice uses other names, for backups and for caches alike. That costs up to four bytes wherever a file is named.
+A run also copies a file again if its size has changed, which mends nearly all that 0.2.0 left. Comparing contents was rejected: storage lists no hashes, so every run would read every file.
+
+`TestABackupGoesOnAfterStorageHasGoneBackToACopy` shows it.

@@ -1,6 +1,6 @@
 # Each move restarts the checkpoint timer, so a commit may never reach storage
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -22,4 +22,9 @@ The delay counts from the oldest commit that isn't stored, whoever wrote it.
 
 Failovers take the same path. By the code, one move is enough to reach 3 times the setting.
 
-The expected failure [`moves_postpone_checkpoint.py`](../../openbugs/cases/moves_postpone_checkpoint.py) shows it.
+## The fix
+
+A writer that inherits a log reads the date of its first record, and counts the delay from that (`dateBacklog`). If the record has no date, the last checkpoint's stands in, and a date in doubt counts as the earliest.
+Going by the last checkpoint alone was rejected: every tenant that had woken from a long sleep would be due at once after a failover.
+
+It costs one read of the log for each tenant after a takeover, as background work. `TestMovesDoNotPutOffACheckpoint` shows it.

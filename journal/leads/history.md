@@ -14,8 +14,6 @@ Seen:
 Only read:
 - `attempt.run` reads the log's last txid and then the applied one. A commit between the two gives a lone `BEGIN` a header
   with a txid that it doesn't wait for, and that a failover may take back.
-- A large transaction whose upload fails leaves files. If the tenant then sleeps with no history to expire, it has no sweep
-  time, so they stay until it is written again.
 - An export, fork or restore at a past txid replays into the shared page cache, where no checkpoint can free its pages. Small
   records that each touch 2,048 pages make a span, or a failover's log, hundreds of times its own size in pages.
 - A restore holds every page that differs as unsaved, so one larger than `--cache-disk` may never succeed.

@@ -6,7 +6,6 @@ An independent tester (a model) read these in the code, and had no time to show 
   `findStranded` counts only workers in the view, and `hasLostTwo` needs a member with a new directory. Heads of 0.1.0 name no directory either.
 - `--at-time 90m` counts back from the clock of the machine that runs the command, not from the cluster's time.
 - `status --redundant` without `--wait`, and `status --wait 0s`, exit 0 whatever the status is.
-- An export, fork or restore of the past pins no files, so expiry may cut it short near the retention's edge.
 - Two `tenant limits` commands at once may undo each other, since each reads all the limits and writes them back.
 - A new, empty worker that meets empty stores during the upgrade gives them an identity. The old workers may then refuse the right stores while it runs.
 - A restore's schema cookie wraps at 2^32, so for a file whose cookie is the highest it may equal the present one.
