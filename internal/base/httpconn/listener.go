@@ -19,6 +19,9 @@ const (
 	hangUpPoll = 500 * time.Millisecond
 	// An unused connection may have to make way for another after this part of its idle time: 3 s by default.
 	idleParts = 100
+	// maxUnsent is how much the kernel takes for a client beyond what is on its way. With the usual megabytes, a proxy
+	// would read a slow client's answer in bursts, minutes apart, and the worker would see it stand still.
+	maxUnsent = 128 << 10
 )
 
 // A listener's connections are *conn.
@@ -62,6 +65,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.socket, _ = socket.(syscall.Conn).SyscallConn() // it fails only for a socket that was never opened
+	_ = c.socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 	l.open.Store(c, new(suspect))
 	return c, nil
 }
@@ -118,7 +122,7 @@ func (c *conn) evict() bool {
 	return c.socket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) == nil
 }
 
-// hasTakenMore asks the kernel, which wakes a blocked write only once megabytes of its buffer are free.
+// hasTakenMore asks the kernel, since one write may be long, and is woken only now and then.
 func (c *conn) hasTakenMore(taken *uint64) (more bool) {
 	_ = c.socket.Control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
