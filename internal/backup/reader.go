@@ -17,6 +17,7 @@ import (
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagefile"
 	"paddock/internal/worker/pages/sqlitefile"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/history"
@@ -56,7 +57,7 @@ func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
 		}
 		r.files.add(template)
 	}
-	r.cache, err = pages.NewCache(pages.Config{Storage: r.files, Dir: dir, MemoryBytes: pagesMemory, DiskBytes: pagesMemory})
+	r.cache, err = pages.NewCache(pages.Config{Storage: r.files, Dir: dir, MemoryBytes: pagesMemory, DiskBytes: pagesMemory, SpillBytes: pagefile.MaxSize})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/storage/memory"
 	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
 )
 
 // allocated returns how many bytes of Go's heap the process allocates during fn, so its tests aren't parallel.
@@ -90,4 +93,17 @@ func TestABodyThatCanNeverBeDecodedIsRefusedByName(t *testing.T) {
 	equal(t, api.CodeOf(err), api.TooLarge)
 	equal(t, strings.Contains(err.Error(), "--memory"), true)
 	tn.stream().want(count, "0")
+}
+
+func TestATransactionThatItsWorkerCanNeverHoldIsLostByName(t *testing.T) {
+	s := memory.New()
+	cache, err := pages.NewCache(pages.Config{Storage: s, Dir: t.TempDir(), MemoryBytes: 4 << 20, DiskBytes: 8 << 20})
+	must(t, err)
+	t.Cleanup(func() { must(t, cache.Close()) })
+	tn := newTenantOn(t, newEngine(t), pagestest.Open(t, cache, s, "acme").DB, counter+`; CREATE TABLE big(v)`)
+	client := tn.stream().script(`BEGIN;` + increment)
+	got := client.want(`INSERT INTO big SELECT randomblob(4000) FROM generate_series(1, 10000)`, "TRANSACTION_TOO_LARGE")
+	equal(t, strings.Contains(got.Error.Message, "--cache-disk"), true)
+	client.want(`COMMIT`, "STREAM_EXPIRED")
+	client.script(`ROLLBACK;`+increment).want(count, "1")
 }

@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"errors"
+
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages"
 )
 
 var (
@@ -46,6 +49,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	if err = r.prepareFor(kind); err == nil {
 		effect, err = r.execute(kind, step, rows)
 		r.req.tab.rowsWritten += effect.Affected
+		if errors.Is(err, pages.ErrTooLarge) {
+			err = sqlite.Imposed("TRANSACTION_TOO_LARGE", err.Error())
+		}
 	}
 	r.timeStatement()
 	if err == nil {

@@ -8,6 +8,7 @@
 package pages
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +40,10 @@ var (
 	ErrUnavailable = pagefile.ErrUnavailable
 	// ErrCorrupt means that data doesn't match its checksum.
 	ErrCorrupt = pagefile.ErrCorrupt
-	// ErrFull means that unsaved pages have filled both the memory and the disk that they may use.
-	ErrFull = errors.New("no room for more unsaved pages in this worker's memory or on its disk")
+	// ErrFull means that a database has its share of the memory and the disk for unsaved pages. Checkpoints make room.
+	ErrFull = errors.New("no room for more of the tenant's unsaved pages in this worker's memory or on its disk")
+	// ErrTooLarge means that pages which must be held all at once could never fit.
+	ErrTooLarge = errors.New("the changed pages exceed what the worker can hold at once")
 	// ErrClosed means that the database was closed.
 	ErrClosed = errors.New("the database is closed")
 	// ErrNoSection means that no section has the name.
@@ -63,7 +66,8 @@ type Config struct {
 	Clock       *clock.Clock          // dates commits, and expires history
 	Dir         string                // for the disk cache, which outlasts a short stop, and the spill file
 	MemoryBytes int64                 // for pages
-	DiskBytes   int64                 // limits the disk cache, and also the spill file
+	DiskBytes   int64                 // limits the disk cache
+	SpillBytes  int64                 // limits the spill file; 0 is DiskBytes
 	Metrics     prometheus.Registerer // may be nil
 }
 
@@ -76,6 +80,7 @@ type Cache struct {
 	readAheads *semaphore.Weighted
 	tidied     string        // a file whose time is that of the last tidying
 	hand       atomic.Uint64 // of the eviction clock
+	occupancy
 
 	mu           sync.RWMutex
 	open         map[uint32]*DB
@@ -108,7 +113,7 @@ func NewCache(config Config) (*Cache, error) {
 	}); err != nil {
 		return nil, err
 	}
-	if c.spill, err = openSpillFile(filepath.Join(config.Dir, "spill"), config.DiskBytes); err != nil {
+	if c.spill, err = openSpillFile(filepath.Join(config.Dir, "spill"), cmp.Or(config.SpillBytes, config.DiskBytes)); err != nil {
 		return nil, errors.Join(err, c.store.Close())
 	}
 	if c.frames, err = newArena(config.MemoryBytes); err != nil {
@@ -174,12 +179,6 @@ func (c *Cache) Close() error {
 
 // Clock returns the clock that dates commits, and by which history expires.
 func (c *Cache) Clock() *clock.Clock { return c.clock }
-
-// Strained says whether unsaved pages are running out of room, so that checkpoints should come
-// early and writers be held back.
-func (c *Cache) Strained() bool {
-	return c.spill.inUse.Load() > c.spill.limit/4*3 || c.frames.strained()
-}
 
 // Files returns the way to the files of the tenant whose head this is, and its manifest.
 func (c *Cache) Files(name string, head lease.Head) (*pagefile.Files, pagefile.Manifest, error) {

@@ -94,6 +94,7 @@ func (db *DB) Checkpoint(ctx context.Context, o CheckpointOptions) (lease.Conten
 		db.abandonCheckpoint(changed)
 		return lease.Content{}, fmt.Errorf("checkpoint txid %d: %w", s.TXID(), err)
 	}
+	db.mu.Lock()
 	db.rebase(s.TXID(), next, changed)
 	content := lease.Content{TXID: s.TXID(), Size: s.Size(), Manifest: a.manifest.Bytes()}
 	if o.Cold {

@@ -27,6 +27,8 @@ type Source struct {
 	Lease func() lease.Number
 	// Renew is as in [pagefile.Builder].
 	Renew func(context.Context, lease.Number) bool
+	// Store, if set, makes a checkpoint of the database in the middle of a replay that is short of room.
+	Store func(context.Context, *DB) error
 }
 
 // A state is what is known of the whole database at one txid.
@@ -48,7 +50,7 @@ type base struct {
 //
 // Invariants, under mu:
 //   - Every page that changed after the oldest base in use, whether the DB's or a snapshot's, has
-//     its latest version in current.
+//     its latest version in current, though that may be absent.
 //   - When the file grows, every new page gets a version, so nothing that was cut off shows again.
 type DB struct {
 	cache   *Cache
@@ -64,11 +66,13 @@ type DB struct {
 	base    base
 	current table
 	dirty   []uint32    // pages that changed after cut, unordered
-	pinned  []uint32    // pages that base holds, but that a snapshot of an older base kept in current
+	pinned  []uint32    // pages that base holds, but that stay in current for a snapshot of an older base
 	saved   []uint32    // pages that were written for base, unless they are to stay in memory
 	cut     lease.TXID  // the txid of base, or of the checkpoint under way
 	pins    []*Snapshot // oldest first
 	scans   scans
+
+	unsaved, open int64 // how many versions are counted, and how many of those are the writer's
 }
 
 // Open opens a database at the source's last txid. It reads the latest catalog, and the pages that
@@ -82,7 +86,7 @@ func (c *Cache) Open(ctx context.Context, source Source) (db *DB, err error) {
 			return nil, err
 		}
 	}
-	if err := db.replay(ctx, source.Log, source.Last); err != nil {
+	if err := db.replay(ctx, source.Log, source.Last, source.Store); err != nil {
 		db.Close()
 		return nil, fmt.Errorf("open %s: replay its log: %w", source.Name, err)
 	}
@@ -184,6 +188,7 @@ func (db *DB) install(number uint32, v version) {
 	}
 	if v.staged() {
 		v = db.unstage(number, v, &old)
+		db.count(&v, true)
 	}
 	db.current[number] = v
 	if n := len(db.pins); ok && n > 0 {

@@ -236,7 +236,7 @@ func TestAFullWorkerRefusesWritesAndRecovers(t *testing.T) {
 	s := newProbe()
 	cache := newCache(t, pages.Config{Storage: s, MemoryBytes: 8 * pageSize, DiskBytes: 1 << 20})
 	tenant := pagestest.Open(t, cache, s, "books")
-	if err := tenant.Write(t.Context(), noise(1, 8<<20), 0); !errors.Is(err, pages.ErrFull) || !cache.Strained() {
+	if err := tenant.Write(t.Context(), noise(1, 8<<20), 0); !errors.Is(err, pages.ErrTooLarge) || !cache.Strained() {
 		t.Fatalf("got %v, and strained is %v", err, cache.Strained())
 	}
 	tenant.Writer().Rollback()
@@ -250,18 +250,16 @@ func TestAFullWorkerRefusesWritesAndRecovers(t *testing.T) {
 func TestAChangeThatFindsNoRoomAtLastComesBackFromTheLog(t *testing.T) {
 	s := newProbe()
 	cache := newCache(t, pages.Config{Storage: s, MemoryBytes: 8 * pageSize, DiskBytes: 1 << 20})
-	tenant, greedy := pagestest.Open(t, cache, s, "books"), pagestest.Open(t, cache, s, "greedy")
+	tenant := pagestest.Open(t, cache, s, "books")
 	must(t, tenant.Writer().WriteAt(t.Context(), []byte("staged"), 0))
 	tenant.Writer().Commit()
-	if err := greedy.Write(t.Context(), noise(1, 8<<20), 0); !errors.Is(err, pages.ErrFull) {
-		t.Fatalf("got %v", err)
-	}
+	giveBack := cache.Exhaust()
 	_, err := tenant.Record(t.Context())
 	must(t, err)
 	if _, err := pagestest.Bytes(t.Context(), tenant.DB); !errors.Is(err, pages.ErrFull) || tenant.Err() == nil {
 		t.Fatalf("the read says %v, and the database %v", err, tenant.Err())
 	}
-	greedy.Writer().Rollback()
+	giveBack()
 	must(t, tenant.Reopen(t.Context(), cache))
 	wantContent(t, tenant.DB, []byte("staged"))
 }

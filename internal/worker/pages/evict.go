@@ -1,5 +1,7 @@
 package pages
 
+import "time"
+
 const (
 	// evictBatch is how many frames one round of eviction tries to free.
 	evictBatch = 16
@@ -55,8 +57,7 @@ func (db *DB) evict(number uint32, f frame, spill *bool) bool {
 	}
 	v := t[number]
 	if db.stored(v) {
-		db.free(v)
-		delete(t, number)
+		db.drop(t, number, v)
 		return true
 	}
 	if v.spill == 0 && *spill {
@@ -64,6 +65,8 @@ func (db *DB) evict(number uint32, f frame, spill *bool) bool {
 		*spill = v.spill != 0
 		if *spill {
 			db.cache.spills.Inc()
+		} else {
+			db.cache.spillRefused.Store(new(time.Now()))
 		}
 	}
 	if v.spill == 0 {

@@ -5,3 +5,19 @@ func (c *Cache) Held() (memory, spilled int64) { return c.frames.inUse.Load(), c
 
 // Age does now what the cache does every few minutes.
 func (c *Cache) Age() { c.age() }
+
+// Unsaved returns how many pages count against the room.
+func (c *Cache) Unsaved() int64 { return c.unsaved.Load() }
+
+// Exhaust takes every frame that is left, as many replays at once might, and returns the way to give them back.
+func (c *Cache) Exhaust() (undo func()) {
+	var taken []frame
+	for f := c.frames.take(0, 0); f != 0; f = c.frames.take(0, 0) {
+		taken = append(taken, f)
+	}
+	return func() {
+		for _, f := range taken {
+			c.frames.free(f)
+		}
+	}
+}

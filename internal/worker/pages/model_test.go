@@ -65,8 +65,8 @@ func TestAgainstModel(t *testing.T) {
 			m.read(t)
 			m.reopen(t)
 			m.tenant.Close()
-			if memory, spilled := m.cache.Held(); memory != 0 || spilled != 0 {
-				t.Fatalf("%d frames and %d spilled pages are held with nothing open", memory, spilled)
+			if memory, spilled := m.cache.Held(); memory != 0 || spilled != 0 || m.cache.Unsaved() != 0 {
+				t.Fatalf("%d frames, %d spilled pages and %d unsaved are held with nothing open", memory, spilled, m.cache.Unsaved())
 			}
 		})
 	})
@@ -203,6 +203,9 @@ func (m *machine) checkpoint(t *rapid.T) {
 		Sections:  func(lease.TXID) (map[string][]byte, error) { return blobs, nil },
 	})
 	must(t, err)
+	if held := m.cache.Unsaved(); held != 0 && len(m.snapshots) == 0 && !m.tenant.Writer().Drafted() && m.tenant.Writer().PendingBytes() == 0 {
+		t.Fatalf("%d pages are unsaved after a checkpoint", held)
+	}
 	maps.Copy(m.sections, blobs)
 	maps.DeleteFunc(m.sections, func(_ string, blob []byte) bool { return blob == nil })
 

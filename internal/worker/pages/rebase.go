@@ -12,17 +12,13 @@ import (
 const lockedPages = 256
 
 // rebase makes reads go to a later catalog, and lets go of the memory and local disk that is then unneeded.
-// written is ascending. The caller has the archive's turn.
+// written is ascending. The caller has the archive's turn, and holds db.mu, which rebase unlocks.
 func (db *DB) rebase(txid lease.TXID, next pagefile.Catalog, written []uint32) {
-	db.mu.Lock()
-	old := pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}
+	old, oldTXID := pagefile.Catalog{Image: db.base.image, Sections: db.archive.sections}, db.base.txid
 	before, settled, pinned := len(db.current), db.saved, db.pinned
-	db.mu.Unlock()
-	db.dropSettled(settled, txid)
-
-	db.mu.Lock()
 	db.base, db.archive.sections, db.pinned = base{txid, next.Image}, next.Sections, nil
 	db.mu.Unlock()
+	db.dropSettled(settled, oldTXID)
 	saved := slices.Concat(pinned, written)
 	db.eachVersion(saved, db.unspill)
 
@@ -66,23 +62,25 @@ const settledAfter = 256
 func (db *DB) dropSettled(numbers []uint32, upTo lease.TXID) {
 	db.eachVersion(numbers, func(number uint32, v version) {
 		if v.txid != 0 && v.txid <= upTo && db.stored(v) {
-			db.free(v)
-			delete(db.current, number)
+			db.drop(db.current, number, v)
 		}
 	})
 }
 
-// unspill frees the spilled copy of a page that the base holds.
+// unspill frees the spilled copy of a page that the base holds, unless a snapshot needs it.
 func (db *DB) unspill(number uint32, v version) {
-	switch {
-	case v.txid > db.base.txid:
-	case !db.stored(v):
+	if v.txid <= db.base.txid && db.outdates(v) {
 		db.pinned = append(db.pinned, number)
+	}
+	switch {
+	case !db.stored(v):
 	case v.frame == 0:
-		db.free(v)
-		delete(db.current, number)
-	case v.spill != 0:
-		db.cache.spill.free(v.spill)
+		db.drop(db.current, number, v)
+	default:
+		db.count(&v, false)
+		if v.spill != 0 {
+			db.cache.spill.free(v.spill)
+		}
 		v.spill = 0
 		db.current[number] = v
 	}

@@ -22,6 +22,12 @@ const (
 type replay struct {
 	db     *DB
 	groups *groupCodec
+	log    Log
+	last   lease.TXID
+	store  func(context.Context, *DB) error // may be nil
+
+	skipTo   lease.TXID // the changes before this one aren't needed
+	searched bool       // for such a one
 
 	changes []byte           // the batch, each behind its length
 	touched map[uint32]*page // the pages that it writes; nil until they are loaded
@@ -32,12 +38,14 @@ type replay struct {
 }
 
 // replay applies the log's changes, from where the database is up to last.
-func (db *DB) replay(ctx context.Context, log Log, last lease.TXID) error {
+func (db *DB) replay(ctx context.Context, log Log, last lease.TXID, store func(context.Context, *DB) error) error {
 	after := db.TXID()
 	if last <= after {
 		return nil
 	}
-	r := &replay{db: db, groups: groupCodecs.Get().(*groupCodec), touched: map[uint32]*page{}}
+	db.writer.replaying = true
+	defer func() { db.writer.replaying = false }()
+	r := &replay{db: db, log: log, last: last, store: store, groups: groupCodecs.Get().(*groupCodec), touched: map[uint32]*page{}}
 	defer groupCodecs.Put(r.groups)
 	r.begin()
 	err := log(after, last, func(txid lease.TXID, change []byte) error {
@@ -64,7 +72,7 @@ func (r *replay) begin() {
 }
 
 func (r *replay) add(ctx context.Context, txid lease.TXID, change []byte) error {
-	if len(change) == 0 {
+	if len(change) == 0 || txid < r.skipTo {
 		return nil
 	}
 	in := wire.NewReader(change)
@@ -116,6 +124,9 @@ func (r *replay) flush(ctx context.Context) error {
 		return nil
 	}
 	defer r.begin()
+	if err := r.makeRoom(ctx); err != nil || r.txid < r.skipTo {
+		return err
+	}
 	numbers := slices.Sorted(maps.Keys(r.touched))
 	if err := r.load(ctx, numbers); err != nil {
 		return err
@@ -125,6 +136,32 @@ func (r *replay) flush(ctx context.Context) error {
 		return err
 	}
 	return r.apply(ctx, numbers, h)
+}
+
+// makeRoom comes before each batch. The log's writer may have had far more room than this worker has.
+func (r *replay) makeRoom(ctx context.Context) error {
+	r.db.mu.Lock()
+	short, unsaved := r.db.admit(int64(len(r.touched))), r.db.unsaved
+	r.db.mu.Unlock()
+	if short == nil || unsaved == 0 { // one batch may always be taken
+		return nil
+	}
+	// An uploaded change makes all before it unneeded. A checkpoint mustn't come before one: its image isn't built on that.
+	if !r.searched {
+		r.searched = true
+		if err := r.log(r.txid, r.last, func(txid lease.TXID, change []byte) error {
+			if len(change) > 0 && readChangeHeader(wire.NewReader(change)).uploaded {
+				r.skipTo = txid
+			}
+			return nil
+		}); err != nil || r.txid < r.skipTo {
+			return err
+		}
+	}
+	if r.store == nil {
+		return short
+	}
+	return r.store(ctx, r.db)
 }
 
 func (r *replay) load(ctx context.Context, numbers []uint32) error {

@@ -46,7 +46,7 @@ func (w *Writer) Seal(ctx context.Context, dst []byte) ([]byte, error) {
 func (w *Writer) appendChange(ctx context.Context, dst []byte) ([]byte, error) {
 	before := w.list()
 	w.sealed.header = changeHeader{time: before.time, size: w.draftSize}
-	if len(w.sealed.numbers) <= maxDeltaPages && before.size-w.draftSize <= maxDeltaPages*PageSize {
+	if w.source == nil && len(w.sealed.numbers) <= maxDeltaPages && before.size-w.draftSize <= maxDeltaPages*PageSize {
 		change, err := w.appendDeltas(ctx, dst, before)
 		if err != nil || len(change)-len(dst) <= MaxChange {
 			return change, err
@@ -144,11 +144,15 @@ func (w *Writer) compare(ctx context.Context, number uint32, before state, fn fu
 // readDraft reads a page from the draft, or else from applied, and leaves it where it is.
 func (w *Writer) readDraft(ctx context.Context, applied *Snapshot, number uint32, dst *page) error {
 	w.db.mu.Lock()
-	if v, ok := w.draft[number]; ok && w.db.err == nil {
+	v, ok := w.draft[number]
+	if ok && w.db.err == nil && !v.absent() {
 		defer w.db.mu.Unlock()
 		return w.db.copyVersion(w.draft, number, v, dst, false)
 	}
 	w.db.mu.Unlock()
+	if v.absent() {
+		return w.source.read(ctx, number, dst, false)
+	}
 	return applied.read(ctx, number, dst, false)
 }
 
@@ -182,7 +186,7 @@ func (w *Writer) upload(ctx context.Context, dst []byte) (change []byte, err err
 	if err != nil {
 		return nil, err
 	}
-	w.sealed.numbers, w.sealed.image = changed, image
+	w.sealed.image = image
 	w.sealed.header.uploaded, w.sealed.header.sum = true, image.Sum
 	return catalog.Append(w.sealed.header.append(dst)), nil
 }
@@ -206,6 +210,9 @@ func (w *Writer) Apply(txid lease.TXID) {
 	db.mu.Lock()
 	usable := db.err == nil
 	for number, v := range w.draft {
+		if v.counted {
+			db.open--
+		}
 		if v.txid = txid; usable {
 			db.install(number, v)
 		} else {
@@ -215,12 +222,13 @@ func (w *Writer) Apply(txid lease.TXID) {
 	w.draft, w.drafted = emptied(w.draft), false
 	w.giveBack()
 	db.state, db.changed = state{txid: txid, size: h.size, sum: h.sum, time: h.time}, txid
-	if h.uploaded {
+	if h.uploaded && usable { // under the same lock, since only the new image has the absent pages
+		written := db.dirty
+		slices.Sort(written)
 		db.dirty, db.cut = nil, txid
-	}
-	db.mu.Unlock()
-	if h.uploaded && usable {
-		db.rebase(txid, pagefile.Catalog{Image: w.sealed.image, Sections: db.sections()}, w.sealed.numbers)
+		db.rebase(txid, pagefile.Catalog{Image: w.sealed.image, Sections: db.archive.sections}, slices.Compact(written))
+	} else {
+		db.mu.Unlock()
 	}
 	w.unseal()
 }

@@ -40,11 +40,19 @@ func (s *Snapshot) pin() {
 
 // Release ends the snapshot. Calling it again does nothing.
 func (s *Snapshot) Release() {
+	if pinned := s.unpin(); len(pinned) > 0 {
+		s.db.eachVersion(pinned, s.db.unspill)
+		s.db.cache.trim(len(pinned))
+	}
+}
+
+// unpin returns the pages that were kept for old images, if no snapshot has one any more.
+func (s *Snapshot) unpin() (pinned []uint32) {
 	db := s.db
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	if s.released {
-		return
+		return nil
 	}
 	i := slices.Index(db.pins, s)
 	db.pins = slices.Delete(db.pins, i, i+1)
@@ -56,6 +64,10 @@ func (s *Snapshot) Release() {
 		}
 	}
 	s.saved, s.released = nil, true
+	if !db.outdates(version{txid: db.base.txid}) {
+		pinned, db.pinned = db.pinned, nil
+	}
+	return pinned
 }
 
 // adopt takes over a version that no newer snapshot needs. It is called with db.mu held.
@@ -140,11 +152,11 @@ func (s *Snapshot) read(ctx context.Context, number uint32, dst *page, keep bool
 func (s *Snapshot) readVersion(number uint32, dst *page, keep bool) (found bool, _ version, _ error) {
 	s.db.mu.Lock()
 	t, v, err := s.find(number)
-	if t != nil {
+	if found = t != nil && !v.absent(); found {
 		err = s.db.copyVersion(t, number, v, dst, keep)
 	}
 	s.db.mu.Unlock()
-	return t != nil, v, err
+	return found, v, err
 }
 
 // load reads a page from the snapshot's image.
@@ -159,8 +171,8 @@ func (s *Snapshot) load(ctx context.Context, number uint32, dst *page, keep bool
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	// With no version in current, the page hasn't changed since the oldest image in use.
-	if _, ok := db.current[number]; !ok && db.err == nil && !s.released {
-		if v, err := db.newVersion(number, 0, hash, dst); err == nil {
+	if was, ok := db.current[number]; (!ok || was.absent() && was.hash == hash) && db.err == nil && !s.released {
+		if v, err := db.newVersion(number, was.txid, hash, dst); err == nil {
 			db.current[number] = v
 		}
 	}

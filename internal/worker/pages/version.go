@@ -8,13 +8,19 @@ import (
 )
 
 // A version is one state of one page. It is in a frame, in the spill file, or in both; a page of
-// zeros needs neither. It has no pointers, so the garbage collector skips the tables.
+// zeros needs neither, and nor does one that is [version.absent]. It has no pointers, so the garbage collector skips the tables.
 type version struct {
 	txid  lease.TXID // that wrote it; 0 if it is the same in every image that is in use
 	hash  uint64
 	frame frame
 	spill uint32
+
+	counted bool // as unsaved
 }
+
+// absent says that the version only marks its page as changed. Whoever sees it reads the page from their own image,
+// and the writer reads its own from its source.
+func (v version) absent() bool { return v.hash != 0 && v.frame == 0 && v.spill == 0 }
 
 // unapplied is the txid of the writer's versions.
 const unapplied = lease.TXID(math.MaxUint64)
@@ -68,7 +74,7 @@ func (db *DB) copyVersion(t table, number uint32, v version, dst *page, keep boo
 	}
 	if keep {
 		if back, err := db.newVersion(number, v.txid, v.hash, dst); err == nil {
-			back.spill = v.spill
+			back.spill, back.counted = v.spill, v.counted
 			t[number] = back
 		}
 	}
@@ -76,6 +82,7 @@ func (db *DB) copyVersion(t table, number uint32, v version, dst *page, keep boo
 }
 
 func (db *DB) free(v version) {
+	db.count(&v, false)
 	if v.frame > stagedPages {
 		db.cache.frames.free(v.frame)
 	}
@@ -111,11 +118,29 @@ func (db *DB) freeAll(t table) table {
 
 // stored says whether every reader that may see the version can find it in its own image.
 func (db *DB) stored(v version) bool {
-	oldest := db.base
-	if len(db.pins) > 0 {
-		oldest = db.pins[0].base
+	for _, pin := range db.pins {
+		if v.txid <= pin.base.txid {
+			break // and so it is for the later ones
+		}
+		if v.txid <= pin.state.txid {
+			return false
+		}
 	}
-	return v.txid <= oldest.txid
+	return v.txid <= db.base.txid
+}
+
+// outdates says whether a snapshot's image is from before the version.
+func (db *DB) outdates(v version) bool { return len(db.pins) > 0 && db.pins[0].base.txid < v.txid }
+
+// drop frees a stored version. If that outdates an image in use, it stays as an absent one. Otherwise a copy of the
+// page from either image would pass for both.
+func (db *DB) drop(t table, number uint32, v version) {
+	db.free(v)
+	if db.outdates(v) {
+		t[number] = version{txid: v.txid, hash: v.hash}
+	} else {
+		delete(t, number)
+	}
 }
 
 // shrunk returns a copy of t that has no more room than it needs.

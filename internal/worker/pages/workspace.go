@@ -38,7 +38,7 @@ func (w *Writer) giveBack() {
 	if w.work != nil && len(w.pending)+len(w.draft) == 0 {
 		w.work.pending, w.work.draft, w.work.staged = w.pending, w.draft, 0
 		workspaces.Put(w.work)
-		w.work, w.pending, w.draft = nil, nil, nil
+		w.work, w.pending, w.draft, w.source = nil, nil, nil, nil
 	}
 }
 
@@ -62,7 +62,7 @@ func (w *Writer) stage(number uint32, hash uint64, p *page) bool {
 func (db *DB) unstage(number uint32, v version, old *version) version {
 	p := db.resident(v)
 	if n := len(db.pins); old.frame != 0 && (n == 0 || old.txid > db.pins[n-1].state.txid) {
-		v.frame, old.frame = old.frame, 0
+		v.frame, old.frame, v.counted, old.counted = old.frame, 0, old.counted, false
 		*db.resident(v) = *p
 		return v
 	}

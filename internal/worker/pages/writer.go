@@ -19,11 +19,13 @@ type Writer struct {
 	// Guarded by db.mu, since eviction reaches the tables. All are nil between requests.
 	pending, draft table
 	work           *workspace
+	source         *Snapshot // has the pages of the layers' absent versions
 
 	size      int64 // with the pending layer
 	draftSize int64
 	shrank    bool // since the last Commit
 	drafted   bool
+	replaying bool // which makes room for each batch beforehand
 	sealed    sealed
 }
 
@@ -74,8 +76,11 @@ func (w *Writer) read(ctx context.Context, number uint32, dst *page) error {
 	db := w.db
 	db.mu.Lock()
 	t, v := w.find(number)
-	if t == nil || db.err != nil {
+	if t == nil || db.err != nil || v.absent() {
 		db.mu.Unlock()
+		if v.absent() && v.txid == unapplied {
+			return w.source.read(ctx, number, dst, false)
+		}
 		s := db.Snapshot()
 		defer s.Release()
 		return s.read(ctx, number, dst, true)
@@ -126,6 +131,33 @@ func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) error {
 		p, offset = p[n:], offset+int64(n)
 	}
 	return nil
+}
+
+// Copy makes a page of the pending layer equal to a snapshot's. Once there are many it only notes where the page is, so
+// any number fit. All must come from one snapshot, which must last until the draft is applied or discarded.
+func (w *Writer) Copy(ctx context.Context, from *Snapshot, number uint32) error {
+	if end := min(from.Size(), int64(number+1)*PageSize); end > w.size {
+		w.grow(end)
+	}
+	if w.PendingBytes() <= min(maxDeltaPages, w.db.cache.frames.limit/4)*PageSize {
+		p := pagePool.Get().(*page)
+		defer pagePool.Put(p)
+		if err := from.read(ctx, number, p, false); err != nil {
+			return err
+		}
+		return w.put(number, p)
+	}
+	hash, err := from.PageHash(ctx, number)
+	if err != nil {
+		return err
+	}
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	if w.db.err == nil {
+		w.source = from
+		w.db.set(w.pending, number, version{txid: unapplied, hash: hash})
+	}
+	return w.db.err
 }
 
 // Truncate sets the file's size in the pending layer. After an error, call [Writer.Rollback].
@@ -185,12 +217,18 @@ func (w *Writer) put(number uint32, p *page) error {
 	if db.err != nil {
 		return db.err
 	}
+	if !w.replaying {
+		if err := db.admit(1); err != nil && !w.pending[number].counted {
+			return err
+		}
+	}
 	w.borrow()
 	if w.stage(number, hash, p) {
 		return nil
 	}
 	v, err := db.newVersion(number, unapplied, hash, p)
 	if err == nil {
+		db.count(&v, v.frame != 0)
 		db.set(w.pending, number, v)
 	}
 	return err

@@ -44,6 +44,7 @@ var codes = []struct {
 	{replication.ErrNoTenant, api.TenantNotFound},
 	{replication.ErrBacklog, api.Overloaded},
 	{pages.ErrFull, api.Overloaded},
+	{pages.ErrTooLarge, api.TooLarge},
 	{engine.ErrOverloaded, api.Overloaded},
 	{engine.ErrBadRequest, api.BadRequest},
 	{receipt.ErrQuota, api.Overloaded},

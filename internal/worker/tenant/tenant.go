@@ -171,6 +171,7 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	db, err := t.host.cfg.Pages.Open(ctx, pages.Source{
 		Name: t.name, Head: head, Last: last, Log: t.changes,
 		Lease: func() lease.Number { return t.tenure.Head().Lease }, Renew: t.tenure.Renew,
+		Store: func(ctx context.Context, db *pages.DB) error { return t.storeEarly(ctx, db, nil) },
 	})
 	if err != nil {
 		return nil, err
@@ -249,6 +250,9 @@ func (t *tenant) configure(change func(*Settings)) {
 func (t *tenant) examine(err error) {
 	if errors.Is(err, storage.ErrStale) {
 		t.tenure.Doubt()
+	}
+	if errors.Is(err, pages.ErrFull) {
+		t.hurry()
 	}
 	if d := t.data.Load(); d != nil && d.db.Err() != nil && !ended(t.tenure) {
 		t.host.cfg.Logger.Error("a tenant's pages are damaged here, so it will be opened afresh", "tenant", t.name, "err", d.db.Err())

@@ -16,6 +16,7 @@ type Tenant struct {
 	*pages.DB
 	Name    string
 	Storage storage.Storage
+	Store   func(context.Context, *pages.DB) error // as in [pages.Source]
 
 	mu   sync.Mutex
 	head lease.Head
@@ -52,7 +53,7 @@ func (t *Tenant) Reopen(ctx context.Context, cache *pages.Cache) error {
 	}
 	t.head, t.last = head, max(t.last, head.TXID)
 	db, err := cache.Open(ctx, pages.Source{
-		Name: t.Name, Head: head, Last: t.last, Log: t.records,
+		Name: t.Name, Head: head, Last: t.last, Log: t.records, Store: t.Store,
 		Lease: func() lease.Number { return head.Lease },
 	})
 	if err == nil {

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"io"
 
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
@@ -11,6 +10,7 @@ import (
 
 // Restore commits past's content to w's draft, which must be empty. It writes only the pages that
 // differ, which it finds from the two indexes. After an error, the caller discards the draft.
+// past must last until the draft is applied.
 func Restore(ctx context.Context, w *pages.Writer, past *pages.Snapshot) error {
 	present := w.Applied()
 	defer present.Release()
@@ -21,7 +21,7 @@ func Restore(ctx context.Context, w *pages.Writer, past *pages.Snapshot) error {
 		if same, err := samePage(ctx, past, present, number); err != nil {
 			return err
 		} else if !same {
-			if err := copyPage(ctx, w, past, number); err != nil {
+			if err := w.Copy(ctx, past, number); err != nil {
 				return err
 			}
 		}
@@ -46,16 +46,6 @@ func samePage(ctx context.Context, past, present *pages.Snapshot, number uint32)
 	}
 	is, err := present.PageHash(ctx, number)
 	return was == is, err
-}
-
-func copyPage(ctx context.Context, w *pages.Writer, past *pages.Snapshot, number uint32) error {
-	var page pagefile.Page
-	offset := int64(number) * pages.PageSize
-	n, err := past.ReadAt(ctx, page[:], offset)
-	if err != nil && err != io.EOF {
-		return err
-	}
-	return w.WriteAt(ctx, page[:n], offset)
 }
 
 // supersede makes the restored file look to SQLite like the next version of the present one.

@@ -1,0 +1,71 @@
+package pages
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// This file shares the room for unsaved pages: those that can't be dropped, since no image has them for all who may read them.
+
+const (
+	// freePages is how many unsaved pages a database may have whatever the others have.
+	freePages = 64
+	// refusalLasts is for how long the spill file counts as full after the disk has refused a page.
+	refusalLasts = 5 * time.Second
+)
+
+// occupancy is what a cache's databases take of its room.
+type occupancy struct {
+	unsaved      atomic.Int64 // pages
+	spillRefused atomic.Pointer[time.Time]
+}
+
+// room returns how many unsaved pages fit just now. A quarter of the memory stays for reading.
+func (c *Cache) room() int64 {
+	disk := c.spill.limit
+	if at := c.spillRefused.Load(); at != nil && time.Since(*at) < refusalLasts {
+		disk = c.spill.inUse.Load()
+	}
+	return disk + c.frames.room()*3/4
+}
+
+// maxOpen is how many pages one transaction may change. It leaves slack, so that such a one usually finds its room.
+func (c *Cache) maxOpen() int64 { return max(c.spill.limit*2/3+c.frames.limit*3/8, freePages) }
+
+// Strained says whether unsaved pages are running out of room, so that checkpoints should come early.
+func (c *Cache) Strained() bool { return c.unsaved.Load() > c.room()/4 || c.frames.strained() }
+
+// admit says whether the database may have so many more unsaved pages. It may never hold more than it leaves free, so it gets
+// at most half of the room. But pages that no checkpoint could free count for a third. It is called with db.mu held.
+func (db *DB) admit(more int64) error {
+	c, open := db.cache, db.open
+	if db.archive.lease == nil {
+		open = db.unsaved
+	}
+	switch {
+	case db.unsaved+more <= freePages && !c.frames.strained():
+		return nil
+	case open+more > c.maxOpen():
+		return fmt.Errorf("%w, which is %d bytes; do the work in smaller parts, or raise the workers' --cache-disk", ErrTooLarge, c.maxOpen()*PageSize)
+	case db.unsaved-open+(open+more)/3 > c.room()-c.unsaved.Load()-more:
+		return ErrFull
+	}
+	return nil
+}
+
+// count has a version count as unsaved, or not. It is called with db.mu held.
+func (db *DB) count(v *version, unsaved bool) {
+	if v.counted == unsaved {
+		return
+	}
+	by := int64(-1)
+	if unsaved {
+		by = 1
+	}
+	v.counted, db.unsaved = unsaved, db.unsaved+by
+	if v.txid == unapplied {
+		db.open += by
+	}
+	db.cache.unsaved.Add(by)
+}

@@ -1,0 +1,172 @@
+package pages_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/pages/pagestest"
+	"paddock/internal/worker/tenant/history"
+)
+
+// smallCache has room for 11 MiB of unsaved pages.
+func smallCache(t *testing.T, s *probe) *pages.Cache {
+	return newCache(t, pages.Config{Storage: s, MemoryBytes: 4 << 20, DiskBytes: 8 << 20})
+}
+
+const piece = 256 << 10
+
+// fill appends records until the tenant is refused, and returns how many bytes it took.
+func fill(t *testing.T, tenant *pagestest.Tenant) (took int64) {
+	for ; ; took += piece {
+		if err := tenant.Write(t.Context(), noise(uint64(took), piece), tenant.Size()); err != nil {
+			tenant.Writer().Discard()
+			if !errors.Is(err, pages.ErrFull) {
+				t.Fatal(err)
+			}
+			return took
+		}
+	}
+}
+
+func TestATenantLeavesAsMuchRoomAsItTakes(t *testing.T) {
+	s := newProbe()
+	cache := smallCache(t, s)
+	greedy, neighbour := pagestest.Open(t, cache, s, "greedy"), pagestest.Open(t, cache, s, "neighbour")
+	if first, second := fill(t, greedy), fill(t, neighbour); first < 5<<20 || first > 6<<20 || second < 2<<20 {
+		t.Errorf("the first tenant got %d bytes, and the second %d", first, second)
+	}
+	save(t, greedy)
+	save(t, neighbour)
+	if cache.Unsaved() != 0 || fill(t, greedy) < 5<<20 {
+		t.Error("checkpoints didn't free the room")
+	}
+}
+
+func TestATransactionThatCanNeverFitIsRefusedAlone(t *testing.T) {
+	s := newProbe()
+	cache := smallCache(t, s)
+	greedy, neighbour := pagestest.Open(t, cache, s, "greedy"), pagestest.Open(t, cache, s, "neighbour")
+	must(t, neighbour.Write(t.Context(), noise(1, piece), 0))
+	if err := greedy.Writer().WriteAt(t.Context(), noise(2, 30<<20), 0); !errors.Is(err, pages.ErrTooLarge) {
+		t.Fatalf("got %v", err)
+	}
+	if took := fill(t, neighbour); took < 1<<20 {
+		t.Errorf("the neighbour got %d bytes", took)
+	}
+	if memory, _ := cache.Held(); memory*pageSize > 5<<20 {
+		t.Errorf("%d pages are in memory", memory)
+	}
+}
+
+func TestASnapshotHoldsOnlyThePagesThatItSees(t *testing.T) {
+	s := newProbe()
+	cache := smallCache(t, s)
+	tenant := pagestest.Open(t, cache, s, "books")
+	then := noise(1, 2<<20)
+	must(t, tenant.Write(t.Context(), then, 0))
+	save(t, tenant)
+	copy(then, noise(2, piece))
+	must(t, tenant.Write(t.Context(), then[:piece], 0))
+	export, now := tenant.Snapshot(), noise(3, 40<<20)
+	for at := 0; at < len(now); at += piece {
+		must(t, tenant.Write(t.Context(), now[at:][:piece], int64(at)))
+		if at%(4*piece) == 0 {
+			save(t, tenant)
+		}
+	}
+	save(t, tenant)
+	if held := cache.Unsaved() * pageSize; held != piece {
+		t.Errorf("%d bytes are held", held)
+	}
+	for range 2 { // each caches pages that the other mustn't take for its own
+		wantContent(t, tenant.DB, now)
+		got, err := io.ReadAll(export.Reader(t.Context()))
+		must(t, err)
+		wantBytes(t, "the export", got, then)
+	}
+	export.Release()
+	if held := cache.Unsaved(); held != 0 {
+		t.Errorf("%d pages are held after the export", held)
+	}
+}
+
+// touchAll changes a byte of every page, in records with little log.
+func touchAll(t *testing.T, tenant *pagestest.Tenant, content []byte) {
+	for at := 0; at < len(content); at += pageSize {
+		content[at+500]++
+		must(t, tenant.Writer().WriteAt(t.Context(), content[at:][:pageSize], int64(at)))
+		if at%piece == piece-pageSize {
+			tenant.Writer().Commit()
+			_, err := tenant.Record(t.Context())
+			must(t, err)
+		}
+	}
+}
+
+func TestAReplayWithoutRoomStoresPagesAsItGoes(t *testing.T) {
+	tenant, s := open(t, pages.Config{})
+	want := noise(1, 32<<20)
+	must(t, tenant.Write(t.Context(), want, 0))
+	save(t, tenant)
+	touchAll(t, tenant, want)
+	copy(want, noise(2, 2<<20))
+	must(t, tenant.Write(t.Context(), want[:2<<20], 0))
+	uploaded := tenant.TXID()
+	touchAll(t, tenant, want)
+
+	cache := smallCache(t, s)
+	if _, err := cache.Open(t.Context(), tenant.Source()); !errors.Is(err, pages.ErrTooLarge) {
+		t.Errorf("a replay that can't store got %v", err)
+	}
+	var stores []lease.TXID
+	tenant.Store = func(ctx context.Context, db *pages.DB) error {
+		stores = append(stores, db.TXID())
+		_, err := db.Checkpoint(ctx, week)
+		return err
+	}
+	must(t, tenant.Reopen(t.Context(), cache))
+	if len(stores) == 0 || slices.Min(stores) < uploaded {
+		t.Errorf("it stored at %v, and txid %d was uploaded", stores, uploaded)
+	}
+	wantContent(t, tenant.DB, want)
+	save(t, tenant)
+	moveAway(t, tenant)
+	wantContent(t, tenant.DB, want)
+}
+
+func TestARestoreOfAnySizeFits(t *testing.T) {
+	tenant, s := open(t, pages.Config{})
+	want := noise(1, 32<<20+100)
+	must(t, tenant.Write(t.Context(), want, 0))
+	then := tenant.TXID()
+	save(t, tenant)
+	now := noise(2, 24<<20)
+	must(t, tenant.Writer().Truncate(t.Context(), 0))
+	must(t, tenant.Write(t.Context(), now, 0))
+	head, err := tenant.Save(t.Context(), week)
+	must(t, err)
+
+	cache := smallCache(t, s)
+	must(t, tenant.Reopen(t.Context(), cache))
+	reader := tenant.Snapshot()
+	past, err := history.At(t.Context(), cache, tenant.Name, head, history.Point{TXID: &then}, week.Retention)
+	must(t, err)
+	must(t, history.Restore(t.Context(), tenant.Writer(), past.Snapshot()))
+	_, err = tenant.Writer().ReadAt(t.Context(), want[:100], 0) // where Restore raises SQLite's counters
+	must(t, err)
+	_, err = tenant.Record(t.Context())
+	must(t, err)
+	past.Close()
+
+	wantContent(t, tenant.DB, want)
+	got, err := io.ReadAll(reader.Reader(t.Context()))
+	must(t, err)
+	wantBytes(t, "an earlier snapshot", got, now)
+	moveAway(t, tenant)
+	wantContent(t, tenant.DB, want)
+}
