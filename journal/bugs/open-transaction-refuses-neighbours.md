@@ -1,6 +1,6 @@
 # A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,16 @@ A prompt refusal that names the limit, for that tenant alone.
 
 `VACUUM`, `ALTER COLUMN` and migrations of a database that large.
 
-The expected failure [`open_transaction_refuses_neighbours.py`](../../openbugs/cases/open_transaction_refuses_neighbours.py) shows it.
+## Fix
+
+Unsaved pages are counted for each tenant, and shared like the other pools (`pages/room.go`). The room is the spill file and three quarters of the pages' memory, so eviction always finds a frame.
+A tenant may hold no more than it leaves free, and then gets 429 while its checkpoint is hurried. An open transaction counts for a third. One that changes more than two thirds of `--cache-disk`
+plus three eighths of the pages' memory gets `TRANSACTION_TOO_LARGE`, with that figure. Here it does so after 1 s, at a peak of 308 MB, and no neighbour is refused.
+
+A restore had the same fault, and could never succeed if it was large. After its first pages it now only notes where each is, and the upload reads them from the past.
+
+**Cost.** A transaction may be about 40% smaller than the largest that used to fit without crawling: 223 MB and not 390 here. With storage down a tenant gets 429 at half of the room.
+Checkpoints are hurried from a quarter of it.
+
+**Tests.** `TestATransactionThatCanNeverFitIsRefusedAlone`, `TestATenantLeavesAsMuchRoomAsItTakes`, `TestATransactionThatItsWorkerCanNeverHoldIsLostByName`, `TestARestoreOfAnySizeFits`.
+`TestAChangeThatFindsNoRoomAtLastComesBackFromTheLog` used a greedy tenant to take every frame, which none can now, so it takes them directly.

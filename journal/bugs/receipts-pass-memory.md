@@ -1,6 +1,6 @@
 # While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,14 @@ Keyed writes get 429 before memory runs out, or their answers stay in the log.
 
 Small receipts do the same more slowly, with an entry in `offsets` for each.
 
-The expected failure [`receipts_pass_memory.py`](../../openbugs/cases/receipts_pass_memory.py) shows it.
+## Fix
+
+Receipts in memory have a pool, a sixteenth of `--memory`, for clients' keys and workers' own alike. A write claims its receipt before its record is appended. If it can't, it waits up to 3 s for a checkpoint,
+or not at all if those are failing, and then gets 429. Repeats and reads need no room. Checkpoints are hurried once a quarter of the pool is in use. A successor with less room than its predecessor stores receipts
+as it reads them from the log. The writer now peaks at 230 MB, and its successor at 221 MB, which serves after 2 s.
+
+Leaving the answers in the log was the other idea. It would still need a bound for the index, which takes about as much as a small receipt.
+
+**Cost.** With storage down, keyed writes get 429 sooner. One tenant may have 16 MB of receipts at 512 MB, and 128 MiB at 4 GiB: there, about a million small ones. Each commit takes three more uncontended locks.
+
+**Tests.** `TestReceiptsStayWithinTheirPoolWhileStorageIsDown`, `TestASuccessorWithLessRoomStoresReceiptsAsItOpens`.

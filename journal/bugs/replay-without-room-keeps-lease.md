@@ -1,6 +1,6 @@
 # A worker with no room to replay a tenant's log keeps the tenant, and never serves it
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,14 @@ The tenant is served: the replay stores pages as it goes, or the worker gives th
 
 A standby whose disk is full, and so spills nothing. Any other lasting error of an open.
 
-The expected failure [`replay_without_room_keeps_lease.py`](../../openbugs/cases/replay_without_room_keeps_lease.py) shows it.
+## Fix
+
+Before each batch, a replay that is past its share uploads a checkpoint, and so frees its pages. Such a checkpoint is never published, and the first ordinary one builds on it.
+It must not come before an uploaded change in the log: that change's image isn't built on it, and a later sweep would delete files that are in use. So a replay that is short of room first skips to the last such change.
+While the disk refuses pages, the spill file counts as full. The tenant is now served 4 s after the crash.
+
+A replay of the past, for a fork, an export or a restore, can store nothing. A tenant's share keeps each span small enough for a worker of the same size. A smaller one refuses with 413, and names `--cache-disk`.
+
+**Cost.** A worker that is short of room uploads before it serves.
+
+**Test.** `TestAReplayWithoutRoomStoresPagesAsItGoes`.

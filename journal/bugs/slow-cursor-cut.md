@@ -1,6 +1,6 @@
 # A cursor or an export that is read slowly, but steadily, is cut off
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -19,4 +19,11 @@ internal/base/httpconn/conn.go gives each `Write` one minute, and takes its time
 
 The connection is cut only if the client has taken no bytes for a minute.
 
-The expected failure [`slow_cursor_cut.py`](../../openbugs/cases/slow_cursor_cut.py) shows it.
+## Fix
+
+Twice a second, the listener asks the kernel how many bytes the client of each blocked write has acknowledged, and moves the deadline on if that has risen.
+That alone didn't help through the proxy, which then read from the worker in bursts of a megabyte, two minutes apart. So a socket now takes only 128 KiB beyond what is on its way (`TCP_NOTSENT_LOWAT`).
+
+A client's own kernel may hide its reads: with a receive buffer that has grown to megabytes, it asks for more only when a sixteenth is free. No server can tell that from a client that has stopped.
+
+**Test.** `TestAnAnswerIsCutOnlyOnceItsClientTakesNothing`.

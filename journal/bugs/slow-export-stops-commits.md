@@ -1,6 +1,6 @@
 # An export that is read slowly stops its tenant's commits, and its neighbours'
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,12 @@ Commits go on. Checkpointed pages are dropped, or the export is ended with an er
 
 Forks, long read transactions and cursors pin snapshots too.
 
-The expected failure [`slow_export_stops_commits.py`](../../openbugs/cases/slow_export_stops_commits.py) shows it.
+## Fix
+
+A checkpointed page is now kept only for a snapshot that can see it and whose own image lacks it. So a snapshot holds at most what was unsaved when it was taken.
+Any other page leaves a mark in the table of versions, with no content, until the old snapshots end. Deleting it outright was the first idea, and is wrong: a copy of the page
+that was then cached from either image would pass for both. What snapshots hold counts towards [the tenant's share](open-transaction-refuses-neighbours.md).
+
+**Cost.** About 60 bytes of memory for each page that changes while an old snapshot lasts.
+
+**Tests.** `TestASnapshotHoldsOnlyThePagesThatItSees`, and the random steps of `TestAgainstModel`.

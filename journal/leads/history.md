@@ -14,9 +14,6 @@ Seen:
 Only read:
 - `attempt.run` reads the log's last txid and then the applied one. A commit between the two gives a lone `BEGIN` a header
   with a txid that it doesn't wait for, and that a failover may take back.
-- An export, fork or restore at a past txid replays into the shared page cache, where no checkpoint can free its pages. Small
-  records that each touch 2,048 pages make a span, or a failover's log, hundreds of times its own size in pages.
-- A restore holds every page that differs as unsaved, so one larger than `--cache-disk` may never succeed.
 - A checkpoint drops merged sections of receipts just before the book hears of it, so a keyed request may fail one attempt.
 
 Untried: wrong clocks under load, the proxy and shared connections, thousands of tenants, and failed reads of storage at
