@@ -1,6 +1,6 @@
 # A migration that diesel has applied runs again, if its version is no timestamp
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -16,3 +16,9 @@ The amount is 50,000, and nothing is held.
 **Control.** With versions of 14 digits, it stays 500.
 
 **Cause.** internal/worker/tenant/migrate/tools.go reads only rows with `length(version) >= 14`, since a short number could be an unrelated file's. But such a row doesn't hold the tenant either, and the manual names no such limit.
+
+**Fix.** Every row is read. A short version that matches a migration holds the tenant. It doesn't count as taken, since diesel lists no name, and a fleet that starts again from `0001` would then skip its own files.
+
+**Cost.** Such tenants need `release --has`.
+
+**Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.

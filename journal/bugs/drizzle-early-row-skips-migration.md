@@ -1,6 +1,6 @@
 # A new migration is skipped if Drizzle applied the same text before the cluster's first migration
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), who was trying to break [the earlier fix](drizzle-new-migration-skipped.md).
 
@@ -17,3 +17,7 @@ The status counts `0003` as applied, and nothing is held. `SELECT memo` gets "no
 
 **Cause.** `Plan.pair` in internal/worker/tenant/migrate/evidence.go gives a step any free row of its hash, even one that `early` says is from before the plan. `readHashes` turns that into a doubt only if
 the plan begins at or after the table's end.
+
+**Fix.** Only rows from the plan's first number on count. An earlier row with a step's hash holds the tenant: running the step would be wrong if the files' numbers have a gap.
+
+**Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.

@@ -1,6 +1,6 @@
 # A migration that Flyway's baseline covers runs, if its version ends in zeros
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -16,3 +16,7 @@ It runs, and the table is empty.
 **Control.** Named `V1__init.sql`, it holds the tenant, and the rows stay.
 
 **Cause.** `Plan.precedes` in internal/worker/tenant/migrate/evidence.go compares the lists of numbers without dropping their last zeros, so `1` counts as before `1.0.0`.
+
+**Fix.** A version's last zeros don't count. Rows of version 0 were ignored too, so `V0__init.sql` ran again: now only Flyway's note that it made the schema is.
+
+**Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.

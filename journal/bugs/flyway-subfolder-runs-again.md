@@ -1,6 +1,6 @@
 # A migration that Flyway has applied runs again, if its file is in a subfolder named after a version
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -17,3 +17,7 @@ The amount is 50,000, and nothing is held.
 
 **Cause.** internal/worker/tenant/migrate/tools.go matches the whole of `script` with the file's name, so no row matches. `Plan.precedes` in evidence.go then takes the folder's `1.0` for the row's
 version. That is below 1.0.1, so the rows count as from before the first migration, and hold nobody. Any folders will do whose numbers are all below the first migration's, such as `v1/` or `2026/`.
+
+**Fix.** A row's folder is dropped, with either kind of slash.
+
+**Test.** `TestWhatAnotherToolAppliedCountsAsTaken`.

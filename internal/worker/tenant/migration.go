@@ -266,7 +266,7 @@ func (t *tenant) noteProgress(d *data, at migrate.Progress) error {
 	if at == t.settings.Load().Migration && at.Dated() {
 		return nil
 	}
-	if t.settings.Load().Migration.Held() == api.HeldImport && at.Held() != api.HeldImport {
+	if t.settings.Load().Migration.Frozen() && !at.Frozen() {
 		t.catchingUp.Store(true)
 	}
 	return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) { s.Migration = at.Since(t.tenure.Last() + 1) })
@@ -275,7 +275,7 @@ func (t *tenant) noteProgress(d *data, at migrate.Progress) error {
 // mayWrite refuses the SQL of an import whose schema nobody has vouched for. Its rows could be in the
 // units of a migration that it has yet to take.
 func (a *attempt) mayWrite() error {
-	if a.Op.SQL() && a.t.settings.Load().Migration.Held() == api.HeldImport {
+	if a.Op.SQL() && a.t.settings.Load().Migration.Frozen() {
 		return call.Refuse(api.Conflict, "the tenant was imported from a file that doesn't say for certain which migrations it has; "+
 			"it takes no write until `paddock migrate release %s --has NAME` names the last that it has, or %s", a.Tenant, api.HasNone)
 	}

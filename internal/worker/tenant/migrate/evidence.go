@@ -97,12 +97,29 @@ func readHashes(p *Plan, t tool, rows []row) reading {
 		return -1
 	}
 	first := place(p.Steps[0])
-	r := p.pair(t, rows, func(i int) bool { return i < first })
-	if first >= len(rows) { // the plan may begin where Drizzle ended, with an earlier file's text; or the numbers may have a gap
-		return reading{tool: t, suspects: r.shows}
-	}
+	none := func(int) bool { return false }
+	r := p.pair(t, rows[min(max(first, 0), len(rows)):], none)
+	// A row from before the plan may be of an earlier file with a step's text, or the step's own if the numbers have a gap.
+	known := p.pair(t, rows, none).shows
 	for i, step := range p.Steps {
-		if n := place(step); r.shows != "" && !r.shows.has(i) && 0 <= n && n < len(rows) && r.stray != "" {
+		if n := place(step); !r.shows.has(i) && (known.has(i) || known != "" && 0 <= n && n < len(rows) && r.stray != "") {
+			r.suspects = r.suspects.with(i)
+		}
+	}
+	return r
+}
+
+// readVersions reads diesel's table, which has only versions. One that is no timestamp could be an unrelated file's.
+func readVersions(p *Plan, t tool, rows []row) reading {
+	r := p.pair(t, rows, func(i int) bool { return p.precedes(rows[i].key) })
+	matched := r.shows
+	r.shows = ""
+	for i, step := range p.Steps {
+		switch {
+		case !matched.has(i):
+		case len(t.keys(step)[0]) >= len("20060102150405"):
+			r.shows = r.shows.with(i)
+		default:
 			r.suspects = r.suspects.with(i)
 		}
 	}

@@ -280,3 +280,20 @@ func TestNoOrderOfOrdinaryActionsRunsAStepTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestASkipOnAnUnknownImportLetsNoWriteIn(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t(n)")
+	db.note(abc.Imported(""))
+	for _, name := range []string{"a", "b"} {
+		db.note(abc.Skip(db.at, name))
+		db.catchUp(abc)
+		if then := abc.Rewound(db.at, db.txid, api.HeldRestore); !db.at.Frozen() || !then.Frozen() {
+			t.Fatalf("after a skip of %s it is at %+v, and a restore to then at %+v", name, db.at, then)
+		}
+	}
+	db.note(abc.Release(db.at, ""))
+	db.catchUp(abc)
+	if ran := db.value("SELECT group_concat(n, '') FROM t"); ran != "c" || db.at.Frozen() {
+		t.Errorf("it ran %q, and is at %+v", ran, db.at)
+	}
+}

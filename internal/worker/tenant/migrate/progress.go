@@ -65,8 +65,17 @@ func (at Progress) Held() api.Hold {
 	if at.unvouched {
 		return api.HeldImport
 	}
+	if at.hold == skippedImport {
+		return api.HeldSkip
+	}
 	return at.hold
 }
+
+// skippedImport is the hold after a skip, of a tenant that was frozen before it.
+const skippedImport api.Hold = "skipped import"
+
+// Frozen says whether the tenant is an import that takes no write, since nobody has said where its migrations end.
+func (at Progress) Frozen() bool { return at.unvouched || at.hold == skippedImport }
 
 // Fail returns the progress of a tenant on which step, its next, has failed.
 func (at Progress) Fail(step Step, why string) Progress {
@@ -157,6 +166,10 @@ func (p *Plan) Skip(at Progress, name string) (Progress, error) {
 	if i > at.Level {
 		return at, nil
 	}
+	why := api.HeldSkip
+	if at.Frozen() {
+		why = skippedImport
+	}
 	at.unvouched, at.unsure, at.doubt = false, false, ""
-	return at.held(api.HeldSkip, len(p.Released())), nil
+	return at.held(why, len(p.Released())), nil
 }

@@ -47,7 +47,8 @@ func upTo(entries []entry, txid lease.TXID) []entry {
 // remembered returns the standing as its timeline keeps it. The hold after a skip stands for a doubt, which a
 // restore to that time must bring back.
 func (at Progress) remembered() Standing {
-	at.unsure = at.unsure || at.hold == api.HeldSkip
+	at.unsure = at.unsure || at.Held() == api.HeldSkip
+	at.unvouched = at.Frozen()
 	return at.Standing
 }
 

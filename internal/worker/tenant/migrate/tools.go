@@ -54,7 +54,7 @@ var tools = []tool{
 		},
 	},
 	{
-		table: "__diesel_schema_migrations", rows: `SELECT version, 1 FROM __diesel_schema_migrations WHERE length(version) >= 14`, wrote: dated,
+		table: "__diesel_schema_migrations", rows: `SELECT version, 1 FROM __diesel_schema_migrations`, wrote: dated, read: readVersions,
 		keys: func(s Step) []string {
 			version, _ := versionAndTitle(s)
 			return []string{strings.ReplaceAll(version, "-", "")}
@@ -66,8 +66,9 @@ var tools = []tool{
 	},
 	{
 		table: "flyway_schema_history", wrote: func(s Step) bool { return flywayName.MatchString(s.Name) }, keys: named(".sql"),
-		rows: `SELECT iif(type = 'SQL', script, version), success FROM flyway_schema_history WHERE NOT (type LIKE 'UNDO%' AND success)
-			AND installed_rank IN (SELECT max(installed_rank) FROM flyway_schema_history WHERE version <> '0' GROUP BY version)`,
+		rows: `SELECT iif(type = 'SQL', substr(path, length(rtrim(path, replace(path, '/', ''))) + 1), version), success -- without its folder
+			FROM (SELECT *, replace(script, '\', '/') AS path FROM flyway_schema_history) WHERE NOT (type LIKE 'UNDO%' AND success)
+			AND installed_rank IN (SELECT max(installed_rank) FROM flyway_schema_history WHERE version <> '' AND type <> 'SCHEMA' GROUP BY version)`,
 	},
 	{table: "gorp_migrations", rows: `SELECT id, 1 FROM gorp_migrations`, wrote: dated, keys: named(".sql")}, // sql-migrate
 	{
@@ -113,6 +114,9 @@ func version(name string) (numbers []string) {
 	}
 	for _, n := range digits.FindAllString(all, -1) {
 		numbers = append(numbers, strings.TrimLeft(n, "0"))
+	}
+	for len(numbers) > 1 && numbers[len(numbers)-1] == "" { // 1.0 is 1
+		numbers = numbers[:len(numbers)-1]
 	}
 	return numbers
 }
