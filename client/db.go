@@ -66,6 +66,9 @@ func (db *DB) Route() Route {
 
 // Batch runs the statements as one transaction, in one round trip: all are applied, or none.
 func (db *DB) Batch(ctx context.Context, statements ...Statement) ([]Result, error) {
+	if i := slices.IndexFunc(statements, Statement.endsTransaction); i >= 0 {
+		return nil, fmt.Errorf("statement %d: %w", i+1, errEndsBatch)
+	}
 	// After a failure, closing the stream rolls back.
 	wrapped := slices.Concat([]Statement{{SQL: "BEGIN"}}, statements, []Statement{{SQL: "COMMIT"}})
 	results, failedAt, err := db.chain(ctx, wrapped, true)
@@ -94,6 +97,7 @@ func keyOf(ctx context.Context) string {
 
 var (
 	errMalformed = fmt.Errorf("%w: the answer doesn't match the request", ErrOutcomeUnknown)
+	errEndsBatch = errors.New("a batch is one transaction, so it can have no COMMIT or ROLLBACK")
 	errBadKey    = errors.New("a key can have no control character, and no space at either end")
 )
 

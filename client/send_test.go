@@ -362,3 +362,29 @@ func TestASuccessThatIsCutShortMayHaveApplied(t *testing.T) {
 		t.Errorf("a restore gave %v", err)
 	}
 }
+
+func TestNoStatementRunsAfterOneHasEndedItsTransaction(t *testing.T) {
+	const ended = `{"baton":"b","results":[{"response":{"result":{"step_results":[{},{}],"step_errors":[null,null]}}}]}`
+	commitAndGoOn := func(tx *Tx) error {
+		if _, err := tx.Exec(t.Context(), "COMMIT"); err != nil {
+			t.Fatal(err)
+		}
+		_, err := tx.Exec(t.Context(), "DELETE FROM t")
+		return err
+	}
+	w := startWorker(t, answer(`{"baton":"+b","results":[{}]}`), answer(ended))
+	db := connect(t, 0, w.URL).Tenant("a")
+	tx, err := db.Begin(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := commitAndGoOn(tx); !errors.Is(err, errTxEnded) {
+		t.Errorf("after Begin: %v", err)
+	}
+	if err := db.Transact(t.Context(), commitAndGoOn); !errors.Is(err, errTxEnded) {
+		t.Errorf("in Transact: %v", err)
+	}
+	if _, err := db.Batch(t.Context(), SQL("ROLLBACK"), SQL("DELETE FROM t")); !errors.Is(err, errEndsBatch) {
+		t.Errorf("in Batch: %v", err)
+	}
+}

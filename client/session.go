@@ -25,6 +25,7 @@ type Session struct {
 	baton string
 	ended error
 	begin string // the statement that a lazy transaction has yet to begin with
+	left  bool   // a statement of the present [Tx] has ended its transaction
 }
 
 // Session starts a session. It sends nothing until the first statement.

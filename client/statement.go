@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"unicode/utf8"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 )
 
 // A Statement is one SQL statement and its arguments. An argument is nil, a number, a bool, a
@@ -17,6 +19,11 @@ type Statement struct {
 
 // SQL returns a Statement, for [DB.Batch].
 func SQL(sql string, args ...any) Statement { return Statement{sql, args} }
+
+func (s Statement) endsTransaction() bool {
+	kind := sqltext.Classify([]byte(s.SQL))
+	return kind == sqltext.Commit || kind == sqltext.Rollback
+}
 
 // A runner gives [DB], [Session] and [Tx] the same ways to run a statement.
 type runner struct {
@@ -32,6 +39,7 @@ func (r runner) begin(ctx context.Context, wantRows bool, statements ...Statemen
 	results, failedAt, err := r.chain(ctx, append([]Statement{{SQL: r.lazy.begin}}, statements...), wantRows)
 	if len(results) > 0 {
 		r.lazy.begin = ""
+		r.lazy.left = slices.ContainsFunc(statements[:len(results)-1], Statement.endsTransaction)
 	} else if failedAt < 1 {
 		r.lazy.ended = cmp.Or(r.lazy.ended, err) // or the rest would commit without these
 	}

@@ -14,6 +14,8 @@ import (
 
 var retries = backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
 
+var errTxEnded = errors.New("an earlier COMMIT or ROLLBACK statement ended the transaction, so this one didn't run")
+
 // A Tx is an interactive transaction. Other writers of the tenant wait for it, so keep it short:
 // after 5 seconds of silence it may be rolled back. It is not safe for concurrent use.
 type Tx struct {
@@ -30,8 +32,15 @@ const beginWrite = "BEGIN IMMEDIATE"
 // tx returns the session's transaction. Its statements don't carry the caller's key, which is for its COMMIT.
 func (s *Session) tx() *Tx {
 	run := func(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
-		return s.send(WithKey(ctx, ""), ordinary, request)
+		if s.left {
+			return nil, 0, errTxEnded
+		}
+		inside := !s.autocommits()
+		reply, txid, err := s.send(WithKey(ctx, ""), ordinary, request)
+		s.left = inside && s.autocommits()
+		return reply, txid, err
 	}
+	s.left = false
 	return &Tx{runner: runner{run: run}, session: s}
 }
 

@@ -1,6 +1,6 @@
 # A proxy that knew a deleted tenant loses the transactions of its namesake
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -14,6 +14,6 @@ Status: open
 
 **Of the same kind.** By reading: an undelete, or a fork onto a deleted name, and a named token with the SQL scope.
 
-**Test.** None yet.
+**Fix.** A request inside a transaction names no lease.
 
-The expected failure [`proxy_old_lease_loses_transactions.py`](../../openbugs/cases/proxy_old_lease_loses_transactions.py) shows it.
+**Test.** `TestARequestInATransactionNamesNoLease`.

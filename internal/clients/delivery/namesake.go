@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"paddock/api"
+	"paddock/internal/base/hrana"
 )
 
 // noStatements is a pipeline that reaches the writer and does nothing there.
@@ -15,10 +16,10 @@ var noStatements = []byte(`{"requests":[{"type":"close"}]}`)
 
 // mayReachNamesake says whether r could be applied, and then be sent again to a later tenant of the
 // same name, which has no receipt for it. A tenant's own token rules that out, and so does a lease
-// that the caller gave.
+// that the caller gave, or a transaction's baton. A refusal of that would come as a 200, and never correct an old lease.
 func (r *Request) mayReachNamesake() bool {
 	return r.Kind.sql() && r.Upload == nil && strings.HasPrefix(r.Token, api.AdminTokenPrefix) &&
-		r.Tenant != "" && !strings.Contains(r.Tenant, api.LeaseSeparator)
+		r.Tenant != "" && !strings.Contains(r.Tenant, api.LeaseSeparator) && !hrana.InTransaction(r.Body)
 }
 
 // sendToOneTenant names a lease that the tenant had before any attempt could run, so that a tenant

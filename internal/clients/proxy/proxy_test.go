@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -313,5 +314,17 @@ func TestAClientsPatienceBoundsAllAttemptsTogether(t *testing.T) {
 	}
 	if got := p.post("{}", api.HeaderPatience, "soon"); got.status != http.StatusBadRequest {
 		t.Errorf("a bad value gave %+v", got)
+	}
+}
+
+func TestARequestInATransactionNamesNoLease(t *testing.T) {
+	w := startWorker(t, answerFrom(""))
+	p := start(t, w.URL)
+	for _, c := range [][2]string{{"{}", "acme" + api.LeaseSeparator + "3"}, {`{"baton":"+b"}`, "acme"}} {
+		p.post(c[0], "Authorization", "Bearer "+api.AdminTokenPrefix+"x")
+		seen := w.requests()
+		if path, _ := url.PathUnescape(seen[len(seen)-1].path); path != "/db/"+c[1]+"/v3/pipeline" {
+			t.Errorf("%s went to %s", c[0], path)
+		}
 	}
 }
