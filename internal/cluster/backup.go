@@ -16,6 +16,14 @@ type Backup struct {
 	Due  time.Duration `json:"due,omitempty"` // the age by which the next should have finished; 0 if none is planned
 }
 
+// With returns the later of two backups, since a resent note may arrive after the next. A time that is yet to come was a wrong clock's.
+func (b Backup) With(noted Backup, now time.Time) Backup {
+	if noted.Time.Before(b.Time) && !b.Time.After(now) {
+		return b
+	}
+	return noted
+}
+
 func (r *Records) reportBackups(registry prometheus.Registerer) {
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_backup_age_seconds", Help: "Since the start of the latest backup that finished; +Inf if there is none.",

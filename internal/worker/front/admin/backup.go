@@ -144,7 +144,7 @@ func (f *Fleet) NoteBackup(ctx context.Context, note api.BackupNote) (api.Backup
 		return note, api.Errorf(api.BadRequest, "a backup needs a time, and due_s from 0 to %d", maxTokenLife)
 	}
 	return note, f.update(ctx, func(r *cluster.Record) error {
-		r.Backup = cluster.Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}
+		r.Backup = r.Backup.With(cluster.Backup{Time: note.Time, Due: time.Duration(note.DueS) * time.Second}, f.Tokens.Clock.Now())
 		return nil
 	})
 }
