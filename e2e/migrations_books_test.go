@@ -66,7 +66,9 @@ func TestMigrationsNeverDamageBooks(t *testing.T) {
 		const tables = "CREATE TABLE IF NOT EXISTS \"entries\"(amount);\n" + rows
 		loaded := s.create("loaded", "")
 		for _, dump := range []string{"PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n" + tables + "COMMIT;\n", "PRAGMA defer_foreign_keys=TRUE;\n" + tables} {
-			shell.With(dump).Fails("paddock tenant import", "shell loaded --cluster", s.Dir)
+			for _, script := range []string{dump, dump + "PRAGMA user_version=1;\n"} {
+				shell.With(script).Fails("paddock tenant import", "shell loaded --cluster", s.Dir)
+			}
 		}
 		shell.With("PRAGMA defer_foreign_keys=TRUE;\n"+rows).Prints("", "shell loaded --cluster", s.Dir)
 		s.sql(loaded, amounts).gives("5")
@@ -83,6 +85,7 @@ func TestMigrationsNeverDamageBooks(t *testing.T) {
 		s.migrate(false, "--has NAME", "release", "unsaid")
 		for _, name := range []string{"1_entries.up", "2_cents"} {
 			s.migrate(true, "", "skip", name, "unsaid")
+			s.sql(unsaid, "INSERT INTO entries VALUES (1)").refused(api.Conflict)
 			s.sql(unsaid, amounts).gives("700")
 		}
 		s.migrate(true, "", "release", "unsaid")

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A new tenant takes every migration before its first SQL, and `sqlite3` writes `CREATE TABLE IF NOT EXISTS` for quoted names.
 
-**Fix.** The shell refuses a dump of `sqlite3` or D1 that creates tables, if the tenant lists migrations, and says to import a file. A dump of rows alone still loads. So does a dump that another client sends as plain SQL: the server can't tell it from any other statements.
+**Fix.** The shell refuses a dump of `sqlite3` or D1 that creates tables, if the tenant lists migrations, and says to import a file. A dump of rows alone still loads. Dumps from other clients are [another bug](dump-as-sql-misses-migrations.md).
 
 **Tests.** `TestMigrationsNeverDamageBooks/a_dump`.

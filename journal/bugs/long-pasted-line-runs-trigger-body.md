@@ -1,6 +1,6 @@
 # A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), who was trying to break [the fix of pastes](shell-paste-alters-text.md).
 
@@ -21,3 +21,7 @@ The shell says that the line is too long. It then runs `DELETE FROM drafts`, whi
 
 **Cause.** At `errLongLine`, `readStatements` in internal/clients/shell drops the statement so far, but the rest of the paste stays in `console.keys`, and is read as new statements.
 `paste` refuses a whole paste for a control character, but not for a long line.
+
+**Fix.** After a line that was cut, the prompt ignores all until Ctrl-C, and says so. Refusing the whole paste would have left terminals that don't mark pastes.
+
+**Test.** `TestTheEditorRunsOnlyWhatWasTyped`.

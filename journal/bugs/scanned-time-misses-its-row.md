@@ -9,6 +9,19 @@ Status: open
 `WHERE at > ? ORDER BY at LIMIT 1` sees 5 of the 20 rows, with no error. With 0.2.0's client, whose manual said that such text is unchanged, all of it is right.
 
 **Cause.** [The new spelling of times](go-times.md). The driver returns a `time.Time` for it, and package `sql` respells that for a string. The client's manual
-says so, but the changelog's upgrade steps don't, and the conversion that they ask for brings old rows into the same state.
+and the changelog say so. The conversion that they ask for brings old rows into the same state.
+
+**Why it isn't fixed.** In Go 1.26 a driver hands over a value before the destination is known. Package `sql` puts only a time into a `time.Time`, and spells a time for a `string` as `time.RFC3339Nano`.
+No type of the driver's own reaches both. So the stored text would have to be that spelling, and in UTC that can't sort: `12:00:00Z` comes after `12:00:00.5Z`. Each way round gives up more:
+
+| Way | What breaks |
+|---|---|
+| Store a zone of `+00:01`, whose sign does sort before the digits | For a minute a day, the text and the scanned time have another date |
+| Return a string, unless the column is declared for times | No `time.Time` comes back from `max(at)`, or from any `STRICT` table, as it did in 0.2.0. A `DATETIME` column keeps the bug |
+| Respell string arguments that look like times | Programs that never used a `time.Time` miss the rows that they have, and other clients read altered text |
+| Respell only strings that this client has lately scanned | The same, but now and then. A key that has been through another process still misses |
+| Go back to 0.2.0's spelling | Every program's ranges are wrong: `at >= midnight` lacks the day's first second |
+
+The client's own `Row.Scan` sees the destination, and gives the stored text. The driver can do the same once package `sql` shows it the destination.
 
 The expected failure [`scanned_time_misses_its_row.py`](../../openbugs/cases/scanned_time_misses_its_row.py) shows it.

@@ -1,6 +1,6 @@
 # The shell loads an old dump into a migrated tenant, if any other statement follows it
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), who was trying to break [the shell's refusal of such dumps](dump-into-cluster-with-migrations.md).
 
@@ -17,3 +17,7 @@ The shell exits 0, and the amount stays 5 in a tenant that counts cents.
 **Control.** Without the last line it is refused.
 
 **Cause.** `beginDump` in internal/clients/shell returns before `refuseIfMigrated` as soon as one of the first 500 statements isn't a dump's, even one behind its `COMMIT`.
+
+**Fix.** The shell also judges the part before such a statement, if that has a row as dumps spell them. [The writer now refuses dumps too](dump-as-sql-misses-migrations.md), whatever comes before or after them.
+
+**Tests.** `TestMigrationsNeverDamageBooks/a_dump`, `TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations`.

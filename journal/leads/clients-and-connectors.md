@@ -6,7 +6,6 @@ An independent tester (a model) left these. None has a script.
 
 - Sixteen cursors that their clients don't read hold all of a tenant's turns to read. `SELECT 1` then got 429 after 9 s. The manual gives the limit of 16, but
   the comment on `flush` says that a slow client holds up nobody. By reading, a deferred `BEGIN` and the `ROLLBACK` of a transaction without the write turn need such a turn too.
-- With the named arguments `:a` and then `a`, the second overwrites the first, though `:a` matches exactly.
 - `SELECT ?3` with only the named argument `?3` fails for the lack of parameter 1.
 
 ## Only read

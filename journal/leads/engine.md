@@ -10,8 +10,6 @@ Seen once, and not recorded as bugs:
 
 By reading, and untried:
 
-- A cancel of a running request sets its flag outside the lock that `shutOutCancel` takes. One that comes during a long `COMMIT` may be reported for a transaction that commits.
 - `forfeit` runs outside `metered`, with no time left. A `Tick` during its rollback would close a stream whose temporary tables could have been kept.
 - Compiling is now on the leash, and reads statistics from pages. A pause of storage there may count against `sql_time_ms`.
 - A silent transaction's stream with temporary tables now keeps one of the tenant's 256 places for 5 minutes, not 60 s.
-- A script of `SAVEPOINT a; SAVEPOINT b; …; RELEASE b` that fails counts as meant to end, so later statements commit one by one.

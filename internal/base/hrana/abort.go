@@ -57,18 +57,41 @@ func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
 	if r.Steps[last].Condition.Holds(slices.Repeat([]Outcome{Succeeded}, last), false) {
 		return false // it is the application's own, which needs no failure
 	}
-	own, bySavepoint, meantToEnd := !inherited, !inherited, false // of the transaction
+	own, open := !inherited, inherited // the transaction, as the script means it to be
+	var savepoints []string            // if the first of them began it
 	for i, step := range r.Steps[:last] {
-		switch sqltext.Classify(step.SQL.Text) {
+		switch kind := sqltext.Classify(step.SQL.Text); kind {
 		case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly:
-			own, bySavepoint, meantToEnd = own || outcomes[i] == Succeeded, false, false
+			own, open, savepoints = own || outcomes[i] == Succeeded, true, nil
 		case sqltext.Commit, sqltext.Rollback:
-			meantToEnd = meantToEnd || own || outcomes[i] != Skipped
-		case sqltext.Release:
-			meantToEnd = meantToEnd || bySavepoint
+			if own || outcomes[i] != Skipped {
+				open, savepoints = false, nil
+			}
+		case sqltext.Savepoint:
+			if !open || len(savepoints) > 0 {
+				open, savepoints = true, append(savepoints, sqltext.SavepointOf(step.SQL.Text))
+			}
+		case sqltext.Release, sqltext.RollbackTo:
+			if len(savepoints) > 0 {
+				savepoints = unwind(savepoints, sqltext.SavepointOf(step.SQL.Text), kind == sqltext.RollbackTo)
+				open = len(savepoints) > 0
+			}
 		}
 	}
-	return !meantToEnd
+	return open
+}
+
+// unwind drops the savepoints after the last of that name, and that one too unless it is kept. An unknown name would
+// have failed the script, so it leaves the first alone.
+func unwind(savepoints []string, name string, keep bool) []string {
+	for i, s := range slices.Backward(savepoints) {
+		if s == name && keep {
+			return savepoints[:i+1]
+		} else if s == name {
+			return savepoints[:i]
+		}
+	}
+	return savepoints[:1]
 }
 
 // InTransaction says whether a request's baton belongs to a transaction that may still commit.

@@ -62,3 +62,14 @@ func Shape(sql []byte) uint64 {
 	}
 	return xxh3.Hash(bytes.ToLower(shape)) | 1
 }
+
+// SavepointOf returns the name, in lower case, in a SAVEPOINT, a RELEASE or a ROLLBACK TO.
+func SavepointOf(sql []byte) string {
+	t, name := tokens{sql}, []byte(nil)
+	for word := t.next(); word != nil; word = t.next() {
+		if !is(word, ";") {
+			name = word
+		}
+	}
+	return string(bytes.ToLower(bytes.Trim(name, "\"'`[]")))
+}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"paddock/client"
+	"paddock/internal/base/sqltext"
 )
 
 // A dump lists tables and rows in any order, and counts on sqlite3's foreign keys being off. sqlite3's own
@@ -20,7 +21,7 @@ var (
 )
 
 const (
-	d1Opening     = "PRAGMA defer_foreign_keys=TRUE;"
+	d1Opening     = sqltext.DumpDeferral + ";"
 	sqliteOpening = "PRAGMA foreign_keys=OFF;"
 )
 
@@ -67,9 +68,13 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 		if next.unended { // a cut can leave any text, but a script on one line was typed
 			matches = next.line > 1 && taken[0].text == d1Opening
 		}
-		if !matches {
-			return taken, nil
+		if matches {
+			continue
 		}
+		if slices.ContainsFunc(taken, func(s statement) bool { return sqltext.IsDumpRow([]byte(s.text)) }) {
+			err = s.refuseIfMigrated(ctx, taken) // it is a dump to which somebody has added
+		}
+		return taken, err
 	}
 	if len(taken) == 0 {
 		return nil, nil
@@ -92,7 +97,7 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 // they lack. Python's dumps open as any script may, but never say IF NOT EXISTS, so they fail by themselves.
 func (s *Shell) refuseIfMigrated(ctx context.Context, dump []statement) error {
 	if dump[0].text != d1Opening && dump[0].text != sqliteOpening ||
-		!slices.ContainsFunc(dump, func(s statement) bool { return strings.HasPrefix(s.text, "CREATE TABLE ") }) {
+		!slices.ContainsFunc(dump, func(s statement) bool { return strings.HasPrefix(s.text, sqltext.DumpTable) }) {
 		return nil
 	}
 	var migrated bool

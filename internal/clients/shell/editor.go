@@ -21,13 +21,15 @@ const (
 	maxTypedLine = 4096
 )
 
-var errLongLine = fmt.Errorf("a typed line must have under %d characters: break it, or run it from a file", maxTypedLine)
+var errLongLine = fmt.Errorf("a typed line must have under %d characters: break it, or run it from a file. "+
+	"Press Ctrl-C to go on: until then all is ignored, since it may be the rest of that statement", maxTypedLine)
 
 // An editor turns keystrokes into statements.
 type editor struct {
 	*term.Terminal
 	console *console
 	input   splitter
+	adrift  bool // a line was cut, so nobody knows where its statement ends
 }
 
 func newEditor(keyboard io.Reader, screen io.Writer) *editor {
@@ -39,6 +41,7 @@ func newEditor(keyboard io.Reader, screen io.Writer) *editor {
 			return line[:pos] + "\t" + line[pos:], pos + 1, true
 		case cancelKey:
 			e.input.take()
+			e.adrift = false
 			return "", 0, true
 		}
 		return "", 0, false
@@ -56,8 +59,12 @@ func (e *editor) readStatements() ([]statement, error) {
 		e.console.refused = false
 		return nil, errBadPaste
 	}
+	if e.adrift {
+		return nil, nil
+	}
 	if utf8.RuneCountInString(line) >= maxTypedLine {
 		e.input.take()
+		e.adrift = true
 		return nil, errLongLine
 	}
 	return e.input.feed(line), nil

@@ -9,6 +9,7 @@ import (
 )
 
 func TestTheEditorRunsOnlyWhatWasTyped(t *testing.T) {
+	trigger := "CREATE TRIGGER x AFTER INSERT ON t BEGIN\rSELECT '" + strings.Repeat("x", maxTypedLine) + "';\rDELETE FROM t;\rEND;\r"
 	for keys, want := range map[string][]string{
 		"SELECT 'a\tb'\tAS c;\r":                                                  {"SELECT 'a\tb'\tAS c;"},
 		"SELECT 1;\rDELETE FROM t\rWHERE 1;" + ctrlC + "SELECT 2;\r":              {"SELECT 1;", "SELECT 2;"},
@@ -17,6 +18,8 @@ func TestTheEditorRunsOnlyWhatWasTyped(t *testing.T) {
 		pasteStart + "SELECT 1;\rSELECT 'a\fb';" + pasteEnd + "\r":                {"refused"},
 		"SELECT 'open\r" + ctrlC + "SELECT 2;\r":                                  {"SELECT 2;"},
 		"DELETE FROM t" + strings.Repeat(" ", maxTypedLine) + "WHERE id = 1\r;\r": {"too long"},
+		pasteStart + trigger + pasteEnd + "\r" + ctrlC + "SELECT 2;\r":            {"too long", "SELECT 2;"},
+		trigger + ctrlC + "SELECT 2;\r":                                           {"too long", "SELECT 2;"},
 	} {
 		var got []string
 		e := newEditor(strings.NewReader(keys), io.Discard)

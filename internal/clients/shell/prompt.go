@@ -20,7 +20,7 @@ func (s *Shell) Prompt(ctx context.Context, keyboard *os.File, screen io.Writer,
 	fmt.Fprintln(screen, "End statements with a semicolon. Type .help for more, or Ctrl-D to leave.")
 	for {
 		editor.SetPrompt(name + "> ")
-		if editor.input.unfinished() {
+		if editor.input.unfinished() || editor.adrift {
 			editor.SetPrompt(strings.Repeat(".", len(name)) + "> ")
 		}
 		statements, err := readRaw(editor, int(keyboard.Fd()))

@@ -163,9 +163,23 @@ func TestACancelEndsATransactionThatIsWaitingToCommit(t *testing.T) {
 
 func TestAScriptThatLeavesItsTransactionOpenLosesItWhenItFails(t *testing.T) {
 	s := newTenant(t, newEngine(t), counter).stream()
-	s.send(batch(`BEGIN`, increment, `SELECT nonsense`))
-	wantLost(t, s)
-	for _, whole := range [][]string{{`BEGIN`, `SELECT nonsense`, `COMMIT`}, {`SAVEPOINT a`, `SELECT nonsense`, `RELEASE a`}} {
+	for _, open := range [][]string{
+		{`BEGIN`, increment, `SELECT nonsense`},
+		{`SAVEPOINT a`, `SAVEPOINT b`, increment, `SELECT nonsense`, `RELEASE b`},
+		{`SAVEPOINT a`, `SAVEPOINT a`, increment, `SELECT nonsense`, `RELEASE a`},
+		{`SAVEPOINT a`, `RELEASE a`, `SAVEPOINT b`, increment, `SELECT nonsense`},
+		{`BEGIN`, `COMMIT`, `SAVEPOINT a`, increment, `SELECT nonsense`},
+	} {
+		s.send(batch(open...))
+		wantLost(t, s)
+	}
+	for _, whole := range [][]string{
+		{`BEGIN`, `SELECT nonsense`, `COMMIT`},
+		{`SAVEPOINT a`, `SELECT nonsense`, `RELEASE a`},
+		{`SAVEPOINT a`, `SAVEPOINT b`, `SELECT nonsense`, `RELEASE SAVEPOINT "A";`},
+		{`SAVEPOINT a`, `SAVEPOINT b`, `SAVEPOINT a`, `SELECT nonsense`, `ROLLBACK TO b`, `RELEASE a`},
+		{`BEGIN`, `COMMIT`, `SAVEPOINT a`, `SELECT nonsense`, `RELEASE a`},
+	} {
 		s.send(batch(whole...))
 		s.want(count, "0")
 	}

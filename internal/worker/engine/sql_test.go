@@ -52,6 +52,10 @@ func TestArguments(t *testing.T) {
 	}
 	equal(t, named(`SELECT :a, @b, $c, $a`, "a", "@b", "c"), "0,1,2,0")
 	equal(t, named(`SELECT :a, @a`, ":a", "@a"), "0,1")
+	equal(t, named(`SELECT :a, @a`, ":a", "a"), "0,1")
+	equal(t, named(`SELECT :a, @a`, "a", ":a"), "1,0")
+	equal(t, named(`SELECT :a`, ":a", "a"), "ARGS_INVALID")
+	equal(t, named(`SELECT :a`, "a", "a"), "ARGS_INVALID")
 	equal(t, named(`SELECT :a, :b`, "a"), "ARGS_INVALID")
 	equal(t, named(`SELECT :a`, "a", "b"), "ARGS_INVALID")
 	s.want(`SELECT ?2, ?1`, "2,1", 1, 2)

@@ -41,6 +41,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		return effect, err
 	}
 	r.exposed = r.exposed || kind.Writes() && !was
+	if err := r.refuseDump(kind, step.SQL.Text); err != nil {
+		return effect, err
+	}
 	r.defines = r.defines || kind == sqltext.Define
 	if kind.Writes() || kind == sqltext.Commit || kind == sqltext.Rollback {
 		r.noteHabit(kind.Writes())

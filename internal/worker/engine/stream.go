@@ -49,6 +49,7 @@ type holdings struct {
 
 	tx      transaction
 	defines bool // it may have changed the schema or its statistics
+	dump    dumpStage
 }
 
 func (h *holdings) leaveTurn(d *Database) {

@@ -31,7 +31,8 @@ type watch struct {
 
 // A sighting is a run that has outlasted its first quantum.
 type sighting struct {
-	api.Running // guarded by the watch
+	api.Running      // guarded by the watch
+	committing  bool // likewise: its statement is a commit, which it is too late to cancel
 	arrived     time.Duration
 	cancelled   atomic.Bool
 }
@@ -41,6 +42,7 @@ type watched struct {
 	sighting *sighting
 	current  []byte        // the statement that runs
 	sighted  bool          // the sighting has that one
+	commits  bool          // that one has shut out a cancel
 	leftThen time.Duration // of the limit on time, when it began
 }
 
@@ -68,6 +70,7 @@ func (r *run) show() {
 		w.running[r.sighting] = struct{}{}
 	}
 	r.sighting.SQL, r.sighting.Writing, r.sighted = sql, r.turn == writing, true
+	r.sighting.committing = r.commits
 }
 
 func (r *run) hide() {
@@ -103,8 +106,15 @@ func (r *run) shutOutCancel() error {
 		r.db.mu.Lock()
 		defer r.db.mu.Unlock()
 	}
+	if r.sighting != nil {
+		r.db.watch.mu.Lock()
+		defer r.db.watch.mu.Unlock()
+	}
 	if r.open() && r.cancelled() {
 		return errCancelled
+	}
+	if r.commits = true; r.sighting != nil {
+		r.sighting.committing = true
 	}
 	if s != nil {
 		s.committing = true
@@ -118,7 +128,7 @@ func (r *run) timeStatement() {
 	if took := r.leftThen - left; took >= slowAfter {
 		r.db.watch.noteSlow(masked(r.current), took)
 	}
-	r.leftThen = left
+	r.leftThen, r.commits = left, false
 }
 
 func (w *watch) noteSlow(sql string, took time.Duration) {
@@ -153,7 +163,9 @@ func (d *Database) Activity(cancel api.Cancel) (a api.Activity) {
 	sighted := map[string]bool{}
 	for s := range d.watch.running {
 		sighted[s.ID] = true
-		list(s.Running, s.arrived, func() { s.cancelled.Store(true) })
+		if !s.committing || cancel == (api.Cancel{}) {
+			list(s.Running, s.arrived, func() { s.cancelled.Store(true) })
+		}
 	}
 	d.watch.mu.Unlock()
 

@@ -21,7 +21,7 @@ var (
 
 func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]byte, engine.Basis) error) (outcome, error) {
 	a.sql = engine.Request{
-		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly,
+		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.settings.Limits.Concurrent && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
 		Deadline:   a.deadline, Client: a.Client, Log: a, Flush: flush,

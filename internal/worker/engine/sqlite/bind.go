@@ -1,7 +1,9 @@
 package sqlite
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"paddock/internal/base/hrana"
@@ -40,7 +42,7 @@ func (s *stmt) bind(step *hrana.Step) error {
 }
 
 // bindNamed binds each argument to the parameter of exactly its name, or else to all those of that
-// name with a prefix.
+// name with a prefix that have no argument of their own. An argument whose value would go unused is refused.
 func (s *stmt) bindNamed(args []hrana.Arg, bound []bool) error {
 	if s.byName == nil {
 		s.byName = map[string][]int{}
@@ -51,17 +53,35 @@ func (s *stmt) bindNamed(args []hrana.Arg, bound []bool) error {
 			}
 		}
 	}
+	chosen := make([]*hrana.Value, len(s.params))
+	for n := range args {
+		for _, i := range s.byName[string(args[n].Name)] {
+			if chosen[i] == nil || s.params[i] == string(args[n].Name) {
+				chosen[i] = &args[n].Value
+			}
+		}
+	}
 	for _, arg := range args {
 		params := s.byName[string(arg.Name)]
 		if params == nil {
 			return argsError("the statement has no parameter named %.100q", arg.Name)
 		}
-		for _, i := range params {
-			if err := s.Bind(i, &arg.Value); err != nil {
-				return err
-			}
-			bound[i] = true
+		if !slices.ContainsFunc(params, func(i int) bool { return sameValue(chosen[i], &arg.Value) }) {
+			return argsError("the parameter %.100q has two arguments that differ", arg.Name)
 		}
 	}
+	for i, value := range chosen {
+		if value == nil {
+			continue
+		}
+		if err := s.Bind(i, value); err != nil {
+			return err
+		}
+		bound[i] = true
+	}
 	return nil
+}
+
+func sameValue(a, b *hrana.Value) bool {
+	return a.Type == b.Type && a.Int == b.Int && math.Float64bits(a.Float) == math.Float64bits(b.Float) && bytes.Equal(a.Bytes, b.Bytes)
 }

@@ -41,6 +41,11 @@ var defers = Settings(1) << pragma{name: deferral}.switchIndex()
 // StopDeferring turns off defer_foreign_keys, which lasts for one transaction, or outside any for one request.
 func (s *Session) StopDeferring() { s.Settings &^= defers }
 
+// ChecksKeys says whether foreign keys are on.
+func (s *Session) ChecksKeys() bool {
+	return s.Settings&(1<<pragma{name: "foreign_keys"}.switchIndex()) == 0
+}
+
 // IsSwitch says whether a Session keeps what the PRAGMA of this name sets.
 func IsSwitch(name string) bool { return pragma{name: name}.switchIndex() >= 0 }
 

@@ -1,0 +1,22 @@
+package sqltext
+
+import "regexp"
+
+// How the dumps of sqlite3 and D1 spell their statements.
+const (
+	DumpBegin    = "BEGIN TRANSACTION"              // sqlite3's, once it has turned foreign keys off
+	DumpDeferral = "PRAGMA defer_foreign_keys=TRUE" // D1's first
+	DumpTable    = "CREATE TABLE "
+)
+
+var dumpRow = regexp.MustCompile(`^INSERT INTO ("([^"]|"")*"|[^\s"(]+)( ?\([^()]*\))? VALUES\([^?:@$]`)
+
+// IsDumpRow says whether a statement inserts a row just as those dumps do.
+func IsDumpRow(sql []byte) bool { return dumpRow.Match(sql) }
+
+// TrimStart returns a statement without the space and comments before it.
+func TrimStart(sql []byte) []byte {
+	t := tokens{sql}
+	first := t.next()
+	return sql[len(sql)-len(t.rest)-len(first):]
+}

@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"bytes"
+
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite"
+)
+
+var errDump = sqlite.NewError("SQLITE_CONSTRAINT", "this is a dump with tables of its own, and the tenant has taken migrations that its rows may lack, "+
+	"so its transaction was rolled back: make a file of it with `sqlite3 new.db < DUMP`, and import that with `paddock tenant import`. "+
+	"If the rows need no migration, leave out the first PRAGMA")
+
+// A dumpStage is how much a request, or a transaction, has shown of a dump.
+type dumpStage uint8
+
+const (
+	noDump dumpStage = iota
+	dumpOpened
+	dumpHasTable
+)
+
+// refuseDump keeps the rows of a dump out of a tenant that has taken migrations, since they would never take those.
+func (r *run) refuseDump(kind sqltext.Kind, sql []byte) error {
+	if !r.req.Migrated || r.dump == noDump && kind != sqltext.Begin && kind != sqltext.Pragma {
+		return nil
+	}
+	sql = bytes.TrimRight(sqltext.TrimStart(sql), "; \t\r\n")
+	switch row := kind == sqltext.Insert && sqltext.IsDumpRow(sql); {
+	case string(sql) == sqltext.DumpDeferral, string(sql) == sqltext.DumpBegin && !r.session.ChecksKeys():
+		r.dump = dumpOpened
+	case bytes.HasPrefix(sql, []byte(sqltext.DumpTable)):
+		r.dump = dumpHasTable
+	case row && r.dump == dumpHasTable:
+		r.dump = noDump
+		r.loseTransaction() // so that a client that goes on after errors loads no later row
+		return errDump
+	case !row && kind != sqltext.Define && kind != sqltext.Pragma && kind != sqltext.Begin && kind != sqltext.BeginWrite:
+		r.dump = noDump
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package tenant
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"paddock/internal/base/call"
+)
+
+func TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations(t *testing.T) {
+	const (
+		off, begin = "-- by sqlite3\nPRAGMA foreign_keys=OFF;", "BEGIN TRANSACTION;"
+		table, row = `CREATE TABLE IF NOT EXISTS "t"(n);`, `INSERT INTO "t" VALUES(5);`
+	)
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	script := func(sql string) bool {
+		body := fmt.Sprintf(`{"requests":[{"type":"sequence","sql":%q},{"type":"close"}]}`, sql)
+		return !bytes.Contains(must(f.send(request("a", call.PipelineV2, body))).Body, []byte(`"error"`))
+	}
+	if !script(off + begin + table + row + "COMMIT;") {
+		t.Error("a tenant with no migration refused a dump")
+	}
+	f.plan(cents)
+	for _, dump := range []string{off + begin + table + row + "COMMIT;", "PRAGMA defer_foreign_keys=TRUE;" + table + `INSERT INTO "t" ("n") VALUES(5);`} {
+		if script(dump) {
+			t.Errorf("%s was loaded", dump)
+		}
+	}
+	baton := ""
+	for _, sql := range []string{off, begin, table, row, row, "COMMIT"} { // by a client that ignores errors
+		baton = parse(must(f.send(request("a", call.PipelineV2, pipeline(baton, false, sql))))).Baton
+	}
+	f.expect("a", "SELECT group_concat(n) FROM t", "500")
+
+	for _, ordinary := range []string{
+		table + row, begin + table + row + "COMMIT;", off + begin + row + "COMMIT;", off + begin + table + "COMMIT;" + row,
+		off + begin + "CREATE TABLE new(n); INSERT INTO new SELECT n FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t;" + row + "COMMIT;",
+	} {
+		if !script(ordinary) {
+			t.Errorf("%s was refused", ordinary)
+		}
+	}
+}
