@@ -29,7 +29,6 @@ var open = []bug{
 	{"lone-worker-fails-requests", sometimes, 2, 15},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
-	{"proxy-old-lease-loses-transactions", always, 1, 5},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"saturated-links-pass-bound", sometimes, 4, 60},
 	{"scanned-time-misses-its-row", always, 2, 10},
@@ -42,13 +41,16 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"accepted-loss-leaves-two-writers": "no case is written; it needs two sets of workers under the same names",
-	"dropped-baton-commits-half":       "the server can't tell such a statement from another client's, so no answer would be right",
-	"edges-of-the-time-bound":          "no case is written",
-	"forwarding-collapses-at-size":     "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants":   "it was seen only on fleets of many machines",
-	"marooning-has-gaps":               "it was found by reading, and never run",
-	"memory-outside-the-budget":        "it was seen once, under a container's limit",
-	"rolling-upgrade-stops-tenants":    "it needs the program of release 0.2.0",
-	"status-misses-unchecked-worker":   "it was noted with a fix, and never run",
+	"accepted-loss-leaves-two-writers":    "no case is written; it needs two sets of workers under the same names",
+	"accepted-store-loss-strands-tenants": "it is being fixed",
+	"dropped-baton-commits-half":          "the server can't tell such a statement from another client's, so no answer would be right",
+	"edges-of-the-time-bound":             "no case is written",
+	"forwarding-collapses-at-size":        "it needs about 1,000 workers",
+	"hot-select-reads-anothers-rowid":     "it is being fixed",
+	"lagging-machines-stall-tenants":      "it was seen only on fleets of many machines",
+	"marooning-has-gaps":                  "it was found by reading, and never run",
+	"memory-outside-the-budget":           "it was seen once, under a container's limit",
+	"rolling-upgrade-stops-tenants":       "it needs the program of release 0.2.0",
+	"status-misses-unchecked-worker":      "it was noted with a fix, and never run",
+	"temp-write-takes-anothers-rowid":     "it is being fixed",
 }
