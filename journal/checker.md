@@ -177,6 +177,7 @@ It does show that the limit of 30 s is now one on data and bandwidth: the copy u
 With that fence off, the old writer's head wins and the tenant waits, so `deposedWriterFlushes` now calls `accept-loss` before the books are read. An independent tester (a model) judged it as strict as before, and ran both halves.
 With every safeguard, any tenant that waits fails the test, so the consent can hide nothing. Without the fence, the checker must still report a lost commit.
 That half now shows a little less: the loss is seen after an operator's consent, and the test doesn't tell a silent loss from a wait.
+The commit that made this change says that replicas are now fsynced before a head names them. That is wrong: the tenant waits because the stale head names replicas that are gone.
 
 ## Wrong guesses
 

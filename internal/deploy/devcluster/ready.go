@@ -63,6 +63,9 @@ func poll(ctx context.Context, nodes []*Node, check func() error) error {
 			}
 		}
 		if !ctxtime.Sleep(ctx, probeEvery+time.Duration(len(nodes))*time.Millisecond) {
+			for _, n := range nodes {
+				err = fmt.Errorf("%w\n%s's log ends:\n%s", err, n.Name, n.LogTail(5))
+			}
 			return fmt.Errorf("the cluster isn't ready (%w): %w", ctx.Err(), err)
 		}
 	}

@@ -37,7 +37,8 @@ type Nemesis struct {
 	err     error                    // the first failure of the nemesis itself
 }
 
-// Start starts a cluster in which the given rules are switched off.
+// Start starts a cluster, and then switches the given rules off. Without the stores' fence, its first workers
+// could each give storage an identity, and some would never serve.
 func Start(ctx context.Context, c devcluster.Config, off []fault.Rule, h *history.Recorder) (*Nemesis, error) {
 	n := &Nemesis{Network: partition.New(), history: h, dir: filepath.Join(c.Dir, "nemesis"), plans: map[string]fault.Plan{}}
 	n.removed, n.probations = map[string]time.Duration{}, map[string]*probation{}
@@ -49,18 +50,24 @@ func Start(ctx context.Context, c devcluster.Config, off []fault.Rule, h *histor
 		return nil, err
 	}
 	c.Advertise = n.Network.Advertise
+	var offNow []fault.Rule
+	switchOff := func(node *devcluster.Node) { n.Plan(node.Name, func(p *fault.Plan) { p.Off = offNow }) }
 	prepare := c.Prepare
 	c.Prepare = func(node *devcluster.Node) {
 		if prepare != nil {
 			prepare(node)
 		}
 		node.Env = append(node.Env, "PADDOCK_FAULT_FILE="+n.planPath(node.Name))
-		n.Plan(node.Name, func(p *fault.Plan) { p.Off = off })
+		switchOff(node)
 	}
 	var err error
 	if n.Cluster, err = devcluster.Start(ctx, c); err != nil {
 		n.Network.Close()
 		return nil, err
+	}
+	offNow = off
+	for _, node := range n.Nodes {
+		switchOff(node)
 	}
 	n.Network.Identify(func(name string) int { return n.Node(name).PID() })
 	return n, nil
