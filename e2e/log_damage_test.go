@@ -7,19 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"paddock/internal/deploy/devcluster"
 )
-
-func (s site) eventually(what string, done func() bool) {
-	s.t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			s.t.Fatal("never:", what)
-		}
-	}
-}
 
 func (s site) segments(worker *devcluster.Node) []string {
 	paths, err := filepath.Glob(filepath.Join(worker.Dir, "log", "*.log"))
@@ -29,7 +19,7 @@ func (s site) segments(worker *devcluster.Node) []string {
 
 // inLog returns the segment that has the text, and where.
 func (s site) inLog(worker *devcluster.Node, text string) (path string, at int) {
-	s.eventually(worker.Name+" has "+text, func() bool {
+	s.soon(worker.Name+" has "+text, func() bool {
 		for _, path = range s.segments(worker) {
 			content, _ := os.ReadFile(path) // it may have been recycled
 			if at = bytes.Index(content, []byte(text)); at >= 0 {
@@ -54,7 +44,7 @@ func (s site) damageLog(worker *devcluster.Node, text string) {
 func (s site) withLoggedRow(name, row string) (token string) {
 	token = s.create(name, "")
 	s.sql(token, "CREATE TABLE t(v)").gives("")
-	s.eventually("two standbys", func() bool { return len(s.show(name).Standbys) == 2 })
+	s.soon("two standbys", func() bool { return len(s.show(name).Standbys) == 2 })
 	s.sql(token, fmt.Sprintf("INSERT INTO t VALUES ('%s')", row)).gives("")
 	for _, worker := range s.Role("worker") {
 		s.inLog(worker, row)
@@ -67,7 +57,7 @@ func TestDamagedLogsLoseNoSoundRecord(t *testing.T) {
 	const note, row = "a note that nobody needs", "a row that was acknowledged"
 	exit := func(s site) {
 		for _, worker := range s.Role("worker") {
-			s.eventually(worker.Name+" exits", func() bool { return !worker.Running() })
+			s.soon(worker.Name+" exits", func() bool { return !worker.Running() })
 		}
 	}
 	for name, harm := range map[string]func(s site){

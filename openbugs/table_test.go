@@ -18,15 +18,14 @@ const (
 )
 
 var open = []bug{
+	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
 	{"cpu-shares-are-unequal", always, 2, 15},
 	{"damaged-tenant-cannot-be-purged", always, 1, 40},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"first-concurrent-insert-conflicts", always, 1, 5},
-	{"full-standby-logs-block-failover", sometimes, 2, 15},
 	{"full-tenant-cannot-delete", always, 1, 10},
-	{"lone-worker-fails-requests", sometimes, 2, 15},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
@@ -41,7 +40,6 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"accepted-loss-leaves-two-writers":    "no case is written; it needs two sets of workers under the same names",
 	"accepted-store-loss-strands-tenants": "it is being fixed",
 	"dropped-baton-commits-half":          "the server can't tell such a statement from another client's, so no answer would be right",
 	"edges-of-the-time-bound":             "no case is written",

@@ -105,6 +105,7 @@ func Join(c Config) (*Node, error) {
 	n.roster = newRoster(lastKnown, n.peers.Health())
 	n.markReady = sync.OnceFunc(func() { close(n.ready) })
 	n.rebuild()
+	n.peers.Handle(peer.Introduce, n.introduce)
 
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.session = newSession(n, identity)
@@ -112,6 +113,9 @@ func Join(c Config) (*Node, error) {
 	n.tasks.Go(n.session.run)
 	n.tasks.Go(n.keepView)
 	n.tasks.Go(n.saveViews)
+	if c.Role == Worker {
+		n.tasks.Go(n.meetPeers)
+	}
 	if c.Role != Coordinator { // no commit waits for one
 		n.registerVitals()
 		n.tasks.Go(n.takeVitals)

@@ -24,3 +24,5 @@ No fix is possible for an old writer and standby that reach each other and their
 they are cut off and the loss was accepted, when they must stop. They exit once they reach storage.
 
 `node remove --accept-loss` doesn't wait for the removed workers to read the record, which takes them up to 10 s.
+
+The expected failure [`accepted_loss_leaves_two_writers.py`](../../openbugs/cases/accepted_loss_leaves_two_writers.py) shows what can't be fixed, with `node remove --accept-loss`.

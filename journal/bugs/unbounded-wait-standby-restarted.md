@@ -19,10 +19,10 @@ The tenant is served within a bound, with every acknowledged commit.
 ## Why it stays
 
 No rule can give that while a commit needs only one standby and one disk may be old. The survivors look the same whether or not the writer and the restarted standby had acknowledged one more commit.
-[The argument](../old-disks.md#a-tenant-waits-when-its-writer-is-gone-and-a-standby-has-restarted) has the model's trace of the loss, in 11 steps. It doesn't cover the case of full logs below, which can be fixed and hasn't been.
+[The argument](../old-disks.md#a-tenant-waits-when-its-writer-is-gone-and-a-standby-has-restarted) has the model's trace of the loss, in 11 steps. It is the case `worker/naive/T2b-one-restarted`, which the model's ordinary test runs.
 
 ## Of the same kind
 
-Another case, a silent writer whose standbys' logs are both full, isn't shown here.
+A silent writer whose standbys' logs were both full made its tenants wait too. That is [fixed](full-standby-logs-block-failover.md).
 
 The expected failure [`unbounded_wait_standby_restarted.py`](../../openbugs/cases/unbounded_wait_standby_restarted.py) shows it.

@@ -10,5 +10,5 @@ From an independent tester (a model). None was tried.
 ## Changed tests
 
 The trial of roll-backs is stricter: it runs in CI, and excuses no tenant. So are the trial of overload, whose pattern doesn't match a figure marked `MISSED`, and the verifier's check of a move's 409.
-The simulation announces workers at the same point as before. `TestSeedsThatOnceFailed` runs seeds 331 and 12287 only in the mode in which they pass; the other is an expected failure.
+The simulation announces workers at the same point as before. `TestSeedsThatOnceFailed` runs its seeds in both modes.
 With no new directories, the model of stores takes the same steps as before.

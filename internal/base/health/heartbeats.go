@@ -22,7 +22,8 @@ type Heartbeat struct {
 	Start    uint64        // differs at each start of the sender
 	Watching bool          // the sender wants heartbeats back
 	Able     bool          // the sender hears the receiver, has no [Trouble], and has room in its log
-	Unheard  time.Duration // if Able, for how long the receiver's next heartbeat is overdue there
+	Full     bool          // it would be able, but for the room
+	Unheard  time.Duration // if Able or Full, for how long the receiver's next heartbeat is overdue there
 	Accuses  []string      // the partners that the sender takes for down
 }
 
@@ -32,6 +33,9 @@ func (h *Heartbeat) Append(b []byte) []byte {
 	b = wire.Len(wire.Int(b, h.Unheard), len(h.Accuses))
 	for _, name := range h.Accuses {
 		b = wire.Bytes(b, name)
+	}
+	if h.Full {
+		b = wire.Bool(b, true)
 	}
 	return b
 }
@@ -43,6 +47,7 @@ func (h *Heartbeat) Decode(b []byte) error {
 	for range r.Len() {
 		h.Accuses = append(h.Accuses, r.Text())
 	}
+	h.Full = r.More() && r.Bool()
 	return r.Close()
 }
 
@@ -51,6 +56,7 @@ type Liveness struct {
 	Down    bool
 	Since   time.Duration // when Down last changed
 	Refused bool          // it is down for certain
+	Full    bool          // it is down only because its log is full, and still answers a takeover
 
 	HeardAt   time.Duration // its last heartbeat
 	StartedAt time.Duration // when it was last seen to have started again
@@ -72,6 +78,7 @@ type partner struct {
 	name    string
 	start   uint64
 	ableAt  time.Duration // its last heartbeat that said Able, or when it was given the benefit of the doubt
+	fullAt  time.Duration // its last that said Full
 	lagging bool
 	owed    bool // a heartbeat, at the next tick
 
@@ -82,7 +89,7 @@ type partner struct {
 func (t *Table) partner(node string) *partner {
 	p := t.peer(node)
 	if p.partner == nil {
-		p.partner = &partner{Liveness: Liveness{HeardAt: longAgo}, name: node, ableAt: t.tickAt, watchedAt: longAgo, watchingAt: longAgo}
+		p.partner = &partner{Liveness: Liveness{HeardAt: longAgo}, name: node, ableAt: t.tickAt, fullAt: longAgo, watchedAt: longAgo, watchingAt: longAgo}
 		t.partners = append(t.partners, p.partner)
 	}
 	return p.partner
@@ -129,6 +136,9 @@ func (t *Table) Hear(node string, h Heartbeat) {
 	p.HeardAt, p.Accuses = now, h.Accuses
 	if h.Watching {
 		p.watchingAt = now
+	}
+	if h.Full {
+		p.fullAt, p.Refused = now-h.Unheard, false
 	}
 	if h.Able {
 		// Dated back, or a partner that has gone deaf would get one silence of its own and then one of ours.
@@ -194,8 +204,9 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 	for _, p := range t.partners {
 		if toAll || p.owed {
 			quiet := now - p.HeardAt
+			well := !troubled && quiet < timing.Silence
 			due = append(due, Beat{p.name, Heartbeat{
-				Start: start, Watching: t.watched(p), Able: !troubled && !full && quiet < timing.Silence,
+				Start: start, Watching: t.watched(p), Able: well && !full, Full: well && full,
 				Unheard: max(quiet-timing.Heartbeat, 0), Accuses: accused,
 			}})
 			p.owed = false
@@ -254,6 +265,7 @@ func (t *Table) judge(p *partner) {
 		patience = timing.StormSilence
 	}
 	down := p.Refused || t.tickAt-p.ableAt > patience
+	p.Full = down && !p.Refused && t.tickAt-p.fullAt <= timing.Silence
 	if down != p.Down {
 		p.Down, p.Since = down, t.tickAt
 		t.changed = t.changed || t.watched(p)

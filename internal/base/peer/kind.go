@@ -25,6 +25,7 @@ const (
 	Time
 	Mark
 	padding // has no receiver
+	Introduce
 
 	kindCount
 )

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -267,6 +268,15 @@ func (t *Transport) untrack(c *conn) {
 	defer t.mu.Unlock()
 	delete(t.conns, c)
 	t.metrics.connections.Set(float64(len(t.conns)))
+}
+
+// Company returns the nodes that have a connection open to this one, whoever dialled it, in order.
+func (t *Transport) Company() (nodes []string) {
+	for _, c := range t.connections() {
+		nodes = append(nodes, c.link.node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 func (t *Transport) connections() []*conn {

@@ -49,6 +49,7 @@ type world struct {
 	tenants   []*history
 	clients   int // with an operation under way
 	calm      bool
+	announced bool
 	victims   []string // the nodes that a fault has hit
 	removed   []string
 	spoiled   int    // how many times a worker has lost its disk, or been removed
@@ -60,9 +61,10 @@ type world struct {
 // Run simulates one seed, and returns the first broken promise. With trace, it writes what happens.
 func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, true) }
 
-// run can leave workers unannounced: each then knows only those that started before it, until a fault spreads the news.
+// run can leave workers unannounced: each then knows only those that started before it, until it meets the others or a fault spreads the news.
 func run(seed uint64, trace io.Writer, announced bool) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, bucket: bucket{}, elsewhere: bucket{}}
+	w.announced = announced
 	w.weather = drawWeather(w.rand)
 	w.logf("%+v", w.weather)
 	w.build()

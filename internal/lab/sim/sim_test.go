@@ -16,7 +16,7 @@ var (
 	first = flag.Uint64("first", 1, "the first seed")
 	trace = flag.Uint64("trace", 0, "replay this seed alone, and print what happens")
 
-	unannounced = flag.Bool("unannounced", false, "with -trace, don't tell workers of those that start after them")
+	unannounced = flag.Bool("unannounced", false, "don't tell workers of those that start after them")
 )
 
 func TestMain(m *testing.M) {
@@ -32,7 +32,7 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				r, err := Run(*first+i, nil)
+				r, err := run(*first+i, nil, !*unannounced)
 				mu.Lock()
 				total.Operations, total.Faults, total.Takeovers = total.Operations+r.Operations, total.Faults+r.Faults, total.Takeovers+r.Takeovers
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns

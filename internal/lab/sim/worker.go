@@ -27,6 +27,7 @@ type worker struct {
 	astray    bool                              // this start was given the wrong storage
 	waiting   map[string][]func(*ledger, error) // for Answer
 	held      map[string][]func()               // unhurried messages, by receiver
+	fleet     []protocol.Worker                 // as far as it has heard
 	minted    map[lease.ReplicaID]bool          // the replicas of this start that have met another member
 }
 
@@ -73,17 +74,38 @@ func (k *worker) boot() {
 
 func (k *worker) clock() time.Duration { return k.world.now - k.epoch }
 
+func (k *worker) announcement() protocol.Worker {
+	return protocol.Worker{Name: k.name, Domain: k.domain, Up: k.up, Draining: k.draining}
+}
+
 func (k *worker) readFleet() {
-	var fleet []protocol.Worker
-	var homes []string
+	k.fleet = nil
 	for _, o := range k.world.workers {
-		fleet = append(fleet, protocol.Worker{Name: o.name, Domain: o.domain, Up: o.up, Draining: o.draining})
-		if o.up && !o.draining {
-			homes = append(homes, o.name)
+		k.fleet = append(k.fleet, o.announcement())
+	}
+	k.tellFleet()
+}
+
+// meet stands in for package cluster, in which a worker with no coordinator asks those that connect who they are.
+func (k *worker) meet(o *worker) {
+	i := slices.Index(k.world.workers, o)
+	if !k.world.announced && !k.fleet[i].Up {
+		k.after(k.world.upTo(time.Second), func() {
+			k.fleet[i] = o.announcement()
+			k.tellFleet()
+		})
+	}
+}
+
+func (k *worker) tellFleet() {
+	var homes []string
+	for _, o := range k.fleet {
+		if o.Up && !o.Draining {
+			homes = append(homes, o.Name)
 		}
 	}
 	k.router.table.SetHomes(homes)
-	k.node.SetFleet(fleet, slices.Clone(k.world.removed))
+	k.node.SetFleet(k.fleet, slices.Clone(k.world.removed))
 }
 
 func (w *world) worker(name string) *worker {
@@ -136,6 +158,7 @@ func (k *worker) Beat(to string, h health.Heartbeat) {
 			w.fail("%s: %v", to, err)
 		}
 		peer.health.Hear(k.name, h)
+		peer.meet(k)
 	})
 }
 

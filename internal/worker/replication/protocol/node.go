@@ -222,6 +222,11 @@ func (n *Node) down(worker string) bool {
 	return worker != n.cfg.Name && (n.fleet.removed[worker] || n.env.Health.Watch(worker).Down)
 }
 
+// silent says whether a worker is down, and wouldn't answer a takeover either.
+func (n *Node) silent(worker string) bool {
+	return n.down(worker) && (n.fleet.removed[worker] || !n.env.Health.Watch(worker).Full)
+}
+
 // SetFleet gives the node the workers that are known, and the names that were removed for good.
 func (n *Node) SetFleet(workers []Worker, removed []string) {
 	n.fleet = newFleet(n.cfg.Name, n.cfg.Domain, workers, removed)

@@ -54,7 +54,7 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 		case m.Node == n.cfg.Name:
 			turn = ahead
 		case n.fleet.removed[m.Node]:
-		case n.down(m.Node):
+		case n.silent(m.Node), n.down(m.Node) && seen.Full: // if it is storage that has filled them all, no takeover helps
 			if !reachable {
 				return leave // T2 couldn't finish
 			}
@@ -284,7 +284,10 @@ func (k *takeover) yields(promised lease.Number, head lease.Head) bool {
 // rivalTurn is how long a rival needs from its claim to its head. In an overload each of those round trips
 // takes as long as this read did, and rivals that gave each other less would never finish.
 func (k *takeover) rivalTurn() time.Duration {
-	const roundTrips = 12 // with room for their tails
+	const roundTrips = 12  // with room for their tails
+	if k.node.log.full() { // the rival may then have no standby, and need a checkpoint first
+		return timing.Install
+	}
 	return min(max(roundTrips*k.readTook, timing.RivalTurn), timing.StorageCall)
 }
 
