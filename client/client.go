@@ -2,7 +2,8 @@
 //
 // SQL goes straight to the tenant's writer. Every request carries a key, so the client can send it
 // again through another worker when one fails or stops answering, and it is still applied at most
-// once. A call that fails was not applied, unless its error is [ErrOutcomeUnknown].
+// once. A call that fails was not applied, unless its error is [ErrOutcomeUnknown]. In a script or
+// a [Session], that goes for the statement that failed: those before it have run.
 package client
 
 import (
