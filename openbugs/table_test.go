@@ -40,15 +40,16 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"accepted-store-loss-strands-tenants": "it is being fixed",
-	"dropped-baton-commits-half":          "the server can't tell such a statement from another client's, so no answer would be right",
-	"edges-of-the-time-bound":             "no case is written",
-	"forwarding-collapses-at-size":        "it needs about 1,000 workers",
-	"hot-select-reads-anothers-rowid":     "it is being fixed",
-	"lagging-machines-stall-tenants":      "it was seen only on fleets of many machines",
-	"marooning-has-gaps":                  "it was found by reading, and never run",
-	"memory-outside-the-budget":           "it was seen once, under a container's limit",
-	"rolling-upgrade-stops-tenants":       "it needs the program of release 0.2.0",
-	"status-misses-unchecked-worker":      "it was noted with a fix, and never run",
-	"temp-write-takes-anothers-rowid":     "it is being fixed",
+	"accepted-store-loss-strands-tenants":    "it is being fixed",
+	"dropped-baton-commits-half":             "the server can't tell such a statement from another client's, so no answer would be right",
+	"edges-of-the-time-bound":                "no case is written",
+	"forwarding-collapses-at-size":           "it needs about 1,000 workers",
+	"hot-select-reads-anothers-rowid":        "it is being fixed",
+	"lagging-machines-stall-tenants":         "it was seen only on fleets of many machines",
+	"marooning-has-gaps":                     "it was found by reading, and never run",
+	"memory-outside-the-budget":              "it was seen once, under a container's limit",
+	"readded-group-brings-back-lost-history": "it is being fixed",
+	"rolling-upgrade-stops-tenants":          "it needs the program of release 0.2.0",
+	"status-misses-unchecked-worker":         "it was noted with a fix, and never run",
+	"temp-write-takes-anothers-rowid":        "it is being fixed",
 }
