@@ -40,9 +40,8 @@ func TestWhatGrowsWhenItIsEscapedIsMeasuredFirst(t *testing.T) {
 	}
 }
 
-func TestAnAnswerIsClaimedBeforeItIsWritten(t *testing.T) {
-	e := newSmallEngine(t, 8<<20)
-	// A script that doesn't end keeps the only claim that may be of any size.
+// holdOverdraft runs a script that keeps the only claim that may be of any size, until end is called.
+func holdOverdraft(t *testing.T, e *engine.Engine) (end func()) {
 	holder, held, release, ended := newTenant(t, e, counter), make(chan bool), make(chan bool), make(chan error)
 	go func() {
 		_, err := holder.View(t.Context(), func(s *engine.Script) error {
@@ -54,14 +53,22 @@ func TestAnAnswerIsClaimedBeforeItIsWritten(t *testing.T) {
 		ended <- err
 	}()
 	<-held
+	return func() {
+		close(release)
+		must(t, <-ended)
+	}
+}
+
+func TestAnAnswerIsClaimedBeforeItIsWritten(t *testing.T) {
+	e := newSmallEngine(t, 8<<20)
+	release := holdOverdraft(t, e)
 	const nuls = `SELECT CAST(zeroblob(400000) AS TEXT)` // which SQLite may have with no claim
 	tn := newTenant(t, e, counter)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	var err error
 	took := allocated(func() { _, _, err = tn.Serve(ctx, tn.request("", tn.stream().body(execute(nuls))), nil) })
-	close(release)
-	must(t, <-ended)
+	release()
 	is(t, err, context.DeadlineExceeded)
 	equal(t, took < 2<<20, true)
 	tn.stream().want(nuls, strings.Repeat("\x00", 400000))

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync/atomic"
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
-	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -20,18 +18,12 @@ import (
 // deleted rows. It returns the file's new size. After an error the file is of no use.
 func (e *Engine) Forget(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error) {
 	f := &editedFile{check: check{engine: e, ctx: ctx, file: io.NewSectionReader(file, 0, size)}, out: file}
-	e.cpu.Start(&f.task, new(admit.Share), e.now())
-	defer f.task.End()
-	limits := Limits{MemoryBytes: 1 << 30}.WithDefaults()
-	conn, err := e.pool.OpenAlone(sqlite.Binding{
-		Ctx: ctx, Pages: f, Draft: f, Limits: &limits, TempBytes: new(atomic.Int64), Session: new(sqlite.Session), Watcher: f,
-	})
-	if err != nil {
+	if err := f.open(sqlite.Binding{Pages: f, Draft: f}, Limits{}); err != nil {
 		return 0, err
 	}
-	defer conn.Close()
-	err = forget(func(format string, args ...any) (rows table, err error) {
-		_, err = conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, format, args...)}}, &rows)
+	defer f.close()
+	err := forget(func(format string, args ...any) (rows table, err error) {
+		err = f.execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, format, args...)}}, &rows)
 		return rows, err
 	})
 	return f.Size(), err

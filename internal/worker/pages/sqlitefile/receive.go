@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"paddock/api"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 )
@@ -49,8 +50,14 @@ func (f *File) Check(ctx context.Context, check Checker) error {
 	return cmp.Or(f.Err(), ctx.Err())
 }
 
-// Blame takes an error that came of using the file for a fault in its content, unless this worker's disk has failed.
-func (f *File) Blame(err error) error { return cmp.Or(f.Err(), fmt.Errorf("%w: %w", ErrInvalid, err)) }
+// Blame takes an error that came of using the file for a fault in its content, unless this worker's disk has failed,
+// or the worker has refused the work.
+func (f *File) Blame(err error) error {
+	if api.CodeOf(err) == "" {
+		err = fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return cmp.Or(f.Err(), err)
+}
 
 func readHeader(body io.Reader, maxBytes int64) (*Header, error) {
 	var h Header
