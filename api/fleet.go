@@ -73,6 +73,12 @@ type Problem struct {
 	Do   string `json:"do"` // what the operator should do about it
 }
 
+// Time answers GET /v1/time.
+type Time struct {
+	Time    time.Time `json:"time"`
+	InDoubt bool      `json:"in_doubt,omitempty"` // no two machines agree on it
+}
+
 // Settings is the body and the answer of PUT /v1/settings, and the answer of GET.
 type Settings struct {
 	RetentionS int64 `json:"retention_s"` // how far back a tenant can be forked or restored

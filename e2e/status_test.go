@@ -25,6 +25,7 @@ func TestWaitingForTheStatusGatesARollingUpgrade(t *testing.T) {
 	s.must(worker.Stop())
 	term.Prints("Workers that are down: worker-3", status+" --wait 1m --redundant")
 	term.Fails("still has problems", status+" --wait 300ms")
+	term.Fails("still has problems", status+" --wait 0s")
 	s.must(worker.Start())
 	term.Prints("All is well", status+" --wait 1m")
 	term.Prints("worker-3", "node list --url "+worker.URL+" --token "+s.AdminToken)
@@ -78,4 +79,10 @@ func TestPlanningAgainGoesByTheLatestPlan(t *testing.T) {
 	if text, err := os.ReadFile(filepath.Join(term.Dir, "fleet/hosts/b/host.json")); strings.Count(string(text), "s3://books") != 4 {
 		t.Errorf("the new host lacks four workers on the bucket: %s, %v", text, err)
 	}
+}
+
+func TestAskingWhetherTheClusterIsRedundantFailsIfItIsNot(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Workers: 1, Coordinators: 1})
+	devtest.Terminal{T: t, Dir: t.TempDir()}.Fails("still has problems", "status --redundant --url "+s.URLs()[0]+" --token "+s.AdminToken)
 }

@@ -45,8 +45,3 @@ tenant is still due.
   under the same lease. The real head had a fixed sequence number. When the tombstone's number changed, the two became
   equal, storage kept the tombstone, and the import reported success. A `Publish` that succeeds means "this or something
   later is settled", not "this is the head". The number is now derived from the tombstone's.
-
-## Noticed and left
-
-A cold tenant's next visit is planned under the retention of the day, so lowering the retention frees its files no sooner.
-Doing better needs a pass over all tenants.

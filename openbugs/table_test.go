@@ -21,7 +21,6 @@ var open = []bug{
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
 	{"cpu-shares-are-unequal", always, 2, 15},
-	{"damaged-tenant-cannot-be-purged", always, 1, 40},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"first-concurrent-insert-conflicts", always, 1, 5},

@@ -94,8 +94,12 @@ func newAuditCommand() *cobra.Command {
 	cmd.Flags().StringVar(&q.Token, "by", "", "only this `token`: admin, named:NAME, tenant:NAME, monitoring or none")
 	conn := addConnectFlags(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) (err error) {
-		if q.Since, err = parseTime("--since", *since); err == nil && *until != "" {
-			q.Until, err = parseTime("--until", *until)
+		now := func() (time.Time, error) {
+			told, err := clusterTime(cmd.Context(), c)
+			return told.Time, err
+		}
+		if q.Since, err = parseTime("--since", *since, now); err == nil && *until != "" {
+			q.Until, err = parseTime("--until", *until, now)
 		}
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"paddock/api"
+	"paddock/client"
 	"paddock/internal/backup"
 )
 
@@ -26,10 +27,17 @@ func (conn *connection) snapshotCommand(cmd *cobra.Command, run func(*cobra.Comm
 }
 
 // copyCommand completes a command that takes one tenant, its second argument, out of a snapshot.
-func (conn *connection) copyCommand(cmd *cobra.Command, run func(*cobra.Command, backup.Copy, []string) error) *cobra.Command {
+func (conn *connection) copyCommand(cmd *cobra.Command, hasCluster bool, run func(*cobra.Command, backup.Copy, []string) error) *cobra.Command {
 	point := addPointFlags(cmd)
-	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, args []string) error {
-		at, err := point()
+	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, args []string) (err error) {
+		var c *client.Client
+		if hasCluster {
+			if c, err = conn.client(); err != nil {
+				return err
+			}
+			defer c.Close()
+		}
+		at, err := point(c)
 		if err != nil {
 			return err
 		}
@@ -97,7 +105,7 @@ func (conn *connection) backupExport() *cobra.Command {
 		Example: "  paddock backup export /mnt/backups acme acme.db --at-time 24h",
 	}
 	force := cmd.Flags().Bool("force", false, "replace FILE if it exists")
-	return conn.copyCommand(cmd, func(cmd *cobra.Command, tenant backup.Copy, args []string) error {
+	return conn.copyCommand(cmd, false, func(cmd *cobra.Command, tenant backup.Copy, args []string) error {
 		if err := checkExportTarget(args[1], *force); err != nil {
 			return err
 		}
@@ -117,7 +125,7 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 	as := cmd.Flags().String("as", "", "the new tenant's `name` (default its old one, which must be free)")
 	var has string
 	addHasFlag(cmd, &has)
-	return conn.copyCommand(cmd, func(cmd *cobra.Command, tenant backup.Copy, args []string) error {
+	return conn.copyCommand(cmd, true, func(cmd *cobra.Command, tenant backup.Copy, args []string) error {
 		c, err := conn.client()
 		if err != nil {
 			return err

@@ -25,7 +25,7 @@ func init() {
   paddock status --wait 5m --redundant && paddock node remove worker-2`,
 	}
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long until all is well, with every node up, and fail if it isn't")
-	redundant := cmd.Flags().Bool("redundant", false, "with --wait: wait only until one more node may fail, even if a worker is down")
+	redundant := cmd.Flags().Bool("redundant", false, "succeed only if one more node may fail, even if a worker is down")
 	conn := addConnectFlags(cmd)
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		reached := func(s api.Status) bool { return s.Redundant && (*redundant || len(s.Problems) == 0) }
@@ -44,7 +44,7 @@ func init() {
 				fmt.Fprintf(w, "\n- %s\n  %s\n", problem.What, problem.Do)
 			}
 		})
-		if wait > 0 && !reached(status) {
+		if (cmd.Flag("wait").Changed || *redundant) && !reached(status) {
 			return errors.Join(err, fmt.Errorf("the cluster still has problems after %s", wait))
 		}
 		return err

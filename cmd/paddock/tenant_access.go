@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,19 +56,19 @@ func (conn *connection) tenantRevoke() *cobra.Command {
 
 // A limit is one field of api.Limits, with its flag.
 type limit struct {
-	flag, help string
-	field      func(*api.Limits) *int64
-	parse      func(string) (int64, error)
-	format     func(int64) string
+	flag, key, help string
+	field           func(*api.Limits) *int64
+	parse           func(string) (int64, error)
+	format          func(int64) string
 }
 
 var limits = []limit{
-	{"database", "the `size` of the database", func(l *api.Limits) *int64 { return &l.DatabaseBytes }, parseBytes, bytesText},
-	{"request", "the `size` of a request", func(l *api.Limits) *int64 { return &l.RequestBytes }, parseBytes, bytesText},
-	{"result", "the `size` of a result", func(l *api.Limits) *int64 { return &l.ResultBytes }, parseBytes, bytesText},
-	{"transaction", "the `size` of a transaction", func(l *api.Limits) *int64 { return &l.TransactionBytes }, parseBytes, bytesText},
-	{"memory", "the `size` of SQLite's memory", func(l *api.Limits) *int64 { return &l.MemoryBytes }, parseBytes, bytesText},
-	{"sql-time", "the `duration` of a request's SQL", func(l *api.Limits) *int64 { return &l.SQLTimeMS }, parseMS, msText},
+	{"database", "database_bytes", "the `size` of the database", func(l *api.Limits) *int64 { return &l.DatabaseBytes }, parseBytes, bytesText},
+	{"request", "request_bytes", "the `size` of a request", func(l *api.Limits) *int64 { return &l.RequestBytes }, parseBytes, bytesText},
+	{"result", "result_bytes", "the `size` of a result", func(l *api.Limits) *int64 { return &l.ResultBytes }, parseBytes, bytesText},
+	{"transaction", "transaction_bytes", "the `size` of a transaction", func(l *api.Limits) *int64 { return &l.TransactionBytes }, parseBytes, bytesText},
+	{"memory", "memory_bytes", "the `size` of SQLite's memory", func(l *api.Limits) *int64 { return &l.MemoryBytes }, parseBytes, bytesText},
+	{"sql-time", "sql_time_ms", "the `duration` of a request's SQL", func(l *api.Limits) *int64 { return &l.SQLTimeMS }, parseMS, msText},
 }
 
 func parseMS(text string) (int64, error) {
@@ -89,26 +91,26 @@ func (conn *connection) tenantLimits() *cobra.Command {
   paddock tenant limits acme --database 50GB --sql-time 2m
   paddock tenant limits acme --concurrent`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		t, err := c.ShowTenant(cmd.Context(), args[0])
-		if err != nil {
-			return err
-		}
-		wanted, given := t.Limits, false
+		var t api.Tenant
+		var err error
+		changes := map[string]any{}
 		for _, l := range limits {
 			if flag := cmd.Flag(l.flag); flag.Changed {
-				given = true
-				if *l.field(&wanted), err = l.parse(flag.Value.String()); err != nil {
+				if changes[l.key], err = l.parse(flag.Value.String()); err != nil {
 					return fmt.Errorf("--%s: %w", l.flag, err)
 				}
 			}
 		}
 		if cmd.Flag("concurrent").Changed {
-			wanted.Concurrent, given = concurrent, true
+			changes["concurrent"] = concurrent
 		}
-		if given {
-			if t, err = c.SetLimits(cmd.Context(), t.Name, wanted); err != nil {
-				return err
-			}
+		if len(changes) == 0 {
+			t, err = c.ShowTenant(cmd.Context(), args[0])
+		} else {
+			err = c.Call(cmd.Context(), http.MethodPatch, "/v1/tenants/"+url.PathEscape(args[0])+"/limits", changes, &t)
+		}
+		if err != nil {
+			return err
 		}
 		return conn.print(cmd, t.Limits, func(w io.Writer) {
 			for _, l := range limits {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -89,7 +90,7 @@ func (conn *connection) tenantImport() *cobra.Command {
 
 func (conn *connection) tenantExport() *cobra.Command {
 	var force bool
-	var point func() (api.Point, error)
+	var point func(*client.Client) (api.Point, error)
 	cmd := conn.command(&cobra.Command{
 		Use:   "export TENANT FILE",
 		Short: "Write a tenant to an SQLite file, while it serves",
@@ -102,7 +103,7 @@ func (conn *connection) tenantExport() *cobra.Command {
 		if err := checkExportTarget(path, force); err != nil {
 			return err
 		}
-		at, err := point()
+		at, err := point(c)
 		if err != nil {
 			return err
 		}
@@ -161,26 +162,42 @@ func checkExportTarget(path string, force bool) error {
 }
 
 // addPointFlags adds the flags that name a moment in history, and returns a way to read them.
-func addPointFlags(cmd *cobra.Command) func() (api.Point, error) {
+func addPointFlags(cmd *cobra.Command) func(*client.Client) (api.Point, error) {
 	txid := cmd.Flags().Uint64("at-txid", 0, "as of this commit")
 	when := cmd.Flags().String("at-time", "", "as of this `time`, such as 2027-01-05T09:30:00Z, or this long ago, such as 90m")
 	cmd.MarkFlagsMutuallyExclusive("at-txid", "at-time")
-	return func() (api.Point, error) {
+	return func(c *client.Client) (api.Point, error) {
 		if cmd.Flag("at-txid").Changed {
 			return api.Point{AtTXID: txid}, nil
 		}
 		if !cmd.Flag("at-time").Changed {
 			return api.Point{}, nil
 		}
-		at, err := parseTime("--at-time", *when)
+		at, err := parseTime("--at-time", *when, func() (time.Time, error) {
+			now, err := clusterTime(cmd.Context(), c)
+			if err == nil && now.InDoubt {
+				err = errors.New("no two machines agree on the time, so say when, and not how long ago")
+			}
+			return now.Time, err
+		})
 		return api.Point{AtTime: &at}, err
 	}
 }
 
+// clusterTime returns this machine's time if there is no cluster.
+func clusterTime(ctx context.Context, c *client.Client) (now api.Time, err error) {
+	if c == nil {
+		return api.Time{Time: time.Now()}, nil
+	}
+	err = c.Call(ctx, http.MethodGet, "/v1/time", nil, &now)
+	return now, err
+}
+
 // parseTime takes a time, or how long ago it was.
-func parseTime(flag, text string) (time.Time, error) {
+func parseTime(flag, text string, now func() (time.Time, error)) (time.Time, error) {
 	if ago, err := time.ParseDuration(text); err == nil {
-		return time.Now().Add(-ago.Abs()), nil
+		from, err := now()
+		return from.Add(-ago.Abs()), err
 	}
 	at, err := time.Parse(time.RFC3339, text)
 	if err != nil {
@@ -198,7 +215,7 @@ func (conn *connection) tenantFork() *cobra.Command {
 	}
 	point := addPointFlags(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		at, err := point()
+		at, err := point(c)
 		if err != nil {
 			return err
 		}
@@ -223,7 +240,7 @@ func (conn *connection) tenantRestore() *cobra.Command {
 	point := addPointFlags(cmd)
 	cmd.MarkFlagsOneRequired("at-txid", "at-time")
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		at, err := point()
+		at, err := point(c)
 		if err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (conn *connection) tenantUndelete() *cobra.Command {
 	cmd.Flags().StringVar(&how.ID, "id", "", "which of the name's deleted tenants, from 'paddock tenant deleted' (default the latest)")
 	point := addPointFlags(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
-		if how.Point, err = point(); err != nil {
+		if how.Point, err = point(c); err != nil {
 			return err
 		}
 		stop := showWaiting(cmd, "Undeleting")

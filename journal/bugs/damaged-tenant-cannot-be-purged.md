@@ -1,6 +1,6 @@
 # A tenant that can't be opened can be neither deleted nor purged
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -23,4 +23,12 @@ A purge works without reading the tenant's files, and frees the name.
 
 From the code: revoking such a tenant's tokens takes the same path.
 
-The expected failure [`damaged_tenant_cannot_be_purged.py`](../../openbugs/cases/damaged_tenant_cannot_be_purged.py) shows it.
+## The fix
+
+A purge takes the lease and opens nothing (`internal/worker/tenant/delete.go`). A delete that can't make its last checkpoint keeps the head's, if that has every commit.
+So the tenant can still be undeleted, should its files return. It costs nothing.
+
+If the log has later commits that the damage keeps from being stored, a delete gets 409 and says to purge: it promises to keep every acknowledged commit, and can't.
+Revoking still needs the tenant open, and gets 503. No token reads anything meanwhile.
+
+`TestADamagedTenantCanBeDeletedOrPurged` and `TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore` show it.

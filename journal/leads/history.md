@@ -3,17 +3,12 @@
 An independent tester (a model) left these. None is shown as a bug.
 
 Seen:
-- `Paddock-Txid` can name a commit that the answer doesn't reflect. A read in an open transaction gets the latest txid that
-  any answer has shown, and so does an answer that a worker has repeated. A fork at that txid then has other rows than the
-  read. That keeps the header from going down, but docs/api.md calls it the last commit that the answer reflects.
 - On one worker with `--memory 128MiB` and `--cache-disk 4MiB`, six requests beside transactions of up to 15 MB took 18 s or
   more. It may be the crawl of a transaction that has outgrown the spill file.
 - With `--memory` of 128 to 256 MiB, small transactions now and then got 429 for "its share of the writer's memory for open
   transactions", with three or four open.
 
 Only read:
-- `attempt.run` reads the log's last txid and then the applied one. A commit between the two gives a lone `BEGIN` a header
-  with a txid that it doesn't wait for, and that a failover may take back.
 - A checkpoint drops merged sections of receipts just before the book hears of it, so a keyed request may fail one attempt.
 
 Untried: wrong clocks under load, the proxy and shared connections, thousands of tenants, and failed reads of storage at

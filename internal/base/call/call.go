@@ -24,19 +24,20 @@ const (
 
 // The administrative operations. Each answers with an api.Tenant, as JSON, unless it says otherwise.
 const (
-	Show       Op = iota + 16 // opens nothing: a worker that isn't the writer refuses
-	Sleep                     // on a cold tenant it changes nothing
-	Delete                    // the answer is empty
-	Export                    // the answer is an SQLite file
-	Fork                      // the body is a ForkOrder, and the answer describes the new tenant
-	Restore                   // the body is an api.Point
-	Revoke                    // gives the tenant a new token epoch
-	SetLimits                 // the body is an api.Limits
-	Move                      // the body is an api.Move
-	Take                      // makes the worker that gets it the writer: the last step of a move
-	Migrate                   // the body and the answer are package migrate's
-	NewGrant                  // the answer is the Grant of a token made now, as JSON
-	Checkpoint                // stores every acknowledged commit; like Show, it opens nothing, and its answer is empty
+	Show         Op = iota + 16 // opens nothing: a worker that isn't the writer refuses
+	Sleep                       // on a cold tenant it changes nothing
+	Delete                      // the answer is empty
+	Export                      // the answer is an SQLite file
+	Fork                        // the body is a ForkOrder, and the answer describes the new tenant
+	Restore                     // the body is an api.Point
+	Revoke                      // gives the tenant a new token epoch
+	SetLimits                   // the body is an api.Limits
+	Move                        // the body is an api.Move
+	Take                        // makes the worker that gets it the writer: the last step of a move
+	Migrate                     // the body and the answer are package migrate's
+	NewGrant                    // the answer is the Grant of a token made now, as JSON
+	Checkpoint                  // stores every acknowledged commit; like Show, it opens nothing, and its answer is empty
+	ChangeLimits                // the body has some of the fields of an api.Limits
 )
 
 // SQL says whether the operation is one of Hrana's.

@@ -47,8 +47,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 		return a.detach(ctx, remove)
 	case call.Revoke:
 		return a.detach(ctx, revoke)
-	case call.SetLimits:
-		return a.detach(ctx, withBody(setLimits))
+	case call.SetLimits, call.ChangeLimits:
+		return a.detach(ctx, setLimits)
 	case call.Move:
 		return a.detach(ctx, withBody(moveByHand))
 	case call.Fork:
@@ -159,7 +159,14 @@ func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
 	return a.reconfigure(ctx, func(s *Settings) { s.Epoch = 1 + rand.Uint64N(1<<52) })
 }
 
-func setLimits(ctx context.Context, a *attempt, limits api.Limits) (call.Answer, error) {
+// setLimits applies a change to the limits that are in force when it is logged, so that it undoes no other.
+func setLimits(ctx context.Context, a *attempt) (call.Answer, error) {
+	var limits api.Limits
+	body := json.NewDecoder(bytes.NewReader(a.Body))
+	body.DisallowUnknownFields()
+	if err := body.Decode(&limits); err != nil {
+		return call.Answer{}, call.Refuse(api.BadRequest, "the body doesn't give limits: %v", err)
+	}
 	for _, limit := range (&Settings{Limits: limits}).limits() {
 		if *limit < 0 {
 			return call.Answer{}, call.Refuse(api.BadRequest, "a limit can't be negative; 0 stands for the default")
@@ -169,7 +176,12 @@ func setLimits(ctx context.Context, a *attempt, limits api.Limits) (call.Answer,
 		return call.Answer{}, call.Refuse(api.BadRequest, "request_bytes can be at most %d, memory_bytes %d, and sql_time_ms %d",
 			api.MaxRequestBytes, maxMemory, maxSQLTime.Milliseconds())
 	}
-	return a.reconfigure(ctx, func(s *Settings) { s.Limits = limits })
+	return a.reconfigure(ctx, func(s *Settings) {
+		if a.Op == call.SetLimits {
+			s.Limits = api.Limits{}
+		}
+		_ = json.Unmarshal(a.Body, &s.Limits) // it has been read once
+	})
 }
 
 // reconfigure changes the settings once, however often it is attempted. It answers when they are in a
@@ -186,33 +198,4 @@ func (a *attempt) reconfigure(ctx context.Context, change func(*Settings)) (call
 		return call.Answer{}, err
 	}
 	return a.show(ctx)
-}
-
-// remove keeps every acknowledged commit in storage, since the tombstone frees the replicas. A purge doesn't.
-func remove(ctx context.Context, a *attempt) (call.Answer, error) {
-	var how api.Delete
-	if err := json.Unmarshal(a.Body, &how); err != nil && len(a.Body) > 0 {
-		return call.Answer{}, call.Refuse(api.BadRequest, "the body doesn't say how to delete: %v", err)
-	}
-	if how.Purge {
-		return call.Answer{}, a.t.purge(ctx)
-	}
-	_, err := a.t.retire(ctx, false, func(ctx context.Context, content lease.Content) error {
-		defer a.host.cfg.Pages.Purge(a.t.id)
-		return a.t.tenure.Delete(ctx, content)
-	})
-	return call.Answer{}, err
-}
-
-func (t *tenant) purge(ctx context.Context) error {
-	if err := t.leaving.acquire(ctx); err != nil {
-		return err
-	}
-	defer t.leaving.release()
-	if err := t.saving.acquire(ctx); err != nil {
-		return err
-	}
-	defer t.saving.release()
-	defer t.host.cfg.Pages.Purge(t.id)
-	return t.tenure.Delete(ctx, lease.Content{})
 }

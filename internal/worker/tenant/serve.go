@@ -59,13 +59,15 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		}
 	}
 	a.d, a.settings = a.t.data.Load(), a.t.settings.Load()
-	a.applied = a.d.db.TXID() // first, so that an answer which names it and waits for last has waited for it
+	if a.d != nil { // a deletion goes without
+		a.applied = a.d.db.TXID() // before last, so that an answer which names it has waited for it
+		a.d.book.Pin(a.Key)
+		defer a.d.book.Unpin(a.Key)
+	}
 	a.last = a.t.tenure.Last()
 	if err := a.authorize(); err != nil {
 		return outcome{}, err
 	}
-	a.d.book.Pin(a.Key)
-	defer a.d.book.Unpin(a.Key)
 	if !a.Op.SQL() {
 		a.t.working.Add(1)
 		defer a.t.working.Add(-1)
@@ -131,6 +133,9 @@ func (a *attempt) wake(ctx context.Context) error {
 			return err
 		}
 		a.t = h.lookup(a.Tenant)
+	}
+	if a.Op == call.Delete {
+		return nil
 	}
 	if _, err := a.t.openInTurn(ctx, a.deadline); err != nil || !a.Op.SQL() {
 		return err

@@ -205,6 +205,19 @@ func (t *Tenants) SetLimits(ctx context.Context, name string, limits api.Limits)
 	return described(t.change(ctx, time.Now(), name, call.SetLimits, limits))
 }
 
+// ChangeLimits changes those of the tenant's own limits that are given.
+func (t *Tenants) ChangeLimits(ctx context.Context, name string, some map[string]json.RawMessage) (api.Tenant, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	return described(t.change(ctx, time.Now(), name, call.ChangeLimits, some))
+}
+
+// Time returns the time by which history goes.
+func (t *Tenants) Time(context.Context) (api.Time, error) {
+	clock := t.Pages.Clock()
+	return api.Time{Time: clock.Now().UTC(), InDoubt: !clock.Date().Sure()}, nil
+}
+
 // Move returns once the given worker is the tenant's writer.
 func (t *Tenants) Move(ctx context.Context, name string, move api.Move) (api.Tenant, error) {
 	target, err := t.Fleet.worker(ctx, move.To)

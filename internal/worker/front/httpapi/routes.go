@@ -26,6 +26,7 @@ func (s *Server) routes() {
 	s.public("/", s.notFound)
 	s.public("GET /healthz", probe(func() error { return nil }))
 	s.public("GET /readyz", probe(s.Ready))
+	s.public("GET /v1/time", whole(http.StatusOK, s.Tenants.Time))
 	s.public("GET /{$}", mount(http.RedirectHandler("dashboard/", http.StatusFound)))
 	s.public("GET /dashboard/", mount(http.StripPrefix("/dashboard", dashboard.Handler()))) // only code: its data needs a token
 
@@ -52,6 +53,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
 	s.admin("DELETE /v1/tenants/{name}/tokens", done(s.Tenants.Revoke))
 	s.admin("PUT /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.SetLimits))
+	s.admin("PATCH /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.ChangeLimits))
 	s.admin("POST /v1/tenants/{name}/move", withBody(http.StatusOK, s.Tenants.Move))
 	s.admin("POST /v1/tenants/{name}/sleep", named(s.Tenants.Sleep))
 	s.admin("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
@@ -92,7 +94,7 @@ func probe(check func() error) handler {
 // notFound stands in for the mux's own 404 and 405, which aren't JSON.
 func (s *Server) notFound(w *exchange, r *http.Request) error {
 	var allowed []string
-	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete} {
 		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
 			allowed = append(allowed, method)
 		}

@@ -14,7 +14,7 @@ var scopes = map[api.Scope][]string{
 	api.ScopeTokens:  {"/v1/tenants/{name}/tokens*"},
 	api.ScopeTenants: {
 		"GET /v1/tenants", "GET /v1/tenants/{name}", "GET /v1/tenants/{name}/handovers", "GET /v1/deleted",
-		"PUT /v1/tenants/{name}/limits", "POST /v1/tenants/{name}/move", "POST /v1/tenants/{name}/sleep",
+		"/v1/tenants/{name}/limits*", "POST /v1/tenants/{name}/move", "POST /v1/tenants/{name}/sleep",
 		"GET /v1/top", "GET /v1/tenants/{name}/activity", "POST /v1/tenants/{name}/cancel",
 	},
 	api.ScopeData: {

@@ -114,3 +114,17 @@ func TestRestoreWritesOnlyWhatDiffers(t *testing.T) {
 		t.Errorf("the change has %d bytes, or left the mistake: %v", len(change), err)
 	}
 }
+
+func TestALowerRetentionFreesAColdTenantsFilesWhoeverIsJanitor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, cache, _ := hourly(t, 5)
+		for _, keep := range []time.Duration{retention, time.Minute} {
+			janitor := history.Janitor{Storage: tenant.Storage, Cache: cache, Retention: func() time.Duration { return keep }, Logger: slog.Default()}
+			time.Sleep(5 * time.Minute)
+			janitor.Round(t.Context())
+			if files, err := tenant.Storage.ListFiles(t.Context(), "books"); err != nil || (len(files) == 1) != (keep < retention) {
+				t.Errorf("with a retention of %s the files are %v: %v", keep, files, err)
+			}
+		}
+	})
+}

@@ -37,9 +37,7 @@ type Janitor struct {
 	Active func() bool
 	Logger *slog.Logger
 
-	planned time.Duration // the retention that the deleted tenants' records are being checked against
-	after   string        // how far that check has come
-	checked bool          // it has come to the end
+	plan plan
 }
 
 // Run works until ctx ends.
@@ -51,7 +49,7 @@ func (j *Janitor) Run(ctx context.Context) {
 		case <-tick:
 		}
 		if !j.Active() {
-			j.planned = 0 // another may plan meanwhile
+			j.plan = plan{} // another may plan meanwhile
 		}
 		for j.Active() {
 			if tidied := j.Round(ctx); tidied < janitorBatch/2 {
@@ -64,7 +62,7 @@ func (j *Janitor) Run(ctx context.Context) {
 // Round tidies one batch of the tenants that are due, and returns how many it finished.
 func (j *Janitor) Round(ctx context.Context) int {
 	if err := j.replan(ctx); err != nil && ctx.Err() == nil {
-		j.Logger.Warn("can't check the deleted tenants against the retention; will try again", "error", err)
+		j.Logger.Warn("can't check the sweep times against the retention; will try again", "error", err)
 	}
 	names, err := j.Storage.Due(ctx, j.dueBy(), janitorBatch)
 	if err != nil && ctx.Err() == nil {
@@ -87,45 +85,6 @@ func (j *Janitor) Round(ctx context.Context) int {
 	}
 	tidying.Wait()
 	return int(tidied.Load())
-}
-
-// replan makes due the records whose visits were planned under a longer retention. It looks at them all when
-// this janitor starts, and when the retention is lowered, for a while in each round.
-func (j *Janitor) replan(ctx context.Context) error {
-	retention := j.Retention()
-	if j.planned == 0 || retention < j.planned {
-		j.after, j.checked = "", false
-	}
-	if j.planned = retention; j.checked {
-		return nil
-	}
-	began := time.Now()
-	for page, err := range storage.Pages(ctx, j.Storage, deleted.Prefix, j.after, janitorBatch) {
-		for i := 0; err == nil && i < len(page.Entries); i++ {
-			err = j.advance(ctx, page.Entries[i], retention)
-		}
-		if err != nil {
-			return err
-		}
-		if j.after, j.checked = page.Next, page.Next == ""; time.Since(began) > janitorEvery {
-			break
-		}
-	}
-	return nil
-}
-
-func (j *Janitor) advance(ctx context.Context, record storage.Entry, retention time.Duration) error {
-	kept, unreadable := deleted.Read(record.Name, record.Head)
-	if unreadable != nil || !record.Head.Exists() || record.Head.SweepAt <= endOf(kept, retention) {
-		return nil //nolint:nilerr // its visit reports that
-	}
-	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
-	defer cancel()
-	_, err := storage.Update(ctx, j.Storage, record.Name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		head.SweepAt = min(head.SweepAt, endOf(kept, retention))
-		return head, nil
-	})
-	return err
 }
 
 // endOf returns the sweep time of a tenant that is kept.

@@ -1,0 +1,51 @@
+package tenant
+
+import (
+	"bytes"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+)
+
+// damage takes all the files of the tenant "a" out of storage, and out of the caches.
+func (f *fleet) damage() {
+	head := f.head("a")
+	for _, file := range must(f.storage.ListFiles(f.Context(), "a")) {
+		must(0, f.storage.DeleteFiles(f.Context(), "a", head.Lease, []string{file.Name}))
+	}
+	for _, w := range f.workers {
+		w.cfg.Pages.Purge(head.Tenant)
+	}
+}
+
+func TestADamagedTenantCanBeDeletedOrPurged(t *testing.T) {
+	for how, kept := range map[string]bool{`{}`: true, `{"purge":true}`: false} {
+		t.Run(how, func(t *testing.T) {
+			f := newFleet(t, 3, Config{})
+			f.create("a")
+			f.admin("a", call.Sleep, "")
+			before := f.head("a")
+			f.damage()
+			must(f.send(request("a", call.Delete, how)))
+			if head := f.head("a"); !head.Deleted || bytes.Equal(head.Manifest, before.Manifest) != kept {
+				t.Errorf("the head is %+v", head)
+			}
+			must(f.workers[0].provisioner.Empty(t.Context(), "a", nil))
+		})
+	}
+}
+
+func TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	must(f.workers[0].lookup("a").checkpoint(t.Context()))
+	f.expect("a", "INSERT INTO t VALUES (1)", "")
+	f.damage()
+	f.kill(0)
+	f.refused(request("a", call.Delete, `{}`), api.Conflict)
+	must(f.send(request("a", call.Delete, `{"purge":true}`)))
+	if head := f.head("a"); !head.Deleted {
+		t.Errorf("the head is %+v", head)
+	}
+}

@@ -1,0 +1,125 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/base/wire"
+	"paddock/internal/storage"
+	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant/deleted"
+)
+
+// A head's sweep time is planned under the retention of its day. So when that is lowered, the janitor goes over all the heads.
+// The head planName keeps the longest retention under which any may have been planned, in case the janitor changes meanwhile.
+const (
+	planName   = ".janitor"
+	planFormat = 1
+)
+
+// A plan is how far one janitor has checked the sweep times against a retention.
+type plan struct {
+	retention time.Duration
+	stored    time.Duration // in the head planName
+	prefixes  []string      // that are left to go over
+	after     string        // in the first of those
+}
+
+// replan works for a while in each round. The deleted tenants are few, so each new janitor checks those.
+func (j *Janitor) replan(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	p, retention := &j.plan, j.Retention()
+	if p.retention != retention {
+		stored, err := j.readPlan(ctx)
+		if err != nil {
+			return err
+		}
+		*p = plan{retention: retention, stored: stored, prefixes: []string{deleted.Prefix}}
+		if stored == 0 || stored > retention {
+			p.prefixes = append(p.prefixes, "")
+		}
+	}
+	for began := time.Now(); len(p.prefixes) > 0 && time.Since(began) < janitorEvery; {
+		page, err := j.Storage.List(ctx, p.prefixes[0], p.after, janitorBatch)
+		if err == nil {
+			err = j.advanceAll(ctx, page.Entries, retention)
+		}
+		if err != nil {
+			return err
+		}
+		if p.after = page.Next; p.after == "" {
+			p.prefixes = p.prefixes[1:]
+		}
+	}
+	if len(p.prefixes) > 0 || p.stored == retention {
+		return nil
+	}
+	_, err := storage.Update(ctx, j.Storage, planName, func(lease.Number, lease.Head) (lease.Head, error) {
+		return lease.Head{Content: lease.Content{Settings: wire.Int([]byte{planFormat}, retention)}}, nil
+	})
+	if err == nil {
+		p.stored = retention
+	}
+	return err
+}
+
+// readPlan returns 0 if no janitor has gone over the heads yet.
+func (j *Janitor) readPlan(ctx context.Context) (time.Duration, error) {
+	state, err := j.Storage.Read(ctx, planName)
+	if err != nil || len(state.Head.Settings) == 0 {
+		return 0, err
+	}
+	r := wire.NewReader(state.Head.Settings)
+	r.Version("the janitor's plan", planFormat)
+	return time.Duration(r.Int()), r.Close()
+}
+
+func (j *Janitor) advanceAll(ctx context.Context, entries []storage.Entry, retention time.Duration) error {
+	var advancing errgroup.Group
+	advancing.SetLimit(int(janitorLimits.Usual))
+	for _, e := range entries {
+		if sooner(e.Name, e.Head, retention) != 0 {
+			advancing.Go(func() error { return j.advance(ctx, e.Name, retention) })
+		}
+	}
+	return advancing.Wait()
+}
+
+func (j *Janitor) advance(ctx context.Context, name string, retention time.Duration) error {
+	// Read first, since a claim would disturb a writer.
+	if state, err := j.Storage.Read(ctx, name); err != nil || sooner(name, state.Head, retention) == 0 {
+		return err
+	}
+	_, err := storage.Update(ctx, j.Storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		at := sooner(name, head, retention)
+		if head.SweepAt = at; at == 0 {
+			return head, errNotDue
+		}
+		return head, nil
+	})
+	if errors.Is(err, errNotDue) {
+		return nil
+	}
+	return err
+}
+
+// sooner returns a head's sweep time under a retention, or 0 unless that is before the planned one.
+// A head that can't be read is left to its visit, which reports that.
+func sooner(name string, head lease.Head, retention time.Duration) (at int64) {
+	if deleted.IsKey(name) {
+		if kept, err := deleted.Read(name, head); err == nil {
+			at = endOf(kept, retention)
+		}
+	} else if manifest, err := pagefile.ParseManifest(head.Manifest); err == nil {
+		at = manifest.ExpiresAt(retention)
+	}
+	if !head.Exists() || !head.Cold() || at >= head.SweepAt {
+		return 0
+	}
+	return at
+}

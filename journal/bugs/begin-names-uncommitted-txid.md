@@ -1,0 +1,13 @@
+# A lone `BEGIN` may name a txid that a failover takes back
+
+Status: fixed
+
+An independent tester (a model) found it by reading. Nobody has seen it happen.
+
+**Cause.** An answer that shows nothing names the txid that was applied when its request arrived, and waits for the last one in the log. `attempt.run` read the log's first,
+so a commit between the two reads was named and not waited for.
+
+**Fix.** It reads the applied txid first, which is never ahead of the log. It costs nothing. No test shows it: the gap was a few instructions, with no place to hold a request.
+
+The same tester saw `Paddock-Txid` name a later commit than its answer reflects, in an open transaction and in a repeated answer. That can't change while the header never goes down: a client
+that has seen txid 10 on one stream may then read a snapshot of txid 5 on another. The manual promised both, and now says which holds.
