@@ -29,8 +29,8 @@ type Config struct {
 	// a slow query: use the context for that.
 	RetryFor time.Duration
 	// MaxConns bounds the connections to each worker. Calls wait for one, apart from as many again
-	// that share a further connection to a busy writer. The statements of open transactions
-	// don't count, and never wait. The default is 256.
+	// that share a further connection to a busy writer. A sixteenth, and at least one, are kept for
+	// transactions that have a write turn, so 1 allows two. The default is 256.
 	MaxConns int
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/hrana"
 )
 
 // serveSQL starts a worker that passes its health checks, and gives handle the body of each SQL request.
@@ -78,5 +79,69 @@ func TestASlowQueryThatHoldsTheLastConnectionRunsOnce(t *testing.T) {
 	defer c.Close()
 	if _, err := c.Tenant("a").Exec(t.Context(), "slow"); err != nil || sends.Load() != 1 {
 		t.Fatalf("got %v after %d sends", err, sends.Load())
+	}
+}
+
+func TestOpenTransactionsKeepToMaxConns(t *testing.T) {
+	for _, baton := range []string{"+b", "+" + hrana.Turnless + "b"} {
+		const maxConns = 4
+		var under, over atomic.Int64
+		url := serveSQL(t, func(context.Context, string) string {
+			if under.Add(1) > maxConns {
+				over.Add(1)
+			}
+			defer under.Add(-1)
+			time.Sleep(5 * time.Millisecond)
+			return `{"baton":"` + baton + `","results":[{}]}`
+		})
+		c, _ := New(Config{URLs: []string{url}, MaxConns: maxConns})
+		defer c.Close()
+		var queries sync.WaitGroup
+		for range 40 {
+			s := c.Tenant("a").Session()
+			s.baton = baton
+			queries.Go(func() {
+				if _, err := s.Exec(t.Context(), "x"); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if queries.Wait(); over.Load() > 0 {
+			t.Errorf("with the baton %s, %d requests passed the bound", baton, over.Load())
+		}
+	}
+}
+
+func TestTheTransactionWithTheTurnNeverWaitsBehindThoseThatWantIt(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	waiting, committed := make(chan struct{}, 10), make(chan struct{})
+	url := serveSQL(t, func(ctx context.Context, body string) string {
+		if strings.Contains(body, "COMMIT") {
+			close(committed)
+		} else if strings.Contains(body, "UPDATE") {
+			waiting <- struct{}{}
+			select {
+			case <-committed:
+			case <-ctx.Done():
+			}
+		}
+		return executed
+	})
+	c, _ := New(Config{URLs: []string{url}, MaxConns: 3})
+	defer c.Close()
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	for range cap(waiting) {
+		s := c.Tenant("a").Session()
+		s.baton = "+" + hrana.Turnless + "b"
+		writers.Go(func() { _, _ = s.Exec(ctx, "UPDATE") })
+	}
+	<-waiting
+	<-waiting
+	holder := c.Tenant("a").Session()
+	holder.baton = "+b"
+	if err := holder.tx().Commit(ctx); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -38,9 +38,12 @@ const (
 	unread = "?" // nobody knows
 )
 
+// Turnless is the sign with which a writer says that nobody waits for the transaction, since it lacks the write turn.
+const Turnless = "."
+
 // CutSpoilt takes what [CutMark] has left, and says whether a request that no writer saw has changed the stored SQL, or may have.
 func CutSpoilt(rest []byte) (signed []byte, has, mayHave bool) {
-	signed = bytes.TrimLeft(rest, spoilt+unread)
+	signed = bytes.TrimLeft(rest, spoilt+unread+Turnless)
 	signs := rest[:len(rest)-len(signed)]
 	return signed, bytes.Contains(signs, []byte(spoilt)), bytes.Contains(signs, []byte(unread))
 }
@@ -98,6 +101,12 @@ func unwind(savepoints []string, name string, keep bool) []string {
 func InTransaction(body []byte) bool {
 	mark, _ := CutMark(leadingBaton(body[:min(len(body), HeadBytes)]))
 	return mark == Open
+}
+
+// HasTurn says whether a request's baton belongs to a transaction for which the tenant's other writers may be waiting.
+func HasTurn(body []byte) bool {
+	mark, rest := CutMark(leadingBaton(body[:min(len(body), HeadBytes)]))
+	return mark == Open && !bytes.HasPrefix(rest, []byte(Turnless))
 }
 
 // HeadBytes is as much of a body as [Abort] needs to find any baton that comes first in it.

@@ -64,7 +64,8 @@ type Request struct {
 
 	began     time.Time
 	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
-	urgent    bool          // it waits for no other request, since those may be waiting for it
+	urgent    bool          // it skips the throttle, since its transaction is under way
+	isProbe   bool          // it has a connection whatever the bound
 	throttled bool          // it will be sent again if it is shed
 	heldUp    bool          // it is in the backlog
 	ownKey    bool

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"paddock/api"
@@ -178,7 +179,7 @@ func (s *Sender) probe(r *Request) picker.Probe {
 	}
 	tenant, token := r.Tenant, r.Token
 	return func(ctx context.Context, w *picker.Worker) bool {
-		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: noStatements, urgent: true}
+		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: noStatements, isProbe: true}
 		reply, err := s.post(ctx, w, empty)
 		return err == nil && reply.Writer != ""
 	}
@@ -224,7 +225,7 @@ func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, 
 		return reply, err
 	}
 	watch.Answering()
-	reply.Stream = &stream{reply.Stream, watch}
+	reply.Stream = &stream{reply.Stream, watch.Stop}
 	return reply, nil
 }
 
@@ -234,25 +235,64 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply,
 	if err != nil {
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
-	web := s.http
-	if r.urgent {
-		web = s.urgent
+	web, leave := s.http, func() {}
+	if r.isProbe {
+		web = s.probes
+	} else if !r.urgent || !hrana.HasTurn(r.Body) {
+		if leave, err = s.awaitConn(ctx, w); err != nil {
+			return Reply{}, err
+		}
 	}
 	resp, err := web.Do(req) //nolint:bodyclose // readReply closes it, or hands it on
 	if err != nil {
+		leave()
 		return Reply{}, err
 	}
 	w.Answered()
-	return r.readReply(resp)
+	reply, err := r.readReply(resp)
+	if reply.Stream == nil {
+		leave()
+	} else {
+		context.AfterFunc(ctx, leave)
+		reply.Stream = connStream{&stream{reply.Stream, leave}}
+	}
+	return reply, err
 }
 
-// A stream is an answer's body, whose worker is watched until it is closed.
+// awaitConn keeps some of a worker's connections from the requests that may wait for a write turn. Otherwise
+// those could take them all, from the transaction that has it.
+func (s *Sender) awaitConn(ctx context.Context, w *picker.Worker) (leave func(), _ error) {
+	known, ok := s.conns.Load(w)
+	if !ok {
+		known, _ = s.conns.LoadOrStore(w, make(chan struct{}, max(1, s.config.MaxConns-max(1, s.config.MaxConns/16))))
+	}
+	taken := known.(chan struct{})
+	select {
+	case taken <- struct{}{}:
+		return sync.OnceFunc(func() { <-taken }), nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// A stream is an answer's body, which holds something until it is closed.
 type stream struct {
 	io.ReadCloser
-	watch *picker.Watch
+	release func()
+}
+
+// A connStream holds a connection, which is also free once all has been read.
+type connStream struct{ *stream }
+
+func (s connStream) Read(p []byte) (int, error) {
+	n, err := s.stream.Read(p)
+	if err != nil {
+		s.release()
+	}
+	return n, err
 }
 
 func (s *stream) Close() error {
-	defer s.watch.Stop()
+	defer s.release()
 	return s.ReadCloser.Close()
 }

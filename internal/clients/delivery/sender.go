@@ -30,7 +30,7 @@ type Config struct {
 	URLs     []string
 	TLS      *tls.Config   // for https URLs; nil trusts the system's authorities
 	RetryFor time.Duration // after which no new attempt starts
-	MaxConns int           // to each worker, for requests that aren't urgent
+	MaxConns int           // to each worker, but at least two
 	// ShareAt is how many pipelines a writer must have at once before they get a shared connection.
 	ShareAt int64
 	// PassOverload makes the OVERLOADED of a tenant's own limits final, unless an earlier attempt is in
@@ -45,7 +45,8 @@ type Config struct {
 type Sender struct {
 	config    Config
 	http      *http.Client
-	urgent    *http.Client // has no bound on its connections
+	probes    *http.Client // has no bound on its connections
+	conns     sync.Map     // chan struct{}, by worker: see awaitConn
 	shared    sync.Map     // *sharedConn, by writer's URL
 	throttles sync.Map     // *throttle, by way
 	backlog   backlog
@@ -65,7 +66,7 @@ func New(config Config) (*Sender, error) {
 		}
 	}
 	return &Sender{
-		config: config, http: config.newHTTP(config.MaxConns), urgent: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
+		config: config, http: config.newHTTP(max(config.MaxConns, 2)), probes: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
 	}, nil
 }
 
@@ -74,7 +75,7 @@ func (c Config) newHTTP(maxConns int) *http.Client {
 		Transport: &http.Transport{
 			DialContext:         dial,
 			TLSClientConfig:     c.TLS,
-			MaxIdleConnsPerHost: c.MaxConns,
+			MaxIdleConnsPerHost: max(c.MaxConns, 2),
 			MaxConnsPerHost:     maxConns,
 			IdleConnTimeout:     30 * time.Second,
 			DisableCompression:  true,
@@ -102,7 +103,7 @@ func (s *Sender) Reachable(ctx context.Context) bool { return s.workers.Reachabl
 // Close closes the idle connections.
 func (s *Sender) Close() {
 	s.http.CloseIdleConnections()
-	s.urgent.CloseIdleConnections()
+	s.probes.CloseIdleConnections()
 	s.workers.Close()
 	for _, shared := range s.shared.Range {
 		shared.(*sharedConn).close()

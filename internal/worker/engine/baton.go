@@ -21,6 +21,7 @@ type baton struct {
 	lost          bool // the client's transaction has been rolled back
 	needsWriter   bool // it has temporary tables or much stored SQL, and so can't outlast the stream that the writer holds
 	spoilt        bool // see [hrana.CutSpoilt]
+	turnless      bool // see [hrana.Turnless]; it is only written
 
 	// A stream that the writer holds, if any, and how many requests it has answered.
 	stream, seq uint64
@@ -66,6 +67,9 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 	var text []byte
 	if b.inTransaction {
 		text = []byte{byte(hrana.Open)}
+		if b.turnless {
+			text = append(text, hrana.Turnless...)
+		}
 	}
 	return base64.RawURLEncoding.AppendEncode(text, s.sign(tenant, raw))
 }

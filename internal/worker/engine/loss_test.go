@@ -239,3 +239,17 @@ func TestATransactionOnTemporaryTablesLeavesNoOldSchemaBehind(t *testing.T) {
 	tn.stream().script(`DROP INDEX by_n`)
 	s.script(`COMMIT`).want(`CREATE INDEX by_n ON counter(n)`, "")
 }
+
+func TestABatonSaysWhetherItsTransactionHasTheTurn(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter)
+	for sql, want := range map[string]bool{
+		`BEGIN IMMEDIATE`: true, `BEGIN; ` + increment: true,
+		count: false, `BEGIN; ` + count: false, `BEGIN TRANSACTION READONLY`: false, `BEGIN CONCURRENT; ` + increment: false,
+	} {
+		s := tn.stream().script(sql)
+		if got := hrana.HasTurn(s.body()); got != want {
+			t.Errorf("after %s: %v", sql, got)
+		}
+		s.run(`ROLLBACK`)
+	}
+}
