@@ -33,7 +33,6 @@ var open = []bug{
 	{"slow-link-gives-429", sometimes, 3, 55},
 	{"slow-worker-keeps-moved-tenant", sometimes, 1, 35},
 	{"swamped-group-stays-down", sometimes, 3, 130},
-	{"transactions-pass-max-conns", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 }
 
@@ -45,8 +44,10 @@ var untested = map[string]string{
 	"forwarding-collapses-at-size":           "it needs about 1,000 workers",
 	"hot-select-reads-anothers-rowid":        "it is being fixed",
 	"lagging-machines-stall-tenants":         "it was seen only on fleets of many machines",
+	"large-restore-never-succeeds":           "it is being fixed",
 	"marooning-has-gaps":                     "it was found by reading, and never run",
 	"memory-outside-the-budget":              "it was seen once, under a container's limit",
+	"migration-without-room-loops":           "it is being fixed",
 	"readded-group-brings-back-lost-history": "it is being fixed",
 	"rolling-upgrade-stops-tenants":          "it needs the program of release 0.2.0",
 	"status-misses-unchecked-worker":         "it was noted with a fix, and never run",

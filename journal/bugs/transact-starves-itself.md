@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** Waiting BEGINs held all of the client's places and connections, and the transaction that they waited for needed one.
 
 **Fix.** A request whose baton is in a transaction skips the throttle, and has connections that `MaxConns` doesn't bound. A second bounded pool was rejected,
-since deferred transactions that wait for the turn would fill it. So a client or a proxy may have one more connection for each open transaction.
+since deferred transactions that wait for the turn would fill it. That [passed the bound](transactions-pass-max-conns.md), which holds again.
 
 **Test.** `TestAnOpenTransactionNeverWaitsBehindCallsThatWaitForIt` in `client`.
