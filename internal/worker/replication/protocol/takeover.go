@@ -289,6 +289,7 @@ func (k *takeover) open() {
 	k.install(t, k.replica, k.head.Members)
 	switch {
 	case k.need == move:
+		t.moved = true
 		n.env.Host.Count(Move)
 	case k.head.Cold():
 		n.env.Host.Count(ColdOpen)
