@@ -136,11 +136,23 @@ func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
 // Oust ends every start of these workers but the latest, in whatever cluster. It returns once those that
 // reach storage have had the time to notice.
 func (r *Records) Oust(ctx context.Context, workers []string) error {
+	return r.oust(ctx, workers, false)
+}
+
+// OustWholly is [Records.Oust] for a worker's latest start too.
+func (r *Records) OustWholly(ctx context.Context, worker string) error {
+	return r.oust(ctx, []string{worker}, true)
+}
+
+func (r *Records) oust(ctx context.Context, workers []string, latest bool) error {
 	for _, name := range workers {
 		step, cancel := context.WithTimeout(ctx, readTimeout)
-		_, err := storage.Update(step, r.storage, enrolmentName(name), func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		_, err := storage.Update(step, r.storage, enrolmentName(name), func(n lease.Number, head lease.Head) (lease.Head, error) {
 			e, _ := readEnrolment(head) // with none, there is no start to end
-			e.Name, e.Ousted = name, e.Start
+			e.Name, e.Ousted = name, max(e.Ousted, e.Start)
+			if latest {
+				e.Ousted = n
+			}
 			head.Settings = encode(e)
 			return head, nil
 		})

@@ -48,3 +48,18 @@ func closed(c <-chan struct{}) bool {
 		return false
 	}
 }
+
+func TestAWorkerThatIsOustedWhollyEnds(t *testing.T) {
+	s, ended := memory.New(), make(chan int, 16)
+	n := join(t, "a", t.TempDir())
+	n.exit = func(code int) { ended <- code }
+	b, err := n.UseStorage(unchecked{s}, "")
+	must(t, err)
+	<-open(t, n, b.Storage()).Enrolled()
+	must(t, open(t, join(t, "b", t.TempDir()), s).OustWholly(t.Context(), "a"))
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Error("it still runs")
+	}
+}

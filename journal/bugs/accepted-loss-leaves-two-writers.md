@@ -18,11 +18,12 @@ That test showed it once in five runs. The command now reads the heads again aft
 Ending a worker at *any* later start under its name would be simpler. But then a second cluster that is started on the bucket by mistake would kill the first.
 So without consent that holds only between processes that have the same coordinators.
 
+`node remove --accept-loss` didn't wait for the removed worker to read the record. With a writer and a standby that reached only each other and storage, the old writer acknowledged a row that the new one never had.
+The command now ends that worker in the same way first, which makes it 4.5 s slower. `TestAWorkerThatIsOustedWhollyEnds` shows the mechanism. The case below, with the stores left in reach, lost the row before and doesn't now.
+
 ## What is left
 
 No fix is possible for an old writer and standby that reach each other and their clients, but not storage. They see the same in two runs: storage is down, when they must go on, and
 they are cut off and the loss was accepted, when they must stop. They exit once they reach storage.
-
-`node remove --accept-loss` doesn't wait for the removed workers to read the record, which takes them up to 10 s.
 
 The expected failure [`accepted_loss_leaves_two_writers.py`](../../openbugs/cases/accepted_loss_leaves_two_writers.py) shows what can't be fixed, with `node remove --accept-loss`.

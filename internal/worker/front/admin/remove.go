@@ -24,6 +24,11 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 	if err := f.checkRemoval(ctx, name, options); err != nil {
 		return none, err
 	}
+	if options.AcceptLoss { // takeovers will go on without fencing it, so it must end first
+		if err := f.Records.OustWholly(ctx, name); err != nil {
+			return none, api.Errorf(api.Unavailable, "%s can't be told to end, in case it still runs: %v", name, err)
+		}
+	}
 	return none, f.update(ctx, func(r *cluster.Record) error {
 		if slices.Contains(r.Removed, name) {
 			return nil
