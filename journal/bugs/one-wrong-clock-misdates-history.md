@@ -33,7 +33,8 @@ A worker that has heard nobody knows neither end. Only the earlier end is kept f
 - A deletion that a worker records before it has heard anybody has no date, until the janitor gives it one. A clock that was behind used to shorten its retention.
 - A vote ignores answers that took over 500 ms. A worker that was paused during one would have taken every other clock for slow.
 
-Waiting for agreement before a commit was rejected: one wrong clock and one dead machine would have stopped all writes.
+Waiting for agreement before a commit was rejected: one wrong clock and one dead machine would have stopped all writes. A worker that has heard nobody waits up to 2 s, once, before it opens a tenant,
+since otherwise a power cut with right clocks could leave commits in doubt.
 
 It costs three new versions of formats, written only for a date in doubt, and refusals of times near such commits. With two machines whose clocks stay over a second apart, that is every commit.
 

@@ -3,10 +3,12 @@
 package clock
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
 )
 
@@ -17,13 +19,29 @@ const (
 	coast = 10 * time.Second
 	// course is how long the monotonic clock can break a tie. It may drift by the tolerance in some hours.
 	course = time.Hour
+	// firstVote is long enough for a few tries at one.
+	firstVote = 2 * time.Second
 )
 
 // A Clock follows the votes that it is given. Between votes it runs on the monotonic clock, so setting
 // the machine's clock doesn't move it. Before the first vote it has this machine's time.
 //
 // It is safe for concurrent use. A nil Clock trusts this machine's clock in everything.
-type Clock struct{ latest atomic.Pointer[verdict] }
+type Clock struct {
+	latest atomic.Pointer[verdict]
+	needed atomic.Pointer[time.Time] // since when a vote has been waited for
+}
+
+// AwaitVote returns once there has been a vote, or some caller has waited in vain. After a power cut a worker may
+// reach the others a moment before it has asked them for the time, and its first commits would have no date.
+func (c *Clock) AwaitVote(ctx context.Context) {
+	for c != nil && c.latest.Load() == nil {
+		c.needed.CompareAndSwap(nil, new(time.Now()))
+		if time.Since(*c.needed.Load()) > firstVote || !ctxtime.Sleep(ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+}
 
 // A verdict is the outcome of the votes so far.
 type verdict struct {

@@ -79,6 +79,7 @@ type DB struct {
 // the log's tail changes.
 func (c *Cache) Open(ctx context.Context, source Source) (db *DB, err error) {
 	if source.Lease != nil {
+		c.clock.AwaitVote(ctx)
 		db = c.adopt(source)
 	}
 	if db == nil {

@@ -101,3 +101,19 @@ func TestWhatALoneWorkerStoredIsKeptForTheRetentionAndNoLonger(t *testing.T) {
 		}
 	})
 }
+
+func TestATenantThatOpensJustBeforeTheFirstVoteHasExactDates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := memory.New()
+		cache := started(t, s, 0, 0)
+		time.AfterFunc(time.Second, func() { cache.Clock().Vote(time.Now(), time.Now()) })
+		tenant := pagestest.Open(t, cache, s, "books")
+		must(t, tenant.Writer().WriteAt(t.Context(), []byte{1}, 0))
+		tenant.Writer().Commit()
+		change, err := tenant.Record(t.Context())
+		must(t, err)
+		if date, err := pages.ChangeTime(change); err != nil || !date.Sure() {
+			t.Errorf("it is dated %+v: %v", date, err)
+		}
+	})
+}
