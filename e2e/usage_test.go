@@ -104,3 +104,15 @@ func TestAnOperatorFindsAndCancelsALongStatement(t *testing.T) {
 	}
 	s.sql(token, "SELECT count(*) FROM t").gives("0")
 }
+
+func TestTheUsageOfATenantThatOnlyReadsIsStoredWhileItStaysOpen(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--checkpoint-after", "1s", "--idle-after", "1h"}})
+	token := s.create("acme", "")
+	for requests := int64(1); requests <= 3; requests++ {
+		s.sql(token, "SELECT 1").gives("1")
+		waitUntil(t, "the listing has the request", func() bool {
+			return bodyOf[api.TenantList](s.admin("GET /v1/tenants", "").is(http.StatusOK)).Tenants[0].Usage.Requests >= requests
+		})
+	}
+}
