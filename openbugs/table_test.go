@@ -49,7 +49,5 @@ var untested = map[string]string{
 	"memory-outside-the-budget":              "it was seen once, under a container's limit",
 	"migration-without-room-loops":           "it is being fixed",
 	"readded-group-brings-back-lost-history": "it is being fixed",
-	"rolling-upgrade-stops-tenants":          "it needs the program of release 0.2.0",
-	"status-misses-unchecked-worker":         "it was noted with a fix, and never run",
 	"temp-write-takes-anothers-rowid":        "it is being fixed",
 }

@@ -243,5 +243,5 @@ func (v *View) checkStorage(found storage.ID) error {
 }
 
 // peerCluster keeps workers of different storage from talking to each other, and those that don't
-// know theirs yet from talking to any that do.
-func peerCluster(id storage.ID) uint64 { return max(uint64(id), 1) }
+// know theirs yet from talking to any that do. It keeps editions apart too.
+func peerCluster(id storage.ID) uint64 { return max(uint64(id), 1) + Edition<<32 }

@@ -27,10 +27,11 @@ type Load struct {
 	Repairing   int          `json:"repairing,omitempty"`
 	Unprotected int          `json:"unprotected,omitempty"`
 	Moving      int          `json:"moving,omitempty"`
-	Unsaved     int          `json:"unsaved,omitempty"`  // tenants whose checkpoints are failing
-	LogUsed     float64      `json:"log_used,omitempty"` // the share of the log's limit
-	Marooned    bool         `json:"marooned,omitempty"` // others reach storage, and it doesn't
-	Starting    bool         `json:"starting,omitempty"` // a worker that takes no clients yet
+	Unsaved     int          `json:"unsaved,omitempty"`   // tenants whose checkpoints are failing
+	LogUsed     float64      `json:"log_used,omitempty"`  // the share of the log's limit
+	Marooned    bool         `json:"marooned,omitempty"`  // others reach storage, and it doesn't
+	Starting    bool         `json:"starting,omitempty"`  // a worker that takes no clients yet
+	Unchecked   bool         `json:"unchecked,omitempty"` // a worker that takes them, but hasn't got through its checks of storage
 	CommitsPerS float64      `json:"commits_per_s,omitempty"`
 	P50Ms       float64      `json:"p50_ms,omitempty"`
 	P99Ms       float64      `json:"p99_ms,omitempty"`
@@ -60,6 +61,9 @@ type TenantLoad struct {
 	Name        string  `json:"name"`
 	CommitsPerS float64 `json:"commits_per_s"`
 }
+
+// Serves says whether the worker is enrolled, and storage has passed its latest check.
+func (b *Binding) Serves() bool { return b.confirmed.Load() && b.node.enrolledAt.Load() != 0 }
 
 // ReportLoad has measure called whenever another node asks for this one's load. Until then a
 // worker says that it is starting.

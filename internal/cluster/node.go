@@ -98,7 +98,7 @@ func Join(c Config) (*Node, error) {
 
 	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp}
 	if c.Role == Worker {
-		n.self.State, n.self.Storage = Up, n.label.Storage
+		n.self.State, n.self.Storage, n.self.Edition = Up, n.label.Storage, Edition
 	}
 	var lastKnown []Member
 	n.synced = n.cache("view").load(&lastKnown)

@@ -40,6 +40,7 @@ type Member struct {
 	State  State  `json:"state"`
 
 	Storage storage.ID `json:"storage,omitempty"` // that a worker's directory belongs to, once it knows
+	Edition int        `json:"edition,omitempty"` // of a worker's program
 
 	Slow     string `json:"slow,omitempty"`      // why the node takes itself for slow
 	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier

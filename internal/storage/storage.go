@@ -55,6 +55,9 @@ type File struct {
 	Size int64
 }
 
+// TemplatePrefix is what a template's name starts with.
+const TemplatePrefix = ".template."
+
 // Storage is safe for concurrent use. Any error other than those above leaves the outcome unknown.
 //
 // A name is a tenant's, or starts with a dot and belongs to Paddock: ".cluster", ".template.NAME".

@@ -153,6 +153,9 @@ type NodeStatus struct {
 	Awaited []string // the stores for whose directories its group waits (S4)
 	Slots   int      // that its group has
 	Owed    int      // that are still to move to its group
+
+	LostTemplates []string // the names in storage of those templates
+	Losses        uint64   // 0 until a loss is accepted in its group, and changes with each
 }
 
 // Status asks every store how it is, for a second at most. Its error is always ctx's.
@@ -182,7 +185,7 @@ func (c *Client) Status(ctx context.Context) ([]NodeStatus, error) {
 			case r.Trouble != "":
 				s.State, s.Detail, s.Remedy, s.Awaited = CatchingUp, r.Trouble, r.Remedy, r.Awaited
 			default:
-				s.LostOwn = r.LostOwn
+				s.LostOwn, s.LostTemplates, s.Losses = r.LostOwn, r.LostTemplates, r.Roster.Losses()
 			}
 		})
 	}

@@ -24,7 +24,8 @@ type report struct {
 	Former     []uint64 `json:"former,omitempty"`  // for a peer: the former starts of the third store
 
 	// LostOwn names lost files of the audit log or of templates. Nobody can purge those, so they are no trouble.
-	LostOwn string `json:"lost_own,omitempty"`
+	LostOwn       string   `json:"lost_own,omitempty"`
+	LostTemplates []string `json:"lost_templates,omitempty"`
 
 	Storage storage.ID `json:"storage,omitempty"`
 	Emptied bool       `json:"emptied,omitempty"` // its whole group has lost its slots
@@ -78,7 +79,7 @@ func (n *node) report(to string) report {
 		}
 	}
 	r.Trouble, r.Remedy = n.trouble()
-	r.LostOwn = n.lostFiles(true)
+	r.LostOwn, r.LostTemplates = n.lostFiles(true), n.files.damage.lostTemplates()
 	r.Able, r.Leads = n.able(), n.fit() && n.mover.getsOn()
 	return r
 }

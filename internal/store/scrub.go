@@ -92,6 +92,19 @@ func (d *damage) lost(own bool) (files int, first string) {
 	return files, first
 }
 
+// lostTemplates returns the names, in order, of the templates that have such a file.
+func (d *damage) lostTemplates() (names []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for key, confirmed := range d.beyondRepair {
+		if name, _ := disk.SplitFileKey(key); confirmed && strings.HasPrefix(name, storage.TemplatePrefix) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // scrub reads every file: at full speed while they are in doubt, and otherwise slowly, once a day.
 func (n *node) scrub() {
 	damage := &n.files.damage

@@ -26,7 +26,7 @@ func (w *worker) followCluster() {
 		view := w.node.View()
 		self, _ := view.Member(w.Node.Name)
 		for _, m := range view.Workers() {
-			if m.Storage != self.Storage {
+			if m.Storage != self.Storage || m.OtherEdition() {
 				m.State = cluster.Down // the two don't talk
 			}
 			marooned := m.Name == w.Node.Name && w.withoutStorage() != nil
@@ -128,6 +128,7 @@ func (w *worker) load() cluster.Load {
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
+		Unchecked: !w.binding.Serves(),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
 	}
 	if err := w.disk.err(); err != nil {

@@ -113,6 +113,10 @@ func (w *worker) join(ctx context.Context) (err error) {
 		return err
 	}
 	w.closers = append(w.closers, w.node.Close)
+	// This comes before the first call to storage, which a new directory checks against the other workers'.
+	if err := w.node.AwaitCluster(ctx, viewWait); err != nil {
+		return err
+	}
 	var shared storage.Bindable
 	if w.Storage != "" {
 		shared, err = s3.Open(ctx, w.Storage)
@@ -125,11 +129,6 @@ func (w *worker) join(ctx context.Context) (err error) {
 	}
 	if w.binding, err = w.node.UseStorage(shared, w.Storage, w.pagesDir()); err != nil {
 		return err
-	}
-	select { // before the first call to storage, which a new directory checks against the other workers'
-	case <-w.node.Ready():
-	case <-time.After(viewWait):
-		w.Node.Logger.Warn("the coordinators don't answer, so this worker knows of no other yet")
 	}
 	w.maroon = maroon.New(maroon.Config{
 		Storage: metered.New(w.binding.Storage(), w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
@@ -243,7 +242,7 @@ func (w *worker) serveClients(context.Context) error {
 		return err
 	}
 	fleet := admin.NewFleet(admin.FleetConfig{
-		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Tokens: w.tokens, Host: w.host,
+		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
 		Replicas: w.replicator,
 	})
 	events := audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})

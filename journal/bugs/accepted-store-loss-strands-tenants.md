@@ -20,3 +20,7 @@ With the workers' caches left in place the tenants answer, so the loss would sho
 **Control** If `store-2` catches up first, all are served whole.
 
 **Cause** A store that returns merges its peers' heads first, and copies their files afterwards, which takes minutes or hours at size. A file counts as lost only if some store's index lists it, and nothing compares heads with files.
+
+**The status is fixed.** The roster remembers each accepted loss. Once the stores are in step after one, the status reads a byte of each file that any head's last checkpoint needs, from storage and not from a cache.
+It isn't `redundant` until that is done, nor while a tenant that it found still lacks a file, and it names some. That costs a few calls for each tenant, once, and doesn't cover history.
+`TestAfterAnAcceptedLossTheStatusNamesTheTenantsThatLackFiles` in `e2e` shows it. In the tester's run it names the tenants.

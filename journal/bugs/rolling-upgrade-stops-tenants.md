@@ -1,6 +1,6 @@
 # An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), following "Restart or upgrade" in [operating](../../docs/operate.md#restart-or-upgrade) under load.
 
@@ -17,3 +17,13 @@ With `--idle-after 2s`, tenants were out for up to 107 s, until the last host wa
 
 **Cause** A forwarded request went from format 2 to 3, and neither side reads the other's, but the two releases still connect. So they pass for well to the status and to `/readyz`, and stand by for each other.
 The refusal ("a forwarded request has version 3, and this release reads version 2") also counts as an unknown outcome, though nothing ran.
+
+**Fix** Stored formats changed too, so the two releases can't be made to work together. A worker now announces an *edition*, and those of different editions refuse each other's connections.
+One that starts among a majority of another edition waits, listed as down, takes no clients, and logs why. So `status --wait` fails at the first host. If the operator goes on regardless, the old workers
+serve until the last stops, and then the new ones begin. An old worker that turns up later counts as down, and the status names it as a risk. The manual now asks for the full stop.
+
+With 0.2.0's program and four workers upgraded in turn, all eight tenants took a write after each step, and had each once. The tester's script waits for "All is well" in the mixed cluster, which now never comes.
+
+**Cost** A worker whose cached view has running workers of the old edition waits up to 3 s for the coordinators. After old workers were killed, it waits for their sessions to expire.
+
+**Tests** `TestAWorkerWaitsWhileTheClusterRunsOnAnEarlierEdition` in `cluster`, and `TestStatus` in `worker/front/admin`. No test runs 0.2.0's program.

@@ -23,7 +23,7 @@ So it can't pass once a read takes 500 ms, and each try starts afresh. A worker 
 `compare` makes its reads at once, and the check of the marks has its own 5 s after that of the identity. So the number of workers no longer matters.
 Cost: up to nine reads at a time, and no more reads than before.
 
-Left: the status still says nothing of a worker whose first check hasn't passed, as when its reads take over 5 s each.
+The status [was mended later](status-misses-unchecked-worker.md).
 
 `TestComparingManyMarksTakesAsLongAsOneRead` shows it.
 

@@ -24,7 +24,7 @@ type hello struct {
 	name    string
 }
 
-var errOtherCluster = errors.New("the two workers' directories belong to different storage, or one has not reached its own yet")
+var errOtherCluster = errors.New("the two workers' directories belong to different storage, one has not reached its own yet, or their releases can't work together")
 
 func (h hello) encode() []byte {
 	b := wire.Bytes(wire.Fixed(wire.Fixed([]byte{0, protocolVersion, byte(h.lane)}, h.start), h.cluster), h.name)

@@ -19,6 +19,8 @@ type Seat struct {
 	Directory uint64 `json:"directory"`
 	// Accepted means that it hasn't caught up yet, but that the operator has let it go on.
 	Accepted bool `json:"accepted,omitempty"`
+	// Loss is the directory with which the operator last did so, if ever.
+	Loss uint64 `json:"loss,omitempty"`
 }
 
 // Directories says which directory each store of a group runs on now.
@@ -82,9 +84,17 @@ func (r Roster) LossCode(now Directories) string {
 func (r Roster) Accept(now Directories) Roster {
 	accepted := Roster{}
 	for _, store := range r.Lost(now) {
-		accepted[store] = Seat{r[store].Version + 1, now[store], true}
+		accepted[store] = Seat{r[store].Version + 1, now[store], true, now[store]}
 	}
 	return r.Merge(accepted)
+}
+
+// Losses is 0 until a loss is accepted, and changes with each.
+func (r Roster) Losses() (sum uint64) {
+	for _, seat := range r {
+		sum += seat.Loss
+	}
+	return sum
 }
 
 // CaughtUp records that a store's directory has all that both its peers had.
@@ -92,5 +102,5 @@ func (r Roster) CaughtUp(store string, directory uint64) Roster {
 	if !r.Behind(store, directory) {
 		return r
 	}
-	return r.Merge(Roster{store: {Version: r[store].Version + 1, Directory: directory}})
+	return r.Merge(Roster{store: {Version: r[store].Version + 1, Directory: directory, Loss: r[store].Loss}})
 }

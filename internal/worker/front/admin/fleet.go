@@ -16,6 +16,7 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 	"paddock/internal/store"
+	"paddock/internal/worker/pages"
 )
 
 const (
@@ -32,6 +33,7 @@ type FleetConfig struct {
 	Records  *cluster.Records
 	Storage  storage.Storage
 	Stores   *store.Client // nil if the storage is S3
+	Pages    *pages.Cache
 	Tokens   *token.Authority
 	Replicas Replicas
 	Host     Host
@@ -42,6 +44,7 @@ type Fleet struct {
 	FleetConfig
 	surveys singleflight.Group
 	search  lossSearch
+	damage  damageSearch
 }
 
 // NewFleet returns a fleet, which at once starts to answer other workers' questions.

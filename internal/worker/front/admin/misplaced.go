@@ -42,6 +42,19 @@ func (s survey) judgeIdentities(f *findings) {
 	}
 }
 
+func (s survey) judgeEditions(f *findings) {
+	var others []string
+	for _, m := range s.view.Workers() {
+		if m.OtherEdition() {
+			others = append(others, m.Name)
+		}
+	}
+	if len(others) > 0 {
+		f.risk("Stop them, and start them with this worker's release. The changelog says which upgrades need every worker stopped.",
+			"Workers of a release that can't work with this one: %s.", names(others))
+	}
+}
+
 // foreign says whether a running worker can't be asked, since workers of different storage don't talk.
 func (s survey) foreign(worker string) bool {
 	m, _ := s.view.Member(worker)

@@ -40,6 +40,7 @@ type survey struct {
 	stranded []string // tenants whose members are all down
 	unsure   bool     // the search for those didn't finish
 	losses   losses
+	damage   damage
 	record   cluster.Record
 	now      time.Time
 }
@@ -60,6 +61,7 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	s.record, s.now = *f.Records.Current(), fault.Now()
 	s.findStranded(ctx, f.Storage)
 	s.losses = f.findLosses(ctx, s)
+	s.damage = f.findDamage(ctx, s.stores)
 	status := s.judge()
 	status.LastBackup = s.record.Backup.Time
 	return status, nil
@@ -115,8 +117,10 @@ func (f *findings) note(do, format string, args ...any) {
 func (s survey) judge() api.Status {
 	var f findings
 	s.judgeIdentities(&f)
+	s.judgeEditions(&f)
 	s.judgeStorage(&f)
 	s.losses.judge(&f)
+	s.damage.judge(&f)
 	s.judgeWorkers(&f)
 	s.judgeTenants(&f)
 	s.judgeLinks(&f)
@@ -182,7 +186,7 @@ func (s survey) judgeWorkers(f *findings) {
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
 		switch {
-		case load.WrongStorage != "" || s.foreign(m.Name): // said already
+		case load.WrongStorage != "" || s.foreign(m.Name) || m.OtherEdition(): // said already
 		case !answered && m.Up():
 			silent = append(silent, m.Name)
 		case !answered:
@@ -191,6 +195,8 @@ func (s survey) judgeWorkers(f *findings) {
 			starting = append(starting, m.Name)
 		case load.Marooned:
 			marooned = append(marooned, m.Name)
+		case load.Unchecked:
+			starting = append(starting, m.Name)
 		case load.Disk != "":
 			disks = append(disks, fmt.Sprintf("%s (%s)", m.Name, load.Disk))
 		case !m.Draining():

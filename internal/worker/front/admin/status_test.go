@@ -20,7 +20,7 @@ func healthy() *survey {
 	s := &survey{view: &cluster.View{Live: true}, loads: map[string]cluster.Load{}}
 	for name := range strings.FieldsSeq("c0 c1 c2 s0 s1 s2 w0 w1 w2 w3") {
 		role := map[byte]cluster.Role{'c': cluster.Coordinator, 's': cluster.Store, 'w': cluster.Worker}[name[0]]
-		s.view.Members = append(s.view.Members, cluster.Member{Name: name, Role: role, Domain: name, State: cluster.Up})
+		s.view.Members = append(s.view.Members, cluster.Member{Name: name, Role: role, Domain: name, State: cluster.Up, Edition: cluster.Edition})
 		s.loads[name] = cluster.Load{}
 		if role == cluster.Store {
 			s.stores = append(s.stores, store.NodeStatus{Name: name, State: api.NodeUp})
@@ -73,6 +73,8 @@ func TestStatus(t *testing.T) {
 		{func(*survey) {}, true, 0, "All is well"},
 		{func(s *survey) { delete(s.loads, "w0") }, false, 1, "stopped answering: w0"},
 		{func(s *survey) { s.loads["w0"] = cluster.Load{Starting: true} }, true, 1, "still starting: w0"},
+		{func(s *survey) { s.loads["w0"] = cluster.Load{Unchecked: true} }, true, 1, "still starting: w0"},
+		{func(s *survey) { s.change("w0", func(m *cluster.Member) { m.Edition = 0 }) }, false, 1, "can't work with this one: w0"},
 		{func(s *survey) { s.lose("w0") }, true, 1, "down: w0"},
 		{func(s *survey) { s.lose("w0", "w2") }, true, 1, "down: w0, w2"},
 		{func(s *survey) { s.lose("w0", "w1") }, false, 2, "all their workers are down: acme"},

@@ -18,7 +18,7 @@ import (
 )
 
 // TemplatePrefix is what a template's name in storage starts with.
-const TemplatePrefix = ".template."
+const TemplatePrefix = storage.TemplatePrefix
 
 const (
 	// maxTemplates bounds the templates' heads kept in memory.
