@@ -11,6 +11,6 @@ Seen once, with no control:
 From the code, untried:
 
 - `cleared` isn't part of a standing. A rollback of a step that an operator released over a tool's row brings the doubt back, so `release-all` would refuse.
-- A fleet that starts again from 1 under golang-migrate's old number is held before each step up to that number. An import of its export may count those steps as taken.
+- A fleet that starts again from 1 under golang-migrate's old number is held before each step up to that number.
 - A tenant that skipped a later step has a gap in its export's list, so its import or its restore from a backup refuses writes.
 - Not tried: `add` with a worker that is partitioned, `restore-cluster` from a backup of 0.2.0, and a drain during a long migration.

@@ -226,8 +226,14 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 	if at.basis == byOldCount {
 		at.Level, at.basis = 0, byTables
 	}
+	// A file that lists migrations was a tenant's, whose tools' rows may have counted for nothing. So those can
+	// fill its gaps, and beyond them only hold it.
+	toolsEnd := len(p.Steps)
+	if at.Level == 0 && at.basis == byTables && !e.altered && (e.list.shows != "" || hasKey(e.listed, unsureRow)) {
+		toolsEnd = e.list.shows.end()
+	}
 	for i := at.Level; i < len(p.Steps); i++ {
-		if e.list.shows.has(i) && !e.altered || e.toolShows(i) {
+		if e.list.shows.has(i) && !e.altered || i < toolsEnd && e.toolShows(i) {
 			at.ahead = at.ahead.with(i)
 		}
 	}

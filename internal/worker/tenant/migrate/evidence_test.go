@@ -161,3 +161,29 @@ func TestOnlySoMuchOfAListIsRead(t *testing.T) {
 	}, Progress{})
 	db.must(err)
 }
+
+func TestAnExportIsHeldByTheRowsThatWouldHoldItsTenant(t *testing.T) {
+	const third = "INSERT INTO t VALUES (3)"
+	for name, c := range map[string]struct {
+		table, rows string
+		plan        *Plan
+	}{
+		"a row for its next step":   {"gorp_migrations(id)", "('1_b.sql')", planOf("own", first, "1_b", second, "2_c", third)},
+		"numbers that start afresh": {"schema_migrations(version, dirty)", "(2, 0)", planOf("1_a.up", first, "2_b.up", second, "3_c.up", third)},
+	} {
+		for added := 1; added <= 2; added++ { // by the time of the export
+			db, then := withTable(t, c.table, c.rows), &Plan{Steps: c.plan.Steps[:1]}
+			db.catchUp(then)
+			db.note(then.Release(db.at, api.HasNone))
+			db.catchUp(then)
+			then.Steps = c.plan.Steps[:added]
+			db.catchUp(then)
+			db.must(then.Mend(db.Query, db.at))
+			db.at = Progress{}
+			db.catchUp(c.plan)
+			if got := db.outcome(); got != "1held" {
+				t.Errorf("%s, exported after %d: got %q, at %+v", name, added, got, db.at)
+			}
+		}
+	}
+}
