@@ -56,7 +56,7 @@ func (r *run) bind() error {
 	default:
 		on.Pages = r.snapshot
 	}
-	r.chance.numbers, r.chance.txid = d.rowIDs.Load(), r.version().TXID
+	r.chance.numbers, r.chance.txid, r.chance.order = d.rowIDs.Load(), r.version().TXID, r.tx.order
 	if r.chance.numbers != nil && r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
 		r.chance.numbers.watch(r.chance.txid)
 	}

@@ -52,7 +52,13 @@ func (r *run) catchUp() (err error) {
 		return err
 	}
 	r.snapshot = nil
+	if concurrent {
+		r.tx.order = &sqlite.Order{Fresh: t.fresh}
+	}
 	culprit, err := r.rerun(t)
+	if r.tx.disorder == 0 {
+		r.tx.order, r.chance.order = nil, nil
+	}
 	if culprit == 0 && err == nil {
 		old.Release()
 		return nil
@@ -109,11 +115,13 @@ func (r *run) rerun(t *transcript) (culprit uint64, err error) {
 			r.conn.Break()
 			return 0, cmp.Or(err, error(errConflict))
 		}
-		if again.outOfOrder && r.tx.disorder == 0 {
+		if r.tx.disorder == 0 && r.tx.order != nil && r.tx.order.Lost {
 			r.tx.disorder = sqltext.Shape(e.step.SQL.Text)
 		}
 		decidedOtherwise = decidedOtherwise || wrote != e.wrote
 		switch {
+		case r.orderMattered():
+			return r.tx.disorder, nil
 		case seen != e.seen && !fault.Off(fault.Conflicts), !r.conn.InTransaction():
 			return sqltext.Shape(e.step.SQL.Text), nil
 		case decidedOtherwise && r.tx.disorder != 0:
@@ -123,10 +131,19 @@ func (r *run) rerun(t *transcript) (culprit uint64, err error) {
 	return 0, nil
 }
 
-// checkOrder comes after a statement of a transaction that has caught up. If that left rowids out of order,
-// a write with a subquery is a conflict, since there is no first run to compare it with.
+// orderMattered says whether rowids are out of order, and the last statement may have been able to tell.
+func (r *run) orderMattered() bool {
+	return r.tx.disorder != 0 && (r.tx.order.Mattered || r.conn.Selected().Opaque)
+}
+
+// checkOrder comes after a statement of a transaction that has caught up, whether or not that failed. Its rows
+// haven't left, since none do in the write turn. With rowids out of order, any write with a subquery is a conflict
+// too, as there is no first run to compare it with.
 func (r *run) checkOrder(kind sqltext.Kind) error {
-	if r.tx.disorder == 0 || !kind.Writes() || !r.conn.Selected() {
+	if r.tx.disorder == 0 || !r.open() || r.conn.Broken() {
+		return nil
+	}
+	if !r.orderMattered() && (!kind.Writes() || !r.conn.Selected().Any) {
 		return nil
 	}
 	r.db.hotspots.blame(r.tx.disorder)
@@ -137,7 +154,7 @@ func (r *run) checkOrder(kind sqltext.Kind) error {
 // record runs a statement, and adds it to the transaction's transcript.
 func (r *run) record(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
 	t, start := r.tx.transcript, r.req.task.Ran()
-	first := &take{entry: t.add(step), rows: rows}
+	first := &take{entry: t.add(step), rows: rows, fresh: t.fresh}
 	first.entry.seen, first.entry.wrote, effect, err = r.play(first)
 	t.bytes, t.spent = t.bytes+8*first.newRows, t.spent+r.req.task.Ran()-start
 	return effect, err
@@ -147,6 +164,6 @@ func (r *run) play(t *take) (seen, wrote digest, effect hrana.Effect, err error)
 	r.chance.take = t
 	effect, err = r.conn.Execute(&t.step, t)
 	r.chance.take = nil
-	seen, wrote = t.finish(effect, err, r.conn.Selected())
+	seen, wrote = t.finish(effect, err, r.conn.Selected().Any)
 	return seen, wrote, effect, err
 }

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine/sqlite"
 )
 
 // chance is a run's [sqlite.Chance]. For a statement of a transcript it defers to that one's take.
 type chance struct {
 	take    *take
+	order   *sqlite.Order     // the transaction's
 	stream  *mathrand.ChaCha8 // of random bytes, if the run has been rehearsed
 	numbers *rowIDs           // nil until the tenant has had a concurrent transaction
 	txid    lease.TXID        // of the pages that the run is attached to
@@ -49,14 +51,14 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 		if c.take.ground == nil { // its first row's, which is the least sure
 			c.take.ground = &ground{c.txid, forgets}
 		}
-		return c.take.noteRowID(table, id)
+		return c.take.noteRowID(table, id, proposed)
 	}
 	id, reserved := c.take.nextRowID(table)
 	intact := reserved && c.numbers.intact(table, id, *c.take.ground)
 	if !reserved || counted && !intact && id < proposed { // the counter may have handed it out meanwhile
 		id, intact = c.numbers.take(table, proposed), true
 	} else {
-		c.take.outOfOrder = c.take.outOfOrder || id < proposed
+		c.order.Lost = c.order.Lost || id < proposed
 		c.numbers.claim(table, id)
 	}
 	if c.cleared = (row{}); intact {
@@ -70,6 +72,8 @@ func (c *chance) Inserted(table uint32, id int64) {
 		c.numbers.noteStray(table, id)
 	}
 }
+
+func (c *chance) Order() *sqlite.Order { return c.order }
 
 // drafting says whether the statement writes to an overlay, if at all.
 func (c *chance) drafting() bool { return c.take != nil && !c.take.again }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
 	"paddock/internal/base/hrana"
@@ -57,8 +58,8 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		}
 	}
 	r.timeStatement()
-	if err == nil {
-		err = r.checkOrder(kind)
+	if _, own := errors.AsType[*hrana.Error](err); err == nil || own {
+		err = cmp.Or(r.checkOrder(kind), err)
 	}
 	if err != nil {
 		r.look()

@@ -18,7 +18,8 @@ type transaction struct {
 	keepsTurn    bool // it was concurrent, and has caught up
 	// disorder is then the shape of the statement that gave a row a rowid out of order, if one did.
 	disorder uint64
-	habit    uint64 // the shape of its first query, if it is deferred and hasn't written
+	order    *sqlite.Order // while it catches up, and afterwards if there is disorder
+	habit    uint64        // the shape of its first query, if it is deferred and hasn't written
 
 	transcript *transcript
 	overlay    *overlay
@@ -59,6 +60,7 @@ func (r *run) inTransaction() bool { return r.lost || r.open() }
 // endTransaction follows a commit or a rollback.
 func (r *run) endTransaction() {
 	r.tx.end(r.db)
+	r.chance.order = nil
 	r.session.StopDeferring()
 }
 

@@ -26,6 +26,7 @@ type transcript struct {
 	begin   hrana.Step
 	session sqlite.Session // before that
 	entries []*entry
+	fresh   map[uint32]int64 // by table, the lowest rowid that SQLite proposed on the snapshot
 	bytes   int64
 	spent   time.Duration // on its statements
 }
@@ -44,7 +45,7 @@ type entry struct {
 type digest = xxh3.Uint128
 
 func newTranscript(begin []byte, session sqlite.Session) *transcript {
-	return &transcript{begin: hrana.Step{SQL: hrana.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, bytes: int64(len(begin))}
+	return &transcript{begin: hrana.Step{SQL: hrana.SQL{Text: bytes.Clone(begin), HasText: true}}, session: session, fresh: map[uint32]int64{}, bytes: int64(len(begin))}
 }
 
 func (t *transcript) full(limits *Limits) bool {
@@ -83,7 +84,7 @@ type take struct {
 	stream      *mathrand.ChaCha8
 	used        map[uint32]int // of rowIDs, by table
 	newRows     int64
-	outOfOrder  bool // a row got a rowid below one that its table had
+	fresh       map[uint32]int64 // the transcript's
 	seen, wrote xxh3.Hasher
 	scratch     []byte
 }
@@ -100,7 +101,10 @@ func (t *take) random(p []byte) {
 }
 
 // noteRowID keeps the rowid of a new row for later takes, and returns it.
-func (t *take) noteRowID(table uint32, id int64) int64 {
+func (t *take) noteRowID(table uint32, id, proposed int64) int64 {
+	if lowest, found := t.fresh[table]; !found || proposed < lowest {
+		t.fresh[table] = proposed
+	}
 	if t.rowIDs == nil {
 		t.rowIDs = map[uint32][]int64{}
 	}

@@ -60,6 +60,9 @@ type Binding struct {
 // A Chance decides what would otherwise differ between two runs of the same statements.
 type Chance = core.Chance
 
+// An Order follows a transaction whose rowids may be out of order.
+type Order = core.Order
+
 // A Watcher follows a running statement. It may block, and an error ends the statement.
 type Watcher interface {
 	// Tick is called before each row, and about every thousand steps of SQLite's machine.

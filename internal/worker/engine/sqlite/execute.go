@@ -25,7 +25,9 @@ var ErrInDoubt = errors.New("SQLite failed just after a commit")
 func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
 	err = c.safely(func() error {
 		effect, err = c.execute(step, rows)
-		c.guard.selected = c.guard.running != nil && c.guard.running.selects
+		if c.guard.selected = (Selection{}); c.guard.running != nil {
+			c.guard.selected = c.guard.running.selects
+		}
 		c.finish()
 		return err
 	})
@@ -36,8 +38,14 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 	return effect, err
 }
 
-// Selected says whether the last statement had a SELECT from a table anywhere, its triggers included.
-func (c *Conn) Selected() bool { return c.guard.selected }
+// A Selection says what a statement has a SELECT from, its views and triggers included.
+type Selection struct {
+	Any    bool // table
+	Opaque bool // a virtual table, or sqlite_sequence
+}
+
+// Selected returns the last statement's.
+func (c *Conn) Selected() Selection { return c.guard.selected }
 
 func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if err := c.applySettings(); err != nil {

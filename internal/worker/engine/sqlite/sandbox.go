@@ -9,9 +9,9 @@ import (
 
 // A guard is what the authorizer knows, and what it has seen.
 type guard struct {
-	trusted  bool  // our own SQL is running
-	running  *stmt // the tenant's statement that is being prepared or run
-	selected bool  // the last one that ran has a SELECT from a table
+	trusted  bool      // our own SQL is running
+	running  *stmt     // the tenant's statement that is being prepared or run
+	selected Selection // of the last one that ran
 
 	marked   bool // it has done something that isn't on the list in sharing.go
 	usedTemp bool // something was created in the temporary database
@@ -63,9 +63,9 @@ func (h *host) Authorize(action core.Action, name, arg, database string) core.Ve
 	return core.Allow
 }
 
-func (h *host) Selects() {
+func (h *host) Selects(opaque bool) {
 	if s := h.guard.running; s != nil && !h.guard.trusted {
-		s.selects = true
+		s.selects = Selection{Any: true, Opaque: s.selects.Opaque || opaque}
 	}
 }
 

@@ -21,7 +21,7 @@ type stmt struct {
 	ownPragma    string // that its text names; virtual tables run others
 	ownArgument  bool   // the authorizer can't tell an empty argument from none
 	vacuums      bool
-	selects      bool   // it has a SELECT from a table, perhaps in a view or a trigger
+	selects      Selection
 	checks       bool   // the database's integrity, perhaps through a view or a trigger
 	virtualTable string // that it creates
 

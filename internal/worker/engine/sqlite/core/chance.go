@@ -17,10 +17,12 @@ type Chance interface {
 	NewRowID(root uint32, proposed int64, counted bool) int64
 	// Inserted hears of each new row that has a rowid in the main database, whoever chose that.
 	Inserted(root uint32, rowID int64)
-	// Wrote hears of each row or index entry that is put into the main database or deleted from it,
-	// but for SQLite's own counters and whole tables that are copied.
+	// Wrote hears of each row or index entry that is put into a table or deleted from it, but for SQLite's own
+	// counters and whole tables that are copied. The root of a temporary one has all its bits flipped.
 	// Of an index entry, key is the size. The content may be cut short.
 	Wrote(root uint32, key int64, content []byte)
+	// Order returns what follows the transaction's walks, or nil.
+	Order() *Order
 }
 
 // seed starts SQLite's own generator.
@@ -80,6 +82,9 @@ const preformatted = 0x80
 func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int32 {
 	if chance := m.host.Chance(); chance != nil && m.get16(op+opP5)&p5Updates == 0 && m.get32(btCursor+btCursorBtree) == m.mainBtree() {
 		chance.Inserted(uint32(m.get32(btCursor+btCursorRoot)), m.get64(payload+payloadKeySize))
+		if m.memory[uint32(op+opP4Type)] == p4Table {
+			m.addedRow(btCursor, m.get32(op+opP4))
+		}
 	}
 	if m.memory[uint32(op+opP4Type)] == p4Table && flags&preformatted == 0 {
 		m.wrote(btCursor, m.get64(payload+payloadKeySize), m.get32(payload+payloadData), m.get32(payload+payloadDataSize))
@@ -91,6 +96,7 @@ func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int3
 func (m *machine) insertKey(btCursor, payload, flags, seekResult int32) int32 {
 	if size := m.get64(payload + payloadKeySize); flags&preformatted == 0 {
 		m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
+		m.addedKey(btCursor, m.bytes(m.get32(payload+payloadKey), int32(size)))
 	}
 	return m._sqlite3BtreeInsert(btCursor, payload, flags, seekResult)
 }
@@ -105,7 +111,14 @@ func (m *machine) deleteRow(btCursor, flags int32) int32 {
 }
 
 func (m *machine) wrote(btCursor int32, key int64, content, size int32) {
-	if chance := m.host.Chance(); chance != nil && m.get32(btCursor+btCursorBtree) == m.mainBtree() {
-		chance.Wrote(uint32(m.get32(btCursor+btCursorRoot)), key, m.bytes(content, size))
+	chance := m.host.Chance()
+	if chance == nil {
+		return
+	}
+	switch root := uint32(m.get32(btCursor + btCursorRoot)); m.get32(btCursor + btCursorBtree) {
+	case m.mainBtree():
+		chance.Wrote(root, key, m.bytes(content, size))
+	case m.tempBtree():
+		chance.Wrote(^root, key, m.bytes(content, size))
 	}
 }

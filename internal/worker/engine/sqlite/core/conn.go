@@ -27,8 +27,9 @@ type Host interface {
 	// during the call.
 	Authorize(action Action, name, arg, database string) Verdict
 	// Selects hears that a statement which is being prepared has a SELECT from a table, perhaps in a view or a
-	// trigger. What virtual tables run for themselves doesn't count.
-	Selects()
+	// trigger. What virtual tables run for themselves doesn't count. A table is opaque if an [Order] can't follow
+	// how its rows depend on rowids.
+	Selects(opaque bool)
 	// Statistics returns those of a table, whose name is folded, in the current [Catalog]'s database.
 	// They are valid until the next call.
 	Statistics(table string) Statistics
@@ -122,7 +123,7 @@ func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {
 func (m *machine) selectFrom(parse, flags, source int32) int32 {
 	table := m._sqlite3LocateTableItem(parse, flags, source)
 	if table != 0 && m.nested == 0 && !m.parsing() && m.get32(table+tableFlags)&eponymous == 0 {
-		m.host.Selects()
+		m.host.Selects(m.memory[uint32(table+tableKind)] == virtualTable || m.peekString(m.get32(table+tableName)) == "sqlite_sequence")
 	}
 	return table
 }

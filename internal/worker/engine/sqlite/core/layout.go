@@ -20,6 +20,7 @@ const (
 	databaseName   = 0
 	databaseBtree  = 4
 	databaseSchema = 12
+	databaseSize   = 16
 
 	// Schema
 	schemaCookie      = 0
@@ -51,6 +52,7 @@ const (
 	// Index
 	indexName          = 0
 	indexNext          = 20
+	indexRoot          = 44
 	indexRowSize       = 48
 	indexKeyColumns    = 50
 	indexColumns       = 52
@@ -125,6 +127,12 @@ const (
 	btCursorLocalSize = 48
 	btCursorState     = 0
 	cursorValid       = 0 // a value of the last
+	btCursorHints     = 3
+	seeksEqual        = 2 // one of those
+
+	// UnpackedRecord
+	unpackedBias     = 22 // default_rc
+	unpackedSawEqual = 26
 
 	// BtreePayload
 	payloadKey      = 0
@@ -134,5 +142,9 @@ const (
 )
 
 func (m *machine) mainBtree() int32 { return m.get32(m.get32(m.db+dbDatabases) + databaseBtree) }
+
+func (m *machine) tempBtree() int32 {
+	return m.get32(m.get32(m.db+dbDatabases) + databaseSize + databaseBtree)
+}
 
 func (m *machine) mainSchema() int32 { return m.get32(m.get32(m.db+dbDatabases) + databaseSchema) }
