@@ -41,6 +41,7 @@ func (r *run) bind() error {
 	d := r.db
 	on := sqlite.Binding{
 		Ctx: r.ctx, Owner: d.serial, Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Task: &r.req.task, Version: r.version(),
+		Chance: &r.chance,
 	}
 	switch w, o := d.pages.Writer(), r.tx.overlay; {
 	case r.snapshot == nil:
@@ -56,12 +57,9 @@ func (r *run) bind() error {
 	default:
 		on.Pages = r.snapshot
 	}
-	r.chance.numbers, r.chance.txid, r.chance.order = d.rowIDs.Load(), r.version().TXID, r.tx.order
-	if r.chance.numbers != nil && r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
+	r.chance.numbers, r.chance.txid, r.chance.order = d.rowIDs, r.version().TXID, r.tx.order
+	if r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
 		r.chance.numbers.watch(r.chance.txid)
-	}
-	if r.tx.transcript != nil || r.chance.numbers != nil || r.chance.stream != nil {
-		on.Chance = &r.chance
 	}
 	r.attachment = current
 	if r.snapshot != nil && (r.hasRead() || r.tx.concurrent()) {
@@ -100,7 +98,9 @@ func (r *run) version() sqlite.Version {
 func (r *run) detach() {
 	if r.defines && (r.conn == nil || !r.conn.Writing()) {
 		r.defines = false
-		r.db.forgetRowIDs()
+		if r.turn == writing {
+			r.db.rowIDs.forgetIfStale()
+		}
 		r.db.schema.Store(nil)
 	}
 	if r.attachment == detached {

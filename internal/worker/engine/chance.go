@@ -14,7 +14,7 @@ type chance struct {
 	take    *take
 	order   *sqlite.Order     // the transaction's
 	stream  *mathrand.ChaCha8 // of random bytes, if the run has been rehearsed
-	numbers *rowIDs           // nil until the tenant has had a concurrent transaction
+	numbers *rowIDs           // nil in a rehearsal
 	txid    lease.TXID        // of the pages that the run is attached to
 	cleared row               // the last whose rowid is known to be reserved for no other
 }
@@ -47,7 +47,7 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 		return proposed
 	}
 	if c.drafting() {
-		id, forgets := c.numbers.reserve(table, proposed)
+		id, forgets := c.numbers.reserve(table, proposed, c.txid)
 		if c.take.ground == nil { // its first row's, which is the least sure
 			c.take.ground = &ground{c.txid, forgets}
 		}
@@ -56,10 +56,10 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 	id, reserved := c.take.nextRowID(table)
 	intact := reserved && c.numbers.intact(table, id, *c.take.ground)
 	if !reserved || counted && !intact && id < proposed { // the counter may have handed it out meanwhile
-		id, intact = c.numbers.take(table, proposed), true
+		id, intact = c.numbers.take(table, proposed, c.txid), true
 	} else {
 		c.order.Lost = c.order.Lost || id < proposed
-		c.numbers.claim(table, id)
+		c.numbers.claim(table, id, c.txid)
 	}
 	if c.cleared = (row{}); intact {
 		c.cleared = row{table, id}
@@ -79,6 +79,10 @@ func (c *chance) Order() *sqlite.Order { return c.order }
 func (c *chance) drafting() bool { return c.take != nil && !c.take.again }
 
 func (c *chance) Wrote(table uint32, key int64, content []byte) {
+	const schemaTable = 1 // of whose rows only a deletion is heard
+	if table == schemaTable && c.numbers != nil {
+		c.numbers.spoil()
+	}
 	if c.take != nil {
 		c.take.noteWrite(table, key, content)
 	}

@@ -36,7 +36,7 @@ type Database struct {
 	shapes   hrana.Shapes
 	habits   habits
 	hotspots hotspots
-	rowIDs   atomic.Pointer[rowIDs] // nil until its first concurrent transaction
+	rowIDs   *rowIDs
 
 	turn       fair.Queue // its holder alone uses pages.Writer
 	abandoned  abandoned
@@ -61,7 +61,7 @@ type Database struct {
 // Open returns a Database on a tenant's pages. It does no work and holds no connection.
 func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limits) *Database {
 	d := &Database{
-		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db,
+		engine: e, name: name, id: id, serial: e.opened.Add(1), pages: db, rowIDs: newRowIDs(),
 		turn:       fair.Queue{Holders: 1, Waiters: maxWaitingWrites, Crew: e.crew},
 		rehearsals: fair.Queue{Holders: rehearsalsFor(db.StorageLatency()), Waiters: maxWaitingWrites},
 		reads:      fair.Queue{Holders: maxReads, Waiters: maxWaitingReads},
@@ -111,7 +111,7 @@ func (d *Database) Exclusive(ctx context.Context, fn func(*pages.Writer) error) 
 		return d.refusal(&d.turn, err)
 	}
 	defer d.turn.Leave()
-	d.forgetRowIDs()
+	d.rowIDs.forget()
 	err := fn(d.pages.Writer())
 	if err != nil {
 		d.pages.Writer().Discard()

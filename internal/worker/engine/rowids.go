@@ -16,12 +16,19 @@ type rowIDs struct {
 	mu       sync.Mutex
 	users    int              // concurrent transactions that are open
 	reserved map[uint32]int64 // the highest that one of them was given
-	written  map[uint32]int64 // the latest in the write turn, which their snapshots may lack
+	written  map[uint32]written
+	stale    bool // the write turn's holder may have freed or moved a root page
 
 	since     lease.TXID // it has seen all commits after this one
 	strays    map[uint32]stray
 	unsettled []uint32 // the tables whose last stray may not be committed yet
 	forgets   uint64   // how often it has forgotten the reservations
+}
+
+// A written is a table's latest rowid in the write turn, which snapshots up to a commit lack.
+type written struct {
+	id    int64
+	after lease.TXID
 }
 
 // A ground is what a rowid was reserved on.
@@ -40,7 +47,7 @@ type stray struct {
 const unwatched lease.TXID = math.MaxUint64
 
 func newRowIDs() *rowIDs {
-	return &rowIDs{reserved: map[uint32]int64{}, written: map[uint32]int64{}, since: unwatched, strays: map[uint32]stray{}}
+	return &rowIDs{reserved: map[uint32]int64{}, written: map[uint32]written{}, strays: map[uint32]stray{}}
 }
 
 func (n *rowIDs) join() {
@@ -59,14 +66,31 @@ func (n *rowIDs) leave() {
 	}
 }
 
-// forget follows a change of schema, after which a root page may be another table's.
+// spoil hears of a DROP or a VACUUM in the main database.
+func (n *rowIDs) spoil() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.stale = true
+}
+
+// forgetIfStale follows the end of a transaction that may have changed the schema.
+func (n *rowIDs) forgetIfStale() {
+	n.mu.Lock()
+	stale := n.stale
+	n.mu.Unlock()
+	if stale {
+		n.forget()
+	}
+}
+
+// forget follows a change after which a root page may be another table's.
 func (n *rowIDs) forget() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.reserved)
 	clear(n.written)
 	clear(n.strays)
-	n.since, n.unsettled = unwatched, nil
+	n.since, n.unsettled, n.stale = unwatched, nil, false
 	n.forgets++
 }
 
@@ -101,39 +125,43 @@ func (n *rowIDs) intact(table uint32, id int64, on ground) bool {
 }
 
 // reserve returns the rowid for a concurrent transaction's row, for which SQLite proposes one.
-func (n *rowIDs) reserve(table uint32, proposed int64) (id int64, forgets uint64) {
+func (n *rowIDs) reserve(table uint32, proposed int64, snapshot lease.TXID) (id int64, forgets uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	id = above(n.written, table, above(n.reserved, table, proposed))
+	id = n.aboveReserved(table, proposed)
+	if w, found := n.written[table]; found && snapshot <= w.after {
+		id = above(w.id, id)
+	}
 	n.reserved[table] = id
 	return id, n.forgets
 }
 
-// take is reserve for a row that is made in the write turn.
-func (n *rowIDs) take(table uint32, proposed int64) int64 {
+// take is reserve for a row that is made in the write turn, on top of the latest commit.
+func (n *rowIDs) take(table uint32, proposed int64, latest lease.TXID) int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	id := above(n.reserved, table, proposed)
-	n.written[table] = id
+	id := n.aboveReserved(table, proposed)
+	n.written[table] = written{id, latest}
 	return id
 }
 
 // claim notes that a reserved rowid is being written.
-func (n *rowIDs) claim(table uint32, id int64) {
+func (n *rowIDs) claim(table uint32, id int64, latest lease.TXID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.written[table] = max(n.written[table], id)
+	n.written[table] = written{max(n.written[table].id, id), latest}
 }
 
-func above(taken map[uint32]int64, table uint32, id int64) int64 {
-	if last, ok := taken[table]; ok && last >= id && last < math.MaxInt64 {
-		return last + 1
+func (n *rowIDs) aboveReserved(table uint32, id int64) int64 {
+	if last, found := n.reserved[table]; found {
+		return above(last, id)
 	}
 	return id
 }
 
-func (d *Database) forgetRowIDs() {
-	if numbers := d.rowIDs.Load(); numbers != nil {
-		numbers.forget()
+func above(last, id int64) int64 {
+	if last >= id && last < math.MaxInt64 {
+		return last + 1
 	}
+	return id
 }

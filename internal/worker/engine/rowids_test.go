@@ -10,23 +10,14 @@ func TestAutoincrementNeverGivesAnIDTwice(t *testing.T) {
 		return s
 	}
 	for name, meet := range map[string]func(*tenant) *stream{
-		"after a statement that may change the schema": func(tn *tenant) *stream {
+		"after a VACUUM": func(tn *tenant) *stream {
 			s := mine(tn)
-			tn.stream().script(`PRAGMA optimize`).want(add, "1")
+			tn.stream().script(`VACUUM`).want(add, "1")
 			return s
 		},
-		"after a schema statement that committed nothing": func(tn *tenant) *stream {
+		"after a DROP that committed nothing": func(tn *tenant) *stream {
 			s := mine(tn)
-			reader := tn.stream()
-			reader.readOnly = true
-			reader.want(`PRAGMA optimize`, "SQLITE_READONLY")
-			tn.stream().want(add, "1")
-			return s
-		},
-		"to a writer that began before the first concurrent transaction": func(tn *tenant) *stream {
-			other := tn.stream().script(`BEGIN IMMEDIATE;` + add)
-			s := mine(tn)
-			other.script(`COMMIT`)
+			tn.stream().script(`BEGIN; DROP TABLE lines; ROLLBACK`).want(add, "1")
 			return s
 		},
 		"that a statement named": func(tn *tenant) *stream {
@@ -36,7 +27,7 @@ func TestAutoincrementNeverGivesAnIDTwice(t *testing.T) {
 		},
 		"to two concurrent transactions": func(tn *tenant) *stream {
 			other := mine(tn)
-			tn.stream().script(`PRAGMA optimize`)
+			tn.stream().script(`DROP TABLE lines`)
 			s := mine(tn)
 			other.script(`COMMIT`)
 			return s
@@ -50,6 +41,40 @@ func TestAutoincrementNeverGivesAnIDTwice(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBlindInsertsGetDistinctIDs(t *testing.T) {
+	const add = `INSERT INTO entries DEFAULT VALUES RETURNING id`
+	t.Run("beside a writer that began before the first concurrent transaction", func(t *testing.T) {
+		atBank(t, func(_ *testing.T, tn *tenant) {
+			other, s := tn.stream().script(`BEGIN IMMEDIATE;`+add), tn.concurrent()
+			s.want(add, "2")
+			other.want(`COMMIT`, "")
+			s.want(`COMMIT`, "")
+		})
+	})
+	for _, sql := range []string{`PRAGMA optimize`, `CREATE TABLE extra(a)`, `CREATE TEMP TABLE extra(a); DROP TABLE extra`, `DROP TABLE IF EXISTS extra`} {
+		t.Run(sql, func(t *testing.T) {
+			atBank(t, func(_ *testing.T, tn *tenant) {
+				s, reader := tn.concurrent(), tn.stream()
+				s.want(add, "1")
+				reader.readOnly = true
+				reader.want(`VACUUM`, "SQLITE_READONLY")
+				tn.stream().script(sql).want(add, "2")
+				s.want(`COMMIT`, "")
+			})
+		})
+	}
+}
+
+func TestAnEmptiedTableIsNumberedFromOne(t *testing.T) {
+	atBank(t, func(_ *testing.T, tn *tenant) {
+		for range 2 {
+			s := tn.concurrent()
+			s.want(`INSERT INTO lines DEFAULT VALUES RETURNING id`, "1")
+			s.script(`COMMIT`).script(`DELETE FROM lines`)
+		}
+	})
 }
 
 func TestBlindWritesDontConflictWhateverTheirTriggers(t *testing.T) {

@@ -101,6 +101,9 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
 	if kind == sqltext.Define {
+		if first, _ := sqltext.Cut(step.SQL.Text); sqltext.Starts(first, "vacuum") {
+			r.db.rowIDs.spoil()
+		}
 		if change, ok := alter.Parse(step.SQL.Text); ok {
 			rows.Begin(hrana.NoColumns)
 			return hrana.Effect{}, r.conn.AlterColumn(change)

@@ -41,7 +41,7 @@ func (t *transaction) memory() (bytes int64) {
 // makeOrdinary ends its chance to catch up. Nothing may be pending in its overlay.
 func (t *transaction) makeOrdinary(d *Database) {
 	if t.overlay != nil {
-		d.rowIDs.Load().leave()
+		d.rowIDs.leave()
 	}
 	t.transcript, t.overlay = nil, nil
 }
@@ -82,8 +82,7 @@ func (r *run) begin(kind sqltext.Kind, concurrent bool, sql []byte, session sqli
 	}
 	r.tx.transcript = newTranscript(sql, session)
 	if concurrent {
-		r.db.rowIDs.CompareAndSwap(nil, newRowIDs())
-		r.db.rowIDs.Load().join()
+		r.db.rowIDs.join()
 		r.tx.overlay = new(overlay)
 	}
 	r.attachment = pinned // the next statement needs another binding
