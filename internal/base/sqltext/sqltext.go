@@ -58,7 +58,8 @@ func Classify(sql []byte) Kind {
 	case is(first, "release"):
 		return Release
 	case is(first, "with"):
-		return t.afterWith()
+		kind, _ := verb(t.afterWith())
+		return kind
 	case is(first, "explain"):
 		return Explain
 	case is(first, "pragma"):
@@ -90,11 +91,11 @@ func (t *tokens) begin() Kind {
 }
 
 // afterWith finds the verb that follows the last common table expression's closing parenthesis.
-func (t *tokens) afterWith() Kind {
+func (t *tokens) afterWith() []byte {
 	depth, closed := 0, false
 	for word := t.next(); word != nil; word = t.next() {
-		if kind, ok := verb(word); ok && closed {
-			return kind
+		if _, ok := verb(word); ok && closed {
+			return word
 		}
 		switch word[0] {
 		case '(':
@@ -104,7 +105,17 @@ func (t *tokens) afterWith() Kind {
 		}
 		closed = word[0] == ')' && depth == 0
 	}
-	return Define
+	return nil
+}
+
+// Removes says whether a statement is a DELETE or a DROP.
+func Removes(sql []byte) bool {
+	t := tokens{sql}
+	word := t.next()
+	if is(word, "with") {
+		word = t.afterWith()
+	}
+	return is(word, "delete") || is(word, "drop")
 }
 
 func (t *tokens) pragma() Kind {

@@ -74,6 +74,13 @@ func (e *Engine) Open(name string, id lease.TenantID, db *pages.DB, limits Limit
 func (d *Database) SetLimits(limits Limits) {
 	limits = limits.WithDefaults()
 	limits.MemoryBytes = min(limits.MemoryBytes, cmp.Or(d.engine.cfg.StatementMemory, limits.MemoryBytes))
+	// Only a lowered limit gives deletions more room, and not what they have themselves added to the file.
+	switch old, size := d.limits.Load(), d.pages.Size(); {
+	case old == nil && size/2 > limits.DatabaseBytes, old != nil && limits.DatabaseBytes < old.DatabaseBytes:
+		limits.Excess = size
+	case old != nil:
+		limits.Excess = old.Excess
+	}
 	d.limits.Store(&limits)
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/worker/engine"
 )
 
@@ -82,6 +83,52 @@ func TestFullDatabaseCanStillShrink(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter+`INSERT INTO counter VALUES (zeroblob(2e6))`)
 	tn.SetLimits(engine.Limits{DatabaseBytes: 1e6})
 	tn.stream().script(`DELETE FROM counter; VACUUM; INSERT INTO counter VALUES (zeroblob(1e5))`)
+}
+
+func TestFullDatabaseCanDeleteWhatNeedsRoom(t *testing.T) {
+	const (
+		notes = `CREATE TABLE notes(id INTEGER PRIMARY KEY, body); CREATE VIRTUAL TABLE search USING fts5(body, content = notes, content_rowid = id);
+			CREATE TRIGGER added AFTER INSERT ON notes BEGIN INSERT INTO search(rowid, body) VALUES (new.id, new.body); END;
+			CREATE TRIGGER gone AFTER DELETE ON notes BEGIN INSERT INTO search(search, rowid, body) VALUES ('delete', old.id, old.body); END;
+			INSERT INTO notes(body) SELECT group_concat(value * 7919 % 50021, ' ') FROM generate_series(1, 120000) GROUP BY value / 60`
+		add = `INSERT INTO counter VALUES (zeroblob(5e6))`
+	)
+	for _, c := range []struct {
+		share  int64
+		reopen bool
+	}{{1, false}, {1, true}, {2, false}, {10, false}, {10, true}} {
+		e := newEngine(t)
+		tn := newTenant(t, e, counter+notes)
+		limits := engine.Limits{DatabaseBytes: tn.pages.Size() / c.share}
+		if tn.SetLimits(limits); c.reopen {
+			tn.Close()
+			tn.Database = e.Open(tn.name, lease.TenantID{1}, tn.pages, limits)
+		}
+		s := tn.stream()
+		s.want(`DELETE FROM notes WHERE id % 10 = 0`, "")
+		s.script(`BEGIN; WITH two(n) AS (SELECT 2) DELETE FROM notes WHERE id % (SELECT n FROM two) = 0`).want(`COMMIT`, "")
+		tn.concurrent().script(`DELETE FROM notes`).want(`COMMIT`, "")
+		s.want(add, "SQLITE_FULL")
+		s.script(`INSERT INTO search(search) VALUES ('optimize'); VACUUM; INSERT INTO notes(body) VALUES ('room again')`)
+	}
+}
+
+func TestDeletionsGetOnlySoMuchRoom(t *testing.T) {
+	e, limits := newEngine(t), engine.Limits{DatabaseBytes: 1e6}
+	tn := newTenant(t, e, counter+`CREATE TABLE log(a); INSERT INTO log VALUES (zeroblob(9e5));
+		CREATE TRIGGER t AFTER DELETE ON counter BEGIN INSERT INTO log VALUES (zeroblob(6e5)); INSERT INTO counter VALUES (0); END`)
+	tn.SetLimits(limits)
+	s := tn.stream()
+	s.script(`BEGIN;`+increment+`; DELETE FROM counter`).want(`COMMIT`, "SQLITE_FULL")
+	s.want(`ROLLBACK`, "")
+	s.want(`DELETE FROM counter`, "")
+	s.want(`INSERT INTO log VALUES (zeroblob(1e4))`, "SQLITE_FULL")
+	tn.Close()
+	tn.Database = e.Open(tn.name, lease.TenantID{1}, tn.pages, limits)
+	tn.SetLimits(limits)
+	if got := s.want(`DELETE FROM counter`, "SQLITE_FULL").Error.Message; !strings.Contains(got, "2000000 bytes") {
+		t.Errorf("%q doesn't name the ceiling", got)
+	}
 }
 
 func TestFloodIsRefusedAndNeighbourServed(t *testing.T) {

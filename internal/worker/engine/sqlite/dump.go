@@ -36,6 +36,7 @@ func (c *Conn) runDumped(sql []byte, rows Rows, err error) error {
 
 // define changes the schema outside the sandbox, whole or not at all.
 func (c *Conn) define(sql string) error {
+	c.main.adds = true
 	c.schema = Schema{}
 	c.broken = true // until the sandbox is whole again
 	c.db.Set(core.Defensive, false)

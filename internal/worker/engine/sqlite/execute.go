@@ -70,6 +70,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	if s.kind == sqltext.Define {
 		c.schema = Schema{}
 	}
+	c.main.adds = s.adds || c.main.adds && c.Writing()
 	if s.checks && c.extended {
 		if err := c.refreshVirtualTables(); err != nil {
 			return hrana.Effect{}, err

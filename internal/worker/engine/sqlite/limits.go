@@ -3,6 +3,7 @@ package sqlite
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"paddock/internal/base/hrana"
@@ -16,7 +17,13 @@ type Limits struct {
 	TransactionBytes int64         // the pages that a transaction changes; also temporary files
 	MemoryBytes      int64         // SQLite's own
 	SQLTime          time.Duration // all the statements of one request
+
+	// Excess is the size of a file that was over DatabaseBytes when that was set. It may be 0.
+	Excess int64
 }
+
+// deleteBytes is how far deletions may take the file. They can need new pages before they free old ones, as FTS5's do.
+func (l *Limits) deleteBytes() int64 { return 2 * min(max(l.DatabaseBytes, l.Excess), math.MaxInt64/2) }
 
 // WithDefaults fills in the limits that are zero.
 func (l Limits) WithDefaults() Limits {
@@ -35,6 +42,11 @@ func exceeded(code, what, limit string, value int64, advice string) *hrana.Error
 
 func (l *Limits) databaseError() *hrana.Error {
 	return exceeded("SQLITE_FULL", "the database", "database_bytes", l.DatabaseBytes, "delete data or raise the limit")
+}
+
+func (l *Limits) deleteError() *hrana.Error {
+	return exceeded("SQLITE_FULL", "the database", "database_bytes", l.DatabaseBytes,
+		fmt.Sprintf("deletions may take it to %d bytes and no further, so delete less at a time, drop a full-text index, or raise the limit", l.deleteBytes()))
 }
 
 func (l *Limits) transactionError(what string) *hrana.Error {

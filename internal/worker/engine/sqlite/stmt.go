@@ -20,6 +20,7 @@ type stmt struct {
 	pragma       pragma // what the authorizer kept from SQLite
 	ownPragma    string // that its text names; virtual tables run others
 	ownArgument  bool   // the authorizer can't tell an empty argument from none
+	adds         bool   // it writes, and is no DELETE or DROP
 	vacuums      bool
 	selects      Selection
 	checks       bool   // the database's integrity, perhaps through a view or a trigger
@@ -84,6 +85,7 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 func (c *Conn) compile(sql []byte, kind sqltext.Kind) (*stmt, error) {
 	s := &stmt{kind: kind}
 	s.vacuums = kind == sqltext.Define && sqltext.Starts(sql, "vacuum")
+	s.adds = kind.Writes() && !sqltext.Removes(sql)
 	s.ownPragma, s.ownArgument = sqltext.PragmaOf(sql)
 	c.guard.running = s
 	if c.marked() && !c.whole {

@@ -23,6 +23,7 @@ type mainFile struct {
 	conn      *Conn
 	lock      core.Lock
 	reads     uint
+	adds      bool  // the transaction has a write other than a DELETE or a DROP
 	startSize int64 // when the transaction began to write
 	written   int64 // since then; a page may count several times
 }
@@ -95,8 +96,10 @@ func (f *mainFile) WriteAt(p []byte, off int64) (int, error) {
 	switch {
 	case !f.writing():
 		return 0, errDetached
-	case growth > 0 && f.startSize+growth > c.limits.DatabaseBytes:
+	case growth > 0 && f.startSize+growth > c.limits.DatabaseBytes && f.adds:
 		return 0, c.abort(c.limits.databaseError())
+	case growth > 0 && f.startSize+growth > c.limits.deleteBytes():
+		return 0, c.abort(c.limits.deleteError())
 	case growth+c.journal.size() > c.limits.TransactionBytes:
 		return 0, c.abort(c.limits.transactionError("the transaction"))
 	}
