@@ -84,7 +84,8 @@ committed, it books the line on the other's entry, and the client sees the same 
 | Compare what a write with a `SELECT` in it wrote, if a rowid is out of order | Conflicts only if the subquery really decided otherwise. **Chosen** |
 
 The first version missed that a transaction may catch up early, and run such a statement only afterwards, with no first run to
-compare. That is now a conflict. What stays is what PostgreSQL's sequences have: gaps, and readers who can't take the highest id for the latest.
+compare. That is now a conflict. Comparing also missed [queries there, and ranges below one's own id](bugs/hot-select-reads-anothers-rowid.md), so hooks now watch how a statement moves through the b-trees.
+What stays is what PostgreSQL's sequences have: gaps, and readers who can't take the highest id for the latest.
 
 ## Guessing readers
 

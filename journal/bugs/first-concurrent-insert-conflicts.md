@@ -1,6 +1,6 @@
 # A blind insert in a writer's first concurrent transaction conflicts with an ordinary one's
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -10,8 +10,10 @@ Status: open
 
 **Cause.** The tenant's `rowIDs` is made at its first concurrent BEGIN (`begin`, internal/worker/engine/transaction.go). So it lacks the rowids that the open transaction has taken, and hands one out again. By reading, each move, failover and sleep starts it afresh.
 
-**What would be right.** Both commit, or the manual names this conflict.
+**Of the same kind,** from the leads of other testers. Any schema statement, even on a temporary table, made the writer forget its reservations, so a third of blind `AUTOINCREMENT` inserts conflicted beside those. And a table that had been emptied went on numbering from its last rowid.
 
-**Test.** None yet.
+**Fix.** A tenant has its `rowIDs` from when it opens. They are forgotten only after a `DROP` or a `VACUUM` in the main database, since nothing else gives a root page to another table. The last rowid of the write turn counts only for snapshots that lack it.
 
-The expected failure [`first_concurrent_insert_conflicts.py`](../../openbugs/cases/first_concurrent_insert_conflicts.py) shows it.
+**Cost.** Every tenant now takes a lock and updates a map for each new row.
+
+**Tests.** `TestBlindInsertsGetDistinctIDs` and `TestAnEmptiedTableIsNumberedFromOne`. Three cases of `TestAutoincrementNeverGivesAnIDTwice` needed the two transactions to be given one id. They moved to the first test, and cases with `DROP` and `VACUUM` took their place.

@@ -1,6 +1,6 @@
 # A tenant at its size limit can't delete rows that have a full-text index
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -24,4 +24,12 @@ The deletes succeed. They may need some room beyond the limit.
 
 A delete whose trigger writes a row to a log; not run.
 
-The expected failure [`full_tenant_cannot_delete.py`](../../openbugs/cases/full_tenant_cannot_delete.py) shows it.
+## The fix
+
+A transaction whose only writes are `DELETE` and `DROP` may grow the file to twice the limit. If the limit is lowered below the size, or the tenant opens at over twice its limit, it is twice that size. Past it, the error names the ceiling.
+
+A ceiling that followed the size at the start of each transaction would let a trigger on `DELETE` double the file without end. Asking that a deletion leave fewer pages in use fails for FTS5, whose index grows first.
+
+It costs a tenant up to twice its limit in storage. The size at which a limit was lowered is not stored. So a tenant that is over twice its limit gets new room each time it opens, and one that is just under that has little after it has slept.
+
+`TestFullDatabaseCanDeleteWhatNeedsRoom` and `TestDeletionsGetOnlySoMuchRoom` show it.

@@ -1,6 +1,6 @@
 # A subquery in a concurrent write to a temporary table takes another's rowid, with no conflict
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -15,3 +15,7 @@ Status: open
 **Control.** If `mine` is an ordinary table, the `COMMIT` gets `SQLITE_BUSY`.
 
 **Cause.** `machine.wrote` in internal/worker/engine/sqlite/core/chance.go reports only writes to the main database, so the two runs' hashes agree.
+
+**Fix.** Writes to temporary tables are hashed too. The `max(id)` itself is now [a conflict wherever it stands](hot-select-reads-anothers-rowid.md). It cost nothing more.
+
+**Tests.** `TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs`, and `TestTransactionsWithNewRowIDsAreSerializable`.

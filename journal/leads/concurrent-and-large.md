@@ -4,9 +4,6 @@ From an independent tester (a model).
 
 ## Seen, and not recorded as bugs
 
-- A trigger with `UPDATE e SET latest = 0 WHERE id < new.id` leaves two latest rows when rowids commit out of order. It has no subquery, so nothing conflicts.
-  A sequence in PostgreSQL does the same, but the manual's warning doesn't name it.
-- Once a tenant has had a concurrent transaction, later concurrent ones number above the last rowid that was written, even after the table has been emptied. A script that reloads a table and counts on ids from 1 would break.
 - `DB.Script` with `BEGIN` and no `COMMIT` returns nil, and applies nothing. The shell calls that an error.
 - `@libsql/client` ignores a named argument that the statement lacks on a local file. Paddock gives `ARGS_INVALID`.
 - After an `UPDATE`, `database/sql` gives a `LastInsertId` of 0, where SQLite gives the connection's last.

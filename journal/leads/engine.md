@@ -6,7 +6,6 @@ Seen once, and not recorded as bugs:
 
 - A body with `keyed_transaction` of `SAVEPOINT a`, a write and `RELEASE a` gets 400, though it leaves nothing open. 0.2.0 ran it. The plan never takes a `RELEASE` to end a transaction.
 - A keyed transaction whose stream has a temporary table or over 8 KiB of stored SQL is lost to silence. The next run with that key gets the lost stream's baton from `resent`, and fails. The one after it succeeded. In 0.2.0 the first did.
-- While other streams create temporary tables, blind concurrent inserts into an `AUTOINCREMENT` table conflict in about a third of transactions, since each schema statement makes the writer forget its reservations.
 
 By reading, and untried:
 

@@ -82,7 +82,7 @@ func TestTransactionsWithNewRowIDsAreSerializable(t *testing.T) {
 		defer tn.Close()
 		plain.Exec(journal)
 		// A few kinds of statement in each run let many transactions commit.
-		kinds := append(rapid.Permutation(orderStatements).Draw(rt, "kinds")[:3], catchUp, `COMMIT`, `COMMIT`)
+		kinds := append([]string{catchUp, `COMMIT`, `COMMIT`}, rapid.Permutation(orderStatements).Draw(rt, "kinds")[:3]...)
 		var open [3]struct {
 			*stream
 			memo string
