@@ -9,4 +9,4 @@ Developers (models) noted these while checking the bounds on time:
 - [The proxy](../proxy.md) gives 504 for running SQL if its worker was silent for half a second.
 - A fork of the past took 11 s on a slow disk.
 
-No test shows it: no case is written.
+The expected failure [`edges_of_the_time_bound.py`](../../openbugs/cases/edges_of_the_time_bound.py) shows the second.
