@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -75,11 +76,13 @@ func (c *copier) run(ctx context.Context, sealed bool) error {
 		q.sealed = sealed
 		listings.Go(func() error {
 			return c.client.eachFile(ctx, c.source, q, func(key string, info disk.FileInfo) {
-				_, own := c.node.disk.Stat(key)
+				kept, own := c.node.disk.Stat(key)
 				switch _, copied := c.copied.Load(key); {
 				case errors.Is(own, disk.ErrDeleted):
 				case info.DeletedAt != 0:
 					start(0, func() error { return c.node.files.delete(c.node.ctx, movedFile(key, nil)) })
+				case own == nil && kept.Differs(info): // the old group has gone back, and has used the name again
+					copies.Go(func() error { return fmt.Errorf("file %s: %w", key, disk.ErrDifferent) })
 				case !copied:
 					start(info.Size, func() error { return c.copyFile(ctx, key, info.Size) })
 				}

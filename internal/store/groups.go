@@ -33,10 +33,24 @@ func (c *Client) ReadMap(ctx context.Context) error {
 	return err
 }
 
-// refresh reads the map from the first group.
+// refresh reads the map from the first group, and keeps the later of that and the one known.
 func (c *Client) refresh(ctx context.Context) (*knownMap, error) {
-	q := headRequest(quorum.Request{Op: quorum.Read, Name: quorum.MapName})
-	reply, err := c.stores.race(ctx, c.known.Load().Groups[0], q)
+	read, err := c.readMapAt(ctx, c.first)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		known := c.known.Load()
+		if read.head.Compare(known.head.Version) <= 0 {
+			return known, nil
+		}
+		c.known.CompareAndSwap(known, read)
+	}
+}
+
+// readMapAt returns the map as a group has it now.
+func (c *Client) readMapAt(ctx context.Context, group []string) (*knownMap, error) {
+	reply, err := c.stores.race(ctx, group, headRequest(quorum.Request{Op: quorum.Read, Name: quorum.MapName}))
 	if err != nil {
 		return nil, err
 	}
@@ -44,17 +58,8 @@ func (c *Client) refresh(ctx context.Context) (*knownMap, error) {
 	if err != nil {
 		return nil, err
 	}
-	for {
-		known := c.known.Load()
-		if state.Head.Compare(known.head.Version) <= 0 {
-			return known, nil
-		}
-		m, err := decodeMap(state.Head, c.first)
-		if err != nil {
-			return nil, err
-		}
-		c.known.CompareAndSwap(known, &knownMap{m, state.Head})
-	}
+	m, err := decodeMap(state.Head, c.first)
+	return &knownMap{m, state.Head}, err
 }
 
 // refreshTogether is one refresh for all the calls that a move has turned away.
@@ -104,6 +109,7 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 	if _, err := known.With(stores); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadGroup, err)
 	}
+	var used []string // only a group in the map takes the storage's identity
 	for _, store := range stores {
 		r, err := c.awaitReport(ctx, store)
 		if err != nil {
@@ -116,8 +122,17 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 			return fmt.Errorf("%w: store %s was started with group %q and first group %q, not %q and %q",
 				ErrBadGroup, store, r.Group, r.First, stores, known.Groups[0])
 		}
+		if r.Storage != 0 {
+			used = append(used, store)
+		}
 	}
-	_, err = c.updateMap(ctx, func(m *slots.Map) (*slots.Map, error) { return m.With(stores) })
+	_, err = c.updateMap(ctx, func(m *slots.Map) (*slots.Map, error) {
+		if len(used) > 0 && m.Group(stores[0]) < 0 {
+			return nil, fmt.Errorf("%w: the directories of %q hold data from before storage went back, which would replace newer commits. "+
+				"Stop all three stores, and start them on empty directories", ErrBadGroup, used)
+		}
+		return m.With(stores)
+	})
 	return err
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,10 @@ const (
 	movePatience = 30 * time.Second
 )
 
+// errAhead stops a move. The group's heads and files are from a history that was given up, and whose
+// lease numbers have been used again, so they would win against what it is brought.
+var errAhead = errors.New("it has seen a later map of slots than the first group has, which must have gone back")
+
 // A mover brings a new group its share of the slots (M1 to M3). Each step may be repeated, by any
 // store of the group and by several at once, so the choice of who moves only saves work.
 type mover struct {
@@ -35,6 +40,7 @@ type mover struct {
 	transfers transfers
 
 	failing    atomic.Bool // the latest step
+	ahead      atomic.Bool // its own group is, as in errAhead
 	advancedAt atomic.Pointer[time.Time]
 }
 
@@ -78,7 +84,8 @@ func (m *mover) leads() bool {
 // step brings the group's copy of the map up to date. Then, on the store that leads, it moves one
 // batch of slots, or finishes a move that was cut short.
 func (m *mover) step(ctx context.Context) (more bool, err error) {
-	now, err := m.client.refresh(ctx)
+	own := m.node.heads.table.place.Load() // first, so that the map must cover it
+	now, err := m.client.readMapAt(ctx, m.node.First)
 	if err != nil {
 		return false, err
 	}
@@ -90,7 +97,10 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 	if !joined {
 		return false, err
 	}
-	if now.head.Version != m.node.heads.table.place.Load().version {
+	if m.ahead.Store(!now.Covers(own.Map)); m.ahead.Load() {
+		return false, errAhead
+	}
+	if !own.Covers(now.Map) { // not by version, or each group's settling would make work for all the others
 		if err := m.updateCopy(ctx, now); err != nil {
 			return false, err
 		}
@@ -111,15 +121,40 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 
 // updateCopy gives this group a map that was only read, and so must first be settled (S3).
 func (m *mover) updateCopy(ctx context.Context, now *knownMap) error {
-	head := now.head
-	err := m.announce(ctx, head, now.Groups[0])
+	err := m.announce(ctx, now.head, now.Groups[0])
+	if err == nil {
+		err = m.announce(ctx, now.head, m.node.Group)
+	}
 	if errors.Is(err, storage.ErrStale) { // claimed since, perhaps by someone who will never publish
-		head, err = m.client.updateMap(ctx, func(same *slots.Map) (*slots.Map, error) { return same, nil })
+		return m.changeMap(ctx, func(same *slots.Map) (*slots.Map, error) { return same, nil }, m.node.Group)
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// changeMap settles a change at the first group, and then at each of some others. It replaces no copy that is ahead.
+func (m *mover) changeMap(ctx context.Context, change func(*slots.Map) (*slots.Map, error), groups ...[]string) error {
+	groups = slices.DeleteFunc(groups, func(group []string) bool { return slices.Equal(group, m.node.First) })
+	copies := make([]*knownMap, len(groups))
+	for i, group := range groups {
+		var err error
+		if copies[i], err = m.client.readMapAt(ctx, group); err != nil {
+			return err
+		}
 	}
-	return m.announce(ctx, head, m.node.Group)
+	head, err := m.client.updateMap(ctx, func(old *slots.Map) (*slots.Map, error) {
+		for i, theirs := range copies {
+			if !old.Covers(theirs.Map) {
+				return nil, fmt.Errorf("group %q: %w", groups[i], errAhead)
+			}
+		}
+		return change(old)
+	})
+	for _, group := range groups {
+		if err == nil {
+			err = m.announce(ctx, head, group)
+		}
+	}
+	return err
 }
 
 func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to int) error {
@@ -133,17 +168,9 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 			return err
 		}
 	}
-	// changeMap settles the change at the first group, and then at the old one.
-	changeMap := func(change func(*slots.Map) (*slots.Map, error)) (lease.Head, error) {
-		head, err := m.client.updateMap(ctx, change)
-		if err == nil && from > 0 {
-			err = m.announce(ctx, head, source)
-		}
-		return head, err
-	}
-
 	began := time.Now()
-	if _, err := changeMap(func(old *slots.Map) (*slots.Map, error) { return old.Seal(batch, from, to) }); err != nil { // M1
+	seal := func(old *slots.Map) (*slots.Map, error) { return old.Seal(batch, from, to) }
+	if err := m.changeMap(ctx, seal, source, m.node.Group); err != nil { // M1
 		return err
 	}
 	copies, copyCtx := errgroup.WithContext(ctx) // M2
@@ -152,11 +179,8 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 	if err := copies.Wait(); err != nil {
 		return err
 	}
-	head, err := changeMap(func(old *slots.Map) (*slots.Map, error) { return old.Open(batch, to), nil }) // M3
-	if err != nil {
-		return err
-	}
-	if err := m.announce(ctx, head, m.node.Group); err != nil {
+	open := func(old *slots.Map) (*slots.Map, error) { return old.Open(batch, to), nil }
+	if err := m.changeMap(ctx, open, source, m.node.Group); err != nil { // M3
 		return err
 	}
 	m.node.metrics.slotsMoved.Add(float64(len(batch)))

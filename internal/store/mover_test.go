@@ -1,14 +1,18 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/storage"
+	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
 )
@@ -149,4 +153,88 @@ func TestStoresThatCannotCatchUpStillListDeleteAndGiveSlotsAway(t *testing.T) {
 	must(t, r.AddGroup(t.Context(), second))
 	r.awaitUp() // the file has left, so they lack nothing
 	r.mustHave(numbers)
+}
+
+// copyFirstGroup returns a function that puts the copy back, and gives the rig a client that knows nothing later.
+func (r *rig) copyFirstGroup() (putBack func()) {
+	_, err := storage.Identify(r.Context(), r.Client)
+	must(r, err)
+	restart := func(change func(dir string)) {
+		for _, store := range first {
+			r.stop(store)
+		}
+		for _, store := range first {
+			change(r.path(store))
+			r.start(store)
+		}
+	}
+	restart(func(dir string) { must(r, os.CopyFS(dir+".copy", os.DirFS(dir))) })
+	return func() {
+		restart(func(dir string) { must(r, errors.Join(os.RemoveAll(dir), os.Rename(dir+".copy", dir))) })
+		r.Client = r.newClient("later")
+	}
+}
+
+func TestAGroupThatStorageHasForgottenIsAddedAgainOnlyWhenEmpty(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	putBack := r.copyFirstGroup()
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	putBack()
+	if err := r.AddGroup(t.Context(), second); !errors.Is(err, ErrBadGroup) || !strings.Contains(err.Error(), "empty directories") {
+		t.Fatalf("adding it with its data: %v", err)
+	}
+	for _, store := range second {
+		r.stop(store)
+	}
+	for _, store := range second {
+		r.wipe(store)
+	}
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+}
+
+// The copy is from the start of the move, so nobody has to add the group again.
+func TestNoSlotMovesIntoAHistoryThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	_, numbers := firstBatch(t, 1)
+	name := tenant(numbers[0])
+	r.seal(nil)
+	putBack := r.copyFirstGroup()
+	for _, store := range second {
+		r.start(store)
+	}
+	r.awaitUp()
+	must(t, r.Publish(t.Context(), name, storagetest.Head(9, 0)))
+	putBack()
+	must(t, r.Publish(t.Context(), name, storagetest.Head(2, 0)))
+	for range 200 { // so that the map's lease passes that of the second group's copy
+		r.seal(nil)
+	}
+	r.await("the move to end or be refused", func() bool {
+		all, err := r.Status(t.Context())
+		return err == nil && len(all) == 6 && (all[3].Owed == 0 || all[3].Detail == errAhead.Error())
+	})
+	if state, err := r.Read(t.Context(), name); err != nil || state.Head.Lease != 2 || r.GroupOf(name) != 0 {
+		t.Fatalf("the tenant has %+v in group %d: %v", state, r.GroupOf(name), err)
+	}
+}
+
+func TestAMoveNeverTakesAnotherFileOfTheSameNameForACopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	_, numbers := firstBatch(t, 1)
+	name := tenant(numbers[0])
+	r.plant(second, numbers)
+	must(t, r.PutFile(t.Context(), name, 1, "1-a", content(2)))
+	must(t, r.AddGroup(t.Context(), second))
+	r.await("the move to end or fail", func() bool {
+		return r.ReadMap(t.Context()) == nil && r.GroupOf(name) == 1 || r.report("d").Storage != 0 && r.report("d").Able && !r.report("d").Leads
+	})
+	got := make([]byte, len(content(2)))
+	if err := r.ReadFile(t.Context(), name, "1-a", 0, got); err != nil || !bytes.Equal(got, content(2)) {
+		t.Fatalf("the file has changed: %v", err)
+	}
 }

@@ -92,6 +92,10 @@ func (n *node) trouble() (what, remedy string) {
 	if room, _ := n.disk.Room(); !room {
 		return "its disk is full", "Free space, purge tenants, or add a group of stores."
 	}
+	if n.mover.ahead.Load() {
+		return errAhead.Error(), "Put back the first group's latest directories, or copies of all groups from one moment. " +
+			"If this group has no slots, stop its three stores and start them on empty directories."
+	}
 	if place := n.heads.table.place.Load(); place.sealedFor() > timing.Hold {
 		return fmt.Sprintf("%d slots stay sealed on their way to its group, so their tenants can't open", len(place.Arriving(place.group))),
 			"Read the logs of its group's stores, and check that they reach the other groups."

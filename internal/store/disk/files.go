@@ -67,6 +67,11 @@ func (f FileInfo) encode() []byte {
 	return append(wire.Int(wire.Uint(b, f.pack), f.offset), f.sums...)
 }
 
+// Differs says whether two copies, on any stores, have other content.
+func (f FileInfo) Differs(other FileInfo) bool {
+	return f.Size != other.Size || !bytes.Equal(f.sums, other.sums)
+}
+
 func (f FileInfo) extent() extent { return extent{f.pack, f.offset, f.Size} }
 
 // DecodeFileInfo decodes a value of the table Files. The result points into value.
@@ -118,7 +123,7 @@ func (d *Disk) put(key string, data []byte, uncached bool) error {
 	switch {
 	case errors.Is(err, ErrDeleted):
 		return err
-	case err == nil && (old.Size != info.Size || !bytes.Equal(old.sums, info.sums)):
+	case err == nil && old.Differs(info):
 		return ErrDifferent
 	case err == nil:
 		if _, err := d.read(old, 0, old.Size); err == nil {

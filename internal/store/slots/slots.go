@@ -79,6 +79,14 @@ func (m *Map) Owed(group int) []int {
 	})
 }
 
+// Covers says whether the map has come at least as far as another. Every map covers those before it,
+// whatever their versions: groups are only added, and slots only move on.
+func (m *Map) Covers(other *Map) bool {
+	behind := func(slot int) bool { return m.Owner[slot] < other.Owner[slot] || m.Next[slot] < other.Next[slot] }
+	return len(m.Groups) >= len(other.Groups) && len(where(behind)) == 0 &&
+		slices.EqualFunc(m.Groups[:len(other.Groups)], other.Groups, slices.Equal)
+}
+
 // With returns the map with one more group, which owns nothing yet. A group that is there stays.
 func (m *Map) With(stores []string) (*Map, error) {
 	if err := CheckGroup(stores); err != nil {
