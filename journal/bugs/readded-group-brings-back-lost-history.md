@@ -1,6 +1,6 @@
 # A group that is added again, after storage has gone back, replaces new commits with those that were given up
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), going on with an old copy as the manual says.
 
@@ -20,3 +20,15 @@ Two runs of two. Steps 4 and 5 went the same way after `accept-loss --stores`, w
 
 **Cause** `AddGroup` takes stores whose directories have this storage's identity, whatever they hold. Their copy of the map has a higher lease than the first group's, so the move is refused as stale.
 Each change of the map, even an empty one, raises its lease, until it passes. `Adopt` then merges each head with the one left there, which wins by its higher lease. The manual doesn't say to empty such a group.
+
+**The fix** `AddGroup` refuses stores that have this storage's identity but aren't in the map, and says to empty them: only a group in the map takes the identity.
+The same loss needed no command if the copy was from the middle of a move. So a mover now compares maps by content (`Map.Covers`), since slots only move on. It neither replaces a copy that is ahead of the first group's
+nor moves a slot to or from its group, and the status names that group. It also reads the map afresh, where it could have published one from before the roll-back.
+A file that the new group has already, but with other checksums, stops the move: names are used again after a roll-back.
+
+Making `Adopt` replace the old head was rejected: states only grow (S2), and the old files have the names of new ones.
+
+It costs two reads and one write more for each batch of slots. The tester's script asserts that `add-stores` succeeds, so it now ends there. Made to empty the stores when it is told to, it finds `new` in all 16 tenants.
+`TestAGroupThatStorageHasForgottenIsAddedAgainOnlyWhenEmpty`, `TestNoSlotMovesIntoAHistoryThatWasGivenUp` and `TestAMoveNeverTakesAnotherFileOfTheSameNameForACopy` fail without it.
+
+**Not covered** If the first group goes back only to earlier in the copying of one batch, the maps agree. A file that the new group copied and then deleted is taken for deleted, for an hour, even if the old group has it again. That was read, and not run.
