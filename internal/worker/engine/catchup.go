@@ -12,7 +12,7 @@ import (
 
 var (
 	errConflict = &hrana.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
-		Message: "database is locked: this concurrent transaction conflicts with one that committed first. " +
+		Message: "SQLITE_BUSY: database is locked: this concurrent transaction conflicts with one that committed first. " +
 			"Nothing of it was applied. Send ROLLBACK, then run it again"}
 	rollback = hrana.Step{SQL: hrana.SQL{Text: []byte("ROLLBACK"), HasText: true}}
 )

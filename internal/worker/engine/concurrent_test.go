@@ -35,7 +35,9 @@ func (tn *tenant) concurrent() *stream { return tn.stream().script(`BEGIN CONCUR
 
 func (s *stream) wantConflict(sql string) {
 	s.tn.t.Helper()
-	equal(s.tn.t, s.want(sql, "SQLITE_BUSY").Error.Extended, "SQLITE_BUSY_SNAPSHOT")
+	got := s.want(sql, "SQLITE_BUSY").Error
+	equal(s.tn.t, got.Extended, "SQLITE_BUSY_SNAPSHOT")
+	equal(s.tn.t, strings.Contains(got.Message, got.Code), true) // which is all that one stock client shows
 	s.want(increment, "STREAM_EXPIRED")
 	s.want(`ROLLBACK`, "")
 }

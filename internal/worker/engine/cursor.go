@@ -82,7 +82,10 @@ func (r *run) flush() error {
 		r.flushed, r.req.task.Refusable = true, false
 		chunk := r.answer.Chunk(baton)
 		r.req.tab.bytes += int64(len(chunk))
-		return r.req.Flush(chunk, r.basis())
+		if r.stream != nil {
+			r.stream.sending.Store(true)
+		}
+		return r.whileNotReading(func() error { return r.req.Flush(chunk, r.basis()) })
 	})
 }
 

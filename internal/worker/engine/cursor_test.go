@@ -3,7 +3,9 @@ package engine_test
 import (
 	"bytes"
 	"encoding/json"
+	"sync"
 	"testing"
+	"time"
 
 	"paddock/internal/worker/engine"
 )
@@ -23,6 +25,58 @@ func (s *stream) cursor(t *testing.T, request object) (rows int, err error) {
 	_, undecoded := s.take(head)
 	must(t, undecoded)
 	return bytes.Count(lines, []byte(`"type":"row"`)), err
+}
+
+// unread starts a long cursor whose client takes its baton, and reads on only when resume is closed.
+func (s *stream) unread(t *testing.T, clients *sync.WaitGroup, resume <-chan struct{}) {
+	body, err := json.Marshal(object{"baton": s.baton, "batch": object{"steps": []object{{"stmt": stmt(`SELECT value FROM generate_series(1, 9000)`)}}}})
+	must(t, err)
+	req, begun := s.tn.request("", body), make(chan struct{})
+	var first sync.Once
+	req.Cursor, req.Flush = true, func(chunk []byte, _ engine.Basis) (err error) {
+		first.Do(func() {
+			head, _, _ := bytes.Cut(chunk, []byte("\n"))
+			_, err = s.take(head)
+			close(begun)
+		})
+		<-resume
+		return err
+	}
+	clients.Go(func() {
+		if _, _, err := s.tn.Serve(t.Context(), req, nil); err != nil {
+			t.Error(err)
+			first.Do(func() { close(begun) })
+		}
+	})
+	<-begun
+}
+
+func TestUnreadCursorsHoldUpNoOtherRead(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		var clients sync.WaitGroup
+		resume := make(chan struct{})
+		defer clients.Wait()
+		defer close(resume)
+		for range 20 {
+			tn.stream().unread(t, &clients, resume)
+		}
+		tn.stream().want(count, "0")
+	})
+}
+
+func TestARequestBehindItsStreamsCursorIsAnsweredInTime(t *testing.T) {
+	var clients sync.WaitGroup
+	tn, resume := newTenant(t, newEngine(t), counter), make(chan struct{})
+	s := tn.stream().script(`BEGIN TRANSACTION READONLY`)
+	s.unread(t, &clients, resume)
+	late := time.AfterFunc(20*time.Second, func() { close(resume) })
+	s.patience = 10 * time.Millisecond
+	_, err := s.try(execute(count))
+	is(t, err, engine.ErrOverloaded)
+	late.Reset(0)
+	s.patience = time.Minute
+	s.want(count, "0")
+	clients.Wait()
 }
 
 func TestACursorThatOnlyReadsHasNoLimit(t *testing.T) {

@@ -22,6 +22,7 @@ const (
 	maxWaitingWrites = 8192 // a hot tenant's backlog after a slow failover
 	maxReads         = 16
 	maxWaitingReads  = 512
+	maxIdleCursors   = 256 // that wait for their clients, and don't count as reads meanwhile
 )
 
 // A Database serves one tenant while this worker is its writer.
@@ -38,16 +39,17 @@ type Database struct {
 	hotspots hotspots
 	rowIDs   *rowIDs
 
-	turn       fair.Queue // its holder alone uses pages.Writer
-	abandoned  abandoned
-	reads      fair.Queue
-	rehearsals fair.Queue
-	share      admit.Share
-	usage      usage
-	watch      watch
-	active     atomic.Int32 // requests in Serve
-	tempBytes  atomic.Int64
-	memory     atomic.Int64 // what its connections take beyond the ordinary
+	turn        fair.Queue // its holder alone uses pages.Writer
+	abandoned   abandoned
+	reads       fair.Queue
+	rehearsals  fair.Queue
+	share       admit.Share
+	usage       usage
+	watch       watch
+	active      atomic.Int32 // requests in Serve
+	idleCursors atomic.Int32
+	tempBytes   atomic.Int64
+	memory      atomic.Int64 // what its connections take beyond the ordinary
 
 	closed   atomic.Bool
 	evicting atomic.Bool // whoever holds the turn must give it up now

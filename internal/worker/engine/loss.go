@@ -52,6 +52,9 @@ func (d *Database) forfeit(s *stream) {
 	r.holdings, r.session, r.stored = s.holdings, s.session, append(r.stored, s.stored...)
 	needed := r.needsWriter() // as its client's baton says, even if the rollback ends the need
 	r.forfeit()
+	d.mu.Lock()
+	s.opener = nil // or the next run with its key would get the lost transaction's baton
+	d.mu.Unlock()
 	r.park(s, needed && !r.gone, s.lastAt)
 }
 

@@ -69,6 +69,7 @@ func (r *run) leave() {
 		return
 	}
 	defer s.mu.Unlock()
+	s.sending.Store(false)
 	r.park(s, r.held(), r.engine.now())
 }
 

@@ -23,6 +23,8 @@ type plan struct {
 
 	open       bool   // it means to leave a transaction open
 	begun      bool   // no RELEASE ends that transaction
+	savepoint  string // else that of this one does
+	namesakes  int    // unless so many of the same name have come since
 	skippable  bool   // an attempt may not come to begin it
 	readOnly   bool   // it may never write
 	concurrent bool   // that transaction writes to an overlay, without the turn
@@ -44,6 +46,7 @@ var errPlanTooLarge = fmt.Errorf("%w: with its stored SQL written out it has ove
 func (r *run) makePlan() error {
 	p, size := &r.plan, 0
 	*p = plan{open: r.inTransaction(), begun: r.tx.begun || r.lost, readOnly: r.tx.readOnly, concurrent: r.tx.concurrent(), drafts: r.tx.concurrent() && r.tx.triedToWrite}
+	p.savepoint = r.tx.savepoint
 	defer r.planCatchUp()
 	fits := func(sql *hrana.SQL) bool {
 		r.stored.resolve(sql)
@@ -135,14 +138,27 @@ func (r *run) planStatement(sql []byte, conditional, skippable bool) {
 			// Writes go without the turn only after a BEGIN that is sure to take effect.
 			p.open, p.readOnly, p.concurrent = true, kind == sqltext.BeginReadOnly, concurrent && !conditional && !p.ends
 			p.begins, p.begun, p.skippable = true, kind != sqltext.Savepoint, skippable
+			if !p.begun {
+				p.savepoint, p.namesakes = sqltext.SavepointOf(sql), 0
+			}
+		} else if kind == sqltext.Savepoint && p.names(sql) {
+			p.namesakes++
 		}
 	case sqltext.Commit:
 		p.commits, p.concludes, p.ends, p.open = true, true, true, false
 	case sqltext.Release:
 		p.commits, p.concludes, p.ends = true, p.concludes || !p.begun, true
+		if p.names(sql) {
+			p.open, p.namesakes = p.namesakes > 0, p.namesakes-1
+		}
 	case sqltext.Rollback:
 		p.ends, p.open = true, false
 	}
+}
+
+// names says whether a statement has the name of the savepoint that began the open transaction.
+func (p *plan) names(sql []byte) bool {
+	return p.open && !p.begun && sqltext.SavepointOf(sql) == p.savepoint
 }
 
 func rebuilds(sql []byte) bool {

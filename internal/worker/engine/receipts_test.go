@@ -116,6 +116,54 @@ func TestAResendWhoseAnswerWasTooLargeToKeepFreesTheTurn(t *testing.T) {
 	equal(t, tn.Busy(), false)
 }
 
+func TestAKeyedTransactionCanBeASavepoint(t *testing.T) {
+	tn := newTenant(t, newEngine(t), counter)
+	send := func(s *stream, key string, statements ...string) error {
+		var requests []object
+		for _, sql := range statements {
+			requests = append(requests, execute(sql))
+		}
+		_, err := s.keyed(key, requests...)
+		return err
+	}
+	for range 2 {
+		must(t, send(tn.stream(), "whole", `SAVEPOINT a`, `SAVEPOINT a`, increment, `RELEASE a`, `RELEASE SAVEPOINT A`))
+		s := tn.stream()
+		must(t, send(s, "in parts", `SAVEPOINT a`, increment))
+		if tn.Busy() {
+			must(t, send(s, "in parts", `RELEASE a`))
+		}
+		tn.stream().want(count, "2")
+	}
+	is(t, send(tn.stream(), "two", `SAVEPOINT a`, increment, `RELEASE a`, `SAVEPOINT b`), engine.ErrBadRequest)
+}
+
+func TestAKeyedTransactionThatWasSilentCanRunAgain(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		s := tn.stream()
+		for _, silence := range []time.Duration{2 * time.Minute, 0} {
+			s = tn.stream()
+			_, err := s.keyed("k", execute(`BEGIN IMMEDIATE`), execute(`CREATE TEMP TABLE mine(a)`))
+			must(t, err)
+			time.Sleep(silence)
+		}
+		_, err := s.keyed("k", execute(increment), execute(`COMMIT`), closeStream)
+		must(t, err)
+		tn.stream().want(count, "1")
+	})
+}
+
+func TestAClientThatMissedAnAnswerCanEndItsTransaction(t *testing.T) {
+	for _, end := range []object{execute(`ROLLBACK`), closeStream} {
+		tn := newTenant(t, newEngine(t), counter)
+		s := tn.stream().script(`BEGIN IMMEDIATE`)
+		s.fork("").want(increment, "")
+		equal(t, s.send(end)[0].Error, nil)
+		equal(t, tn.Busy(), false)
+		tn.stream().want(count, "0")
+	}
+}
+
 func TestAKeyedTransactionThatWasLostCanRunAgain(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter)
 	for _, want := range []string{"STREAM_EXPIRED", ""} {

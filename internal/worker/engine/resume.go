@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -43,7 +44,11 @@ func (r *run) resume(b *baton) (*exchange, error) {
 		r.lost, r.gone = b.lost, b.needsWriter
 		return nil, nil
 	}
-	if s := r.db.lockStream(b.stream); s != nil {
+	s, err := r.lockStream(b.stream)
+	if err != nil {
+		return nil, err
+	}
+	if s != nil {
 		switch {
 		case s.readOnlyToken != r.req.ReadOnly:
 			s.mu.Unlock()
@@ -62,8 +67,8 @@ func (r *run) resume(b *baton) (*exchange, error) {
 				s.mu.Unlock()
 				return last, nil
 			}
-			// Its client got a refusal in place of the last answer, or is about to be told of a loss instead.
-			if b.lost || b.inTransaction && s.inTransaction && s.last.request == xxh3.Hash(r.req.Body) {
+			// Its client got a refusal in place of the last answer, or is about to be told of a loss instead, or has given up waiting.
+			if b.lost || b.inTransaction && s.inTransaction && (s.last.request == xxh3.Hash(r.req.Body) || r.givesUp()) {
 				r.db.endStream(s)
 			}
 		}
@@ -72,6 +77,21 @@ func (r *run) resume(b *baton) (*exchange, error) {
 	r.orphaned, r.spent = true, !b.lost && r.engine.spent.has(b.stream, b.seq)
 	r.lost, r.gone = b.inTransaction, b.needsWriter || !b.inTransaction
 	return nil, nil
+}
+
+// givesUp says whether the request begins with a ROLLBACK, or closes its stream.
+func (r *run) givesUp() bool {
+	for i, req := range r.body.Requests {
+		sql := req.SQL
+		if len(req.Steps) > 0 {
+			sql = req.Steps[0].SQL
+		}
+		r.stored.resolve(&sql)
+		if req.Type == hrana.Close || i == 0 && req.Type != hrana.StoreSQL && req.Type != hrana.Describe && sqltext.Classify(sql.Text) == sqltext.Rollback {
+			return true
+		}
+	}
+	return false
 }
 
 // repeats returns s's last exchange, if the request is that one again.
@@ -92,16 +112,16 @@ func (r *run) opener() []byte {
 
 // resent returns the answer to an earlier attempt that opened a stream. Running this one too would
 // leave that stream behind, with the write turn.
-func (r *run) resent() *exchange {
-	s := r.db.lockStream(r.db.openedBy(r.opener()))
+func (r *run) resent() (*exchange, error) {
+	s, err := r.lockStream(r.db.openedBy(r.opener()))
 	if s == nil {
-		return nil
+		return nil, err
 	}
 	defer s.mu.Unlock()
 	if s.readOnlyToken != r.req.ReadOnly {
-		return nil
+		return nil, nil
 	}
-	return r.repeats(s)
+	return r.repeats(s), nil
 }
 
 func (r *run) replay(dst []byte, last *exchange) reply {

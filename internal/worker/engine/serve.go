@@ -71,7 +71,7 @@ func (r *run) serve(dst []byte) (reply, error) {
 	last, err := r.resume(&b)
 	if last == nil && err == nil {
 		if err = r.makePlan(); err == nil && r.plan.begins && b.stream == 0 {
-			last = r.resent()
+			last, err = r.resent()
 		}
 	}
 	if last == nil && err == nil {

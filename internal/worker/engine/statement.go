@@ -15,7 +15,7 @@ var (
 	errReadOnlyToken       = sqlite.NewError("SQLITE_READONLY", "the token is read-only")
 	errReadOnlyTransaction = sqlite.NewError("SQLITE_READONLY", "the transaction is read-only")
 	errBehind              = &hrana.Error{Code: "SQLITE_BUSY", Extended: "SQLITE_BUSY_SNAPSHOT",
-		Message: "database is locked: another transaction has written since this one began to read. " +
+		Message: "SQLITE_BUSY: database is locked: another transaction has written since this one began to read. " +
 			"Roll back and run it again, best with BEGIN IMMEDIATE"}
 )
 

@@ -2,9 +2,10 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -99,7 +100,9 @@ type stream struct {
 	status                    // guarded by the Database's mutex too
 	cancelled     atomic.Bool // an operator has ended its transaction, which is yet to be rolled back
 
-	mu sync.Mutex // held by the request that runs on it, which has the holdings meanwhile
+	sending atomic.Bool // its request is a cursor that has begun to leave, and so commits nothing
+
+	mu latch // held by the request that runs on it, which has the holdings meanwhile
 	holdings
 	session sqlite.Session
 	stored  storedSQL
@@ -107,6 +110,12 @@ type stream struct {
 	last    exchange
 	gone    bool
 }
+
+// A latch is a mutex for which one can give up waiting. It has room for one.
+type latch chan struct{}
+
+func (l latch) Lock()   { l <- struct{}{} }
+func (l latch) Unlock() { <-l }
 
 // A status is how a stream's last request left it.
 type status struct {
@@ -140,7 +149,7 @@ func (d *Database) newStream(req *Request, opener []byte) (*stream, error) {
 	if err := d.roomForStream(); err != nil {
 		return nil, err
 	}
-	s := &stream{id: rand.Uint64() | 1, opener: bytes.Clone(opener), readOnlyToken: req.ReadOnly}
+	s := &stream{id: rand.Uint64() | 1, opener: bytes.Clone(opener), readOnlyToken: req.ReadOnly, mu: make(latch, 1)}
 	s.mu.Lock()
 	s.timer = time.AfterFunc(streamIdle, func() { d.check(s) })
 	if d.streams == nil {
@@ -151,20 +160,45 @@ func (d *Database) newStream(req *Request, opener []byte) (*stream, error) {
 	return s, nil
 }
 
-// lockStream returns the held stream with the given id, locked, or nil.
-func (d *Database) lockStream(id uint64) *stream {
+var errCursorUnread = fmt.Errorf("%w: the request waited too long for its stream, whose cursor is still being read; "+
+	"read or close a cursor before the stream's next request", ErrOverloaded)
+
+// lockStream returns the held stream with the given id, locked, or nil. It outwaits any request but a cursor, whose end
+// is up to its client. To refuse one would tell of a rollback, while the request before it may yet commit.
+func (r *run) lockStream(id uint64) (*stream, error) {
+	d := r.db
 	d.mu.Lock()
 	s := d.streams[id]
 	d.mu.Unlock()
 	if s == nil {
-		return nil
+		return nil, nil
 	}
-	s.mu.Lock()
+	if err := s.lockBy(r.ctx, r.deadline()); err != nil {
+		return nil, err
+	}
 	if s.gone {
 		s.mu.Unlock()
-		return nil
+		return nil, nil
 	}
-	return s
+	return s, nil
+}
+
+func (s *stream) lockBy(ctx context.Context, deadline time.Time) error {
+	select {
+	case s.mu <- struct{}{}:
+		return nil
+	default:
+	}
+	for wait := time.Until(deadline); ; wait = time.Second {
+		select {
+		case s.mu <- struct{}{}:
+			return nil
+		case <-time.After(wait):
+		}
+		if s.sending.Load() {
+			return cmp.Or(ctx.Err(), errCursorUnread)
+		}
+	}
 }
 
 // openedBy returns the id of the held stream that a request with this key opened, or 0.
@@ -236,6 +270,7 @@ func (d *Database) police(s *stream) {
 	forsaken := s.turn == writing && blocks && idle >= d.abandoned.limit(now)
 	if forsaken {
 		d.abandoned.add(now)
+		d.turn.Sort(behindAbandoned(d.abandoned.count > 1))
 	} else if s.turn != noTurn && !blocks {
 		d.abandoned = abandoned{} // nobody is left who waited for those
 	}

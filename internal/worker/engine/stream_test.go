@@ -124,8 +124,12 @@ func TestAWriteOutlastsManyAbandonedTransactions(t *testing.T) {
 			synctest.Wait()
 		}
 		start := time.Now()
+		clients.Go(func() {
+			tn.stream().script(`BEGIN IMMEDIATE`).want(`COMMIT`, "")
+			equal(t, time.Since(start), 7250*time.Millisecond)
+		})
 		tn.stream().want(increment+` RETURNING n`, "1")
-		equal(t, time.Since(start), 7250*time.Millisecond)
+		equal(t, time.Since(start), 5*time.Second)
 		clients.Wait()
 
 		s := tn.stream().script(`BEGIN IMMEDIATE`) // the next has all of its time again
@@ -133,6 +137,22 @@ func TestAWriteOutlastsManyAbandonedTransactions(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		s.script(increment + `; COMMIT`)
 		clients.Wait()
+	})
+}
+
+func TestNoNumberOfAbandonedTransactionsRefusesLaterWrites(t *testing.T) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 60 {
+			clients.Go(func() { _, _ = tn.stream().try(execute(`BEGIN IMMEDIATE`)) })
+			synctest.Wait()
+		}
+		time.Sleep(time.Millisecond)
+		start := time.Now()
+		clients.Go(func() { tn.stream().want(increment+` RETURNING n`, "1") })
+		tn.stream().script(`BEGIN IMMEDIATE`).script(increment+`; COMMIT`).want(count, "2")
+		equal(t, time.Since(start) <= 6*time.Second, true)
 	})
 }
 

@@ -12,7 +12,8 @@ import (
 // A deferred transaction does that at its first write. A concurrent one writes to an overlay
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
-	begun        bool // by BEGIN, so no RELEASE ends it
+	begun        bool   // by BEGIN, so no RELEASE ends it
+	savepoint    string // else the one that began it
 	readOnly     bool
 	triedToWrite bool // so its COMMIT gets a receipt even if nothing changed
 	keepsTurn    bool // it was concurrent, and has caught up
@@ -76,6 +77,9 @@ func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
 // begin notes the transaction that a statement has begun, from the given session.
 func (r *run) begin(kind sqltext.Kind, concurrent bool, sql []byte, session sqlite.Session) {
 	r.tx.begun, r.tx.readOnly = kind != sqltext.Savepoint, kind == sqltext.BeginReadOnly
+	if !r.tx.begun {
+		r.tx.savepoint = sqltext.SavepointOf(sql)
+	}
 	endsInTheTurn := r.turn == writing && !r.plan.open
 	if kind == sqltext.BeginWrite || r.tx.readOnly || r.req.ReadOnly || endsInTheTurn || !concurrent && !r.plan.open {
 		return

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"paddock/internal/base/sqltext"
@@ -43,6 +45,24 @@ func (r *run) admit() error {
 	}
 	r.reading = true
 	return nil
+}
+
+// whileNotReading lends out the run's turn to read during a wait for its client.
+func (r *run) whileNotReading(wait func() error) error {
+	d := r.db
+	defer d.idleCursors.Add(-1)
+	if d.idleCursors.Add(1) > maxIdleCursors || !r.reading {
+		return wait()
+	}
+	d.reads.Leave()
+	err := wait()
+	if err == nil {
+		if err = d.reads.Enter(r.ctx, never()); errors.Is(err, fair.ErrFull) { // it is too late to refuse it
+			err = d.reads.EnterFirst(r.ctx, never())
+		}
+	}
+	r.reading = err == nil
+	return d.refusal(&d.reads, err)
 }
 
 var errMustQueue = errors.New("another request has the write turn")
@@ -97,6 +117,22 @@ type queuedRun struct {
 func (q *queuedRun) Do() {
 	q.run.turn, q.run.turnAt = writing, q.run.engine.now()
 	q.reply, q.err = q.run.proceed(q.reply.body)
+}
+
+// behindAbandoned orders those who wait behind a transaction that has been abandoned. A request that leaves
+// nothing open can't be abandoned itself, so it goes first. Once there have been several, a client has probably
+// died with more in the queue, and the latest to come is the likeliest to be alive.
+func behindAbandoned(several bool) func(a, b fair.Job) int {
+	rank := func(job fair.Job) time.Duration {
+		switch q, _ := job.(*queuedRun); {
+		case q == nil || !q.run.plan.open:
+			return math.MinInt64
+		case several:
+			return -q.run.req.tab.opened
+		}
+		return 0
+	}
+	return func(a, b fair.Job) int { return cmp.Compare(rank(a), rank(b)) }
 }
 
 func (r *run) queue(dst []byte) (reply, error) {

@@ -223,6 +223,13 @@ func (q *Queue) work() {
 	}
 }
 
+// Sort reorders those who wait now, by their jobs, which may be nil. Equals keep their order.
+func (q *Queue) Sort(compare func(a, b Job) int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	slices.SortStableFunc(q.waiting, func(a, b *waiter) int { return compare(a.job, b.job) })
+}
+
 // Contended says whether anyone is waiting.
 func (q *Queue) Contended() bool {
 	q.mu.Lock()
