@@ -7,4 +7,11 @@ Developers (models) saw it in runs of the verifier, where a killed worker's clie
 The writer can't tell a vanished client from a slow one. The first such transaction keeps the write turn for 5 s, the second for 1 s, and later ones for less. Shortening those
 waits [helped](../promises.md), but behind more than about ten a write's 9 s run out.
 
+**Partly fixed.** When one is rolled back, the requests that leave no transaction open now go first, so they wait 5 s however many there are. From the second on, the other requests go newest first,
+since those of a client that has died all came before its death. So a transaction that begins after them waits 6 s. It costs the order of arrival, only then. `TestNoNumberOfAbandonedTransactionsRefusesLaterWrites` shows it.
+`TestAWriteOutlastsManyAbandonedTransactions` now expects its single write after 5 s, and a transaction after the 7.25 s that the write took.
+
+**What is left.** An interactive transaction that queued in the midst of them, with over a dozen after it, still gets 429, and nothing of it is applied. The writer learns that a client is gone only by giving it the turn and waiting.
+A shorter wait than 250 ms would end the transactions of distant clients.
+
 The expected failure [`abandoned_transactions_refuse_writes.py`](../../openbugs/cases/abandoned_transactions_refuse_writes.py) shows it.

@@ -4,19 +4,14 @@ An independent tester (a model) left these. None has a script.
 
 ## Seen once
 
-- Sixteen cursors that their clients don't read hold all of a tenant's turns to read. `SELECT 1` then got 429 after 9 s. The manual gives the limit of 16, but
-  the comment on `flush` says that a slow client holds up nobody. By reading, a deferred `BEGIN` and the `ROLLBACK` of a transaction without the write turn need such a turn too.
 - `SELECT ?3` with only the named argument `?3` fails for the lack of parameter 1.
 
 ## Only read
 
-- A conflict's message lacks `SQLITE_BUSY`. The `retrying` function in docs/sql.md matches on that text, which `@tursodatabase/serverless` doesn't add. In a nested Drizzle
-  transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide the conflict too.
-- A `ROLLBACK` or `close` with the baton before the latest, as after a client's timeout, succeeds without ending the writer's stream. That keeps the write turn for 5 s.
+- In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the `retrying` function in docs/sql.md.
 - The proxy reserves 32 MiB for each chunked request, however small. Eight at once leave every request over 64 KiB without retries.
 - The proxy corrects its clock only on a `KEY_EXPIRED` that has a status. For a `RELEASE` or a `ROLLBACK` in a transaction, the worker may turn that into a 200.
 - The proxy doesn't ask whether a keyed request's client has closed its half of the connection, so a proxy that wakes from a pause may open a stale transaction.
-- `lockStream` waits with no deadline, so a request waits for as long as its stream's cursor is being read.
 
 ## Untried
 
