@@ -21,13 +21,14 @@ type occupancy struct {
 	spillRefused atomic.Pointer[time.Time]
 }
 
-// room returns how many unsaved pages fit just now. A quarter of the memory stays for reading.
+// room returns how many unsaved pages fit just now. A quarter of the memory stays for reading. What is lent
+// takes away from it, but never so much that a transaction within maxOpen could be refused for good.
 func (c *Cache) room() int64 {
 	disk := c.spill.limit
 	if at := c.spillRefused.Load(); at != nil && time.Since(*at) < refusalLasts {
 		disk = c.spill.inUse.Load()
 	}
-	return disk + c.frames.room()*3/4
+	return disk + max(c.frames.room()*3/4, c.frames.limit/2)
 }
 
 // maxOpen is how many pages one transaction may change. It leaves slack, so that such a one usually finds its room.

@@ -170,3 +170,12 @@ func TestARestoreOfAnySizeFits(t *testing.T) {
 	moveAway(t, tenant)
 	wantContent(t, tenant.DB, want)
 }
+
+func TestATransactionThatMayFitIsNotRefusedForMemoryThatIsLent(t *testing.T) {
+	s := newProbe()
+	cache := newCache(t, pages.Config{Storage: s, MemoryBytes: 16 << 20, DiskBytes: 1 << 20})
+	cache.Lend(16 << 20)
+	if err := pagestest.Open(t, cache, s, "books").Write(t.Context(), noise(1, 30<<20), 0); !errors.Is(err, pages.ErrTooLarge) {
+		t.Fatalf("got %v, which invites a retry", err)
+	}
+}

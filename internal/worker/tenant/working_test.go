@@ -63,3 +63,21 @@ func TestAForkOutlastsItsSourcesIdleTime(t *testing.T) {
 	}
 	f.expect("b", "SELECT count(*) FROM t", "0")
 }
+
+func TestAMigrationThatCanNeverFitFailsAndItsTenantServes(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.admin("a", call.Sleep, "")
+	for _, w := range f.workers {
+		w.SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{step("huge", "INSERT INTO t SELECT zeroblob(3900) FROM generate_series(1, 60000)")}})
+	}
+	f.eventually("it serves", func() bool {
+		_, err := f.send(request("a", call.PipelineV2, pipeline("", true, "SELECT 1")))
+		return err == nil
+	})
+	f.expect("a", "SELECT count(*) FROM t", "0")
+	f.admin("a", call.Sleep, "")
+	if failure := f.workers[0].Progress(f.head("a")).Failure; !strings.Contains(failure, "--cache-disk") {
+		t.Errorf("its failure is %q", failure)
+	}
+}
