@@ -78,8 +78,9 @@ type Cache struct {
 	frames     *arena
 	spill      *spillFile
 	readAheads *semaphore.Weighted
-	tidied     string        // a file whose time is that of the last tidying
-	hand       atomic.Uint64 // of the eviction clock
+	batches    *semaphore.Weighted // the pages that replays have on the heap
+	tidied     string              // a file whose time is that of the last tidying
+	hand       atomic.Uint64       // of the eviction clock
 	occupancy
 
 	mu           sync.RWMutex
@@ -99,6 +100,7 @@ func NewCache(config Config) (*Cache, error) {
 	}
 	c := &Cache{clock: config.Clock, open: map[uint32]*DB{}, recent: map[lease.TenantID]bool{}, readAheads: semaphore.NewWeighted(workerReadAheads(config.MemoryBytes))}
 	c.followers, c.tidied = map[lease.TenantID]*follower{}, filepath.Join(config.Dir, "tidied")
+	c.batches = semaphore.NewWeighted(max(maxBatchPages, config.MemoryBytes/4/PageSize))
 	firstTidy, keep := c.resumeTidying()
 	var err error
 	if c.store, err = pagefile.NewStore(pagefile.Config{

@@ -9,6 +9,18 @@ func (c *Cache) Age() { c.age() }
 // Unsaved returns how many pages count against the room.
 func (c *Cache) Unsaved() int64 { return c.unsaved.Load() }
 
+// MaxOpen returns how many pages one transaction may change.
+func (c *Cache) MaxOpen() int64 { return c.maxOpen() }
+
+// HoldBatches takes the memory for replays' batches, as others might, and returns the way to give it back.
+func (c *Cache) HoldBatches() (undo func()) {
+	var taken int64
+	for c.batches.TryAcquire(1) {
+		taken++
+	}
+	return func() { c.batches.Release(taken) }
+}
+
 // Exhaust takes every frame that is left, as many replays at once might, and returns the way to give them back.
 func (c *Cache) Exhaust() (undo func()) {
 	var taken []frame

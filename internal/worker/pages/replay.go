@@ -17,6 +17,8 @@ const (
 	batchPages = 2 * maxDeltaPages
 )
 
+const maxBatchPages = batchPages + maxDeltaPages // with the change that ends it
+
 // A replay applies a log's changes in batches. It fetches all the pages that a batch needs side by
 // side, patches each in place, and hashes each only once, at the end.
 type replay struct {
@@ -127,7 +129,20 @@ func (r *replay) flush(ctx context.Context) error {
 	if err := r.makeRoom(ctx); err != nil || r.txid < r.skipTo {
 		return err
 	}
-	numbers := slices.Sorted(maps.Keys(r.touched))
+	numbers, s := slices.Sorted(maps.Keys(r.touched)), r.db.Snapshot()
+	err := r.db.files.Prefetch(ctx, s.base.image, below(numbers, s.base.image.Size))
+	s.Release()
+	if err != nil {
+		return err
+	}
+	if pages := int64(len(numbers)); pages > freePages { // a failover replays many logs at once
+		pages = min(pages, maxBatchPages)
+		if err := r.db.cache.batches.Acquire(ctx, pages); err != nil {
+			return err
+		}
+		defer r.db.cache.batches.Release(pages)
+		defer r.begin() // which frees them first
+	}
 	if err := r.load(ctx, numbers); err != nil {
 		return err
 	}
@@ -167,9 +182,6 @@ func (r *replay) makeRoom(ctx context.Context) error {
 func (r *replay) load(ctx context.Context, numbers []uint32) error {
 	s := r.db.Snapshot()
 	defer s.Release()
-	if err := r.db.files.Prefetch(ctx, s.base.image, below(numbers, s.base.image.Size)); err != nil {
-		return err
-	}
 	for _, number := range numbers {
 		p := pagePool.Get().(*page)
 		r.touched[number] = p

@@ -21,10 +21,14 @@ type occupancy struct {
 	spillRefused atomic.Pointer[time.Time]
 }
 
+// spillable returns how many pages may be on the disk. Each takes a sixtieth of a page in memory, for its place in a table.
+// Any worker may hold a transaction of the default limit.
+func (c *Cache) spillable() int64 { return min(c.spill.limit, max(4<<30/PageSize, 32*c.frames.limit)) }
+
 // room returns how many unsaved pages fit just now. A quarter of the memory stays for reading. What is lent
 // takes away from it, but never so much that a transaction within maxOpen could be refused for good.
 func (c *Cache) room() int64 {
-	disk := c.spill.limit
+	disk := c.spillable()
 	if at := c.spillRefused.Load(); at != nil && time.Since(*at) < refusalLasts {
 		disk = c.spill.inUse.Load()
 	}
@@ -32,7 +36,7 @@ func (c *Cache) room() int64 {
 }
 
 // maxOpen is how many pages one transaction may change. It leaves slack, so that such a one usually finds its room.
-func (c *Cache) maxOpen() int64 { return max(c.spill.limit*2/3+c.frames.limit*3/8, freePages) }
+func (c *Cache) maxOpen() int64 { return max(c.spillable()*2/3+c.frames.limit*3/8, freePages) }
 
 // Strained says whether unsaved pages are running out of room, so that checkpoints should come early.
 func (c *Cache) Strained() bool { return c.unsaved.Load() > c.room()/4 || c.frames.strained() }

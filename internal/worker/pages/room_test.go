@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
@@ -178,4 +179,30 @@ func TestATransactionThatMayFitIsNotRefusedForMemoryThatIsLent(t *testing.T) {
 	if err := pagestest.Open(t, cache, s, "books").Write(t.Context(), noise(1, 30<<20), 0); !errors.Is(err, pages.ErrTooLarge) {
 		t.Fatalf("got %v, which invites a retry", err)
 	}
+}
+
+func TestALargeDiskHoldsNoMorePagesThanMemoryCanIndex(t *testing.T) {
+	cache := newCache(t, pages.Config{Storage: newProbe(), MemoryBytes: 64 << 20, DiskBytes: 100 << 30})
+	if most := cache.MaxOpen() * pageSize; most < 2<<30 || most > 3<<30 {
+		t.Errorf("a transaction may change %d bytes", most)
+	}
+}
+
+func TestReplaysTakeTurnsWithTheirMemory(t *testing.T) {
+	tenant, s := open(t, pages.Config{})
+	want := noise(1, 2<<20)
+	must(t, tenant.Write(t.Context(), want, 0))
+	save(t, tenant)
+	touchAll(t, tenant, want)
+
+	cache := newCache(t, pages.Config{Storage: s})
+	giveBack := cache.HoldBatches()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if _, err := cache.Open(ctx, tenant.Source()); err == nil {
+		t.Error("a replay didn't wait for its memory")
+	}
+	giveBack()
+	must(t, tenant.Reopen(t.Context(), cache))
+	wantContent(t, tenant.DB, want)
 }
