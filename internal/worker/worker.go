@@ -176,7 +176,7 @@ func (w *worker) openData(context.Context) (err error) {
 func (w *worker) startTenants(context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
 		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock, Recheck: w.tokens.Recheck, While: w.tokens.While,
-		ReceiptMemory: w.budget.receipts,
+		ReceiptMemory: w.budget.receipts, Crowded: w.budget.crowded,
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
@@ -253,10 +253,11 @@ func (w *worker) serveClients(context.Context) error {
 			Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
 			Pages: w.pages, Retention: w.retention,
 		},
-		Bodies:      w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
-		SmallBodies: w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
-		Answers:     w.pool("answers", "worker's memory for large answers", w.budget.bodies),
-		Spool:       w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: w.tempDir(),
+		Bodies:       w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
+		SmallBodies:  w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
+		Answers:      w.pool("answers", "worker's memory for large answers", w.budget.bodies),
+		SmallAnswers: w.pool("small_answers", "worker's memory for answers", w.budget.bodies),
+		Spool:        w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: w.tempDir(),
 		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil), Audit: events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 

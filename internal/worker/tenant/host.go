@@ -67,6 +67,9 @@ type Config struct {
 	IdleAfter       time.Duration // without a request until a tenant goes cold; 0 is 2 minutes
 	CheckpointAfter time.Duration // from a commit until its checkpoint, on average; 0 is 10 minutes
 
+	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
+	Crowded func(open int) bool
+
 	ReceiptMemory int64 // bytes for the receipts that only memory has at hand; 0 is 256 MiB
 
 	Metrics prometheus.Registerer
@@ -95,6 +98,8 @@ type Host struct {
 	plan     atomic.Pointer[migrate.Plan]
 	load     atomic.Pointer[Load]
 	dueBytes atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
+
+	crowding
 
 	mu       sync.RWMutex
 	tenants  map[string]*tenant

@@ -125,6 +125,9 @@ func (a *attempt) wake(ctx context.Context) error {
 		if route, moved := h.successors.Load(a.Tenant); moved {
 			return call.Elsewhere(*route.(*lease.Route))
 		}
+		if err := h.awaitPlace(ctx, a.Tenant); err != nil {
+			return err
+		}
 		_, err := h.replicator.OpenInTurn(ctx, a.Tenant, &h.waking, a.deadline)
 		if errors.Is(err, replication.ErrNoTenant) { // that look may have begun before this request, and before a create
 			_, err = h.replicator.Open(ctx, a.Tenant)

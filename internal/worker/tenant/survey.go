@@ -45,7 +45,7 @@ func (a *activity) touch(now time.Duration) {
 func (a *activity) commitsPerS() float64 { return math.Float64frombits(a.rate.Load()) }
 
 func (t *tenant) isIdle(now time.Duration) bool {
-	if now-t.used.get() < t.host.cfg.IdleAfter || t.moving.Load() || t.working.Load() > 0 {
+	if now-t.used.get() < t.host.cfg.IdleAfter && t.used.get() >= t.host.surplusBefore.get() || t.moving.Load() || t.working.Load() > 0 {
 		return false
 	}
 	d := t.data.Load()
@@ -77,6 +77,7 @@ func (h *Host) surveyLoop() {
 // survey takes the host's load, and queues the migrations and the chores that have come due.
 func (h *Host) survey(now, elapsed time.Duration) {
 	tenants := h.all()
+	h.thinOut(tenants, now)
 	load, weight := Load{Open: len(tenants)}, 1-math.Exp(-elapsed.Seconds()/rateMemory.Seconds())
 	for _, t := range tenants {
 		retry := t.retry.get()

@@ -131,16 +131,16 @@ func (s *Server) answerShared(slot *mux.Slot, escort admit.Escort, a call.Answer
 	} else if a.Route.Writer != "" {
 		out.TXID, out.Lease, out.Writer, out.WriterURL = uint64(a.TXID), uint64(a.Route.Lease), a.Route.Writer, s.URLOf(a.Route.Writer)
 	}
-	if len(out.Body) > smallAnswer {
-		go s.answerFromSpool(slot, escort, out)
+	if len(out.Body) > freeAnswer {
+		go s.answerInParts(slot, escort, out)
 	} else {
 		escort.Release()
 		slot.Answer(out)
 	}
 }
 
-func (s *Server) answerFromSpool(slot *mux.Slot, escort admit.Escort, out mux.Answer) {
-	body := s.spoolAnswer(escort.Tenant, out.Body)
+func (s *Server) answerInParts(slot *mux.Slot, escort admit.Escort, out mux.Answer) {
+	body := s.keepAnswer(escort.Tenant, out.Body)
 	escort.Release()
 	defer body.Close()
 	out.Body = nil

@@ -41,11 +41,12 @@ type Config struct {
 	Migrations *migrate.Fleet
 	Audit      *audit.Log
 
-	Bodies      *admit.Pool // the memory for large SQL requests, while they are served
-	SmallBodies *admit.Pool // the same for those of a few KB. It is apart, so that large ones can't get them refused
-	Answers     *admit.Pool // the memory for large answers from other workers, until they are on the disk
-	Spool       *admit.Pool // the disk for them and for large answers, while they travel
-	SpoolDir    string
+	Bodies       *admit.Pool // the memory for large SQL requests, while they are served
+	SmallBodies  *admit.Pool // the same for those of a few KB. It is apart, so that large ones can't get them refused
+	Answers      *admit.Pool // the memory for large answers from other workers, until they are on the disk
+	SmallAnswers *admit.Pool // the memory for smaller ones, until their clients have them
+	Spool        *admit.Pool // the disk for them and for large answers, while they travel
+	SpoolDir     string
 
 	Connections int           // that it takes at once; 0 for the default
 	TLS         *tls.Config   // nil for plain HTTP

@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/admit"
@@ -22,7 +23,9 @@ import (
 // Large bodies and answers are on the disk for as long as they travel, so that a slow client holds no memory.
 
 const (
-	// smallAnswer is the size up to which an answer is sent from memory. A socket's buffer takes that at once.
+	// freeAnswer is the size up to which an answer counts as part of its client's connection.
+	freeAnswer = mux.MaxCopied
+	// smallAnswer is the size up to which an answer is sent from memory, while its tenant has a share of that.
 	smallAnswer = 256 << 10
 	// spoolStep is how much of a body is claimed at a time. A client can't hold more by only announcing it.
 	spoolStep = 1 << 20
@@ -211,14 +214,35 @@ func diskError(err error) error {
 	return api.Errorf(api.Unavailable, "this worker's disk can't hold a large request: %v", err)
 }
 
-// spoolAnswer moves a large answer to the disk, or leaves it in memory if that fails. The caller may use it
+// A heldAnswer is in memory until its client has taken it.
+type heldAnswer struct {
+	*bytes.Reader
+	claim *admit.Claim
+}
+
+func (a heldAnswer) Close() error {
+	a.claim.Release()
+	return nil
+}
+
+// keepAnswer keeps an answer over freeAnswer for as long as it travels. The caller may use it no more.
+func (s *Server) keepAnswer(tenant string, answer []byte) io.ReadCloser {
+	if claim := s.SmallAnswers.Claim(tenant); len(answer) <= smallAnswer && claim.Share(int64(cap(answer))) == nil {
+		return heldAnswer{bytes.NewReader(answer), claim}
+	}
+	return s.spoolAnswer(tenant, answer)
+}
+
+// spoolAnswer moves an answer to the disk, or leaves it in memory if that fails. The caller may use it
 // no more. It may take its tenant over its share, whose next requests are then refused.
 func (s *Server) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
 	file, err := s.newSpoolFile(tenant)
 	if err == nil {
 		file.claim.Force(int64(len(answer)))
 		if _, err = file.Write(answer); err == nil {
-			buffer.Release(answer)
+			if len(answer) > smallAnswer { // a smaller one may lie in a buffer that isn't its own
+				buffer.Release(answer)
+			}
 			return file
 		}
 		err = errors.Join(err, file.Close())

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -82,4 +84,28 @@ func TestUnreadAnswersCannotFillTheDisk(t *testing.T) {
 	if got := r.post("{}"); got.status != http.StatusGatewayTimeout {
 		t.Errorf("got %d", got.status)
 	}
+}
+
+func TestUnreadAnswersOfAMiddlingSizeStayWithinTheirPool(t *testing.T) {
+	want := strings.Repeat("0123456789", smallAnswer/10)
+	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) { return call.Answer{Body: []byte(want)}, nil })
+	shared := r.share()
+	stalled := make([]net.Conn, 30)
+	for i := range stalled {
+		stalled[i] = r.begin(2, "{}")
+		_, _ = io.WriteString(stalled[i], strings.Repeat("POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer "+
+			token.Admin(secret)+"\r\nContent-Length: 2\r\n\r\n{}", 40)) // more than its socket holds
+	}
+	r.awaitSpool(func(used int64) bool { return used >= 20*int64(len(want)) })
+	if used := r.SmallAnswers.Used(); used > 2<<20 {
+		t.Errorf("%d bytes are in memory", used)
+	}
+	got, err := shared.Call(t.Context(), mux.Request[string]{Tenant: "acme", Token: token.Admin(secret)})
+	if err != nil || string(got.Body) != want || r.post("{}").body != want {
+		t.Errorf("an answer didn't come whole: %v", err)
+	}
+	for _, c := range stalled {
+		c.Close()
+	}
+	r.awaitSpool(func(used int64) bool { return used == 0 && r.SmallAnswers.Used() == 0 })
 }

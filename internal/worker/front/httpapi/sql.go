@@ -74,8 +74,8 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 		return err
 	}
 	s.writeAnswer(x, api.ContentJSON, answer)
-	if answer.Rest == nil && len(answer.Body) > smallAnswer {
-		x.SetBodyStream(s.spoolAnswer(req.Tenant, answer.Body), len(answer.Body)) // fasthttp closes it
+	if answer.Rest == nil && len(answer.Body) > freeAnswer {
+		x.SetBodyStream(s.keepAnswer(req.Tenant, answer.Body), len(answer.Body)) // fasthttp closes it
 	}
 	req.escort.Release()
 	switch {
