@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -133,24 +134,24 @@ func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
 	return names, err
 }
 
-// Oust ends every start of these workers but the latest, in whatever cluster. It returns once those that
-// reach storage have had the time to notice.
-func (r *Records) Oust(ctx context.Context, workers []string) error {
-	return r.oust(ctx, workers, false)
+// Oust ends every start of these workers, in whatever cluster, but the latest if that is on the given directory.
+// It may not be, since a replacement serves before it has enrolled. Oust returns once those that reach storage have had the time to notice.
+func (r *Records) Oust(ctx context.Context, kept map[string]lease.DirectoryID) error {
+	return r.oust(ctx, slices.Sorted(maps.Keys(kept)), func(e enrolment) bool { return e.Directory == kept[e.Name] })
 }
 
 // OustWholly is [Records.Oust] for a worker's latest start too.
 func (r *Records) OustWholly(ctx context.Context, worker string) error {
-	return r.oust(ctx, []string{worker}, true)
+	return r.oust(ctx, []string{worker}, func(enrolment) bool { return false })
 }
 
-func (r *Records) oust(ctx context.Context, workers []string, latest bool) error {
+func (r *Records) oust(ctx context.Context, workers []string, spares func(latest enrolment) bool) error {
 	for _, name := range workers {
 		step, cancel := context.WithTimeout(ctx, readTimeout)
 		_, err := storage.Update(step, r.storage, enrolmentName(name), func(n lease.Number, head lease.Head) (lease.Head, error) {
 			e, _ := readEnrolment(head) // with none, there is no start to end
 			e.Name, e.Ousted = name, max(e.Ousted, e.Start)
-			if latest {
+			if !spares(e) {
 				e.Ousted = n
 			}
 			head.Settings = encode(e)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
 )
@@ -46,6 +47,24 @@ func closed(c <-chan struct{}) bool {
 		return true
 	default:
 		return false
+	}
+}
+
+func TestAFormerDirectoryIsOustedThoughItsReplacementHasNotEnrolled(t *testing.T) {
+	t.Parallel()
+	s := memory.New()
+	former, staying := join(t, "a", t.TempDir()), join(t, "b", t.TempDir())
+	<-open(t, former, s).Enrolled()
+	r := open(t, staying, s)
+	<-r.Enrolled()
+	must(t, r.Oust(t.Context(), map[string]lease.DirectoryID{"a": former.Directory() + 1, "b": staying.Directory()}))
+	for n, want := range map[*Node]bool{former: true, staying: false} {
+		state, err := s.Read(t.Context(), enrolmentName(n.config.Name))
+		must(t, err)
+		e, err := readEnrolment(state.Head)
+		if ends := e.replaces(lease.Number(n.enrolledAt.Load()), n.config.site()); err != nil || ends != want {
+			t.Errorf("%s ends: %v, by %+v (%v)", n.config.Name, ends, e, err)
+		}
 	}
 }
 

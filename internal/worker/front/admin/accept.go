@@ -73,19 +73,19 @@ type acceptance struct {
 	// deciders has, for each tenant that may be waiting, the worker that would take it over: one that
 	// knows it to wait, or else the first that runs under a member's name.
 	deciders map[string]string
-	replaced map[string]bool // the workers whose former directories are given up
-	stuck    error           // about a tenant that no consent can open
+	replaced directories // the present ones of the workers whose former ones are given up
+	stuck    error       // about a tenant that no consent can open
 }
 
 // clearTheWay ends the processes on former directories, which a takeover without them couldn't fence.
 // As they end one by one, the rest take over from them, so only a plan made afterwards holds.
 func (f *Fleet) clearTheWay(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
-	for ousted := map[string]bool{}; ; {
+	for ousted := (directories{}); ; {
 		plan, err := f.planAcceptance(ctx, which)
-		maps.DeleteFunc(plan.replaced, func(worker string, _ bool) bool { return ousted[worker] })
+		maps.DeleteFunc(plan.replaced, func(worker string, _ lease.DirectoryID) bool { _, done := ousted[worker]; return done })
 		if err == nil && len(plan.replaced) > 0 {
 			maps.Copy(ousted, plan.replaced)
-			if err = f.Records.Oust(ctx, slices.Sorted(maps.Keys(plan.replaced))); err == nil {
+			if err = f.Records.Oust(ctx, plan.replaced); err == nil {
 				continue
 			}
 		}
@@ -97,7 +97,7 @@ func (f *Fleet) clearTheWay(ctx context.Context, which api.AcceptLoss) (acceptan
 }
 
 func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
-	plan := acceptance{deciders: map[string]string{}, replaced: map[string]bool{}}
+	plan := acceptance{deciders: map[string]string{}, replaced: directories{}}
 	if which.All == (len(which.Tenants) > 0) {
 		return plan, api.Errorf(api.BadRequest, `give either "tenants" or "all"`)
 	}
@@ -122,7 +122,7 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 		}
 		if workers.hasLostTwo(e.Head) {
 			for _, m := range workers.replaced(e.Head) {
-				plan.replaced[m.Node] = true
+				plan.replaced[m.Node] = workers.directories[m.Node]
 			}
 		}
 		i := slices.IndexFunc(e.Head.Members, func(m lease.Member) bool { return running[m.Node] })
