@@ -31,8 +31,6 @@ var open = []bug{
 	{"saturated-links-pass-bound", sometimes, 4, 60},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},
-	{"slow-worker-keeps-moved-tenant", sometimes, 1, 35},
-	{"swamped-group-stays-down", sometimes, 3, 130},
 	{"txid-names-unseen-commit", always, 1, 5},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 }

@@ -33,7 +33,7 @@ func TestASlowWorkerLosesItsTenants(t *testing.T) {
 	t.Parallel()
 	const victim, other = "worker-1", "worker-0"
 	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: devcluster.Config{Workers: 3, Coordinators: 1}})
-	traffic := lightTraffic // but with no moves by hand, since a slow worker keeps a tenant that an operator gave it
+	traffic := lightTraffic // but with no moves by hand, which would keep giving the victim tenants
 	traffic.Only = slices.DeleteFunc(workload.Kinds(), func(k workload.Kind) bool { return k == workload.Move })
 	tr.Start(traffic)
 	for tr.node(other, victim).OpenTenants == 0 {

@@ -104,7 +104,9 @@ func (b *Binding) guard(ctx context.Context, call storage.Call, run func(context
 	}
 	err := b.seek(ctx, b.landmarks.before(call.Name))
 	writes := call.Kind == "publish" || call.Kind == "reopen"
-	if err == nil && writes && b.landmarks.groupOf(call.Name) > 0 { // there it might overwrite the evidence
+	// On an old copy it would replace a sound head with one whose files are missing, or delete the files of a sound one.
+	// It might overwrite the evidence too.
+	if err == nil && (call.Kind == "publish" || call.Kind == "delete_files") {
 		err = b.prove(ctx, call.Name)
 	}
 	if err == nil {

@@ -91,3 +91,41 @@ func TestIdleWorkersKnowTheNewestMarkOfOneThatTheyNeverAsk(t *testing.T) {
 		t.Errorf("the copy gave %v", err)
 	}
 }
+
+// changing is swapping storage that counts what is asked to change under a tenant's name.
+type changing struct {
+	swapping
+	changes *atomic.Int64
+}
+
+func (s changing) Publish(ctx context.Context, name string, head lease.Head) error {
+	if name == "near" {
+		s.changes.Add(1)
+	}
+	return s.swapping.Publish(ctx, name, head)
+}
+
+func (s changing) DeleteFiles(context.Context, string, lease.Number, []string) error {
+	s.changes.Add(1)
+	return nil
+}
+
+func TestACopyThatNobodyHasNoticedIsLeftAsItIs(t *testing.T) {
+	for kind, call := range map[string]func(storage.Storage) error{
+		"publish": func(s storage.Storage) error { return s.Publish(t.Context(), "near", storagetest.Head(1, 1)) },
+		"delete":  func(s storage.Storage) error { return s.DeleteFiles(t.Context(), "near", 1, []string{"1-1"}) },
+	} {
+		dir, own := t.TempDir(), memory.New()
+		work(t, dir, own, "x")
+		s := changing{swapping{own, copyOf(t, own), new(atomic.Bool)}, new(atomic.Int64)}
+		work(t, dir, own, "y")
+		b, err := join(t, "a", dir).UseStorage(unchecked{s}, "")
+		must(t, err)
+		_, err = b.Storage().Read(t.Context(), "near")
+		must(t, err)
+		s.swapped.Store(true)
+		if err := call(b.Storage()); !errors.Is(err, storage.ErrWrongStorage) || s.changes.Load() > 0 {
+			t.Errorf("%s gave %v, and made %d changes", kind, err, s.changes.Load())
+		}
+	}
+}

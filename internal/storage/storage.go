@@ -93,3 +93,14 @@ type Storage interface {
 	// ListFiles returns all files beneath name.
 	ListFiles(ctx context.Context, name string) ([]File, error)
 }
+
+type deferrable struct{}
+
+// Deferrable marks a read that starts new work, such as the opening of a tenant. Storage that is
+// overloaded may refuse it, so as to finish the work that it has.
+func Deferrable(ctx context.Context) context.Context {
+	return context.WithValue(ctx, deferrable{}, true)
+}
+
+// IsDeferrable says whether ctx comes from [Deferrable].
+func IsDeferrable(ctx context.Context) bool { return ctx.Value(deferrable{}) != nil }

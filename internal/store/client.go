@@ -98,6 +98,9 @@ func (c *Client) head(ctx context.Context, req quorum.Request) (storage.State, e
 
 // Read implements [storage.Storage].
 func (c *Client) Read(ctx context.Context, name string) (storage.State, error) {
+	if storage.IsDeferrable(ctx) {
+		return c.readInTurn(ctx, name)
+	}
 	return c.head(ctx, quorum.Request{Op: quorum.Read, Name: name})
 }
 
@@ -126,7 +129,7 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	}
 	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
 		group := m.Groups[m.Owner[slots.Of(name)]]
-		lane := c.stores.uploads(group)
+		lane := c.stores.uploads.of(group, uploadLimits)
 		turn, err := lane.Enter(patience)
 		if err != nil {
 			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/timing"
 	"paddock/internal/storage"
@@ -29,8 +30,19 @@ const (
 
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
-	peers *caller
-	lanes sync.Map // of uploads, by a group's first store: *pace.Lane
+	peers          *caller
+	uploads, reads lanes
+}
+
+// lanes holds one kind of call's *pace.Lane for each group, by its first store.
+type lanes struct{ all sync.Map }
+
+func (l *lanes) of(group []string, limits pace.Limits) *pace.Lane {
+	lane, ok := l.all.Load(group[0])
+	if !ok {
+		lane, _ = l.all.LoadOrStore(group[0], pace.NewLane(limits, 0))
+	}
+	return lane.(*pace.Lane)
 }
 
 func (s *stores) standing(store string, group []string) health.Standing {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
@@ -79,7 +80,13 @@ func (n *node) start(work *sync.WaitGroup) {
 	}
 }
 
-func (n *node) serve(from string, id storage.ID, q *request) ([]byte, error) {
+func (n *node) serve(caller context.Context, from string, id storage.ID, q *request) ([]byte, error) {
+	// The core would keep the call, and make it after its caller has gone, on storage that may have lost what it names.
+	for (q.op == opHead || q.op == opDelete) && !n.seated.Load() {
+		if !ctxtime.Sleep(caller, followEvery) || n.ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: it needs its peers", errUnavailable)
+		}
+	}
 	if q.op != opStatus && q.op != opAcceptLoss {
 		if err := n.admit(from, id); err != nil {
 			return nil, err

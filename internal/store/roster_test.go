@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"paddock/internal/storage"
+	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/quorum"
 )
 
@@ -191,4 +192,26 @@ func TestAGroupFromBeforeIdentitiesWaitsForTwoDirectoriesOrForConsent(t *testing
 	}
 	r.check(10)
 	r.awaitUp()
+}
+
+func TestACallThatWasGivenUpIsNotMadeWhenTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.stop("c")
+	r.unmount("a", "b")
+	for _, store := range first {
+		r.start(store)
+	}
+	r.mustWaitFor("a", "b")
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if r.Publish(ctx, tenant(1), storagetest.Head(1, 1)) == nil {
+		t.Fatal("a group that waits took a head")
+	}
+	time.Sleep(time.Second) // for the cancellation to arrive
+	r.await("consent", func() bool { accepted, _ := r.AcceptLoss(t.Context()); return len(accepted) > 0 })
+	r.awaitUp()
+	if state, err := r.Read(t.Context(), tenant(1)); err != nil || state.Head.Exists() {
+		t.Fatalf("the tenant has %+v: %v", state, err)
+	}
 }

@@ -164,7 +164,7 @@ func (d *door) serve(r *peer.Request) ([]byte, error) {
 		if d.node == nil {
 			return nil, errUnavailable
 		}
-		return d.node.serve(r.From, id, q)
+		return d.node.serve(r.Context(), r.From, id, q)
 	})
 }
 

@@ -13,14 +13,6 @@ var uploadLimits = pace.Limits{Floor: 1.0 / 16, Usual: 2, Ceiling: 64}
 
 const congestedPatience = 4 * time.Second
 
-func (s *stores) uploads(group []string) *pace.Lane {
-	lane, ok := s.lanes.Load(group[0])
-	if !ok {
-		lane, _ = s.lanes.LoadOrStore(group[0], pace.NewLane(uploadLimits, 0))
-	}
-	return lane.(*pace.Lane)
-}
-
 // uploadPatience is how long an upload keeps to one store. On a full network every store seems slow, and
 // a copy to the next would only add to that.
 func uploadPatience(lane *pace.Lane) time.Duration {

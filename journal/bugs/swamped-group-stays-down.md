@@ -1,6 +1,6 @@
 # After one burst, a group of stores stays swamped by a load that it carried before
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 
@@ -19,4 +19,15 @@ Each worker runs up to 1,024 takeovers for requests, and starts more the slower 
 
 The group keeps finishing opens at about its capacity, and refuses the rest.
 
-The expected failure [`swamped_group_stays_down.py`](../../openbugs/cases/swamped_group_stays_down.py) shows it.
+## The fix
+
+Each worker has a window for each group on the reads that start work: opens, and look-ups of a writer (`internal/store/reads.go`). It halves when one takes over 500 ms, down to 2, and a read that gets no turn in a second is refused
+without being sent. Claims, publishes and the checks on storage never wait there, so an open that has begun is finished. A window on all calls would have made each of the three queue again, and would have let a worker maroon itself.
+
+Stores had an unbounded retry too. One that had missed writes asked for a page of heads every 250 ms until it came, and each question put another copy in the queue. It now waits twice as long each time, up to 4 s.
+
+The case no longer showed before the fix, in one run, so it was made harder: 100 opens a second, and a burst of 6,000. Each 10 s then served 1000, 89, 279, 372, 355, 444, 371 and 232 before the fix, and 714, 865, 403, 859, 1036, 905, 1171 and 1123 after it.
+That is six workers on one machine. The run with 1,008 was not repeated.
+
+While a group takes over 500 ms for a read, a worker starts only two opens at a time there, and a failover that must read first waits among them.
+`TestAGroupThatIsSlowIsSentLittleNewWork` and `TestALatePageIsAskedForEverMoreSeldom` show it.

@@ -13,6 +13,9 @@ const (
 	maxWaiting   = 1 << 16
 	askNameTicks = 5
 	askPageTicks = 10
+	// A page that is late may only be in a queue, and each question adds another copy. So a scan waits
+	// twice as long after each, up to so many times.
+	maxPageDoublings = 4
 )
 
 // An entry is one name's state.
@@ -40,6 +43,7 @@ type demand struct {
 type scan struct {
 	running     bool
 	id, askedAt uint64 // of the page now asked for
+	doublings   int    // of the wait for a page
 	after       string
 	mergedTo    string // names up to here are merged from this peer
 	mergedAll   bool
@@ -62,6 +66,7 @@ func (s *Store) Rescan(peer int) {
 func (s *Store) AskAgain() {
 	for p := range s.merge.scans {
 		if s.Scanning(p) {
+			s.merge.scans[p].doublings = 0
 			s.askPage(p)
 		}
 	}
@@ -138,7 +143,7 @@ func (s *Store) release(d *demand) {
 
 func (s *Store) startScan(p int) {
 	sc := &s.merge.scans[p]
-	sc.running, sc.after = true, ""
+	sc.running, sc.after, sc.doublings = true, "", 0
 	sc.id++
 	s.askPage(p)
 }
@@ -225,7 +230,8 @@ func (s *Store) finishMerge() {
 
 func (s *Store) tickMerge() {
 	for p, sc := range s.merge.scans {
-		if sc.running && s.now >= sc.askedAt+askPageTicks {
+		if sc.running && s.now >= sc.askedAt+askPageTicks<<sc.doublings {
+			s.merge.scans[p].doublings = min(sc.doublings+1, maxPageDoublings)
 			s.askPage(p)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -252,4 +253,15 @@ func FuzzReceive(f *testing.F) {
 		_ = g.stores[0].Receive("b", msg)
 		g.settle(2)
 	})
+}
+
+func TestALatePageIsAskedForEverMoreSeldom(t *testing.T) {
+	g := newGroup()
+	g.network = nil
+	for range 20 * time.Second / quorum.TickEvery {
+		g.stores[0].Tick()
+	}
+	if asked := len(g.network) / 2; asked == 0 || asked > 10 {
+		t.Errorf("each peer was asked %d times in 20 s", asked)
+	}
 }

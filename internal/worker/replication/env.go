@@ -79,7 +79,9 @@ func callStorage[T any](r *Replicator, call func(context.Context) (T, error), do
 }
 
 func (h heads) Read(tenant string, done func(storage.State, error)) {
-	callStorage(h.Replicator, func(ctx context.Context) (storage.State, error) { return h.cfg.Storage.Read(ctx, tenant) }, done)
+	callStorage(h.Replicator, func(ctx context.Context) (storage.State, error) {
+		return h.cfg.Storage.Read(storage.Deferrable(ctx), tenant)
+	}, done)
 }
 
 func (h heads) Claim(tenant string, n lease.Number, done func(lease.Head, error)) {

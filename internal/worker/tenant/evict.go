@@ -24,7 +24,7 @@ const (
 )
 
 // Evict tries once to hand each tenant to a worker that isn't slow, the busiest first. It leaves those
-// that are pinned here for long. Unlike a drain, it keeps a tenant that nobody takes.
+// that came as suspects. Unlike a drain, it keeps a tenant that nobody takes.
 func (h *Host) Evict(ctx context.Context) (moved int) {
 	var count atomic.Int64
 	var moves errgroup.Group
@@ -38,9 +38,9 @@ func (h *Host) Evict(ctx context.Context) (moved int) {
 		// If the next worker turns slow too, the tenant stays there, and its neighbours leave.
 		var pin time.Duration
 		if r.score > max(commitsPerS/2, suspectRate) {
-			pin = pinByHand
+			pin = pinAsSuspect
 		}
-		if ctx.Err() != nil || r.t.pinned.get() > h.now()+pinByBalancer {
+		if ctx.Err() != nil || r.t.pinned.get() > h.now()+pinByHand {
 			continue
 		}
 		ctxtime.Sleep(ctx, min(evictGap, evictWithin/time.Duration(len(tenants))))

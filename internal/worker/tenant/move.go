@@ -37,6 +37,8 @@ const (
 	// How long the balancer leaves a tenant that an operator has moved here, and one that it has.
 	pinByHand     = 10 * time.Minute
 	pinByBalancer = time.Minute
+	// pinAsSuspect is for a tenant that may have slowed its last worker. A slow worker keeps it while more than pinByHand is left.
+	pinAsSuspect = 2 * pinByHand
 )
 
 var errSuperseded = errors.New("this worker has a later lease of the tenant")
