@@ -1,6 +1,6 @@
 # After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), from an earlier tester's lead.
 
@@ -24,3 +24,14 @@ With the workers' caches left in place the tenants answer, so the loss would sho
 **The status is fixed.** The roster remembers each accepted loss. Once the stores are in step after one, the status reads a byte of each file that any head's last checkpoint needs, from storage and not from a cache.
 It isn't `redundant` until that is done, nor while a tenant that it found still lacks a file, and it names some. That costs a few calls for each tenant, once, and doesn't cover history.
 `TestAfterAnAcceptedLossTheStatusNamesTheTenantsThatLackFiles` in `e2e` shows it. In the tester's run it names the tenants.
+
+**The rest.** [A purge needs no file](damaged-tenant-cannot-be-purged.md), so the names can be used again. The tester's script fails whenever a tenant does, though the promise lets them be gone.
+Made to follow the status instead, it purges and restores all 24, finds the backup's rows, and all is well.
+
+**Consent that came early did harm of its own.** Within about 9 s of the loss, running workers published heads that named lost files, over sound older ones. There were two causes.
+In the first group, storage had to show the newest mark only *after* a publish. It now must before one too, and before a deletion of files. And a store that waited kept calls for 12 s, and made them once it had consent,
+long after their callers had gone. Such calls now wait outside the core, and leave with their caller.
+
+With consent 2 and 4 s after the restart, the tester's other script lost 3 and 2 tenants of 30 before, and none after. It costs one more read, which concurrent calls share, before each publish: a failover on S3 takes a round trip more.
+A publish that is under way at the very loss may still land, if consent comes within its 3 s. The status then names the tenant.
+`TestACopyThatNobodyHasNoticedIsLeftAsItIs` and `TestACallThatWasGivenUpIsNotMadeWhenTheLossIsAccepted` show it.

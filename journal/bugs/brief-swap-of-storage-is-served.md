@@ -16,7 +16,7 @@ A copy that lacks any mark lacks the newest. So workers spread that one for each
 While that worker is silent, the newest travels with the looks.
 
 A claim, a publish, a listing, and a read that finds no tenant now return only once storage has shown that landmark, to a read that began after them (`internal/cluster/newest.go`).
-So no tenant opens on such a copy, and no log is trimmed for a checkpoint in it. In a later group a publish is checked beforehand too, since it could overwrite the landmark.
+So no tenant opens on such a copy, and no log is trimmed for a checkpoint in it. In a later group a publish is checked beforehand too, since it could overwrite the landmark. [It now is in every group](accepted-store-loss-strands-tenants.md).
 
 Watching for broken connections, or for stores' restarts, was rejected: a gateway hides both.
 

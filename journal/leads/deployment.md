@@ -2,8 +2,6 @@
 
 An independent tester (a model) left these. Each says how far it was taken.
 
-- If `accept-loss --stores` comes within about 9 s of the loss, with the third store behind, running workers publish heads that name lost files. Up to four tenants in 30 then never open, and can't be purged.
-  Seen in most of seven runs, and in none of four after a wait of 25 s. It is the window of [the brief swap](../bugs/brief-swap-of-storage-is-served.md), whose lasting harm isn't written down.
 - A worker on the wrong storage takes 25 s to stop on SIGTERM, and the steps for an old copy stop them all. Seen twice.
 - After an old copy, `accept-loss --all` named eight tenants, though all twelve had gone back. Seen once.
 - `fleet run` restarts a node from the program's path, so after the package is installed a crash upgrades that one node. Not tried.
