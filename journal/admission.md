@@ -166,4 +166,4 @@ Peak memory in MB, on a virtual machine of 8 cores:
 
 - A read transaction that waits for its client keeps its whole connection, although it needs only its snapshot.
 - Small statements should take a claim when they wait for a page, rather than be counted afterwards.
-- Open tenants themselves, and the check of an imported file, have no bound on their memory.
+- [Some memory is still outside any budget](bugs/memory-outside-the-budget.md).

@@ -40,8 +40,6 @@ var untested = map[string]string{
 	"dropped-baton-commits-half":     "the server can't tell such a statement from another client's, so no answer would be right",
 	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
-	"large-restore-never-succeeds":   "it is being fixed",
 	"long-read-refuses-writes":       "it is being fixed",
-	"memory-outside-the-budget":      "it was seen once, under a container's limit",
-	"migration-without-room-loops":   "it is being fixed",
+	"memory-outside-the-budget":      "what is left of it was found by reading",
 }

@@ -1,6 +1,6 @@
 # A restore that differs in more pages than its writer has room for never succeeds
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). docs/data.md says that a restore brings back any point within the retention as one commit, and names
 no limit on its size. `migrate roll-back` uses the same restore.
@@ -26,3 +26,11 @@ and `transaction_bytes` doesn't bound it: a tenant that changed in small commits
 ## A right result
 
 The restore uploads its pages as it reads them, as a fork does. Or it is refused at once, with a message that names `--cache-disk`.
+
+## Fix
+
+After its first 8 MB, a restore only notes where each page is (`Writer.Copy`), and the upload reads them from the past. The tester's case now gets 200 at once.
+
+**Cost.** It still takes about 120 bytes of memory for each page that differs, until it has committed.
+
+**Test.** `TestARestoreOfAnySizeFits`.

@@ -1,9 +1,32 @@
-# Some of a worker's memory is outside its budget
+# Some memory is outside any budget
 
 Status: open
 
 Developers (models) saw a worker with `--memory 512MB` killed in a cgroup of that size, under `paddock bench overload --via any --cores 4 --tenants 2000 --times 3 --duration 15s`.
-Small requests' connections are now counted, but not refused. One later run, with no cgroup, peaked at 453 MB. Open tenants and the check of an imported file are counted nowhere,
-and the proxy holds each pipeline's answer whole. [The entry on admission](../admission.md) has the details.
+Open tenants and the check of an imported file were counted nowhere. A developer (a model) then tried other loads, and found two more causes.
 
-No test shows it: it was seen once, under a container's limit.
+## Fixed
+
+The figures are peak resident memory with `--memory 512MB`, on four cores and with no cgroup. That benchmark now peaks at 419 MB.
+
+| Load | Before, MB | After, MB | Fix | Test |
+|---|---|---|---|---|
+| `bench crowd --tenants 60000 --rate 500` | 697 | 432, and 469 while they open | Once the heap is nearly full, the longest unused tenants sleep early, and cold ones wait for their places | `TestAFullWorkerOpensATenantOnlyInPlaceOfAnother` |
+| 6,000 clients that ask for 240 kB, and don't read | 978 | 407 | Answers from 16 to 256 KiB have a pool, and go to the spool past it | `TestUnreadAnswersOfAMiddlingSizeStayWithinTheirPool` |
+| A failover of 100 tenants, each with 16 MB of changed pages | 775 | 440 to 479 | Replays take turns with the memory for their batches | `TestReplaysTakeTurnsWithTheirMemory` |
+| The check of an uploaded file | Not measured | | It claims from the statements' pool, and has a statement's allowance | `TestACheckHasNoMoreMemoryThanAStatement` |
+| The table of spilled pages, on a large disk | Not measured | | The spill file is bounded by memory too | `TestALargeDiskHoldsNoMorePagesThanMemoryCanIndex` |
+
+Connections were the first suspect, and were innocent: 6,000 busy clients with bodies or answers of 8 to 180 kB peaked at 338 to 420 MB before any of this.
+
+**Cost.** A worker with more tenants in use than it holds keeps opening them anew: that crowd's p99 went from 71 ms to 5.1 s, with no request failed. A file whose check needs more than the worker allows a statement gets 413.
+
+## Left
+
+- The index of a tenant's unstamped idempotency keys takes 4.25 bytes a key, and up to 212 MB.
+- A standby takes every tenant that it is offered, at some kilobytes each. That matters if the other workers are far larger.
+- A restore, or a long read beside writes, takes 60 to 120 bytes for each page that differs.
+- The proxy holds each pipeline's answer whole until its client has read it.
+- None of the fixes has run under a container's limit, which also counts the kernel's buffers.
+
+No test shows it: what is left was found by reading.

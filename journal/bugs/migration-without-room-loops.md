@@ -1,6 +1,6 @@
 # A migration that outgrows its writer's room starts again for ever, and its tenant stays down
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It breaks this promise of docs/migrations.md: when a migration fails on a tenant, that tenant
 stays as it was, keeps serving, and is listed by `paddock migrate status` and `paddock status`.
@@ -27,3 +27,10 @@ and `t.migrated` stays nil. The next request, or survey, starts the migration ag
 ## A right result
 
 The migration fails on that tenant with a message that names `--cache-disk`, and the tenant serves with its old schema.
+
+## Fix
+
+It has the cause of [the large transaction](open-transaction-refuses-neighbours.md), and that fix makes a change that can never fit an SQL error, `TRANSACTION_TOO_LARGE`. So the migration fails, with a message that names `--cache-disk`,
+and the tenant serves. That left a gap: while the pages had lent their memory, a change within the limit could be refused as passing, again and again. The room now never falls below what the limit needs.
+
+**Tests.** `TestAMigrationThatCanNeverFitFailsAndItsTenantServes`, `TestATransactionThatMayFitIsNotRefusedForMemoryThatIsLent`.
