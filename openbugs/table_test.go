@@ -42,4 +42,5 @@ var untested = map[string]string{
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 	"long-read-refuses-writes":       "it is being fixed",
 	"memory-outside-the-budget":      "what is left of it was found by reading",
+	"tight-disk-stalls-failover":     "it is being fixed",
 }
