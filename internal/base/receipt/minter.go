@@ -14,16 +14,28 @@ import (
 //
 // A Minter is safe for concurrent use.
 type Minter struct {
-	origin uint64
-	// Tenants are spread over lanes that number their keys apart, so that one slow request makes
-	// only a few tenants keep their receipts longer.
+	origin uint64 // of each lane's first track; the next tracks count on from it
+	// Tenants are spread over lanes that number their keys apart, so that they seldom wait for one lock.
 	lanes [1024]lane
 }
 
+// A lane has several tracks, each of which is an origin to the writer. A slow request keeps the receipts
+// of all that follow it on its track, so later requests pass it on another.
 type lane struct {
 	sync.Mutex
+	tracks []track
+}
+
+type track struct {
 	next uint64
 	open []uint64 // begun and not ended, ascending
+}
+
+// maxPassed is how many later requests may end before a track's oldest does, until the track takes no more.
+const maxPassed = 8
+
+func (t *track) blocked() bool {
+	return len(t.open) > 0 && t.next-t.open[0]-uint64(len(t.open)) >= maxPassed
 }
 
 // NewMinter returns a minter whose keys differ from every other minter's.
@@ -34,10 +46,18 @@ func (m *Minter) Begin(tenant string, stamp int64) Key {
 	l := m.lane(tenant)
 	l.Lock()
 	defer l.Unlock()
-	seq := l.next
-	l.next++
-	l.open = append(l.open, seq)
-	return Key{Class: Made, ID: madeID(m.origin, seq), Stamp: stamp, Floor: l.open[0]}
+	i := 0
+	for i < len(l.tracks) && l.tracks[i].blocked() {
+		i++
+	}
+	if i == len(l.tracks) {
+		l.tracks = append(l.tracks, track{})
+	}
+	t := &l.tracks[i]
+	seq := t.next
+	t.next++
+	t.open = append(t.open, seq)
+	return Key{Class: Made, ID: madeID(m.origin+uint64(i), seq), Stamp: stamp, Floor: t.open[0]}
 }
 
 // End says that no further attempt with the key will be sent, and no answer to one is awaited.
@@ -45,8 +65,9 @@ func (m *Minter) End(tenant string, k Key) {
 	l := m.lane(tenant)
 	l.Lock()
 	defer l.Unlock()
-	if i, found := slices.BinarySearch(l.open, k.ID.seq()); found {
-		l.open = slices.Delete(l.open, i, i+1)
+	t := &l.tracks[k.ID.origin()-m.origin]
+	if i, found := slices.BinarySearch(t.open, k.ID.seq()); found {
+		t.open = slices.Delete(t.open, i, i+1)
 	}
 }
 

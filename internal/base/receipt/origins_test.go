@@ -26,3 +26,31 @@ func TestAKeyDoesNotExpireWhileItsAttemptWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowRequestsKeepFewReceiptsOfLaterOnes(t *testing.T) {
+	w, minter := newWorld(t), NewMinter()
+	var slow []Key
+	for i := range 3000 {
+		key := minter.Begin("a", epoch)
+		if _, ran, err := w.send(key); !ran || err != nil {
+			t.Fatalf("request %d ran: %v, with %v", i, ran, err)
+		}
+		if i%1000 == 0 {
+			slow = append(slow, key)
+		} else {
+			minter.End("a", key)
+		}
+	}
+	held := 0
+	for _, from := range w.book.made.byID {
+		held += len(from.held)
+	}
+	if held > len(slow)*(maxPassed+1)+1 {
+		t.Errorf("%d receipts are held", held)
+	}
+	for _, key := range slow {
+		if _, ran, err := w.send(key); ran || err != nil {
+			t.Errorf("a repeat ran: %v, with %v", ran, err)
+		}
+	}
+}

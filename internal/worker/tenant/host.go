@@ -70,7 +70,7 @@ type Config struct {
 	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
 	Crowded func(open int) bool
 
-	ReceiptMemory int64 // bytes for the receipts that only memory has at hand; 0 is 256 MiB
+	ReceiptMemory int64 // bytes for the unsaved receipts of clients' keys; 0 is 256 MiB
 
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -85,7 +85,8 @@ type Host struct {
 	started    time.Time
 	metrics    *metrics
 	slow       *slowlog.Log
-	receipts   *admit.Pool
+
+	receipts, madeReceipts *admit.Pool // of clients' keys, and of workers'
 
 	crew              *crew.Crew[*attempt]
 	opening           semaphore
@@ -129,7 +130,9 @@ func New(cfg Config) *Host {
 	h.load.Store(new(Load))
 	h.dueBytes.Store(backlogBytes)
 	h.metrics = newMetrics(cfg.Metrics, h.Load)
+	h.madeReceipts = admit.NewPool("writer's memory for the answers to its latest writes", madeShare*cfg.ReceiptMemory)
 	admit.Report(cfg.Metrics, "receipts", h.receipts)
+	admit.Report(cfg.Metrics, "recent_answers", h.madeReceipts)
 	admit.Report(cfg.Metrics, "checkpoints", h.chores)
 	admit.Report(cfg.Metrics, "migrations", h.migrating)
 	return h

@@ -8,10 +8,11 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/worker/admit"
 	"paddock/internal/worker/pages"
 )
 
-// This file keeps the receipts that are in memory within their pool. A checkpoint frees those of clients' keys.
+// This file keeps the receipts that are in memory within their pools. A checkpoint frees those of clients' keys.
 // Those of workers' keys go with their worker's next requests, or after a minute.
 
 const (
@@ -19,71 +20,87 @@ const (
 	receiptStep = 16 << 10
 	// receiptWait is how long a write waits for a checkpoint to make room, unless checkpoints are failing.
 	receiptWait = 3 * time.Second
+	// madeShare is how many times as large the pool for workers' keys is, since nothing can hurry those.
+	madeShare = 2
 	// worthSaving is the least that is worth a checkpoint before the tenant is open.
 	worthSaving = 1 << 20
 )
 
-func (d *data) receiptBytes(more int) int64 {
-	unsaved, made := d.book.Memory()
-	return int64(unsaved+made+more) / receiptStep * receiptStep
-}
+// receiptClaims are a tenant's parts of the two pools.
+type receiptClaims struct{ unsaved, made *admit.Claim }
 
-// countReceipts brings the claim up to date. The caller holds appending.
-func (d *data) countReceipts() {
-	if bytes := d.receiptBytes(0); bytes != d.receipts.Bytes() && !d.closed {
-		d.receipts.Force(bytes)
+func steps(bytes int) int64 { return int64(bytes) / receiptStep * receiptStep }
+
+// countReceipts brings the claims up to date, and returns how many bytes a checkpoint would free. The caller holds appending.
+func (d *data) countReceipts() int {
+	set := func(claim *admit.Claim, bytes int) {
+		if steps(bytes) != claim.Bytes() && !d.closed {
+			claim.Force(steps(bytes))
+		}
 	}
-}
-
-// recountReceipts follows whatever may have freed some, and returns how many bytes a checkpoint would free.
-func (d *data) recountReceipts() (unsaved int) {
-	d.appending.Lock()
-	defer d.appending.Unlock()
-	d.countReceipts()
-	unsaved, _ = d.book.Memory()
+	unsaved, made := d.book.Memory()
+	set(d.receipts.unsaved, unsaved)
+	set(d.receipts.made, made)
 	return unsaved
 }
 
-func (d *data) claimReceipts(more int) error {
+// recountReceipts follows whatever may have freed some.
+func (d *data) recountReceipts() (unsaved int) {
 	d.appending.Lock()
 	defer d.appending.Unlock()
-	if d.closed {
+	return d.countReceipts()
+}
+
+// claimReceipts claims those that the book has of r's kind, and r too.
+func (d *data) claimReceipts(r receipt.Receipt) error {
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	switch unsaved, made := d.book.Memory(); {
+	case d.closed:
 		return pages.ErrClosed
+	case r.Key.Class == receipt.Made:
+		return d.receipts.made.Share(steps(made + r.Size()))
+	default:
+		return d.receipts.unsaved.Share(steps(unsaved + r.Size()))
 	}
-	return d.receipts.Share(d.receiptBytes(more))
 }
 
 func (d *data) releaseReceipts() {
 	d.appending.Lock()
 	defer d.appending.Unlock()
 	d.closed = true
-	d.receipts.Release()
+	d.receipts.unsaved.Release()
+	d.receipts.made.Release()
 }
 
 // makeRoomFor claims the memory for a request's receipt.
 func (a *attempt) makeRoomFor(ctx context.Context, r receipt.Receipt) error {
-	err := a.d.claimReceipts(r.Size())
-	if err == nil {
-		return nil
+	err := a.d.claimReceipts(r)
+	if err == nil || r.Key.Class == receipt.Made {
+		return err
 	}
 	a.t.hurry()
 	start := time.Now()
 	for err != nil && a.t.retry.get() == 0 && !ended(a.t.tenure) && ctx.Err() == nil && time.Since(start) < min(receiptWait, a.patience()/2) {
 		ctxtime.Sleep(ctx, 10*time.Millisecond)
-		err = a.d.claimReceipts(r.Size())
+		err = a.d.claimReceipts(r)
 	}
 	return err
 }
 
-// relieveReceipts frees what it can, once a quarter of the pool is in use: so a tenant is checkpointed at half of its share.
+// relieveReceipts frees what it can, once a quarter of a pool is in use: so a tenant is checkpointed at half of its share.
 func (h *Host) relieveReceipts(tenants []*tenant) {
-	if h.receipts.Used() <= h.cfg.ReceiptMemory/4 {
-		return
+	if h.receipts.Used() > h.cfg.ReceiptMemory/4 {
+		relieve(tenants, func(d *data) float64 { return float64(steps(d.recountReceipts())) })
 	}
-	relieve(tenants, func(d *data) float64 {
-		d.book.Prune(d.now())
-		return float64(d.recountReceipts() / receiptStep)
-	})
+	if h.madeReceipts.Used() > madeShare*h.cfg.ReceiptMemory/4 {
+		for _, t := range tenants {
+			if d := t.data.Load(); d != nil {
+				d.book.Prune(d.now())
+				d.recountReceipts()
+			}
+		}
+	}
 }
 
 // readReceipts opens the checkpoint's book, and adds the receipts of the log up to last. It shows each record to see.
@@ -98,7 +115,7 @@ func (t *tenant) readReceipts(ctx context.Context, d *data, last lease.TXID, see
 	err = t.records(d.booked, last, func(txid lease.TXID, r record) error {
 		see(r)
 		d.book.Add(txid, r.receipt, d.now())
-		if unsaved, _ := d.book.Memory(); unsaved < worthSaving || d.claimReceipts(0) == nil {
+		if unsaved, _ := d.book.Memory(); unsaved < worthSaving || d.claimReceipts(receipt.Receipt{}) == nil {
 			return nil
 		}
 		saving, err := d.book.Save(ctx, txid, d.now())

@@ -81,3 +81,16 @@ func TestASuccessorWithLessRoomStoresReceiptsAsItOpens(t *testing.T) {
 	}
 	f.expect("a", "SELECT count(*) FROM t", fmt.Sprint(len(answers)))
 }
+
+func TestAnUnreadCursorGetsNoWriteRefused(t *testing.T) {
+	f := newFleet(t, 3, Config{ReceiptMemory: receiptPool})
+	f.create("a")
+	const endless = `{"batch":{"steps":[{"stmt":{"sql":"WITH c(n) AS (SELECT 1 UNION ALL SELECT n FROM c) SELECT zeroblob(50000) FROM c"}}]}}`
+	cursor := must(f.send(request("a", call.Cursor, endless)))
+	defer cursor.Abandon()
+	for i := range 200 {
+		if _, err := f.send(request("a", call.PipelineV2, string(bulkyWrite("a", i).Body))); err != nil {
+			t.Fatalf("write %d: %v", i, err)
+		}
+	}
+}

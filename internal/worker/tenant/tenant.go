@@ -15,7 +15,6 @@ import (
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/stack"
 	"paddock/internal/storage"
-	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
@@ -69,7 +68,7 @@ type data struct {
 	users     sync.RWMutex // read-locked by those who may need db after the tenure, such as an export
 
 	// Guarded by appending.
-	receipts *admit.Claim // the book's memory
+	receipts receiptClaims // the book's memory
 	closed   bool
 }
 
@@ -176,7 +175,8 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &data{db: db, receipts: t.host.receipts.Claim(t.name), opened: time.Now(), clock: t.host.cfg.Clock, booked: head.TXID}
+	d := &data{db: db, opened: time.Now(), clock: t.host.cfg.Clock, booked: head.TXID}
+	d.receipts = receiptClaims{t.host.receipts.Claim(t.name), t.host.madeReceipts.Claim(t.name)}
 	err = t.readReceipts(ctx, d, last, func(r record) {
 		t.unsaved.Add(int64(len(r.change) + r.receipt.Size()))
 		if r.settings != nil {
