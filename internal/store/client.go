@@ -144,6 +144,18 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	})
 }
 
+// TryUpload sends data to one store of a name's group, which drops it.
+func (c *Client) TryUpload(ctx context.Context, name string, data []byte) error {
+	_, err := c.head(ctx, trialUpload(name, data))
+	return err
+}
+
+func trialUpload(name string, data []byte) quorum.Request {
+	q := quorum.Request{Op: quorum.Look, Name: name}
+	q.State.Head.Lease, q.State.Head.Manifest = 1, data // a head with no lease isn't sent
+	return q
+}
+
 // ReadFile implements [storage.Storage].
 func (c *Client) ReadFile(ctx context.Context, name, file string, offset int64, dst []byte) error {
 	const replyHeader = 16

@@ -227,3 +227,15 @@ func FuzzDecode(f *testing.F) {
 		_, _ = disk.DecodeFileInfo(b)
 	})
 }
+
+func TestATrialUploadIsSentWholeAndLeavesNothing(t *testing.T) {
+	t.Parallel()
+	r, data := newRig(t, first), make([]byte, 2<<20)
+	if sent := len(trialUpload("t", data).Append(nil)); sent < len(data) {
+		t.Errorf("%d bytes are sent", sent)
+	}
+	must(t, r.TryUpload(t.Context(), "t", data))
+	if state, err := r.Read(t.Context(), "t"); err != nil || state.Promised != 0 || state.Head.Exists() {
+		t.Errorf("it has left %+v: %v", state.Head.Version, err)
+	}
+}

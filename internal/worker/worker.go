@@ -117,7 +117,10 @@ func (w *worker) join(ctx context.Context) (err error) {
 	if err := w.node.AwaitCluster(ctx, viewWait); err != nil {
 		return err
 	}
-	var shared storage.Bindable
+	var shared interface {
+		storage.Bindable
+		maroon.Uploader
+	}
 	if w.Storage != "" {
 		shared, err = s3.Open(ctx, w.Storage)
 	} else {
@@ -132,7 +135,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 	}
 	w.maroon = maroon.New(maroon.Config{
 		Storage: metered.New(w.binding.Storage(), w.StorageDelay, w.Node.Metrics), Peers: w.node.Peers(), Witnesses: w.witnesses,
-		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		Uploader: shared, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 	w.storage = w.maroon.Storage()
 	if w.records, err = w.node.OpenRecord(ctx, w.storage); err != nil {

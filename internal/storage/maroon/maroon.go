@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,7 @@ var ErrMarooned = errors.New("this worker can't reach storage, though others can
 // Config ties a Watch to one worker.
 type Config struct {
 	Storage   storage.Storage
+	Uploader  Uploader
 	Peers     *peer.Transport
 	Witnesses func() []string // the workers that may be asked
 	Metrics   prometheus.Registerer
@@ -52,8 +54,27 @@ type Config struct {
 // A Watch is safe for concurrent use.
 type Watch struct {
 	cfg      Config
-	troubles chan string // names whose calls failed or are slow
+	troubles chan question // about calls that failed or are slow
 	spell    atomic.Pointer[spell]
+	trial    trial
+	// lacking means that another worker gets what this one doesn't, whether or not that one is any better off in all.
+	lacking atomic.Bool
+}
+
+// A question is whether storage answers a read of a name, or else takes an upload for it.
+type question struct {
+	name   string
+	upload bool
+}
+
+// uploadMark starts a question about uploads. No name has it.
+const uploadMark = "+"
+
+func (q question) encode() []byte {
+	if q.upload {
+		return []byte(uploadMark + q.name)
+	}
+	return []byte(q.name)
 }
 
 // A spell is a time in reach of storage. It ends when the worker is marooned.
@@ -69,12 +90,9 @@ func newSpell() *spell {
 
 // New returns a watch that bears witness for other workers at once, and judges its own once it runs.
 func New(cfg Config) *Watch {
-	w := &Watch{cfg: cfg, troubles: make(chan string, 1)}
+	w := &Watch{cfg: cfg, troubles: make(chan question, 1)}
 	w.spell.Store(newSpell())
-	cfg.Peers.Handle(peer.Witness, func(r *peer.Request) error {
-		_, err := cfg.Storage.Read(r.Context(), string(r.Body))
-		return err
-	})
+	cfg.Peers.Handle(peer.Witness, w.testify)
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_storage_marooned", Help: "1 while storage answers other workers but not this one, which then holds no tenants.",
 	}, func() float64 {
@@ -84,6 +102,19 @@ func New(cfg Config) *Watch {
 		return 0
 	})
 	return w
+}
+
+// testify succeeds if storage answers this worker. The reply is empty unless it lacks some other part.
+func (w *Watch) testify(r *peer.Request) (err error) {
+	if name, upload := strings.CutPrefix(string(r.Body), uploadMark); upload {
+		err = w.witnessUpload(name)
+	} else {
+		_, err = w.cfg.Storage.Read(r.Context(), name)
+	}
+	if err == nil && w.lacking.Load() {
+		return r.Reply([]byte{1})
+	}
+	return err
 }
 
 // Marooned gives the table's verdict.
@@ -103,7 +134,7 @@ func (w *Watch) guard(ctx context.Context, call storage.Call, run func(context.C
 	defer context.AfterFunc(spell, cancel)()
 	defer time.AfterFunc(round, func() {
 		for slow := true; slow; slow = ctxtime.Sleep(ctx, round) {
-			w.suspect(call.Name)
+			w.suspect(call)
 		}
 	}).Stop()
 	err := run(ctx)
@@ -112,17 +143,17 @@ func (w *Watch) guard(ctx context.Context, call storage.Call, run func(context.C
 	case spell.Err() != nil:
 		return ErrMarooned
 	default:
-		w.suspect(call.Name)
+		w.suspect(call)
 	}
 	return err
 }
 
-func (w *Watch) suspect(name string) {
-	if name == "" {
+func (w *Watch) suspect(call storage.Call) {
+	if call.Name == "" {
 		return
 	}
 	select {
-	case w.troubles <- name:
+	case w.troubles <- question{call.Name, call.Kind == "put_file"}:
 	default:
 	}
 }
@@ -133,32 +164,39 @@ func (w *Watch) Run(ctx context.Context, changed func()) {
 		select {
 		case <-ctx.Done():
 			return
-		case name := <-w.troubles:
-			w.inquire(ctx, name, changed)
+		case q := <-w.troubles:
+			w.inquire(ctx, question{name: q.name}, changed)
+			if q.upload && w.uploadsAreSuspect(ctx, q) {
+				w.inquire(ctx, q, changed)
+			}
 			ctxtime.Sleep(ctx, round)
 		}
 	}
 }
 
-// inquire compares this worker's reads of one name with other workers', until it is answered itself.
-// The name matters, since the worker may lack only one group of stores.
-func (w *Watch) inquire(ctx context.Context, name string, changed func()) {
+// inquire compares this worker's calls about one name with other workers', until it is answered itself.
+// The name matters, since the worker may lack only one group of stores. A witness that lacks another is
+// no evidence: if all stepped aside for each other, no group would be served.
+func (w *Watch) inquire(ctx context.Context, q question, changed func()) {
 	unanswered, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
 		defer stop()
-		for unanswered.Err() == nil && !w.reads(unanswered, name) {
+		for unanswered.Err() == nil && !w.answers(unanswered, q) {
 			ctxtime.Sleep(unanswered, round/2)
 		}
 	}()
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
 	table := w.cfg.Peers.Health()
+	defer w.lacking.Store(false)
 	var witness string
-	for n, suspect := 0, false; unanswered.Err() == nil && (n < maxRounds || suspect); n++ {
+	for n, suspect := 0, false; unanswered.Err() == nil && (n < maxRounds || suspect || w.lacking.Load()); n++ {
 		select {
 		case <-rounds.C:
-			witness = w.witness(unanswered, name, witness)
+			var answered bool
+			witness, answered = w.witness(unanswered, q, witness)
+			w.lacking.Store(answered || suspect)
 			suspect = table.Witnessed(witness != "" && !fault.Off(fault.Timeouts))
 			w.follow(changed)
 		case <-unanswered.Done():
@@ -170,16 +208,19 @@ func (w *Watch) inquire(ctx context.Context, name string, changed func()) {
 	}
 }
 
-func (w *Watch) reads(ctx context.Context, name string) bool {
+func (w *Watch) answers(ctx context.Context, q question) bool {
+	if q.upload {
+		return w.uploads(ctx, q.name, ownBytes, ownUploadWait)
+	}
 	ctx, cancel := context.WithTimeout(ctx, ownWait)
 	defer cancel()
-	_, err := w.cfg.Storage.Read(ctx, name)
+	_, err := w.cfg.Storage.Read(ctx, q.name)
 	return err == nil
 }
 
-// witness returns one of a few other workers that storage answers promptly, or "". The one from the
-// round before is asked again, since this worker may be cut off from most others too.
-func (w *Watch) witness(ctx context.Context, name, before string) string {
+// witness returns one of a few other workers that storage answers promptly and that lacks none of it, or "", and
+// whether any was answered. The one from the round before is asked again, since this worker may be cut off from most others too.
+func (w *Watch) witness(ctx context.Context, q question, before string) (whole string, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
 	all := w.cfg.Witnesses()
@@ -187,25 +228,29 @@ func (w *Watch) witness(ctx context.Context, name, before string) string {
 	if i := slices.Index(all, before); i > 0 {
 		all[0], all[i] = all[i], all[0]
 	}
-	answered, asked := make(chan string, witnessCount), 0
+	type testimony struct {
+		node            string
+		answered, lacks bool
+	}
+	heard, asked := make(chan testimony, witnessCount), 0
 	for _, node := range all {
 		if asked == witnessCount || !w.cfg.Peers.Reachable(node) {
 			continue
 		}
 		asked++
 		go func() {
-			if _, err := w.cfg.Peers.Call(ctx, node, peer.Witness, []byte(name)); err != nil {
-				node = ""
-			}
-			answered <- node
+			reply, err := w.cfg.Peers.Call(ctx, node, peer.Witness, q.encode())
+			heard <- testimony{node, err == nil, len(reply) > 0}
 		}()
 	}
 	for range asked {
-		if node := <-answered; node != "" {
-			return node
+		t := <-heard
+		if t.answered && !t.lacks {
+			return t.node, true
 		}
+		answered = answered || t.answered
 	}
-	return ""
+	return "", answered
 }
 
 // follow ends or begins a spell if the verdict has changed.

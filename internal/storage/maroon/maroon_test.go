@@ -26,6 +26,26 @@ type worker struct {
 	*Watch
 	trouble  atomic.Pointer[trouble]
 	verdicts chan bool
+
+	slowUploads atomic.Bool
+	trialBytes  atomic.Int64
+}
+
+func (w *worker) TryUpload(ctx context.Context, name string, data []byte) error {
+	w.trialBytes.Add(int64(len(data)))
+	if w.slowUploads.Load() {
+		return silence(ctx, name)
+	}
+	return nil
+}
+
+func lacks(lacked string) *trouble {
+	return new(trouble(func(ctx context.Context, name string) error {
+		if name != lacked {
+			return nil
+		}
+		return silence(ctx, name)
+	}))
 }
 
 // pair starts two workers, each the other's witness.
@@ -35,6 +55,9 @@ func pair(t *testing.T) (a, b *worker) {
 		w := &worker{verdicts: make(chan bool, 10)}
 		w.Watch = New(Config{
 			Storage: storage.Intercept(shared, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+				if call.Kind == "put_file" && w.slowUploads.Load() {
+					return silence(ctx, call.Name)
+				}
 				if trouble := w.trouble.Load(); trouble != nil {
 					if err := (*trouble)(ctx, call.Name); err != nil {
 						return err
@@ -42,7 +65,7 @@ func pair(t *testing.T) (a, b *worker) {
 				}
 				return run(ctx)
 			}),
-			Peers: network.Start(name), Witnesses: func() []string { return []string{other} }, Logger: slog.New(slog.DiscardHandler),
+			Uploader: w, Peers: network.Start(name), Witnesses: func() []string { return []string{other} }, Logger: slog.New(slog.DiscardHandler),
 		})
 		go w.Run(t.Context(), func() { w.verdicts <- w.Marooned() })
 		return w
@@ -53,14 +76,9 @@ func pair(t *testing.T) (a, b *worker) {
 func TestAWorkerIsMaroonedWhileOnlyItLacksStorage(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]trouble{
-		"silence": silence,
-		"refusal": func(context.Context, string) error { return errors.New("the access key has expired") },
-		"one group": func(ctx context.Context, name string) error {
-			if name != "acme" {
-				return nil
-			}
-			return silence(ctx, name)
-		},
+		"silence":   silence,
+		"refusal":   func(context.Context, string) error { return errors.New("the access key has expired") },
+		"one group": *lacks("acme"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,5 +128,53 @@ func TestNobodyIsMaroonedByTroubleThatAllShare(t *testing.T) {
 				t.Error("it was marooned")
 			}
 		})
+	}
+}
+
+func TestAWorkerIsMaroonedWhileOnlyItsUploadsAreSlow(t *testing.T) {
+	t.Parallel()
+	a, _ := pair(t)
+	a.slowUploads.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := a.Storage().PutFile(ctx, "acme", 1, "file", nil); !errors.Is(err, ErrMarooned) || !<-a.verdicts {
+		t.Fatalf("the upload gave %v", err)
+	}
+	a.slowUploads.Store(false)
+	if <-a.verdicts {
+		t.Fatal("it is still marooned")
+	}
+}
+
+func TestUploadsThatAreSlowForAllMaroonNobodyAndAddLittle(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	a.slowUploads.Store(true)
+	b.slowUploads.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	err := a.Storage().PutFile(ctx, "acme", 1, "file", nil)
+	if tried := a.trialBytes.Load() + b.trialBytes.Load(); errors.Is(err, ErrMarooned) || tried > witnessFirstBytes {
+		t.Errorf("the upload gave %v, after trials of %d bytes", err, tried)
+	}
+}
+
+func TestWorkersThatEachLackAGroupGoOnServingTheOthers(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	a.trouble.Store(lacks("acme"))
+	b.trouble.Store(lacks("bolt"))
+	go func() { _, _ = a.Storage().Read(t.Context(), "acme") }()
+	if !<-a.verdicts {
+		t.Fatal("it isn't marooned, though the other seems whole")
+	}
+	go func() { _, _ = b.Storage().Read(t.Context(), "bolt") }()
+	select {
+	case <-a.verdicts:
+	case <-time.After(time.Minute):
+		t.Fatal("it stays marooned for a worker that is no better off")
+	}
+	if _, err := a.Storage().Read(t.Context(), "bolt"); err != nil {
+		t.Error(err)
 	}
 }

@@ -127,6 +127,14 @@ func (s *Storage) probe(ctx context.Context) error {
 	return s.delete(ctx, key)
 }
 
+// TryUpload sends data as if it were a file, and deletes it again in the background.
+func (s *Storage) TryUpload(ctx context.Context, _ string, data []byte) error {
+	key := "probes/" + rand.Text()
+	_, err := s.put(ctx, key, data, condition{})
+	go func() { _ = s.delete(context.WithoutCancel(ctx), key) }() // what is left costs only space
+	return err
+}
+
 var errConflict = errors.New("the object has changed")
 
 var retries = backoff.Policy{First: 10 * time.Millisecond, Last: time.Second, Budget: time.Minute}

@@ -56,6 +56,21 @@ func TestOnARealServer(t *testing.T) {
 			}
 		}
 	})
+	t.Run("a trial upload is sent, and deleted", func(t *testing.T) {
+		var sent atomic.Int64
+		deleted := make(chan struct{}, 8)
+		s := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			if r.Method == http.MethodDelete && sent.Load() > 0 {
+				deleted <- struct{}{}
+			}
+			sent.Add(max(r.ContentLength, 0))
+			return s3test.None
+		}), "trial")
+		must(t, s.TryUpload(t.Context(), "t", make([]byte, 1<<20)))
+		if <-deleted; sent.Load() < 1<<20 {
+			t.Errorf("%d bytes were sent", sent.Load())
+		}
+	})
 	t.Run("a page of a listing reads no more heads than its limit", func(t *testing.T) {
 		var reads atomic.Int32
 		s := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {

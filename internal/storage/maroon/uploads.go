@@ -1,0 +1,65 @@
+package maroon
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// A link may pass reads, and be too slow for uploads. Tenants' own differ too much in size to compare, so trial
+// uploads stand in for them. A worker is suspect below about 3 Mbit/s, is cleared above 7, and a witness needs 42.
+const (
+	ownBytes      = 1 << 20
+	ownUploadWait = 3 * round * 4 / 5 // or one that ends just after the verdict would lift it again
+
+	// Trials must not add to a network that is full for all. So a worker makes none until a witness has been quick,
+	// a witness starts small, and one that has been slow makes none for a while.
+	witnessFirstBytes, witnessBytes = 128 << 10, 2 << 20
+	witnessRest                     = 30 * time.Second
+)
+
+// An Uploader can try the way that a name's files take, and keeps nothing of it.
+type Uploader interface {
+	TryUpload(ctx context.Context, name string, data []byte) error
+}
+
+var errSlowUploads = errors.New("this worker's uploads aren't quick either")
+
+// A trial is a witness's latest, which serves all who ask meanwhile.
+type trial struct {
+	mu    sync.Mutex
+	name  string
+	quick bool
+	at    time.Time
+}
+
+func (w *Watch) uploads(ctx context.Context, name string, size int, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	return w.cfg.Uploader.TryUpload(ctx, name, make([]byte, size)) == nil
+}
+
+// witnessUpload succeeds if this worker's uploads are quick. It outlasts its caller, who may ask again.
+func (w *Watch) witnessUpload(name string) error {
+	t := &w.trial
+	if !t.mu.TryLock() {
+		return errSlowUploads
+	}
+	defer t.mu.Unlock()
+	if age := time.Since(t.at); age > witnessRest || t.quick && (age > ownWait || t.name != name) {
+		ctx := context.Background()
+		t.quick = w.uploads(ctx, name, witnessFirstBytes, witnessWait) && w.uploads(ctx, name, witnessBytes, witnessWait)
+		t.name, t.at = name, time.Now()
+	}
+	if !t.quick {
+		return errSlowUploads
+	}
+	return nil
+}
+
+// uploadsAreSuspect says whether they are worth an inquiry.
+func (w *Watch) uploadsAreSuspect(ctx context.Context, q question) bool {
+	witness, _ := w.witness(ctx, q, "")
+	return witness != "" && !w.uploads(ctx, q.name, ownBytes, ownWait)
+}
