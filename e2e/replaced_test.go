@@ -180,3 +180,20 @@ func TestADrainedWorkerHandsOverWhatItTookAsALastResort(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerOnTheWrongStorageStopsWithoutAHandover(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Workers: 1, Coordinators: 1})
+	stores, worker := s.Role(api.RoleStore), s.Node("worker-0")
+	s.withRow("acme")
+	killAll(stores)
+	for _, n := range stores {
+		s.must(os.RemoveAll(n.Dir))
+	}
+	s.must(process.Each(stores, (*devcluster.Node).Start))
+	s.soon("the worker refuses the storage", func() bool { return strings.Contains(worker.LogTail(100), "until storage is right") })
+	s.must(devcluster.StopInOrder([]*devcluster.Node{worker}))
+	if log := worker.LogTail(30); strings.Contains(log, "handing tenants over") {
+		t.Errorf("it tried to hand over:\n%s", log)
+	}
+}

@@ -49,7 +49,4 @@ leave. That needs a witness, and a worker may have lost those too. So SQL that h
 On separate machines, with four fifths of the other workers lost as well, the verdict came and went three times in 14 s: three witnesses drawn afresh
 each round included a reachable one only half the time. The one that answered is now asked again, and those known to be out of reach are skipped.
 
-## What is left
-
-The reads that are compared are small. A link that passes those, but is too slow for uploads, maroons nobody. If every worker lacks
-a different group of stores, all are marooned, and until that heals no tenant opens in any group.
+It also missed [links that are too slow for uploads, and workers that each lack another group](bugs/marooning-has-gaps.md).

@@ -40,6 +40,9 @@ func (w *worker) live(ctx context.Context) error {
 		case <-w.ctx.Done():
 			return context.Cause(w.ctx)
 		case <-ctx.Done():
+			if w.binding.Wrong() != nil { // no handover could finish, and the log keeps all
+				return nil
+			}
 			handover, cancel := context.WithTimeout(w.ctx, handoverWait)
 			defer cancel()
 			w.drain(handover)

@@ -2,7 +2,6 @@
 
 An independent tester (a model) left these. Each says how far it was taken.
 
-- A worker on the wrong storage takes 25 s to stop on SIGTERM, and the steps for an old copy stop them all. Seen twice.
 - After an old copy, `accept-loss --all` named eight tenants, though all twelve had gone back. Seen once.
 - `fleet run` restarts a node from the program's path, so after the package is installed a crash upgrades that one node. Not tried.
 - 0.2.0's `backup run`, on upgraded nodes, counted one tenant too many just after a delete, perhaps taking the tombstone for an unchanged head. The new program's run was right. Seen once.
