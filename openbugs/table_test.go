@@ -39,7 +39,6 @@ var untested = map[string]string{
 	"dropped-baton-commits-half":     "the server can't tell such a statement from another client's, so no answer would be right",
 	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
-	"long-read-refuses-writes":       "it is being fixed",
 	"memory-outside-the-budget":      "what is left of it was found by reading",
 	"tight-disk-stalls-failover":     "it is being fixed",
 }

@@ -1,6 +1,6 @@
 # One long read, or a cursor that is read slowly, gets its tenant's writes refused
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [pool for receipts](receipts-pass-memory.md). It needs no fault. It breaks these promises:
 
@@ -30,3 +30,14 @@ By the code, a long request of any other tenant in the same one of the 1,024 lan
 ## A right result
 
 A request that has begun to answer, and so won't be sent again, holds no floor. One that is still running holds only its own receipt.
+
+## Fix
+
+The pool's author had taken the receipts of workers' keys to go with the next request, and overlooked the floor. Each lane now has several tracks, and each track is an origin of its own to the writer.
+Once eight later requests have ended behind an open one, new keys come from another track. So a slow request, of any kind, keeps only those eight and the ones that were under way beside it. No format changes.
+
+Those receipts also have a pool of their own now, an eighth of `--memory`. So an outage that fills the other refuses no stock client, and no write waits for a checkpoint that couldn't help it.
+
+**Cost.** A tenant's checkpoints list a few more origins, of about 25 bytes each.
+
+**Tests.** `TestAnUnreadCursorGetsNoWriteRefused`, `TestSlowRequestsKeepFewReceiptsOfLaterOnes`. The tester's case now has all its 2,938 writes taken.

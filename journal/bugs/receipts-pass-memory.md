@@ -25,7 +25,7 @@ Small receipts do the same more slowly, with an entry in `offsets` for each.
 
 ## Fix
 
-Receipts in memory have a pool, a sixteenth of `--memory`, for clients' keys and workers' own alike. A write claims its receipt before its record is appended. If it can't, it waits up to 3 s for a checkpoint,
+Receipts in memory have a pool, a sixteenth of `--memory`. At first it was for workers' own keys too, [which was a mistake](long-read-refuses-writes.md). A write claims its receipt before its record is appended. If it can't, it waits up to 3 s for a checkpoint,
 or not at all if those are failing, and then gets 429. Repeats and reads need no room. Checkpoints are hurried once a quarter of the pool is in use. A successor with less room than its predecessor stores receipts
 as it reads them from the log. The writer now peaks at 230 MB, and its successor at 221 MB, which serves after 2 s.
 
