@@ -27,7 +27,7 @@ func (f *fleet) expectHeld(name string, held api.Hold, amount string) {
 
 func (f *fleet) copyByFile(from, to string) {
 	file := rest(must(f.send(request(from, call.Export, ""))))
-	must(f.workers[0].provisioner.FromFile(f.Context(), to, bytes.NewReader(file), 1<<30, nil))
+	must(f.workers[1].provisioner.FromFile(f.Context(), to, bytes.NewReader(file), 1<<30, nil))
 }
 
 func TestARowThatATenantListsBeforeAnyMigrationHoldsIt(t *testing.T) {
@@ -35,11 +35,13 @@ func TestARowThatATenantListsBeforeAnyMigrationHoldsIt(t *testing.T) {
 	f.create("a")
 	f.expect("a", "INSERT INTO t VALUES (5)", "")
 	f.expect("a", listCents, "")
-	f.copyByFile("a", "exported")
+	f.copyByFile("a", "whole") // with no migrations, the table is the tenant's own
+	f.expect("whole", "SELECT group_concat(name) FROM libsql_migrations", "cents")
 	f.kill(0) // the pin is only in the log
 	f.admin("a", call.Fork, `{"name":"fork"}`)
 	f.admin("a", call.Restore, `{"at_txid":3}`)
 	f.plan(cents)
+	f.copyByFile("a", "exported")
 	for _, name := range []string{"a", "fork", "exported"} {
 		f.expectHeld(name, api.HeldUnclear, "5")
 		f.order(name, `{"release":{"has":"none"}}`)

@@ -98,7 +98,13 @@ func readHashes(p *Plan, t tool, rows []row) reading {
 	}
 	first := place(p.Steps[0])
 	none := func(int) bool { return false }
-	r := p.pair(t, rows[min(max(first, 0), len(rows)):], none)
+	late := rows[min(max(first, 0), len(rows)):]
+	r := p.pair(t, late, none)
+	shows, begin := p.inOrder(t, late, r.shows)
+	if first < 0 && begin > 0 && begin+shows.count() < len(late) { // no number says that the plan begins there, nor do the later rows
+		shows = ""
+	}
+	r.shows = shows
 	// A row from before the plan may be of an earlier file with a step's text, or the step's own if the numbers have a gap.
 	known := p.pair(t, rows, none).shows
 	for i, step := range p.Steps {
@@ -107,6 +113,24 @@ func readHashes(p *Plan, t tool, rows []row) reading {
 		}
 	}
 	return r
+}
+
+// inOrder returns those of the steps whose rows follow the rows of the steps before them, and the place of the first such row.
+func (p *Plan) inOrder(t tool, rows []row, matched steps) (kept steps, begin int) {
+	next := 0
+	for i, step := range p.Steps {
+		if !matched.has(i) {
+			continue
+		}
+		keys := t.keys(step)
+		if n := slices.IndexFunc(rows[next:], func(r row) bool { return slices.Contains(keys, r.key) }); n >= 0 {
+			if kept == "" {
+				begin = n
+			}
+			kept, next = kept.with(i), next+n+1
+		}
+	}
+	return kept, begin
 }
 
 // readVersions reads diesel's table, which has only versions. One that is no timestamp could be an unrelated file's.

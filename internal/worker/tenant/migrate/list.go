@@ -113,6 +113,9 @@ func (at Progress) Matters() bool { return at.Level > 0 || at.ahead != "" || at.
 // Mend makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
 // go by. It changes nothing if the two agree, or if the list can't be read: an import then takes no step.
 func (p *Plan) Mend(q Query, at Progress) error {
+	if len(p.Steps) == 0 && at.Level == 0 { // a table of that name is the tenant's own business
+		return nil
+	}
 	listed, err := q.listed()
 	if err == nil {
 		at, err = p.Locate(q, at)

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"math/big"
+	"math/bits"
 
 	"paddock/api"
 )
@@ -56,6 +57,13 @@ func (s steps) bits() *big.Int   { return new(big.Int).SetBytes([]byte(s)) }
 func (s steps) has(i int) bool   { return s != "" && s.bits().Bit(i) == 1 }
 func (s steps) with(i int) steps { return steps(new(big.Int).SetBit(s.bits(), i, 1).Bytes()) }
 func (s steps) end() int         { return s.bits().BitLen() }
+
+func (s steps) count() (n int) {
+	for _, b := range []byte(s) {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
 
 // Has says whether the content has the step with that index.
 func (s Standing) Has(step int) bool { return step < s.Level || s.ahead.has(step) }
