@@ -145,3 +145,23 @@ func TestTheTransactionWithTheTurnNeverWaitsBehindThoseThatWantIt(t *testing.T) 
 		t.Fatal(err)
 	}
 }
+
+func TestAnOpenCursorLeavesTheOtherConnectionToACall(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	w := startWorker(t, func(out http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(out, "{}\n"+`{"type":"step_begin","step":0,"cols":[{"name":"n"}]}`+"\n")
+		_ = http.NewResponseController(out).Flush()
+		<-r.Context().Done()
+	}, answer(executed))
+	c, _ := New(Config{URLs: []string{w.URL}, MaxConns: 2})
+	defer c.Close()
+	cursor, err := c.Tenant("a").Cursor(ctx, "SELECT n FROM t")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cursor.Close()
+	if _, err := c.Tenant("a").Exec(ctx, "x"); err != nil {
+		t.Error(err)
+	}
+}

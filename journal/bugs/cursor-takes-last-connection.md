@@ -1,6 +1,6 @@
 # With `MaxConns` 2, a call that is made while a cursor is open waits for ever
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), who was trying to break [the bound on transactions' connections](transactions-pass-max-conns.md).
 
@@ -15,3 +15,7 @@ The error says that it "may or may not have been applied", though it was never s
 The changelog names the reserve, but not that a program may then wait for itself. The same goes for as many cursors as fifteen sixteenths of any `MaxConns`.
 
 **A right result** The call is served, or the changelog tells such programs to raise `MaxConns`.
+
+**Fix** An answer that streams waits for no turn, so it no longer counts against the others' share, only against `MaxConns`. Cursors may therefore take the reserved connections.
+
+**Test** `TestAnOpenCursorLeavesTheOtherConnectionToACall`.

@@ -1,6 +1,6 @@
 # An early row of Drizzle's still skips a new migration, if the files are named by timestamps
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), who was trying to break [the fix for numbered files](drizzle-early-row-skips-migration.md).
 
@@ -17,3 +17,7 @@ Add `20250103120000_step`, the third file, and `20250104120000_step`, a new one 
 By reading, numbered files are open to it too if two early ones share a number, as after a merge.
 
 **A right result** A step whose row comes before an earlier step's row is only suspected, whatever its name.
+
+**Fix** So it is. And if no number says where the plan begins, its rows count only if they begin the table or reach its end. Otherwise they hold the tenant.
+
+**Test** `TestWhatAnotherToolAppliedCountsAsTaken`.

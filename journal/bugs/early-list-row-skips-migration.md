@@ -10,7 +10,7 @@ Likewise, an import into a cluster with no migrations could drop its list, and t
 **Cause.** Until a tenant has [a first count](../levels.md), its list is the only evidence. It was believed whoever had written it.
 
 **Fix.** The list speaks only for the file that the tenant came from. The first write of the tenant's own SQL logs a digest of the list as it was, in the same record.
-A list that has changed since counts nothing. It holds the tenant as `unclear` if it names a pending migration, or if it had rows to lose. An export of it has the row `(perhaps more)` in their place.
+A list that has changed since counts nothing. It holds the tenant as `unclear` if it names a pending migration, or if it had rows to lose. An export of it has the row `(perhaps more)` in their place, [if the cluster has migrations](export-empties-own-list.md).
 
 | Rejected | Why |
 |---|---|

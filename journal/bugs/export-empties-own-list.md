@@ -1,6 +1,6 @@
 # Exports and backups drop the rows of a tenant's own `libsql_migrations`, in a cluster that has no migrations
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), who was trying to break [the pin of that list](early-list-row-skips-migration.md).
 
@@ -24,3 +24,8 @@ By reading, a list that a dump has loaded goes the same way, and so does an impo
 and `rewriteList` keeps only the plan's names, of which there are none.
 
 **A right result** The rows and columns stay. The row `(perhaps more)` would hold an import without deleting the others.
+
+**Fix** With no migrations in the cluster, an export leaves that table alone. Even the one row would alter an application's own table, and might break its constraints.
+So such a file is then a file like any other: whoever imports it vouches for its list.
+
+**Test** `TestARowThatATenantListsBeforeAnyMigrationHoldsIt`, which now expects the hold of an export that is made once the cluster has a migration.

@@ -1,6 +1,6 @@
 # With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), who was trying to break [the fix for a returning worker](returning-worker-wakes-old-schema.md).
 
@@ -14,3 +14,7 @@ Found by an independent tester (a model), who was trying to break [the fix for a
 **Cause** `tenant.plan` in internal/worker/tenant/migration.go asks for a plan under 9 s old at the tenure's first SQL, and not at its start. The plan was recent when the tenure began, and for 3 s after.
 
 **A right result** The age is counted from the start of the tenure.
+
+**Fix** It is, or from the first SQL if the tenure began before storage had its claim. From then on `migrate add` finds the tenant open.
+
+**Test** `TestAMovedTenantNeedsNoPlanFromAfterItsMove`.

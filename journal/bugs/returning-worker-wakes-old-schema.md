@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A tenure began with whatever plan its worker had last read, however long ago.
 
-**Fix.** A tenure runs no SQL until its worker has begun a successful read of the cluster record within the last 9 s. `add` waits 10 s for a silent worker, and fails if that has an open tenant,
+**Fix.** A tenure runs no SQL until its worker has begun a successful read of the cluster record, at most 9 s before [the tenure began](moved-tenant-needs-a-plan.md). `add` waits 10 s for a silent worker, and fails if that has an open tenant,
 so each tenant is either found open or opened with the new plan. Workers read the record every 5 to 10 s anyway, and tenants that wake together share one read.
 
 The record is in the first group of stores, whose outage must not stop the other groups' tenants. So if it can't be read within a second, a worker that has heard from the coordinators in those 9 s

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"paddock/api"
@@ -225,7 +224,7 @@ func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, 
 		return reply, err
 	}
 	watch.Answering()
-	reply.Stream = &stream{reply.Stream, watch.Stop}
+	reply.Stream = &stream{reply.Stream, watch}
 	return reply, nil
 }
 
@@ -235,28 +234,22 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply,
 	if err != nil {
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
 	}
-	web, leave := s.http, func() {}
+	web := s.http
 	if r.isProbe {
 		web = s.probes
 	} else if !r.urgent || !hrana.HasTurn(r.Body) {
-		if leave, err = s.awaitConn(ctx, w); err != nil {
+		leave, err := s.awaitConn(ctx, w)
+		if err != nil {
 			return Reply{}, err
 		}
+		defer leave() // even if its answer streams on, since its caller may make another call meanwhile
 	}
 	resp, err := web.Do(req) //nolint:bodyclose // readReply closes it, or hands it on
 	if err != nil {
-		leave()
 		return Reply{}, err
 	}
 	w.Answered()
-	reply, err := r.readReply(resp)
-	if reply.Stream == nil {
-		leave()
-	} else {
-		context.AfterFunc(ctx, leave)
-		reply.Stream = connStream{&stream{reply.Stream, leave}}
-	}
-	return reply, err
+	return r.readReply(resp)
 }
 
 // awaitConn keeps some of a worker's connections from the requests that may wait for a write turn. Otherwise
@@ -269,30 +262,19 @@ func (s *Sender) awaitConn(ctx context.Context, w *picker.Worker) (leave func(),
 	taken := known.(chan struct{})
 	select {
 	case taken <- struct{}{}:
-		return sync.OnceFunc(func() { <-taken }), nil
+		return func() { <-taken }, nil
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
 }
 
-// A stream is an answer's body, which holds something until it is closed.
+// A stream is an answer's body, whose worker is watched until it is closed.
 type stream struct {
 	io.ReadCloser
-	release func()
-}
-
-// A connStream holds a connection, which is also free once all has been read.
-type connStream struct{ *stream }
-
-func (s connStream) Read(p []byte) (int, error) {
-	n, err := s.stream.Read(p)
-	if err != nil {
-		s.release()
-	}
-	return n, err
+	watch *picker.Watch
 }
 
 func (s *stream) Close() error {
-	defer s.release()
+	defer s.watch.Stop()
 	return s.ReadCloser.Close()
 }

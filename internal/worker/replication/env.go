@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"time"
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
@@ -105,7 +106,7 @@ type host struct{ *Replicator }
 func tenureOf(t *protocol.Tenure) *Tenure { return t.Data.(*Tenure) }
 
 func (h host) Opened(t *protocol.Tenure) {
-	tenure := &Tenure{replicator: h.Replicator, core: t, unclaimed: t.Unclaimed(), done: make(chan struct{})}
+	tenure := &Tenure{replicator: h.Replicator, core: t, unclaimed: t.Unclaimed(), began: time.Now(), done: make(chan struct{})}
 	t.Data = tenure
 	h.Changed(t)
 	h.notify(h.cfg.Opened, tenure)

@@ -18,6 +18,7 @@ type Tenure struct {
 	replicator *Replicator
 	core       *protocol.Tenure
 	done       chan struct{}
+	began      time.Time
 	unclaimed  bool // when it began
 	view       atomic.Pointer[view]
 	last       atomic.Uint64
@@ -105,6 +106,14 @@ func (t *Tenure) AwaitClaim(ctx context.Context) error {
 		return nil
 	}
 	return t.Await(ctx, 0, false)
+}
+
+// Claimed returns a moment by which storage had the tenure's claim. It comes after [Tenure.AwaitClaim].
+func (t *Tenure) Claimed() time.Time {
+	if t.unclaimed {
+		return time.Now()
+	}
+	return t.began
 }
 
 // Publish settles a head with new content. One at a time. After an error it may still win (F4).

@@ -140,7 +140,7 @@ func (t *tenant) plan(ctx context.Context) (*migrate.Plan, error) {
 		}
 	}
 	if replan := t.host.cfg.Replan; replan != nil && !t.planned.Load() {
-		if err := replan(ctx, time.Now().Add(-planAge)); err != nil {
+		if err := replan(ctx, t.tenure.Claimed().Add(-planAge)); err != nil {
 			return nil, fmt.Errorf("%w: %v", errOldPlan, err) //nolint:errorlint // it says nothing about the tenant's own storage
 		}
 		t.planned.Store(true)

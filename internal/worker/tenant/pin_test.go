@@ -89,3 +89,17 @@ func TestATenantWakesOnlyWithARecentPlan(t *testing.T) {
 	}))
 	f.expect("a", "SELECT n FROM t", "500")
 }
+
+func TestAMovedTenantNeedsNoPlanFromAfterItsMove(t *testing.T) {
+	var lastRead atomic.Pointer[time.Time]
+	f := newFleet(t, 3, Config{Replan: func(_ context.Context, moment time.Time) error {
+		if last := lastRead.Load(); last != nil && moment.After(*last) {
+			return errors.New("storage is down")
+		}
+		return nil
+	}})
+	f.create("a")
+	f.admin("a", call.Move, `{"to":"w1"}`)
+	lastRead.Store(new(time.Now().Add(-planAge)))
+	f.expect("a", "SELECT count(*) FROM t", "0")
+}
