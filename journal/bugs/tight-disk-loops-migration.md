@@ -1,0 +1,24 @@
+# A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down
+
+Status: open
+
+Found by an independent tester (a model). It is what is left of [the bug of migrations without room](migration-without-room-loops.md), and breaks the same promise:
+a tenant whose migration fails stays as it was, keeps serving, and is listed by `paddock migrate status` and `paddock status`.
+
+## Steps
+
+1. Start three workers with `--memory 512MiB` and the default `--cache-disk`, on disks of 64 GiB. Fill a tenant to 820 MB, and put it to sleep.
+2. Leave 800 MiB free on each disk.
+3. Add the migration `UPDATE t SET v = v * 100`, and read one row again and again.
+
+For the 70 s that it was watched, every read gets 503, or 429 "no room for more of the tenant's unsaved pages". The migration has no failure, and the status says "All is well". 2 runs of 2.
+In the control the disks stay empty, and the first read gets the migrated row in 4 s. At 677cc5f every read gets 503 too.
+
+## Cause
+
+`maxOpen` (internal/worker/pages/room.go) goes by `--cache-disk`, and not by what the disk can spare. When the disk refuses the spill file, `admit` returns `ErrFull`, which counts as passing,
+though no checkpoint can free an open transaction's pages. A client's transaction of that size likewise gets 429 at each try, where a sort would get `SQLITE_FULL`.
+
+## A right result
+
+A transaction that doesn't fit by itself fails by name. The migration is then listed as failed, and the tenant serves with its old schema.
