@@ -42,5 +42,6 @@ var untested = map[string]string{
 	"janitor-goes-by-old-retention":  "it is being fixed",
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 	"memory-outside-the-budget":      "what is left of it was found by reading",
+	"tight-disk-loops-migration":     "it is being fixed",
 	"tight-disk-stalls-failover":     "it is being fixed",
 }
