@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -65,9 +66,10 @@ func TestARequestsWaitsShareItsPatience(t *testing.T) {
 // takeReadTurns starts as many cursors on the tenant "a" as may run at once, and leaves them unread.
 func takeReadTurns(w *worker) (cursors []call.Answer) {
 	const endless = `{"batch":{"steps":[{"stmt":{"sql":"WITH c(n) AS (SELECT 1 UNION ALL SELECT n FROM c) SELECT zeroblob(50000) FROM c"}}]}}`
-	for range 16 {
+	for range 256 + 16 { // the first lend out their turns
 		cursors = append(cursors, must(w.Serve(context.Background(), request("a", call.Cursor, endless))))
 	}
+	slices.Reverse(cursors) // those need a turn to end, so they come last
 	return cursors
 }
 
