@@ -179,7 +179,7 @@ func (n *Node) resolve(name string) (string, bool) {
 
 // superseded ends the process at once: a clean stop would announce that the name is down.
 func (n *Node) superseded() {
-	n.config.Logger.Error("stopping, since another process runs under this node's name: keep only one of the two")
+	n.config.Logger.Error("stopping, since another process runs under this node's name: keep only one of the two. Or else this node is being removed with --accept-loss")
 	n.exit(1)
 }
 

@@ -31,7 +31,7 @@ The model can't show it: there a log rots as a whole, and a read-back always not
   the last one may be a tear, at which a start stops as before. A missing file, a short one and a bad sector count as damage too.
 - Within damage a start searches byte by byte. Checksums and beacons take in a key, made from the directory's identity, so a tenant's own bytes can't pass for an entry.
 - A replica says what damage has taken from it. If one of its entries follows the last damage, it knows its true end, and otherwise it may have had any. T2 counts it as lost unless another member's log reaches that far.
-  After damage, a replica that is missing altogether is lost, whatever its series. A replica's marks carry all this on, once the damage has left the log.
+  After damage, a replica that is missing altogether is lost, unless its series began later. A replica's marks carry all this on, once the damage has left the log.
 - Before the scrub or a failed read ends the process, the worker writes down where each replica ends. So damage that hit no needed entry costs nothing, even on all three members at once.
 - The scrub notices a segment that was deleted or replaced, and the worker puts it back from its open file before it exits. To exit without that would have turned one `find -name '*.log' -delete` on three machines into a loss.
 
@@ -46,6 +46,7 @@ Segments of version 1 have no beacons, so damage in one hides the rest of it unt
 
 - To look past a bad entry by its length alone. After a tear, a later record that was never acknowledged would become the replica's end. `Recovery` now also prefers the unbroken chain from the checkpoint.
 - To have T4 read all of a segment before the adopted records. It would read up to the whole log in a failover, and a start would still lose what is sound.
+- That no series can be trusted while damage is in the log. A later power cut then made tenants wait that had lost nothing, in 3 of 100,000 seeds, such as 42724.
 - That a beacon may bring any key. The test of forged entries then had its own beacon believed. Only a segment's first may, where no tenant's bytes ever lie.
 
 **Tests.** `TestDamagedLogsLoseNoSoundRecord` in `e2e`; `wal/replay_test.go` and `protocol/recovery_test.go` in `worker/replication`. `TestDamageHidesOnlyTheRestOfItsSegment` required the bug, and

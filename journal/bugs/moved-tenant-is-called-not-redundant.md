@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Copies that no commit waits for share a window, and one that waited for its turn counted as a repair. After a failure it is one. After a move, all three members are intact.
 
-**Fix.** It doesn't count under a lease that began with a move. A copy that an overload holds back still does. It costs nothing.
+**Fix.** It doesn't count under a lease that began with a move or a cold open. A copy that an overload holds back still does. It costs nothing.
 
-**Test.** Seed 15273 in `TestSeedsThatOnceFailed`.
+**Test.** Seeds 15273 and 73009 in `TestSeedsThatOnceFailed`.

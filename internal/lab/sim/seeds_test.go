@@ -3,7 +3,7 @@ package sim
 import "testing"
 
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{331, 8299, 12287, 15273} {
+	for _, seed := range []uint64{331, 8299, 12287, 15273, 42724, 44642, 73009} {
 		for _, announced := range []bool{false, true} {
 			if _, err := run(seed, nil, announced); err != nil {
 				t.Errorf("seed %d, announced %v: %v", seed, announced, err)

@@ -30,7 +30,7 @@ type lineup struct {
 	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
 	hasty       bool     // this lease went ahead without a standby that was only late, and was no repair
 	swapping    bool     // this lease only regroups, or follows a hasty one: no member had failed
-	moved       bool     // this lease began with a move
+	ordinary    bool     // this lease began with a move or a cold open
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas
 
@@ -76,7 +76,7 @@ func (t *Tenure) install(own *replica, before []lease.Member) {
 	t.head.Version = lease.Version{Lease: own.lease}
 	t.head.Members = []lease.Member{{Node: t.node.cfg.Name, Directory: t.node.cfg.Directory, Replica: own.id}}
 	t.stage, t.standbys, t.invited = attaching, nil, nil
-	t.installedAt, t.regrouping, t.hasty, t.moved = t.node.now, false, false, false
+	t.installedAt, t.regrouping, t.hasty, t.ordinary = t.node.now, false, false, false
 	for _, m := range before {
 		t.remember(m.Node)
 	}

@@ -87,7 +87,11 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	if found.series != nil {
 		n.log.oldest = min(n.log.oldest, found.seriesAt)
 	}
-	n.ids = newMinter(&n.log, cfg.Rand, found.unfinished())
+	earlier, bare := found.unfinished()
+	if bare {
+		n.log.writeSeries(nil)
+	}
+	n.ids = newMinter(&n.log, cfg.Rand, earlier)
 	env.Disk.Release(n.log.oldest)
 	return n
 }

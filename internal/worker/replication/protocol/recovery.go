@@ -20,9 +20,10 @@ type Recovery struct {
 	byID    map[lease.ReplicaID]*foundReplica
 	order   []*foundReplica
 
-	series   []lease.ReplicaID // from the last series entry
-	seriesAt Offset
-	damages  int // so far
+	series   [][]lease.ReplicaID // by series entry
+	seriesAt Offset              // of the last
+	damages  int                 // so far
+	doubted  int                 // how many series entries came before the last damage
 }
 
 // unknownEnd is what a replica owes if its last entry comes before damage.
@@ -38,19 +39,21 @@ type foundReplica struct {
 	replica *replica
 	ends    []lease.Pos // that its log has had, rising
 	damages int         // how many came before the last entry that said where it ended
+	series  int         // how many series entries came before its first entry
 }
 
 // Damage says that entries are missing before the next, though they had been on disk.
-func (c *Recovery) Damage() { c.damages++ }
+func (c *Recovery) Damage() { c.damages, c.doubted = c.damages+1, len(c.series) }
 
 // Add takes the log's next entry.
 func (c *Recovery) Add(ref Ref, entry []byte) error {
 	r := wire.NewReader(entry)
 	if kind := r.Byte(); kind == seriesEntry {
-		c.series, c.seriesAt = nil, ref.Offset
+		var ids []lease.ReplicaID
 		for range r.Len() {
-			c.series = append(c.series, lease.ReplicaID(r.Fixed()))
+			ids = append(ids, lease.ReplicaID(r.Fixed()))
 		}
+		c.series, c.seriesAt = append(c.series, ids), ref.Offset
 	} else {
 		c.addToReplica(ref, kind, r)
 	}
@@ -67,7 +70,7 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 	id := lease.ReplicaID(r.Fixed())
 	f := c.byID[id]
 	if f == nil {
-		f = &foundReplica{replica: &replica{id: id, state: restarted}}
+		f = &foundReplica{replica: &replica{id: id, state: restarted}, series: len(c.series)}
 		c.byID[id], c.order = f, append(c.order, f)
 	}
 	switch kind {
@@ -101,13 +104,21 @@ func (f *foundReplica) reach(p lease.Pos) bool {
 	return further
 }
 
-// unfinished returns the series whose replicas may be missing with no harm. After damage there are none: it may have taken
-// a whole replica. Records with no mark are such a sign too.
-func (c *Recovery) unfinished() []lease.ReplicaID {
-	if c.damages > 0 || slices.ContainsFunc(c.order, func(f *foundReplica) bool { return f.tenant == "" && !f.replica.erased }) {
-		return nil
+// unfinished returns the series whose replicas may be missing with no harm. Damage may have taken a whole replica, so those that
+// were in use around it don't count. They are the ones in the first series entry after it, which the caller must write if bare.
+func (c *Recovery) unfinished() (series []lease.ReplicaID, bare bool) {
+	damaged, after := c.damages > 0, c.doubted
+	for _, f := range c.order {
+		if f.tenant == "" && !f.replica.erased { // records with no mark
+			damaged, after = true, max(after, f.series)
+		}
 	}
-	return c.series
+	if after == len(c.series) {
+		return nil, damaged
+	}
+	return slices.DeleteFunc(slices.Clone(c.series[len(c.series)-1]), func(first lease.ReplicaID) bool {
+		return damaged && slices.Contains(c.series[after], first)
+	}), false
 }
 
 func (c *Recovery) replicas() (found []*foundReplica) {

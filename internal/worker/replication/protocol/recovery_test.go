@@ -110,3 +110,20 @@ func TestARewrittenRecordDoesNotSayWhereItsReplicaEnded(t *testing.T) {
 	s.restartAll()
 	s.mustWait()
 }
+
+func TestOldDamageDoesNotMakeALaterPowerCutALoss(t *testing.T) {
+	s := newScript(t, "a", "b", "c")
+	for _, w := range s.workers {
+		w.entries, w.synced = append(w.entries, nil), w.synced+1
+	}
+	s.restartAll()
+	for _, w := range s.workers {
+		w.noSync = true
+	}
+	s.open("a")
+	if len(s.head().Members) != 3 {
+		t.Fatalf("the head is %+v", s.head())
+	}
+	s.restartAll()
+	s.mustServe()
+}

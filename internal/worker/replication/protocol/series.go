@@ -54,12 +54,15 @@ func (m *minter) mint() lease.ReplicaID {
 
 // write leaves its entry for the next fsync.
 func (m *minter) write() {
-	all := slices.Compact(slices.Concat(m.earlier, []lease.ReplicaID{m.current, m.next}))
+	m.log.writeSeries(slices.Compact(slices.Concat(m.earlier, []lease.ReplicaID{m.current, m.next})))
+}
+
+func (l *logbook) writeSeries(all []lease.ReplicaID) {
 	b := wire.Len([]byte{seriesEntry}, len(all))
 	for _, first := range all {
 		b = wire.Fixed(b, first)
 	}
-	m.log.series = m.log.writeUnhurried(b, nil).Offset
+	l.series = l.writeUnhurried(b, nil).Offset
 }
 
 func (m *minter) tick(now time.Duration) {

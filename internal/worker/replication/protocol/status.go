@@ -143,9 +143,9 @@ func (t *Tenure) ailing() bool {
 	if !t.serving() {
 		return t.served && !t.swapping
 	}
-	// A move's copies may take turns, and its fence may reach a standby before the writer.
+	// Copies take turns after no failure too, and a move's fence may reach a standby before the writer.
 	unfit := func(s *stream) bool {
-		return s.held && (!s.queued || !t.moved) || !t.fit(s) && (!s.lost || t.node.now-s.lostAt > handoverTime)
+		return s.held && (!s.queued || !t.ordinary) || !t.fit(s) && (!s.lost || t.node.now-s.lostAt > handoverTime)
 	}
 	return slices.ContainsFunc(t.standbys, unfit) || !t.hasty && t.short()
 }

@@ -287,9 +287,9 @@ func (k *takeover) open() {
 	}
 	k.tenant.tenure = t
 	k.install(t, k.replica, k.head.Members)
+	t.ordinary = k.need == move || k.head.Cold()
 	switch {
 	case k.need == move:
-		t.moved = true
 		n.env.Host.Count(Move)
 	case k.head.Cold():
 		n.env.Host.Count(ColdOpen)
