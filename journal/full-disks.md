@@ -16,7 +16,8 @@ The log grows last, so it was the one that met the end of the disk, and the work
 | **Ask the file system for each MiB, and leave as much free as is taken** | Chosen. It needs no setting, and works at any size. `statfs` costs far less than writing the MiB |
 
 The rule is in `base/room`. Temporary files and unsaved pages leave 64 MiB, and as much again as they hold, up to the log's limit. A tenant's sorts and temporary tables also leave
-as much as they hold. The cache grows only well above that, and is cut back before any claim is refused.
+as much as they hold. The cache has half of what is free beyond 128 MiB, or all but 704 MiB if that is more, and is cut back before any claim is refused.
+At first it had nothing below 704 MiB, which [stalled failovers](bugs/tight-disk-stalls-failover.md).
 
 ## Who gives up tenants
 

@@ -26,4 +26,4 @@ One large transaction does it through the spill file, which is "emptied at every
 ## The fix
 
 The cache grows only into [room that is really spare](../full-disks.md), and gives it back when others need it. A start empties `temp/` before it writes its label, and `pages/` too if the disk is full.
-`TestTheDiskCacheTakesOnlySpareRoomAndGivesItBack`, `TestTheLogKeepsItsRoom` and `TestAStartOnAFullDiskDropsTheCache` show it. The cost: a worker with under about 700 MiB free has no disk cache.
+`TestTheDiskCacheTakesOnlySpareRoomAndGivesItBack`, `TestTheLogKeepsItsRoom` and `TestAStartOnAFullDiskDropsTheCache` show it. The cost: a nearly full disk has a smaller cache.

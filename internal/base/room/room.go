@@ -39,7 +39,13 @@ type Disk struct {
 
 	claimed    atomic.Int64
 	full, hung atomic.Bool
-	shrink     atomic.Pointer[func(bytes int64)]
+	cache      atomic.Pointer[Cache]
+}
+
+// A Cache is the disk cache.
+type Cache struct {
+	Bytes  func() int64
+	Shrink func(bytes int64) // gives so many back to the disk, or all that it has
 }
 
 var local atomic.Pointer[Disk]
@@ -59,10 +65,10 @@ func FreeIn(dir string) int64 {
 	return fault.FreeDisk(int64(fs.Bavail) * cmp.Or(fs.Frsize, fs.Bsize))
 }
 
-// SetCache names the function that gives so many bytes of the cache back to the disk, or all that it has.
-func (d *Disk) SetCache(shrink func(bytes int64)) {
+// SetCache names the disk's cache.
+func (d *Disk) SetCache(c Cache) {
 	if d != nil {
-		d.shrink.Store(&shrink)
+		d.cache.Store(&c)
 	}
 }
 
@@ -72,26 +78,48 @@ func (d *Disk) SetHung(hung bool) { d.hung.Store(hung) }
 // makeFree shrinks the cache until so much is free, and returns what is.
 func (d *Disk) makeFree(bytes int64) int64 {
 	free := d.Free()
-	if shrink := d.shrink.Load(); free < bytes && shrink != nil {
-		(*shrink)(bytes - free)
+	if c := d.cache.Load(); free < bytes && c != nil {
+		c.Shrink(bytes - free)
 		return d.Free()
 	}
 	return free
 }
 
-func (d *Disk) cacheLeaves() int64 { return FullBelow + leastFree + min(d.LogBytes, mostSpared) }
+// measure returns what is free, what is cached, and how much the cache must leave free. On a tight disk
+// it keeps half of what is beyond [FullBelow], since without it each page costs a call to storage.
+func (d *Disk) measure() (free, cached, leaves int64) {
+	if c := d.cache.Load(); c != nil {
+		cached = c.Bytes()
+	}
+	free = d.Free()
+	leaves = FullBelow + min(max(free+cached-FullBelow, 0)/2, leastFree+min(d.LogBytes, mostSpared))
+	return free, cached, max(leaves, d.claimsLeave(0))
+}
+
+// claimsLeave is what stays free for the log, once so much more is claimed.
+func (d *Disk) claimsLeave(more int64) int64 {
+	return leastFree + min(d.LogBytes, d.claimed.Load()+more)
+}
 
 // CacheMayGrow says whether the disk has room to spare.
-func (d *Disk) CacheMayGrow() bool { return d == nil || d.Free() > d.cacheLeaves()+Step }
+func (d *Disk) CacheMayGrow() bool {
+	if d == nil {
+		return true
+	}
+	free, _, leaves := d.measure()
+	return free > leaves+Step
+}
 
 // Review takes from the cache what others have come to need, and says whether the disk is full.
-// What is claimed counts as free, since it soon will be.
+// What is claimed or cached counts as free, since it soon can be.
 func (d *Disk) Review() (full bool) {
 	needed := int64(FullBelow)
 	if d.full.Load() {
 		needed += leastFree
 	}
-	full = d.makeFree(d.cacheLeaves())+d.claimed.Load() < needed
+	free, cached, leaves := d.measure()
+	d.makeFree(leaves)
+	full = free+cached+d.claimed.Load() < needed
 	d.full.Store(full)
 	return full
 }
@@ -104,7 +132,7 @@ func (d *Disk) Fits(bytes int64) error {
 	case d.hung.Load():
 		return ErrHung
 	}
-	needed := leastFree + bytes + min(d.LogBytes, d.claimed.Load()+bytes)
+	needed := bytes + d.claimsLeave(bytes)
 	switch {
 	case d.makeFree(needed) >= needed:
 		return nil

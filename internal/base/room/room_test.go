@@ -16,7 +16,7 @@ type toy struct {
 func newToy(size int64) *toy {
 	d := &toy{Disk: &Disk{LogBytes: 128 * Step}, size: size}
 	d.Free = func() int64 { return d.size - d.others - d.cache - d.claimed.Load() }
-	d.SetCache(func(bytes int64) { d.cache -= min(bytes, d.cache) })
+	d.SetCache(Cache{Bytes: func() int64 { return d.cache }, Shrink: func(bytes int64) { d.cache -= min(bytes, d.cache) }})
 	SetLocal(d.Disk)
 	return d
 }
@@ -62,7 +62,7 @@ func TestOtherFilesTakeTheCacheBeforeTheDiskIsFull(t *testing.T) {
 	for _, step := range []struct {
 		others, cache int64
 		full          bool
-	}{{100, 500, false}, {480, 200, false}, {860, 0, false}, {950, 0, true}, {860, 0, true}, {800, 0, false}} {
+	}{{100, 500, false}, {480, 200, false}, {860, 6, false}, {950, 0, true}, {860, 0, true}, {800, 0, false}} {
 		d.others = step.others * Step
 		if full := d.Review(); full != step.full || d.cache != step.cache*Step {
 			t.Fatalf("beside %d MiB of other files the cache has %d, and full is %v", step.others, d.cache/Step, full)
@@ -71,5 +71,16 @@ func TestOtherFilesTakeTheCacheBeforeTheDiskIsFull(t *testing.T) {
 			t.Fatalf("beside %d MiB of other files, a claim gets %v", step.others, err)
 		}
 		d.cache = step.cache * Step
+	}
+}
+
+func TestATightDiskStillHasACache(t *testing.T) {
+	defer SetLocal(nil)
+	d := newToy(600 * Step)
+	for d.LogBytes = 8 << 30; d.CacheMayGrow(); {
+		d.cache += Step
+	}
+	if d.Review() || d.cache < 200*Step || d.Free() < FullBelow+d.cache {
+		t.Errorf("of 600 MiB the cache has %d", d.cache/Step)
 	}
 }

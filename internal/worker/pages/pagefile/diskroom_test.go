@@ -16,7 +16,7 @@ func TestTheDiskCacheTakesOnlySpareRoomAndGivesItBack(t *testing.T) {
 	defer c.close()
 	free, files := int64(1<<40), uint64(0)
 	disk := &room.Disk{Free: func() int64 { return free }}
-	disk.SetCache(c.shrink)
+	disk.SetCache(room.Cache{Bytes: c.bytes, Shrink: c.shrink})
 	room.SetLocal(disk)
 	defer room.SetLocal(nil)
 	add := func() fileKey {
@@ -42,6 +42,7 @@ func TestTheDiskCacheTakesOnlySpareRoomAndGivesItBack(t *testing.T) {
 	wantMiB(4)
 	c.shrink(1 << 20)
 	wantMiB(3)
+	free = room.FullBelow / 2
 	disk.Review()
 	add()
 	wantMiB(0)

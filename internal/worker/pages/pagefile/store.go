@@ -66,7 +66,7 @@ func NewStore(c Config) (*Store, error) {
 	counter := func(name, help string) prometheus.Counter {
 		return metrics.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	room.Local().SetCache(disk.shrink)
+	room.Local().SetCache(room.Cache{Bytes: disk.bytes, Shrink: disk.shrink})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_pages_disk_cache_bytes", Help: "Stored files cached on this worker's disk."},
 		func() float64 { return float64(disk.bytes()) })
 	bulkWidth := float64(max(c.BulkBytes/maxFetch, 1))
