@@ -43,5 +43,4 @@ var untested = map[string]string{
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 	"memory-outside-the-budget":      "what is left of it was found by reading",
 	"tight-disk-loops-migration":     "it is being fixed",
-	"tight-disk-stalls-failover":     "it is being fixed",
 }

@@ -1,6 +1,6 @@
 # A standby with under 704 MiB free caches nothing, and a failover to it takes 40 s, while the status is well
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [rules for full disks](../full-disks.md). It breaks these promises:
 
@@ -30,3 +30,8 @@ The stores here were on loopback. With 20 ms for each call, that many would take
 ## A right result
 
 The cache keeps a working part while the disk isn't full, such as half of what is free beyond that. Or a worker that can cache nothing counts as full, is named, and is not chosen.
+
+## The fix
+
+The cache now keeps half of what is free beyond 128 MiB. The tester's case serves its read in under 0.1 s, after 16 calls. `TestATightDiskStillHasACache` shows it. Just above 128 MiB the cache is still only a few MiB.
+The first try let the cache grow into the room that temporary files had left for the log, which `TestTheLogKeepsItsRoom` caught.
