@@ -13,3 +13,5 @@ last look. So the tenant raises `dozing` before it looks, and an operation count
 An operation that loses waits for the sleep, and wakes the tenant again. SQL needs no such gate: it has had no effect by then, and is run again.
 
 **Test.** `TestAForkOutlastsItsSourcesIdleTime`.
+
+Its test failed once on a busy machine, with a fork that had succeeded. It stalled the next read of any name, which may be one that reopens the source. It now stalls the read of the fork's own name, as it was meant to.

@@ -50,15 +50,15 @@ type worker struct {
 type flakyStorage struct {
 	storage.Storage
 	down, hangs atomic.Bool
-	unreadable  atomic.Bool            // its files
-	heads       sync.RWMutex           // locked to hold back Publish
-	afterRead   atomic.Pointer[func()] // called once, with the next Read's result in hand
+	unreadable  atomic.Bool  // its files
+	heads       sync.RWMutex // locked to hold back Publish
+	afterRead   sync.Map     // by name, a func() that is called once, with the next Read's result in hand
 }
 
 func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, error) {
 	state, err := s.Storage.Read(ctx, name)
-	if after := s.afterRead.Swap(nil); after != nil {
-		(*after)()
+	if after, set := s.afterRead.LoadAndDelete(name); set {
+		after.(func())()
 	}
 	return state, err
 }

@@ -123,11 +123,11 @@ func TestANewTenantIsFoundThoughAnEarlierRequestMissedIt(t *testing.T) {
 		return err
 	}
 	afterCreate := make(chan error)
-	f.storage.afterRead.Store(new(func() {
+	f.storage.afterRead.Store("a", func() {
 		must(f.workers[1].provisioner.Empty(t.Context(), "a", nil))
 		go func() { afterCreate <- query() }()
 		time.Sleep(100 * time.Millisecond) // for it to join the first
-	}))
+	})
 	_ = query() // either answer is right
 	if err := <-afterCreate; err != nil {
 		t.Error(err)

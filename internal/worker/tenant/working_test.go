@@ -45,18 +45,12 @@ func TestTheBalancerLeavesAMigratingTenant(t *testing.T) {
 func TestAForkOutlastsItsSourcesIdleTime(t *testing.T) {
 	f := newFleet(t, 3, Config{IdleAfter: 300 * time.Millisecond})
 	f.create("a")
-	var stall func() // at the fork's look at its name
 	var stayed atomic.Bool
-	stall = func() {
+	f.storage.afterRead.Store("b", func() { // the fork's look at its name
 		source := f.workers[0].lookup("a")
-		if source == nil { // it went idle before the fork began, and this read is for opening it
-			f.storage.afterRead.Store(&stall)
-			return
-		}
 		time.Sleep(6 * surveyEvery)
-		stayed.Store(!ended(source.tenure))
-	}
-	f.storage.afterRead.Store(&stall)
+		stayed.Store(source != nil && !ended(source.tenure))
+	})
 	// Not through a router, which would hide a failed attempt by making another.
 	if _, err := f.workers[0].Serve(t.Context(), keyed(request("a", call.Fork, `{"name":"b"}`), "fork")); err != nil || !stayed.Load() {
 		t.Fatalf("the fork gave %v, and its source stayed open: %v", err, stayed.Load())
