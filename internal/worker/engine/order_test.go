@@ -167,6 +167,8 @@ func TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs(t *testing.T) {
 		`SELECT id FROM posts WHERE account = 2`,
 		`SELECT max(post) FROM items`,
 		`SELECT seq FROM sqlite_sequence`,
+		`UPDATE items SET post = 1 WHERE +id < 4`,
+		`DELETE FROM items WHERE +id < 4`,
 		`UPDATE posts SET memo = 'old' WHERE id > 2`, // fails by itself
 		`CREATE TABLE copied AS SELECT max(id) FROM posts`,
 	} {
@@ -174,6 +176,11 @@ func TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs(t *testing.T) {
 			atBank(t, func(_ *testing.T, tn *tenant) { overtaken(tn, ``).script(catchUp).wantConflict(sql) })
 		})
 	}
+	t.Run("in a table without rowids", func(t *testing.T) {
+		atBank(t, func(_ *testing.T, tn *tenant) {
+			overtaken(tn, ``).script(catchUp + `; INSERT INTO tags VALUES (1, 2)`).wantConflict(`SELECT max(post) FROM tags`)
+		})
+	})
 	t.Run("in a trigger", func(t *testing.T) {
 		atBank(t, func(_ *testing.T, tn *tenant) {
 			overtaken(tn, `CREATE TRIGGER t AFTER INSERT ON posts BEGIN UPDATE posts SET latest = 0 WHERE id < new.id; END;`).wantConflict(`COMMIT`)

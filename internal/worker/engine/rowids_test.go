@@ -84,7 +84,14 @@ func TestBlindWritesDontConflictWhateverTheirTriggers(t *testing.T) {
 			CREATE TRIGGER t AFTER INSERT ON lines BEGIN INSERT INTO f(rowid, entry) VALUES (new.id, new.entry); END`, insert + `;` + insert},
 		"several rows": {`CREATE TRIGGER t AFTER INSERT ON lines BEGIN ` + increment + `; END`,
 			insert + `, ('c'); INSERT INTO lines(entry) SELECT value FROM json_each('[1, 2]')`},
-		"a guard":   {`CREATE TRIGGER t AFTER UPDATE ON counter BEGIN SELECT RAISE(ABORT, 'no') WHERE new.n < 0; END`, insert + `;` + increment},
+		"a guard": {`CREATE TRIGGER t AFTER UPDATE ON counter BEGIN SELECT RAISE(ABORT, 'no') WHERE new.n < 0; END`, insert + `;` + increment},
+		"an indexed balance": {`CREATE TABLE totals(account, n); CREATE INDEX by_n ON totals(account, n); INSERT INTO totals VALUES (1, 0), (2, 0), (2, 0)`,
+			insert + `; UPDATE totals SET n = n + 1 WHERE account = 1; UPDATE totals SET n = n + 1 WHERE account = 2`},
+		"a counter without rowids": {`CREATE TABLE totals(name PRIMARY KEY, n) WITHOUT ROWID; INSERT INTO totals VALUES ('a', 0);
+			CREATE TRIGGER t AFTER INSERT ON lines BEGIN UPDATE totals SET n = n + 1; END`, insert + `;` + insert},
+		"a deferred foreign key": {`CREATE TABLE notes(id INTEGER PRIMARY KEY, entry REFERENCES entries DEFERRABLE INITIALLY DEFERRED);
+			CREATE TRIGGER t AFTER INSERT ON notes BEGIN INSERT INTO entries(id) VALUES (new.entry); END`,
+			`INSERT INTO notes(entry) VALUES (random()); INSERT INTO notes(entry) VALUES (random())`},
 		"an R*Tree": {`CREATE VIRTUAL TABLE places USING rtree(id, x0, x1)`, insert + `; INSERT INTO places(x0, x1) VALUES (1, 2)`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -93,10 +93,10 @@ func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int3
 }
 
 // insertKey is OP_IdxInsert's, which also makes the rows of a table WITHOUT ROWID.
-func (m *machine) insertKey(btCursor, payload, flags, seekResult int32) int32 {
+func (m *machine) insertKey(op, btCursor, payload, flags, seekResult int32) int32 {
 	if size := m.get64(payload + payloadKeySize); flags&preformatted == 0 {
 		m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
-		m.addedKey(btCursor, m.bytes(m.get32(payload+payloadKey), int32(size)))
+		m.addedKey(btCursor, m.bytes(m.get32(payload+payloadKey), int32(size)), m.get16(op+opP5)&p5UsesSeek != 0)
 	}
 	return m._sqlite3BtreeInsert(btCursor, payload, flags, seekResult)
 }

@@ -111,12 +111,15 @@ const (
 	// VdbeOp
 	opP4Type      = 1
 	opP5          = 2
-	p5Updates     = 4 // one of its flags, in an OP_Insert
+	p5Updates     = 4    // one of its flags, in an OP_Insert
+	p5UsesSeek    = 0x10 // another, which an OP_IdxInsert has for an INSERT and never for an UPDATE
+	opP2          = 8
 	opP3          = 12
 	opP4          = 16
 	opSize        = 20
 	p4Table       = 251 // a value of the first
 	opTransaction = 2   // an opcode
+	opFkCounter   = 159 // another
 
 	// VdbeCursor and BtCursor
 	cursorSeekResult  = 28

@@ -41,7 +41,7 @@ func (m *machine) order(btCursor int32) (*Order, uint32) {
 
 func (o *Order) grow(root uint32, fresh int64) {
 	if o.grown == nil {
-		o.grown, o.own = map[uint32]int64{}, map[uint64]bool{}
+		o.grown = map[uint32]int64{}
 	}
 	o.grown[root] = fresh
 }
@@ -62,14 +62,17 @@ func (m *machine) addedRow(btCursor, table int32) {
 	}
 }
 
-// addedKey notes a new entry of an index, or of a table WITHOUT ROWID.
-func (m *machine) addedKey(btCursor int32, entry []byte) {
+// addedKey notes an entry of an index, or of a table WITHOUT ROWID. That of an UPDATE is no growth.
+func (m *machine) addedKey(btCursor int32, entry []byte, newRow bool) {
 	o, root := m.order(btCursor)
 	if o == nil {
 		return
 	}
-	if _, known := o.grown[root]; !known {
+	if _, known := o.grown[root]; !known && newRow {
 		o.grow(root, allFresh)
+	}
+	if o.own == nil {
+		o.own = map[uint64]bool{}
 	}
 	if len(o.own) < maxEntries {
 		o.own[xxh3.HashSeed(entry, uint64(root))] = true
@@ -95,6 +98,16 @@ func (m *machine) walk(btCursor int32) int32 {
 		o.Mattered = true
 	}
 	return btCursor
+}
+
+// scan is walk for OP_Rewind. A loop that ends by counting for a foreign key is SQLite's own search for a
+// row's children, which comes to the same in any order.
+func (m *machine) scan(stmt, op, btCursor int32) int32 {
+	// The loop's last step comes before its OP_Next, behind which an empty table jumps.
+	if end := m.get32(op + opP2); end >= 2 && m.memory[uint32(m.get32(stmt+stmtOps)+(end-2)*opSize)] == opFkCounter {
+		return btCursor
+	}
+	return m.walk(btCursor)
 }
 
 // seekKey is the call of sqlite3BtreeIndexMoveto by OP_SeekGE and its kin.

@@ -56,10 +56,10 @@ var patches = []patch{
 	{"_sqlite3VdbeExec", "l372:\n", "l372:\nv37 = m.newRowID(v5, v4, v1, v37)\n"},
 	// OP_Insert, OP_IdxInsert and OP_Delete.
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1757,", "m.insertRow(v5, t1757,"},
-	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1446,", "m.insertKey(t1446,"},
+	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1446,", "m.insertKey(v5, t1446,"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeDelete(t1649,", "m.deleteRow(t1649,"},
 	// OP_Rewind, OP_Last, and OP_SeekGE and its kin: on a table, with a bound above all rowids, and on an index.
-	{"_sqlite3VdbeExec", "t1522 := m._sqlite3BtreeFirst(v17,", "t1522 := m._sqlite3BtreeFirst(m.walk(v17),"},
+	{"_sqlite3VdbeExec", "t1522 := m._sqlite3BtreeFirst(v17,", "t1522 := m._sqlite3BtreeFirst(m.scan(v0, v5, v17),"},
 	{"_sqlite3VdbeExec", "t1543 := m._sqlite3BtreeLast(v4,", "t1543 := m._sqlite3BtreeLast(m.walk(v4),"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1900,", "m._sqlite3BtreeTableMoveto(m.walk(t1900),"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeLast(t1894,", "m._sqlite3BtreeLast(m.walk(t1894),"},
