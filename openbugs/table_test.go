@@ -36,7 +36,6 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"blind-writes-conflict":          "it is being fixed",
 	"dropped-baton-commits-half":     "the server can't tell such a statement from another client's, so no answer would be right",
 	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
 	"janitor-goes-by-old-retention":  "it is being fixed",

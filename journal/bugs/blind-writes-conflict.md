@@ -1,6 +1,6 @@
 # Blind inserts and increments now conflict, when the transaction that inserted first commits second
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), who was trying to break [the fix of rowids out of order](hot-select-reads-anothers-rowid.md).
 
@@ -22,3 +22,9 @@ Each conflicts every time, and nothing is applied. The manual's new list of conf
 and so is any key with two entries, however old. SQLite's search for a deferred key's children counts as a walk too.
 
 **Of the same kind** With text keys, `SELECT * FROM lines WHERE entry = ?` on an unindexed column after one's own insert conflicts as well, though no rowid is ever seen. The manual says that, but 0.2.0 committed it.
+
+**Fix** Only an INSERT makes a b-tree count as grown. A loop that only counts for a foreign key is no walk. A scan of an unindexed column after an insert of its own stays a conflict: nothing in it shows that the order made no difference.
+
+The flag that tells an INSERT from an UPDATE is absent from an `INSERT OR REPLACE` that has triggers. So a table `WITHOUT ROWID` that gets rows only in that way is not watched, and copies of ids in it count as plain numbers.
+
+**Test** Three more cases of `TestBlindWritesDontConflictWhateverTheirTriggers`. The first fix had tests of lookups, and none of blind UPDATEs.
