@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Many fixes since 0.2.0 (`98a7e9d`) touch the commit path, so it was timed against `5ce4806`. The posting shows no cost that these runs can tell from noise.
-Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. Nothing was tuned or profiled.
+Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more. Nothing was tuned or profiled.
 
 ## Method
 
@@ -69,4 +69,24 @@ These are **unmeasured guesses**: no fix was timed alone here.
 - The cost to a commit that uses an FTS5 table. The migrated schema only has one.
 - The confirmations' cost over a real network, where each round trip to a standby is longer than on loopback.
 - Timed checkpoints and compaction, since the windows are seconds long, or 8,000 tenants.
-- Reads, cursors, large transactions, failovers, or any commit after `5ce4806`.
+- Reads, cursors, large transactions or failovers.
+
+## The later fixes
+
+`5938678` adds the log's beacons, the counting of receipts and unsaved pages, dates with two ends, statements with literals kept apart, and a watch on rowids. It was timed against `677cc5f`,
+which has the fixes above, by the same method without the migrated load. No request failed, and all books were correct.
+
+| Load | Figure | Before: `677cc5f` | After: `5938678` | Ratio of medians |
+|---|---|---|---|---|
+| Plain, at peak | Commits a second | 40,707; 44,636; 41,877 | 39,490; 40,709; 42,003 | 0.97 |
+| | p99, ms | 29.70; 24.32; 26.88 | 28.16; 27.14; 26.11 | 1.01 |
+| | CPU µs a commit | 184.6; 170.0; 184.0 | 193.6; 189.6; 182.7 | 1.03 |
+| 5,000 a second | p50, ms | 1.58; 1.60; 1.61 | 1.68; 1.77; 1.58 | 1.05 |
+| | p99, ms | 3.07; 3.10; 2.94 | 3.20; 3.07; 2.94 | 1.00 |
+| | CPU µs a commit | 592.2; 568.3; 596.9 | 614.6; 697.7; 620.1 | 1.05 |
+| ORM, immediate | Commits a second | 329; 346; 320 | 368; 303; 303 | 0.92 |
+| ORM, concurrent | Commits a second | 2,268; 2,268; 2,264 | 2,320; 2,370; 2,090 | 1.02 |
+| The audit of 2,000 books | Tenants a second | 7,763; 8,145; 7,974 | 6,303; 5,789; 6,095 | 0.76 |
+
+A commit probably takes 3 to 5% more CPU: at 5,000 a second the ranges don't overlap. The audit's reads are clearly slower, perhaps because [SQL with literals is now prepared for each tenant](bugs/timing-confirms-anothers-literals.md).
+Not timed: the further call to storage in each cold open, and the audit log's fsyncs in administrative calls.
