@@ -40,7 +40,8 @@ type Records struct {
 	reads    atomic.Uint64 // started so far
 	lastGood uint64        // the last read that succeeded; guarded by turn
 
-	readAt atomic.Pointer[time.Time] // when that read began
+	readAt  atomic.Pointer[time.Time] // when that read began
+	failing atomic.Bool               // the latest poll failed
 }
 
 // OpenRecord reads the record from storage, or from the node's cache if storage is slow to answer.
@@ -128,6 +129,15 @@ func (r *Records) CatchUp(ctx context.Context, moment time.Time) (err error) {
 		limit = readTimeout
 	}
 	return err
+}
+
+// Reread is for whoever erases by the record, and can as well do so later. Once it succeeds, Current has every change
+// that succeeded before the call. While the polls fail it fails at once, so that an outage holds up no other work.
+func (r *Records) Reread(ctx context.Context) error {
+	if r.failing.Load() {
+		return errors.New("the cluster record can't be read at present")
+	}
+	return r.refreshWithin(ctx, readTimeout)
 }
 
 func (r *Records) refreshWithin(ctx context.Context, limit time.Duration) error {
@@ -222,9 +232,9 @@ func (r *Records) follow() {
 	changed := make(chan struct{}, 1)
 	r.OnChange(func(*Record) { signal(changed) })
 	defer func() { n.cache("record").save(r.Current()) }()
-	for failed := false; ; {
+	for {
 		wait := pollEvery
-		if failed || !n.View().Live {
+		if r.failing.Load() || !n.View().Live {
 			wait = pollAloneEvery
 		}
 		select {
@@ -239,6 +249,6 @@ func (r *Records) follow() {
 			}
 		case <-time.After(wait/2 + rand.N(wait/2)):
 		}
-		failed = r.refreshWithin(n.ctx, readTimeout) != nil
+		r.failing.Store(r.refreshWithin(n.ctx, readTimeout) != nil)
 	}
 }

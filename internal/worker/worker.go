@@ -183,7 +183,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 		Ask: func(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 			return w.router.Ask(ctx, node, req)
 		},
-		Retention: w.retention, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
+		Retention: w.retention, Reread: w.records.Reread, Planned: w.records.Enrolled(), Replan: w.records.CatchUp,
 		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
@@ -220,7 +220,8 @@ func (w *worker) startTenants(context.Context) (err error) {
 
 func (w *worker) startChores(context.Context) error {
 	janitor := &history.Janitor{
-		Storage: w.storage, Cache: w.pages, Retention: w.retention, Active: w.elected(".janitor"), Logger: w.Node.Logger,
+		Storage: w.storage, Cache: w.pages, Retention: w.retention, Reread: w.records.Reread,
+		Active: w.elected(".janitor"), Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
@@ -254,7 +255,7 @@ func (w *worker) serveClients(context.Context) error {
 		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: w.tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
 		Tenants: &admin.Tenants{
 			Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
-			Pages: w.pages, Retention: w.retention,
+			Pages: w.pages, Retention: w.retention, Reread: w.records.Reread,
 		},
 		Bodies:       w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
 		SmallBodies:  w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),

@@ -66,6 +66,8 @@ func (db *DB) builder(ctx context.Context) *pagefile.Builder {
 type CheckpointOptions struct {
 	// Retention is how long history is kept.
 	Retention time.Duration
+	// Confirm, if set, is called before history expires. It returns a retention that has every change from before the call.
+	Confirm func(context.Context) (time.Duration, error)
 	// Cold says that the tenant is going to sleep. A small one is then packed into one file, and
 	// the content says when a janitor should expire its history.
 	Cold bool
@@ -171,10 +173,19 @@ const maxWholeAtSleep = 512
 // now, the next checkpoint tries again. A tenant that goes cold leaves it to the janitor.
 func (db *DB) expired(ctx context.Context, o CheckpointOptions) pagefile.Manifest {
 	m := db.archive.manifest.Before(db.cache.clock.Date())
-	if now := db.cache.clock.Passed(); !o.Cold && db.archive.expires(now, o.Retention) {
-		if shorter, err := db.files.Expire(ctx, m, now.Add(-o.Retention)); err == nil {
-			return shorter
+	now := db.cache.clock.Passed() // first, so that a raise which Confirm misses came after it
+	if o.Cold || !db.archive.expires(now, o.Retention) {
+		return m
+	}
+	if o.Confirm != nil {
+		confirmed, err := o.Confirm(ctx)
+		if err != nil {
+			return m
 		}
+		o.Retention = max(o.Retention, confirmed)
+	}
+	if shorter, err := db.files.Expire(ctx, m, now.Add(-o.Retention)); err == nil {
+		return shorter
 	}
 	return m
 }

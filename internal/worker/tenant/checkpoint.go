@@ -217,6 +217,7 @@ func (t *tenant) uploadOnce(ctx context.Context, d *data, cold bool) (lease.Cont
 	var receipts *receipt.Saving
 	content, err := d.db.Checkpoint(ctx, pages.CheckpointOptions{
 		Retention: t.retention(),
+		Confirm:   t.confirmRetention,
 		Cold:      cold,
 		Busy:      t.host.Load().CommitsPerS > busyRate*float64(threads.Cores()),
 		Sections: func(txid lease.TXID) (_ map[string][]byte, err error) {

@@ -2,7 +2,9 @@ package tenant
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -118,4 +120,38 @@ func TestExpiryWaitsForAnExportOfThePast(t *testing.T) {
 	must(f.workers[0].provisioner.FromFile(t.Context(), "copy", bytes.NewReader(rest(export)), 1<<30, nil))
 	f.expect("copy", "SELECT length(n) FROM t", "3000000")
 	f.eventually("the files are gone", func() bool { return f.stored() < 1e5 })
+}
+
+func TestAWriterThatMissedARaiseOfTheRetentionKeepsItsHistory(t *testing.T) {
+	var reachable, raised atomic.Bool
+	f := newFleet(t, 3, Config{
+		Retention: func() time.Duration {
+			if raised.Load() {
+				return time.Hour
+			}
+			return time.Millisecond
+		},
+		Reread: func(context.Context) error {
+			if !reachable.Load() {
+				return errors.New("cut off")
+			}
+			raised.Store(true)
+			return nil
+		},
+	})
+	f.create("a")
+	tenant := f.workers[0].lookup("a")
+	oldest := func() any {
+		return must(pagefile.ParseManifest(must(tenant.checkpoint(t.Context())).Manifest)).Oldest.Number
+	}
+	before := oldest()
+	f.expect("a", "INSERT INTO t VALUES (1)", "")
+	oldest()
+	f.eventually("history is due to expire", func() bool { return tenant.data.Load().db.Untidy(time.Millisecond) })
+	for _, state := range []bool{false, true} {
+		reachable.Store(state)
+		if now := oldest(); now != before {
+			t.Fatalf("the history began at checkpoint %v, and now begins at %v", before, now)
+		}
+	}
 }

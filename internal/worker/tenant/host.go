@@ -55,6 +55,8 @@ type Config struct {
 	// Ask makes one attempt of a request at the given worker.
 	Ask       func(ctx context.Context, node string, req *call.Request) (call.Answer, error)
 	Retention func() time.Duration // of history
+	// Reread, if set, returns once Retention has every change from before the call. No history expires without that.
+	Reread func(context.Context) error
 	// Planned, if set, is closed once the plan of migrations can be trusted. No SQL runs before that.
 	Planned <-chan struct{}
 	// Replan, if set, returns once the plan in force has every change from before the given moment.

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,16 @@ func (t *tenant) pinPast() (unpin func()) {
 		i := slices.Index(t.cutoffs, cutoff)
 		t.cutoffs = slices.Delete(t.cutoffs, i, i+1)
 	})
+}
+
+// confirmRetention is like retention, but misses no change from before the call.
+func (t *tenant) confirmRetention(ctx context.Context) (time.Duration, error) {
+	if reread := t.host.cfg.Reread; reread != nil {
+		if err := reread(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return t.retention(), nil
 }
 
 // retention returns how much history must stay.

@@ -140,7 +140,7 @@ func (t *tenant) storeEarly(ctx context.Context, db *pages.DB, sections map[stri
 	}
 	t.due.set(t.host.now())
 	_, err := db.Checkpoint(ctx, pages.CheckpointOptions{
-		Retention: t.host.cfg.Retention(), Busy: true,
+		Retention: t.retention(), Confirm: t.confirmRetention, Busy: true,
 		Sections: func(lease.TXID) (map[string][]byte, error) { return sections, nil },
 	})
 	return err

@@ -42,6 +42,8 @@ type Tenants struct {
 	Migrations  *migrate.Fleet
 	Pages       *pages.Cache
 	Retention   func() time.Duration
+	// Reread, if set, returns once Retention has every change from before the call.
+	Reread func(context.Context) error
 }
 
 // Create makes an empty tenant, or a copy of a template.

@@ -64,6 +64,11 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if err != nil {
 		return api.Tenant{}, err
 	}
+	if t.Reread != nil && slices.ContainsFunc(kept, t.expired) { // the retention may have been raised
+		if err := t.Reread(ctx); err != nil {
+			return api.Tenant{}, noStorage(err)
+		}
+	}
 	kept = slices.DeleteFunc(kept, func(k deleted.Tenant) bool {
 		return t.expired(k) || order.ID != "" && k.Head.Tenant.String() != order.ID
 	})

@@ -69,5 +69,9 @@ func TestADeletedTenantEndsWithTodaysRetention(t *testing.T) {
 		if _, err := tenants.Undelete(ctx, "a", api.Undelete{}); api.CodeOf(err) != api.TenantNotFound {
 			t.Errorf("an undelete gave %v", err)
 		}
+		tenants.Reread = func(context.Context) error { retention = 24 * time.Hour; return nil }
+		if _, err := tenants.Undelete(ctx, "a", api.Undelete{}); err != nil {
+			t.Errorf("after a raise that the worker had missed, an undelete gave %v", err)
+		}
 	})
 }

@@ -166,3 +166,17 @@ func TestALowerRetentionErasesTenantsThatWereDeletedBefore(t *testing.T) {
 		}
 	})
 }
+
+func TestAJanitorThatMissedARaiseOfTheRetentionErasesNothing(t *testing.T) {
+	tell(t, func(s *story) {
+		s.delete(true)
+		known := time.Minute
+		s.janitor.Retention = func() time.Duration { return known }
+		s.janitor.Reread = func(context.Context) error { return errors.New("cut off") }
+		s.wait(2 * time.Minute)
+		s.check()
+		s.janitor.Reread = func(context.Context) error { known = retention; return nil }
+		s.wait(2 * time.Minute)
+		s.check()
+	})
+}

@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
 	"testing"
@@ -125,6 +126,25 @@ func TestALowerRetentionFreesAColdTenantsFilesWhoeverIsJanitor(t *testing.T) {
 			if files, err := tenant.Storage.ListFiles(t.Context(), "books"); err != nil || (len(files) == 1) != (keep < retention) {
 				t.Errorf("with a retention of %s the files are %v: %v", keep, files, err)
 			}
+		}
+	})
+}
+
+func TestAJanitorThatMissedARaiseOfTheRetentionKeepsAColdTenantsHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, cache, _ := hourly(t, 5)
+		known := time.Minute
+		janitor := history.Janitor{Storage: tenant.Storage, Cache: cache, Retention: func() time.Duration { return known }, Logger: slog.Default()}
+		for _, janitor.Reread = range []func(context.Context) error{
+			func(context.Context) error { return errors.New("cut off") },
+			func(context.Context) error { known = retention; return nil },
+		} {
+			janitor.Round(t.Context())
+			state, err := tenant.Storage.Read(t.Context(), "books")
+			must(t, err)
+			past, err := history.At(t.Context(), cache, "books", state.Head, history.Point{TXID: new(lease.TXID(1))}, retention)
+			must(t, err)
+			past.Close()
 		}
 	})
 }

@@ -32,6 +32,8 @@ type Janitor struct {
 	Storage   storage.Storage
 	Cache     *pages.Cache
 	Retention func() time.Duration
+	// Reread, if set, returns once Retention has every change from before the call. Nothing expires without that.
+	Reread func(context.Context) error
 	// Active says whether this worker should do the work now. Several janitors at once are safe,
 	// but get in each other's way.
 	Active func() bool
@@ -97,6 +99,15 @@ var errNotDue = errors.New("the tenant is open, or has been tidied")
 // passed is the time by which things expire. No single clock can move it forward.
 func (j *Janitor) passed() time.Time { return j.Cache.Clock().Passed() }
 
+// confirmed returns a time that has passed, and a retention that has every change from before that time.
+func (j *Janitor) confirmed(ctx context.Context) (passed time.Time, retention time.Duration, err error) {
+	passed = j.passed()
+	if j.Reread != nil {
+		err = j.Reread(ctx)
+	}
+	return passed, j.Retention(), err
+}
+
 // dueBy is at least 1, the sweep time of a deleted tenant, whose files go whatever the time is.
 func (j *Janitor) dueBy() int64 { return max(j.passed().Unix(), 1) }
 
@@ -115,20 +126,19 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 	} else if !j.due(state.Head) {
 		return errNotDue
 	}
-	retention := j.Retention()
 	head, err := storage.Update(ctx, j.Storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !j.due(head) {
 			return head, errNotDue
 		}
 		if deleted.IsKey(name) {
-			return j.review(name, head, retention)
+			return j.review(ctx, name, head)
 		}
-		return j.shorten(ctx, name, head, retention)
+		return j.shorten(ctx, name, head)
 	})
 	if err != nil {
 		return err
 	}
-	if head.SweepAt, err = j.sweep(ctx, name, head, retention); err != nil {
+	if head.SweepAt, err = j.sweep(ctx, name, head, j.Retention()); err != nil {
 		return err
 	}
 	if head.Deleted {
@@ -139,13 +149,17 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 }
 
 // review ends the record of a deleted tenant that has outlived the retention, and dates one that has no date.
-func (j *Janitor) review(key string, record lease.Head, retention time.Duration) (lease.Head, error) {
+func (j *Janitor) review(ctx context.Context, key string, record lease.Head) (lease.Head, error) {
 	kept, err := deleted.Read(key, record)
 	switch {
 	case err != nil:
 	case kept.At.IsZero():
 		record = deleted.Dated(record, kept, j.Cache.Clock().Latest())
-	case record.Exists() && kept.Expired(j.passed(), retention):
+	case record.Exists() && kept.Expired(j.passed(), j.Retention()):
+		passed, retention, err := j.confirmed(ctx)
+		if err != nil || !kept.Expired(passed, retention) {
+			return record, err
+		}
 		record = deleted.Ended(record)
 	}
 	return record, err
@@ -161,7 +175,7 @@ func (j *Janitor) sweepKept(ctx context.Context, key string, record lease.Head, 
 	return j.nextVisit(kept), deleted.Erase(ctx, j.Storage, kept)
 }
 
-func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, retention time.Duration) (lease.Head, error) {
+func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head) (lease.Head, error) {
 	if head.Deleted {
 		return head, nil
 	}
@@ -169,7 +183,11 @@ func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head, ret
 	if err != nil {
 		return head, err
 	}
-	manifest, err = files.Expire(ctx, manifest.Before(j.Cache.Clock().Date()), j.passed().Add(-retention))
+	passed, retention, err := j.confirmed(ctx)
+	if err != nil {
+		return head, err
+	}
+	manifest, err = files.Expire(ctx, manifest.Before(j.Cache.Clock().Date()), passed.Add(-retention))
 	head.Manifest = manifest.Bytes()
 	return head, err
 }
