@@ -147,3 +147,17 @@ func TestCatchingUpNeedsARecentReadOrTheCoordinatorsWord(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestOnlyAReadOfStorageCountsAsARereading(t *testing.T) {
+	s, dir := memory.New(), t.TempDir()
+	n := join(t, "a", dir)
+	a := open(t, n, s)
+	remove(t, open(t, join(t, "b", t.TempDir()), s), "x")
+	if err := a.Reread(t.Context()); err != nil || len(a.Current().Removed) != 1 {
+		t.Errorf("got %v and %+v", err, a.Current())
+	}
+	n.Close()
+	if err := open(t, join(t, "a", dir), downStorage{}).Reread(t.Context()); err == nil {
+		t.Error("the cached record passed as the latest")
+	}
+}
