@@ -38,7 +38,6 @@ var open = []bug{
 var untested = map[string]string{
 	"dropped-baton-commits-half":     "the server can't tell such a statement from another client's, so no answer would be right",
 	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
-	"janitor-goes-by-old-retention":  "it is being fixed",
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 	"memory-outside-the-budget":      "what is left of it was found by reading",
 	"tight-disk-loops-migration":     "it is being fixed",

@@ -1,6 +1,6 @@
 # A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model).
 
@@ -21,3 +21,17 @@ A cold tenant's history is expired by the same value, though no run lost any. A 
 677cc5f has it too: four clusters of four, in 24 tries with the longer cut.
 
 **A right result** The janitor deletes only by a record that it has read from storage since it found the head due.
+
+**Fix** Whatever erases by the retention first takes the time, then reads the cluster record from storage (`Records.Reread`), and goes by both. So a raise that it misses
+came after the data had expired. That holds for the janitor, with deleted and with cold tenants, and for an open tenant's checkpoints, which had the same fault.
+If the record can't be read, nothing expires, and checkpoints and purges go on. An undelete also reads it before it calls a tenant expired.
+
+`Records.CatchUp` was no answer, since it takes the coordinators' word, and whoever changes the record may die before telling them.
+
+**Cost** One read of the record for each expiry, shared between those that coincide. No commit waits for it. While the storage that holds the record is down,
+history and deleted tenants stay in every group. Until a poll has noticed that, a checkpoint with history to expire waits up to 5 s.
+
+**Left** Until a worker that was cut off has read the record again, its list of deleted tenants and its range for reads of the past go by the old retention. That erases nothing.
+
+**Tests** `TestAJanitorThatMissedARaiseOfTheRetentionErasesNothing`, `TestAJanitorThatMissedARaiseOfTheRetentionKeepsAColdTenantsHistory`,
+`TestAWriterThatMissedARaiseOfTheRetentionKeepsItsHistory` and `TestADeletedTenantEndsWithTodaysRetention` fail without it. In the tester's case every tenant came back, in nine tries.
