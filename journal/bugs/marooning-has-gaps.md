@@ -22,7 +22,7 @@ Comparing tenants' own uploads was rejected: an idle witness has none, and a mar
 
 A witness now says whether it lacks some group itself, and is then no evidence. So a worker steps aside only for one that is whole. Otherwise a request goes on to a home that reaches its tenant's group.
 
-Trials cost traffic. Where uploads are slow for all, only witnesses make them: 128 KiB each 30 s, or 2 MiB more if that was quick. On S3 each is a PUT and a DELETE, and a crash may leave one in `probes/`.
+Trials cost traffic. Where uploads are slow for all, only witnesses make them: 128 KiB each 30 s, and four times as much while that is quick, up to 2 MiB. On S3 each is a PUT and a DELETE, and a crash may leave one in `probes/`.
 A link of over 3 Mbit/s maroons nobody, though a large enough write may time out on it, and nor does any where no other worker has 42 Mbit/s.
 While no worker is whole, an open tenant stays with its writer, even if that one lacks its group.
 

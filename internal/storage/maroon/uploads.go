@@ -14,7 +14,7 @@ const (
 	ownUploadWait = 3 * round * 4 / 5 // or one that ends just after the verdict would lift it again
 
 	// Trials must not add to a network that is full for all. So a worker makes none until a witness has been quick,
-	// a witness starts small, and one that has been slow makes none for a while.
+	// a witness works up from a small one, and one that has been slow makes none for a while.
 	witnessFirstBytes, witnessBytes = 128 << 10, 2 << 20
 	witnessRest                     = 30 * time.Second
 )
@@ -48,8 +48,10 @@ func (w *Watch) witnessUpload(name string) error {
 	}
 	defer t.mu.Unlock()
 	if age := time.Since(t.at); age > witnessRest || t.quick && (age > ownWait || t.name != name) {
-		ctx := context.Background()
-		t.quick = w.uploads(ctx, name, witnessFirstBytes, witnessWait) && w.uploads(ctx, name, witnessBytes, witnessWait)
+		t.quick = true
+		for size := witnessFirstBytes; t.quick && size <= witnessBytes; size *= 4 {
+			t.quick = w.uploads(context.Background(), name, size, witnessWait)
+		}
 		t.name, t.at = name, time.Now()
 	}
 	if !t.quick {
