@@ -61,7 +61,7 @@ func (w *worker) watchDisk() {
 	go func() {
 		for ctxtime.Sleep(w.ctx, probeRest) {
 			w.disk.probing.Store(new(time.Now()))
-			w.disk.probed.Store(new(probe(w.tempDir())))
+			w.disk.probed.Store(new(probe(w.Node.Dir)))
 			w.disk.probing.Store(nil)
 		}
 	}()
@@ -112,9 +112,6 @@ func (w *worker) judgeDisk(hung bool) {
 
 // probe writes to the disk, since an idle worker would otherwise learn of its failure from a client's request.
 func probe(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
 	file, err := os.OpenFile(filepath.Join(dir, "probe"), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
