@@ -61,12 +61,13 @@ func (db *DB) evict(number uint32, f frame, spill *bool) bool {
 		return true
 	}
 	if v.spill == 0 && *spill {
-		v.spill = db.cache.spill.write(db.cache.frames.page(f))
-		*spill = v.spill != 0
+		var err error
+		v.spill, err = db.cache.spill.write(db.cache.frames.page(f))
+		*spill = err == nil
 		if *spill {
 			db.cache.spills.Inc()
 		} else {
-			db.cache.spillRefused.Store(new(time.Now()))
+			db.cache.spillRefused.Store(&refusal{time.Now(), db.cache.spill.inUse.Load(), err})
 		}
 	}
 	if v.spill == 0 {

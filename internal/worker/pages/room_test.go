@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/room"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/tenant/history"
@@ -205,4 +206,36 @@ func TestReplaysTakeTurnsWithTheirMemory(t *testing.T) {
 	giveBack()
 	must(t, tenant.Reopen(t.Context(), cache))
 	wantContent(t, tenant.DB, want)
+}
+
+func TestATransactionThatTheDiskCanNeverSpareIsRefusedByName(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		free int64
+		want error
+	}{
+		{"tight", 140 << 20, pages.ErrTooLarge},
+		{"full", 60 << 20, pages.ErrFull}, // its tenants move
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newProbe()
+			cache := newCache(t, pages.Config{Storage: s, MemoryBytes: 4 << 20, DiskBytes: 1 << 30})
+			room.SetLocal(&room.Disk{LogBytes: 1 << 30, Free: func() int64 {
+				_, spilled := cache.Held()
+				return c.free - spilled*pageSize
+			}})
+			defer room.SetLocal(nil)
+			tenant := pagestest.Open(t, cache, s, "books")
+			if err := tenant.Writer().WriteAt(t.Context(), noise(1, 60<<20), 0); !errors.Is(err, c.want) {
+				t.Fatalf("got %v", err)
+			}
+			tenant.Writer().Rollback()
+			if err := tenant.Writer().WriteAt(t.Context(), noise(2, 8<<20), 0); errors.Is(err, pages.ErrTooLarge) {
+				t.Errorf("a transaction that may soon fit got %v", err)
+			}
+			tenant.Writer().Rollback()
+			must(t, tenant.Write(t.Context(), []byte("fits"), 0))
+			wantContent(t, tenant.DB, []byte("fits"))
+		})
+	}
 }

@@ -37,32 +37,34 @@ func openSpillFile(path string, bytes int64) (*spillFile, error) {
 
 func (s *spillFile) close() error { return s.file.Close() }
 
-// write returns the page's slot, or 0 if the disk has no room.
-func (s *spillFile) write(p *page) uint32 {
-	if fault.Disk(fault.Write) != nil {
-		return 0
+// write returns the page's slot, or 0 and the reason.
+func (s *spillFile) write(p *page) (uint32, error) {
+	if err := fault.Disk(fault.Write); err != nil {
+		return 0, err
 	}
-	slot := s.take()
-	if slot == 0 {
-		return 0
+	slot, err := s.take()
+	if err != nil {
+		return 0, err
 	}
 	if _, err := s.file.WriteAt(p[:], int64(slot)*PageSize); err != nil {
 		s.free(slot)
-		return 0
+		return 0, err
 	}
-	return slot
+	return slot, nil
 }
 
-func (s *spillFile) take() (slot uint32) {
+func (s *spillFile) take() (uint32, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.claim.Resize((s.inUse.Load()+1)*PageSize) == nil {
-		slot = s.slots.take()
+	if err := s.claim.Resize((s.inUse.Load() + 1) * PageSize); err != nil {
+		return 0, err
 	}
-	if slot != 0 {
-		s.inUse.Add(1)
+	slot := s.slots.take()
+	if slot == 0 {
+		return 0, ErrFull
 	}
-	return slot
+	s.inUse.Add(1)
+	return slot, nil
 }
 
 func (s *spillFile) read(slot uint32, hash uint64, dst *page) error {
