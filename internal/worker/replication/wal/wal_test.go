@@ -167,14 +167,41 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add([]byte("\x01\x00\x00\x00checksum!"), uint64(16))
-	f.Fuzz(func(t *testing.T, b []byte, offset uint64) {
-		if content, ok := parse(b, offset, 0); ok {
-			if _, again := parse(b, offset+1, 0); again || len(content) > len(b)-Overhead {
-				t.Error("an entry must be sound at its own offset alone")
+	f.Add([]byte("\x01\x00\x00\x00checksum!"), uint64(16), uint64(testSecret))
+	f.Fuzz(func(t *testing.T, b []byte, offset, secret uint64) {
+		b = b[:min(len(b), sizeMask)]
+		for _, key := range []uint64{0, keyOf(secret)} { // of versions 1 and 2
+			sound := appendEntry(nil, nil, b, offset, key)
+			if content, ok := parse(sound, offset, key); !ok || !bytes.Equal(content, b) {
+				t.Errorf("with key %d, an entry doesn't read as it was written", key)
+			}
+			for _, entry := range [][]byte{b, sound, sound[:len(sound)-1]} {
+				if content, ok := parse(entry, offset, key); ok {
+					_, elsewhere := parse(entry, offset+1, key)
+					_, otherKey := parse(entry, offset, key^2)
+					if elsewhere || otherKey || len(content) > len(entry)-Overhead {
+						t.Error("an entry must be sound at its own offset, and with its own key, alone")
+					}
+				}
 			}
 		}
 	})
+}
+
+func TestReadingADamagedEntryFails(t *testing.T) {
+	dir := t.TempDir()
+	l := openLog(t, dir)
+	defer l.mustClose()
+	written := l.add(rand.New(rand.NewPCG(5, 6)), 60, 1<<20)
+	l.sync()
+	const damaged = 5
+	overwrite(t, dir, written[damaged].offset+Overhead, []byte{^written[damaged].content[0]})
+	for i, s := range written {
+		got, err := l.read(s)
+		if i == damaged && !errors.Is(err, ErrCorrupt) || i != damaged && (err != nil || !bytes.Equal(got, s.content)) {
+			t.Errorf("reading entry %d gave %d bytes, and %v", i, len(got), err)
+		}
+	}
 }
 
 func TestADamagedHeaderHidesNoEntry(t *testing.T) {
