@@ -40,5 +40,4 @@ var untested = map[string]string{
 	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
 	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 	"memory-outside-the-budget":      "what is left of it was found by reading",
-	"tight-disk-loops-migration":     "it is being fixed",
 }

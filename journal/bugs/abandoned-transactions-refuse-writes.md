@@ -15,3 +15,5 @@ since those of a client that has died all came before its death. So a transactio
 A shorter wait than 250 ms would end the transactions of distant clients.
 
 The expected failure [`abandoned_transactions_refuse_writes.py`](../../openbugs/cases/abandoned_transactions_refuse_writes.py) shows it.
+
+**Checked** by a developer who did not write the change (a model). From reading, the test is stricter: both times are exact, and the old one is still required.

@@ -12,3 +12,5 @@ So the latest start was probably the old worker's own. With two such, [there wou
 **The fix.** The latest start is spared only if it is on the directory that the worker of that name reports now. `TestAFormerDirectoryIsOustedThoughItsReplacementHasNotEnrolled` shows it.
 
 **Cost.** If the old worker enrolled after its replacement, both end, and the replacement must be started again. Before, only the replacement ended.
+
+**Checked** by a developer who did not write the change (a model). Reading found no fault in the change. A lead, not tried: an old worker whose own start has not yet enrolled has no number to oust, and would enrol afterwards as the latest start.

@@ -41,3 +41,5 @@ Those receipts also have a pool of their own now, an eighth of `--memory`. So an
 **Cost.** A tenant's checkpoints list a few more origins, of about 25 bytes each.
 
 **Tests.** `TestAnUnreadCursorGetsNoWriteRefused`, `TestSlowRequestsKeepFewReceiptsOfLaterOnes`. The tester's case now has all its 2,938 writes taken.
+
+**Checked** by a developer who did not write the change (a model). Reading found no way for a resend to apply twice. A request keeps its key for all attempts, a track's numbers never repeat, and its floor never passes an open key. A key below a floor is refused, not run.

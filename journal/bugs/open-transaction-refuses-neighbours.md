@@ -36,3 +36,5 @@ Checkpoints are hurried from a quarter of it.
 
 **Tests.** `TestATransactionThatCanNeverFitIsRefusedAlone`, `TestATenantLeavesAsMuchRoomAsItTakes`, `TestATransactionThatItsWorkerCanNeverHoldIsLostByName`, `TestARestoreOfAnySizeFits`.
 `TestAChangeThatFindsNoRoomAtLastComesBackFromTheLog` used a greedy tenant to take every frame, which none can now, so it takes them directly.
+
+**Checked** by a developer who did not write the change (a model). From reading, that test is as strict: all its checks of the tenant remain. So is `TestAFullWorkerRefusesWritesAndRecovers`, which wants another error, as exactly. `TestATenantLeavesAsMuchRoomAsItTakes` covers `ErrFull` and the recovery from it.

@@ -15,3 +15,5 @@ An operation that loses waits for the sleep, and wakes the tenant again. SQL nee
 **Test.** `TestAForkOutlastsItsSourcesIdleTime`.
 
 Its test failed once on a busy machine, with a fork that had succeeded. It stalled the next read of any name, which may be one that reopens the source. It now stalls the read of the fork's own name, as it was meant to.
+
+**Checked** by a developer who did not write the change (a model). It is as strict, and fails with `OUTCOME_UNKNOWN` if `isIdle` ignores operations.

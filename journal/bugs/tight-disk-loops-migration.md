@@ -1,6 +1,6 @@
 # A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It is what is left of [the bug of migrations without room](migration-without-room-loops.md), and breaks the same promise:
 a tenant whose migration fails stays as it was, keeps serving, and is listed by `paddock migrate status` and `paddock status`.
@@ -22,3 +22,13 @@ though no checkpoint can free an open transaction's pages. A client's transactio
 ## A right result
 
 A transaction that doesn't fit by itself fails by name. The migration is then listed as failed, and the tenant serves with its old schema.
+
+## Fix
+
+The spill file now keeps why the disk refused a page, and how many it held then. If the disk is sound but can spare no more, a transaction that has run out of room is held to the usual limit, with that figure in place of `--cache-disk`.
+Past it, it gets `TRANSACTION_TOO_LARGE`. The migration is listed as failed, and in the tester's case the first read is answered after 2 s.
+
+**Cost.** Room that sorts or other programs took for a moment can fail a migration, which then needs `paddock migrate retry`. On a disk that is full, hung or failing the refusal still counts as passing, as a sort's does:
+if every worker's disk is full, such a migration still starts again until one has room.
+
+**Test.** `TestATransactionThatTheDiskCanNeverSpareIsRefusedByName`.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It gives the turn up for that wait, and queues for it again. Up to 256 of a tenant's cursors do so at once, and further ones keep their turns. It costs a cursor one pass through the queue for each 128 KiB.
 
 **Test.** `TestUnreadCursorsHoldUpNoOtherRead`.
+
+**Checked** by a developer who did not write the change (a model). `TestSettingsHoldForRequestsThatWereAlreadyWaiting` only opens more cursors to take the turns. It is as strict: all three cases fail without `recheck` and `mayShow`.

@@ -32,10 +32,10 @@ These verdicts are from reading the changes.
 
 | Test | Verdict |
 |---|---|
-| `TestDamageHidesOnlyTheRestOfItsSegment`, removed | It required the bug. It also required `ErrCorrupt` from a read of a damaged entry; whether another test still does was not checked |
+| `TestDamageHidesOnlyTheRestOfItsSegment`, removed | It required the bug. It also required `ErrCorrupt` from a read of a damaged entry, which no other test did. `TestReadingADamagedEntryFails` now does |
 | `TestATornWriteLosesNothingAcknowledged` | Stricter: it uses a whole start, and forbids a report of damage. It tears one write at a time, which is right only while each write waits for the fsync before it |
 | `FuzzRecovery` | Looser, as the new rule needs. Nothing in it bounds how far a replica that says it is short was cut |
-| `FuzzParse` | Weaker in effect: it uses only key 0, which is format 1 |
+| `FuzzParse` | It used only key 0, which is format 1. It now uses both formats, and sound entries too |
 | The simulation | It adds damage that is known. With two losses, a third of the disks that were emptied are now damaged instead. With one, unnoticed holes are half as frequent. No check was changed |
 | The pages' tests | As strict, and the model test also checks the counts |
 | The nemesis, 37dfb88 | As strict: only trials with safeguards off are affected. It doesn't wait for nodes to read the new plan, which could only make such a trial miss its violation |
