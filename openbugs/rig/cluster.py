@@ -1,9 +1,6 @@
 """A cluster whose nodes are processes of the real program."""
 
-import json
 import os
-import re
-import shutil
 import signal
 import subprocess
 import uuid
@@ -19,14 +16,7 @@ from rig.tenant import Tenant
 from rig.waiting import until
 from rig.web import Body, Reply
 
-# The nodes and commands get no other settings, so that S3 can only be a case's own.
-ENV = {
-    "PATH": os.defpath,
-    "AWS_ACCESS_KEY_ID": "test",
-    "AWS_SECRET_ACCESS_KEY": "test",
-    "AWS_EC2_METADATA_DISABLED": "true",
-    "AWS_REGION": "us-east-1",
-}
+ENV = {"PATH": os.defpath}  # the nodes and commands get no other settings
 
 
 @dataclass
@@ -46,40 +36,16 @@ class Node:
         return f"http://127.0.0.1:{self.http}"
 
     @property
-    def log(self) -> str:
-        return self.folder.with_suffix(".log").read_text(errors="replace")
-
-    @property
-    def last_words(self) -> str:
-        return self.log.splitlines()[-1].replace(str(self.folder), "")[-200:]
-
-    @property
     def running(self) -> bool:
         return self.process.poll() is None
 
-    @property
-    def free_mib(self) -> int:
-        return shutil.disk_usage(self.folder).free >> 20
-
-    @property
-    def peak_mb(self) -> int:
-        """The most resident memory that the process has had."""
-        return int(Path(f"/proc/{self.process.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024 // 10**6
-
     def start(self) -> None:
         with self.folder.with_suffix(".log").open("ab") as log:
-            env = ENV | {"PADDOCK_FAULT_FILE": str(self.folder.with_suffix(".fault"))}
-            self.process = subprocess.Popen(self.argv, env=env, stdout=log, stderr=log, group=self.port)
+            self.process = subprocess.Popen(self.argv, env=ENV, stdout=log, stderr=log, group=self.port)
 
     def kill(self, how: signal.Signals = signal.SIGKILL) -> None:
         self.process.send_signal(how)
         self.process.wait()
-
-    def set_faults(self, **seconds: float) -> None:
-        """Sets clock_skew, sync_delay or read_delay, and ends the faults that aren't given."""
-        new = self.folder.with_suffix(".new")
-        new.write_text(json.dumps({name: int(value * 1e9) for name, value in seconds.items()}))
-        new.rename(self.folder.with_suffix(".fault"))
 
     def is_ready(self) -> bool:
         return web.send(self.http, "GET", "/readyz", "", timeout=10).ok
@@ -96,11 +62,9 @@ def addresses(nodes: Sequence[Node]) -> str:
 
 
 class Cluster:
-    """Its nodes run once `start` is called. Stores beyond the third wait for `add_group`."""
+    """Its nodes run once `start` is called."""
 
-    def __init__(
-        self, binary: str, folder: Path, port: int, flags: Sequence[str], counts: tuple[int, int, int], storage: str, secret: str
-    ) -> None:
+    def __init__(self, binary: str, folder: Path, port: int, flags: Sequence[str], secret: str) -> None:
         folder.mkdir()
         self.secret = secret or uuid.uuid4().hex + uuid.uuid4().hex
         (folder / "secret").write_text(self.secret)
@@ -108,7 +72,7 @@ class Cluster:
         ports = iter(range(port, port + 1000, 10))
         self.workers, self.stores, self.coordinators = (
             [Node(f"{role}-{i}", folder / f"{role}-{i}", next(ports)) for i in range(count)]
-            for role, count in zip(("worker", "store", "coordinator"), counts, strict=True)
+            for role, count in (("worker", 3), ("store", 3), ("coordinator", 1))
         )
         self.nodes = self.coordinators + self.stores + self.workers
         # A connection is marked with the node that dialled it. Clients' are left alone, since the machine can track only so many.
@@ -121,12 +85,12 @@ class Cluster:
             shared = f"--secret-file {folder}/secret --coordinators {addresses(self.coordinators)}"
             node.argv = [binary, node.name.partition("-")[0], *f"{common} {shared} {more}".split()]
 
-        where = f"--storage {storage}" if storage else f"--stores {addresses(self.stores[:3])}"
+        where = f"--stores {addresses(self.stores)}"
         for node in self.workers:
             sizes = f"--workers-on-host {len(self.workers)} --memory 1GiB"
             configure(node, f"{where} --listen 127.0.0.1:{node.http} --url {node.url} {sizes} --balance=false {' '.join(flags)}")
-        for i, node in enumerate(self.stores):
-            configure(node, f"{where} --metrics-listen 127.0.0.1:{node.http} --group {addresses(self.stores[i - i % 3 :][:3])}")
+        for node in self.stores:
+            configure(node, f"{where} --metrics-listen 127.0.0.1:{node.http} --group {addresses(self.stores)}")
         for node in self.coordinators:
             etcd, raft = f"127.0.0.1:{node.port + 1}", f"127.0.0.1:{node.port + 2}"
             configure(node, f"--etcd-listen {etcd} --etcd-advertise {etcd} --raft-listen {raft} --raft-advertise {raft}")
@@ -143,9 +107,6 @@ class Cluster:
             node.process.send_signal(signal.SIGSTOP)
         for node in nodes:
             node.kill()
-
-    def others(self, node: Node) -> list[Node]:
-        return [other for other in self.nodes if other is not node]
 
     def call(
         self, method: str, path: str, body: Body = None, via: int = 0, headers: dict[str, str] | None = None, timeout: float = 40
@@ -174,14 +135,6 @@ class Cluster:
     def await_well(self) -> None:
         assert until(self.is_well, 90, 0.2), self.told()
 
-    def add_group(self) -> Reply:
-        return self.call("POST", "/v1/store-groups", {"stores": [store.name for store in self.stores[3:6]]})
-
-    def metric(self, nodes: Sequence[Node], name: str) -> int:
-        """Returns a metric's sum over the nodes and its labels."""
-        text = "".join(web.send(node.http, "GET", "/metrics", self.token).body.decode() for node in nodes)
-        return int(sum(float(value) for value in re.findall(rf"^{name}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))
-
     def as_admin(self, name: str) -> Tenant:
         return Tenant(name, self.token, [worker.http for worker in self.workers])
 
@@ -199,25 +152,9 @@ class Cluster:
     def move(self, tenant: Tenant, to: int) -> None:
         self.must("POST", tenant.path + "/move", {"to": self.workers[to].name})
 
-    def sleep(self, tenant: Tenant) -> None:
-        self.must("POST", tenant.path + "/sleep")
-
-    def limit(self, tenant: Tenant, **limits: int) -> None:
-        self.must("PUT", tenant.path + "/limits", dict(limits))
-
     def show(self, tenant: Tenant, via: int = 0) -> Any:
         return self.must("GET", tenant.path, via=via)
 
     def await_standbys(self, tenant: Tenant) -> None:
         assert until(lambda: len(self.show(tenant).get("standbys") or []) == 2, 30), self.show(tenant)
         self.await_well()
-
-    def named_token(self, name: str, scope: str = "sql") -> str:
-        return str(self.must("PUT", "/v1/tokens/named/" + name, {"scopes": [scope]})["token"])
-
-    def load(self, name: str, file: bytes, via: int = 0, timeout: float = 40) -> Reply:
-        """Imports an SQLite file as a tenant."""
-        return self.call("PUT", "/v1/tenants/" + name, file, via, {"Content-Type": "application/vnd.sqlite3"}, timeout)
-
-    def audit(self, query: str = "", via: int = 0) -> list[Any]:
-        return list(self.must("GET", "/v1/audit?" + query, via=via)["events"] or [])

@@ -53,8 +53,3 @@ def results(answer: Json) -> list[Result]:
 def series(count: float) -> str:
     """Returns a WITH clause whose table n(i) counts from 1."""
     return f"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {int(count)})"
-
-
-def fill(rows: int, columns: str = "randomblob(4000)") -> str:
-    """Returns an INSERT of so many rows into the table t. Their columns may use the row's number, i."""
-    return f"{series(rows)} INSERT INTO t SELECT {columns} FROM n"

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from rig.cluster import Cluster, Node
-from rig.system import firewall, sh
+from rig.system import firewall
 from rig.waiting import background
 
 
@@ -15,14 +15,6 @@ def cut(these: Sequence[Node], those: Sequence[Node], match: str = "") -> None:
     """Drops the packets between two sets of nodes, or those of them that match."""
     pairs = [pair for a in these for b in those for pair in ((a, b), (b, a))]
     firewall("input", [f"meta l4proto tcp ct mark {a.port} ct original proto-dst {b.port}-{b.port + 2} {match} drop" for a, b in pairs])
-
-
-def throttle(nodes: Sequence[Node], rate: str, match: str = "") -> None:
-    """Limits the packets to each node's port, or those of them that match, to a rate such as 1mbit."""
-    sh("tc qdisc add dev lo root handle 1: htb")
-    for i in range(len(nodes)):
-        sh(f"tc class add dev lo parent 1: classid 1:{i + 1} htb rate {rate} quantum 1500")
-    firewall("output", [f"{match} tcp dport {node.port} meta priority set 1:{i + 1}" for i, node in enumerate(nodes)])
 
 
 class SlowLinks:

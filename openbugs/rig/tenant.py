@@ -2,13 +2,10 @@
 
 import time
 import uuid
-from collections import Counter
-from concurrent.futures import Future
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from rig import hrana, web
 from rig.hrana import Json, Result, Rows, Statement
-from rig.waiting import background
 from rig.web import Reply
 
 
@@ -70,35 +67,3 @@ class Stream:
 
     def last(self, *statements: Statement) -> Result:
         return self.sql(*statements).results[-1]
-
-
-@dataclass
-class Load:
-    """Inserts rows of a size into each tenant's table t, with a pause after each, and counts the outcomes."""
-
-    tenants: list[Tenant]
-    size: int
-    pause: float
-    outcomes: list[str] = field(default_factory=list)  # "ok", or the status
-
-    def __post_init__(self) -> None:
-        self.running = True
-        self.writers = [self.start(tenant) for tenant in self.tenants]
-
-    def start(self, tenant: Tenant) -> Future[None]:
-        def write() -> None:
-            via = 0
-            while self.running:
-                reply = tenant.sql(f"INSERT INTO t VALUES (hex(randomblob({self.size // 2})))", via=via, headers=new_key())
-                self.outcomes.append("ok" if reply.good else str(reply.status))
-                if not reply.status:
-                    via = (via + 1) % len(tenant.ports)
-                time.sleep(self.pause if reply.good else 0.1)
-
-        return background(write)
-
-    def stop(self) -> dict[str, int]:
-        self.running = False
-        for writer in self.writers:
-            writer.result()
-        return dict(Counter(self.outcomes))

@@ -1,12 +1,11 @@
 """Waits and threads."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 T = TypeVar("T")
-R = TypeVar("R")
 
 
 def until(test: Callable[[], T], seconds: float, every: float = 0.1) -> T:
@@ -19,8 +18,3 @@ def until(test: Callable[[], T], seconds: float, every: float = 0.1) -> T:
 
 def background(work: Callable[[], T]) -> Future[T]:
     return ThreadPoolExecutor(1).submit(work)
-
-
-def each(work: Callable[[T], R], items: Iterable[T], at_once: int = 16) -> list[R]:
-    with ThreadPoolExecutor(at_once) as pool:
-        return list(pool.map(work, items))

@@ -1,17 +1,11 @@
 """What a case is given."""
 
 import itertools
-import sqlite3
 import subprocess
-from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
-from rig import web
-from rig.cluster import ENV, Cluster, Node
-from rig.hrana import Rows
-from rig.s3 import S3
-from rig.waiting import until
+from rig.cluster import ENV, Cluster
 
 Verdict = tuple[bool, str]  # whether all was right, and what was seen
 
@@ -36,22 +30,12 @@ class World:
         """Returns a path that is not in use."""
         return self.folder / f"{next(self.numbers)}-{name}"
 
-    def plan(
-        self, *flags: str, workers: int = 3, stores: int = 3, coordinators: int = 1, s3: S3 | None = None, secret: str = ""
-    ) -> Cluster:
+    def plan(self, *flags: str, secret: str = "") -> Cluster:
         """Returns a cluster that hasn't started. The flags are its workers'."""
-        counts = workers, 0 if s3 else stores, coordinators
-        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, counts, s3.url if s3 else "", secret)
+        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, secret)
 
-    def cluster(self, *flags: str, s3: S3 | None = None, secret: str = "") -> Cluster:
-        return self.plan(*flags, s3=s3, secret=secret).start()
-
-    def proxy(self, *workers: Node) -> int:
-        """Starts `paddock proxy`, and returns its port."""
-        port, urls = next(self.ports), ",".join(worker.url for worker in workers)
-        subprocess.Popen([self.binary, "proxy", "--url", urls, "--listen", f"127.0.0.1:{port}"], env=ENV, stderr=subprocess.DEVNULL)
-        assert until(lambda: web.send(port, "GET", "/readyz", "").ok, 30), "the proxy is not ready"
-        return port
+    def cluster(self, *flags: str, secret: str = "") -> Cluster:
+        return self.plan(*flags, secret=secret).start()
 
     def env(self, cluster: Cluster | None) -> dict[str, str]:
         """Returns the environment of an operator's commands."""
@@ -78,16 +62,3 @@ class World:
         file = folder / f"{name}.sql"
         file.write_bytes(sql.encode())
         return file
-
-    def database(self, script: str) -> Path:
-        """Makes an SQLite file."""
-        file = self.path("database")
-        with closing(sqlite3.connect(file, isolation_level=None)) as db:
-            db.executescript(script)
-        return file
-
-    def query(self, database: bytes, sql: str) -> Rows:
-        file = self.path("export")
-        file.write_bytes(database)
-        with closing(sqlite3.connect(file)) as db:
-            return db.execute(sql).fetchall()
