@@ -57,6 +57,7 @@ type Watch struct {
 	troubles chan question // about calls that failed or are slow
 	spell    atomic.Pointer[spell]
 	trial    trial
+	backlog  backlog
 	// lacking means that another worker gets what this one doesn't, whether or not that one is any better off in all.
 	lacking atomic.Bool
 }
@@ -137,6 +138,9 @@ func (w *Watch) guard(ctx context.Context, call storage.Call, run func(context.C
 			w.suspect(call)
 		}
 	}).Stop()
+	if call.Kind == putFile {
+		run = w.backlog.around(call.Bytes, run)
+	}
 	err := run(ctx)
 	switch {
 	case err == nil || errors.Is(err, storage.ErrStale) || errors.Is(err, storage.ErrNoFile):
@@ -153,7 +157,7 @@ func (w *Watch) suspect(call storage.Call) {
 		return
 	}
 	select {
-	case w.troubles <- question{call.Name, call.Kind == "put_file"}:
+	case w.troubles <- question{call.Name, call.Kind == putFile && w.backlog.overdue()}:
 	default:
 	}
 }

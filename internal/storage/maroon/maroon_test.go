@@ -146,6 +146,20 @@ func TestAWorkerIsMaroonedWhileOnlyItsUploadsAreSlow(t *testing.T) {
 	}
 }
 
+func TestALargeUploadGetsTheTimeThatItNeeds(t *testing.T) {
+	t.Parallel()
+	a, _ := pair(t)
+	a.slowUploads.Store(true) // as trials are, behind it
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if err := a.Storage().PutFile(ctx, "acme", 1, "file", make([]byte, 16<<20)); errors.Is(err, ErrMarooned) {
+		t.Fatal(err)
+	}
+	if !<-a.verdicts {
+		t.Fatal("it isn't marooned, though its trials are slow with the link to themselves")
+	}
+}
+
 func TestUploadsThatAreSlowForAllMaroonNobodyAndAddLittle(t *testing.T) {
 	t.Parallel()
 	a, b := pair(t)

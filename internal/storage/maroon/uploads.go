@@ -19,6 +19,46 @@ const (
 	witnessRest                     = 30 * time.Second
 )
 
+const putFile = "put_file"
+
+// A backlog is the worker's own uploads. A trial would share the link with them, so it says nothing until they
+// have had the time that the slowest acceptable link needs.
+type backlog struct {
+	mu   sync.Mutex
+	need time.Duration // by those under way
+	due  time.Time
+}
+
+func (b *backlog) around(bytes int, upload func(context.Context) error) func(context.Context) error {
+	need := ownWait * time.Duration(bytes) / ownBytes
+	return func(ctx context.Context) error {
+		b.mu.Lock()
+		if b.need == 0 {
+			b.due = time.Now()
+		}
+		b.need, b.due = b.need+need, b.due.Add(need)
+		b.mu.Unlock()
+
+		err := upload(ctx)
+
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.need -= need; err != nil {
+			b.due = b.due.Add(-need)
+		}
+		if latest := time.Now().Add(b.need); b.due.After(latest) { // speed in the past excuses nothing
+			b.due = latest
+		}
+		return err
+	}
+}
+
+func (b *backlog) overdue() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !time.Now().Before(b.due)
+}
+
 // An Uploader can try the way that a name's files take, and keeps nothing of it.
 type Uploader interface {
 	TryUpload(ctx context.Context, name string, data []byte) error
