@@ -18,6 +18,7 @@ A developer (a model) then ran both on real processes.
 ## The fix
 
 A slow upload now also leads to trial uploads, which storage drops (`internal/storage/maroon/uploads.go`). A worker that can't send 1 MiB in 3 s, while a witness sends 2 MiB in 400 ms, is marooned until it takes under 1.2 s.
+At first those trials [competed with its own uploads](own-upload-maroons-worker.md), and the figures above are from then.
 Comparing tenants' own uploads was rejected: an idle witness has none, and a marooned worker could never show that it is well again.
 
 A witness now says whether it lacks some group itself, and is then no evidence. So a worker steps aside only for one that is whole. Otherwise a request goes on to a home that reaches its tenant's group.

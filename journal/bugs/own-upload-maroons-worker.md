@@ -1,6 +1,6 @@
 # A worker's own uploads maroon it, on a link that carried them before
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [fix for slow uplinks](marooning-has-gaps.md).
 
@@ -22,3 +22,8 @@ With 60 Mbit/s for all, one `INSERT` of 60 MB marooned its writer and got 503 af
 By reading, they also wait behind those on one connection: `ask` (`internal/store/link.go`) sends both as `peer.Store`. So 1 MiB doesn't pass in 3 s, on a link that moves 15 MB in that time. The verdict then cancels the uploads, and the link is well again.
 
 **Before the fixes** 677cc5f doesn't have it. The three imports succeed, so does one at 20 Mbit/s, and the `INSERT` gets 200.
+
+**The fix** No trial is made until the worker's own uploads have had the time that they would need at about 3 Mbit/s, or have failed. `TestALargeUploadGetsTheTimeThatItNeeds` shows it.
+The tester's three imports now succeed, and a worker whose uploads stop is still marooned. To lengthen the trial instead would have held up the inquiries about reads for as long. No second tester has tried this.
+
+**Cost** On a link that really is too slow, the first large write may now get 503 before its worker steps aside.
