@@ -18,4 +18,5 @@ From the code, and not traced: the limit on requests under way takes the wait fo
 
 The requests are answered, or the writer hands its tenants over.
 
-The expected failure [`slow_link_gives_429.py`](../../openbugs/cases/slow_link_gives_429.py) shows it.
+The expected failure [`slow_link_gives_429.py`](../../openbugs/cases/slow_link_gives_429.py) showed it at 677cc5f, in the one run there. Five later runs, one of them of the tester's own script, had no 429.
+No change was aimed at it, and nobody has traced which one made it rarer or ended it, so it stays open.
