@@ -11,9 +11,7 @@ An independent tester (a model) tried the fixes to the log's format and to the s
 
 ## Leads
 
-- **The window takes distance for overload.** With idle stores 540 ms from all three workers, 30 cold writes a second got 292 answers of 200, 284 of 503 and 24 of 504. At 440 ms all got 200, and so they did at 540 ms on 677cc5f.
-  [The manual](../../docs/storage.md) describes the limit, but not that idle stores can set it off.
-- By reading, a writer with no standby confirms its reads through that window too (`askConfirmation`), though they start no work. A burst of opens could hold up an open tenant. Not run.
+- By reading, a writer with no standby confirms its reads through [the window on opens](../bugs/slow-stores-refuse-opens.md) too (`askConfirmation`), though they start no work. A burst of opens could hold up an open tenant. Not run.
 - With two damaged logs, idle tenants wait even when the third log is sound and whole. That is the documented cost, but only `accept-loss` ends it, and where the third was whole it lost nothing in the tenants that were checked.
 - `meet` takes any connected peer's word while the coordinators are away. Not tried with a removed or replaced worker.
 - Not run: trial uploads on S3, groups that are added again, accepted losses of stores, a burst that swamps a group, and the eviction of tenants that were moved by hand.
