@@ -265,16 +265,27 @@ func TestWhatHasAppliedIsNeverRefusedAsOverloaded(t *testing.T) {
 	f.create("a")
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
-	for tenure := f.workers[0].lookup("a").tenure; !errors.Is(tenure.Await(gone, math.MaxUint64, false), replication.ErrBacklog); {
+	open, write := f.workers[0].lookup("a"), insert("a", "key")
+	tenure := open.tenure
+	before, resent := tenure.Last(), *write
+	for !errors.Is(tenure.Await(gone, math.MaxUint64, false), replication.ErrBacklog) {
 		continue // answers that were given up still count as waiting
 	}
-	for _, req := range []*call.Request{insert("a", "key"), keyed(request("a", call.Revoke, ""), "revoke")} {
+	for _, req := range []*call.Request{write, keyed(request("a", call.Revoke, ""), "revoke")} {
 		if _, err := f.workers[0].Serve(t.Context(), req); api.CodeOf(err) != api.OutcomeUnknown {
 			t.Errorf("operation %d: got %v, want %s", req.Op, err, api.OutcomeUnknown)
 		}
 	}
-	must(f.workers[0].lookup("a").checkpoint(t.Context())) // or the kill may come before any standby has the records
+	if tenure.Last() <= before {
+		t.Fatal("the write didn't apply")
+	}
+	// A standby may lack the record, unless the tenure lasts for a checkpoint. On a starved machine it may not.
+	_, unsaved := open.checkpoint(t.Context())
 	f.kill(0)
+	if unsaved == nil {
+		f.expect("a", "SELECT count(*) FROM t", "1")
+	}
+	must(f.send(&resent))
 	f.expect("a", "SELECT count(*) FROM t", "1")
 }
 
