@@ -25,6 +25,7 @@ var open = []bug{
 	{"edges-of-the-time-bound", sometimes, 1, 20},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"large-writes-hide-slow-uplink", sometimes, 1, 50},
+	{"migrations-together-never-end", sometimes, 4, 50},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
