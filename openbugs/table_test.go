@@ -26,6 +26,7 @@ var open = []bug{
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"large-writes-hide-slow-uplink", sometimes, 1, 50},
 	{"migrations-together-never-end", sometimes, 4, 50},
+	{"old-group-passes-after-move", always, 1, 25},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"recent-copies-lose-commits", sometimes, 1, 20},

@@ -64,7 +64,7 @@ def addresses(nodes: Sequence[Node]) -> str:
 class Cluster:
     """Its nodes run once `start` is called."""
 
-    def __init__(self, binary: str, folder: Path, port: int, flags: Sequence[str], secret: str) -> None:
+    def __init__(self, binary: str, folder: Path, port: int, flags: Sequence[str], secret: str, groups: int) -> None:
         folder.mkdir()
         self.secret = secret or uuid.uuid4().hex + uuid.uuid4().hex
         (folder / "secret").write_text(self.secret)
@@ -72,7 +72,7 @@ class Cluster:
         ports = iter(range(port, port + 1000, 10))
         self.workers, self.stores, self.coordinators = (
             [Node(f"{role}-{i}", folder / f"{role}-{i}", next(ports)) for i in range(count)]
-            for role, count in (("worker", 3), ("store", 3), ("coordinator", 1))
+            for role, count in (("worker", 3), ("store", 3 * groups), ("coordinator", 1))
         )
         self.nodes = self.coordinators + self.stores + self.workers
         # A connection is marked with the node that dialled it. Clients' are left alone, since the machine can track only so many.
@@ -85,12 +85,12 @@ class Cluster:
             shared = f"--secret-file {folder}/secret --coordinators {addresses(self.coordinators)}"
             node.argv = [binary, node.name.partition("-")[0], *f"{common} {shared} {more}".split()]
 
-        where = f"--stores {addresses(self.stores)}"
+        where = f"--stores {addresses(self.stores[:3])}"
         for node in self.workers:
             sizes = f"--workers-on-host {len(self.workers)} --memory 1GiB"
             configure(node, f"{where} --listen 127.0.0.1:{node.http} --url {node.url} {sizes} --balance=false {' '.join(flags)}")
-        for node in self.stores:
-            configure(node, f"{where} --metrics-listen 127.0.0.1:{node.http} --group {addresses(self.stores)}")
+        for i, node in enumerate(self.stores):
+            configure(node, f"{where} --metrics-listen 127.0.0.1:{node.http} --group {addresses(self.stores[i - i % 3 :][:3])}")
         for node in self.coordinators:
             etcd, raft = f"127.0.0.1:{node.port + 1}", f"127.0.0.1:{node.port + 2}"
             configure(node, f"--etcd-listen {etcd} --etcd-advertise {etcd} --raft-listen {raft} --raft-advertise {raft}")

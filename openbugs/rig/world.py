@@ -30,9 +30,9 @@ class World:
         """Returns a path that is not in use."""
         return self.folder / f"{next(self.numbers)}-{name}"
 
-    def plan(self, *flags: str, secret: str = "") -> Cluster:
+    def plan(self, *flags: str, secret: str = "", groups: int = 1) -> Cluster:
         """Returns a cluster that hasn't started. The flags are its workers'."""
-        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, secret)
+        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, secret, groups)
 
     def cluster(self, *flags: str, secret: str = "") -> Cluster:
         return self.plan(*flags, secret=secret).start()
