@@ -25,7 +25,7 @@ const MaxSkew = 3 * time.Hour
 
 // One tenant's quota. Past it, new keys of the class that is over are refused.
 const (
-	MaxPlainKeys  = 50_000_000 // a day of 500 a second, and some slack; each takes 4.25 bytes of memory
+	MaxPlainKeys  = 50_000_000 // a day of 500 a second, and some slack; each takes 4.25 bytes of index
 	MaxClassBytes = 8 << 30
 )
 
@@ -81,10 +81,11 @@ func (t Time) outlived(keep time.Duration, then date) bool {
 type Source func(ctx context.Context, section string) ([]byte, error)
 
 // A Book holds one tenant's receipts: those since the last checkpoint in memory, and older ones in
-// sections of the checkpoints, read when needed. It does no I/O but through its Source, and reads
+// sections of the checkpoints, read when needed. It does no I/O but through its Source and its Keeper, and reads
 // no clock. It is safe for concurrent use.
 type Book struct {
 	source Source
+	keeper Keeper
 	before int64 // Time.Open of the predecessors
 
 	mu             sync.Mutex
@@ -95,7 +96,7 @@ type Book struct {
 
 // NewBook returns an empty book.
 func NewBook(source Source) *Book {
-	return &Book{source: source, stamped: shelf{class: Stamped}, plain: shelf{class: Plain}}
+	return &Book{source: source, keeper: unbounded{}, stamped: shelf{class: Stamped}, plain: shelf{class: Plain}}
 }
 
 func (b *Book) shelf(c Class) *shelf {
@@ -182,7 +183,7 @@ func (b *Book) Find(ctx context.Context, key Key, now Time) (r Receipt, found bo
 	verdict := b.shelf(key.Class).admit(key, now.Wall)
 	b.mu.Unlock()
 
-	r, found, err = search(ctx, b.source, volumes, key.ID)
+	r, found, err = b.search(ctx, volumes, key.ID)
 	if !found {
 		return r, false, cmp.Or(err, verdict)
 	}

@@ -124,14 +124,21 @@ func (v *Saving) bind(ctx context.Context, loose []volume) (_ volume, err error)
 	segments, slots := make([]*segment, len(loose)), make([][]uint64, len(loose))
 	for i := range loose {
 		segments[i] = loose[i].segments[0]
-		if slots[i], err = segments[i].loadFingerprints(ctx, v.book.source); err != nil {
+	}
+	bound := newVolume(segments...)
+	giveBack, err := v.book.keeper.Borrow(ctx, bound.keys*makingBytes)
+	if err != nil {
+		return volume{}, err
+	}
+	defer giveBack()
+	for i, g := range segments {
+		if slots[i], err = g.loadFingerprints(ctx, v.book.source); err != nil {
 			return volume{}, err
 		}
 	}
-	bound := newVolume(segments...)
 	bound.number, bound.bound = v.name(), true
 	t, stored := newTable(slots...)
-	bound.table.Store(t)
+	bound.table.Store(t.keptBy(v.book.keeper, stored))
 	v.Sections[bound.indexSection()] = stored
 	return bound, nil
 }
@@ -142,6 +149,15 @@ func (v *Saving) merge(ctx context.Context, loose []volume) ([]volume, error) {
 	if !found {
 		return loose, nil
 	}
+	size := 0
+	for _, volume := range loose[from : from+mergeAt] {
+		size += volume.segments[0].raw
+	}
+	giveBack, err := v.book.keeper.Borrow(ctx, 2*size)
+	if err != nil {
+		return nil, err
+	}
+	defer giveBack()
 	var entries []byte
 	var last *segment
 	for _, volume := range loose[from : from+mergeAt] {
@@ -179,8 +195,8 @@ func (v *Saving) cut(entries []byte, level int, at date) (volumes []volume) {
 		g := &segment{number: v.name(), level: level, at: at}
 		fingerprints, rest := g.fill(entries, v.Sections)
 		loose := newVolume(g)
-		t, _ := newTable(fingerprints)
-		loose.table.Store(t)
+		t, stored := newTable(fingerprints)
+		loose.table.Store(t.keptBy(v.book.keeper, stored))
 		volumes, entries = append(volumes, loose), rest
 	}
 	return volumes

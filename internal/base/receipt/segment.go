@@ -64,15 +64,20 @@ func (g *segment) fill(entries []byte, out map[string][]byte) (fingerprints []ui
 	return fingerprints, rest
 }
 
-func (g *segment) find(ctx context.Context, source Source, id ID) (Receipt, bool, error) {
-	entries, err := g.loadEntries(ctx, source)
+func (b *Book) findIn(ctx context.Context, g *segment, id ID) (Receipt, bool, error) {
+	giveBack, err := b.keeper.Borrow(ctx, g.raw+g.stored)
+	if err != nil {
+		return Receipt{}, false, err
+	}
+	defer giveBack()
+	entries, err := g.loadEntries(ctx, b.source)
 	if err != nil {
 		return Receipt{}, false, err
 	}
 	in := wire.NewReader(entries)
 	for in.More() {
 		if _, r := readEntry(in); in.Err() == nil && r.Key.ID == id {
-			return r, true, nil
+			return Read(wire.NewReader(r.Append(nil))), true, nil // a copy, which doesn't hold on to the segment
 		}
 	}
 	return Receipt{}, false, in.Close()

@@ -20,8 +20,10 @@ const (
 //
 // A fingerprint's high half picks a bucket. Its low 27 bits and the slot make the key's word there.
 type table struct {
-	starts []byte // where each bucket's words begin, and where the last one's end
-	words  []byte
+	buckets int
+	starts  []byte // where each bucket's words begin, and where the last one's end
+	words   []byte
+	kept    Kept // has the stored form, if those two are nil
 }
 
 func u32(b []byte, i uint32) uint32 { return binary.LittleEndian.Uint32(b[4*int(i):]) }
@@ -35,11 +37,11 @@ func tableBytes(keys int) int { return 1 + 4*(bucketsFor(keys)+1) + 4*keys }
 
 func tableIn(stored []byte, keys int) *table {
 	words := 1 + 4*(bucketsFor(keys)+1)
-	return &table{starts: stored[1:words], words: stored[words:]}
+	return &table{buckets: bucketsFor(keys), starts: stored[1:words], words: stored[words:]}
 }
 
 func (t *table) bucket(fingerprint uint64) uint32 {
-	return uint32(fingerprint >> 32 * uint64(len(t.starts)/4-1) >> 32)
+	return uint32(fingerprint >> 32 * uint64(t.buckets) >> 32)
 }
 
 // newTable returns the table of each slot's fingerprints, and its stored form, which shares its memory.
@@ -92,6 +94,28 @@ func readTable(stored []byte, keys int) (*table, error) {
 		last = start
 	}
 	return t, nil
+}
+
+// keptBy returns the table in the form that k keeps it in.
+func (t *table) keptBy(k Keeper, stored []byte) *table {
+	kept := k.Keep(stored)
+	if kept != nil && kept.InMemory() == nil {
+		return &table{buckets: t.buckets, kept: kept}
+	}
+	return &table{buckets: t.buckets, starts: t.starts, words: t.words, kept: kept}
+}
+
+func (t *table) inMemory() bool { return t != nil && t.starts != nil }
+
+// readCandidates is candidates for a table that isn't in memory.
+func (t *table) readCandidates(fingerprint uint64) ([]byte, error) {
+	bounds := make([]byte, 8)
+	if _, err := t.kept.ReadAt(bounds, 1+4*int64(t.bucket(fingerprint))); err != nil {
+		return nil, err
+	}
+	words := make([]byte, 4*int(u32(bounds, 1)-u32(bounds, 0)))
+	_, err := t.kept.ReadAt(words, 1+4*int64(t.buckets+1)+4*int64(u32(bounds, 0)))
+	return words, err
 }
 
 // candidates returns the words of a fingerprint's bucket.

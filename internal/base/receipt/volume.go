@@ -47,58 +47,99 @@ func (v *volume) indexSection() string {
 	return v.segments[0].fingerprintsSection()
 }
 
-func (v *volume) loadTable(ctx context.Context, source Source) error {
+// readTable makes the volume's table from storage, and also returns its stored form.
+func (v *volume) readTable(ctx context.Context, source Source) (*table, []byte, error) {
 	if !v.bound {
 		fingerprints, err := v.segments[0].loadFingerprints(ctx, source)
-		if err == nil {
-			t, _ := newTable(fingerprints)
-			v.table.Store(t)
-		}
-		return err
+		t, stored := newTable(fingerprints)
+		return t, stored, err
 	}
 	section, err := source(ctx, v.indexSection())
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if cap(section) > len(section)+len(section)/16 { // it is kept for a day
 		section = bytes.Clone(section)
 	}
 	t, err := readTable(section, v.keys)
 	if err != nil {
-		return fmt.Errorf("section %s: %w", v.indexSection(), err)
+		return nil, nil, fmt.Errorf("section %s: %w", v.indexSection(), err)
 	}
-	v.table.Store(t)
-	return nil
+	return t, section, nil
 }
 
-// loadTables reads the missing tables side by side.
-func loadTables(ctx context.Context, source Source, volumes []*volume) error {
-	if !slices.ContainsFunc(volumes, func(v *volume) bool { return v.table.Load() == nil }) {
-		return nil
+// candidates looks in the table, wherever that is kept. It returns false if the table is missing or lost.
+func (v *volume) candidates(fingerprint uint64) (words []byte, ok bool) {
+	switch t := v.table.Load(); {
+	case t == nil:
+		return nil, false
+	case t.inMemory():
+		return t.candidates(fingerprint), true
+	default:
+		words, err := t.readCandidates(fingerprint)
+		return words, err == nil
 	}
+}
+
+// loadCandidates is [volume.candidates] for a table that has to be read.
+func (b *Book) loadCandidates(ctx context.Context, v *volume, fingerprint uint64) ([]byte, error) {
+	giveBack, err := b.keeper.Borrow(ctx, v.keys*makingBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer giveBack()
+	if words, ok := v.candidates(fingerprint); ok { // another search has read it meanwhile
+		return words, nil
+	}
+	t, stored, err := v.readTable(ctx, b.source)
+	if err != nil {
+		return nil, err
+	}
+	v.table.Store(t.keptBy(b.keeper, stored))
+	return bytes.Clone(t.candidates(fingerprint)), nil
+}
+
+// makingBytes is about what a key takes while its table is read or made.
+const makingBytes = 16
+
+// loadMissing returns the candidates of the volumes with those indexes, whose tables it reads side by side.
+func (b *Book) loadMissing(ctx context.Context, volumes []*volume, missing []int, fingerprint uint64) ([][]byte, error) {
 	var loads errgroup.Group
 	loads.SetLimit(16)
-	for _, v := range volumes {
-		if v.table.Load() == nil {
-			loads.Go(func() error { return v.loadTable(ctx, source) })
-		}
+	buckets := make([][]byte, len(missing))
+	for i, at := range missing {
+		v := volumes[at]
+		loads.Go(func() (err error) {
+			buckets[i], err = b.loadCandidates(ctx, v, fingerprint)
+			return err
+		})
 	}
-	return loads.Wait()
+	return buckets, loads.Wait()
 }
 
 // usualVolumes is room enough for a tenant at its quota.
 const usualVolumes = 128
 
 // search looks for a key's receipt, in the latest volume first.
-func search(ctx context.Context, source Source, volumes []*volume, id ID) (Receipt, bool, error) {
-	if err := loadTables(ctx, source, volumes); err != nil {
-		return Receipt{}, false, err
-	}
+func (b *Book) search(ctx context.Context, volumes []*volume, id ID) (Receipt, bool, error) {
 	// Each table misses the cache for its bucket's start, and again for the words. The processor overlaps
 	// the misses of a loop that doesn't branch on what it reads, so two such loops come before the scans.
 	buckets := make([][]byte, 0, usualVolumes)
-	for _, v := range volumes {
-		buckets = append(buckets, v.table.Load().candidates(id.fingerprint()))
+	var missing []int
+	for i, v := range volumes {
+		words, ok := v.candidates(id.fingerprint())
+		if buckets = append(buckets, words); !ok {
+			missing = append(missing, i)
+		}
+	}
+	if missing != nil {
+		loaded, err := b.loadMissing(ctx, volumes, missing, id.fingerprint())
+		if err != nil {
+			return Receipt{}, false, err
+		}
+		for i, at := range missing {
+			buckets[at] = loaded[i]
+		}
 	}
 	var touched byte
 	for _, words := range buckets {
@@ -114,7 +155,7 @@ func search(ctx context.Context, source Source, volumes []*volume, id ID) (Recei
 			if last >= len(v.segments) {
 				return Receipt{}, false, fmt.Errorf("section %s: %w", v.indexSection(), wire.ErrMalformed)
 			}
-			if r, found, err := v.segments[last].find(ctx, source, id); found || err != nil {
+			if r, found, err := b.findIn(ctx, v.segments[last], id); found || err != nil {
 				return r, found, err
 			}
 		}

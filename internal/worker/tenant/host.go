@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,7 @@ import (
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/replication"
 	"paddock/internal/worker/tenant/migrate"
+	"paddock/internal/worker/tenant/stash"
 )
 
 // How many tenants may at once be opened, and be checkpointed or put to sleep. Both mostly wait for
@@ -72,7 +74,8 @@ type Config struct {
 	// Crowded, if set, says whether the worker's memory is too full for more than so many open tenants.
 	Crowded func(open int) bool
 
-	ReceiptMemory int64 // bytes for the unsaved receipts of clients' keys; 0 is 256 MiB
+	ReceiptMemory int64  // bytes for the unsaved receipts of clients' keys, and as many for the index of the saved; 0 is 256 MiB
+	TempDir       string // for the rest of that index; "" is the system's
 
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -89,6 +92,7 @@ type Host struct {
 	slow       *slowlog.Log
 
 	receipts, madeReceipts *admit.Pool // of clients' keys, and of workers'
+	keys                   *stash.Stash
 
 	crew              *crew.Crew[*attempt]
 	opening           semaphore
@@ -116,6 +120,7 @@ func New(cfg Config) *Host {
 	cfg.ReceiptMemory = cmp.Or(cfg.ReceiptMemory, 256<<20)
 	h := &Host{
 		receipts:  admit.NewPool("writer's memory for the answers that are kept for repeats", cfg.ReceiptMemory),
+		keys:      stash.New(cmp.Or(cfg.TempDir, os.TempDir()), cfg.ReceiptMemory),
 		cfg:       cfg,
 		slow:      slowlog.New(cfg.Logger, "slow request at its writer"),
 		started:   time.Now(),
@@ -135,6 +140,7 @@ func New(cfg Config) *Host {
 	h.madeReceipts = admit.NewPool("writer's memory for the answers to its latest writes", madeShare*cfg.ReceiptMemory)
 	admit.Report(cfg.Metrics, "receipts", h.receipts)
 	admit.Report(cfg.Metrics, "recent_answers", h.madeReceipts)
+	admit.Report(cfg.Metrics, "key_index", h.keys.Memory)
 	admit.Report(cfg.Metrics, "checkpoints", h.chores)
 	admit.Report(cfg.Metrics, "migrations", h.migrating)
 	return h

@@ -112,6 +112,7 @@ func (t *tenant) readReceipts(ctx context.Context, d *data, last lease.TXID, see
 			return err
 		}
 	}
+	d.book.KeepWith(t.host.keys.For(t.name))
 	err = t.records(d.booked, last, func(txid lease.TXID, r record) error {
 		see(r)
 		d.book.Add(txid, r.receipt, d.now())
