@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/fault"
 	"paddock/internal/base/mux"
 	"paddock/internal/deploy/devcluster"
 )
@@ -36,6 +38,17 @@ func TestTheAuditLogHasEachStatementAndRefusalUnderItsTenant(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheAuditLogsLastDayGoesByTheClustersTime(t *testing.T) {
+	t.Parallel()
+	plan := filepath.Join(t.TempDir(), "faults.json")
+	if err := writeJSON(plan, fault.Plan{ClockSkew: -30 * 24 * time.Hour}); err != nil {
+		t.Fatal(err)
+	}
+	s := startSite(t, devcluster.Config{Coordinators: 1, Prepare: func(n *devcluster.Node) { n.Env = append(n.Env, "PADDOCK_FAULT_FILE="+plan) }})
+	s.create("acme", "")
+	waitUntil(t, "the last day has the call", func() bool { return strings.Contains(auditOf(s, "tenant=acme"), "PUT /v1/tenants/acme") })
 }
 
 // auditOf returns all the pages of the audit log that match a query.

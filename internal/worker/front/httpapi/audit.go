@@ -159,7 +159,7 @@ func statementsOf(body []byte, cursor bool) string {
 }
 
 func (s *Server) readAudit(w *exchange, r *http.Request) error {
-	q := audit.Query{Since: time.Now().Add(-24 * time.Hour), Tenant: r.FormValue("tenant"), Token: r.FormValue("token")}
+	q := audit.Query{Since: s.Audit.Now().Add(-24 * time.Hour), Tenant: r.FormValue("tenant"), Token: r.FormValue("token")}
 	for name, at := range map[string]*time.Time{"since": &q.Since, "until": &q.Until} {
 		if text := r.FormValue(name); text != "" && at.UnmarshalText([]byte(text)) != nil {
 			return api.Errorf(api.BadRequest, "%s must be a time like 2027-01-05T09:30:00Z", name)
