@@ -3,6 +3,7 @@ package tenant
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"paddock/internal/base/call"
 	"paddock/internal/worker/replication"
@@ -10,16 +11,26 @@ import (
 
 func TestEvictGivesTenantsToFastWorkersOnly(t *testing.T) {
 	f := newFleet(t, 4, Config{})
-	names := []string{"a", "b", "c", "d", "placed"}
+	names := []string{"a", "b", "kept", "returned", "busiest"}
 	for _, name := range append(names, "suspect") {
 		f.create(name)
 	}
-	f.admin("placed", call.Move, `{"to":"w0"}`)
+	start := time.Now()
+	f.admin("kept", call.Move, `{"to":"w0"}`)
+	f.expectPin("kept", pinByHand, start)
+	for _, to := range []string{`{"to":"w1"}`, `{"to":"w0"}`} {
+		f.admin("returned", call.Move, to)
+		f.expectPin("returned", pinByHand, start)
+	}
 	f.workers[0].lookup("suspect").pinned.set(f.workers[0].now() + pinAsSuspect)
 	defer f.write()()
+	busiest := f.workers[0].lookup("busiest")
+	busiest.commits.Add(1 << 62) // so many that its rate stays ahead for minutes
+	f.eventually("a survey has seen the commits", func() bool { return busiest.commitsPerS() > 1<<50 })
 	for _, i := range []int{0, 1} {
 		f.update(i, func(w *replication.Worker) { w.Slow = true })
 	}
+
 	if moved := f.workers[0].Evict(t.Context()); moved != len(names) {
 		t.Errorf("%d tenants moved", moved)
 	}
@@ -28,8 +39,27 @@ func TestEvictGivesTenantsToFastWorkersOnly(t *testing.T) {
 			route := f.head(name).Route()
 			return slices.Contains([]string{"w2", "w3"}, route.Writer) && len(route.Standbys) == 2
 		})
+		if name == "busiest" {
+			f.expectPin(name, pinAsSuspect, start)
+		} else {
+			f.expectPin(name, 0, start)
+		}
 	}
 	if writer := f.head("suspect").Route().Writer; writer != "w0" {
 		t.Errorf("the tenant that came as a suspect went to %s", writer)
+	}
+}
+
+// expectPin checks that the tenant's writer has pinned it for so long, at some time since the given one.
+func (f *fleet) expectPin(name string, want time.Duration, since time.Time) {
+	f.Helper()
+	writer := f.head(name).Route().Writer
+	w := f.workers[slices.IndexFunc(f.workers, func(w *worker) bool { return w.cfg.Node == writer })]
+	open := w.lookup(name)
+	if open == nil {
+		f.Fatalf("%s doesn't have %s", writer, name)
+	}
+	if left := open.pinned.get() - w.now(); left > want || left < want-time.Since(since) {
+		f.Errorf("%s is pinned to %s for %v more, want %v", name, writer, left, want)
 	}
 }

@@ -267,20 +267,31 @@ func TestWhatHasAppliedIsNeverRefusedAsOverloaded(t *testing.T) {
 	cancel()
 	open, write := f.workers[0].lookup("a"), insert("a", "key")
 	tenure := open.tenure
-	before, resent := tenure.Last(), *write
-	for !errors.Is(tenure.Await(gone, math.MaxUint64, false), replication.ErrBacklog) {
-		continue // answers that were given up still count as waiting
+	resent := *write
+	// The second wait ends only after the first has been taken in. Unpaced, the first would flood the protocol, and starve its heartbeats.
+	for err := error(nil); !errors.Is(err, replication.ErrBacklog); err = tenure.Await(t.Context(), 0, false) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = tenure.Await(gone, math.MaxUint64, false) // answers that were given up still count as waiting
 	}
 	for _, req := range []*call.Request{write, keyed(request("a", call.Revoke, ""), "revoke")} {
+		before := tenure.Last()
 		if _, err := f.workers[0].Serve(t.Context(), req); api.CodeOf(err) != api.OutcomeUnknown {
 			t.Errorf("operation %d: got %v, want %s", req.Op, err, api.OutcomeUnknown)
 		}
+		if tenure.Last() <= before {
+			t.Fatalf("operation %d didn't apply", req.Op)
+		}
 	}
-	if tenure.Last() <= before {
-		t.Fatal("the write didn't apply")
-	}
-	// A standby may lack the record, unless the tenure lasts for a checkpoint. On a starved machine it may not.
+	// A standby may lack the records, unless the tenure lasts for a checkpoint. A starved writer is rightly replaced.
 	_, unsaved := open.checkpoint(t.Context())
+	if unsaved != nil {
+		if !errors.Is(unsaved, replication.ErrStopped) && !ended(tenure) {
+			t.Fatalf("the checkpoint failed, though the tenure goes on: %v", unsaved)
+		}
+		t.Logf("the tenure ended before its checkpoint: %v", unsaved)
+	}
 	f.kill(0)
 	if unsaved == nil {
 		f.expect("a", "SELECT count(*) FROM t", "1")

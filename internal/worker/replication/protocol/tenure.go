@@ -165,7 +165,7 @@ func (t *Tenure) await(w waiter) {
 
 // ask sends for what the waiter needs of the standbys, and they wouldn't soon send by themselves.
 func (t *Tenure) ask(w *waiter) {
-	if w.txid > max(t.committed, t.expected) && t.serving() && len(t.standbys) > 0 {
+	if min(w.txid, t.own.last()) > max(t.committed, t.expected) && t.serving() && len(t.standbys) > 0 {
 		t.expected = t.own.last()
 		t.probe(t.firstStandby())
 	}
