@@ -27,8 +27,8 @@ func TestSettingsHoldForRequestsThatWereAlreadyWaiting(t *testing.T) {
 			f := newFleet(t, 3, Config{})
 			f.create("a")
 			w := f.workers[0]
+			cursors := takeReadTurns(w) // first, since it may take longer than a transaction may be idle
 			holder := parse(must(w.Serve(t.Context(), request("a", call.PipelineV2, pipeline("", false, "BEGIN IMMEDIATE"))))).Baton
-			cursors := takeReadTurns(w)
 
 			var answer call.Answer
 			refused := make(chan error)
