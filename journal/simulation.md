@@ -26,6 +26,7 @@ cover is everything above the log: SQL, pages, files and forwarding. Those have 
 - **One run in five has a single fault**, and holds every request to the 10 s promise. Some of those have only moves, and the
   status must then say `redundant` throughout. In every run it may say so only when it is so.
 - **Some runs lose a second disk.** A commit may then go missing, but only after the alarm, which no other run may raise ([alarms.md](alarms.md)).
+- **A seed that leaves a hole in a log runs twice**: a start overlooks the hole, and then notices it. When one run drew between the two, the holes that nobody notices were half as frequent, and so were pairs of emptied disks.
 - **A clock that leaps ahead makes leases old.** With 12 workers, that brings the swaps of standbys for buddies in among the
   other faults, with the production limits and no 30 s to wait.
 

@@ -15,4 +15,4 @@ No rule of safety changed, and so the model didn't.
 **Cost.** One byte in the heartbeats of a full worker. If a writer dies between a claim and its head while its standbys are full, the failover takes up to 5 s longer.
 
 **Tests.** `TestStandbysWhoseLogsAreBothFullReplaceAFailedWriter` in `worker/replication/protocol`, and seed 12287 in `TestSeedsThatOnceFailed`. [Another fix](other-groups-outage-refuses-writes.md) gave that seed a different run, which passes anyway.
-So the seed was also run on the code before that one: it fails there, and passes with this change alone.
+So the seed was also run on the code before that one: it fails there, and passes with this change alone. `TestRunsThatOnceFailed` keeps its weather and fault, but passes without the fix too, in 800 timings.

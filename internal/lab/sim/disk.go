@@ -103,12 +103,17 @@ func (d *disk) crash() {
 	d.entries = slices.Clone(d.entries[:safe+d.worker.world.rand.IntN(len(d.entries)-safe+1)])
 }
 
-// age makes the disk empty, old, or damaged in the middle. Where two may go bad, it is empty or knows of its damage:
+// age makes the disk empty or old, or leaves a hole in it. Where two may go bad, it is empty or knows of its hole:
 // a disk that lacks only its last entries looks like a power cut, so nothing could tell.
 func (d *disk) age() {
 	w := d.worker.world
-	switch how := w.rand.IntN(3); {
-	case how == 0 || how == 1 && w.SecondLoss || w.Strangers:
+	how := w.rand.IntN(3)
+	hole := how == 2 && !w.Strangers
+	if hole {
+		w.result.Holes++
+	}
+	switch {
+	case how == 0 || w.Strangers || w.SecondLoss && (!hole || !w.noticed):
 		d.entries, d.old, d.replicas = nil, nil, nil
 		if w.rand.IntN(4) > 0 { // otherwise only the log was deleted
 			d.id = w.newDirectory()
@@ -118,7 +123,7 @@ func (d *disk) age() {
 	default:
 		i := w.rand.IntN(len(d.entries) + 1)
 		j := i + w.rand.IntN(len(d.entries)-i+1)
-		if i < j && (w.SecondLoss || i%2 == 0) {
+		if i < j && w.noticed {
 			d.entries[i].data, d.replicas = nil, nil
 			i++
 		}

@@ -295,8 +295,10 @@ func (w *world) isolate(d time.Duration) {
 
 // cutOffStores leaves a worker in reach of the other workers, but of no store. Its health
 // table gets the evidence that package maroon would gather.
-func (w *world) cutOffStores(d time.Duration) {
-	k, ways := oneOf(w.rand, w.workers...), 1+w.rand.IntN(3)
+func (w *world) cutOffStores(d time.Duration) { w.maroon(oneOf(w.rand, w.workers...), d) }
+
+func (w *world) maroon(k *worker, d time.Duration) {
+	ways := 1 + w.rand.IntN(3)
 	w.logf("FAULT cut %s off from the stores", k.name)
 	for _, s := range w.stores {
 		w.sever(&k.process, &s.process, ways, d)

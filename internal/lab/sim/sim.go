@@ -27,6 +27,7 @@ type Result struct {
 	Swaps                         int    // of a standby for a buddy
 	Losses                        int    // tenants that lost commits, once the operator had accepted that
 	Returns                       int    // of a directory that a tenant waited for
+	Holes                         int    // times that a log's loss was one that a start might notice
 	Digest                        uint64 // of every message sent, to show that a run repeats
 }
 
@@ -40,6 +41,7 @@ type world struct {
 	result Result
 	err    error
 
+	scenario
 	weather
 	workers   []*worker
 	stores    []*store
@@ -49,7 +51,6 @@ type world struct {
 	tenants   []*history
 	clients   int // with an operation under way
 	calm      bool
-	announced bool
 	victims   []string // the nodes that a fault has hit
 	removed   []string
 	spoiled   int    // how many times a worker has lost its disk, or been removed
@@ -58,17 +59,33 @@ type world struct {
 	elsewhere bucket // the wrong storage, which has no heads
 }
 
-// Run simulates one seed, and returns the first broken promise. With trace, it writes what happens.
-func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, true) }
+// A scenario is what a run is told, beside its seed.
+type scenario struct {
+	// Each worker knows only those that started before it, until it meets the others or a fault spreads the news.
+	unannounced bool
+	// A start notices the holes in its log, and takes them for damage.
+	noticed bool
+	// A script sets the weather and schedules the faults, which leaves the seed only the timing.
+	script *script
+}
 
-// run can leave workers unannounced: each then knows only those that started before it, until it meets the others or a fault spreads the news.
-func run(seed uint64, trace io.Writer, announced bool) (Result, error) {
+type script struct {
+	weather weather
+	faults  func(*world)
+}
+
+// Run simulates one seed, and returns the first broken promise. With trace, it writes what happens.
+func Run(seed uint64, trace io.Writer) (Result, error) { return scenario{}.run(seed, trace) }
+
+func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, byName: map[string]*process{}, cut: map[[2]string]bool{}, bucket: bucket{}, elsewhere: bucket{}}
-	w.announced = announced
-	w.weather = drawWeather(w.rand)
+	if s.script == nil {
+		s.script = &script{drawWeather(w.rand), (*world).scheduleFaults}
+	}
+	w.scenario, w.weather = s, s.script.weather
 	w.logf("%+v", w.weather)
 	w.build()
-	if announced {
+	if !w.unannounced {
 		for _, k := range w.workers {
 			k.readFleet() // the coordinator tells the first of those that started later
 		}
@@ -81,7 +98,7 @@ func run(seed uint64, trace io.Writer, announced bool) (Result, error) {
 	for i := range w.StockClients {
 		w.startStockClient(100 + 2*i) // even, so with keys as a worker makes them
 	}
-	w.scheduleFaults()
+	w.script.faults(w)
 	w.poll()
 	w.runFor(w.Duration)
 

@@ -17,11 +17,27 @@ var (
 	trace = flag.Uint64("trace", 0, "replay this seed alone, and print what happens")
 
 	unannounced = flag.Bool("unannounced", false, "don't tell workers of those that start after them")
+	noticed     = flag.Bool("noticed", false, "with -trace, let a start notice the holes in its log")
 )
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(1000) // a run keeps little, and the collector would take half the time
 	os.Exit(m.Run())
+}
+
+// runBothWays runs a seed again if a log got a hole, so that holes which are noticed don't take the place of those that aren't.
+func runBothWays(s scenario, seed uint64) (Result, error) {
+	r, err := s.run(seed, nil)
+	if err != nil || r.Holes == 0 {
+		return r, err
+	}
+	s.noticed = true
+	again, err := s.run(seed, nil)
+	if err != nil {
+		err = fmt.Errorf("with -noticed: %w", err)
+	}
+	r.Losses += again.Losses
+	return r, err
 }
 
 // search runs count seeds on all cores, until limit of them have failed.
@@ -32,11 +48,11 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				r, err := run(*first+i, nil, !*unannounced)
+				r, err := runBothWays(scenario{unannounced: *unannounced}, *first+i)
 				mu.Lock()
 				total.Operations, total.Faults, total.Takeovers = total.Operations+r.Operations, total.Faults+r.Faults, total.Takeovers+r.Takeovers
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns
-				total.Relays += r.Relays
+				total.Relays, total.Holes = total.Relays+r.Relays, total.Holes+r.Holes
 				total.Delegations += r.Delegations
 				if counts(err) {
 					failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err))
@@ -54,16 +70,16 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 
 func TestPromisesHold(t *testing.T) {
 	if *trace != 0 {
-		if _, err := run(*trace, os.Stdout, !*unannounced); err != nil {
+		if _, err := (scenario{unannounced: *unannounced, noticed: *noticed}).run(*trace, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
 	total, failures := search(*seeds, 10, func(err error) bool { return err != nil })
-	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d relays, %d accepted losses, %d directories brought back",
-		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Relays, total.Losses, total.Returns)
-	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Relays == 0 || total.Delegations == 0 || total.Losses == 0 || total.Returns == 0) {
-		t.Error("the seeds no longer reach a swap, a relay, a delegated answer, an accepted loss, or a wait for a directory")
+	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d relays, %d holes, %d accepted losses, %d directories brought back",
+		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Relays, total.Holes, total.Losses, total.Returns)
+	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Relays == 0 || total.Delegations == 0 || total.Holes == 0 || total.Losses == 0 || total.Returns == 0) {
+		t.Error("the seeds no longer reach a swap, a relay, a delegated answer, a hole, an accepted loss, or a wait for a directory")
 	}
 	for _, err := range failures {
 		t.Errorf("%v (replay it with -args -trace)", err)

@@ -89,7 +89,7 @@ func (k *worker) readFleet() {
 // meet stands in for package cluster, in which a worker with no coordinator asks those that connect who they are.
 func (k *worker) meet(o *worker) {
 	i := slices.Index(k.world.workers, o)
-	if !k.world.announced && !k.fleet[i].Up {
+	if k.world.unannounced && !k.fleet[i].Up {
 		k.after(k.world.upTo(time.Second), func() {
 			k.fleet[i] = o.announcement()
 			k.tellFleet()

@@ -158,9 +158,7 @@ func (k *takeover) renew(t *Tenure) {
 	for _, s := range t.standbys {
 		t.remember(s.node)
 	}
-	unrivalled := !t.doubted || k.lease == old.lease+1 // its own claim may have raised the doubt
-	byChoice := t.hasty || t.regrouping && !t.short()  // and not because a standby failed
-	t.swapping = unrivalled && t.allFit() && byChoice
+	t.swapping = t.allFit() && (t.hasty || !t.short()) // so it regroups, or a rival's claim came to nothing
 	t.retire()
 	event := Repair
 	if t.regrouping && t.swapping {
