@@ -1,6 +1,6 @@
 # A migration named as newer diesel names them runs after all that are named as older diesel does
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model).
 
@@ -19,3 +19,8 @@ Found by an independent tester (a model).
 and `number` in internal/worker/tenant/migrate/tools.go errs alike when it decides which rows are from before the first migration.
 
 **A right result** The parts of a dashed version are compared in turn, or the folder is refused.
+
+**Fix** There were two comparisons of versions, one for folders and one for tables, and now there is one: `CompareVersions`. Two dashed versions go by their date and then their other parts in turn.
+A dashed one and a plain one, such as a row of diesel's, go by their digits as text, as diesel has it. So `V1` and `V1.0` in one folder now have the same number, as for Flyway. It costs nothing.
+
+**Tests** `TestAFolderAndItsGlobGiveWhatTheToolWouldRun` and `TestWhatAnotherToolAppliedCountsAsTaken`.

@@ -1,6 +1,6 @@
 # Drizzle's rows from before the first migration hold every tenant, if the files are named by timestamps
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), from [another's lead](../leads/order-and-lists.md).
 
@@ -15,3 +15,7 @@ Found by an independent tester (a model), from [another's lead](../leads/order-a
 **Cause** `readHashes` in internal/worker/tenant/migrate/evidence.go finds where the plan begins among the rows, and counts the step as taken. But it keeps the stray that `pair` found among the rows before that place.
 
 **A right result** Rows before the first that counts are no strays, or the manual says that such a fleet must add its whole folder.
+
+**Fix** They are no strays. If the first migration was itself edited and a later one matches, the gap still holds the tenant. It costs nothing.
+
+**Test** `TestWhatAnotherToolAppliedCountsAsTaken`.

@@ -1,6 +1,6 @@
 # Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), from [another's lead](../leads/concurrent-and-large.md).
 
@@ -16,3 +16,10 @@ Both run again, nobody is held, and 500 cents become 50,000. So it goes if the c
 **Cause** In internal/worker/tenant/migrate/tools.go, a step looks like Drizzle's only if its name starts with `0000_`. Prisma's, sqlx's and diesel's do with any timestamp.
 
 **A right result** The tenant is held.
+
+**Fix** A step looks like Drizzle's if it has four digits or a time for a name, or its `--> statement-breakpoint`. That alone would have held every fleet that adds only its new files, since no row matches those either.
+But each row has the time when its file was made, so a row that is older than the time in the first migration's name is from before it.
+
+**Cost** A tenant with a table of Drizzle's is now held if the cluster's first migration looks so, and neither its number nor its time puts the rows before it.
+
+**Test** `TestWhatAnotherToolAppliedCountsAsTaken`.

@@ -31,9 +31,6 @@ var (
 	maybeUndoName = regexp.MustCompile(`(?i)^(.*[-_])(down|undo|rollback)$`)
 	// notOnceName matches Flyway's repeatable migrations, baselines and callbacks.
 	notOnceName = regexp.MustCompile(`^(R__|B\d[\d._]*__|(before|after)(Each)?[A-Z][A-Za-z]*(__|$))`)
-	flywayName  = regexp.MustCompile(`^V(\d[\d._]*?)__`)
-	// versionName matches a number, or a date with dashes as diesel writes it.
-	versionName = regexp.MustCompile(`^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+(?:\.\d+)*)(?:[-_.]|$)`)
 	codeFile    = regexp.MustCompile(`\.(go|java|kt|py|rb|rs|php|[cm]?[jt]s)$`)
 )
 
@@ -146,12 +143,12 @@ func list(folder string) (paths []string, _ error) {
 		case strings.HasPrefix(name, "."): // an editor's, or the system's
 		case isFolder(path):
 			scripts, _ := filepath.Glob(filepath.Join(path, "*.sql"))
-			if ownScript(path) != "" || version(name) != nil || len(scripts) > 0 && !undoFolder.MatchString(name) {
+			if ownScript(path) != "" || numberedName.MatchString(name) || len(scripts) > 0 && !undoFolder.MatchString(name) {
 				paths = append(paths, path)
 			}
 		case strings.EqualFold(filepath.Ext(name), ".sql"):
 			paths = append(paths, path)
-		case version(name) != nil && codeFile.MatchString(name):
+		case numberedName.MatchString(name) && codeFile.MatchString(name):
 			return nil, fmt.Errorf("%s is a migration in code, which Paddock can't run; write it as SQL", path)
 		}
 	}
@@ -182,26 +179,7 @@ func undoes(path string) (bool, error) {
 		"rename it, or add it by itself with --name %s", path, name)
 }
 
-// version returns the numbers that a name starts with, without their leading zeros, or nil.
-func version(name string) (numbers []string) {
-	match := flywayName.FindStringSubmatch(name)
-	if match == nil {
-		match = versionName.FindStringSubmatch(name)
-	}
-	if match == nil {
-		return nil
-	}
-	for number := range strings.FieldsFuncSeq(strings.ReplaceAll(match[1], "-", ""), func(r rune) bool { return r == '.' || r == '_' }) {
-		numbers = append(numbers, strings.TrimLeft(number, "0"))
-	}
-	return numbers
-}
-
-func byVersion(a, b File) int {
-	return slices.CompareFunc(version(a.Name), version(b.Name), func(x, y string) int {
-		return cmp.Or(cmp.Compare(len(x), len(y)), cmp.Compare(x, y))
-	})
-}
+func byVersion(a, b File) int { return CompareVersions(a.Name, b.Name) }
 
 // order sorts files as their tool would. A shell puts 10 before 2.
 func order(files []File, whole bool) error {
@@ -216,7 +194,7 @@ func order(files []File, whole bool) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, orderByJournal(files, tags, whole))
 	}
-	if i := slices.IndexFunc(files, func(f File) bool { return version(f.Name) == nil }); i >= 0 {
+	if i := slices.IndexFunc(files, func(f File) bool { return !numberedName.MatchString(f.Name) }); i >= 0 {
 		if whole && len(files) > 1 {
 			return fmt.Errorf("the name of %s starts with no number, so its place is unclear; name the files, in their order", files[i].Path)
 		}

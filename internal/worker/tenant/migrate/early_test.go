@@ -12,7 +12,7 @@ func TestRowsFromBeforeThePlanHoldNobodyAndAKnownHashNeverRunsAgain(t *testing.T
 		flyway = `CREATE TABLE t(n); CREATE TABLE flyway_schema_history(installed_rank, version, type, script, success);
 			INSERT INTO flyway_schema_history VALUES (1, '1.1', 'SQL', 'V1.1__init.sql', 1), (2, '1.9', 'SQL', 'V1_9__memo.sql', 1)`
 	)
-	drizzle := "CREATE TABLE t(n); CREATE TABLE __drizzle_migrations(hash); INSERT INTO __drizzle_migrations VALUES ('first'), ('" + digest(insert) + "')"
+	drizzle := "CREATE TABLE t(n); CREATE TABLE __drizzle_migrations(hash, created_at); INSERT INTO __drizzle_migrations(hash) VALUES ('first'), ('" + digest(insert) + "')"
 	for name, c := range map[string]struct {
 		content string
 		plan    *Plan

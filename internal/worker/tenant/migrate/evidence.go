@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/migrationfile"
 )
 
 // A tenant can put anything into its tables, so only so much of one is read.
@@ -84,11 +85,16 @@ func (p *Plan) pair(t tool, rows []row, early func(i int) bool) reading {
 
 // precedes says whether a key has a number, and that is below the number of the plan's first step.
 func (p *Plan) precedes(key string) bool {
-	return numbered.MatchString(key) && slices.CompareFunc(version(key), version(p.Steps[0].Name), compareNumbers) < 0
+	return numbered.MatchString(key) && migrationfile.CompareVersions(key, p.Steps[0].Name) < 0
 }
 
 // readHashes reads Drizzle's table. That has a row for each file, in the order of their numbers, which start at 0000.
+// A row has the file's hash, and the time when the file was made, which is never before a time in its name.
 func readHashes(p *Plan, t tool, rows []row) reading {
+	made := make([]string, len(rows))
+	for i := range rows {
+		rows[i].key, made[i], _ = strings.Cut(rows[i].key, " ")
+	}
 	place := func(s Step) int {
 		if match := drizzleName.FindStringSubmatch(s.Name); match != nil {
 			n, _ := strconv.Atoi(match[1])
@@ -105,6 +111,10 @@ func readHashes(p *Plan, t tool, rows []row) reading {
 		shows = ""
 	}
 	r.shows = shows
+	if first < 0 {
+		begins := timeOf(p.Steps[0])
+		r.stray = p.pair(t, rows, func(i int) bool { return shows != "" && i < begin || made[i] != "" && made[i] < begins }).stray
+	}
 	// A row from before the plan may be of an earlier file with a step's text, or the step's own if the numbers have a gap.
 	known := p.pair(t, rows, none).shows
 	for i, step := range p.Steps {
@@ -161,7 +171,7 @@ func readLastVersion(p *Plan, t tool, rows []row) reading {
 	named := slices.IndexFunc(p.Steps, func(s Step) bool { return t.wrote(s) && number(s.Name) == number(last.key) })
 	for i, step := range p.Steps {
 		switch {
-		case !t.wrote(step) || compareNumbers(number(step.Name), number(last.key)) > 0:
+		case !t.wrote(step) || migrationfile.CompareVersions(step.Name, last.key) > 0:
 		case i < named || i == named && last.ended:
 			r.shows = r.shows.with(i)
 		default:

@@ -16,10 +16,13 @@ func withTable(t *testing.T, table, rows string) *database {
 	return newDatabase(t, "CREATE TABLE t(n); CREATE TABLE "+table+"; INSERT INTO "+name+" VALUES "+rows)
 }
 
-func hashes(texts ...string) string {
+func hashes(texts ...string) string { return hashesOf("NULL", texts...) }
+
+// hashesOf returns Drizzle's rows for files that it made at a time.
+func hashesOf(time string, texts ...string) string {
 	var rows []string
 	for _, text := range texts {
-		rows = append(rows, "('"+digest(text)+"')")
+		rows = append(rows, "('"+digest(text)+"', unixepoch("+time+") * 1000 + 5)")
 	}
 	return strings.Join(rows, ", ")
 }
@@ -40,7 +43,8 @@ func TestWhatAnotherToolAppliedCountsAsTaken(t *testing.T) {
 		atlas         = "atlas_schema_revisions(version, description, applied, total)"
 		prisma        = "_prisma_migrations(migration_name, finished_at, rolled_back_at)"
 		flyway        = "flyway_schema_history(installed_rank, version, script, success, type)"
-		drizzle       = "__drizzle_migrations(hash)"
+		drizzle       = "__drizzle_migrations(hash, created_at)"
+		diesel        = "__diesel_schema_migrations(version)"
 		flywayFirst   = "(1,'1','V1__a.sql',1,'SQL')"
 	)
 	for tool, c := range map[string]struct{ names, mark, table, rows, ran string }{
@@ -60,9 +64,9 @@ func TestWhatAnotherToolAppliedCountsAsTaken(t *testing.T) {
 		"Atlas":                          {"01_a 02_b", "", atlas, "('01','a',1,1)", "2"},
 		"Atlas, in part":                 {"01_a 02_b", "", atlas, "('01','a',1,1), ('02','b',1,2)", "held"},
 		"Atlas, a baseline":              {"20270105_a 20270106_b", "", atlas, "('20270106','b',0,0)", "held"},
-		"diesel":                         {"2027-01-05-090000_a 2027-01-06-090000_b", "", "__diesel_schema_migrations(version)", "('20270105090000')", "2"},
-		"diesel, short versions":         {"0001_a 0002_b", "", "__diesel_schema_migrations(version)", "('0001')", "held"},
-		"diesel, earlier short versions": {"0003_a 0004_b", "", "__diesel_schema_migrations(version)", "('0001'), ('0002')", "12"},
+		"diesel":                         {"2027-01-05-090000_a 2027-01-06-090000_b", "", diesel, "('20270105090000')", "2"},
+		"diesel, short versions":         {"0001_a 0002_b", "", diesel, "('0001')", "held"},
+		"diesel, earlier short versions": {"0003_a 0004_b", "", diesel, "('0001'), ('0002')", "12"},
 		"Flyway, in subfolders":          {"V1.1__a V1.2__b", "", flyway, `(1,'1.1','v1/1.0/V1.1__a.sql',1,'SQL'), (2,'1.2','1.0\V1.2__b.sql',1,'SQL')`, ""},
 		"Drizzle, a new file with an early one's text": {"0001_a 0002_b", "", drizzle, hashes(second, first), "held"},
 		"Prisma":                                     {"1_a 2_b", "", prisma, "('1_a',1,NULL), ('2_b',NULL,1)", "2"},
@@ -86,6 +90,15 @@ func TestWhatAnotherToolAppliedCountsAsTaken(t *testing.T) {
 		"Drizzle, its first edited":                  {"0000_a 0001_b", "", drizzle, hashes(first+"-- reviewed", second), "held"},
 		"Drizzle, only new files":                    {"0002_a 0003_b", "", drizzle, hashes("SELECT 1", "DELETE FROM t"), "12"},
 		"Drizzle, a new file with an old one's text": {"0002_a 0003_b", "", drizzle, hashes(first, "DELETE FROM t"), "held"},
+		"Drizzle, a later file edited":               {"0001_a 0002_b", "", drizzle, hashes("SELECT 1", first+"-- reviewed"), "held"},
+		"Drizzle's timestamps, all edited":           {"20270105120000_a 20270106120000_b", "", drizzle, hashesOf("'2027-01-05 12:00'", first+"\n"), "held"},
+		"Drizzle's seconds, all edited":              {"1799150400_a 1799150500_b", "", drizzle, hashesOf("'2027-01-05 12:00'", first+"\n"), "held"},
+		"Drizzle's mark, all edited":                 {"a b", "--> statement-breakpoint\n", drizzle, hashes(first), "held"},
+		"Drizzle's timestamps, only new files":       {"20270105120000_a 20270106120000_b", "", drizzle, hashesOf("'2027-01-05 11:59'", "SELECT 1"), "12"},
+		"Drizzle's seconds, only new files":          {"1799150400_a 1799150500_b", "", drizzle, hashesOf("'2027-01-05 11:59'", "SELECT 1"), "12"},
+		"Drizzle's timestamps, old and new":          {"20270105_a 20270106_b", "", drizzle, hashes("SELECT 1", first), "2"},
+		"diesel, an earlier counter":                 {"2027-01-05-090000_a 2027-01-06-090000_b", "", diesel, "('202701040900000000'), ('20270105090000')", "2"},
+		"diesel, a lost file after a counter":        {"2027-01-05-090000-0000_a 2027-01-07-090000_b", "", diesel, "('202701050900000000'), ('20270106090000')", "held"},
 		"unrelated files":                            {"001_a 002_b", "", goose, "(1,1,1), (2,2,1)", "12"},
 		"another's table":                            {"1_a.up 2_b.up", "", dbmate, "('20270105090000')", "12"},
 	} {
@@ -105,7 +118,7 @@ func TestWhatAnotherToolAppliedCountsAsTaken(t *testing.T) {
 }
 
 func TestARowOfAToolStandsForOneStep(t *testing.T) {
-	db := withTable(t, "__drizzle_migrations(hash)", hashes(first, second))
+	db := withTable(t, "__drizzle_migrations(hash, created_at)", hashes(first, second))
 	db.catchUp(planOf("0000_a", first, "0001_b", second, "0002_a_again", first))
 	if got := db.outcome(); got != "1" {
 		t.Errorf("got %q", got)
@@ -114,7 +127,7 @@ func TestARowOfAToolStandsForOneStep(t *testing.T) {
 
 func TestAToolsVersionOfAnAmendedStepCounts(t *testing.T) {
 	for table, rows := range map[string]string{
-		"__drizzle_migrations(hash)":                   hashes("-- +goose Up\n" + first),
+		"__drizzle_migrations(hash, created_at)":       hashes("-- +goose Up\n" + first),
 		"goose_db_version(id, version_id, is_applied)": "(1,1,1)",
 	} {
 		db, p := withTable(t, table, rows), planOf("001_a", "-- +goose Up\n"+first)

@@ -6,7 +6,9 @@ import (
 	"encoding/hex"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // A tool keeps a table of the migrations that it has applied.
@@ -72,8 +74,12 @@ var tools = []tool{
 	},
 	{table: "gorp_migrations", rows: `SELECT id, 1 FROM gorp_migrations`, wrote: dated, keys: named(".sql")}, // sql-migrate
 	{
-		table: "__drizzle_migrations", rows: `SELECT substr(hash, 1, 16), 1 FROM __drizzle_migrations ORDER BY rowid`,
-		keys: Step.traits, wrote: func(s Step) bool { return strings.HasPrefix(s.Name, "0000_") }, read: readHashes,
+		table: "__drizzle_migrations", keys: Step.traits, read: readHashes,
+		rows: `SELECT substr(hash, 1, 16) || ' ' || ifnull(strftime('%Y%m%d%H%M%S', created_at / 1000, 'unixepoch'), ''), 1
+			FROM __drizzle_migrations ORDER BY rowid`,
+		wrote: func(s Step) bool {
+			return drizzleName.MatchString(s.Name) || dated(s) || strings.Contains(s.SQL, "--> statement-breakpoint")
+		},
 	},
 }
 
@@ -97,7 +103,6 @@ var (
 	digits      = regexp.MustCompile(`\d+`)
 	numbered    = regexp.MustCompile(`^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+)`)
 	flywayName  = regexp.MustCompile(`^V\d[\d._]*?__`)
-	dotted      = regexp.MustCompile(`^[Vv]?\d+(\.\d+)+`)
 	drizzleName = regexp.MustCompile(`^(\d{4})_`)
 )
 
@@ -106,24 +111,19 @@ func number(name string) string {
 	return strings.TrimLeft(strings.ReplaceAll(numbered.FindString(name), "-", ""), "Vv0")
 }
 
-// version returns the numbers that a name or a key starts with, of which Flyway's may have several.
-func version(name string) (numbers []string) {
-	all := cmp.Or(flywayName.FindString(name), dotted.FindString(name))
-	if all == "" {
-		return []string{number(name)}
-	}
-	for _, n := range digits.FindAllString(all, -1) {
-		numbers = append(numbers, strings.TrimLeft(n, "0"))
-	}
-	for len(numbers) > 1 && numbers[len(numbers)-1] == "" { // 1.0 is 1
-		numbers = numbers[:len(numbers)-1]
-	}
-	return numbers
-}
-
-func compareNumbers(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
-
 func dated(s Step) bool { return len(number(s.Name)) >= len("20060102") }
+
+// timeOf returns the time in a step's name, as much as it has of 20060102150405, or "".
+func timeOf(s Step) string {
+	n := number(s.Name)
+	if seconds, err := strconv.ParseInt(n, 10, 64); err == nil && len(n) == len("1136214245") {
+		return time.Unix(seconds, 0).UTC().Format("20060102150405")
+	}
+	if !dated(s) {
+		return ""
+	}
+	return n
+}
 
 func versionAndTitle(s Step) (version, title string) {
 	version, title, _ = strings.Cut(strings.TrimSuffix(s.Name, ".up"), "_")

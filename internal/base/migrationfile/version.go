@@ -1,0 +1,52 @@
+package migrationfile
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// leading matches numbers with dots, or a date with dashes as diesel writes it.
+const leading = `^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+(?:\.\d+)*)`
+
+var (
+	flywayName   = regexp.MustCompile(`^V(\d[\d._]*?)__`)
+	numberedName = regexp.MustCompile(leading + `(?:[-_.]|$)`)
+	versionName  = regexp.MustCompile(leading)
+)
+
+// version returns the one that a name starts with, or "".
+func version(name string) string {
+	for _, form := range []*regexp.Regexp{flywayName, versionName} {
+		if match := form.FindStringSubmatch(name); match != nil {
+			return match[1]
+		}
+	}
+	return ""
+}
+
+// CompareVersions orders the names of migrations, and the keys in tools' tables, by the numbers that they start with.
+func CompareVersions(a, b string) int {
+	a, b = version(a), version(b)
+	// A date comes first however many digits follow it, and diesel's table has it without its dashes.
+	x, y := strings.ReplaceAll(a, "-", ""), strings.ReplaceAll(b, "-", "")
+	if (x != a) != (y != b) && min(len(x), len(y)) >= len("20060102") {
+		return cmp.Compare(x, y)
+	}
+	return slices.CompareFunc(numbers(a), numbers(b), func(x, y string) int {
+		return cmp.Or(cmp.Compare(len(x), len(y)), cmp.Compare(x, y))
+	})
+}
+
+// numbers returns a version's parts, without their leading zeros.
+func numbers(version string) (parts []string) {
+	dated := strings.Contains(version, "-")
+	for part := range strings.FieldsFuncSeq(strings.Replace(version, "-", "", 2), func(r rune) bool { return strings.ContainsRune("-._", r) }) {
+		parts = append(parts, strings.TrimLeft(part, "0"))
+	}
+	for !dated && len(parts) > 1 && parts[len(parts)-1] == "" { // 1.0 is 1
+		parts = parts[:len(parts)-1]
+	}
+	return parts
+}
