@@ -129,7 +129,7 @@ func (c *Client) PutFile(ctx context.Context, name string, n lease.Number, file 
 	}
 	return c.retry(ctx, func(patience context.Context, m *slots.Map) error {
 		group := m.Groups[m.Owner[slots.Of(name)]]
-		lane := c.stores.uploads.of(group, uploadLimits)
+		lane := c.stores.uploads.of(group, newUploadLane)
 		turn, err := lane.Enter(patience)
 		if err != nil {
 			return fmt.Errorf("%w: earlier uploads are slow", errUnavailable)

@@ -30,19 +30,20 @@ const (
 
 // stores sends calls to whichever store of a group is quick to answer.
 type stores struct {
-	peers          *caller
-	uploads, reads lanes
+	peers   *caller
+	uploads lanes[pace.Lane]
+	reads   lanes[readLane]
 }
 
-// lanes holds one kind of call's *pace.Lane for each group, by its first store.
-type lanes struct{ all sync.Map }
+// lanes holds one kind of call's lane for each group, by its first store.
+type lanes[L any] struct{ all sync.Map }
 
-func (l *lanes) of(group []string, limits pace.Limits) *pace.Lane {
+func (l *lanes[L]) of(group []string, create func() *L) *L {
 	lane, ok := l.all.Load(group[0])
 	if !ok {
-		lane, _ = l.all.LoadOrStore(group[0], pace.NewLane(limits, 0))
+		lane, _ = l.all.LoadOrStore(group[0], create())
 	}
-	return lane.(*pace.Lane)
+	return lane.(*L)
 }
 
 func (s *stores) standing(store string, group []string) health.Standing {

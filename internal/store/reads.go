@@ -3,6 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"paddock/internal/base/pace"
@@ -20,19 +23,68 @@ var readLimits = pace.Limits{Floor: 2, Usual: 64, Ceiling: 1024}
 // readPatience leaves a read that gets its turn the time to finish.
 const readPatience = timing.StorageCall / 3
 
+// provesDistance is how many equally slow reads in a row, each with little company, show that the delay is no queue.
+const provesDistance = 4
+
+// A distance is how long a group's reads take however few of them this client makes. A narrower window gains nothing on that.
+type distance struct {
+	mu    sync.Mutex
+	least time.Duration
+	slow  []time.Duration // towards provesDistance
+}
+
+// judge says whether a read that took so long has met a queue, and whether it has just proved a distance.
+// few says that it had no more company than the floor allows.
+func (d *distance) judge(took time.Duration, answered, few bool) (_ pace.Outcome, proved bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if answered {
+		d.least = min(d.least, took)
+	}
+	if took <= max(slowAfter, d.least*3/2) {
+		d.slow = d.slow[:0]
+		return pace.Unfelt, false
+	}
+	if answered && few {
+		d.slow = append(d.slow, took)
+	}
+	if len(d.slow) < provesDistance {
+		return pace.Felt, false
+	}
+	least, most := slices.Min(d.slow), slices.Max(d.slow)
+	d.slow = slices.Delete(d.slow, 0, 1)
+	if most > least*5/4 || least > timing.GiveUp { // a queue comes and goes, and a store that is any further counts as silent
+		return pace.Felt, false
+	}
+	d.least, d.slow = least, d.slow[:0]
+	return pace.Unfelt, true
+}
+
+// A readLane is one group's.
+type readLane struct {
+	*pace.Lane
+	distance
+	running atomic.Int64
+}
+
+func newReadLane() *readLane { return &readLane{Lane: pace.NewLane(readLimits, 0)} }
+
 // readInTurn is for reads that are [storage.Deferrable].
 func (c *Client) readInTurn(ctx context.Context, name string) (storage.State, error) {
 	m := c.known.Load()
 	patience, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	turn, err := c.stores.reads.of(m.Groups[m.Owner[slots.Of(name)]], readLimits).Enter(patience)
+	lane := c.stores.reads.of(m.Groups[m.Owner[slots.Of(name)]], newReadLane)
+	turn, err := lane.Enter(patience)
 	if err != nil {
 		return storage.State{}, fmt.Errorf("%w: its group is overloaded", errUnavailable)
 	}
-	began, outcome := time.Now(), pace.Unfelt
+	began, few := time.Now(), float64(lane.running.Add(1)) <= readLimits.Floor
 	state, err := c.head(ctx, quorum.Request{Op: quorum.Read, Name: name})
-	if time.Since(began) > slowAfter {
-		outcome = pace.Felt
+	lane.running.Add(-1)
+	outcome, proved := lane.judge(time.Since(began), err == nil, few)
+	if proved {
+		lane.Widen(readLimits.Usual / 4) // it was narrowed for nothing
 	}
 	turn.End(outcome)
 	return state, err

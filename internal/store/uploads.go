@@ -11,6 +11,8 @@ import (
 // With a thousand workers, even one upload each can be too many.
 var uploadLimits = pace.Limits{Floor: 1.0 / 16, Usual: 2, Ceiling: 64}
 
+func newUploadLane() *pace.Lane { return pace.NewLane(uploadLimits, 0) }
+
 const congestedPatience = 4 * time.Second
 
 // uploadPatience is how long an upload keeps to one store. On a full network every store seems slow, and

@@ -46,6 +46,13 @@ func (l *Lane) Narrowed() bool {
 	return l.window.Size() < l.window.Usual
 }
 
+// Widen is [Window.Widen]. The end of the next turn lets the others in.
+func (l *Lane) Widen(size float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.window.Widen(size)
+}
+
 // Go runs step on a goroutine of its own when its turn comes. Until then it has none.
 func (l *Lane) Go(step func()) { l.push(&l.routine, spawn(step)) }
 

@@ -49,6 +49,9 @@ func NewWindow(limits Limits) Window { return Window{Limits: limits, size: limit
 // Size returns how many steps may now run at once, on average.
 func (w *Window) Size() float64 { return w.size }
 
+// Widen raises the size to at least so much.
+func (w *Window) Widen(size float64) { w.size = max(w.size, size) }
+
 // Running returns how many steps have entered and not left.
 func (w *Window) Running() int { return w.running }
 
