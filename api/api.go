@@ -16,6 +16,9 @@ const (
 	// HeaderThrottled says that the client sends fewer SQL requests at once when one is shed: see [Error].
 	// An overloaded worker then sheds its requests soon, where it would hold another client back by waiting.
 	HeaderThrottled = "Paddock-Throttled"
+	// HeaderProgress, on the request for a shared connection or as the value of Connection, asks to be told how long
+	// SQL has run. In an interim response it gives that, in milliseconds.
+	HeaderProgress = "Paddock-Progress"
 )
 
 // Response headers.

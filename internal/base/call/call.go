@@ -90,7 +90,10 @@ type Request struct {
 	// Patience is how long the writer may make the request wait in all: for the tenant to open, for
 	// its turn, and for the commit. The time that its own SQL runs doesn't count.
 	Patience time.Duration
-	Body     []byte // valid only until the request has its answer
+	// Ran is how long this attempt's SQL is known to have run. Report, if set, hears of each rise. Neither travels.
+	Ran    time.Duration
+	Report func(ran time.Duration)
+	Body   []byte // valid only until the request has its answer
 	// Room is memory that the answer's body may use, if the answer has no rest. It may be nil.
 	Room []byte
 	// Escort, if set, accounts for the memory of a large answer until whoever made the request has passed that on.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"paddock/internal/base/wire"
 )
 
 // ErrNotSent means that a call must go another way: it is too large, or the connection is full, quiet,
@@ -39,7 +41,8 @@ type Call struct {
 	answer []byte
 	err    error
 	done   chan struct{}
-	ended  bool // its caller has seen that signal
+	follow func(ran time.Duration) // guarded by the link's mutex
+	ended  bool                    // its caller has seen that signal
 }
 
 // NewClient starts to use an upgraded connection, for at most limit calls at a time.
@@ -94,6 +97,13 @@ func (call *Call) EndsBefore(ctx context.Context, late <-chan struct{}) bool {
 	return call.ended
 }
 
+// Follow passes on the worker's further reports of how long the call's SQL has run. hear must not block.
+func (call *Call) Follow(hear func(ran time.Duration)) {
+	call.client.mu.Lock()
+	defer call.client.mu.Unlock()
+	call.follow = hear
+}
+
 // Wait returns the answer, and is the call's last use. After an error, the request may have run.
 func (call *Call) Wait(ctx context.Context) (Answer, error) {
 	c := call.client
@@ -144,8 +154,12 @@ func (c *Client) take(f frame) error {
 	switch {
 	case f.kind == kindRetire:
 		c.retired = true
-	case f.kind != kindPart && f.kind != kindAnswer, f.slot >= len(c.slots), c.slots[f.slot] == nil:
+	case f.kind != kindPart && f.kind != kindAnswer && f.kind != kindRunning, f.slot >= len(c.slots), c.slots[f.slot] == nil:
 		return errProtocol
+	case f.kind == kindRunning:
+		if hear := c.slots[f.slot].follow; hear != nil {
+			hear(time.Duration(wire.NewReader(f.payload).Uint()) * time.Millisecond)
+		}
 	default:
 		call := c.slots[f.slot]
 		call.answer = append(call.answer, f.payload...)

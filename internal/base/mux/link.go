@@ -34,10 +34,11 @@ type kind byte
 const (
 	kindRequest kind = iota + 1
 	kindCancel
-	kindPart   // of an answer, with more to come
-	kindAnswer // a whole answer, or its last part
-	kindRetire // the worker wants no more requests here
-	kindUrgent // a request that begins with its patience
+	kindPart    // of an answer, with more to come
+	kindAnswer  // a whole answer, or its last part
+	kindRetire  // the worker wants no more requests here
+	kindUrgent  // a request that begins with its patience
+	kindRunning // for how long the slot's SQL has run
 )
 
 var errProtocol = errors.New("the other side broke the rules of " + Protocol)

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
+
+	"paddock/internal/base/wire"
 )
 
 // MaxCopied is the largest body that [Slot.Answer] is sure to copy.
@@ -22,6 +25,9 @@ type Slot struct {
 	ctx    context.Context // serves call after call, until one is cancelled
 	cancel context.CancelFunc
 	inUse  bool // guarded by the link's mutex
+
+	// Report tells the client how long the call's SQL has run. It never blocks.
+	Report func(ran time.Duration)
 }
 
 type server struct {
@@ -74,7 +80,7 @@ func (s *server) take(f frame, handle Handler) error {
 	if slot == nil || slot.ctx.Err() != nil && s.free(slot) {
 		slot = &Slot{server: s, number: f.slot}
 		slot.ctx, slot.cancel = context.WithCancel(s.ctx)
-		s.slots[f.slot] = slot
+		s.slots[f.slot], slot.Report = slot, slot.report
 	}
 	if err != nil || !s.occupy(slot) {
 		return errProtocol
@@ -97,6 +103,14 @@ func (s *server) occupy(slot *Slot) (wasFree bool) {
 	wasFree, slot.inUse = !slot.inUse, true
 	s.inUse++
 	return wasFree
+}
+
+func (s *Slot) report(ran time.Duration) {
+	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
+	if s.inUse && len(s.server.queue) <= roomyQueue {
+		s.server.send(kindRunning, s.number, wire.Uint(nil, uint64(ran.Milliseconds())), nil)
+	}
 }
 
 // Answer ends the call. It never blocks. A long answer goes in parts, so that others can pass it.

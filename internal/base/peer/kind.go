@@ -26,6 +26,7 @@ const (
 	Mark
 	padding // has no receiver
 	Introduce
+	Progress
 
 	kindCount
 )

@@ -50,6 +50,19 @@ const (
 	Deposed = 2 * Silence
 )
 
+// Reruns counts a request's failed attempts whose SQL had run for long. That time was no wait, so the request
+// gets it back, but only twice: SQL that brings its writers down must not go through them all.
+type Reruns int
+
+// Refund returns what an attempt that failed after running so long adds to its request's time.
+func (r *Reruns) Refund(ran time.Duration) time.Duration {
+	if ran == 0 || *r == 2 {
+		return 0
+	}
+	*r++
+	return ran
+}
+
 // These don't compile unless a request outlasts a failover in a storm, and one by an outsider, each
 // with a rival's claim in the way, and with one call to storage that hangs where there is no storm.
 const (

@@ -16,6 +16,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/timing"
 )
 
 // A Kind says what a request asks for.
@@ -62,12 +63,15 @@ type Request struct {
 	Attempts int
 	Lent     bool // net/http has had Body, and may go on reading it, so its memory must not be used again
 
-	began     time.Time
+	began     time.Time     // and later by the time for which failed attempts have run
+	ran       time.Duration // the SQL of the last attempt, as far as is known
+	reruns    timing.Reruns
 	patience  time.Duration // how long this attempt's worker may hold it; 0 for as long as usual
 	urgent    bool          // it skips the throttle, since its transaction is under way
 	isProbe   bool          // it has a connection whatever the bound
 	throttled bool          // it will be sent again if it is shed
 	heldUp    bool          // it is in the backlog
+	follows   bool          // it asks for its progress
 	ownKey    bool
 	shedUntil time.Time // when it gives up for overload; zero until it is first shed or turned away
 	harmless  bool      // it changes nothing
@@ -118,6 +122,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 	}
 	if r.throttled {
 		req.Header.Set(api.HeaderThrottled, "1")
+	}
+	if r.follows {
+		req.Header.Set("Connection", api.HeaderProgress)
 	}
 	if r.patience != 0 {
 		req.Header.Set(api.HeaderPatience, strconv.FormatInt(r.patience.Milliseconds(), 10))

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strconv"
 	"strings"
 	"time"
@@ -55,7 +57,6 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	}
 	defer s.backlog.leave(r)
 	r.urgent = r.Kind.sql() && hrana.InTransaction(r.Body)
-	deadline := r.within(s.config.RetryFor)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
 	inDoubt, to := false, s.workers.Pick(r.Writer)
 	for failures := 1; ; failures++ {
@@ -77,7 +78,8 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 			failed.transient = false
 		}
 		err := failed.err
-		left := time.Until(deadline)
+		r.began, r.ran = r.began.Add(r.reruns.Refund(r.ran)), 0
+		left := time.Until(r.within(s.config.RetryFor))
 		if isShed(err) && !inDoubt {
 			left = time.Until(r.shedUntil)
 		}
@@ -204,7 +206,8 @@ func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Re
 	if !call.EndsBefore(ctx, s.workers.NextTick()) { // nearly all do, and so cost no watch
 		var watch *picker.Watch
 		ctx, watch = w.Watch(ctx, s.probe(r), times)
-		defer watch.Stop()
+		call.Follow(watch.Running)
+		defer func() { watch.Stop(); r.ran = watch.Ran() }()
 	}
 	answer, err := call.Wait(ctx)
 	switch {
@@ -218,7 +221,11 @@ func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Re
 
 func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, times picker.Times) (Reply, error) {
 	ctx, watch := w.Watch(ctx, s.probe(r), times)
+	if r.follows = !times.Due.IsZero(); r.follows {
+		ctx = followProgress(ctx, watch)
+	}
 	reply, err := s.post(ctx, w, r)
+	r.ran = watch.Ran()
 	if reply.Stream == nil {
 		watch.Stop()
 		return reply, err
@@ -226,6 +233,15 @@ func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, 
 	watch.Answering()
 	reply.Stream = &stream{reply.Stream, watch}
 	return reply, nil
+}
+
+// followProgress tells the watch what interim responses say.
+func followProgress(ctx context.Context, watch *picker.Watch) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, h textproto.MIMEHeader) error {
+		millis, _ := strconv.ParseInt(h.Get(api.HeaderProgress), 10, 32)
+		watch.Running(time.Duration(millis) * time.Millisecond)
+		return nil
+	}})
 }
 
 func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {

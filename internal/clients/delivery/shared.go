@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/mux"
 )
 
@@ -77,6 +78,7 @@ func (s *Sender) upgrade(workerURL, token string) *mux.Client {
 	}
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", mux.Protocol)
+	req.Header.Set(api.HeaderProgress, "1")
 	resp, err := s.http.Do(req)
 	if err != nil {
 		return nil

@@ -44,6 +44,7 @@ type Watch struct {
 	timer     *time.Timer
 	stopped   atomic.Bool
 	answering atomic.Bool
+	ran       atomic.Int64
 }
 
 // Times are those of one request at one worker. Due is zero if it may take any time.
@@ -72,6 +73,7 @@ func (w *Worker) Watch(ctx context.Context, probe Probe, times Times) (context.C
 			if !w.askingReady.Load() && w.suspect() {
 				w.Doubt()
 			}
+			clock.allow(watch.Ran())
 			waited, awaited := time.Since(times.Sent), !watch.answering.Load()
 			switch {
 			case w.silent(waited), awaited && probe != nil && w.cutOff(waited, probe):
@@ -91,8 +93,16 @@ func (w *Worker) Watch(ctx context.Context, probe Probe, times Times) (context.C
 // refuses a request that it has held for too long. So the SQL is running if the worker got the request
 // at once, hasn't lost it in a reboot, and has been heard since that hold ended.
 type dueClock struct {
-	due    time.Time // zero once that is settled
+	due    time.Time     // zero once that is settled
+	ran    time.Duration // that due allows for
 	lapsed lapsed
+}
+
+// allow puts the due time off by as long as the SQL is known to have run.
+func (c *dueClock) allow(ran time.Duration) {
+	if !c.due.IsZero() {
+		c.due, c.ran = c.due.Add(ran-c.ran), ran
+	}
 }
 
 // lapsed is the worst that a request has seen of its worker's silences.
@@ -131,6 +141,12 @@ func (c *dueClock) overdue(w *Worker, waited time.Duration) bool {
 
 // Answering notes that the answer has begun, so that no other worker could take the request on.
 func (w *Watch) Answering() { w.answering.Store(true) }
+
+// Running notes the worker's report of how long the request's SQL has run.
+func (w *Watch) Running(ran time.Duration) { w.ran.Store(int64(max(ran, w.Ran()))) }
+
+// Ran returns the longest such time.
+func (w *Watch) Ran() time.Duration { return time.Duration(w.ran.Load()) }
 
 // Stop ends the watch, and its context.
 func (w *Watch) Stop() {

@@ -192,3 +192,24 @@ func TestACrowdOfWatchesLooksSeldomButNeverPastItsDueTime(t *testing.T) {
 		t.Errorf("a second before it is due, one of a million rests for %v", rest)
 	}
 }
+
+func TestSQLThatIsReportedToRunOutlastsItsWorkersHiccups(t *testing.T) {
+	const ms = time.Millisecond
+	for _, quiet := range [][2]time.Duration{{0, 1000 * ms}, {9000 * ms, 10100 * ms}} {
+		onFakeTime(t, 1, func(t *testing.T, p *Picker) {
+			w, start := p.given[0], time.Now()
+			ctx, watch := w.Watch(t.Context(), nil, Times{start, start.Add(10 * time.Second)})
+			for ; time.Since(start) < 30*time.Second; time.Sleep(tick) {
+				if waited := time.Since(start); waited < quiet[0] || waited >= quiet[1] {
+					w.Answered()
+					watch.Running(max(0, waited-time.Second))
+				}
+			}
+			if err := context.Cause(ctx); err != nil {
+				t.Errorf("after a silence of %v: %v", quiet, err)
+			}
+			watch.Stop()
+			time.Sleep(tick)
+		})
+	}
+}

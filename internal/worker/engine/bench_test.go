@@ -65,6 +65,8 @@ func (*sealingLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 }
 func (*sealingLog) Begin() {}
 
+func (*sealingLog) Running() {}
+
 func officeSchema() string {
 	var sql strings.Builder
 	for i := range 57 {

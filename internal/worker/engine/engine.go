@@ -80,6 +80,8 @@ type Log interface {
 	Recall(ctx context.Context) (answer []byte, txid lease.TXID, found bool, err error)
 	// Begin says that the request has waited for all that comes before its SQL.
 	Begin()
+	// Running is called again and again while long SQL makes progress.
+	Running()
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.
 	Commit(ctx context.Context, w *pages.Writer, answer []byte) (lease.TXID, error)

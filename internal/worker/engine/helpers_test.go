@@ -105,6 +105,8 @@ func (l requestLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 
 func (requestLog) Begin() {}
 
+func (requestLog) Running() {}
+
 func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte) (lease.TXID, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

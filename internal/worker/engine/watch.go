@@ -52,6 +52,9 @@ func idText(id uint64) string { return strconv.FormatUint(id>>24, 36) }
 
 // show lists the run as running, with its present statement.
 func (r *run) show() {
+	if r.req.Log != nil {
+		r.req.Log.Running()
+	}
 	if r.sighted {
 		return
 	}

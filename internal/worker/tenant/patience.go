@@ -6,6 +6,9 @@ import "time"
 // never empties. It comes out of the second by which the router gives up ahead of the promise.
 const leastPatience = 250 * time.Millisecond
 
+// reportEvery is how often a request's router is told how long its SQL has run.
+const reportEvery = 500 * time.Millisecond
+
 // An allowance is the time for which a request may wait. All its waits share one deadline, but the
 // time that its own work takes doesn't count.
 type allowance struct {
@@ -23,3 +26,15 @@ func (a *allowance) patience() time.Duration {
 
 // begin says that the request's own work begins.
 func (a *allowance) begin() { a.left = a.patience() }
+
+// Running implements [engine.Log]. The router can't tell running from waiting, and if this writer
+// fails, must know how much of the request's time is left for the next.
+func (a *attempt) Running() {
+	ran := time.Since(a.arrived) - a.trace.begun
+	if a.trace.begun == 0 || ran < a.Ran+reportEvery {
+		return
+	}
+	if a.Ran = ran; a.Report != nil {
+		a.Report(ran)
+	}
+}

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -73,5 +74,19 @@ func TestAMigrationThatCanNeverFitFailsAndItsTenantServes(t *testing.T) {
 	f.admin("a", call.Sleep, "")
 	if failure := f.workers[0].Progress(f.head("a")).Failure; !strings.Contains(failure, "--cache-disk") {
 		t.Errorf("its failure is %q", failure)
+	}
+}
+
+func TestLongSQLReportsHowLongItHasRun(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	req := request("a", call.PipelineV2, pipeline("", true, "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n"))
+	req.Report = func(time.Duration) { cancel() }
+	began := time.Now()
+	_, _ = f.workers[0].Serve(ctx, req)
+	if ctx.Err() == nil || req.Ran < reportEvery || req.Ran > time.Since(began) {
+		t.Fatalf("after %v it had reported %v", time.Since(began), req.Ran)
 	}
 }

@@ -26,6 +26,7 @@ type origin struct {
 	addr      net.Addr
 	client    call.Client
 	throttled bool
+	follows   bool // it wants its calls' progress
 }
 
 // serveMux turns a connection over to package mux. Its token only opens the door: each call has its own.
@@ -41,7 +42,7 @@ func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
 	}
 	c := x.Conn()
 	if _, err := io.WriteString(c, upgraded); err == nil {
-		from := origin{x.RemoteAddr(), httpconn.Client(x), len(x.Request.Header.Peek(api.HeaderThrottled)) > 0}
+		from := origin{x.RemoteAddr(), httpconn.Client(x), len(x.Request.Header.Peek(api.HeaderThrottled)) > 0, len(x.Request.Header.Peek(api.HeaderProgress)) > 0}
 		mux.Serve(s.running, c, func(ctx context.Context, in mux.Request[[]byte], slot *mux.Slot) { s.startShared(ctx, from, in, slot) })
 	}
 	x.SetConnectionClose()
@@ -92,6 +93,9 @@ func (s *Server) routeShared(ctx context.Context, from origin, in mux.Request[[]
 	}
 	req.begin(s.Answers, from.client)
 	req.Throttled = from.throttled
+	if from.follows {
+		req.Report = slot.Report
+	}
 	if in.Patience < timing.Hold {
 		req.Patience = in.Patience
 	}

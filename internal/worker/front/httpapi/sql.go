@@ -114,6 +114,10 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	if claims.Admin {
 		s.beginSQL(req)
 	}
+	if report, stop := httpconn.Progress(x); report != nil {
+		req.Report = report
+		defer stop()
+	}
 	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
 	answer, err = deliverable(x, answer, err)
 	return s.conclude(req, answer, err)

@@ -33,7 +33,7 @@ func (r *Router) newGuest() *guest {
 		return g
 	}
 	g := &guest{Router: r, req: call.Request{Room: make([]byte, 0, answerRoom)}}
-	g.served = g.consider
+	g.served, g.req.Report = g.consider, g.report
 	return g
 }
 
@@ -49,7 +49,7 @@ func (r *Router) accept(in *peer.Request) {
 		in.HandOver(fail(err))
 		return
 	}
-	g.req.Sender = ""
+	g.req.Sender, g.req.Ran = "", 0
 	if g.req.Op.Pipeline() {
 		g.req.Sender = in.From
 	}

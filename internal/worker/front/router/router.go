@@ -61,6 +61,8 @@ type Router struct {
 	held    atomic.Int64
 	crowd   *crowd
 
+	slowAttempts sync.Map // of *watch, by attemptID
+
 	forwards, relays, resends prometheus.Counter
 }
 
@@ -94,6 +96,7 @@ func New(cfg Config) *Router {
 func (r *Router) Listen() {
 	r.Peers.Accept(peer.Forward, r.accept)
 	r.Peers.Accept(peer.ForwardBulk, r.accept)
+	r.Peers.OnMessages(peer.Progress, r.hearReports)
 }
 
 // Home returns the first home of a name, or "" if there is none.

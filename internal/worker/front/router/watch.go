@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/worker/front/router/routing"
 )
 
@@ -17,7 +18,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 	}
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
-	w.escort = req.Escort
+	w.key, w.escort, w.report = req.Key.ID, req.Escort, req.Report
 	w.answering.Store(false)
 	w.decider = r.table.NewWatch(a.Node, req, a.Route, r.Peers.Now(), a.Deadline)
 	w.timer.Reset(w.decider.FirstLook())
@@ -26,6 +27,7 @@ func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Reque
 		r.watches.Put(w)
 		return answer, err
 	}
+	req.Ran = time.Duration(w.ran.Load())
 	if w.over.CompareAndSwap(false, true) {
 		if err != nil && r.table.Peers.KnownLate(a.Node) { // the transport fails all its calls to a silent worker at once
 			w.cancel()
@@ -51,9 +53,12 @@ type watch struct {
 	caller    context.Context
 	node      string
 	tenant    string
+	key       receipt.ID
 	deadline  time.Duration
 	decider   routing.Watch
-	escort    call.Escort // may be nil
+	escort    call.Escort         // may be nil
+	report    func(time.Duration) // likewise
+	ran       atomic.Int64        // as last reported
 	answering atomic.Bool
 	over      atomic.Bool // set by whoever comes first: the attempt with its result, or the watch as it gives up
 }
@@ -79,6 +84,9 @@ func (w *watch) Reserve(ctx context.Context, bytes int) error {
 
 func (w *watch) run() {
 	defer context.AfterFunc(w.caller, w.cancel)()
+	id := attemptID{w.node, w.tenant, w.key}
+	w.slowAttempts.Store(id, w)
+	defer w.slowAttempts.CompareAndDelete(id, w)
 	for !w.over.Load() {
 		if w.table.Peers.KnownLate(w.node) {
 			w.crowd.Wait(w.ctx, w.due(w.deadline))
@@ -89,6 +97,7 @@ func (w *watch) run() {
 		if w.answering.Load() {
 			w.decider.Answering()
 		}
+		w.decider.Ran(time.Duration(w.ran.Load()))
 		action := w.decider.Look(w.Peers.Now())
 		if action.Kind == routing.Locate {
 			action = w.decider.Located(w.locate(action.Node, action.Time))

@@ -134,3 +134,50 @@ func TestASilentWritersNeighboursAreAskedLast(t *testing.T) {
 		t.Errorf("the second attempt goes to %s", second)
 	}
 }
+
+func TestOnlyRunningTimeIsGivenBackAndOnlyTwice(t *testing.T) {
+	const waited, ran = time.Second, 3 * time.Second
+	req := request()
+	trip := newTable(fakePeers{}).NewTrip(req, onB, 0)
+	var now time.Duration
+	trip.Next(now)
+	for i, want := range []time.Duration{8 * time.Second, 7 * time.Second, 3 * time.Second} {
+		now, req.Ran = now+waited+ran, ran
+		trip.Refused(call.Elsewhere(lease.Route{Lease: lease.Number(i + 2), Writer: "c"}))
+		if step := trip.Next(now); step.Node != "c" || req.Patience != want || req.Ran != 0 {
+			t.Fatalf("after attempt %d it goes on with %+v and a patience of %v, want %v", i+1, step, req.Patience, want)
+		}
+	}
+}
+
+func TestARequestThatWasDelayedOnItsWayEndsInTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		silentFrom, silentUntil, ran time.Duration
+		body                         int
+		want                         ActionKind
+	}{
+		"delayed, and still waiting": {silentUntil: 1200 * time.Millisecond, want: GiveUp},
+		"hardly delayed":             {silentUntil: 300 * time.Millisecond, want: Trust},
+		"a later hiccup":             {silentFrom: time.Second, silentUntil: 2200 * time.Millisecond, want: Trust},
+		"delayed, and then run":      {silentUntil: 1200 * time.Millisecond, ran: time.Second, want: Trust},
+		"a large body":               {silentUntil: 1200 * time.Millisecond, body: 1 << 20, want: Trust},
+	} {
+		table, req := newTable(fakePeers{}), request()
+		req.Body = make([]byte, c.body)
+		w := table.NewWatch("b", req, onB, 0, timing.Hold)
+		w.Ran(c.ran)
+		now, action := time.Duration(0), Action{Kind: Wait, Time: w.FirstLook()}
+		for action.Kind == Wait {
+			now, table.Peers = now+action.Time, fakePeers{}
+			if now >= c.silentFrom && now < c.silentUntil {
+				table.Peers = fakePeers{late: "b"}
+			}
+			if action = w.Look(now); action.Kind == Locate {
+				action = w.Located(onB, nil)
+			}
+		}
+		if action.Kind != c.want || now < timing.Hold+c.ran || now > timing.Promise+c.ran {
+			t.Errorf("%s: got %+v after %v, want kind %d", name, action, now, c.want)
+		}
+	}
+}

@@ -33,6 +33,7 @@ type Trip struct {
 	route         lease.Route   // the latest that anyone has told
 	searchAt      time.Duration // see searchEvery
 	rounds        int           // that have ended
+	reruns        timing.Reruns
 
 	asking    string
 	asked     []string // in this round
@@ -94,8 +95,10 @@ func (t *Trip) endRound() Step {
 	return Step{Pause: pauses.Draw(t.rounds, t.table.Random)}
 }
 
-// Refused takes in why the last attempt has no answer.
+// Refused takes in why the last attempt has no answer. The time for which its SQL ran was no wait.
 func (t *Trip) Refused(r *call.Refusal) {
+	t.deadline += t.reruns.Refund(t.req.Ran)
+	t.req.Ran = 0
 	t.asked = append(t.asked, t.asking)
 	t.hopeless = !t.goOn(r)
 }

@@ -17,6 +17,8 @@ const (
 	lookEvery = timing.Probe + 5*time.Millisecond
 	// A worker that is alive this long after the deadline has stopped waiting, and is running the SQL.
 	overrun = 500 * time.Millisecond
+	// A larger body may rightly be long on its way, and probes late behind it.
+	smallBody = 64 << 10
 )
 
 // A Watch looks after one slow attempt at another worker. It waits for as long as that worker is
@@ -29,11 +31,39 @@ type Watch struct {
 	deadline     time.Duration
 	needsLease   bool // node can't answer once another writes the tenant, and can't tell if it is cut off
 	standsIn     bool // node is asked because the route's writer hasn't answered
+	smallSQL     bool
 
-	askedAt   time.Duration
-	silent    bool // node was, at the last look
-	answering bool
+	sentAt, askedAt time.Duration
+	ran             time.Duration
+	arrival         arrival
+	silent          bool // node was, at the last look
+	answering       bool
 }
+
+// An arrival is what probes have shown of when an attempt reached its worker, which counts the patience from then.
+type arrival byte
+
+const (
+	unprobed arrival = iota
+	probed
+	onTime
+	delayed // by more than overrun
+)
+
+func (w *Watch) noteArrival(now time.Duration) {
+	switch {
+	case w.arrival == unprobed:
+		w.arrival = probed
+	case w.arrival != probed:
+	case !w.silent:
+		w.arrival = onTime
+	case now-w.sentAt > overrun-lookEvery:
+		w.arrival = delayed
+	}
+}
+
+// Ran notes how long the attempt's SQL has run so far, which doesn't count against its deadline.
+func (w *Watch) Ran(ran time.Duration) { w.ran = ran }
 
 // Answering notes that the answer has begun to arrive. Probes may then be late for being queued behind it.
 func (w *Watch) Answering() { w.answering = true }
@@ -42,7 +72,8 @@ func (w *Watch) Answering() { w.answering = true }
 func (t *Table) NewWatch(node string, req *call.Request, route lease.Route, now, deadline time.Duration) Watch {
 	return Watch{
 		table: t, node: node, tenant: req.Tenant, route: route, deadline: deadline,
-		needsLease: req.Op.SQL() && node == route.Writer, standsIn: route.Writer != "" && node != route.Writer, askedAt: now,
+		needsLease: req.Op.SQL() && node == route.Writer, standsIn: route.Writer != "" && node != route.Writer,
+		smallSQL: req.Op.SQL() && len(req.Body) <= smallBody, sentAt: now, askedAt: now,
 	}
 }
 
@@ -75,11 +106,14 @@ const (
 
 // Look says what to do while the attempt has no answer.
 func (w *Watch) Look(now time.Duration) Action {
-	peers, left := w.table.Peers, w.deadline-now
+	peers, left := w.table.Peers, w.deadline+w.ran-now
 	w.silent = peers.Late(w.node)
+	w.noteArrival(now)
 	switch {
 	case w.silent && left <= 0 && !w.answering:
 		return Action{Kind: GiveUp}
+	case left < -overrun && w.arrival == delayed && w.smallSQL && w.ran == 0 && !w.answering:
+		return Action{Kind: GiveUp} // it still waits there, by a deadline that is as much later
 	case left < -overrun:
 		return Action{Kind: Trust}
 	case left <= 0, !w.silent && (!w.needsLease || now-w.askedAt < timing.Deposed), peers.Congested():

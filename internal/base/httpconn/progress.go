@@ -1,0 +1,31 @@
+package httpconn
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"paddock/api"
+)
+
+// Progress returns a function that tells the client, in an interim response, how long its SQL has run. That never
+// blocks. The handler must call stop before it returns. Both are nil unless the client has asked.
+//
+// It asks in the header Connection, which gateways don't pass on: some would take a 102 for the answer.
+func Progress(x *fasthttp.RequestCtx) (report func(ran time.Duration), stop func()) {
+	if string(x.Request.Header.Peek(fasthttp.HeaderConnection)) != api.HeaderProgress {
+		return nil, nil
+	}
+	var writing sync.Mutex // which stop keeps for good
+	c := x.Conn()
+	return func(ran time.Duration) {
+		if writing.TryLock() {
+			go func() {
+				defer writing.Unlock()
+				_, _ = fmt.Fprintf(c, "HTTP/1.1 102 Processing\r\n%s: %d\r\n\r\n", api.HeaderProgress, ran.Milliseconds()) // if it fails, so will the answer
+			}()
+		}
+	}, writing.Lock
+}
