@@ -9,5 +9,5 @@ so a commit between the two reads was named and not waited for.
 
 **Fix.** It reads the applied txid first, which is never ahead of the log. It costs nothing. No test shows it: the gap was a few instructions, with no place to hold a request.
 
-The same tester saw `Paddock-Txid` name a later commit than its answer reflects, in an open transaction and in a repeated answer. That can't change while the header never goes down: a client
-that has seen txid 10 on one stream may then read a snapshot of txid 5 on another. The manual promised both, and now says which holds.
+The same tester saw `Paddock-Txid` name a later commit than its answer reflects, in an open transaction and in a repeated answer.
+[That is fixed too](txid-names-unseen-commit.md).

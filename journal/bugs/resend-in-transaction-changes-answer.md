@@ -12,6 +12,9 @@ Status: fixed
 
 **Of the same kind.** Seen once: a keyed statement in a transaction whose answer is over 1 MiB. Its resend gets `STREAM_EXPIRED`, not `ANSWER_LOST`, and the live transaction keeps the write turn for 5 s after the client's ROLLBACK.
 
-**Fix.** A write that loses its transaction in the write turn leaves a receipt. A resend whose answer was too large to keep ends its transaction at once. A concurrent transaction has no turn, and so no receipt: its resend gets `STREAM_EXPIRED`, as any does after a failover, and the manual now says so.
+**Fix.** A write that loses its transaction in the write turn leaves a receipt. A resend whose answer was too large to keep ends its transaction at once. A concurrent transaction has no turn, and so no receipt. At first only the manual said so. Now the writer holds its stream for one more request, with the answer.
+
+Two resends still get `STREAM_EXPIRED`, as 0.2.0's manual says of any request in a lost transaction, and of any refusal in one. An answer over 1 MiB isn't kept. And after a failover nobody has the first answer,
+which reported a change that is gone: to keep it would take a log record for each statement, and would only put off the same error until the next request.
 
 **Test.** `TestAResentStatementThatEndedItsTransactionGetsItsFirstAnswer` and `TestAResendWhoseAnswerWasTooLargeToKeepFreesTheTurn`.

@@ -38,7 +38,7 @@ func (o *origins) find(key Key, wall int64) (Receipt, bool, error) {
 		o.raise(from, key.Floor)
 		for i := range from.held {
 			if from.held[i].seq == key.ID.seq() {
-				return Receipt{Key: key, packed: from.held[i].packed}, true, nil
+				return Receipt{Key: key, packed: from.held[i].packed, TXID: from.held[i].txid}, true, nil
 			}
 		}
 	}
@@ -120,19 +120,24 @@ func (o *origins) append(b []byte, txid lease.TXID) []byte {
 		}
 		b = wire.Len(wire.Int(wire.Uint(wire.Fixed(b, id), from.floor), from.stamp), len(held))
 		for _, h := range held {
-			b = wire.Bytes(appendDate(wire.Uint(b, h.seq), h.at), h.packed)
+			b = wire.Bytes(appendDate(wire.Uint(wire.Uint(b, h.seq), h.txid), h.at), h.packed)
 		}
 	}
 	return b
 }
 
-func (o *origins) read(r *wire.Reader) {
+func (o *origins) read(r *wire.Reader, withTXIDs bool) {
 	o.horizon = r.Int()
 	for range r.Len() {
 		from := o.get(r.Fixed())
 		from.floor, from.stamp = r.Uint(), r.Int()
 		for range r.Len() {
-			o.hold(from, heldReceipt{seq: r.Uint(), at: readDate(r), packed: bytes.Clone(r.Bytes())})
+			h := heldReceipt{seq: r.Uint()}
+			if withTXIDs {
+				h.txid = lease.TXID(r.Uint())
+			}
+			h.at, h.packed = readDate(r), bytes.Clone(r.Bytes())
+			o.hold(from, h)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
@@ -23,6 +24,9 @@ type Receipt struct {
 	Key    Key
 	Hash   uint64 // of the body; 0 for a made key, which is never reused
 	packed []byte // the answer; see pack
+
+	// TXID is that of its record, in one that [Book.Find] returns. It is 0 for a made key's from a book before version 3.
+	TXID lease.TXID
 }
 
 // New returns the receipt for an answer. It uses scratch for memory if that is large enough.

@@ -13,8 +13,8 @@ import (
 const IndexSection = "receipts"
 
 const (
-	// Version 1 lists only segments, each a loose volume.
-	bookFormat = 2
+	// Version 1 lists only segments, each a loose volume. Before version 3, made keys' receipts have no txid.
+	bookFormat = 3
 	// mergeAt is how many segments of one level make one of the next. It is above the number of
 	// checkpoints that a stamped key outlives, so only hot tenants ever rewrite those.
 	mergeAt = 14
@@ -30,13 +30,16 @@ func OpenBook(ctx context.Context, source Source) (*Book, error) {
 		return nil, err
 	}
 	b, in := NewBook(source), wire.NewReader(section)
-	read := readLooseVolume
-	if !in.Skip([]byte{1}) {
+	read, withTXIDs := readVolume, false
+	switch {
+	case in.Skip([]byte{1}):
+		read = readLooseVolume
+	case !in.Skip([]byte{2}):
 		in.Version("a tenant's receipts", bookFormat)
-		read = readVolume
+		withTXIDs = true
 	}
 	b.before, b.sections = in.Int(), in.Uint()
-	b.made.read(in)
+	b.made.read(in, withTXIDs)
 	for _, s := range b.shelves() {
 		s.horizon = in.Int()
 		volumes := make([]volume, in.Len())

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -77,7 +78,8 @@ func (b *Book) findIn(ctx context.Context, g *segment, id ID) (Receipt, bool, er
 	in := wire.NewReader(entries)
 	for in.More() {
 		if _, r := readEntry(in); in.Err() == nil && r.Key.ID == id {
-			return Read(wire.NewReader(r.Append(nil))), true, nil // a copy, which doesn't hold on to the segment
+			r.packed = bytes.Clone(r.packed) // so that it doesn't hold on to the segment
+			return r, true, nil
 		}
 	}
 	return Receipt{}, false, in.Close()

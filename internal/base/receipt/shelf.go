@@ -115,7 +115,11 @@ func (u *run) find(id ID) (r Receipt, found bool) {
 	return r, false
 }
 
-func readEntry(r *wire.Reader) (lease.TXID, Receipt) { return lease.TXID(r.Uint()), Read(r) }
+func readEntry(in *wire.Reader) (lease.TXID, Receipt) {
+	txid, r := lease.TXID(in.Uint()), Read(in)
+	r.TXID = txid
+	return txid, r
+}
 
 // after returns a new run of the receipts above txid.
 func (u *run) after(txid lease.TXID) (rest run) {

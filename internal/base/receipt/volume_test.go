@@ -132,3 +132,16 @@ func FuzzBoundVolume(f *testing.F) {
 		}
 	})
 }
+
+func TestVersion2OfTheBookKeepsItsMadeKeys(t *testing.T) {
+	w := newWorld(t)
+	key := NewMinter().Begin("a", epoch)
+	v2 := wire.Len(wire.Int(wire.Uint(wire.Int([]byte{2}, 0), uint64(0)), 0), 1)
+	v2 = wire.Len(wire.Int(wire.Uint(wire.Fixed(v2, key.ID.origin()), key.Floor), key.Stamp), 1)
+	v2 = wire.Bytes(appendDate(wire.Uint(v2, key.ID.seq()), date{}), "first")
+	w.sections[IndexSection] = append(v2, 0, 0, 0, 0) // two empty shelves
+	w.reopen()
+	if answer, ran, err := w.send(key); answer != "first" || ran || err != nil {
+		t.Error(answer, ran, err)
+	}
+}

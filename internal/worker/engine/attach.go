@@ -57,7 +57,8 @@ func (r *run) bind() error {
 	default:
 		on.Pages = r.snapshot
 	}
-	r.chance.numbers, r.chance.txid, r.chance.order = d.rowIDs, r.version().TXID, r.tx.order
+	r.pagesAt = r.version().TXID
+	r.chance.numbers, r.chance.txid, r.chance.order = d.rowIDs, r.pagesAt, r.tx.order
 	if r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
 		r.chance.numbers.watch(r.chance.txid)
 	}

@@ -8,21 +8,37 @@ type Basis struct {
 	// TXID is the last that the answer may reflect, which must be committed (C4). It is 0 for an answer
 	// that shows nothing of the database, such as a BEGIN's.
 	TXID lease.TXID
+	// Unseen counts the last commits up to TXID that came after what the answer shows: after its transaction's
+	// snapshot, or after the first answer that it repeats.
+	Unseen lease.TXID
 	// Vouched says that the commit of TXID is proof enough of the lease, since it is the request's own
 	// record. Any other answer needs proof (C5), inside a transaction too.
 	Vouched bool
+}
+
+// Shown returns the last commit that the answer shows.
+func (b Basis) Shown() lease.TXID { return b.TXID - b.Unseen }
+
+// basisOf returns the basis of an answer that shows the tenant as of one commit, and may know of a later one.
+func basisOf(shown, known lease.TXID) Basis {
+	return Basis{TXID: max(shown, known), Unseen: known - min(shown, known)}
 }
 
 // An exposure is what a run has done that decides what its answer rests on.
 type exposure struct {
 	shown   bool       // it may show something of the database
 	txid    lease.TXID // the last that it may have seen
+	pagesAt lease.TXID // that of the pages that it was last on
 	exposed bool       // it came to a write outside any transaction
 	flushed bool       // part of the answer has left
 }
 
 // startExposure comes before a run's first statement.
-func (r *run) startExposure() { r.txid = r.db.pages.TXID() }
+func (r *run) startExposure() {
+	r.pagesAt = r.version().TXID
+	r.txid = r.db.pages.TXID()
+	r.shown = r.snapshot != nil // every answer of a transaction names its snapshot
+}
 
 // look comes before anything that may show the database.
 func (r *run) look() { r.shown = true }
@@ -32,5 +48,5 @@ func (r *run) basis() Basis {
 	if !r.shown {
 		return Basis{}
 	}
-	return Basis{TXID: r.txid}
+	return basisOf(r.pagesAt, r.txid)
 }

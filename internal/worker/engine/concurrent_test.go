@@ -371,10 +371,10 @@ func TestAWrongGuessCostsNoUpdate(t *testing.T) {
 func TestEveryAnswerFromASnapshotNeedsProof(t *testing.T) {
 	atBank(t, func(t *testing.T, tn *tenant) {
 		for _, begin := range []string{`BEGIN TRANSACTION READONLY`, `BEGIN CONCURRENT`, `BEGIN`, `BEGIN IMMEDIATE`} {
-			s := tn.stream().script(begin)
+			s, snapshot := tn.stream().script(begin), tn.pages.TXID()
 			for _, sql := range []string{count, count, `ROLLBACK`} {
 				s.run(sql)
-				equal(t, s.basis, engine.Basis{TXID: tn.pages.TXID()})
+				equal(t, s.basis, engine.Basis{TXID: tn.pages.TXID(), Unseen: tn.pages.TXID() - snapshot})
 				if begin == `BEGIN TRANSACTION READONLY` || begin == `BEGIN CONCURRENT` { // neither holds the turn
 					tn.stream().script(increment)
 				}

@@ -14,7 +14,15 @@ func (r *run) needsWriter() bool {
 }
 
 // held says whether the writer keeps the stream until its next request.
-func (r *run) held() bool { return !r.closed && !r.gone && (r.open() || r.needsWriter()) }
+func (r *run) held() bool {
+	return !r.closed && !r.gone && (r.open() || r.needsWriter() || r.owesRepeat())
+}
+
+// owesRepeat says whether the request's writes have ended their transaction outside the turn. They leave no
+// receipt there, so only the stream can give a resend the same answer.
+func (r *run) owesRepeat() bool {
+	return r.lost && r.stream != nil && r.plan.drafts && r.turn != writing
+}
 
 func (r *run) holdIfNeeded() (err error) {
 	if !r.held() {

@@ -102,9 +102,17 @@ func TestAResendLeavesItsFirstSendsTransactionOpen(t *testing.T) {
 }
 
 func TestAResentStatementThatEndedItsTransactionGetsItsFirstAnswer(t *testing.T) {
-	s := newTenant(t, newEngine(t), bank).stream().script(`BEGIN IMMEDIATE`)
-	for range 2 {
-		s.fork("k").want(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`, "SQLITE_CONSTRAINT")
+	for _, begin := range []string{`BEGIN IMMEDIATE`, `BEGIN CONCURRENT`} {
+		tn := newTenant(t, newEngine(t), bank)
+		s := tn.stream().script(begin)
+		var resent *stream
+		for range 2 {
+			resent = s.fork("k")
+			resent.want(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`, "SQLITE_CONSTRAINT")
+		}
+		resent.key = ""
+		wantLost(t, resent)
+		equal(t, tn.Busy(), false)
 	}
 }
 

@@ -76,7 +76,7 @@ func TestOnlyItsOwnRecordVouchesForAnAnswer(t *testing.T) {
 	equal(t, basis(tn.stream().fork("a"), increment, ""), engine.Basis{TXID: first, Vouched: true})
 	equal(t, basis(tn.stream(), increment, ""), engine.Basis{TXID: first + 1, Vouched: true})
 	equal(t, basis(tn.stream(), count, "2"), engine.Basis{TXID: first + 1})
-	equal(t, basis(tn.stream().fork("a"), increment, ""), engine.Basis{TXID: first})
+	equal(t, basis(tn.stream().fork("a"), increment, ""), engine.Basis{TXID: first + 1, Unseen: 1})
 }
 
 func TestRefusedRecordChangesNothing(t *testing.T) {

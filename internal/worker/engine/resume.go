@@ -128,5 +128,5 @@ func (r *run) replay(dst []byte, last *exchange) reply {
 	if last == nil {
 		return reply{}
 	}
-	return reply{append(dst, last.answer...), Basis{TXID: r.db.pages.TXID()}} // a client must never see that go down
+	return reply{append(dst, last.answer...), basisOf(last.shown, r.db.pages.TXID())}
 }

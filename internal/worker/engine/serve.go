@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -93,7 +94,7 @@ func (r *run) proceed(dst []byte) (reply, error) {
 	if r.mayHaveReceipt() {
 		answer, txid, found, err := r.req.Log.Recall(r.ctx)
 		if found || err != nil {
-			return reply{append(dst, answer...), Basis{TXID: txid}}, err
+			return reply{append(dst, answer...), basisOf(txid, r.db.pages.TXID())}, err
 		}
 	}
 	r.req.Log.Begin()
@@ -116,7 +117,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 	out := reply{r.answer.Finish(r.nextBaton()), r.basis()}
 	if r.needsReceipt() {
 		spends := inherited && r.db.pages.Writer().Drafted()
-		out.Vouched = true
+		out.Basis = Basis{Vouched: true}
 		if out.TXID, err = r.req.Log.Commit(r.ctx, r.db.pages.Writer(), out.body[len(dst):]); err != nil {
 			r.abandon()
 			return reply{}, err
@@ -128,7 +129,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 	r.detach()
 	if s := r.stream; s != nil && r.held() {
 		s.seq++
-		s.last = exchange{request: xxh3.Hash(r.req.Body)}
+		s.last = exchange{request: xxh3.Hash(r.req.Body), shown: cmp.Or(out.Shown(), r.pagesAt)}
 		if answer := out.body[len(dst):]; len(answer) <= maxReplayBytes && !r.flushed {
 			s.last.answer = bytes.Clone(answer)
 		}

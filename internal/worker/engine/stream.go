@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -127,8 +128,9 @@ type status struct {
 
 // An exchange is a stream's last request and its answer, kept in case it is sent again.
 type exchange struct {
-	request uint64 // a hash of the body
-	answer  []byte // nil if it was too large
+	request uint64     // a hash of the body
+	answer  []byte     // nil if it was too large
+	shown   lease.TXID // the last commit that the answer shows
 }
 
 // roomForStream says why the tenant can't have another stream, if it can't. The caller holds d.mu.

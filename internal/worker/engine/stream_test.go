@@ -221,13 +221,14 @@ func TestBatonIsForOneTenantAndOneUse(t *testing.T) {
 	s.script(`COMMIT`).want(count, "2")
 }
 
-func TestRepeatInsideATransactionCarriesTheLatestTXID(t *testing.T) {
+func TestRepeatInsideATransactionShowsTheFirstTXID(t *testing.T) {
 	tn := newTenant(t, newEngine(t), counter)
-	body := tn.stream().script(`BEGIN TRANSACTION READONLY`).body(execute(count))
+	body, first := tn.stream().script(`BEGIN TRANSACTION READONLY`).body(execute(count)), tn.pages.TXID()
 	for range 2 {
 		_, basis, err := tn.Serve(t.Context(), tn.request("key", body), nil)
 		must(t, err)
 		equal(t, basis.TXID, tn.pages.TXID())
+		equal(t, basis.Shown(), first)
 		tn.stream().script(increment)
 	}
 }

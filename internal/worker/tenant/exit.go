@@ -35,14 +35,13 @@ type outcome struct {
 }
 
 func (a *attempt) outcomeOf(body []byte, basis engine.Basis) outcome {
-	out := outcome{answer: call.Answer{TXID: basis.TXID, Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID}
+	out := outcome{answer: call.Answer{TXID: basis.Shown(), Route: a.t.tenure.Route(), Body: body}, upTo: basis.TXID}
 	switch {
 	case basis.Vouched:
 		out.proof = byCommit
 	case basis.TXID == 0: // it shows nothing, or a tenant with no commit yet
 		out.upTo, out.answer.TXID = a.last, a.applied
 	}
-	out.answer.TXID = min(out.answer.TXID, a.d.db.TXID()) // the log can be a record ahead of what the next read would see
 	return out
 }
 

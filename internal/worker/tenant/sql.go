@@ -77,8 +77,7 @@ func (a *attempt) cursor(ctx context.Context) (outcome, error) {
 	return first, err
 }
 
-// Recall implements [engine.Log]. A repeated answer is labelled with the latest txid, since a
-// client must never see that go down.
+// Recall implements [engine.Log]. The txid is that of the receipt's record.
 func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, found bool, err error) {
 	r, found, err := a.d.book.Find(ctx, a.Key, a.d.now())
 	if !found {
@@ -89,7 +88,9 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 	}
 	a.t.host.metrics.repeats.Inc()
 	answer, err = r.Answer(a.hash)
-	return answer, a.t.tenure.Last(), err == nil, err
+	a.d.appending.Lock() // the book has a record just before the pages do, and the client's next read must see it
+	defer a.d.appending.Unlock()
+	return answer, cmp.Or(r.TXID, a.d.db.TXID()), err == nil, err
 }
 
 // Commit implements [engine.Log].

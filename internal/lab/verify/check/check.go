@@ -28,6 +28,7 @@ const (
 	Serializable Promise = "a concurrent transaction commits only with what it saw"
 	SameAnswer   Promise = "a repeated key gets the first answer, or 422 with another body"
 	TXIDRises    Promise = "Paddock-Txid never goes down"
+	TXIDExact    Promise = "Paddock-Txid names what the answer shows"
 	OneWriter    Promise = "a lease number has one writer"
 	Fenced       Promise = "a superseded lease answers no later request"
 	OwnData      Promise = "a request touches only its own tenant's data"
@@ -61,7 +62,7 @@ const (
 // Safety and Timing list the promises in the order of a report.
 var (
 	Safety = []Promise{
-		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
+		Durable, Once, NotApplied, Atomic, Stable, Linearizable, Isolated, Serializable, SameAnswer, TXIDRises, TXIDExact, OneWriter, Fenced, OwnData, StaysDeleted, Whole,
 		Documented, Restores, Reborn, Revives, BackedUp, Revokes, Limited, Migrates, Listed, OnTime, Scoped, Audited, UsageRises, Cancels, NoPanic,
 	}
 	Timing = []Promise{Answers, Served, NoError, Recovered}
@@ -99,6 +100,7 @@ func History(h *history.History) *Report {
 		ops := byTenant[book.Tenant]
 		delete(byTenant, book.Tenant)
 		checkHeaders(r, ops)
+		checkTXIDs(r, ops)
 		clock.checkServed(ops)
 		if book.Error != "" {
 			r.failf(Durable, "the book of %s can't be read: %s", book.Tenant, book.Error)

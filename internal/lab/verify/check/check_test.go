@@ -50,9 +50,11 @@ func sound() *history.History {
 	op := func(id uint64, parts int, sends ...history.Send) history.Op {
 		return history.Op{ID: id, Tenant: tenant, Parts: parts, Sends: sends}
 	}
+	again := ok(history.Write, 2, sight(4))
+	again.TXID = 1
 	return &history.History{
 		Ops: []history.Op{
-			op(1, 1, ok(history.Write, 1, sight(4)), ok(history.Write, 2, sight(4))),
+			op(1, 1, ok(history.Write, 1, sight(4)), again),
 			op(2, 0, ok(history.Read, 3, sight(4))),
 			op(3, 2, ok(history.Begin, 4, sight(4)), ok(history.Stage, 5, sight(4, 12)), ok(history.Stage, 6, sight(4, 12, 13)), ok(history.Commit, 7)),
 			op(4, 1, ok(history.Write, 30, sight(4, 12, 13, 16))),
@@ -65,6 +67,13 @@ func sound() *history.History {
 func add(h *history.History, s history.Send) *history.Send {
 	h.Ops = append(h.Ops, history.Op{ID: uint64(len(h.Ops) + 1), Tenant: tenant, Parts: 1, Sends: []history.Send{s}})
 	return &h.Ops[len(h.Ops)-1].Sends[0]
+}
+
+// reread makes the read the start of a transaction, which reads again after another has committed.
+func reread(h *history.History, txid uint64) {
+	op := &h.Ops[read]
+	op.Sends = append(op.Sends, ok(history.Reread, 9, sight(4)))
+	op.Sends[0].Step, op.Sends[1].TXID = history.Begin, txid
 }
 
 func during(h *history.History, f history.Fault) {
@@ -129,16 +138,24 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		"read of the future": {func(h H) {
 			h.Ops[read].Sends[0].Saw[0] = sight(4, 12, 13, 16)
 		}, []Promise{Linearizable}},
-		"vanished read":       {func(h H) { h.Ops[read].Sends[0].Saw[0] = sight(4, 99) }, []Promise{Stable}},
-		"read of half":        {func(h H) { add(h, ok(history.Read, 7, sight(4, 12))) }, []Promise{Atomic}},
-		"different replay":    {func(h H) { h.Ops[keyed].Sends[1].Digest++ }, []Promise{SameAnswer}},
-		"reused key accepted": {func(h H) { add(h, ok(history.Reuse, 40)) }, []Promise{SameAnswer}},
-		"trespass accepted":   {func(h H) { add(h, ok(history.Trespass, 40)) }, []Promise{OwnData}},
-		"deleted tenant read": {func(h H) { add(h, ok(history.Ghost, 40)) }, []Promise{StaysDeleted}},
-		"txid goes down":      {func(h H) { h.Ops[read].Sends[0].TXID = 1 }, []Promise{TXIDRises}},
-		"two writers":         {func(h H) { h.Ops[read].Sends[0].Writer = "v" }, []Promise{OneWriter}},
-		"old lease answers":   {func(h H) { h.Ops[last].Sends[0].Lease = 2; add(h, ok(history.Read, 40, h.Books[0].Last)) }, []Promise{Fenced}},
-		"status 500":          {func(h H) { refuse(&h.Ops[read].Sends[0], 500, "") }, []Promise{Documented, NoError}},
+		"vanished read":                    {func(h H) { h.Ops[read].Sends[0].Saw[0] = sight(4, 99) }, []Promise{Stable}},
+		"read of half":                     {func(h H) { add(h, ok(history.Read, 7, sight(4, 12))) }, []Promise{Atomic}},
+		"different replay":                 {func(h H) { h.Ops[keyed].Sends[1].Digest++ }, []Promise{SameAnswer}},
+		"reused key accepted":              {func(h H) { add(h, ok(history.Reuse, 40)) }, []Promise{SameAnswer}},
+		"trespass accepted":                {func(h H) { add(h, ok(history.Trespass, 40)) }, []Promise{OwnData}},
+		"deleted tenant read":              {func(h H) { add(h, ok(history.Ghost, 40)) }, []Promise{StaysDeleted}},
+		"txid goes down":                   {func(h H) { h.Ops[read].Sends[0].TXID = 0 }, []Promise{TXIDRises}},
+		"txid goes down in the write turn": {func(h H) { h.Ops[transaction].Sends[2].TXID = 4 }, []Promise{TXIDRises}},
+		"replay names a later txid":        {func(h H) { h.Ops[keyed].Sends[1].TXID = 2 }, []Promise{TXIDExact}},
+		"one txid for two states": {func(h H) {
+			add(h, ok(history.Read, 7, sight(4, 12, 13))).TXID = 6
+			add(h, ok(history.Read, 7, sight(4))).TXID = 6
+		}, []Promise{TXIDExact}},
+		"snapshot keeps its txid":     {func(h H) { reread(h, 3) }, nil},
+		"snapshot names a later txid": {func(h H) { reread(h, 9) }, []Promise{TXIDExact}},
+		"two writers":                 {func(h H) { h.Ops[read].Sends[0].Writer = "v" }, []Promise{OneWriter}},
+		"old lease answers":           {func(h H) { h.Ops[last].Sends[0].Lease = 2; add(h, ok(history.Read, 40, h.Books[0].Last)) }, []Promise{Fenced}},
+		"status 500":                  {func(h H) { refuse(&h.Ops[read].Sends[0], 500, "") }, []Promise{Documented, NoError}},
 		"refused write applies": {func(h H) {
 			during(h, history.Fault{Compound: true})
 			refuse(&h.Ops[last].Sends[0], 503, "UNAVAILABLE")
@@ -178,7 +195,7 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		"503 in a transaction": {func(h H) { refuse(add(h, ok(history.Stage, 40)), 503, "UNAVAILABLE") }, []Promise{Atomic}},
 		"snapshot moves": {func(h H) {
 			h.Ops[read].Sends = []history.Send{ok(history.Begin, 3, sight(4)), ok(history.Reread, 8, sight(4, 12, 13))}
-		}, []Promise{Isolated}},
+		}, []Promise{Isolated, TXIDExact}},
 		"wrong fork of the past": {func(h H) {
 			h.Ops[read].Sends = append(h.Ops[read].Sends, ok(history.Past, 40, sight()))
 		}, []Promise{Stable}},
@@ -308,7 +325,7 @@ func TestAgreesWithPorcupine(t *testing.T) {
 				s.Step, o.Input = history.Write, h.Ops[i].Mark(0)
 				marks = append(marks, h.Ops[i].Mark(0))
 			}
-			s.Saw, o.Output = []history.Sight{sight(marks...)}, sight(marks...)
+			s.Saw, s.TXID, o.Output = []history.Sight{sight(marks...)}, uint64(len(marks)), sight(marks...)
 			if s.Step == history.Write && rapid.Bool().Draw(t, "unknown") {
 				refuse(s, history.Broken, "")
 				o.Output, o.Return = nil, 1000

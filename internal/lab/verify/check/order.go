@@ -38,6 +38,49 @@ func inversions(spans []span) iter.Seq2[span, span] {
 	}
 }
 
+// asOf returns the earliest moment whose data s may show. That is its own start, unless it reads its
+// transaction's snapshot or may repeat an answer.
+func asOf(op *history.Op, s history.Send) time.Duration {
+	switch s.Step {
+	case history.Write, history.Commit:
+		return op.Sends[slices.IndexFunc(op.Sends, func(first history.Send) bool { return first.Step == s.Step })].Start
+	case history.Reread, history.Stage, history.Slip, history.Rollback:
+		if op.Parts == 0 || op.Deferred || op.Concurrent {
+			return op.Sends[0].Start
+		}
+	}
+	return s.Start
+}
+
+// checkTXIDs checks that each txid names one state of a tenant's book, and that the answers which must show the same have the same txid.
+func checkTXIDs(r *Report, ops []*history.Op) {
+	states := map[uint64]history.Sight{}
+	for _, op := range ops {
+		named := map[history.Step]uint64{}
+		for _, s := range op.Sends {
+			step := s.Step
+			if step == history.Reread {
+				step = history.Begin
+			}
+			if !s.OK() || !slices.Contains([]history.Step{history.Read, history.Begin, history.Write, history.Commit}, step) {
+				continue
+			}
+			if first, again := named[step]; again && step != history.Read && s.TXID != first {
+				r.fail(TXIDExact, op, "its %s got txid %d for what had %d", s.Step, s.TXID, first)
+			}
+			named[step] = s.TXID
+			if len(s.Saw) == 0 {
+				continue
+			}
+			saw := s.Saw[len(s.Saw)-1]
+			if other, known := states[s.TXID]; known && other != saw {
+				r.fail(TXIDExact, op, "it saw %+v at txid %d, where another saw %+v", saw, s.TXID, other)
+			}
+			states[s.TXID] = saw
+		}
+	}
+}
+
 // checkHeaders checks what one tenant's answers said of its txid and its leases.
 func checkHeaders(r *Report, ops []*history.Op) {
 	var txids, leases []span
@@ -49,7 +92,7 @@ func checkHeaders(r *Report, ops []*history.Op) {
 				continue
 			}
 			if s.TXID != 0 || s.Step != history.Rollback {
-				txids = append(txids, span{op, s.Start, s.End, s.TXID, s.TXID})
+				txids = append(txids, span{op, asOf(op, s), s.End, s.TXID, s.TXID})
 			}
 			if w, ok := writers[s.Lease]; ok && w != s.Writer {
 				r.fail(OneWriter, op, "lease %d was also %s's", s.Lease, w)
