@@ -73,3 +73,16 @@ func TestAMigrationGoesToSomeTenantsFirstAndCanBeRolledBack(t *testing.T) {
 	cli.With("SELECT 1").Prints("", "migrate amend broken -")
 	s.awaitStatus(true, "All is well")
 }
+
+func TestTheStatusNamesAFailedMigrationAtOnce(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	token := s.create("acme", "")
+	s.admin("POST /v1/migrations", `{"name": "broken", "sql": "SELECT * FROM missing"}`).is(http.StatusCreated)
+	for range 3 {
+		s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+		s.admin("POST /v1/migrations/broken/retry", "").is(http.StatusOK)
+		s.sql(token, "SELECT 1").gives("1") // it wakes, and tries the migration first
+		s.admin("GET /v1/status", "").has("broken")
+	}
+}

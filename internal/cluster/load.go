@@ -49,6 +49,9 @@ type Load struct {
 
 	Unheard map[string]bool `json:"unheard,omitempty"` // the workers that it stands by with, and takes for down
 
+	// FailedMigrations has, by name, the latest attempt at each migration that has failed on one of a worker's tenants.
+	FailedMigrations map[string]uint64 `json:"failed_migrations,omitempty"`
+
 	// Filled in by this package.
 	Version    string  `json:"version,omitempty"`
 	CPU        float64 `json:"cpu"`         // cores in use lately

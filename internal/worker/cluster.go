@@ -128,7 +128,7 @@ func (w *worker) load() cluster.Load {
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
-		Unchecked: !w.binding.Serves(),
+		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
 	}
 	if err := w.disk.err(); err != nil {

@@ -291,7 +291,11 @@ func (s survey) judgeLinks(f *findings) {
 
 func (s survey) judgeMigrations(f *findings) {
 	plan, _ := migrate.ReadPlan(s.record.Migrations) // one that can't be read is logged when it comes
-	if stuck := plan.Stuck(); len(stuck) > 0 {
+	var unnoted []map[string]uint64
+	for _, load := range s.loads {
+		unnoted = append(unnoted, load.FailedMigrations)
+	}
+	if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {
 		f.note("`paddock migrate status` names the tenants, and says what to do. Once they are mended, `paddock migrate retry` clears this.",
 			"Migrations that have failed on some tenants: %s.", names(stuck))
 	}

@@ -11,13 +11,20 @@ import (
 // So the first failure of each attempt at a step is noted in the plan too, where the status sees it.
 
 // Stuck returns the names of the migrations that have failed on some tenant since they were last retried.
-func (p *Plan) Stuck() (names []string) {
+// It counts the workers' failures too, as [Local.Failures] gives them, since they take a second to reach the plan.
+func (p *Plan) Stuck(workers ...map[string]uint64) (names []string) {
 	for _, s := range p.Steps {
-		if s.Failures > s.Attempt {
+		if s.Failures > s.Attempt || slices.ContainsFunc(workers, s.hasNewsIn) {
 			names = append(names, s.Name)
 		}
 	}
 	return names
+}
+
+// hasNewsIn says whether failures has one of the step that is neither noted nor retried.
+func (s Step) hasNewsIn(failures map[string]uint64) bool {
+	attempt, failed := failures[s.Name]
+	return failed && attempt >= max(s.Attempt, s.Failures)
 }
 
 // noteFailures puts failures, as [Local.Failures] gives them, into the plan, unless they are there or have been retried.
@@ -25,10 +32,7 @@ func (f *Fleet) noteFailures(ctx context.Context, failures map[string]uint64) er
 	if len(failures) == 0 {
 		return nil
 	}
-	isNews := func(s Step) bool {
-		attempt, failed := failures[s.Name]
-		return failed && attempt >= max(s.Attempt, s.Failures)
-	}
+	isNews := func(s Step) bool { return s.hasNewsIn(failures) }
 	plan, err := ReadPlan(f.Records.Current().Migrations)
 	if err != nil || !slices.ContainsFunc(plan.Steps, isNews) {
 		return err
