@@ -37,7 +37,6 @@ var open = []bug{
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},
 	{"slow-stores-refuse-opens", sometimes, 2, 45},
-	{"txid-names-unseen-commit", always, 1, 5},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 }
 
