@@ -26,6 +26,7 @@ var open = []bug{
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"edges-of-the-time-bound", sometimes, 1, 20},
 	{"empty-storage-revives-admin-token", always, 1, 10},
+	{"old-snapshot-is-not-held", always, 1, 5},
 	{"large-writes-hide-slow-uplink", sometimes, 1, 50},
 	{"migrations-together-never-end", sometimes, 4, 50},
 	{"old-group-passes-after-move", always, 1, 25},
