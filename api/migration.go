@@ -24,6 +24,8 @@ type TakerList struct {
 	Tenants []Taker  `json:"tenants"`
 	Silent  []string `json:"silent_workers,omitempty"` // whose tenants may be missing
 	Next    string   `json:"next,omitempty"`
+	// OpenWaiting counts the open tenants whose turn hasn't ended. One may yet commit a migration that it began before a pause.
+	OpenWaiting int `json:"open_waiting,omitempty"`
 	// Templates, on the last page, are those whose tenants start out with the migration.
 	Templates []string `json:"templates,omitempty"`
 }

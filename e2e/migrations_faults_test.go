@@ -1,12 +1,18 @@
 package e2e
 
 import (
+	"context"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,4 +132,57 @@ func TestAddingNeverSucceedsWhileAnOldSchemaIsServed(t *testing.T) {
 	heal()
 	cli.With("INSERT INTO t VALUES (1)").Prints("", "migrate add - --name 1")
 	s.sql(token, "SELECT count(*) FROM t").gives("1")
+}
+
+const endlessMigration = `{"name":"1","sql":"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) INSERT INTO t SELECT count(*) FROM n"}`
+
+func TestTheTenantsOfAWorkerListedAsDownAreAwaited(t *testing.T) {
+	t.Parallel()
+	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
+	defer s.Kill()
+	s.sql(s.create("a", ""), "CREATE TABLE t(n)").gives("")
+	tenant := s.show("a")
+	other := s.through(tenant.Standbys[0])
+	status := func() api.MigrationStatus {
+		return bodyOf[api.MigrationStatus](other.admin("GET /v1/migrations", "").is(http.StatusOK))
+	}
+	network.Split([]string{tenant.Writer}, []string{"coordinator-0"})
+	waitUntil(t, "the writer is listed as down", func() bool {
+		return slices.ContainsFunc(other.nodes(), func(n api.Node) bool { return n.Name == tenant.Writer && n.State == api.NodeDown })
+	})
+	other.admin("POST /v1/migrations", endlessMigration).is(http.StatusCreated)
+	waitUntil(t, "a writer tells of the tenant", func() bool {
+		got := status()
+		if got.Unknown == 0 && got.OpenWaiting == 0 {
+			t.Fatalf("the status is %+v, while the migration runs", got)
+		}
+		return got.Unknown == 0
+	})
+}
+
+func TestARollBackAwaitsAMigrationThatOnePollMissed(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	defer s.Kill()
+	s.sql(s.create("a", ""), "CREATE TABLE t(n)").gives("")
+	s.admin("POST /v1/migrations", endlessMigration).is(http.StatusCreated)
+	worker, err := url.Parse(s.URLs()[0])
+	s.must(err)
+	ctx, enough := context.WithCancel(t.Context())
+	defer enough()
+	var polls atomic.Int32
+	between := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("after") != "~" {
+			httputil.NewSingleHostReverseProxy(worker).ServeHTTP(w, r)
+		} else if _, _ = io.WriteString(w, `{"silent_workers": ["worker-1"]}`); polls.Add(1) == 3 {
+			enough()
+		}
+	}))
+	defer between.Close()
+	for ctx.Err() == nil {
+		output, err := exec.CommandContext(ctx, devtest.Binary(t), "migrate", "roll-back", "1", "--yes", "--url", between.URL, "--token", s.AdminToken).CombinedOutput()
+		if ctx.Err() == nil && !strings.Contains(string(output), "didn't answer") { // as a starved worker may not
+			t.Fatalf("it ended with %v while the migration runs: %s", err, output)
+		}
+	}
 }

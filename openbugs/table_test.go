@@ -20,7 +20,6 @@ const (
 var open = []bug{
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
-	{"add-passes-unlisted-worker", always, 1, 50},
 	{"cpu-shares-are-unequal", always, 2, 15},
 	{"cursor-starves-transactions", always, 2, 20},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
@@ -33,7 +32,6 @@ var open = []bug{
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
-	{"roll-back-misses-running-migration", sometimes, 1, 45},
 	{"saturated-links-pass-bound", sometimes, 4, 60},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},

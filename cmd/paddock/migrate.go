@@ -252,9 +252,13 @@ func awaitOpenTenants(cmd *cobra.Command, c *client.Client) error {
 		if err := c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s); err != nil || s.OpenWaiting == 0 {
 			return err
 		}
-		cmd.PrintErrf("%d open tenants to go (Ctrl-C stops only this waiting)\n", s.OpenWaiting)
-		time.Sleep(time.Second)
+		pauseFor(cmd, s.OpenWaiting)
 	}
+}
+
+func pauseFor(cmd *cobra.Command, openTenants int) {
+	cmd.PrintErrf("%d open tenants to go (Ctrl-C stops only this waiting)\n", openTenants)
+	time.Sleep(time.Second)
 }
 
 // silentWait is how long a worker that can reach storage may take to read a change that it wasn't told of.
@@ -274,6 +278,7 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 			return err
 		}
 		if s.OpenWaiting > 0 { // of a worker that was silent
+			pauseFor(cmd, s.OpenWaiting)
 			continue
 		}
 		if runs && len(s.Silent) > 0 && !late {
@@ -306,6 +311,8 @@ func migrationStatus(ctx context.Context, c *client.Client) (total api.Migration
 		err = c.Call(ctx, http.MethodGet, migrationsPath+"?after="+url.QueryEscape(total.Next), nil, &page)
 		total.Tenants, total.Next, total.Failures = total.Tenants+page.Tenants, page.Next, append(total.Failures, page.Failures...)
 		total.Held, total.Unknown = append(total.Held, page.Held...), total.Unknown+page.Unknown
+		total.OpenWaiting = max(total.OpenWaiting, page.OpenWaiting)
+		total.Silent = slices.Compact(slices.Sorted(slices.Values(append(total.Silent, page.Silent...))))
 		for i := range min(len(page.Migrations), len(total.Migrations)) {
 			total.Migrations[i].Applied += page.Migrations[i].Applied
 			total.Migrations[i].Failed += page.Migrations[i].Failed

@@ -49,15 +49,15 @@ func (m migrator) rollOut() *cobra.Command {
 }
 
 // takersOf returns the tenants that have a migration, and those that are held before it. It notes the templates that have it.
-func takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []api.Taker, _ error) {
+func takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []api.Taker, waiting int, _ error) {
 	ctx, took := cmd.Context(), []api.Taker{}
 	for after, more := "", true; more; more = after != "" {
 		var page api.TakerList
 		if err := c.Call(ctx, http.MethodGet, migrationsPath+"/"+url.PathEscape(name)+"/tenants?after="+url.QueryEscape(after), nil, &page); err != nil {
-			return nil, nil, err
+			return nil, nil, 0, err
 		}
 		if len(page.Silent) > 0 {
-			return nil, nil, fmt.Errorf("these workers didn't answer, so the list could lack their tenants: %s", strings.Join(page.Silent, ", "))
+			return nil, nil, 0, fmt.Errorf("these workers didn't answer, so the list could lack their tenants: %s", strings.Join(page.Silent, ", "))
 		}
 		for _, t := range page.Tenants {
 			if t.Held == "" {
@@ -69,15 +69,15 @@ func takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []a
 		if len(page.Templates) > 0 {
 			cmd.PrintErrf("New tenants of these templates start out with %s as it was when they were made: %s\n", name, strings.Join(page.Templates, ", "))
 		}
-		after = page.Next
+		after, waiting = page.Next, max(waiting, page.OpenWaiting)
 	}
-	return took, held, nil
+	return took, held, waiting, nil
 }
 
 func (m migrator) tenants() *cobra.Command {
 	cmd := &cobra.Command{Use: "tenants NAME", Short: "List the tenants that have taken a migration", Example: "  paddock migrate tenants 0008_cents"}
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		took, _, err := takersOf(cmd, c, args[0])
+		took, _, _, err := takersOf(cmd, c, args[0])
 		if err != nil {
 			return err
 		}
@@ -168,6 +168,20 @@ func printUndoings(w io.Writer, all []undoing) {
 	}
 }
 
+// finalTakers returns those of a paused migration, from a list for which every worker has said that no tenant is still at it.
+func finalTakers(cmd *cobra.Command, c *client.Client, name string) ([]api.Taker, error) {
+	for {
+		if err := awaitOpenTenants(cmd, c); err != nil {
+			return nil, err
+		}
+		took, _, waiting, err := takersOf(cmd, c, name)
+		if err != nil || waiting == 0 {
+			return took, err
+		}
+		pauseFor(cmd, waiting)
+	}
+}
+
 func (m migrator) rollBack() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "roll-back NAME",
@@ -181,14 +195,11 @@ tenants have committed since, which it lists first. They are then held until 'pa
 	addYesFlag(cmd)
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		ctx, name := cmd.Context(), args[0]
-		list := func() ([]undoing, error) {
-			took, _, err := takersOf(cmd, c, name)
-			return undoingsOf(took), err
-		}
-		all, err := list()
+		took, _, _, err := takersOf(cmd, c, name)
 		if err != nil {
 			return err
 		}
+		all := undoingsOf(took)
 		var forbidden atomic.Bool
 		forEach(all, func(u *undoing) error {
 			err := u.look(ctx, c)
@@ -209,16 +220,14 @@ tenants have committed since, which it lists first. They are then held until 'pa
 		if err := confirm(cmd, warning, name); err != nil {
 			return err
 		}
-		// Once the pause has returned, no further tenant takes it.
+		// Once the pause has returned, no further tenant begins it.
 		if err := c.Call(ctx, http.MethodPost, migrationsPath+"/"+url.PathEscape(name)+"/pause", nil, nil); err != nil {
 			return err
 		}
-		if err := awaitOpenTenants(cmd, c); err != nil {
+		if took, err = finalTakers(cmd, c, name); err != nil {
 			return err
 		}
-		if all, err = list(); err != nil {
-			return err
-		}
+		all = undoingsOf(took)
 		failed := forEach(all, func(u *undoing) error { return u.restore(ctx, c) })
 		err = m.print(cmd, all, func(w io.Writer) {
 			printUndoings(w, all)
@@ -238,7 +247,7 @@ func (m migrator) releaseAll() *cobra.Command {
 		Example: "  paddock migrate release-all 0008_cents",
 	}
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		_, held, err := takersOf(cmd, c, args[0])
+		_, held, _, err := takersOf(cmd, c, args[0])
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 # `migrate add` succeeds while a worker that is listed as down serves the old schema
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It takes one fault: a worker that is cut off from the coordinators, and from nothing else.
 
@@ -21,3 +21,7 @@ By the code, many open tenants with a short migration do the same, and a migrati
 So the tenant isn't `unknown` either: it counts as pending, like a cold one. `follow` (cmd/paddock/migrate.go) fails only for `Unknown > 0`.
 
 **A right result** An open tenant whose writer tells that it is still due a migration counts in `open_waiting`.
+
+**Fix** A writer that is asked for a tenant's progress also says whether it waits, and that counts. The command adds up `open_waiting` and the silent workers of every page, not only the first. It costs nothing.
+
+**Test** `TestTheTenantsOfAWorkerListedAsDownAreAwaited`.

@@ -1,6 +1,6 @@
 # `migrate roll-back` succeeds, and a tenant then commits the migration
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It takes one cut link between two workers, and a command that is given several URLs.
 
@@ -21,3 +21,7 @@ The list that follows refuses silent workers, but ignores its own poll's `OpenWa
 A load balancer would do the same, and so would any worker that misses one poll and answers the next.
 
 **A right result** The last list comes from a poll in which every worker has answered, and has no tenant waiting.
+
+**Fix** The list now has its own poll's `open_waiting`, and the command lists again until that is 0. It costs nothing.
+
+**Test** `TestARollBackAwaitsAMigrationThatOnePollMissed`.

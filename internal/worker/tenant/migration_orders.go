@@ -41,7 +41,8 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 		})
 		result = t.migrationResult()
 	case order.Tell:
-		result = t.settings.Load().Migration
+		waiting := t.awaitsMigration() // first, so that the progress has what it waited for
+		result = migrate.Told{Progress: t.settings.Load().Migration, Waiting: waiting}
 	default:
 		result, err = a.steer(ctx, order)
 	}

@@ -75,7 +75,7 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 		return list, api.Errorf(api.Unavailable, "%v", err)
 	}
 	rollout, _ := f.poll(ctx, workers, poll{Revision: plan.Revision})
-	list.Silent = rollout.Silent
+	list.Silent, list.OpenWaiting = rollout.Silent, rollout.OpenWaiting
 
 	var entries []storage.Entry
 	templates := f.templates(plan)
@@ -119,8 +119,9 @@ func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry, temp
 			progress[i] = f.Local.Progress(e.Head)
 			continue
 		}
-		asking.Go(func() (err error) {
-			progress[i], err = send[Progress](askingCtx, f.Router, e.Name, Order{Tell: true})
+		asking.Go(func() error {
+			told, err := send[Told](askingCtx, f.Router, e.Name, Order{Tell: true})
+			progress[i] = told.Progress
 			if code := api.CodeOf(err); err != nil && code != api.TenantNotFound {
 				return api.Errorf(cmp.Or(code, api.Unavailable), "asking the writer of %s: %v", e.Name, err)
 			}

@@ -46,13 +46,18 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
-	for i, at := range f.askWriters(ctx, c.unsure, plan.Revision) {
-		if at == nil {
+	waiting := 0
+	for i, told := range f.askWriters(ctx, c.unsure, plan.Revision) {
+		if told == nil {
 			c.Unknown++
-		} else {
-			c.count(ctx, c.unsure[i], *at)
+			continue
+		}
+		c.count(ctx, c.unsure[i], told.Progress)
+		if told.Waiting {
+			waiting++
 		}
 	}
+	c.OpenWaiting = max(c.OpenWaiting, waiting)           // the poll has counted some of them, unless their workers were silent
 	if err := f.noteFailures(ctx, c.failed); err != nil { // their writers may have died before they could
 		f.Logger.Warn("can't note that a migration has failed", "err", err)
 	}
@@ -113,15 +118,15 @@ func appendFew(results []api.MigrationResult, r api.MigrationResult) []api.Migra
 
 // askWriters returns each tenant's progress, or nil if its writer hasn't told in time. A writer that lacks the
 // revision doesn't tell, since it goes on serving an old schema. One that is gone is replaced by the asking.
-func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry, revision uint64) []*Progress {
+func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry, revision uint64) []*Told {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	told := make([]*Progress, len(tenants))
+	told := make([]*Told, len(tenants))
 	var asking errgroup.Group
 	asking.SetLimit(writersAskedAtOnce)
 	for i := 0; i < len(tenants) && ctx.Err() == nil; i++ {
 		asking.Go(func() error {
-			if at, err := send[Progress](ctx, f.Router, tenants[i].Name, Order{Tell: true, Revision: revision}); err == nil {
+			if at, err := send[Told](ctx, f.Router, tenants[i].Name, Order{Tell: true, Revision: revision}); err == nil {
 				told[i] = &at
 			}
 			return nil

@@ -15,10 +15,16 @@ type Order struct {
 	Skip    string                 `json:"skip,omitempty"` // a step's name: count it without running it
 	Release *api.ReleaseMigrations `json:"release,omitempty"`
 	Examine bool                   `json:"examine,omitempty"` // only read its tables
-	Tell    bool                   `json:"tell,omitempty"`    // only answer with the Progress
+	Tell    bool                   `json:"tell,omitempty"`    // only answer with a Told
 	DryRun  string                 `json:"dry_run,omitempty"` // SQL to run and drop
 	// Revision is that of the plan in which the order's names were found.
 	Revision uint64 `json:"revision,omitempty"`
+}
+
+// Told is what a writer tells of one tenant.
+type Told struct {
+	Progress Progress `json:"progress"`
+	Waiting  bool     `json:"waiting"` // as [Local.Migrating] counts it
 }
 
 // ReadOrder decodes the body of a call.Migrate request. The answer is an api.MigrationResult as JSON, but for Tell.
