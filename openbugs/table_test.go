@@ -18,6 +18,8 @@ const (
 )
 
 var open = []bug{
+	{"tight-cache-evicts-its-prefetch", sometimes, 2, 45},
+	{"brief-raise-keeps-history", sometimes, 1, 45},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
 	{"cpu-shares-are-unequal", always, 2, 15},
