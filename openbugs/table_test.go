@@ -43,8 +43,9 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"dropped-baton-commits-half":     "the server can't tell such a statement from another client's, so no answer would be right",
-	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
-	"memory-outside-the-budget":      "what is left of it was found by reading",
+	"dropped-baton-commits-half":               "the server can't tell such a statement from another client's, so no answer would be right",
+	"forwarding-collapses-at-size":             "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants":           "it was seen only on fleets of many machines",
+	"lone-upgrade-serves-without-coordinators": "it needs the program of release 0.2.0",
+	"memory-outside-the-budget":                "what is left of it was found by reading",
 }
