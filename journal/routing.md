@@ -64,7 +64,7 @@ then be refused for lack of a millisecond. Writes already got 504 that way. So a
 
 The router's search for a successor could also start at the deadline, and add its whole second. It now ends there.
 
-The time on the way to the writer still isn't counted. A deadline by the wall clock would fail under a wrong clock, and the router
+The time on the way to the writer wasn't counted, [until writers reported their running time](bugs/edges-of-the-time-bound.md). A deadline by the wall clock would fail under a wrong clock, and the router
 can't end the attempt itself, since it can't tell a wait from a long query.
 
 ## Wrong guesses
@@ -76,11 +76,6 @@ can't end the attempt itself, since it can't tell a wait from a long query.
 - **A worker's stamp can be trusted.** A worker whose clock is an hour behind would have every key refused as too old.
   The refusal now carries the tenant's clock, and the router stamps again, once, if no attempt has run.
 - **A delete can simply be resent.** A late attempt would delete a new tenant of the same name. It now names the id.
-
-## Left as it is
-
-Time that a request's SQL ran on a writer that then died counts against its 9 seconds, since the router can't know it.
-So a report that has run for 8 seconds gets a 504 when its writer dies, and isn't run again.
 
 ## A writer that most workers can't reach
 

@@ -25,7 +25,6 @@ var open = []bug{
 	{"cpu-shares-are-unequal", always, 2, 15},
 	{"cursor-starves-transactions", always, 2, 20},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
-	{"edges-of-the-time-bound", sometimes, 1, 20},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"old-snapshot-is-not-held", always, 1, 5},
 	{"large-writes-hide-slow-uplink", sometimes, 1, 50},
@@ -37,7 +36,6 @@ var open = []bug{
 	{"saturated-links-pass-bound", sometimes, 4, 60},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},
-	{"slow-stores-refuse-opens", sometimes, 2, 45},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 }
 
