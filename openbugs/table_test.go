@@ -26,17 +26,21 @@ var open = []bug{
 	{"cursor-starves-transactions", always, 2, 20},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
+	{"insert-into-view-conflicts", always, 1, 5},
 	{"old-snapshot-is-not-held", always, 1, 5},
 	{"large-writes-hide-slow-uplink", sometimes, 1, 50},
 	{"migrations-together-never-end", sometimes, 4, 50},
 	{"old-group-passes-after-move", always, 1, 25},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
+	{"paste-during-statement-is-cut", always, 1, 15},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"saturated-links-pass-bound", sometimes, 4, 60},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
+	{"updated-row-hides-disorder", always, 1, 5},
+	{"virtual-table-passes-dump-guard", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.

@@ -1,0 +1,16 @@
+# Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance
+
+Status: open
+
+Found by an independent tester (a model), who was trying to break [the fix for blind writes](blind-writes-conflict.md).
+
+**Promise** In [the table of conflicts](../../docs/sql.md#concurrent-transactions), transactions that insert into one table, or add to a balance, don't conflict.
+
+**Steps** A view's `INSTEAD OF INSERT` trigger inserts into `lines`, whose trigger adds to a balance. Two concurrent transactions each run `INSERT INTO postings VALUES (1, 5)`. The second commits,
+and the first gets `SQLITE_BUSY`, ten times of ten. Neither reads the view, or has a subquery. Nothing is applied.
+
+**Control** Straight into `lines`, both commit. So they do through the view in the order of their inserts.
+
+**Cause** By reading: SQLite expands the view's SELECT to learn its columns, and `selectFrom` in internal/worker/engine/sqlite/core/conn.go takes that for a subquery. The balance then differs from the first run's.
+
+**A right result** Both commit, or the manual counts a write to a view as one with a subquery.
