@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,4 +86,13 @@ func TestAskingWhetherTheClusterIsRedundantFailsIfItIsNot(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 1, Coordinators: 1})
 	devtest.Terminal{T: t, Dir: t.TempDir()}.Fails("still has problems", "status --redundant --url "+s.URLs()[0]+" --token "+s.AdminToken)
+}
+
+func TestTheStatusKeepsTheLaterOfTwoBackups(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1}).through("worker-0")
+	for _, year := range []string{"2002", "2001"} {
+		s.admin("PUT /v1/backup/latest", `{"time": "`+year+`-01-01T00:00:00Z"}`).is(http.StatusOK)
+	}
+	s.admin("GET /v1/status", "").is(http.StatusOK).has("2002-01-01T")
 }

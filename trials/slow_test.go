@@ -3,7 +3,6 @@ package trials
 import (
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/partition"
 	"paddock/internal/lab/verify"
-	"paddock/internal/lab/verify/workload"
 )
 
 func (tr *trial) node(via, name string) (node api.Node) {
@@ -33,9 +31,7 @@ func TestASlowWorkerLosesItsTenants(t *testing.T) {
 	t.Parallel()
 	const victim, other = "worker-1", "worker-0"
 	tr := startTrial(t, verify.Config{Tenants: 9, Cluster: devcluster.Config{Workers: 3, Coordinators: 1}})
-	traffic := lightTraffic // but with no moves by hand, which would keep giving the victim tenants
-	traffic.Only = slices.DeleteFunc(workload.Kinds(), func(k workload.Kind) bool { return k == workload.Move })
-	tr.Start(traffic)
+	tr.Start(lightTraffic)
 	for tr.node(other, victim).OpenTenants == 0 {
 		time.Sleep(50 * time.Millisecond)
 	}

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The note with the later time is kept, unless that time is yet to come. The other PUTs are a restore's, and bear being late: the first ends the token that its copies carry, and the rest write only to names that have never had a tenant.
 
-**Test.** `TestALateNoteOfABackupLeavesTheLaterOne`.
+**Test.** `TestALateNoteOfABackupLeavesTheLaterOne`, and `TestTheStatusKeepsTheLaterOfTwoBackups` in `e2e`.

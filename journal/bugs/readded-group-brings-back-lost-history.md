@@ -29,6 +29,7 @@ A file that the new group has already, but with other checksums, stops the move:
 Making `Adopt` replace the old head was rejected: states only grow (S2), and the old files have the names of new ones.
 
 It costs two reads and one write more for each batch of slots. The tester's script asserts that `add-stores` succeeds, so it now ends there. Made to empty the stores when it is told to, it finds `new` in all 16 tenants.
+Another developer (a model) checked that: so changed, it still shows the loss on the code before the fix, and the refusal leaves every tenant as it was.
 `TestAGroupThatStorageHasForgottenIsAddedAgainOnlyWhenEmpty`, `TestNoSlotMovesIntoAHistoryThatWasGivenUp` and `TestAMoveNeverTakesAnotherFileOfTheSameNameForACopy` fail without it.
 
 **Not covered** If the first group goes back only to earlier in the copying of one batch, the maps agree. A file that the new group copied and then deleted is taken for deleted, for an hour, even if the old group has it again. That was read, and not run.

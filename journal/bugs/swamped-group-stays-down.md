@@ -30,4 +30,4 @@ The case no longer showed before the fix, in one run, so it was made harder: 100
 That is six workers on one machine. The run with 1,008 was not repeated.
 
 While a group takes over 500 ms for a read, a worker starts only two opens at a time there, and a failover that must read first waits among them.
-`TestAGroupThatIsSlowIsSentLittleNewWork` and `TestALatePageIsAskedForEverMoreSeldom` show it.
+`TestAGroupThatIsSlowIsSentLittleNewWork`, `TestAnOpenStartsWithAReadThatMayBePutOff` and `TestALatePageIsAskedForEverMoreSeldom` show it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +28,11 @@ type testFleet struct {
 }
 
 func startFleet(t *testing.T, names []string, tenants ...string) testFleet {
-	heads, net := memory.New(), peertest.New(t)
+	return startFleetOn(t, memory.New(), names, tenants...)
+}
+
+func startFleetOn(t *testing.T, heads storage.Storage, names []string, tenants ...string) testFleet {
+	net := peertest.New(t)
 	for _, tenant := range tenants {
 		_, err := storage.Update(t.Context(), heads, tenant, func(_ lease.Number, h lease.Head) (lease.Head, error) { return h, nil })
 		must(t, err)
@@ -103,5 +108,27 @@ func TestLogSurvivesItsWriter(t *testing.T) {
 	}))
 	if second.Head().TXID != 100 || next != 301 {
 		t.Errorf("the new writer has the txids (%d, %d), want (100, 301)", second.Head().TXID, next)
+	}
+}
+
+// sparingStorage refuses the reads that may be put off, once it is overloaded.
+type sparingStorage struct {
+	storage.Storage
+	overloaded atomic.Bool
+}
+
+func (s *sparingStorage) Read(ctx context.Context, name string) (storage.State, error) {
+	if s.overloaded.Load() && storage.IsDeferrable(ctx) {
+		return storage.State{}, errors.New("overloaded")
+	}
+	return s.Storage.Read(ctx, name)
+}
+
+func TestAnOpenStartsWithAReadThatMayBePutOff(t *testing.T) {
+	heads := &sparingStorage{Storage: memory.New()}
+	a := startFleetOn(t, heads, []string{"a", "b"}, "acme").workers["a"]
+	heads.overloaded.Store(true)
+	if _, err := a.Open(t.Context(), "acme"); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("got %v, want %v", err, ErrUnavailable)
 	}
 }
