@@ -49,8 +49,9 @@ type base struct {
 // [Writer].
 //
 // Invariants, under mu:
-//   - Every page that changed after the oldest base in use, whether the DB's or a snapshot's, has
-//     its latest version in current, though that may be absent.
+//   - Every page that changed after the base has its latest version in current.
+//   - Every page that changed between a snapshot's base and its txid has that version in current, or in what
+//     that snapshot or a later one has saved.
 //   - When the file grows, every new page gets a version, so nothing that was cut off shows again.
 type DB struct {
 	cache   *Cache
@@ -192,7 +193,14 @@ func (db *DB) install(number uint32, v version) {
 		db.count(&v, true)
 	}
 	db.current[number] = v
-	if n := len(db.pins); ok && n > 0 {
+	if ok {
+		db.supersede(number, old)
+	}
+}
+
+// supersede hands a version that has left current to the snapshots. It is called with db.mu held.
+func (db *DB) supersede(number uint32, old version) {
+	if n := len(db.pins); n > 0 {
 		db.pins[n-1].adopt(number, old)
 	} else {
 		db.free(old)

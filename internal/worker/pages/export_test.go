@@ -33,3 +33,14 @@ func (c *Cache) Exhaust() (undo func()) {
 		}
 	}
 }
+
+// Versions returns how many entries the database's tables have.
+func (db *DB) Versions() int {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	n := len(db.current) + len(db.writer.pending) + len(db.writer.draft) + len(db.pinned)
+	for _, pin := range db.pins {
+		n += len(pin.saved)
+	}
+	return n
+}

@@ -61,7 +61,7 @@ const settledAfter = 256
 // still read comes back from the disk cache, and then stays.
 func (db *DB) dropSettled(numbers []uint32, upTo lease.TXID) {
 	db.eachVersion(numbers, func(number uint32, v version) {
-		if v.txid != 0 && v.txid <= upTo && db.stored(v) {
+		if !v.loaded && v.txid <= upTo && db.stored(v) {
 			db.drop(db.current, number, v)
 		}
 	})
@@ -69,11 +69,11 @@ func (db *DB) dropSettled(numbers []uint32, upTo lease.TXID) {
 
 // unspill frees the spilled copy of a page that the base holds, unless a snapshot needs it.
 func (db *DB) unspill(number uint32, v version) {
-	if v.txid <= db.base.txid && db.outdates(v) {
-		db.pinned = append(db.pinned, number)
-	}
 	switch {
 	case !db.stored(v):
+		if v.txid <= db.base.txid {
+			db.pinned = append(db.pinned, number)
+		}
 	case v.frame == 0:
 		db.drop(db.current, number, v)
 	default:

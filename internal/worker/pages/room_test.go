@@ -159,11 +159,13 @@ func TestARestoreOfAnySizeFits(t *testing.T) {
 	past, err := history.At(t.Context(), cache, tenant.Name, head, history.Point{TXID: &then}, week.Retention)
 	must(t, err)
 	must(t, history.Restore(t.Context(), tenant.Writer(), past.Snapshot()))
+	wantFewVersions(t, tenant.DB)
 	_, err = tenant.Writer().ReadAt(t.Context(), want[:100], 0) // where Restore raises SQLite's counters
 	must(t, err)
 	_, err = tenant.Record(t.Context())
 	must(t, err)
 	past.Close()
+	wantFewVersions(t, tenant.DB)
 
 	wantContent(t, tenant.DB, want)
 	got, err := io.ReadAll(reader.Reader(t.Context()))
@@ -171,6 +173,34 @@ func TestARestoreOfAnySizeFits(t *testing.T) {
 	wantBytes(t, "an earlier snapshot", got, now)
 	moveAway(t, tenant)
 	wantContent(t, tenant.DB, want)
+}
+
+// wantFewVersions is for a database of many thousands of pages, in a small cache.
+func wantFewVersions(t *testing.T, db *pages.DB) {
+	t.Helper()
+	if n := db.Versions(); n > 1500 {
+		t.Errorf("the tables have %d entries", n)
+	}
+}
+
+func TestALongReadHoldsNothingForThePagesThatChangeBesideIt(t *testing.T) {
+	const step = 256 << 10
+	tenant, s := open(t, pages.Config{})
+	then, now := noise(1, 32<<20), noise(2, 32<<20)
+	must(t, tenant.Write(t.Context(), then, 0))
+	save(t, tenant)
+	must(t, tenant.Reopen(t.Context(), smallCache(t, s)))
+	reader := tenant.Snapshot()
+	for at := 0; at < len(now); at += step {
+		must(t, tenant.Write(t.Context(), now[at:at+step], int64(at)))
+		save(t, tenant)
+	}
+	wantFewVersions(t, tenant.DB)
+	wantContent(t, tenant.DB, now)
+	got, err := io.ReadAll(reader.Reader(t.Context()))
+	must(t, err)
+	wantBytes(t, "the long read", got, then)
+	wantContent(t, tenant.DB, now)
 }
 
 func TestATransactionThatMayFitIsNotRefusedForMemoryThatIsLent(t *testing.T) {

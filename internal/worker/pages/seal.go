@@ -145,12 +145,12 @@ func (w *Writer) compare(ctx context.Context, number uint32, before state, fn fu
 func (w *Writer) readDraft(ctx context.Context, applied *Snapshot, number uint32, dst *page) error {
 	w.db.mu.Lock()
 	v, ok := w.draft[number]
-	if ok && w.db.err == nil && !v.absent() {
+	if ok && w.db.err == nil {
 		defer w.db.mu.Unlock()
 		return w.db.copyVersion(w.draft, number, v, dst, false)
 	}
 	w.db.mu.Unlock()
-	if v.absent() {
+	if !ok && w.isCopied(number) {
 		return w.source.read(ctx, number, dst, false)
 	}
 	return applied.read(ctx, number, dst, false)
@@ -170,7 +170,7 @@ func (w *Writer) upload(ctx context.Context, dst []byte) (change []byte, err err
 	applied := db.Snapshot()
 	defer applied.Release()
 	db.mu.Lock()
-	changed := below(slices.Concat(db.dirty, w.sealed.numbers), w.draftSize)
+	changed := below(slices.Concat(db.dirty, w.sealed.numbers, w.copied), w.draftSize)
 	db.mu.Unlock()
 
 	builder := db.newBuilder(ctx)
@@ -209,6 +209,13 @@ func (w *Writer) Apply(txid lease.TXID) {
 	h := w.sealed.header
 	db.mu.Lock()
 	usable := db.err == nil
+	for _, number := range w.copied {
+		if old, ok := db.current[number]; ok {
+			delete(db.current, number)
+			db.supersede(number, old)
+		}
+	}
+	w.copied, w.source = nil, nil
 	for number, v := range w.draft {
 		if v.counted {
 			db.open--
@@ -222,7 +229,7 @@ func (w *Writer) Apply(txid lease.TXID) {
 	w.draft, w.drafted = emptied(w.draft), false
 	w.giveBack()
 	db.state, db.changed = state{txid: txid, size: h.size, sum: h.sum, time: h.time}, txid
-	if h.uploaded && usable { // under the same lock, since only the new image has the absent pages
+	if h.uploaded && usable { // under the same lock, since only the new image has the copied pages
 		written := db.dirty
 		slices.Sort(written)
 		db.dirty, db.cut = nil, txid

@@ -64,7 +64,7 @@ func (s *Snapshot) unpin() (pinned []uint32) {
 		}
 	}
 	s.saved, s.released = nil, true
-	if !db.outdates(version{txid: db.base.txid}) {
+	if !db.hasOldImages() {
 		pinned, db.pinned = db.pinned, nil
 	}
 	return pinned
@@ -121,11 +121,7 @@ func (s *Snapshot) find(number uint32) (table, version, error) {
 	if s.released {
 		return nil, version{}, ErrClosed
 	}
-	v, ok := db.current[number]
-	if !ok {
-		return nil, version{}, nil
-	}
-	if v.txid <= s.state.txid {
+	if v, ok := db.current[number]; ok && v.txid <= s.state.txid {
 		return db.current, v, nil
 	}
 	for _, pin := range db.pins[slices.Index(db.pins, s):] {
@@ -152,7 +148,7 @@ func (s *Snapshot) read(ctx context.Context, number uint32, dst *page, keep bool
 func (s *Snapshot) readVersion(number uint32, dst *page, keep bool) (found bool, _ version, _ error) {
 	s.db.mu.Lock()
 	t, v, err := s.find(number)
-	if found = t != nil && !v.absent(); found {
+	if found = t != nil; found {
 		err = s.db.copyVersion(t, number, v, dst, keep)
 	}
 	s.db.mu.Unlock()
@@ -170,11 +166,17 @@ func (s *Snapshot) load(ctx context.Context, number uint32, dst *page, keep bool
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	// With no version in current, the page hasn't changed since the oldest image in use.
-	if was, ok := db.current[number]; (!ok || was.absent() && was.hash == hash) && db.err == nil && !s.released {
-		if v, err := db.newVersion(number, was.txid, hash, dst); err == nil {
-			db.current[number] = v
-		}
+	// With no version in current, the page hasn't changed since the base. It may have since an older image.
+	if _, ok := db.current[number]; ok || s.base != db.base || db.err != nil || s.released {
+		return nil
+	}
+	var since lease.TXID
+	if db.hasOldImages() {
+		since = db.base.txid
+	}
+	if v, err := db.newVersion(number, since, hash, dst); err == nil {
+		v.loaded = true
+		db.current[number] = v
 	}
 	return nil
 }

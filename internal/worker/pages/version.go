@@ -8,19 +8,16 @@ import (
 )
 
 // A version is one state of one page. It is in a frame, in the spill file, or in both; a page of
-// zeros needs neither, and nor does one that is [version.absent]. It has no pointers, so the garbage collector skips the tables.
+// zeros needs neither. It has no pointers, so the garbage collector skips the tables.
 type version struct {
-	txid  lease.TXID // that wrote it; 0 if it is the same in every image that is in use
+	txid  lease.TXID // that wrote it. One that was loaded has its image's, or 0 if no older image was in use
 	hash  uint64
 	frame frame
 	spill uint32
 
 	counted bool // as unsaved
+	loaded  bool // from an image, so whoever sees it also has it in their own
 }
-
-// absent says that the version only marks its page as changed. Whoever sees it reads the page from their own image,
-// and the writer reads its own from its source.
-func (v version) absent() bool { return v.hash != 0 && v.frame == 0 && v.spill == 0 }
 
 // unapplied is the txid of the writer's versions.
 const unapplied = lease.TXID(math.MaxUint64)
@@ -118,6 +115,9 @@ func (db *DB) freeAll(t table) table {
 
 // stored says whether every reader that may see the version can find it in its own image.
 func (db *DB) stored(v version) bool {
+	if v.loaded {
+		return true
+	}
 	for _, pin := range db.pins {
 		if v.txid <= pin.base.txid {
 			break // and so it is for the later ones
@@ -129,18 +129,13 @@ func (db *DB) stored(v version) bool {
 	return v.txid <= db.base.txid
 }
 
-// outdates says whether a snapshot's image is from before the version.
-func (db *DB) outdates(v version) bool { return len(db.pins) > 0 && db.pins[0].base.txid < v.txid }
+// hasOldImages says whether a snapshot's image is from before the base.
+func (db *DB) hasOldImages() bool { return len(db.pins) > 0 && db.pins[0].base.txid < db.base.txid }
 
-// drop frees a stored version. If that outdates an image in use, it stays as an absent one. Otherwise a copy of the
-// page from either image would pass for both.
+// drop frees a stored version.
 func (db *DB) drop(t table, number uint32, v version) {
 	db.free(v)
-	if db.outdates(v) {
-		t[number] = version{txid: v.txid, hash: v.hash}
-	} else {
-		delete(t, number)
-	}
+	delete(t, number)
 }
 
 // shrunk returns a copy of t that has no more room than it needs.

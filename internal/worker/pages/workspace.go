@@ -38,7 +38,7 @@ func (w *Writer) giveBack() {
 	if w.work != nil && len(w.pending)+len(w.draft) == 0 {
 		w.work.pending, w.work.draft, w.work.staged = w.pending, w.draft, 0
 		workspaces.Put(w.work)
-		w.work, w.pending, w.draft, w.source = nil, nil, nil, nil
+		w.work, w.pending, w.draft = nil, nil, nil
 	}
 }
 

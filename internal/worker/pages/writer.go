@@ -3,6 +3,7 @@ package pages
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -19,7 +20,10 @@ type Writer struct {
 	// Guarded by db.mu, since eviction reaches the tables. All are nil between requests.
 	pending, draft table
 	work           *workspace
-	source         *Snapshot // has the pages of the layers' absent versions
+
+	// Beneath both layers lie the pages that [Writer.Copy] has only noted, ascending.
+	copied []uint32
+	source *Snapshot
 
 	size      int64 // with the pending layer
 	draftSize int64
@@ -76,9 +80,9 @@ func (w *Writer) read(ctx context.Context, number uint32, dst *page) error {
 	db := w.db
 	db.mu.Lock()
 	t, v := w.find(number)
-	if t == nil || db.err != nil || v.absent() {
+	if t == nil || db.err != nil {
 		db.mu.Unlock()
-		if v.absent() && v.txid == unapplied {
+		if t == nil && w.isCopied(number) {
 			return w.source.read(ctx, number, dst, false)
 		}
 		s := db.Snapshot()
@@ -101,10 +105,15 @@ func (w *Writer) find(number uint32) (table, version) {
 	if v, ok := w.draft[number]; ok {
 		return w.draft, v
 	}
-	if v, ok := w.db.current[number]; ok {
+	if v, ok := w.db.current[number]; ok && !w.isCopied(number) {
 		return w.db.current, v
 	}
 	return nil, version{}
+}
+
+func (w *Writer) isCopied(number uint32) bool {
+	_, is := slices.BinarySearch(w.copied, number)
+	return is
 }
 
 // WriteAt writes into the pending layer. After an error, call [Writer.Rollback].
@@ -134,12 +143,13 @@ func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) error {
 }
 
 // Copy makes a page of the pending layer equal to a snapshot's. Once there are many it only notes where the page is, so
-// any number fit. All must come from one snapshot, which must last until the draft is applied or discarded.
+// any number fit, if they come in ascending order and before any draft. All must come from one snapshot, which must last until the draft is applied or discarded.
 func (w *Writer) Copy(ctx context.Context, from *Snapshot, number uint32) error {
 	if end := min(from.Size(), int64(number+1)*PageSize); end > w.size {
 		w.grow(end)
 	}
-	if w.PendingBytes() <= min(maxDeltaPages, w.db.cache.frames.limit/4)*PageSize {
+	inOrder := len(w.copied) == 0 || number > w.copied[len(w.copied)-1]
+	if !inOrder || w.drafted || w.PendingBytes() <= min(maxDeltaPages, w.db.cache.frames.limit/4)*PageSize {
 		p := pagePool.Get().(*page)
 		defer pagePool.Put(p)
 		if err := from.read(ctx, number, p, false); err != nil {
@@ -147,15 +157,11 @@ func (w *Writer) Copy(ctx context.Context, from *Snapshot, number uint32) error 
 		}
 		return w.put(number, p)
 	}
-	hash, err := from.PageHash(ctx, number)
-	if err != nil {
-		return err
-	}
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
 	if w.db.err == nil {
-		w.source = from
-		w.db.set(w.pending, number, version{txid: unapplied, hash: hash})
+		w.copied, w.source = append(w.copied, number), from
+		w.db.drop(w.pending, number, w.pending[number])
 	}
 	return w.db.err
 }
@@ -239,7 +245,7 @@ func (w *Writer) put(number uint32, p *page) error {
 func (w *Writer) Commit() {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
-	w.drafted = w.drafted || len(w.pending) > 0 || w.size != w.draftSize || w.db.err != nil
+	w.drafted = w.drafted || len(w.pending)+len(w.copied) > 0 || w.size != w.draftSize || w.db.err != nil
 	if w.shrank {
 		w.dropBeyondEnd(w.draft)
 	}
@@ -257,6 +263,9 @@ func (w *Writer) Rollback() {
 	w.db.mu.Lock()
 	held := len(w.pending)
 	w.pending, w.size, w.shrank = w.db.freeAll(w.pending), w.draftSize, false
+	if !w.drafted {
+		w.copied, w.source = nil, nil
+	}
 	w.giveBack()
 	w.db.mu.Unlock()
 	if held > bigTable {
