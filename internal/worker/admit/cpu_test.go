@@ -1,7 +1,7 @@
 package admit
 
 import (
-	"flag"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,8 +64,6 @@ func TestReportsEndInTurnAndShortQueriesPassThem(t *testing.T) {
 	})
 }
 
-var shareSlack = flag.Float64("share-slack", 1.6, "how many times the time of an equal share of the CPU a tenant may take")
-
 func TestManyTasksGetATenantNoMore(t *testing.T) {
 	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
 		for range 3 {
@@ -75,8 +73,62 @@ func TestManyTasksGetATenantNoMore(t *testing.T) {
 			}
 		}
 		// An equal share for each tenant would take 20 s, and for each task 245 s.
-		if got, _ := work(cpu, new(Share), 10*time.Second, 20*time.Millisecond); got.Seconds() > 20**shareSlack {
+		if got, _ := work(cpu, new(Share), 10*time.Second, 20*time.Millisecond); got.Seconds() > 20*1.02 {
 			t.Errorf("a tenant's one task of 10 s took %v", got)
+		}
+	})
+}
+
+// Whatever the others run, and whenever they began, a task is late by no more than its share of one allotment.
+func TestATaskEndsAsSoonAsWithAnEqualShare(t *testing.T) {
+	for seed := range uint64(12) {
+		onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			between := func(least, most int) time.Duration {
+				return time.Duration(least+random.IntN(most-least)) * time.Millisecond
+			}
+			others := 1 + random.IntN(6)
+			var ended atomic.Bool
+			for range others {
+				share, start, need := new(Share), between(0, 8000), between(200, 6000)
+				for range 1 + random.IntN(12) {
+					tasks.Go(func() {
+						for time.Sleep(start); !ended.Load(); {
+							_, _ = work(cpu, share, need, 10*time.Millisecond)
+						}
+					})
+				}
+			}
+			time.Sleep(between(0, 12000))
+			need := between(1000, 10000)
+			got, _ := work(cpu, new(Share), need, 10*time.Millisecond)
+			ended.Store(true)
+			if most := (need + allotments[levels-1]) * time.Duration(others+1) / 2; got > most*102/100 {
+				t.Errorf("seed %d: beside %d tenants a task of %v took %v, and not %v at most", seed, others, need, got, most)
+			}
+		})
+	}
+}
+
+func TestAFloodOfMiddlingTasksGetsATenantNoMore(t *testing.T) {
+	onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+		var reports sync.WaitGroup
+		var ended atomic.Bool
+		flooder, start := new(Share), time.Now()
+		for range 16 {
+			tasks.Go(func() {
+				for !ended.Load() {
+					_, _ = work(cpu, flooder, 100*time.Millisecond, 10*time.Millisecond)
+				}
+			})
+		}
+		for range 9 {
+			reports.Go(func() { _, _ = work(cpu, new(Share), 10*time.Second, 10*time.Millisecond) })
+		}
+		reports.Wait()
+		ended.Store(true)
+		if took, most := time.Since(start), 50*time.Second+maxLead; took > most {
+			t.Errorf("the reports took %v, and not %v at most", took, most)
 		}
 	})
 }

@@ -16,15 +16,24 @@ const levels = len(allotments)
 // each, the last waits two minutes.
 const maxTenantsPerSlot = 128
 
+// maxLead bounds how far a tenant is ahead of an equal share, or behind it. One that had idle slots to
+// itself, or too few jobs to take its share, so neither owes nor is owed much.
+const maxLead = 4 * time.Second
+
+// longLead is the lead from which a tenant's jobs pass those of the last level only in their first allotment.
+const longLead = 3 * time.Second
+
 // A schedule says which jobs have the slots. The levels take turns, a quantum each. Within a level
-// the tenants take turns, an allotment each.
+// the tenants take turns, an allotment each. But the last level makes up for the others, and for tenants
+// with many jobs: it runs the allotment that would end first if all had had equal shares.
 type schedule struct {
 	slots   int
 	holders []*job
 	levels  [levels]level
 	last    int // the level that was served last
 	waiting int
-	tenants int // with jobs beyond the first level
+	tenants int           // with jobs beyond the first level
+	equal   time.Duration // what one of those would have had with an equal share, if it had always been there
 }
 
 type level struct {
@@ -46,6 +55,10 @@ type job struct {
 // charge counts time that j has run. It fails if j needs the next level, and is refused there.
 func (s *schedule) charge(j *job, ran time.Duration, refusable bool) bool {
 	j.left -= ran
+	if j.share.long > 0 {
+		s.equal += ran / time.Duration(s.tenants)
+		j.share.had = s.had(j.share) + ran
+	}
 	if j.left > 0 {
 		return true
 	}
@@ -55,6 +68,7 @@ func (s *schedule) charge(j *job, ran time.Duration, refusable bool) bool {
 				return false
 			}
 			s.tenants++
+			j.share.had = s.equal
 		}
 		j.share.long++
 	}
@@ -122,12 +136,40 @@ func (s *schedule) grant(wake func(*job)) {
 	}
 }
 
+func (s *schedule) had(share *Share) time.Duration {
+	return min(max(share.had, s.equal-maxLead), s.equal+maxLead)
+}
+
+// firstDue returns the job of the last level that is to run, if any waits.
+func (s *schedule) firstDue() (first *job) {
+	var soonest time.Duration
+	consider := func(j *job) {
+		if due := s.had(j.share) + j.left; first == nil || due < soonest {
+			first, soonest = j, due
+		}
+	}
+	l := &s.levels[levels-1]
+	for _, j := range l.resuming {
+		consider(j)
+	}
+	for _, share := range l.turns {
+		consider(share.waiting[levels-1][0])
+	}
+	return first
+}
+
 func (s *schedule) next(level int) *job {
 	switch l := &s.levels[level]; {
+	case level == levels-1:
+		return s.firstDue()
 	case len(l.resuming) > 0:
 		return l.resuming[0]
-	case len(l.turns) > 0:
-		return l.turns[0].waiting[level][0]
+	}
+	last := &s.levels[levels-1]
+	for _, share := range s.levels[level].turns {
+		if level == 0 || share.had-s.equal < longLead || len(last.resuming)+len(last.turns) == 0 {
+			return share.waiting[level][0]
+		}
 	}
 	return nil
 }
