@@ -65,6 +65,8 @@ func (c *Cache) maxOpenWith(spillable int64) int64 {
 func (c *Cache) lacksRoom(open int64) error {
 	if r := c.refused(); r != nil && errors.Is(r.why, room.ErrTooLarge) && open > c.maxOpenWith(r.spilled) {
 		return fmt.Errorf("%w, since its disk can spare only %d bytes; do the work in smaller parts, or free room on the workers' disks", ErrTooLarge, r.spilled*PageSize)
+	} else if r != nil && errors.Is(r.why, room.ErrFull) {
+		return fmt.Errorf("%w: %w", ErrFull, room.ErrFull)
 	}
 	return ErrFull
 }

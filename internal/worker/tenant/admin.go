@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"paddock/api"
@@ -155,10 +154,6 @@ func flush(ctx context.Context, a *attempt) (call.Answer, error) {
 }
 
 // revoke draws the epoch at random, so that a tenant from a backup doesn't come to one that it had after that.
-func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
-	return a.reconfigure(ctx, func(s *Settings) { s.Epoch = 1 + rand.Uint64N(1<<52) })
-}
-
 // setLimits applies a change to the limits that are in force when it is logged, so that it undoes no other.
 func setLimits(ctx context.Context, a *attempt) (call.Answer, error) {
 	var limits api.Limits

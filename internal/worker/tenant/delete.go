@@ -24,13 +24,12 @@ func remove(ctx context.Context, a *attempt) (call.Answer, error) {
 		return call.Answer{}, t.deleteAsStored(ctx, false)
 	}
 	_, err := t.retire(ctx, false, t.delete)
-	damaged := errors.Is(err, storage.ErrNoFile) || errors.Is(err, pages.ErrCorrupt)
 	switch {
 	case err == nil || ended(t.tenure):
 		return call.Answer{}, err
 	case t.data.Load() == nil && t.allStored():
 		return call.Answer{}, t.deleteAsStored(ctx, true)
-	case !damaged:
+	case !damaged(err):
 		return call.Answer{}, err
 	}
 	if _, unsaved := t.checkpoint(ctx); unsaved != nil && !t.allStored() { // it reads less than a last one does
@@ -39,21 +38,38 @@ func remove(ctx context.Context, a *attempt) (call.Answer, error) {
 	return call.Answer{}, t.deleteAsStored(ctx, true)
 }
 
+// damaged says whether an error comes of the tenant's files, and so will come again.
+func damaged(err error) bool {
+	return errors.Is(err, storage.ErrNoFile) || errors.Is(err, pages.ErrCorrupt)
+}
+
+// standStill keeps the tenant from leaving, and its head from changing, until release.
+func (t *tenant) standStill(ctx context.Context) (release func(), _ error) {
+	if err := t.tenure.AwaitClaim(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.leaving.acquire(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.saving.acquire(ctx); err != nil {
+		t.leaving.release()
+		return nil, err
+	}
+	return func() {
+		t.saving.release()
+		t.leaving.release()
+	}, nil
+}
+
 func (t *tenant) allStored() bool { return t.tenure.Last() == t.tenure.Head().TXID }
 
 // deleteAsStored reads no file. If the tenant is to be kept, it fails unless the head has every commit.
 func (t *tenant) deleteAsStored(ctx context.Context, keep bool) error {
-	if err := t.tenure.AwaitClaim(ctx); err != nil {
+	release, err := t.standStill(ctx)
+	if err != nil {
 		return err
 	}
-	if err := t.leaving.acquire(ctx); err != nil {
-		return err
-	}
-	defer t.leaving.release()
-	if err := t.saving.acquire(ctx); err != nil {
-		return err
-	}
-	defer t.saving.release()
+	defer release()
 	var kept lease.Content
 	if keep {
 		kept = t.tenure.Head().Content

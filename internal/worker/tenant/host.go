@@ -96,6 +96,7 @@ type Host struct {
 
 	crew              *crew.Crew[*attempt]
 	opening           semaphore
+	cramped           semaphore // held by a migration that has been refused room, while it tries again
 	waking            pace.Line // of tenants that are being taken over or opened
 	chores, migrating *queue
 	handovers         handovers
@@ -126,6 +127,7 @@ func New(cfg Config) *Host {
 		started:   time.Now(),
 		crew:      crew.New((*attempt).serve),
 		opening:   make(semaphore, openWidth),
+		cramped:   make(semaphore, 1),
 		chores:    newQueue(pace.NewLane(choreLimits, chorePatience), (*tenant).tend),
 		migrating: newRollout(threads.Cores()),
 		tenants:   map[string]*tenant{},

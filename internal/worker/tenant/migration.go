@@ -174,13 +174,13 @@ func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 	d, err := t.open(ctx)
 	for done := false; !done && err == nil; {
-		done, err = t.takeNext(ctx, d, working)
+		done, err = t.takeNextWithRoom(ctx, d, working)
 	}
 	return err
 }
 
-// takeNext takes the tenant's next step, or finds that it has none to take.
-func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{}) (done bool, _ error) {
+// takeNext takes the tenant's next step, or finds that it has none to take. On its last try, a full disk fails the step.
+func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{}, lastTry bool) (done bool, _ error) {
 	var plan *migrate.Plan
 	var at migrate.Progress
 	var step migrate.Step
@@ -223,6 +223,9 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{})
 		}
 		return txid, err
 	})
+	if lastTry {
+		err = failIfDiskIsFull(err)
+	}
 	failure, failed := errors.AsType[*hrana.Error](err)
 	switch {
 	case err != nil && (!failed || plan == nil):

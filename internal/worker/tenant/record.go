@@ -140,13 +140,18 @@ func (t *tenant) reconfigure(ctx context.Context, d *data, r receipt.Receipt, ch
 	return t.appendSettings(d, r, change)
 }
 
+// record returns the record that puts the settings in force.
+func (s Settings) record(r receipt.Receipt) []byte {
+	return append(r.Append([]byte{settingsRecord}), s.encode()...)
+}
+
 // appendSettings appends a record that changes the settings, and puts them in force.
 func (t *tenant) appendSettings(d *data, r receipt.Receipt, change func(*Settings)) error {
 	d.appending.Lock()
 	defer d.appending.Unlock()
 	settings := *t.settings.Load()
 	change(&settings)
-	_, err := t.appendLocked(d, append(r.Append([]byte{settingsRecord}), settings.encode()...), r, "", func(txid lease.TXID) {
+	_, err := t.appendLocked(d, settings.record(r), r, "", func(txid lease.TXID) {
 		t.configure(func(s *Settings) { *s = settings }) // before any later record, and before any read shows this one
 		d.db.Advance(txid)
 	})

@@ -59,7 +59,7 @@ func (a *attempt) run(ctx context.Context) (outcome, error) {
 		}
 	}
 	a.d, a.settings = a.t.data.Load(), a.t.settings.Load()
-	if a.d != nil { // a deletion goes without
+	if a.d != nil { // a deletion goes without, and so may a revocation
 		a.applied = a.d.db.TXID() // before last, so that an answer which names it has waited for it
 		a.d.book.Pin(a.Key)
 		defer a.d.book.Unpin(a.Key)
@@ -140,7 +140,9 @@ func (a *attempt) wake(ctx context.Context) error {
 	if a.Op == call.Delete {
 		return nil
 	}
-	if _, err := a.t.openInTurn(ctx, a.deadline); err != nil || !a.Op.SQL() {
+	if _, err := a.t.openInTurn(ctx, a.deadline); a.Op == call.Revoke && damaged(err) {
+		return nil
+	} else if err != nil || !a.Op.SQL() {
 		return err
 	}
 	stack.Grow()

@@ -39,6 +39,7 @@ type tenant struct {
 	moves   semaphore                 // held for all of a move; taken before leaving
 	leaving semaphore                 // held to hand over, sleep or delete; taken before saving
 	saving  semaphore                 // held to checkpoint
+	opening sync.Mutex                // held to read the data, or to change the settings without it; taken after saving
 
 	mu        sync.Mutex // orders changes to the next four
 	closed    bool
@@ -118,6 +119,8 @@ func (t *tenant) open(ctx context.Context) (*data, error) {
 			return nil, err
 		}
 		defer t.host.opening.release()
+		t.opening.Lock()
+		defer t.opening.Unlock()
 		stack.Grow()
 		d, err := t.read(t.resumingInTurn(ctx))
 		t.host.metrics.opens.observe(start, err)

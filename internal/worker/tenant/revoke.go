@@ -1,0 +1,78 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+)
+
+// A head whose Publish failed may have won, so none may go back behind it.
+var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its last checkpoint hasn't been published")
+
+func newEpoch(s *Settings) { s.Epoch = 1 + rand.Uint64N(1<<52) }
+
+// revoke ends the tenant's tokens, even if its files are damaged: they may be put back.
+func revoke(ctx context.Context, a *attempt) (call.Answer, error) {
+	if a.d != nil {
+		if answer, err := a.reconfigure(ctx, newEpoch); !damaged(err) {
+			return answer, err
+		}
+	}
+	if err := a.t.revokeAsStored(ctx); err != nil {
+		return call.Answer{}, err
+	}
+	return describe(a.t.name, a.t.tenure.Head())
+}
+
+// revokeAsStored reads no file, and so has no receipt: another attempt revokes again. It publishes the same
+// content with a new epoch, and logs that only if the log would undo it. So a tenant whose head has every commit stays one.
+func (t *tenant) revokeAsStored(ctx context.Context) error {
+	release, err := t.standStill(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	t.opening.Lock()
+	defer t.opening.Unlock()
+	content := t.tenure.Head().Content
+	if d := t.data.Load(); d != nil && d.booked > content.TXID {
+		return errLaterCheckpoint
+	}
+	stored, err := ReadSettings(content.Settings)
+	if err != nil {
+		return err
+	}
+	newEpoch(&stored)
+	if err := t.logEpoch(content.TXID, stored.Epoch); err != nil {
+		return err
+	}
+	if err := t.tenure.Await(ctx, t.tenure.Last(), false); err != nil {
+		return err
+	}
+	content.Settings = stored.encode()
+	return t.tenure.Publish(ctx, content)
+}
+
+// logEpoch replaces the epoch of the settings that are in force, or of the last in the log after the head's txid.
+func (t *tenant) logEpoch(after lease.TXID, epoch uint64) error {
+	if d := t.data.Load(); d != nil {
+		return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) { s.Epoch = epoch })
+	}
+	var logged *Settings
+	last := t.tenure.Last()
+	err := t.records(after, last, func(_ lease.TXID, r record) error {
+		if r.settings != nil {
+			logged = r.settings
+		}
+		return nil
+	})
+	if err != nil || logged == nil {
+		return err
+	}
+	logged.Epoch = epoch
+	return t.tenure.Append(last+1, logged.record(receipt.Receipt{}))
+}
