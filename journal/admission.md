@@ -27,6 +27,7 @@ fit, is outside the count. A pool's bound is therefore its size and one request.
 
 Equal shares make equal jobs all end at the last moment, and hold all their memory until then. First come, first served makes a 5 ms query
 wait for every report. Three levels that take turns, with allotments of 10 ms, 100 ms and 1 s, give short jobs the first and long jobs the second.
+The last level [goes by what each tenant has had](bugs/cpu-shares-are-unequal.md), so none ends much later than with an equal share.
 
 - **Deadlines in real time**, now plus the allotment, were rejected on paper. Once a backlog is overdue, every new short job waits behind it.
 - **A level for each tenant** rather than each job would put a tenant's posting behind 200 reports because its own report is there.

@@ -209,7 +209,7 @@ A fault trial found one refusal twice in the audit log, after its worker couldn'
 | Overload with a kill, on capped links | The trial also holds the longest wait to 10 s. The first, harder figures are [an expected failure](bugs/saturated-links-pass-bound.md). Goodput is still not asserted: it measured 80 to 86% against a target of 80 |
 | Roll-backs under faults | CI runs a minute of them, and no tenant is excused any more |
 | Seeds 331, 8299 and 12287 | Each runs with and without workers learning the fleet at the start. Since any change gives a seed another run, the weather and faults with which each failed also run as scripts, under 100 timings. Those of [331](bugs/lone-worker-fails-requests.md) and [8299](bugs/stray-claim-is-called-a-repair.md) fail without their fixes. That of [12287](bugs/full-standby-logs-block-failover.md) no longer needs its fix, which a test of the protocol holds |
-| Equal shares of the CPU | 2% is [an expected failure](bugs/cpu-shares-are-unequal.md) |
+| Equal shares of the CPU | Back to 2%, [since a fix](bugs/cpu-shares-are-unequal.md) |
 | Moves by hand in the slow worker's trial | [An expected failure](bugs/slow-worker-keeps-moved-tenant.md) |
 | No takeovers at month end | Unchanged: it allows none, and runs alone |
 | Goodput against three quarters of the peak; the simulated operator's steps; two admin calls left out of the half-transaction check | Unchanged. The earlier forms asked for a link that was gone, timed the script and not the system, and took calls about a transaction for statements in it |

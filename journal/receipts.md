@@ -96,7 +96,7 @@ On another busy machine, with data in memory and no such help, twelve runs of 40
 trend. One run there, filled to 44 million with empty answers, cost 261 µs. Its writer, at 1.1 GB resident, was then killed, and the next keyed
 write was answered in 351 ms. Slow storage will take longer over those 190 MB.
 
-The memory is bounded for each tenant, by its quota, and not for a worker. Warming fetches the tables ahead, but not the
+Tables past a worker's pool [go to its disk](bugs/memory-outside-the-budget.md). Warming fetches the tables ahead, but not the
 receipts, which are 2 GB for such a day.
 
 ## Wrong guesses

@@ -29,6 +29,9 @@ A purge takes the lease and opens nothing (`internal/worker/tenant/delete.go`). 
 So the tenant can still be undeleted, should its files return. It costs nothing.
 
 If the log has later commits that the damage keeps from being stored, a delete gets 409 and says to purge: it promises to keep every acknowledged commit, and can't.
-Revoking still needs the tenant open, and gets 503. No token reads anything meanwhile.
+
+Revoking at first still got 503, which left a leaked token to work again once the files were back. It now publishes the same content with a new epoch (`internal/worker/tenant/revoke.go`).
+It adds a record only if the log has later settings: one in every case would have made a later delete get 409. It has no receipt, so a second attempt revokes again.
+If a checkpoint of the tenant may have been published unheard, it still gets 503, since no head may go back. `TestADamagedTenantsTokensCanBeRevoked` shows it.
 
 `TestADamagedTenantCanBeDeletedOrPurged` and `TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore` show it.

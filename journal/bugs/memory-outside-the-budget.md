@@ -21,11 +21,22 @@ Connections were the first suspect, and were innocent: 6,000 busy clients with b
 
 **Cost.** A worker with more tenants in use than it holds keeps opening them anew: that crowd's p99 went from 71 ms to 5.1 s, with no request failed. A file whose check needs more than the worker allows a statement gets 413.
 
+## Found by reading, then shown and fixed
+
+For the runs with a cap, a watcher killed the process once its resident memory had passed it.
+
+**The index of unstamped keys** took 4.25 bytes a key, for any number of tenants. Fifty books of 200,000 keys took 45 MB in a test; filling a real worker takes hours, and wasn't done.
+Tables past a pool of 1/16 now go to one temporary file, with checksums (internal/worker/tenant/stash). One that the disk loses or refuses is made again from storage. Reading a table or a segment of receipts takes turns with its memory too.
+Refusing keys past the pool was no way out: a new writer must search them all, whatever room it has. It costs two small reads for each table on the disk, in the write turn.
+`TestTheIndexesOfManyTenantsStayWithinTheirMemory` and `TestEveryKeyIsFoundWhateverTheDiskDoes` show it.
+
+**A restore, or a long read beside writes,** kept an entry for each page that differed, so that a page cached from one image wouldn't pass for another's. With `--memory 512MB` and that cap,
+restoring 9 GB got the worker killed. It now stays at the 366 MB that filling the tenant took. A cached page says instead which image it came from, and a restore notes only page numbers, at about 10 bytes a page.
+It costs a read that has outlasted a checkpoint the use of the page cache for pages that only it asks for: they come from the disk cache. `TestARestoreOfAnySizeFits` and `TestALongReadHoldsNothingForThePagesThatChangeBesideIt` show it.
+
 ## Left
 
-- The index of a tenant's unstamped idempotency keys takes 4.25 bytes a key, and up to 212 MB.
 - A standby takes every tenant that it is offered, at some kilobytes each. That matters if the other workers are far larger.
-- A restore, or a long read beside writes, takes 60 to 120 bytes for each page that differs.
 - The proxy holds each pipeline's answer whole until its client has read it.
 - None of the fixes has run under a container's limit, which also counts the kernel's buffers.
 

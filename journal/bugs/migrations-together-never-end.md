@@ -1,6 +1,6 @@
 # Migrations that each fit their worker refuse each other for ever, and their tenants stay down
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [fix for a migration on a tight disk](tight-disk-loops-migration.md). It needs no fault, and no tight disk.
 
@@ -22,3 +22,10 @@ With the default settings it takes larger tenants or a smaller disk: it is enoug
 That is the one nearest its end. It gets `ErrFull`, starts again at once, and takes the room that the next one needed. None is large enough by then for `ErrTooLarge`.
 
 **A right result** A migration that was refused room waits until it can run alone, or the oldest is never the one that is refused.
+
+**Fix** A migration that is refused room no longer fails its readers and starts again with the next. It pauses, from a quarter of a second to 8 s, and then tries again while no other such one does (internal/worker/tenant/migration_room.go).
+First tries still run side by side, so a small migration waits behind no large one. They can refuse one that is trying again, but each only once. In the tester's steps all nine are served after 4 s.
+
+**Cost** A reader of such a tenant waits, and gets 503 after its 9 s, in place of a prompt 429.
+
+**Test** `TestMigrationsThatDoNotFitTogetherAllEnd`.

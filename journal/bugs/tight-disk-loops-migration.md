@@ -28,7 +28,9 @@ A transaction that doesn't fit by itself fails by name. The migration is then li
 The spill file now keeps why the disk refused a page, and how many it held then. If the disk is sound but can spare no more, a transaction that has run out of room is held to the usual limit, with that figure in place of `--cache-disk`.
 Past it, it gets `TRANSACTION_TOO_LARGE`. The migration is listed as failed, and in the tester's case the first read is answered after 2 s.
 
-**Cost.** Room that sorts or other programs took for a moment can fail a migration, which then needs `paddock migrate retry`. On a disk that is full, hung or failing the refusal still counts as passing, as a sort's does:
-if every worker's disk is full, such a migration still starts again until one has room.
+**Cost.** Room that sorts or other programs took for a moment can fail a migration, which then needs `paddock migrate retry`.
+
+**If every disk is full.** On a disk that is full, hung or failing the refusal counts as passing, since the tenant goes to another worker. With none to go to, the migration at first started again for ever.
+It now fails at its sixth try on a full disk, after 8 to 16 s, and its tenant serves. `TestAMigrationFailsByNameWhileAllDisksAreFull` shows it on real processes.
 
 **Test.** `TestATransactionThatTheDiskCanNeverSpareIsRefusedByName`.
