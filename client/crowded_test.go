@@ -165,3 +165,51 @@ func TestAnOpenCursorLeavesTheOtherConnectionToACall(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOpenCursorsLeaveAConnectionToTheTransactionWithTheTurn(t *testing.T) {
+	const maxConns = 3
+	for cursors := 1; cursors < maxConns; cursors++ {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		waiting, committed := make(chan struct{}, 10), make(chan struct{})
+		w := startWorker(t, func(out http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "cursor") {
+				_, _ = io.WriteString(out, "{}\n"+`{"type":"step_begin","step":0,"cols":[{"name":"n"}]}`+"\n")
+				_ = http.NewResponseController(out).Flush()
+				<-r.Context().Done()
+				return
+			}
+			if strings.Contains(r.URL.Path, "holder") {
+				close(committed)
+			} else {
+				waiting <- struct{}{}
+			}
+			select {
+			case <-committed:
+				answer(executed)(out, r)
+			case <-ctx.Done():
+			}
+		})
+		c, _ := New(Config{URLs: []string{w.URL}, MaxConns: maxConns})
+		defer c.Close()
+		for range cursors {
+			cursor, err := c.Tenant("a").Cursor(ctx, "SELECT n FROM t")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer cursor.Close()
+		}
+		var writers sync.WaitGroup
+		for range cap(waiting) {
+			writers.Go(func() { _, _ = c.Tenant("a").Exec(ctx, "x") })
+		}
+		<-waiting
+		time.Sleep(100 * time.Millisecond) // for the others to take what they can
+		holder := c.Tenant("holder").Session()
+		holder.baton = "+b"
+		if err := holder.tx().Commit(ctx); err != nil {
+			t.Errorf("with %d cursors: %v", cursors, err)
+		}
+		writers.Wait()
+	}
+}

@@ -83,3 +83,34 @@ func TestAFloodIsRefusedByTheClient(t *testing.T) {
 		t.Errorf("of %d calls, %d were refused, after %d sends", calls, refused, sends)
 	}
 }
+
+// No call ends for seconds, so nothing but the calls that wait shows that the flood goes on.
+func TestTheCallsOfAFloodThatHasEndedAreNotRetriedForLong(t *testing.T) {
+	t.Parallel()
+	const calls = 10_000
+	release := make(chan struct{})
+	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
+		<-release
+		answer(executed)(w, r)
+	})
+	c, _ := New(Config{URLs: []string{w.URL}, RetryFor: time.Hour})
+	defer c.Close()
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer close(release)
+	refused := make(chan struct{}, calls)
+	for range calls {
+		running.Go(func() {
+			if _, err := c.Tenant("a").Exec(t.Context(), "x"); Code(err) == api.Overloaded {
+				refused <- struct{}{}
+			}
+		})
+	}
+	for n, late := 0, time.After(time.Minute); n < calls*3/4; n++ {
+		select {
+		case <-refused:
+		case <-late:
+			t.Fatalf("after a minute, only %d calls have been refused", n)
+		}
+	}
+}

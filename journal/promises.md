@@ -187,7 +187,7 @@ paddock bench overload --runs 1 --tenants 20 --via writer --duration 2s --kill -
 | 4 Mbit/s, three times 1,400 | 80, 86, 80 | 5.1, 3.0, 3.5 | 0, 0, 0 | 0, 0, 0 |
 | 1 Mbit/s, ten times 350 | 6, 14, 11 | **20.4**, 9.2, **13.8** | **5**, 0, 0 | 41, 10, 47 |
 
-The books were right in all six, and no healthy writer was replaced. The guarantees name a saturated network as a limit. The harder case is open.
+The books were right in all six, and no healthy writer was replaced. The guarantees name a saturated network as a limit. The harder case has [since been fixed](bugs/saturated-links-pass-bound.md).
 
 ### A listing's usage fell
 
@@ -206,7 +206,7 @@ A fault trial found one refusal twice in the audit log, after its worker couldn'
 | Check | Now |
 |---|---|
 | A move's 409 | The verifier accepts it only during a fault, or for 3 s after one, or 13 s if the target was its victim. The test of a silent target reads its tenant afterwards again |
-| Overload with a kill, on capped links | The trial also holds the longest wait to 10 s. The first, harder figures are [an expected failure](bugs/saturated-links-pass-bound.md). Goodput is still not asserted: it measured 80 to 86% against a target of 80 |
+| Overload with a kill, on capped links | The trial also holds the longest wait to 10 s. It is back at the first, harder figures, since [their bug](bugs/saturated-links-pass-bound.md) is fixed. Goodput is still not asserted |
 | Roll-backs under faults | CI runs a minute of them, and no tenant is excused any more |
 | Seeds 331, 8299 and 12287 | Each runs with and without workers learning the fleet at the start. Since any change gives a seed another run, the weather and faults with which each failed also run as scripts, under 100 timings. Those of [331](bugs/lone-worker-fails-requests.md) and [8299](bugs/stray-claim-is-called-a-repair.md) fail without their fixes. That of [12287](bugs/full-standby-logs-block-failover.md) no longer needs its fix, which a test of the protocol holds |
 | Equal shares of the CPU | Back to 2%, [since a fix](bugs/cpu-shares-are-unequal.md) |

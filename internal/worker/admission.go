@@ -18,7 +18,8 @@ func (w *worker) pool(metric, name string, size int64) *admit.Pool {
 }
 
 func (w *worker) newThrottle() *admit.Throttle {
-	t := admit.NewThrottle(requestsPerCore*w.budget.cores, w.node.Peers().Health().CommitsQueue)
+	table := w.node.Peers().Health()
+	t := admit.NewThrottle(requestsPerCore*w.budget.cores, table.CommitsQueue, table.Lag)
 	t.Report(w.Node.Metrics)
 	return t
 }

@@ -1,6 +1,6 @@
 # With a cursor open, the Go client's transactions starve each other again
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), who was trying to break [the fix for a cursor that took the last connection](cursor-takes-last-connection.md).
 
@@ -23,3 +23,8 @@ A shared connection hides it, so small statements straight to the writer pass on
 **Cause** `post` in internal/clients/delivery/send.go gives up a cursor's place in `awaitConn` when its headers come, but the cursor keeps its connection. So waiting requests may take all that are left.
 
 **A right result** Requests that may wait for the turn leave a connection for its holder, whatever cursors are open.
+
+**Fix** An answer that streams keeps its request's place until it is closed, unless that is the last, which its reader may need for another call. If cursors have thus taken the reserve,
+a transaction with the turn gets a connection beyond `MaxConns`. That is the cost.
+
+**Test** `TestOpenCursorsLeaveAConnectionToTheTransactionWithTheTurn`.

@@ -103,12 +103,11 @@ func (g *Gate) Bypass(tenant string) bool {
 	return g.queue.bypass(hash, now)
 }
 
-// Enter calls verdict once, now or within patience and [MaxWait]. It must not block. underWay says that
-// the request belongs to an open transaction.
-func (g *Gate) Enter(tenant string, underWay bool, patience time.Duration, verdict func(t Ticket, admitted bool)) {
-	hash := maphash.String(g.seed, tenant)
+// Enter calls verdict once, now or within the request's patience and [MaxWait]. It must not block.
+func (g *Gate) Enter(r Request, verdict func(t Ticket, admitted bool)) {
+	hash := maphash.String(g.seed, r.Tenant)
 	now := g.lock()
-	g.queue.push(hash, underWay, now, patience, verdict)
+	g.queue.push(hash, r, now, verdict)
 	g.settle(now)
 }
 

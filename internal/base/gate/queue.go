@@ -21,6 +21,14 @@ const (
 	// underWayBonus is how many classes ahead a request goes whose refusal would waste earlier work.
 	underWayBonus = 4
 	maxBypasses   = 16
+
+	// Up to lightClass, a tenant has had a request or two a second. Its requests aren't refused to make room or
+	// to warn their clients, as long as at most fewLight wait in that class and those ahead of it.
+	lightClass, fewLight = 5, 256
+	// throttledWait is how long a request waits whose client sends fewer when it is refused.
+	throttledWait = 150 * time.Millisecond
+	// sweepGap is how late a request may be refused whose own patience has ended.
+	sweepGap = 50 * time.Millisecond
 )
 
 // A queue orders the requests that wait at a gate. A tenant's class is the logarithm of how many it
@@ -31,37 +39,47 @@ type queue struct {
 	standing        time.Duration
 
 	waiting  int
-	classes  [classes][2]line // the impatient have their own, so that none is refused late behind one that may stay
+	classes  [classes][2]line // the throttled, and the others
 	emptyAt  time.Duration    // when it last was
 	tally    []uint16         // made when first needed
 	halvedAt time.Duration
+	sweepAt  time.Duration // no request's patience ends before then
+}
+
+// A Request is what a gate needs to know of one.
+type Request struct {
+	Tenant    string
+	Patience  time.Duration // the longest that it may wait
+	UnderWay  bool          // refusing it would waste earlier work
+	Throttled bool          // its client had better hear of an overload soon
 }
 
 // A line has the oldest first.
 type line []waiter
 
 type waiter struct {
-	tally           uint32
-	since, patience time.Duration
-	verdict         func(Ticket, bool)
+	tally        uint32
+	since, until time.Duration
+	verdict      func(Ticket, bool)
 }
 
 // push adds a request. trim then says which to refuse, perhaps this one.
-func (q *queue) push(tenantHash uint64, underWay bool, now, patience time.Duration, verdict func(Ticket, bool)) {
+func (q *queue) push(tenantHash uint64, r Request, now time.Duration, verdict func(Ticket, bool)) {
 	if q.waiting == 0 {
 		q.emptyAt = now
 	}
 	q.forget(now)
-	w := waiter{uint32(tenantHash % uint64(q.tallies)), now, patience, verdict}
+	w := waiter{uint32(tenantHash % uint64(q.tallies)), now, now + r.Patience, verdict}
 	class := bits.Len16(q.tally[w.tally])
-	if underWay {
+	if r.UnderWay {
 		class = max(0, class-underWayBonus)
 	}
 	q.tally[w.tally] = min(q.tally[w.tally], math.MaxUint16-admittedWeight) + admittedWeight
-	line := &q.classes[class][0]
-	if patience >= q.standing {
-		line = &q.classes[class][1]
+	line := &q.classes[class][1]
+	if r.Throttled && !r.UnderWay {
+		line = &q.classes[class][0]
 	}
+	q.sweepAt = min(q.sweepAt, max(w.until, now+sweepGap))
 	*line = append(*line, w)
 	q.waiting++
 }
@@ -92,12 +110,12 @@ func (q *queue) forget(now time.Duration) {
 // pop returns the next to admit. The queue must not be empty.
 func (q *queue) pop() waiter {
 	for class := 0; ; class++ {
-		impatient, patient := &q.classes[class][0], &q.classes[class][1]
+		throttled, others := &q.classes[class][0], &q.classes[class][1]
 		switch {
-		case len(*patient) > 0 && (len(*impatient) == 0 || (*patient)[0].since <= (*impatient)[0].since):
-			return q.takeOldest(patient)
-		case len(*impatient) > 0:
-			return q.takeOldest(impatient)
+		case len(*others) > 0 && (len(*throttled) == 0 || (*others)[0].since <= (*throttled)[0].since):
+			return q.takeOldest(others)
+		case len(*throttled) > 0:
+			return q.takeOldest(throttled)
 		}
 	}
 }
@@ -111,20 +129,51 @@ func (q *queue) takeOldest(l *line) waiter {
 
 // trim appends those that have to be refused.
 func (q *queue) trim(refused []waiter, now time.Duration) []waiter {
-	wait := MaxWait
-	if now-q.emptyAt > MaxWait {
-		wait = q.standing
+	from := len(refused)
+	if now >= q.sweepAt {
+		refused = q.sweep(refused, now)
 	}
+	waits := [2]time.Duration{throttledWait, MaxWait}
+	if now-q.emptyAt > MaxWait {
+		waits[1] = q.standing
+	}
+	upTo := q.waiting // in this class and the lower ones
 	for class := classes - 1; class >= 0; class-- {
-		for lane := range q.classes[class] {
-			for line := &q.classes[class][lane]; len(*line) > 0 && (q.waiting > q.length || (*line)[0].overdue(now, wait)); {
-				w := q.takeOldest(line)
-				q.tally[w.tally] -= min(q.tally[w.tally], admittedWeight-refusedWeight)
-				refused = append(refused, w)
+		if class <= lightClass && upTo <= fewLight {
+			waits = [2]time.Duration{MaxWait, MaxWait}
+		}
+		for lane, wait := range waits {
+			line := &q.classes[class][lane]
+			upTo -= len(*line)
+			for len(*line) > 0 && (q.waiting > q.length || now-(*line)[0].since > wait) {
+				refused = append(refused, q.takeOldest(line))
 			}
 		}
+	}
+	for _, w := range refused[from:] {
+		q.tally[w.tally] -= min(q.tally[w.tally], admittedWeight-refusedWeight)
 	}
 	return refused
 }
 
-func (w waiter) overdue(now, wait time.Duration) bool { return now-w.since > min(w.patience, wait) }
+// sweep appends those whose own patience has ended, wherever they stand.
+func (q *queue) sweep(refused []waiter, now time.Duration) []waiter {
+	next := now + MaxWait
+	for class := range q.classes {
+		for lane, line := range q.classes[class] {
+			kept := line[:0]
+			for _, w := range line {
+				if w.until <= now {
+					refused = append(refused, w)
+					q.waiting--
+				} else {
+					kept, next = append(kept, w), min(next, w.until)
+				}
+			}
+			clear(line[len(kept):])
+			q.classes[class][lane] = kept
+		}
+	}
+	q.sweepAt = max(next, now+sweepGap)
+	return refused
+}

@@ -21,7 +21,8 @@ const (
 //
 // Such a queue delays every request, the quickest too. So one that takes far longer than the quickest
 // is waiting for something of its own, such as a failover, its write turn or its report, and stops
-// counting. No number of those can close the window.
+// counting. No number of those can close the window. But only a later request that has been served shows that.
+// Until one has, the window lets single ones in to find out, since a queue that has just formed lets nothing end.
 type window struct {
 	limit   int
 	span    time.Duration // for which a request counts, however quick the others are
@@ -31,6 +32,9 @@ type window struct {
 	begun [windowTicks]int32 // the requests that count, by the tick of their admission
 	from  int64              // the first tick in begun
 	now   int64              // the last
+
+	entered  int64 // the tick of the last admission
+	overtook int64 // the latest tick in which one was admitted that has been served
 
 	age      time.Duration    // at which a request stops counting
 	quickest [2]time.Duration // in this period and the one before; 0 if none has ended
@@ -50,12 +54,12 @@ func (w *window) advance(now time.Duration) {
 	switch quickest := earliest(w.quickest[0], w.quickest[1]); {
 	case quickest > 0:
 		w.age = min(max(slowFactor*quickest, minAge), w.age+w.age/4, maxAge)
-	case !w.open():
+	case w.count >= w.limit:
 		w.age = min(w.age+w.age/4, maxAge) // nothing ends, so the quickest takes at least this long
 	case w.count == 0:
 		w.age = minAge
 	}
-	from := max(w.from, at-int64(min(max(w.age, w.span), maxSpan)/tick))
+	from := max(w.from, at-w.ticks(maxAge), min(at-w.ticks(w.age), w.overtook+1))
 	for t := w.from; t < min(from, w.now+1); t++ {
 		w.count -= int(w.begun[t%windowTicks])
 		w.begun[t%windowTicks] = 0
@@ -71,12 +75,16 @@ func earliest(a, b time.Duration) time.Duration {
 	return min(a, b)
 }
 
-func (w *window) open() bool { return w.count < w.limit }
+// ticks returns for how many a request of that age counts.
+func (w *window) ticks(age time.Duration) int64 { return int64(min(max(age, w.span), maxSpan) / tick) }
+
+func (w *window) open() bool { return w.count < w.limit || w.now-w.entered > w.ticks(w.age) }
 
 // enter counts a request from the time of the last advance.
 func (w *window) enter() {
 	w.begun[w.now%windowTicks]++
 	w.count++
+	w.entered = w.now
 	w.busiest = max(w.busiest, w.count)
 }
 
@@ -87,6 +95,7 @@ func (w *window) leave(entered, now time.Duration, served bool) {
 		w.count--
 	}
 	if served {
+		w.overtook = max(w.overtook, int64(entered/tick))
 		w.quickest[0] = earliest(w.quickest[0], max(now-entered, 1))
 	}
 }

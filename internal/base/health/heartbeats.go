@@ -204,7 +204,7 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 	for _, p := range t.partners {
 		if toAll || p.owed {
 			quiet := now - p.HeardAt
-			well := !troubled && quiet < timing.Silence
+			well := !troubled && quiet < timing.Silence+t.Lag()
 			due = append(due, Beat{p.name, Heartbeat{
 				Start: start, Watching: t.watched(p), Able: well && !full, Full: well && full,
 				Unheard: max(quiet-timing.Heartbeat, 0), Accuses: accused,
@@ -261,8 +261,12 @@ func (t *Table) Overloaded() bool {
 
 func (t *Table) judge(p *partner) {
 	patience := timing.Silence
-	if t.tickAt < t.stormUntil && !p.Down {
+	switch {
+	case p.Down:
+	case t.tickAt < t.stormUntil:
 		patience = timing.StormSilence
+	default:
+		patience += 2 * t.Lag()
 	}
 	down := p.Refused || t.tickAt-p.ableAt > patience
 	p.Full = down && !p.Refused && t.tickAt-p.fullAt <= timing.Silence

@@ -145,6 +145,7 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 	defer t.mu.Unlock()
 	stalled := now-t.reviewedAt > ownStall
 	t.reviewedAt = now
+	t.reviewLag(now)
 	var late []string
 	recent := 0
 	for node, p := range t.peers {
@@ -152,7 +153,7 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 		case p.reach == silent:
 		case stalled:
 			p.excusedAt = now
-		case min(p.overdue(now), now-p.excusedAt) > timing.GiveUp:
+		case min(p.overdue(now), now-p.excusedAt) > timing.GiveUp+t.Lag():
 			p.reach = silent
 			silenced++
 		}

@@ -36,6 +36,7 @@ type Table struct {
 	domainOf func(node string) string
 	vitals   atomic.Pointer[Vitals]
 	troubles atomic.Uint32
+	lag      atomic.Int64
 
 	mu    sync.Mutex
 	peers map[string]*peer

@@ -72,7 +72,7 @@ func (t *Transport) watch() {
 		for _, c := range t.connections() {
 			err := c.tick()
 			rawconn.Relax(c.socket.Conn)
-			if a := &c.activity; a.stuck > 0 && a.waited >= doubtTicks {
+			if a := &c.activity; a.stuck > 0 && a.waited >= doubtTicks+t.lagTicks() {
 				t.link(c.link.node, heartbeatLane).doubtedUntil.Store(int64(t.Now() + padEvery))
 			}
 			if c.activity.idle == 1 {
@@ -128,7 +128,7 @@ func (c *conn) tick() error {
 	a.silent = streak(a.silent, silent)
 	a.idle = streak(a.idle, !a.used.Swap(false) && !waiting)
 	switch {
-	case a.stuck >= stuckTicks:
+	case a.stuck >= stuckTicks+c.link.t.lagTicks():
 		return errStuck
 	case a.silent >= deadTicks, a.idle >= retireTicks && a.retired.Load():
 		return errSilent
@@ -139,6 +139,9 @@ func (c *conn) tick() error {
 	}
 	return nil
 }
+
+// lagTicks is how much later than usual an echo may come, for the queue that it stands in.
+func (t *Transport) lagTicks() int { return int(t.Health().Lag() / tick) }
 
 // streak counts the ticks in a row at which something held.
 func streak(ticks int, holds bool) int {

@@ -37,7 +37,11 @@ func (b *backlog) leave(r *Request) {
 	}
 }
 
-func (b *backlog) flooded() bool { return time.Since(epoch) < time.Duration(b.floodedUntil.Load()) }
+// floodedSince says whether there has been a flood at any time from then on. A request that was part of one
+// stays so, or what a flood leaves behind would keep the cluster overloaded for all of RetryFor.
+func (b *backlog) floodedSince(t time.Time) bool {
+	return t.Sub(epoch) < time.Duration(b.floodedUntil.Load())
+}
 
 // prolong notes a sign of a flood. Once there is one, each refusal is such a sign, since refusals keep the backlog short.
 func (b *backlog) prolong() { b.floodedUntil.Store(int64(time.Since(epoch) + gate.MaxWait/2)) }

@@ -25,7 +25,7 @@ func broken(err error) *failure {
 		return &failure{err: err}
 	}
 	op, ok := errors.AsType[*net.OpError](err)
-	return &failure{err: err, transient: true, inDoubt: !ok || op.Op != "dial"}
+	return &failure{err: err, transient: true, inDoubt: (!ok || op.Op != "dial") && !errors.Is(err, errNoConn)}
 }
 
 // workersRefusal returns the refusal in a reply, or nil if Paddock didn't make it. Gateways have JSON

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -24,8 +23,9 @@ import (
 )
 
 // pauses returns those between the attempts of a request that was last refused with the code, if any.
-func pauses(code api.Code) backoff.Policy {
-	if code == api.Overloaded {
+// One in doubt must come back whatever the load, so a long pause would spare the worker nothing.
+func pauses(code api.Code, inDoubt bool) backoff.Policy {
+	if code == api.Overloaded && !inDoubt {
 		return backoff.Policy{First: 50 * time.Millisecond, Last: 2 * time.Second}
 	}
 	return backoff.Policy{First: 10 * time.Millisecond, Last: 500 * time.Millisecond}
@@ -84,7 +84,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 			left = time.Until(r.shedUntil)
 		}
 		if failed.transient && (repeatable || !inDoubt) && left > 0 {
-			if ctxtime.Sleep(ctx, min(pauses(code).Pause(failures), left)) {
+			if ctxtime.Sleep(ctx, min(pauses(code, inDoubt).Pause(failures), left)) {
 				to = s.next(r, code, reply)
 				continue
 			}
@@ -112,7 +112,7 @@ func (s *Sender) next(r *Request, code api.Code, last Reply) *picker.Worker {
 // allot gives an attempt what is left of its request's time, and returns when that request is due, if it ever is.
 func (s *Sender) allot(r *Request) (due time.Time) {
 	r.patience = r.Patience
-	if !s.config.KeepPromise || !r.Kind.sql() || r.Upload != nil {
+	if !s.promises(r) {
 		return due
 	}
 	held := r.within(timing.Hold)
@@ -120,6 +120,10 @@ func (s *Sender) allot(r *Request) (due time.Time) {
 		r.patience = max(time.Until(held), time.Millisecond)
 	}
 	return held.Add(timing.Promise - timing.Hold)
+}
+
+func (s *Sender) promises(r *Request) bool {
+	return s.config.KeepPromise && r.Kind.sql() && r.Upload == nil
 }
 
 // within returns when so long has passed since the request began, or its caller's patience if that is less.
@@ -151,8 +155,8 @@ func (s *Sender) attempt(ctx context.Context, w *picker.Worker, r *Request) (Rep
 	}
 	switch {
 	case err != nil && ctx.Err() != nil: // err may be ctx's cause, which says nothing of this request
-		return Reply{}, &failure{err: ctx.Err(), inDoubt: true}
-	case errors.Is(err, ErrUnsendable):
+		return Reply{}, &failure{err: ctx.Err(), inDoubt: !errors.Is(err, errNoConn)}
+	case errors.Is(err, ErrUnsendable), errors.Is(err, errThrottled):
 		return Reply{}, &failure{err: err}
 	case err != nil:
 		w.Fail()
@@ -231,7 +235,7 @@ func (s *Sender) postWatched(ctx context.Context, w *picker.Worker, r *Request, 
 		return reply, err
 	}
 	watch.Answering()
-	reply.Stream = &stream{reply.Stream, watch}
+	reply.Stream = &stream{reply.Stream, watch.Stop}
 	return reply, nil
 }
 
@@ -244,21 +248,32 @@ func followProgress(ctx context.Context, watch *picker.Watch) context.Context {
 	}})
 }
 
-func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
+func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (reply Reply, err error) {
+	web, conns := s.http, s.connsTo(w)
+	needsPlace := !r.isProbe && (!r.urgent || !hrana.HasTurn(r.Body))
+	if needsPlace {
+		var deadline time.Time
+		if s.promises(r) {
+			deadline = r.within(s.config.RetryFor)
+		}
+		if err := conns.await(ctx, deadline); err != nil {
+			return Reply{}, err
+		}
+		s.allot(r) // the worker may hold it only for what is left now
+	} else if r.isProbe || conns.reserveTaken() {
+		web = s.spare
+	}
+	defer func() {
+		if reply.Stream != nil {
+			reply.Stream = conns.follow(reply.Stream, needsPlace)
+		} else if needsPlace {
+			conns.leave()
+		}
+	}()
 	r.Lent = true
 	req, err := r.build(ctx, w.URL)
 	if err != nil {
 		return Reply{}, fmt.Errorf("%w: %w", ErrUnsendable, err)
-	}
-	web := s.http
-	if r.isProbe {
-		web = s.probes
-	} else if !r.urgent || !hrana.HasTurn(r.Body) {
-		leave, err := s.awaitConn(ctx, w)
-		if err != nil {
-			return Reply{}, err
-		}
-		defer leave() // even if its answer streams on, since its caller may make another call meanwhile
 	}
 	resp, err := web.Do(req) //nolint:bodyclose // readReply closes it, or hands it on
 	if err != nil {
@@ -266,31 +281,4 @@ func (s *Sender) post(ctx context.Context, w *picker.Worker, r *Request) (Reply,
 	}
 	w.Answered()
 	return r.readReply(resp)
-}
-
-// awaitConn keeps some of a worker's connections from the requests that may wait for a write turn. Otherwise
-// those could take them all, from the transaction that has it.
-func (s *Sender) awaitConn(ctx context.Context, w *picker.Worker) (leave func(), _ error) {
-	known, ok := s.conns.Load(w)
-	if !ok {
-		known, _ = s.conns.LoadOrStore(w, make(chan struct{}, max(1, s.config.MaxConns-max(1, s.config.MaxConns/16))))
-	}
-	taken := known.(chan struct{})
-	select {
-	case taken <- struct{}{}:
-		return func() { <-taken }, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-}
-
-// A stream is an answer's body, whose worker is watched until it is closed.
-type stream struct {
-	io.ReadCloser
-	watch *picker.Watch
-}
-
-func (s *stream) Close() error {
-	defer s.watch.Stop()
-	return s.ReadCloser.Close()
 }

@@ -45,8 +45,8 @@ type Config struct {
 type Sender struct {
 	config    Config
 	http      *http.Client
-	probes    *http.Client // has no bound on its connections
-	conns     sync.Map     // chan struct{}, by worker: see awaitConn
+	spare     *http.Client // has no bound on its connections
+	conns     sync.Map     // *conns, by worker
 	shared    sync.Map     // *sharedConn, by writer's URL
 	throttles sync.Map     // *throttle, by way
 	backlog   backlog
@@ -66,7 +66,7 @@ func New(config Config) (*Sender, error) {
 		}
 	}
 	return &Sender{
-		config: config, http: config.newHTTP(max(config.MaxConns, 2)), probes: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
+		config: config, http: config.newHTTP(max(config.MaxConns, 2)), spare: config.newHTTP(0), workers: picker.New(config.URLs, config.TLS),
 	}, nil
 }
 
@@ -103,7 +103,7 @@ func (s *Sender) Reachable(ctx context.Context) bool { return s.workers.Reachabl
 // Close closes the idle connections.
 func (s *Sender) Close() {
 	s.http.CloseIdleConnections()
-	s.probes.CloseIdleConnections()
+	s.spare.CloseIdleConnections()
 	s.workers.Close()
 	for _, shared := range s.shared.Range {
 		shared.(*sharedConn).close()

@@ -113,7 +113,7 @@ func (t *throttle) shed() bool {
 
 // overloaded says whether there is a flood, and the worker has shed for longer than a failover's burst makes it.
 func (t *throttle) overloaded() bool {
-	return t.shedding && t.shedAt.Sub(t.since) > burstLasts && t.backlog.flooded()
+	return t.shedding && t.shedAt.Sub(t.since) > burstLasts && t.backlog.floodedSince(time.Now())
 }
 
 // follow narrows a worker's indirect way along with its direct one. Otherwise a failover in an overload would
@@ -136,7 +136,7 @@ func (t *throttle) resize(limit float64) {
 // await waits for a place. underWay says that a refusal would waste earlier work.
 func (t *throttle) await(ctx context.Context, r *Request, underWay bool, patience time.Duration) (gate.Ticket, error) {
 	tickets := make(chan gate.Ticket, 1) // closed for a refusal
-	t.gate.Enter(cmp.Or(r.Tenant, r.Token), underWay, patience, func(ticket gate.Ticket, admitted bool) {
+	t.gate.Enter(gate.Request{Tenant: cmp.Or(r.Tenant, r.Token), Patience: patience, UnderWay: underWay}, func(ticket gate.Ticket, admitted bool) {
 		if admitted {
 			tickets <- ticket
 		}
@@ -199,7 +199,7 @@ func (s *Sender) throttled(ctx context.Context, w *picker.Worker, r *Request, in
 func (s *Sender) joinLine(r *Request, inDoubt bool) time.Duration {
 	patience := gate.MaxWait
 	s.backlog.join(r)
-	if s.backlog.flooded() {
+	if s.backlog.floodedSince(r.began) {
 		s.noteShed(r) // so that a wait at a worker that has since failed counts too
 	}
 	if !r.shedUntil.IsZero() && !inDoubt {
@@ -222,7 +222,7 @@ func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, 
 	switch {
 	case ctx.Err() != nil:
 		return &failure{err: err}
-	case inDoubt, !s.backlog.flooded(), !shedding && s.workers.Pick(w.URL) != w:
+	case inDoubt, !s.backlog.floodedSince(r.began), !shedding && s.workers.Pick(w.URL) != w:
 		return &failure{err: err, transient: true}
 	default:
 		s.backlog.prolong()
@@ -235,7 +235,7 @@ func (s *Sender) turnedAway(ctx context.Context, w *picker.Worker, t *throttle, 
 func (s *Sender) noteShed(r *Request) {
 	s.backlog.join(r)
 	patience := gate.MaxWait
-	if !s.config.KeepPromise && !s.backlog.flooded() {
+	if !s.config.KeepPromise && !s.backlog.floodedSince(r.began) {
 		patience = max(patience, s.config.RetryFor)
 	}
 	r.shedUntil = r.within(patience)

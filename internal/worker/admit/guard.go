@@ -17,9 +17,9 @@ import (
 // another's ordinary ones refused.
 const SmallBody = 64 << 10
 
-// How long a request waits at a gate that is overloaded. A stock client sends its next request as soon as
-// it is refused, so only waiting holds it back. One that throttles itself had better hear of it soon.
-const standingWait, throttledWait = time.Second, 150 * time.Millisecond
+// standingWait is how long a request waits at a gate that is overloaded. A stock client sends its next
+// request as soon as it is refused, so only waiting holds it back.
+const standingWait = time.Second
 
 var errShed = &call.Refusal{
 	Code: api.Overloaded, Message: "the worker gets more requests than it can serve, and the tenant has had its share", Shed: true,
@@ -90,11 +90,8 @@ func (p *pass) queue(req *call.Request, then func(error)) {
 	}
 	p.guard.Throttle.refresh()
 	since, patience := time.Now(), cmp.Or(req.Patience, p.guard.Patience, gate.MaxWait)
-	wait, underWay := patience, hrana.InTransaction(req.Body)
-	if req.Throttled && !underWay {
-		wait = min(wait, throttledWait)
-	}
-	p.guard.Gate.Enter(req.Tenant, underWay, wait, func(t gate.Ticket, admitted bool) {
+	waiting := gate.Request{Tenant: req.Tenant, Patience: patience, UnderWay: hrana.InTransaction(req.Body), Throttled: req.Throttled}
+	p.guard.Gate.Enter(waiting, func(t gate.Ticket, admitted bool) {
 		if !admitted {
 			p.body.Release()
 			then(errShed)

@@ -12,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/gate"
 )
 
 // A server answers one request a millisecond, in order. Those of the tenants "held…" wait 3 s for something else.
@@ -35,7 +36,7 @@ func (s *server) Start(_ context.Context, req *call.Request, done func(call.Answ
 }
 
 func newGuard(s *server) *Guard {
-	t := NewThrottle(50, nil)
+	t := NewThrottle(50, nil, func() time.Duration { return 0 })
 	return &Guard{Next: s, Throttle: t, Gate: t.Receiving}
 }
 
@@ -160,5 +161,65 @@ func TestALargeBodyIsChargedUntilItIsAnswered(t *testing.T) {
 		if used := g.Bodies.Used(); used != 0 {
 			t.Errorf("%d bytes are left", used)
 		}
+	})
+}
+
+// submit starts one request, and returns where its outcome will be.
+func submit(g *Guard, req call.Request) chan error {
+	outcome := make(chan error, 1)
+	req.Op = call.PipelineV2
+	g.Start(context.Background(), &req, func(_ call.Answer, err error) { outcome <- err })
+	return outcome
+}
+
+// As when a burst fills a thin link: nothing ends, though every request so far has been quick.
+func TestAQueueThatHasJustFormedLetsFewMoreIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(server)
+		g := newGuard(s)
+		submit(g, call.Request{Tenant: "first"})
+		time.Sleep(10 * time.Millisecond)
+		s.freeAt = time.Now().Add(time.Second)
+		for range 1000 {
+			submit(g, call.Request{Tenant: "heavy"})
+		}
+		time.Sleep(200 * time.Millisecond)
+		if admitted := 1000 - g.Gate.Waiting(); admitted > 3*restingLimit/2 {
+			t.Errorf("%d were let in, where the limit is %d", admitted, restingLimit)
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
+
+func TestARequestIsRefusedWhenItsOwnPatienceEnds(t *testing.T) {
+	for _, patience := range []time.Duration{100 * time.Millisecond, 1200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGuard(new(server))
+			for range 1000 {
+				submit(g, call.Request{Tenant: "held", Patience: 9 * patience})
+			}
+			start := time.Now()
+			if err := <-submit(g, call.Request{Tenant: "held", Patience: patience}); err == nil || time.Since(start) > patience+200*time.Millisecond {
+				t.Errorf("with a patience of %v, behind some that have more: %v after %v", patience, err, time.Since(start))
+			}
+			time.Sleep(10 * time.Second)
+		})
+	}
+}
+
+func TestALightTenantIsNotShedToWarnItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuard(new(server))
+		var heavy chan error
+		for range 100 {
+			heavy = submit(g, call.Request{Tenant: "held", Throttled: true})
+		}
+		g.Gate.Resize(gate.Size{Limit: 1, Length: 1000, Span: time.Second})
+		time.Sleep(10 * time.Millisecond)
+		light := submit(g, call.Request{Tenant: "light", Throttled: true})
+		if heavy, light := <-heavy, <-light; heavy == nil || light != nil {
+			t.Errorf("the heavy tenant got %v, and the light one %v", heavy, light)
+		}
+		time.Sleep(10 * time.Second)
 	})
 }

@@ -31,6 +31,7 @@ type Throttle struct {
 	Writing   *gate.Gate // for those of its tenants
 
 	congested func(delay time.Duration)
+	lag       func() time.Duration
 
 	mu      sync.Mutex
 	law     delayLaw
@@ -38,9 +39,10 @@ type Throttle struct {
 }
 
 // NewThrottle returns a Throttle that keeps at most so many of its clients' requests under way.
-// It calls congested, which must not block, whenever commits have waited too long.
-func NewThrottle(most int, congested func(delay time.Duration)) *Throttle {
-	t := &Throttle{congested: congested, law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
+// It calls congested whenever commits have waited too long, and asks lag how long round trips to other
+// nodes take, if that is unusually long. Neither may block.
+func NewThrottle(most int, congested func(delay time.Duration), lag func() time.Duration) *Throttle {
+	t := &Throttle{congested: congested, lag: lag, law: delayLaw{most: float64(most), limit: float64(min(most, restingLimit))}}
 	newGate := func(factor float64) *gate.Gate {
 		return gate.New(gate.Config{Size: t.size(factor), Standing: standingWait, Tallies: 1 << 17})
 	}
@@ -49,7 +51,7 @@ func NewThrottle(most int, congested func(delay time.Duration)) *Throttle {
 }
 
 func (t *Throttle) size(factor float64) gate.Size {
-	return gate.Size{Limit: int(factor * t.law.limit), Length: int(lengthFactor * factor * t.law.most), Span: spanFactor * t.law.delay}
+	return gate.Size{Limit: int(factor * t.law.limit), Length: int(lengthFactor * factor * t.law.most), Span: spanFactor * max(t.law.delay, t.lag())}
 }
 
 // note takes in how long an answer has just waited for its standby and the disks.
@@ -70,11 +72,12 @@ func (t *Throttle) noteOther(took time.Duration) {
 	}
 }
 
-// refresh ends a narrowing that no commit has confirmed lately. The worker may have lost all its tenants to its cause.
+// refresh ends a narrowing that no commit has confirmed lately: the worker may have lost all its tenants to its cause.
+// But if the links lag, the commits are only late, and requests must count for as long as those now take.
 func (t *Throttle) refresh() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if unixNow()-t.notedAt > staleAfter && t.law.forget() {
+	if t.lag() > 0 || unixNow()-t.notedAt > staleAfter && t.law.forget() {
 		t.resize()
 	}
 }
@@ -102,7 +105,7 @@ func (t *Throttle) add(wait, at time.Duration) {
 func (t *Throttle) mayBypass(others int64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	calm := unixNow()-t.law.cutAt > overloadLasts
+	calm := unixNow()-t.law.cutAt > overloadLasts && t.lag() == 0
 	return calm || float64(others) < bypassFactor*t.law.limit
 }
 

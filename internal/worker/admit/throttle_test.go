@@ -41,7 +41,7 @@ type fleet struct {
 func newFleet(delay time.Duration) *fleet {
 	f := &fleet{network: network{delay: delay}}
 	for range 4 {
-		t := NewThrottle(512, func(time.Duration) { f.congested.Store(true) })
+		t := NewThrottle(512, func(time.Duration) { f.congested.Store(true) }, func() time.Duration { return 0 })
 		writer := &Guard{Next: &f.network, Gate: t.Writing, Throttle: t}
 		f.workers = append(f.workers, &Guard{Next: writer, Throttle: t, Gate: t.Receiving, Patience: 9 * time.Second})
 	}

@@ -163,7 +163,7 @@ func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.
 
 // Stranded says whether a request for the tenant would first have to find a writer.
 func (r *Router) Stranded(tenant string) bool {
-	route, _ := r.table.Routes.Get(tenant)
+	route := r.recall(tenant)
 	if route.Writer == r.table.Self {
 		return false
 	}

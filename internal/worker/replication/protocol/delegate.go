@@ -173,10 +173,10 @@ func (n *Node) nudgeUnfinished() {
 // tickUnfinished does the same for those that have waited a whole tick, repeats lost messages, and gives up.
 func (n *Node) tickUnfinished(lastTick time.Duration) {
 	n.finishStored()
-	n.finishIf(ErrUnfinished, func(u unfinished) bool { return n.now-u.since > vouchTimeout })
+	n.finishIf(ErrUnfinished, func(u unfinished) bool { return n.now-u.since > vouchTimeout+n.lag(2) })
 	for i := range n.unfinished {
 		u := &n.unfinished[i]
-		if u.round == 0 && u.since < lastTick || u.round != 0 && n.now-u.askedAt >= reviewInterval {
+		if u.round == 0 && u.since < lastTick || u.round != 0 && n.now-u.askedAt >= reviewInterval+n.lag(2) {
 			n.askToVouch(u)
 		}
 	}

@@ -29,7 +29,7 @@ type lineup struct {
 	installedAt time.Duration
 	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
 	hasty       bool     // this lease went ahead without a standby that was only late, and was no repair
-	swapping    bool     // this lease only regroups, or follows a hasty one: no member had failed
+	swapping    bool     // this lease only regroups, follows a hasty one or passes a stray claim: no member had failed
 	ordinary    bool     // this lease began with a move or a cold open
 	invited     []string // the workers that were asked to attach
 	former      []string // the workers to tell once a head is settled, so that they drop replicas
@@ -110,7 +110,7 @@ func (t *Tenure) askToAttach(s *stream) {
 func (t *Tenure) gather() bool {
 	now, had := t.node.now, len(t.standbys)
 	t.standbys = slices.DeleteFunc(t.standbys, func(s *stream) bool {
-		return !t.fit(s) || s.replica == 0 && now-s.askedAt >= timing.Attach
+		return !t.fit(s) || s.replica == 0 && now-s.askedAt >= timing.Attach+t.node.lag(2)
 	})
 	if had > 0 && len(t.standbys) == 0 {
 		t.recruit(nil)
@@ -130,7 +130,7 @@ func (t *Tenure) gather() bool {
 	if t.stage == attaching {
 		t.stage, t.readyAt = ready, now
 	}
-	if now-t.readyAt <= attachGrace && slices.ContainsFunc(t.standbys, pending) {
+	if now-t.readyAt <= attachGrace+t.node.lag(1) && slices.ContainsFunc(t.standbys, pending) {
 		return false
 	}
 	t.hasty = (!t.served || t.swapping) && slices.ContainsFunc(t.standbys, pending)
@@ -142,7 +142,7 @@ func (t *Tenure) gather() bool {
 // checkpoint comes first, the lease goes ahead with no standby (T4), and the repair that follows has little to read.
 func (t *Tenure) goAlone() bool {
 	switch {
-	case t.node.now-t.installedAt < logPatience || len(t.waiters) == 0 && t.change == nil:
+	case t.node.now-t.installedAt < logPatience+t.node.lag(4) || len(t.waiters) == 0 && t.change == nil:
 		return false
 	case t.change != nil && t.change.content.TXID >= t.floor:
 		t.standbys = nil

@@ -231,6 +231,9 @@ func (n *Node) silent(worker string) bool {
 	return n.down(worker) && (n.fleet.removed[worker] || !n.env.Health.Watch(worker).Full)
 }
 
+// lag returns what so many round trips now take beyond the usual. Every wait for another node allows for that.
+func (n *Node) lag(roundTrips time.Duration) time.Duration { return roundTrips * n.env.Health.Lag() }
+
 // SetFleet gives the node the workers that are known, and the names that were removed for good.
 func (n *Node) SetFleet(workers []Worker, removed []string) {
 	n.fleet = newFleet(n.cfg.Name, n.cfg.Domain, workers, removed)

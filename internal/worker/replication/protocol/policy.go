@@ -24,6 +24,9 @@ const (
 	move          // an order to take it over
 )
 
+// takeoverTrips is how many round trips a takeover makes: to read, claim, fence, attach and publish.
+const takeoverTrips = 5
+
 // A verdict is what a worker should do about another's lease.
 type verdict byte
 
@@ -71,6 +74,9 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 	}
 	if n.fleet.draining || n.fleet.slow[n.cfg.Name] {
 		turn += timing.ReluctantTurn
+	}
+	if turn > 0 {
+		turn += min(n.lag(takeoverTrips), timing.OutsiderTurn)
 	}
 	if n.now < since+turn {
 		return wait

@@ -166,7 +166,7 @@ func (t *Tenure) reviewStream(s *stream) {
 		t.catchUp(s)
 	}
 	quiet := t.node.now - s.heardAt
-	behind := !s.held && s.acked < t.own.last() && t.node.now-max(s.heardAt, s.busyAt) >= reviewInterval/2
+	behind := !s.held && s.acked < t.own.last() && t.node.now-max(s.heardAt, s.busyAt) >= reviewInterval/2+t.node.lag(2)
 	if s.replica != 0 && !s.lost && !peer.Down && (behind || peer.StartedAt > s.heardAt || quiet > quietLink) {
 		t.probe(s)
 	}

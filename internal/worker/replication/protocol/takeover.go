@@ -320,7 +320,7 @@ func (k *takeover) settle(head lease.Head) {
 // tick repeats what may have been lost, and gives up on what can't finish (L2).
 func (k *takeover) tick() {
 	n, t := k.node, k.tenant.tenure
-	late, resend := n.now >= k.deadline, n.now >= k.resendAt
+	late, resend := n.now >= k.deadline+n.lag(4), n.now >= k.resendAt+n.lag(1)
 	switch k.step {
 	case preparing:
 		if k.claimIfPrepared(); resend && k.current() && k.step == preparing {

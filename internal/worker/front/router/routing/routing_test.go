@@ -3,6 +3,7 @@ package routing
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 )
 
 type fakePeers struct {
-	late      string
-	congested bool
+	late, dead string
+	congested  bool
 }
 
-func (fakePeers) Reachable(string) bool        { return true }
+func (p fakePeers) Reachable(node string) bool { return node != p.dead }
 func (p fakePeers) Late(node string) bool      { return node == p.late }
 func (p fakePeers) KnownLate(node string) bool { return node == p.late }
 func (p fakePeers) Congested() bool            { return p.congested }
@@ -34,6 +35,21 @@ func request() *call.Request {
 }
 
 var onB = lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c", "d"}}
+
+func TestOnASlowNetworkADeadWritersStandbysAreStillAsked(t *testing.T) {
+	trip := newTable(fakePeers{dead: "b", congested: true}, "e").NewTrip(request(), onB, 0)
+	var asked []string
+	for now := time.Duration(0); now < 3*searchEvery/2; {
+		step := trip.Next(now)
+		if now += step.Pause; step.Node != "" {
+			asked = append(asked, step.Node)
+			trip.Refused(call.Elsewhere(onB))
+		}
+	}
+	if want := []string{"c", "d", "c", "d"}; !slices.Equal(asked, want) {
+		t.Errorf("it asked %v, want %v", asked, want)
+	}
+}
 
 func TestASilentHomeIsNotAsked(t *testing.T) {
 	for late, want := range map[string]string{"": "c", "c": "a"} {

@@ -125,11 +125,12 @@ func (t *Trip) next() string {
 	if t.worthAsking(t.route.Writer) {
 		return t.route.Writer
 	}
-	if t.route.Writer != "" && t.table.Peers.Congested() {
-		return ""
-	}
 	candidates := t.route.Standbys
-	if !t.confirmed || t.searches() { // its standbys may be as cut off from it, or out of date
+	if t.route.Writer != "" && t.table.Peers.Congested() {
+		if !t.searches() { // a writer may die in an overload too, and its standbys answer from memory
+			return ""
+		}
+	} else if !t.confirmed || t.searches() { // its standbys may be as cut off from it, or out of date
 		candidates = t.table.fallbacks(t.req.Tenant, t.route)
 	}
 	for _, node := range candidates {
