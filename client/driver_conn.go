@@ -56,7 +56,7 @@ func (c *driverConn) ExecContext(ctx context.Context, query string, args []drive
 
 func (c *driverConn) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
 	result, err := c.runner().Query(ctx, query, arguments(args)...)
-	return &driverRows{result}, err
+	return &driverRows{of: result}, err
 }
 
 func isScript(query string) bool {
@@ -149,19 +149,30 @@ type driverResult struct{ of Result }
 func (r driverResult) LastInsertId() (int64, error) { return r.of.LastInsertID, nil }
 func (r driverResult) RowsAffected() (int64, error) { return r.of.RowsAffected, nil }
 
-type driverRows struct{ of Result }
+type driverRows struct {
+	of  Result // without the rows that have been taken
+	row []any
+}
 
 func (r *driverRows) Columns() []string                       { return r.of.Columns }
 func (r *driverRows) ColumnTypeDatabaseTypeName(i int) string { return r.of.types[i] }
 func (r *driverRows) Close() error                            { return nil }
 
-func (r *driverRows) Next(dest []driver.Value) error {
+func (r *driverRows) NextRow() error {
 	if len(r.of.Rows) == 0 {
 		return io.EOF
 	}
-	for i, value := range r.of.Rows[0].Values {
+	r.row, r.of.Rows = r.of.Rows[0].Values, r.of.Rows[1:]
+	return nil
+}
+
+// Next is what package sql calls before Go 1.27.
+func (r *driverRows) Next(dest []driver.Value) error {
+	if err := r.NextRow(); err != nil {
+		return err
+	}
+	for i, value := range r.row {
 		dest[i] = timeOrValue(value, r.of.types[i])
 	}
-	r.of.Rows = r.of.Rows[1:]
 	return nil
 }

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"database/sql"
+	"go/build"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -55,8 +57,12 @@ func TestSQLDriver(t *testing.T) {
 		var spelled string
 		var note any
 		must(t, db.QueryRow("SELECT declared, text, max(text), made, text, note FROM times").Scan(&declared, &text, &latest, &made, &spelled, &note))
+		want := "2027-03-04T03:06:07.000000890-00:00"
+		if !slices.Contains(build.Default.ReleaseTags, "go1.27") { // an earlier package sql respells it
+			want = at.UTC().Format(time.RFC3339Nano)
+		}
 		if !declared.Equal(at) || !text.Equal(at) || !latest.Equal(at) || made.Format(time.RFC3339) != "2027-01-02T03:04:05Z" ||
-			spelled != at.UTC().Format(time.RFC3339Nano) || note != "2027-01-02" {
+			spelled != want || note != "2027-01-02" {
 			t.Fatal(declared, text, latest, made, spelled, note)
 		}
 	})

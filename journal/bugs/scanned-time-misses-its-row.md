@@ -11,7 +11,10 @@ Status: open
 **Cause.** [The new spelling of times](go-times.md). The driver returns a `time.Time` for it, and package `sql` respells that for a string. The client's manual
 and the changelog say so. The conversion that they ask for brings old rows into the same state.
 
-**Why it isn't fixed.** In Go 1.26 a driver hands over a value before the destination is known. Package `sql` puts only a time into a `time.Time`, and spells a time for a `string` as `time.RFC3339Nano`.
+**Fixed for programs that Go 1.27 builds.** Its package `sql` shows a driver the destination (`driver.RowsColumnScanner`). A string or bytes, nullable or not, now get the stored text, and all else what it got before.
+That also mends a `DATETIME` column that SQLite's own `CURRENT_TIMESTAMP` filled, which 0.2.0 respelled too. `TestATimeThatIsScannedAsTextIsTheStoredText` shows it, and CI runs it with Go 1.27.
+
+**What is left: Go 1.26.** There a driver hands over a value before the destination is known. Package `sql` puts only a time into a `time.Time`, and spells a time for a `string` as `time.RFC3339Nano`.
 No type of the driver's own reaches both. So the stored text would have to be that spelling, and in UTC that can't sort: `12:00:00Z` comes after `12:00:00.5Z`. Each way round gives up more:
 
 | Way | What breaks |
@@ -22,6 +25,9 @@ No type of the driver's own reaches both. So the stored text would have to be th
 | Respell only strings that this client has lately scanned | The same, but now and then. A key that has been through another process still misses |
 | Go back to 0.2.0's spelling | Every program's ranges are wrong: `at >= midnight` lacks the day's first second |
 
-The client's own `Row.Scan` sees the destination, and gives the stored text. The driver can do the same once package `sql` shows it the destination.
+The client's own `Row.Scan` sees the destination, and gives the stored text with any Go.
 
-The expected failure [`scanned_time_misses_its_row.py`](../../openbugs/cases/scanned_time_misses_its_row.py) shows it.
+**Why its cause isn't undone.** The old bug was worse. It struck the plainest use, a `time.Time` both ways: an entry that a job books a moment after midnight fell into the day before. A program's own tests would seldom meet that,
+and no version of Go would end it. This one needs a program that writes a time and reads a string, shows at the first such lookup, and ends with a rebuild. Raising `go.mod` to 1.27 would close it.
+
+The expected failure [`scanned_time_misses_its_row.py`](../../openbugs/cases/scanned_time_misses_its_row.py) shows it, with Go 1.26.
