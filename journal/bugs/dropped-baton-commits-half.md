@@ -15,7 +15,10 @@ The server gets the same bytes in both, and must commit in the second. So it com
 | Go by the token | An application's clients share one |
 | Refuse writes with no baton while the tenant has a silent transaction, or for a time after it lost one | That refuses every correct client meanwhile, and the statement may come later than any such time. The `libsql` package closes its stream first, which is just what a correct client does to roll back |
 | Demand a header that names the client | Stock clients send none, and they are the ones at fault |
+| Give a transaction a `base_url` of its own, which `@tursodatabase/serverless` keeps when it drops the baton | A worker behind a load balancer doesn't know its clients' URL. And that client then reports `inTransaction` as false, so a correct application's next write, meant to commit alone, would be refused |
+
+So even a name for the client wouldn't do: the application that has noticed the error and the one that hasn't send the same bytes through the same client.
 
 The fix belongs in those clients. [The manual](../../docs/sql.md#transactions) says how to avoid it in each.
 
-No test shows it: the server can't tell such a statement from another client's, so no answer would be right.
+The expected failure [`dropped_baton_commits_half.py`](../../openbugs/cases/dropped_baton_commits_half.py) shows it with the real `@tursodatabase/serverless`, and will say when a release of that mends it.
