@@ -22,6 +22,7 @@ var open = []bug{
 	{"brief-raise-keeps-history", sometimes, 1, 45},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
+	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"insert-into-view-conflicts", always, 1, 5},
@@ -41,7 +42,6 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"dropped-baton-commits-half":               "the server can't tell such a statement from another client's, so no answer would be right",
 	"forwarding-collapses-at-size":             "it needs about 1,000 workers",
 	"lagging-machines-stall-tenants":           "it was seen only on fleets of many machines",
 	"lone-upgrade-serves-without-coordinators": "it needs the program of release 0.2.0",
