@@ -210,6 +210,6 @@ A fault trial found one refusal twice in the audit log, after its worker couldn'
 | Roll-backs under faults | CI runs a minute of them, and no tenant is excused any more |
 | Seeds 331, 8299 and 12287 | Each runs with and without workers learning the fleet at the start. Since any change gives a seed another run, the weather and faults with which each failed also run as scripts, under 100 timings. Those of [331](bugs/lone-worker-fails-requests.md) and [8299](bugs/stray-claim-is-called-a-repair.md) fail without their fixes. That of [12287](bugs/full-standby-logs-block-failover.md) no longer needs its fix, which a test of the protocol holds |
 | Equal shares of the CPU | Back to 2%, [since a fix](bugs/cpu-shares-are-unequal.md) |
-| Moves by hand in the slow worker's trial | [An expected failure](bugs/slow-worker-keeps-moved-tenant.md) |
+| Moves by hand in the slow worker's trial | It makes them again, since [the bug](bugs/slow-worker-keeps-moved-tenant.md) was fixed |
 | No takeovers at month end | Unchanged: it allows none, and runs alone |
 | Goodput against three quarters of the peak; the simulated operator's steps; two admin calls left out of the half-transaction check | Unchanged. The earlier forms asked for a link that was gone, timed the script and not the system, and took calls about a transaction for statements in it |

@@ -19,7 +19,7 @@ The worker asked itself 8 or 9 times, where 3 were allowed (3 runs in 360). The 
 The counts fit a starved standby that was out of reach for a while, and then a request rightly searches in every round.
 
 The rule is a decision of package `routing`, which has no clock, so the test moved there and runs on made-up time. It is stricter: exactly two searches
-in a second and a half, with the standby asked throughout. It no longer covers the sockets, which the router's other tests do.
+in a second and a half, with the standby asked throughout. `TestARequestPausesBetweenItsRounds` checks on real sockets that the router keeps the pauses.
 
 ## `TestContractOnThreeGroups`
 

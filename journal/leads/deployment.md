@@ -27,7 +27,7 @@ Most ran on fleets from `fleet plan`, under keyed inserts that each checked the 
 | Test | Verdict |
 |---|---|
 | `TestCallsThatNeedACheckpointGiveUpOnSilentStorage` | As strict. Only its set-up changed |
-| `TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes` | Stricter in its counts, but narrower: it no longer runs the router's loop, so a router that ignored the trip's pauses would pass it |
+| `TestATenantThatNobodyCanTakeOverSeldomTroublesItsHomes` | Stricter in its counts, but narrower: it no longer runs the router's loop. `TestARequestPausesBetweenItsRounds` now does, and fails if the pauses are ignored |
 | `TestAForkOutlastsItsSourcesIdleTime`, `TestASlowTargetHoldsUpNeitherItsMoveNorOtherCalls`, the verifier's 409 for moves | Stricter |
 | The trials of roll-backs and of overload | Stricter: no tenant is excused, the first now runs with the tag `long`, and the second bounds the wait |
 | The trial of a deposed writer's flush | As strict. With every safeguard on it fails if any tenant needed consent |
