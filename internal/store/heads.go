@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -231,7 +232,7 @@ func (t *table) Put(name string, old, next storage.State) {
 
 func (t *table) Serves(name string) bool {
 	p := t.place.Load()
-	return name == quorum.MapName || p.Serves(p.group, slots.Of(name))
+	return name == quorum.MapName || strings.HasPrefix(name, filledPrefix) || p.Serves(p.group, slots.Of(name))
 }
 
 func (t *table) Full() bool {

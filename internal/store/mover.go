@@ -39,8 +39,9 @@ type mover struct {
 	client    *Client
 	transfers transfers
 
-	failing    atomic.Bool // the latest step
-	ahead      atomic.Bool // its own group is, as in errAhead
+	failing    atomic.Bool           // the latest step
+	ahead      atomic.Bool           // its own group is, as in errAhead
+	age        atomic.Pointer[error] // see [mover.doubt]
 	advancedAt atomic.Pointer[time.Time]
 }
 
@@ -60,7 +61,13 @@ func (m *mover) getsOn() bool {
 }
 
 func (m *mover) run() {
-	for ctx := m.node.ctx; ctxtime.Sleep(ctx, moveEvery); {
+	rest := func() time.Duration {
+		if m.age.Load() == nil && !m.failing.Load() {
+			return followEvery
+		}
+		return moveEvery
+	}
+	for ctx := m.node.ctx; ctxtime.Sleep(ctx, rest()); {
 		for more := true; more && m.node.able(); {
 			var err error
 			if more, err = m.step(ctx); err != nil && ctx.Err() == nil {
@@ -91,10 +98,14 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 	}
 	to := now.Group(m.node.Peers.Name())
 	if to < 0 {
+		m.age.Store(new(error))
 		return false, nil
 	}
 	joined, err := m.joinFirstGroup(ctx, len(now.Owned(to)))
 	if !joined {
+		return false, err
+	}
+	if err := m.judgeAge(ctx, now, to); err != nil {
 		return false, err
 	}
 	if m.ahead.Store(!now.Covers(own.Map)); m.ahead.Load() {
@@ -177,6 +188,9 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 	copies.Go(func() error { return files.run(copyCtx, true) })
 	copies.Go(func() error { return m.copyHeads(copyCtx, source, batch) })
 	if err := copies.Wait(); err != nil {
+		return err
+	}
+	if err := m.noteFilled(ctx, batch); err != nil {
 		return err
 	}
 	open := func(old *slots.Map) (*slots.Map, error) { return old.Open(batch, to), nil }

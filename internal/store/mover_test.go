@@ -155,15 +155,15 @@ func TestStoresThatCannotCatchUpStillListDeleteAndGiveSlotsAway(t *testing.T) {
 	r.mustHave(numbers)
 }
 
-// copyFirstGroup returns a function that puts the copy back, and gives the rig a client that knows nothing later.
-func (r *rig) copyFirstGroup() (putBack func()) {
+// copyGroup returns a function that puts the copy back, and gives the rig a client that knows nothing later.
+func (r *rig) copyGroup(group []string) (putBack func()) {
 	_, err := storage.Identify(r.Context(), r.Client)
 	must(r, err)
 	restart := func(change func(dir string)) {
-		for _, store := range first {
+		for _, store := range group {
 			r.stop(store)
 		}
-		for _, store := range first {
+		for _, store := range group {
 			change(r.path(store))
 			r.start(store)
 		}
@@ -178,7 +178,7 @@ func (r *rig) copyFirstGroup() (putBack func()) {
 func TestAGroupThatStorageHasForgottenIsAddedAgainOnlyWhenEmpty(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first, second)
-	putBack := r.copyFirstGroup()
+	putBack := r.copyGroup(first)
 	must(t, r.AddGroup(t.Context(), second))
 	r.awaitUp()
 	putBack()
@@ -202,7 +202,7 @@ func TestNoSlotMovesIntoAHistoryThatWasGivenUp(t *testing.T) {
 	_, numbers := firstBatch(t, 1)
 	name := tenant(numbers[0])
 	r.seal(nil)
-	putBack := r.copyFirstGroup()
+	putBack := r.copyGroup(first)
 	for _, store := range second {
 		r.start(store)
 	}

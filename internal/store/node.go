@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,7 @@ func (n *node) start(work *sync.WaitGroup) {
 		work.Go(func() {
 			l.watch(n.ctx, n.calls, untilSet(n.seated), func() {
 				n.Peers.Health().SetTrouble(health.NoQuorum, !n.able())
+				n.mover.believe(l.report())
 				signal(n.heard)
 			})
 		})
@@ -88,7 +90,7 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 		}
 	}
 	if q.op != opStatus && q.op != opAcceptLoss {
-		if err := n.admit(from, id); err != nil {
+		if err := cmp.Or(n.admit(from, id), n.refuseInDoubt(from, q)); err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"paddock/internal/base/timing"
@@ -15,8 +16,9 @@ import (
 type report struct {
 	First      []string `json:"first"`
 	Group      []string `json:"group"`
-	Able       bool     `json:"able"`  // it has the peers that it needs to answer a call
-	Leads      bool     `json:"leads"` // it is fit to move slots, and gets on with that
+	Able       bool     `json:"able"`              // it has the peers that it needs to answer a call
+	Leads      bool     `json:"leads"`             // it is fit to move slots, and gets on with that
+	Current    bool     `json:"current,omitempty"` // it knows that its group is no old copy
 	Rebuilding bool     `json:"rebuilding,omitempty"`
 	Trouble    string   `json:"trouble,omitempty"` // why it would be unwise to lose another store now
 	Remedy     string   `json:"remedy,omitempty"`  // if waiting is none
@@ -80,7 +82,7 @@ func (n *node) report(to string) report {
 	}
 	r.Trouble, r.Remedy = n.trouble()
 	r.LostOwn, r.LostTemplates = n.lostFiles(true), n.files.damage.lostTemplates()
-	r.Able, r.Leads = n.able(), n.fit() && n.mover.getsOn()
+	r.Able, r.Leads, r.Current = n.able(), n.fit() && n.mover.getsOn(), n.mover.doubt() == nil
 	return r
 }
 
@@ -91,6 +93,10 @@ func (n *node) trouble() (what, remedy string) {
 	}
 	if room, _ := n.disk.Room(); !room {
 		return "its disk is full", "Free space, purge tenants, or add a group of stores."
+	}
+	doubt := n.mover.doubt()
+	if errors.Is(doubt, errOldCopy) {
+		return doubt.Error(), "Put back the group's latest directories. If those are gone for good, `paddock accept-loss --stores` goes on without what it lacks."
 	}
 	if n.mover.ahead.Load() {
 		return errAhead.Error(), "Put back the first group's latest directories, or copies of all groups from one moment. " +
@@ -112,6 +118,9 @@ func (n *node) trouble() (what, remedy string) {
 	}
 	if !n.caughtUp.Load() || n.roster.Load().Behind(n.Peers.Name(), n.directory) {
 		return "catching up", ""
+	}
+	if doubt != nil {
+		return doubt.Error(), ""
 	}
 	if _, inDoubt := n.files.damage.doubt(); inDoubt {
 		return "checking and repairing its files", ""

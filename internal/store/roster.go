@@ -112,16 +112,22 @@ func (n *node) keepRoster() {
 }
 
 func (n *node) acceptLoss() ([]byte, error) {
+	if errors.Is(n.mover.doubt(), errOldCopy) {
+		if err := n.mover.acceptOldCopy(n.ctx); err != nil {
+			return nil, err
+		}
+		return json.Marshal(n.Group)
+	}
 	return json.Marshal(n.reviewRoster(true))
 }
 
-// AcceptLoss lets each group that waits for two directories go on with what is left, and returns the
+// AcceptLoss lets each group that waits for two directories, or is an old copy, go on with what is left, and returns the
 // stores whose former directories it has given up. One store's consent reaches the others in its roster.
 func (c *Client) AcceptLoss(ctx context.Context) (accepted []string, err error) {
 	all, err := c.Status(ctx)
 	done := map[int]bool{}
 	for _, s := range all {
-		if len(s.Awaited) == 0 || done[s.Group] {
+		if len(s.Awaited) == 0 && s.Detail != errOldCopy.Error() || done[s.Group] {
 			continue
 		}
 		done[s.Group] = true
