@@ -53,11 +53,13 @@ type Config struct {
 
 // A Watch is safe for concurrent use.
 type Watch struct {
-	cfg      Config
-	troubles chan question // about calls that failed or are slow
-	spell    atomic.Pointer[spell]
-	trial    trial
-	backlog  backlog
+	cfg Config
+	// Each holds a question about a call that failed or is slow. They are apart, so that one about reads displaces none about uploads.
+	troubles, uploadTroubles chan question
+
+	spell   atomic.Pointer[spell]
+	trial   trial
+	backlog backlog
 	// lacking means that another worker gets what this one doesn't, whether or not that one is any better off in all.
 	lacking atomic.Bool
 }
@@ -91,7 +93,7 @@ func newSpell() *spell {
 
 // New returns a watch that bears witness for other workers at once, and judges its own once it runs.
 func New(cfg Config) *Watch {
-	w := &Watch{cfg: cfg, troubles: make(chan question, 1)}
+	w := &Watch{cfg: cfg, troubles: make(chan question, 1), uploadTroubles: make(chan question, 1)}
 	w.spell.Store(newSpell())
 	cfg.Peers.Handle(peer.Witness, w.testify)
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -156,8 +158,12 @@ func (w *Watch) suspect(call storage.Call) {
 	if call.Name == "" {
 		return
 	}
+	q, line := question{call.Name, call.Kind == putFile && w.backlog.overdue()}, w.troubles
+	if q.upload {
+		line = w.uploadTroubles
+	}
 	select {
-	case w.troubles <- question{call.Name, call.Kind == putFile && w.backlog.overdue()}:
+	case line <- q:
 	default:
 	}
 }
@@ -165,16 +171,18 @@ func (w *Watch) suspect(call storage.Call) {
 // Run looks into trouble until ctx ends, and calls changed after each change of the verdict.
 func (w *Watch) Run(ctx context.Context, changed func()) {
 	for {
+		var q question
 		select {
 		case <-ctx.Done():
 			return
-		case q := <-w.troubles:
-			w.inquire(ctx, question{name: q.name}, changed)
-			if q.upload && w.uploadsAreSuspect(ctx, q) {
-				w.inquire(ctx, q, changed)
-			}
-			ctxtime.Sleep(ctx, round)
+		case q = <-w.troubles:
+		case q = <-w.uploadTroubles:
 		}
+		w.inquire(ctx, question{name: q.name}, changed)
+		if q.upload && w.uploadsAreSuspect(ctx, q) {
+			w.inquire(ctx, q, changed)
+		}
+		ctxtime.Sleep(ctx, round)
 	}
 }
 

@@ -192,3 +192,23 @@ func TestWorkersThatEachLackAGroupGoOnServingTheOthers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFailedUploadIsLookedIntoThoughAQuestionAboutReadsWaits(t *testing.T) {
+	t.Parallel()
+	a, _ := pair(t)
+	a.slowUploads.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), round/2)
+	defer cancel()
+	for ctx.Err() == nil { // one is taken up at once, and the next waits
+		a.suspect(storage.Call{Name: "acme"})
+		time.Sleep(time.Millisecond)
+	}
+	if err := a.Storage().PutFile(ctx, "acme", 1, "file", make([]byte, 16<<20)); err == nil {
+		t.Fatal("the upload succeeded")
+	}
+	select {
+	case <-a.verdicts:
+	case <-time.After(30 * time.Second):
+		t.Fatal("it isn't marooned")
+	}
+}
