@@ -27,8 +27,6 @@ var open = []bug{
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"insert-into-view-conflicts", always, 1, 5},
 	{"old-snapshot-is-not-held", always, 1, 5},
-	{"large-writes-hide-slow-uplink", sometimes, 1, 50},
-	{"old-group-passes-after-move", always, 1, 25},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"paste-during-statement-is-cut", always, 1, 15},

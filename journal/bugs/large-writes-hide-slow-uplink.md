@@ -1,6 +1,6 @@
 # A writer whose uploads are far too slow never steps aside while its tenant's writes are large
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [fix for a worker's own uploads](own-upload-maroons-worker.md). It brings back half of [an earlier bug](marooning-has-gaps.md).
 
@@ -20,3 +20,7 @@ Smaller writes are a race: at 1 Mbit/s, one of 3 MB got 503 twice, and was serve
 A failed upload should ask about uploads, but `suspect` drops its question if one is waiting. One nearly always is: that of the upload's own timer or, with two files, that of the first to fail. Both are only about reads.
 
 **A right result** A question about uploads is never dropped for one about reads, or the time of uploads that failed counts against the next.
+
+**The fix** Questions about uploads wait apart from those about reads. The tester's write is now served by another worker. `TestAFailedUploadIsLookedIntoThoughAQuestionAboutReadsWaits` shows it.
+
+**What is not changed** The first such write still gets 503 after 9 s, and the worker steps aside some seconds later: storage doesn't say how far an upload has got.

@@ -1,6 +1,6 @@
 # After a move of slots, an old copy of a later group of stores is served, and the status is well
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It is what is left of [an earlier bug](old-later-group-is-served.md).
 
@@ -21,3 +21,13 @@ The status says "All is well" in each. The case shows the first. Either needs th
 The group's own copy of the map shows that it has gone back, since it lacks seals that it had settled. But `mover.step` refuses only a copy that is ahead, and brings this one up to date.
 
 **A right result** A group serves nothing if the first group's map has opened a slot, to it or from it, that its own copy hasn't sealed.
+
+**The fix** Each store of a later group holds its group to the first group's map, twice a second (`internal/store/oldcopy.go`). The group is an old copy if a slot has left it that it still serves, or has come to it without its having noted that
+it has the slot's data. It then answers only reads of its map, so no mover can bring that up to date, and the status names it. `paddock accept-loss --stores` goes on with it.
+A store that starts serves nothing until it has made that check, or a peer has.
+
+The tester's rule, by seals alone, would pass a copy made under the last seal, before its heads came. Counting a seal without its opening as old would stop a group that had merely died between the two. Hence the note: an empty head for each slot.
+
+**Cost** A later group whose three stores all restart while the first group is down waits for that. A move writes 128 more heads under each seal. A move by 0.2.0 that stopped just as it opened a batch, and was upgraded there, needs the consent.
+
+**Tests** `TestACopyOfAGroupFromBeforeItsSlotsCameIsRefused`, `TestACopyOfAGroupFromBeforeSomeSlotsLeftIsRefused` and `TestAGroupThatMissedOnlyTheOpeningOfItsSlotsServes`. On real processes, both of the tester's variants now get 503 for that group's tenants.
