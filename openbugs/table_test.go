@@ -31,6 +31,7 @@ var open = []bug{
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"paste-during-statement-is-cut", always, 1, 15},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
+	{"release-repeats-autoincrement-id", always, 1, 5},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
