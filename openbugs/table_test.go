@@ -18,6 +18,7 @@ const (
 )
 
 var open = []bug{
+	{"handover-in-migration-stops-reads", always, 1, 45},
 	{"tight-cache-evicts-its-prefetch", sometimes, 2, 45},
 	{"brief-raise-keeps-history", sometimes, 1, 45},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
