@@ -287,6 +287,22 @@ func (l *life) backUpAndRestore() {
 	}
 }
 
+func TestASnapshotFromBeforeAMigrationIsRestoredAsItWas(t *testing.T) {
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	s.admin("POST /v1/migrations", `{"name":"1","sql":"CREATE TABLE t(v)"}`).is(http.StatusCreated)
+	s.sql(s.create("acme", ""), "INSERT INTO t VALUES ('kept') RETURNING v").gives("kept")
+	cli := s.terminal()
+	cli.Prints("", "backup run", place)
+	cli.Prints("", "backup restore --as current", place, "acme")
+	s.admin("POST /v1/migrations", `{"name":"2","sql":"DELETE FROM t"}`).is(http.StatusCreated)
+	cli.Prints("migrate release rescued", "backup restore --as rescued", place, "acme")
+	s.sql(s.token("rescued", ""), "SELECT v FROM t").gives("kept")
+	waitUntil(t, "the copy that lacked nothing takes the migration", func() bool {
+		return strings.Contains(string(s.sql(s.token("current", ""), "SELECT 'rows: ' || count(*) FROM t").body), "rows: 0")
+	})
+}
+
 func (l *life) sleep() {
 	l.do("POST /v1/tenants/"+pick(l, l.tenants).name+"/sleep", "").is(http.StatusOK)
 }

@@ -19,15 +19,12 @@ const (
 
 var open = []bug{
 	{"handover-in-migration-stops-reads", always, 1, 45},
-	{"tight-cache-evicts-its-prefetch", sometimes, 2, 45},
-	{"brief-raise-keeps-history", sometimes, 1, 45},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"insert-into-view-conflicts", always, 1, 5},
-	{"old-snapshot-is-not-held", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"paste-during-statement-is-cut", always, 1, 15},

@@ -18,6 +18,7 @@ type Record struct {
 	Removed    []string      `json:"removed,omitempty"`    // nodes that never rejoin
 	Draining   []string      `json:"draining,omitempty"`   // nodes that are to have no work
 	Retention  time.Duration `json:"retention,omitempty"`  // of tenants' history; 0 for the default
+	Lowerings  uint64        `json:"lowerings,omitempty"`  // of the retention, so far
 	Keys       []byte        `json:"keys,omitempty"`       // encoded by package token
 	Migrations []byte        `json:"migrations,omitempty"` // encoded by package migrate
 

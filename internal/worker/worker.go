@@ -221,7 +221,8 @@ func (w *worker) startTenants(context.Context) (err error) {
 func (w *worker) startChores(context.Context) error {
 	janitor := &history.Janitor{
 		Storage: w.storage, Cache: w.pages, Retention: w.retention, Reread: w.records.Reread,
-		Active: w.elected(".janitor"), Logger: w.Node.Logger,
+		Lowerings: func() uint64 { return w.records.Current().Lowerings },
+		Active:    w.elected(".janitor"), Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })

@@ -1,6 +1,6 @@
 # A tenant that goes to sleep while the retention is briefly raised keeps its history for the longer time
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It is what is left of [an earlier bug](cold-tenant-ignores-lower-retention.md). Nothing is lost: deleted rows stay in storage too long.
 
@@ -15,3 +15,7 @@ Found by an independent tester (a model). It is what is left of [an earlier bug]
 **Cause** By the code. `Janitor.replan` looks at the retention once a round, which is 5 s or as long as its work takes. It never sees the raise, so it makes no pass. But the tenant's writer has planned its sweep time by it.
 
 **A right result** The cluster record counts the times that the retention was lowered, and the janitor makes a pass whenever that count has changed.
+
+**Fix** So it does. It costs one pass for each lowering, as before.
+
+**Test** `TestALoweringCountsThoughNoJanitorSawTheRetentionBeforeIt`.

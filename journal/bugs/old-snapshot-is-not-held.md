@@ -1,6 +1,6 @@
 # `backup restore` from before a bad migration runs that migration again
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It needs no fault.
 
@@ -20,3 +20,10 @@ The command says "Created rescued", and the first read gives 0 rows, since it ra
 **Cause** `Reader.read` (internal/backup/reader.go) sets `Held` only if a point was given, or the tenant was held at the snapshot. It can't know of migrations that were added after the snapshot, and `backupRestore` doesn't compare the cluster's with the snapshot's.
 
 **A right result** The tenant is held if the cluster has a migration that the snapshot's plan lacks, or had paused. One that was only cold and behind at the snapshot may still go on.
+
+**Fix** `backup restore` asks for a hold whenever the content lacks a migration. Comparing the two plans would have been wrong too: a tenant that was cold at the snapshot, and was spoilt when it woke, would be spoilt again.
+With `--has` the operator has spoken, and a whole snapshot goes on as in 0.2.0.
+
+**Cost** A tenant that was merely behind at the snapshot needs `migrate release`, as the command says.
+
+**Test** `TestASnapshotFromBeforeAMigrationIsRestoredAsItWas`.

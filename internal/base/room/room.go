@@ -38,6 +38,7 @@ type Disk struct {
 	LogBytes int64 // the most that the log may take
 
 	claimed    atomic.Int64
+	cacheRoom  atomic.Int64 // 0 until the disk has been measured
 	full, hung atomic.Bool
 	cache      atomic.Pointer[Cache]
 }
@@ -93,7 +94,17 @@ func (d *Disk) measure() (free, cached, leaves int64) {
 	}
 	free = d.Free()
 	leaves = FullBelow + min(max(free+cached-FullBelow, 0)/2, leastFree+min(d.LogBytes, mostSpared))
-	return free, cached, max(leaves, d.claimsLeave(0))
+	leaves = max(leaves, d.claimsLeave(0))
+	d.cacheRoom.Store(max(free+cached-leaves, 1))
+	return free, cached, leaves
+}
+
+// CacheRoom returns how much of its limit the cache could hold when the disk was last measured.
+func (d *Disk) CacheRoom(limit int64) int64 {
+	if d == nil {
+		return limit
+	}
+	return min(limit, cmp.Or(d.cacheRoom.Load(), limit))
 }
 
 // claimsLeave is what stays free for the log, once so much more is claimed.

@@ -219,7 +219,11 @@ func (f *Fleet) SetSettings(ctx context.Context, _ string, s api.Settings) (api.
 		return s, api.Errorf(api.BadRequest, "retention_s must be from 1 to %d", limit)
 	}
 	return s, f.update(ctx, func(r *cluster.Record) error {
-		r.Retention = time.Duration(s.RetentionS) * time.Second
+		retention := time.Duration(s.RetentionS) * time.Second
+		if retention < Retention(r) {
+			r.Lowerings++
+		}
+		r.Retention = retention
 		return nil
 	})
 }

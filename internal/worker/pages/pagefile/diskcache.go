@@ -67,7 +67,7 @@ type diskSlot struct {
 }
 
 // share is the most that is fetched for one tenant without its asking.
-func (c *diskCache) share() int64 { return int64(c.limit) * chunkSize / 2 }
+func (c *diskCache) share() int64 { return room.Local().CacheRoom(int64(c.limit)*chunkSize) / 2 }
 
 func (c *diskCache) hasSome(key fileKey) bool {
 	c.mu.Lock()

@@ -40,6 +40,9 @@ func TestTheDiskCacheTakesOnlySpareRoomAndGivesItBack(t *testing.T) {
 		t.Error("with no room to grow, the cache no longer replaces what it has")
 	}
 	wantMiB(4)
+	if got := c.share(); got > c.bytes()/2 {
+		t.Errorf("%d bytes may be fetched ahead into a cache that can hold %d", got, c.bytes())
+	}
 	c.shrink(1 << 20)
 	wantMiB(3)
 	free = room.FullBelow / 2

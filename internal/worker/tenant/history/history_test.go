@@ -116,6 +116,27 @@ func TestRestoreWritesOnlyWhatDiffers(t *testing.T) {
 	}
 }
 
+func TestALoweringCountsThoughNoJanitorSawTheRetentionBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, cache, _ := hourly(t, 5)
+		lowerings := uint64(0)
+		janitor := history.Janitor{
+			Storage: memory.New(), Cache: cache, Logger: slog.Default(),
+			Retention: func() time.Duration { return time.Minute }, Lowerings: func() uint64 { return lowerings },
+		}
+		janitor.Round(t.Context())
+		plan, err := janitor.Storage.Read(t.Context(), ".janitor")
+		must(t, err)
+		must(t, tenant.Storage.Publish(t.Context(), ".janitor", plan.Head)) // as if the tenant had slept since that pass
+		janitor.Storage, lowerings = tenant.Storage, 1
+		time.Sleep(5 * time.Minute)
+		janitor.Round(t.Context())
+		if files, err := tenant.Storage.ListFiles(t.Context(), "books"); err != nil || len(files) != 1 {
+			t.Errorf("the files are %v: %v", files, err)
+		}
+	})
+}
+
 func TestALowerRetentionFreesAColdTenantsFilesWhoeverIsJanitor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, cache, _ := hourly(t, 5)

@@ -32,6 +32,8 @@ type Janitor struct {
 	Storage   storage.Storage
 	Cache     *pages.Cache
 	Retention func() time.Duration
+	// Lowerings, if set, counts the times that the retention has been lowered.
+	Lowerings func() uint64
 	// Reread, if set, returns once Retention has every change from before the call. Nothing expires without that.
 	Reread func(context.Context) error
 	// Active says whether this worker should do the work now. Several janitors at once are safe,

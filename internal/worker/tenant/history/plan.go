@@ -15,32 +15,42 @@ import (
 )
 
 // A head's sweep time is planned under the retention of its day. So when that is lowered, the janitor goes over all the heads.
-// The head planName keeps the longest retention under which any may have been planned, in case the janitor changes meanwhile.
+// The head planName keeps the terms that it has done so for, in case the janitor changes meanwhile.
 const (
 	planName   = ".janitor"
 	planFormat = 1
 )
 
-// A plan is how far one janitor has checked the sweep times against a retention.
-type plan struct {
+// terms has the count too, since a retention may come and go between two rounds.
+type terms struct {
 	retention time.Duration
-	stored    time.Duration // in the head planName
-	prefixes  []string      // that are left to go over
-	after     string        // in the first of those
+	lowerings uint64
+}
+
+// A plan is how far one janitor has checked the sweep times against its terms.
+type plan struct {
+	terms
+	stored   terms    // in the head planName
+	prefixes []string // that are left to go over
+	after    string   // in the first of those
 }
 
 // replan works for a while in each round. The deleted tenants are few, so each new janitor checks those.
 func (j *Janitor) replan(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
+	var lowerings uint64
+	if j.Lowerings != nil {
+		lowerings = j.Lowerings() // first, so that the retention is no older
+	}
 	p, retention := &j.plan, j.Retention()
-	if p.retention != retention {
+	if now := (terms{retention, lowerings}); p.terms != now {
 		stored, err := j.readPlan(ctx)
 		if err != nil {
 			return err
 		}
-		*p = plan{retention: retention, stored: stored, prefixes: []string{deleted.Prefix}}
-		if stored == 0 || stored > retention {
+		*p = plan{terms: now, stored: stored, prefixes: []string{deleted.Prefix}}
+		if stored.retention == 0 || stored.retention > retention || stored.lowerings != lowerings {
 			p.prefixes = append(p.prefixes, "")
 		}
 	}
@@ -56,27 +66,27 @@ func (j *Janitor) replan(ctx context.Context) error {
 			p.prefixes = p.prefixes[1:]
 		}
 	}
-	if len(p.prefixes) > 0 || p.stored == retention {
+	if len(p.prefixes) > 0 || p.stored == p.terms {
 		return nil
 	}
 	_, err := storage.Update(ctx, j.Storage, planName, func(lease.Number, lease.Head) (lease.Head, error) {
-		return lease.Head{Content: lease.Content{Settings: wire.Int([]byte{planFormat}, retention)}}, nil
+		return lease.Head{Content: lease.Content{Settings: wire.Uint(wire.Int([]byte{planFormat}, retention), lowerings)}}, nil
 	})
 	if err == nil {
-		p.stored = retention
+		p.stored = p.terms
 	}
 	return err
 }
 
-// readPlan returns 0 if no janitor has gone over the heads yet.
-func (j *Janitor) readPlan(ctx context.Context) (time.Duration, error) {
+// readPlan returns no retention if no janitor has gone over the heads yet.
+func (j *Janitor) readPlan(ctx context.Context) (terms, error) {
 	state, err := j.Storage.Read(ctx, planName)
 	if err != nil || len(state.Head.Settings) == 0 {
-		return 0, err
+		return terms{}, err
 	}
 	r := wire.NewReader(state.Head.Settings)
 	r.Version("the janitor's plan", planFormat)
-	return time.Duration(r.Int()), r.Close()
+	return terms{time.Duration(r.Int()), r.Uint()}, r.Close()
 }
 
 func (j *Janitor) advanceAll(ctx context.Context, entries []storage.Entry, retention time.Duration) error {
