@@ -24,3 +24,6 @@ and `number` in internal/worker/tenant/migrate/tools.go errs alike when it decid
 A dashed one and a plain one, such as a row of diesel's, go by their digits as text, as diesel has it. So `V1` and `V1.0` in one folder now have the same number, as for Flyway. It costs nothing.
 
 **Tests** `TestAFolderAndItsGlobGiveWhatTheToolWouldRun` and `TestWhatAnotherToolAppliedCountsAsTaken`.
+
+**More of the kind**, from the same tester's try of the fix, and in the same tests: a time with dashes sorted before one without, and Prisma's `20240102_b` before `20240101000001_a`. Folders' dates now compare as text.
+Flyway's files with no description, as `V2.sql`, weren't known for its own, so a baseline didn't stop them from running again.

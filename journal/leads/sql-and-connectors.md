@@ -20,8 +20,6 @@ The fixes of the last three held when it tried them again. The tools' tables wer
 
 Seen once, and not recorded as bugs:
 
-- With only Flyway's baseline row, files with no description, as `V2.sql`, run again: 500 became 50,000.
-- `2024-01-01-093000_b` runs after `2024-01-01-10-00-00_c`. Prisma's `20240102_b` runs before `20240101000001_a`, as the manual's rule says, but not as Prisma would.
 - A pasted `CREATE TRIGGER` runs its body's later statements if it starts with a byte order mark, or has a no-break space. So does one pasted in parts, of which one is refused.
 - Python's dump loads into a migrated tenant if its client goes on after "table already exists".
 

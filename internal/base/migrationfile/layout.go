@@ -22,7 +22,7 @@ type File struct {
 
 var (
 	// undoName matches the files of golang-migrate, sqlx, diesel, Prisma, Postgrator, yoyo and Flyway that undo a migration.
-	undoName = regexp.MustCompile(`(?i:(^|\.)(down|undo|rollback)(\.|$))|^U\d[\d._]*__`)
+	undoName = regexp.MustCompile(`(?i:(^|\.)(down|undo|rollback)(\.|$))|^U\d[\d._]*(__|$)`)
 	// upName matches the files that apply one, where the name says so.
 	upName = regexp.MustCompile(`(?i)^migration$|(^|\.)up$|\.do(\.|$)`)
 	// undoFolder matches the folders in which such files are kept apart, as by Sqitch.
@@ -30,7 +30,7 @@ var (
 	// maybeUndoName matches db-migrate's "-down", and so "0007_scale_down" too.
 	maybeUndoName = regexp.MustCompile(`(?i)^(.*[-_])(down|undo|rollback)$`)
 	// notOnceName matches Flyway's repeatable migrations, baselines and callbacks.
-	notOnceName = regexp.MustCompile(`^(R__|B\d[\d._]*__|(before|after)(Each)?[A-Z][A-Za-z]*(__|$))`)
+	notOnceName = regexp.MustCompile(`^(R__|B\d[\d._]*(__|$)|(before|after)(Each)?[A-Z][A-Za-z]*(__|$))`)
 	codeFile    = regexp.MustCompile(`\.(go|java|kt|py|rb|rs|php|[cm]?[jt]s)$`)
 )
 
@@ -178,8 +178,6 @@ func undoes(path string) (bool, error) {
 	return false, fmt.Errorf("the name of %s suggests that it undoes a migration; if it doesn't, "+
 		"rename it, or add it by itself with --name %s", path, name)
 }
-
-func byVersion(a, b File) int { return CompareVersions(a.Name, b.Name) }
 
 // order sorts files as their tool would. A shell puts 10 before 2.
 func order(files []File, whole bool) error {

@@ -11,8 +11,9 @@ import (
 const leading = `^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+(?:\.\d+)*)`
 
 var (
-	flywayName   = regexp.MustCompile(`^V(\d[\d._]*?)__`)
+	flywayName   = regexp.MustCompile(`^V(\d[\d._]*?)(?:__|$)`)
 	numberedName = regexp.MustCompile(leading + `(?:[-_.]|$)`)
+	dashedTime   = regexp.MustCompile(`^(\d{4}-\d\d-\d\d-\d\d)-(\d\d)-(\d\d)\b`)
 	versionName  = regexp.MustCompile(leading)
 )
 
@@ -20,18 +21,25 @@ var (
 func version(name string) string {
 	for _, form := range []*regexp.Regexp{flywayName, versionName} {
 		if match := form.FindStringSubmatch(name); match != nil {
-			return match[1]
+			return dashedTime.ReplaceAllString(match[1], "$1$2$3")
 		}
 	}
 	return ""
 }
 
 // CompareVersions orders the names of migrations, and the keys in tools' tables, by the numbers that they start with.
-func CompareVersions(a, b string) int {
+func CompareVersions(a, b string) int { return compareVersions(a, b, false) }
+
+// byVersion compares the dates of folders as text, as Prisma and diesel do.
+func byVersion(a, b File) int {
+	return compareVersions(a.Name, b.Name, a.Name != stem(a.Path) && b.Name != stem(b.Path))
+}
+
+func compareVersions(a, b string, datesAsText bool) int {
 	a, b = version(a), version(b)
 	// A date comes first however many digits follow it, and diesel's table has it without its dashes.
 	x, y := strings.ReplaceAll(a, "-", ""), strings.ReplaceAll(b, "-", "")
-	if (x != a) != (y != b) && min(len(x), len(y)) >= len("20060102") {
+	if (datesAsText && !strings.ContainsAny(a+b, "._") || (x != a) != (y != b)) && min(len(x), len(y)) >= len("20060102") {
 		return cmp.Compare(x, y)
 	}
 	return slices.CompareFunc(numbers(a), numbers(b), func(x, y string) int {

@@ -76,6 +76,7 @@ func TestWhatAnotherToolAppliedCountsAsTaken(t *testing.T) {
 		"Flyway, undone":                             {"V1__a V2__b", "", flyway, flywayFirst + ", (2,'2','V2__b.sql',1,'SQL'), (3,'2','U2__b.sql',1,'UNDO_SQL')", "2"},
 		"Flyway, a baseline":                         {"V1__a V2__b", "", flyway, "(1,'1','<< Flyway Baseline >>',1,'BASELINE')", "held"},
 		"Flyway, a baseline without zeros":           {"V1.0.0__a V2__b", "", flyway, "(1,'1','<< Flyway Baseline >>',1,'BASELINE')", "held"},
+		"Flyway, a baseline and no descriptions":     {"V1 V2", "", flyway, "(1,'2','<< Flyway Baseline >>',1,'BASELINE')", "held"},
 		"Flyway, from 0":                             {"V0__a V1__b", "", flyway, "(1,'0','<< Flyway Schema Creation >>',1,'SCHEMA'), (2,'0','V0__a.sql',1,'SQL')", "2"},
 		"Flyway, a baseline of 0":                    {"V1__a V2__b", "", flyway, "(1,'0','<< Flyway Baseline >>',1,'BASELINE')", "12"},
 		"Drizzle's timestamps":                       {"20270105_a 20270106_b", "", drizzle, hashes(first), "2"},

@@ -102,7 +102,7 @@ func named(suffix string) func(Step) []string {
 var (
 	digits      = regexp.MustCompile(`\d+`)
 	numbered    = regexp.MustCompile(`^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+)`)
-	flywayName  = regexp.MustCompile(`^V\d[\d._]*?__`)
+	flywayName  = regexp.MustCompile(`^V\d[\d._]*?(__|$)`)
 	drizzleName = regexp.MustCompile(`^(\d{4})_`)
 )
 
