@@ -2,12 +2,17 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
+	"paddock/api"
 	"paddock/internal/deploy/devcluster"
 )
 
@@ -96,4 +101,58 @@ func TestDamagedLogsLoseNoSoundRecord(t *testing.T) {
 			s.sql(token, "SELECT v FROM t").gives(row)
 		})
 	}
+}
+
+var logNote = regexp.MustCompile(`\{"directory":([^,]+),"offset":(\d+)\}`)
+
+// logNotes counts the notes of each directory's log that the stores have been given.
+func (s site) logNotes() map[string]int {
+	counts, seen := map[string]int{}, map[string]bool{}
+	for _, store := range s.Role("store") {
+		_ = filepath.WalkDir(store.Dir, func(path string, _ fs.DirEntry, _ error) error { // files come and go
+			content, _ := os.ReadFile(path)
+			for _, note := range logNote.FindAllSubmatch(content, -1) {
+				if !seen[string(note[0])] {
+					seen[string(note[0])] = true
+					counts[string(note[1])]++
+				}
+			}
+			return nil
+		})
+	}
+	return counts
+}
+
+func TestATenantWaitsIfItsWorkersGoBackToCopiesOfTheirLogs(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--balance=false"}})
+	token, workers := s.withLoggedRow("acme", "before the copies"), s.Role("worker")
+	for _, w := range workers {
+		s.soon("a copy", func() bool {
+			return os.RemoveAll(w.Dir+".copy") == nil && os.CopyFS(w.Dir+".copy", os.DirFS(w.Dir+"/log")) == nil
+		})
+	}
+	before, rows := s.logNotes(), 1
+	s.soon("two more notes of each log, since one may have been on its way", func() bool {
+		s.sql(token, "INSERT INTO t VALUES ('after')").gives("")
+		rows++
+		notes := s.logNotes()
+		maps.DeleteFunc(notes, func(directory string, count int) bool { return count < before[directory]+2 })
+		return len(notes) == len(workers)
+	})
+	swapLogs := func() {
+		killAll(workers)
+		for _, w := range workers {
+			s.ok(errors.Join(os.Rename(w.Dir+"/log", w.Dir+".other"), os.Rename(w.Dir+".copy", w.Dir+"/log"), os.Rename(w.Dir+".other", w.Dir+".copy")))
+		}
+		for _, w := range workers {
+			s.start(w)
+		}
+	}
+	swapLogs()
+	s.sql(token, "SELECT count(*) FROM t").refused(api.Unavailable)
+	s.awaitStatus(false, "acme")
+	swapLogs()
+	s.awaitStatus(true, `"problems":[]`)
+	s.sql(token, "SELECT count(*) FROM t").gives(fmt.Sprint(rows))
 }

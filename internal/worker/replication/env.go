@@ -45,7 +45,11 @@ func ref(offset uint64, contentSize int) protocol.Ref {
 }
 
 func (d disk) Write(header, payload []byte) protocol.Ref {
-	return ref(d.log.Append(header, payload), len(header)+len(payload))
+	offset := d.log.Append(header, payload)
+	if protocol.IsRecord(header) {
+		d.lastRecord.Store(offset + 1)
+	}
+	return ref(offset, len(header)+len(payload))
 }
 
 func (d disk) Sync() { d.syncWanted.Store(true) }

@@ -57,6 +57,7 @@ type Config struct {
 	Node, Domain string
 	Dir          string            // the log lives in Dir/log
 	Directory    lease.DirectoryID // of Dir
+	Reached      uint64            // the latest [Replicator.Reached] that is known of an earlier start on Dir
 	Standbys     int               // for each tenant; 0 means two
 	LogBytes     int64             // the log's limit
 	Peers        *peer.Transport
@@ -86,6 +87,8 @@ type Replicator struct {
 	readers    chan struct{} // a place for each read of the log that the protocol has under way
 	openings   sync.Map      // *opening, by tenant
 	syncWanted atomic.Bool   // by the protocol, since the last dispatch
+	lastRecord atomic.Uint64 // an offset within the log's last record
+	onDisk     atomic.Uint64 // the offset up to which the log is synced
 
 	guard   // for the rest
 	node    *protocol.Node
@@ -117,15 +120,17 @@ func Start(cfg Config) (*Replicator, error) {
 			r.giveUp(err)
 		},
 	}, wal.Replay{
-		Entry: func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) },
+		Reached: cfg.Reached,
+		Entry:   func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) },
 		Damage: func(offset uint64) {
 			found.Damage()
-			cfg.Logger.Error("the log is damaged, so this worker may lack commits that the others have; check its disk", "offset", offset)
+			cfg.Logger.Error("the log is damaged or an earlier copy, so this worker may lack commits that the others have; check its disk", "offset", offset)
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
+	r.lastRecord.Store(min(cfg.Reached, r.log.End())) // a log that went back is reported once
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
@@ -157,12 +162,16 @@ func (r *Replicator) tick() {
 
 func (r *Replicator) synced(upTo uint64) {
 	r.metrics.syncs.Inc()
+	r.onDisk.Store(upTo)
 	r.post(func() {
 		r.node.Synced(protocol.Offset(upTo))
 		r.disarmNudge()
 	})
 	r.started()
 }
+
+// Reached returns an offset that the log has reached on disk. It moves only with records, and so not on an idle worker.
+func (r *Replicator) Reached() uint64 { return min(r.lastRecord.Load(), r.onDisk.Load()) }
 
 func (r *Replicator) timed(sync time.Duration) { r.cfg.Peers.Health().Waited(health.Disk, sync) }
 
