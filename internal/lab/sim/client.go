@@ -22,6 +22,7 @@ type history struct {
 	refused []uint64       // the postings that a client was told weren't applied
 	writer  map[int]string // by client: where it last had an answer from
 	settled lease.Version  // the latest head whose publish has succeeded
+	ledger  *ledger        // of the writer that opened it last
 
 	doomed, gone     bool // its deletion has been tried; someone has been told that it is deleted
 	accepted         bool // the operator has accepted a loss

@@ -347,11 +347,6 @@ func (w *world) withLease(what string, fn func(k *worker, tenant string, state s
 	})
 }
 
-// move orders a takeover without warning the writer, which is also what a false suspicion does.
-func (w *world) move(time.Duration) {
-	w.withLease("move", func(k *worker, tenant string, state storage.State) { k.node.Take(tenant, state.Promised) })
-}
-
 // depose cuts a writer off and replaces it. A client then writes to its successor, and reads from it.
 func (w *world) depose(d time.Duration) {
 	h := oneOf(w.rand, w.tenants...)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{331, 8299, 12287, 15273, 42724, 44642} {
+	for _, seed := range []uint64{331, 8299, 12287, 15273, 21891, 42724, 44642, 73009} {
 		for _, unannounced := range []bool{false, true} {
 			if _, err := runBothWays(scenario{unannounced: unannounced}, seed); err != nil {
 				t.Errorf("seed %d, unannounced %v: %v", seed, unannounced, err)
@@ -67,11 +67,4 @@ func (w *world) moveTo(k *worker, tenant string) {
 			}
 		})
 	})
-}
-
-// Unannounced, this seed is another run, which meets the lead about long moves in journal/leads/workers-disks.md.
-func TestAColdOpensQueuedCopyIsNoRepair(t *testing.T) {
-	if _, err := Run(73009, nil); err != nil {
-		t.Error(err)
-	}
 }

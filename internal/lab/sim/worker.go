@@ -167,7 +167,8 @@ func (k *worker) Beat(to string, h health.Heartbeat) {
 func (k *worker) Opened(t *protocol.Tenure) {
 	k.world.logf("%s opens %s under lease %d at txid %d", k.name, t.Tenant(), t.Head().Lease, t.Last())
 	k.world.result.Takeovers++
-	t.Data = openLedger(k, t)
+	l := openLedger(k, t)
+	t.Data, k.world.history(t.Tenant()).ledger = l, l
 }
 
 func (k *worker) Changed(*protocol.Tenure) {}
