@@ -28,6 +28,7 @@ type baton struct {
 
 	session sqlite.Session
 	stored  storedSQL // unless it is over maxBatonSQL
+	dump    dumpStage // outside a transaction; it is left out if there is none
 }
 
 const (
@@ -64,6 +65,9 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 	for _, sql := range b.stored {
 		raw = wire.Bytes(wire.Int(raw, int64(sql.id)), sql.text)
 	}
+	if b.dump != noDump {
+		raw = append(raw, byte(b.dump))
+	}
 	var text []byte
 	if b.inTransaction {
 		text = []byte{byte(hrana.Open)}
@@ -90,6 +94,9 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	b.session = sqlite.Session{Settings: sqlite.Settings(r.Uint()), LastRowID: r.Int(), Changes: r.Int(), TotalChanges: r.Int()}
 	for range r.Len() {
 		b.stored = append(b.stored, storedText{int32(r.Int()), r.Bytes()})
+	}
+	if r.More() {
+		b.dump = dumpStage(r.Byte())
 	}
 	if err := r.Close(); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)

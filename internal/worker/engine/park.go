@@ -57,6 +57,9 @@ func (r *run) nextBaton() []byte {
 func (r *run) batonOf(inTransaction, held bool) []byte {
 	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.lost, needsWriter: r.gone || r.needsWriter(), session: r.session}
 	b.turnless = r.turn != writing
+	if !inTransaction {
+		b.dump = r.dump
+	}
 	if held {
 		b.stream, b.seq = r.stream.id, r.stream.seq+1
 	}

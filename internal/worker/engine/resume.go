@@ -30,7 +30,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 	if len(r.body.Baton) > 0 {
 		b, err = r.engine.batons.decode(tenant, r.body.Baton)
 	}
-	r.session, r.stored = b.session, append(r.stored, b.stored...)
+	r.session, r.stored, r.dump = b.session, append(r.stored, b.stored...), b.dump
 	if !b.inTransaction {
 		r.session.StopDeferring()
 	}

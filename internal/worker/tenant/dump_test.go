@@ -28,9 +28,11 @@ func TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations(t *testing.T) {
 			t.Errorf("%s was loaded", dump)
 		}
 	}
-	baton := ""
-	for _, sql := range []string{off, begin, table, row, row, "COMMIT"} { // by a client that ignores errors
-		baton = parse(must(f.send(request("a", call.PipelineV2, pipeline(baton, false, sql))))).Baton
+	for _, dump := range [][]string{{off, begin, table, row, row, "COMMIT"}, {"PRAGMA defer_foreign_keys=TRUE;", table, row, row}} {
+		baton := ""
+		for _, sql := range dump { // by a client that ignores errors
+			baton = parse(must(f.send(request("a", call.PipelineV2, pipeline(baton, false, sql))))).Baton
+		}
 	}
 	f.expect("a", "SELECT group_concat(n) FROM t", "500")
 
