@@ -34,7 +34,7 @@ Only what the third member lacks is lost, since a takeover must hear from it (T2
 |---|---|
 | Wait for all three members at each commit | A paused standby holds up every commit. Three restored disks still lose it |
 | Note each commit in storage before its answer | Every commit waits for storage, and stops while that is down |
-| Each worker notes in storage, every few seconds, how far its log is | It would notice a copy older than that, but never the last seconds, nor any while storage is down. It narrows the limit, and isn't built |
+| Each worker notes in storage, every few seconds, how far its log is | It would notice a copy older than that, but never the last seconds, nor any while storage is down. It narrows the limit, and [has since been built](bugs/recent-copies-lose-commits.md) |
 
 ## A tenant waits when its writer is gone and a standby has restarted
 

@@ -99,9 +99,7 @@ func (m *marks) keep(worker string, version lease.Version) {
 func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Version, []mark) {
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	others := b.others()
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	others = others[:min(len(others), most)]
+	others := b.someOthers(most)
 	heard := make([]mark, len(others))
 	var asking sync.WaitGroup
 	for i, m := range others {
@@ -115,6 +113,13 @@ func (b *Binding) askMarks(ctx context.Context, most int) (map[string]lease.Vers
 		}
 	}
 	return all, heard
+}
+
+// someOthers draws up to so many of [Binding.others].
+func (b *Binding) someOthers(most int) []Member {
+	others := b.others()
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others[:min(len(others), most)]
 }
 
 // compare holds storage to marks that were taken before the call and to the newest, and returns this worker's enrolment.
@@ -230,9 +235,8 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 	if err != nil {
 		return err
 	}
-	if e, err := readEnrolment(head); err == nil && started != 0 && e.replaces(started, n.config.site()) {
-		n.superseded()
-	}
+	b.lookedAt.Store(new(time.Now()))
+	b.heed(started, head)
 	if raise && head.Exists() {
 		if err := b.raise(ctx, head); err != nil {
 			return err

@@ -21,9 +21,14 @@ So without consent that holds only between processes that have the same coordina
 `node remove --accept-loss` didn't wait for the removed worker to read the record. With a writer and a standby that reached only each other and storage, the old writer acknowledged a row that the new one never had.
 The command now ends that worker in the same way first, which makes it 4.5 s slower. `TestAWorkerThatIsOustedWhollyEnds` shows the mechanism. The case below, with the stores left in reach, lost the row before and doesn't now.
 
+The limit was then held to be storage. But an old pair that reached a fourth worker, which had storage and knew of their removal, still acknowledged three rows of three that the new writer never had.
+So a worker that hasn't read its enrolment for 2.5 s now asks up to eight others, each second, to read it. On the same real nodes both then exited before the takeover.
+`TestAWorkerWithoutStorageHearsFromAnotherThatItIsOusted` shows it. A worker whose own reads fail answers at once, so an outage costs storage nothing.
+
 ## What is left
 
-No fix is possible for an old writer and standby that reach each other and their clients, but not storage. They see the same in two runs: storage is down, when they must go on, and
-they are cut off and the loss was accepted, when they must stop. They exit once they reach storage.
+No fix is possible for an old writer and standby that reach only each other and their clients. They see the same in two runs: all else is down, when they must go on, and
+they are cut off and the loss was accepted, when they must stop. They exit once they reach storage, or a worker that does.
+Coordinators hold no enrolments, so a pair that reaches only those isn't told. And in a fleet of over nine, one that reaches few workers may need several tries to draw one.
 
 The expected failure [`accepted_loss_leaves_two_writers.py`](../../openbugs/cases/accepted_loss_leaves_two_writers.py) shows what can't be fixed, with `node remove --accept-loss`.

@@ -19,4 +19,6 @@ had when it started. So whatever token that cluster took, the second takes too, 
 | The first token has the time at which it was printed, and must be little older than the storage | One wrong clock locks the operator out of a new cluster, and a recent token still revives |
 | A rotation leaves a note beside the secret | The units can't write there, and the note is lost with the machines |
 
-None was built. The expected failure [`empty_storage_revives_admin_token.py`](../../openbugs/cases/empty_storage_revives_admin_token.py) shows what is left.
+None was built. Another developer (a model) looked for a survivor that could tell. A worker's or a store's directory refuses other storage already, so the bug needs them emptied. Coordinators hold only membership,
+and are emptied with the rest. That leaves the first option, which would lock out every script that follows 0.2.0's manual on every new cluster, for the sake of one that reuses a secret whose first token leaked.
+The expected failure [`empty_storage_revives_admin_token.py`](../../openbugs/cases/empty_storage_revives_admin_token.py) shows what is left.

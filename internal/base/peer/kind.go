@@ -27,6 +27,7 @@ const (
 	padding // has no receiver
 	Introduce
 	Progress
+	Enrolment
 
 	kindCount
 )
