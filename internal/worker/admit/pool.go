@@ -52,13 +52,20 @@ func (p *Pool) Check(tenant string) error {
 
 // unlock passes on whatever has become free.
 func (p *Pool) unlock() {
-	p.grant(func(c *Claim) { c.granted <- struct{}{} })
+	p.grant(func(c *Claim) {
+		p.count() // first, since the claim goes on without the mutex
+		c.granted <- struct{}{}
+	})
+	p.count()
+	p.mu.Unlock()
+}
+
+func (p *Pool) count() {
 	total := p.used
 	if p.overdraft != nil {
 		total += p.overdraft.bytes
 	}
 	p.total.Store(total)
-	p.mu.Unlock()
 }
 
 // A Claim is one piece of work's part of a pool. One goroutine uses it at a time.

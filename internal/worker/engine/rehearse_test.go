@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"paddock/internal/storage"
@@ -45,7 +44,7 @@ func coldTenant(t *testing.T, stored *pagestest.Tenant) *tenant {
 }
 
 func TestWritesWaitForStorageSideBySide(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		const writers = 100
 		tn := coldTenant(t, storedRows(t))
 		start := time.Now()
@@ -76,7 +75,7 @@ func TestARehearsalLeavesNoTrace(t *testing.T) {
 		`INSERT INTO search VALUES ('word'); INSERT INTO search(search) VALUES ('integrity-check'); UPDATE counter SET n = (SELECT count(*) FROM search('word'))`,
 		strings.Repeat(insert, 400),
 	}
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		stored := storedRows(t)
 		for _, sql := range scripts {
 			outcome := func(quietFor time.Duration) string {

@@ -20,7 +20,15 @@ const (
 
 // onFakeTime runs a test on a tenant with a counter.
 func onFakeTime(t *testing.T, test func(*testing.T, *tenant)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newTenant(t, newEngine(t), counter)) })
+	inBubble(t, func(t *testing.T) { test(t, newTenant(t, newEngine(t), counter)) })
+}
+
+// inBubble is [synctest.Test] for an engine. Once a statement has waited for a core, its scheduler stays awake a while.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		test(t)
+	})
 }
 
 func is(t *testing.T, err, want error) {

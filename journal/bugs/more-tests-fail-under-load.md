@@ -1,0 +1,11 @@
+# More tests failed on a busy machine
+
+Status: fixed
+
+A developer (a model) found them by running the tests again and again under the race detector, with several busy threads a core. No check was changed.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestSettingsHoldForRequestsThatWereAlreadyWaiting` | Its transaction was idle while 272 cursors were opened. That took over 5 s, so it was rightly rolled back | The cursors come first |
+| `TestWaitsEnd` | A pool woke a claim before it had published its new total, so `Used` could lag behind a claim that had returned | The pool publishes first |
+| `TestAStatementThatKeepsConflictingTakesTheTurn`, in 5 runs of 111 | Once a statement has waited for a core, a goroutine of the scheduler stays for 2 s. On made-up time, one that outlives its test is a panic | Every such test of the engine lets a minute pass at its end. 232 runs of 232 passed |
