@@ -82,6 +82,9 @@ func (c *chance) Wrote(table uint32, key int64, content []byte) {
 	const schemaTable = 1 // of whose rows only a deletion is heard
 	if table == schemaTable && c.numbers != nil {
 		c.numbers.spoil()
+		if c.order != nil { // which goes by root pages too
+			c.order.Mattered = true
+		}
 	}
 	if c.take != nil {
 		c.take.noteWrite(table, key, content)

@@ -20,6 +20,7 @@ const (
 		CREATE TABLE items(id INTEGER PRIMARY KEY, post REFERENCES posts, memo); CREATE INDEX by_post ON items(post);
 		CREATE TABLE tags(account, post, PRIMARY KEY (account, post)) WITHOUT ROWID;
 		CREATE VIRTUAL TABLE words USING fts5(memo);
+		CREATE TABLE calls(n, account, memo, a, b, c, d); INSERT INTO calls(n) VALUES (0);
 		CREATE VIEW newest AS SELECT memo FROM posts ORDER BY id DESC LIMIT 1;`
 	// catchUp changes nothing, but takes the turn.
 	catchUp = `CREATE TABLE IF NOT EXISTS posts(id)`
@@ -57,6 +58,7 @@ var orderAudit = []string{
 	`SELECT memo, account, previous, latest FROM posts ORDER BY memo`,
 	`SELECT i.memo, p.memo FROM items AS i JOIN posts AS p ON p.id = post ORDER BY 1, 2`,
 	`SELECT memo FROM mine JOIN posts USING (id) ORDER BY 1`,
+	`SELECT memo FROM words ORDER BY 1`,
 }
 
 // copyJournal gives plain the tenant's rows, with their ids.
@@ -65,6 +67,7 @@ func copyJournal(tn *tenant, plain *enginetest.Plain) {
 	for _, query := range []string{
 		`SELECT format('INSERT INTO posts VALUES (%d, %Q, %d, %Q, %d)', id, memo, account, previous, latest) FROM posts`,
 		`SELECT format('INSERT INTO items VALUES (%d, %d, %Q)', id, post, memo) FROM items`,
+		`SELECT format('REPLACE INTO calls(rowid, n) VALUES (1, %d)', n) FROM calls`,
 		`SELECT format('INSERT INTO tags VALUES (%d, %d)', account, post) FROM tags`,
 		`SELECT format('INSERT INTO words(rowid, memo) VALUES (%d, %Q)', rowid, memo) FROM words`,
 	} {
@@ -72,17 +75,65 @@ func copyJournal(tn *tenant, plain *enginetest.Plain) {
 	}
 }
 
+// A mix is what the transactions of one run do. A few kinds of statement in each run let many of them commit.
+type mix struct {
+	schema, opening string
+	kinds           []string
+}
+
+const addPost = `INSERT INTO posts(memo, account) VALUES ('@', #)`
+
+// blindMix has writes with no subquery. They are in triggers, which hide their counts, so only a watch on the order can stop them.
+func blindMix(rt *rapid.T) mix {
+	pick := func(from ...string) string { return rapid.SampledFrom(from).Draw(rt, "part") }
+	m := mix{schema: strings.Replace(journal, "AUTOINCREMENT", pick("AUTOINCREMENT", ""), 1)}
+	m.schema = strings.Replace(m.schema, "posts(account)", pick("posts(account, latest)", "posts(account, previous, latest DESC)", "posts(account)"), 1)
+	hide := func(column, sql string) string {
+		m.schema += fmt.Sprintf(`CREATE TRIGGER on_%s AFTER UPDATE OF %[1]s ON calls BEGIN %s; END;`,
+			column, strings.NewReplacer(`'@'`, `new.memo`, `#`, `new.account`).Replace(sql))
+		return `UPDATE calls SET n = n + 1, account = #, memo = '@', ` + column + ` = 1`
+	}
+	const (
+		upsert  = `INSERT INTO posts(memo, account) VALUES ('shared' || (new.n / 8), #) ON CONFLICT DO UPDATE SET `
+		oddPost = `INSERT OR IGNORE INTO posts(memo, account) SELECT '@' || new.n, # WHERE new.n % 2` // perhaps in only one of two runs
+		addWord = `INSERT OR REPLACE INTO words(rowid, memo) VALUES (last_insert_rowid(), 'w')`
+	)
+	where := func() string {
+		return pick(` WHERE account = #`, ` WHERE account IN (1, 2)`, ` WHERE account = # AND latest = 1`)
+	}
+	rewrite := func() string {
+		return `UPDATE posts SET ` + pick(`latest = 0`, `latest = latest`, `account = 3 - account`) + where()
+	}
+	byOrder := func() string {
+		set, order := pick(`previous = '@'`, `latest = latest + 2`), pick(`+id <`, `id <`, `+id >`)+` last_insert_rowid()`
+		return pick(`UPDATE posts SET `+set+where()+` AND `+order, `DELETE FROM posts`+where()+` AND `+order, upsert+set+` WHERE `+order,
+			`UPDATE words SET memo = 'w ' || '@' WHERE words MATCH 'w' AND +rowid < last_insert_rowid()`)
+	}
+	m.opening = hide("a", pick(rewrite(), oddPost, upsert+`latest = 0`)) + `; ` + addPost + pick(``, `; `+addWord)
+	m.kinds = []string{hide("b", byOrder()), hide("c", byOrder()), pick(hide("d", pick(rewrite(), oddPost)), rewrite())}
+	return m
+}
+
 // A transaction that commits has answered and written as SQLite would have, which gives new rows the highest rowids.
 func TestTransactionsWithNewRowIDsAreSerializable(t *testing.T) {
+	t.Run("with queries", func(t *testing.T) {
+		checkSerializable(t, func(rt *rapid.T) mix {
+			return mix{journal, addPost, rapid.Permutation(orderStatements).Draw(rt, "kinds")[:3]}
+		})
+	})
+	t.Run("with blind writes", func(t *testing.T) { checkSerializable(t, blindMix) })
+}
+
+func checkSerializable(t *testing.T, draw func(*rapid.T) mix) {
 	const temp = `CREATE TEMP TABLE mine(id)`
 	e := newEngine(t)
 	rapid.Check(t, func(rt *rapid.T) {
-		tn, plain := newTenant(t, e, journal), enginetest.NewPlain(t)
+		m := draw(rt)
+		tn, plain := newTenant(t, e, m.schema), enginetest.NewPlain(t)
 		tn.t = rt
 		defer tn.Close()
-		plain.Exec(journal)
-		// A few kinds of statement in each run let many transactions commit.
-		kinds := append([]string{catchUp, `COMMIT`, `COMMIT`}, rapid.Permutation(orderStatements).Draw(rt, "kinds")[:3]...)
+		plain.Exec(m.schema)
+		kinds := append([]string{catchUp, `COMMIT`, `COMMIT`}, m.kinds...)
 		var open [3]struct {
 			*stream
 			memo string
@@ -97,7 +148,7 @@ func TestTransactionsWithNewRowIDsAreSerializable(t *testing.T) {
 			script := rapid.SampledFrom(kinds).Draw(rt, "statement")
 			if tx.said == nil {
 				tx.script(`BEGIN CONCURRENT; DELETE FROM mine`)
-				tx.memo, script = fmt.Sprint("m", i), `INSERT INTO posts(memo, account) VALUES ('@', #)`
+				tx.memo, script = fmt.Sprint("m", i, "."), m.opening
 			}
 			script = strings.NewReplacer("@", tx.memo, "#", fmt.Sprint(rapid.IntRange(1, 2).Draw(rt, "account"))).Replace(script)
 			if script == `COMMIT` {
@@ -170,6 +221,10 @@ func TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs(t *testing.T) {
 		`UPDATE items SET post = 1 WHERE +id < 4`,
 		`DELETE FROM items WHERE +id < 4`,
 		`UPDATE posts SET memo = 'old' WHERE id > 2`, // fails by itself
+		`SELECT memo FROM posts WHERE id = 3`,
+		`INSERT INTO posts(memo) VALUES ('theirs') ON CONFLICT DO UPDATE SET latest = 0 WHERE id < 2`,
+		`DELETE FROM words WHERE words MATCH 'a' AND rowid < 2`,
+		`DROP TABLE tags`, // which may move a root page
 		`CREATE TABLE copied AS SELECT max(id) FROM posts`,
 	} {
 		t.Run(sql, func(t *testing.T) {
@@ -181,6 +236,26 @@ func TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs(t *testing.T) {
 			overtaken(tn, ``).script(catchUp + `; INSERT INTO tags VALUES (1, 2)`).wantConflict(`SELECT max(post) FROM tags`)
 		})
 	})
+	t.Run("in one that got its row by a REPLACE with a trigger", func(t *testing.T) {
+		atBank(t, func(_ *testing.T, tn *tenant) {
+			s := overtaken(tn, `CREATE TRIGGER t BEFORE INSERT ON tags BEGIN SELECT 1; END; CREATE UNIQUE INDEX one ON tags(post);`)
+			s.script(catchUp + `; REPLACE INTO tags VALUES (1, 2)`).wantConflict(`SELECT max(post) FROM tags`)
+		})
+	})
+	for name, before := range map[string]string{
+		"after it has updated the other's row": `UPDATE posts SET account = 1 WHERE account = 2`,
+		"among its own rows":                   `INSERT INTO posts(account) SELECT 1 WHERE new.n = 2`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			atBank(t, func(_ *testing.T, tn *tenant) {
+				tn.stream().script(journal + `CREATE TRIGGER t AFTER UPDATE OF a ON calls BEGIN ` + before + `; END`)
+				s := tn.concurrent().script(`UPDATE calls SET n = n + 1, a = 1; INSERT INTO posts(account) VALUES (1);
+					UPDATE posts SET latest = 0 WHERE account = 1 AND +id < last_insert_rowid()`)
+				tn.stream().script(`UPDATE calls SET n = n + 1; INSERT INTO posts(account) VALUES (2)`)
+				s.wantConflict(`COMMIT`)
+			})
+		})
+	}
 	t.Run("in a trigger", func(t *testing.T) {
 		atBank(t, func(_ *testing.T, tn *tenant) {
 			overtaken(tn, `CREATE TRIGGER t AFTER INSERT ON posts BEGIN UPDATE posts SET latest = 0 WHERE id < new.id; END;`).wantConflict(`COMMIT`)

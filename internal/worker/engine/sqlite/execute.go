@@ -41,7 +41,7 @@ func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err er
 // A Selection says what a statement has a SELECT from, its views and triggers included.
 type Selection struct {
 	Any    bool // table
-	Opaque bool // a virtual table, or sqlite_sequence
+	Opaque bool // sqlite_sequence, or a virtual table, where an UPDATE or a DELETE counts too
 }
 
 // Selected returns the last statement's.

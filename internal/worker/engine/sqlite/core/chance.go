@@ -83,7 +83,7 @@ func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int3
 	if chance := m.host.Chance(); chance != nil && m.get16(op+opP5)&p5Updates == 0 && m.get32(btCursor+btCursorBtree) == m.mainBtree() {
 		chance.Inserted(uint32(m.get32(btCursor+btCursorRoot)), m.get64(payload+payloadKeySize))
 		if m.memory[uint32(op+opP4Type)] == p4Table {
-			m.addedRow(btCursor, m.get32(op+opP4))
+			m.addedRow(btCursor, m.get32(op+opP4), m.get64(payload+payloadKeySize))
 		}
 	}
 	if m.memory[uint32(op+opP4Type)] == p4Table && flags&preformatted == 0 {
@@ -96,7 +96,9 @@ func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int3
 func (m *machine) insertKey(op, btCursor, payload, flags, seekResult int32) int32 {
 	if size := m.get64(payload + payloadKeySize); flags&preformatted == 0 {
 		m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
-		m.addedKey(btCursor, m.bytes(m.get32(payload+payloadKey), int32(size)), m.get16(op+opP5)&p5UsesSeek != 0)
+		if m.get16(op+opP5)&p5AddsKey != 0 {
+			m.addedKey(btCursor, m.bytes(m.get32(payload+payloadKey), int32(size)))
+		}
 	}
 	return m._sqlite3BtreeInsert(btCursor, payload, flags, seekResult)
 }

@@ -26,9 +26,9 @@ type Host interface {
 	// Authorize is asked about each part of each statement that SQLite prepares. The strings are valid
 	// during the call.
 	Authorize(action Action, name, arg, database string) Verdict
-	// Selects hears that a statement which is being prepared has a SELECT from a table, perhaps in a view or a
-	// trigger. What virtual tables run for themselves doesn't count. A table is opaque if an [Order] can't follow
-	// how its rows depend on rowids.
+	// Selects hears that a statement which is being prepared has a SELECT from a table, or searches a virtual one,
+	// perhaps in a view or a trigger. What virtual tables run for themselves doesn't count.
+	// A table is opaque if an [Order] can't follow how its rows depend on rowids.
 	Selects(opaque bool)
 	// Statistics returns those of a table, whose name is folded, in the current [Catalog]'s database.
 	// They are valid until the next call.
@@ -122,10 +122,20 @@ func (m *machine) authorize(_, action, name, arg, database, _ int32) int32 {
 // selectFrom finds a table that a SELECT names.
 func (m *machine) selectFrom(parse, flags, source int32) int32 {
 	table := m._sqlite3LocateTableItem(parse, flags, source)
+	m.selects(table)
+	return table
+}
+
+// planVirtualTable plans any search of one, also that of an UPDATE or a DELETE.
+func (m *machine) planVirtualTable(builder int32, prerequisites, unusable int64) int32 {
+	m.selects(m.plannedTable(builder))
+	return m._whereLoopAddVirtual(builder, prerequisites, unusable)
+}
+
+func (m *machine) selects(table int32) {
 	if table != 0 && m.nested == 0 && !m.parsing() && m.get32(table+tableFlags)&eponymous == 0 {
 		m.host.Selects(m.memory[uint32(table+tableKind)] == virtualTable || m.peekString(m.get32(table+tableName)) == "sqlite_sequence")
 	}
-	return table
 }
 
 func bit(b bool) int32 {

@@ -85,6 +85,9 @@ const (
 	firstSourceTable = 16
 	sourceSize       = 48
 
+	// Parse
+	parseStmt = 8
+
 	// Vdbe
 	stmtOps           = 104
 	stmtOpCount       = 108
@@ -111,14 +114,15 @@ const (
 	// VdbeOp
 	opP4Type      = 1
 	opP5          = 2
-	p5Updates     = 4    // one of its flags, in an OP_Insert
-	p5UsesSeek    = 0x10 // another, which an OP_IdxInsert has for an INSERT and never for an UPDATE
+	p5Updates     = 4     // one of its flags, in an OP_Insert
+	p5AddsKey     = 0x100 // one that SQLite doesn't use: see completeInsertion
 	opP2          = 8
 	opP3          = 12
 	opP4          = 16
 	opSize        = 20
 	p4Table       = 251 // a value of the first
 	opTransaction = 2   // an opcode
+	opIdxInsert   = 139 // another
 	opFkCounter   = 159 // another
 
 	// VdbeCursor and BtCursor

@@ -59,14 +59,18 @@ func (m *machine) readAllStatistics(db, database int32) int32 {
 
 // planTable lists the ways to search one table of a query.
 func (m *machine) planTable(builder int32, prerequisites int64) int32 {
-	sources := m.get32(m.get32(builder+builderQuery) + querySources)
-	position := int32(m.memory[m.get32(builder+builderLoop)+loopSource])
-	table := m.get32(sources + sourceSize*position + firstSourceTable)
+	table := m.plannedTable(builder)
 	if e := m.parsed.tables[table]; e != nil {
 		m.compiled.Planned = true
 		m.estimate(table, e)
 	}
 	return m._whereLoopAddBtree(builder, prerequisites)
+}
+
+func (m *machine) plannedTable(builder int32) int32 {
+	sources := m.get32(m.get32(builder+builderQuery) + querySources)
+	position := int32(m.memory[m.get32(builder+builderLoop)+loopSource])
+	return m.get32(sources + sourceSize*position + firstSourceTable)
 }
 
 // estimate gives a table the statistics of the current catalog's database, as sqlite3AnalysisLoad would.

@@ -42,6 +42,9 @@ var hooks = map[string]string{
 	"_resolveP2Values":           "finishProgram",
 	"_sqlite3DeleteIndexSamples": "deleteSamples",
 
+	"_sqlite3CompleteInsertion": "completeInsertion",
+	"_whereLoopAddVirtual":      "planVirtualTable",
+
 	"_vdbeSorterSort": "sortRecords",
 }
 
@@ -64,6 +67,8 @@ var patches = []patch{
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1900,", "m._sqlite3BtreeTableMoveto(m.walk(t1900),"},
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeLast(t1894,", "m._sqlite3BtreeLast(m.walk(t1894),"},
 	{"_sqlite3VdbeExec", "t1909 := m._sqlite3BtreeIndexMoveto(", "t1909 := m.seekKey("},
+	// OP_SeekRowid and OP_NotExists.
+	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1816,", "m.seekRow(t1816,"},
 	{"_selectExpander", "m._sqlite3LocateTableItem(", "m.selectFrom("},
 	{"_sqlite3InitOne", "m.Xsqlite3_exec(", "m.readSchemaRows("},
 	{"_sqlite3Prepare", "m._sqlite3BtreeGetMeta(", "m.readCookie("},
