@@ -256,6 +256,14 @@ func TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs(t *testing.T) {
 			})
 		})
 	}
+	for _, sql := range []string{`SELECT * FROM counted`, `UPDATE counted SET seq = 0`} {
+		t.Run(sql, func(t *testing.T) {
+			atBank(t, func(_ *testing.T, tn *tenant) {
+				overtaken(tn, `CREATE VIEW counted AS SELECT seq FROM sqlite_sequence;
+					CREATE TRIGGER t INSTEAD OF UPDATE ON counted BEGIN SELECT 1; END;`).script(catchUp).wantConflict(sql)
+			})
+		})
+	}
 	t.Run("in a trigger", func(t *testing.T) {
 		atBank(t, func(_ *testing.T, tn *tenant) {
 			overtaken(tn, `CREATE TRIGGER t AFTER INSERT ON posts BEGIN UPDATE posts SET latest = 0 WHERE id < new.id; END;`).wantConflict(`COMMIT`)

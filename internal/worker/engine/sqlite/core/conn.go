@@ -126,6 +126,11 @@ func (m *machine) selectFrom(parse, flags, source int32) int32 {
 	return table
 }
 
+// learnColumns expands a view's SELECT for its columns alone. A statement that runs the SELECT expands it again.
+func (m *machine) learnColumns(parse, table int32) int32 {
+	return m.unnest(m.nest()._sqlite3ViewGetColumnNames(parse, table))
+}
+
 // planVirtualTable plans any search of one, also that of an UPDATE or a DELETE.
 func (m *machine) planVirtualTable(builder int32, prerequisites, unusable int64) int32 {
 	m.selects(m.plannedTable(builder))

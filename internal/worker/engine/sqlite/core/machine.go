@@ -32,7 +32,7 @@ type machine struct {
 	parsed   parsed
 	compiled Compiled // of the statement that is being prepared
 
-	nested       int   // calls by virtual tables that are under way, and may prepare a statement
+	nested       int   // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
 	likeRules    int32 // see SetCaseSensitiveLike
 	lastSequence int64 // see newRowID
 }

@@ -42,8 +42,9 @@ var hooks = map[string]string{
 	"_resolveP2Values":           "finishProgram",
 	"_sqlite3DeleteIndexSamples": "deleteSamples",
 
-	"_sqlite3CompleteInsertion": "completeInsertion",
-	"_whereLoopAddVirtual":      "planVirtualTable",
+	"_sqlite3CompleteInsertion":  "completeInsertion",
+	"_whereLoopAddVirtual":       "planVirtualTable",
+	"_sqlite3ViewGetColumnNames": "learnColumns",
 
 	"_vdbeSorterSort": "sortRecords",
 }
