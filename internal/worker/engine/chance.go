@@ -56,10 +56,10 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 	id, reserved := c.take.nextRowID(table)
 	intact := reserved && c.numbers.intact(table, id, *c.take.ground)
 	if !reserved || counted && !intact && id < proposed { // the counter may have handed it out meanwhile
-		id, intact = c.numbers.take(table, proposed, c.txid), true
+		id, intact = c.numbers.take(table, proposed), true
 	} else {
 		c.order.Lost = c.order.Lost || id < proposed
-		c.numbers.claim(table, id, c.txid)
+		c.numbers.claim(table, id)
 	}
 	if c.cleared = (row{}); intact {
 		c.cleared = row{table, id}

@@ -16,19 +16,49 @@ type rowIDs struct {
 	mu       sync.Mutex
 	users    int              // concurrent transactions that are open
 	reserved map[uint32]int64 // the highest that one of them was given
-	written  map[uint32]written
-	stale    bool // the write turn's holder may have freed or moved a root page
+	written  marks            // the latest that was given in the write turn
+	stale    bool             // the write turn's holder may have freed or moved a root page
 
-	since     lease.TXID // it has seen all commits after this one
-	strays    map[uint32]stray
-	unsettled []uint32 // the tables whose last stray may not be committed yet
-	forgets   uint64   // how often it has forgotten the reservations
+	since   lease.TXID // it has seen all commits after this one
+	strays  marks      // the highest of the rows whose rowids may have been reserved for others
+	forgets uint64     // how often it has forgotten the reservations
 }
 
-// A written is a table's latest rowid in the write turn, which snapshots up to a commit lack.
-type written struct {
+// marks has a rowid for each table, and knows which snapshots have its row. The txid at the time of the insert
+// can't tell that, since a receipt may take another while the row is still uncommitted.
+type marks struct {
+	tables    map[uint32]mark
+	unsettled []uint32 // the tables whose row may not be committed yet
+}
+
+type mark struct {
 	id    int64
-	after lease.TXID
+	known lease.TXID // a commit that has the row if any does, or unwatched
+}
+
+func (m *marks) set(table uint32, id int64) {
+	if m.tables == nil {
+		m.tables = map[uint32]mark{}
+	}
+	if m.tables[table].known != unwatched {
+		m.unsettled = append(m.unsettled, table)
+	}
+	m.tables[table] = mark{id, unwatched}
+}
+
+func (m *marks) raise(table uint32, id int64) { m.set(table, max(m.tables[table].id, id)) }
+
+func (m *marks) settle(latest lease.TXID) {
+	for _, table := range m.unsettled {
+		m.tables[table] = mark{m.tables[table].id, latest}
+	}
+	m.unsettled = m.unsettled[:0]
+}
+
+// unseen returns the table's rowid, and whether the snapshot may be from before its row.
+func (m *marks) unseen(table uint32, snapshot lease.TXID) (int64, bool) {
+	k := m.tables[table]
+	return k.id, snapshot < k.known
 }
 
 // A ground is what a rowid was reserved on.
@@ -37,17 +67,11 @@ type ground struct {
 	forgets  uint64
 }
 
-// A stray sums up the rows of a table whose rowids may have been reserved for others.
-type stray struct {
-	highest int64
-	known   lease.TXID // a commit that has the last of them, or unwatched
-}
-
 // unwatched is rowIDs.since while a write may be under way that it hasn't heard all of.
 const unwatched lease.TXID = math.MaxUint64
 
 func newRowIDs() *rowIDs {
-	return &rowIDs{reserved: map[uint32]int64{}, written: map[uint32]written{}, strays: map[uint32]stray{}}
+	return &rowIDs{reserved: map[uint32]int64{}}
 }
 
 func (n *rowIDs) join() {
@@ -88,9 +112,7 @@ func (n *rowIDs) forget() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.reserved)
-	clear(n.written)
-	clear(n.strays)
-	n.since, n.unsettled, n.stale = unwatched, nil, false
+	n.written, n.strays, n.since, n.stale = marks{}, marks{}, unwatched, false
 	n.forgets++
 }
 
@@ -99,29 +121,23 @@ func (n *rowIDs) watch(latest lease.TXID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.since = min(n.since, latest)
-	for _, table := range n.unsettled {
-		n.strays[table] = stray{n.strays[table].highest, latest}
-	}
-	n.unsettled = n.unsettled[:0]
+	n.written.settle(latest)
+	n.strays.settle(latest)
 }
 
 // noteStray hears of a row in the write turn whose rowid was not kept clear of the reserved ones.
 func (n *rowIDs) noteStray(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	s := n.strays[table]
-	if s.known != unwatched {
-		n.unsettled = append(n.unsettled, table)
-	}
-	n.strays[table] = stray{max(s.highest, id), unwatched}
+	n.strays.raise(table, id)
 }
 
 // intact says whether no other row can have had a rowid that was reserved on that ground.
 func (n *rowIDs) intact(table uint32, id int64, on ground) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	s := n.strays[table]
-	return on.forgets == n.forgets && on.snapshot >= n.since && (id > s.highest || on.snapshot >= s.known)
+	highest, unseen := n.strays.unseen(table, on.snapshot)
+	return on.forgets == n.forgets && on.snapshot >= n.since && (id > highest || !unseen)
 }
 
 // reserve returns the rowid for a concurrent transaction's row, for which SQLite proposes one.
@@ -129,27 +145,27 @@ func (n *rowIDs) reserve(table uint32, proposed int64, snapshot lease.TXID) (id 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	id = n.aboveReserved(table, proposed)
-	if w, found := n.written[table]; found && snapshot <= w.after {
-		id = above(w.id, id)
+	if last, unseen := n.written.unseen(table, snapshot); unseen {
+		id = above(last, id)
 	}
 	n.reserved[table] = id
 	return id, n.forgets
 }
 
 // take is reserve for a row that is made in the write turn, on top of the latest commit.
-func (n *rowIDs) take(table uint32, proposed int64, latest lease.TXID) int64 {
+func (n *rowIDs) take(table uint32, proposed int64) int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	id := n.aboveReserved(table, proposed)
-	n.written[table] = written{id, latest}
+	n.written.set(table, id)
 	return id
 }
 
 // claim notes that a reserved rowid is being written.
-func (n *rowIDs) claim(table uint32, id int64, latest lease.TXID) {
+func (n *rowIDs) claim(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.written[table] = written{max(n.written[table].id, id), latest}
+	n.written.raise(table, id)
 }
 
 func (n *rowIDs) aboveReserved(table uint32, id int64) int64 {

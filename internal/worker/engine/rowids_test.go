@@ -53,6 +53,16 @@ func TestBlindInsertsGetDistinctIDs(t *testing.T) {
 			s.want(`COMMIT`, "")
 		})
 	})
+	t.Run("beside a writer whose RELEASE has taken a txid", func(t *testing.T) {
+		atBank(t, func(_ *testing.T, tn *tenant) {
+			other := tn.stream().script(`BEGIN IMMEDIATE; SAVEPOINT nested;` + add)
+			other.want(`RELEASE nested`, "")
+			s := tn.concurrent()
+			s.want(add, "2")
+			other.want(`COMMIT`, "")
+			s.want(`COMMIT`, "")
+		})
+	})
 	for _, sql := range []string{`PRAGMA optimize`, `CREATE TABLE extra(a)`, `CREATE TEMP TABLE extra(a); DROP TABLE extra`, `DROP TABLE IF EXISTS extra`} {
 		t.Run(sql, func(t *testing.T) {
 			atBank(t, func(_ *testing.T, tn *tenant) {
@@ -92,6 +102,8 @@ func TestBlindWritesDontConflictWhateverTheirTriggers(t *testing.T) {
 		"a deferred foreign key": {`CREATE TABLE notes(id INTEGER PRIMARY KEY, entry REFERENCES entries DEFERRABLE INITIALLY DEFERRED);
 			CREATE TRIGGER t AFTER INSERT ON notes BEGIN INSERT INTO entries(id) VALUES (new.entry); END`,
 			`INSERT INTO notes(entry) VALUES (random()); INSERT INTO notes(entry) VALUES (random())`},
+		"a view": {`CREATE VIEW postings AS SELECT entry FROM lines; CREATE TRIGGER t AFTER INSERT ON lines BEGIN ` + increment + `; END;
+			CREATE TRIGGER v INSTEAD OF INSERT ON postings BEGIN INSERT INTO lines(entry) VALUES (new.entry); END`, `INSERT INTO postings VALUES ('a')`},
 		"an R*Tree": {`CREATE VIRTUAL TABLE places USING rtree(id, x0, x1)`, insert + `; INSERT INTO places(x0, x1) VALUES (1, 2)`},
 	} {
 		t.Run(name, func(t *testing.T) {
