@@ -24,16 +24,13 @@ var open = []bug{
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
-	{"insert-into-view-conflicts", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"paste-during-statement-is-cut", always, 1, 15},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
-	{"release-repeats-autoincrement-id", always, 1, 5},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"updated-row-hides-disorder", always, 1, 5},
 	{"virtual-table-passes-dump-guard", always, 1, 5},
 }
 

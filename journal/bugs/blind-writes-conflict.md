@@ -25,6 +25,6 @@ and so is any key with two entries, however old. SQLite's search for a deferred 
 
 **Fix** Only an INSERT makes a b-tree count as grown. A loop that only counts for a foreign key is no walk. A scan of an unindexed column after an insert of its own stays a conflict: nothing in it shows that the order made no difference.
 
-The flag that tells an INSERT from an UPDATE is absent from an `INSERT OR REPLACE` that has triggers. So a table `WITHOUT ROWID` that gets rows only in that way is not watched, and copies of ids in it count as plain numbers.
+The flag that tells an INSERT from an UPDATE is absent from an `INSERT OR REPLACE` that has triggers. So a table `WITHOUT ROWID` that got rows only in that way was not watched, until [a later fix](updated-row-hides-disorder.md).
 
 **Test** Three more cases of `TestBlindWritesDontConflictWhateverTheirTriggers`. The first fix had tests of lookups, and none of blind UPDATEs.

@@ -1,6 +1,6 @@
 # Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), who was trying to break [the fix for blind writes](blind-writes-conflict.md).
 
@@ -13,4 +13,6 @@ and the first gets `SQLITE_BUSY`, ten times of ten. Neither reads the view, or h
 
 **Cause** By reading: SQLite expands the view's SELECT to learn its columns, and `selectFrom` in internal/worker/engine/sqlite/core/conn.go takes that for a subquery. The balance then differs from the first run's.
 
-**A right result** Both commit, or the manual counts a write to a view as one with a subquery.
+**Fix** What SQLite expands only to learn a view's columns is no subquery. A statement that reads the view, or updates it, expands it again, and that still counts. It cost nothing.
+
+**Tests** `TestBlindWritesDontConflictWhateverTheirTriggers/a_view`. Two cases of `TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs` show that a view's reads are still seen.

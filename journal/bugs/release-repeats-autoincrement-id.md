@@ -1,6 +1,6 @@
 # After a nested transaction's RELEASE, a concurrent transaction gets the same rowid, even with AUTOINCREMENT
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), whose load had conflicts among blind inserts with no fault.
 
@@ -20,4 +20,9 @@ Without the deletion, B gets `SQLITE_BUSY`. With a quarter of the transactions n
 **Cause** A request with a `RELEASE` gets a receipt, which takes a txid while the transaction's rows are still uncommitted. `rowIDs.reserve` in internal/worker/engine/rowids.go takes any snapshot
 later than `written.after` to have the row. B's is later, and lacks it.
 
-**A right result** B gets another id.
+**Fix** [An earlier fix](uncommitted-schema-statement-reuses-id.md) had mended this for rows with explicit ids, and missed the ordinary ones. Both now use one type, `marks`, in which a row counts as committed only once the write turn is next found with nothing drafted.
+No txid from the time of an insert is kept any more.
+
+**Cost** If a transaction inserts a row and deletes it, and a concurrent one is the next to write, its id has a gap.
+
+**Test** `TestBlindInsertsGetDistinctIDs`, beside a writer whose `RELEASE` has taken a txid.
