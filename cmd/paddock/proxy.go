@@ -31,7 +31,7 @@ func newProxyCommand() *cobra.Command {
 		Long: `Run a proxy, beside the application or in place of a load balancer. It sends each request straight to
 its tenant's writer, and again through another worker if that one fails. None is applied twice.
 
-It needs no secret and no disk. On SIGTERM it finishes the requests under way.`,
+It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR. On SIGTERM it finishes the requests under way.`,
 		Example: `  paddock proxy --url http://db1:7400,http://db2:7400,http://db3:7400
   paddock proxy                        # for the cluster of 'paddock dev'`,
 		Args: cobra.NoArgs,

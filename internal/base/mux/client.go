@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ type Call struct {
 	client *Client
 	slot   int
 	answer []byte
+	tail   io.Writer // for all of the answer but its first part, or nil
 	err    error
 	done   chan struct{}
 	follow func(ran time.Duration) // guarded by the link's mutex
@@ -56,7 +58,7 @@ func NewClient(socket io.ReadWriteCloser, limit int) *Client {
 
 // Call is [Client.Start] and then [Call.Wait].
 func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
-	call, err := c.Start(r, nil)
+	call, err := c.Start(r, nil, nil)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -64,7 +66,8 @@ func (c *Client) Call(ctx context.Context, r Request[string]) (Answer, error) {
 }
 
 // Start sends a request, or fails with [ErrNotSent]. Its answer may use room, which may be nil. The caller must wait for it.
-func (c *Client) Start(r Request[string], room []byte) (*Call, error) {
+// Unless tail is nil, it gets all but the first part of a long answer that is no refusal. It should neither fail nor block.
+func (c *Client) Start(r Request[string], room []byte, tail io.Writer) (*Call, error) {
 	k, head := r.appendHead(make([]byte, 0, headRoom))
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -79,7 +82,7 @@ func (c *Client) Start(r Request[string], room []byte) (*Call, error) {
 	}
 	call := c.spare.Get().(*Call)
 	call.slot, c.free = c.free[len(c.free)-1], c.free[:len(c.free)-1]
-	call.answer, c.slots[call.slot] = room[:0], call
+	call.answer, call.tail, c.slots[call.slot] = room[:0], tail, call
 	c.send(k, call.slot, head, r.Body)
 	return call, nil
 }
@@ -111,7 +114,7 @@ func (call *Call) Wait(ctx context.Context) (Answer, error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.slots[call.slot] == call {
-			call.answer = nil // the room is the caller's again
+			call.answer, call.tail = nil, io.Discard // the room is the caller's again
 			c.send(kindCancel, call.slot, nil, nil)
 		}
 		return Answer{}, context.Cause(ctx)
@@ -162,7 +165,7 @@ func (c *Client) take(f frame) error {
 		}
 	default:
 		call := c.slots[f.slot]
-		call.answer = append(call.answer, f.payload...)
+		call.add(f.payload)
 		if f.kind == kindAnswer {
 			c.finish(call)
 		}
@@ -171,6 +174,14 @@ func (c *Client) take(f frame) error {
 		return errRetired
 	}
 	return nil
+}
+
+func (call *Call) add(part []byte) {
+	if call.tail == io.Discard || call.tail != nil && len(call.answer) > 0 && wire.NewReader(call.answer).Int() == http.StatusOK {
+		_, _ = call.tail.Write(part)
+	} else {
+		call.answer = append(call.answer, part...)
+	}
 }
 
 // finish frees a call's slot, and hands it back to its caller.

@@ -230,7 +230,7 @@ func TestTheRoomOfACallThatWasGivenUpStaysUntouched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := connect(t, 2, holding(t.Context()))
 		room := make([]byte, 100)
-		call, err := c.Start(Request[string]{Key: "hold"}, room)
+		call, err := c.Start(Request[string]{Key: "hold"}, room, nil)
 		late := make(chan struct{})
 		close(late)
 		if err != nil || call.EndsBefore(t.Context(), late) {

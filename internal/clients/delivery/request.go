@@ -58,6 +58,8 @@ type Request struct {
 	Repeatable bool
 	// Room is memory that the reply's body may use. It may be nil.
 	Room []byte
+	// Tail, unless it is nil, gets what follows the reply's Body, if that is a long answer and isn't streamed.
+	Tail Tail
 
 	// Set by the Sender.
 	Attempts int
@@ -75,6 +77,12 @@ type Request struct {
 	ownKey    bool
 	shedUntil time.Time // when it gives up for overload; zero until it is first shed or turned away
 	harmless  bool      // it changes nothing
+}
+
+// A Tail takes the rest of an answer. It is reset before each attempt, and its writes don't fail.
+type Tail interface {
+	io.Writer
+	Reset()
 }
 
 // A Reply is an answer, whichever way it came.
@@ -155,7 +163,11 @@ func (r *Request) readReply(resp *http.Response) (reply Reply, err error) {
 		return reply, nil
 	}
 	defer resp.Body.Close()
-	reply.Body, err = io.ReadAll(resp.Body)
+	if r.Tail == nil || resp.StatusCode != http.StatusOK {
+		reply.Body, err = io.ReadAll(resp.Body)
+	} else if reply.Body, err = io.ReadAll(io.LimitReader(resp.Body, mux.MaxCopied)); err == nil && len(reply.Body) == mux.MaxCopied {
+		_, err = io.Copy(r.Tail, resp.Body)
+	}
 	return reply, err
 }
 

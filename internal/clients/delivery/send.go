@@ -192,6 +192,9 @@ func (s *Sender) probe(r *Request) picker.Probe {
 
 // exchange sends r on the writer's shared connection if it can, and else as an HTTP request.
 func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Reply, error) {
+	if r.Tail != nil {
+		r.Tail.Reset()
+	}
 	times := picker.Times{Sent: time.Now(), Due: s.allot(r)}
 	if r.Kind != Pipeline || r.Upload != nil || w.URL != strings.TrimSuffix(r.Writer, "/") {
 		return s.postWatched(ctx, w, r, times)
@@ -203,7 +206,7 @@ func (s *Sender) exchange(ctx context.Context, w *picker.Worker, r *Request) (Re
 	if conn == nil {
 		return s.postWatched(ctx, w, r, times)
 	}
-	call, err := conn.Start(mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body}, r.Room)
+	call, err := conn.Start(mux.Request[string]{Tenant: r.Tenant, Token: r.Token, Key: r.Key, Stamp: r.Stamp, Patience: r.patience, Body: r.Body}, r.Room, r.Tail)
 	if err != nil {
 		return s.postWatched(ctx, w, r, times)
 	}

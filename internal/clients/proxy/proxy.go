@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"paddock/internal/base/hint"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
+	"paddock/internal/base/room"
 	"paddock/internal/base/timing"
 	"paddock/internal/clients/delivery"
 )
@@ -46,6 +48,7 @@ type Proxy struct {
 	sender   *delivery.Sender
 	routes   *hint.Cache[tenantKey, route]
 	bodyRoom atomic.Int64 // what is left of bodyMemory
+	answers  *answers
 	metrics  *metrics
 }
 
@@ -68,6 +71,7 @@ func New(config Config) (*Proxy, error) {
 	}
 	p := &Proxy{sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
+	p.answers = newAnswers(answerMemory, os.TempDir(), min(room.FreeIn(os.TempDir())/4, maxSpool))
 	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, TLS: config.TLS, Logger: config.Logger})
 	return p, nil
 }

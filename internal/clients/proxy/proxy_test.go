@@ -82,12 +82,15 @@ type rig struct {
 	stop func() error
 }
 
-func start(t *testing.T, workers ...string) rig {
+func start(t *testing.T, workers ...string) rig { return startWith(t, func(*Proxy) {}, workers...) }
+
+func startWith(t *testing.T, prepare func(*Proxy), workers ...string) rig {
 	p, err := New(Config{Workers: workers, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)})
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil || listenErr != nil {
 		t.Fatal(err, listenErr)
 	}
+	prepare(p)
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- p.Serve(ctx, listener) }()

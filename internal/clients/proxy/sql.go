@@ -62,7 +62,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	room := buffer.Get(answerRoom)
 	defer buffer.Put(room)
 	r.Room = *room
-	reply, err := p.send(x, r)
+	reply, err := p.send(x, r, tenant)
 	if err == nil {
 		if now := (route{reply.WriterURL, reply.Lease}); reply.Writer != "" && now != known {
 			p.routes.Put(tenant, now)
@@ -86,17 +86,28 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	return nil
 }
 
-func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request) (reply delivery.Reply, err error) {
+func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request, tenant tenantKey) (reply delivery.Reply, err error) {
 	if r.Patience, err = httpconn.Patience(x); err != nil {
 		return reply, err
 	}
+	if err := p.answers.check(tenant); err != nil && !hrana.InTransaction(r.Body) {
+		return reply, err
+	}
+	rest := &tail{answers: p.answers, tenant: tenant}
+	r.Tail = rest
 	began := time.Now()
 	reply, err = p.sender.Send(httpconn.Context(x), r)
 	p.metrics.observe(r, time.Since(began))
-	if err == nil {
-		err = deliverable(x, reply)
+	switch {
+	case err != nil:
+		rest.Reset()
+		return reply, err
+	case rest.dropped:
+		return reply, fmt.Errorf("%w: %w", delivery.ErrOutcomeUnknown, errDropped)
+	case rest.size() > 0:
+		reply.Stream, reply.Length = rest.after(reply.Body), int64(len(reply.Body))+rest.size()
 	}
-	return reply, err
+	return reply, deliverable(x, reply)
 }
 
 // deliverable drops a reply that the client couldn't read.

@@ -208,7 +208,7 @@ func TestAKeyedRequestSeesAHangUpBeforeItsConnectionIsRead(t *testing.T) {
 		},
 		"shared": func() func() {
 			c := r.share()
-			_, _ = c.Start(mux.Request[string]{Tenant: "acme", Token: token.Admin(secret), Key: "k"}, nil)
+			_, _ = c.Start(mux.Request[string]{Tenant: "acme", Token: token.Admin(secret), Key: "k"}, nil, nil)
 			return func() { c.Break(io.EOF) }
 		},
 	} {
