@@ -23,6 +23,7 @@ type Heartbeat struct {
 	Watching bool          // the sender wants heartbeats back
 	Able     bool          // the sender hears the receiver, has no [Trouble], and has room in its log
 	Full     bool          // it would be able, but for the room
+	Crowded  bool          // it holds as many tenants as its memory allows
 	Unheard  time.Duration // if Able or Full, for how long the receiver's next heartbeat is overdue there
 	Accuses  []string      // the partners that the sender takes for down
 }
@@ -34,7 +35,10 @@ func (h *Heartbeat) Append(b []byte) []byte {
 	for _, name := range h.Accuses {
 		b = wire.Bytes(b, name)
 	}
-	if h.Full {
+	if h.Full || h.Crowded {
+		b = wire.Bool(b, h.Full)
+	}
+	if h.Crowded {
 		b = wire.Bool(b, true)
 	}
 	return b
@@ -48,6 +52,7 @@ func (h *Heartbeat) Decode(b []byte) error {
 		h.Accuses = append(h.Accuses, r.Text())
 	}
 	h.Full = r.More() && r.Bool()
+	h.Crowded = r.More() && r.Bool()
 	return r.Close()
 }
 
@@ -57,6 +62,7 @@ type Liveness struct {
 	Since   time.Duration // when Down last changed
 	Refused bool          // it is down for certain
 	Full    bool          // it is down only because its log is full, and still answers a takeover
+	Crowded bool          // it should stand by for no further tenant
 
 	HeardAt   time.Duration // its last heartbeat
 	StartedAt time.Duration // when it was last seen to have started again
@@ -133,7 +139,7 @@ func (t *Table) Hear(node string, h Heartbeat) {
 		p.start, p.StartedAt, t.changed = h.Start, now+1, true
 	}
 	t.changed = t.changed || len(h.Accuses) > len(p.Accuses)
-	p.HeardAt, p.Accuses = now, h.Accuses
+	p.HeardAt, p.Accuses, p.Crowded = now, h.Accuses, h.Crowded
 	if h.Watching {
 		p.watchingAt = now
 	}

@@ -60,6 +60,7 @@ type Config struct {
 	Reached      uint64            // the latest [Replicator.Reached] that is known of an earlier start on Dir
 	Standbys     int               // for each tenant; 0 means two
 	LogBytes     int64             // the log's limit
+	MaxReplicas  int               // as in [protocol.Config]
 	Peers        *peer.Transport
 	Storage      storage.Storage
 	Reopens      bool // Storage supports Reopen
@@ -135,8 +136,8 @@ func Start(cfg Config) (*Replicator, error) {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
-		Reopens: cfg.Reopens,
-		Rand:    rand.New(rand.NewChaCha8(seed)),
+		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas,
+		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, &found, protocol.Offset(r.log.End()))
 	r.node.GiveWayTo(pace.Clients.Outcome)
 	r.metrics = newMetrics(cfg.Metrics, r.Status)

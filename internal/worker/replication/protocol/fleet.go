@@ -77,23 +77,25 @@ func (n *Node) eligible(worker string) bool {
 }
 
 // pick chooses standbys for a tenant, each in a failure domain of its own: first from the preferred
-// members, standbys before their writer, and then from the buddies. Slow workers come last.
+// members, standbys before their writer, and then from the buddies. Slow workers come last, and a crowded
+// one only as a preferred member.
 func (n *Node) pick(tenant string, preferred []lease.Member, except []string) (picked []lease.Member) {
 	domains := []string{n.cfg.Domain}
-	offer := func(m lease.Member, slow bool) {
+	offer := func(m lease.Member, slow, isNew bool) {
 		w, known := n.fleet.workers[m.Node]
 		if known && w.Slow == slow && len(picked) < n.cfg.Standbys && m.Node != n.cfg.Name &&
-			!slices.Contains(domains, w.Domain) && !slices.Contains(except, m.Node) && n.eligible(m.Node) {
+			!slices.Contains(domains, w.Domain) && !slices.Contains(except, m.Node) && n.eligible(m.Node) &&
+			(!isNew || !n.env.Health.Watch(m.Node).Crowded) {
 			picked, domains = append(picked, m), append(domains, w.Domain)
 		}
 	}
 	buddies, hash := n.fleet.buddies, xxh3.HashString(tenant)
 	for _, slow := range []bool{false, true} {
 		for i := range preferred {
-			offer(preferred[(i+1)%len(preferred)], slow)
+			offer(preferred[(i+1)%len(preferred)], slow, false)
 		}
 		for i := range buddies {
-			offer(lease.Member{Node: buddies[(hash%uint64(len(buddies))+uint64(i))%uint64(len(buddies))]}, slow)
+			offer(lease.Member{Node: buddies[(hash%uint64(len(buddies))+uint64(i))%uint64(len(buddies))]}, slow, true)
 		}
 	}
 	return picked

@@ -22,6 +22,7 @@ type Config struct {
 	Standbys     int               // how many to keep for each tenant, at most
 	Reopens      bool              // storage can claim and publish in one step (T7)
 	LogLimit     int64             // bytes between the log's oldest needed entry and its end
+	MaxReplicas  int               // from which it asks to stand by for no further tenant; 0 for any number
 	Rand         *rand.Rand        // mints replica ids, so it must differ at each start
 }
 
@@ -35,6 +36,7 @@ type Node struct {
 	tenants  map[string]*tenant
 	replicas []*replica // in an order that depends only on the inputs, unlike the maps
 	byID     map[lease.ReplicaID]*replica
+	crowded  bool      // it has cfg.MaxReplicas
 	relying  []*Tenure // those that have had an answer waiting since the last tick
 	waiting  []*tenant // those that had a loss at the last review, or have had one since
 
@@ -258,7 +260,11 @@ func (n *Node) Tick(now time.Duration) {
 func (n *Node) beat() {
 	n.env.Health.SetTrouble(health.StalledLog, !n.log.working(n.now))
 	due, changed := n.env.Health.Beats(n.run, n.log.full(), n.now)
+	if most := n.cfg.MaxReplicas; most > 0 { // with some slack, since each change has tenants look for standbys
+		n.crowded = len(n.replicas) >= most || n.crowded && len(n.replicas) > most-most/8-1
+	}
 	for _, b := range due {
+		b.Crowded = n.crowded
 		n.env.Network.Beat(b.To, b.Heartbeat)
 	}
 	if changed {
