@@ -40,5 +40,4 @@ var untested = map[string]string{
 	"lagging-machines-stall-tenants":           "it was seen only on fleets of many machines",
 	"lone-upgrade-serves-without-coordinators": "it needs the program of release 0.2.0",
 	"restored-etcd-freezes-membership":         "it needs the program of etcd",
-	"memory-outside-the-budget":                "what is left of it was found by reading",
 }

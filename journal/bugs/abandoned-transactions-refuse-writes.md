@@ -14,6 +14,15 @@ since those of a client that has died all came before its death. So a transactio
 **What is left.** An interactive transaction that queued in the midst of them, with over a dozen after it, still gets 429, and nothing of it is applied. The writer learns that a client is gone only by giving it the turn and waiting.
 A shorter wait than 250 ms would end the transactions of distant clients.
 
+**Why it stays open.** A client that reads its answer and vanishes looks like a distant one until its 250 ms are over, so at most about 13 can be tried after the first two. Whatever the order, the live one may come later than that.
+Only answering without the turn escapes this. A developer (a model) worked three such ways out on paper, and built none, since each trades a clean refusal for something worse:
+
+| Way | Why not |
+|---|---|
+| Answer a lone `BEGIN IMMEDIATE`, and take the turn at its next request | Others could commit inside it, so it would be no lock. A keyed transaction relies on that lock. And stock clients send their first statement with the `BEGIN` |
+| Run it as a concurrent transaction | Vanished clients would leave gaps in the rowids of a tenant that never chose that |
+| Run it, undo it, and run it again at its next request | Of several live ones, all but the first could then be lost, where they now wait and succeed. The vanished would fill the tenant's 256 streams |
+
 The expected failure [`abandoned_transactions_refuse_writes.py`](../../openbugs/cases/abandoned_transactions_refuse_writes.py) shows it.
 
 **Checked** by a developer who did not write the change (a model). From reading, the test is stricter: both times are exact, and the old one is still required.

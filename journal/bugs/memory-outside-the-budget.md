@@ -1,6 +1,6 @@
 # Some memory is outside any budget
 
-Status: open
+Status: fixed
 
 Developers (models) saw a worker with `--memory 512MB` killed in a cgroup of that size, under `paddock bench overload --via any --cores 4 --tenants 2000 --times 3 --duration 15s`.
 Open tenants and the check of an imported file were counted nowhere. A developer (a model) then tried other loads, and found two more causes.
@@ -34,10 +34,13 @@ Refusing keys past the pool was no way out: a new writer must search them all, w
 restoring 9 GB got the worker killed. It now stays at the 366 MB that filling the tenant took. A cached page says instead which image it came from, and a restore notes only page numbers, at about 10 bytes a page.
 It costs a read that has outlasted a checkpoint the use of the page cache for pages that only it asks for: they come from the disk cache. `TestARestoreOfAnySizeFits` and `TestALongReadHoldsNothingForThePagesThatChangeBesideIt` show it.
 
-## Left
+**The proxy** held each answer whole until its client had read it. Under a cap of 1,280 MB it was killed at the 72nd unread answer of 16 MB. It now holds 90 of them in 357 MB: past 256 MiB they go to temporary files (internal/clients/proxy/answers.go).
+Leaving them with the worker was no way out. A shared connection can't wait for one client, and slow ones would have taken every other connection to that worker.
+It costs the proxy its claim to need no disk. Where it can write none, an answer past those 256 MiB gets 504. `TestUnreadAnswersStayWithinTheProxysMemory` and `TestAnAnswerThatFindsNoRoomIsInDoubt` show it.
 
-- A standby takes every tenant that it is offered, at some kilobytes each. That matters if the other workers are far larger.
-- The proxy holds each pipeline's answer whole until its client has read it.
-- None of the fixes has run under a container's limit, which also counts the kernel's buffers.
+**A standby** took every tenant that it was offered. The guess of some kilobytes each was high: 200,000 with empty logs took 142 MB in a test. A real worker of 512 MB that held 32,000, a third as their writer, peaked at 416 MB, and one machine couldn't open enough to kill it.
+Its heartbeats now say when it holds one for each 8 KiB of `--memory`, and writers then pick it for no further tenant. A bare refusal would have had each of them take a new lease to ask again, without end.
+With that limit lowered to 256, a real cluster kept its leases steady, and served all 900 tenants after a writer was killed. It costs such tenants a standby if there is no other worker: after that kill, 435 had none, and the status said so.
+`TestACrowdedWorkerKeepsItsTenantsAndStandsByForNoMore` shows it.
 
-No test shows it: what is left was found by reading.
+None of these fixes has run in a cgroup, which also counts the kernel's buffers. [What else may grow](../leads/memory.md) has not been shown.

@@ -68,7 +68,7 @@ func TestUnreadAnswersStayWithinTheProxysMemory(t *testing.T) {
 				p.post("{}")
 			}
 
-			var unread []*http.Response
+			var unread []io.ReadCloser
 			for {
 				resp := p.postUnread("acme")
 				defer resp.Body.Close()
@@ -77,14 +77,14 @@ func TestUnreadAnswersStayWithinTheProxysMemory(t *testing.T) {
 				} else if resp.StatusCode != http.StatusOK || len(unread) == 6 {
 					t.Fatalf("after %d unread answers, the next is a %d", len(unread), resp.StatusCode)
 				}
-				unread = append(unread, resp)
+				unread = append(unread, resp.Body)
 			}
 			if got := p.do(http.MethodPost, "/db/other/v2/pipeline", "{}"); got.body != longAnswer {
 				t.Errorf("another tenant got a %d with %d bytes, and %v", got.status, len(got.body), got.err)
 			}
-			unread[0].Body.Close() // a client that hangs up frees its room too
-			for _, resp := range unread[1:] {
-				if body, err := io.ReadAll(resp.Body); string(body) != longAnswer {
+			unread[0].Close() // a client that hangs up frees its room too
+			for _, answer := range unread[1:] {
+				if body, err := io.ReadAll(answer); string(body) != longAnswer {
 					t.Errorf("an answer has %d bytes, and %v", len(body), err)
 				}
 			}
