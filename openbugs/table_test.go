@@ -18,7 +18,6 @@ const (
 )
 
 var open = []bug{
-	{"handover-in-migration-stops-reads", always, 1, 45},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
 	{"dropped-baton-commits-half", always, 1, 10},

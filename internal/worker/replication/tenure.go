@@ -33,6 +33,9 @@ type view struct {
 // Tenant returns the tenant's name.
 func (t *Tenure) Tenant() string { return t.core.Tenant() }
 
+// Inherited says whether it began with a move or a failover, and not with a cold tenant.
+func (t *Tenure) Inherited() bool { return t.core.Inherited() }
+
 // Head returns the current lease number and members, with the last settled content.
 func (t *Tenure) Head() lease.Head { return t.view.Load().head }
 

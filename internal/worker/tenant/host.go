@@ -63,6 +63,8 @@ type Config struct {
 	Planned <-chan struct{}
 	// Replan, if set, returns once the plan in force has every change from before the given moment.
 	Replan func(context.Context, time.Time) error
+	// Promised, if set, returns the plan that operators may by now have been told is in force everywhere.
+	Promised func(context.Context) (*migrate.Plan, error)
 	// Recheck, if set, refuses a token that the cluster has ended. It must not block.
 	Recheck func(call.Source) error
 	// While, if set, returns a context that ends with the token.
@@ -100,6 +102,7 @@ type Host struct {
 	waking            pace.Line // of tenants that are being taken over or opened
 	chores, migrating *queue
 	handovers         handovers
+	handingOver       moment   // until when a tenant that left before its migration may be between writers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 
 	fleet    atomic.Pointer[[]replication.Worker]
@@ -183,6 +186,7 @@ func (h *Host) Stopped(tenure *replication.Tenure) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if t := h.tenants[tenure.Tenant()]; t != nil && t.tenure == tenure {
+		h.noteDeparture(t)
 		delete(h.tenants, t.name)
 		go t.close()
 	}

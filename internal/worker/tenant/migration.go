@@ -50,6 +50,9 @@ func (h *Host) Migrating() (waiting int) {
 			waiting++
 		}
 	}
+	if h.now() < h.handingOver.get() {
+		return max(waiting, 1)
+	}
 	return waiting
 }
 
@@ -207,6 +210,9 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 			t.migrated.Store(plan) // within the write turn, so that a restore can't come between the look and the note
 			return relisting
 		} else if err != nil {
+			return err
+		}
+		if err := t.serveMeanwhile(ctx, queryOf(s), at); err != nil {
 			return err
 		}
 		if err := plan.Advance(queryOf(s), s.Exec, at); err != nil || s.Changed() {

@@ -146,5 +146,5 @@ func (a *attempt) wake(ctx context.Context) error {
 		return err
 	}
 	stack.Grow()
-	return a.t.migrate(ctx, nil)
+	return a.t.awaitSchema(ctx)
 }

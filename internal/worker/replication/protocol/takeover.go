@@ -279,7 +279,7 @@ func (k *takeover) fetch() {
 // open starts the tenure. The host may load the tenant and run requests while T4 and T5 go on.
 func (k *takeover) open() {
 	n := k.node
-	t := &Tenure{node: n, tenant: k.tenant, first: k.lease, lineup: lineup{head: k.head, floor: k.chosen.TXID}}
+	t := &Tenure{node: n, tenant: k.tenant, first: k.lease, inherited: !k.head.Cold(), lineup: lineup{head: k.head, floor: k.chosen.TXID}}
 	if k.unclaimed {
 		t.reopens = k.head.Version
 	}

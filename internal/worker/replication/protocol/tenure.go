@@ -29,6 +29,7 @@ type Tenure struct {
 	own    *replica     // its replica under the current lease; nil once it has stopped
 	lineup
 
+	inherited bool          // the tenant was open when it began
 	reopens   lease.Version // of the cold head that its first is conditional on, if any (T7)
 	served    bool          // some head of this tenure has been settled
 	committed lease.TXID    // meaningless until served
@@ -59,6 +60,9 @@ type waiter struct {
 
 // Tenant returns the tenant's name.
 func (t *Tenure) Tenant() string { return t.tenant.name }
+
+// Inherited says whether it began with a move or a failover, and not with a cold tenant. That never changes.
+func (t *Tenure) Inherited() bool { return t.inherited }
 
 // Unclaimed says whether a rival may yet win the lease's number. Until Await has succeeded, the host
 // must then only read: nothing may be appended, published or stored under that number (T7).

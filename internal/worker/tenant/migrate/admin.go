@@ -50,7 +50,7 @@ func (f *Fleet) changeStep(ctx context.Context, name string, edit func(*Step)) (
 	return f.change(ctx, func(p *Plan) error {
 		i, err := p.index(name)
 		if err == nil {
-			edit(&p.Steps[i])
+			p.Steps[i].revise(edit)
 		}
 		return err
 	})

@@ -36,6 +36,18 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
+	s, err := f.takeCensus(ctx, plan, after)
+	// Whoever goes by a status has read its first page, and doesn't go on while a silent worker may have tenants.
+	if err != nil || !plan.exceedsPromise() || after != "" || s.OpenWaiting > 0 || len(s.Silent) > 0 && s.Unknown > 0 {
+		return s, err
+	}
+	if err := f.promise(ctx, plan); err != nil {
+		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "noting that the open tenants have their migrations: %v", err)
+	}
+	return f.takeCensus(ctx, plan, after)
+}
+
+func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (api.MigrationStatus, error) {
 	workers, err := f.workers(ctx)
 	if err != nil {
 		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "%v", err)

@@ -115,8 +115,7 @@ func (f *Fleet) change(ctx context.Context, edit func(*Plan) error) (api.Rollout
 	if err != nil {
 		return api.Rollout{}, api.Errorf(api.OutcomeUnknown, "the change is stored, but no worker has confirmed it, so send it again: %v", err)
 	}
-	rollout, _ := f.poll(updating, workers, poll{Revision: plan.Revision, Wait: rolloutWait})
-	return rollout, nil
+	return f.rollOut(updating, workers, plan), nil
 }
 
 // workers returns all that may serve a tenant with an older plan than the one stored before the call.

@@ -44,6 +44,8 @@ type Step struct {
 	Failures uint64 `json:"failures,omitempty"`
 	// Was has the traits of the versions that amendments have replaced, since another tool may have applied one.
 	Was []string `json:"was,omitempty"`
+	// Promised has the step's earlier terms, until somebody may be told that no open tenant waits for the present ones.
+	Promised *terms `json:"promised,omitempty"`
 }
 
 // ReadPlan decodes the cluster record's field. No bytes are a plan with no steps.
@@ -131,7 +133,7 @@ func (p *Plan) add(m api.Migration) (err error) {
 				"If the file was renamed, give it its old name; if it should run again, add a comment to it", m.Name, old.Name)
 		}
 	}
-	p.Steps = append(p.Steps, Step{Migration: m})
+	p.Steps = append(p.Steps, Step{Migration: m, Promised: &terms{Paused: true}})
 	return nil
 }
 

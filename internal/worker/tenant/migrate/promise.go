@@ -1,0 +1,96 @@
+package migrate
+
+import (
+	"context"
+	"slices"
+
+	"paddock/api"
+	"paddock/internal/cluster"
+)
+
+// Once an operator is told that no open tenant waits, no request may see an older schema. Until then, a tenant that
+// changes writers may go on serving the one that it has. A poll can miss a tenant that is between writers, so the
+// promise is first stored, and only made if a later poll finds nobody waiting. A new writer reads it in storage when
+// polls already count its tenant. So either it knows of the promise, or the promise isn't made until it is done.
+
+// terms are what decides whether a step is due on a tenant.
+type terms struct {
+	Paused  bool          `json:"paused,omitempty"`
+	Only    *api.Audience `json:"only,omitempty"`
+	Attempt uint64        `json:"attempt,omitempty"`
+}
+
+// revise edits a step, and keeps the terms on which it was last promised.
+func (s *Step) revise(edit func(*Step)) {
+	before := terms{s.Paused, s.Only, s.Attempt}
+	if edit(s); s.Promised == nil && !s.Paused {
+		s.Promised = &before
+	}
+}
+
+// promised returns the plan that an operator may have been told is in force everywhere.
+func (p *Plan) promised() *Plan {
+	told := &Plan{Steps: slices.Clone(p.Steps)}
+	for i := range told.Steps {
+		if s := &told.Steps[i]; s.Promised != nil {
+			s.Paused, s.Only, s.Attempt = s.Promised.Paused, s.Promised.Only, s.Promised.Attempt
+		}
+	}
+	return told
+}
+
+func (p *Plan) exceedsPromise() bool {
+	return slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Promised != nil })
+}
+
+// Promised returns what reads, from storage, the plan that an operator may have been told is in force everywhere.
+func Promised(records *cluster.Records) func(context.Context) (*Plan, error) {
+	return func(ctx context.Context) (*Plan, error) {
+		ctx, cancel := context.WithTimeout(ctx, storageWait)
+		defer cancel()
+		r, err := records.Refresh(ctx)
+		if err != nil {
+			return nil, err
+		}
+		plan, err := ReadPlan(r.Migrations)
+		return plan.promised(), err
+	}
+}
+
+// promise stores that the plan's steps are promised as they now stand. That is no revision, since no tenant has more to do.
+func (f *Fleet) promise(ctx context.Context, plan *Plan) error {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	_, err := f.Records.Update(ctx, func(r *cluster.Record) error {
+		now, err := ReadPlan(r.Migrations)
+		for i := range min(len(plan.Steps), len(now.Steps)) {
+			now.Steps[i].Promised = nil
+		}
+		r.Migrations = encode(now)
+		return err
+	})
+	return err
+}
+
+// rollOut has the workers learn of a plan, and waits a little for their open tenants.
+func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (rollout api.Rollout) {
+	done := func(p poll) bool {
+		rollout, _ = f.poll(ctx, workers, p)
+		return rollout.OpenWaiting == 0 && len(rollout.Silent) == 0
+	}
+	// While one worker waited, its tenant may have gone to another that had answered. An early promise would stall that.
+	again := poll{Revision: plan.Revision}
+	if !done(poll{Revision: plan.Revision, Wait: rolloutWait}) || !plan.exceedsPromise() || !done(again) {
+		return rollout
+	}
+	err := f.promise(ctx, plan)
+	if err == nil {
+		workers, err = f.workers(ctx) // one may have started meanwhile
+	}
+	if err != nil {
+		f.Logger.Warn("can't note that the open tenants have their migrations", "err", err)
+		return api.Rollout{OpenWaiting: 1} // for all that is known
+	}
+	done(again)
+	return rollout
+}
