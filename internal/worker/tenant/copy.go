@@ -174,14 +174,39 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 	if at == (api.Point{}) {
 		return call.Answer{}, call.Refuse(api.BadRequest, "say what to restore, with at_txid or at_time")
 	}
-	past, release, err := a.snapshotAt(ctx, at)
+	undo, _, done, err := a.Recall(ctx) // first, since the point may have expired since
+	if err == nil && !done {
+		undo, err = a.rewind(ctx, at)
+	}
+	ctx, cancel := a.allow(ctx, a.d.db.Size())
+	defer cancel()
+	if err == nil {
+		err = a.t.migrate(ctx, nil) // which runs no step, so that the answer says whether the tenant is held
+	}
 	if err != nil {
 		return call.Answer{}, err
+	}
+	answer, err := a.show(ctx)
+	if err != nil || len(undo) == 0 { // an earlier release's receipt doesn't say
+		return answer, err
+	}
+	var restored api.Tenant
+	err = errors.Join(json.Unmarshal(answer.Body, &restored), json.Unmarshal(undo, &restored.UndoTXID))
+	if err == nil {
+		answer.Body, err = json.Marshal(restored)
+	}
+	return answer, err
+}
+
+// rewind returns the last txid with the content that it replaces, as the receipt keeps it.
+func (a *attempt) rewind(ctx context.Context, at api.Point) (undo []byte, _ error) {
+	past, release, err := a.snapshotAt(ctx, at)
+	if err != nil {
+		return nil, err
 	}
 	defer release()
 	ctx, cancel := a.allow(ctx, 2*past.Size()+a.d.db.Size()) // it reads both, and stores one
 	defer cancel()
-	var undo []byte // the last txid with the content that it replaces, as the receipt keeps it
 	err = a.d.sql.Exclusive(ctx, func(w *pages.Writer) (err error) {
 		var done bool
 		if undo, _, done, err = a.Recall(ctx); done || err != nil {
@@ -199,20 +224,5 @@ func restore(ctx context.Context, a *attempt, at api.Point) (call.Answer, error)
 		a.doubt = a.doubt || err == nil
 		return err
 	})
-	if err == nil {
-		err = a.t.migrate(ctx, nil) // which runs no step, so that the answer says whether the tenant is held
-	}
-	if err != nil {
-		return call.Answer{}, err
-	}
-	answer, err := a.show(ctx)
-	if err != nil || len(undo) == 0 { // an earlier release's receipt doesn't say
-		return answer, err
-	}
-	var restored api.Tenant
-	err = errors.Join(json.Unmarshal(answer.Body, &restored), json.Unmarshal(undo, &restored.UndoTXID))
-	if err == nil {
-		answer.Body, err = json.Marshal(restored)
-	}
-	return answer, err
+	return undo, err
 }

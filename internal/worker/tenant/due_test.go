@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -153,5 +154,27 @@ func TestAWriterThatMissedARaiseOfTheRetentionKeepsItsHistory(t *testing.T) {
 		if now := oldest(); now != before {
 			t.Fatalf("the history began at checkpoint %v, and now begins at %v", before, now)
 		}
+	}
+}
+
+func TestARestoreThatAppliedIsNotRefusedOnceItsPointHasExpired(t *testing.T) {
+	f, lower := retaining(t)
+	f.create("a")
+	then := must(f.send(insert("a", "first"))).TXID
+	must(f.send(insert("a", "second")))
+	restore := func(key string) error {
+		_, err := f.send(keyed(request("a", call.Restore, fmt.Sprintf(`{"at_txid":%d}`, then)), key))
+		return err
+	}
+	if err := restore("restore"); err != nil {
+		t.Fatal(err)
+	}
+	lower()
+	f.eventually("the point has expired", func() bool {
+		_, err := f.send(request("a", call.Fork, fmt.Sprintf(`{"name":"b%s","at_txid":%d}`, strings.ToLower(rand.Text()), then)))
+		return api.CodeOf(err) == api.OutOfRange
+	})
+	if err := restore("restore"); err != nil {
+		t.Errorf("its repeat gave %v", err)
 	}
 }
