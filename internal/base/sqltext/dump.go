@@ -9,7 +9,13 @@ const (
 	DumpTable    = "CREATE TABLE "
 )
 
-var dumpRow = regexp.MustCompile(`^INSERT INTO ("([^"]|"")*"|[^\s"(]+)( ?\([^()]*\))? VALUES\([^?:@$]`)
+var (
+	dumpRow   = regexp.MustCompile(`^INSERT INTO ("([^"]|"")*"|[^\s"(]+)( ?\(("[^"]*"|[^"()])*\))? VALUES\([^?:@$]`)
+	dumpChore = regexp.MustCompile(`^(INSERT INTO|DELETE FROM) "?sqlite_`)
+)
+
+// IsDumpChore says whether a statement writes to one of SQLite's own tables, as a dump does to declare a virtual table.
+func IsDumpChore(sql []byte) bool { return dumpChore.Match(sql) }
 
 // IsDumpRow says whether a statement inserts a row just as those dumps do.
 func IsDumpRow(sql []byte) bool { return dumpRow.Match(sql) }

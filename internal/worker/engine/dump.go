@@ -35,7 +35,7 @@ func (r *run) refuseDump(kind sqltext.Kind, sql []byte) error {
 		r.dump = noDump
 		r.loseTransaction() // so that a client that goes on after errors loads no later row
 		return errDump
-	case !row && kind != sqltext.Define && kind != sqltext.Pragma && kind != sqltext.Begin && kind != sqltext.BeginWrite:
+	case !row && !sqltext.IsDumpChore(sql) && kind != sqltext.Define && kind != sqltext.Pragma && kind != sqltext.Begin && kind != sqltext.BeginWrite:
 		r.dump = noDump
 	}
 	return nil

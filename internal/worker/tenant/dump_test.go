@@ -23,7 +23,13 @@ func TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations(t *testing.T) {
 		t.Error("a tenant with no migration refused a dump")
 	}
 	f.plan(cents)
-	for _, dump := range []string{off + begin + table + row + "COMMIT;", "PRAGMA defer_foreign_keys=TRUE;" + table + `INSERT INTO "t" ("n") VALUES(5);`} {
+	const d1, virtual = "PRAGMA defer_foreign_keys=TRUE;", `PRAGMA writable_schema=ON;
+		INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','r','r',0,'CREATE VIRTUAL TABLE r USING rtree(id,a,b)');`
+	for _, dump := range []string{
+		off + begin + table + row + "COMMIT;", d1 + table + `INSERT INTO "t" ("n") VALUES(5);`, off + begin + virtual + table + row + "COMMIT;",
+		d1 + `CREATE TABLE s(id INTEGER PRIMARY KEY AUTOINCREMENT); DELETE FROM sqlite_sequence; ANALYZE sqlite_schema;` + table + row,
+		d1 + `CREATE TABLE u("net (EUR)"); INSERT INTO "u" ("net (EUR)") VALUES(5);`,
+	} {
 		if script(dump) {
 			t.Errorf("%s was loaded", dump)
 		}
