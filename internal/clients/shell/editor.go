@@ -19,17 +19,18 @@ const (
 	cancelKey = '\a'
 	// term.Terminal silently drops what a line has beyond this many characters.
 	maxTypedLine = 4096
+	// The kernel keeps this many bytes of a line, while it does the editing.
+	maxCookedLine = 4095
 )
 
-var errLongLine = fmt.Errorf("a typed line must have under %d characters: break it, or run it from a file. "+
-	"Press Ctrl-C to go on: until then all is ignored, since it may be the rest of that statement", maxTypedLine)
+var errLongLine = fmt.Errorf("a typed line must have under %d characters: break it, or run it from a file", maxTypedLine)
 
 // An editor turns keystrokes into statements.
 type editor struct {
 	*term.Terminal
 	console *console
 	input   splitter
-	adrift  bool // a line was cut, so nobody knows where its statement ends
+	adrift  bool // some text was refused or has failed, and nobody knows where its statement ends
 }
 
 func newEditor(keyboard io.Reader, screen io.Writer) *editor {
@@ -55,32 +56,41 @@ func (e *editor) readStatements() ([]statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	if e.console.refused {
-		e.console.refused = false
-		return nil, errBadPaste
+	refusal := e.console.refusal
+	e.console.refusal = nil
+	if refusal == nil && !e.adrift && utf8.RuneCountInString(line) >= maxTypedLine {
+		refusal = errLongLine
 	}
-	if e.adrift {
-		return nil, nil
-	}
-	if utf8.RuneCountInString(line) >= maxTypedLine {
+	if e.adrift = e.adrift || refusal != nil; e.adrift {
 		e.input.take()
-		e.adrift = true
-		return nil, errLongLine
+		return nil, refusal
 	}
 	return e.input.feed(line), nil
+}
+
+// failed follows an error, and says whether all is now ignored until Ctrl-C. A paste stops at its first error as
+// a script does: the rest may be the body of a trigger whose head was misspelt.
+func (e *editor) failed() bool {
+	if e.adrift = e.adrift || len(bytes.TrimSpace(e.console.keys)) > 0; e.adrift {
+		e.input.take()
+	}
+	return e.adrift
 }
 
 // A terminal that was asked to puts these around what is pasted.
 const pasteStart, pasteEnd = "\x1b[200~", "\x1b[201~"
 
-var errBadPaste = errors.New("the pasted text has a control character, or one that isn't UTF-8, which the prompt would drop: run it from a file")
+var (
+	errBadPaste   = errors.New("the pasted text has a control character, or one that isn't UTF-8, which the prompt would drop: run it from a file")
+	errEarlyPaste = errors.New("so much text came before the prompt that the terminal may have cut it: paste it again")
+)
 
-// A console gives the editor its keys. It takes in a paste whole, while the terminal is still raw.
+// A console gives the editor its keys. It takes in a paste whole, and gives it out by the line.
 type console struct {
 	keyboard *bufio.Reader
 	io.Writer
 	keys    []byte // that the editor has yet to get
-	refused bool   // a paste, in whose place the statement is cancelled
+	refusal error  // of a paste, in whose place the statement is cancelled
 }
 
 func (c *console) Read(p []byte) (int, error) {
@@ -90,15 +100,15 @@ func (c *console) Read(p []byte) (int, error) {
 		}
 	}
 	n := copy(p, c.keys)
+	if end := bytes.IndexByte(p[:n], '\r'); end >= 0 {
+		n = end + 1
+	}
 	c.keys = c.keys[n:]
 	return n, nil
 }
 
 func (c *console) fill() error {
-	if _, err := c.keyboard.Peek(1); err != nil {
-		return err
-	}
-	if next, _ := c.keyboard.Peek(min(c.keyboard.Buffered(), len(pasteStart))); string(next) == pasteStart {
+	if c.atPaste() {
 		return c.paste()
 	}
 	key, err := c.keyboard.ReadByte()
@@ -106,6 +116,28 @@ func (c *console) fill() error {
 		c.keys = []byte{cancelKey, '\r'}
 	}
 	return err
+}
+
+// atPaste waits for as many bytes as it takes to tell, since a mark may come in parts.
+func (c *console) atPaste() bool {
+	for n := 1; n <= len(pasteStart); n++ {
+		if next, _ := c.keyboard.Peek(n); string(next) != pasteStart[:n] {
+			return false
+		}
+	}
+	return true
+}
+
+// takeEarly takes for a paste the bytes that came before the prompt, unmarked and through the kernel's editing.
+func (c *console) takeEarly(size int) error {
+	text := make([]byte, size)
+	if _, err := io.ReadFull(c.keyboard, text); err != nil {
+		return err
+	}
+	if c.accept(text); size >= maxCookedLine {
+		c.refuse(errEarlyPaste)
+	}
+	return nil
 }
 
 func (c *console) paste() error {
@@ -117,9 +149,15 @@ func (c *console) paste() error {
 		}
 		text = append(text, more...)
 	}
-	c.keys = []byte(strings.NewReplacer("\r\n", "\r", "\n", "\r").Replace(string(text[len(pasteStart) : len(text)-len(pasteEnd)])))
-	if bytes.ContainsFunc(c.keys, func(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && r != '\t' && r != '\r' }) {
-		c.keys, c.refused = []byte{cancelKey, '\r'}, true
-	}
+	c.accept(text[len(pasteStart) : len(text)-len(pasteEnd)])
 	return nil
 }
+
+func (c *console) accept(text []byte) {
+	c.keys = []byte(strings.NewReplacer("\r\n", "\r", "\n", "\r").Replace(string(text)))
+	if bytes.ContainsFunc(c.keys, func(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && r != '\t' && r != '\r' }) {
+		c.refuse(errBadPaste)
+	}
+}
+
+func (c *console) refuse(why error) { c.keys, c.refusal = []byte{cancelKey, '\r'}, why }

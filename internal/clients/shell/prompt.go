@@ -16,21 +16,35 @@ import (
 
 // Prompt reads statements from a terminal, with line editing and history, until the person leaves.
 func (s *Shell) Prompt(ctx context.Context, keyboard *os.File, screen io.Writer, name string) error {
+	t, err := takeTerminal(int(keyboard.Fd()))
+	if err != nil {
+		return err
+	}
+	defer t.restore()
 	editor := newEditor(keyboard, screen)
+	editor.SetBracketedPasteMode(true)
+	defer editor.SetBracketedPasteMode(false)
+	if err := editor.console.takeEarly(t.early); err != nil {
+		return err
+	}
 	fmt.Fprintln(screen, "End statements with a semicolon. Type .help for more, or Ctrl-D to leave.")
 	for {
 		editor.SetPrompt(name + "> ")
 		if editor.input.unfinished() || editor.adrift {
 			editor.SetPrompt(strings.Repeat(".", len(name)) + "> ")
 		}
-		statements, err := readRaw(editor, int(keyboard.Fd()))
+		if width, height, err := term.GetSize(t.fd); err == nil && width > 0 {
+			_ = editor.SetSize(width, height) // it fails only if the screen does, as ReadLine will
+		}
+		statements, err := editor.readStatements()
 		switch {
 		case errors.Is(err, io.EOF):
 			fmt.Fprintln(screen)
 			return nil
+		case err == nil && len(statements) == 0:
 		case err == nil:
-			err = s.runAll(ctx, statements)
-		case !errors.Is(err, errLongLine) && !errors.Is(err, errBadPaste):
+			err = t.interruptibly(func() error { return s.runAll(ctx, statements) })
+		case !errors.Is(err, errLongLine) && !errors.Is(err, errBadPaste) && !errors.Is(err, errEarlyPaste):
 			return err
 		}
 		switch {
@@ -40,21 +54,9 @@ func (s *Shell) Prompt(ctx context.Context, keyboard *os.File, screen io.Writer,
 			return err
 		case err != nil:
 			fmt.Fprintln(screen, "Error:", printable(cmp.Or(errors.Unwrap(err), err).Error())) // without its line number
+			if editor.failed() {
+				fmt.Fprintln(screen, "Press Ctrl-C to go on: until then all is ignored, since it may be the rest of that text.")
+			}
 		}
 	}
-}
-
-// readRaw holds the terminal raw only while it reads, so that Ctrl-C can interrupt a statement.
-func readRaw(editor *editor, fd int) ([]statement, error) {
-	cooked, err := term.MakeRaw(fd)
-	if err != nil {
-		return nil, err
-	}
-	if width, height, err := term.GetSize(fd); err == nil && width > 0 {
-		_ = editor.SetSize(width, height) // it fails only if the screen does, as ReadLine will
-	}
-	editor.SetBracketedPasteMode(true)
-	statements, err := editor.readStatements()
-	editor.SetBracketedPasteMode(false)
-	return statements, errors.Join(err, term.Restore(fd, cooked))
 }

@@ -2,6 +2,8 @@ package shell
 
 import "strings"
 
+const byteOrderMark = "\uFEFF" // white space to SQLite
+
 // A statement is SQL or a dot command, with the line that it starts on.
 type statement struct {
 	text    string
@@ -100,6 +102,8 @@ func (s *splitter) scan(text string) (n int, isToken bool) {
 		s.closer = text[:1]
 	case c == '[':
 		s.closer = "]"
+	case strings.HasPrefix(text, byteOrderMark):
+		return len(byteOrderMark), false
 	case c == ' ' || c >= '\t' && c <= '\r':
 		return 1, false
 	}
