@@ -25,12 +25,10 @@ var open = []bug{
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
-	{"paste-during-statement-is-cut", always, 1, 15},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-link-gives-429", sometimes, 3, 55},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"virtual-table-passes-dump-guard", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.

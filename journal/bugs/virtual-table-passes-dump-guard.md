@@ -1,6 +1,6 @@
 # An old dump loads into a migrated tenant, if a virtual table comes before its first row
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), from [another's lead](../leads/order-and-lists.md).
 
@@ -15,4 +15,8 @@ The migrations here don't make that virtual table.
 
 **Cause** The dump declares the table by `INSERT INTO sqlite_schema(…)VALUES(`, with no space. To `refuseDump` in internal/worker/engine/dump.go that is an INSERT but no dump's row, which ends the guard.
 
-**A right result** It is refused.
+**Of the same kind** `DELETE FROM sqlite_sequence` before the first row ended the guard too, and so did a row of D1's whose column has a bracket in its name.
+
+**Fix** A write to one of SQLite's own tables doesn't end the guard, and a row's list of columns may have any quoted name. It cost nothing.
+
+**Test** Three more dumps in `TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations`.

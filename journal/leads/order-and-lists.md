@@ -33,7 +33,6 @@ Seen, and not recorded as bugs:
 
 By reading, and untried:
 
-- A dump's `INSERT INTO sqlite_schema(…)VALUES(` is no dump's row to the writer, and so ends its guard. That matters if a virtual table comes before any row.
 - Drizzle's early rows count as strays if the files have timestamps for names, which would hold such a tenant at its next migration.
 - A transaction that has yielded keeps a baton that says it has the turn, so it may wait for the turn on a reserved connection. A request over 32 KiB can't get round that by a shared one.
 - `Tx.Commit` after a literal `COMMIT` statement returns an error, though all was applied.

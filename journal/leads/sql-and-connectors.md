@@ -20,7 +20,6 @@ The fixes of the last three held when it tried them again. The tools' tables wer
 
 Seen once, and not recorded as bugs:
 
-- A pasted `CREATE TRIGGER` runs its body's later statements if it starts with a byte order mark, or has a no-break space. So does one pasted in parts, of which one is refused.
 - Python's dump loads into a migrated tenant if its client goes on after "table already exists".
 
 By reading, and untried:
