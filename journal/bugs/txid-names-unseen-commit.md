@@ -41,3 +41,6 @@ A streamed cursor's header leaves with its first part, so it can't name a later 
 
 `TestATransactionsAnswersNameItsSnapshot` and `TestARepeatedAnswerNamesItsOwnCommit` in `worker/tenant`. Three tests of the engine required the old txid, and now require both the old wait and the exact name.
 The verifier now judges a snapshot's or a repeat's txid as of the first request, and every other as before. It also checks a new promise: one txid names one state of a book, and a repeat or a second read has the first's.
+
+That check was at first too strict under `--concurrent`. There a hot statement moves its transaction to the latest pages, and rightly names those, as
+`TestATransactionThatCatchesUpForAHotStatementShowsAndNamesTheLatest` shows. Such a read may now have a later txid, which must still name the state that it saw.

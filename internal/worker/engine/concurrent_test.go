@@ -382,3 +382,27 @@ func TestEveryAnswerFromASnapshotNeedsProof(t *testing.T) {
 		}
 	})
 }
+
+func TestATransactionThatCatchesUpForAHotStatementShowsAndNamesTheLatest(t *testing.T) {
+	atBank(t, func(t *testing.T, tn *tenant) {
+		begin := func(read string) *stream {
+			s := tn.stream()
+			s.concurrent = true
+			return s.script(`BEGIN;` + read)
+		}
+		for range 8 { // until it is hot
+			s := begin(`SELECT 1 FROM entries`)
+			tn.stream().script(`UPDATE accounts SET balance = 20`)
+			if s.run(balances).String() == "20,20,20" {
+				equal(t, s.basis.Shown(), tn.pages.TXID())
+				s.script(`ROLLBACK`)
+				return
+			}
+			equal(t, s.basis.Shown(), tn.pages.TXID()-1)
+			s.script(`INSERT INTO lines(entry) VALUES (1)`).want(`COMMIT`, "SQLITE_BUSY")
+			s.script(`ROLLBACK`)
+			tn.stream().script(`UPDATE accounts SET balance = 10`)
+		}
+		t.Error("it never caught up")
+	})
+}

@@ -152,6 +152,7 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 			add(h, ok(history.Read, 7, sight(4))).TXID = 6
 		}, []Promise{TXIDExact}},
 		"snapshot keeps its txid":     {func(h H) { reread(h, 3) }, nil},
+		"hot read catches up":         {func(h H) { reread(h, 9); h.Ops[read].BySetting = true }, nil},
 		"snapshot names a later txid": {func(h H) { reread(h, 9) }, []Promise{TXIDExact}},
 		"two writers":                 {func(h H) { h.Ops[read].Sends[0].Writer = "v" }, []Promise{OneWriter}},
 		"old lease answers":           {func(h H) { h.Ops[last].Sends[0].Lease = 2; add(h, ok(history.Read, 40, h.Books[0].Last)) }, []Promise{Fenced}},

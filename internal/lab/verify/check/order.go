@@ -65,7 +65,9 @@ func checkTXIDs(r *Report, ops []*history.Op) {
 			if !s.OK() || !slices.Contains([]history.Step{history.Read, history.Begin, history.Write, history.Commit}, step) {
 				continue
 			}
-			if first, again := named[step]; again && step != history.Read && s.TXID != first {
+			// A hot statement takes its transaction to the latest pages, if that changes nothing that it has seen.
+			moves := step == history.Read || s.Step == history.Reread && op.BySetting && s.TXID > named[step]
+			if first, again := named[step]; again && !moves && s.TXID != first {
 				r.fail(TXIDExact, op, "its %s got txid %d for what had %d", s.Step, s.TXID, first)
 			}
 			named[step] = s.TXID
