@@ -34,8 +34,6 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"forwarding-collapses-at-size":             "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants":           "it was seen only on fleets of many machines",
-	"lone-upgrade-serves-without-coordinators": "it needs the program of release 0.2.0",
-	"restored-etcd-freezes-membership":         "it needs the program of etcd",
+	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 }

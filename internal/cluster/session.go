@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
@@ -38,11 +39,14 @@ const (
 
 var reconnects = backoff.Policy{First: 20 * time.Millisecond, Last: time.Second}
 
-var errExpired = errors.New("the session has expired")
+var (
+	errExpired = errors.New("the session has expired")
+	errRewound = errors.New("etcd has gone back, or is another")
+)
 
 // A session keeps a node registered in etcd, and its roster up to date. It talks to one etcd server
 // at a time, and carries its lease and its place in the watch over to the next. So a change of server
-// is seen by nobody else, and costs no fresh copy of the membership.
+// is seen by nobody else, and among coordinators costs no fresh copy of the membership.
 type session struct {
 	node     *Node
 	identity *peer.Identity
@@ -126,8 +130,11 @@ func (s *session) dial(server string) (*etcd.Client, error) {
 
 // resume renews the lease, or registers afresh if this etcd doesn't know it.
 func (s *session) resume(ctx context.Context) error {
+	if len(s.node.config.Etcd) > 0 { // unlike the coordinators', it may have been restored, and have caught up with the revision since
+		s.revision = 0
+	}
 	if s.lease != etcd.NoLease {
-		if err := s.renew(ctx, joinTimeout); err != nil && !errors.Is(err, errExpired) {
+		if err := s.renew(ctx, joinTimeout); err != nil && !errors.Is(err, errExpired) && !errors.Is(err, errRewound) {
 			return err
 		}
 	}
@@ -138,10 +145,8 @@ func (s *session) resume(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if granted.ClusterId != s.etcdID || granted.Revision < s.revision {
-			s.revision = 0 // what was read came from another history
-		}
-		s.lease, s.etcdID, s.announced = granted.ID, granted.ClusterId, Member{}
+		_ = s.checkHistory(granted.ResponseHeader) // all is read again below
+		s.lease, s.announced = granted.ID, Member{}
 	}
 	if s.revision == 0 {
 		s.announced = Member{} // what became of it is unknown
@@ -155,12 +160,24 @@ func (s *session) resume(ctx context.Context) error {
 func (s *session) renew(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := s.client.KeepAliveOnce(ctx, s.lease)
+	renewed, err := s.client.KeepAliveOnce(ctx, s.lease)
 	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		s.lease = etcd.NoLease
 		return errExpired
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.checkHistory(renewed.ResponseHeader)
+}
+
+// checkHistory gives up the place in the watch if an answer comes from another history, as that of a restored etcd.
+// That may know the lease, and would accept a watch from a revision in its future.
+func (s *session) checkHistory(answer *etcdserverpb.ResponseHeader) error {
+	if answer.GetClusterId() == s.etcdID && answer.GetRevision() >= s.revision {
+		return nil
+	}
+	s.revision, s.etcdID = 0, answer.GetClusterId()
+	return errRewound
 }
 
 func (s *session) announce(ctx context.Context, m Member) error {

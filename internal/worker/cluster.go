@@ -105,6 +105,9 @@ func (w *worker) ready() error {
 	default:
 		return errors.New("this worker hasn't heard from the coordinators yet")
 	}
+	if w.node.View().Outvoted(w.Node.Name) {
+		return errors.New("most workers run a release that can't work with this one: stop every worker, upgrade them all, and start them")
+	}
 	if err := w.disk.err(); err != nil && (!errors.Is(err, room.ErrFull) || w.disk.leaving.Load()) {
 		return err // but if all disks are full, small requests are better served than not
 	}

@@ -1,6 +1,6 @@
 # A worker that is upgraded alone serves, if the coordinators are silent for 3 s as it starts
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [fix for a rolling upgrade](rolling-upgrade-stops-tenants.md). No commit was lost or doubled, in two runs under load.
 
@@ -19,4 +19,12 @@ Adding a migration through an old worker gets 504, "cannot unmarshal object into
 
 **Cause** `AwaitCluster` (internal/cluster/edition.go) gives up after `viewWait`, even if its cached view has running workers of the old edition. That lets a whole cluster be upgraded with no coordinators, but nothing looks again once the view is live.
 
-**A right result** It first asks the old workers that its cache names whether they run, or at least fails `/readyz` once it sees that it is outnumbered.
+**Fix** Before it goes on without the coordinators, it calls the old workers that its cache names. It waits while enough of them refuse it for its edition, and asks again every 3 s.
+If those were silent too, or it had no cache, it starts, and fails `/readyz` once the coordinators show that most workers are old.
+
+The same stale cache made workers that were upgraded with no coordinators take each other for old, and work alone. Until the coordinators answer, a worker now keeps asking those who they are.
+
+**Cost** Up to a second more at such a start, if an old worker hangs.
+
+**Tests** `TestWithNoCoordinatorsAnUpgradedWorkerAsksTheOthers` and `TestWithNoCoordinatorsUpgradedWorkersFindEachOther` in `cluster`. The first replaces a case of
+`TestAWorkerWaitsWhileTheClusterRunsOnAnEarlierEdition` that required going on unasked. The tester's script gives a right result with 0.2.0's program.

@@ -1,6 +1,6 @@
 # After your own etcd is restored from a backup, running nodes see no change of membership
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), with etcd 3.4.23. Nothing is lost.
 
@@ -21,4 +21,9 @@ By the code it lasts until etcd's revision has caught up, or each node is restar
 **Cause** `session.resume` (internal/cluster/session.go) looks for a revision that has gone back only when it is granted a new lease. The copy still has the nodes' leases, so the renewal succeeds, and `follow` watches from a revision in the future.
 etcd accepts that, and sends nothing. By the code, `followedAt` then also vouches that the cluster record has no news.
 
-**A right result** A renewal's answer is checked too: a lower revision, or another cluster id, makes the node read everything again.
+**Fix** Each renewal's answer is checked as a grant's was: a lower revision, or another cluster id, makes the node announce itself and read everything again.
+A restored etcd may have caught up with the revision before a node reaches it, so with `--etcd` each new connection does the same. Paddock's own coordinators keep no data, and can't be restored.
+
+**Cost** With your own etcd, a node that changes servers reads the whole membership.
+
+**Test** `TestNodesFollowAnEtcdThatIsRestored` in `coordinator`. The tester's script gives a right result with etcd 3.4.23.

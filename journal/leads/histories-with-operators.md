@@ -19,7 +19,6 @@ The checker caught a write that was sent twice with no key, and a lost write and
 
 ## Leads
 
-- Seen once: with etcd gone, workers that were upgraded in turn each took the others for 0.2.0's, and worked alone. A full stop with no coordinators may do the same.
 - By the code, `roll-back` counts later commits from a `show` that may be stale, and prints no txid for a restore of unknown outcome.
 - By the code, any change of the cluster record, such as a backup's note, starts a sweep's pass again.
 - Unchecked: the expiry of keys. None expired in 13 minutes with restarts, and a run that kept tenants open was cut off before its verdict. Nor were 50 million keys, wrong clocks or faults during `restore-cluster` tried.

@@ -26,6 +26,11 @@ type hello struct {
 
 var errOtherCluster = errors.New("the two workers' directories belong to different storage, one has not reached its own yet, or their releases can't work together")
 
+// An OtherClusterError says that a peer runs, and has another [Config.Cluster].
+type OtherClusterError struct{ Ours, Theirs uint64 }
+
+func (OtherClusterError) Error() string { return errOtherCluster.Error() }
+
 func (h hello) encode() []byte {
 	b := wire.Bytes(wire.Fixed(wire.Fixed([]byte{0, protocolVersion, byte(h.lane)}, h.start), h.cluster), h.name)
 	b[0] = byte(len(b) - 1)
@@ -74,7 +79,7 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 		err = checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name)
 	}
 	if err == nil && ch.local.cluster != ch.remote.cluster && min(ch.local.cluster, ch.remote.cluster) != 0 {
-		err = errOtherCluster
+		err = OtherClusterError{ch.local.cluster, ch.remote.cluster}
 	}
 	if !keep() {
 		err = ctx.Err()
