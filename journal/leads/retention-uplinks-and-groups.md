@@ -19,4 +19,5 @@ An independent tester (a model) tried the latest fixes on real processes. It fou
 - Three migrations at once on a worker with 600 MiB free all failed for lack of room, and so needed `migrate retry`. Whether each fits alone wasn't tried.
 - Once, 15 s after `accept-loss --all` on an old copy with four workers, the status still named a tenant as waiting. It then went on unaided.
 - If the first group goes back to the middle of a move, the second has some slots and is ahead. All tenants are served, but the status stays not redundant, and both its remedies need copies that may not exist.
-- By the code, an undelete doesn't keep the janitor from erasing the files that it is reading. Not run.
+- An undelete doesn't keep the janitor from erasing the files that it is reading, but can't succeed with data missing: it copies every page before the tenant exists, and a missing file fails it.
+  That used to be reported as a fault of storage, and is now 404. `TestAnUndeleteWhoseFilesAreErasedGivesAllOrNothing` erases them before each read in turn. It wasn't run on real processes.

@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
+	"paddock/internal/storage"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
@@ -90,11 +91,20 @@ func (t *Tenants) Undelete(ctx context.Context, name string, order api.Undelete)
 	if outside, ok := errors.AsType[*history.RangeError](err); ok {
 		return api.Tenant{}, api.Errorf(api.OutOfRange, "%v", outside)
 	}
+	if errors.Is(err, storage.ErrNoFile) && t.erased(ctx, old) {
+		return api.Tenant{}, api.Errorf(api.TenantNotFound, "the deleted tenant %q was purged, or its retention ended, before it could be brought back", name)
+	}
 	revived, err := t.created(ctx, as, head, err)
 	if api.CodeOf(err) == api.AlreadyExists {
 		err = api.Errorf(api.AlreadyExists, "there is a tenant named %s: bring the deleted one back under another name", as)
 	}
 	return t.examined(ctx, revived), err
+}
+
+// erased says whether a tenant that was kept is known to be so no longer.
+func (t *Tenants) erased(ctx context.Context, k deleted.Tenant) bool {
+	record, err := t.state(ctx, k.Key())
+	return err == nil && !record.Head.Exists()
 }
 
 // undeleteTime is what all of an undelete's waits share, those for its rivals too. Only the tenant's data adds to it.
