@@ -25,13 +25,15 @@ type rig struct {
 	names []string
 	seeds map[string]string
 	stop  map[string]func()
+
+	nextPort int
 }
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
 	r := &rig{t: t, names: []string{"c0", "c1", "c2"}, seeds: map[string]string{}, stop: map[string]func(){}}
 	for _, name := range r.names {
-		r.seeds[name] = freeAddr()
+		r.seeds[name] = r.freeAddr()
 	}
 	for _, name := range r.names {
 		r.start(name, r.seeds[name])
@@ -39,10 +41,22 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-// freeAddr stays below the ports that outgoing connections get.
-func freeAddr() string {
+// freeAddr gives no port twice, since a stopped coordinator's is free too. As local clusters do, the rig holds
+// the first port of each block that it uses, below the ports that outgoing connections get.
+func (r *rig) freeAddr() string {
+	const block = 32
+	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
 	for {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(20000))); err == nil {
+		for r.nextPort%block == 0 {
+			first := (10000/block + 1 + rand.N(600)) * block
+			if guard, err := listen(first); err == nil {
+				r.t.Cleanup(func() { guard.Close() })
+				r.nextPort = first + 1
+			}
+		}
+		l, err := listen(r.nextPort)
+		r.nextPort++
+		if err == nil {
 			l.Close()
 			return l.Addr().String()
 		}
@@ -59,7 +73,7 @@ func (r *rig) config(name string, role cluster.Role, listen string) cluster.Conf
 
 func (r *rig) start(name, listen string) {
 	address := func() Address {
-		_, port, _ := net.SplitHostPort(freeAddr())
+		_, port, _ := net.SplitHostPort(r.freeAddr())
 		return Address{Listen: ":" + port, Advertise: "localhost:" + port}
 	}
 	config := Config{r.config(name, cluster.Coordinator, listen), address(), address()}
@@ -121,7 +135,7 @@ func TestCoordinatorsAreReplacedOneByOneAtNewAddresses(t *testing.T) {
 	for _, name := range r.names[:2] {
 		r.stop[name]()
 		r.await(a, cluster.Down, name)
-		r.start(name, freeAddr())
+		r.start(name, r.freeAddr())
 		r.await(a, cluster.Up, name)
 	}
 	r.stop["c2"]() // so only the two that moved are left, and a knows them only from its view

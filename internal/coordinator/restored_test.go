@@ -46,7 +46,8 @@ func (e *ownEtcd) worker(name string) *cluster.Node {
 
 func TestNodesFollowAnEtcdThatIsRestored(t *testing.T) {
 	t.Parallel()
-	e := &ownEtcd{rig: &rig{t: t}, client: freeAddr(), raft: freeAddr()}
+	r := &rig{t: t}
+	e := &ownEtcd{rig: r, client: r.freeAddr(), raft: r.freeAddr()}
 	dir, backup := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "data")
 	e.start(dir)
 	t.Cleanup(func() { e.server.Close() })
