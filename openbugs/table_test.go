@@ -23,6 +23,7 @@ var open = []bug{
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
+	{"failed-write-moves-txid", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 30},
 	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
