@@ -45,9 +45,9 @@ func IsKey(name string) bool { return strings.HasPrefix(name, Prefix) }
 // Until returns when the retention ends for the tenant.
 func (t Tenant) Until(retention time.Duration) time.Time { return t.At.Add(retention) }
 
-// Expired says whether the retention has ended by a time that has passed.
+// Expired says whether the retention has ended by a time that has passed. A record has only the second of the deletion.
 func (t Tenant) Expired(passed time.Time, retention time.Duration) bool {
-	return !t.At.IsZero() && passed.After(t.Until(retention))
+	return !t.At.IsZero() && !passed.Before(t.Until(retention).Add(time.Second))
 }
 
 // Dated returns t's record with another time of deletion.

@@ -172,3 +172,11 @@ func TestCollectingAgainClaimsNothing(t *testing.T) {
 		t.Errorf("the name's promises were %v", promised)
 	}
 }
+
+func TestATenantIsKeptForAllOfTheRetention(t *testing.T) {
+	at := time.Unix(1000, 990e6)
+	kept, err := deleted.Read(deleted.Prefix+name+".1", deleted.Dated(lease.Head{}, deleted.Tenant{}, at))
+	if end := at.Add(retention); err != nil || kept.Expired(end, retention) || !kept.Expired(end.Add(time.Second), retention) {
+		t.Errorf("deleted at %v, it is kept until %v (%v)", at, kept.Until(retention), err)
+	}
+}
