@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Many fixes since 0.2.0 (`98a7e9d`) touch the commit path, so it was timed against `5ce4806`. The posting shows no cost that these runs can tell from noise.
-Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more. Nothing was tuned or profiled.
+Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more, and [the last section](#all-fixes-against-020) has the sum. Nothing was tuned or profiled.
 
 ## Method
 
@@ -90,3 +90,22 @@ which has the fixes above, by the same method without the migrated load. No requ
 
 A commit probably takes 3 to 5% more CPU: at 5,000 a second the ranges don't overlap. The audit's reads are clearly slower, perhaps because [SQL with literals is now prepared for each tenant](bugs/timing-confirms-anothers-literals.md).
 Not timed: the further call to storage in each cold open, and the audit log's fsyncs in administrative calls.
+
+## All fixes against 0.2.0
+
+`2aaa43c` adds an exact `Paddock-Txid`, a bounded index of keys, new rules of admission, notes of the log's position and a watch on lookups by rowid. It was timed against `98a7e9d` itself, by the same method without the migrated load.
+No request failed, and all books were correct. The host was busy: in 0.2.0's first run the cores waited 107 s for it, and at most 11 s in any other.
+
+| Load | Figure | Before: `98a7e9d` | After: `2aaa43c` | Ratio of medians |
+|---|---|---|---|---|
+| Plain, at peak | Commits a second | 34,311; 32,152; 37,038 | 30,700; 33,280; 38,401 | 0.97 |
+| | p99, ms | 37.38; 38.91; 35.33 | 43.01; 38.91; 32.26 | 1.04 |
+| | CPU µs a commit | 200.8; 211.5; 188.5 | 225.3; 209.5; 187.4 | 1.04 |
+| 5,000 a second | p50, ms | 6.66; 1.94; 1.63 | 2.05; 1.87; 1.65 | 0.96 |
+| | p99, ms | 100.35; 4.54; 3.20 | 3.81; 3.81; 3.13 | 0.84 |
+| | CPU µs a commit | 685.1; 727.8; 608.6 | 767.0; 685.4; 607.8 | 1.00 |
+| ORM, immediate | Commits a second | 58; 292; 365 | 244; 251; 323 | 0.86 |
+| ORM, concurrent | Commits a second | 1,674; 2,820; 2,999 | 1,958; 2,149; 2,401 | 0.76 |
+| The audit of 2,000 books, after the peak | Tenants a second | 6,127; 6,822; 7,422 | 6,059; 5,951; 5,307 | 0.87 |
+
+The posting is level within the noise, and its better p99 is that of the disturbed run. In the two undisturbed rounds, immediate transactions made 0.86 and 0.88 times as many commits, and concurrent ones 0.76 and 0.80.
