@@ -35,6 +35,7 @@ var open = []bug{
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
+	"upgraded-client-respells-keyed-time": "it needs the client of 0.2.0",
+	"forwarding-collapses-at-size":        "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants":      "it was seen only on fleets of many machines",
 }
