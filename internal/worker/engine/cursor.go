@@ -10,8 +10,13 @@ import (
 // The baton leads a cursor. So a cursor can start early only once its remaining steps tell what they will
 // make of the stream, and it fails if they then do otherwise.
 
-// chunkBytes is how much of a cursor is sent at a time.
-const chunkBytes = 128 << 10
+// chunkBytes returns how much of a cursor is sent at a time.
+func (req *Request) chunkBytes() int64 {
+	if req.LargeChunks {
+		return 1 << 20
+	}
+	return 128 << 10
+}
 
 var errNotAsForeseen = fmt.Errorf("%w: a BEGIN, COMMIT or ROLLBACK of this cursor failed or was skipped after its baton was sent, "+
 	"so its transaction is rolled back; start a new stream", ErrBadRequest)

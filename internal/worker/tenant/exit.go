@@ -139,6 +139,9 @@ func (a *attempt) noteWait(delegated bool) {
 	}
 }
 
+// After a proof that has taken slowProof, a cursor comes in larger parts, or it would crawl at one small part for each round trip.
+const slowProof = 100 * time.Millisecond
+
 // stream writes the later parts of a cursor whose first part has left. Each needs the lease proved anew, since a
 // successor may have revoked the token meanwhile.
 func (a *attempt) stream(w io.Writer) error {
@@ -150,7 +153,9 @@ func (a *attempt) stream(w io.Writer) error {
 			err = a.mayShow()
 		}
 		if err == nil {
+			asked := time.Now()
 			err = a.Confirm(a.caller, part.upTo)
+			a.sql.LargeChunks = time.Since(asked) > slowProof
 		}
 		if err != nil {
 			r := classify(err)
