@@ -3,6 +3,7 @@ package picker
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -192,8 +193,7 @@ func (w *Worker) cutOff(waited time.Duration, probe Probe) bool {
 // compare runs the probe on w and on another worker. If the tenant is down for both, neither is to blame.
 func (w *Worker) compare(probe Probe) {
 	defer time.AfterFunc(tick, func() { w.comparing.Store(false) })
-	other := w.picker.other(w)
-	if other == w {
+	if w.picker.other(w) == w {
 		return
 	}
 	start := time.Now()
@@ -205,15 +205,39 @@ func (w *Worker) compare(probe Probe) {
 			cancel()
 		}
 	}()
-	if !probe(ctx, other) {
+	if !w.anotherPasses(ctx, probe) {
 		return
 	}
-	other.Served()
 	select {
 	case <-ctx.Done():
 	case <-time.After(max(grace, probeFor-time.Since(start))):
 		if w.news().Served >= suspectAfter {
 			w.picker.health.CallFailed(w.URL, w.picker.now())
+		}
+	}
+}
+
+// anotherPasses says whether some other worker passes the probe. The first may be cut off with w, as on one
+// machine, so a few more are asked while none has answered.
+func (w *Worker) anotherPasses(ctx context.Context, probe Probe) bool {
+	const most = 3
+	asked, verdicts := []*Worker{w}, make(chan bool, most)
+	for other := w.picker.other(w); ; {
+		if other != nil && len(asked) <= most {
+			asked = append(asked, other)
+			go func(other *Worker) {
+				passed := probe(ctx, other)
+				if passed {
+					other.Served()
+				}
+				verdicts <- passed
+			}(other)
+		}
+		select {
+		case passed := <-verdicts:
+			return passed
+		case <-time.After(suspectAfter):
+			other = w.picker.find(func(o *Worker) bool { return !slices.Contains(asked, o) && o.usable() })
 		}
 	}
 }

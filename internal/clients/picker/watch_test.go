@@ -213,3 +213,21 @@ func TestSQLThatIsReportedToRunOutlastsItsWorkersHiccups(t *testing.T) {
 		})
 	}
 }
+
+func TestAComparisonDoesNotWaitForAnotherWorkerThatIsCutOffToo(t *testing.T) {
+	for range 20 { // whom it asks first is drawn at random
+		onFakeTime(t, 3, func(t *testing.T, p *Picker) {
+			w, start := p.given[0], time.Now()
+			w.compare(func(ctx context.Context, asked *Worker) bool {
+				if asked != p.given[2] {
+					<-ctx.Done()
+				}
+				return ctx.Err() == nil
+			})
+			if took := time.Since(start); took > time.Second || w.usable() {
+				t.Errorf("after %v the worker is still used: %v", took, w.usable())
+			}
+			time.Sleep(tick)
+		})
+	}
+}
