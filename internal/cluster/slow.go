@@ -41,7 +41,8 @@ func (n *Node) Trials() <-chan health.Trial { return n.trials }
 
 func (n *Node) judgeSelf(judge *health.Judge) {
 	own, peers := *n.peers.Health().Vitals(), n.comparePeers()
-	n.announceSpeed(judge.Observe(own, peers, n.peers.Now()))
+	why := judge.Observe(own, peers, n.peers.Now())
+	n.announceSpeed(why, judge.Crawling())
 	trial, due := judge.Trial(peers)
 	n.config.Logger.Debug("vitals", "own", own, "typical", peers.Typical, "upper", peers.Upper, "trial", due)
 	if !due {
@@ -53,29 +54,36 @@ func (n *Node) judgeSelf(judge *health.Judge) {
 	}
 }
 
-// announceSpeed tells the others if the node has turned slow, and why, or is no longer.
-func (n *Node) announceSpeed(why string) {
+// announceSpeed tells the others if the node has turned slow, and why, or has begun to crawl, or is slow no longer.
+func (n *Node) announceSpeed(why string, crawling bool) {
 	self, view := n.member(), n.View()
 	var turn uint64
 	switch {
-	case (why == "") == (self.Slow == ""):
+	case (why == "") == (self.Slow == "") && (!crawling || self.SlowTurn == 0):
 		return
 	case why == "":
 		n.config.Logger.Info("no longer slow")
 	case n.config.StayAtWork || !view.Live: // unless the others hear of it, too many might go out
 		return
 	default:
-		n.config.Logger.Warn("this node is slow", "why", why)
-		for _, m := range view.Members {
-			turn = max(turn, m.SlowTurn+1)
+		n.config.Logger.Warn("this node is slow", "why", why, "crawling", crawling)
+		if !crawling {
+			turn = nextTurn(view.Members)
 		}
 	}
 	n.change(func() { n.self.Slow, n.self.SlowTurn = why, turn })
 	signal(n.session.news)
 }
 
-// takeOutSlow gives the state [Slow] to the workers that say they are slow, those that said so first
-// before the others. It leaves two thirds of the running workers at work, in at least two failure domains.
+func nextTurn(members []Member) (turn uint64) {
+	for _, m := range members {
+		turn = max(turn, m.SlowTurn+1)
+	}
+	return turn
+}
+
+// takeOutSlow gives the state [Slow] to the workers that say they are slow, those that crawl first,
+// and then those that said so first. It leaves two thirds of the running workers at work, in at least two failure domains.
 //
 // A large fleet keeps nine tenths. Where more are slow, the load is the likely cause, and the others would be next.
 func takeOutSlow(members []Member) {

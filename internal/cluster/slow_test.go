@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -59,6 +60,23 @@ func TestALargeFleetKeepsNineTenthsAtWork(t *testing.T) {
 		takeOutSlow(members)
 		if out := len(slices.DeleteFunc(members, func(m Member) bool { return m.State != Slow })); out != want {
 			t.Errorf("%d of %d slow workers are out, not %d", out, workers, want)
+		}
+	}
+}
+
+func TestAWorkerThatCrawlsTakesThePlaceOfOneThatIsOnlySlow(t *testing.T) {
+	members := []Member{
+		{Role: Worker, State: Up, Domain: "a", Slow: "earlier", SlowTurn: 1},
+		{Role: Worker, State: Up, Domain: "b"},
+		{Role: Worker, State: Up, Domain: "c"},
+	}
+	n := &Node{config: Config{Logger: slog.New(slog.DiscardHandler)}, session: new(session), self: members[1]}
+	n.view.publish(&View{Live: true, Members: members})
+	for _, crawling := range []bool{false, true} {
+		n.announceSpeed("later", crawling)
+		now := []Member{members[0], n.member(), members[2]}
+		if takeOutSlow(now); (now[1].State == Slow) != crawling || (now[0].State == Slow) == crawling {
+			t.Errorf("crawling is %v: %+v", crawling, now)
 		}
 	}
 }

@@ -43,7 +43,7 @@ type Member struct {
 	Edition int        `json:"edition,omitempty"` // of a worker's program
 
 	Slow     string `json:"slow,omitempty"`      // why the node takes itself for slow
-	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier
+	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier, or 0 if it crawls
 }
 
 // Up says whether the node is believed to run.

@@ -29,6 +29,7 @@ type Judge struct {
 	why        string // the node is slow, or ""
 	evidence   float64
 	suspectCPU bool
+	crawled    int // windows, up to convincing, less those in which it didn't
 
 	term      time.Duration // how long it must be well, or last had to
 	wellSince time.Duration
@@ -50,13 +51,22 @@ func (j *Judge) Observe(own Vitals, peers Peers, now time.Duration) string {
 	} else {
 		j.observeOut(own, peers, now)
 	}
+	switch {
+	case peers.crawls(own):
+		j.crawled = min(j.crawled+1, convincing)
+	case j.why == "" || j.crawled < convincing:
+		j.crawled = max(j.crawled-1, 0)
+	}
 	j.onTrial = j.why != "" && now >= j.trialAt
 	return j.why
 }
 
+// Crawling says whether the node is slow, and has been very much so in this spell. With no tenants it may not seem so.
+func (j *Judge) Crawling() bool { return j.why != "" && j.crawled == convincing }
+
 func (j *Judge) observeAtWork(own Vitals, peers Peers, now time.Duration) {
 	var s severities
-	if peers.haveRoom() {
+	if peers.haveRoom() || peers.crawls(own) && peers.Extra > 0 && peers.Extra < negligible {
 		s = peers.compare(own)
 	}
 	j.weigh((s.worst() - 1) / (plainlySlow - 1))

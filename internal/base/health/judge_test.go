@@ -16,37 +16,43 @@ func (v Vitals) with(change func(*Vitals)) Vitals {
 
 var slowDisk = well.with(func(v *Vitals) { v.Wait[Disk], v.Syncs = 10*ms, 100 })
 
+var crawling = well.with(func(v *Vitals) { v.Wait[Disk], v.Syncs = 100*ms, 2 })
+
 func all(v Vitals) Peers { return Peers{Typical: v, Upper: v} }
 
 func TestDiagnosis(t *testing.T) {
 	farAway := well.with(func(v *Vitals) { v.Wait[Links] = 22 * ms })
 	hot := func(v *Vitals) { v.Cores, v.Wait[CPU] = 1.2, 3*ms }
+	full := well.with(func(v *Vitals) { v.Busy = 0.85 })
 	halfFull := well.with(func(v *Vitals) { v.Busy = 0.6 })
 	for name, c := range map[string]struct {
 		own   Vitals
 		peers Peers
 		want  string
 	}{
-		"well":                           {well, all(well), ""},
-		"a slow disk":                    {slowDisk, all(well), "its fsyncs take 10ms against its peers' 500µs"},
-		"a slow link":                    {farAway, all(well), "round trips"},
-		"a lossy link":                   {well.with(func(v *Vitals) { v.Loss = 0.03 }), all(well), "loses 3.0%"},
-		"half its CPU":                   {well.with(func(v *Vitals) { v.Busy, v.Wait = 0.9, [resources]time.Duration{9 * ms, 9 * ms, 9 * ms} }), all(well), "for a core"},
-		"a slow link, and a queue":       {farAway.with(func(v *Vitals) { v.Busy = 1 }), all(well), "round trips"},
-		"a slow link, and a hot tenant":  {farAway.with(hot).with(func(v *Vitals) { v.Wait[Links] *= 2 }), all(well), "round trips"},
-		"all are slow":                   {slowDisk, all(slowDisk), ""},
-		"over a quarter are slow":        {slowDisk, Summarize([]Vitals{well, well, well, well, slowDisk, slowDisk}), ""},
-		"all are lossy":                  {well.with(func(v *Vitals) { v.Loss = 0.05 }), all(well.with(func(v *Vitals) { v.Loss = 0.02 })), ""},
-		"commits wait longer for others": {slowDisk, all(farAway), ""},
-		"nobody to compare with":         {slowDisk.with(func(v *Vitals) { v.Loss = 0.5 }), Summarize([]Vitals{well}), ""},
-		"the others are full":            {slowDisk, all(well.with(func(v *Vitals) { v.Busy = 0.85 })), ""},
-		"two others would be full":       {slowDisk, Peers{halfFull, halfFull, 0.5}, ""},
-		"nine others wouldn't":           {slowDisk, Peers{halfFull, halfFull, 0.11}, "fsyncs"},
-		"its load fills its machine":     {slowDisk.with(func(v *Vitals) { v.Busy, v.Cores, v.Wait[CPU] = 0.9, 0.55, 20*ms }), all(well), ""},
-		"a tenant takes its threads":     {slowDisk.with(hot).with(func(v *Vitals) { v.Wait[CPU] = 20 * ms }), all(well), ""},
-		"a tenant fills its disk":        {slowDisk.with(func(v *Vitals) { v.DiskBytes = 80e6 }), all(well), ""},
-		"a tenant takes all its fsyncs":  {slowDisk, all(well.with(func(v *Vitals) { v.Syncs = 40 })), ""},
-		"a tenant fills its link":        {well.with(func(v *Vitals) { v.Wait[Links], v.Loss, v.NetBytes = 50*ms, 0.05, 100e6 }), all(well), ""},
+		"well":                             {well, all(well), ""},
+		"a slow disk":                      {slowDisk, all(well), "its fsyncs take 10ms against its peers' 500µs"},
+		"a slow link":                      {farAway, all(well), "round trips"},
+		"a lossy link":                     {well.with(func(v *Vitals) { v.Loss = 0.03 }), all(well), "loses 3.0%"},
+		"half its CPU":                     {well.with(func(v *Vitals) { v.Busy, v.Wait = 0.9, [resources]time.Duration{9 * ms, 9 * ms, 9 * ms} }), all(well), "for a core"},
+		"a slow link, and a queue":         {farAway.with(func(v *Vitals) { v.Busy = 1 }), all(well), "round trips"},
+		"a slow link, and a hot tenant":    {farAway.with(hot).with(func(v *Vitals) { v.Wait[Links] *= 2 }), all(well), "round trips"},
+		"all are slow":                     {slowDisk, all(slowDisk), ""},
+		"over a quarter are slow":          {slowDisk, Summarize([]Vitals{well, well, well, well, slowDisk, slowDisk}), ""},
+		"all are lossy":                    {well.with(func(v *Vitals) { v.Loss = 0.05 }), all(well.with(func(v *Vitals) { v.Loss = 0.02 })), ""},
+		"commits wait longer for others":   {slowDisk, all(farAway), ""},
+		"nobody to compare with":           {slowDisk.with(func(v *Vitals) { v.Loss = 0.5 }), Summarize([]Vitals{well}), ""},
+		"the others are full":              {slowDisk, all(well.with(func(v *Vitals) { v.Busy = 0.85 })), ""},
+		"it crawls in a large, full fleet": {crawling, Peers{full, full, 0.012}, "fsyncs"},
+		"it limps in a large, full fleet":  {slowDisk, Peers{full, full, 0.012}, ""},
+		"it crawls in a small, full fleet": {crawling, Peers{full, full, 0.11}, ""},
+		"two others would be full":         {slowDisk, Peers{halfFull, halfFull, 0.5}, ""},
+		"nine others wouldn't":             {slowDisk, Peers{halfFull, halfFull, 0.11}, "fsyncs"},
+		"its load fills its machine":       {slowDisk.with(func(v *Vitals) { v.Busy, v.Cores, v.Wait[CPU] = 0.9, 0.55, 20*ms }), all(well), ""},
+		"a tenant takes its threads":       {slowDisk.with(hot).with(func(v *Vitals) { v.Wait[CPU] = 20 * ms }), all(well), ""},
+		"a tenant fills its disk":          {slowDisk.with(func(v *Vitals) { v.DiskBytes = 80e6 }), all(well), ""},
+		"a tenant takes all its fsyncs":    {slowDisk, all(well.with(func(v *Vitals) { v.Syncs = 40 })), ""},
+		"a tenant fills its link":          {well.with(func(v *Vitals) { v.Wait[Links], v.Loss, v.NetBytes = 50*ms, 0.05, 100e6 }), all(well), ""},
 	} {
 		var j Judge
 		got := ""
@@ -163,6 +169,37 @@ func TestAMachineOnTheEdgeStaysOut(t *testing.T) {
 		}
 		if j.Observe(own, all(well), time.Duration(second)*time.Second) == "" && second >= 5 {
 			t.Fatalf("it came back after %d s", second)
+		}
+	}
+}
+
+func TestASlowNodeThatBeginsToCrawlSaysSoUntilItIsWell(t *testing.T) {
+	var (
+		j   Judge
+		now time.Duration
+	)
+	for i, spell := range []struct {
+		own     Vitals
+		seconds int
+		want    bool
+	}{{slowDisk, 20, false}, {crawling, 1, false}, {slowDisk, 5, false}, {crawling, 5, true}, {slowDisk, 20, true}, {well, 60, false}, {slowDisk, 20, false}} {
+		for range spell.seconds {
+			now += time.Second
+			j.Observe(spell.own, all(well), now)
+		}
+		if j.Crawling() != spell.want {
+			t.Errorf("after spell %d it crawls: %v", i, j.Crawling())
+		}
+	}
+}
+
+func TestFsyncsThatAreFewForBeingSlowAreMeasured(t *testing.T) {
+	for took, want := range map[time.Duration]time.Duration{50 * ms: 0, 450 * ms: longestSample} {
+		table := New("a", nil)
+		table.Waited(Disk, took)
+		table.Waited(Disk, took)
+		if table.EndWindow(Vitals{}, Window); table.Vitals().Wait[Disk] != want {
+			t.Errorf("two fsyncs of %v give %v, want %v", took, table.Vitals().Wait[Disk], want)
 		}
 	}
 }

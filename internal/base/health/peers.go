@@ -14,6 +14,12 @@ const (
 	slowExcess = 3 * time.Millisecond
 	slowLoss   = 0.01
 
+	// A node crawls if a commit waits crawlFactor times as long there as at most of its peers, and crawlExcess more.
+	crawlFactor = 10
+	crawlExcess = 40 * time.Millisecond
+	// negligible is a share of extra work that even a busy fleet takes from a machine that crawls.
+	negligible = 0.02
+
 	// strained is the share of a machine's cores from which its waits grow steeply with its load.
 	strained = 0.8
 )
@@ -62,6 +68,11 @@ func medianAndUpper[T cmp.Ordered](values []T) (median, upper T) {
 
 // haveRoom says whether the peers could take the node's tenants, and not turn slow themselves.
 func (p Peers) haveRoom() bool { return p.Upper.Busy*(1+p.Extra) <= strained }
+
+func (p Peers) crawls(own Vitals) bool {
+	upper := p.Upper.commitWait()
+	return upper > 0 && own.commitWait() > crawlFactor*upper+crawlExcess
+}
 
 // excuse returns the node's vitals without the waits that it brought on itself, by asking far more of
 // its machine than its peers do. Its tenants would only slow down the next node.

@@ -80,16 +80,17 @@ const longestSample = 100 * time.Millisecond
 type waits struct {
 	count   int
 	squares float64
+	total   time.Duration
 }
 
 func (w *waits) add(wait time.Duration) {
 	sample := float64(min(wait, longestSample))
-	w.count, w.squares = w.count+1, w.squares+sample*sample
+	w.count, w.squares, w.total = w.count+1, w.squares+sample*sample, w.total+wait
 }
 
-// take returns the figure, or 0 with fewer samples than least, and starts afresh.
+// take returns the figure, and starts afresh. It is 0 with fewer samples than least, unless they are few for being so long.
 func (w *waits) take(least int) (wait time.Duration) {
-	if w.count >= least {
+	if w.count >= least || w.total >= Window/2 {
 		wait = max(time.Duration(math.Sqrt(w.squares/float64(w.count))), 1)
 	}
 	*w = waits{}
