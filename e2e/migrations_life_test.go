@@ -298,6 +298,10 @@ func TestASnapshotFromBeforeAMigrationIsRestoredAsItWas(t *testing.T) {
 	s.admin("POST /v1/migrations", `{"name":"2","sql":"DELETE FROM t"}`).is(http.StatusCreated)
 	cli.Prints("migrate release rescued", "backup restore --as rescued", place, "acme")
 	s.sql(s.token("rescued", ""), "SELECT v FROM t").gives("kept")
+	s.admin("POST /v1/migrations/2/pause", "").is(http.StatusOK)
+	cli.Prints("migrate release paused", "backup restore --as paused", place, "acme")
+	s.admin("POST /v1/migrations/2/resume", "").is(http.StatusOK)
+	s.sql(s.token("paused", ""), "SELECT v FROM t").gives("kept")
 	waitUntil(t, "the copy that lacked nothing takes the migration", func() bool {
 		return strings.Contains(string(s.sql(s.token("current", ""), "SELECT 'rows: ' || count(*) FROM t").body), "rows: 0")
 	})

@@ -38,7 +38,7 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 			"skipper": {three, ""},
 			"short":   {three, ""}, "restored": {"0;1;", api.HeldRestore}, "forked": {"0;1;", api.HeldFork}, "imported": {"0;1;", api.HeldImport},
 			// These are made here, from its backup and its deleted tenant.
-			"short-backup": {three, ""}, "restored-backup": {"0;1;", api.HeldImport}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
+			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldImport}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
 		},
 	} {
 		t.Run(release, func(t *testing.T) {

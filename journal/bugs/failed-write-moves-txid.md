@@ -20,3 +20,6 @@ and in a concurrent one that conflicts in that request.
 **Cause** A request that may write and ends its transaction leaves a receipt (`needsReceipt`), even if it changed nothing. `perform` (internal/worker/engine/serve.go) then replaces its basis by that record's txid.
 
 **A right result** A record with no page changes keeps the snapshot's txid for the header, and for its repeats. Or the manual says that a request which tries to write names its own record.
+
+**Why it is open** The first answer could name the snapshot at once, but its repeats couldn't: a receipt knows only its own record's txid. Leaving the receipt out would break rule E2, since another attempt at the request might commit.
+So the fix is a further field in the receipts of the log, the book and its segments. That was not tried.

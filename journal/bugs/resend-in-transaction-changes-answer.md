@@ -18,3 +18,5 @@ Two resends still get `STREAM_EXPIRED`, as 0.2.0's manual says of any request in
 which reported a change that is gone: to keep it would take a log record for each statement, and would only put off the same error until the next request.
 
 **Test.** `TestAResentStatementThatEndedItsTransactionGetsItsFirstAnswer` and `TestAResendWhoseAnswerWasTooLargeToKeepFreesTheTurn`.
+
+[Those streams once filled a tenant's room](rolled-back-streams-refuse-transactions.md), so only its last 8 are held.

@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"paddock/internal/base/call"
@@ -96,9 +99,22 @@ func (r *run) park(s *stream, held bool, lastAt time.Duration) {
 	r.shed()
 	s.holdings, s.session = r.holdings, r.session
 	d.mu.Lock()
-	s.status = status{lastAt: lastAt, inTransaction: r.open(), writing: r.turn == writing}
+	s.status = status{lastAt: lastAt, inTransaction: r.open(), writing: r.turn == writing, repeatOnly: !r.open() && !r.needsWriter()}
+	if s.repeatOnly {
+		d.limitRepeats()
+	}
 	d.mu.Unlock()
 	d.police(s)
+}
+
+// limitRepeats has all but the latest streams end that are held only for a resend. The caller holds d.mu.
+func (d *Database) limitRepeats() {
+	held := slices.DeleteFunc(slices.Collect(maps.Values(d.streams)), func(s *stream) bool { return !s.repeatOnly })
+	slices.SortFunc(held, func(a, b *stream) int { return cmp.Compare(a.lastAt, b.lastAt) })
+	for _, s := range held[:max(len(held)-maxRepeats, 0)] {
+		s.surplus.Store(true)
+		s.timer.Reset(0)
+	}
 }
 
 // shed keeps only the holdings that a held stream's state depends on.

@@ -187,3 +187,17 @@ func TestAKeyedTransactionThatWasLostCanRunAgain(t *testing.T) {
 	}
 	tn.stream().want(count, "1")
 }
+
+func TestTransactionsThatEndedThemselvesLeaveRoomForOthers(t *testing.T) {
+	atBank(t, func(t *testing.T, tn *tenant) {
+		const breaks = `INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`
+		for range 300 {
+			s := tn.stream().script(`BEGIN CONCURRENT`)
+			for range 2 {
+				s.fork("k").want(breaks, "SQLITE_CONSTRAINT")
+			}
+			time.Sleep(time.Millisecond)
+		}
+		tn.stream().script(`BEGIN IMMEDIATE`, increment, `COMMIT`)
+	})
+}

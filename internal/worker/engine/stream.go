@@ -28,6 +28,7 @@ const (
 
 const (
 	maxStreams     = 256 // for each tenant
+	maxRepeats     = 8   // of those, held only in case their last request is sent again
 	maxReplayBytes = 1 << 20
 )
 
@@ -100,6 +101,7 @@ type stream struct {
 	timer         *time.Timer
 	status                    // guarded by the Database's mutex too
 	cancelled     atomic.Bool // an operator has ended its transaction, which is yet to be rolled back
+	surplus       atomic.Bool // it is one repeat too many
 
 	sending atomic.Bool // its request is a cursor that has begun to leave, and so commits nothing
 
@@ -123,6 +125,7 @@ type status struct {
 	lastAt        time.Duration
 	inTransaction bool
 	writing       bool // it has the turn for that
+	repeatOnly    bool // see [run.owesRepeat]
 	committing    bool // the present request has come to a COMMIT, so it is too late to cancel
 }
 
@@ -277,7 +280,7 @@ func (d *Database) police(s *stream) {
 		d.abandoned = abandoned{} // nobody is left who waited for those
 	}
 	switch cancelled := s.cancelled.Swap(false); {
-	case d.closed.Load(), s.turn == writing && evicted, idle >= streamIdle:
+	case d.closed.Load(), s.turn == writing && evicted, idle >= streamIdle, s.surplus.Swap(false) && s.repeatOnly:
 		d.engine.metrics.expired.Inc()
 		d.endStream(s)
 	case idle >= limit, forsaken:

@@ -128,8 +128,8 @@ func (p *Plan) Imported(has string) (at Progress, err error) {
 	return at.OfCopy(), err
 }
 
-// Restored returns at, for an import that is to stay as it is if it lacks a step.
-func (p *Plan) Restored(at Progress) Progress { return at.held(api.HeldRestore, len(p.Released())) }
+// Restored returns at, for an import that is to stay as it is if it lacks a step, even a paused one.
+func (p *Plan) Restored(at Progress) Progress { return at.held(api.HeldRestore, len(p.Steps)) }
 
 // Release ends a tenant's hold. The operator may say that it has the steps up to the named one, and
 // must say so if nothing else is sure.
