@@ -13,7 +13,6 @@ const leading = `^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+(?:\.\d+)*)`
 var (
 	flywayName   = regexp.MustCompile(`^V(\d[\d._]*?)(?:__|$)`)
 	numberedName = regexp.MustCompile(leading + `(?:[-_.]|$)`)
-	dashedTime   = regexp.MustCompile(`^(\d{4}-\d\d-\d\d-\d\d)-(\d\d)-(\d\d)\b`)
 	versionName  = regexp.MustCompile(leading)
 )
 
@@ -21,7 +20,7 @@ var (
 func version(name string) string {
 	for _, form := range []*regexp.Regexp{flywayName, versionName} {
 		if match := form.FindStringSubmatch(name); match != nil {
-			return dashedTime.ReplaceAllString(match[1], "$1$2$3")
+			return match[1]
 		}
 	}
 	return ""
@@ -39,7 +38,9 @@ func compareVersions(a, b string, datesAsText bool) int {
 	a, b = version(a), version(b)
 	// A date comes first however many digits follow it, and diesel's table has it without its dashes.
 	x, y := strings.ReplaceAll(a, "-", ""), strings.ReplaceAll(b, "-", "")
-	if (datesAsText && !strings.ContainsAny(a+b, "._") || (x != a) != (y != b)) && min(len(x), len(y)) >= len("20060102") {
+	shorter := min(len(x), len(y))
+	datesAsText = datesAsText && !strings.ContainsAny(a+b, "._") || (x != a) != (y != b)
+	if datesAsText && shorter >= len("20060102") || x != a && shorter >= len("200601021504") { // with a time, and not a day's counter
 		return cmp.Compare(x, y)
 	}
 	return slices.CompareFunc(numbers(a), numbers(b), func(x, y string) int {

@@ -99,7 +99,8 @@ func (r *run) park(s *stream, held bool, lastAt time.Duration) {
 	r.shed()
 	s.holdings, s.session = r.holdings, r.session
 	d.mu.Lock()
-	s.status = status{lastAt: lastAt, inTransaction: r.open(), writing: r.turn == writing, repeatOnly: !r.open() && !r.needsWriter()}
+	s.status = status{lastAt: lastAt, inTransaction: r.open(), writing: r.turn == writing}
+	s.repeatOnly = r.owesRepeat() && !r.open() && !r.needsWriter()
 	if s.repeatOnly {
 		d.limitRepeats()
 	}

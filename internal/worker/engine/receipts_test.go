@@ -189,7 +189,8 @@ func TestAKeyedTransactionThatWasLostCanRunAgain(t *testing.T) {
 }
 
 func TestTransactionsThatEndedThemselvesLeaveRoomForOthers(t *testing.T) {
-	atBank(t, func(t *testing.T, tn *tenant) {
+	onFakeTime(t, func(t *testing.T, tn *tenant) {
+		tn.stream().script(bank)
 		const breaks = `INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`
 		for range 300 {
 			s := tn.stream().script(`BEGIN CONCURRENT`)
@@ -198,6 +199,6 @@ func TestTransactionsThatEndedThemselvesLeaveRoomForOthers(t *testing.T) {
 			}
 			time.Sleep(time.Millisecond)
 		}
-		tn.stream().script(`BEGIN IMMEDIATE`, increment, `COMMIT`)
+		tn.stream().script(`BEGIN IMMEDIATE`).script(increment).script(`COMMIT`)
 	})
 }
