@@ -22,15 +22,18 @@ type Config struct {
 	Size
 	// Standing is the longest wait in a queue that hasn't been empty for [MaxWait].
 	Standing time.Duration
-	// Tallies is how many counters the tenants are hashed to. Those that collide share a share.
+	// Tallies is how many counters the tenants are hashed to.
 	Tallies int
+	// LightLimit is the least limit for light tenants, while heavy ones ask for too much.
+	LightLimit int
 }
 
 // A Gate keeps a number of requests under way, by its [window]. The rest wait in its [queue].
 // It is safe for concurrent use.
 type Gate struct {
-	born time.Time
-	seed maphash.Seed
+	born       time.Time
+	seed       maphash.Seed
+	lightLimit int
 
 	mu      sync.Mutex
 	window  window
@@ -47,8 +50,8 @@ type Ticket struct{ entered time.Duration }
 // New returns a gate with nothing under way.
 func New(c Config) *Gate {
 	return &Gate{
-		born: time.Now(), seed: maphash.MakeSeed(), window: window{limit: c.Limit, span: c.Span, age: minAge},
-		queue: queue{length: c.Length, standing: c.Standing, tallies: c.Tallies},
+		born: time.Now(), seed: maphash.MakeSeed(), lightLimit: c.LightLimit, window: window{limit: c.Limit, span: c.Span, age: minAge},
+		queue: queue{length: c.Length, standing: c.Standing, tallies: tallies{size: c.Tallies}},
 	}
 }
 
@@ -128,9 +131,9 @@ func (g *Gate) Leave(t Ticket, served bool) time.Duration {
 func (g *Gate) settle(now time.Duration) {
 	var room [4]waiter
 	due := room[:0]
-	for g.queue.waiting > 0 && g.window.open() {
+	for g.queue.waiting > 0 && (g.window.open() || g.window.count < g.lightLimit && g.queue.lightIsNext(now)) {
 		g.window.enter()
-		due = append(due, g.queue.pop())
+		due = append(due, g.queue.takeOldest(g.queue.next()))
 	}
 	admitted := len(due)
 	due = g.queue.trim(due, now)

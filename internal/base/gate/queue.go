@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"math"
 	"math/bits"
 	"time"
 
@@ -12,8 +11,7 @@ import (
 const MaxWait = timing.Promise / 2
 
 const (
-	classes  = 17
-	halfLife = 2 * time.Second
+	classes = 17
 	// What a request adds to its tenant's tally. One that is refused counts a little, which tells a
 	// tenant that asks for ten times its share from one that asks for just that.
 	admittedWeight, refusedWeight = 4, 1
@@ -22,9 +20,10 @@ const (
 	underWayBonus = 4
 	maxBypasses   = 16
 
-	// Up to lightClass, a tenant has had a request or two a second. Its requests aren't refused to make room or
-	// to warn their clients, as long as at most fewLight wait in that class and those ahead of it.
-	lightClass, fewLight = 5, 256
+	// Up to lightTally, a tenant has had a request or two a second. Its requests aren't refused to make room or
+	// to warn their clients, as long as at most fewLight wait in their class and those ahead of it.
+	lightTally, fewLight = 8 * admittedWeight, 256
+	heavyTally           = 4 * lightTally
 	// throttledWait is how long a request waits whose client sends fewer when it is refused.
 	throttledWait = 150 * time.Millisecond
 	// sweepGap is how late a request may be refused whose own patience has ended.
@@ -35,15 +34,15 @@ const (
 // has lately had admitted. The lowest class goes first and the highest is refused first, so tenants
 // that ask for more than their share get equal shares, and the others get all that they ask for.
 type queue struct {
-	length, tallies int
-	standing        time.Duration
+	length   int
+	standing time.Duration
 
-	waiting  int
-	classes  [classes][2]line // the throttled, and the others
-	emptyAt  time.Duration    // when it last was
-	tally    []uint16         // made when first needed
-	halvedAt time.Duration
-	sweepAt  time.Duration // no request's patience ends before then
+	waiting    int
+	classes    [classes][2]line // the throttled, and the others
+	emptyAt    time.Duration    // when it last was
+	tallies    tallies
+	heavyUntil time.Duration // a heavy tenant has lately had to wait
+	sweepAt    time.Duration // no request's patience ends before then
 }
 
 // A Request is what a gate needs to know of one.
@@ -58,7 +57,7 @@ type Request struct {
 type line []waiter
 
 type waiter struct {
-	tally        uint32
+	tenant       uint64
 	since, until time.Duration
 	verdict      func(Ticket, bool)
 }
@@ -68,13 +67,17 @@ func (q *queue) push(tenantHash uint64, r Request, now time.Duration, verdict fu
 	if q.waiting == 0 {
 		q.emptyAt = now
 	}
-	q.forget(now)
-	w := waiter{uint32(tenantHash % uint64(q.tallies)), now, now + r.Patience, verdict}
-	class := bits.Len16(q.tally[w.tally])
+	q.tallies.forget(now)
+	w := waiter{tenantHash, now, now + min(r.Patience, MaxWait), verdict}
+	tally := q.tallies.of(tenantHash)
+	if tally > heavyTally {
+		q.heavyUntil = now + MaxWait
+	}
+	class := bits.Len16(tally)
 	if r.UnderWay {
 		class = max(0, class-underWayBonus)
 	}
-	q.tally[w.tally] = min(q.tally[w.tally], math.MaxUint16-admittedWeight) + admittedWeight
+	q.tallies.add(tenantHash, admittedWeight)
 	line := &q.classes[class][1]
 	if r.Throttled && !r.UnderWay {
 		line = &q.classes[class][0]
@@ -86,36 +89,30 @@ func (q *queue) push(tenantHash uint64, r Request, now time.Duration, verdict fu
 
 // bypass counts a request that doesn't queue, if its tenant has had few.
 func (q *queue) bypass(tenantHash uint64, now time.Duration) bool {
-	q.forget(now)
-	tally := &q.tally[tenantHash%uint64(q.tallies)]
-	if *tally >= maxBypasses*admittedWeight {
+	q.tallies.forget(now)
+	if q.tallies.of(tenantHash) >= maxBypasses*admittedWeight {
 		return false
 	}
-	*tally += admittedWeight
+	q.tallies.add(tenantHash, admittedWeight)
 	return true
 }
 
-func (q *queue) forget(now time.Duration) {
-	if q.tally == nil {
-		q.tally, q.halvedAt = make([]uint16, q.tallies), now
-	}
-	if halvings := (now - q.halvedAt) / halfLife; halvings > 0 {
-		for i := range q.tally {
-			q.tally[i] >>= halvings
-		}
-		q.halvedAt = now
-	}
+func (q *queue) isLight(w waiter) bool { return q.tallies.of(w.tenant) <= lightTally }
+
+// lightIsNext says whether a light tenant's request is next, and it is heavy ones that keep it waiting.
+func (q *queue) lightIsNext(now time.Duration) bool {
+	return now < q.heavyUntil && q.isLight((*q.next())[0])
 }
 
-// pop returns the next to admit. The queue must not be empty.
-func (q *queue) pop() waiter {
+// next returns the line whose oldest is the next to admit. The queue must not be empty.
+func (q *queue) next() *line {
 	for class := 0; ; class++ {
 		throttled, others := &q.classes[class][0], &q.classes[class][1]
 		switch {
 		case len(*others) > 0 && (len(*throttled) == 0 || (*others)[0].since <= (*throttled)[0].since):
-			return q.takeOldest(others)
+			return others
 		case len(*throttled) > 0:
-			return q.takeOldest(throttled)
+			return throttled
 		}
 	}
 }
@@ -139,19 +136,20 @@ func (q *queue) trim(refused []waiter, now time.Duration) []waiter {
 	}
 	upTo := q.waiting // in this class and the lower ones
 	for class := classes - 1; class >= 0; class-- {
-		if class <= lightClass && upTo <= fewLight {
-			waits = [2]time.Duration{MaxWait, MaxWait}
-		}
+		spares := upTo <= fewLight
 		for lane, wait := range waits {
 			line := &q.classes[class][lane]
 			upTo -= len(*line)
 			for len(*line) > 0 && (q.waiting > q.length || now-(*line)[0].since > wait) {
+				if spares && q.isLight((*line)[0]) {
+					break
+				}
 				refused = append(refused, q.takeOldest(line))
 			}
 		}
 	}
 	for _, w := range refused[from:] {
-		q.tally[w.tally] -= min(q.tally[w.tally], admittedWeight-refusedWeight)
+		q.tallies.add(w.tenant, refusedWeight-admittedWeight)
 	}
 	return refused
 }

@@ -25,6 +25,8 @@ const (
 	standingWait = 2 * time.Second
 	// A worker that sheds gets directShare direct requests for each other one, but leastIndirect of those.
 	directShare, leastIndirect = 8, 4
+	// lightLimit keeps a window that heavy tenants have closed open for light ones, which the worker serves first.
+	lightLimit = 16
 	// So many requests may wait for each place, and at least so many in all. That holds a burst or a failover.
 	calmLength, leastCalmLength = 16, 1024
 	// Once the worker has shed a flood for burstLasts, a longer line than this would only hold memory, and make every answer late.
@@ -69,7 +71,7 @@ func (s *Sender) throttle(w way) *throttle {
 
 func newThrottle(limit int, b *backlog) *throttle {
 	t := &throttle{backlog: b, most: float64(limit), limit: float64(limit), resends: float64(limit)}
-	t.gate = gate.New(gate.Config{Size: t.size(), Standing: standingWait, Tallies: 1 << 12})
+	t.gate = gate.New(gate.Config{Size: t.size(), Standing: standingWait, Tallies: 1 << 12, LightLimit: lightLimit})
 	return t
 }
 
