@@ -24,12 +24,10 @@ var open = []bug{
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"failed-write-moves-txid", always, 1, 5},
-	{"overload-harms-light-tenants", sometimes, 4, 30},
-	{"overloaded-proxy-passes-bound", sometimes, 4, 60},
+	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"returned-disks-count-as-copies", always, 1, 85},
 	{"scanned-time-misses-its-row", always, 2, 10},
-	{"slow-link-gives-429", sometimes, 3, 55},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 }
 

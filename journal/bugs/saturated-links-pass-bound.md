@@ -23,7 +23,8 @@ We first blamed the padding of heartbeats, but much of it was queued for the dea
 ## Cost
 
 While round trips to most nodes take over 125 ms, a silent worker is replaced up to twice that round trip later. If its first standby is alive and doesn't act, the second waits up to 3 s longer.
-A burst of slow requests at an otherwise idle worker goes in at 32 every 250 ms from the start. The goodput of the first two seconds is still only 12 to 22%.
+A burst of slow requests at an otherwise idle worker goes in at 32 every 250 ms from the start. The goodput of the first two seconds is still only 12 to 30%.
+At 4 Mbit/s with a kill, goodput over 14 s fell from 85 to 76% of the peak, in two runs each, and the longest wait from about 7 to 6 s.
 
 ## Tests
 

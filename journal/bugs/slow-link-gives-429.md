@@ -1,6 +1,6 @@
 # A writer whose links gain 400 ms sheds a steady load with 429
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 
@@ -12,11 +12,14 @@ Twelve tenants get 600 INSERTs a second in all, through worker-1 and worker-2. T
 
 ## Cause
 
-From the code, and not traced: the limit on requests under way takes the wait for a queue, and falls (`internal/worker/admit/delay.go`), though the same rate needs many more places. It allows for at most 500 ms (`longestDelay`), where a commit takes 800, and tries half the rate again every 10 s.
+The worker's metrics showed that it knew itself for slow within 6 s, and then moved none of its four tenants in 30 s. They had been placed by hand, and [a slow worker kept such tenants](slow-worker-keeps-moved-tenant.md).
+Meanwhile it stopped delegating its waits, so each commit took 800 ms. The limit on requests under way allows for 500 ms at most (`internal/worker/admit/delay.go`), and tries half the rate every 10 s.
 
-## A right result
+## The fix
 
-The requests are answered, or the writer hands its tenants over.
+That other bug's fix, a part of a80e9e9, ended this one, which is why its case had stopped showing. The tester's script had 470 refusals at that commit's parent, and none at it.
+The tenants now leave within about 4 s of the verdict, and their requests wait meanwhile. There was no error at twice the rate either, nor with 250 or 700 ms each way.
 
-The expected failure [`slow_link_gives_429.py`](../../openbugs/cases/slow_link_gives_429.py) showed it at 677cc5f, in the one run there. Five later runs, one of them of the tester's own script, had no 429.
-No change was aimed at it, and nobody has traced which one made it rarer or ended it, so it stays open.
+The limit's law is unchanged. A worker with nobody better to hand its tenants to still takes commits of over 750 ms for overload. Accepting any steady delay would also accept the queue of a link that has lost most of its capacity.
+
+`TestEvictGivesTenantsToFastWorkersOnly` shows it.

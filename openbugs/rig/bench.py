@@ -4,10 +4,8 @@ import json
 
 from rig.world import Verdict, World
 
-LONGEST_WAIT = "longest wait for an answer or a refusal, ms"
 
-
-def overload(w: World, flags: str, judged: str = LONGEST_WAIT) -> Verdict:
+def overload(w: World, flags: str, judged: str) -> Verdict:
     """Runs it once, and says whether one figure met its target."""
     (run,) = json.loads(w.must(None, "bench", "overload", "--runs", "1", "--json", *flags.split()))
     assert run["books"] == "ok", run

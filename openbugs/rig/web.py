@@ -1,6 +1,5 @@
 """HTTP, with a connection for each request."""
 
-import asyncio
 import http.client
 import json
 import time
@@ -81,17 +80,3 @@ def send(
         return Reply(0, repr(error).encode(), Message(), time.monotonic() - began)
     finally:
         conn.close()
-
-
-async def status_of(port: int, tenant: str, token: str, sql: str) -> int:
-    """Runs a statement, for a load that has more requests waiting than there could be threads."""
-    body = json.dumps(hrana.pipeline(sql))
-    head = f"Host: paddock\r\nAuthorization: Bearer {token}\r\nConnection: close\r\nContent-Length: {len(body)}"
-    try:
-        reader, writer = await asyncio.open_connection("127.0.0.1", port)
-        writer.write(f"POST /db/{tenant}/v3/pipeline HTTP/1.1\r\n{head}\r\n\r\n{body}".encode())
-        answer = await reader.read()
-    except OSError:
-        return 0
-    writer.close()
-    return int(answer[9:12] or 0)
