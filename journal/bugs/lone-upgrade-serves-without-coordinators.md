@@ -28,3 +28,5 @@ The same stale cache made workers that were upgraded with no coordinators take e
 
 **Tests** `TestWithNoCoordinatorsAnUpgradedWorkerAsksTheOthers` and `TestWithNoCoordinatorsUpgradedWorkersFindEachOther` in `cluster`. The first replaces a case of
 `TestAWorkerWaitsWhileTheClusterRunsOnAnEarlierEdition` that required going on unasked. The tester's script gives a right result with 0.2.0's program.
+
+**Checked** by an independent tester (a model), who wrote none of it. The replaced case required the bug, and the tests are as strict without it.

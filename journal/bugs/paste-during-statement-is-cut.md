@@ -32,3 +32,5 @@ A byte order mark is white space, as to SQLite. After a refused paste, or an err
 **The first script** waited for the marks to go off, as its sign that a statement ran, so it couldn't accept a fix that leaves them on. With a pause in place of that wait, the line is refused and no row goes.
 
 **Tests** `TestAPasteRunsWholeOrIsRefused`, on a real terminal. In `TestTheEditorRunsOnlyWhatWasTyped`, keys now come one at a time, and it takes a Ctrl-C to go on after a refused paste.
+
+**Checked** by an independent tester (a model), who wrote none of it. The first script did demand the bug's cause. The editor's test is stricter, since the rest of a refused paste must now not run. It also passes with keys that come many at a time.

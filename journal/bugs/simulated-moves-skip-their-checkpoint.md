@@ -15,3 +15,5 @@ With those two seeds' weather, 11 of 30 timings failed before, and none does now
 **Wrong guess.** That the second seed was a queued copy taken for a repair, as 15273 had been. Its lease really had begun as one.
 
 **Test.** `TestSeedsThatOnceFailed`, which has both seeds in both modes, and replaces the test of 73009 in one.
+
+**Checked** by an independent tester (a model), who wrote none of it. This changes the workload of healthy worlds, but to what `warmInRounds` really does, with the same limits. No check is weaker, and both seeds still run.

@@ -146,7 +146,13 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		"deleted tenant read":              {func(h H) { add(h, ok(history.Ghost, 40)) }, []Promise{StaysDeleted}},
 		"txid goes down":                   {func(h H) { h.Ops[read].Sends[0].TXID = 0 }, []Promise{TXIDRises}},
 		"txid goes down in the write turn": {func(h H) { h.Ops[transaction].Sends[2].TXID = 4 }, []Promise{TXIDRises}},
-		"replay names a later txid":        {func(h H) { h.Ops[keyed].Sends[1].TXID = 2 }, []Promise{TXIDExact}},
+		"txid goes down in a deferred transaction": {func(h H) {
+			h.Ops[transaction].Deferred, h.Ops[transaction].Sends[2].TXID = true, 4
+		}, []Promise{TXIDRises}},
+		"txid goes down in a concurrent transaction": {func(h H) {
+			h.Ops[transaction].Concurrent, h.Ops[transaction].Sends[1].TXID = true, 3
+		}, []Promise{TXIDRises}},
+		"replay names a later txid": {func(h H) { h.Ops[keyed].Sends[1].TXID = 2 }, []Promise{TXIDExact}},
 		"one txid for two states": {func(h H) {
 			add(h, ok(history.Read, 7, sight(4, 12, 13))).TXID = 6
 			add(h, ok(history.Read, 7, sight(4))).TXID = 6

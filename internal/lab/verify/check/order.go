@@ -38,14 +38,20 @@ func inversions(spans []span) iter.Seq2[span, span] {
 	}
 }
 
-// asOf returns the earliest moment whose data s may show. That is its own start, unless it reads its
-// transaction's snapshot or may repeat an answer.
-func asOf(op *history.Op, s history.Send) time.Duration {
+// asOf returns the earliest moment whose data an op's send may show. That is its own start, unless it reads its
+// transaction's snapshot, or may repeat the answer to a send that wasn't refused.
+func asOf(op *history.Op, i int) time.Duration {
+	s := op.Sends[i]
 	switch s.Step {
 	case history.Write, history.Commit:
-		return op.Sends[slices.IndexFunc(op.Sends, func(first history.Send) bool { return first.Step == s.Step })].Start
+		for _, other := range op.Sends { // which may overlap, in any order
+			if other.Step == s.Step && (other.Answered() || other.Unknown()) {
+				s.Start = min(s.Start, other.Start)
+			}
+		}
 	case history.Reread, history.Stage, history.Slip, history.Rollback:
-		if op.Parts == 0 || op.Deferred || op.Concurrent {
+		wrote := slices.ContainsFunc(op.Sends[:i+1], func(e history.Send) bool { return e.Step == history.Stage && e.OK() })
+		if op.Parts == 0 || op.Concurrent || op.Deferred && !wrote {
 			return op.Sends[0].Start
 		}
 	}
@@ -88,13 +94,20 @@ func checkHeaders(r *Report, ops []*history.Op) {
 	var txids, leases []span
 	writers := map[uint64]string{}
 	for _, op := range ops {
-		for _, s := range op.Sends {
+		var reached uint64 // by its transaction
+		for i, s := range op.Sends {
 			// Any worker may report a lost transaction, and that answer reflects no commit.
 			if s.Writer == "" || !s.Answered() || s.Code == streamExpired || s.Step == history.Ghost {
 				continue
 			}
 			if s.TXID != 0 || s.Step != history.Rollback {
-				txids = append(txids, span{op, asOf(op, s), s.End, s.TXID, s.TXID})
+				txids = append(txids, span{op, asOf(op, i), s.End, s.TXID, s.TXID})
+				if op.Sends[0].Step == history.Begin && s.Step != history.Past && s.Step != history.Copy {
+					if s.TXID < reached {
+						r.fail(TXIDRises, op, "its %s got txid %d after its own %d", s.Step, s.TXID, reached)
+					}
+					reached = max(reached, s.TXID)
+				}
 			}
 			if w, ok := writers[s.Lease]; ok && w != s.Writer {
 				r.fail(OneWriter, op, "lease %d was also %s's", s.Lease, w)
