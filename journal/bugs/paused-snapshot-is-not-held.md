@@ -24,3 +24,5 @@ The restored tenant has 0 rows. Three runs of three, and likewise with `--at-txi
 **Fix** So it is. The cost is a release for a tenant that is restored while a migration that nobody has taken yet is paused, so the test of released data now expects that hold.
 
 **Test** `TestASnapshotFromBeforeAMigrationIsRestoredAsItWas`.
+
+**Checked** by an independent tester (a model), who wrote none of it. The changed expectation is as exact as the old one, and the tenant must still take all five steps after its release.
