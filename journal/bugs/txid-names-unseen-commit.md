@@ -46,4 +46,4 @@ That check was at first too strict under `--concurrent`. There a hot statement m
 `TestATransactionThatCatchesUpForAHotStatementShowsAndNamesTheLatest` shows. Such a read may now have a later txid, which must still name the state that it saw.
 
 **Checked** by an independent tester (a model), who wrote none of it. The engine's three tests are as strict. The verifier wasn't: it passed a txid that went down within one deferred or concurrent transaction,
-and judged as of the first request both a deferred writer that has the turn and a retry after a plain refusal. It now catches those, and passed four runs with faults, of 158,000 requests.
+and judged as of the first request both a deferred writer that has the turn and a retry after a plain refusal. It now catches those, and its checks of txids raised no alarm in four runs with faults, of 158,000 requests.

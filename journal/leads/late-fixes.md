@@ -7,7 +7,7 @@ It found [a restore that a pause left unheld](../bugs/paused-snapshot-is-not-hel
 
 | Tried | Result |
 |---|---|
-| 4,550 random pairs of overlapping transactions against plain SQLite, with views, triggers, upserts, savepoints and FTS5 | Seven differed, each by the values of ids, which may have gaps |
+| 4,560 random pairs of overlapping transactions against plain SQLite, with views, triggers, upserts, savepoints and FTS5 | Seven differed, each by the values of ids, which may have gaps |
 | 64 migrations that were added during 120 moves and 18 kills, stops, pauses and cuts | None of 31,648 reads saw a schema older than the last one that was reported done |
 | Three kinds of dump, each sent in eight ways, through moves, sleeps and resends | No row was loaded |
 | 14 pastes at the prompt: long, during a statement, with errors, and interrupted | Nothing ran that was cut or altered |
