@@ -23,6 +23,7 @@ var open = []bug{
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
+	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"failed-write-moves-txid", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
