@@ -28,3 +28,4 @@ A dashed one and a plain one, such as a row of diesel's, go by their digits as t
 **More of the kind**, from the same tester's try of the fix, and in the same tests: a time with dashes sorted before one without, and Prisma's `20240102_b` before `20240101000001_a`. Folders' dates now compare as text.
 Flyway's files with no description, as `V2.sql`, weren't known for its own, so a baseline didn't stop them from running again.
 A first fix joined only times with seconds, so that `11-30` came before `10-15-00`, as a further tester found. Any two dates with times now compare as text.
+That in turn put `9-30-00` after `10-15-00`, so a lone digit is now padded.

@@ -34,3 +34,5 @@ A byte order mark is white space, as to SQLite. After a refused paste, or an err
 **Tests** `TestAPasteRunsWholeOrIsRefused`, on a real terminal. In `TestTheEditorRunsOnlyWhatWasTyped`, keys now come one at a time, and it takes a Ctrl-C to go on after a refused paste.
 
 **Checked** by an independent tester (a model), who wrote none of it. The first script did demand the bug's cause. The editor's test is stricter, since the rest of a refused paste must now not run. It also passes with keys that come many at a time.
+
+**Its test hung once.** A prompt of the case before was still ending, and restored the mode of a descriptor that by then was the next case's terminal. That is by reading the stacks. Each case now waits for its prompt.

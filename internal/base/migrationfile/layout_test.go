@@ -39,20 +39,21 @@ func read(paths ...string) string {
 
 func TestAFolderAndItsGlobGiveWhatTheToolWouldRun(t *testing.T) {
 	for tool, c := range map[string]struct{ files, glob, want string }{
-		"golang-migrate":          {"10_c.up.sql 10_c.down.sql 2_b.up.sql 2_b.down.sql 1_a.up.sql", "*.sql", "1_a.up 2_b.up 10_c.up"},
-		"goose, Atlas":            {"20270102030405_b.sql 20270101000000_a.sql atlas.sum embed.go .#1_lock.sql", "2*.sql", "20270101000000_a 20270102030405_b"},
-		"Prisma":                  {"20270102_b/migration.sql 20270102_b/down.sql 0_init/migration.sql migration_lock.toml", "*/*.sql", "0_init 20270102_b"},
-		"diesel":                  {"2027-01-05-090000_b/up.sql 2027-01-05-090000_b/down.sql 2026-12-31-235959_a/up.sql .keep", "2*", "2026-12-31-235959_a 2027-01-05-090000_b"},
-		"diesel's counters":       {"2027-01-03-090000_d/up.sql 2027-01-02-090000-0001_c/up.sql 2027-01-02-090000-0000_b/up.sql 20270101090000_a/up.sql", "2*", "20270101090000_a 2027-01-02-090000-0000_b 2027-01-02-090000-0001_c 2027-01-03-090000_d"},
-		"Prisma, a bare date":     {"20270102_b/migration.sql 20270101000001_a/migration.sql", "*/*.sql", "20270101000001_a 20270102_b"},
-		"times with dashes":       {"2027-01-01-11-30_c.sql 2027-01-01-10-00-00_b.sql 2027-01-01-093000_a.sql", "*.sql", "2027-01-01-093000_a 2027-01-01-10-00-00_b 2027-01-01-11-30_c"},
-		"Flyway, no descriptions": {"V1_10.sql V1_2.sql U1_2.sql", "*.sql", "V1_2 V1_10"},
-		"a day's files":           {"2027-01-02_d.sql 2027-01-01-10_c.sql 2027-01-01-2_b.sql 2027-01-01_a.sql", "*.sql", "2027-01-01_a 2027-01-01-2_b 2027-01-01-10_c 2027-01-02_d"},
-		"Flyway":                  {"V10__d.sql V2__c.sql V1_10__b.sql V1.2__a.sql U2__c.sql", "*.sql", "V1.2__a V1_10__b V2__c V10__d"},
-		"Drizzle":                 {"0000_a.sql 0001_b.sql meta/0000_snapshot.json schema.ts " + journal, "*.sql", "0001_b 0000_a"},
-		"db-migrate":              {"1-a-up.sql 1-a-down.sql 2_b.sql 2_b_rollback.sql", "*.sql", "1-a-up 2_b"},
-		"Postgrator":              {"001.do.a.sql 001.undo.a.sql", "*.sql", "001.do.a"},
-		"kept apart":              {"1_a.sql down/1_a.sql", "*.sql", "1_a"},
+		"golang-migrate":           {"10_c.up.sql 10_c.down.sql 2_b.up.sql 2_b.down.sql 1_a.up.sql", "*.sql", "1_a.up 2_b.up 10_c.up"},
+		"goose, Atlas":             {"20270102030405_b.sql 20270101000000_a.sql atlas.sum embed.go .#1_lock.sql", "2*.sql", "20270101000000_a 20270102030405_b"},
+		"Prisma":                   {"20270102_b/migration.sql 20270102_b/down.sql 0_init/migration.sql migration_lock.toml", "*/*.sql", "0_init 20270102_b"},
+		"diesel":                   {"2027-01-05-090000_b/up.sql 2027-01-05-090000_b/down.sql 2026-12-31-235959_a/up.sql .keep", "2*", "2026-12-31-235959_a 2027-01-05-090000_b"},
+		"diesel's counters":        {"2027-01-03-090000_d/up.sql 2027-01-02-090000-0001_c/up.sql 2027-01-02-090000-0000_b/up.sql 20270101090000_a/up.sql", "2*", "20270101090000_a 2027-01-02-090000-0000_b 2027-01-02-090000-0001_c 2027-01-03-090000_d"},
+		"Prisma, a bare date":      {"20270102_b/migration.sql 20270101000001_a/migration.sql", "*/*.sql", "20270101000001_a 20270102_b"},
+		"times with dashes":        {"2027-01-01-11-30_c.sql 2027-01-01-10-00-00_b.sql 2027-01-01-093000_a.sql", "*.sql", "2027-01-01-093000_a 2027-01-01-10-00-00_b 2027-01-01-11-30_c"},
+		"Flyway, no descriptions":  {"V1_10.sql V1_2.sql U1_2.sql", "*.sql", "V1_2 V1_10"},
+		"an hour without its zero": {"2027-01-01-10-15-00_b.sql 2027-01-01-9-30-00_a.sql", "*.sql", "2027-01-01-9-30-00_a 2027-01-01-10-15-00_b"},
+		"a day's files":            {"2027-01-02_d.sql 2027-01-01-10_c.sql 2027-01-01-2_b.sql 2027-01-01_a.sql", "*.sql", "2027-01-01_a 2027-01-01-2_b 2027-01-01-10_c 2027-01-02_d"},
+		"Flyway":                   {"V10__d.sql V2__c.sql V1_10__b.sql V1.2__a.sql U2__c.sql", "*.sql", "V1.2__a V1_10__b V2__c V10__d"},
+		"Drizzle":                  {"0000_a.sql 0001_b.sql meta/0000_snapshot.json schema.ts " + journal, "*.sql", "0001_b 0000_a"},
+		"db-migrate":               {"1-a-up.sql 1-a-down.sql 2_b.sql 2_b_rollback.sql", "*.sql", "1-a-up 2_b"},
+		"Postgrator":               {"001.do.a.sql 001.undo.a.sql", "*.sql", "001.do.a"},
+		"kept apart":               {"1_a.sql down/1_a.sql", "*.sql", "1_a"},
 	} {
 		t.Run(tool, func(t *testing.T) {
 			lay(t, c.files)

@@ -13,6 +13,7 @@ const leading = `^[Vv]?(\d{4}-\d\d-\d\d(?:-\d+)*|\d+(?:\.\d+)*)`
 var (
 	flywayName   = regexp.MustCompile(`^V(\d[\d._]*?)(?:__|$)`)
 	numberedName = regexp.MustCompile(leading + `(?:[-_.]|$)`)
+	loneDigit    = regexp.MustCompile(`-(\d)\b`)
 	versionName  = regexp.MustCompile(leading)
 )
 
@@ -20,7 +21,7 @@ var (
 func version(name string) string {
 	for _, form := range []*regexp.Regexp{flywayName, versionName} {
 		if match := form.FindStringSubmatch(name); match != nil {
-			return match[1]
+			return loneDigit.ReplaceAllString(match[1], "-0$1")
 		}
 	}
 	return ""

@@ -88,7 +88,12 @@ func (d *desk) paste(text string) {
 func (d *desk) prompt() {
 	s, err := New(nil, d, d, "list")
 	d.must(err)
-	go func() { _ = s.Prompt(d.t.Context(), d.terminal, d, "acme") }()
+	var prompting sync.WaitGroup
+	prompting.Go(func() { _ = s.Prompt(d.t.Context(), d.terminal, d, "acme") })
+	d.t.Cleanup(func() { // or its last act would reset the next terminal with the same descriptor
+		_ = d.keys.Close()
+		prompting.Wait()
+	})
 	d.await("acme> ")
 }
 

@@ -39,6 +39,7 @@ type Share struct {
 	queued  int            // jobs that wait, to begin an allotment or to resume one
 	long    int            // jobs beyond the first level
 	had     time.Duration  // of the slots, on the scale of [schedule.equal]; it counts while there are such jobs
+	began   time.Duration  // the equal share when its latest allotment of the last level began
 }
 
 // NewCPU returns a CPU for so many cores. It calls busy when long tasks begin, and once they have ended.

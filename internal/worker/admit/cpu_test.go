@@ -170,3 +170,31 @@ func TestTooMuchLongWorkIsRefusedEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestATenantsShortTasksDoNotStarveItsLongOne(t *testing.T) {
+	for _, short := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond} {
+		onCPU(t, func(t *testing.T, cpu *CPU, tasks *sync.WaitGroup) {
+			var ended atomic.Bool
+			start, own := time.Now(), new(Share)
+			repeat := func(share *Share, need time.Duration) {
+				tasks.Go(func() {
+					for !ended.Load() && time.Since(start) < 2*time.Minute {
+						_, _ = work(cpu, share, need, 5*time.Millisecond)
+					}
+				})
+			}
+			for range 6 {
+				repeat(new(Share), 1500*time.Millisecond)
+			}
+			for range 3 {
+				repeat(own, short)
+			}
+			time.Sleep(10 * time.Second)
+			got, _ := work(cpu, own, 2*time.Second, 10*time.Millisecond)
+			ended.Store(true)
+			if got > 30*time.Second { // an equal share, halved, would take 14 s
+				t.Errorf("beside its tenant's tasks of %v, one of 2 s took %v", short, got)
+			}
+		})
+	}
+}

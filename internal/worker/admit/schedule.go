@@ -23,6 +23,10 @@ const maxLead = 4 * time.Second
 // longLead is the lead from which a tenant's jobs pass those of the last level only in their first allotment.
 const longLead = 3 * time.Second
 
+// longWait is how much an equal share gains, at most, from one of a tenant's allotments at the last level to
+// when the next is due. Its jobs at the other levels can't put that off, whatever they take.
+const longWait = time.Second
+
 // A schedule says which jobs have the slots. The levels take turns, a quantum each. Within a level
 // the tenants take turns, an allotment each. But the last level makes up for the others, and for tenants
 // with many jobs: it runs the allotment that would end first if all had had equal shares.
@@ -68,7 +72,7 @@ func (s *schedule) charge(j *job, ran time.Duration, refusable bool) bool {
 				return false
 			}
 			s.tenants++
-			j.share.had = s.equal
+			j.share.had, j.share.began = s.equal, s.equal
 		}
 		j.share.long++
 	}
@@ -130,6 +134,9 @@ func (s *schedule) grant(wake func(*job)) {
 			if !j.begun && remove(&s.levels[j.level].turns, j.share) {
 				s.levels[j.level].turns = append(s.levels[j.level].turns, j.share)
 			}
+			if !j.begun && j.level == levels-1 {
+				j.share.began = s.equal
+			}
 			j.begun, j.moved, s.holders = true, true, append(s.holders, j)
 			wake(j)
 		}
@@ -144,7 +151,7 @@ func (s *schedule) had(share *Share) time.Duration {
 func (s *schedule) firstDue() (first *job) {
 	var soonest time.Duration
 	consider := func(j *job) {
-		if due := s.had(j.share) + j.left; first == nil || due < soonest {
+		if due := min(s.had(j.share), j.share.began+longWait) + j.left; first == nil || due < soonest {
 			first, soonest = j, due
 		}
 	}
