@@ -5,4 +5,10 @@ Status: open
 Developers (models) saw it twice on [a real fleet](../fleet.md): at 60,000 commits a second from a cold start, all answers stopped within 20 s. Three suspected causes were fixed,
 but it was never run again at that size. 240 workers didn't show it.
 
+It was run again with 96 workers, which is as many as four cores of one machine carry: 1,500 commits a second through any worker, from a cold mesh, for a minute. The cores were full, and the p99 was 9.3 s, with retries.
+But answers never stopped, none failed, and the books were right. That says little about 1,000.
+
+[The fleet that never recovered on full links](../overload.md#copies-are-load-too) was run again at its own size: 40 workers in four domains, 20 Mbit/s out of each, 4,000 open tenants, one worker killed, and no client.
+It was redundant within 10 s, after 356 takeovers. At 1 Mbit/s for every four workers, with four killed, it was not: the stores seemed down, and 61,000 takeovers were begun in 80 s. The idle cluster sends nearly that much, so it may be more than such links can carry. Its recovery afterwards was not watched.
+
 No test shows it: it needs about 1,000 workers.

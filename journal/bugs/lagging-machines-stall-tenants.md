@@ -9,4 +9,34 @@ Developers (models) saw each of these once, and traced none:
 - 6.5 s through the proxy when a machine with two workers was cut off (the verifier's seed 875832457).
 - Connections that stalled in [a burst of moves on full machines](../slow-machines.md).
 
-No test shows it: it was seen only on fleets of many machines.
+## Run again, on four cores
+
+All nodes and the generator shared four cores of a busy machine, with their data in memory. Workers were two to a failure domain, and a lag was SIGSTOP and SIGCONT in turn. Each run was made once, and all books were right.
+
+| Workers | Commits a second | Fault | Outcome |
+|---|---|---|---|
+| 48 | 400 | Four stand still for 0.7 s in 0.8, for 0.7 s in 0.71, or for 2 s in 2.1 | They went out as slow. The longest waits were 0.7, 2.9 and 1.2 s |
+| 48 | 400 | Ten limp, and fill the places. Then two stand still for 0.7 s in 0.71 | **Repeated:** waits of 2 s for as long as it lasted. Now 2.9 s once, and 43 ms after 10 s |
+| 48 | 400 | Two are cut off together, with clients on the proxy | **Repeated:** 6.7 s. After the fix, 1.4 s, though the fault needs an unlucky draw |
+| 24 | 5,000 | Twelve are drained, four at a time, on nearly full cores | No connection stalled. The longest wait was 1.9 s |
+| 4 | The verifier, seed 200105528, with slow links and disks | A link gains 400 ms | No 429, but **a cursor of 2 MB took 12 s** |
+
+The verifier also passed 90 s of slow disks, forks of the past included, and seed 756878134, where 2 of 11 pauses still held a write for over 3 s. Seed 922485829 gave no 429, and with seed 875832457 on eight workers no wait passed 3.3 s.
+The list of faults has grown since, so those seeds no longer give their old runs.
+
+## What was fixed
+
+- **The places went to the earliest.** A worker whose waits are ten times its peers', and 40 ms more, now *crawls*, and goes out ahead of those that only limp. `TestAWorkerThatCrawlsTakesThePlaceOfOneThatIsOnlySlow` shows it.
+- **A busy fleet took nobody out.** One that crawls now goes even so, if its machine's work is under a fiftieth of the others'. This may be what kept the lagging machines of the large run in service. It was found by reading, and only `TestDiagnosis` shows it.
+- **Fsyncs of over a third of a second were too few to be measured,** so the slowest disks looked well. Also found by reading: `TestFsyncsThatAreFewForBeingSlowAreMeasured`.
+- **The proxy compared a cut-off worker with one other,** and waited 5 s if that was its neighbour. It now asks up to three: `TestAComparisonDoesNotWaitForAnotherWorkerThatIsCutOffToo`.
+- **Each 128 KiB of a cursor waited a round trip** for its lease. After a slow one, parts are of 1 MiB, which costs that much memory: `TestACursorWhoseProofsAreSlowNeedsFewOfThem`. The verifier's run was not repeated.
+
+## What is left
+
+The waits of 15 to 24 s and the stalled connections didn't show at this size, so nobody knows whether they are gone.
+
+A Go client whose own machine lags can still fall far behind. With 48 workers and 2,500 commits a second, the generator stood still for 0.7 s in 0.8, for 30 s. A minute later it had not caught up: four in ten calls were refused, and others had waited 100 s.
+The generator never slows down, and had about one of the four cores, so this may be plain overload. Its log also shows it leaving healthy workers as silent, since it doesn't allow for its own stalls. That was not traced. With a core of its own, 24 workers and 2,000 commits a second, it grew to 950 MB, and had caught up 20 s after the lag ended.
+
+No test shows what is left: it needs more machines.
