@@ -22,5 +22,6 @@ A client that sends `ROLLBACK` or `close` after the error, as the Go client's `T
 **A right result** Such a stream keeps only its answer, or gives way to a new transaction.
 
 **Fix** A tenant keeps only its last 8 such streams. The cost: a resend after 8 later ones gets `STREAM_EXPIRED`, as every such resend did in 0.2.0. Its transaction is rolled back either way.
+Those 8 at first kept their whole claim on memory, so the same tester filled a worker with 60 tenants. They now claim only their answers.
 
-**Test** `TestTransactionsThatEndedThemselvesLeaveRoomForOthers`.
+**Tests** `TestTransactionsThatEndedThemselvesLeaveTheirMemoryToOthers` and `TestTransactionsThatEndedThemselvesLeaveRoomForOthers`.

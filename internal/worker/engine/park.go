@@ -97,11 +97,14 @@ func (r *run) park(s *stream, held bool, lastAt time.Duration) {
 		return
 	}
 	r.shed()
+	repeatOnly := r.owesRepeat() && !r.open() && !r.needsWriter()
+	if repeatOnly && r.conn == nil && r.kept != nil {
+		r.kept.Force(int64(r.stored.size() + len(s.last.answer)))
+	}
 	s.holdings, s.session = r.holdings, r.session
 	d.mu.Lock()
-	s.status = status{lastAt: lastAt, inTransaction: r.open(), writing: r.turn == writing}
-	s.repeatOnly = r.owesRepeat() && !r.open() && !r.needsWriter()
-	if s.repeatOnly {
+	s.status = status{lastAt: lastAt, inTransaction: r.open(), writing: r.turn == writing, repeatOnly: repeatOnly}
+	if repeatOnly {
 		d.limitRepeats()
 	}
 	d.mu.Unlock()

@@ -202,3 +202,16 @@ func TestTransactionsThatEndedThemselvesLeaveRoomForOthers(t *testing.T) {
 		tn.stream().script(`BEGIN IMMEDIATE`).script(increment).script(`COMMIT`)
 	})
 }
+
+func TestTransactionsThatEndedThemselvesLeaveTheirMemoryToOthers(t *testing.T) {
+	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: t.TempDir(), BusyMemory: 32 << 20})
+	must(t, err)
+	t.Cleanup(e.Close)
+	for range 40 {
+		tn := newTenant(t, e, bank)
+		for range 8 {
+			s := tn.stream().script(`BEGIN CONCURRENT`).script(balances)
+			s.want(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`, "SQLITE_CONSTRAINT")
+		}
+	}
+}
