@@ -5,7 +5,6 @@ and [a statement that starves](../bugs/own-queries-starve-long-statement.md).
 
 ## Leads
 
-- Streams that are kept only for a resend are bounded for each tenant, but not for a worker. With `--memory 1GiB`, 60 tenants that each left 8 got 429 for 186 of their 480 `BEGIN`s. A bystander's second open transaction was then refused too. With `ROLLBACK` after each, or on 0.2.0, none of the 480 was.
 - A concurrent transaction's keyed request of an `INSERT` and a `ROLLBACK` gets `STREAM_EXPIRED` when it is resent, not its first answer. Nothing applies either time.
 - After a restart of one of three workers with 36,000 open tenants, 11,000 still lacked a standby 35 s later. All nodes and the load shared three cores, and one read had waited 17 s.
 - Not reached: a worker that says it is crowded. The smallest held just under 40,000 tenants.
