@@ -103,7 +103,7 @@ func TestDamagedLogsLoseNoSoundRecord(t *testing.T) {
 	}
 }
 
-var logNote = regexp.MustCompile(`\{"directory":([^,]+),"offset":(\d+)\}`)
+var logNote = regexp.MustCompile(`\{"directory":([^,]+),(?:"branch":\d+,)?"offset":(\d+)\}`)
 
 // logNotes counts the notes of each directory's log that the stores have been given.
 func (s site) logNotes() map[string]int {
@@ -123,6 +123,19 @@ func (s site) logNotes() map[string]int {
 	return counts
 }
 
+// commitUntilNoted adds rows until every worker has noted some of them.
+func (s site) commitUntilNoted(token string) (rows int) {
+	before := s.logNotes()
+	s.soon("two more notes of each log, since one may have been on its way", func() bool {
+		s.sql(token, "INSERT INTO t VALUES ('after')").gives("")
+		rows++
+		notes := s.logNotes()
+		maps.DeleteFunc(notes, func(directory string, count int) bool { return count < before[directory]+2 })
+		return len(notes) == len(s.Role("worker"))
+	})
+	return rows
+}
+
 func TestATenantWaitsIfItsWorkersGoBackToCopiesOfTheirLogs(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--balance=false"}})
@@ -132,14 +145,7 @@ func TestATenantWaitsIfItsWorkersGoBackToCopiesOfTheirLogs(t *testing.T) {
 			return os.RemoveAll(w.Dir+".copy") == nil && os.CopyFS(w.Dir+".copy", os.DirFS(w.Dir+"/log")) == nil
 		})
 	}
-	before, rows := s.logNotes(), 1
-	s.soon("two more notes of each log, since one may have been on its way", func() bool {
-		s.sql(token, "INSERT INTO t VALUES ('after')").gives("")
-		rows++
-		notes := s.logNotes()
-		maps.DeleteFunc(notes, func(directory string, count int) bool { return count < before[directory]+2 })
-		return len(notes) == len(workers)
-	})
+	rows := 1 + s.commitUntilNoted(token)
 	swapLogs := func() {
 		killAll(workers)
 		for _, w := range workers {
@@ -152,6 +158,10 @@ func TestATenantWaitsIfItsWorkersGoBackToCopiesOfTheirLogs(t *testing.T) {
 	swapLogs()
 	s.sql(token, "SELECT count(*) FROM t").refused(api.Unavailable)
 	s.awaitStatus(false, "acme")
+
+	// What the copies take meanwhile doesn't count against the real logs.
+	s.commitUntilNoted(s.withLoggedRow("other", "on the copies"))
+	s.soon("sleep", func() bool { return s.admin("POST /v1/tenants/other/sleep", "").status < http.StatusMultipleChoices })
 	swapLogs()
 	s.awaitStatus(true, `"problems":[]`)
 	s.sql(token, "SELECT count(*) FROM t").gives(fmt.Sprint(rows))

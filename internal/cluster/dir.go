@@ -42,6 +42,7 @@ type label struct {
 	Worker    string            `json:"worker"`
 	Directory lease.DirectoryID `json:"directory"`
 	Storage   storage.ID        `json:"storage,omitempty"` // 0 until the worker has reached storage
+	Branch    uint64            `json:"branch,omitempty"`  // new whenever the log is found to have gone back
 }
 
 // A label can't be fetched again, so it is in two files, and twice in each, a block apart. The file

@@ -197,7 +197,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		return err
 	}
 	w.host.Attach(w.replicator)
-	w.tasks.Go(func() { w.binding.NoteLog(w.ctx, noted, w.replicator.Reached) })
+	w.tasks.Go(func() { w.binding.NoteLog(w.ctx, noted, w.replicator.WentBack(), w.replicator.Reached) })
 	w.closers = append(w.closers, func() error {
 		defer w.host.Close() // the tenures stop before their data closes
 		return w.replicator.Close()

@@ -90,6 +90,7 @@ type Replicator struct {
 	syncWanted atomic.Bool   // by the protocol, since the last dispatch
 	lastRecord atomic.Uint64 // an offset within the log's last record
 	onDisk     atomic.Uint64 // the offset up to which the log is synced
+	foundEnd   uint64        // of the last entry that the start found
 
 	guard   // for the rest
 	node    *protocol.Node
@@ -122,7 +123,11 @@ func Start(cfg Config) (*Replicator, error) {
 		},
 	}, wal.Replay{
 		Reached: cfg.Reached,
-		Entry:   func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) },
+		Entry: func(offset uint64, entry []byte) error {
+			at := ref(offset, len(entry))
+			r.foundEnd = uint64(at.End())
+			return found.Add(at, entry)
+		},
 		Damage: func(offset uint64) {
 			found.Damage()
 			cfg.Logger.Error("the log is damaged or an earlier copy, so this worker may lack commits that the others have; check its disk", "offset", offset)
@@ -131,7 +136,7 @@ func Start(cfg Config) (*Replicator, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.lastRecord.Store(min(cfg.Reached, r.log.End())) // a log that went back is reported once
+	r.lastRecord.Store(min(cfg.Reached, r.log.End())) // so that a log that went back has a note at once
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
@@ -173,6 +178,9 @@ func (r *Replicator) synced(upTo uint64) {
 
 // Reached returns an offset that the log has reached on disk. It moves only with records, and so not on an idle worker.
 func (r *Replicator) Reached() uint64 { return min(r.lastRecord.Load(), r.onDisk.Load()) }
+
+// WentBack says whether the start found less than [Config.Reached].
+func (r *Replicator) WentBack() bool { return r.foundEnd < r.cfg.Reached }
 
 func (r *Replicator) timed(sync time.Duration) { r.cfg.Peers.Health().Waited(health.Disk, sync) }
 
