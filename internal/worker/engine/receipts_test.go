@@ -189,7 +189,7 @@ func TestAKeyedTransactionThatWasLostCanRunAgain(t *testing.T) {
 }
 
 func TestTransactionsThatEndedThemselvesLeaveRoomForOthers(t *testing.T) {
-	onFakeTime(t, func(t *testing.T, tn *tenant) {
+	onFakeTime(t, func(_ *testing.T, tn *tenant) {
 		tn.stream().script(bank)
 		const breaks = `INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`
 		for range 300 {
