@@ -27,6 +27,7 @@ var open = []bug{
 	{"failed-write-moves-txid", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
+	{"rival-undeletes-undo-each-other", sometimes, 1, 25},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 }
