@@ -27,3 +27,6 @@ Two more faults of `accept-loss` came from leads:
 A removal while another member is only down still passes. That member may return with its disk, and refusing would make every pair of dead workers need consent.
 
 `TestRemovingAWorkerNeedsConsentIfAnotherHasLostItsReplica` and `TestEveryWayToLoseAMemberCounts` show it.
+
+**The finder's script** now fails in its set-up, since it empties a worker's directory as if that held only folders, and the disk's probe is a file there.
+With files removed too, it gives a right result: the removal gets 409, and all 10 commits are there. A developer who wrote neither change checked that.

@@ -24,3 +24,6 @@ With an `uploadWait` of 30 s, one rival won in all 12 tries. By the code, forks 
 **Not explained** In the verifier's run, SQL for the name got 503 for 9 s too. Here it mostly got 404 within 6 s, and 503 only where a lone undelete failed as well.
 
 [`rival_undeletes_undo_each_other.py`](../../openbugs/cases/rival_undeletes_undo_each_other.py) shows it.
+
+**Why a longer wait isn't enough** A holder that has died looks the same. A call that waits it out must still have time for its own work, or the name would stay blocked until the janitor comes.
+So the holder would have to show its progress. That was not tried.
