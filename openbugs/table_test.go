@@ -19,7 +19,7 @@ const (
 
 var open = []bug{
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
-	{"abandoned-transactions-refuse-writes", sometimes, 1, 15},
+	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
@@ -30,11 +30,11 @@ var open = []bug{
 	{"rival-undeletes-undo-each-other", sometimes, 1, 25},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
+	{"upgraded-client-respells-keyed-time", always, 2, 10},
 }
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"upgraded-client-respells-keyed-time": "it needs the client of 0.2.0",
-	"forwarding-collapses-at-size":        "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants":      "it was seen only on fleets of many machines",
+	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 }

@@ -19,3 +19,5 @@ send it under a new key, as the table of codes advises.
 **Cause** A key stands for a body, and `spellTime` (client/time.go) now writes the time in UTC with nine digits.
 
 **A right result** The changelog says so: for a day after the rebuild, `KEY_REUSED` for a call with a `time.Time` may mean that the earlier program applied it.
+
+The expected failure [`upgraded_client_respells_keyed_time.py`](../../openbugs/cases/upgraded_client_respells_keyed_time.py) shows it. It first sends the bytes that 0.2.0's client was seen to send for the same program.

@@ -11,11 +11,14 @@ def check(w: World) -> Verdict:
     def abandon(count: int) -> None:
         for _ in range(count):
             background(lambda: Stream(t).sql("BEGIN IMMEDIATE"))
-        time.sleep(0.5)
 
-    abandon(1 if w.control else 10)
+    # All must queue in the 5 s for which the first keeps the turn. The pauses put them in order, with time to spare.
+    Stream(t).do("BEGIN IMMEDIATE")
+    abandon(0 if w.control else 10)
+    time.sleep(1)
     live = background(lambda: Stream(t).sql("BEGIN IMMEDIATE"))
-    time.sleep(0.5)
+    time.sleep(1)
     abandon(0 if w.control else 50)
     begin = live.result()
+    assert begin.good or begin.status == 429, begin
     return begin.good, f"after {begin.seconds:.0f} s, a BEGIN IMMEDIATE got {begin}"

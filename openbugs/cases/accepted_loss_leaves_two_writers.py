@@ -21,6 +21,6 @@ def check(w: World) -> Verdict:
     for worker in old:
         remove(worker)
     assert t.insist("CREATE TABLE IF NOT EXISTS t(v)", via=2, seconds=30).good
-    write = t.sql("INSERT INTO t VALUES ('old')")
-    read = t.insist("SELECT count(*) FROM t WHERE v = 'old'", via=2)
-    return not write.good or read.results == [[(1,)]], f"the old writer answered a write with {write}, and the new one counts {read}"
+    write = t.insist("INSERT INTO t VALUES ('old')", seconds=15)
+    read = t.do("SELECT count(*) FROM t WHERE v = 'old'", via=2)
+    return not write.good or read == [(1,)], f"the old writer answered a write with {write}, and the new one counts {read}"

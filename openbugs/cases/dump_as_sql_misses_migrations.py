@@ -12,6 +12,6 @@ def check(w: World) -> Verdict:
     w.must(c, "migrate", "add", w.migration("2_cents", 'UPDATE "Entry" SET amount = amount * 100;'))
     t = c.tenant("acme", "SELECT 1")
     for sql in ["\n".join(DUMP)] if w.control else DUMP:
-        t.post({"requests": [{"type": "sequence", "sql": sql}, CLOSE]})
+        assert t.deliver({"requests": [{"type": "sequence", "sql": sql}, CLOSE]}).ok
     amounts = t.do('SELECT amount FROM "Entry"')
     return amounts != [(5,)], f"a dump from before the migration to cents left the amounts {amounts}"

@@ -1,6 +1,6 @@
 """The first admin token, though it was rotated out, works again on a cluster that starts on empty storage with the same secret."""
 
-from rig import Verdict, World, until, web
+from rig import Verdict, World, web
 
 
 def check(w: World) -> Verdict:
@@ -11,6 +11,6 @@ def check(w: World) -> Verdict:
     c = w.plan(secret="" if w.control else old.secret)
     for node in c.nodes:
         node.start()
-    assert until(c.workers[0].is_ready, 60)
-    got = web.send(c.workers[0].http, "GET", "/v1/tenants", old.token)
+    got = web.retry(lambda: web.send(c.workers[0].http, "GET", "/v1/tenants", old.token), (0, 429, 503, 504), 90)
+    assert got.ok or got.status == 401, got
     return got.status == 401, f"on the new cluster, the token that was rotated out got {got.status}"

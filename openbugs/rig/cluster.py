@@ -14,7 +14,7 @@ from rig.hrana import Statement
 from rig.system import firewall
 from rig.tenant import Tenant
 from rig.waiting import until
-from rig.web import Body, Reply
+from rig.web import Body, Reply, retry
 
 ENV = {"PATH": os.defpath}  # the nodes and commands get no other settings
 
@@ -115,8 +115,8 @@ class Cluster:
         return web.send(self.workers[via].http, method, path, self.token, body, headers, timeout)
 
     def must(self, method: str, path: str, body: Body = None, via: int = 0) -> Any:
-        """Makes a call that must succeed, and returns its JSON."""
-        reply = self.call(method, path, body, via)
+        """Makes a call that must succeed, and returns its JSON. One that is refused for now is sent again."""
+        reply = retry(lambda: self.call(method, path, body, via), (429, 503), 30)
         assert reply.ok, f"{method} {path} got {reply}"
         return reply.json if reply.body else None
 
@@ -150,7 +150,8 @@ class Cluster:
         return tenant
 
     def move(self, tenant: Tenant, to: int) -> None:
-        self.must("POST", tenant.path + "/move", {"to": self.workers[to].name})
+        reply = retry(lambda: self.call("POST", tenant.path + "/move", {"to": self.workers[to].name}), (409, 429, 503, 504), 30)
+        assert reply.ok, f"the move of {tenant.name} got {reply}"
 
     def show(self, tenant: Tenant, via: int = 0) -> Any:
         return self.must("GET", tenant.path, via=via)

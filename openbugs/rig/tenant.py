@@ -1,6 +1,5 @@
 """A tenant's clients."""
 
-import time
 import uuid
 from dataclasses import dataclass
 
@@ -35,14 +34,12 @@ class Tenant:
 
     def insist(self, *statements: Statement, via: int = 0, seconds: float = 30) -> Reply:
         """Sends the statements under one key, until they are run or the time is up."""
-        end, key = time.monotonic() + seconds, new_key()
-        while (reply := self.sql(*statements, via=via, headers=key)).status in (0, 429, 503, 504) and time.monotonic() < end:
-            time.sleep(0.3)
-        return reply
+        return self.deliver(hrana.pipeline(*statements), via, seconds)
 
-
-def new_key() -> dict[str, str]:
-    return {"Idempotency-Key": uuid.uuid4().hex}
+    def deliver(self, body: web.Body, via: int = 0, seconds: float = 30, key: str = "") -> Reply:
+        """Sends a request under one key, until it is run or the time is up."""
+        headers = {"Idempotency-Key": key or uuid.uuid4().hex}
+        return web.retry(lambda: self.post(body, via, headers), (0, 429, 503, 504), seconds)
 
 
 @dataclass

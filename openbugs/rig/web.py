@@ -3,6 +3,7 @@
 import http.client
 import json
 import time
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from email.message import Message
 from functools import cached_property
@@ -80,3 +81,11 @@ def send(
         return Reply(0, repr(error).encode(), Message(), time.monotonic() - began)
     finally:
         conn.close()
+
+
+def retry(request: Callable[[], Reply], statuses: Container[int], seconds: float) -> Reply:
+    """Repeats a request until it gets none of the statuses, or the time is up."""
+    end = time.monotonic() + seconds
+    while (reply := request()).status in statuses and time.monotonic() < end:
+        time.sleep(0.3)
+    return reply
