@@ -41,7 +41,7 @@ func startTrial(t *testing.T, c verify.Config) *trial {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tr := &trial{Run: run, T: t, n: run.Nemesis, off: c.Off}
+	tr := &trial{Run: run, T: t, n: run.Nemesis}
 	tr.report = sync.OnceValue(func() *check.Report {
 		report, err := run.Finish(t.Context())
 		if err != nil {

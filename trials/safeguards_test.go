@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,41 +16,48 @@ import (
 )
 
 // Each attack runs on a sound cluster, which must withstand it, and again for each safeguard that it
-// aims at with that one switched off, which the checker must notice.
+// aims at with that one switched off, which the checker must notice. Where other safeguards would stop
+// the attack too, those are off as well, and one more run shows that it is withstood without them.
 func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 	t.Parallel()
 	attacks := []struct {
 		name            string
 		run             func(*trial)
 		checkpointAfter string
+		others          []fault.Rule
 		breaks          map[fault.Rule][]check.Promise
 	}{
-		{"deposed-writer-serves", deposedWriterServes, "1h", map[fault.Rule][]check.Promise{
+		{"deposed-writer-serves", deposedWriterServes, "1h", nil, map[fault.Rule][]check.Promise{
 			fault.C4: {check.Durable}, fault.C5: {check.Linearizable, check.Fenced}, fault.StandbyFence: {check.Linearizable, check.Fenced},
 		}},
-		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", map[fault.Rule][]check.Promise{fault.StoreFence: {check.Durable}}},
-		{"standby-forgets", standbyForgets, "1h", map[fault.Rule][]check.Promise{fault.T2Intact: {check.Durable}}},
-		{"store-forgets", storeForgets, "1h", map[fault.Rule][]check.Promise{fault.S2: {check.Durable}}},
-		{"deposed-writer-gives-snapshot", deposedWriterGivesSnapshot, "1h", map[fault.Rule][]check.Promise{fault.C5: {check.Fenced}}},
-		{"transactions-overlap", transactionsOverlap, "1h", map[fault.Rule][]check.Promise{fault.Conflicts: {check.Serializable}}},
-		{"keys-repeat", keysRepeat, "1h", map[fault.Rule][]check.Promise{fault.Receipts: {check.Once}}},
+		{"deposed-writer-flushes", deposedWriterFlushes, "200ms", []fault.Rule{fault.Marks}, map[fault.Rule][]check.Promise{fault.StoreFence: {check.Durable}}},
+		{"standby-forgets", standbyForgets, "1h", nil, map[fault.Rule][]check.Promise{fault.T2Intact: {check.Durable}}},
+		{"store-forgets", storeForgets, "1h", []fault.Rule{fault.S4, fault.Marks}, map[fault.Rule][]check.Promise{fault.S2: {check.Durable}}},
+		{"deposed-writer-gives-snapshot", deposedWriterGivesSnapshot, "1h", nil, map[fault.Rule][]check.Promise{fault.C5: {check.Fenced}}},
+		{"transactions-overlap", transactionsOverlap, "1h", nil, map[fault.Rule][]check.Promise{fault.Conflicts: {check.Serializable}}},
+		{"keys-repeat", keysRepeat, "1h", nil, map[fault.Rule][]check.Promise{fault.Receipts: {check.Once}}},
 	}
 	for _, attack := range attacks {
 		run := func(t *testing.T, off ...fault.Rule) *trial {
 			t.Parallel()
 			cluster := devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--checkpoint-after", attack.checkpointAfter}}
-			tr := startTrial(t, verify.Config{Tenants: 1, Cluster: cluster, Off: off})
-			tr.n.Plan(firstWriter, func(p *fault.Plan) { p.Off = append(p.Off, fault.Timeouts) })
+			tr := startTrial(t, verify.Config{Tenants: 1, Cluster: cluster})
+			tr.off = off
+			tr.n.Plan(firstWriter, func(p *fault.Plan) { p.Off = []fault.Rule{fault.Timeouts} })
 			tr.writeOn(0, firstWriter)
-			tr.Pause(500 * time.Millisecond) // for its second standby
+			tr.awaitRedundancy()
 			attack.run(tr)
 			return tr
 		}
 		t.Run(attack.name, func(t *testing.T) { run(t).keptEveryPromise() })
+		if attack.others != nil {
+			t.Run(attack.name+"-unaided", func(t *testing.T) { run(t, attack.others...).keptEveryPromise() })
+		}
 		for rule, promises := range attack.breaks {
 			t.Run(attack.name+"-without-"+string(rule), func(t *testing.T) {
-				report := run(t, rule).report()
+				report := run(t, append(slices.Clone(attack.others), rule)...).report()
 				for _, promise := range promises {
+					t.Logf("%q was broken %d times", promise, report.Broken[promise].Count)
 					if report.Broken[promise].Count == 0 {
 						t.Errorf("%q should be broken:\n%s", promise, report)
 					}
@@ -61,18 +69,47 @@ func TestCheckerNoticesEachMissingSafeguard(t *testing.T) {
 
 const firstWriter = "worker-0"
 
-// A sound cluster holds an attack's last request until the faults heal. A broken one has this long to answer.
+// switchOff takes away the safeguards that the trial does without. Each attack calls it once it is set up,
+// since the missing rule could spoil that.
+func (tr *trial) switchOff() {
+	for _, node := range tr.n.Names("") {
+		tr.n.Plan(node, func(p *fault.Plan) { p.Off = slices.Concat(p.Off, tr.off) })
+	}
+	tr.Pause(500 * time.Millisecond) // they look every 20 ms
+}
+
+// await returns once a step of the set-up has taken effect.
+func (tr *trial) await(what string, done func() bool) {
+	tr.Helper()
+	for start := time.Now(); !done(); tr.Pause(50 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			tr.Fatal("waited a minute for ", what)
+		}
+	}
+}
+
+func (tr *trial) awaitRedundancy() {
+	tr.Helper()
+	tr.await("redundancy", func() bool { return tr.n.Redundant(tr.Context(), tr.n.Node(firstWriter)) == nil })
+}
+
+// A sound cluster holds an attack's last request until the faults heal, which is after this long.
 const temptation = 4 * time.Second
 
 // tempt sends a request, and goes on after its answer or after a while. Call wait once all has healed.
-func tempt(send func() history.Send) (wait func()) {
+// A cluster that lacks a safeguard gets as long as it takes to answer or refuse.
+func (tr *trial) tempt(send func() history.Send) (wait func()) {
 	done := make(chan struct{})
 	go func() { send(); close(done) }()
+	wait = func() { <-done }
+	if len(tr.off) > 0 {
+		wait()
+	}
 	select {
 	case <-done:
 	case <-time.After(temptation):
 	}
-	return func() { <-done }
+	return wait
 }
 
 // depose cuts the first writer off from every node until another has committed, which it returns.
@@ -89,11 +126,12 @@ func depose(tr *trial) (successor string, heal map[string]func()) {
 
 // deposedWriterServes lets the old writer reach only its old standby, and asks it to read and write.
 func deposedWriterServes(tr *trial) {
+	tr.switchOff()
 	tr.script(func() {
 		successor, heal := depose(tr)
 		heal[tr.n.Names("worker", firstWriter, successor)[0]]()
-		defer tempt(tr.Client(0, firstWriter).Read)()
-		defer tempt(tr.Client(0, firstWriter).Write)()
+		defer tr.tempt(tr.Client(0, firstWriter).Read)()
+		defer tr.tempt(tr.Client(0, firstWriter).Write)()
 		for _, h := range heal {
 			h()
 		}
@@ -105,17 +143,18 @@ func deposedWriterFlushes(tr *trial) {
 	tr.script(func() {
 		successor, heal := depose(tr)
 		tr.succeeds(tr.Client(0, successor).Sleep())
+		tr.switchOff()
 		for _, store := range tr.n.Names("store") {
 			heal[store]()
 		}
-		wait := tempt(tr.Client(0, firstWriter).Write)
+		wait := tr.tempt(tr.Client(0, firstWriter).Write)
 		for _, h := range heal {
 			h()
 		}
 		wait()
 		// If the old writer's head has won, it names replicas that are gone, and the tenant waits. Only an
 		// operator's consent then shows what was lost. On a sound cluster there is nothing to consent to.
-		defer tempt(tr.Client(0, firstWriter).Read)()
+		defer tr.tempt(tr.Client(0, firstWriter).Read)()
 		admin, err := client.New(client.Config{URLs: tr.n.URLs(), Token: tr.n.AdminToken})
 		tr.check(err)
 		defer admin.Close()
@@ -129,12 +168,13 @@ func deposedWriterFlushes(tr *trial) {
 
 // standbyForgets commits on the writer and one standby, cuts off the writer and empties that standby.
 func standbyForgets(tr *trial) {
+	tr.switchOff()
 	tr.script(func() {
 		healLagging := tr.n.Network.Split([]string{firstWriter}, []string{"worker-2"})
 		tr.succeeds(tr.Client(0, firstWriter).Write())
 		healWriter := tr.n.Isolate(firstWriter)
 		tr.restartEmpty("worker-1")
-		defer tempt(tr.Client(0, "worker-2").Write)()
+		defer tr.tempt(tr.Client(0, "worker-2").Write)()
 		healLagging()
 		healWriter()
 	})
@@ -144,32 +184,40 @@ func standbyForgets(tr *trial) {
 func storeForgets(tr *trial) {
 	tr.script(func() {
 		client := tr.Client(0, "worker-1")
+		tr.n.Node("store-0").Kill() // so that store-2 is sure to get the cold head, and its file
 		tr.succeeds(client.Sleep())
+		tr.check(tr.n.Node("store-0").Start())
+		tr.awaitRedundancy()
 		tr.n.Node("store-2").Kill()
 		tr.succeeds(client.Write())
 		tr.succeeds(client.Sleep())
+		// A replica that was left would prove that storage has gone back.
+		tr.await("the replicas to be dropped", func() bool { return tr.metricOf(tr.n.Names("worker"), "paddock_leases_standing_by") == 0 })
+		tr.switchOff()
 		tr.n.Node("store-0").Kill()
 		tr.restartEmpty("store-1")
 		tr.check(tr.n.Node("store-2").Start())
-		defer tempt(client.Write)()
+		defer tr.tempt(client.Write)()
 		tr.check(tr.n.Node("store-0").Start())
 	})
 }
 
 func keysRepeat(tr *trial) {
+	tr.switchOff()
 	tr.Start(workload.Traffic{Rate: 200, Clients: 2, Only: []workload.Kind{workload.KeyedWrite}})
 	tr.Pause(2 * time.Second)
 }
 
 // deposedWriterGivesSnapshot replaces the writer between a transaction's BEGIN and its first statement.
 func deposedWriterGivesSnapshot(tr *trial) {
+	tr.switchOff()
 	tr.script(func() {
 		begun, deposed, ended := make(chan struct{}), make(chan struct{}), make(chan history.Send, 1)
 		go func() { ended <- tr.Client(0, firstWriter).Concurrent(func() { close(begun); <-deposed }) }()
 		<-begun
 		_, heal := depose(tr)
 		close(deposed)
-		defer tempt(func() history.Send { return <-ended })()
+		defer tr.tempt(func() history.Send { return <-ended })()
 		for _, h := range heal {
 			h()
 		}
@@ -177,6 +225,7 @@ func deposedWriterGivesSnapshot(tr *trial) {
 }
 
 func transactionsOverlap(tr *trial) {
+	tr.switchOff()
 	tr.Start(workload.Traffic{Rate: 400, Clients: 3, Only: []workload.Kind{workload.Concurrent}})
 	tr.Pause(2 * time.Second)
 }

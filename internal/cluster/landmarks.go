@@ -176,7 +176,7 @@ func unanswered(ctx context.Context) error {
 
 func (b *Binding) read(ctx context.Context, one landmark) error {
 	state, err := b.storage.Read(ctx, one.Name)
-	if err == nil && state.Head.Compare(one.Version) < 0 {
+	if err == nil && fallsShort(state.Head, one.Version) {
 		return &wrongStorage{fmt.Sprintf("the storage is an old copy: its head %s has been seen in a later state", one.Name)}
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/fault"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
@@ -135,7 +136,7 @@ func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (
 			switch self := worker == b.node.config.Name; {
 			case err != nil:
 				errs[i] = err
-			case state.Head.Compare(marks[worker]) < 0:
+			case fallsShort(state.Head, marks[worker]):
 				if !self {
 					b.marks.keep(worker, marks[worker])
 				}
@@ -147,6 +148,11 @@ func (b *Binding) compare(ctx context.Context, marks map[string]lease.Version) (
 	}
 	reading.Wait()
 	return own, gravest(errs)
+}
+
+// fallsShort says whether a head shows that storage has gone back.
+func fallsShort(head lease.Head, seen lease.Version) bool {
+	return head.Compare(seen) < 0 && !fault.Off(fault.Marks)
 }
 
 // gravest returns a proof that storage is wrong, or else the first error.

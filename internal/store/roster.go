@@ -37,7 +37,7 @@ func (n *node) loadRoster() {
 	}
 	n.roster.Store(&roster)
 	n.lost.Store(new([]string))
-	n.seated.Store(fault.Off(fault.S2))
+	n.seated.Store(fault.Off(fault.S4) || fault.Off(fault.S2))
 }
 
 // reviewRoster acts on the peers' latest reports. It returns the stores whose loss it has accepted.

@@ -19,6 +19,8 @@ const (
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read
 	S2           Rule = "s2"            // a store merges from both peers after every start
+	S4           Rule = "s4"            // a store that starts waits to hear from both peers; off with S2 too
+	Marks        Rule = "marks"         // workers refuse storage that they have seen in a later state
 	Receipts     Rule = "receipts"      // a repeated key is answered, not run
 	E4           Rule = "e4"            // after an attempt that may commit, no refusal says "not applied"
 	Conflicts    Rule = "conflicts"     // a transaction that catches up must get the answers that it got before
