@@ -58,6 +58,34 @@ func TestTenantsAreServedWithNoCoordinator(t *testing.T) {
 	s.must(err)
 }
 
+// One standby was away while the coordinators began afresh and the other joined, so no coordinator ever listed both.
+func TestStandbysThatNoCoordinatorIntroducedTakeOver(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Workers: 2, Coordinators: 1})
+	writer, away, coordinator := s.Node("worker-0"), s.Node("worker-1"), s.Node("coordinator-0")
+	token := s.create("acme", "")
+	s.sql(token, "CREATE TABLE t AS SELECT 1 AS n").gives("")
+	s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+	s.must(away.Stop())
+	s.must(coordinator.Wipe())
+	s.must(coordinator.Start())
+	added, err := s.AddWorker(t.Context())
+	s.must(err)
+	coordinator.Kill()
+	s.must(away.Start())
+
+	through := viaWorker(t, writer.URL, s.AdminToken)
+	waitUntil(t, "both stand by", func() bool {
+		through.admin("POST /v1/tenants/acme/move", `{"to":"worker-0"}`).is(http.StatusOK)
+		return len(through.show("acme").Standbys) == 2
+	})
+	through.sql(token, "INSERT INTO t VALUES (2)").gives("")
+	writer.Kill()
+	for _, standby := range []*devcluster.Node{away, added} {
+		viaWorker(t, standby.URL, s.AdminToken).sql(token, "SELECT sum(n) FROM t").gives("3")
+	}
+}
+
 func TestAReplacedStoreThatWakesUpStops(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{})

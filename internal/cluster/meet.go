@@ -1,33 +1,67 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/wire"
 )
 
-// meetEvery is how often a worker that lacks the coordinator looks for nodes that it has missed.
-const meetEvery = 500 * time.Millisecond
+const (
+	// meetEvery is how often a node that lacks the coordinator looks for news that it has missed.
+	meetEvery = 500 * time.Millisecond
+	// revisited is how many nodes it asks each time, beside the strangers.
+	revisited = 3
+)
 
-func (n *Node) introduce(r *peer.Request) error { return r.Reply(encode(n.member())) }
+// An introduction is a node's word about itself, and the members that it knows, unless the asker knows the same names.
+type introduction struct {
+	Self  Member   `json:"self"`
+	Known []Member `json:"known,omitempty"`
+}
 
-// meetPeers stands in for the coordinator while that can't be reached. Nodes that have joined or returned since know of this
-// worker, and some connect to it. It asks those who they are. Otherwise it might have nobody to pass requests to, or to
-// say that storage still answers others. It also asks the workers that it knows as of another edition, which may have been upgraded.
+func (n *Node) introduce(r *peer.Request) error {
+	reply := introduction{Self: n.member()}
+	if n.config.Role != Coordinator && !bytes.Equal(r.Body, n.digest()) { // a coordinator's directory may be from any cluster
+		reply.Known = n.announcements()
+	}
+	return r.Reply(encode(reply))
+}
+
+func (n *Node) digest() []byte {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return wire.Fixed(nil, n.roster.digest())
+}
+
+// meetPeers stands in for the coordinator while that can't be reached. It may have told each node something else, and two
+// standbys that know nothing of each other can't take over. So a node asks those that are connected to it who they are, and
+// whom they know: all that it doesn't know or takes for down, and a few of the rest. It also asks the workers that it knows
+// as of another edition, which may have been upgraded.
 func (n *Node) meetPeers() {
 	for ctxtime.Sleep(n.ctx, meetEvery) {
-		if view := n.View(); !view.Live {
-			strangers := slices.DeleteFunc(n.peers.Company(), func(name string) bool {
-				m, known := view.Member(name)
-				return known && m.Up()
-			})
-			others, _ := view.editions(n.config.Name)
-			n.meetAll(append(strangers, others...))
+		view := n.View()
+		if view.Live {
+			continue
 		}
+		asked, _ := view.editions(n.config.Name)
+		var rest []string
+		for _, name := range n.peers.Company() {
+			if m, known := view.Member(name); !known || !m.Up() {
+				asked = append(asked, name)
+			} else if m.Role != Coordinator {
+				rest = append(rest, name)
+			}
+		}
+		rand.Shuffle(len(rest), reflect.Swapper(rest))
+		n.meetAll(append(asked, rest[:min(len(rest), revisited)]...))
 	}
 }
 
@@ -49,15 +83,16 @@ func (n *Node) meetAll(names []string) []string {
 func (n *Node) meet(name string) error {
 	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 	defer cancel()
-	var m Member
-	reply, err := n.peers.Call(ctx, name, peer.Introduce)
+	var told introduction
+	reply, err := n.peers.Call(ctx, name, peer.Introduce, n.digest())
 	if err == nil {
-		err = decode("a node's introduction", reply, &m)
+		err = decode("a node's introduction", reply, &told)
 	}
-	if err == nil && m.Name == name {
+	if err == nil && told.Self.Name == name {
 		n.change(func() {
 			if !n.live {
-				n.roster.announced(m)
+				n.roster.announced(told.Self)
+				n.roster.heardOf(told.Known, n.peers.Now())
 			}
 		})
 	}

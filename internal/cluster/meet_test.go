@@ -7,21 +7,48 @@ import (
 	"paddock/internal/base/peer"
 )
 
-func TestAWorkerWithNoCoordinatorLearnsOfThoseThatConnect(t *testing.T) {
-	lone := join(t, "lone", t.TempDir())
-	c := config("later", t.TempDir())
-	c.Domain, c.Seeds = "far", map[string]string{"lone": lone.Peers().Addr()}
-	later, err := Join(c)
+func dial(t *testing.T, name string, role Role, to *Node) *Node {
+	t.Helper()
+	c := config(name, t.TempDir())
+	c.Role, c.Domain, c.Seeds = role, "far", map[string]string{to.config.Name: to.Peers().Addr()}
+	n, err := Join(c)
 	must(t, err)
-	defer later.Close()
-	_, err = later.Peers().Call(t.Context(), "lone", peer.Time)
-	must(t, err)
-
+	t.Cleanup(func() { n.Close() })
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		if m, _ := lone.View().Member("later"); m == later.member() {
+		if _, err = n.Peers().Call(t.Context(), to.config.Name, peer.Time); err == nil {
+			return n
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func learnsOf(t *testing.T, n, other *Node) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if m, _ := n.View().Member(other.config.Name); m == other.member() {
 			return
 		} else if time.Now().After(deadline) {
-			t.Fatalf("it knows %+v", lone.View().Members)
+			t.Fatalf("%s knows %+v", n.config.Name, n.View().Members)
 		}
+	}
+}
+
+func TestAWorkerWithNoCoordinatorLearnsOfThoseThatConnect(t *testing.T) {
+	t.Parallel()
+	lone := join(t, "lone", t.TempDir())
+	later := dial(t, "later", Worker, lone)
+	learnsOf(t, lone, later)
+	later.SetState(Draining)
+	learnsOf(t, lone, later)
+}
+
+func TestWorkersWithNoCoordinatorLearnOfEachOtherThroughAThirdNode(t *testing.T) {
+	t.Parallel()
+	for _, role := range []Role{Worker, Store} {
+		a := join(t, "a", t.TempDir())
+		b := dial(t, "b", Worker, dial(t, "third", role, a))
+		learnsOf(t, a, b)
+		learnsOf(t, b, a)
 	}
 }

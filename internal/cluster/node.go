@@ -113,10 +113,8 @@ func Join(c Config) (*Node, error) {
 	n.tasks.Go(n.session.run)
 	n.tasks.Go(n.keepView)
 	n.tasks.Go(n.saveViews)
-	if c.Role == Worker {
-		n.tasks.Go(n.meetPeers)
-	}
 	if c.Role != Coordinator { // no commit waits for one
+		n.tasks.Go(n.meetPeers)
 		n.registerVitals()
 		n.tasks.Go(n.takeVitals)
 	}

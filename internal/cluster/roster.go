@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"paddock/internal/base/health"
 )
 
@@ -35,6 +37,24 @@ func newRoster(lastKnown []Member, table *health.Table) *roster {
 func (r *roster) announced(m Member) {
 	r.members[m.Name] = m
 	r.health.Announced(m.Name)
+}
+
+// heardOf takes another node's word for the members that it knows nothing of. Once there is a coordinator, that has to bear it out.
+func (r *roster) heardOf(members []Member, now time.Duration) {
+	for _, m := range members {
+		if _, known := r.members[m.Name]; !known {
+			r.members[m.Name] = m
+			r.miss(m.Name, now, freshGrace)
+		}
+	}
+}
+
+// digest is the same for rosters that hold the same names.
+func (r *roster) digest() (sum uint64) {
+	for name := range r.members {
+		sum += xxhash.Sum64String(name)
+	}
+	return sum
 }
 
 // expired hears that a node's session has ended.

@@ -75,3 +75,19 @@ func TestWishesShapeTheList(t *testing.T) {
 		t.Errorf("got %v", list)
 	}
 }
+
+func TestHearsayChangesNoKnownMemberAndMustBeBorneOut(t *testing.T) {
+	all := workers(8)
+	r := newRoster(all[:6], health.New("self", nil))
+	stale := all[0]
+	stale.Addr = "elsewhere"
+	r.heardOf([]Member{stale, all[6], all[7]}, 0)
+	if r.members["w0"] != all[0] || r.digest() != newRoster(all, nil).digest() || countDown(r) != 0 {
+		t.Fatalf("it holds %+v", r.members)
+	}
+	r.announced(all[6])
+	r.settle(freshGrace)
+	if r.members["w7"].Up() || countDown(r) != 1 {
+		t.Errorf("with a coordinator it holds %+v", r.members)
+	}
+}

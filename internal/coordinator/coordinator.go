@@ -37,6 +37,8 @@ const (
 	formingLimit = 5 * time.Second
 )
 
+var errOutranked = errors.New("the other coordinators have a cluster of their own")
+
 // Config describes one coordinator.
 type Config struct {
 	Node cluster.Config
@@ -125,7 +127,9 @@ func (c *coordinator) term(ctx context.Context) error {
 		return err
 	}
 	c.log.Info("etcd serves", "cluster", fmt.Sprintf("%x", s.status().Cluster), "founded", via == "")
-	c.awaitOthers(ctx)
+	if err := c.awaitOthers(ctx, s); err != nil {
+		return err
+	}
 	c.open.Store(true)
 	defer c.open.Store(false)
 	c.node.SetState(cluster.Up)
@@ -150,11 +154,17 @@ func (c *coordinator) await(ctx context.Context) (via string, err error) {
 	}
 }
 
-func (c *coordinator) awaitOthers(ctx context.Context) {
+func (c *coordinator) awaitOthers(ctx context.Context, s *server) error {
 	ctx, cancel := context.WithTimeout(ctx, formingLimit)
 	defer cancel()
-	for ctx.Err() == nil && !formed(c.askOthers(ctx)) {
-		ctxtime.Sleep(ctx, waitingPoll)
+	for {
+		others, own := c.askOthers(ctx), s.status()
+		if outranked(own, others) {
+			return errOutranked
+		}
+		if formed(own.Cluster, others) || !ctxtime.Sleep(ctx, waitingPoll) {
+			return nil
+		}
 	}
 }
 
@@ -167,11 +177,9 @@ func (c *coordinator) supervise(ctx context.Context, s *server) error {
 			return errors.New("it has stopped")
 		case <-time.After(runningPoll):
 		}
-		others := c.askOthers(ctx)
-		rival, ok := strongest(others)
-		own := s.status()
-		if ok && rival.Cluster != own.Cluster && (!own.Serving || compareStrength(rival, own) > 0) {
-			return errors.New("the other coordinators have a cluster of their own")
+		others, own := c.askOthers(ctx), s.status()
+		if outranked(own, others) {
+			return errOutranked
 		}
 		if own.Serving {
 			idle = 0

@@ -12,6 +12,8 @@ import (
 const (
 	// foundingStagger is how much longer each coordinator holds back than the one before it by name.
 	foundingStagger = time.Second
+	// foundingLimit is how long a coordinator waits for the cluster that another has just founded. Its first election alone may take a second.
+	foundingLimit = 5 * time.Second
 	// turnLimit is how long a coordinator waits for others to join before it.
 	turnLimit = 3 * time.Second
 )
@@ -20,7 +22,7 @@ const (
 //
 // Founding takes a waiting majority, so that a coordinator that is only cut off founds nothing. Bad
 // timing can still make two clusters. That risks no data, and the weaker one dissolves once the two
-// can see each other.
+// can see each other, before it takes any node if it can.
 type formation struct {
 	since  time.Time // since when this coordinator has been first among a waiting majority
 	queued time.Time // since when it has waited for its turn to join
@@ -28,9 +30,12 @@ type formation struct {
 
 func (f *formation) shouldFound(self string, all []string, others map[string]cluster.CoordinatorStatus, now time.Time) bool {
 	waiting := []string{self}
+	wait := time.Duration(slices.Index(slices.Sorted(slices.Values(all)), self)) * foundingStagger
 	for name, status := range others {
 		if status.Cluster == 0 {
 			waiting = append(waiting, name)
+		} else if status.Voters <= 1 {
+			wait += foundingLimit
 		}
 	}
 	if 2*len(waiting) <= len(all) || slices.Min(waiting) != self {
@@ -40,8 +45,7 @@ func (f *formation) shouldFound(self string, all []string, others map[string]clu
 	if f.since.IsZero() {
 		f.since = now
 	}
-	rank := slices.Index(slices.Sorted(slices.Values(all)), self)
-	return now.Sub(f.since) >= time.Duration(rank)*foundingStagger
+	return now.Sub(f.since) >= wait
 }
 
 // shouldJoin lets coordinators join one at a time, by name. Raft drops a change of members while
@@ -58,10 +62,16 @@ func (f *formation) shouldJoin(self string, others map[string]cluster.Coordinato
 	return true
 }
 
-// formed says whether nobody is about to join, or another coordinator has stopped waiting for that.
-func formed(others map[string]cluster.CoordinatorStatus) bool {
-	return anyStatus(others, func(s cluster.CoordinatorStatus) bool { return s.Open }) ||
-		!anyStatus(others, func(s cluster.CoordinatorStatus) bool { return !s.Serving })
+// formed says whether nobody is about to join own cluster, or another of its coordinators has stopped waiting for that.
+func formed(own uint64, others map[string]cluster.CoordinatorStatus) bool {
+	return anyStatus(others, func(s cluster.CoordinatorStatus) bool { return s.Cluster == own && s.Open }) ||
+		!anyStatus(others, func(s cluster.CoordinatorStatus) bool { return s.Cluster != own || !s.Serving })
+}
+
+// outranked says whether a coordinator should give up its cluster for another.
+func outranked(own cluster.CoordinatorStatus, others map[string]cluster.CoordinatorStatus) bool {
+	rival, ok := strongest(others)
+	return ok && rival.Cluster != own.Cluster && (!own.Serving || compareStrength(rival, own) > 0)
 }
 
 func anyStatus(statuses map[string]cluster.CoordinatorStatus, is func(cluster.CoordinatorStatus) bool) bool {
