@@ -307,6 +307,25 @@ func TestAnswer(t *testing.T) {
 	}
 }
 
+func TestAReceiptKeepsWhatItsAnswerShows(t *testing.T) {
+	const own = 1 << 40
+	if len(phrases) > shows {
+		t.Fatal("a phrase has the code that marks a txid")
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		answer, want := rapid.SliceOf(rapid.ByteRange(0, control)).Draw(t, "answer"), lease.TXID(own)
+		r := New(ClientKey(Plain, "k", epoch), 1, answer, nil)
+		if rapid.Bool().Draw(t, "unchanged") {
+			want = lease.TXID(rapid.Uint64Max(own).Draw(t, "shown"))
+			r = r.Showing(want)
+		}
+		r = Read(wire.NewReader(r.Append(nil)))
+		if got, err := r.Answer(1); err != nil || !bytes.Equal(got, answer) || r.Shown(own) != want {
+			t.Fatalf("got %q as of %d, %v", got, r.Shown(own), err)
+		}
+	})
+}
+
 func FuzzPack(f *testing.F) {
 	f.Add(postingAnswer(1))
 	f.Add([]byte("\x00\x01\n\x1f{"))

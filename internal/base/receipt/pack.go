@@ -37,6 +37,7 @@ var phrases = [...]string{
 const (
 	escape  = 0    // the next byte stands for itself
 	lost    = 1    // alone: the answer was too large
+	shows   = 0x1f // first of all, and no phrase: a txid comes before the answer. See [Receipt.Showing]
 	control = 0x20 // bytes from here on stand for themselves
 )
 

@@ -3,6 +3,7 @@ package receipt
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
@@ -34,12 +35,33 @@ func New(key Key, hash uint64, answer, scratch []byte) Receipt {
 	return Receipt{Key: key, Hash: hash, packed: pack(scratch, answer)}
 }
 
+// Showing returns the receipt for a record that changes no page. Its answer shows the tenant as of
+// txid, and others may have committed between that and the record.
+func (r Receipt) Showing(txid lease.TXID) Receipt {
+	r.packed = slices.Insert(r.packed, 0, wire.Uint([]byte{shows}, txid)...)
+	return r
+}
+
+// Shown returns the last commit that the answer shows. That is own, its record's txid, unless it came from [Receipt.Showing].
+func (r Receipt) Shown(own lease.TXID) lease.TXID {
+	shown, _ := r.split(own)
+	return shown
+}
+
+func (r Receipt) split(own lease.TXID) (shown lease.TXID, packed []byte) {
+	if in := wire.NewReader(r.packed); in.Skip([]byte{shows}) {
+		return lease.TXID(in.Uint()), in.Rest()
+	}
+	return own, r.packed
+}
+
 // Answer returns the first answer to a request whose body has the given hash.
 func (r Receipt) Answer(hash uint64) ([]byte, error) {
 	if r.Hash != hash {
 		return nil, ErrReused
 	}
-	return unpack(r.packed)
+	_, packed := r.split(0)
+	return unpack(packed)
 }
 
 // entryOverhead is about what a book takes to index a receipt.

@@ -54,7 +54,7 @@ type sealingLog struct {
 	change []byte
 }
 
-func (l *sealingLog) Commit(ctx context.Context, w *pages.Writer, _ []byte) (txid lease.TXID, err error) {
+func (l *sealingLog) Commit(ctx context.Context, w *pages.Writer, _ []byte, _ lease.TXID) (txid lease.TXID, err error) {
 	l.change, err = w.Seal(ctx, l.change[:0])
 	w.Apply(l.db.TXID() + 1)
 	return l.db.TXID(), err

@@ -66,7 +66,7 @@ func (r *run) catchUp() (err error) {
 	if err == nil {
 		err = r.rewind()
 	}
-	r.snapshot = old
+	r.snapshot, r.pagesAt = old, old.TXID()
 	switch {
 	case err != nil:
 		return err

@@ -78,15 +78,16 @@ type Request struct {
 type Log interface {
 	// Recall returns the answer in the request's receipt, if there is one, committed or not. It is
 	// called in the write turn before a request may commit anything, and outside it before a
-	// transaction is called lost.
-	Recall(ctx context.Context) (answer []byte, txid lease.TXID, found bool, err error)
+	// transaction is called lost. It also returns the last commit that the answer shows.
+	Recall(ctx context.Context) (answer []byte, shown lease.TXID, found bool, err error)
 	// Begin says that the request has waited for all that comes before its SQL.
 	Begin()
 	// Running is called again and again while long SQL makes progress.
 	Running()
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.
-	Commit(ctx context.Context, w *pages.Writer, answer []byte) (lease.TXID, error)
+	// The answer shows that record, or if the draft is empty only the pages as of pagesAt.
+	Commit(ctx context.Context, w *pages.Writer, answer []byte, pagesAt lease.TXID) (lease.TXID, error)
 }
 
 // The reasons for which the engine itself refuses a request, which is then not applied.

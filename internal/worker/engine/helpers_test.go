@@ -107,12 +107,16 @@ func (requestLog) Begin() {}
 
 func (requestLog) Running() {}
 
-func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte) (lease.TXID, error) {
+func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte, shown lease.TXID) (lease.TXID, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	changes := w.Drafted()
 	txid, err := l.commit(w)
+	if changes {
+		shown = txid
+	}
 	if err == nil && l.key != "" {
-		l.receipts[l.key] = receipt{bytes.Clone(answer), txid}
+		l.receipts[l.key] = receipt{bytes.Clone(answer), shown}
 	}
 	return txid, err
 }

@@ -92,9 +92,9 @@ func (r *run) serve(dst []byte) (reply, error) {
 func (r *run) proceed(dst []byte) (reply, error) {
 	defer r.leave()
 	if r.mayHaveReceipt() {
-		answer, txid, found, err := r.req.Log.Recall(r.ctx)
+		answer, shown, found, err := r.req.Log.Recall(r.ctx)
 		if found || err != nil {
-			return reply{append(dst, answer...), basisOf(txid, r.db.pages.TXID())}, err
+			return reply{append(dst, answer...), basisOf(shown, r.db.pages.TXID())}, err
 		}
 	}
 	r.req.Log.Begin()
@@ -116,13 +116,16 @@ func (r *run) perform(dst []byte) (reply, error) {
 	}
 	out := reply{r.answer.Finish(r.nextBaton()), r.basis()}
 	if r.needsReceipt() {
-		spends := inherited && r.db.pages.Writer().Drafted()
+		w := r.db.pages.Writer()
+		changes := w.Drafted()
 		out.Basis = Basis{Vouched: true}
-		if out.TXID, err = r.req.Log.Commit(r.ctx, r.db.pages.Writer(), out.body[len(dst):]); err != nil {
+		if out.TXID, err = r.req.Log.Commit(r.ctx, w, out.body[len(dst):], r.pagesAt); err != nil {
 			r.abandon()
 			return reply{}, err
 		}
-		if spends {
+		if !changes {
+			out.Unseen = out.TXID - r.pagesAt
+		} else if inherited {
 			r.engine.spent.add(r.stream.id, r.stream.seq)
 		}
 	}

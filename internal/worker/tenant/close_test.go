@@ -30,7 +30,7 @@ func TestNoRecordIsAppendedOnceTheDataIsClosed(t *testing.T) {
 				w.Commit()
 				closeData(host, d)
 				f.eventually("the data is closed", func() bool { return d.db.Err() != nil })
-				_, err := a.commit(t.Context(), d, w, by, []byte("done"))
+				_, err := a.commit(t.Context(), d, w, by, []byte("done"), 0)
 				return err
 			})
 			_, noted := a.note(t.Context(), d, receipt.Receipt{})

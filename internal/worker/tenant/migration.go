@@ -221,7 +221,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		return t.noteProgress(d, at.Took(t.tenure.Last()+1)) // it was listed already, and changed no page
 	}, func(w *pages.Writer) (lease.TXID, error) {
 		if !due {
-			return t.commit(ctx, d, w, nil, nil)
+			return t.commit(ctx, d, w, nil, nil, 0)
 		}
 		txid, err := t.commitProgress(ctx, d, w, nil, receipt.Receipt{}, at.Took)
 		if err == nil {

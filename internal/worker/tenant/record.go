@@ -56,12 +56,14 @@ func readRecord(b []byte) (record, error) {
 
 // commit appends a record of w's draft and the request's receipt, and applies it here. It doesn't
 // wait for any disk (C1). The caller has the write turn. After an error nothing is applied.
-func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attempt, answer []byte) (lease.TXID, error) {
+func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attempt, answer []byte, pagesAt lease.TXID) (lease.TXID, error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	var r receipt.Receipt
 	if by != nil && by.Key.Class != receipt.None {
-		r = receipt.New(by.Key, by.hash, answer, s.packed)
+		if r = receipt.New(by.Key, by.hash, answer, s.packed); !w.Drafted() {
+			r = r.Showing(pagesAt)
+		}
 		if err := by.makeRoomFor(ctx, r); err != nil {
 			return 0, err
 		}

@@ -77,7 +77,7 @@ func (a *attempt) cursor(ctx context.Context) (outcome, error) {
 	return first, err
 }
 
-// Recall implements [engine.Log]. The txid is that of the receipt's record.
+// Recall implements [engine.Log]. The txid is that of the receipt's record, unless SQL left it and changed no page.
 func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, found bool, err error) {
 	r, found, err := a.d.book.Find(ctx, a.Key, a.d.now())
 	if !found {
@@ -90,12 +90,12 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 	answer, err = r.Answer(a.hash)
 	a.d.appending.Lock() // the book has a record just before the pages do, and the client's next read must see it
 	defer a.d.appending.Unlock()
-	return answer, cmp.Or(r.TXID, a.d.db.TXID()), err == nil, err
+	return answer, r.Shown(cmp.Or(r.TXID, a.d.db.TXID())), err == nil, err
 }
 
 // Commit implements [engine.Log].
-func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte) (lease.TXID, error) {
-	txid, err := a.t.commit(ctx, a.d, w, a, answer)
+func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte, pagesAt lease.TXID) (lease.TXID, error) {
+	txid, err := a.t.commit(ctx, a.d, w, a, answer, pagesAt)
 	a.doubt = a.doubt || err == nil
 	return txid, err
 }

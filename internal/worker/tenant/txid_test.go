@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,55 @@ func TestATransactionsAnswersNameItsSnapshot(t *testing.T) {
 		next(snapshot, "INSERT INTO t VALUES (1)", "SELECT count(*) FROM t")
 		next(snapshot, "SELECT count(*) FROM t", "ROLLBACK")
 		next(later, "SELECT count(*) FROM t")
+	}
+}
+
+// Such a request leaves a receipt, in a record that comes after commits which it never saw.
+func TestAFailedWriteNamesItsSnapshotEveryTime(t *testing.T) {
+	const read, write = "SELECT count(*) FROM t", "INSERT INTO t VALUES (1)"
+	f := newFleet(t, 4, Config{})
+	f.create("a")
+	writer, resends := 0, map[string]func(when string){}
+	resend := func(when string) {
+		for _, again := range resends {
+			again(when)
+		}
+	}
+	for _, begin := range []string{"BEGIN TRANSACTION READONLY", "BEGIN", "BEGIN CONCURRENT"} {
+		now := time.Now().UnixMilli()
+		for whose, key := range map[string]receipt.Key{"worker": receipt.NewMinter().Begin("a", now), "client": receipt.ClientKey(receipt.Plain, begin, now)} {
+			name := begin + " with a key of the " + whose
+			first := must(f.send(request("a", call.PipelineV2, pipeline("", false, begin, read))))
+			must(f.send(insert("a", "after "+name)))
+			resends[name] = func(when string) {
+				r := request("a", call.PipelineV2, pipeline(parse(first).Baton, false, read, write, "COMMIT"))
+				r.Key = key
+				if got := must(f.workers[writer].Serve(t.Context(), r)).TXID; got != first.TXID {
+					t.Errorf("%s got txid %d %s, want %d", name, got, when, first.TXID)
+				}
+			}
+			resends[name]("at first")
+		}
+	}
+	resend("when it was resent")
+	f.kill(0)
+	f.expect("a", read, "6")
+	writer = slices.IndexFunc(f.workers[1:], func(w *worker) bool { return w.lookup("a") != nil }) + 1
+	resend("after a failover")
+	f.admin("a", call.Sleep, "")
+	resend("after a sleep")
+}
+
+func TestAFailedWriteKeepsItsTransactionsTXID(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	answer := must(f.send(request("a", call.PipelineV2, pipeline("", false, "BEGIN", "SAVEPOINT s", "SELECT count(*) FROM t"))))
+	snapshot := answer.TXID
+	must(f.send(insert("a", "key")))
+	for _, sql := range [][]string{{"INSERT INTO t VALUES (1)", "RELEASE s"}, {"SELECT count(*) FROM t"}} {
+		if answer = must(f.send(request("a", call.PipelineV2, pipeline(parse(answer).Baton, false, sql...)))); answer.TXID != snapshot {
+			t.Errorf("%q got txid %d, want %d", sql, answer.TXID, snapshot)
+		}
 	}
 }
 

@@ -24,7 +24,17 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 	type H = *history.History
 	const concurrent, other = 4, 5
 	sighted := func() H { return overlapped(sight(4, 12, 13, 16)) }
-	conflict := func(h H) { h.Ops[concurrent].Sends[3].Code = busy }
+	names := func(txid uint64) func(H) { return func(h H) { h.Ops[concurrent].Sends[3].TXID = txid } }
+	snapshot := func(h H) { h.Ops[concurrent].Sends[2].TXID = 41; names(41)(h) }
+	refused := func(h H) { h.Ops[concurrent].Sends[3].Code = busy }
+	conflict := func(h H) { refused(h); snapshot(h) }
+	overtaken := func(h H) {
+		op := &h.Ops[concurrent]
+		op.Concurrent, op.Deferred, op.Surprising = false, true, true
+		op.Sends = []history.Send{op.Sends[0], ok(history.Stage, 43), ok(history.Stage, 43), op.Sends[3]}
+		op.Sends[1].Code, op.Sends[2].Code, op.Sends[1].TXID = busy, busy, 41
+		snapshot(h)
+	}
 	absent := func(h H) { h.Books[0] = book(4, 12, 13, 16, 24) }
 	bySetting := func(h H) { h.Ops[concurrent].BySetting = true }
 	early := func(h H) { refuse(&h.Ops[concurrent].Sends[2], 200, busy) }
@@ -38,10 +48,15 @@ func TestConcurrentTransactionsAreJudged(t *testing.T) {
 		"blind one commits after another":    {overlapped(), nil, nil},
 		"reader commits after another":       {sighted(), nil, []Promise{Serializable}},
 		"reader meets a conflict":            {sighted(), []func(H){conflict, absent}, nil},
+		"conflict names its own record":      {sighted(), []func(H){conflict, absent, names(44)}, []Promise{TXIDExact}},
+		"conflict names an older snapshot":   {sighted(), []func(H){conflict, absent, names(40)}, []Promise{TXIDRises, TXIDExact}},
+		"commit names its snapshot":          {overlapped(), []func(H){snapshot}, []Promise{TXIDRises}},
+		"overtaken one keeps its snapshot":   {sighted(), []func(H){overtaken, absent}, nil},
+		"overtaken one names its own record": {sighted(), []func(H){overtaken, absent, names(44)}, []Promise{TXIDExact}},
 		"conflict applies":                   {overlapped(), []func(H){conflict}, []Promise{NotApplied}},
 		"commit is lost":                     {overlapped(), []func(H){absent}, []Promise{Durable}},
 		"slip isn't what its client saw":     {overlapped(), []func(H){func(h H) { h.Books[0].Misfiled = 1 }}, []Promise{Serializable}},
-		"ordinary one meets a conflict":      {sighted(), []func(H){conflict, absent, func(h H) { h.Ops[concurrent].Concurrent = false }}, []Promise{Documented}},
+		"ordinary one meets a conflict":      {sighted(), []func(H){refused, absent, func(h H) { h.Ops[concurrent].Concurrent = false }}, []Promise{Documented}},
 		"hot statement meets the conflict":   {sighted(), []func(H){bySetting, early, absent, lost}, nil},
 		"early conflict with no setting":     {sighted(), []func(H){early, absent, lost}, []Promise{Atomic}},
 		"commit follows an early conflict":   {overlapped(), []func(H){bySetting, early}, []Promise{Atomic}},

@@ -42,6 +42,9 @@ func inversions(spans []span) iter.Seq2[span, span] {
 // transaction's snapshot, or may repeat the answer to a send that wasn't refused.
 func asOf(op *history.Op, i int) time.Duration {
 	s := op.Sends[i]
+	if _, stays := staysOnSnapshot(op, i); stays {
+		return op.Sends[0].Start
+	}
 	switch s.Step {
 	case history.Write, history.Commit:
 		for _, other := range op.Sends { // which may overlap, in any order
@@ -50,12 +53,30 @@ func asOf(op *history.Op, i int) time.Duration {
 			}
 		}
 	case history.Reread, history.Stage, history.Slip, history.Rollback:
-		wrote := slices.ContainsFunc(op.Sends[:i+1], func(e history.Send) bool { return e.Step == history.Stage && e.OK() })
-		if op.Parts == 0 || op.Concurrent || op.Deferred && !wrote {
+		if op.Parts == 0 || op.Concurrent || op.Deferred && !staged(op.Sends[:i+1]) {
 			return op.Sends[0].Start
 		}
 	}
 	return s.Start
+}
+
+func staged(sends []history.Send) bool {
+	return slices.ContainsFunc(sends, func(s history.Send) bool { return s.Step == history.Stage && s.OK() })
+}
+
+// staysOnSnapshot says whether an op's send is the COMMIT of a transaction that couldn't leave its
+// snapshot: a concurrent one that conflicts, or a deferred one that was overtaken. It returns the txid of that snapshot.
+func staysOnSnapshot(op *history.Op, i int) (snapshot uint64, stays bool) {
+	s := op.Sends[i]
+	if s.Step != history.Commit || s.TXID == 0 { // an older history lacks the txids of conflicts
+		return 0, false
+	}
+	for _, earlier := range op.Sends[:i] {
+		if earlier.Step != history.Commit {
+			snapshot = max(snapshot, earlier.TXID)
+		}
+	}
+	return snapshot, op.Concurrent && s.Code == busy || overtaken(op) && s.OK() && !staged(op.Sends[:i])
 }
 
 // checkTXIDs checks that each txid names one state of a tenant's book, and that the answers which must show the same have the same txid.
@@ -63,7 +84,10 @@ func checkTXIDs(r *Report, ops []*history.Op) {
 	states := map[uint64]history.Sight{}
 	for _, op := range ops {
 		named := map[history.Step]uint64{}
-		for _, s := range op.Sends {
+		for i, s := range op.Sends {
+			if snapshot, stays := staysOnSnapshot(op, i); stays && s.TXID != snapshot {
+				r.fail(TXIDExact, op, "its commit changed nothing, and got txid %d for its snapshot of %d", s.TXID, snapshot)
+			}
 			step := s.Step
 			if step == history.Reread {
 				step = history.Begin

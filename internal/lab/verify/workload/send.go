@@ -105,6 +105,8 @@ func (w *Workload) send(to Worker, req request) (r reply) {
 	}
 	if err == nil && r.OK() {
 		err = r.parseSuccess(header, req.sights)
+	} else if err == nil && r.Status == http.StatusOK && r.Code == "SQLITE_BUSY" { // a conflict names its snapshot
+		r.TXID, err = strconv.ParseUint(header.Get("Paddock-Txid"), 10, 64)
 	}
 	if err != nil {
 		r.Garbled, r.Message = true, fmt.Sprintf("%v, in %.300s", err, body)
