@@ -24,7 +24,6 @@ var open = []bug{
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
-	{"failed-write-moves-txid", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"rival-undeletes-undo-each-other", sometimes, 1, 25},

@@ -1,6 +1,6 @@
 # After a failed write, `Paddock-Txid` names a later commit than the transaction's read shows
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying [the fix of that header](txid-names-unseen-commit.md). It needs no fault. Nothing is lost.
 
@@ -19,7 +19,21 @@ and in a concurrent one that conflicts in that request.
 
 **Cause** A request that may write and ends its transaction leaves a receipt (`needsReceipt`), even if it changed nothing. `perform` (internal/worker/engine/serve.go) then replaces its basis by that record's txid.
 
-**A right result** A record with no page changes keeps the snapshot's txid for the header, and for its repeats. Or the manual says that a request which tries to write names its own record.
+**Fix** A request that changes no page names the pages that it was last on, like a read. It still leaves its record, and waits for it. Its receipt has that txid in front of the packed answer,
+behind a byte that no phrase has and that answers always escaped. So the log, the book and its segments carry it as they are, and every earlier receipt reads as before, naming its own record.
 
-**Why it is open** The first answer could name the snapshot at once, but its repeats couldn't: a receipt knows only its own record's txid. Leaving the receipt out would break rule E2, since another attempt at the request might commit.
-So the fix is a further field in the receipts of the log, the book and its segments. That was not tried.
+A concurrent transaction had a second cause. It runs again on the latest pages to look for a conflict, and still named those after finding one. It now names its snapshot again.
+
+| Option | |
+|---|---|
+| Name the snapshot in the first answer only | Its repeats would differ |
+| Leave no receipt | Breaks rule E2: another attempt at the request might commit |
+| A further field in the receipts | New versions of the log record, the book and the segments, for the same information |
+| Name the pages only if others have committed since | Fewer headers change. But a concurrent transaction that stays open after such a request would name the record, and then its older snapshot |
+
+**Cost** Up to 11 bytes, and usually 2 to 5, in the receipt of a request that changed nothing. A write that fails or changes nothing now names the commit before its record, which has the same data.
+
+**The verifier** never saw this, since it kept no header of an answer with an SQL error. We had guessed that it did, and a first version of the new rule raised false alarms. It now keeps a conflict's txid.
+The `COMMIT` of a transaction that conflicts, or that was overtaken before its first write, must name exactly its snapshot. The latter is therefore judged as of its transaction's start, as its reads are.
+
+**Tests** `TestAFailedWriteNamesItsSnapshotEveryTime`, with a worker's key and a client's, resent at once, after a failover and after a sleep; `TestAFailedWriteKeepsItsTransactionsTXID`; `TestAReceiptKeepsWhatItsAnswerShows`.
