@@ -20,6 +20,10 @@ const (
 var open = []bug{
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
+	{"cursor-hits-result-limit", always, 1, 5},
+	{"cursors-pass-memory", sometimes, 2, 20},
+	{"fast-clock-fails-nested-transactions", always, 1, 10},
+	{"glob-runs-ten-before-two", always, 1, 5},
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
