@@ -30,7 +30,6 @@ var open = []bug{
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
-	{"rival-undeletes-undo-each-other", sometimes, 1, 25},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 	{"upgraded-client-respells-keyed-time", always, 2, 10},

@@ -1,6 +1,6 @@
 # With slow storage, several undeletes of one name undo each other, and all fail
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), from [a lead](../leads/late-fixes.md). Nothing is lost, and each call is answered in time. An undelete that is sent alone succeeds.
 
@@ -19,11 +19,14 @@ All four get 503 or 504 after 9 s, and the tenant stays deleted. It showed in 6 
 still has `Keep`, `Outlast`, `Sweep` and the upload to do, which took 1.3 to 3 s here. So the least patient rival claims the name, which undoes that work, and is undone in its turn. A build that logs each step showed this.
 With an `uploadWait` of 30 s, one rival won in all 12 tries. By the code, forks and imports to one name share the fault.
 
-**A right result** The wait grows with the time that a read of storage takes, as a takeover's `rivalTurn` does.
+**The fix** The holder shows its progress. Every half second in which a call to storage has ended, or bytes have gone into its upload, it publishes its tombstone again with the next odd `Seq`.
+A rival's wait starts again at each new version. A holder that is dead or stuck shows nothing, and loses the name as soon as before. With the steps above, one undelete got 201 after about 4 s and the others 409, in 12 tries of 12.
 
-**Not explained** In the verifier's run, SQL for the name got 503 for 9 s too. Here it mostly got 404 within 6 s, and 503 only where a lone undelete failed as well.
+**Tests** `TestRivalsWaitForACreationThatGetsOn`, in which nobody won before, and `TestACreationThatIsStuckLosesTheName`.
 
-[`rival_undeletes_undo_each_other.py`](../../openbugs/cases/rival_undeletes_undo_each_other.py) shows it.
+**Cost** Two writes of a head a second, for a creation that takes over half a second. A create that meets a long import of the same name used to undo it after 3 s. It now fails after 8 s, and says that another request is creating the name.
 
-**Why a longer wait isn't enough** A holder that has died looks the same. A call that waits it out must still have time for its own work, or the name would stay blocked until the janitor comes.
-So the holder would have to show its progress. That was not tried.
+**Wrong guesses** That the wait should grow with the time of a read. A holder that has died looks the same, and a call that waits it out must still have time for its own work.
+That a plain heartbeat would do: a holder whose disk has stalled would keep the name from a fork that is resent elsewhere.
+
+**Not explained** In the verifier's run, SQL for the name got 503 for 9 s too. With the steps above it mostly got 404 within 6 s, and 503 only where a lone undelete failed as well.

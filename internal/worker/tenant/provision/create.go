@@ -19,10 +19,10 @@ import (
 const (
 	// abandonAfter is when the janitor may take an upload for dead, and delete its files.
 	abandonAfter = 6 * time.Hour
-	// maxTries outlasts rivals that claim the name meanwhile. It is small because two long uploads to
-	// one name would fence each other for ever.
+	// maxTries outlasts rivals that claim the name meanwhile. It is small because two uploads to
+	// one name that both stall would fence each other for ever.
 	maxTries = 6
-	// uploadWait is about how long another creation is given to store its files.
+	// uploadWait is about how long another creation may go without showing its [progress].
 	uploadWait = 3 * time.Second
 	// patience is how long a creation waits for storage, apart from its [Allowance].
 	patience    = 8 * time.Second
@@ -80,7 +80,7 @@ func (p *Provisioner) contend(ctx context.Context, name string, since lease.Numb
 		switch {
 		case errors.Is(err, storage.ErrStale) && try < maxTries: // the next try sees whether a refused Publish won after all
 		case errors.Is(err, storage.ErrStale):
-			return fresh, fmt.Errorf("another request is creating %s too: %w", name, err)
+			return fresh, contested(name, err)
 		case err != nil:
 			return fresh, err
 		case head.Tenant != fresh.Tenant:
@@ -89,6 +89,10 @@ func (p *Provisioner) contend(ctx context.Context, name string, since lease.Numb
 			return head, nil
 		}
 	}
+}
+
+func contested(name string, err error) error {
+	return fmt.Errorf("another request is creating %s too: %w", name, err)
 }
 
 // try returns a settled head of whichever tenant got the name.
@@ -129,13 +133,16 @@ func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, 
 // awaitRivals returns the name's state once it has a tenant, or nobody seems to be at work on it.
 // A claim undoes all that a rival has done, so creations that didn't wait might all fail.
 func (p *Provisioner) awaitRivals(ctx context.Context, name string) (storage.State, error) {
-	var rival lease.Number
+	var last storage.State
 	var since time.Time
 	share := 0.5 + rand.Float64()/2 // so that those who wait don't all give up together
 	for polls := 1; ; polls++ {
 		state, err := p.storage.Read(ctx, name)
-		if state.Promised != rival || since.IsZero() {
-			rival, since = state.Promised, time.Now()
+		if ctx.Err() != nil && due(last) > 0 {
+			return state, contested(name, ctx.Err())
+		}
+		if state.Promised > last.Promised || state.Head.Compare(last.Head.Version) > 0 || since.IsZero() {
+			last, since = last.Merge(state), time.Now()
 		}
 		if err != nil || state.Head.Exists() || time.Since(since).Seconds() >= share*due(state).Seconds() {
 			return state, err
@@ -149,7 +156,7 @@ func due(state storage.State) time.Duration {
 	switch head := state.Head; {
 	case state.Promised > head.Lease:
 		return rivalWait
-	case head.SweepAt > 1 && head.Seq == 1: // the tombstone that try publishes
+	case atWork(head):
 		return uploadWait
 	}
 	return 0
@@ -158,22 +165,26 @@ func due(state storage.State) time.Duration {
 // replaceTombstone does the rest under the lease that settled the tombstone. If that was unswept, the janitor had yet to finish with it.
 func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombstone lease.Head, unswept bool, fresh lease.Head, from *source) (_ lease.Head, err error) {
 	n := tombstone.Lease
-	err = deleted.Keep(ctx, p.storage, name, tombstone, p.cache.Clock().Latest())
+	shown := showProgress(ctx, p.storage, name, tombstone)
+	s := storage.Intercept(p.storage, shown.call)
+	err = deleted.Keep(ctx, s, name, tombstone, p.cache.Clock().Latest())
 	if err == nil && unswept {
-		err = deleted.Outlast(ctx, p.storage, name, tombstone, p.cache.Clock().Now())
+		err = deleted.Outlast(ctx, s, name, tombstone, p.cache.Clock().Now())
 	}
 	if err == nil && n > 1 {
-		err = deleted.Sweep(ctx, p.storage, name, tombstone)
+		err = deleted.Sweep(ctx, s, name, tombstone)
 	}
-	if err == nil && from != nil {
-		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, from.open()); err == nil {
+	uploads := err == nil && from != nil
+	if uploads {
+		if fresh.Manifest, err = p.upload(ctx, name, n, fresh, shown.reader(from.open())); err == nil {
 			err = from.verdict()
 		}
-		if err != nil {
+	}
+	tombstone = shown.stop()
+	if err != nil {
+		if uploads {
 			p.abandon(ctx, name, tombstone)
 		}
-	}
-	if err != nil {
 		return fresh, err
 	}
 	fresh.Version = lease.Version{Lease: n, Seq: tombstone.Seq + 1}

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -201,6 +202,64 @@ func TestRivalsDoNotUndoEachOtherOnSlowStorage(t *testing.T) {
 		if winners.Load() != 1 {
 			t.Errorf("%d won", winners.Load())
 		}
+	})
+}
+
+// crawl is storage whose calls about files each take a while.
+func crawl(s storage.Storage, each time.Duration) storage.Storage {
+	return storage.Intercept(s, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+		if strings.Contains(call.Kind, "file") && !ctxtime.Sleep(ctx, each) {
+			return ctx.Err()
+		}
+		return run(ctx)
+	})
+}
+
+// slowly returns a provisioner of another worker, whose pages go the same way as its heads.
+func (s *site) slowly(through storage.Storage) *provision.Provisioner {
+	return provision.New(through, pagestest.NewCache(s.t, through), s.t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
+}
+
+func TestRivalsWaitForACreationThatGetsOn(t *testing.T) {
+	for _, latency := range []time.Duration{50, 150, 250, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			s, file := newSite(t), database(1, 9)
+			p := s.slowly(crawl(metered.New(s, latency*time.Millisecond, nil), 500*time.Millisecond))
+			s.must(s.FromFile(t.Context(), "a", bytes.NewReader(database(2, 9)), 1<<30, nil))
+			s.deleteA()
+			var rivals sync.WaitGroup
+			var winners atomic.Int64
+			for range 8 {
+				rivals.Go(func() {
+					if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(file), 1<<30, nil); err == nil {
+						winners.Add(1)
+					} else if !errors.Is(err, provision.ErrExists) {
+						t.Errorf("at %d ms a call: %v", latency, err)
+					}
+				})
+			}
+			rivals.Wait()
+			if winners.Load() != 1 {
+				t.Fatalf("at %d ms a call, %d won", latency, winners.Load())
+			}
+			s.want("a", file)
+		})
+	}
+}
+
+func TestACreationThatIsStuckLosesTheName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, file := newSite(t), database(1, 9)
+		var stuck sync.WaitGroup
+		stuck.Go(func() {
+			if _, err := s.slowly(crawl(s, time.Hour)).FromFile(t.Context(), "a", bytes.NewReader(database(2, 9)), 1<<30, nil); err == nil {
+				t.Error("the one that was stuck succeeded")
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+		s.must(s.FromFile(t.Context(), "a", bytes.NewReader(file), 1<<30, nil))
+		stuck.Wait()
+		s.want("a", file)
 	})
 }
 
