@@ -44,7 +44,9 @@ func startLongWriter(t *testing.T, shares bool) (url string, shared *atomic.Int6
 	return url, shared
 }
 
+// postUnread takes a new connection. On one that has been read from, the kernel's buffer may have grown to take a whole answer.
 func (r rig) postUnread(tenant string) *http.Response {
+	http.DefaultClient.CloseIdleConnections()
 	resp, err := http.Post(r.url+"/db/"+tenant+"/v2/pipeline", api.ContentJSON, strings.NewReader("{}"))
 	if err != nil {
 		r.t.Fatal(err)
