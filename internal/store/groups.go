@@ -175,12 +175,16 @@ type NodeStatus struct {
 
 // Status asks every store how it is, for a second at most. Its error is always ctx's.
 func (c *Client) Status(ctx context.Context) ([]NodeStatus, error) {
-	short, cancel := context.WithTimeout(ctx, statusTimeout/2)
+	return c.statusWithin(ctx, statusTimeout)
+}
+
+func (c *Client) statusWithin(ctx context.Context, patience time.Duration) ([]NodeStatus, error) {
+	short, cancel := context.WithTimeout(ctx, patience/2)
 	defer cancel()
 	_, _ = c.refreshTogether(short) // without the first group, the last known map must do
 	m := c.known.Load()
 
-	short, cancel = context.WithTimeout(ctx, statusTimeout/2)
+	short, cancel = context.WithTimeout(ctx, patience/2)
 	defer cancel()
 	var all []NodeStatus
 	for g, group := range m.Groups {

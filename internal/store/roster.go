@@ -124,7 +124,7 @@ func (n *node) acceptLoss() ([]byte, error) {
 // AcceptLoss lets each group that waits for two directories, or is an old copy, go on with what is left, and returns the
 // stores whose former directories it has given up. One store's consent reaches the others in its roster.
 func (c *Client) AcceptLoss(ctx context.Context) (accepted []string, err error) {
-	all, err := c.Status(ctx)
+	all, err := c.statusWithin(ctx, 2*reportTimeout) // or a store that is only slow would pass for one that doesn't wait
 	done := map[int]bool{}
 	for _, s := range all {
 		if len(s.Awaited) == 0 && s.Detail != errOldCopy.Error() || done[s.Group] {
@@ -133,7 +133,10 @@ func (c *Client) AcceptLoss(ctx context.Context) (accepted []string, err error) 
 		done[s.Group] = true
 		var stores []string
 		reply, failure := ask(ctx, c.stores.peers, s.Name, &request{op: opAcceptLoss})
-		if failure = cmp.Or(failure, json.Unmarshal(reply, &stores)); failure != nil {
+		if failure = cmp.Or(failure, json.Unmarshal(reply, &stores)); failure == nil && len(stores) == 0 {
+			failure = fmt.Errorf("store %s can't hear its peers, or no longer waits", s.Name)
+		}
+		if failure != nil {
 			err = errors.Join(err, fmt.Errorf("accepting the loss of %q: %w", s.Awaited, failure))
 		}
 		accepted = append(accepted, stores...)

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"paddock/internal/base/peer"
+	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/quorum"
@@ -120,6 +123,34 @@ func TestConsentLetsAGroupGoOnAndCoversNoLaterLoss(t *testing.T) {
 		}
 		r.check(10)
 		r.awaitUp()
+	}
+}
+
+func TestConsentIsNeverSaidToBeNeedlessWhileAGroupWaits(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		delay    time.Duration
+		accepted []string
+	}{"the stores are slow": {statusTimeout * 3 / 5, first[:2]}, "they have just lost touch": {0, nil}} {
+		network := peertest.New(t)
+		for _, store := range first {
+			network.Start(store).Handle(peer.Store, func(r *peer.Request) error {
+				_, body := cutLabel(r.Body)
+				switch q, err := decodeRequest(body); {
+				case err == nil && q.op == opStatus:
+					time.Sleep(c.delay)
+					return r.Reply(encodeReply(json.Marshal(report{Trouble: "it waits", Awaited: first[:2]}))...)
+				case err == nil && q.op == opAcceptLoss:
+					return r.Reply(encodeReply(json.Marshal(c.accepted))...)
+				}
+				return r.Reply(encodeReply(nil, errUnavailable)...)
+			})
+		}
+		client, err := NewClient(network.Start("client"), first)
+		must(t, err)
+		if accepted, err := client.AcceptLoss(t.Context()); err == nil && len(accepted) == 0 {
+			t.Errorf("when %s, no group is said to wait", name)
+		}
 	}
 }
 
