@@ -1,0 +1,26 @@
+# After a failed import of a name, `restore-cluster` can succeed without that tenant's files
+
+Status: open
+
+Found by an independent tester (a model), by reading. The backup keeps the data, but nothing says that the new cluster lacks it.
+
+**Promise** `restore-cluster` brings back "everything in the snapshot", and can be run again (docs/backups.md).
+
+**Steps**
+
+1. Interrupt a `restore-cluster`.
+2. Let an import of one of the names that it hasn't reached fail while its file is being stored. The case sends a damaged file of 17 MB.
+   By the code, a `backup restore` of an urgent tenant that is cut short does the same.
+3. Run `restore-cluster` again. It says that "another tenant named acme was created during the restore", so repeat it until it exits 0.
+
+It then says that all is restored, and the status is "All is well". But reads of the tenant get 503, "no such file in storage", or only its history is gone.
+Another run is refused, since the restore has finished. It showed in 5 runs of 5.
+
+**Control** If the first rerun comes 45 s after the import, the tenant is whole.
+
+**Cause** The failed import leaves a tombstone with a sweep time, which the janitor clears about 35 s later. Until then `WriteStored` (internal/worker/front/admin/rebuild.go) drops each file and answers 204,
+leaving it to `PublishStored` to refuse the name. If the janitor comes in between, that finds the name unused, and publishes the head without the files that were dropped.
+
+**A right result** `WriteStored` refuses a file unless it stores it, or the name's head is the snapshot's tenant. A sweep between a name's files and its head must fail that name too.
+
+[`rerun_restores_tenant_without_files.py`](../../openbugs/cases/rerun_restores_tenant_without_files.py) shows it.

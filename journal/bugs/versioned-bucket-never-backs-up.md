@@ -1,0 +1,22 @@
+# With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants
+
+Status: open
+
+Found by an independent tester (a model), in plain use of SeaweedFS 4.18, the server that the tests run on. The fault is that server's, but Paddock neither refuses it nor copes.
+
+**Promise** "A bucket may have versioning" (docs/storage.md). A run adds a snapshot, and a listing has each tenant once (docs/guarantees.md).
+
+**Steps** Switch versioning on in a bucket, start a cluster on it, and create `alpha`, `beta` and `gamma`.
+
+- `paddock backup run` never ends, prints nothing and saves no snapshot.
+- A listing in pages of two gives `alpha, beta, beta, gamma`.
+- With `acme` and `acme-eu`, the listing is out of order, and one in pages of one or two never ends.
+
+**Control** Without versioning all is right. So is a versioned bucket as the backups' place, with 2,700 files and pruning.
+
+**Cause** In such a bucket the server lists as if each key had a suffix, which it keeps versions under. So `start-after=gamma` returns `gamma` again, and `acme-eu` comes before `acme`.
+`Storage.pages` (internal/storage/s3/s3.go) passes that on unchecked. A backup's `scan` (internal/backup/pass.go) ends only at an empty page, so it captures the last tenant for ever.
+
+**A right result** Keys that don't follow `after` are dropped, and the order is mended, or such a server is refused at the start. A backup fails if a page doesn't advance.
+
+[`versioned_bucket_never_backs_up.py`](../../openbugs/cases/versioned_bucket_never_backs_up.py) shows it. It needs `weed` on `PATH`.
