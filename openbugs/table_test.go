@@ -30,6 +30,7 @@ var open = []bug{
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"hung-disk-holds-large-requests", always, 1, 30},
 	{"hung-disk-keeps-revoked-token", always, 1, 45},
+	{"hung-reads-keep-tenants-down", always, 1, 40},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"restarted-workers-stay-drained", sometimes, 1, 30},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
