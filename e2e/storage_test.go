@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -117,11 +116,9 @@ func TestEveryStoreIsReplacedAtANewAddress(t *testing.T) {
 	for _, n := range s.Role("store") {
 		n.Kill()
 		storagetest.Must(t, n.Wipe())
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		storagetest.Must(t, err)
-		l.Close()
+		addr := s.SpareAddr()
 		for _, flag := range []string{"--peer-listen", "--peer-advertise"} {
-			n.Argv[slices.Index(n.Argv, flag)+1] = l.Addr().String()
+			n.Argv[slices.Index(n.Argv, flag)+1] = addr
 		}
 		s.start(n)
 		s.awaitStatus(true, "")

@@ -92,6 +92,9 @@ func (c *Cluster) AddWorker(ctx context.Context) (*Node, error) {
 	return n, c.writeManifest()
 }
 
+// SpareAddr returns an address from the cluster's own ports that no node has, and that nothing else will take.
+func (c *Cluster) SpareAddr() string { return c.layout.port() }
+
 // Node returns the node of that name, or nil.
 func (c *Cluster) Node(name string) *Node {
 	if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {

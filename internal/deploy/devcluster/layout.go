@@ -13,7 +13,8 @@ import (
 	"sync"
 )
 
-const lowestPort = 10000
+// Free ports lie between these. The tests' S3 server takes its own from just above, long before it listens on them.
+const lowestPort, portCeiling = 10000, 32000
 
 // highestPort keeps free ports below the range that the kernel gives to outgoing connections, so that none
 // of those takes the port of a node while it is down. A range that starts very low can't be avoided.
@@ -21,7 +22,7 @@ var highestPort = sync.OnceValue(func() int {
 	ephemeral := 32768
 	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
 	_, _ = fmt.Sscan(string(text), &ephemeral) // where it can't be read, Linux's default stands
-	return min(max(ephemeral, 16384), 32768) - portBlock
+	return min(max(ephemeral, 16384), portCeiling) - portBlock
 })
 
 const portBlock = 32
