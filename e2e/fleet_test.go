@@ -112,7 +112,7 @@ func TestRemovingASecondMemberNeedsConsent(t *testing.T) {
 	s.sql(token, "UPDATE counter SET n = 5").gives("")
 	s.admin("POST /v1/tenants/counter-0/sleep", "").is(http.StatusOK)
 	s.sql(token, "SELECT n FROM counter").gives("5")
-	tenant := s.show("counter-0")
+	tenant := s.showComplete("counter-0")
 	first, second := s.Node(tenant.Writer), s.Node(tenant.Standbys[0])
 	s.admin("POST /v1/nodes/"+first.Name+"/remove", "").refused(api.Conflict).has("running")
 
@@ -239,7 +239,7 @@ func TestDashboard(t *testing.T) {
 	needNode(t, dir)
 	s := startSite(t, devcluster.Config{})
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
-	s.admin("POST /v1/tenants/acme/move", fmt.Sprintf(`{"to": %q}`, s.show("acme").Standbys[0])).is(http.StatusOK)
+	s.admin("POST /v1/tenants/acme/move", fmt.Sprintf(`{"to": %q}`, s.showComplete("acme").Standbys[0])).is(http.StatusOK)
 	s.awaitStatus(true, "All is well")
 
 	test := exec.CommandContext(t.Context(), "npm", "run", "browser-test")

@@ -44,7 +44,11 @@ func (s site) servesAgain(token string) {
 	s.admin("GET /metrics", "").has("paddock_storage_wrong 0")
 }
 
+// killAll ends the nodes so that none can act on another's death, as by taking its tenants over.
 func killAll(nodes []*devcluster.Node) {
+	for _, n := range nodes {
+		n.Pause()
+	}
 	for _, n := range nodes {
 		n.Kill()
 	}

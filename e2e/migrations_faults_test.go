@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,21 +32,22 @@ func (s site) through(worker string) site {
 func startCuttableSite(t *testing.T, config devcluster.Config) (site, *partition.Network) {
 	network := partition.New()
 	t.Cleanup(network.Close)
-	config.Advertise = network.Advertise
-	s := startSite(t, config)
-	pids := map[string]int{}
-	for _, n := range s.Nodes {
-		pids[n.Name] = n.PID()
-	}
-	network.Identify(func(name string) int { return pids[name] })
-	return s, network
+	var nodes sync.Map // also those that join later
+	config.Advertise, config.Prepare = network.Advertise, func(n *devcluster.Node) { nodes.Store(n.Name, n) }
+	network.Identify(func(name string) int {
+		if n, known := nodes.Load(name); known {
+			return n.(*devcluster.Node).PID()
+		}
+		return 0
+	})
+	return startSite(t, config), network
 }
 
 func TestAMigrationNamesAWorkerThatJoinedUnseen(t *testing.T) {
 	t.Parallel()
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
 	blind := s.through("worker-1")
-	network.Split([]string{"worker-1"}, []string{"coordinator-0"})
+	network.Split([]string{"worker-1"}, []string{"coordinator-0", "worker-3"}) // with no coordinator, it would meet a worker that called it
 	late, err := s.AddWorker(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -56,6 +58,9 @@ func TestAMigrationNamesAWorkerThatJoinedUnseen(t *testing.T) {
 		t.Errorf("the answer is %+v, from a worker that has never heard of %s", rollout, late.Name)
 	}
 	blind.admin("GET /v1/migrations", "").is(http.StatusOK).has(late.Name)
+	if nodes := blind.nodes(); slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == late.Name }) {
+		t.Errorf("it has heard of %s after all: %+v", late.Name, nodes)
+	}
 
 	late.Kill()
 	blind.admin("POST /v1/nodes/"+late.Name+"/remove", "").is(http.StatusNoContent)
@@ -118,7 +123,7 @@ func TestAddingNeverSucceedsWhileAnOldSchemaIsServed(t *testing.T) {
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
 	token := s.create("a", "")
 	s.sql(token, "CREATE TABLE t(n)").gives("")
-	tenant := s.show("a")
+	tenant := s.showComplete("a")
 	cli := s.through(tenant.Standbys[0]).terminal()
 	heal := network.Split([]string{tenant.Writer}, []string{"store-0", "store-1", "store-2"})
 
@@ -141,7 +146,7 @@ func TestTheTenantsOfAWorkerListedAsDownAreAwaited(t *testing.T) {
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
 	defer s.Kill()
 	s.sql(s.create("a", ""), "CREATE TABLE t(n)").gives("")
-	tenant := s.show("a")
+	tenant := s.showComplete("a")
 	other := s.through(tenant.Standbys[0])
 	status := func() api.MigrationStatus {
 		return bodyOf[api.MigrationStatus](other.admin("GET /v1/migrations", "").is(http.StatusOK))

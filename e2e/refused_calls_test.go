@@ -27,7 +27,7 @@ func TestAnAcceptedLossThatDoesNotFinishIsInDoubt(t *testing.T) {
 	token := s.counters(1)["counter-0"]
 	s.admin("POST /v1/tenants/counter-0/sleep", "").is(http.StatusOK) // so that it opens with all three workers as members
 	s.sql(token, "UPDATE counter SET n = 1").gives("")
-	standbys := s.show("counter-0").Standbys
+	standbys := s.showComplete("counter-0").Standbys
 	s.unmountWorkers()
 	for _, name := range standbys {
 		s.Node(name).Kill()

@@ -46,7 +46,7 @@ func TestTheStatusOfMigrationsIsRightOrUnknownAfterAFailover(t *testing.T) {
 	s.sql(token, "CREATE TABLE t(n)").is(http.StatusOK)
 	s.admin("POST /v1/migrations", `{"name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated)
 	s.sql(token, "SELECT n FROM t").gives("1")
-	before := s.show("a")
+	before := s.showComplete("a")
 	other := s.through(before.Standbys[0])
 	want := func(applied, unknown int) {
 		t.Helper()
@@ -60,7 +60,7 @@ func TestTheStatusOfMigrationsIsRightOrUnknownAfterAFailover(t *testing.T) {
 	want(1, 0)
 
 	other.sql(token, "INSERT INTO t VALUES (2)").is(http.StatusOK)
-	now := other.show("a")
+	now := other.showComplete("a")
 	other = s.through(now.Standbys[0])
 	s.Node(now.Writer).Pause()
 	s.Node(now.Standbys[1]).Kill()

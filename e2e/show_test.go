@@ -28,7 +28,7 @@ func TestShowMarksWhatIsOldOrHeld(t *testing.T) {
 	})
 	s.awaitStatus(true, "All is well")
 	s.sql(acme, "INSERT INTO t VALUES (1)").gives("")
-	killAll([]*devcluster.Node{s.Node(open.Writer), s.Node(open.Standbys[0])})
+	killAll([]*devcluster.Node{s.Node(open.Standbys[0]), s.Node(open.Writer)}) // the last member then starts no takeover
 	if shown := s.show("acme"); !shown.Stale {
 		t.Errorf("without its writer, it is shown as %+v", shown)
 	}
