@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -93,10 +92,7 @@ func TestAReplacedStoreThatWakesUpStops(t *testing.T) {
 	s.sql(token, "CREATE TABLE t AS SELECT 1").gives("")
 	old := s.Node("store-1")
 	old.Pause()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	s.must(err)
-	addr := listener.Addr().String()
-	s.must(listener.Close())
+	addr := s.SpareAddr()
 	replacement := startProgram(t, slices.Concat(old.Argv, []string{"--dir", t.TempDir(), "--peer-listen", addr, "--peer-advertise", addr, "--metrics-listen="})...)
 	waitUntil(t, "the replacement has caught up", func() bool { return strings.Contains(replacement.LogTail(50), "caught up") })
 
