@@ -60,23 +60,19 @@ func ReadIdentity(ctx context.Context, s Storage) (Identity, error) {
 
 // Identify returns the settled identity of s, and gives it one if it has none.
 func Identify(ctx context.Context, s Storage) (Identity, error) {
-	head, err := untilWon(ctx, func() (lease.Head, error) {
-		// Most of the workers that start together need no claim, and so upset nobody else's.
-		state, err := s.Read(ctx, IdentityName)
-		if err != nil || state.Head.Lease != 0 && s.Publish(ctx, IdentityName, state.Head) == nil {
-			return state.Head, err
+	var inherited bool
+	head, err := UpdateUnless(ctx, s, IdentityName, func(state State) (_ bool, err error) {
+		if Settles(ctx, s, IdentityName, state) { // as for most of the workers that start together
+			return true, nil
 		}
-		inherited, err := InUse(ctx, s)
-		if err != nil {
-			return lease.Head{}, err
+		inherited, err = InUse(ctx, s)
+		return false, err
+	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		if len(head.Settings) == 0 {
+			id := 2 + rand.N(ID(math.MaxUint64-1))
+			head.Settings = wire.Bool(wire.Fixed([]byte{identityFormat}, id), inherited)
 		}
-		return updateOnce(ctx, s, IdentityName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-			if len(head.Settings) == 0 {
-				id := 2 + rand.N(ID(math.MaxUint64-1))
-				head.Settings = wire.Bool(wire.Fixed([]byte{identityFormat}, id), inherited)
-			}
-			return head, nil
-		})
+		return head, nil
 	})
 	if err != nil {
 		return Identity{}, err

@@ -29,4 +29,4 @@ A rival's wait starts again at each new version. A holder that is dead or stuck 
 **Wrong guesses** That the wait should grow with the time of a read. A holder that has died looks the same, and a call that waits it out must still have time for its own work.
 That a plain heartbeat would do: a holder whose disk has stalled would keep the name from a fork that is resent elsewhere.
 
-**Not explained** In the verifier's run, SQL for the name got 503 for 9 s too. With the steps above it mostly got 404 within 6 s, and 503 only where a lone undelete failed as well.
+In the verifier's run, SQL for the name got 503 for 9 s too. That had [a cause of its own](rival-updates-undo-each-other.md).

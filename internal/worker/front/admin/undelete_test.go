@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/storage/metered"
 	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/tenant/provision"
 )
@@ -46,6 +49,38 @@ func TestAnUndeleteThatRacesADeletionRevivesNoEarlierTenant(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// No janitor has made the deletion's record, so each of them sets out to.
+func TestOneOfRivalUndeletesWinsRightAfterTheDeletion(t *testing.T) {
+	for _, latency := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, heads := t.Context(), metered.New(memory.New(), latency, nil)
+			cache := pagestest.NewCache(t, heads)
+			tenants := &Tenants{Storage: heads, Pages: cache, Provisioner: provision.New(heads, cache, "", nil), Retention: func() time.Duration { return time.Hour }}
+			head, err := tenants.Provisioner.Empty(ctx, "a", nil)
+			head.Seq, head.Deleted, head.SweepAt = head.Seq+1, true, 1
+			if err := errors.Join(err, heads.Publish(ctx, "a", head)); err != nil {
+				t.Fatal(err)
+			}
+			var rivals sync.WaitGroup
+			var winners atomic.Int64
+			for i := range 5 {
+				rivals.Go(func() {
+					time.Sleep(time.Duration(i) * latency * 7 / 10)
+					if _, err := tenants.Undelete(ctx, "a", api.Undelete{}); err == nil {
+						winners.Add(1)
+					} else if api.CodeOf(err) != api.AlreadyExists {
+						t.Errorf("at %v a call: %v", latency, err)
+					}
+				})
+			}
+			rivals.Wait()
+			if winners.Load() != 1 {
+				t.Errorf("at %v a call, %d won", latency, winners.Load())
+			}
+		})
+	}
 }
 
 func TestADeletedTenantEndsWithTodaysRetention(t *testing.T) {

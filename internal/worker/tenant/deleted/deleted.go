@@ -74,11 +74,8 @@ func Keep(ctx context.Context, s storage.Storage, name string, tombstone lease.H
 		record = Ended(record)
 	}
 	key := Tenant{Name: name, Head: record}.Key()
-	state, err := s.Read(ctx, key)
-	if err == nil && state.Head.Lease != 0 && s.Publish(ctx, key, state.Head) == nil {
-		return nil // that settles it (S3), and unlike a claim it makes no rival start again
-	}
-	_, err = storage.Update(ctx, s, key, func(_ lease.Number, found lease.Head) (lease.Head, error) {
+	made := func(state storage.State) (bool, error) { return storage.Settles(ctx, s, key, state), nil }
+	_, err := storage.UpdateUnless(ctx, s, key, made, func(_ lease.Number, found lease.Head) (lease.Head, error) {
 		if found.Lease != 0 {
 			return found, nil
 		}
@@ -120,21 +117,21 @@ var errNotPending = errors.New("the tombstone has been dealt with")
 
 // Collect is [Named], after making the record for the name's latest deletion, in case no janitor has come yet.
 func Collect(ctx context.Context, s storage.Storage, name string, now time.Time) ([]Tenant, error) {
-	state, err := s.Read(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	kept, err := Named(ctx, s, name)
-	recorded := slices.ContainsFunc(kept, func(t Tenant) bool { return t.Head.Tenant == state.Head.Tenant })
-	if err != nil || recorded || !Pending(state.Head) {
-		return kept, err // with no claim, which would disturb a writer, or undo a creation under way
-	}
-	tombstone, err := storage.Update(ctx, s, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	var kept []Tenant
+	var complete bool
+	tombstone, err := storage.UpdateUnless(ctx, s, name, func(state storage.State) (_ bool, err error) {
+		kept, err = Named(ctx, s, name)
+		complete = !Pending(state.Head) || slices.ContainsFunc(kept, func(t Tenant) bool { return t.Head.Tenant == state.Head.Tenant })
+		return complete, err
+	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !Pending(head) {
 			return head, errNotPending
 		}
 		return head, nil
 	})
+	if complete {
+		return kept, err
+	}
 	if err == nil {
 		err = Keep(ctx, s, name, tombstone, now)
 	}
@@ -159,11 +156,8 @@ func Purge(ctx context.Context, s storage.Storage, t Tenant) error {
 // Hasten calls the janitor at once to a name that has no tenant, if a creation may have left files there.
 func Hasten(ctx context.Context, s storage.Storage, name string) error {
 	waits := func(head lease.Head) bool { return head.Deleted && head.SweepAt > 1 }
-	state, err := s.Read(ctx, name)
-	if err != nil || !waits(state.Head) {
-		return err
-	}
-	_, err = storage.Update(ctx, s, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	needless := func(state storage.State) (bool, error) { return !waits(state.Head), nil }
+	_, err := storage.UpdateUnless(ctx, s, name, needless, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !waits(head) {
 			return head, errNotPending
 		}

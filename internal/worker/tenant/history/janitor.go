@@ -122,13 +122,12 @@ func (j *Janitor) due(head lease.Head) bool {
 func (j *Janitor) tidy(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
-	// Read first, since a claim would disturb a writer.
-	if state, err := j.Storage.Read(ctx, name); err != nil {
-		return err
-	} else if !j.due(state.Head) {
-		return errNotDue
-	}
-	head, err := storage.Update(ctx, j.Storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	head, err := storage.UpdateUnless(ctx, j.Storage, name, func(state storage.State) (bool, error) {
+		if !j.due(state.Head) {
+			return true, errNotDue
+		}
+		return false, nil
+	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !j.due(head) {
 			return head, errNotDue
 		}

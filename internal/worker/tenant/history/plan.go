@@ -101,11 +101,8 @@ func (j *Janitor) advanceAll(ctx context.Context, entries []storage.Entry, reten
 }
 
 func (j *Janitor) advance(ctx context.Context, name string, retention time.Duration) error {
-	// Read first, since a claim would disturb a writer.
-	if state, err := j.Storage.Read(ctx, name); err != nil || sooner(name, state.Head, retention) == 0 {
-		return err
-	}
-	_, err := storage.Update(ctx, j.Storage, name, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	needless := func(state storage.State) (bool, error) { return sooner(name, state.Head, retention) == 0, nil }
+	_, err := storage.UpdateUnless(ctx, j.Storage, name, needless, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		at := sooner(name, head, retention)
 		if head.SweepAt = at; at == 0 {
 			return head, errNotDue
