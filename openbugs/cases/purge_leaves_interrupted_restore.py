@@ -1,10 +1,18 @@
 """A purge leaves the files that an interrupted `restore-cluster` stored under the name."""
 
 import os
+from pathlib import Path
 
 from rig import Verdict, World, until
 
 ERASED_S = 75  # a minute is promised
+
+
+def content(file: Path) -> bytes:
+    try:
+        return file.read_bytes()
+    except (FileNotFoundError, IsADirectoryError):  # a running store removes files
+        return b""
 
 
 def check(w: World) -> Verdict:
@@ -20,7 +28,7 @@ def check(w: World) -> Verdict:
     new, part = w.cluster(), secret[50000:50032]
 
     def holders() -> list[str]:
-        return [store.name for store in new.stores if any(part in file.read_bytes() for file in store.folder.rglob("*") if file.is_file())]
+        return [store.name for store in new.stores if any(part in content(file) for file in store.folder.rglob("*"))]
 
     if not w.control:
         last = max(place.glob("files/*/*"))
