@@ -2,13 +2,18 @@ package client
 
 import (
 	"database/sql"
+	"errors"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"paddock/api"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/receipt"
 )
 
 // stored returns the text that a time is sent as.
@@ -64,5 +69,21 @@ func TestOtherProgramsTimesStayTheSameText(t *testing.T) {
 		if err := back.Scan(timeOrValue(text, "TEXT")); err != nil || back.String != text {
 			t.Errorf("%s came back as %s: %v", text, back.String, err)
 		}
+	}
+}
+
+func TestAnEarlierSpellingOfATimeIsSentOnlyToFindItsAnswer(t *testing.T) {
+	for arg, sends := range map[any]int{"no time": 1, time.Unix(1, 0): 2} {
+		w := startWorker(t, refuse(api.KeyReused))
+		_, err := connect(t, time.Minute, w.URL).Tenant("a").Exec(WithKey(t.Context(), "k"), "INSERT INTO t VALUES (?)", arg)
+		if stamps := w.sent(api.HeaderStamp); Code(err) != api.KeyReused || !slices.Equal(stamps, []string{"", recallStamp}[:sends]) {
+			t.Errorf("%v was sent with the stamps %q, and got %v", arg, stamps, err)
+		}
+	}
+	now := time.Now().UnixMilli()
+	stamp, _ := strconv.ParseInt(recallStamp, 10, 64)
+	_, _, err := receipt.NewBook(nil).Find(t.Context(), receipt.ClientKey(receipt.Stamped, "k", stamp), receipt.Time{Wall: now, Passed: now})
+	if _, refused := errors.AsType[*receipt.ExpiredError](err); !refused {
+		t.Errorf("a writer that has forgotten the key would run it: %v", err)
 	}
 }
