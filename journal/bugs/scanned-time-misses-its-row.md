@@ -20,6 +20,8 @@ No type of the driver's own reaches both. So the stored text would have to be th
 | Way | What breaks |
 |---|---|
 | Store a zone of `+00:01`, whose sign does sort before the digits | For a minute a day, the text and the scanned time have another date |
+| Return the time in a zone of one second, which is spelled `+00:00` and would sort | The text is a second off, for SQLite and every other reader |
+| Return a type of the driver's own that converts to `time.Time` | Tried on package `sql` of 1.26. It reaches a `time.Time`, and a `string` gets an error and no wrong text. But so does a program that only prints it, and an `any` or a `Scanner` gets a type that it doesn't know |
 | Return a string, unless the column is declared for times | No `time.Time` comes back from `max(at)`, or from any `STRICT` table, as it did in 0.2.0. A `DATETIME` column keeps the bug |
 | Respell string arguments that look like times | Programs that never used a `time.Time` miss the rows that they have, and other clients read altered text |
 | Respell only strings that this client has lately scanned | The same, but now and then. A key that has been through another process still misses |

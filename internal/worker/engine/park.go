@@ -84,7 +84,17 @@ func (r *run) leave() {
 	}
 	defer s.mu.Unlock()
 	s.sending.Store(false)
-	r.park(s, r.held(), r.engine.now())
+	r.park(s, r.held() || r.lingers && r.linger(), r.engine.now())
+}
+
+// linger keeps nothing of a stream but its answer, if there is room for that. Its request has written and
+// then undone that, or closed it, and left no receipt for a resend. No later baton names it.
+func (r *run) linger() bool {
+	r.release(r.db)
+	r.db.mu.Lock()
+	r.stream.opener = nil
+	r.db.mu.Unlock()
+	return r.stream.last.answer != nil && r.keepStream() == nil
 }
 
 // park hands the holdings back to a locked stream, whose client was last heard at the given time.
@@ -97,7 +107,7 @@ func (r *run) park(s *stream, held bool, lastAt time.Duration) {
 		return
 	}
 	r.shed()
-	repeatOnly := r.owesRepeat() && !r.open() && !r.needsWriter()
+	repeatOnly := r.lingers || r.owesRepeat() && !r.open() && !r.needsWriter()
 	if repeatOnly && r.conn == nil && r.kept != nil {
 		r.kept.Force(int64(r.stored.size() + len(s.last.answer)))
 	}

@@ -29,6 +29,7 @@ type plan struct {
 	readOnly   bool   // it may never write
 	concurrent bool   // that transaction writes to an overlay, without the turn
 	drafts     bool   // the overlay has been written to, or may be in this request
+	sketches   bool   // this request itself may write to it
 	hot        bool   // the concurrent transaction has a statement over which others have conflicted
 	firstRead  []byte // in the transaction
 	habit      uint64 // its shape, if it takes a deferred transaction's snapshot
@@ -120,7 +121,7 @@ func (r *run) planStatement(sql []byte, conditional, skippable bool) {
 	}
 	switch {
 	case p.open && p.concurrent && changesRows(kind):
-		p.drafts = true
+		p.drafts, p.sketches = true, true
 	case kind.Writes(), kind == sqltext.BeginWrite && !concurrent, kind == sqltext.Commit && p.drafts:
 		p.writes = true
 	}

@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +115,28 @@ func TestAResentStatementThatEndedItsTransactionGetsItsFirstAnswer(t *testing.T)
 		resent.key = ""
 		wantLost(t, resent)
 		equal(t, tn.Busy(), false)
+	}
+}
+
+func TestAResentWriteThatItsRequestRolledBackGetsItsFirstAnswer(t *testing.T) {
+	write := execute(`INSERT INTO accounts VALUES (99, random()) RETURNING *`)
+	for _, begin := range []string{`BEGIN IMMEDIATE`, `BEGIN CONCURRENT`} {
+		for _, end := range []object{execute(`ROLLBACK`), closeStream} {
+			onFakeTime(t, func(t *testing.T, tn *tenant) {
+				tn.stream().script(bank)
+				var earliest *stream
+				for i := range 300 { // more than a tenant has room for
+					s, key := tn.stream().script(begin).script(balances), fmt.Sprint(i)
+					first := s.fork(key)
+					equal(t, first.send(write, end)[0].String(), s.fork(key).send(write, end)[0].String())
+					earliest = cmp.Or(earliest, first)
+					time.Sleep(time.Millisecond)
+				}
+				earliest.want(`SELECT count(*) FROM accounts WHERE id = 99`, "0")
+				time.Sleep(6 * time.Minute)
+				equal(t, tn.Busy(), false)
+			})
+		}
 	}
 }
 

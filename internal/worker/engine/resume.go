@@ -20,6 +20,7 @@ type standing struct {
 	gone     bool // its temporary tables or stored SQL are, so its next statement outside that transaction closes it
 	closed   bool // the answer gets no baton
 	finished bool // the client has closed it
+	lingers  bool // see [run.linger]
 }
 
 // read decodes the request, and takes on the part of its stream that the baton carries.

@@ -128,9 +128,11 @@ func (r *run) perform(dst []byte) (reply, error) {
 		} else if inherited {
 			r.engine.spent.add(r.stream.id, r.stream.seq)
 		}
+	} else {
+		r.lingers = inherited && (r.plan.writes || r.plan.sketches) && !r.held() && !r.flushed
 	}
 	r.detach()
-	if s := r.stream; s != nil && r.held() {
+	if s := r.stream; s != nil && (r.held() || r.lingers) {
 		s.seq++
 		s.last = exchange{request: xxh3.Hash(r.req.Body), shown: cmp.Or(out.Shown(), r.pagesAt)}
 		if answer := out.body[len(dst):]; len(answer) <= maxReplayBytes && !r.flushed {
