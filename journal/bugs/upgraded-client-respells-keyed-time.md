@@ -1,6 +1,6 @@
 # A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), following the changelog from 0.2.0. Nothing was lost or doubled.
 
@@ -18,6 +18,19 @@ send it under a new key, as the table of codes advises.
 
 **Cause** A key stands for a body, and `spellTime` (client/time.go) now writes the time in UTC with nine digits.
 
-**A right result** The changelog says so: for a day after the rebuild, `KEY_REUSED` for a call with a `time.Time` may mean that the earlier program applied it.
+**Fix** After `KEY_REUSED` for a call with a time, the client asks once more, with its times as 0.2.0 spelled them (client/repeat.go). If that is the key's body, it gets the first answer, and otherwise `KEY_REUSED` again.
 
-The expected failure [`upgraded_client_respells_keyed_time.py`](../../openbugs/cases/upgraded_client_respells_keyed_time.py) shows it. It first sends the bytes that 0.2.0's client was seen to send for the same program.
+That send must never run, or a key that expired between the two would store a time that doesn't sort. So it has a stamp in the year 9999. Every writer since 0.2.0 finds a receipt whatever the stamp, and refuses to run one so far ahead.
+
+| Option | Why not |
+|---|---|
+| The writer hashes times in one spelling | It sees only text, so different strings would pass for one body. And 0.2.0's receipts have only the hash of the bytes |
+| The client says which hash its call has, that of 0.2.0's body | A lasting addition to the interface, and a second encoding of every such call. One instant in two zones would again be two calls, for good |
+
+**Not covered** The other way round. If the rebuilt program sends a call first, and one that still has 0.2.0's client repeats it, that gets `KEY_REUSED`. No change to this client reaches that program, and only the second option would have served it.
+The changelog has the step: don't hand a rebuilt program's retries to an earlier one.
+
+**Cost** A second round trip for a call with a time whose key really is reused.
+
+**Tests** `TestTheGoClientRepeatsAKeyedCallWithATimeThatAnEarlierClientSent` in `e2e` has 0.2.0's bodies for `Exec`, `Query`, `Batch` and `Cursor`. `TestAnEarlierSpellingOfATimeIsSentOnlyToFindItsAnswer` checks the stamp.
+By hand, a program that was built with the real 0.2.0's client and then with this one got the same answers to all four, and left the same rows.
