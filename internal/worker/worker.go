@@ -191,7 +191,7 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 	if w.replicator, err = replication.Start(replication.Config{
 		Node: w.Node.Name, Domain: w.Node.Domain, Dir: w.Node.Dir, Directory: w.node.Directory(), Standbys: w.Standbys, LogBytes: w.budget.logDisk,
 		Reached: noted, Peers: w.node.Peers(), Storage: w.storage, Reopens: w.stores == nil, MaxReplicas: w.budget.replicas(),
-		Opened: w.host.Opened, Stopped: w.host.Stopped, Hurry: w.host.Hurry,
+		Opened: w.host.Opened, Stopped: w.host.Stopped, Hurry: w.host.Hurry, Carry: tenant.CarryUsage,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}); err != nil {
 		return err

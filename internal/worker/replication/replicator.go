@@ -65,6 +65,8 @@ type Config struct {
 	Storage      storage.Storage
 	Reopens      bool // Storage supports Reopen
 
+	Carry func(settings, seen []byte) []byte // as in [protocol.Config]
+
 	// These are called in order, one at a time, and may call back into the replicator.
 	Opened  func(*Tenure) // a new tenure, asked for or not
 	Stopped func(*Tenure) // a tenure is over
@@ -141,7 +143,7 @@ func Start(cfg Config) (*Replicator, error) {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
-		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas,
+		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, &found, protocol.Offset(r.log.End()))
 	r.node.GiveWayTo(pace.Clients.Outcome)

@@ -131,7 +131,7 @@ func (f *fleet) start(i int, network *peertest.Network, cfg Config) *worker {
 	w.Host = New(cfg)
 	replicator := must(replication.Start(replication.Config{
 		Node: name, Domain: name, Dir: dir, LogBytes: 256 << 20, Peers: peers, Storage: f.storage, Logger: cfg.Logger,
-		Opened: w.Opened, Stopped: w.Stopped, Hurry: w.Hurry,
+		Opened: w.Opened, Stopped: w.Stopped, Hurry: w.Hurry, Carry: CarryUsage,
 	}))
 	w.Attach(replicator)
 	w.router = router.New(router.Config{Peers: peers, Local: w.Host, Locate: replicator.Locate, Finish: replicator.Finish})

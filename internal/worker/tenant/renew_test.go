@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -42,4 +43,44 @@ func TestALargeCommitOutlastsItsWritersOwnNextLease(t *testing.T) {
 			}
 		})
 	}
+}
+
+// unanswered is storage that takes the head of each checkpoint of the tenant "a", and loses the reply.
+type unanswered struct {
+	storage.Storage
+	*testing.T
+	mu       sync.Mutex
+	requests int64 // the most that a head has counted
+}
+
+func (s *unanswered) Publish(ctx context.Context, name string, head lease.Head) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.Storage.Publish(ctx, name, head); err != nil || name != "a" {
+		return err
+	}
+	requests := must(ReadSettings(head.Settings)).Usage.Requests
+	if requests < s.requests {
+		s.Errorf("the head %+v counts %d requests, after %d", head.Version, requests, s.requests)
+	}
+	if s.requests = requests; head.Seq > 0 && !head.Cold() {
+		return errors.New("no answer")
+	}
+	return nil
+}
+
+func TestUsageDoesNotFallAfterACheckpointThatGotNoAnswer(t *testing.T) {
+	f := newFleet(t, 4, Config{})
+	f.storage.Storage = &unanswered{Storage: f.storage.Storage, T: t}
+	f.create("a")
+	var head lease.Head
+	f.eventually("storage has a checkpoint", func() bool {
+		if writer := f.workers[0].lookup("a"); writer != nil {
+			_, _ = writer.checkpoint(t.Context())
+		}
+		head = f.head("a")
+		return len(head.Members) > 1 && must(ReadSettings(head.Settings)).Usage.Requests > 0
+	})
+	f.kill(int(head.Members[1].Node[1] - '0'))
+	f.eventually("the writer takes a new lease", func() bool { return f.head("a").Lease > head.Lease })
 }

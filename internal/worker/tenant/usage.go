@@ -36,11 +36,28 @@ func readUsage(r *wire.Reader) (u api.Usage) {
 	return u
 }
 
-// inherit notes the totals that an earlier writer had reached. They only grow, so the highest are the latest.
+// latest goes by the fact that totals only grow.
+func latest(a, b api.Usage) api.Usage {
+	return combine(a, b, func(a, b int64) int64 { return max(a, b) })
+}
+
+// CarryUsage returns a head's settings with totals no lower than those that a listing may have seen.
+func CarryUsage(settings, seen []byte) []byte {
+	s, err := ReadSettings(settings)
+	shown, unread := ReadSettings(seen)
+	totals := latest(s.Usage, shown.Usage)
+	if err != nil || unread != nil || totals == s.Usage {
+		return settings
+	}
+	s.Usage = totals
+	return s.encode()
+}
+
+// inherit notes the totals that an earlier writer had reached.
 func (t *tenant) inherit(totals api.Usage) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.inherited = combine(t.inherited, totals, func(a, b int64) int64 { return max(a, b) })
+	t.inherited = latest(t.inherited, totals)
 }
 
 // usage returns the tenant's totals.

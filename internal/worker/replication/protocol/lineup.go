@@ -37,6 +37,8 @@ type lineup struct {
 	change     *change // what the host wants published
 	publishing bool
 	closing    bool // F3: it serves no more
+
+	unanswered []byte // the settings of the last head, if its Publish failed: it may still win
 }
 
 type stage byte
@@ -226,6 +228,9 @@ func (t *Tenure) publish() {
 			head.Members = nil
 		}
 	}
+	if carry := t.node.cfg.Carry; carry != nil && t.unanswered != nil && !head.Deleted {
+		head.Settings = carry(head.Settings, t.unanswered)
+	}
 	if !head.Cold() {
 		head.SweepAt = 0 // only a cold tenant is swept by others
 	}
@@ -259,7 +264,9 @@ func (t *Tenure) published(head lease.Head, c *change, err error) {
 		t.change = nil // before settle, which may publish again
 		defer c.done(err)
 	}
+	t.unanswered = head.Settings
 	if err == nil {
+		t.unanswered = nil
 		t.settle(head)
 	}
 	switch {

@@ -24,6 +24,8 @@ type Config struct {
 	LogLimit     int64             // bytes between the log's oldest needed entry and its end
 	MaxReplicas  int               // from which it asks to stand by for no further tenant; 0 for any number
 	Rand         *rand.Rand        // mints replica ids, so it must differ at each start
+	// Carry, if set, returns a head's settings with whatever must not fall below those of a head that may have been seen.
+	Carry func(settings, seen []byte) []byte
 }
 
 // A Node is one worker's share of the protocol. It isn't safe for concurrent use.
