@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"iter"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -51,17 +52,28 @@ func TestTheAuditLogsLastDayGoesByTheClustersTime(t *testing.T) {
 	waitUntil(t, "the last day has the call", func() bool { return strings.Contains(auditOf(s, "tenant=acme"), "PUT /v1/tenants/acme") })
 }
 
-// auditOf returns all the pages of the audit log that match a query.
-func auditOf(s site, query string) (all string) {
-	for since := ""; ; {
-		reply := s.admin("GET /v1/audit?"+query+since, "").is(http.StatusOK)
-		all += string(reply.body)
-		next := bodyOf[api.AuditPage](reply).Next
-		if next.IsZero() {
-			return all
+// auditPages yields the pages of the audit log that match a query. Each hour that has events ends a page.
+func (s site) auditPages(query string) iter.Seq[siteReply] {
+	return func(yield func(siteReply) bool) {
+		for since := ""; ; {
+			reply := s.admin("GET /v1/audit?"+query+since, "")
+			if !yield(reply) {
+				return
+			}
+			next := bodyOf[api.AuditPage](reply).Next
+			if next.IsZero() {
+				return
+			}
+			since = "&since=" + next.UTC().Format(time.RFC3339Nano)
 		}
-		since = "&since=" + next.UTC().Format(time.RFC3339Nano)
 	}
+}
+
+func auditOf(s site, query string) (all string) {
+	for reply := range s.auditPages(query) {
+		all += string(reply.is(http.StatusOK).body)
+	}
+	return all
 }
 
 func TestACrashLosesNoAuditEvent(t *testing.T) {

@@ -18,7 +18,11 @@ func (s site) awaitAudited(text string) {
 	s.t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		count := 0
-		if reply := s.admin("GET /v1/audit", ""); reply.status == http.StatusOK {
+		for reply := range s.auditPages("") {
+			if reply.status != http.StatusOK {
+				count = 0
+				break
+			}
 			for _, e := range bodyOf[api.AuditPage](reply).Events {
 				count += e.Count * strings.Count(e.Detail+e.Action, text)
 			}
