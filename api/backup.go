@@ -14,6 +14,11 @@ type Stored struct {
 	Files []StoredFile `json:"files,omitempty"` // left out of a list; a restore sends only one of the highest lease
 }
 
+// A Reservation is a name that a restore may fill.
+type Reservation struct {
+	Lease uint64 `json:"lease"` // goes with the files and the head; 0 if the name is restored already
+}
+
 // A StoredFile is one of the immutable files beneath a name.
 type StoredFile struct {
 	Name string `json:"name"`

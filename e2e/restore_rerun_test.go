@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -45,14 +44,9 @@ func TestARestoreThatIsRunAgainLeavesRetiredAndNewKeysAlone(t *testing.T) {
 		t.Fatalf("can't remove any of %v", files)
 	}
 	restore := func(flags ...string) {
-		args := append([]string{"backup", "restore-cluster", place}, flags...)
-		cmd := exec.CommandContext(t.Context(), devtest.Binary(t), args...)
-		cmd.Env = append(os.Environ(), s.restoreTerminal().Env...)
-		out, err := cmd.Output()
-		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || !strings.Contains(string(exit.Stderr), "run it again") {
-			t.Fatalf("the restore gave %v", err)
+		if complaint := s.restoreCluster(place, flags...); !strings.Contains(complaint, "run it again") {
+			t.Fatalf("the restore said %q", complaint)
 		}
-		s.AdminToken = strings.TrimSpace(string(out))
 	}
 	restore()
 	fresh := s.token("acme", "")

@@ -155,6 +155,7 @@ If it is interrupted, run it again with the new token.`,
 		Example: "  paddock backup restore-cluster s3://backups/books",
 	}
 	keep := cmd.Flags().Bool("keep-tokens", false, "with the old secret, keep the tenants' and monitors' tokens as at the snapshot, even those revoked since")
+	without := cmd.Flags().StringArray("without", nil, "finish without a `name` that can't be restored; may be repeated")
 	return conn.snapshotCommand(cmd, func(cmd *cobra.Command, place backup.Place, s *backup.Snapshot, _ []string) error {
 		cluster, err := conn.backupCluster()
 		if err != nil {
@@ -163,7 +164,7 @@ If it is interrupted, run it again with the new token.`,
 		defer cluster.Close()
 		stop := func() {}
 		var untold []string
-		err = backup.Restore(cmd.Context(), cluster, place, s, *keep, func(admin api.Token) error {
+		left, err := backup.Restore(cmd.Context(), cluster, place, s, backup.RestoreOptions{KeepTokens: *keep, Without: *without}, func(admin api.Token) error {
 			untold = admin.Untold
 			cmd.PrintErrln("The admin token is now:")
 			err := conn.printToken(cmd, admin.Token)
@@ -179,7 +180,7 @@ If it is interrupted, run it again with the new token.`,
 			return err
 		}
 		tenants, _ := s.Size()
-		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants, s.ID)
+		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants-left, s.ID)
 		if !*keep {
 			cmd.PrintErrln("Every earlier token has ended: make new ones with `paddock tenant token` and `paddock token create`.")
 		}

@@ -52,6 +52,17 @@ func get[T any](ctx context.Context, c *Cluster, path string) (out T, _ error) {
 	return out, json.Unmarshal(body, &out)
 }
 
+func exchange[T any](ctx context.Context, c *Cluster, method, path string, in any) (out T, _ error) {
+	body, err := json.Marshal(in)
+	if err == nil {
+		body, err = c.send(ctx, method, path, body)
+	}
+	if err != nil {
+		return out, err
+	}
+	return out, json.Unmarshal(body, &out)
+}
+
 func (c *Cluster) put(ctx context.Context, path string, in any) error {
 	body, err := json.Marshal(in)
 	if err == nil {

@@ -3,44 +3,52 @@ package backup
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// Restore fills a new cluster from a snapshot. Tenants keep their ids, limits, keys and history, and their tokens
-// if keepTokens is set. It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
+// RestoreOptions are an operator's choices for [Restore].
+type RestoreOptions struct {
+	KeepTokens bool
+	Without    []string // names that are left out, as storage spells them
+}
+
+// Restore fills a new cluster from a snapshot. Tenants keep their ids, limits, keys and history.
+// It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
 // A worker that wasn't told of that token stops nothing, since each tenant's writer checks tokens again.
-func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, keepTokens bool, rotated func(admin api.Token) error) error {
-	order, err := json.Marshal(api.Rebuild{StoredCluster: s.Cluster, KeepTokens: keepTokens})
+// It returns how many tenants it left out.
+func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o RestoreOptions, rotated func(admin api.Token) error) (left int, _ error) {
+	admin, err := exchange[api.Token](ctx, cluster, http.MethodPut, "restores/"+s.ID, api.Rebuild{StoredCluster: s.Cluster, KeepTokens: o.KeepTokens})
 	if err != nil {
-		return err
-	}
-	answer, err := cluster.send(ctx, http.MethodPut, "restores/"+s.ID, order)
-	if err != nil {
-		return err
-	}
-	var admin api.Token
-	if err := json.Unmarshal(answer, &admin); err != nil {
-		return err
+		return 0, err
 	}
 	cluster.token = admin.Token
 	if err := rotated(admin); err != nil {
-		return err
+		return 0, err
 	}
 	budget := newBudget()
 	var mu sync.Mutex
 	var problems []error
 	restore := func(ctx context.Context, e entry) error {
+		if slices.Contains(o.Without, e.Name) {
+			mu.Lock()
+			defer mu.Unlock()
+			if !strings.HasPrefix(e.Name, storage.TemplatePrefix) {
+				left++
+			}
+			return nil
+		}
 		err := cluster.restore(ctx, place, budget, e)
 		if err == nil {
 			return nil
@@ -55,34 +63,39 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, ke
 		return nil
 	}
 	if err := s.Templates.each(ctx, place, restore); err != nil { // first, since a tenant may be used as soon as it appears
-		return err
+		return 0, err
 	}
 	if err := s.Tenants.each(ctx, place, restore); err != nil {
-		return err
+		return 0, err
 	}
 	if len(problems) > 0 {
-		return fmt.Errorf("all but %d names are restored; mend these and run it again:\n%w", len(problems), errors.Join(problems...))
+		return 0, fmt.Errorf("all but %d names are restored; mend these and run it again, or give each up with --without NAME:\n%w", len(problems), errors.Join(problems...))
 	}
 	_, err = cluster.send(ctx, http.MethodPost, "restores/finish", nil)
-	return err
+	return left, err
 }
 
 func (c *Cluster) restore(ctx context.Context, place Place, budget budget, e entry) error {
-	if err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
-		data, err := e.readFile(ctx, place, *f)
-		if err == nil {
-			_, err = c.send(ctx, http.MethodPut, filePath(e.Name, f.Name), data)
-		}
-		return err
-	}); err != nil {
-		return err
-	}
 	stored := api.Stored{Name: e.Name, Head: e.Head}
 	if len(e.Files) > 0 { // the cluster needs only the highest lease among them
 		newest := slices.MaxFunc(e.Files, func(a, b file) int { return cmp.Compare(pagefile.WrittenBy(a.Name), pagefile.WrittenBy(b.Name)) })
 		stored.Files = []api.StoredFile{newest.StoredFile}
 	}
-	return c.put(ctx, namePath(e.Name), stored)
+	reserved, err := exchange[api.Reservation](ctx, c, http.MethodPost, namePath(e.Name), stored)
+	if err != nil || reserved.Lease == 0 {
+		return err
+	}
+	under := fmt.Sprint("?lease=", reserved.Lease)
+	if err := budget.each(ctx, e.Files, func(ctx context.Context, f *file) error {
+		data, err := e.readFile(ctx, place, *f)
+		if err == nil {
+			_, err = c.send(ctx, http.MethodPut, filePath(e.Name, f.Name)+under, data)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return c.put(ctx, namePath(e.Name)+under, stored)
 }
 
 // each runs visit for the index's names side by side, and stops at the first error.

@@ -25,16 +25,16 @@ func TestARestoreSendsNoListOfFilesAndOneBadTenantStopsNoOther(t *testing.T) {
 	var published sync.Map
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		var stored api.Stored
-		if strings.Count(req.URL.Path, "/") == 4 && json.NewDecoder(req.Body).Decode(&stored) == nil {
+		if req.Method == http.MethodPut && strings.Count(req.URL.Path, "/") == 4 && json.NewDecoder(req.Body).Decode(&stored) == nil {
 			published.Store(stored.Name, stored.Files)
 		}
-		fmt.Fprint(w, "{}")
+		fmt.Fprint(w, `{"lease": 9}`)
 	}))
 	defer server.Close()
 	cluster, err := Connect(client.Config{URLs: []string{server.URL}})
 	r.must(err)
 	defer cluster.Close()
-	if err := Restore(t.Context(), cluster, r.place, r.reader("").snapshot, false, func(api.Token) error { return nil }); err == nil || !strings.Contains(err.Error(), "restoring "+names[0]+":") {
+	if _, err := Restore(t.Context(), cluster, r.place, r.reader("").snapshot, RestoreOptions{}, func(api.Token) error { return nil }); err == nil || !strings.Contains(err.Error(), "restoring "+names[0]+":") {
 		t.Errorf("the restore gave %v", err)
 	}
 	for _, name := range names {

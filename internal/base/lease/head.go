@@ -38,8 +38,12 @@ type Content struct {
 	Size     int64  // the database's size in bytes at TXID
 	Manifest []byte // the files that hold the database, its receipts and its history
 	Settings []byte // token epoch, limits and the like
-	SweepAt  int64  // Unix seconds at which a cold tenant has files to expire, or 0
+	SweepAt  int64  // Unix seconds at which a cold tenant has files to expire, or 0, or [Reserved]
 }
+
+// Reserved is the SweepAt of a tombstone whose files a restore from a backup is storing. No janitor comes for
+// them, since a later run needs the same names. A creation or a purge sweeps them.
+const Reserved = -1
 
 // Exists says whether the head describes a tenant, as opposed to nothing or a tombstone.
 func (h Head) Exists() bool { return h.Lease != 0 && !h.Deleted }

@@ -1,10 +1,12 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"golang.org/x/sync/errgroup"
@@ -164,26 +166,47 @@ func (s *Storage) publish(ctx context.Context, name string, rule func(storage.St
 
 // List implements [storage.Storage].
 func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, _ error) {
-	var names []string
-	for more, err := range s.pages(ctx, headsFolder, prefix, storage.ListAfter(prefix, after), limit+1) {
-		if err != nil {
-			return page, err
-		}
-		if names = append(names, more...); len(names) > limit {
-			names, page.Next = names[:limit], names[limit-1]
-			break
-		}
+	names, next, err := s.firstNames(ctx, prefix, storage.ListAfter(prefix, after), limit)
+	if err != nil {
+		return page, err
 	}
 	states, err := s.loadAll(ctx, names)
 	if err != nil {
-		return storage.Page{}, err
+		return page, err
 	}
 	for i, name := range names {
 		if head := states[i].Head; head.Lease != 0 {
 			page.Entries = append(page.Entries, storage.Entry{Name: name, Head: head})
 		}
 	}
+	page = storage.FirstPage(page.Entries, limit)
+	page.Next = cmp.Or(page.Next, next)
 	return page, nil
+}
+
+// firstNames returns in order all the names from after up to last, with a few that may have no object.
+// If there are no more, last is "".
+//
+// A server may list a key as if it had a suffix that starts with a dot, as SeaweedFS does in a bucket with versioning.
+// It then repeats the key that it was to start after, and puts "acme" behind "acme-eu".
+func (s *Storage) firstNames(ctx context.Context, prefix, after string, limit int) (names []string, last string, _ error) {
+	for more, err := range s.pages(ctx, headsFolder, prefix, after, limit+1) {
+		if err != nil {
+			return nil, "", err
+		}
+		names = append(names, slices.DeleteFunc(more, func(name string) bool { return name <= after })...)
+		if slices.Sort(names); len(names) > limit {
+			names, last = names[:limit], names[limit-1]
+			break
+		}
+	}
+	for end := max(len(prefix), 1); end < len(last); end++ {
+		if last[end] <= '.' && last[:end] > after {
+			names = append(names, last[:end])
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), last, nil
 }
 
 func (s *Storage) loadAll(ctx context.Context, names []string) ([]storage.State, error) {

@@ -9,7 +9,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"paddock/internal/storage"
 	"paddock/internal/storage/s3/s3test"
+	"paddock/internal/storage/storagetest"
 )
 
 // testVersioning leaves the bucket with versioning on.
@@ -45,6 +47,26 @@ func testVersioning(t *testing.T, server string) {
 	wantVersions("hidden", "kept")
 	must(t, open(t, server, "versions").DeleteFiles(ctx, "t", 1, nil))
 	wantVersions("kept")
+
+	names := []string{"a", "a-b", "a-b-c", "a-b-d", "a-c", "a0", "b", "b-a", "c-d"}
+	for _, name := range names {
+		must(t, s.Publish(ctx, name, storagetest.Head(1, 1)))
+	}
+	for limit := 1; limit <= len(names); limit++ {
+		var listed []string
+		for page, err := range storage.Pages(ctx, s, "", "", limit) {
+			must(t, err)
+			for _, e := range page.Entries {
+				listed = append(listed, e.Name)
+			}
+			if len(page.Entries) > limit || len(listed) > len(names) {
+				t.Fatalf("pages of %d have come to %q", limit, listed)
+			}
+		}
+		if !slices.Equal(listed, names) {
+			t.Errorf("pages of %d list %q", limit, listed)
+		}
+	}
 
 	denying := s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
 		if r.URL.Query().Has("versionId") {

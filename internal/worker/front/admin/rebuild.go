@@ -104,11 +104,85 @@ func (t *Tenants) stateForRebuild(ctx context.Context, name string) (storage.Sta
 	return t.state(ctx, name)
 }
 
-// WriteStored stores one of a backup's files, unless its name has a head already.
-func (t *Tenants) WriteStored(ctx context.Context, name, file string, body io.Reader) error {
+// ReserveStored readies a name for a backup's tenant. Its files and head then go under the reservation's lease,
+// so whoever else takes the name fences them. The tombstone leads a creation or a purge to files that got no head.
+func (t *Tenants) ReserveStored(ctx context.Context, name string, stored api.Stored) (none api.Reservation, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	head, err := storedHead(stored)
+	if err != nil {
+		return none, err
+	}
 	state, err := t.stateForRebuild(ctx, name)
-	if err != nil || !unused(state.Head) {
-		return err // PublishStored says whose head that is
+	if err != nil {
+		return none, err
+	}
+	free := func(h lease.Head) bool { return unused(h) || h.SweepAt == lease.Reserved }
+	found := state.Head
+	if free(found) {
+		// Files are named after their leases, and no name may be used again.
+		n := max(state.Promised, head.Lease) + 1
+		for _, file := range stored.Files {
+			n = max(n, pagefile.WrittenBy(file.Name)+1)
+		}
+		if found, err = t.Storage.Claim(ctx, name, n); err != nil {
+			return none, fenced(err)
+		}
+		if free(found) {
+			tombstone := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: lease.Reserved}}
+			return api.Reservation{Lease: uint64(n)}, fenced(t.Storage.Publish(ctx, name, tombstone))
+		}
+	}
+	return none, t.restored(ctx, name, found, head.Tenant)
+}
+
+// restored returns nil if found is a settled head of the tenant, and otherwise says what is in its way.
+func (t *Tenants) restored(ctx context.Context, name string, found lease.Head, tenant lease.TenantID) (err error) {
+	switch {
+	case found.Tenant == lease.TenantID{}:
+		return errContested
+	case found.Tenant != tenant:
+		return api.Errorf(api.AlreadyExists, "another tenant named %s was created during the restore", name)
+	case found.Cold():
+		_, err = t.Provisioner.Settled(ctx, name) // an earlier try may have reached only one store
+	}
+	return err
+}
+
+var errContested = api.Errorf(api.AlreadyExists, "another request is creating this name, or has tried to: wait a minute after it has ended. If it was cut off, purge the name first")
+
+func fenced(err error) error {
+	if errors.Is(err, storage.ErrStale) {
+		return errContested
+	}
+	return err
+}
+
+func storedHead(stored api.Stored) (lease.Head, error) {
+	in := wire.NewReader(stored.Head)
+	head := lease.ReadHead(in)
+	if err := in.Close(); err != nil || !head.Exists() {
+		return head, api.Errorf(api.BadRequest, "that is no tenant's head: %v", err)
+	}
+	return head, nil
+}
+
+// reserves says whether a head is the reservation that has the lease n.
+func reserves(head lease.Head, n lease.Number) bool {
+	return head.SweepAt == lease.Reserved && head.Lease == n
+}
+
+var errNoReservation = api.Errorf(api.BadRequest, "the name was not reserved: restore with the paddock command of the nodes' release")
+
+// WriteStored stores one of a backup's files under its name's reservation.
+func (t *Tenants) WriteStored(ctx context.Context, name, file string, n lease.Number, body io.Reader) error {
+	switch state, err := t.stateForRebuild(ctx, name); {
+	case err != nil:
+		return err
+	case n == 0:
+		return errNoReservation
+	case !reserves(state.Head, n):
+		return errContested
 	}
 	data, err := io.ReadAll(io.LimitReader(body, storage.MaxFile+1))
 	if err := errors.Join(err, storage.CheckFile(file, len(data))); err != nil {
@@ -116,40 +190,26 @@ func (t *Tenants) WriteStored(ctx context.Context, name, file string, body io.Re
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait+provision.Allowance(int64(len(data))))
 	defer cancel()
-	return t.Storage.PutFile(ctx, name, max(state.Promised, 1), file, data)
+	return fenced(t.Storage.PutFile(ctx, name, n, file, data))
 }
 
-// PublishStored makes a backup's tenant appear, cold, once its files are stored.
-func (t *Tenants) PublishStored(ctx context.Context, name string, stored api.Stored) (struct{}, error) {
-	in := wire.NewReader(stored.Head)
-	head := lease.ReadHead(in)
-	if err := in.Close(); err != nil || !head.Exists() {
-		return struct{}{}, api.Errorf(api.BadRequest, "that is no tenant's head: %v", err)
+// PublishStored makes a backup's tenant appear, cold, once its files are stored under the reservation.
+func (t *Tenants) PublishStored(ctx context.Context, name string, n lease.Number, stored api.Stored) error {
+	head, err := storedHead(stored)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	state, err := t.stateForRebuild(ctx, name)
-	if err != nil {
-		return struct{}{}, err
+	switch state, err := t.stateForRebuild(ctx, name); {
+	case err != nil:
+		return err
+	case n == 0:
+		return errNoReservation
+	case !reserves(state.Head, n):
+		return t.restored(ctx, name, state.Head, head.Tenant)
 	}
-	found := state.Head
-	if unused(found) {
-		// Files are named after their leases, and no name may be used again.
-		n := max(state.Promised, head.Lease) + 1
-		for _, file := range stored.Files {
-			n = max(n, pagefile.WrittenBy(file.Name)+1)
-		}
-		found, err = t.Storage.Claim(ctx, name, n)
-		if err == nil && unused(found) {
-			return struct{}{}, t.Storage.Publish(ctx, name, asCold(head, n))
-		}
-	}
-	if err == nil && found.Tenant != head.Tenant {
-		err = api.Errorf(api.AlreadyExists, "another tenant named %s was created during the restore", name)
-	} else if err == nil && found.Cold() {
-		_, err = t.Provisioner.Settled(ctx, name) // an earlier try may have reached only one store
-	}
-	return struct{}{}, err
+	return fenced(t.Storage.Publish(ctx, name, asCold(head, n)))
 }
 
 func asCold(head lease.Head, n lease.Number) lease.Head {
@@ -157,6 +217,6 @@ func asCold(head lease.Head, n lease.Number) lease.Head {
 		const now = 2 // any time but 1, which marks a deletion: the janitor works out the real one
 		head.Members, head.SweepAt = nil, now
 	}
-	head.Version = lease.Version{Lease: n, Seq: 1}
+	head.Version = lease.Version{Lease: n, Seq: 2}
 	return head
 }

@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
+)
+
+// restoreCluster runs the command, takes its admin token, and returns its complaint, or "".
+func (s site) restoreCluster(place string, flags ...string) (complaint string) {
+	s.t.Helper()
+	cmd := exec.CommandContext(s.t.Context(), devtest.Binary(s.t), append([]string{"backup", "restore-cluster", place}, flags...)...)
+	cmd.Env = append(os.Environ(), s.restoreTerminal().Env...)
+	out, err := cmd.Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		complaint, err = string(exit.Stderr), nil
+	}
+	s.must(err)
+	s.AdminToken = strings.TrimSpace(string(out))
+	return complaint
+}
+
+// halfRestored returns a cluster in which no name of the snapshot is restored yet, and what a restore sends for each.
+func halfRestored(t *testing.T, names ...string) (_ site, place string, stored map[string]string) {
+	s, place, stored := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir(), map[string]string{}
+	for _, name := range names {
+		s.sql(s.create(name, ""), "CREATE TABLE t AS SELECT 7").gives("")
+		stored[name] = string(s.admin("GET /v1/backup/names/"+name, "").is(http.StatusOK).body)
+	}
+	s.afterDisaster(place)
+	files, away := filepath.Join(place, "files"), filepath.Join(place, "away")
+	s.must(os.Rename(files, away))
+	if complaint := s.restoreCluster(place); !strings.Contains(complaint, fmt.Sprint("all but ", len(names))) {
+		t.Fatalf("with no files, the restore said %q", complaint)
+	}
+	s.must(os.Rename(away, files))
+	return s, place, stored
+}
+
+// reserve returns the query with which a restore goes on.
+func (s site) reserve(name, stored string) string {
+	s.t.Helper()
+	return fmt.Sprint("?lease=", bodyOf[api.Reservation](s.admin("POST /v1/backup/names/"+name, stored).is(http.StatusOK)).Lease)
+}
+
+func TestWhoeverTakesANameFencesItsRestore(t *testing.T) {
+	t.Parallel()
+	s, place, stored := halfRestored(t, "acme")
+	under := s.reserve("acme", stored["acme"])
+	s.admin("PUT /v1/backup/names/acme/files/1-99", "data").refused(api.BadRequest)
+	s.admin("PUT /v1/backup/names/acme/files/1-99"+under, "data").is(http.StatusNoContent)
+
+	s.admin("POST /v1/tenants/acme/purge", "").refused(api.TenantNotFound) // which calls the janitor
+	s.admin("PUT /v1/backup/names/acme/files/1-98"+under, "data").refused(api.AlreadyExists)
+	s.admin("PUT /v1/backup/names/acme"+under, stored["acme"]).refused(api.AlreadyExists)
+	s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
+	if complaint := s.restoreCluster(place, "--without", "acme"); complaint != "" {
+		t.Fatal(complaint)
+	}
+}
+
+func TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt(t *testing.T) {
+	t.Parallel()
+	s, place, stored := halfRestored(t, "acme", "globex", "initech")
+	const secret = "the books of the earlier acme"
+	for _, name := range []string{"acme", "initech"} {
+		s.admin("PUT /v1/backup/names/"+name+"/files/2-99"+s.reserve(name, stored[name]), secret).is(http.StatusNoContent)
+	}
+	kept := func() bool {
+		packs, _ := filepath.Glob(filepath.Join(filepath.Dir(s.Role("store")[0].Dir), "store-*", "packs", "*"))
+		for _, pack := range packs {
+			if data, _ := os.ReadFile(pack); bytes.Contains(data, []byte(secret)) {
+				return true
+			}
+		}
+		return false
+	}
+	if !kept() {
+		t.Fatal("no store has the file as it was sent")
+	}
+	s.create("acme", "")
+	s.admin("POST /v1/tenants/initech/purge", "").refused(api.TenantNotFound)
+	if complaint := s.restoreCluster(place, "--without", "initech"); !strings.Contains(complaint, "another tenant named acme") {
+		t.Fatalf("the restore said %q", complaint)
+	}
+	s.awaitStatus(true, "has not finished")
+	if complaint := s.restoreCluster(place, "--without", "initech", "--without", "acme"); complaint != "" {
+		t.Fatal(complaint)
+	}
+	s.sql(s.token("globex", ""), "SELECT * FROM t").gives("7")
+	s.soon("the status clears", func() bool { return !bytes.Contains(s.admin("GET /v1/status", "").body, []byte("has not finished")) })
+	s.soon("the files are erased", func() bool { return !kept() })
+}
