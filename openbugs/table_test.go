@@ -36,10 +36,6 @@ var open = []bug{
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"rerun-restores-tenant-without-files", sometimes, 1, 60},
-	{"versioned-bucket-never-backs-up", always, 1, 35},
-	{"purge-leaves-interrupted-restore", always, 1, 85},
-	{"restore-cluster-never-finishes", always, 1, 20},
 }
 
 // untested are the open bugs that have no case, with the reason.

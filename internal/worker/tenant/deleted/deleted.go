@@ -155,7 +155,9 @@ func Purge(ctx context.Context, s storage.Storage, t Tenant) error {
 
 // Hasten calls the janitor at once to a name that has no tenant, if a creation or a restore may have left files there.
 func Hasten(ctx context.Context, s storage.Storage, name string) error {
-	waits := func(head lease.Head) bool { return head.Deleted && (head.SweepAt > 1 || head.SweepAt == lease.Reserved) }
+	waits := func(head lease.Head) bool {
+		return head.Deleted && (head.SweepAt > 1 || head.SweepAt == lease.Reserved)
+	}
 	needless := func(state storage.State) (bool, error) { return !waits(state.Head), nil }
 	_, err := storage.UpdateUnless(ctx, s, name, needless, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		if !waits(head) {
