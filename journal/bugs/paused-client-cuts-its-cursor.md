@@ -1,0 +1,18 @@
+# A Go client that has stood still for 15 s takes its healthy worker for silent
+
+Status: open
+
+Found by an independent tester (a model). Nothing is lost.
+
+**Promise** The client leaves only a worker that has answered nothing, health checks included, and "a slow query on a healthy worker is never sent twice" (docs/go-client.md). A body is cut only after a still minute (docs/api.md).
+
+**Steps** Open a `Cursor` of 50 MB, and stop the client's process for 17 s.
+
+When it goes on, the cursor ends at once with "the worker stopped answering". Seven runs of seven. Under load, calls that were under way during longer pauses got `ErrOutcomeUnknown` with the same words.
+By reading, a slow query is interrupted and sent again, and the proxy does likewise.
+
+**Control** After 2, 5 or 13 s the cursor is whole.
+
+**Cause** `Table.Leave` (internal/base/health/client.go) gives up after `clientPatience` by the clock, on the watch's first look. The health check that this look has begun hasn't had time to return.
+
+**A right result** Time in which the client asked nothing doesn't count as the worker's silence.

@@ -1,0 +1,17 @@
+# A proxy that wakes from a pause opens transactions for clients that have left
+
+Status: open
+
+Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
+
+**Promise** Once the client of a request with a key "has closed even its own half of the connection, it isn't forwarded and opens no transaction" (docs/api.md).
+
+**Steps** Pause a proxy. Send it four `BEGIN IMMEDIATE` with keys, and close their connections, as `retryingFetch` does when it leaves for another proxy. Let it go on 2 s later.
+
+The tenant's next write, straight to the writer, waits 4.7 s for a transaction that nobody has. Every run.
+
+**Control** With a paused worker in the proxy's place, the write doesn't wait.
+
+**Cause** `serveSQL` (internal/clients/proxy/sql.go) doesn't ask whether the client is still there, as a worker does through `httpconn.Client`.
+
+**A right result** The proxy drops such a request.

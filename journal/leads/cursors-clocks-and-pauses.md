@@ -1,0 +1,23 @@
+# Cursors, clients' clocks and pauses, and the order of migrations' files
+
+From an independent tester (a model). It found two ways past `--memory` ([at the writer](../bugs/cursors-pass-memory.md), [at a forwarder](../bugs/forwarded-cursors-pass-memory.md)), migrations [out of order](../bugs/glob-runs-ten-before-two.md)
+or [left out](../bugs/nested-folder-is-skipped.md), and needless failures: of [a cursor](../bugs/cursor-hits-result-limit.md), [a paused client](../bugs/paused-client-cuts-its-cursor.md), [a woken proxy](../bugs/woken-proxy-opens-transactions.md),
+[a wrong clock](../bugs/fast-clock-fails-nested-transactions.md) and [a `sql.Conn`](../bugs/failed-commit-ends-conn.md).
+
+## What held
+
+| Tried | |
+|---|---|
+| Over 11,000 acknowledged writes of the Go client, its driver, `libsql-client-go`, `@libsql/client`, Drizzle and `@tursodatabase/serverless`, by workers, proxies and `retryingFetch`. About 110 faults: kills, stops, pauses, cuts, moves, sleeps, paused and killed proxies, clients paused for up to 65 s, revoked and expired tokens. Clocks jumped by up to 400 days | None was lost, doubled or split, and none that failed was applied |
+| 660 cursors of 10 MB beside 5,000 commits and 61 faults, 35 of them after slow proofs, through every worker and the proxy | 512 were whole, of one commit, fresh and with the right txid. The rest failed visibly |
+| A token that expires while its request's body travels | 401 |
+| A cursor that outlasts `--idle-after`; a proxy paused for 10 s under one | Whole |
+
+## Leads
+
+- Seen once: a JavaScript client whose clock was 73 years ahead, and is then set right, sends negative stamps. It gets 400 from then on, which corrects nothing. By reading, Go's and the proxy do too.
+- By reading: dbmate and Atlas sort names as text, so `202701021530_b.sql` among times with seconds runs first here, and in its place there. The manual does say "the order of their numbers".
+- By reading: `1_1_a.sql`, `1_2_b.sql` and `1_10_c.sql` have one number, so a glob runs them in the shell's order.
+- By reading: if a JavaScript client's event loop stands still for 1.25 s, and another worker's answer is read first, `retryingFetch` may resend a slow query.
+- By reading: a cursor that waited long for its writer has as little as 250 ms for each later proof.
+- Not tried: a proxy with a wrong clock, a pause of over 10 minutes, links with real delay (the machine has no `netem`), TLS, Prisma and Kysely.
