@@ -253,7 +253,8 @@ func TestRequestsStayWhenEveryWorkerIsSlow(t *testing.T) {
 	var urls []string
 	for range 3 {
 		slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == http.MethodPost {
+			// Once a health check is answered, the client may compare the workers, by requests with no key.
+			if r.Method == http.MethodPost && (r.Header.Get(api.HeaderKey) != "" || time.Now().Before(ready)) {
 				requests.Add(1)
 			}
 			time.Sleep(time.Until(ready))
