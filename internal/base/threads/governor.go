@@ -81,6 +81,9 @@ func (g *governor) observe(s sample) {
 	}
 	switch {
 	case g.needed(g.load) > g.steady:
+		if g.threads() == 1 {
+			g.load *= leastOverhead // or until the average has caught up, one would seem to do again
+		}
 		g.steady, g.quiet = g.needed(g.load), 0
 	case fewer >= g.steady:
 		g.quiet = 0

@@ -44,6 +44,13 @@ func TestThreadsSettleOnEnoughForAnySteadyLoad(t *testing.T) {
 	})
 }
 
+func TestALoadJustTooMuchForOneThreadKeepsTwo(t *testing.T) {
+	g := newGovernor(2)
+	if changes := g.run(time.Minute, 0.4003, leastOverhead); changes != 1 {
+		t.Errorf("the threads changed %d times", changes)
+	}
+}
+
 func TestAStallOrABurstGetsEveryCoreAtOnce(t *testing.T) {
 	for _, sign := range []sample{{late: 2 * lateAfter}, {used: sampleEvery}} {
 		g := newGovernor(8)
