@@ -111,6 +111,15 @@ func TestANewWorkerGetsQuietTenantsAsWellAsHotOnes(t *testing.T) {
 	}
 }
 
+// It has room for the commits of only a few tenants at a time, and a giver gets one order a round.
+func TestAWorkerWithFewTenantsButItsShareOfCommitsHoldsUpNoOther(t *testing.T) {
+	f := newFleet(append(tenants(500, 0), tenants(500, 1)...), tenants(1, 505), tenants(100, 3.8))
+	f.run(12)
+	if len(f.rates[2]) < 200 {
+		t.Errorf("after a minute the workers have %d, %d and %d tenants", len(f.rates[0]), len(f.rates[1]), len(f.rates[2]))
+	}
+}
+
 func TestHotTenantsAreSeparated(t *testing.T) {
 	f := newFleet(append(tenants(100, 1), 500, 500, 500), tenants(100, 1), tenants(100, 1), tenants(100, 1))
 	f.run(12)
