@@ -85,8 +85,8 @@ func TestAFloodIsRefusedByTheClient(t *testing.T) {
 }
 
 // No call ends for seconds, so nothing but the calls that wait shows that the flood goes on.
+// It doesn't run beside the other floods: for every 2 s that its calls take to start, another 512 get a place.
 func TestTheCallsOfAFloodThatHasEndedAreNotRetriedForLong(t *testing.T) {
-	t.Parallel()
 	const calls = 10_000
 	release := make(chan struct{})
 	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {

@@ -11,3 +11,5 @@ A developer (a model) found them by running the tests again and again under the 
 | `TestAStatementThatKeepsConflictingTakesTheTurn`, in 5 runs of 111 | Once a statement has waited for a core, a goroutine of the scheduler stays for 2 s. On made-up time, one that outlives its test is a panic | Every such test of the engine lets a minute pass at its end. 232 runs of 232 passed |
 | `TestLosingEveryCoordinatorMarksNoWorkerDown` | Its rig drew ports at random, and gave one coordinator the port of another that was stopped | It holds a block of ports, as local clusters do, and gives none twice |
 | `TestUnreadAnswersStayWithinTheProxysMemory`, on idle cores too | Its first unread answer came on a connection that had been read from. The kernel had grown that one's buffer, at times to 32 MiB, which took all 21 MiB. So the proxy rightly freed their room | Each unread answer has a new connection |
+| `TestRequestsStayWhenEveryWorkerIsSlow` | When the stall ends, a health check may be answered just before the request. The client then rightly compares the workers, and the test counted those probes as resends. With the request 60 ms later, it failed each time | Probes count only during the stall |
+| `TestTheCallsOfAFloodThatHasEndedAreNotRetriedForLong` | Beside two other floods, its calls took seconds to start. Meanwhile 512 got a place every 2 s, and those are never refused | It runs alone |
