@@ -7,5 +7,5 @@ A developer (a model) found it by running `TestAnyFleetSettlesNearItsFairShares`
 **Cause** A worker with few tenants counted as starved, even if a hot one gave it more than its share of commits. A starved worker takes orders however small, and this one had room for the commits of one tenant.
 Idle tenants came, so that never changed. A giver gets one order a round, so a worker with real room got none. The first guess, that tenants went back and forth, was wrong.
 
-**Fix** A worker with more than its share of commits isn't starved, so it takes only orders of eight tenants or more. It may therefore stay with few tenants.
-`TestAWorkerWithFewTenantsButItsShareOfCommitsHoldsUpNoOther` shows it, and 120,000 fleets settled.
+**Fix** A worker that is 12 commits a second past its share isn't starved, so it takes only orders of eight tenants or more. It may therefore stay with few tenants.
+`TestAWorkerWithFewTenantsButItsShareOfCommitsHoldsUpNoOther` shows it, and 100,000 fleets settled.

@@ -14,7 +14,7 @@ const (
 	tolerance  = 1.2 // times the fair share
 	minCommits = 50  // per second: a smaller excess isn't worth a move
 	minTenants = 16
-	// A worker with less of its share of tenants is starved, as a new or a recovered one is, unless it has its share of commits.
+	// A worker with less of its share of tenants is starved, as a new or a recovered one is, unless it is clearly past its share of commits.
 	starvedBelow = 0.7
 
 	// Shares of a worker's cores. One that is strained sheds whatever its commits, since reads cost
@@ -141,7 +141,7 @@ func fairShares(workers []Worker) (shares []*share) {
 	}
 	for _, w := range workers {
 		s := &share{Worker: w, fairCommits: commits * w.Cores / cores, fairTenants: tenants * w.Cores / cores}
-		s.starved = s.fairTenants >= minTenants && float64(w.OpenTenants) < starvedBelow*s.fairTenants && w.CommitsPerS <= s.fairCommits
+		s.starved = s.fairTenants >= minTenants && float64(w.OpenTenants) < starvedBelow*s.fairTenants && s.excessCommits() < minCommits/4
 		shares = append(shares, s)
 	}
 	return shares
