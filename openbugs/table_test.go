@@ -18,6 +18,7 @@ const (
 )
 
 var open = []bug{
+	{"blocked-stderr-stops-failover", always, 1, 40},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"cursor-hits-result-limit", always, 1, 5},
