@@ -42,6 +42,10 @@ var open = []bug{
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
+	{"failed-import-erases-restored-tenant", always, 1, 95},
+	{"swept-name-stops-restore-cluster", always, 1, 125},
+	{"slow-bucket-stops-backups", always, 1, 100},
+	{"cut-restore-loses-limits", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.

@@ -1,0 +1,22 @@
+# After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back
+
+Status: open
+
+Found by an independent tester (a model), trying the [fix for a restore without files](rerun-restores-tenant-without-files.md).
+
+**Promise** `restore-cluster` brings back everything in the snapshot (docs/backups.md), and a deleted tenant is kept for the retention (docs/data.md).
+
+**Steps** Interrupt a restore once it has reserved a name, and before it has stored its files. Let an import of that name fail while it is being stored. Wait a minute, as the command advises, and run it again. Then either:
+
+- That run takes a while over the tenant: 48 s here, on a slow link. It exits 0 and the status is "All is well", but reads get 503, "no such file in storage". One run of one.
+- It is quick, and the tenant is whole. But once that is deleted, it isn't kept: the undelete gets 404, and the commits since the snapshot are gone. Two runs of two.
+
+**Control** Without the import, the undelete brings the tenant back. A slow run without it was not tried.
+
+**Cause** By the code. A reservation's tombstone counts as unswept, so the creation calls `deleted.Outlast`. That leaves an ended record for all leases from 1 up to its own, which are those of the backup's files.
+The janitor visits it for a day. While the name is reserved again, `deleted.Erase` deletes those files under the reservation's own lease, so nothing fences the restore.
+The record's key is also that of the restored tenant, if that was born under lease 1, so `Keep` takes it for the tenant's own.
+
+**A right result** No such record covers a restored tenant's leases, or a name that has one is refused.
+
+[`failed_import_erases_restored_tenant.py`](../../openbugs/cases/failed_import_erases_restored_tenant.py) shows the second.
