@@ -123,7 +123,7 @@ func (c *coordinator) term(ctx context.Context) error {
 	c.server.Store(s)
 	defer c.server.Store(nil)
 	defer s.stop(ctx)
-	if err := s.becomeVoter(ctx); err != nil {
+	if err := c.join(ctx, s); err != nil {
 		return err
 	}
 	c.log.Info("etcd serves", "cluster", fmt.Sprintf("%x", s.status().Cluster), "founded", via == "")
@@ -152,6 +152,25 @@ func (c *coordinator) await(ctx context.Context) (via string, err error) {
 			return "", ctx.Err()
 		}
 	}
+}
+
+// join waits until s is a voter. Its cluster may dissolve meanwhile, and then that never comes.
+func (c *coordinator) join(ctx context.Context, s *server) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel(nil)
+	watching.Go(func() {
+		for ctxtime.Sleep(ctx, runningPoll) {
+			if others := c.askOthers(ctx); outranked(s.status(), others) {
+				cancel(errOutranked)
+			}
+		}
+	})
+	if err := s.becomeVoter(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 func (c *coordinator) awaitOthers(ctx context.Context, s *server) error {

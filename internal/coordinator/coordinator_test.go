@@ -71,12 +71,16 @@ func (r *rig) config(name string, role cluster.Role, listen string) cluster.Conf
 	}
 }
 
-func (r *rig) start(name, listen string) {
+func (r *rig) coordinator(name, listen string) Config {
 	address := func() Address {
 		_, port, _ := net.SplitHostPort(r.freeAddr())
 		return Address{Listen: ":" + port, Advertise: "localhost:" + port}
 	}
-	config := Config{r.config(name, cluster.Coordinator, listen), address(), address()}
+	return Config{r.config(name, cluster.Coordinator, listen), address(), address()}
+}
+
+func (r *rig) start(name, listen string) {
+	config := r.coordinator(name, listen)
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -221,5 +225,37 @@ func TestWishesReachOtherNodes(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.await(b, state, "b")
+	}
+}
+
+func TestALearnerWhoseClusterHasDissolvedGivesUpOnIt(t *testing.T) {
+	r := newRig(t)
+	r.stop["c2"]()
+	r.await(r.worker("w"), cluster.Up, "c0", "c1")
+
+	start := func(name, via string) *server {
+		config := r.coordinator(name, "")
+		identity, err := config.Node.Identity(config.Raft.host(), config.Etcd.host())
+		if err := errors.Join(err, config.Etcd.resolve(), config.Raft.resolve()); err != nil {
+			t.Fatal(err)
+		}
+		s, err := startServer(t.Context(), config, identity, via)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	former := start("former", "")
+	if err := former.becomeVoter(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	learner := start("c2", former.addr)
+	defer learner.stop(t.Context())
+	former.stop(t.Context())
+
+	config := r.coordinator("c2", r.seeds["c2"])
+	c := &coordinator{config: config, node: r.join(config.Node)}
+	if err := c.join(t.Context(), learner); !errors.Is(err, errOutranked) {
+		t.Errorf("it ended with %v", err)
 	}
 }
