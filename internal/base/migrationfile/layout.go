@@ -18,6 +18,8 @@ type File struct {
 	Path string
 	Name string
 	SQL  string // as [Up] returns it
+
+	datedAsText bool // its tool compares dates as text, and not as numbers
 }
 
 var (
@@ -82,7 +84,7 @@ func ReadFile(path string) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	file := File{Path: path, Name: nameOf(path)}
+	file := File{Path: path, Name: nameOf(path), datedAsText: datedAsText(path, string(text))}
 	if file.SQL, err = upHalf(string(text), isTools(path)); err != nil {
 		return file, fmt.Errorf("%s: %w", path, err)
 	}
@@ -96,6 +98,13 @@ func ReadFile(path string) (File, error) {
 func isTools(path string) bool {
 	_, err := drizzleJournal(filepath.Dir(path))
 	return err == nil || upName.MatchString(stem(path)) || flywayName.MatchString(stem(path))
+}
+
+// datedAsText says whether a file is Prisma's, diesel's, dbmate's or Atlas's. Atlas also sums the folders of other tools.
+func datedAsText(path, text string) bool {
+	tool := toolOf(text)
+	_, noSum := os.Stat(filepath.Join(filepath.Dir(path), "atlas.sum"))
+	return nameOf(path) != stem(path) || tool == "dbmate" || tool == "Atlas" || tool == "" && noSum == nil && !isTools(path)
 }
 
 // nameOf must never change for a file that an earlier release could add, or that would be added twice.
@@ -142,17 +151,33 @@ func list(folder string) (paths []string, _ error) {
 		switch {
 		case strings.HasPrefix(name, "."): // an editor's, or the system's
 		case isFolder(path):
-			scripts, _ := filepath.Glob(filepath.Join(path, "*.sql"))
-			if ownScript(path) != "" || numberedName.MatchString(name) || len(scripts) > 0 && !undoFolder.MatchString(name) {
+			if ownScript(path) != "" || numberedName.MatchString(name) || !undoFolder.MatchString(name) && mayHaveScripts(path) {
 				paths = append(paths, path)
 			}
-		case strings.EqualFold(filepath.Ext(name), ".sql"):
+		case isScript(name):
 			paths = append(paths, path)
 		case numberedName.MatchString(name) && codeFile.MatchString(name):
 			return nil, fmt.Errorf("%s is a migration in code, which Paddock can't run; write it as SQL", path)
 		}
 	}
 	return paths, nil
+}
+
+func isScript(name string) bool { return strings.EqualFold(filepath.Ext(name), ".sql") }
+
+// mayHaveScripts looks to any depth, as Flyway does. What it can't see into may have some.
+func mayHaveScripts(folder string) bool {
+	entries, err := os.ReadDir(folder)
+	return err != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		switch name, path := entry.Name(), filepath.Join(folder, entry.Name()); {
+		case strings.HasPrefix(name, "."):
+			return false
+		case isFolder(path):
+			return !undoFolder.MatchString(name) && (!entry.IsDir() || mayHaveScripts(path)) // a link could lead in a circle
+		default:
+			return isScript(name)
+		}
+	})
 }
 
 // undoes says whether a file is there to undo a migration. It is an error if the file may be, or isn't
@@ -192,17 +217,44 @@ func order(files []File, whole bool) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, orderByJournal(files, tags, whole))
 	}
-	if i := slices.IndexFunc(files, func(f File) bool { return !numberedName.MatchString(f.Name) }); i >= 0 {
-		if whole && len(files) > 1 {
-			return fmt.Errorf("the name of %s starts with no number, so its place is unclear; name the files, in their order", files[i].Path)
-		}
-		return nil
+	if i := slices.IndexFunc(files, unnumbered); i >= 0 && whole && len(files) > 1 {
+		return fmt.Errorf("the name of %s starts with no number, so its place is unclear; name the files, in their order", files[i].Path)
 	}
-	slices.SortStableFunc(files, byVersion)
-	for i := 1; whole && i < len(files); i++ {
-		if byVersion(files[i-1], files[i]) == 0 {
-			return fmt.Errorf("%s and %s have the same number; name the files, in their order", files[i-1].Path, files[i].Path)
+	if err := sortNumbered(files); err != nil {
+		return err
+	}
+	for i := 1; i < len(files); i++ {
+		switch a, b := files[i-1], files[i]; {
+		case unnumbered(a) || unnumbered(b) || byVersion(a, b) != 0:
+		case whole:
+			return fmt.Errorf("%s and %s have the same number; name the files, in their order", a.Path, b.Path)
+		case inShellOrder(a.Name, b.Name):
+			return fmt.Errorf("%s and %s have the same number, and seem to be in a shell's order; "+
+				"name the files in their order, or if that is it, add them one at a time", a.Path, b.Path)
 		}
+	}
+	return nil
+}
+
+func unnumbered(f File) bool { return !numberedName.MatchString(f.Name) }
+
+// sortNumbered sorts each run of numbered files. None passes a file without a number, which may depend on it.
+func sortNumbered(files []File) error {
+	var highest *File // of the earlier runs
+	for end := 0; end < len(files); end++ {
+		start := end
+		for end < len(files) && !unnumbered(files[end]) {
+			end++
+		}
+		if end == start {
+			continue
+		}
+		slices.SortStableFunc(files[start:end], byVersion)
+		if highest != nil && byVersion(*highest, files[start]) > 0 {
+			return fmt.Errorf("%s comes after %s by its number, so the place of %s between them is unclear; name the files in their order",
+				highest.Path, files[start].Path, files[start-1].Path)
+		}
+		highest = &files[end-1]
 	}
 	return nil
 }

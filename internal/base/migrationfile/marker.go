@@ -49,6 +49,19 @@ var toolMarkers = []struct {
 
 var undoStart = regexp.MustCompile(`^(down|downgrade|undo|roll ?back|revert)\b`)
 
+// toolOf returns the tool whose up mark a file has, or "".
+func toolOf(text string) string {
+	for line := range strings.Lines(strings.TrimPrefix(text, "\uFEFF")) {
+		if !strings.HasPrefix(line, "--") {
+			continue
+		}
+		if is, tool := markerOf(line, true); is == up {
+			return tool
+		}
+	}
+	return ""
+}
+
 func markerOf(comment string, ownLine bool) (_ marker, tool string) {
 	text := strings.ToLower(strings.Join(strings.Fields(strings.TrimLeft(comment, "- \t")), " "))
 	for _, m := range toolMarkers {

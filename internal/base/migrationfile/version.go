@@ -14,6 +14,7 @@ var (
 	flywayName   = regexp.MustCompile(`^V(\d[\d._]*?)(?:__|$)`)
 	numberedName = regexp.MustCompile(leading + `(?:[-_.]|$)`)
 	loneDigit    = regexp.MustCompile(`-(\d)\b`)
+	allNumbers   = regexp.MustCompile(`\d+(?:[._]\d+)*`)
 	versionName  = regexp.MustCompile(leading)
 )
 
@@ -30,9 +31,15 @@ func version(name string) string {
 // CompareVersions orders the names of migrations, and the keys in tools' tables, by the numbers that they start with.
 func CompareVersions(a, b string) int { return compareVersions(a, b, false) }
 
-// byVersion compares the dates of folders as text, as Prisma and diesel do.
+// byVersion compares dates as text where Prisma, diesel, dbmate and Atlas do.
 func byVersion(a, b File) int {
-	return compareVersions(a.Name, b.Name, a.Name != stem(a.Path) && b.Name != stem(b.Path))
+	return compareVersions(a.Name, b.Name, a.datedAsText && b.datedAsText)
+}
+
+// inShellOrder says whether a comes first as text, but not by the further numbers that follow its own, as 1_10 before 1_2.
+func inShellOrder(a, b string) bool {
+	x, y := numbers(allNumbers.FindString(a)), numbers(allNumbers.FindString(b))
+	return a < b && len(x) == len(y) && compareNumbers(x, y) > 0
 }
 
 func compareVersions(a, b string, datesAsText bool) int {
@@ -44,7 +51,11 @@ func compareVersions(a, b string, datesAsText bool) int {
 	if datesAsText && shorter >= len("20060102") || x != a && shorter >= len("200601021504") { // with a time, and not a day's counter
 		return cmp.Compare(x, y)
 	}
-	return slices.CompareFunc(numbers(a), numbers(b), func(x, y string) int {
+	return compareNumbers(numbers(a), numbers(b))
+}
+
+func compareNumbers(a, b []string) int {
+	return slices.CompareFunc(a, b, func(x, y string) int {
 		return cmp.Or(cmp.Compare(len(x), len(y)), cmp.Compare(x, y))
 	})
 }
