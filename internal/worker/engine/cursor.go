@@ -98,7 +98,7 @@ func (r *run) flush() error {
 func (r *run) earlyBaton() (_ []byte, err error) {
 	f := &r.forecast
 	f.promised = r.open()
-	if f.boundary > r.stepNumber() {
+	if f.boundary >= r.stepNumber() {
 		f.promised = f.opens
 	}
 	held := f.promised || r.needsWriter()

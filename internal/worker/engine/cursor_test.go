@@ -3,7 +3,10 @@ package engine_test
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,6 +111,64 @@ func TestACursorThatOnlyReadsHasNoLimit(t *testing.T) {
 	}}})
 	is(t, err, engine.ErrBadRequest)
 	equal(t, tn.Busy(), false)
+}
+
+func TestACursorSendsWhatItHasBeforeThatPassesTheLimit(t *testing.T) {
+	const few, none = `SELECT printf('%.*c', column1, 'x') FROM (VALUES (100000), (1000000), (400), (1048300))`, `SELECT n FROM counter WHERE n < 0`
+	tn := newTenant(t, newEngine(t), counter)
+	tn.SetLimits(engine.Limits{ResultBytes: 1 << 20})
+	s := tn.stream()
+	want := func(rows int, open bool, statements ...string) {
+		t.Helper()
+		var steps []object
+		for _, sql := range statements {
+			steps = append(steps, object{"stmt": stmt(sql)})
+		}
+		got, err := s.cursor(t, object{"batch": object{"steps": steps}})
+		must(t, err)
+		equal(t, got, rows)
+		equal(t, s.send(object{"type": "get_autocommit"})[0].Response.Autocommit, !open)
+	}
+	want(4, false, few)
+	want(1, false, append(slices.Repeat([]string{none}, 20_000), count)...)
+	// The first part, with the baton, leaves just before the step that begins or ends a transaction.
+	wide := `SELECT n AS "` + strings.Repeat("x", 600_000) + `" FROM counter WHERE n < 0`
+	want(0, true, wide, `BEGIN`)
+	want(0, false, wide, `COMMIT`)
+}
+
+func TestCursorsThatComeToALargeRowTakeTurnsAtTheMemory(t *testing.T) {
+	const cursors, query = 20, `SELECT zeroblob(iif(value = 300, 4e6, 1000)) FROM generate_series(1, 600)`
+	inBubble(t, func(t *testing.T) {
+		e := newSmallEngine(t, 64<<20)
+		var clients sync.WaitGroup
+		var large, rows atomic.Int64
+		for range cursors {
+			tn := newTenant(t, e, counter)
+			body, err := json.Marshal(object{"batch": object{"steps": []object{{"stmt": stmt(query)}}}})
+			must(t, err)
+			req := tn.request("", body)
+			req.Cursor, req.Flush = true, func(chunk []byte, _ engine.Basis) error {
+				rows.Add(int64(bytes.Count(chunk, []byte(`"type":"row"`))))
+				if len(chunk) > 4e6 {
+					defer large.Add(-1)
+					if n := large.Add(1); n > cursors/2 {
+						t.Errorf("%d large parts wait for their clients", n)
+					}
+				}
+				time.Sleep(time.Second)
+				return nil
+			}
+			clients.Go(func() {
+				rest, _, err := tn.Serve(t.Context(), req, nil)
+				if rows.Add(int64(bytes.Count(rest, []byte(`"type":"row"`)))); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		clients.Wait()
+		equal(t, rows.Load(), cursors*600)
+	})
 }
 
 func TestALongCursorWithAConditionalRollbackLeavesItsTransactionWhole(t *testing.T) {

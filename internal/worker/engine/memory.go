@@ -91,6 +91,9 @@ func (r *run) claimMemory(more int64) error {
 	}
 	sql := max(0, more-paid)
 	need := max(sql+sql/4+r.req.decoded, r.req.bodyMemory) + 2*int64(max(r.answer.Len(), r.answerClaimed))
+	if r.flushed { // the room that its earlier parts had is still the cursor's
+		need -= max(0, r.kept.Bytes()-more)
+	}
 	if need <= max(freeMemory, r.req.memory.Bytes()) {
 		return nil
 	}
@@ -126,14 +129,15 @@ func (r *run) keepStream() error {
 }
 
 // keepCursor moves a cursor's memory out of the pool for running statements, where a slow reader
-// would hold up others. Only its first chunk can still be refused.
+// would hold up others. Only its first chunk can still be refused. A later one that finds no room stays under
+// the claim that it was made with, so that further cursors wait before they grow.
 func (r *run) keepCursor() (err error) {
 	defer r.engine.makeRoom()
-	switch bytes := r.keptMemory() + 2*int64(r.answer.Len()) + r.req.bodyMemory; {
-	case bytes <= r.kept.Bytes():
+	switch bytes := r.keptMemory() + int64(max(2*r.answer.Len(), r.answer.Cap())) + r.req.bodyMemory; {
+	case r.kept.Keep(bytes) == nil:
 	case r.flushed:
-		r.kept.Force(bytes)
-	case r.kept.Keep(bytes) != nil:
+		return nil
+	default:
 		err = r.kept.Await(bytes, cursorPatience, r.unwanted)
 	}
 	r.req.memory.Release()

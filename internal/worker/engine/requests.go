@@ -72,6 +72,9 @@ func (r *run) steps(req *hrana.Request) error {
 	r.outcomes = r.outcomes[:0]
 	inherited := r.inTransaction()
 	for i := range req.Steps {
+		if err := r.beforeStep(); err != nil {
+			return err
+		}
 		step, outcome := &req.Steps[i], hrana.Skipped
 		if autocommit := !r.inTransaction(); !step.Condition.Holds(r.outcomes, autocommit) {
 			r.exposed = r.exposed || autocommit && sqltext.Classify(step.SQL.Text).Writes()

@@ -12,6 +12,11 @@ func (r *run) Begin(columns hrana.Columns) { r.answer.BeginStep(columns) }
 // Row adds a row to the answer.
 func (r *run) Row(values []hrana.Value) error {
 	more := hrana.RowBytes(values)
+	if int64(more) <= r.limits.ResultBytes && int64(r.answer.Len()+more+hrana.RowMarkup(values)) > r.limits.ResultBytes && r.answer.Len() > 0 && r.streams() {
+		if err := r.flush(); err != nil {
+			return err
+		}
+	}
 	if int64(r.answer.Len()+more) > r.limits.ResultBytes {
 		return r.limits.ResultError()
 	}
@@ -27,6 +32,17 @@ func (r *run) Row(values []hrana.Value) error {
 		return r.flush()
 	}
 	return nil
+}
+
+// beforeStep sends a cursor's lines if steps without rows have come to fill them.
+func (r *run) beforeStep() error {
+	if int64(r.answer.Len()) < r.limits.ResultBytes/2 || r.lost || r.gone || !r.streams() {
+		return nil
+	}
+	if err := r.flush(); r.ownFailure(err) == nil {
+		return err
+	}
+	return nil // a cancel, which the step hears of
 }
 
 // maxErrorBytes is how far an answer may pass result_bytes with the errors of the statements that are left.
