@@ -1,6 +1,6 @@
 # A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). Nothing is lost.
 
@@ -19,4 +19,10 @@ A cursor of 20,000 queries that find no row fails too.
 **Cause** `Row` (internal/worker/engine/rows.go) adds the new row to what is still unsent, and checks the limit before it asks whether that could leave. Up to 128 KiB was unsent before 2e9ad2e,
 and since then up to 1 MiB or half the limit, after a slow proof. Only a row ever sends a part, so steps without rows add up.
 
-**A right result** What is unsent leaves first, if the next row or step wouldn't fit beside it.
+**Fix** What is unsent leaves first, if the next row mightn't fit beside it, or if it is half the limit when a step begins. A part can now leave just before the `BEGIN` or `COMMIT` that decides its baton, so `earlyBaton` counts that step as still to come.
+
+It doesn't leave before every large row. A cursor that begins with one would then be admitted as small, and could no longer be refused whole. A single row over the limit still fails.
+
+**Cost** Two comparisons for each row.
+
+**Test** `TestACursorSendsWhatItHasBeforeThatPassesTheLimit`.

@@ -1,6 +1,6 @@
 # One file without a number makes `migrate add` run 10 before 2
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It needs no fault.
 
@@ -18,4 +18,14 @@ If 10 needs a table of 1, it fails on every tenant instead, and stays first in t
 
 **Cause** `order` (internal/base/migrationfile/layout.go) sorts nothing if any name lacks a number.
 
-**A right result** The numbered files are sorted among their own places, or `add` refuses numbered files that are given out of order beside others.
+**Fix** Each run of numbered files is sorted (`sortNumbered`). None passes a file without a number, which was perhaps put there because it needs the one before. If the numbers would take that, `add` refuses and names the three files.
+
+**More of the kind**, which the same tester found by reading:
+
+- `1_10_c`, `1_1_a` and `1_2_b` have one number, so a glob kept the shell's order. That order is now refused. To sort them would be a guess, since `1_10_percent` may be a name.
+- dbmate and Atlas compare names as text, so a stamp without seconds ran before all that have them. Their dates now compare as text, as Prisma's do. A file is dbmate's by its mark, and Atlas's by `atlas.sum`.
+  goose and golang-migrate go by the number, as before. None of those tools was run.
+
+**Cost** A deploy script that gives such an unclear order now fails until it names the files in order. What a cluster has taken stays as it is.
+
+**Tests** `TestNumberedFilesAreSortedBesideOthers` and `TestAFolderAndItsGlobGiveWhatTheToolWouldRun`.

@@ -1,6 +1,6 @@
 # `migrate add` passes over files that lie two folders down, and succeeds
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It needs no fault.
 
@@ -14,4 +14,9 @@ Found by an independent tester (a model). It needs no fault.
 
 **Cause** `list` (internal/base/migrationfile/layout.go) notices a subfolder only if its name has a number, or it has `.sql` files of its own. Those it refuses.
 
-**A right result** It looks to any depth, and refuses or takes what it finds.
+**Fix** It looks to any depth (`mayHaveScripts`), and refuses such a folder as it did one with files of its own. It also refuses one that it can't read, or that has a link to a further folder. Hidden folders and those for undoing don't count.
+The old search was a glob, so it also missed `.SQL`, and any folder with a bracket in its path.
+
+**Cost** None, but that unrelated SQL deep below the folder now needs the files to be named.
+
+**Test** `TestReadRefusesWhatIsUnclear`.
