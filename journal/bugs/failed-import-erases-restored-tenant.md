@@ -8,10 +8,10 @@ Found by an independent tester (a model), trying the [fix for a restore without 
 
 **Steps** Interrupt a restore once it has reserved a name, and before it has stored its files. Let an import of that name fail while it is being stored. Wait a minute, as the command advises, and run it again. Then either:
 
-- That run takes a while over the tenant: 48 s here, on a slow link. It exits 0 and the status is "All is well", but reads get 503, "no such file in storage". One run of one.
+- That run takes a while over the tenant: 48 s here, on a slow link. It exits 0 and the status is "All is well", but reads get 503, "no such file in storage". Two runs of two.
 - It is quick, and the tenant is whole. But once that is deleted, it isn't kept: the undelete gets 404, and the commits since the snapshot are gone. Two runs of two.
 
-**Control** Without the import, the undelete brings the tenant back. A slow run without it was not tried.
+**Control** Without the import, the undelete brings the tenant back. A slow run without it restores the tenant whole.
 
 **Cause** By the code. A reservation's tombstone counts as unswept, so the creation calls `deleted.Outlast`. That leaves an ended record for all leases from 1 up to its own, which are those of the backup's files.
 The janitor visits it for a day. While the name is reserved again, `deleted.Erase` deletes those files under the reservation's own lease, so nothing fences the restore.
