@@ -43,29 +43,49 @@ func startCuttableSite(t *testing.T, config devcluster.Config) (site, *partition
 	return startSite(t, config), network
 }
 
+// It may hear of the newcomer from other nodes, but can't reach it.
 func TestAMigrationNamesAWorkerThatJoinedUnseen(t *testing.T) {
 	t.Parallel()
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
-	blind := s.through("worker-1")
-	network.Split([]string{"worker-1"}, []string{"coordinator-0", "worker-3"}) // with no coordinator, it would meet a worker that called it
+	network.Split([]string{"worker-1"}, []string{"coordinator-0", "worker-3"})
 	late, err := s.AddWorker(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
+	s.must(err)
+	s.through("worker-1").migrationNamesUntilRemoved(late)
+}
 
-	rollout := bodyOf[api.Rollout](blind.admin("POST /v1/migrations", `{"name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated))
-	if !slices.Contains(rollout.Silent, late.Name) {
-		t.Errorf("the answer is %+v, from a worker that has never heard of %s", rollout, late.Name)
+func TestAMigrationNamesAWorkerThatOnlyStorageKnows(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.awaitStatus(true, "All is well")
+	lost := s.Node("worker-2")
+	s.Kill()
+	s.must(s.Node("coordinator-0").Wipe())
+	for _, n := range s.Nodes {
+		s.must(os.RemoveAll(filepath.Join(n.Dir, "cluster", "view")))
+		if n != lost {
+			s.must(n.Start())
+		}
 	}
-	blind.admin("GET /v1/migrations", "").is(http.StatusOK).has(late.Name)
-	if nodes := blind.nodes(); slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == late.Name }) {
-		t.Errorf("it has heard of %s after all: %+v", late.Name, nodes)
+	s.must(s.WaitReady(t.Context()))
+	blind := s.through("worker-1")
+	s.soon("it takes tokens", func() bool { return blind.admin("GET /v1/tenants", "").status == http.StatusOK })
+	if nodes := blind.nodes(); slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == lost.Name }) {
+		t.Fatalf("it has heard of %s after all: %+v", lost.Name, nodes)
 	}
+	blind.migrationNamesUntilRemoved(lost)
+}
 
-	late.Kill()
-	blind.admin("POST /v1/nodes/"+late.Name+"/remove", "").is(http.StatusNoContent)
-	if status := bodyOf[api.MigrationStatus](blind.admin("GET /v1/migrations", "").is(http.StatusOK)); len(status.Silent) > 0 {
-		t.Errorf("after its removal, the silent workers are %q", status.Silent)
+func (s site) migrationNamesUntilRemoved(silent *devcluster.Node) {
+	rollout := bodyOf[api.Rollout](s.admin("POST /v1/migrations", `{"name":"1","sql":"INSERT INTO t VALUES (1)"}`).is(http.StatusCreated))
+	if !slices.Contains(rollout.Silent, silent.Name) {
+		s.t.Errorf("the answer is %+v, from a worker that can't have told %s", rollout, silent.Name)
+	}
+	s.admin("GET /v1/migrations", "").is(http.StatusOK).has(silent.Name)
+
+	silent.Kill()
+	s.admin("POST /v1/nodes/"+silent.Name+"/remove", "").is(http.StatusNoContent)
+	if status := bodyOf[api.MigrationStatus](s.admin("GET /v1/migrations", "").is(http.StatusOK)); len(status.Silent) > 0 {
+		s.t.Errorf("after its removal, the silent workers are %q", status.Silent)
 	}
 }
 
@@ -114,7 +134,12 @@ func TestARestartedWorkerServesNoOldSchema(t *testing.T) {
 	for _, store := range s.Role("store") {
 		store.Resume()
 	}
-	s.sql(token, "SELECT count(*) FROM t").gives("1")
+	var reply siteReply
+	s.soon("a worker has reached storage, and so takes tokens", func() bool {
+		reply = s.sql(token, "SELECT count(*) FROM t")
+		return !strings.Contains(string(reply.body), "hasn't reached storage since it started")
+	})
+	reply.gives("1")
 }
 
 // The writer reaches its standbys, and so serves, but can't read the new migration.
