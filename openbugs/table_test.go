@@ -18,6 +18,8 @@ const (
 )
 
 var open = []bug{
+	{"foreign-store-adds-workers", always, 1, 45},
+	{"undone-write-keeps-tenant-awake", always, 1, 25},
 	{"blocked-stderr-stops-failover", always, 1, 40},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},

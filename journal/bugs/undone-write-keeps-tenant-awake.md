@@ -1,0 +1,19 @@
+# A write that its request undid keeps the tenant awake
+
+Status: open
+
+Found by an independent tester (a model), reading [the fix that keeps its answer](undone-write-loses-its-answer.md). It came with that fix. It needs no fault, and nothing is lost.
+
+**Promise** A tenant sleeps after two idle minutes, or `--idle-after` (docs/architecture.md).
+
+**Steps** Begin a concurrent transaction. In one request send a write, `ROLLBACK` and a close. No stream is left, but the tenant is still open after ten times `--idle-after`. Every run.
+By the code it sleeps after five minutes, and not earlier when its worker is full either.
+
+**Control** Without that write, or with the program from before the fix, it sleeps.
+
+**Cause** The stream lingers with its answer until `streamIdle`, and `Database.Busy` (internal/worker/engine/database.go) counts every stream.
+By the code, up to 8 such streams also count towards the tenant's 256, and in `paddock_sql_streams` and `paddock_sql_streams_expired_total`.
+
+**A right result** A stream that is held only for a resend keeps no tenant awake.
+
+[`undone_write_keeps_tenant_awake.py`](../../openbugs/cases/undone_write_keeps_tenant_awake.py) shows it.
