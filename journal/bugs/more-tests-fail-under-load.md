@@ -2,7 +2,7 @@
 
 Status: fixed
 
-A developer (a model) found them by running the tests again and again under the race detector, with several busy threads a core. No check was changed.
+A developer (a model) found them by running the tests again and again under the race detector, with several busy threads a core. No limit on time was changed.
 
 | Test | Cause | Fix |
 |---|---|---|
@@ -13,3 +13,4 @@ A developer (a model) found them by running the tests again and again under the 
 | `TestUnreadAnswersStayWithinTheProxysMemory`, on idle cores too | Its first unread answer came on a connection that had been read from. The kernel had grown that one's buffer, at times to 32 MiB, which took all 21 MiB. So the proxy rightly freed their room | Each unread answer has a new connection |
 | `TestRequestsStayWhenEveryWorkerIsSlow` | When the stall ends, a health check may be answered just before the request. The client then rightly compares the workers, and the test counted those probes as resends. With the request 60 ms later, it failed each time | Probes count only during the stall |
 | `TestTheCallsOfAFloodThatHasEndedAreNotRetriedForLong` | Beside two other floods, its calls took seconds to start. Meanwhile 512 got a place every 2 s, and those are never refused | It runs alone |
+| `TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore`, once | Its purge found no tenant. By the code, the router had sent it twice, which only the admin API hides. It didn't repeat in 100 runs | The tests of tenants check that one exists before its deletion, and then do as that API does |

@@ -8,6 +8,18 @@ import (
 	"paddock/internal/base/call"
 )
 
+// delete deletes a tenant that exists. The router may send that twice, and the second then finds none: the admin API hides that.
+func (f *fleet) delete(name, how string) {
+	f.Helper()
+	if head := f.head(name); !head.Exists() {
+		f.Fatalf("before its deletion, %s has %+v", name, head)
+	}
+	_, err := f.send(request(name, call.Delete, how))
+	if err != nil && (api.CodeOf(err) != api.TenantNotFound || !f.head(name).Deleted) {
+		f.Fatalf("deleting %s: %v", name, err)
+	}
+}
+
 // damage takes all the files of the tenant "a" out of storage, and out of the caches.
 func (f *fleet) damage() {
 	head := f.head("a")
@@ -27,7 +39,7 @@ func TestADamagedTenantCanBeDeletedOrPurged(t *testing.T) {
 			f.admin("a", call.Sleep, "")
 			before := f.head("a")
 			f.damage()
-			must(f.send(request("a", call.Delete, how)))
+			f.delete("a", how)
 			if head := f.head("a"); !head.Deleted || bytes.Equal(head.Manifest, before.Manifest) != kept {
 				t.Errorf("the head is %+v", head)
 			}
@@ -44,7 +56,7 @@ func TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore(t *testing.T) {
 	f.damage()
 	f.kill(0)
 	f.refused(request("a", call.Delete, `{}`), api.Conflict)
-	must(f.send(request("a", call.Delete, `{"purge":true}`)))
+	f.delete("a", `{"purge":true}`)
 	if head := f.head("a"); !head.Deleted {
 		t.Errorf("the head is %+v", head)
 	}

@@ -197,7 +197,7 @@ func TestTokensAndLimits(t *testing.T) {
 	f.refused(as(id, 0), api.Unauthorized)
 	f.refused(request("a", call.PipelineV2, pipeline("", true, "SELECT 1"+strings.Repeat(" ", 200))), api.TooLarge)
 
-	must(f.send(request("a", call.Delete, "")))
+	f.delete("a", "")
 	f.refused(as(id, epoch), api.TenantNotFound)
 	must(f.workers[1].provisioner.Empty(t.Context(), "a", nil))
 	f.refused(as(id, epoch), api.Unauthorized)
@@ -219,7 +219,7 @@ func TestForkAndRestore(t *testing.T) {
 	f.expect("then", "SELECT count(*) FROM t", "1")
 	must(f.send(insert("now", "first"))) // keys don't cross to a fork
 	f.expect("now", "SELECT count(*) FROM t", "3")
-	must(f.send(request("now", call.Delete, "")))
+	f.delete("now", "")
 	must(f.send(keyed(request("a", call.Fork, `{"name":"now"}`), "fork"))) // a late repeat
 	if f.head("now").Exists() {
 		t.Error("a deleted fork came back")

@@ -14,7 +14,7 @@ import (
 
 // replace deletes the tenant, and creates another of its name with the same table.
 func (f *fleet) replace(name string) {
-	must(f.send(request(name, call.Delete, "")))
+	f.delete(name, "")
 	must(f.workers[0].provisioner.Empty(f.Context(), name, nil))
 	f.expect(name, "CREATE TABLE t(n)", "")
 }
@@ -78,7 +78,7 @@ func TestAForkWhoseWriterDiedIsNotMadeAgain(t *testing.T) {
 	go f.workers[0].Serve(t.Context(), order()) //nolint:errcheck // it never answers
 	f.eventually("the fork is made", func() bool { return f.head("b").Exists() })
 	f.kill(0)
-	must(f.send(request("b", call.Delete, "")))
+	f.delete("b", "")
 
 	if _, err := f.send(order()); err == nil || f.head("b").Exists() {
 		t.Errorf("the fork came back, with the error %v", err)
