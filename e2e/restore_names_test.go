@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
@@ -54,19 +55,40 @@ func (s site) reserve(name, stored string) string {
 }
 
 func TestWhoeverTakesANameFencesItsRestore(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
-	s, place, stored := halfRestored(t, "acme")
+	s, place, stored := halfRestored(t, "acme", "globex")
+	s.admin("POST /v1/tenants/globex/sleep", "").refused(api.TenantNotFound) // a mere request spoils nothing
 	under := s.reserve("acme", stored["acme"])
 	s.admin("PUT /v1/backup/names/acme/files/1-99", "data").refused(api.BadRequest)
-	s.admin("PUT /v1/backup/names/acme/files/1-99"+under, "data").is(http.StatusNoContent)
+	s.admin("PUT /v1/backup/names/acme/files/1-99"+under, "a file of acme").is(http.StatusNoContent)
 
 	s.admin("POST /v1/tenants/acme/purge", "").refused(api.TenantNotFound) // which calls the janitor
 	s.admin("PUT /v1/backup/names/acme/files/1-98"+under, "data").refused(api.AlreadyExists)
 	s.admin("PUT /v1/backup/names/acme"+under, stored["acme"]).refused(api.AlreadyExists)
 	s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
-	if complaint := s.restoreCluster(place, "--without", "acme"); complaint != "" {
-		t.Fatal(complaint)
+	s.soon("the janitor has come", func() bool { return !s.storesHold("a file of acme") })
+	for end := time.Now().Add(40 * time.Second); ; time.Sleep(time.Second) { // past its last visit
+		if complaint := s.restoreCluster(place); !strings.Contains(complaint, "all but 1 names") || !strings.Contains(complaint, "acme was purged") {
+			t.Fatalf("the restore said %q", complaint)
+		}
+		if time.Now().After(end) {
+			break
+		}
 	}
+	s.sql(s.token("globex", ""), "SELECT * FROM t").gives("7")
+}
+
+func (s site) storesHold(text string) bool {
+	for _, store := range s.Role("store") {
+		packs, _ := filepath.Glob(filepath.Join(store.Dir, "packs", "*"))
+		for _, pack := range packs {
+			if data, _ := os.ReadFile(pack); bytes.Contains(data, []byte(text)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt(t *testing.T) {
@@ -76,16 +98,7 @@ func TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt(t *testing.T) {
 	for _, name := range []string{"acme", "initech"} {
 		s.admin("PUT /v1/backup/names/"+name+"/files/2-99"+s.reserve(name, stored[name]), secret).is(http.StatusNoContent)
 	}
-	kept := func() bool {
-		packs, _ := filepath.Glob(filepath.Join(filepath.Dir(s.Role("store")[0].Dir), "store-*", "packs", "*"))
-		for _, pack := range packs {
-			if data, _ := os.ReadFile(pack); bytes.Contains(data, []byte(secret)) {
-				return true
-			}
-		}
-		return false
-	}
-	if !kept() {
+	if !s.storesHold(secret) {
 		t.Fatal("no store has the file as it was sent")
 	}
 	s.create("acme", "")
@@ -99,5 +112,5 @@ func TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt(t *testing.T) {
 	}
 	s.sql(s.token("globex", ""), "SELECT * FROM t").gives("7")
 	s.soon("the status clears", func() bool { return !bytes.Contains(s.admin("GET /v1/status", "").body, []byte("has not finished")) })
-	s.soon("the files are erased", func() bool { return !kept() })
+	s.soon("the files are erased", func() bool { return !s.storesHold(secret) })
 }

@@ -12,6 +12,7 @@ import (
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/logqueue"
 	"paddock/internal/base/threads"
 	"paddock/internal/clients/proxy"
 )
@@ -47,7 +48,7 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 	key := f.String("tls-key", "", "the PEM key of that certificate")
 	metrics := addMetricsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config := proxy.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+		config := proxy.Config{Logger: slog.New(slog.NewTextHandler(logqueue.New(os.Stderr), nil))}
 		workers, reachErr := cluster.reach()
 		var tlsErr error
 		config.TLS, tlsErr = httpconn.LoadTLS(*cert, *key, config.Logger)

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"slices"
 
 	"paddock/api"
 	"paddock/internal/base/lease"
@@ -62,14 +61,14 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 
 var errNotNew = api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations, or has had them: restore a whole backup into a new one, or restore single tenants")
 
-// everUsed says whether storage has had a tenant or a template.
+// everUsed says whether storage has had a tenant or a template, or the beginning of one.
 func everUsed(ctx context.Context, s storage.Storage) (bool, error) {
 	for _, prefix := range []string{"", provision.TemplatePrefix} {
 		for page, err := range storage.Pages(ctx, s, prefix, "", leastRead) {
 			if err != nil {
 				return false, noStorage(err)
 			}
-			if slices.ContainsFunc(page.Entries, func(e storage.Entry) bool { return !unused(e.Head) }) {
+			if len(page.Entries) > 0 {
 				return true, nil
 			}
 		}
@@ -77,9 +76,9 @@ func everUsed(ctx context.Context, s storage.Storage) (bool, error) {
 	return false, nil
 }
 
-// unused says whether a name never had a tenant, and has no sweep due that would take a restore's files. A request
-// for such a name may leave a tombstone.
-func unused(head lease.Head) bool { return head.Tenant == lease.TenantID{} && head.SweepAt == 0 }
+// free says whether a restore may fill a name. Its files keep their old names and leases, so nobody may have swept there:
+// stores remember deleted files, and the record of a sweep leads the janitor back to those leases.
+func free(head lease.Head) bool { return head.Lease == 0 || head.SweepAt == lease.Reserved }
 
 // FinishRebuild ends the time in which a backup's names can be written.
 func (f *Fleet) FinishRebuild(ctx context.Context, _ string) error {
@@ -117,7 +116,6 @@ func (t *Tenants) ReserveStored(ctx context.Context, name string, stored api.Sto
 	if err != nil {
 		return none, err
 	}
-	free := func(h lease.Head) bool { return unused(h) || h.SweepAt == lease.Reserved }
 	found := state.Head
 	if free(found) {
 		// Files are named after their leases, and no name may be used again.
@@ -139,8 +137,10 @@ func (t *Tenants) ReserveStored(ctx context.Context, name string, stored api.Sto
 // restored returns nil if found is a settled head of the tenant, and otherwise says what is in its way.
 func (t *Tenants) restored(ctx context.Context, name string, found lease.Head, tenant lease.TenantID) (err error) {
 	switch {
-	case found.Tenant == lease.TenantID{}:
+	case free(found):
 		return errContested
+	case found.Tenant == lease.TenantID{}:
+		return api.Errorf(api.AlreadyExists, "%s was purged, or an import of it began, during the restore: bring it back with `paddock backup restore`", name)
 	case found.Tenant != tenant:
 		return api.Errorf(api.AlreadyExists, "another tenant named %s was created during the restore", name)
 	case found.Cold():
@@ -149,7 +149,7 @@ func (t *Tenants) restored(ctx context.Context, name string, found lease.Head, t
 	return err
 }
 
-var errContested = api.Errorf(api.AlreadyExists, "another request is creating this name, or has tried to: wait a minute after it has ended. If it was cut off, purge the name first")
+var errContested = api.Errorf(api.AlreadyExists, "another request has claimed this name meanwhile")
 
 func fenced(err error) error {
 	if errors.Is(err, storage.ErrStale) {
