@@ -80,6 +80,7 @@ type Import struct {
 	Hold bool   // ?hold=true: if it lacks a migration, it is held as after a restore
 	// MaxBytes, as ?max_bytes=, lets a file of this size in, if that is more than the default limit on a database.
 	MaxBytes int64
+	Limits   Limits // ?limits=, as JSON: the tenant has them from the start
 }
 
 // ReleaseMigrations is the body of POST /v1/migrations/release, which has a held tenant take its

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"iter"
 	"net/http"
@@ -57,6 +58,10 @@ func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Impo
 	}
 	if how.MaxBytes > 0 {
 		query.Set("max_bytes", strconv.FormatInt(how.MaxBytes, 10))
+	}
+	if how.Limits != (api.Limits{}) {
+		limits, _ := json.Marshal(how.Limits) // numbers and a boolean
+		query.Set("limits", string(limits))
 	}
 	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + "?" + query.Encode(), Upload: file}, nil, &t)
 	return t, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -60,6 +61,9 @@ func TestWhoeverTakesANameFencesItsRestore(t *testing.T) {
 	s, place, stored := halfRestored(t, "acme", "globex")
 	s.admin("POST /v1/tenants/globex/sleep", "").refused(api.TenantNotFound) // a mere request spoils nothing
 	under := s.reserve("acme", stored["acme"])
+	if late := s.reserve("acme", stored["acme"]); late != under {
+		t.Fatalf("a late copy of the call got %s, and so fenced %s", late, under)
+	}
 	s.admin("PUT /v1/backup/names/acme/files/1-99", "data").refused(api.BadRequest)
 	s.admin("PUT /v1/backup/names/acme/files/1-99"+under, "a file of acme").is(http.StatusNoContent)
 
@@ -113,4 +117,16 @@ func TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt(t *testing.T) {
 	s.sql(s.token("globex", ""), "SELECT * FROM t").gives("7")
 	s.soon("the status clears", func() bool { return !bytes.Contains(s.admin("GET /v1/status", "").body, []byte("has not finished")) })
 	s.soon("the files are erased", func() bool { return !s.storesHold(secret) })
+}
+
+func TestAnImportHasItsLimitsFromTheStart(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	file := s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body
+	s.importFile("copy?limits="+url.QueryEscape(`{"sql_time_ms": -1}`), file).refused(api.BadRequest)
+	created := s.importFile("copy?limits="+url.QueryEscape(`{"sql_time_ms": 4321}`), file).is(http.StatusCreated)
+	if limits := bodyOf[api.Tenant](created).Limits; limits != (api.Limits{SQLTimeMS: 4321}) {
+		t.Errorf("it has %+v", limits)
+	}
 }

@@ -133,11 +133,8 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		defer c.Close()
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
-		t, err := c.ImportTenantWith(cmd.Context(), name, api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size}, metered)
+		t, err := c.ImportTenantWith(cmd.Context(), name, api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits}, metered)
 		stop()
-		if err == nil && tenant.Limits != (api.Limits{}) {
-			t, err = c.SetLimits(cmd.Context(), name, tenant.Limits)
-		}
 		if err != nil {
 			return err
 		}

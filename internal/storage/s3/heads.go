@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"golang.org/x/sync/errgroup"
@@ -164,19 +165,29 @@ func (s *Storage) publish(ctx context.Context, name string, rule func(storage.St
 	return err
 }
 
+// shortenAfter is when a listing of a distant bucket settles for the heads that it has read.
+const shortenAfter = 2 * time.Second
+
 // List implements [storage.Storage].
 func (s *Storage) List(ctx context.Context, prefix, after string, limit int) (page storage.Page, _ error) {
 	names, next, err := s.firstNames(ctx, prefix, storage.ListAfter(prefix, after), limit)
 	if err != nil {
 		return page, err
 	}
-	states, err := s.loadAll(ctx, names)
-	if err != nil {
-		return page, err
-	}
-	for i, name := range names {
-		if head := states[i].Head; head.Lease != 0 {
-			page.Entries = append(page.Entries, storage.Entry{Name: name, Head: head})
+	began := time.Now()
+	for some := range slices.Chunk(names, 4*readsAtOnce) {
+		states, err := s.loadAll(ctx, some)
+		if err != nil {
+			return storage.Page{}, err
+		}
+		for i, name := range some {
+			if head := states[i].Head; head.Lease != 0 {
+				page.Entries = append(page.Entries, storage.Entry{Name: name, Head: head})
+			}
+		}
+		if last := some[len(some)-1]; time.Since(began) > shortenAfter && last != names[len(names)-1] {
+			next = last
+			break
 		}
 	}
 	page = storage.FirstPage(page.Entries, limit)

@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -145,6 +147,25 @@ func TestOnARealServer(t *testing.T) {
 			if err := zombie.Publish(t.Context(), "t", storagetest.Head(1, seq)); !errors.Is(err, storage.ErrStale) {
 				t.Errorf("seq %d: %v", seq, err)
 			}
+		}
+	})
+	t.Run("a distant bucket gives short pages", func(t *testing.T) {
+		const names = 5 * readsAtOnce
+		near := open(t, server, "distant")
+		must(t, inParallel(t.Context(), names, func(ctx context.Context, i int) error {
+			return near.Publish(ctx, fmt.Sprint("t", 1000+i), storagetest.Head(1, 1))
+		}))
+		distant := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			if strings.Contains(r.URL.Path, headsFolder) {
+				time.Sleep(shortenAfter / 3)
+			}
+			return s3test.None
+		}), "distant")
+		first, err := distant.List(t.Context(), "", "", 1000)
+		must(t, err)
+		rest, err := near.List(t.Context(), "", first.Next, 1000)
+		if err != nil || first.Next == "" || len(first.Entries)+len(rest.Entries) != names {
+			t.Errorf("the pages have %d names, up to %q, and %d: %v", len(first.Entries), first.Next, len(rest.Entries), err)
 		}
 	})
 	t.Run("a bucket with versioning keeps nothing that was deleted", func(t *testing.T) { testVersioning(t, server) })

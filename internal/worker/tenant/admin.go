@@ -153,23 +153,29 @@ func flush(ctx context.Context, a *attempt) (call.Answer, error) {
 	return call.Answer{TXID: head.TXID, Route: a.t.tenure.Route()}, err
 }
 
-// revoke draws the epoch at random, so that a tenant from a backup doesn't come to one that it had after that.
-// setLimits applies a change to the limits that are in force when it is logged, so that it undoes no other.
-func setLimits(ctx context.Context, a *attempt) (call.Answer, error) {
-	var limits api.Limits
-	body := json.NewDecoder(bytes.NewReader(a.Body))
+// ParseLimits reads and checks limits that a request gives as JSON.
+func ParseLimits(text []byte) (limits api.Limits, _ error) {
+	body := json.NewDecoder(bytes.NewReader(text))
 	body.DisallowUnknownFields()
 	if err := body.Decode(&limits); err != nil {
-		return call.Answer{}, call.Refuse(api.BadRequest, "the body doesn't give limits: %v", err)
+		return limits, call.Refuse(api.BadRequest, "the request doesn't give limits: %v", err)
 	}
 	for _, limit := range (&Settings{Limits: limits}).limits() {
 		if *limit < 0 {
-			return call.Answer{}, call.Refuse(api.BadRequest, "a limit can't be negative; 0 stands for the default")
+			return limits, call.Refuse(api.BadRequest, "a limit can't be negative; 0 stands for the default")
 		}
 	}
 	if limits.RequestBytes > api.MaxRequestBytes || limits.MemoryBytes > maxMemory || limits.SQLTimeMS > maxSQLTime.Milliseconds() {
-		return call.Answer{}, call.Refuse(api.BadRequest, "request_bytes can be at most %d, memory_bytes %d, and sql_time_ms %d",
+		return limits, call.Refuse(api.BadRequest, "request_bytes can be at most %d, memory_bytes %d, and sql_time_ms %d",
 			api.MaxRequestBytes, maxMemory, maxSQLTime.Milliseconds())
+	}
+	return limits, nil
+}
+
+// setLimits applies a change to the limits that are in force when it is logged, so that it undoes no other.
+func setLimits(ctx context.Context, a *attempt) (call.Answer, error) {
+	if _, err := ParseLimits(a.Body); err != nil {
+		return call.Answer{}, err
 	}
 	return a.reconfigure(ctx, func(s *Settings) {
 		if a.Op == call.SetLimits {

@@ -43,7 +43,9 @@ func (s Settings) encode() []byte {
 }
 
 // FirstSettings returns the settings of a new tenant's head.
-func FirstSettings(at migrate.Progress) []byte { return Settings{Migration: at}.encode() }
+func FirstSettings(at migrate.Progress, limits api.Limits) []byte {
+	return Settings{Migration: at, Limits: limits}.encode()
+}
 
 // ReadSettings decodes the settings of a tenant's head.
 func ReadSettings(b []byte) (s Settings, err error) {

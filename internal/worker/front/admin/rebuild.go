@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"time"
 
 	"paddock/api"
+	"paddock/internal/base/backoff"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
@@ -105,6 +108,7 @@ func (t *Tenants) stateForRebuild(ctx context.Context, name string) (storage.Sta
 
 // ReserveStored readies a name for a backup's tenant. Its files and head then go under the reservation's lease,
 // so whoever else takes the name fences them. The tombstone leads a creation or a purge to files that got no head.
+// A repeat, or a copy that comes late, gets the same reservation.
 func (t *Tenants) ReserveStored(ctx context.Context, name string, stored api.Stored) (none api.Reservation, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
@@ -112,30 +116,52 @@ func (t *Tenants) ReserveStored(ctx context.Context, name string, stored api.Sto
 	if err != nil {
 		return none, err
 	}
-	state, err := t.stateForRebuild(ctx, name)
-	if err != nil {
-		return none, err
+	used := head.Lease // files are named after their leases, and no name may be used again
+	for _, file := range stored.Files {
+		used = max(used, pagefile.WrittenBy(file.Name))
 	}
-	found := state.Head
-	if free(found) {
-		// Files are named after their leases, and no name may be used again.
-		n := max(state.Promised, head.Lease) + 1
-		for _, file := range stored.Files {
-			n = max(n, pagefile.WrittenBy(file.Name)+1)
+	var found lease.Head
+	for range reserveTries.Tries(ctx) {
+		if found, err = t.reserve(ctx, name, used); !errors.Is(err, storage.ErrStale) {
+			break
 		}
-		if found, err = t.Storage.Claim(ctx, name, n); err != nil {
-			return none, fenced(err)
-		}
-		if free(found) {
-			tombstone := lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: lease.Reserved}}
-			return api.Reservation{Lease: uint64(n)}, fenced(t.Storage.Publish(ctx, name, tombstone))
-		}
+	}
+	switch {
+	case err != nil || ctx.Err() != nil:
+		return none, cmp.Or(fenced(err), ctx.Err())
+	case found.SweepAt == lease.Reserved:
+		return api.Reservation{Lease: uint64(found.Lease)}, nil
 	}
 	return none, t.restored(ctx, name, found, head.Tenant)
 }
 
+var reserveTries = backoff.Policy{First: 100 * time.Millisecond, Last: time.Second}
+
+// reserve returns a settled reservation above the lease used, or else the head that is in the way.
+func (t *Tenants) reserve(ctx context.Context, name string, used lease.Number) (lease.Head, error) {
+	state, err := t.stateForRebuild(ctx, name)
+	head := state.Head
+	if err != nil || !free(head) {
+		return head, err
+	}
+	if head.Lease <= used || !state.Admits(head.Lease) {
+		n := max(state.Promised, used) + 1
+		if head, err = t.Storage.Claim(ctx, name, n); err != nil || !free(head) {
+			return head, err
+		}
+		head = lease.Head{Version: lease.Version{Lease: n, Seq: 1}, Deleted: true, Content: lease.Content{SweepAt: lease.Reserved}}
+	}
+	return head, t.Storage.Publish(ctx, name, head)
+}
+
 // restored returns nil if found is a settled head of the tenant, and otherwise says what is in its way.
 func (t *Tenants) restored(ctx context.Context, name string, found lease.Head, tenant lease.TenantID) (err error) {
+	if found.Tenant == tenant && found.Cold() {
+		// An earlier try may have reached only one store. A tenant that has been opened meanwhile is there for good.
+		if found, err = t.Provisioner.Settled(ctx, name); err != nil && !errors.Is(err, provision.ErrUnsettled) {
+			return err
+		}
+	}
 	switch {
 	case free(found):
 		return errContested
@@ -143,10 +169,8 @@ func (t *Tenants) restored(ctx context.Context, name string, found lease.Head, t
 		return api.Errorf(api.AlreadyExists, "%s was purged, or an import of it began, during the restore: bring it back with `paddock backup restore`", name)
 	case found.Tenant != tenant:
 		return api.Errorf(api.AlreadyExists, "another tenant named %s was created during the restore", name)
-	case found.Cold():
-		_, err = t.Provisioner.Settled(ctx, name) // an earlier try may have reached only one store
 	}
-	return err
+	return nil
 }
 
 var errContested = api.Errorf(api.AlreadyExists, "another request has claimed this name meanwhile")

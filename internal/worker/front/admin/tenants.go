@@ -67,7 +67,7 @@ func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file 
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	head, err := t.Provisioner.FromFile(ctx, name, file, max(maxImport, how.MaxBytes), tenant.FirstSettings(progress))
+	head, err := t.Provisioner.FromFile(ctx, name, file, max(maxImport, how.MaxBytes), tenant.FirstSettings(progress, how.Limits))
 	imported, err := t.created(ctx, name, head, err)
 	return t.examined(ctx, imported), err
 }

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/httpconn"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/dashboard"
+	"paddock/internal/worker/tenant"
 )
 
 const acceptLossRoute = "POST /v1/accept-loss"
@@ -140,8 +141,12 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 		if err != nil {
 			return api.Errorf(api.BadRequest, "max_bytes must be a whole number")
 		}
-		tenant, err := s.Tenants.Import(r.Context(), subject(r), api.Import{Has: query.Get("has"), Hold: hold, MaxBytes: maxBytes}, body)
-		return w.reply(http.StatusCreated, tenant, err)
+		limits, err := tenant.ParseLimits([]byte(cmp.Or(query.Get("limits"), "{}")))
+		if err != nil {
+			return err
+		}
+		imported, err := s.Tenants.Import(r.Context(), subject(r), api.Import{Has: query.Get("has"), Hold: hold, MaxBytes: maxBytes, Limits: limits}, body)
+		return w.reply(http.StatusCreated, imported, err)
 	}
 	r.Body = io.NopCloser(body)
 	return withBody(http.StatusCreated, s.Tenants.Create)(w, r)
