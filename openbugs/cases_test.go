@@ -29,7 +29,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 // Each case has its cores to itself, so that it meets the same machine wherever it runs, and beside whatever.
 func TestOpenBugsStillShow(t *testing.T) {
 	devtest.Need(t, "root, for namespaces", exec.Command(isolate[0], append(isolate[1:], "true")...).Run())
-	for _, program := range []string{"python3", "ip", "nft", "tc", "strace", "node", "weed"} {
+	for _, program := range []string{"python3", "ip", "nft", "tc", "strace", "node"} {
 		_, err := exec.LookPath(program)
 		devtest.Need(t, program, err)
 	}

@@ -20,7 +20,6 @@ const (
 var open = []bug{
 	{"foreign-store-adds-workers", always, 1, 45},
 	{"undone-write-keeps-tenant-awake", always, 1, 25},
-	{"blocked-stderr-stops-failover", always, 1, 40},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"fast-clock-fails-nested-transactions", always, 1, 10},
@@ -40,15 +39,10 @@ var open = []bug{
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"failed-import-erases-restored-tenant", always, 1, 95},
-	{"swept-name-stops-restore-cluster", always, 1, 125},
-	{"slow-bucket-stops-backups", always, 1, 100},
-	{"cut-restore-loses-limits", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"forwarding-collapses-at-size":        "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants":      "it was seen only on fleets of many machines",
-	"paused-worker-fails-restore-cluster": "it is a race that needs slow links to the workers",
+	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
 }

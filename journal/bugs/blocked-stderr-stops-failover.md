@@ -1,6 +1,6 @@
 # A node whose standard error is blocked stands still when a peer dies
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it. It breaks this promise: `redundant` means that one more failure would block nothing. The guarantees don't name a stalled reader of the log, either as a fault or as a limit.
 
@@ -22,3 +22,9 @@ A worker sends under the protocol's mutex, and a store under that of its heads, 
 ## A right result
 
 Logging holds up no work, as `slowlog` already sees to for its own lines. A bounded queue in front of standard error, which drops and counts, would also cover the other lines, such as the one in `liveness.go`.
+
+## Fix
+
+Nodes and the proxy log through `internal/base/logqueue`. A plain queue would lose a process's last lines, so a line is still awaited, for 250 ms. After one that takes longer, lines are queued without waiting, up to 4,096, and the rest are counted.
+
+`TestAStalledReaderCostsOneWaitAndOnlyTheLinesThatDontFit` tests the queue, and `TestAStalledLogStopsNoFailover` a cluster. The finder's case no longer shows the bug.

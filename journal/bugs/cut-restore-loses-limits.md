@@ -1,6 +1,6 @@
 # A `backup restore` that is cut off after its upload leaves the tenant without its limits
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), by reading. The content is whole.
 
@@ -17,3 +17,7 @@ The second run gets `ALREADY_EXISTS`. The tenant is served, with the default lim
 **A right result** The limits are part of the tenant's first head, as a fork's are.
 
 [`cut_restore_loses_limits.py`](../../openbugs/cases/cut_restore_loses_limits.py) shows it.
+
+**Fix** An import takes the limits, and has them in its first head.
+
+**Test** `TestAnImportHasItsLimitsFromTheStart`. The finder's case no longer shows the bug.

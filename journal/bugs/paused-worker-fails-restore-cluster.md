@@ -1,6 +1,6 @@
 # One paused worker fails `restore-cluster`, which then advises a purge
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [fix for a restore without files](rerun-restores-tenant-without-files.md). Nothing is lost, and the next run succeeds.
 
@@ -15,3 +15,7 @@ In 3 runs of 5, the command failed for 2 to 12 names: "another request is creati
 **Cause** By the code. Each copy of `ReserveStored` (internal/worker/front/admin/rebuild.go) claims a new lease. The one that the paused worker held runs after its resend, and fences that one's files.
 
 **A right result** A copy gets the same reservation, or the command reserves again.
+
+**Fix** A call that finds a reservation settles it and returns it, and one that loses its claim looks again. A name counts as restored only by the head that settling it gives.
+
+**Test** `TestWhoeverTakesANameFencesItsRestore` reserves twice.

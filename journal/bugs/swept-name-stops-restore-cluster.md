@@ -1,6 +1,6 @@
 # Once a half restored name has been purged, it ends every run of `restore-cluster`
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying the [fix for a purge after an interrupted restore](purge-leaves-interrupted-restore.md). Nothing is lost.
 
@@ -19,3 +19,7 @@ Not shown: the stores forget their marks at different times. If the first has an
 **A right result** A name whose files were swept is named and left out, or its files can be stored safely.
 
 [`swept_name_stops_restore_cluster.py`](../../openbugs/cases/swept_name_stops_restore_cluster.py) shows it.
+
+**Fix** [A swept name is refused](failed-import-erases-restored-tenant.md) by itself, before any file is sent, and the others are restored. So no deleted file's name is used again, however the stores forget. The finder's case wants exit code 0, which now takes `--without acme`.
+
+**Test** `TestWhoeverTakesANameFencesItsRestore`.

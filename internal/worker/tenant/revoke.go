@@ -13,6 +13,7 @@ import (
 // A head whose Publish failed may have won, so none may go back behind it.
 var errLaterCheckpoint = errors.New("the tenant's files are damaged, and its last checkpoint hasn't been published")
 
+// newEpoch draws at random, so that a tenant from a backup doesn't come to an epoch that it had after that.
 func newEpoch(s *Settings) { s.Epoch = 1 + rand.Uint64N(1<<52) }
 
 // revoke ends the tenant's tokens, even if its files are damaged: they may be put back.

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"paddock/internal/deploy/devcluster"
+)
+
+func TestAStalledLogStopsNoFailover(t *testing.T) {
+	t.Parallel()
+	s, fifo := startSite(t, devcluster.Config{Coordinators: 1}), filepath.Join(t.TempDir(), "log")
+	s.must(unix.Mkfifo(fifo, 0o600))
+	pipe, err := unix.Open(fifo, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	s.must(err)
+	defer unix.Close(pipe)
+	stalled := s.Node("worker-0")
+	s.must(stalled.Stop())
+	stalled.Log, fifo = fifo, stalled.Log
+	s.start(stalled)
+	stalled.Log = fifo // which a failure prints
+	s.awaitStatus(true, "")
+
+	var tokens []string
+	for i := range 6 {
+		name := fmt.Sprint("t", i)
+		tokens = append(tokens, s.create(name, ""))
+		s.sql(tokens[i], "CREATE TABLE t(v)").gives("")
+		s.admin("POST /v1/tenants/"+name+"/move", fmt.Sprintf(`{"to": "worker-%d"}`, i%3)).is(http.StatusOK)
+	}
+	s.awaitStatus(true, "")
+	for err == nil {
+		_, err = unix.Write(pipe, []byte{'x'})
+	}
+	s.Node("worker-2").Kill()
+	for _, token := range tokens {
+		s.soon("a write commits", func() bool {
+			return s.through("worker-1").sql(token, "INSERT INTO t VALUES (1)").status == http.StatusOK
+		})
+	}
+}
