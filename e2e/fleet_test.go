@@ -138,6 +138,12 @@ func TestRemovingASecondMemberNeedsConsent(t *testing.T) {
 
 func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
 	t.Parallel()
+	t.Run("the stores remember the members", func(t *testing.T) { rebuildFromStorage(t, false) })
+	t.Run("they have only the data", func(t *testing.T) { rebuildFromStorage(t, true) })
+}
+
+// Stores that remember the lost workers may tell of them, if the new ones start before the coordinators have a quorum.
+func rebuildFromStorage(t *testing.T, forgotten bool) {
 	s := startSite(t, devcluster.Config{})
 	old := s.counters(1)["counter-0"]
 	s.sql(old, "UPDATE counter SET n = 5").gives("")
@@ -156,6 +162,8 @@ func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
 		err := os.WriteFile(n.Argv[slices.Index(n.Argv, "--secret-file")+1], secret, 0o600)
 		if n.Role != api.RoleStore {
 			err = errors.Join(err, n.Wipe())
+		} else if forgotten {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(n.Dir, "cluster", "view")))
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -166,7 +174,9 @@ func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
 	}
 	s.admin("POST /v1/nodes/never-existed/remove", `{"accept_loss": true}`).refused(api.NodeNotFound)
 	for _, name := range lost {
-		s.admin("POST /v1/nodes/"+name+"/drain", "").refused(api.Unavailable) // storage knows it
+		if forgotten {
+			s.admin("POST /v1/nodes/"+name+"/drain", "").refused(api.Unavailable) // storage knows it
+		}
 		s.admin("POST /v1/nodes/"+name+"/remove", `{"accept_loss": true}`).is(http.StatusNoContent)
 	}
 	s.sql(old, "SELECT n FROM counter").refused(api.Unauthorized)
