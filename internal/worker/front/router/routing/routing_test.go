@@ -4,9 +4,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
@@ -194,6 +196,21 @@ func TestARequestThatWasDelayedOnItsWayEndsInTime(t *testing.T) {
 		}
 		if action.Kind != c.want || now < timing.Hold+c.ran || now > timing.Promise+c.ran {
 			t.Errorf("%s: got %+v after %v, want kind %d", name, action, now, c.want)
+		}
+	}
+}
+
+func TestAnAttemptWithLittleTimeDoesNotHideTheReason(t *testing.T) {
+	const waits, late = "the tenant waits", "context deadline exceeded"
+	for left, want := range map[time.Duration]string{timing.Hold / 50: waits, timing.Hold / 2: late} {
+		trip, now := newTable(fakePeers{}).NewTrip(request(), onB, 0), time.Duration(0)
+		for _, reason := range []string{waits, late} {
+			trip.Next(now)
+			trip.Refused(call.Refuse(api.Unavailable, "%s", reason))
+			now = timing.Hold - left
+		}
+		if got := trip.Verdict().Message; !strings.HasSuffix(got, want) {
+			t.Errorf("after an attempt that had %v, the reason is %q, want %q", left, got, want)
 		}
 	}
 }

@@ -184,7 +184,7 @@ func (t *Trip) goOn(r *call.Refusal) bool {
 	t.req.Throttled = t.req.Throttled && !t.doubt // shedding it would only bring it back
 	if r.Route.Writer != "" {
 		t.follow(r.Route)
-	} else {
+	} else if t.reason == "" || t.deadline-t.now > timing.Silence { // a later attempt may only have run out of time
 		t.reason = r.Message
 	}
 	switch r.Code {
