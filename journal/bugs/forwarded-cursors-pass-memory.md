@@ -1,6 +1,6 @@
 # A worker that forwards cursors to slow clients passes `--memory`
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It needs no fault, and one tenant.
 
@@ -14,4 +14,14 @@ All are let in, and that worker goes to 935 MiB, or 11 MB for each. Every run. W
 
 **Cause** `readStream` (internal/worker/front/router/forward.go) reads a cursor's first part into memory with no claim, and `serveSQL` spools only an answer that has no rest. The writer has sent that part, so its own pool no longer counts it.
 
-**A right result** The first part is claimed or spooled as a whole answer is, or is copied in pieces as the rest is.
+**Fix** The forwarder reads only 16 KiB of an answer that has a rest, and copies the remainder as its client takes it. So the part stays with the writer, whose pool `streams` counts it, and which no longer makes an uncounted copy of it.
+A cursor's answer that comes whole, and has over 256 KiB, takes a claim as it arrives, as a pipeline's does.
+
+Spooling the first part was the other way. It would cost a write to the disk for every long cursor, and the writer's own cursors lend their buffers, so it needed a second path.
+
+**Cost** Forwarded cursors now meet the limit that those at the writer always did. In the steps above 2 are let in, and each other gets 429 after 5 s. The forwarder peaks at 111 MiB, and the writer at 240.
+If the writer fails within a first part, past its first 16 KiB, the cursor is cut short, as in any later part. It used to be sent again.
+
+**Not covered** By reading, the transport keeps up to 512 KiB of each unread cursor at the forwarder, in no pool. Only the writers' pools and the limit on connections bound their number.
+
+**Tests** `TestAForwardedCursorIsNotReadAheadOfItsClient` and `TestAForwardedCursorThatComesWholeNeedsMemory` in `router`.

@@ -26,6 +26,14 @@ func streams(op call.Op) bool { return op == call.Cursor || op == call.Export }
 
 const streamPrefix = 5
 
+const (
+	// firstPiece is as much as is read ahead of an answer that has a rest. It holds any header. What follows stays with
+	// the writer, which counts it, until the client takes it.
+	firstPiece = 16 << 10
+	// freeReply is the size up to which a whole answer to such an operation arrives without a claim on memory.
+	freeReply = 256 << 10
+)
+
 // forward makes one attempt at another worker.
 func (r *Router) forward(ctx context.Context, node string, m routing.Mode, req *call.Request, expected lease.Route, budget peer.Budget) (call.Answer, error) {
 	r.forwards.Inc()
@@ -63,7 +71,7 @@ func (r *Router) exchange(ctx context.Context, node string, m routing.Mode, req 
 	if err != nil {
 		return call.Answer{}, unanswered(node, err)
 	}
-	answer, err := readStream(node, stream)
+	answer, err := readStream(ctx, node, stream, budget)
 	return then(answer, func() { _ = stream.Close() }), err
 }
 
@@ -76,7 +84,7 @@ func (r *Router) finish(ctx context.Context, writer, tenant string, answer call.
 	return answer, nil
 }
 
-func readStream(node string, stream io.Reader) (call.Answer, error) {
+func readStream(ctx context.Context, node string, stream io.Reader, budget peer.Budget) (call.Answer, error) {
 	var prefix [streamPrefix]byte
 	if _, err := io.ReadFull(stream, prefix[:]); err != nil {
 		return call.Answer{}, unanswered(node, err)
@@ -85,12 +93,20 @@ func readStream(node string, stream io.Reader) (call.Answer, error) {
 	if size > peer.MaxReply {
 		return call.Answer{}, wire.ErrMalformed
 	}
+	hasRest := prefix[0] != 0
+	if hasRest {
+		size = min(size, firstPiece)
+	} else if size > freeReply && budget != nil {
+		if err := budget.Reserve(ctx, int(size)); err != nil {
+			return call.Answer{}, unanswered(node, err)
+		}
+	}
 	reply := make([]byte, size)
 	if _, err := io.ReadFull(stream, reply); err != nil {
 		return call.Answer{}, unanswered(node, err)
 	}
 	answer, err := call.DecodeReply(reply, lease.Route{})
-	if err == nil && prefix[0] != 0 {
+	if err == nil && hasRest {
 		answer.Rest = func(w io.Writer) error {
 			_, err := io.Copy(w, stream)
 			return err

@@ -1,7 +1,9 @@
 package router
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"sync"
 	"testing"
 	"time"
@@ -67,5 +69,41 @@ func TestAnAnswerThatIsArrivingOutlastsItsDeadline(t *testing.T) {
 	})}
 	if answer, err := f.routers["a"].Serve(t.Context(), req); err != nil || len(answer.Body) != size {
 		t.Fatalf("got %d bytes: %v", len(answer.Body), err)
+	}
+}
+
+func TestAForwardedCursorIsNotReadAheadOfItsClient(t *testing.T) {
+	first := bytes.Repeat([]byte("0123456789"), 400_000)
+	f := newFleet(t, onB, time.Minute)
+	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{Route: onB, Body: first, Rest: func(w io.Writer) error {
+			_, err := io.WriteString(w, "rest")
+			return err
+		}}, nil
+	})
+	req := request()
+	req.Op = call.Cursor
+	answer, err := f.routers["a"].Serve(t.Context(), req)
+	if err != nil || answer.Rest == nil {
+		t.Fatalf("got no rest: %v", err)
+	}
+	if held := cap(answer.Body); held > 64<<10 {
+		t.Errorf("the forwarder holds %d bytes", held)
+	}
+	got := bytes.NewBuffer(bytes.Clone(answer.Body))
+	if err := answer.Rest(got); err != nil || got.String() != string(first)+"rest" {
+		t.Errorf("got %d bytes: %v", got.Len(), err)
+	}
+}
+
+func TestAForwardedCursorThatComesWholeNeedsMemory(t *testing.T) {
+	f := newFleet(t, onB, time.Minute)
+	f.on("b", func(context.Context, *call.Request) (call.Answer, error) {
+		return call.Answer{Route: onB, Body: make([]byte, 4<<20)}, nil
+	})
+	req := request()
+	req.Op, req.Escort = call.Cursor, starvedEscort{}
+	if _, err := f.routers["a"].Ask(t.Context(), "b", req); err == nil || call.AsRefusal(err).NeverRan() {
+		t.Errorf("with no memory for the answer, it gave %v", err)
 	}
 }

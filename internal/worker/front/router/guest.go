@@ -130,9 +130,11 @@ func (g *guest) slowly(work func() (call.Answer, error)) {
 			return in.Reply(reply, answer.Body)
 		}
 		reply[0] = 1
-		if _, err := in.Write(append(reply, answer.Body...)); err != nil {
-			answer.Abandon()
-			return err
+		for _, part := range [][]byte{reply, answer.Body} { // a copy would be counted nowhere, for as long as the client takes
+			if _, err := in.Write(part); err != nil {
+				answer.Abandon()
+				return err
+			}
 		}
 		return answer.Rest(in)
 	})
