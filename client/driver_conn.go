@@ -116,7 +116,7 @@ func (t driverTx) end(ctx context.Context, requests ...[]byte) error {
 		return s.ended
 	}
 	_, _, err := s.send(ctx, ordinary, requests...)
-	if err != nil {
+	if err != nil && !s.autocommits() {
 		s.abandon(ctx) // it may still be in the transaction, where the pool's next statement must not land
 	}
 	return err

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"database/sql"
+	"database/sql/driver"
 	"go/build"
 	"slices"
 	"strings"
@@ -100,6 +101,24 @@ func TestSQLDriver(t *testing.T) {
 		tx = begin(nil)
 		must(t, exec(tx, "INSERT INTO t(n) VALUES (3)"), tx.Commit())
 		holds(t, "1,2,3")
+	})
+	t.Run("a Conn goes on after a Commit that fails", func(t *testing.T) {
+		conn, err := db.Conn(t.Context())
+		must(t, err)
+		defer conn.Close()
+		_, err = conn.ExecContext(t.Context(), "CREATE TEMP TABLE kept(n)")
+		must(t, err)
+		tx, err := conn.BeginTx(t.Context(), nil)
+		must(t, err)
+		must(t, exec(tx, "INSERT INTO t VALUES (22, 99)"))
+		if err := tx.Commit(); client.Code(err) != "SQLITE_CONSTRAINT" {
+			t.Fatal(err)
+		}
+		tx, err = conn.BeginTx(t.Context(), nil)
+		must(t, err)
+		must(t, exec(tx, "DROP TABLE kept"), tx.Commit())
+		holds(t, "1,2,3")
+		_ = conn.Raw(func(any) error { return driver.ErrBadConn }) // so that the tests below get a new session
 	})
 	t.Run("a key is refused, not ignored", func(t *testing.T) {
 		keyed := client.WithKey(t.Context(), "k")

@@ -1,6 +1,6 @@
 # After a `Commit` that fails, a `sql.Conn` fails every statement
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). It needs no fault. Nothing is lost.
 
@@ -14,4 +14,8 @@ Its first statement gets "the session or transaction has ended". Every run. By r
 
 **Cause** `driverTx.end` (client/driver_conn.go) closes the session after any error of the `COMMIT`, though the `ROLLBACK` of the same request has left it outside any transaction.
 
-**A right result** It closes the session only if that doesn't autocommit afterwards.
+**Fix** It closes the session only if that doesn't autocommit afterwards. So a `sql.Conn` still ends if the `COMMIT` is in doubt, or was refused with a status: no `ROLLBACK` is then known to have run.
+
+**Cost** None.
+
+**Test** `TestSQLDriver` in `e2e`: "a Conn goes on after a Commit that fails".
