@@ -1,6 +1,6 @@
 # A Go client that has stood still for 15 s takes its healthy worker for silent
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model). Nothing is lost.
 
@@ -15,4 +15,11 @@ By reading, a slow query is interrupted and sent again, and the proxy does likew
 
 **Cause** `Table.Leave` (internal/base/health/client.go) gives up after `clientPatience` by the clock, on the watch's first look. The health check that this look has begun hasn't had time to return.
 
-**A right result** Time in which the client asked nothing doesn't count as the worker's silence.
+**Fix** The 15 s count only time in which some request keeps watching the worker: a gap between two looks counts for at most 400 ms.
+The rule of 1.25 s is as it was. It needs another worker's answer, and after a silence of all it already gives the others a moment to follow.
+
+**Cost** A client that keeps standing still takes longer to leave a lone worker that is really silent.
+
+**Not covered** A proxy that wakes after a request's 10 s have passed still gives that request up, since its answer is due.
+
+**Test** `TestAClientsOwnPauseIsNotItsWorkersSilence` in `health`.

@@ -93,15 +93,19 @@ export class Workers {
     const silent = new AbortController();
     const start = performance.now();
     let due = start + forMs;
+    let askedAt = start;
+    let asked = 0; // ticks since the worker was heard. Time in which the event loop stood still isn't its silence
     const timer = setInterval(() => {
       if (performance.now() > due) silent.abort(new Error("the send made no progress within sendTimeoutMs"));
       if (this.#heardWithin(origin, tickMs)) return;
+      asked = this.#of(origin).heardAt > askedAt ? 1 : asked + 1;
+      askedAt = performance.now();
       this.#check(origin);
       const others = [...new Set([...this.#given, ...this.#health.keys()])].filter((other) => other !== origin);
       const unasked = others.filter((other) => !this.#of(other).checking);
       const another = unasked[Math.floor(Math.random() * unasked.length)];
       if (another && !others.some((other) => this.#heardWithin(other, tickMs))) this.#check(another);
-      const overdue = performance.now() - start >= silenceMs && !this.#heardWithin(origin, silenceMs);
+      const overdue = asked >= silenceMs / tickMs - 1 && performance.now() - start >= silenceMs && !this.#heardWithin(origin, silenceMs);
       if (overdue && others.some((other) => this.#heardWithin(other, silenceMs - tickMs))) {
         silent.abort(new Error("the worker stopped answering"));
       }

@@ -22,6 +22,8 @@ const (
 type outside struct {
 	servedAt, sheddingAt time.Duration
 	leftAt               time.Duration // by a request, for its silence
+	watchedAt            time.Duration // by a request that might leave it
+	watchedFor           time.Duration // since it was heard, without the time in which the client stood still
 }
 
 // hearing is what a client notes of all workers together.
@@ -39,6 +41,7 @@ func (t *Table) Heard(node string, now time.Duration) {
 	}
 	p := t.peer(node)
 	p.reach, p.answeredAt, t.heardAt = reachable, now, now
+	p.watchedAt, p.watchedFor = now, 0
 }
 
 // Served notes that the worker has brought an answer from a tenant's writer, which makes up for any failed call.
@@ -82,16 +85,20 @@ func (t *Table) Quiet(now time.Duration) time.Duration {
 
 // Leave says whether a request that has waited so long should leave its worker for saying nothing. While
 // all are silent it stays: the trouble may be the client's, and new connections would add to a cluster's load.
+// Its patience then counts only the time in which it keeps asking, and so no pause of the client.
 func (t *Table) Leave(node string, waited, now time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// After a stall that they all shared, one worker has to answer first. The others get a moment to follow.
-	limit := clientPatience
-	if now-t.heardAt < Lately && now-t.wokeAt >= timing.Heartbeat {
-		limit = ClientSilence
-	}
 	p := t.peer(node)
-	if now-p.answeredAt < limit {
+	if now > p.watchedAt {
+		p.watchedAt, p.watchedFor = now, p.watchedFor+min(now-p.watchedAt, ownStall)
+	}
+	// After a stall that they all shared, one worker has to answer first. The others get a moment to follow.
+	silence, limit := p.watchedFor, clientPatience
+	if now-t.heardAt < Lately && now-t.wokeAt >= timing.Heartbeat {
+		silence, limit = now-p.answeredAt, ClientSilence
+	}
+	if silence < limit {
 		return false
 	}
 	if waited >= limit {

@@ -81,7 +81,7 @@ func (t *Table) peer(node string) *peer {
 	p := t.peers[node]
 	if p == nil {
 		p = &peer{contact: contact{probedAt: longAgo, answeredAt: longAgo}, toldAt: longAgo, failedAt: longAgo}
-		p.outside = outside{longAgo, longAgo, longAgo}
+		p.outside = outside{servedAt: longAgo, sheddingAt: longAgo, leftAt: longAgo, watchedAt: longAgo}
 		t.peers[node] = p
 	}
 	return p
