@@ -389,3 +389,32 @@ func TestNoStatementRunsAfterOneHasEndedItsTransaction(t *testing.T) {
 		t.Errorf("in Batch: %v", err)
 	}
 }
+
+func TestAStampThatIsRefusedInBandIsCorrectedOnceUnlessInDoubt(t *testing.T) {
+	const aborted = `{"results":[{"error":{"code":"OUTCOME_UNKNOWN"}},{}]}`
+	inBand := answer(aborted, api.HeaderStamp, "9000000000000")
+	for name, test := range map[string]struct {
+		handlers []http.HandlerFunc
+		keys     int
+		succeeds bool
+	}{
+		"once":     {[]http.HandlerFunc{inBand, answer(executed)}, 2, true},
+		"always":   {[]http.HandlerFunc{inBand}, 2, false},
+		"in doubt": {[]http.HandlerFunc{hangUp, inBand, answer(executed)}, 1, false},
+	} {
+		w := startWorker(t, test.handlers...)
+		_, err := connect(t, 0, w.URL).Tenant("a").Exec(t.Context(), "x")
+		if keys := w.sent(api.HeaderKey); len(keys) != 2 || len(slices.Compact(keys)) != test.keys || (err == nil) != test.succeeds {
+			t.Errorf("%s: %v, after the keys %q", name, err, keys)
+		}
+	}
+}
+
+func TestACorrectedStampIsAlwaysATime(t *testing.T) {
+	// This correction takes the stamp below zero, as an earlier one does when a clock that was decades ahead is set right.
+	w := startWorker(t, answer(executed, api.HeaderStamp, "-9000000000000"), answer(executed))
+	_, err := connect(t, 0, w.URL).Tenant("a").Exec(t.Context(), "x")
+	if stamps := w.sent(api.HeaderStamp); err != nil || len(stamps) != 2 || stamps[1] != "1" {
+		t.Fatal(stamps, err)
+	}
+}

@@ -1,6 +1,6 @@
 # A client whose clock is wrong fails every deferred transaction that has a savepoint
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
 
@@ -16,4 +16,15 @@ By reading, the Go client and the proxy do the same, and so does a clock that is
 **Cause** In such a transaction the `RELEASE` is the first request whose stamp is looked at (`mayHaveReceipt`). `hrana.Abort` turns its `KEY_EXPIRED` into a 200 with no `Paddock-Stamp`,
 and the clients correct their clocks only on the 504.
 
-**A right result** That answer carries `Paddock-Stamp`, and the clients learn from it. Better, a stamp is refused at `BEGIN`, or not at all for a `RELEASE` that can't commit.
+**Fix** That answer carries `Paddock-Stamp`, on shared connections and through the proxy too. The Go client, the proxy and `retryingFetch` treat it as they do the 504: if the key is their own and no send is in doubt, they correct their clock
+and send the request once more, with a new key and the same baton. The writer still has the transaction, so even the first one commits. After a send in doubt the proxy leaves the header out, so that its client makes no new key.
+
+| Option | Why not |
+|---|---|
+| No look at the stamp of a `RELEASE` that can't commit | It changes which requests leave receipts, and a `ROLLBACK` has the same trouble |
+| A 504 in place of the answer | One stock client then forgets its baton, and commits the later statements one by one |
+
+**Cost** One more round trip, when a clock is corrected. Earlier clients ignore the header, and fail as before.
+
+**Tests** "a nested transaction commits though the client's clock is days ahead" in `clients/js`, on a real cluster. `TestAStampThatIsRefusedInBandIsCorrectedOnceUnlessInDoubt` in `client`,
+and `TestAStampThatIsRefusedInBandReachesTheKeysOwnerUnlessInDoubt` in `proxy`.

@@ -1,6 +1,6 @@
 # A proxy that wakes from a pause opens transactions for clients that have left
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
 
@@ -14,4 +14,8 @@ The tenant's next write, straight to the writer, waits 4.7 s for a transaction t
 
 **Cause** `serveSQL` (internal/clients/proxy/sql.go) doesn't ask whether the client is still there, as a worker does through `httpconn.Client`.
 
-**A right result** The proxy drops such a request.
+**Fix** The proxy asks the same before it sends a request that has its client's key, and refuses it with `UNAVAILABLE` if the client has left.
+
+**Cost** A system call for each such request.
+
+**Test** `TestAKeyedRequestWhoseClientHasLeftIsNotPassedOn` in `proxy`.

@@ -42,7 +42,13 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
 
   function mintKey(headers: Headers): void {
     headers.set(keyHeader, crypto.randomUUID());
-    headers.set(stampHeader, String(Date.now() + skewMs));
+    headers.set(stampHeader, String(Math.max(Date.now() + skewMs, 1))); // a lower one is no time, and its refusal would correct nothing
+  }
+
+  /** Is for a refused stamp, when no send is in doubt. Nothing was applied, so the request can start afresh. */
+  function correctClock(refusal: Response, headers: Headers): void {
+    skewMs = Number(refusal.headers.get(stampHeader) ?? Date.now()) - Date.now();
+    mintKey(headers);
   }
 
   /** Sends once. It reads the whole answer, so that one that is cut short is retried too. */
@@ -82,17 +88,22 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
 
     const deadline = performance.now() + giveUpAfterMs + uploadMs(body);
     let inDoubt = false;
+    let corrected = false;
     for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, 2000)) {
       const response = await attempt(request, url, headers, body, inDoubt);
-      if (response.ok) return response;
+      if (response.ok) {
+        // Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
+        if (!response.headers.has(stampHeader) || inDoubt || !ownKey || corrected) return response;
+        correctClock(response, headers);
+        corrected = true;
+        continue;
+      }
       const code = await codeOf(response);
       if (isFinal(response.status)) return inDoubt || !code ? outcomeUnknown(`the last send got ${String(response.status)}`) : response;
       if (code === "ANSWER_LOST") return response;
       if (code === "KEY_EXPIRED") {
         if (inDoubt || !ownKey) return response;
-        // Our clock is wrong. Nothing was applied, so the request can start afresh.
-        skewMs = Number(response.headers.get(stampHeader) ?? Date.now()) - Date.now();
-        mintKey(headers);
+        correctClock(response, headers);
       } else if (code !== "UNAVAILABLE" && code !== "OVERLOADED") {
         inDoubt = true;
       }

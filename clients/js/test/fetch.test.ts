@@ -51,6 +51,28 @@ test("corrects a wrong clock, but never gives a request in doubt a new key", asy
   assert.equal((await post([drop, expired, ok])).response.status, 504);
 });
 
+test("corrects a wrong clock once from an answer inside a transaction, unless a send is in doubt or the key is the caller's", async () => {
+  const aborted = () => new Response("aborted", { headers: { "Paddock-Stamp": "9000000000000" } });
+  const { response, keys, stamps } = await post([aborted, ok]);
+  assert.ok((await response.text()) === "answer" && keys[0] !== keys[1] && Number(stamps[1]) >= 9e12);
+  assert.equal((await post([aborted])).sends.length, 2);
+  assert.equal(await (await post([drop, aborted, ok])).response.text(), "aborted");
+  assert.equal((await post([aborted, ok], {}, { headers: { "Idempotency-Key": "mine" } })).sends.length, 1);
+});
+
+test("goes on when a clock that was decades ahead is set right", async (t) => {
+  const right = 1_800_000_000_000;
+  let now = 3 * right;
+  t.mock.method(Date, "now", () => now);
+  const server: typeof fetch = (input, init) => {
+    const stamp = Number(new Request(input, init).headers.get("Paddock-Stamp"));
+    const refusal = stamp > 0 ? refuse(504, "KEY_EXPIRED", { "Paddock-Stamp": String(right) }) : refuse(400, "BAD_REQUEST");
+    return Promise.resolve(stamp === right ? ok() : refusal());
+  };
+  const send = retryingFetch({ fetch: server });
+  for (now of [3 * right, right]) assert.equal((await send("http://a/db/acme/v2/pipeline", { method: "POST", body: "{}" })).status, 200);
+});
+
 test("keeps the caller's key, and doesn't retry a bad request", async () => {
   const { keys, stamps } = await post([refuse(422, "KEY_REUSED")], {}, { headers: { "Idempotency-Key": "mine" } });
   assert.deepEqual([keys, stamps], [["mine"], [null]]);
@@ -113,6 +135,27 @@ test("sends a slow query to a healthy writer once", async () => {
   state.slowMs = 1800;
   await query();
   assert.deepEqual(state.posts, [viaOwn, viaWriter]);
+});
+
+test("sends a slow query once, though the event loop stood still and another worker is heard first", async () => {
+  const posts: string[] = [];
+  const server: typeof fetch = async (input, init) => {
+    const { method, url } = new Request(input, init);
+    const slow = url.includes("/slow/");
+    if (slow) posts.push(new URL(url).host);
+    if (slow && posts.length === 1) {
+      await setTimeout(0);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1500);
+      await query("quick");
+      await setTimeout(600, undefined, { signal: init?.signal ?? undefined });
+    }
+    return new Response("answer", { headers: method === "POST" && !slow ? { "Paddock-Writer-Url": "http://b" } : {} });
+  };
+  const send = retryingFetch({ fetch: server });
+  const query = (tenant: string) => send(`http://a/db/${tenant}/v2/pipeline`, { method: "POST", body: "{}" });
+  await query("quick");
+  await query("slow");
+  assert.deepEqual(posts, ["a"]);
 });
 
 test("never goes to a writer that it can't reach, or that lacks TLS", async () => {

@@ -110,3 +110,13 @@ test("with retryingFetch, a request whose every first answer is lost applies onc
   await tx.commit();
   assert.deepEqual(await column(db), [1, 2, 3]);
 });
+
+test("a nested transaction commits though the client's clock is days ahead", async (t) => {
+  const { tenant, db } = await start();
+  const now = Date.now;
+  t.mock.method(Date, "now", () => now() + 2 * 86_400_000);
+  const tx = await createClient({ url: tenant.url, authToken: tenant.authToken, fetch: retryingFetch() }).transaction("deferred");
+  for (const statement of ["SAVEPOINT nested", insert(1), "RELEASE nested"]) await tx.execute(statement);
+  await tx.commit();
+  assert.deepEqual(await column(db), [1]);
+});

@@ -145,6 +145,8 @@ type Answer struct {
 	// StandbyWait is how long it was held for a standby and the disks. It is 0 if that says nothing of
 	// their load, and it doesn't travel.
 	StandbyWait time.Duration
+	// Clock is that of a [Refusal] for which the answer stands in. It doesn't travel.
+	Clock int64
 }
 
 // Abandon tells the rest of the answer, if there is one, that nobody will read it.

@@ -24,9 +24,16 @@ func WriteRefusal(x *fasthttp.RequestCtx, refusal *api.Error, clock int64) {
 	case api.Unauthorized:
 		h.Set("WWW-Authenticate", "Bearer")
 	case api.KeyExpired:
-		h.Set(api.HeaderStamp, strconv.FormatInt(clock, 10))
+		WriteClock(x, clock)
 	}
 	WriteJSON(x, refusal.Code.Status(), refusal)
+}
+
+// WriteClock adds the tenant's clock, unless that is 0. On a 200 it says that the answer stands in for KEY_EXPIRED.
+func WriteClock(x *fasthttp.RequestCtx, clock int64) {
+	if clock != 0 {
+		x.Response.Header.Set(api.HeaderStamp, strconv.FormatInt(clock, 10))
+	}
 }
 
 // WriteRoute adds the headers that say where an answer came from.

@@ -38,7 +38,19 @@ var ErrUnsendable = errors.New("the request can't be sent")
 const promptly = timing.Promise / 100
 
 func (s *Sender) makeKey(r *Request) {
-	r.Key, r.Stamp, r.ownKey = rand.Text(), strconv.FormatInt(time.Now().UnixMilli()+s.skewMS.Load(), 10), true
+	stamp := max(time.Now().UnixMilli()+s.skewMS.Load(), 1) // a lower one is no time, and its refusal would correct nothing
+	r.Key, r.Stamp, r.ownKey = rand.Text(), strconv.FormatInt(stamp, 10), true
+}
+
+// correctClock gives a request a new key, if the reply has refused the stamp of one that we made. No attempt
+// may be in doubt: the key was then never run, so our clock is wrong.
+func (s *Sender) correctClock(r *Request, reply Reply) bool {
+	if !r.ownKey || reply.Stamp == 0 || r.Upload != nil {
+		return false
+	}
+	s.skewMS.Store(reply.Stamp - time.Now().UnixMilli())
+	s.makeKey(r)
+	return true
 }
 
 // Send makes attempts until one succeeds, one fails for good, or time runs out. With a refusal's
@@ -58,21 +70,27 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	defer s.backlog.leave(r)
 	r.urgent = r.Kind.sql() && hrana.InTransaction(r.Body)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
-	inDoubt, to := false, s.workers.Pick(r.Writer)
+	inDoubt, corrected, to := false, false, s.workers.Pick(r.Writer)
 	for failures := 1; ; failures++ {
 		r.Attempts++
 		reply, failed := s.throttled(ctx, to, r, inDoubt)
 		if failed == nil {
-			return reply, nil
+			// Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
+			if inDoubt {
+				reply.Stamp = 0 // or our caller might correct its own clock, and send a new key
+			}
+			if corrected || !s.correctClock(r, reply) {
+				return reply, nil
+			}
+			corrected = true
+			_ = reply.Open().Close()
+			continue
 		}
 		inDoubt = inDoubt || failed.inDoubt
 		code := api.CodeOf(failed.err)
 		switch {
 		case inDoubt:
-		case code == api.KeyExpired && r.ownKey && reply.Stamp != 0 && r.Upload == nil:
-			// The key was never run, so our clock is wrong.
-			s.skewMS.Store(reply.Stamp - time.Now().UnixMilli())
-			s.makeKey(r)
+		case code == api.KeyExpired && s.correctClock(r, reply):
 			failed.transient = true
 		case code == api.Overloaded && s.config.PassOverload && !isShed(failed.err):
 			failed.transient = false

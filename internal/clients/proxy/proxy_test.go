@@ -331,3 +331,40 @@ func TestARequestInATransactionNamesNoLease(t *testing.T) {
 		}
 	}
 }
+
+func TestAStampThatIsRefusedInBandReachesTheKeysOwnerUnlessInDoubt(t *testing.T) {
+	inBand := func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(api.HeaderStamp, "12345") }
+	for want, handlers := range map[string][]http.HandlerFunc{"12345": {inBand}, "": {hangUp, inBand}} {
+		w := startWorker(t, handlers...)
+		got := start(t, w.URL).post("{}", api.HeaderKey, "mine", api.HeaderStamp, "1")
+		if got.status != http.StatusOK || got.header.Get(api.HeaderStamp) != want || len(w.requests()) != len(handlers) {
+			t.Errorf("got %+v after %d sends, and want the stamp %q", got, len(w.requests()), want)
+		}
+	}
+}
+
+func TestAKeyedRequestWhoseClientHasLeftIsNotPassedOn(t *testing.T) {
+	w := startWorker(t, answerFrom(""))
+	p, err := New(Config{Workers: []string{w.URL}, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)})
+	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil || listenErr != nil {
+		t.Fatal(err, listenErr)
+	}
+	// The proxy doesn't serve yet, so it finds the request and its end together, as after a pause.
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	fmt.Fprintf(socket, "POST /db/acme/v3/pipeline HTTP/1.1\r\nHost: x\r\n%s: k\r\nContent-Length: 2\r\n\r\n{}", api.HeaderKey)
+	_ = socket.(*net.TCPConn).CloseWrite()
+	ctx, cancel := context.WithCancel(t.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = p.Serve(ctx, listener) })
+	defer serving.Wait()
+	defer cancel()
+	answer, _ := io.ReadAll(socket)
+	if sent := w.requests(); len(sent) != 0 || !strings.HasPrefix(string(answer), "HTTP/1.1 503") {
+		t.Errorf("the worker got %v, and the client %s", sent, answer)
+	}
+}

@@ -90,6 +90,11 @@ func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request, tenant tenantK
 	if r.Patience, err = httpconn.Patience(x); err != nil {
 		return reply, err
 	}
+	// No worker could tell that the request is stale, as all are that a paused proxy finds when it wakes.
+	// A client with no key may have closed only its own half, as netcat does.
+	if r.Key != "" && httpconn.Client(x).HungUp() {
+		return reply, api.Errorf(api.Unavailable, "the client has closed its connection, so this send wasn't passed on")
+	}
 	if err := p.answers.check(tenant); err != nil && !hrana.InTransaction(r.Body) {
 		return reply, err
 	}
@@ -146,6 +151,7 @@ func (p *Proxy) reserve(body *httpconn.Body) (size, reserved int64) {
 // writeAnswer leaves out the writer's URL, so that a client that would go there stays with the proxy.
 func writeAnswer(x *fasthttp.RequestCtx, reply delivery.Reply) {
 	x.SetContentType(api.ContentJSON)
+	httpconn.WriteClock(x, reply.Stamp)
 	if reply.Writer != "" {
 		httpconn.WriteRoute(x, reply.Writer, reply.Lease, reply.TXID)
 	}

@@ -24,7 +24,7 @@ func (s *Server) abort(req *sqlRequest, op call.Op, rest io.Reader, err error) (
 	if !ok {
 		return call.Answer{}, err
 	}
-	return call.Answer{Body: body}, nil
+	return call.Answer{Body: body, Clock: r.Clock}, nil
 }
 
 // abortUnread is abort for a request whose body hasn't been read, or not to its end.

@@ -127,7 +127,7 @@ const _ = uint(mux.MaxCopied - answerRoom)
 // answerShared is writeAnswer and refuse for a shared connection. It never blocks.
 func (s *Server) answerShared(slot *mux.Slot, escort admit.Escort, a call.Answer, err error) {
 	s.shared.Add(-1)
-	out := mux.Answer{Status: http.StatusOK, Body: a.Body}
+	out := mux.Answer{Status: http.StatusOK, Stamp: a.Clock, Body: a.Body}
 	if err != nil {
 		r := s.refusal(err)
 		out.Status, out.Stamp = r.Code.Status(), r.Clock

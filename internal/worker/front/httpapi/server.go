@@ -133,6 +133,7 @@ func (s *Server) refuse(x *fasthttp.RequestCtx, err error) {
 // writeAnswer sends a writer's answer.
 func (s *Server) writeAnswer(x *fasthttp.RequestCtx, contentType string, a call.Answer) {
 	x.SetContentType(contentType)
+	httpconn.WriteClock(x, a.Clock)
 	if h := &x.Response.Header; a.Route.Writer != "" { // an expired transaction's answer comes from no writer
 		httpconn.WriteRoute(x, a.Route.Writer, uint64(a.Route.Lease), uint64(a.TXID))
 		h.SetCanonical([]byte(api.HeaderWriterURL), []byte(s.URLOf(a.Route.Writer)))
