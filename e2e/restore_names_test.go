@@ -130,3 +130,24 @@ func TestAnImportHasItsLimitsFromTheStart(t *testing.T) {
 		t.Errorf("it has %+v", limits)
 	}
 }
+
+func TestATenantIsNotRestoredWithoutItsTemplate(t *testing.T) {
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	s.sql(s.create("model", ""), "CREATE TABLE t(v)").gives("")
+	file := s.admin("GET /v1/tenants/model/export", "").is(http.StatusOK).body
+	s.admin("POST /v1/tenants/model/purge", "").is(http.StatusNoContent)
+	s.admin("PUT /v1/templates/ledger", string(file)).is(http.StatusCreated)
+	s.create("acme", `{"template": "ledger"}`)
+	s.create("globex", "")
+	s.afterDisaster(place)
+	s.must(os.RemoveAll(filepath.Join(place, "files"))) // only the template has any
+	if complaint := s.restoreCluster(place); !strings.Contains(complaint, "restoring acme: it needs .template.ledger") {
+		t.Fatalf("the restore said %q", complaint)
+	}
+	if complaint := s.restoreCluster(place, "--without", ".template.ledger"); complaint != "" {
+		t.Fatal(complaint)
+	}
+	s.admin("GET /v1/tenants/acme", "").refused(api.TenantNotFound)
+	s.admin("GET /v1/tenants/globex", "").is(http.StatusOK)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -177,7 +178,10 @@ If it is interrupted, run it again with the new token.`,
 			return err
 		}
 		tenants, _ := s.Size()
-		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants-left, s.ID)
+		cmd.PrintErrf("Restored %d tenants from snapshot %s. Back this cluster up to a new place.\n", tenants-len(left), s.ID)
+		if slices.Sort(left); len(left) > 0 {
+			cmd.PrintErrf("Left out: %s.\n", strings.Join(left, ", "))
+		}
 		if !*keep {
 			cmd.PrintErrln("Every earlier token has ended: make new ones with `paddock tenant token` and `paddock token create`.")
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,37 +22,42 @@ import (
 // RestoreOptions are an operator's choices for [Restore].
 type RestoreOptions struct {
 	KeepTokens bool
-	Without    []string // names that are left out, as storage spells them
+	Without    []string // names that are left out, as storage spells them; a template's tenants go with it
 }
 
 // Restore fills a new cluster from a snapshot. Tenants keep their ids, limits, keys and history.
 // It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
 // A worker that wasn't told of that token stops nothing, since each tenant's writer checks tokens again.
-// It returns how many tenants it left out.
-func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o RestoreOptions, rotated func(admin api.Token) error) (left int, _ error) {
+// It returns the tenants that it left out.
+func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o RestoreOptions, rotated func(admin api.Token) error) (left []string, _ error) {
 	admin, err := exchange[api.Token](ctx, cluster, http.MethodPut, "restores/"+s.ID, api.Rebuild{StoredCluster: s.Cluster, KeepTokens: o.KeepTokens})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	cluster.token = admin.Token
 	if err := rotated(admin); err != nil {
-		return 0, err
+		return nil, err
 	}
 	budget := newBudget()
 	var mu sync.Mutex
-	var problems []error
-	restore := func(ctx context.Context, e entry) error {
-		if slices.Contains(o.Without, e.Name) {
-			mu.Lock()
-			defer mu.Unlock()
-			if !strings.HasPrefix(e.Name, storage.TemplatePrefix) {
-				left++
-			}
-			return nil
+	problems := map[string]error{}
+	restore := func(ctx context.Context, e entry) (err error) {
+		template := e.template()
+		mu.Lock()
+		unwanted, orphan := slices.Contains(o.Without, e.Name) || template != "" && slices.Contains(o.Without, template), problems[template] != nil
+		if unwanted && !strings.HasPrefix(e.Name, storage.TemplatePrefix) {
+			left = append(left, e.Name)
 		}
-		err := cluster.restore(ctx, place, budget, e)
-		if err == nil {
+		mu.Unlock()
+		switch {
+		case unwanted:
 			return nil
+		case orphan:
+			err = fmt.Errorf("it needs %s, and goes with that: %w", template, fs.ErrNotExist)
+		default:
+			if err = cluster.restore(ctx, place, budget, e); err == nil {
+				return nil
+			}
 		}
 		err = fmt.Errorf("restoring %s: %w", e.Name, err)
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && api.CodeOf(err) != api.AlreadyExists {
@@ -59,20 +65,26 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o 
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		problems = append(problems, err) // it is this name's alone, and stops no other
+		problems[e.Name] = err // it stops no name that doesn't need this one
 		return nil
 	}
 	if err := s.Templates.each(ctx, place, restore); err != nil { // first, since a tenant may be used as soon as it appears
-		return 0, err
+		return nil, err
 	}
 	if err := s.Tenants.each(ctx, place, restore); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if len(problems) > 0 {
-		return 0, fmt.Errorf("all but %d names are restored; mend these and run it again, or give each up with --without NAME:\n%w", len(problems), errors.Join(problems...))
+		return nil, fmt.Errorf("all but %d names are restored; mend these and run it again, or give each up with --without NAME:\n%w", len(problems), errors.Join(slices.Collect(maps.Values(problems))...))
 	}
 	_, err = cluster.send(ctx, http.MethodPost, "restores/finish", nil)
 	return left, err
+}
+
+// template returns the name of the template whose files the tenant shares, or "".
+func (e entry) template() string {
+	manifest, _ := pagefile.ParseManifest(e.head.Manifest) // a tenant that has no data has none
+	return manifest.Template.Name
 }
 
 func (c *Cluster) restore(ctx context.Context, place Place, budget budget, e entry) error {
