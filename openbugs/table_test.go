@@ -18,6 +18,7 @@ const (
 )
 
 var open = []bug{
+	{"stale-read-after-busy", always, 1, 5},
 	{"foreign-store-adds-workers", always, 1, 45},
 	{"undone-write-keeps-tenant-awake", always, 1, 25},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},

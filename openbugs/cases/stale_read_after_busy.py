@@ -15,4 +15,5 @@ def check(w: World) -> Verdict:
     assert w.control or "SQLITE_BUSY" in reply.error, reply
     txids = [r.headers["Paddock-Txid"] for r in (acknowledged, reply)]
     shown = reply.results[-1]
-    return shown == acme.do("SELECT v FROM t"), f"2 was acknowledged as txid {txids[0]}. A later read outside any transaction showed {shown} as {txids[1]}"
+    right = shown == acme.do("SELECT v FROM t")
+    return right, f"2 was acknowledged as txid {txids[0]}. A later read outside any transaction showed {shown} as {txids[1]}"
