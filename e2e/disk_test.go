@@ -107,3 +107,25 @@ func TestAWorkerWhoseDiskHangsIsNotReady(t *testing.T) {
 	s.set(s.writer, fault.Plan{})
 	s.awaitReady(s.writer, http.StatusOK)
 }
+
+func TestAWorkerWhoseReadsHangGivesUpItsTenants(t *testing.T) {
+	s := startDiskSite(t)
+	sick, other := s.Node(s.writer), s.Node("worker-0")
+	if other == sick {
+		other = s.Node("worker-1")
+	}
+	through := viaWorker(t, other.URL, s.AdminToken)
+	s.set(s.writer, fault.Plan{ReadDelay: time.Hour})
+	defer sick.Kill()
+	waitUntil(t, "the worker has met its disk", func() bool {
+		through.admin("POST /v1/tenants/books/sleep", "") // the worker keeps its file in the disk cache
+		through.admin("POST /v1/tenants/books/move", `{"to":"`+s.writer+`"}`)
+		through.sql(s.token, "SELECT sum(v) FROM t")
+		return strings.Contains(sick.LogTail(200), "disk doesn't answer")
+	})
+	s.awaitReady(s.writer, http.StatusServiceUnavailable)
+	through.sql(s.token, "UPDATE t SET v = v + 1", "SELECT sum(v) FROM t").gives("20000")
+	if now := through.show("books").Writer; now == s.writer {
+		t.Errorf("%s is still the writer", now)
+	}
+}

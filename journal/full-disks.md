@@ -26,7 +26,8 @@ So a full worker drains, and only while some other worker has room. That needs t
 
 A hung disk needs no drain, since its tenants fail over as soon as they write. What was missing was telling the load balancer. The log can't say so on an idle worker, so
 the worker fsyncs one byte every two seconds. Its lateness is counted in the watcher's own turns, or every pause of the process would be blamed on the disk.
+[Reads are watched too](bugs/hung-reads-keep-tenants-down.md), and a hang of either makes the worker unable.
 
 ## What is left
 
-If other programs take the last 64 MiB before the drain ends, and the log needs a new file, the worker still exits. Requests that were using the disk when it hung stay there.
+If other programs take the last 64 MiB before the drain ends, and the log needs a new file, the worker still exits. Requests that were using the disk cache or the spill file when the disk hung [stay there](bugs/hung-disk-holds-large-requests.md).

@@ -19,7 +19,6 @@ const (
 
 var open = []bug{
 	{"stale-read-after-busy", always, 1, 5},
-	{"foreign-store-adds-workers", always, 1, 45},
 	{"undone-write-keeps-tenant-awake", always, 1, 25},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
@@ -28,10 +27,7 @@ var open = []bug{
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"hung-disk-holds-large-requests", always, 1, 30},
-	{"hung-disk-keeps-revoked-token", always, 1, 45},
-	{"hung-reads-keep-tenants-down", always, 1, 40},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
-	{"restarted-workers-stay-drained", sometimes, 1, 30},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"sync"
 
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
@@ -66,6 +67,24 @@ func (c cache) save(value any) {
 	if err := c.replace(encode(value)); err != nil {
 		c.log.Warn("can't save a cache", "error", err)
 	}
+}
+
+// keep saves the value after each call of changed, on a goroutine of its own, so that a disk that hangs holds up nothing else.
+// finish waits for the last of those saves.
+func (c cache) keep(value func() any) (changed, finish func()) {
+	news, finishing := make(chan struct{}, 1), make(chan struct{})
+	var saving sync.WaitGroup
+	saving.Go(func() {
+		for last := false; !last || len(news) > 0; {
+			select {
+			case <-news:
+				c.save(value())
+			case <-finishing:
+				last = true
+			}
+		}
+	})
+	return func() { signal(news) }, func() { close(finishing); saving.Wait() }
 }
 
 func (c cache) replace(content []byte) error {

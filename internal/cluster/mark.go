@@ -178,6 +178,8 @@ func (b *Binding) checkMarks(others int) error {
 // watch looks at storage until the node closes, and leaves a mark that covers all that the worker wrote.
 func (b *Binding) watch() {
 	n := b.node
+	save, finish := n.cache("mark").keep(func() any { return b.ownMark() })
+	defer finish()
 	var written bool
 	for closing := false; !closing; {
 		ctxtime.Sleep(n.ctx, raiseGap)
@@ -198,6 +200,9 @@ func (b *Binding) watch() {
 		ctx, cancel := context.WithTimeout(ctx, wait)
 		err := b.look(ctx, others, written)
 		cancel()
+		if written { // with the latest landmarks, even if the first group is down
+			save()
+		}
 		switch {
 		case err == nil:
 			written = false
@@ -223,9 +228,6 @@ func (b *Binding) doubtFirstGroup() {
 
 func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 	n := b.node
-	if raise { // with the latest landmarks, even if the first group is down
-		defer func() { n.cache("mark").save(b.ownMark()) }()
-	}
 	if err := b.seekBriefly(ctx, b.landmarks.known()); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"reflect"
@@ -11,7 +10,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
-	"paddock/internal/base/wire"
+	"paddock/internal/storage"
 )
 
 const (
@@ -21,40 +20,60 @@ const (
 	revisited = 3
 )
 
-// An introduction is a node's word about itself, and the members that it knows, unless the asker knows the same names.
+// An introduction is a node's word about itself. A reply also has the workers of the asker's storage, unless the asker
+// knows the same names. It has no other members, since a node on the wrong directory knows those of another cluster.
 type introduction struct {
-	Self  Member   `json:"self"`
-	Known []Member `json:"known,omitempty"`
+	Self   Member   `json:"self"`
+	Digest uint64   `json:"digest,omitempty"`
+	Known  []Member `json:"known,omitempty"`
+}
+
+func (n *Node) workersOf(id storage.ID) ([]Member, uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.roster.workersOf(id)
 }
 
 func (n *Node) introduce(r *peer.Request) error {
+	told, err := n.hear(r.From, r.Body)
+	if err != nil {
+		return err
+	}
 	reply := introduction{Self: n.member()}
-	if n.config.Role != Coordinator && !bytes.Equal(r.Body, n.digest()) { // a coordinator's directory may be from any cluster
-		reply.Known = n.announcements()
+	if known, digest := n.workersOf(told.Self.Storage); digest != told.Digest {
+		reply.Known = known
 	}
 	return r.Reply(encode(reply))
 }
 
-func (n *Node) digest() []byte {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return wire.Fixed(nil, n.roster.digest())
+func (n *Node) hear(from string, words []byte) (told introduction, err error) {
+	if err = decode("a node's introduction", words, &told); err == nil && told.Self.Name == from {
+		n.change(func() {
+			if !n.live && n.config.Role != Coordinator {
+				n.roster.announced(told.Self)
+				n.roster.heardOf(told.Known, n.peers.Now())
+			}
+		})
+	}
+	return told, err
 }
 
 // meetPeers stands in for the coordinator while that can't be reached. It may have told each node something else, and two
 // standbys that know nothing of each other can't take over. So a node asks those that are connected to it who they are, and
-// whom they know: all that it doesn't know or takes for down, and a few of the rest. It also asks the workers that it knows
-// as of another edition, which may have been upgraded.
+// whom they know: all that it doesn't know or takes for down, and a few of the rest, or all if it has news of itself.
+// It also asks the workers that it knows as of another edition, which may have been upgraded.
 func (n *Node) meetPeers() {
+	var before Member
 	for ctxtime.Sleep(n.ctx, meetEvery) {
-		view := n.View()
-		if view.Live {
+		view, self := n.View(), n.member()
+		news := self != before
+		if before = self; view.Live {
 			continue
 		}
 		asked, _ := view.editions(n.config.Name)
 		var rest []string
 		for _, name := range n.peers.Company() {
-			if m, known := view.Member(name); !known || !m.Up() {
+			if m, known := view.Member(name); news || !known || !m.Up() {
 				asked = append(asked, name)
 			} else if m.Role != Coordinator {
 				rest = append(rest, name)
@@ -83,18 +102,11 @@ func (n *Node) meetAll(names []string) []string {
 func (n *Node) meet(name string) error {
 	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 	defer cancel()
-	var told introduction
-	reply, err := n.peers.Call(ctx, name, peer.Introduce, n.digest())
+	own := introduction{Self: n.member()}
+	_, own.Digest = n.workersOf(own.Self.Storage)
+	reply, err := n.peers.Call(ctx, name, peer.Introduce, encode(own))
 	if err == nil {
-		err = decode("a node's introduction", reply, &told)
-	}
-	if err == nil && told.Self.Name == name {
-		n.change(func() {
-			if !n.live {
-				n.roster.announced(told.Self)
-				n.roster.heardOf(told.Known, n.peers.Now())
-			}
-		})
+		_, err = n.hear(name, reply)
 	}
 	return err
 }

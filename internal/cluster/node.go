@@ -102,6 +102,11 @@ func Join(c Config) (*Node, error) {
 	}
 	var lastKnown []Member
 	n.synced = n.cache("view").load(&lastKnown)
+	for i, m := range lastKnown {
+		if m.Draining() { // it may have been stopping, and have started again. If the operator wished it, the record says so
+			lastKnown[i].State = Up
+		}
+	}
 	n.roster = newRoster(lastKnown, n.peers.Health())
 	n.markReady = sync.OnceFunc(func() { close(n.ready) })
 	n.rebuild()

@@ -229,9 +229,10 @@ func (r *Records) Update(ctx context.Context, change func(*Record) error) (*Reco
 
 func (r *Records) follow() {
 	n := r.node
-	changed := make(chan struct{}, 1)
-	r.OnChange(func(*Record) { signal(changed) })
-	defer func() { n.cache("record").save(r.Current()) }()
+	save, finish := n.cache("record").keep(func() any { return r.Current() })
+	defer finish()
+	defer save() // an earlier one may have failed
+	r.OnChange(func(*Record) { save() })
 	for {
 		wait := pollEvery
 		if r.failing.Load() || !n.View().Live {
@@ -240,9 +241,6 @@ func (r *Records) follow() {
 		select {
 		case <-n.ctx.Done():
 			return
-		case <-changed:
-			n.cache("record").save(r.Current())
-			continue
 		case <-n.recordNews:
 			if n.announcedRecord.Load() <= r.Current().Version {
 				continue

@@ -1,9 +1,12 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -159,5 +162,36 @@ func TestOnlyAReadOfStorageCountsAsARereading(t *testing.T) {
 	n.Close()
 	if err := open(t, join(t, "a", dir), downStorage{}).Reread(t.Context()); err == nil {
 		t.Error("the cached record passed as the latest")
+	}
+}
+
+type stuckWriter struct{ stuck, released chan struct{} }
+
+func (w stuckWriter) Write(b []byte) (int, error) {
+	if bytes.Contains(b, []byte("can't save a cache")) {
+		signal(w.stuck)
+		<-w.released
+	}
+	return len(b), nil
+}
+
+// The save fails, and hangs as it says so.
+func TestTheRecordIsFollowedWhileItsSaveHangs(t *testing.T) {
+	t.Parallel()
+	s, c, w := memory.New(), config("a", t.TempDir()), stuckWriter{make(chan struct{}, 1), make(chan struct{})}
+	c.Logger = slog.New(slog.NewTextHandler(w, nil))
+	n, err := Join(c)
+	must(t, err)
+	defer n.Close()
+	defer close(w.released)
+	must(t, os.Mkdir(n.cache("record").path, 0o700))
+	r := open(t, n, s)
+	<-w.stuck
+	<-r.Enrolled()
+	remove(t, open(t, join(t, "b", t.TempDir()), s), "gone")
+	for deadline := time.Now().Add(time.Minute); len(r.Current().Removed) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it has missed the change")
+		}
 	}
 }

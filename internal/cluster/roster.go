@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"paddock/internal/base/health"
+	"paddock/internal/storage"
 )
 
 const (
@@ -49,12 +50,14 @@ func (r *roster) heardOf(members []Member, now time.Duration) {
 	}
 }
 
-// digest is the same for rosters that hold the same names.
-func (r *roster) digest() (sum uint64) {
-	for name := range r.members {
-		sum += xxhash.Sum64String(name)
+// workersOf returns the workers that are known to belong to a storage, and a digest of their names.
+func (r *roster) workersOf(id storage.ID) (workers []Member, digest uint64) {
+	for _, m := range r.members {
+		if id != 0 && m.Storage == id {
+			workers, digest = append(workers, m), digest+xxhash.Sum64String(m.Name)
+		}
 	}
-	return sum
+	return workers, digest
 }
 
 // expired hears that a node's session has ended.

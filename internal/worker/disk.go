@@ -12,6 +12,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/fault"
+	"paddock/internal/base/health"
 	"paddock/internal/base/pulse"
 	"paddock/internal/base/room"
 )
@@ -19,8 +20,6 @@ import (
 const (
 	diskLook  = 250 * time.Millisecond
 	probeRest = 2 * time.Second
-	// hungAfter is long, since it is for the load balancer and the operator. The tenants have failed over well before.
-	hungAfter = 5 * time.Second
 )
 
 // A diskWatch knows what is wrong with the worker's disk.
@@ -30,8 +29,7 @@ type diskWatch struct {
 	full    atomic.Bool
 	leaving atomic.Bool // the disk is full, and another worker can have the tenants
 
-	probing atomic.Pointer[time.Time] // since when, or nil
-	probed  atomic.Pointer[error]     // the latest probe's outcome
+	probed atomic.Pointer[error] // the latest probe's outcome
 }
 
 func orNil(err *error) error {
@@ -60,9 +58,9 @@ func (w *worker) clearDisk() error {
 func (w *worker) watchDisk() {
 	go func() {
 		for ctxtime.Sleep(w.ctx, probeRest) {
-			w.disk.probing.Store(new(time.Now()))
+			call := w.disk.Begin()
 			w.disk.probed.Store(new(probe(w.Node.Dir)))
-			w.disk.probing.Store(nil)
+			call.End()
 		}
 	}()
 	go func() {
@@ -71,14 +69,8 @@ func (w *worker) watchDisk() {
 		}
 	}()
 	w.tasks.Go(func() {
-		var late time.Duration // counted in looks, so that a pause of this process isn't blamed on the disk
-		var last *time.Time
 		for range pulse.Every(w.ctx, diskLook) {
-			if since := w.disk.probing.Load(); since == nil || since != last {
-				late, last = 0, since
-			}
-			late += diskLook
-			w.judgeDisk(late > hungAfter)
+			w.judgeDisk(w.disk.Look(diskLook))
 		}
 	})
 	w.tasks.Go(func() {
@@ -92,7 +84,7 @@ func (w *worker) watchDisk() {
 }
 
 func (w *worker) judgeDisk(hung bool) {
-	w.disk.SetHung(hung)
+	w.node.Peers().Health().SetTrouble(health.HungDisk, hung)
 	var trouble error
 	switch failure := orNil(w.disk.probed.Load()); {
 	case hung:

@@ -1,6 +1,6 @@
 # One store on another cluster's directory adds that cluster's workers to this one
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), trying [the fix that lets nodes meet](standbys-that-never-met.md). It came with that fix. Nothing is lost, and SQL was answered throughout.
 
@@ -17,6 +17,5 @@ That outlasts a restart of every node, until each is removed by hand. Every run.
 **Cause** A store loads its directory's cached view, whoever's that is, and `introduce` (internal/cluster/meet.go) hands it to any node that lacks the coordinators, as all do for a moment after a full stop.
 `roster.heardOf` takes every unknown member, even a worker whose `Storage` is another's. The roster forgets nobody, and is saved.
 
-**A right result** A node passes on and takes only members of its own storage, and forgets those that the coordinators don't bear out.
-
-[`foreign_store_adds_workers.py`](../../openbugs/cases/foreign_store_adds_workers.py) shows it.
+**The fix** A node passes on only the workers of the asker's storage. So a store, or a worker that has yet to learn its storage, hears of nobody at second hand. It costs nothing.
+The tester's case then found all well. `TestANodeOnAnotherClustersDirectoryPassesOnNoneOfItsMembers` shows it.

@@ -16,9 +16,9 @@ One cluster is enough for that: stop a worker, restart the coordinators, add ano
 Of 100 starts with the first coordinator up to 0.9 s late, 15 founded two clusters, and now none does.
 
 Since views can differ anyway, a worker or store that lacks the coordinators also asks three of the nodes connected to it, twice a second, who they are and whom they know (`cluster/meet.go`).
-It adds the members that it has never heard of, and takes them for down if a coordinator later doesn't list them. This also mends a stale state, address or storage of a known member.
+A worker adds the workers of its own storage that it has never heard of, and takes them for down if a coordinator later doesn't list them. This also mends a stale state, address or storage of a known member.
 
-**Wrong guess.** That it took only a slow first election. With all three started together, none of 100 starts went wrong.
+**Wrong guesses.** That any member could be passed on. [A store on the wrong directory](foreign-store-adds-workers.md) then spread another cluster's. And that it took only a slow first election. With all three started together, none of 100 starts went wrong.
 
 **Cost.** Six small calls a second from each node, only while it lacks the coordinators. The list is sent only if a hash of the names differs. If a founder hangs before it serves, the others found five seconds later than before.
 

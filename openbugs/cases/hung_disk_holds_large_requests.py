@@ -1,4 +1,4 @@
-"""A large request or answer that meets a worker's disk just after it has hung gets no answer until the disk returns."""
+"""A large change, sent to its writer just after that worker's disk has hung, gets no answer until the disk returns."""
 
 from contextlib import nullcontext
 from functools import partial
@@ -8,10 +8,10 @@ from rig import Verdict, World, background, disk
 
 def check(w: World) -> Verdict:
     c = w.cluster()
-    t = c.tenant("acme", "CREATE TABLE t(v)", on=1)
-    statements = {"a write of 100 KB": f"INSERT INTO t VALUES ('{'x' * 100_000}')", "a read of 400 KB": "SELECT hex(zeroblob(200000))"}
+    near, far = c.tenant("near", "CREATE TABLE t(v)", on=0), c.tenant("far", "CREATE TABLE t(v)", on=1)
+    spooled = [f"INSERT INTO t VALUES ('{'x' * 100_000}')", "SELECT hex(zeroblob(200000))"]
     with nullcontext() if w.control else disk.hung(c.workers[0]):
-        sent = {what: background(partial(t.sql, sql, timeout=20)) for what, sql in statements.items()}
-        got = {what: reply.result() for what, reply in sent.items()}
-    right = all(reply.status and reply.seconds < 10 for reply in got.values())
-    return right, ", and ".join(f"{what} got {reply.status or 'nothing'} in {reply.seconds:.0f} s" for what, reply in got.items())
+        sent = [background(partial(far.sql, sql, timeout=40)) for sql in spooled]
+        reply = near.sql("INSERT INTO t VALUES (randomblob(1500000))", timeout=20)
+        assert all(one.result().status for one in sent), "a large body or answer waits for the disk too"
+    return bool(reply.status) and reply.seconds < 10, f"a change of 1.5 MB got {reply.status or 'nothing'} in {reply.seconds:.0f} s"

@@ -7,13 +7,12 @@ from contextlib import contextmanager
 from rig.cluster import Node
 
 WRITES = "-e trace=fsync,fdatasync,pwrite64,unlinkat -e inject=fsync,fdatasync,pwrite64,unlinkat:delay_enter=600s"
-READS = "-e trace=pread64,preadv2 -e inject=preadv2:error=EAGAIN -e inject=pread64:delay_enter=600s"  # as if the kernel had cached nothing
 
 
 @contextmanager
-def hung(node: Node, hold: str = WRITES) -> Iterator[None]:
+def hung(node: Node) -> Iterator[None]:
     """Holds the node's use of its disk. `fsfreeze` would do too, but a killed case would leave processes that nothing can end."""
-    with subprocess.Popen(f"strace -f -o /dev/null {hold} -p {node.process.pid}".split(), stderr=subprocess.PIPE, text=True) as tracer:
+    with subprocess.Popen(f"strace -f -o /dev/null {WRITES} -p {node.process.pid}".split(), stderr=subprocess.PIPE, text=True) as tracer:
         try:
             assert tracer.stderr and "attached" in tracer.stderr.readline()
             yield

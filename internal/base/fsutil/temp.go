@@ -29,7 +29,7 @@ var (
 
 // A TempFile gives back what was written to it, or [ErrTempFile]. Its size and a checksum for each block stay in
 // memory, which takes a thousandth of that size. It has no name, so it ends with its descriptor.
-// Reads may run side by side, but not beside a change.
+// Reads may run side by side, but not beside a change. No call waits for a worker's disk once that is found to hang.
 type TempFile struct {
 	file   *os.File
 	claim  room.Claim
@@ -43,23 +43,30 @@ func CreateTemp(dir, prefix string) (*TempFile, error) {
 	if err := room.Local().Fits(0); err != nil {
 		return nil, err
 	}
+	f := new(TempFile)
+	if err := room.Local().Await(func() error { return f.create(dir, prefix) }); err != nil {
+		return nil, err // a file that comes too late is closed by the collector
+	}
+	return f, nil
+}
+
+func (f *TempFile) create(dir, prefix string) (err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+		return err
 	}
-	file, err := os.CreateTemp(dir, prefix)
-	if err != nil {
-		return nil, err
+	if f.file, err = os.CreateTemp(dir, prefix); err != nil {
+		return err
 	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
+	if err := os.Remove(f.file.Name()); err != nil {
+		return errors.Join(err, f.file.Close())
 	}
-	return &TempFile{file: file}, nil
+	return nil
 }
 
 // Close frees the file's room.
 func (f *TempFile) Close() error {
 	defer f.claim.Release()
-	return f.file.Close()
+	return room.Local().Await(f.file.Close)
 }
 
 // Err returns the file's first failure. Every call after that fails too.
@@ -85,7 +92,11 @@ func (f *TempFile) fail(cause error) error {
 // ReadAt implements [io.ReaderAt].
 func (f *TempFile) ReadAt(p []byte, off int64) (n int, _ error) {
 	buffer := tempBuffers.Get().(*[tempRead]byte)
-	defer tempBuffers.Put(buffer)
+	defer func() {
+		if f.Err() == nil { // or a read that hangs may yet fill it
+			tempBuffers.Put(buffer)
+		}
+	}()
 	for end := min(off+int64(len(p)), f.size); off < end && f.Err() == nil; {
 		first := off - off%tempBlock
 		blocks := buffer[:min(end+tempBlock-1-(end-1)%tempBlock, f.size, first+tempRead)-first]
@@ -100,8 +111,15 @@ func (f *TempFile) ReadAt(p []byte, off int64) (n int, _ error) {
 	return n, io.EOF
 }
 
+func await(transfer func([]byte, int64) (int, error), p []byte, at int64) error {
+	return room.Local().Await(func() error {
+		_, err := transfer(p, at)
+		return err
+	})
+}
+
 func (f *TempFile) readBlocks(blocks []byte, at int64) error {
-	if _, err := f.file.ReadAt(blocks, at); err != nil {
+	if err := await(f.file.ReadAt, blocks, at); err != nil {
 		return fmt.Errorf("read at offset %d: %w", at, err)
 	}
 	for block := range slices.Chunk(blocks, tempBlock) {
@@ -130,8 +148,10 @@ func (f *TempFile) WriteAt(p []byte, off int64) (int, error) {
 	if err := f.Err(); err != nil {
 		return 0, err
 	}
-	n, err := f.file.WriteAt(p, off)
-	return n, f.fail(err)
+	if err := f.fail(await(f.file.WriteAt, p, off)); err != nil {
+		return 0, err
+	}
+	return len(p), nil
 }
 
 // sum notes a write within one block, before it is made. What it leaves of the block is checked first,
@@ -171,5 +191,5 @@ func (f *TempFile) Truncate(size int64) error {
 	for f.size < size {
 		f.sum(zeroBlock[:min(size-f.size, tempBlock-f.size%tempBlock)], f.size)
 	}
-	return f.fail(f.file.Truncate(size))
+	return f.fail(room.Local().Await(func() error { return f.file.Truncate(size) }))
 }

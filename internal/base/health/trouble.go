@@ -10,6 +10,7 @@ const (
 	Marooned                         // storage answers other workers, but not this one
 	WrongStorage                     // the worker's directory belongs to other storage
 	NoQuorum                         // a store lacks the peers that it needs to answer a call
+	HungDisk                         // some other use of a worker's disk doesn't end
 
 	NoStorage  = Marooned | WrongStorage
 	anyTrouble = ^Trouble(0)

@@ -37,10 +37,11 @@ type Disk struct {
 	Free     func() int64
 	LogBytes int64 // the most that the log may take
 
-	claimed    atomic.Int64
-	cacheRoom  atomic.Int64 // 0 until the disk has been measured
-	full, hung atomic.Bool
-	cache      atomic.Pointer[Cache]
+	claimed   atomic.Int64
+	cacheRoom atomic.Int64 // 0 until the disk has been measured
+	full      atomic.Bool
+	cache     atomic.Pointer[Cache]
+	calls     calls
 }
 
 // A Cache is the disk cache.
@@ -72,9 +73,6 @@ func (d *Disk) SetCache(c Cache) {
 		d.cache.Store(&c)
 	}
 }
-
-// SetHung says whether the disk has stopped answering. Nothing fits on such a disk.
-func (d *Disk) SetHung(hung bool) { d.hung.Store(hung) }
 
 // makeFree shrinks the cache until so much is free, and returns what is.
 func (d *Disk) makeFree(bytes int64) int64 {
@@ -140,7 +138,7 @@ func (d *Disk) Fits(bytes int64) error {
 	switch {
 	case d == nil:
 		return nil
-	case d.hung.Load():
+	case d.Hung():
 		return ErrHung
 	}
 	needed := bytes + d.claimsLeave(bytes)

@@ -68,6 +68,7 @@ func (s *spillFile) take() (uint32, error) {
 }
 
 func (s *spillFile) read(slot uint32, hash uint64, dst *page) error {
+	defer room.Local().Begin().End()
 	if _, err := rawfile.ReadAt(s.file, dst[:], int64(slot)*PageSize); err != nil {
 		return fmt.Errorf("%w: read an unsaved page: %w", ErrCorrupt, err)
 	}

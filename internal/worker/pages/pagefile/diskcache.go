@@ -89,6 +89,10 @@ func (c *diskCache) find(key fileKey, offset, end uint32) (int, bool) {
 
 // read fills dst with the extent, if all of it is cached.
 func (c *diskCache) read(key fileKey, at extent, dst []byte) bool {
+	if room.Local().Hung() {
+		return false
+	}
+	defer room.Local().Begin().End()
 	for offset := at.start; offset < at.end; {
 		slot, ok := c.find(key, offset, at.end)
 		if !ok || fault.Disk(fault.Read) != nil {
@@ -117,7 +121,7 @@ func (c *diskCache) missing(key fileKey, at extent) extent {
 
 // write caches data, which starts at a chunk's start. If the disk refuses, or is being passed by, it isn't cached.
 func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
-	for len(data) > 0 && !c.detour.on.Load() && fault.Disk(fault.Write) == nil {
+	for len(data) > 0 && !c.detour.on.Load() && !room.Local().Hung() && fault.Disk(fault.Write) == nil {
 		slots := c.reserve(min((len(data)+chunkSize-1)/chunkSize, writeChunks), room.Local().CacheMayGrow())
 		if len(slots) == 0 {
 			return

@@ -17,6 +17,7 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/room"
 )
 
 const (
@@ -158,6 +159,7 @@ func (s *segments) readAt(buf []byte, offset uint64) error {
 	if f == nil {
 		return ErrReleased
 	}
+	defer room.Local().Begin().End()
 	if err := fault.Disk(fault.Read); err != nil {
 		return err
 	}
