@@ -19,7 +19,6 @@ const (
 
 var open = []bug{
 	{"stale-read-after-busy", always, 1, 5},
-	{"undone-write-keeps-tenant-awake", always, 1, 25},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"dropped-baton-commits-half", always, 1, 10},

@@ -1,6 +1,6 @@
 # A write that its request undid keeps the tenant awake
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), reading [the fix that keeps its answer](undone-write-loses-its-answer.md). It came with that fix. It needs no fault, and nothing is lost.
 
@@ -14,6 +14,9 @@ By the code it sleeps after five minutes, and not earlier when its worker is ful
 **Cause** The stream lingers with its answer until `streamIdle`, and `Database.Busy` (internal/worker/engine/database.go) counts every stream.
 By the code, up to 8 such streams also count towards the tenant's 256, and in `paddock_sql_streams` and `paddock_sql_streams_expired_total`.
 
-**A right result** A stream that is held only for a resend keeps no tenant awake.
+**Fix** A stream that is held only for a resend counts neither as busy nor towards the 256 (`streamsInUse`). That goes too for those of [transactions that ended themselves](rolled-back-streams-refuse-transactions.md), which had the same fault.
+The two metrics still count them, since they are held.
 
-[`undone_write_keeps_tenant_awake.py`](../../openbugs/cases/undone_write_keeps_tenant_awake.py) shows it.
+**Cost** A resend that comes after the tenant has slept gets `STREAM_EXPIRED`. Nothing applied either time.
+
+**Tests** `TestAResentWriteThatItsRequestRolledBackGetsItsFirstAnswer` and `TestTransactionsThatEndedThemselvesLeaveRoomForOthers`. The latter now checks the bound of 8 directly, since the 256 no longer shows it.

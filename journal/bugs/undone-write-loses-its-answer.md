@@ -19,7 +19,7 @@ The answer's baton doesn't name it, so its client goes on as before when it is d
 | Take the write turn, and leave a receipt | The transaction would have to catch up, so a trial that was never to commit could meet a conflict |
 | Hold the stream as for a lost transaction | Its baton names it, so the ninth would close the first one's stream |
 
-**Cost.** A tenant with such a stream stays open for 5 minutes, where it might have gone cold after 2. As with any answer inside a transaction, a failover loses it.
+**Cost.** At first such a stream [kept its tenant awake](undone-write-keeps-tenant-awake.md). Now a sleep loses the answer, as a failover loses any inside a transaction.
 A request that both begins a transaction and undoes it, with no receipt, has no stream. It runs again, as a read does, and applies nothing again.
 
 **Test.** `TestAResentWriteThatItsRequestRolledBackGetsItsFirstAnswer`.

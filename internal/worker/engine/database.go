@@ -86,11 +86,11 @@ func (d *Database) SetLimits(limits Limits) {
 	d.limits.Store(&limits)
 }
 
-// Busy says whether a request is under way or a stream is held.
+// Busy says whether a request is under way or a stream is held, for more than a resend of its last request.
 func (d *Database) Busy() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.active.Load() > 0 || len(d.streams) > 0
+	return d.active.Load() > 0 || d.streamsInUse() > 0
 }
 
 // refusal explains why a queue turned a request away.

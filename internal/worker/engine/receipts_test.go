@@ -133,8 +133,10 @@ func TestAResentWriteThatItsRequestRolledBackGetsItsFirstAnswer(t *testing.T) {
 					time.Sleep(time.Millisecond)
 				}
 				earliest.want(`SELECT count(*) FROM accounts WHERE id = 99`, "0")
-				time.Sleep(6 * time.Minute)
-				equal(t, tn.Busy(), false)
+				equal(t, tn.Busy(), false) // so it may sleep
+				for range 256 {
+					tn.stream().script(`BEGIN`)
+				}
 			})
 		}
 	}
@@ -216,13 +218,18 @@ func TestTransactionsThatEndedThemselvesLeaveRoomForOthers(t *testing.T) {
 	onFakeTime(t, func(_ *testing.T, tn *tenant) {
 		tn.stream().script(bank)
 		const breaks = `INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`
+		var streams []*stream
 		for range 300 {
 			s := tn.stream().script(`BEGIN CONCURRENT`)
+			streams = append(streams, s)
 			for range 2 {
 				s.fork("k").want(breaks, "SQLITE_CONSTRAINT")
 			}
 			time.Sleep(time.Millisecond)
 		}
+		streams[300-8].fork("k").want(breaks, "SQLITE_CONSTRAINT")
+		streams[300-9].fork("k").want(breaks, "STREAM_EXPIRED")
+		equal(t, tn.Busy(), false) // so it may sleep
 		tn.stream().script(`BEGIN IMMEDIATE`).script(increment).script(`COMMIT`)
 	})
 }

@@ -28,7 +28,7 @@ const (
 
 const (
 	maxStreams     = 256 // for each tenant
-	maxRepeats     = 8   // of those, held only in case their last request is sent again
+	maxRepeats     = 8   // more, held only in case their last request is sent again
 	maxReplayBytes = 1 << 20
 )
 
@@ -136,12 +136,22 @@ type exchange struct {
 	shown   lease.TXID // the last commit that the answer shows
 }
 
+// streamsInUse counts those that are held for more than a resend. The caller holds d.mu.
+func (d *Database) streamsInUse() (n int) {
+	for _, s := range d.streams {
+		if !s.repeatOnly {
+			n++
+		}
+	}
+	return n
+}
+
 // roomForStream says why the tenant can't have another stream, if it can't. The caller holds d.mu.
 func (d *Database) roomForStream() error {
 	switch {
 	case d.closed.Load():
 		return ErrClosed
-	case len(d.streams) >= maxStreams:
+	case len(d.streams) >= maxStreams && d.streamsInUse() >= maxStreams:
 		return fmt.Errorf("%w: it has reached the limit of %d open transactions", ErrOverloaded, maxStreams)
 	}
 	return nil
