@@ -22,6 +22,9 @@ Spooling the first part was the other way. It would cost a write to the disk for
 **Cost** Forwarded cursors now meet the limit that those at the writer always did. In the steps above 2 are let in, and each other gets 429 after 5 s. The forwarder peaks at 111 MiB, and the writer at 240.
 If the writer fails within a first part, past its first 16 KiB, the cursor is cut short, as in any later part. It used to be sent again.
 
+The case that showed the bug opens its 80 one after another, so it now passes the rig's limit of 330 s. With all opened within 4 s, 6 were served and 74 got 429, the last after two minutes,
+and the forwarder and the writer peaked at 121 and 266 MiB. Sent straight to the writer, they fared the same.
+
 **Not covered** By reading, the transport keeps up to 512 KiB of each unread cursor at the forwarder, in no pool. Only the writers' pools and the limit on connections bound their number.
 
 **Tests** `TestAForwardedCursorIsNotReadAheadOfItsClient` and `TestAForwardedCursorThatComesWholeNeedsMemory` in `router`.
