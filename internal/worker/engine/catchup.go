@@ -75,6 +75,9 @@ func (r *run) catchUp() (err error) {
 		return errConflict
 	}
 	culprit, err = r.rerun(t)
+	if r.attachment == current { // it had read nothing when it was bound, but these pages are only the transaction's
+		r.attachment = pinned
+	}
 	if culprit != 0 {
 		err = errors.Join(errBehind, r.rewind())
 	}

@@ -31,6 +31,17 @@ func inBubble(t *testing.T, test func(*testing.T)) {
 	})
 }
 
+func TestAStatementAfterAnOvertakenTransactionIsOnTheLatestPages(t *testing.T) {
+	for _, end := range []string{`ROLLBACK`, `COMMIT`} {
+		tn := newTenant(t, newEngine(t), counter)
+		s := tn.stream().script(`BEGIN`)
+		s.want(count, "0")
+		tn.stream().script(increment)
+		results := s.send(execute(increment), execute(count), execute(end), execute(count), execute(increment), execute(count))
+		equal(t, []string{results[0].String(), results[1].String(), results[3].String(), results[5].String()}, []string{"SQLITE_BUSY", "0", "1", "2"})
+	}
+}
+
 func is(t *testing.T, err, want error) {
 	t.Helper()
 	if !errors.Is(err, want) {
