@@ -40,9 +40,6 @@ const markup = 64
 // Len returns the number of bytes that are waiting in the answer.
 func (a *Answer) Len() int { return len(a.buf) - a.start + len(a.stepErrors) }
 
-// Cap returns the bytes that the answer's buffer takes.
-func (a *Answer) Cap() int { return cap(a.buf) }
-
 // Finish returns dst with the rest of the answer appended. An empty baton closes the stream.
 func (a *Answer) Finish(baton []byte) []byte {
 	switch {
@@ -65,9 +62,6 @@ func appendBaton(b, baton []byte) []byte {
 func (a *Answer) Chunk(baton []byte) []byte {
 	chunk := a.Finish(baton)[a.start:]
 	a.buf, a.stepAt = a.buf[:a.start], a.start
-	if len(chunk) < cap(a.buf)/4 { // it grew for a large row that has left
-		a.buf = slices.Clone(slices.Clip(a.buf))
-	}
 	return chunk
 }
 

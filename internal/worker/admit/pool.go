@@ -141,6 +141,23 @@ func (c *Claim) Keep(bytes int64) error {
 // keptOverdraft is how large a claim that stays long may be in any pool. It holds a transaction with a row of the largest size.
 const keptOverdraft = 80 << 20
 
+// Stretch is Grow for work that is under way, and can neither wait nor start again. It may overdraw the
+// pool up to stretchTimes its size. A small claim may pass that, and so may the first to overdraw it.
+func (c *Claim) Stretch(bytes int64) error {
+	const stretchTimes, small = 4, 4 << 20
+	if bytes <= c.bytes {
+		return nil
+	}
+	p := c.pool
+	p.mu.Lock()
+	defer p.unlock()
+	if others := p.Used() - c.bytes; bytes > small && others > p.size && others+bytes > stretchTimes*p.size {
+		return p.full
+	}
+	p.set(c, bytes)
+	return nil
+}
+
 // Force sets c's size, for bytes that are already there.
 func (c *Claim) Force(bytes int64) {
 	c.pool.mu.Lock()

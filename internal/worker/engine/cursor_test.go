@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/worker/engine"
 )
 
@@ -137,37 +138,44 @@ func TestACursorSendsWhatItHasBeforeThatPassesTheLimit(t *testing.T) {
 	want(0, false, wide, `COMMIT`)
 }
 
-func TestCursorsThatComeToALargeRowTakeTurnsAtTheMemory(t *testing.T) {
+func TestSlowCursorsOfLargeRowsAreBoundedAndHoldUpNobody(t *testing.T) {
 	const cursors, query = 20, `SELECT zeroblob(iif(value = 300, 4e6, 1000)) FROM generate_series(1, 600)`
 	inBubble(t, func(t *testing.T) {
 		e := newSmallEngine(t, 64<<20)
 		var clients sync.WaitGroup
-		var large, rows atomic.Int64
+		var whole atomic.Int64
 		for range cursors {
 			tn := newTenant(t, e, counter)
 			body, err := json.Marshal(object{"batch": object{"steps": []object{{"stmt": stmt(query)}}}})
 			must(t, err)
 			req := tn.request("", body)
-			req.Cursor, req.Flush = true, func(chunk []byte, _ engine.Basis) error {
-				rows.Add(int64(bytes.Count(chunk, []byte(`"type":"row"`))))
-				if len(chunk) > 4e6 {
-					defer large.Add(-1)
-					if n := large.Add(1); n > cursors/2 {
-						t.Errorf("%d large parts wait for their clients", n)
-					}
-				}
-				time.Sleep(time.Second)
+			req.Cursor, req.Flush = true, func([]byte, engine.Basis) error {
+				time.Sleep(time.Minute)
 				return nil
 			}
 			clients.Go(func() {
-				rest, _, err := tn.Serve(t.Context(), req, nil)
-				if rows.Add(int64(bytes.Count(rest, []byte(`"type":"row"`)))); err != nil {
+				if _, _, err := tn.Serve(t.Context(), req, nil); err == nil {
+					whole.Add(1)
+				} else if api.CodeOf(err) != api.Overloaded {
 					t.Error(err)
 				}
 			})
 		}
+		neighbour := newTenant(t, e, counter)
+		neighbour.name = "neighbour"
+		neighbour.moveTo(e)
+		for range 12 { // for as long as they last
+			time.Sleep(25 * time.Second)
+			start := time.Now()
+			neighbour.stream().want(`SELECT length(randomblob(2e7))`, "20000000")
+			if waited := time.Since(start); waited > 10*time.Second {
+				t.Errorf("a neighbour waited for %v", waited)
+			}
+		}
 		clients.Wait()
-		equal(t, rows.Load(), cursors*600)
+		if n := whole.Load(); n < 4 || n > 14 { // four times their pool holds 8 or 9
+			t.Errorf("%d cursors had their large rows at once", n)
+		}
 	})
 }
 

@@ -91,9 +91,6 @@ func (r *run) claimMemory(more int64) error {
 	}
 	sql := max(0, more-paid)
 	need := max(sql+sql/4+r.req.decoded, r.req.bodyMemory) + 2*int64(max(r.answer.Len(), r.answerClaimed))
-	if r.flushed { // the room that its earlier parts had is still the cursor's
-		need -= max(0, r.kept.Bytes()-more)
-	}
 	if need <= max(freeMemory, r.req.memory.Bytes()) {
 		return nil
 	}
@@ -111,7 +108,10 @@ func (r *run) claimMemory(more int64) error {
 
 // keptMemory is what the run holds while it waits for its client.
 func (r *run) keptMemory() int64 {
-	bytes := int64(r.stored.size() + min(r.answer.Len(), maxReplayBytes))
+	bytes := int64(r.stored.size())
+	if !r.flushed { // or no copy is kept for a resend
+		bytes += int64(min(r.answer.Len(), maxReplayBytes))
+	}
 	if r.conn != nil {
 		bytes += r.footprint()
 	}
@@ -129,15 +129,13 @@ func (r *run) keepStream() error {
 }
 
 // keepCursor moves a cursor's memory out of the pool for running statements, where a slow reader
-// would hold up others. Only its first chunk can still be refused. A later one that finds no room stays under
-// the claim that it was made with, so that further cursors wait before they grow.
+// would hold up others. A later chunk can't wait for room, since it would keep that memory meanwhile.
 func (r *run) keepCursor() (err error) {
 	defer r.engine.makeRoom()
-	switch bytes := r.keptMemory() + int64(max(2*r.answer.Len(), r.answer.Cap())) + r.req.bodyMemory; {
-	case r.kept.Keep(bytes) == nil:
+	switch bytes := r.keptMemory() + 2*int64(r.answer.Len()) + r.req.bodyMemory; {
 	case r.flushed:
-		return nil
-	default:
+		err = r.kept.Stretch(bytes)
+	case r.kept.Keep(bytes) != nil:
 		err = r.kept.Await(bytes, cursorPatience, r.unwanted)
 	}
 	r.req.memory.Release()
