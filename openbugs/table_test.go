@@ -18,10 +18,7 @@ const (
 )
 
 var open = []bug{
-	{"cursors-wait-for-each-other", always, 1, 75},
-	{"slow-cursors-stall-neighbours", always, 1, 40},
 	{"import-sets-limits-without-scope", always, 1, 5},
-	{"stale-read-after-busy", always, 1, 5},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"dropped-baton-commits-half", always, 1, 10},

@@ -18,17 +18,15 @@ Over 30 are let in, and the worker goes from 200 MiB to 1,300 or 1,500. Every ru
 **Cause** `keepCursor` (internal/worker/engine/memory.go) admits a cursor by the size of its first part. For each later one it calls `Force`, which has no bound, and then releases the claim on `statements` under which the part was made.
 So all that were admitted as small can hold twice `result_bytes` each, for as long as their clients take. Parts of 1 MiB, after a slow proof of the lease, grow in the same way: 54 such cursors did no harm.
 
-**Fix** A later part takes only the room that `streams` has. Without any it stays under its claim on `statements` until its client has it, so further cursors wait before they read their large rows.
-The buffer that such a row grew is counted until it is dropped. A cursor that has room in `streams` makes its later parts in that, and so doesn't wait behind the others.
-
-The same steps now peak at 437 MiB, in one run. Only two or three of the large rows travel at a time, so it takes 170 s. One cursor of 35 ended with `OVERLOADED`, after the pool's 2 minutes.
-The first script gave up on a cursor that was silent for 40 s, and so rejected this fix. That run had 200 s.
+**Fix** A later part may overdraw `streams` up to four times its size (`Claim.Stretch`), for which the pages give way. Past that its cursor ends with `OVERLOADED`.
+A cursor that needs under 4 MiB is never ended, and the first to overdraw the pool may have any size. The same steps now peak at 428 to 448 MiB.
 
 | Option | Why not |
 |---|---|
-| Wait for room in `streams` alone | With that pool full, cursors of small rows would fail midway once their parts grow to 1 MiB |
+| A part with no room keeps its claim on `statements`, and further cursors wait | Built first. It kept the memory, but [stalled neighbours](slow-cursors-stall-neighbours.md), and cursors [waited for each other](cursors-wait-for-each-other.md) |
+| Wait for room in `streams` | The row is in memory meanwhile, under no claim or under that on `statements` |
 | Send the part to the spool | SQLite holds the row until the next step, and the next may be as large |
 
-**Cost** Slow cursors of large rows wait for each other. While `streams` is full they hold part of `statements`, so another large statement may wait for them too.
+**Cost** When many slow cursors come to large rows at once, those past the bound fail midway, and must be started again. While the pool is overdrawn, new transactions and cursors may get 429, as before.
 
-**Test** `TestCursorsThatComeToALargeRowTakeTurnsAtTheMemory`.
+**Test** `TestSlowCursorsOfLargeRowsAreBoundedAndHoldUpNobody`.

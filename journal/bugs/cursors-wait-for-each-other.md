@@ -1,6 +1,6 @@
 # A tenant's cursors wait for each other for two minutes, and its reads are refused
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), reading [the fix that bounds a cursor's later parts](cursors-pass-memory.md). It came with that fix. It needs no fault, and no limit is changed.
 
@@ -15,6 +15,7 @@ At 512 MiB, 20 cursors that came to a row of 15 MB stood still for two minutes, 
 **Cause** A cursor that waits in `claimMemory` (internal/worker/engine/memory.go) keeps its turn to read. One whose part stayed in `statements` has lent its turn out in `whileNotReading` (turn.go),
 and needs one again before it can free that memory. Once 16 wait for memory, each side waits for the other until `memoryPatience` ends.
 
-**A right result** A run that waits for memory holds no turn to read.
+**Fix** No cursor holds a claim on `statements` while it waits for its client or for a turn, so none waits for another. [The first bug's entry](cursors-pass-memory.md) has what took that fix's place, and its cost.
+All 40 now end whole, in two runs of two. At first only 39 did: each was also charged 1 MiB for a copy of its answer that a streaming cursor never keeps.
 
-[`cursors_wait_for_each_other.py`](../../openbugs/cases/cursors_wait_for_each_other.py) shows it.
+**Test** `TestSlowCursorsOfLargeRowsAreBoundedAndHoldUpNobody`.

@@ -1,6 +1,6 @@
 # A few slow cursors of large rows hold up other tenants' large requests
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), reading [the fix that bounds a cursor's later parts](cursors-pass-memory.md). It came with that fix, whose entry names it as a cost. It needs no fault, and no limit is changed.
 
@@ -14,6 +14,6 @@ A fourth tenant's write of 8 MB has no answer after 30 s. A request of 4 MB and 
 **Cause** `keepCursor` (internal/worker/engine/memory.go) leaves a part that finds no room in `streams` under its claim on `statements`, for as long as its client takes.
 One of those is the pool's only claim outside the rule, and the waiting cursors are older than the neighbour's request.
 
-**A right result** No request waits for another tenant's client to read.
+**Fix** Every part leaves `statements` before it is sent, as it did before. [The first bug's entry](cursors-pass-memory.md) has what bounds the parts now, and its cost. The neighbour's write takes under a second.
 
-[`slow_cursors_stall_neighbours.py`](../../openbugs/cases/slow_cursors_stall_neighbours.py) shows it.
+**Test** `TestSlowCursorsOfLargeRowsAreBoundedAndHoldUpNobody`.

@@ -1,6 +1,6 @@
 # After `SQLITE_BUSY`, the rest of the request reads the old snapshot, even outside the transaction
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), with random requests against [the fix of `Paddock-Txid`](failed-write-moves-txid.md). It needs no fault, and 0.2.0 has it too.
 
@@ -20,6 +20,6 @@ so a batch can't run its transaction again. In 1,058 random sequels no update wa
 **Cause** A deferred transaction that can't catch up runs again on its snapshot (`catchUp` in internal/worker/engine/catchup.go). It has just been rewound, so `bind` finds that it has read nothing,
 and marks the attachment `current` where it should be `pinned`. `attach` then keeps those pages for the rest of the request.
 
-**A right result** The first statement after the transaction's end runs on the latest pages.
+**Fix** After that run the attachment is `pinned`, so the first statement outside the transaction is bound anew. Any other snapshot that `bind` calls current was taken during the request. It costs nothing.
 
-[`stale_read_after_busy.py`](../../openbugs/cases/stale_read_after_busy.py) shows it.
+**Test** `TestAStatementAfterAnOvertakenTransactionIsOnTheLatestPages`.
