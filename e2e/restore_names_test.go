@@ -125,6 +125,9 @@ func TestAnImportHasItsLimitsFromTheStart(t *testing.T) {
 	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
 	file := s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body
 	s.importFile("copy?limits="+url.QueryEscape(`{"sql_time_ms": -1}`), file).refused(api.BadRequest)
+	s.admin("PUT /v1/tenants/copy?limits={}", "").refused(api.BadRequest)
+	creator := bodyOf[api.Token](s.admin("PUT /v1/tokens/named/sign-ups", `{"scopes": ["create"]}`).is(http.StatusCreated)).Token
+	s.send(creator, "PUT /v1/tenants/copy?limits={}", string(file)).refused(api.Forbidden)
 	created := s.importFile("copy?limits="+url.QueryEscape(`{"sql_time_ms": 4321}`), file).is(http.StatusCreated)
 	if limits := bodyOf[api.Tenant](created).Limits; limits != (api.Limits{SQLTimeMS: 4321}) {
 		t.Errorf("it has %+v", limits)

@@ -125,6 +125,9 @@ func (s *Server) guard(scope api.Scope, h handler) handler {
 		if err == nil && !claims.Allows(scope) {
 			err = errNeeds(scope)
 		}
+		if err == nil && r.URL.Query().Has("limits") && !claims.Allows(api.ScopeTenants) { // an import's
+			err = errNeeds(api.ScopeTenants)
+		}
 		if err == nil {
 			err = checkSubject(r)
 		}

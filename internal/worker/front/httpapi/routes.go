@@ -148,6 +148,9 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 		imported, err := s.Tenants.Import(r.Context(), subject(r), api.Import{Has: query.Get("has"), Hold: hold, MaxBytes: maxBytes, Limits: limits}, body)
 		return w.reply(http.StatusCreated, imported, err)
 	}
+	if r.URL.Query().Has("limits") {
+		return api.Errorf(api.BadRequest, "only an import takes limits: set them once the tenant is created")
+	}
 	r.Body = io.NopCloser(body)
 	return withBody(http.StatusCreated, s.Tenants.Create)(w, r)
 }
