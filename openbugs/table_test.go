@@ -18,7 +18,6 @@ const (
 )
 
 var open = []bug{
-	{"import-sets-limits-without-scope", always, 1, 5},
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"dropped-baton-commits-half", always, 1, 10},

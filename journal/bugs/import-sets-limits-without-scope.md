@@ -1,6 +1,6 @@
 # A token that may only create tenants sets their limits
 
-Status: open
+Status: fixed
 
 Found by an independent tester (a model), reading [the fix that gives an import its limits](cut-restore-loses-limits.md). It came with that fix.
 
@@ -16,3 +16,7 @@ It also ignores `?limits=` if no file comes with it, and answers 201.
 **A right result** An import with limits needs both scopes.
 
 [`import_sets_limits_without_scope.py`](../../openbugs/cases/import_sets_limits_without_scope.py) shows it.
+
+**Fix** The parameter needs the scope `tenants` too, and a creation without a file refuses it.
+
+**Test** `TestAnImportHasItsLimitsFromTheStart`.
