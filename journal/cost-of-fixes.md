@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Many fixes since 0.2.0 (`98a7e9d`) touch the commit path, so it was timed against `5ce4806`. The posting shows no cost that these runs can tell from noise.
-Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more, and [the last section](#all-fixes-against-020) has the sum. Nothing was tuned or profiled.
+Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more, and [a later section](#all-fixes-against-020) has the sum. Nothing was tuned or profiled.
 
 ## Method
 
@@ -109,3 +109,16 @@ No request failed, and all books were correct. The host was busy: in 0.2.0's fir
 | The audit of 2,000 books, after the peak | Tenants a second | 6,127; 6,822; 7,422 | 6,059; 5,951; 5,307 | 0.87 |
 
 The posting is level within the noise, and its better p99 is that of the disturbed run. In the two undisturbed rounds, immediate transactions made 0.86 and 0.88 times as many commits, and concurrent ones 0.76 and 0.80.
+
+## The fixes of hung disks, cursors and receipts
+
+`44ff3c0` adds a txid to the receipts of writes that change nothing, a watch on reads of the disk, and bounds on cursors' parts. It was timed against `d491e2d`, by the same method, at peak and with the ORM.
+No request failed, and all books were correct. These runs can't tell any cost from noise. Bodies over 64 KiB, whose temporary files now give up on a hung disk, were not timed.
+
+| Load | Figure | Before: `d491e2d` | After: `44ff3c0` | Ratio of medians |
+|---|---|---|---|---|
+| Plain, at peak | Commits a second | 39,646; 40,126; 46,321 | 43,042; 41,353; 45,545 | 1.07 |
+| | p99, ms | 32.77; 28.41; 24.32 | 26.11; 26.88; 24.06 | 0.92 |
+| | CPU µs a commit | 192.1; 191.9; 166.6 | 177.4; 186.4; 169.6 | 0.92 |
+| ORM, immediate | Commits a second | 310; 328; 345 | 317; 318; 321 | 0.97 |
+| ORM, concurrent | Commits a second | 2,364; 2,362; 2,583 | 2,427; 2,378; 2,339 | 1.01 |
