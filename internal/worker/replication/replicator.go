@@ -226,8 +226,13 @@ func (r *Replicator) receiveHeartbeats(from string, batch [][]byte) {
 // SetFleet gives the workers that are known, and the names that were removed for good. The
 // replicator takes nothing over by itself before the first call.
 func (r *Replicator) SetFleet(workers []Worker, removed []string) {
-	r.do(func() { r.node.SetFleet(workers, removed) })
-	r.ticking.Do(func() { go r.tick() })
+	r.do(func() {
+		r.node.SetFleet(workers, removed)
+		r.ticking.Do(func() {
+			r.node.Tick(r.cfg.Peers.Now()) // or a deadline that is set before the first tick would count from the process's start
+			go r.tick()
+		})
+	})
 }
 
 // Open returns this worker's tenure of the tenant, taking the tenant over if it is cold, or if its
