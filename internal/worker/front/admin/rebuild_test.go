@@ -21,12 +21,15 @@ func TestAClusterThatHasHadATenantTakesNoWholeBackup(t *testing.T) {
 	if _, err := (&Fleet{FleetConfig: FleetConfig{Storage: heads}}).BeginRebuild(t.Context(), "id", order); !errors.Is(err, errNotNew) {
 		t.Errorf("a restore into the backup's own storage gave %v", err)
 	}
-	tombstone := lease.Head{Version: lease.Version{Lease: 1}, Deleted: true}
-	for _, name := range []string{"asked-for", "purged"} {
-		_ = heads.Publish(t.Context(), name, tombstone) // memory never fails
-		if used, err := everUsed(t.Context(), heads); err != nil || used != (name == "purged") {
+	_, _ = heads.Claim(t.Context(), "asked-for", 1) // which is all that a request for a missing name leaves
+	if used, err := everUsed(t.Context(), heads); err != nil || used {
+		t.Errorf("after a mere request it counts as used: %v, %v", used, err)
+	}
+	for name, tenant := range map[string]lease.TenantID{"failed-import": {}, "purged": lease.NewTenantID()} {
+		heads := memory.New()
+		_ = heads.Publish(t.Context(), name, lease.Head{Version: lease.Version{Lease: 1}, Deleted: true, Tenant: tenant}) // memory never fails
+		if used, err := everUsed(t.Context(), heads); err != nil || !used {
 			t.Errorf("with %s it counts as used: %v, %v", name, used, err)
 		}
-		tombstone.Tenant = lease.NewTenantID()
 	}
 }
