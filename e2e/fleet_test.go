@@ -174,8 +174,10 @@ func rebuildFromStorage(t *testing.T, forgotten bool) {
 	}
 	s.admin("POST /v1/nodes/never-existed/remove", `{"accept_loss": true}`).refused(api.NodeNotFound)
 	for _, name := range lost {
-		if forgotten {
-			s.admin("POST /v1/nodes/"+name+"/drain", "").refused(api.Unavailable) // storage knows it
+		if drain := s.admin("POST /v1/nodes/"+name+"/drain", ""); !forgotten && drain.status == http.StatusConflict {
+			drain.refused(api.Conflict).has("is down")
+		} else {
+			drain.refused(api.Unavailable) // storage knows it
 		}
 		s.admin("POST /v1/nodes/"+name+"/remove", `{"accept_loss": true}`).is(http.StatusNoContent)
 	}

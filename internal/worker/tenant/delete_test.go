@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"paddock/api"
@@ -17,6 +18,25 @@ func (f *fleet) delete(name, how string) {
 	_, err := f.send(request(name, call.Delete, how))
 	if err != nil && (api.CodeOf(err) != api.TenantNotFound || !f.head(name).Deleted) {
 		f.Fatalf("deleting %s: %v", name, err)
+	}
+}
+
+// No router is in between, so it is sent once, and nothing excuses an error.
+func TestTheWriterConfirmsADeletion(t *testing.T) {
+	for _, how := range []string{`{}`, `{"purge":true}`} {
+		for _, damaged := range []bool{false, true} {
+			t.Run(fmt.Sprint(how, damaged), func(t *testing.T) {
+				f := newFleet(t, 3, Config{})
+				f.create("a")
+				must(f.workers[0].lookup("a").checkpoint(t.Context()))
+				if damaged {
+					f.damage()
+				}
+				if _, err := f.workers[0].Serve(t.Context(), request("a", call.Delete, how)); err != nil || !f.head("a").Deleted {
+					t.Errorf("it gave %v and the head %+v", err, f.head("a"))
+				}
+			})
+		}
 	}
 }
 
@@ -57,7 +77,7 @@ func TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore(t *testing.T) {
 	f.kill(0)
 	f.refused(request("a", call.Delete, `{}`), api.Conflict)
 	f.delete("a", `{"purge":true}`)
-	if head := f.head("a"); !head.Deleted {
+	if head := f.head("a"); !head.Deleted || len(head.Manifest) > 0 { // or the refused deletion did it
 		t.Errorf("the head is %+v", head)
 	}
 }
