@@ -174,10 +174,13 @@ func rebuildFromStorage(t *testing.T, forgotten bool) {
 	}
 	s.admin("POST /v1/nodes/never-existed/remove", `{"accept_loss": true}`).refused(api.NodeNotFound)
 	for _, name := range lost {
-		if drain := s.admin("POST /v1/nodes/"+name+"/drain", ""); !forgotten && drain.status == http.StatusConflict {
-			drain.refused(api.Conflict).has("is down")
-		} else {
+		switch drain := s.admin("POST /v1/nodes/"+name+"/drain", ""); {
+		case forgotten || drain.status == api.Unavailable.Status():
 			drain.refused(api.Unavailable) // storage knows it
+		case drain.status == api.Conflict.Status():
+			drain.refused(api.Conflict).has("is down")
+		default: // a store's word that it is up lasts for a while
+			drain.refused(api.OutcomeUnknown).has("went down")
 		}
 		s.admin("POST /v1/nodes/"+name+"/remove", `{"accept_loss": true}`).is(http.StatusNoContent)
 	}

@@ -21,3 +21,5 @@ Every run must break or keep the same promises as before. All 18 passed 8 times 
 The simulation's controls run from fixed seeds on simulated time, so they have neither weakness.
 
 **Wrong guess** That the `s2` switch took away only S2. It has always taken S4 too, which is why the control worked while the sound run proved nothing.
+
+**Checked** by an independent checker (a model). The trials are stricter than before: with the merge taken out, `store-forgets` passes and `store-forgets-unaided` loses a write.

@@ -26,3 +26,6 @@ The record's key is also that of the restored tenant, if that was born under lea
 **Cost** Such a tenant comes back only with `backup restore`, so without its history. A new cluster in which an import has failed is refused as a whole.
 
 The finder's case waits for a run that restores the name, so it now stops in its set-up. **Test** `TestWhoeverTakesANameFencesItsRestore` runs the restore until after the janitor's last visit.
+
+**Checked** by an independent checker (a model). The case ruled out a refusal, which its own right result allows. On real processes five runs over a minute refused the name. Brought back with `backup restore`, it was whole after a deletion and an undelete.
+A query, a deletion, a purge or a small bad import of a missing name stops no later restore.

@@ -37,3 +37,5 @@ A concurrent transaction had a second cause. It runs again on the latest pages t
 The `COMMIT` of a transaction that conflicts, or that was overtaken before its first write, must name exactly its snapshot. The latter is therefore judged as of its transaction's start, as its reads are.
 
 **Tests** `TestAFailedWriteNamesItsSnapshotEveryTime`, with a worker's key and a client's, resent at once, after a failover and after a sleep; `TestAFailedWriteKeepsItsTransactionsTXID`; `TestAReceiptKeepsWhatItsAnswerShows`.
+
+**Checked** by an independent checker (a model). The rule is looser only in when an overtaken `COMMIT` is judged, as docs/api.md promises, and now fixes its txid exactly. With the second cause put back, `transactions-overlap` broke it 296 times.

@@ -14,3 +14,5 @@ A developer (a model) found them by running the tests again and again under the 
 | `TestRequestsStayWhenEveryWorkerIsSlow` | When the stall ends, a health check may be answered just before the request. The client then rightly compares the workers, and the test counted those probes as resends. With the request 60 ms later, it failed each time | Probes count only during the stall |
 | `TestTheCallsOfAFloodThatHasEndedAreNotRetriedForLong` | Beside two other floods, its calls took seconds to start. Meanwhile 512 got a place every 2 s, and those are never refused | It runs alone |
 | `TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore`, once | Its purge found no tenant. By the code, the router had sent it twice, which only the admin API hides. It didn't repeat in 100 runs | The tests of tenants check that one exists before its deletion, and then do as that API does |
+
+**Checked** by an independent checker (a model). The tests of the proxy and the client check what they did, and the flood's still fails without its fix. The tenants' tests had become weaker: they passed with a writer that answers every deletion with `TENANT_NOT_FOUND`. `TestTheWriterConfirmsADeletion` fails then.
