@@ -30,3 +30,5 @@ A cursor that needs under 4 MiB is never ended, and the first to overdraw the po
 **Cost** When many slow cursors come to large rows at once, those past the bound fail midway, and must be started again. While the pool is overdrawn, new transactions and cursors may get 429, as before.
 
 **Test** `TestSlowCursorsOfLargeRowsAreBoundedAndHoldUpNobody`.
+
+**Checked** by an independent checker (a model). The finder's case was right to reject the first fix, under which a cursor was silent for 40 s. Unchanged, it passes with this one. It doesn't check that cursors end whole.

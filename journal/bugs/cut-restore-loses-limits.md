@@ -16,8 +16,6 @@ The second run gets `ALREADY_EXISTS`. The tenant is served, with the default lim
 
 **A right result** The limits are part of the tenant's first head, as a fork's are.
 
-[`cut_restore_loses_limits.py`](../../openbugs/cases/cut_restore_loses_limits.py) shows it.
-
 **Fix** An import takes the limits, and has them in its first head.
 
 **Test** `TestAnImportHasItsLimitsFromTheStart`. The finder's case no longer shows the bug.

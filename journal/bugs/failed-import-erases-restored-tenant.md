@@ -19,8 +19,6 @@ The record's key is also that of the restored tenant, if that was born under lea
 
 **A right result** No such record covers a restored tenant's leases, or a name that has one is refused.
 
-[`failed_import_erases_restored_tenant.py`](../../openbugs/cases/failed_import_erases_restored_tenant.py) shows the second.
-
 **Fix** A restore fills only a name that has no head, or its own reservation. Any other tombstone means that a creation or a purge has been there, so that name is refused for good, and the error points to `backup restore`. The first fix had let a name be filled once the janitor was done with it, and had missed the record that outlasts its visits.
 
 **Cost** Such a tenant comes back only with `backup restore`, so without its history. A new cluster in which an import has failed is refused as a whole.

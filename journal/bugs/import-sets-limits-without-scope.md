@@ -15,8 +15,6 @@ It also ignores `?limits=` if no file comes with it, and answers 201.
 
 **A right result** An import with limits needs both scopes.
 
-[`import_sets_limits_without_scope.py`](../../openbugs/cases/import_sets_limits_without_scope.py) shows it.
-
 **Fix** The parameter needs the scope `tenants` too, and a creation without a file refuses it.
 
 **Test** `TestAnImportHasItsLimitsFromTheStart`.

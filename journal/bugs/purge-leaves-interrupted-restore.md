@@ -20,8 +20,6 @@ and `deleted.Sweep` and `deleted.Erase` take only files of leases below its tomb
 
 **A right result** Before a name's first file, the restore claims a lease above all that its files name, and leaves a tombstone, as an import does.
 
-[`purge_leaves_interrupted_restore.py`](../../openbugs/cases/purge_leaves_interrupted_restore.py) shows it.
-
 **Fix** [The reservation](rerun-restores-tenant-without-files.md) is that tombstone. A creation of the name sweeps the files beneath it, and a purge calls the janitor to them, though it answers 404.
 
 **Test** `TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt`. The finder's case now sees the row erased.

@@ -23,8 +23,6 @@ leaving it to `PublishStored` to refuse the name. If the janitor comes in betwee
 
 **A right result** `WriteStored` refuses a file unless it stores it, or the name's head is the snapshot's tenant. A sweep between a name's files and its head must fail that name too.
 
-[`rerun_restores_tenant_without_files.py`](../../openbugs/cases/rerun_restores_tenant_without_files.py) shows it.
-
 **Fix** A restore first reserves each name, as an import does: it claims a lease above all that the files name, and publishes a tombstone. The files and the head go under that lease, so storage refuses them once anybody else has claimed the name. No file is dropped any more: a name that is restored already is skipped at its reservation.
 
 The first idea was an import's own tombstone, which the janitor sweeps after six hours. That fails: a later run needs the same file names, and stores refuse a name for an hour after its deletion. So the tombstone has a sweep time that never comes.

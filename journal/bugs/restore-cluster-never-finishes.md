@@ -20,8 +20,6 @@ From then on the status says "A restore from a backup has not finished", and `st
 
 **A right result** The operator can finish a restore without the names that it lists.
 
-[`restore_cluster_never_finishes.py`](../../openbugs/cases/restore_cluster_never_finishes.py) shows it.
-
 **Fix** `--without NAME` gives a name up, and the error says so. The name itself can't be filled: the records of its deleted tenants claim ranges of leases, which the snapshot's files would fall into.
 
 The finder's case expected the run after the purge to succeed by itself. We chose against that: an application that creates a missing tenant would then cost its books, under an exit code of 0. With `--without acme` in its last run, the case passes.

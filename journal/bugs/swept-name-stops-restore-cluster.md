@@ -18,8 +18,6 @@ Not shown: the stores forget their marks at different times. If the first has an
 
 **A right result** A name whose files were swept is named and left out, or its files can be stored safely.
 
-[`swept_name_stops_restore_cluster.py`](../../openbugs/cases/swept_name_stops_restore_cluster.py) shows it.
-
 **Fix** [A swept name is refused](failed-import-erases-restored-tenant.md) by itself, before any file is sent, and the others are restored. So no deleted file's name is used again, however the stores forget. The finder's case wants exit code 0, which now takes `--without acme`.
 
 **Test** `TestWhoeverTakesANameFencesItsRestore`.
