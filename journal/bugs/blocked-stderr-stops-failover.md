@@ -9,7 +9,7 @@ An independent tester (a model) found it. It breaks this promise: `redundant` me
 One worker's standard error is a pipe that is full, as when the journal's disk hangs or a container's log driver stalls. It serves as usual, and the status says "All is well".
 Another worker is then killed. The first now answers no SQL, though its `/readyz` stays 200, and 4 of 6 tenants take no write through the third worker.
 
-It showed in 2 of 2 runs of [the case](../../openbugs/cases/blocked_stderr_stops_failover.py), and in two others. With room in the pipe, no tenant waits. Once the pipe is read, all serve, and nothing is lost.
+It showed in 2 of 2 runs of the case, and in two others. With room in the pipe, no tenant waits. Once the pipe is read, all serve, and nothing is lost.
 A peer that was only paused did no harm, nor did the death of a store or a coordinator.
 
 Stores have it too. In one run, with one store's pipe full and a second store killed, no cold tenant opened in 27 s. The control opened all at once.

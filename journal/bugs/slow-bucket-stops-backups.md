@@ -15,8 +15,6 @@ But `paddock backup run` fails after a minute of retries, with "storage doesn't 
 
 **A right result** A listing that runs short of time returns the names that it has, as a short page.
 
-[`slow_bucket_stops_backups.py`](../../openbugs/cases/slow_bucket_stops_backups.py) shows it. It needs `weed` on `PATH`.
-
 **Fix** `List` reads heads 128 at a time, and after 2 s returns those that it has, as a short page. The finder's case now backs its 1,000 tenants up, in 60 s.
 
 **Test** "a distant bucket gives short pages" in `TestOnARealServer`.

@@ -19,8 +19,6 @@ Found by an independent tester (a model), in plain use of SeaweedFS 4.18, the se
 
 **A right result** Keys that don't follow `after` are dropped, and the order is mended, or such a server is refused at the start. A backup fails if a page doesn't advance.
 
-[`versioned_bucket_never_backs_up.py`](../../openbugs/cases/versioned_bucket_never_backs_up.py) shows it. It needs `weed` on `PATH`.
-
 **Fix** `List` drops keys that don't follow `after`, and sorts the rest. The only keys that such a server can still be holding back are those that the page's last name starts with, so it reads those too. Refusing the server at the start would have stopped clusters that run on it today.
 
 **Cost** One more GET for each hyphen in a page's last name.
