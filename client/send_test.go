@@ -418,3 +418,12 @@ func TestACorrectedStampIsAlwaysATime(t *testing.T) {
 		t.Fatal(stamps, err)
 	}
 }
+
+func TestAStampThatAGatewayEchoesIsNoRefusal(t *testing.T) {
+	w := startWorker(t, func(w http.ResponseWriter, r *http.Request) {
+		answer(executed, api.HeaderStamp, r.Header.Get(api.HeaderStamp))(w, r)
+	})
+	if _, err := connect(t, 0, w.URL).Tenant("a").Exec(t.Context(), "x"); err != nil || len(w.sent(api.HeaderKey)) != 1 {
+		t.Errorf("%v, after the keys %q", err, w.sent(api.HeaderKey))
+	}
+}

@@ -93,7 +93,9 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
       const response = await attempt(request, url, headers, body, inDoubt);
       if (response.ok) {
         // Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
-        if (!response.headers.has(stampHeader) || inDoubt || !ownKey || corrected) return response;
+        const stamp = response.headers.get(stampHeader);
+        const echoed = stamp === headers.get(stampHeader); // by a gateway
+        if (stamp === null || echoed || inDoubt || !ownKey || corrected) return response;
         correctClock(response, headers);
         corrected = true;
         continue;

@@ -60,6 +60,16 @@ test("corrects a wrong clock once from an answer inside a transaction, unless a 
   assert.equal((await post([aborted, ok], {}, { headers: { "Idempotency-Key": "mine" } })).sends.length, 1);
 });
 
+test("takes no stamp that a gateway echoes for a refusal", async () => {
+  let sends = 0;
+  const echo: typeof fetch = (input, init) => {
+    sends++;
+    return Promise.resolve(new Response("answer", { headers: new Request(input, init).headers }));
+  };
+  await retryingFetch({ fetch: echo })("http://a/db/acme/v2/pipeline", { method: "POST", body: "{}" });
+  assert.equal(sends, 1);
+});
+
 test("goes on when a clock that was decades ahead is set right", async (t) => {
   const right = 1_800_000_000_000;
   let now = 3 * right;

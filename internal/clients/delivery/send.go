@@ -76,7 +76,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		reply, failed := s.throttled(ctx, to, r, inDoubt)
 		if failed == nil {
 			// Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
-			if inDoubt {
+			if inDoubt || reply.Stamp != 0 && strconv.FormatInt(reply.Stamp, 10) == r.Stamp { // a gateway may echo ours
 				reply.Stamp = 0 // or our caller might correct its own clock, and send a new key
 			}
 			if corrected || !s.correctClock(r, reply) {
