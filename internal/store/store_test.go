@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"paddock/internal/base/lease"
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
@@ -70,8 +71,13 @@ func TestAnOldDiskBringsBackNothing(t *testing.T) {
 	must(t, os.CopyFS(r.path("old"), os.DirFS(r.path("a"))))
 	r.start("a")
 	r.each(0, 20, func(ctx context.Context, i int) error {
-		_, err := r.Claim(ctx, tenant(i), 2)
-		return errors.Join(err, r.DeleteFiles(ctx, tenant(i), 2, []string{"1-a"}))
+		// A store that is catching up may learn of a promise before its claim arrives, and refuse that. So go on as a worker would.
+		n := lease.Number(2)
+		_, err := r.Claim(ctx, tenant(i), n)
+		for ; errors.Is(err, storage.ErrStale) && n < 5; _, err = r.Claim(ctx, tenant(i), n) {
+			n++
+		}
+		return errors.Join(err, r.DeleteFiles(ctx, tenant(i), n, []string{"1-a"}))
 	})
 	r.stop("a")
 	must(t, errors.Join(os.RemoveAll(r.path("a")), os.Rename(r.path("old"), r.path("a"))))
