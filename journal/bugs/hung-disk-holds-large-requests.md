@@ -17,7 +17,7 @@ Requests use the disk on their own goroutines, with no deadline, and turned away
 ## What is fixed
 
 Every call on a temporary file now ends as soon as the disk is found to hang (`Disk.Await`). That covers bodies, answers, uploads, sorts and journals. A large body got 503 after 7 s, and a large answer was sent from memory after 7 s.
-`TestAwaitGivesUpOnlyOnAHungDisk` shows the mechanism, and the case insists on both answers. It costs 1.5 µs for each such call. The disk cache is passed by once the disk is known to hang.
+`TestAwaitGivesUpOnlyOnAHungDisk` shows the mechanism, and the case insists on both answers. It costs 1.5 µs for each such call, or [far more](watched-reads-slow-imports.md), so cached reads skip it. The disk cache is passed by once the disk is known to hang.
 
 ## What is left
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"paddock/internal/base/room"
 )
 
@@ -118,9 +120,21 @@ func await(transfer func([]byte, int64) (int, error), p []byte, at int64) error 
 	})
 }
 
+// readCached fills p, if the kernel can without the disk. That spares a page the hand-over to another
+// goroutine, which takes many times as long from one that is tied to its thread.
+func (f *TempFile) readCached(p []byte, at int64) (filled bool) {
+	WhileOpen(f.file, func(fd uintptr) {
+		n, _ := unix.Preadv2(int(fd), [][]byte{p}, at, unix.RWF_NOWAIT) // no raw call, since noting the time may wait
+		filled = n == len(p)
+	})
+	return filled
+}
+
 func (f *TempFile) readBlocks(blocks []byte, at int64) error {
-	if err := await(f.file.ReadAt, blocks, at); err != nil {
-		return fmt.Errorf("read at offset %d: %w", at, err)
+	if !f.readCached(blocks, at) {
+		if err := await(f.file.ReadAt, blocks, at); err != nil {
+			return fmt.Errorf("read at offset %d: %w", at, err)
+		}
 	}
 	for block := range slices.Chunk(blocks, tempBlock) {
 		if crc32.Checksum(block, castagnoli) != f.sums[at/tempBlock] {
