@@ -180,7 +180,7 @@ func (b *Book) Find(ctx context.Context, key Key, now Time) (r Receipt, found bo
 		}
 		volumes = s.appendCandidates(volumes, key, b.lifetime(now))
 	}
-	verdict := b.shelf(key.Class).admit(key, now.Wall)
+	verdict := b.admit(key, now.Wall)
 	b.mu.Unlock()
 
 	r, found, err = b.search(ctx, volumes, key.ID)

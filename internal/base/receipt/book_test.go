@@ -214,6 +214,33 @@ func TestAKeyIsTheSameWhateverItsStamp(t *testing.T) {
 	})
 }
 
+// The send with the stamp never arrived. Its client's clock may differ from that of the worker that stamped the other.
+func TestAStampedKeyNeverRunsAgainAfterASendWithoutItsStamp(t *testing.T) {
+	for _, skew := range []int64{-hour, 0, 1, 20 * hour} {
+		for _, cold := range []bool{false, true} {
+			w := newWorld(t)
+			stamped := ClientKey(Stamped, "k", epoch+skew)
+			first, _, _ := w.send(ClientKey(Plain, "k", epoch))
+			w.checkpoint(1, true)
+			for w.elapsed < 30*hour {
+				if w.elapsed += hour / 2; cold {
+					w.reopen()
+				}
+				for range 2 { // before and after a checkpoint that may forget it
+					answer, ran, err := w.send(stamped)
+					if expired := errors.As(err, new(*ExpiredError)); ran || !expired && answer != first {
+						t.Fatalf("skew %d, cold %v, after %d ms: got %q, %v", skew, cold, w.elapsed, answer, err)
+					}
+					w.checkpoint(lease.TXID(len(w.log)), true)
+				}
+			}
+			if _, ran, err := w.send(ClientKey(Stamped, "new", epoch+24*hour-MaxSkew.Milliseconds())); !ran {
+				t.Errorf("skew %d, cold %v: a key that was new when that one could first be forgotten got %v", skew, cold, err)
+			}
+		}
+	}
+}
+
 // The writer's clock is wrong for two days, and it stamps the keys that it receives itself.
 func TestOneWrongClockLosesNoReceiptAndBlocksNoKey(t *testing.T) {
 	for _, skew := range []int64{-month, month} {

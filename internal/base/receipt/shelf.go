@@ -10,6 +10,10 @@ import (
 // maxAhead is how far in the future a stamp may lie. Its receipt is kept until that time has passed.
 const maxAhead = 24 * time.Hour
 
+// plainLead is how far past a forgotten plain key's stamp the stamped keys are refused too. An earlier send of that key may
+// have had a stamp, by a clock that is ahead. It is as much as leaves every new stamp its time.
+const plainLead = KeepPlain - KeepStamped - MaxSkew
+
 // A shelf holds the receipts of one class of client keys.
 type shelf struct {
 	class        Class
@@ -47,10 +51,20 @@ func (s *shelf) keep() time.Duration {
 	return KeepStamped
 }
 
+// horizonFor returns the latest stamp of a class that is refused once this shelf has forgotten a receipt with that stamp.
+func (s *shelf) horizonFor(class Class, forgotten int64) int64 {
+	if s.class == Plain && class == Stamped && forgotten != 0 {
+		return forgotten + plainLead.Milliseconds()
+	}
+	return forgotten
+}
+
 // admit says whether a key that has no receipt may run.
-func (s *shelf) admit(key Key, wall int64) error {
-	if key.Stamp <= s.horizon || key.Stamp > max(wall, s.horizon)+maxAhead.Milliseconds() {
-		return &ExpiredError{Clock: max(wall, s.horizon+1)}
+func (b *Book) admit(key Key, wall int64) error {
+	s := b.shelf(key.Class)
+	horizon := max(s.horizon, b.plain.horizonFor(key.Class, b.plain.horizon))
+	if key.Stamp <= horizon || key.Stamp > max(wall, horizon)+maxAhead.Milliseconds() {
+		return &ExpiredError{Clock: max(wall, horizon+1)}
 	}
 	keys, size := s.keys+len(s.recent.offsets), s.stored+len(s.recent.entries)
 	if size >= MaxClassBytes || s.class == Plain && keys >= MaxPlainKeys {
@@ -83,7 +97,7 @@ func (s *shelf) expired(at date, stamp int64, now Time) bool {
 // be forgotten now without refusing it, so a tenant that wakes after days reads none of its old ones.
 func (s *shelf) appendCandidates(volumes []*volume, key Key, now Time) []*volume {
 	for i := range s.volumes {
-		if v := &s.volumes[i]; key.Stamp <= v.stamp || !s.expired(v.at, v.stamp, now) {
+		if v := &s.volumes[i]; key.Stamp <= s.horizonFor(key.Class, v.stamp) || !s.expired(v.at, v.stamp, now) {
 			volumes = append(volumes, v)
 		}
 	}
