@@ -21,15 +21,23 @@ import (
 // restoreCluster runs the command, takes its admin token, and returns its complaint, or "".
 func (s site) restoreCluster(place string, flags ...string) (complaint string) {
 	s.t.Helper()
-	cmd := exec.CommandContext(s.t.Context(), devtest.Binary(s.t), append([]string{"backup", "restore-cluster", place}, flags...)...)
-	cmd.Env = append(os.Environ(), s.restoreTerminal().Env...)
-	out, err := cmd.Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		complaint, err = string(exit.Stderr), nil
+	if said, ok := s.restoreClusterSays(place, flags...); !ok {
+		return said
 	}
-	s.must(err)
+	return ""
+}
+
+func (s site) restoreClusterSays(place string, flags ...string) (said string, ok bool) {
+	s.t.Helper()
+	var stderr strings.Builder
+	cmd := exec.CommandContext(s.t.Context(), devtest.Binary(s.t), append([]string{"backup", "restore-cluster", place}, flags...)...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), s.restoreTerminal().Env...), &stderr
+	out, err := cmd.Output()
+	if _, exited := errors.AsType[*exec.ExitError](err); !exited {
+		s.must(err)
+	}
 	s.AdminToken = strings.TrimSpace(string(out))
-	return complaint
+	return stderr.String(), err == nil
 }
 
 // halfRestored returns a cluster in which no name of the snapshot is restored yet, and what a restore sends for each.
@@ -40,12 +48,9 @@ func halfRestored(t *testing.T, names ...string) (_ site, place string, stored m
 		stored[name] = string(s.admin("GET /v1/backup/names/"+name, "").is(http.StatusOK).body)
 	}
 	s.afterDisaster(place)
-	files, away := filepath.Join(place, "files"), filepath.Join(place, "away")
-	s.must(os.Rename(files, away))
-	if complaint := s.restoreCluster(place); !strings.Contains(complaint, fmt.Sprint("all but ", len(names))) {
+	if complaint := s.restoreNoFiles(place); !strings.Contains(complaint, fmt.Sprint("all but ", len(names))) {
 		t.Fatalf("with no files, the restore said %q", complaint)
 	}
-	s.must(os.Rename(away, files))
 	return s, place, stored
 }
 

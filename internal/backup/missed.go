@@ -13,10 +13,8 @@ func (s *Snapshot) Stale(ctx context.Context, place Place, name string) (string,
 	if !slices.Contains(s.Missed, name) {
 		return "", nil
 	}
-	for _, names := range []index{s.Tenants, s.Templates} {
-		if e, err := names.find(ctx, place, name); !errors.Is(err, errNotListed) {
-			return e.missed(), err
-		}
+	if e, err := s.find(ctx, place, name); !errors.Is(err, errNotListed) {
+		return e.missed(), err
 	}
 	return "", fmt.Errorf("%s couldn't be read when the snapshot was taken, and has no earlier copy: %w", name, errNotListed)
 }

@@ -25,6 +25,7 @@ type Place interface {
 	Put(ctx context.Context, key string, data []byte) error
 	// Get returns [fs.ErrNotExist] for an object that is missing.
 	Get(ctx context.Context, key string) ([]byte, error)
+	// Delete returns once no power cut can bring the object back.
 	Delete(ctx context.Context, key string) error
 	List(ctx context.Context, folder string, visit func(key string) error) error
 }
@@ -37,11 +38,12 @@ func OpenPlace(ctx context.Context, location string) (Place, error) {
 	if info, err := os.Stat(location); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a directory: create or mount it, or give s3://BUCKET/PREFIX", location)
 	}
-	return &directory{root: filepath.Clean(location)}, nil
+	return &directory{root: filepath.Clean(location), syncDir: fsutil.SyncDir}, nil
 }
 
 type directory struct {
 	root    string
+	syncDir func(path string) error
 	folders sync.Map // that are known to be on disk
 }
 
@@ -63,7 +65,7 @@ func (d *directory) makeFolder(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if err := fsutil.SyncDir(filepath.Dir(path)); err != nil {
+	if err := d.syncDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	d.folders.Store(path, true)
@@ -75,10 +77,15 @@ func (d *directory) Get(_ context.Context, key string) ([]byte, error) {
 }
 
 func (d *directory) Delete(_ context.Context, key string) error {
-	if err := os.Remove(filepath.Join(d.root, key)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	path := filepath.Join(d.root, key)
+	err := os.Remove(path)
+	if err == nil {
+		err = d.syncDir(filepath.Dir(path))
 	}
-	return nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (d *directory) List(_ context.Context, folder string, visit func(string) error) error {

@@ -3,11 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/clients/delivery"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
 )
@@ -28,8 +31,13 @@ type RestoreOptions struct {
 // Restore fills a new cluster from a snapshot. Tenants keep their ids, limits, keys and history.
 // It first passes rotated the cluster's new admin token, with which it can be run again if it is interrupted.
 // A worker that wasn't told of that token stops nothing, since each tenant's writer checks tokens again.
-// It returns the tenants that it left out.
+// It returns the tenants that it left out, apart from those that an earlier run restored.
 func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o RestoreOptions, rotated func(admin api.Token) error) (left []string, _ error) {
+	for _, name := range o.Without {
+		if _, err := s.find(ctx, place, name); errors.Is(err, errNotListed) && !slices.Contains(s.Missed, name) {
+			return nil, fmt.Errorf("can't leave out %w (a template goes by %sNAME)", err, storage.TemplatePrefix)
+		}
+	}
 	admin, err := exchange[api.Token](ctx, cluster, http.MethodPut, "restores/"+s.ID, api.Rebuild{StoredCluster: s.Cluster, KeepTokens: o.KeepTokens})
 	if err != nil {
 		return nil, err
@@ -45,13 +53,18 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o 
 		template := e.template()
 		mu.Lock()
 		unwanted, orphan := slices.Contains(o.Without, e.Name) || template != "" && slices.Contains(o.Without, template), problems[template] != nil
-		if unwanted && !strings.HasPrefix(e.Name, storage.TemplatePrefix) {
-			left = append(left, e.Name)
-		}
 		mu.Unlock()
 		switch {
-		case unwanted:
+		case unwanted && strings.HasPrefix(e.Name, storage.TemplatePrefix):
 			return nil
+		case unwanted:
+			has, err := cluster.has(ctx, e)
+			mu.Lock()
+			defer mu.Unlock()
+			if !has {
+				left = append(left, e.Name)
+			}
+			return err
 		case orphan:
 			err = fmt.Errorf("it needs %s, and goes with that: %w", template, fs.ErrNotExist)
 		default:
@@ -85,6 +98,19 @@ func Restore(ctx context.Context, cluster *Cluster, place Place, s *Snapshot, o 
 func (e entry) template() string {
 	manifest, _ := pagefile.ParseManifest(e.head.Manifest) // a tenant that has no data has none
 	return manifest.Template.Name
+}
+
+// has says whether the cluster has that very tenant.
+func (c *Cluster) has(ctx context.Context, e entry) (bool, error) {
+	reply, err := c.sender.Send(ctx, &delivery.Request{Method: http.MethodGet, Path: "/v1/tenants/" + url.PathEscape(e.Name), Token: c.token, Repeatable: true})
+	var now api.Tenant
+	if err == nil {
+		err = json.Unmarshal(reply.Body, &now)
+	}
+	if err != nil && api.CodeOf(err) != api.TenantNotFound {
+		return false, fmt.Errorf("can't tell whether %s is restored already: %w", e.Name, err)
+	}
+	return now.ID == e.head.Tenant.String(), nil
 }
 
 func (c *Cluster) restore(ctx context.Context, place Place, budget budget, e entry) error {

@@ -221,6 +221,14 @@ func (x index) find(ctx context.Context, place Place, name string) (entry, error
 	return entry{}, fmt.Errorf("%s: %w", name, errNotListed)
 }
 
+// find returns the entry of a tenant or a template.
+func (s *Snapshot) find(ctx context.Context, place Place, name string) (entry, error) {
+	if strings.HasPrefix(name, storage.TemplatePrefix) {
+		return s.Templates.find(ctx, place, name)
+	}
+	return s.Tenants.find(ctx, place, name)
+}
+
 // ErrEmpty means that a place has no snapshot.
 var ErrEmpty = errors.New("there is no finished backup there")
 

@@ -24,11 +24,13 @@ type Record struct {
 
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
+	Restored  string `json:"restored,omitempty"`  // the one whose restore has finished
 }
 
 // Adopt takes on all of another cluster's record, apart from what concerns that cluster's own nodes and backups.
 func (r *Record) Adopt(from Record) {
-	from.Version, from.Removed, from.Draining, from.Backup, from.Restoring = r.Version, r.Removed, r.Draining, r.Backup, r.Restoring
+	from.Version, from.Removed, from.Draining = r.Version, r.Removed, r.Draining
+	from.Backup, from.Restoring, from.Restored = r.Backup, r.Restoring, r.Restored
 	*r = from
 }
 

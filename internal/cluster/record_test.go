@@ -9,7 +9,7 @@ import (
 
 func TestARestoredClusterKeepsItsOwnNodesAndBackups(t *testing.T) {
 	old := Record{
-		Version: 40, Removed: []string{"w0"}, Draining: []string{"w1"}, Backup: Backup{Due: time.Hour},
+		Version: 40, Removed: []string{"w0"}, Draining: []string{"w1"}, Backup: Backup{Due: time.Hour}, Restored: "an earlier snapshot",
 		Retention: time.Minute, Keys: []byte("old keys"), Migrations: []byte("old plan"),
 	}
 	got := Record{Version: 2, Removed: []string{"w9"}, Restoring: "a snapshot", Keys: []byte("new keys")}

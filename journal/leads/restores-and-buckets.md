@@ -18,12 +18,3 @@ An independent tester (a model) ran these on real processes. Its finds are in [t
 
 - Where a writer's packets of over 1,400 bytes to the stores are dropped, a write of 5 MB took 15 s, once. With an import of 40 MB under way there it took 35 s, twice. Repeats of the fault took 3 s.
 - With stores 200 ms away, each way, an import of 300 kB got 504. At 300 ms, an open tenant made no checkpoint for a backup, and a sleep got 504.
-- `restore-cluster` drops a sweep of migrations that the snapshot had: by the code, it passes over the empty cluster, and ends.
-- A run that is killed just as it finishes can't be repeated: "this cluster has tenants". All was restored.
-
-## Only read
-
-- `restored` in admin/rebuild.go ignores which head `Settled` returns. A head that reached one store, and lost to a later reservation, would count as restored.
-- With `--without .template.NAME`, that template's tenants are counted as restored, though they lack its pages.
-- A backup takes a cold tenant for unchanged whatever its sweep time. After a lower retention, a restored cluster may keep its history for the old one.
-- A directory's prune syncs no deletion, so a power cut could bring back a snapshot without its files.

@@ -52,7 +52,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 			})(r)
 		}
 		if used || len(r.Migrations) > 0 {
-			return errNotNew
+			return notNew(r, backup)
 		}
 		r.Adopt(saved)
 		r.Restoring = backup
@@ -63,6 +63,18 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 }
 
 var errNotNew = api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations, or has had them: restore a whole backup into a new one, or restore single tenants")
+
+// notNew tells a run that is repeated what has become of the earlier one.
+func notNew(r *cluster.Record, backup string) error {
+	switch {
+	case r.Restoring != "":
+		return api.Errorf(api.Conflict, "this cluster is being restored from another snapshot: go on with --snapshot %s, or start a new cluster", r.Restoring)
+	case r.Restored == backup:
+		return api.Errorf(api.Conflict, "the restore of snapshot %s into this cluster has finished, so nothing was changed: "+
+			"to restore it again, start a new cluster, or restore single tenants", backup)
+	}
+	return errNotNew
+}
 
 // everUsed says whether storage has had a tenant or a template, or the beginning of one.
 func everUsed(ctx context.Context, s storage.Storage) (bool, error) {
@@ -86,7 +98,10 @@ func free(head lease.Head) bool { return head.Lease == 0 || head.SweepAt == leas
 // FinishRebuild ends the time in which a backup's names can be written.
 func (f *Fleet) FinishRebuild(ctx context.Context, _ string) error {
 	return f.update(ctx, func(r *cluster.Record) error {
-		r.Restoring = ""
+		if r.Restoring != "" {
+			r.Restoring, r.Restored = "", r.Restoring
+			r.Lowerings++ // the heads' sweep times may go by a longer retention, and the janitor has yet to see them
+		}
 		return nil
 	})
 }
@@ -156,8 +171,8 @@ func (t *Tenants) reserve(ctx context.Context, name string, used lease.Number) (
 
 // restored returns nil if found is a settled head of the tenant, and otherwise says what is in its way.
 func (t *Tenants) restored(ctx context.Context, name string, found lease.Head, tenant lease.TenantID) (err error) {
-	if found.Tenant == tenant && found.Cold() {
-		// An earlier try may have reached only one store. A tenant that has been opened meanwhile is there for good.
+	if found.Tenant == tenant {
+		// An earlier try, or an opening after it, may have reached only one store. A tenant that is changing hands can't be settled here.
 		if found, err = t.Provisioner.Settled(ctx, name); err != nil && !errors.Is(err, provision.ErrUnsettled) {
 			return err
 		}

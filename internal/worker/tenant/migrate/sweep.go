@@ -42,6 +42,9 @@ func (f *Fleet) sweep(ctx context.Context) error {
 	if err != nil || plan.SweepPerS == 0 || len(plan.Released()) < len(plan.Steps) {
 		return err // a paused migration pauses the sweep too
 	}
+	if record.Restoring != "" {
+		return nil // a pass would miss the tenants that have yet to appear
+	}
 	unbroken := true // or else this pass has left tenants out
 	wanted := func() bool {
 		unbroken = unbroken && ctx.Err() == nil && f.Records.Current().Version == record.Version && f.Sweeper()
