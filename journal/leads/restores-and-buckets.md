@@ -17,4 +17,3 @@ An independent tester (a model) ran these on real processes. Its finds are in [t
 ## Seen, and not written up
 
 - Where a writer's packets of over 1,400 bytes to the stores are dropped, a write of 5 MB took 15 s, once. With an import of 40 MB under way there it took 35 s, twice. Repeats of the fault took 3 s.
-- With stores 200 ms away, each way, an import of 300 kB got 504. At 300 ms, an open tenant made no checkpoint for a backup, and a sleep got 504.
