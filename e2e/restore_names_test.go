@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
@@ -135,6 +137,30 @@ func TestAnImportHasItsLimitsFromTheStart(t *testing.T) {
 	s.send(creator, "PUT /v1/tenants/copy?limits={}", string(file)).refused(api.Forbidden)
 	created := s.importFile("copy?limits="+url.QueryEscape(`{"sql_time_ms": 4321}`), file).is(http.StatusCreated)
 	if limits := bodyOf[api.Tenant](created).Limits; limits != (api.Limits{SQLTimeMS: 4321}) {
+		t.Errorf("it has %+v", limits)
+	}
+}
+
+func TestARestoreThatIsCutOffAfterItsUploadLeavesTheLimits(t *testing.T) {
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	s.admin("PUT /v1/tenants/acme/limits", `{"sql_time_ms": 4321}`).is(http.StatusOK)
+	s.restoreTerminal().Prints("", "backup run", place)
+	worker, err := url.Parse(s.url())
+	s.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(worker)
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		proxy.ServeHTTP(httptest.NewRecorder(), r)
+		http.Error(w, "the answer is lost", http.StatusBadRequest)
+	}))
+	defer relay.Close()
+	devtest.Terminal{T: t, Env: []string{"PADDOCK_URL=" + relay.URL, "PADDOCK_TOKEN=" + s.AdminToken}}.Fails("may or may not", "backup restore --as copy", place, "acme")
+	if limits := s.show("copy").Limits; limits != (api.Limits{SQLTimeMS: 4321}) {
 		t.Errorf("it has %+v", limits)
 	}
 }

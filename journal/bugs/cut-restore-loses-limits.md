@@ -18,4 +18,4 @@ The second run gets `ALREADY_EXISTS`. The tenant is served, with the default lim
 
 **Fix** An import takes the limits, and has them in its first head.
 
-**Test** `TestAnImportHasItsLimitsFromTheStart`. The finder's case no longer shows the bug.
+**Tests** `TestAnImportHasItsLimitsFromTheStart` shows the call. It still passed when a developer (a model) gave the command its second call back, so `TestARestoreThatIsCutOffAfterItsUploadLeavesTheLimits` shows the command. Each fails without its half of the fix. The finder's case no longer shows the bug.

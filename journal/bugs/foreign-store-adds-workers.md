@@ -18,4 +18,4 @@ That outlasts a restart of every node, until each is removed by hand. Every run.
 `roster.heardOf` takes every unknown member, even a worker whose `Storage` is another's. The roster forgets nobody, and is saved.
 
 **The fix** A node passes on only the workers of the asker's storage. So a store, or a worker that has yet to learn its storage, hears of nobody at second hand. It costs nothing.
-The tester's case then found all well. `TestANodeOnAnotherClustersDirectoryPassesOnNoneOfItsMembers` shows it.
+The tester's case then found all well. `TestANodeOnAnotherClustersDirectoryPassesOnNoneOfItsMembers` fails without the fix.

@@ -17,4 +17,4 @@ It also ignores `?limits=` if no file comes with it, and answers 201.
 
 **Fix** The parameter needs the scope `tenants` too, and a creation without a file refuses it.
 
-**Test** `TestAnImportHasItsLimitsFromTheStart`.
+**Test** `TestAnImportHasItsLimitsFromTheStart`, which fails without either half of the fix.

@@ -22,4 +22,4 @@ and `deleted.Sweep` and `deleted.Erase` take only files of leases below its tomb
 
 **Fix** [The reservation](rerun-restores-tenant-without-files.md) is that tombstone. A creation of the name sweeps the files beneath it, and a purge calls the janitor to them, though it answers 404.
 
-**Test** `TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt`. The finder's case now sees the row erased.
+**Test** `TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt`, which fails if a purge passes a reservation by. The finder's case now sees the row erased.

@@ -24,6 +24,6 @@ From then on the status says "A restore from a backup has not finished", and `st
 
 The finder's case expected the run after the purge to succeed by itself. We chose against that: an application that creates a missing tenant would then cost its books, under an exit code of 0. With `--without acme` in its last run, the case passes.
 
-**Test** `TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt`.
+**Test** `TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt`, which fails if `--without` is ignored.
 
 **Checked** by an independent checker (a model). The case did reject a right fix. On real processes the run with `--without acme` finishes and names what it left out, the status clears, and `backup restore` brings that tenant back.

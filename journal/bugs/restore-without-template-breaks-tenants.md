@@ -22,4 +22,4 @@ It exits 0 with "Restored 1 tenants". Every query of that tenant gets 503, "stor
 
 **Fix** A tenant whose template has failed is named and not restored. If the template is given up, its tenants go with it, and the command lists them.
 
-**Test** `TestATenantIsNotRestoredWithoutItsTemplate`.
+**Test** `TestATenantIsNotRestoredWithoutItsTemplate`, which fails without either half of the fix.

@@ -17,4 +17,4 @@ But `paddock backup run` fails after a minute of retries, with "storage doesn't 
 
 **Fix** `List` reads heads 128 at a time, and after 2 s returns those that it has, as a short page. The finder's case now backs its 1,000 tenants up, in 60 s.
 
-**Test** "a distant bucket gives short pages" in `TestOnARealServer`.
+**Test** "a distant bucket gives short pages" in `TestOnARealServer`, which fails without the fix.

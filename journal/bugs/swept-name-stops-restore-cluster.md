@@ -20,6 +20,6 @@ Not shown: the stores forget their marks at different times. If the first has an
 
 **Fix** [A swept name is refused](failed-import-erases-restored-tenant.md) by itself, before any file is sent, and the others are restored. So no deleted file's name is used again, however the stores forget. The finder's case wants exit code 0, which now takes `--without acme`.
 
-**Test** `TestWhoeverTakesANameFencesItsRestore`.
+**Test** `TestWhoeverTakesANameFencesItsRestore`, which fails if a swept name counts as free.
 
 **Checked** by an independent checker (a model). The case asked for more than its own right result, which allows a name to be left out. On real processes the name is refused, its neighbour is restored, and `backup restore` brings back all its rows.
