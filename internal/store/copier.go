@@ -75,18 +75,25 @@ func (c *copier) run(ctx context.Context, sealed bool) error {
 		q := prefixQuery(disk.Files, disk.SlotPrefix(slot), []int{slot})
 		q.sealed = sealed
 		listings.Go(func() error {
-			return c.client.eachFile(ctx, c.source, q, func(key string, info disk.FileInfo) {
+			deleted := map[string][]string{}
+			err := c.client.eachFile(ctx, c.source, q, func(key string, info disk.FileInfo) {
 				kept, own := c.node.disk.Stat(key)
 				switch _, copied := c.copied.Load(key); {
 				case errors.Is(own, disk.ErrDeleted):
 				case info.DeletedAt != 0:
-					start(0, func() error { return c.node.files.delete(c.node.ctx, movedFile(key, nil)) })
+					if name, file := disk.SplitFileKey(key); sealed { // until then the old group may go back to having it, and no map would show that (M4)
+						deleted[name] = append(deleted[name], file)
+					}
 				case own == nil && kept.Differs(info): // the old group has gone back, and has used the name again
 					copies.Go(func() error { return fmt.Errorf("file %s: %w", key, disk.ErrDifferent) })
 				case !copied:
 					start(info.Size, func() error { return c.copyFile(ctx, key, info.Size) })
 				}
 			})
+			for name, files := range deleted {
+				start(0, func() error { return c.node.files.delete(c.node.ctx, request{name: name, files: files, moving: true}) })
+			}
+			return err
 		})
 	}
 	return errors.Join(listings.Wait(), copies.Wait())

@@ -79,7 +79,7 @@ func (c *Client) refreshTogether(ctx context.Context) (*knownMap, error) {
 
 // updateMap changes the map at the first group, and returns the settled head.
 func (c *Client) updateMap(ctx context.Context, change func(*slots.Map) (*slots.Map, error)) (lease.Head, error) {
-	return storage.Update(ctx, c, quorum.MapName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+	return storage.Update(ctx, &claimant{Client: c}, quorum.MapName, func(_ lease.Number, head lease.Head) (lease.Head, error) {
 		m, err := decodeMap(head, c.first)
 		if err == nil {
 			m, err = change(m)

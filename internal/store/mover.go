@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,10 +26,6 @@ const (
 	// movePatience is how long the store that leads may get nowhere before the next joins in.
 	movePatience = 30 * time.Second
 )
-
-// errAhead stops a move. The group's heads and files are from a history that was given up, and whose
-// lease numbers have been used again, so they would win against what it is brought.
-var errAhead = errors.New("it has seen a later map of slots than the first group has, which must have gone back")
 
 // A mover brings a new group its share of the slots (M1 to M3). Each step may be repeated, by any
 // store of the group and by several at once, so the choice of who moves only saves work.
@@ -132,7 +127,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 
 // updateCopy gives this group a map that was only read, and so must first be settled (S3).
 func (m *mover) updateCopy(ctx context.Context, now *knownMap) error {
-	err := m.announce(ctx, now.head, now.Groups[0])
+	_, err := m.client.stores.race(ctx, m.node.First, headRequest(boundPublish(quorum.MapName, now.head, newClaimantID())))
 	if err == nil {
 		err = m.announce(ctx, now.head, m.node.Group)
 	}
@@ -145,17 +140,10 @@ func (m *mover) updateCopy(ctx context.Context, now *knownMap) error {
 // changeMap settles a change at the first group, and then at each of some others. It replaces no copy that is ahead.
 func (m *mover) changeMap(ctx context.Context, change func(*slots.Map) (*slots.Map, error), groups ...[]string) error {
 	groups = slices.DeleteFunc(groups, func(group []string) bool { return slices.Equal(group, m.node.First) })
-	copies := make([]*knownMap, len(groups))
-	for i, group := range groups {
-		var err error
-		if copies[i], err = m.client.readMapAt(ctx, group); err != nil {
-			return err
-		}
-	}
 	head, err := m.client.updateMap(ctx, func(old *slots.Map) (*slots.Map, error) {
-		for i, theirs := range copies {
-			if !old.Covers(theirs.Map) {
-				return nil, fmt.Errorf("group %q: %w", groups[i], errAhead)
+		for _, group := range groups {
+			if err := m.checkCopy(ctx, old, group); err != nil {
+				return nil, err
 			}
 		}
 		return change(old)
@@ -175,6 +163,9 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 		return err
 	}
 	if now.Serves(from, batch[0]) { // not sealed yet
+		if err := m.checkBetween(ctx, now, batch, from, to); err != nil {
+			return err
+		}
 		if err := files.run(ctx, false); err != nil {
 			return err
 		}
@@ -202,7 +193,7 @@ func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to 
 	return nil
 }
 
-// announce settles a head of the map at a group.
+// announce settles a head of the map at a later group.
 func (m *mover) announce(ctx context.Context, head lease.Head, group []string) error {
 	_, err := m.client.stores.race(ctx, group, headRequest(quorum.PublishOf(quorum.MapName, head)))
 	return err

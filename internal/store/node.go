@@ -111,6 +111,9 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	switch q.op {
 	case opHead:
+		if err := n.refuseEarlierMap(q.head); err != nil {
+			return nil, err
+		}
 		state, err := n.heads.call(n.ctx, q.head)
 		return state.Append(nil), err
 	case opPut:

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"bytes"
+
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -24,6 +26,7 @@ type Request struct {
 	Name  string
 	State storage.State
 	// Claimant is random for each claim. With it, the same claim may be sent to several stores.
+	// A Publish that has one is bound to this history of the group (M4).
 	Claimant uint64
 }
 
@@ -98,7 +101,11 @@ func (s *Store) begin(c *call) {
 	if c.done == nil {
 		return
 	}
-	c.answer = s.apply(c.Request)
+	if s.foreign(c.Request) {
+		c.answer.Result = Stale
+	} else {
+		c.answer = s.apply(c.Request)
+	}
 	if c.answer.Result != OK || c.Op == Look {
 		c.finish(c.answer)
 		delete(s.calls.running, c.id)
@@ -113,6 +120,18 @@ func (s *Store) begin(c *call) {
 		c.synced = true
 		s.advance(c)
 	})
+}
+
+// foreign is M4: a bound publish needs a claim that this start has granted, or a head that the store has already.
+// Peers don't ask again, since a forwarded call can't outlive the start that it was sent to.
+func (s *Store) foreign(req Request) bool {
+	head := req.State.Head
+	return req.Op == Publish && req.Claimant != 0 && !s.granted(req.Name, claimant{head.Lease, req.Claimant}) &&
+		!bytes.Equal(s.cfg.Table.Get(req.Name).Head.Append(nil), head.Append(nil))
+}
+
+func (s *Store) granted(name string, who claimant) bool {
+	return who.id != 0 && (s.claims[0][name] == who || s.claims[1][name] == who)
 }
 
 // apply is the one place where a call meets the fence, whether a client sent it or a peer.
@@ -147,7 +166,7 @@ func (s *Store) apply(req Request) Answer {
 // claim refuses n == promised, unless this start of the store made that promise to this claimant.
 func (s *Store) claim(old storage.State, req Request) (storage.State, bool) {
 	who := claimant{req.State.Promised, req.Claimant}
-	if who.id != 0 && who.n == old.Promised && (s.claims[0][req.Name] == who || s.claims[1][req.Name] == who) {
+	if who.n == old.Promised && s.granted(req.Name, who) {
 		return old, true
 	}
 	next, ok := old.Claim(who.n)

@@ -99,6 +99,25 @@ func TestTheSameClaimWinsAtEveryStoreAndARivalAtNone(t *testing.T) {
 	}
 }
 
+func TestABoundPublishNeedsItsClaimOrItsVeryHead(t *testing.T) {
+	g := newGroup()
+	want := func(what string, settings string, claimant uint64, result quorum.Result) {
+		t.Helper()
+		q := quorum.PublishOf("t", head(1, 1))
+		q.State.Head.Settings, q.Claimant = []byte(settings), claimant
+		if got := g.call(0, q).Result; got != result {
+			t.Errorf("%s: result %d, want %d", what, got, result)
+		}
+	}
+	want("with no claim", "a", 7, quorum.Stale)
+	g.call(0, quorum.ClaimOf("t", 1, 7))
+	want("under a rival's claim", "a", 8, quorum.Stale)
+	want("under its own", "a", 7, quorum.OK)
+	g.start(0, g.tables[0])
+	want("again, after a restart", "a", 7, quorum.OK)
+	want("another head of that version", "b", 7, quorum.Stale)
+}
+
 func TestAnEmptiedStoreWaitsForBothPeers(t *testing.T) {
 	g := newGroup()
 	g.settle(5)

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/store/quorum"
+	"paddock/internal/store/slots"
+)
+
+// The first group may be put back to a copy while later groups run, with their movers between any two calls.
+// Lease numbers are then used again, so they can't keep the history that was given up from the present one. M4 does.
+
+// errAhead stops a move. The group's heads and files are from a history that was given up, and whose
+// lease numbers have been used again, so they would win against what it is brought.
+var errAhead = errors.New("it has seen a later map of slots than the first group has, which must have gone back")
+
+// A claimant is a client whose publish counts only at stores that have run ever since its latest claim.
+type claimant struct {
+	*Client
+	id uint64
+}
+
+func newClaimantID() uint64 { return rand.Uint64() | 1 }
+
+func (c *claimant) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
+	c.id = newClaimantID()
+	state, err := c.head(ctx, quorum.ClaimOf(name, n, c.id))
+	return state.Head, err
+}
+
+func (c *claimant) Publish(ctx context.Context, name string, head lease.Head) error {
+	_, err := c.head(ctx, boundPublish(name, head, c.id))
+	return err
+}
+
+// boundPublish under an id that has claimed nothing can only settle a head that the store has.
+func boundPublish(name string, head lease.Head, id uint64) quorum.Request {
+	q := quorum.PublishOf(name, head)
+	q.Claimant = id
+	return q
+}
+
+// checkCopy says whether a map that has just been claimed covers a group's copy. Before the claim, the
+// answer might be about another history.
+func (m *mover) checkCopy(ctx context.Context, claimed *slots.Map, group []string) error {
+	theirs, err := m.client.readMapAt(ctx, group)
+	if err != nil || claimed.Covers(theirs.Map) {
+		return err
+	}
+	return m.explainCopy(ctx, group, theirs.Map)
+}
+
+// checkBetween keeps a batch from passing over a group that serves it. That group would then seem to be an old copy.
+// No data depends on this, so a group that doesn't answer holds nothing up.
+func (m *mover) checkBetween(ctx context.Context, now *slots.Map, batch []int, from, to int) error {
+	for g := from + 1; g < to; g++ {
+		short, cancel := context.WithTimeout(ctx, reportTimeout)
+		theirs, err := m.client.readMapAt(short, now.Groups[g])
+		cancel()
+		if err == nil && slices.ContainsFunc(batch, func(slot int) bool { return theirs.Serves(g, slot) }) {
+			return m.explainCopy(ctx, now.Groups[g], theirs.Map)
+		}
+	}
+	return nil
+}
+
+// explainCopy says why a group's copy has come further than the mover's map.
+func (m *mover) explainCopy(ctx context.Context, group []string, theirs *slots.Map) error {
+	now, err := m.client.readMapAt(ctx, m.node.First)
+	switch {
+	case err != nil:
+		return err
+	case now.Covers(theirs):
+		return fmt.Errorf("another store has changed the map: %w", storage.ErrStale)
+	default:
+		return fmt.Errorf("group %q: %w", group, errAhead)
+	}
+}
+
+// refuseEarlierMap keeps a later group's copy of the map from going back, whatever lease is offered.
+// The first group can't do so: a head that it hasn't settled may rightly be undone.
+func (n *node) refuseEarlierMap(q quorum.Request) error {
+	if q.Op != quorum.Publish || q.Name != quorum.MapName || slices.Equal(n.Group, n.First) {
+		return nil
+	}
+	state, err := n.heads.call(n.ctx, quorum.Request{Op: quorum.Read, Name: q.Name}) // this store's own may be behind the group's
+	if err != nil || q.State.Head.Lease < state.Promised {
+		return cmp.Or(err, storage.ErrStale)
+	}
+	own, err := decodeMap(state.Head, n.First)
+	if err != nil {
+		return err
+	}
+	offered, err := decodeMap(q.State.Head, n.First)
+	if err == nil && !offered.Covers(own) {
+		return errAhead
+	}
+	return err
+}

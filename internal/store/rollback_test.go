@@ -1,0 +1,203 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/storage/storagetest"
+	"paddock/internal/store/disk"
+	"paddock/internal/store/quorum"
+	"paddock/internal/store/slots"
+)
+
+// A history is the second group's first move, which the first group can forget. The test itself is the mover,
+// so that it can stop between any two calls: the group is in no map, and its own movers have nothing to do.
+type history struct {
+	*rig
+	mover   *mover
+	name    string // a tenant in the batch
+	batch   []int
+	putBack func()
+}
+
+func newHistory(t *testing.T) *history {
+	r := newRig(t, first, second)
+	batch, numbers := firstBatch(t, 1)
+	m := &mover{node: &node{Config: Config{First: first, Group: second}}, client: r.newClient("mover")}
+	return &history{r, m, tenant(numbers[0]), batch, r.copyGroup(first)}
+}
+
+// handOver gives the batch to a group of which no store runs.
+func (h *history) handOver(m *slots.Map) (*slots.Map, error) {
+	m, err := m.With(third)
+	if err == nil {
+		m, err = m.Seal(h.batch, 0, 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.Open(h.batch, 1), nil
+}
+
+func (h *history) goBack() {
+	h.putBack()
+	must(h, h.Publish(h.Context(), h.name, storagetest.Head(2, 0)))
+}
+
+func (h *history) wantTenantInFirstGroup() {
+	h.Helper()
+	if must(h, h.ReadMap(h.Context())); h.GroupOf(h.name) != 0 {
+		h.Fatal("the first group has taken a map from the history that was given up")
+	}
+	if state, err := h.Read(h.Context(), h.name); err != nil || state.Head.Lease != 2 {
+		h.Fatalf("the tenant has %+v: %v", state, err)
+	}
+}
+
+func mapHead(n lease.Number, m *slots.Map) lease.Head {
+	head := storagetest.Head(n, 0)
+	head.Settings = m.Encode()
+	return head
+}
+
+func TestAMapThatWasClaimedBeforeTheFirstGroupWentBackIsNotPublished(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	_, err := h.updateMap(t.Context(), h.handOver)
+	must(t, err)
+	must(t, h.mover.changeMap(t.Context(), func(m *slots.Map) (*slots.Map, error) {
+		if len(m.Groups) > 1 {
+			h.goBack()
+		}
+		return m, nil
+	}))
+	h.wantTenantInFirstGroup()
+}
+
+func TestAMapThatWasReadBeforeTheFirstGroupWentBackIsNotSettled(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	_, err := h.updateMap(t.Context(), h.handOver)
+	must(t, err)
+	read, err := h.readMapAt(t.Context(), first)
+	must(t, err)
+	h.goBack()
+	must(t, h.retry(t.Context(), func(ctx context.Context, _ *slots.Map) error { return h.mover.updateCopy(ctx, read) }))
+	h.wantTenantInFirstGroup()
+}
+
+func TestAGroupThatGetsAheadWhileAMoverWaitsStopsIt(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	h.awaitVerdicts()
+	ahead, err := h.handOver(slots.First(first))
+	must(t, err)
+	waited := false
+	err = h.mover.changeMap(t.Context(), func(m *slots.Map) (*slots.Map, error) {
+		if waited {
+			t.Error("the map was changed for a group that is ahead")
+			return m, nil
+		}
+		waited = true
+		h.tell(second, quorum.PublishOf(quorum.MapName, mapHead(1, ahead)))
+		return nil, storage.ErrStale // as if a rival had claimed
+	}, second)
+	if !errors.Is(err, errAhead) {
+		t.Fatalf("changing the map: %v", err)
+	}
+}
+
+func (h *history) awaitVerdicts() {
+	h.await("the second group to serve", func() bool {
+		return !slices.ContainsFunc(second, func(store string) bool { r := h.report(store); return !r.Current || r.Trouble != "" })
+	})
+}
+
+func TestALaterGroupTakesNoMapThatGoesBack(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	h.awaitVerdicts()
+	ahead, err := h.handOver(slots.First(first))
+	must(t, err)
+	h.tell(second, quorum.PublishOf(quorum.MapName, mapHead(1, ahead)))
+	if err := h.mover.announce(t.Context(), mapHead(2, slots.First(first)), second); err == nil || !strings.Contains(err.Error(), errAhead.Error()) {
+		t.Errorf("announcing an earlier map under a later lease: %v", err)
+	}
+	if own, err := h.readMapAt(t.Context(), second); err != nil || !own.Covers(ahead) {
+		t.Fatalf("the group's copy has gone back: %v", err)
+	}
+}
+
+// If a third group took those slots, the second would seem to be an old copy, and stop serving.
+func TestAThirdGroupTakesNoSlotThatAGroupWhichIsAheadServes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, third)
+	r.seal(nil)
+	putBack := r.copyGroup(first)
+	for _, store := range second {
+		r.start(store)
+	}
+	r.awaitUp()
+	putBack()
+	must(t, r.AddGroup(t.Context(), third))
+	var all []NodeStatus
+	r.await("the move to be refused, or to harm the second group", func() bool {
+		all, _ = r.Status(t.Context())
+		g := r.report("g")
+		return len(all) == 9 && (all[3].Detail == errOldCopy.Error() || all[3].Detail == errAhead.Error() && g.Trouble == "" && g.Storage != 0 && !g.Leads)
+	})
+	kept, err := r.readMapAt(t.Context(), second)
+	must(t, err)
+	now, err := r.readMapAt(t.Context(), first)
+	must(t, err)
+	if slices.ContainsFunc(kept.Owned(1), func(slot int) bool { return now.Next[slot] == 2 }) {
+		t.Fatalf("the third group has taken slots that the second serves, whose status is %q", all[3].Detail)
+	}
+}
+
+func TestAGroupThatNeverCameHoldsUpNoLaterOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, third)
+	r.seal(nil)
+	must(t, r.AddGroup(t.Context(), third))
+	r.await("the third group to have its slots", func() bool { return r.ReadMap(t.Context()) == nil && len(r.known.Load().Owed(2)) == 0 })
+}
+
+// The maps agree until the seal, so nothing would stop this move.
+func TestADeletionThatWasGivenUpTakesNoFileFromAMove(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	batch, numbers := firstBatch(t, 1)
+	name := tenant(numbers[0])
+	must(t, r.PutFile(t.Context(), name, 1, "1-a", content(0)))
+	putBack := r.copyGroup(first)
+	must(t, r.DeleteFiles(t.Context(), name, 1, []string{"1-a"}))
+	r.stop("d")
+	r.copyBeforeTheSeal("d", batch)
+	r.start("d")
+	putBack()
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	r.mustHave(numbers)
+}
+
+// copyBeforeTheSeal runs a store of the second group, for as long as it takes to do that part of a move.
+func (r *rig) copyBeforeTheSeal(store string, batch []int) {
+	cfg := Config{First: first, Group: second, Dir: r.path(store), Peers: r.network.Start(store), Metrics: prometheus.NewRegistry()}
+	must(r, cfg.complete())
+	defer cfg.Peers.Close()
+	d, err := disk.Open(cfg.Dir, cfg.owner(), cfg.Logger)
+	must(r, err)
+	n, err := newNode(r.Context(), cfg, d, newMetrics(cfg.Metrics), false)
+	must(r, err)
+	files := &copier{mover: n.mover, source: first, batch: batch}
+	r.await("the files to be copied", func() bool { return files.run(r.Context(), false) == nil })
+	must(r, errors.Join(d.Sync(), d.Close()))
+}
