@@ -32,4 +32,4 @@ It costs two reads and one write more for each batch of slots. The tester's scri
 Another developer (a model) checked that: so changed, it still shows the loss on the code before the fix, and the refusal leaves every tenant as it was.
 `TestAGroupThatStorageHasForgottenIsAddedAgainOnlyWhenEmpty`, `TestNoSlotMovesIntoAHistoryThatWasGivenUp` and `TestAMoveNeverTakesAnotherFileOfTheSameNameForACopy` fail without it.
 
-**Not covered** If the first group goes back only to earlier in the copying of one batch, the maps agree. A file that the new group copied and then deleted is taken for deleted, for an hour, even if the old group has it again. That was read, and not run.
+It left calls that were under way at the roll-back, and deletions that were copied before the seal: see [the later fix](late-map-brings-back-lost-history.md).
