@@ -47,7 +47,9 @@ func (r *reader) read(starts []uint64) (end uint64, _ error) {
 		return 0, nil
 	}
 	buf, next := make([]byte, SegmentSize), starts[0]
-	r.end = starts[0]
+	if r.end = starts[0]; r.segments.front < r.end {
+		r.Damage(r.segments.front)
+	}
 	for _, start := range starts {
 		if start > next {
 			r.flaw = start

@@ -3,11 +3,14 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // mustFind starts the log twice, since what one start knows the next must know too.
@@ -99,7 +102,7 @@ func TestAFileThatIsMissingOrCutShortIsDamage(t *testing.T) {
 		"deleted": os.Remove,
 		"cut":     func(path string) error { return os.Truncate(path, headerSize) },
 	} {
-		for _, victim := range []int{1, 2} {
+		for _, victim := range []int{0, 1, 2} {
 			dir, r := t.TempDir(), rand.New(rand.NewPCG(3, 4))
 			var written []stored
 			for range 3 {
@@ -113,6 +116,36 @@ func TestAFileThatIsMissingOrCutShortIsDamage(t *testing.T) {
 			}
 			mustFind(t, dir, slices.Delete(written, victim, victim+1), victim)
 		}
+	}
+}
+
+func TestOnlyASegmentThatWasNotReleasedIsMissedAtTheFront(t *testing.T) {
+	for _, noted := range []bool{true, false} { // as by 0.2.0, or on a full disk
+		dir, r := t.TempDir(), rand.New(rand.NewPCG(3, 4))
+		var written []stored
+		for i := range 3 {
+			l := openLog(t, dir)
+			if written = append(written, l.addTogether(r, 1, 100)...); i == 2 {
+				l.Release(written[1].offset)
+				for _, err := os.Stat(segmentFile(dir, 0)); err == nil; _, err = os.Stat(segmentFile(dir, 0)) {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			l.mustClose()
+		}
+		if !noted {
+			if err := os.Remove(filepath.Join(dir, fmt.Sprintf(frontFormat, SegmentSize))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		l := openLog(t, dir)
+		if l.mustClose(); l.damage != nil || !slices.EqualFunc(l.found, written[1:], stored.equal) {
+			t.Fatalf("found %d entries, with damage after %v", len(l.found), l.damage)
+		}
+		if err := os.Remove(segmentFile(dir, written[1].offset)); err != nil {
+			t.Fatal(err)
+		}
+		mustFind(t, dir, written[2:], 0)
 	}
 }
 

@@ -49,6 +49,7 @@ type segments struct {
 	folder   *os.File          // dir, as it was at the start
 	key      uint64            // of what this start writes
 	keys     map[uint64]uint64 // of the segments that it found
+	front    uint64            // as noted on disk; the goroutine's own
 	stuck    func(error)
 	released atomic.Uint64
 	position atomic.Uint64 // of the latest write
@@ -91,16 +92,12 @@ func openSegments(cfg Config, replay Replay) (_ *segments, end uint64, err error
 }
 
 func (s *segments) recover(replay Replay) (end uint64, _ error) {
-	names, err := os.ReadDir(s.dir) // sorted, and so by offset
+	starts, err := s.offsetsIn(nameFormat)
 	if err != nil {
 		return 0, err
 	}
-	var starts []uint64
-	for _, name := range names {
-		var start uint64
-		if _, err := fmt.Sscanf(name.Name(), nameFormat, &start); err == nil && name.Name() == fmt.Sprintf(nameFormat, start) {
-			starts = append(starts, start)
-		}
+	if err := s.findFront(starts); err != nil {
+		return 0, err
 	}
 	if end, err = (&reader{Replay: replay, segments: s}).read(starts); err != nil {
 		return 0, err
@@ -236,7 +233,8 @@ func (s *segments) step() (more bool, err error) {
 	}
 	maxAhead := uint64(max(minRecycled, len(s.files)/4))
 	var f *segment
-	if oldest < min(s.released.Load(), s.writing) {
+	front := min(s.released.Load(), s.writing)
+	if oldest < min(front, s.front) {
 		f = s.files[oldest]
 		delete(s.files, oldest)
 	}
@@ -244,6 +242,8 @@ func (s *segments) step() (more bool, err error) {
 
 	from := filepath.Join(s.dir, "next")
 	switch {
+	case f == nil && oldest < front:
+		return true, s.moveFront(front)
 	case f != nil && (ahead >= maxAhead || f.flawed || !whole(f.File)):
 		return true, s.remove(oldest, f)
 	case f != nil:
