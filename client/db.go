@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/clients/delivery"
 )
 
@@ -64,6 +65,22 @@ func (db *DB) Route() Route {
 	return db.route
 }
 
+// Script runs statements that are separated by semicolons, until one fails. Those before it stay applied,
+// unless they are in a transaction. One that the script leaves open is rolled back, and that is an error.
+func (db *DB) Script(ctx context.Context, sql string) error {
+	if err := db.runner.Script(ctx, sql); err != nil {
+		return err
+	}
+	var transaction sqltext.Nesting
+	for statement, rest := sqltext.Cut([]byte(sql)); len(statement) > 0; statement, rest = sqltext.Cut(rest) {
+		transaction.Follow(statement)
+	}
+	if transaction.Open {
+		return errLeftOpen
+	}
+	return nil
+}
+
 // Batch runs the statements as one transaction, in one round trip: all are applied, or none.
 func (db *DB) Batch(ctx context.Context, statements ...Statement) ([]Result, error) {
 	if i := slices.IndexFunc(statements, Statement.endsTransaction); i >= 0 {
@@ -98,6 +115,7 @@ func keyOf(ctx context.Context) string {
 var (
 	errMalformed = fmt.Errorf("%w: the answer doesn't match the request", ErrOutcomeUnknown)
 	errEndsBatch = errors.New("a batch is one transaction, so it can have no COMMIT or ROLLBACK")
+	errLeftOpen  = errors.New("the script ended inside a transaction, which was rolled back: is its COMMIT missing?")
 	errBadKey    = errors.New("a key can have no control character, and no space at either end")
 )
 

@@ -117,6 +117,23 @@ func TestGoClient(t *testing.T) {
 		}
 		holds(t, "0,1")
 	})
+	t.Run("a script that leaves its transaction open fails", func(t *testing.T) {
+		for script, open := range map[string]bool{
+			"BEGIN; INSERT INTO t VALUES (7)":                                            true,
+			"BEGIN; COMMIT; BEGIN IMMEDIATE; SAVEPOINT a; DELETE FROM t; RELEASE a;":     true,
+			"SAVEPOINT a; SAVEPOINT A; DELETE FROM t; RELEASE a -- COMMIT":               true,
+			"SAVEPOINT a; ROLLBACK TO a; DELETE FROM t":                                  true,
+			"BEGIN; DELETE FROM t; ROLLBACK":                                             false,
+			"SAVEPOINT a; SAVEPOINT b; END":                                              false,
+			"SAVEPOINT a; SAVEPOINT b; DELETE FROM t; ROLLBACK TO a; RELEASE \"A\"":      false,
+			"CREATE TRIGGER r AFTER UPDATE ON t BEGIN SELECT 1; END; DROP TRIGGER r; --": false,
+		} {
+			if err := db.Script(ctx, script); (err != nil) != open || open && !strings.Contains(err.Error(), "COMMIT missing") {
+				t.Errorf("%s gave %v", script, err)
+			}
+		}
+		holds(t, "0,1")
+	})
 	t.Run("a transaction whose writer dies runs again", func(t *testing.T) {
 		tries := 0
 		err := db.Transact(ctx, func(tx *client.Tx) error {

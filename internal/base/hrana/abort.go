@@ -60,41 +60,19 @@ func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
 	if r.Steps[last].Condition.Holds(slices.Repeat([]Outcome{Succeeded}, last), false) {
 		return false // it is the application's own, which needs no failure
 	}
-	own, open := !inherited, inherited // the transaction, as the script means it to be
-	var savepoints []string            // if the first of them began it
+	own, meant := !inherited, sqltext.Nesting{Open: inherited} // the transaction, as the script means it to be
 	for i, step := range r.Steps[:last] {
-		switch kind := sqltext.Classify(step.SQL.Text); kind {
+		switch sqltext.Classify(step.SQL.Text) {
 		case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly:
-			own, open, savepoints = own || outcomes[i] == Succeeded, true, nil
+			own = own || outcomes[i] == Succeeded
 		case sqltext.Commit, sqltext.Rollback:
-			if own || outcomes[i] != Skipped {
-				open, savepoints = false, nil
-			}
-		case sqltext.Savepoint:
-			if !open || len(savepoints) > 0 {
-				open, savepoints = true, append(savepoints, sqltext.SavepointOf(step.SQL.Text))
-			}
-		case sqltext.Release, sqltext.RollbackTo:
-			if len(savepoints) > 0 {
-				savepoints = unwind(savepoints, sqltext.SavepointOf(step.SQL.Text), kind == sqltext.RollbackTo)
-				open = len(savepoints) > 0
+			if !own && outcomes[i] == Skipped {
+				continue
 			}
 		}
+		meant.Follow(step.SQL.Text)
 	}
-	return open
-}
-
-// unwind drops the savepoints after the last of that name, and that one too unless it is kept. An unknown name would
-// have failed the script, so it leaves the first alone.
-func unwind(savepoints []string, name string, keep bool) []string {
-	for i, s := range slices.Backward(savepoints) {
-		if s == name && keep {
-			return savepoints[:i+1]
-		} else if s == name {
-			return savepoints[:i]
-		}
-	}
-	return savepoints[:1]
+	return meant.Open
 }
 
 // InTransaction says whether a request's baton belongs to a transaction that may still commit.
