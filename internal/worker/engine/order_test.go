@@ -231,6 +231,11 @@ func TestAnOvertakenTransactionCantGoByTheOrderOfRowIDs(t *testing.T) {
 			atBank(t, func(_ *testing.T, tn *tenant) { overtaken(tn, ``).script(catchUp).wantConflict(sql) })
 		})
 	}
+	t.Run("in a copy of a whole table, which SQLite makes without a SELECT", func(t *testing.T) {
+		atBank(t, func(_ *testing.T, tn *tenant) {
+			overtaken(tn, `CREATE TABLE copied(name, seq);`).script(catchUp).wantConflict(`INSERT INTO copied SELECT * FROM sqlite_sequence`)
+		})
+	})
 	t.Run("in a table without rowids", func(t *testing.T) {
 		atBank(t, func(_ *testing.T, tn *tenant) {
 			overtaken(tn, ``).script(catchUp + `; INSERT INTO tags VALUES (1, 2)`).wantConflict(`SELECT max(post) FROM tags`)

@@ -71,6 +71,7 @@ var patches = []patch{
 	// OP_SeekRowid and OP_NotExists.
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1816,", "m.seekRow(t1816,"},
 	{"_selectExpander", "m._sqlite3LocateTableItem(", "m.selectFrom("},
+	{"_sqlite3Insert", "m._sqlite3LocateTableItem(", "m.selectFrom("}, // in xferOptimization
 	{"_sqlite3InitOne", "m.Xsqlite3_exec(", "m.readSchemaRows("},
 	{"_sqlite3Prepare", "m._sqlite3BtreeGetMeta(", "m.readCookie("},
 	{"_malloc", "m.memImp.Grow(int64(v1), maxMem)", "m.grow(int64(v1))"},
