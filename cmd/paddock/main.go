@@ -5,10 +5,23 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
+
+	"paddock/internal/base/logqueue"
 )
+
+// stderr takes the program's last error.
+var stderr io.Writer = os.Stderr
+
+// queuedStderr is for a server, which a stalled reader must keep neither from its work nor from exiting.
+var queuedStderr = sync.OnceValue(func() io.Writer {
+	stderr = logqueue.New(os.Stderr)
+	return stderr
+})
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -19,7 +32,7 @@ func main() {
 	}
 	makeDecimal(root)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "paddock:", err)
+		fmt.Fprintln(stderr, "paddock:", err)
 		os.Exit(1)
 	}
 }

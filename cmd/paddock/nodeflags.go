@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/base/logqueue"
 	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
 )
@@ -72,7 +71,7 @@ func (n *nodeFlags) config() (cluster.Config, error) {
 	err = errors.Join(cluster.CheckName(c.Name), cluster.CheckAddress(c.Advertise),
 		coordinatorsErr, storesErr, secretErr, level.UnmarshalText([]byte(n.logLevel)))
 
-	c.Logger = slog.New(slog.NewTextHandler(logqueue.New(os.Stderr), &slog.HandlerOptions{Level: level})).With("node", c.Name)
+	c.Logger = slog.New(slog.NewTextHandler(queuedStderr(), &slog.HandlerOptions{Level: level})).With("node", c.Name)
 	slog.SetDefault(c.Logger)
 	c.Metrics = newRegistry()
 	return c, err

@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/httpconn"
-	"paddock/internal/base/logqueue"
 	"paddock/internal/base/threads"
 	"paddock/internal/clients/proxy"
 )
@@ -48,7 +46,7 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 	key := f.String("tls-key", "", "the PEM key of that certificate")
 	metrics := addMetricsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config := proxy.Config{Logger: slog.New(slog.NewTextHandler(logqueue.New(os.Stderr), nil))}
+		config := proxy.Config{Logger: slog.New(slog.NewTextHandler(queuedStderr(), nil))}
 		workers, reachErr := cluster.reach()
 		var tlsErr error
 		config.TLS, tlsErr = httpconn.LoadTLS(*cert, *key, config.Logger)
