@@ -204,6 +204,8 @@ func undoes(path string) (bool, error) {
 		"rename it, or add it by itself with --name %s", path, name)
 }
 
+const adviceOnOrder = "name the files in their order, or if that is it, add them one at a time"
+
 // order sorts files as their tool would. A shell puts 10 before 2.
 func order(files []File, whole bool) error {
 	paths := map[string]string{}
@@ -229,8 +231,7 @@ func order(files []File, whole bool) error {
 		case whole:
 			return fmt.Errorf("%s and %s have the same number; name the files, in their order", a.Path, b.Path)
 		case inShellOrder(a.Name, b.Name):
-			return fmt.Errorf("%s and %s have the same number, and seem to be in a shell's order; "+
-				"name the files in their order, or if that is it, add them one at a time", a.Path, b.Path)
+			return fmt.Errorf("%s and %s have the same number, and seem to be in a shell's order; "+adviceOnOrder, a.Path, b.Path)
 		}
 	}
 	return nil
@@ -251,7 +252,7 @@ func sortNumbered(files []File) error {
 		}
 		slices.SortStableFunc(files[start:end], byVersion)
 		if highest != nil && byVersion(*highest, files[start]) > 0 {
-			return fmt.Errorf("%s comes after %s by its number, so the place of %s between them is unclear; name the files in their order",
+			return fmt.Errorf("%s comes after %s by its number, so the place of %s between them is unclear; "+adviceOnOrder,
 				highest.Path, files[start].Path, files[start-1].Path)
 		}
 		highest = &files[end-1]

@@ -83,7 +83,7 @@ func TestNumberedFilesAreSortedBesideOthers(t *testing.T) {
 		"1_1_a.sql 1_2_b.sql 1_10_c.sql":                      "1_1_a 1_2_b 1_10_c",
 		"1_10_c.sql 1_1_a.sql 1_2_b.sql":                      "error: 1_10_c.sql and 1_1_a.sql have the same number, and seem to be in a shell's order; name the files in their order, or if that is it, add them one at a time",
 		"1_b.sql fix.sql 1_a.sql":                             "1_b fix 1_a",
-		"10_c.sql 1_a.sql fix.sql views.sql 20_d.sql 2_b.sql": "error: 10_c.sql comes after 2_b.sql by its number, so the place of views.sql between them is unclear; name the files in their order",
+		"10_c.sql 1_a.sql fix.sql views.sql 20_d.sql 2_b.sql": "error: 10_c.sql comes after 2_b.sql by its number, so the place of views.sql between them is unclear; name the files in their order, or if that is it, add them one at a time",
 	} {
 		lay(t, given)
 		if got := read(strings.Fields(given)...); got != want {
