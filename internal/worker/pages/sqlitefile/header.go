@@ -105,10 +105,18 @@ func (h *Header) leaveWAL() { h[writeVersionAt], h[readVersionAt] = 1, 1 }
 // Supersede gives the header a change counter and a schema cookie beyond those of the file that it
 // replaces, so that open connections drop their caches and prepared statements.
 func (h *Header) Supersede(replaced *Header) {
-	counter := max(h.field(changeCounterAt), replaced.field(changeCounterAt)) + 1
+	counter := beyond(h.field(changeCounterAt), replaced.field(changeCounterAt))
 	if h.size() != 0 {
 		h.setField(validForAt, counter)
 	}
 	h.setField(changeCounterAt, counter)
-	h.setField(schemaCookieAt, max(h.field(schemaCookieAt), replaced.field(schemaCookieAt))+1)
+	h.setField(schemaCookieAt, beyond(h.field(schemaCookieAt), replaced.field(schemaCookieAt)))
+}
+
+// beyond returns the value after the later of two readings of a counter that wraps.
+func beyond(a, b uint32) uint32 {
+	if int32(a-b) > 0 {
+		return a + 1
+	}
+	return b + 1
 }
