@@ -20,7 +20,6 @@ Not tried: real power cuts, torn writes, bad sectors, a frozen file system, two 
 
 ## Leads, from the code
 
-- A missing *first* segment is not reported as damage. A replica that lay wholly in it, of a series that is still current, may count as empty and not as lost.
 - A fork, export or restore of the past on a worker that is short of disk can store nothing, and may get 429 at every try.
 - A worker with an empty disk cache is slow for its own tenants too. With about 300 MiB free, scans of tenants of some tens of MB met `SQL_TIMEOUT` on a busy machine.
 - Several slow snapshots can together hold a tenant's whole share of unsaved pages.

@@ -4,14 +4,12 @@ An independent tester (a model) left these. None has a script.
 
 ## Seen once
 
-- `SELECT ?3` with only the named argument `?3` fails for the lack of parameter 1.
+- `SELECT ?3` with only the named argument `?3` gets `ARGS_INVALID`, for the lack of parameter 1. It repeats, and nothing is run.
 
 ## Only read
 
 - In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the `retrying` function in docs/sql.md.
 - The proxy reserves 32 MiB for each chunked request, however small. Eight at once leave every request over 64 KiB without retries.
-- The proxy corrects its clock only on a `KEY_EXPIRED` that has a status. For a `RELEASE` or a `ROLLBACK` in a transaction, the worker may turn that into a 200.
-- The proxy doesn't ask whether a keyed request's client has closed its half of the connection, so a proxy that wakes from a pause may open a stale transaction.
 
 ## Untried
 

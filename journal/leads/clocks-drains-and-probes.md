@@ -19,7 +19,6 @@ By an independent tester (a model), on the real program. It found no bug.
 
 ## Leads
 
-- The proxy now refuses a keyed request whose client has closed its own half: 36 of 40 got 503, reads too, where all 40 used to be answered.
-  That is meant, and a worker that forwards does the same, but only docs/api.md says so, and not docs/proxy.md. The writer itself answers them.
-- Read, not run: a stream that is held only for a resend doesn't count towards the 256, and nothing looks for room when it begins another transaction. So a tenant may have a few more.
+- Read, not run: a stream that is held only for a resend doesn't count towards the 256, and nothing looks for room when it begins another transaction.
+  A tenant has at most 8 such, and gets no new stream while 256 are in use, so it stays at 264 or fewer. Their memory is counted.
 - Not tried: reads that hang, a store on another cluster's directory, a disk that is really saturated, and the JavaScript client.

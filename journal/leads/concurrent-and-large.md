@@ -4,17 +4,12 @@ From an independent tester (a model).
 
 ## Seen, and not recorded as bugs
 
-- `DB.Script` with `BEGIN` and no `COMMIT` returns nil, and applies nothing. The shell calls that an error.
 - `@libsql/client` ignores a named argument that the statement lacks on a local file. Paddock gives `ARGS_INVALID`.
-- After an `UPDATE`, `database/sql` gives a `LastInsertId` of 0, where SQLite gives the connection's last.
 
 ## Only read
 
 - `Transact` takes a statement that is over `request_bytes` for a lost transaction, so it would send it again for 30 s.
-- Flyway's `V0__x.sql` is left out of its table's rows, so it may run again if it is the only one that was applied.
-- A Drizzle migration whose name starts with a timestamp never looks like that tool's own, so an edited one runs again if no other row matches.
 - The shell knows a paste's opening mark only if its six bytes come in one read.
-- A byte order mark in the middle of a script, as from joining files, hides a `CREATE TRIGGER` from the shell's splitter.
 
 ## Untried
 

@@ -15,9 +15,5 @@ or [left out](../bugs/nested-folder-is-skipped.md), and needless failures: of [a
 
 ## Leads
 
-- Fixed: [a clock that is set right led to negative stamps](../bugs/clock-set-right-sends-negative-stamps.md).
-- By reading: dbmate and Atlas sort names as text, so `202701021530_b.sql` among times with seconds runs first here, and in its place there. [That is fixed](../bugs/glob-runs-ten-before-two.md).
-- By reading: `1_1_a.sql`, `1_2_b.sql` and `1_10_c.sql` have one number, so a glob runs them in the shell's order. That is now refused.
-- Fixed: [a blocked event loop resent a slow query](../bugs/blocked-event-loop-resends-query.md).
 - By reading: a cursor that waited long for its writer has as little as 250 ms for each later proof.
 - Not tried: a proxy with a wrong clock, a pause of over 10 minutes, links with real delay (the machine has no `netem`), TLS, Prisma and Kysely.

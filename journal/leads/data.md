@@ -2,7 +2,6 @@
 
 An independent tester (a model) saw these once, and judged them small:
 
-- `ALTER COLUMN` from `TEXT` to `REAL` accepts `'1152921504606847000'`, which is stored as 1152921504606846976. 0.2.0 refused it.
 - A script that opens with `PRAGMA defer_foreign_keys=TRUE;` and has only `CREATE` and `INSERT` is refused if its last statement has no semicolon, or if it says `BEGIN TRANSACTION;` after 600 statements. 0.2.0 ran both, and the changelog gives no step.
 - A CRLF script with quoted line ends and one last LF now fails, after its statements have applied.
 - In a migration, an `ALTER COLUMN` after a parent's `DROP TABLE` drops the table of old orphans that the two share. The migration is then blamed for those orphans.

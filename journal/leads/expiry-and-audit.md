@@ -16,5 +16,5 @@ An independent tester (a model) tried the fixes since 677cc5f on real processes.
 
 - 23 of 67 slow exports of the past were cut in the mixed runs. Moves, sleeps, deletes and kills went on beside them, and no cut was traced. None was cut without those.
 - By the code, SQL with a named token waits up to 400 ms for the audit file on a slow disk. A slow fsync from the fault file didn't delay it, so that path may lack a test.
-- By the code, if the audit file's rewrite outlasts its wait and the worker then crashes, events that were stored come again under another name.
+- By the code, if a hung disk holds up the audit file's rewrite, and the worker then crashes, events that were stored come again under another name. The guarantees except a disk that fails.
 - Untried: a real swap of storage, tied votes on the time, files of failed uploads, the time to a checkpoint across moves, the dashboard, and an upgrade a worker at a time.

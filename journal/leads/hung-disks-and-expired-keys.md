@@ -19,7 +19,5 @@ Five bugs came from reading and from single trials. None loses data: [hung reads
 
 ## Leads
 
-- **A stamped key often outlives its 10 minutes.** In 22 minutes with frequent restarts, none expired. By the code, merges renew a segment's date, and time spent cold counts only after three hours. That is safe, but "then refused for good" reads as a time.
-- A worker on an emptied directory, with the coordinators down, served SQL and stood by, but failed `/readyz` throughout.
-- Only read: a key whose first send had a stamp and never ran, and whose second had none, can run again with that stamp once the plain receipt is gone.
+- A worker on an emptied directory, with the coordinators down, served SQL and stood by, but failed `/readyz` throughout. It has no list of the nodes, and docs/api.md says that such a worker isn't ready.
 - Untried: torn sectors, a real device whose reads hang, hung disks with thousands of tenants or while a group is added, a worker's new address without coordinators, and the proxy and the clients at a key's expiry.

@@ -21,5 +21,3 @@ or [stalled neighbours](../bugs/slow-cursors-stall-neighbours.md), [limits witho
 
 - In one run of four, only 35 of 40 cursors with rows of 2 MB ended whole on a worker of 1 GiB. Their errors weren't kept. In a like run, 4 got 429 before their first row.
 - Cursors share their tenant's `memory_bytes`, so one of 40 with rows of 5 MB can end with `SQLITE_NOMEM`, before these fixes too.
-- By reading: a node that ends with an error prints it past the log's queue (cmd/paddock/main.go), so a stalled reader keeps its process from exiting.
-- By reading: files named in their order, with an unnumbered one between numbers that fall, are refused with the advice to name them in their order.

@@ -15,8 +15,5 @@ It found [a restore that a pause left unheld](../bugs/paused-snapshot-is-not-hel
 
 ## Leads
 
-- **Rival undeletes may starve each other.** Once, in `verify --seed 7 --proxy` on starved cores, with a worker paused and then a store slowed, four undeletes of one name all failed, and its SQL got 503 for 9 s.
-  Nothing was lost. 73 tries of four rivals beside a slow store didn't repeat it. With all stores distant [it repeated](../bugs/rival-undeletes-undo-each-other.md).
 - **Ctrl-C waits behind a paste** of over 4 KB that came while a statement ran, so it doesn't interrupt that statement.
-- **A restore ignores a client's `Idempotency-Key`**, so a repeat restores again, over later commits. The manual now says that keys are for SQL.
 - A restore's receipt after its point has expired was only read, since only a worker's own resend reaches it.

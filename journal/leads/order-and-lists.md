@@ -33,9 +33,6 @@ Seen, and not recorded as bugs:
 
 By reading, and untried:
 
-- Drizzle's early rows count as strays if the files have timestamps for names, which would hold such a tenant at its next migration.
 - A transaction that has yielded keeps a baton that says it has the turn, so it may wait for the turn on a reserved connection. A request over 32 KiB can't get round that by a shared one.
-- `Tx.Commit` after a literal `COMMIT` statement returns an error, though all was applied.
-- A word in double quotes isn't a value to `HasValues`, though SQLite may read it as a string.
 
-Only read: the fixes for Flyway, diesel, dumps, pastes, scanned times, the proxy's old lease and timing. A migration without room is still open, and wasn't tried. Peak memory wasn't measured.
+Only read: the fixes for Flyway, diesel, dumps, pastes, scanned times, the proxy's old lease and timing. A migration without room wasn't tried. Peak memory wasn't measured.

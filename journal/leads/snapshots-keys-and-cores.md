@@ -5,7 +5,6 @@ and [a statement that starves](../bugs/own-queries-starve-long-statement.md).
 
 ## Leads
 
-- A concurrent transaction's keyed request of an `INSERT` and a `ROLLBACK` gets `STREAM_EXPIRED` when it is resent, not its first answer. [That is fixed](../bugs/undone-write-loses-its-answer.md).
 - After a restart of one of three workers with 36,000 open tenants, 11,000 still lacked a standby 35 s later. All nodes and the load shared three cores, and one read had waited 17 s.
 - Not reached: a worker that says it is crowded. The smallest held just under 40,000 tenants.
 - Not tried: a hung disk under the index of keys or the proxy's files, receipts of workers' keys from 0.2.0, and migrations that are refused room together.

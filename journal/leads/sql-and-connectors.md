@@ -18,12 +18,7 @@ The fixes of the last three held when it tried them again. The tools' tables wer
 
 ## Leads
 
-Seen once, and not recorded as bugs:
-
-- Python's dump loads into a migrated tenant if its client goes on after "table already exists".
-
 By reading, and untried:
 
 - Unread cursors can take all of a proxy's 1,024 connections to a worker, which other tenants' first and large requests need.
-- `INSERT INTO a SELECT * FROM b` may be copied with no SELECT that `selectFrom` hears of.
 - The cases of a plan's age, and of a tenant's own `libsql_migrations` in an export, were only read.

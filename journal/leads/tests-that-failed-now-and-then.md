@@ -10,7 +10,7 @@ These were faults of the tests. An independent checker (a model) judged each cha
 | `TestShowMarksWhatIsOldOrHeld` | A standby claimed the tenant between two kills | The nodes are paused first, and die in another order | It avoids a 503 from `show` during a stuck takeover, which the manual now states. That is a narrower promise, and no fix |
 | Tests that name standbys | A lease waits only 25 ms for its second | They wait for both | Sound |
 | Storage alone rebuilds a cluster | Stores may tell new workers of the lost ones | Two variants | Weaker at first. A drain must now give one of three true errors |
-| `TestARestartedWorkerServesNoOldSchema` | It met the 503 of a worker that hasn't reached storage | It retries that message alone | No weaker. But it passes with both guards on enrolment removed, as by reading the old one would |
+| `TestARestartedWorkerServesNoOldSchema` | It met the 503 of a worker that hasn't reached storage | It retries that message alone | No weaker. It passes with both guards on enrolment removed, since a waking tenant also reads the plan. `TestAWorkerThatCannotEnrolTakesNoTokenAndRunsNoSQL` fails without either |
 | Two tests of the audit log | They read one page, and the hour turned | They read all | Sound |
 | `TestAnOldDiskBringsBackNothing` | A claim of its set-up was refused, with no rival, while a store caught up. Storage may do that | It claims the next number, as a worker does | Sound. With the restarted store's scan held back and a peer's fsync 100 ms late, the old test failed so 5 times of 5 and the new one never; the contract promises no claim success, and the refusal costs only a number. As strict: both fail with no fence on publishes or no deletion, though a broken merge fails either only in some runs |
 | Property tests | Each run drew new cases, and 1% of runs met a bug | CI gives them a seed | No assertion changed, but CI finds no new cases |

@@ -6,7 +6,6 @@ Seen, and judged small:
 
 - With two stores of a later group down, `token revoke` takes 10 s and gets 504, "any that storage failed to list". 0.2.0 succeeded.
 - A migration that rebuilds a parent is blamed for old orphans if it first renames their table or column, or rolls back to a savepoint from before its first write. It fails, and harms nothing.
-- A `skip` of a held import's first migration ends its 409, though it lacks the others.
 
 From the code, untried:
 
