@@ -13,9 +13,10 @@ def check(w: World) -> Verdict:
         t = c.tenant(f"t{i}", "CREATE TABLE t(n UNIQUE)", "INSERT INTO t VALUES (1)")
         for _ in range(KEPT_BY_EACH):
             stream = Stream(t)
-            if stream.sql("BEGIN CONCURRENT", "SELECT n FROM t").good:
-                if "SQLITE_CONSTRAINT" not in str(stream.last(f"SELECT zeroblob({size})", "INSERT OR ROLLBACK INTO t VALUES (1)")):
-                    stream.send(CLOSE)  # so that no transaction stays open
+            if not stream.sql("BEGIN CONCURRENT", "SELECT n FROM t").good:
+                continue
+            if "SQLITE_CONSTRAINT" not in str(stream.last(f"SELECT zeroblob({size})", "INSERT OR ROLLBACK INTO t VALUES (1)")):
+                stream.send(CLOSE)  # so that no transaction stays open
     errors = [Stream(bystander).sql("BEGIN CONCURRENT", "SELECT n FROM t").error for _ in range(4)]
     refused = [error for error in errors if error]
     assert all("OVERLOADED" in error for error in refused), refused
