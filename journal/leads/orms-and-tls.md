@@ -13,7 +13,7 @@ An independent tester (a model) followed the manual from a fresh clone, and then
 |---|---|
 | The quick start, the JavaScript example, and the examples of docs/go-client.md | They work as written |
 | 23,162 operations of Prisma 7.10 and Kysely 0.28 over TLS, by proxies, `retryingFetch` and workers. 130 events: kills, stops, pauses, moves, sleeps, 17 migrations, and jumps of a proxy's clock | None was lost, doubled, split or stale, and none that was refused applied. The checker caught a planted loss and a planted half |
-| 2,572 keys over 13 minutes through the proxy, most of them stamped by the client | About 1,900 resends got the first answer or, from 10 minutes on, a refusal. None ran twice |
+| 2,572 keys over 13 minutes through the proxy, most of them stamped by the client | 1,831 resends got the first answer or, from 10 minutes on, a refusal. None ran twice |
 | 128 random changes of schema by drizzle-kit, through `migrate` of the client and of Paddock, against libSQL | They differ only as documented: a new default changes no row |
 | `prisma migrate deploy` (6.16), and Kysely's migrator up and down | They work |
 | TLS: hang-ups, 400 stalled handshakes, an export and import of 60 MB through the proxy, renewals | Nothing wrong |
