@@ -67,6 +67,8 @@ func (*sealingLog) Begin() {}
 
 func (*sealingLog) Running() {}
 
+func (*sealingLog) Busy() {}
+
 func officeSchema() string {
 	var sql strings.Builder
 	for i := range 57 {

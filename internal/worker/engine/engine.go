@@ -84,6 +84,8 @@ type Log interface {
 	Begin()
 	// Running is called again and again while long SQL makes progress.
 	Running()
+	// Busy is called again and again while it waits for a core or for memory, which its deadline doesn't bound.
+	Busy()
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.
 	// The answer shows that record, or if the draft is empty only the pages as of pagesAt.

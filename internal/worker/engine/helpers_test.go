@@ -107,6 +107,8 @@ func (requestLog) Begin() {}
 
 func (requestLog) Running() {}
 
+func (requestLog) Busy() {}
+
 func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte, shown lease.TXID) (lease.TXID, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

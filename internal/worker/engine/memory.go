@@ -60,6 +60,7 @@ func (d *Database) reserve(ctx context.Context, req *Request, bytes int64) error
 		if d.closed.Load() {
 			return ErrClosed
 		}
+		req.Log.Busy()
 		return ctx.Err()
 	})
 	if !req.Deadline.IsZero() {
@@ -103,7 +104,7 @@ func (r *run) claimMemory(more int64) error {
 		return &restartError{need + min(need, ordinaryMemory)}
 	}
 	r.req.task.Pause()
-	return claim.Await(need+need/4, memoryPatience, r.unwanted)
+	return claim.Await(need+need/4, memoryPatience, r.waiting)
 }
 
 // keptMemory is what the run holds while it waits for its client.

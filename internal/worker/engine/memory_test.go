@@ -104,7 +104,25 @@ func TestOneCallClaimsItsMemoryBeforeItTakesIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	_, _, err := tn.Serve(ctx, tn.request("", tn.stream().body(execute(blob))), nil)
+	// Such a wait is reported again and again, or a router on slow links would take the request for lost.
+	patient, leave := context.WithTimeout(t.Context(), time.Minute)
+	defer leave()
+	req, reports := tn.request("", tn.stream().body(execute(blob))), 0
+	req.Log = reportingLog{req.Log, func() {
+		if reports++; reports == 10 {
+			leave()
+		}
+	}}
+	_, _, left := tn.Serve(patient, req, nil)
 	close(release)
 	is(t, err, context.DeadlineExceeded)
+	is(t, left, context.Canceled)
 	tn.stream().want(blob, "5000000")
 }
+
+type reportingLog struct {
+	engine.Log
+	report func()
+}
+
+func (l reportingLog) Busy() { l.report() }

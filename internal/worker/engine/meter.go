@@ -111,7 +111,15 @@ const (
 	freeTime  = 100 * time.Millisecond
 )
 
-func (r *run) yield() error { return r.req.task.Yield(r.engine.now, r.unwanted) }
+func (r *run) yield() error { return r.req.task.Yield(r.engine.now, r.waiting) }
+
+// waiting is called again and again while the run waits for a core or for memory. It says why that wait must end, if it must.
+func (r *run) waiting() error {
+	if r.req.Log != nil {
+		r.req.Log.Busy()
+	}
+	return r.unwanted()
+}
 
 // offTheClock calls a function that waits for others. That doesn't count against the limit on time.
 func (r *run) offTheClock(wait func() error) error {

@@ -15,6 +15,13 @@ type sealed struct {
 	image   *pagefile.Image // if the change was uploaded; the writer then holds the archive's turn
 }
 
+// Large says whether the draft has so many pages that Seal may upload it.
+func (w *Writer) Large() bool {
+	w.db.mu.Lock()
+	defer w.db.mu.Unlock()
+	return len(w.draft) > MaxChange/PageSize/2
+}
+
 // Seal appends the draft to dst as one change, or nothing if there is no draft. A draft too large
 // for [MaxChange] is uploaded first, and the change only names it.
 //

@@ -14,6 +14,7 @@ const reportEvery = 500 * time.Millisecond
 type allowance struct {
 	deadline time.Time
 	left     time.Duration // when its work began; 0 until then
+	busyAt   time.Duration // from its arrival until its router last heard from Busy
 }
 
 // patience returns how long the request may still wait.
@@ -37,4 +38,29 @@ func (a *attempt) Running() {
 	if a.Ran = ran; a.Report != nil {
 		a.Report(ran)
 	}
+}
+
+// Busy implements [engine.Log]. On slow links the router gives up a request that has no report. This
+// one earns it no time, since what it waits for may have failed.
+func (a *attempt) Busy() {
+	if now := time.Since(a.arrived); now >= a.busyAt+reportEvery && a.Report != nil {
+		a.busyAt = now
+		a.Report(max(a.Ran, time.Nanosecond))
+	}
+}
+
+// keepBusy calls Busy from another goroutine, until stop has returned.
+func (a *attempt) keepBusy() (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for ticks := time.Tick(reportEvery / 2); ; {
+			select {
+			case <-ticks:
+				a.Busy()
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
 }

@@ -95,6 +95,9 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 
 // Commit implements [engine.Log].
 func (a *attempt) Commit(ctx context.Context, w *pages.Writer, answer []byte, pagesAt lease.TXID) (lease.TXID, error) {
+	if a.Report != nil && w.Large() {
+		defer a.keepBusy()()
+	}
 	txid, err := a.t.commit(ctx, a.d, w, a, answer, pagesAt)
 	a.doubt = a.doubt || err == nil
 	return txid, err

@@ -90,3 +90,24 @@ func TestLongSQLReportsHowLongItHasRun(t *testing.T) {
 		t.Fatalf("after %v it had reported %v", time.Since(began), req.Ran)
 	}
 }
+
+func TestAnUploadIsReportedButEarnsNoTime(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	f.storage.hangs.Store(true)
+	defer f.storage.hangs.Store(false)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	req, reports := request("a", call.PipelineV2, pipeline("", true, "INSERT INTO t VALUES (randomblob(1500000))")), 0
+	req.Report = func(ran time.Duration) {
+		if ran <= 0 || ran > req.Ran+time.Millisecond {
+			t.Errorf("it reports %v, and its SQL ran for %v", ran, req.Ran)
+		}
+		if reports++; reports == 3 {
+			cancel()
+		}
+	}
+	if _, err := f.workers[0].Serve(ctx, req); ctx.Err() == nil {
+		t.Fatalf("it ended with %v after %d reports", err, reports)
+	}
+}
