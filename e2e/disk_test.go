@@ -129,3 +129,25 @@ func TestAWorkerWhoseReadsHangGivesUpItsTenants(t *testing.T) {
 		t.Errorf("%s is still the writer", now)
 	}
 }
+
+func TestRequestsAtAWriterWhoseDiskHasJustHungAreAnswered(t *testing.T) {
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"a large change":   "INSERT INTO t VALUES (0, randomblob(1500000)) RETURNING 20000",
+		"a read of a file": "SELECT count(pad) FROM t",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startDiskSite(t)
+			sick := s.Node(s.writer)
+			direct := viaWorker(t, sick.URL, s.AdminToken)
+			direct.client.Timeout = time.Minute
+			s.admin("POST /v1/tenants/books/sleep", "").is(http.StatusOK) // the worker keeps its file in the disk cache
+			s.admin("POST /v1/tenants/books/move", `{"to":"`+s.writer+`"}`).is(http.StatusOK)
+			direct.sql(s.token, "SELECT v FROM t LIMIT 1").gives("0")
+			s.set(s.writer, fault.Plan{ReadDelay: time.Hour, WriteDelay: time.Hour, SyncDelay: time.Hour})
+			defer sick.Kill()
+			time.Sleep(time.Second) // for the plan to be read, and well before the hang is noticed
+			direct.sql(s.token, sql).gives("20000")
+		})
+	}
+}

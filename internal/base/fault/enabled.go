@@ -46,17 +46,22 @@ func Off(r Rule) bool { return slices.Contains(plan.Load().Off, r) }
 func Disk(op DiskOp) error {
 	p := plan.Load()
 	switch {
-	case op == Write && p.DiskFull:
+	case (op == Write || op == WritePages) && p.DiskFull:
 		return syscall.ENOSPC
 	case op == Sync && p.SyncFails:
 		return syscall.EIO
 	case op == Read:
 		time.Sleep(p.ReadDelay)
+	case op == WritePages:
+		time.Sleep(p.WriteDelay)
 	case op == Sync:
 		time.Sleep(p.SyncDelay)
 	}
 	return nil
 }
+
+// SlowReads says whether a test delays reads, so that none may pass for one from the kernel's cache.
+func SlowReads() bool { return plan.Load().ReadDelay > 0 }
 
 // FreeDisk returns the measured room on a disk, or what a test has put in its place.
 func FreeDisk(measured int64) int64 { return cmp.Or(plan.Load().FreeDisk, measured) }

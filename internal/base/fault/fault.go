@@ -35,16 +35,19 @@ const (
 	Read  DiskOp = "read"
 	Write DiskOp = "write"
 	Sync  DiskOp = "sync"
+
+	WritePages DiskOp = "write-pages" // a Write to a worker's disk cache or spill file
 )
 
 // A Plan is the set of faults in force. A node reads it, as JSON, from the file that
 // PADDOCK_FAULT_FILE names: at its start, and then every 20 ms.
 type Plan struct {
-	Off       []Rule        `json:"off"`
-	SyncDelay time.Duration `json:"sync_delay"`
-	ReadDelay time.Duration `json:"read_delay"` // of a worker's log and cached files, and of a store's files
-	SyncFails bool          `json:"sync_fails"`
-	DiskFull  bool          `json:"disk_full"`
-	FreeDisk  int64         `json:"free_disk"` // the bytes that a worker finds free, unless it is 0
-	ClockSkew time.Duration `json:"clock_skew"`
+	Off        []Rule        `json:"off"`
+	SyncDelay  time.Duration `json:"sync_delay"`
+	ReadDelay  time.Duration `json:"read_delay"`  // of a worker's log and cached files, and of a store's files
+	WriteDelay time.Duration `json:"write_delay"` // of WritePages. That of a log is part of its SyncDelay
+	SyncFails  bool          `json:"sync_fails"`
+	DiskFull   bool          `json:"disk_full"`
+	FreeDisk   int64         `json:"free_disk"` // the bytes that a worker finds free, unless it is 0
+	ClockSkew  time.Duration `json:"clock_skew"`
 }

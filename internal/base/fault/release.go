@@ -13,6 +13,9 @@ func Off(Rule) bool { return false }
 // Disk is called before each read, write and fsync of a node's own disk. A test may delay or fail it.
 func Disk(DiskOp) error { return nil }
 
+// SlowReads says whether a test delays reads, so that none may pass for one from the kernel's cache.
+func SlowReads() bool { return false }
+
 // FreeDisk returns the measured room on a disk, or what a test has put in its place.
 func FreeDisk(measured int64) int64 { return measured }
 

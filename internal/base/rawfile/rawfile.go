@@ -5,24 +5,45 @@
 package rawfile
 
 import (
+	"errors"
 	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"paddock/internal/base/buffer"
+	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/room"
 )
 
 // ReadAt is f.ReadAt, which it calls unless all the bytes are cached. f should be
-// opened with O_NOATIME, since to note the time can wait for the disk.
+// opened with O_NOATIME, since to note the time can wait for the disk. It returns [room.ErrHung] rather than wait for a disk that hangs.
 func ReadAt(f *os.File, dst []byte, at int64) (int, error) {
 	var n uintptr
 	fsutil.WhileOpen(f, func(fd uintptr) {
 		vector := unix.Iovec{Base: unsafe.SliceData(dst), Len: uint64(len(dst))}
 		n, _, _ = unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(at), 0, unix.RWF_NOWAIT)
 	})
-	if int(n) == len(dst) {
+	if int(n) == len(dst) && !fault.SlowReads() {
 		return len(dst), nil
 	}
-	return f.ReadAt(dst, at)
+	return readFromDisk(f, dst, at)
+}
+
+// readFromDisk reads into memory of its own, which a call that is given up may still fill.
+func readFromDisk(f *os.File, dst []byte, at int64) (int, error) {
+	disk, own, n := room.Local(), buffer.Get(len(dst)), 0
+	err := disk.Await(func() (err error) {
+		defer disk.Begin().End()
+		if err = fault.Disk(fault.Read); err == nil {
+			n, err = f.ReadAt(*own, at)
+		}
+		return err
+	})
+	if errors.Is(err, room.ErrHung) {
+		return 0, err
+	}
+	defer buffer.Put(own)
+	return copy(dst, (*own)[:n]), err
 }

@@ -77,8 +77,8 @@ func (d *Disk) SetCache(c Cache) {
 // makeFree shrinks the cache until so much is free, and returns what is.
 func (d *Disk) makeFree(bytes int64) int64 {
 	free := d.Free()
-	if c := d.cache.Load(); free < bytes && c != nil {
-		c.Shrink(bytes - free)
+	if c := d.cache.Load(); free < bytes && c != nil && !d.Hung() {
+		_ = d.Await(func() error { c.Shrink(bytes - free); return nil }) // if the disk hangs, the room just isn't there
 		return d.Free()
 	}
 	return free

@@ -20,6 +20,17 @@ func (c *Cache) makeRoom() (evicted bool) {
 	if !c.frames.crowded.Load() {
 		c.frames.crowded.Store(true)
 	}
+	if c.spill.inUse.Load() == 0 {
+		return c.sweep()
+	}
+	// Each spilled page is handed to another goroutine, which is slow from one that is tied to its thread.
+	result := make(chan bool, 1)
+	go func() { result <- c.sweep() }()
+	return <-result
+}
+
+// sweep is one round of eviction.
+func (c *Cache) sweep() (evicted bool) {
 	reach, spill, freed := c.frames.reach(), true, 0
 	for seen := 0; freed < evictBatch && seen < evictReach; seen++ {
 		f := frame(c.hand.Add(1) % reach)

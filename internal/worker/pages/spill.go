@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -20,6 +21,7 @@ type spillFile struct {
 	file  *os.File
 	limit int64 // slots
 	inUse atomic.Int64
+	late  atomic.Int64 // changes that were given up, and haven't returned
 
 	mu    sync.Mutex
 	slots slotList
@@ -37,16 +39,43 @@ func openSpillFile(path string, bytes int64) (*spillFile, error) {
 
 func (s *spillFile) close() error { return s.file.Close() }
 
+// change makes a call that changes the file, or gives it up if the disk hangs. It may then still take effect,
+// so no other is made until it has returned: that one might be for the same slot.
+func (s *spillFile) change(call func() error) error {
+	if room.Local().Hung() || s.late.Load() > 0 {
+		return room.ErrHung
+	}
+	returned := make(chan struct{})
+	err := room.Local().Await(func() error {
+		defer close(returned)
+		return call()
+	})
+	if errors.Is(err, room.ErrHung) {
+		s.late.Add(1)
+		go func() {
+			<-returned
+			s.late.Add(-1)
+		}()
+	}
+	return err
+}
+
 // write returns the page's slot, or 0 and the reason.
 func (s *spillFile) write(p *page) (uint32, error) {
-	if err := fault.Disk(fault.Write); err != nil {
-		return 0, err
-	}
 	slot, err := s.take()
 	if err != nil {
 		return 0, err
 	}
-	if _, err := s.file.WriteAt(p[:], int64(slot)*PageSize); err != nil {
+	own := pagePool.Get().(*page)
+	*own = *p
+	err = s.change(func() (err error) {
+		defer pagePool.Put(own)
+		if err = fault.Disk(fault.WritePages); err == nil {
+			_, err = s.file.WriteAt(own[:], int64(slot)*PageSize)
+		}
+		return err
+	})
+	if err != nil {
 		s.free(slot)
 		return 0, err
 	}
@@ -68,8 +97,9 @@ func (s *spillFile) take() (uint32, error) {
 }
 
 func (s *spillFile) read(slot uint32, hash uint64, dst *page) error {
-	defer room.Local().Begin().End()
-	if _, err := rawfile.ReadAt(s.file, dst[:], int64(slot)*PageSize); err != nil {
+	if _, err := rawfile.ReadAt(s.file, dst[:], int64(slot)*PageSize); errors.Is(err, room.ErrHung) {
+		return fmt.Errorf("%w: read an unsaved page: %w", ErrUnavailable, err)
+	} else if err != nil {
 		return fmt.Errorf("%w: read an unsaved page: %w", ErrCorrupt, err)
 	}
 	if pagefile.Hash(dst) != hash {
@@ -93,14 +123,18 @@ const minHole = 64
 func (s *spillFile) trim() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.slots.last > 0 && len(s.slots.free) == int(s.slots.last) && s.file.Truncate(0) == nil {
+	if s.slots.last > 0 && len(s.slots.free) == int(s.slots.last) && s.change(func() error { return s.file.Truncate(0) }) == nil {
 		s.slots = slotList{limit: s.slots.limit}
 	}
 	s.slots.trim(readySlots, func(first, n uint32) {
 		if n >= minHole {
-			_ = fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize) // only on a disk that takes no writes; the slot is overwritten at its next use
+			_ = s.punch(first, n) // it only takes up room
 		}
 	})
+}
+
+func (s *spillFile) punch(first, n uint32) error {
+	return s.change(func() error { return fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize) })
 }
 
 // erase removes from the disk the pages that free slots still hold.
@@ -119,7 +153,10 @@ func (s *spillFile) eraseNext() (found bool) {
 	if s.slots.erased == len(s.slots.free) {
 		return false
 	}
-	_ = fsutil.Punch(s.file, int64(s.slots.free[s.slots.erased])*PageSize, PageSize) // only on a disk that takes no writes; the slot is overwritten at its next use
+	// Any other failure is of a disk that takes no writes; the slot is overwritten at its next use.
+	if errors.Is(s.punch(s.slots.free[s.slots.erased], 1), room.ErrHung) {
+		return false
+	}
 	s.slots.erased++
 	return true
 }

@@ -1,11 +1,13 @@
 package pagefile
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"paddock/internal/base/buffer"
 	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
@@ -92,10 +94,9 @@ func (c *diskCache) read(key fileKey, at extent, dst []byte) bool {
 	if room.Local().Hung() {
 		return false
 	}
-	defer room.Local().Begin().End()
 	for offset := at.start; offset < at.end; {
 		slot, ok := c.find(key, offset, at.end)
-		if !ok || fault.Disk(fault.Read) != nil {
+		if !ok {
 			return false
 		}
 		next := min(chunkStart(offset)+chunkSize, at.end)
@@ -120,11 +121,35 @@ func (c *diskCache) missing(key fileKey, at extent) extent {
 }
 
 // write caches data, which starts at a chunk's start. If the disk refuses, or is being passed by, it isn't cached.
+// A write that hangs is left behind, with its slots and a copy of its data.
 func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
-	for len(data) > 0 && !c.detour.on.Load() && !room.Local().Hung() && fault.Disk(fault.Write) == nil {
-		slots := c.reserve(min((len(data)+chunkSize-1)/chunkSize, writeChunks), room.Local().CacheMayGrow())
-		if len(slots) == 0 {
+	for part := range slices.Chunk(data, writeChunks*chunkSize) {
+		if c.detour.on.Load() || room.Local().Hung() {
 			return
+		}
+		own, at := buffer.Get(len(part)), offset
+		offset += uint32(copy(*own, part))
+		err := room.Local().Await(func() error {
+			defer buffer.Put(own)
+			return c.fill(key, at, *own)
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+var errNoSlot = errors.New("the disk cache has no room")
+
+// fill is write, for however long the disk takes.
+func (c *diskCache) fill(key fileKey, offset uint32, data []byte) error {
+	if err := fault.Disk(fault.WritePages); err != nil {
+		return err
+	}
+	for len(data) > 0 {
+		slots := c.reserve((len(data)+chunkSize-1)/chunkSize, room.Local().CacheMayGrow())
+		if len(slots) == 0 {
+			return errNoSlot
 		}
 		for len(slots) > 0 {
 			n := 1
@@ -132,17 +157,18 @@ func (c *diskCache) write(key fileKey, offset uint32, data []byte) {
 				n++
 			}
 			run := data[:min(n*chunkSize, len(data))]
-			if !c.writeRun(slots[0], key, offset, run) {
+			if err := c.writeRun(slots[0], key, offset, run); err != nil {
 				c.release(slots)
-				return
+				return err
 			}
 			slots, data, offset = slots[n:], data[len(run):], offset+uint32(len(run))
 		}
 	}
+	return nil
 }
 
 // writeRun fills slots that follow each other.
-func (c *diskCache) writeRun(first int, key fileKey, offset uint32, run []byte) bool {
+func (c *diskCache) writeRun(first int, key fileKey, offset uint32, run []byte) error {
 	var filled []diskSlot
 	for chunk := range slices.Chunk(run, chunkSize) {
 		filled = append(filled, diskSlot{key: key.chunk(offset), length: uint32(len(chunk)), used: true})
@@ -155,7 +181,7 @@ func (c *diskCache) writeRun(first int, key fileKey, offset uint32, run []byte) 
 	}
 	c.writing.Unlock()
 	if err != nil {
-		return false
+		return err
 	}
 	c.mu.Lock()
 	for i, s := range filled {
@@ -163,7 +189,7 @@ func (c *diskCache) writeRun(first int, key fileKey, offset uint32, run []byte) 
 	}
 	c.mu.Unlock()
 	c.writeBehind(len(filled))
-	return true
+	return nil
 }
 
 // cover returns the run, with zeros for whatever more its last slot, which is the caller's, held before.
