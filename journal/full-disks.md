@@ -30,4 +30,4 @@ the worker fsyncs one byte every two seconds. Its lateness is counted in the wat
 
 ## What is left
 
-If other programs take the last 64 MiB before the drain ends, and the log needs a new file, the worker still exits. Requests that were using the disk cache or the spill file when the disk hung [stay there](bugs/hung-disk-holds-large-requests.md).
+If other programs take the last 64 MiB before the drain ends, and the log needs a new file, the worker still exits. Requests that were using the disk cache or the spill file when the disk hung [wait until that is noticed](bugs/hung-disk-holds-large-requests.md), for up to 7 s.

@@ -32,4 +32,4 @@ so its standbys take over and its writers replace it. `/readyz` fails, the statu
 To have the probe read its byte back was the other idea. It would miss a bad sector, and any disk that still answers for one small file.
 
 The case then served all 12 tenants. `TestAWorkerWhoseReadsHangGivesUpItsTenants` in `e2e` fails without it. It costs two atomic additions for each read.
-An idle worker whose probe is 5 s late is now also replaced as a standby. A request that was sent to the worker itself [may still wait](hung-disk-holds-large-requests.md).
+An idle worker whose probe is 5 s late is now also replaced as a standby. A request that was sent to the worker itself [needed another fix](hung-disk-holds-large-requests.md).
