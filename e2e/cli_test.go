@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -43,6 +45,7 @@ func useShell(t devtest.Terminal, _ *devcluster.Cluster) {
 	t.Prints(`^\{"columns":\["n"\],"rows":\[\[2\]\]\}`, "shell acme --json", "SELECT count(*) AS n FROM notes")
 	t.Prints(`^\{"columns":\["name"\],"rows":\[\["earlier"\],`, "--json shell acme .tables")
 	t.Fails("acme < dump.sql", "shell acme dump.sql")
+	t.With("CREATE VIEW v AS SELECT 1 -- note\n;\n.schema v\nDROP VIEW v;").Prints(`-- note\n;\n$`, "shell acme")
 	t.Fails("put -- before it", "shell acme", "-- a comment\nSELECT 1")
 	t.Prints("^1\n$", "shell acme --", "-- a comment\nSELECT 1")
 	t.Prints(`"\\x1b\[2J" +NULL`, "shell acme --mode table", "SELECT char(27) || '[2J', NULL")
@@ -142,8 +145,16 @@ func TestMistakesInWorkersFlagsAreRefusedAtOnce(t *testing.T) {
 	term.Fails("s3://BUCKET", "fleet plan /dev/stdin --storage books")
 	term.Fails("--storage is empty", "fleet plan /dev/stdin --storage=")
 	term.Fails("--tls-key is empty", "fleet plan /dev/stdin -- --tls-cert= --tls-key=")
+	term.Fails("plain HTTP", "dev -- --tls-cert cert --tls-key key")
 	term.Prints("Planned 3 hosts", "fleet plan /dev/stdin -- --idle-after 10m")
 	term.Fails("own URL", "worker --name w --dir w --secret-file fleet/secret --coordinators c=127.0.0.1:1 --url 127.0.0.1:7400")
 	term.Env = []string{"PADDOCK_URL=http://127.0.0.1:1", "PADDOCK_WORKER_URL=mine"} // the first is for the other commands
 	term.Fails(`is "mine"`, "worker --name w --dir w --secret-file fleet/secret --coordinators c=127.0.0.1:1")
+}
+
+func TestVerifyTakesAListOfWorkers(t *testing.T) {
+	t.Parallel()
+	mock := httptest.NewServer(http.NotFoundHandler())
+	defer mock.Close()
+	devtest.Terminal{T: t, Dir: t.TempDir()}.Fails("status 404", "verify --token t --url "+mock.URL+","+mock.URL)
 }

@@ -123,6 +123,7 @@ func (o *verifyOptions) complete() error {
 	if o.schedule.Removals+o.groups > 0 && (o.URL != "" || o.faultsAre("none") || o.faultsAre("external")) || o.groups > 0 && o.Cluster.Storage != "" {
 		return errors.New("--remove-workers and --add-groups need a cluster that verify starts and harms itself, and --add-groups one with stores")
 	}
+	o.URL, _, _ = strings.Cut(o.URL, ",") // PADDOCK_URL may list several, and any one names the others
 	if o.URL != "" && len(o.schedule.Kinds) == 0 {
 		o.schedule.Kinds = []string{"none"}
 	}

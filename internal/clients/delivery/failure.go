@@ -17,12 +17,13 @@ type failure struct {
 	err       error
 	transient bool // another attempt may fare better
 	inDoubt   bool // this attempt may have been applied
+	untrusted bool // the worker's certificate was refused
 }
 
 // broken classifies an attempt that got no whole answer.
 func broken(err error) *failure {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return &failure{err: err}
+		return &failure{err: err, transient: true, untrusted: true}
 	}
 	op, ok := errors.AsType[*net.OpError](err)
 	return &failure{err: err, transient: true, inDoubt: (!ok || op.Op != "dial") && !errors.Is(err, errNoConn)}

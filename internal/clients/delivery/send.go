@@ -71,6 +71,7 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 	r.urgent = r.Kind.sql() && hrana.InTransaction(r.Body)
 	repeatable := (r.Repeatable || r.Kind.sql()) && r.Upload == nil
 	inDoubt, corrected, to := false, false, s.workers.Pick(r.Writer)
+	var untrusted []*picker.Worker
 	for failures := 1; ; failures++ {
 		r.Attempts++
 		reply, failed := s.throttled(ctx, to, r, inDoubt)
@@ -89,6 +90,9 @@ func (s *Sender) retry(ctx context.Context, r *Request) (Reply, error) {
 		inDoubt = inDoubt || failed.inDoubt
 		code := api.CodeOf(failed.err)
 		switch {
+		case failed.untrusted: // final once every worker is, as with the wrong authority
+			untrusted = append(untrusted, to)
+			failed.transient = s.workers.HasOtherThan(untrusted)
 		case inDoubt:
 		case code == api.KeyExpired && s.correctClock(r, reply):
 			failed.transient = true

@@ -108,6 +108,11 @@ func (p *Picker) Survivor() *Worker {
 	return p.other(nil)
 }
 
+// HasOtherThan says whether any of the given workers is not among those.
+func (p *Picker) HasOtherThan(those []*Worker) bool {
+	return slices.ContainsFunc(p.given, func(w *Worker) bool { return !slices.Contains(those, w) })
+}
+
 // other is Pick with no preference, for a worker other than not if there is one.
 func (p *Picker) other(not *Worker) *Worker {
 	return cmp.Or(p.find(func(w *Worker) bool { return w != not && w.usable() }), p.given[rand.IntN(len(p.given))])

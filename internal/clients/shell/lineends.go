@@ -16,6 +16,8 @@ type lineEnds struct {
 var errMixedLineEnds = errors.New("it ends in LF, but the lines before it end in CRLF, which was stored as LF in quoted text: " +
 	"give the script one kind of line end")
 
+var errBareCR = errors.New("the script's lines end in CR alone, where SQLite ends no comment: save it with LF or CRLF")
+
 // note takes each line with its end, before the statements that it completes go to apply.
 func (e *lineEnds) note(line string, quoting bool) error {
 	switch crlf := strings.HasSuffix(line, "\r\n"); {

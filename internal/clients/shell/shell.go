@@ -115,6 +115,9 @@ func split(ctx context.Context, script io.Reader, statements chan<- statement) e
 			return fmt.Errorf("line %d is not UTF-8 text: convert the file with iconv, or for a database file use `paddock tenant import`", s.lines+1)
 		}
 		complete := s.feed(strings.TrimSuffix(lines.Text(), "\n"))
+		if s.lines == 1 && strings.Contains(strings.TrimSpace(s.toEnd), "\r") {
+			return errBareCR
+		}
 		if err := ends.note(lines.Text(), s.quoting()); err != nil {
 			return fmt.Errorf("line %d: %w", s.lines, err)
 		}
@@ -238,7 +241,8 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 	case ".tables":
 		return s.list(ctx, "SELECT name FROM sqlite_schema WHERE type IN ('table', 'view') AND"+theirs+"ORDER BY name")
 	case ".schema":
-		return s.list(ctx, "SELECT sql || ';' AS sql FROM sqlite_schema WHERE sql NOT NULL AND ? COLLATE NOCASE IN ('', tbl_name) AND"+theirs, argument)
+		const ended = `sql || iif(instr(sql, '--'), char(10), '') || ';'` // it may end in a comment
+		return s.list(ctx, "SELECT "+ended+" AS sql FROM sqlite_schema WHERE sql NOT NULL AND ? COLLATE NOCASE IN ('', tbl_name) AND"+theirs, argument)
 	}
 	return fmt.Errorf("there is no command %s: try .help", words[0])
 }

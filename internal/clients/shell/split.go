@@ -53,12 +53,14 @@ type splitter struct {
 	lines  int
 	start  int // the line of the unfinished statement
 	text   strings.Builder
+	toEnd  string // the last comment or command that took the rest of its line
 }
 
 // feed takes a line without its ending, and returns the statements that it completes.
 func (s *splitter) feed(line string) (complete []statement) {
 	s.lines++
 	if !s.unfinished() && strings.HasPrefix(line, ".") {
+		s.toEnd = line
 		return []statement{{text: strings.TrimSuffix(line, "\r"), line: s.lines}}
 	}
 	for rest := line + "\n"; rest != ""; {
@@ -94,6 +96,7 @@ func (s *splitter) scan(text string) (n int, isToken bool) {
 	}
 	switch c := text[0]; {
 	case strings.HasPrefix(text, "--"):
+		s.toEnd = text
 		return len(text), false
 	case strings.HasPrefix(text, "/*"):
 		s.closer = "*/"

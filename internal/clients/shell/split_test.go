@@ -103,3 +103,14 @@ func TestCSVTellsNullFromEmptyText(t *testing.T) {
 		t.Errorf("got %q, %v", &out, err)
 	}
 }
+
+func TestLinesThatEndInCRAloneAreNeverSkipped(t *testing.T) {
+	for _, script := range []string{"-- books\rCREATE TABLE a(x);\r", "SELECT 1;\r-- next\rSELECT 2;\r\n", ".tables\rSELECT 1;\r"} {
+		if got, err := splitAll(t, script); !errors.Is(err, errBareCR) || len(got) > 0 {
+			t.Errorf("%q gave %v, %v", script, got, err)
+		}
+	}
+	if got, err := splitAll(t, "SELECT '--\r1';\rSELECT 2;\r-- the end\r"); err != nil || len(got) != 2 {
+		t.Fatal(got, err)
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"paddock/internal/base/fsutil"
@@ -54,6 +56,9 @@ func (c Config) withDefaults() (_ Config, err error) {
 	}
 	if c.Stores%groupSize != 0 {
 		return c, fmt.Errorf("stores come in groups of %d, so there can't be %d", groupSize, c.Stores)
+	}
+	if slices.ContainsFunc(c.WorkerArgs, func(arg string) bool { return strings.HasPrefix(arg, "--tls-cert") }) {
+		return c, errors.New("a local cluster's workers serve plain HTTP: to try TLS, put `paddock proxy --tls-cert` in front of it")
 	}
 	if c.Advertise == nil {
 		c.Advertise = func(_, listen string) string { return listen }

@@ -147,7 +147,8 @@ func (f *scratchFile) Truncate(size int64) (err error) {
 		f.tail, f.own, f.borrowed = f.own[:0], nil, nil
 	}
 	if f.disk != nil {
-		f.disk, err = nil, errors.Join(err, f.disk.Close())
+		_ = f.disk.Close() // nothing in it is needed, and SQLite may have just committed
+		f.disk = nil
 	}
 	return err
 }

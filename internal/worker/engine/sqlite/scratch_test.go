@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"paddock/internal/base/fsutil"
 )
 
 func TestScratchFileIsAFile(t *testing.T) {
@@ -51,4 +53,16 @@ func TestScratchFileIsAFile(t *testing.T) {
 			t.Fatalf("closing left something behind (%v)", err)
 		}
 	})
+}
+
+// SQLite empties a temporary table's journal after the tenant's commit, and would give any error as the COMMIT's.
+func TestEmptyingAScratchFileSucceedsThoughClosingItFails(t *testing.T) {
+	disk, err := fsutil.CreateTemp(t.TempDir(), "scratch-")
+	if err != nil || disk.Close() != nil || disk.Close() == nil {
+		t.Fatalf("no file that fails to close (%v)", err)
+	}
+	f := &scratchFile{conn: new(Conn), disk: disk}
+	if err := f.Truncate(0); err != nil || f.disk != nil {
+		t.Fatal(err)
+	}
 }
