@@ -113,11 +113,11 @@ func (f *TempFile) ReadAt(p []byte, off int64) (n int, _ error) {
 	return n, io.EOF
 }
 
-func await(transfer func([]byte, int64) (int, error), p []byte, at int64) error {
-	return room.Local().Await(func() error {
+func callOf(transfer func([]byte, int64) (int, error), p []byte, at int64) func() error {
+	return func() error {
 		_, err := transfer(p, at)
 		return err
-	})
+	}
 }
 
 // readCached fills p, if the kernel can without the disk. That spares a page the hand-over to another
@@ -132,7 +132,7 @@ func (f *TempFile) readCached(p []byte, at int64) (filled bool) {
 
 func (f *TempFile) readBlocks(blocks []byte, at int64) error {
 	if !f.readCached(blocks, at) {
-		if err := await(f.file.ReadAt, blocks, at); err != nil {
+		if err := room.Local().AwaitRead(callOf(f.file.ReadAt, blocks, at)); err != nil {
 			return fmt.Errorf("read at offset %d: %w", at, err)
 		}
 	}
@@ -162,7 +162,7 @@ func (f *TempFile) WriteAt(p []byte, off int64) (int, error) {
 	if err := f.Err(); err != nil {
 		return 0, err
 	}
-	if err := f.fail(await(f.file.WriteAt, p, off)); err != nil {
+	if err := f.fail(room.Local().Await(callOf(f.file.WriteAt, p, off))); err != nil {
 		return 0, err
 	}
 	return len(p), nil

@@ -33,12 +33,9 @@ func ReadAt(f *os.File, dst []byte, at int64) (int, error) {
 
 // readFromDisk reads into memory of its own, which a call that is given up may still fill.
 func readFromDisk(f *os.File, dst []byte, at int64) (int, error) {
-	disk, own, n := room.Local(), buffer.Get(len(dst)), 0
-	err := disk.Await(func() (err error) {
-		defer disk.Begin().End()
-		if err = fault.Disk(fault.Read); err == nil {
-			n, err = f.ReadAt(*own, at)
-		}
+	own, n := buffer.Get(len(dst)), 0
+	err := room.Local().AwaitRead(func() (err error) {
+		n, err = f.ReadAt(*own, at)
 		return err
 	})
 	if errors.Is(err, room.ErrHung) {

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"paddock/internal/base/fault"
 )
 
 // hungAfter is long, since a busy disk must not pass for a hung one. Late fsyncs of the log are noticed well before.
@@ -77,6 +79,17 @@ func (d *Disk) Await(call func() error) error {
 	case <-hung:
 		return ErrHung
 	}
+}
+
+// AwaitRead is Await for a small read, which is watched: it may be the only call that hangs, as over a bad sector.
+func (d *Disk) AwaitRead(read func() error) error {
+	return d.Await(func() error {
+		defer d.Begin().End()
+		if err := fault.Disk(fault.Read); err != nil {
+			return err
+		}
+		return read()
+	})
 }
 
 func (c *calls) whenHung() <-chan struct{} {
