@@ -101,12 +101,7 @@ func Join(c Config) (*Node, error) {
 		n.self.State, n.self.Storage, n.self.Edition = Up, n.label.Storage, Edition
 	}
 	var lastKnown []Member
-	n.synced = n.cache("view").load(&lastKnown)
-	for i, m := range lastKnown {
-		if m.Draining() { // it may have been stopping, and have started again. If the operator wished it, the record says so
-			lastKnown[i].State = Up
-		}
-	}
+	lastKnown, n.synced = n.loadView()
 	n.roster = newRoster(lastKnown, n.peers.Health())
 	n.markReady = sync.OnceFunc(func() { close(n.ready) })
 	n.rebuild()
@@ -249,25 +244,6 @@ func (n *Node) rebuild() {
 	if synced {
 		n.markReady()
 	}
-}
-
-// saveViews keeps the cache fresh, apart from keepView so that a slow disk delays no view.
-func (n *Node) saveViews() {
-	var saved *View
-	for running := true; running; {
-		running = ctxtime.Sleep(n.ctx, time.Second)
-		if view := n.View(); view != saved && (view.Live || saved != nil) {
-			n.cache("view").save(n.announcements())
-			saved = view
-		}
-	}
-}
-
-// announcements returns the members with no wishes applied, since those may be withdrawn.
-func (n *Node) announcements() []Member {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.roster.list(n.self, &Record{})
 }
 
 func (n *Node) registerMetrics() {
