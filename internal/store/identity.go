@@ -110,5 +110,8 @@ func (m *mover) joinFirstGroup(ctx context.Context, owned int) (bool, error) {
 
 // misplaced says whether a store that gives this report has no part in the caller's storage.
 func (c *caller) misplaced(r *report) bool {
-	return r.Emptied || r.Storage != 0 && c.storage() != 0 && r.Storage != c.storage()
+	return r.Emptied || c.foreign(r.Storage)
 }
+
+// foreign says whether id is known to be another storage than the caller's.
+func (c *caller) foreign(id storage.ID) bool { return id != 0 && c.storage() != 0 && id != c.storage() }

@@ -94,7 +94,7 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 			return nil, err
 		}
 	}
-	result, err := n.dispatch(from, q)
+	result, err := n.dispatch(from, id, q)
 	if failure := n.disk.Err(); failure != nil {
 		return nil, failure
 	}
@@ -108,7 +108,7 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 	return result, err
 }
 
-func (n *node) dispatch(from string, q *request) ([]byte, error) {
+func (n *node) dispatch(from string, id storage.ID, q *request) ([]byte, error) {
 	switch q.op {
 	case opHead:
 		if err := n.refuseEarlierMap(q.head); err != nil {
@@ -146,7 +146,7 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	case opAcceptLoss:
 		return n.acceptLoss()
 	default:
-		return n.encodeReport(from)
+		return n.encodeReport(from, id)
 	}
 }
 

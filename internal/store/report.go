@@ -43,9 +43,11 @@ type offer struct {
 	Missed uint64 `json:"missed"`
 }
 
-func (n *node) encodeReport(to string) ([]byte, error) {
+// encodeReport answers a caller that speaks for the storage id. A peer's namesake of other storage takes no part
+// in this group, so its start isn't saved: that would have the real peer refused for good.
+func (n *node) encodeReport(to string, id storage.ID) ([]byte, error) {
 	for _, l := range n.links {
-		if l.name != to {
+		if l.name != to || n.calls.foreign(id) {
 			continue
 		}
 		if err := n.saveStart(l); err != nil {

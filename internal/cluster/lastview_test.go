@@ -1,0 +1,36 @@
+package cluster
+
+import "testing"
+
+func TestACachedViewIsUsedOnlyWithTheCoordinatorsThatItCameFrom(t *testing.T) {
+	// Nothing is dialled: the nodes are closed before they are given these addresses.
+	const flagged, moved, foreign, second = "flagged:1", "moved:1", "foreign:1", "second:1"
+	with := func(a, b string) func(*Config) {
+		return func(c *Config) { c.Coordinators, c.Seeds = []string{"c", "d"}, map[string]string{"c": a, "d": b} }
+	}
+	etcd := func(url string) func(*Config) { return func(c *Config) { c.Etcd = []string{url} } }
+	for name, c := range map[string]struct {
+		before, now func(*Config)
+		used        bool
+	}{
+		"the same flags, though one has moved":  {with(flagged, second), with(flagged, second), true},
+		"one address is changed":                {with(flagged, second), with(foreign, second), true},
+		"the flags have caught up with a move":  {with(flagged, second), with(moved, foreign), true},
+		"a cache that names no site, as of 0.2": {func(*Config) {}, with(foreign, foreign), true},
+		"other coordinators":                    {with(flagged, second), with(foreign, foreign), false},
+		"the same etcd":                         {etcd(flagged), etcd(flagged), true},
+		"another etcd":                          {etcd(flagged), etcd(foreign), false},
+	} {
+		n, err := Join(config("a", t.TempDir()))
+		must(t, err)
+		must(t, n.Close())
+		n.roster.announced(Member{Name: "c", Role: Coordinator, Addr: moved})
+		before, now := &Node{config: n.config, self: n.self, roster: n.roster}, &Node{config: n.config}
+		c.before(&before.config)
+		c.now(&now.config)
+		before.saveView()
+		if members, used := now.loadView(); used != c.used || used != (len(members) == 2) {
+			t.Errorf("%s: used is %v, with %+v", name, used, members)
+		}
+	}
+}
