@@ -34,3 +34,27 @@ func TestACachedViewIsUsedOnlyWithTheCoordinatorsThatItCameFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeOnAnotherClustersDirectoryDialsOnlyItsOwnCoordinators(t *testing.T) {
+	dir := t.TempDir()
+	theirs, ours := join(t, "c", t.TempDir()), join(t, "c", t.TempDir())
+	start := func(coordinator *Node) *Node {
+		c := config("a", dir)
+		c.Coordinators, c.Seeds = []string{"c"}, map[string]string{"c": coordinator.Peers().Addr()}
+		n, err := Join(c)
+		must(t, err)
+		return n
+	}
+	namesake := start(theirs)
+	must(t, namesake.Close())
+	namesake.roster.announced(Member{Name: "c", Role: Coordinator, Addr: theirs.Peers().Addr(), State: Up})
+	namesake.saveView()
+
+	n := start(ours)
+	defer n.Close()
+	for range 64 { // with two addresses, it draws one
+		if addr, _ := n.resolve("c"); addr != ours.Peers().Addr() {
+			t.Fatalf("it dials %s, and knows %+v", addr, n.View().Members)
+		}
+	}
+}

@@ -22,7 +22,6 @@ By an independent tester (a model), on the real program. It found four bugs:
 ## Leads
 
 - A gateway that adds its echo to a real `Paddock-Stamp` makes the JavaScript client's skew `NaN`. Its later requests then get `BAD_REQUEST`, whatever its clock says. One that replaces the header keeps a fast clock from being corrected.
-- After a full stop, one store on another cluster's directory keeps the other two from serving, as a store that is down does. The table in docs/storage.md says that they serve.
 - A failed read of an import's temporary file gives `OUTCOME_UNKNOWN`, though nothing was created.
 - Read, not run: `readCached` isn't given up on, though noting the time of a read may wait for a hung disk.
 - Not tried: a cluster cloned from copies of all disks beside its original, hung reads of the index of keys, a real device whose reads hang, and the proxy behind an echoing gateway.
