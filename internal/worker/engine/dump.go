@@ -20,9 +20,9 @@ const (
 	dumpHasTable
 )
 
-// refuseDump keeps the rows of a dump out of a tenant that has taken migrations, since they would never take those.
-func (r *run) refuseDump(kind sqltext.Kind, sql []byte) error {
-	if !r.req.Migrated || r.dump == noDump && kind != sqltext.Begin && kind != sqltext.Pragma {
+// followDump notes the stage. It keeps the rows of a dump out of a tenant that has taken migrations, since they would never take those.
+func (r *run) followDump(kind sqltext.Kind, sql []byte) error {
+	if r.dump == noDump && kind != sqltext.Begin && kind != sqltext.Pragma {
 		return nil
 	}
 	sql = bytes.TrimRight(sqltext.TrimStart(sql), "; \t\r\n")
@@ -31,7 +31,7 @@ func (r *run) refuseDump(kind sqltext.Kind, sql []byte) error {
 		r.dump = dumpOpened
 	case bytes.HasPrefix(sql, []byte(sqltext.DumpTable)):
 		r.dump = dumpHasTable
-	case row && r.dump == dumpHasTable:
+	case row && r.dump == dumpHasTable && r.req.Migrated:
 		r.dump = noDump
 		r.loseTransaction() // so that a client that goes on after errors loads no later row
 		return errDump

@@ -32,6 +32,13 @@ func (s *Script) Exec(sql string) error {
 	return s.commit()
 }
 
+// ExecQuotingText is Exec for SQL in which a word in double quotes is a string if it names no column.
+func (s *Script) ExecQuotingText(sql string) error {
+	s.run.quotesText = true
+	defer func() { s.run.quotesText = false }()
+	return s.Exec(sql)
+}
+
 // needsAutocommit says whether a script has a statement that controls transactions, or can't run in one.
 func needsAutocommit(script []byte) bool {
 	for stmt, rest := sqltext.Cut(script); stmt != nil; stmt, rest = sqltext.Cut(rest) {

@@ -29,6 +29,8 @@ type run struct {
 	forecast forecast
 	reading  bool // it is one of the tenant's reads
 	queued   queuedRun
+
+	quotesText bool // see [Script.ExecQuotingText]
 }
 
 // buffers is what a run keeps for the next.

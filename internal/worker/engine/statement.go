@@ -42,7 +42,7 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 		return effect, err
 	}
 	r.exposed = r.exposed || kind.Writes() && !was
-	if err := r.refuseDump(kind, step.SQL.Text); err != nil {
+	if err := r.followDump(kind, step.SQL.Text); err != nil {
 		return effect, err
 	}
 	r.defines = r.defines || kind == sqltext.Define
@@ -100,6 +100,11 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 }
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
+	if r.quotesText {
+		defer r.conn.AllowQuoted(sqlite.TextAnywhere)()
+	} else if r.dump != noDump {
+		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
+	}
 	if kind == sqltext.Define {
 		if first, _ := sqltext.Cut(step.SQL.Text); sqltext.Starts(first, "vacuum") {
 			r.db.rowIDs.spoil()

@@ -309,3 +309,19 @@ func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
 	f.plan(index)
 	f.expect("a", "SELECT count(*) FROM sqlite_schema WHERE name = 'i'", "1")
 }
+
+func TestOnlyAnEarlierReleasesMigrationMayQuoteText(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("open")
+	f.create("cold")
+	f.admin("cold", call.Sleep, "")
+	earlier, later := step("earlier", `INSERT INTO t VALUES ("word")`), step("later", `UPDATE t SET n = "gone"`)
+	later.QuotesNames = true
+	f.plan(earlier, later)
+	for _, name := range []string{"open", "cold"} {
+		f.expect(name, "SELECT n FROM t", "word")
+		if level := f.admin(name, call.Show, "").Migration; level != 1 {
+			t.Errorf("%s is at level %d", name, level)
+		}
+	}
+}

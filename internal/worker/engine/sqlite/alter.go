@@ -11,6 +11,7 @@ import (
 // AlterColumn runs the many statements of an ALTER COLUMN as one: whole or not at all, and with no
 // trace in changes() or last_insert_rowid().
 func (c *Conn) AlterColumn(s alter.Statement) error {
+	defer c.AllowQuoted(TextInDefinitions)() // it makes the stored ones again
 	session := *c.on.Session
 	if err := c.runText("SAVEPOINT libsql_alter", nil); err != nil {
 		return err

@@ -87,6 +87,7 @@ type Conn struct {
 	layout         layout  // of the only kind of file that db can open
 	version        Version // what db's page cache holds
 	settings       Settings
+	quoting        core.Quoting
 	limits         Limits
 	inherited      inheritance
 	guard          guard
@@ -134,7 +135,7 @@ func (c *Conn) configure(schema *Schema) (err error) {
 	c.attachLeash()
 	c.db.Reset(schema.catalog) // since setting up parses the schema
 	c.db.LimitAttached(0)
-	// The last three are on in stock SQLite, and existing schemas rely on them.
+	// The last three are on in stock SQLite, and existing schemas rely on them. A core.Quoting narrows the last two.
 	for _, option := range []core.Option{core.Defensive, core.TrustedSchema, core.QuotedStringsDDL, core.QuotedStringsDML} {
 		c.db.Set(option, true)
 	}

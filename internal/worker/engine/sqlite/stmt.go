@@ -22,6 +22,7 @@ type stmt struct {
 	ownArgument  bool   // the authorizer can't tell an empty argument from none
 	adds         bool   // it writes, and is no DELETE or DROP
 	vacuums      bool
+	rereads      bool // it compiles the schema's SQL as if that were its own
 	selects      Selection
 	checks       bool   // the database's integrity, perhaps through a view or a trigger
 	virtualTable string // that it creates
@@ -74,8 +75,8 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	if err := s.describe(&c.limits); err != nil {
 		return nil, err
 	}
-	// The others run seldom, or do their work while they are prepared.
-	if sharedKind(kind) && kind != sqltext.Pragma {
+	// The others run seldom, or do their work while they are prepared, or may mean something else to the next stream.
+	if sharedKind(kind) && kind != sqltext.Pragma && c.quoting != TextAnywhere {
 		c.cache(sql, s)
 	}
 	return s, nil
@@ -85,6 +86,7 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 func (c *Conn) compile(sql []byte, kind sqltext.Kind) (*stmt, error) {
 	s := &stmt{kind: kind}
 	s.vacuums = kind == sqltext.Define && sqltext.Starts(sql, "vacuum")
+	s.rereads = s.vacuums || kind == sqltext.Define && sqltext.Starts(sql, "alter")
 	s.adds = kind.Writes() && !sqltext.Removes(sql)
 	s.ownPragma, s.ownArgument = sqltext.PragmaOf(sql)
 	c.guard.running = s

@@ -30,6 +30,8 @@ type Host interface {
 	// perhaps in a view or a trigger. What virtual tables run for themselves doesn't count.
 	// A table is opaque if an [Order] can't follow how its rows depend on rowids.
 	Selects(opaque bool)
+	// Quoting returns that of the running statement.
+	Quoting() Quoting
 	// Statistics returns those of a table, whose name is folded, in the current [Catalog]'s database.
 	// They are valid until the next call.
 	Statistics(table string) Statistics

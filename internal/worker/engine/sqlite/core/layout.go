@@ -88,6 +88,12 @@ const (
 	// Parse
 	parseStmt = 8
 
+	// Expr and NameContext
+	exprFlags    = 4
+	fromSchema   = 0x40000000 // one of those: EP_FromDDL
+	contextFlags = 24
+	inDefinition = 0x10000 // one of those: NC_IsDDL
+
 	// Vdbe
 	stmtOps           = 104
 	stmtOpCount       = 108

@@ -33,6 +33,7 @@ type machine struct {
 	compiled Compiled // of the statement that is being prepared
 
 	nested       int   // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
+	altered      bool  // see testObject
 	likeRules    int32 // see SetCaseSensitiveLike
 	lastSequence int64 // see newRowID
 }

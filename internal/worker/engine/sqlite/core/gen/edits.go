@@ -46,7 +46,8 @@ var hooks = map[string]string{
 	"_whereLoopAddVirtual":       "planVirtualTable",
 	"_sqlite3ViewGetColumnNames": "learnColumns",
 
-	"_vdbeSorterSort": "sortRecords",
+	"_vdbeSorterSort":  "sortRecords",
+	"_renameTableTest": "testObject",
 }
 
 // A patch replaces text that occurs once in a function.
@@ -70,6 +71,8 @@ var patches = []patch{
 	{"_sqlite3VdbeExec", "t1909 := m._sqlite3BtreeIndexMoveto(", "t1909 := m.seekKey("},
 	// OP_SeekRowid and OP_NotExists.
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1816,", "m.seekRow(t1816,"},
+	// lookupName, where a name in double quotes is no column's, and SQLite isn't reading the schema.
+	{"_resolveExprStep", "t353 := ", "if !m.mayBeText(v1, v6) {\ngoto l103\n}\nt353 := "},
 	{"_selectExpander", "m._sqlite3LocateTableItem(", "m.selectFrom("},
 	{"_sqlite3Insert", "m._sqlite3LocateTableItem(", "m.selectFrom("}, // in xferOptimization
 	{"_sqlite3InitOne", "m.Xsqlite3_exec(", "m.readSchemaRows("},
