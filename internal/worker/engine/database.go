@@ -39,6 +39,8 @@ type Database struct {
 	hotspots hotspots
 	rowIDs   *rowIDs
 
+	strayPragma strayPragma
+
 	turn        fair.Queue // its holder alone uses pages.Writer
 	abandoned   abandoned
 	reads       fair.Queue

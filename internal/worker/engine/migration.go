@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"cmp"
-
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
@@ -12,6 +10,8 @@ import (
 // transaction open. If they have none of their own they share one, so that deferred foreign keys
 // are judged at the end. Dropping a table deletes no row of another: see [alter.Drops].
 func (s *Script) Exec(sql string) error {
+	s.run.migrating = true
+	defer func() { s.run.migrating = false }()
 	drops, wrap := alter.WatchDrops(s.scan, []byte(sql)), !needsAutocommit([]byte(sql))
 	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
 		if wrap {
@@ -19,7 +19,10 @@ func (s *Script) Exec(sql string) error {
 				return err
 			}
 		}
-		if err := s.watched(stmt, drops); err != nil {
+		if err := drops.Before(stmt); err != nil {
+			return err
+		}
+		if err := s.exec(stmt); err != nil {
 			return err
 		}
 	}
@@ -70,24 +73,6 @@ func (s *Script) commit() error {
 		return nil
 	}
 	return s.exec([]byte("COMMIT"))
-}
-
-func (s *Script) watched(stmt []byte, drops *alter.Drops) error {
-	unenforced, err := drops.Before(stmt)
-	if err != nil {
-		return err
-	}
-	if !unenforced {
-		return s.exec(stmt)
-	}
-	if err := s.run.conn.EnforceForeignKeys(false); err != nil {
-		return err
-	}
-	err = s.exec(stmt)
-	if s.run.conn == nil { // it broke, and was closed
-		return err
-	}
-	return cmp.Or(err, s.run.conn.EnforceForeignKeys(true))
 }
 
 func (s *Script) exec(stmt []byte) error {

@@ -62,6 +62,7 @@ func (r *run) request(index int, req *hrana.Request) error {
 		}
 	case hrana.Close:
 		r.closed, r.finished = true, true
+		r.noteStrayPragma()
 	}
 	r.answer.Done(req.Type)
 	return nil

@@ -106,8 +106,11 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
 	}
 	if kind == sqltext.Define {
-		if first, _ := sqltext.Cut(step.SQL.Text); sqltext.Starts(first, "vacuum") {
+		switch first, _ := sqltext.Cut(step.SQL.Text); {
+		case sqltext.Starts(first, "vacuum"):
 			r.db.rowIDs.spoil()
+		case alter.IsDrop(first):
+			return r.conn.DropTable(step, rows, r.migrating || r.db.strayPragma.keysOff(r.engine.now()))
 		}
 		if change, ok := alter.Parse(step.SQL.Text); ok {
 			rows.Begin(hrana.NoColumns)

@@ -6,11 +6,42 @@ import (
 	"paddock/internal/base/sqltext"
 )
 
-// Drops watches the tables that a migration drops.
+// JudgeDrop says whether to turn foreign keys off for a DROP TABLE that would have them on.
 //
-// With foreign keys on, DROP TABLE first deletes every row, and that cascades. Most tools run their
-// files with them off, and rebuild a table by dropping it. So a table that others refer to is
-// dropped with them off, and the migration fails if that has left new orphans at its end.
+// With them on it first deletes every row, and that cascades. But tools rebuild a table by dropping it, and count
+// on their being off. So where that is expected, a table that others refer to is dropped with them off.
+// Elsewhere nobody knows whether the other tables' rows should go or stay, and a drop that would touch them is refused.
+func JudgeDrop(conn Conn, stmt []byte, expectedOff bool) (unenforced bool, _ error) {
+	s := steps{conn: conn}
+	keys := s.keysToDropped(stmt)
+	if expectedOff {
+		return len(keys) > 0, s.err
+	}
+	for _, k := range keys {
+		if k.acts && !sameName(k.child, k.parent) && s.used(k) {
+			s.violate("FOREIGNKEY", "FOREIGN KEY constraint failed: dropping %s would delete or change rows of %s. If it should, delete the rows of %[1]s first. "+
+				"To rebuild it and keep them, send PRAGMA foreign_keys=OFF before, outside any transaction", k.parent, k.child)
+		}
+	}
+	return false, s.err
+}
+
+// IsDrop says whether a statement is a DROP TABLE.
+func IsDrop(stmt []byte) bool { return sqltext.Starts(stmt, "drop", "table") }
+
+// keysToDropped returns the keys that refer to the table in a DROP TABLE, unless that is a temporary one.
+func (s *steps) keysToDropped(stmt []byte) []key {
+	t := slices.DeleteFunc(lex(string(stmt)), func(t token) bool { return t.is(";") })
+	table, qualified := t[len(t)-1].name(), t[len(t)-2].is(".")
+	if qualified && !sameName(t[len(t)-3].name(), "main") ||
+		!qualified && s.value("SELECT 1 FROM temp.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE", text(table)) != "" {
+		return nil
+	}
+	return slices.DeleteFunc(s.keys(), func(k key) bool { return !sameName(k.parent, table) })
+}
+
+// Drops watches the tables that a migration drops. It expects foreign keys off for that, as [JudgeDrop] has it,
+// and fails if that has left new orphans at its end.
 //
 // Every key is checked then. SQLite keeps one count of broken keys, and putting the dropped rows back
 // takes their children off it, though they were never on it. That hides any other key's.
@@ -27,27 +58,23 @@ const beforeDrops census = "libsql_orphans_before_migration"
 func WatchDrops(conn Conn, script []byte) *Drops {
 	d := &Drops{steps: steps{conn: conn}}
 	for stmt, rest := sqltext.Cut(script); stmt != nil && !d.drops; stmt, rest = sqltext.Cut(rest) {
-		d.drops = isDrop(stmt)
+		d.drops = IsDrop(stmt)
 	}
 	return d
 }
 
-func isDrop(stmt []byte) bool { return sqltext.Starts(stmt, "drop", "table") }
-
-// Before is called before each statement. It says whether to turn foreign keys off for that one.
-func (d *Drops) Before(stmt []byte) (unenforced bool, _ error) {
-	matters := isDrop(stmt) || d.drops && !d.noted && sqltext.Classify(stmt).Writes()
+// Before is called before each statement.
+func (d *Drops) Before(stmt []byte) error {
+	matters := IsDrop(stmt) || d.drops && !d.noted && sqltext.Classify(stmt).Writes()
 	if !matters || d.value("PRAGMA foreign_keys") != "1" {
-		return false, d.err
+		return d.err
 	}
-	keys := d.keys()
 	if !d.noted {
-		d.noteOrphans(beforeDrops, keys)
+		d.noteOrphans(beforeDrops, d.keys())
 		d.noted = true
 	}
-	unenforced = isDrop(stmt) && slices.ContainsFunc(keys, func(k key) bool { return sameName(k.parent, droppedTable(stmt)) })
-	d.dropped = d.dropped || unenforced
-	return unenforced, d.err
+	d.dropped = d.dropped || IsDrop(stmt) && len(d.keysToDropped(stmt)) > 0
+	return d.err
 }
 
 // Check is called after the migration's last statement.
@@ -58,10 +85,4 @@ func (d *Drops) Check() error {
 		d.run("DROP TABLE IF EXISTS temp.%s", beforeDrops)
 	}
 	return d.err
-}
-
-// droppedTable returns the last name in a DROP TABLE.
-func droppedTable(stmt []byte) string {
-	t := slices.DeleteFunc(lex(string(stmt)), func(t token) bool { return t.is(";") })
-	return t[len(t)-1].name()
 }

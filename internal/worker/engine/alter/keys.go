@@ -15,6 +15,7 @@ import (
 type key struct {
 	child, parent string
 	from, to      []string // quoted; to is empty if the key means the parent's primary key
+	acts          bool     // deleting the parent's row deletes or changes the child's
 }
 
 // id names the key in a way that outlasts a rebuild of either table.
@@ -23,11 +24,11 @@ func (k key) id() string {
 }
 
 func (s *steps) keys() (keys []key) {
-	for _, row := range s.run(`SELECT t.name, k."table", k.seq, k."from", k."to" IS NULL, k."to"
+	for _, row := range s.run(`SELECT t.name, k."table", k.seq, k."from", k."to" IS NULL, k."to", k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
 		FROM main.sqlite_schema AS t, pragma_foreign_key_list(t.name, 'main') AS k
 		WHERE t.type = 'table' AND t.rootpage > 0 ORDER BY t.name, k.id, k.seq`) {
 		if row[2] == "0" {
-			keys = append(keys, key{child: row[0], parent: row[1]})
+			keys = append(keys, key{child: row[0], parent: row[1], acts: row[6] == "1"})
 		}
 		k := &keys[len(keys)-1]
 		k.from = append(k.from, name(row[3]))
@@ -59,21 +60,33 @@ func (s *steps) parentColumns(k key) []string {
 	return k.to
 }
 
+// join returns the condition on which a child's row c refers to a parent's row p, whose columns are given.
+func (k key) join(to []string) string {
+	matches := make([]string, len(k.from))
+	for i, from := range k.from {
+		// So written, the parent's affinity and collation decide, as they do for a foreign key.
+		matches[i] = "p." + to[i] + " = +c." + from
+	}
+	return strings.Join(matches, " AND ")
+}
+
+// used says whether any row refers to another by the key.
+func (s *steps) used(k key) bool {
+	to := s.parentColumns(k)
+	return to != nil && s.value("SELECT 1 FROM main.%s AS c CROSS JOIN main.%s AS p ON %s LIMIT 1", name(k.child), name(k.parent), k.join(to)) != ""
+}
+
 // orphans returns a query for what each of the key's orphans refers to, as the column "missing".
 func (s *steps) orphans(k key) string {
 	to := s.parentColumns(k)
-	var values, matches, conditions []string
-	for i, from := range k.from {
+	var values, conditions []string
+	for _, from := range k.from {
 		values = append(values, "quote(CAST(c."+from+" AS TEXT))")
 		conditions = append(conditions, "c."+from+" NOT NULL")
-		if to != nil {
-			// So written, the parent's affinity and collation decide, as they do for a foreign key.
-			matches = append(matches, "p."+to[i]+" = +c."+from)
-		}
 	}
 	tables := "main." + name(k.child) + " AS c"
 	if to != nil {
-		tables += " LEFT JOIN main." + name(k.parent) + " AS p ON " + strings.Join(matches, " AND ")
+		tables += " LEFT JOIN main." + name(k.parent) + " AS p ON " + k.join(to)
 		conditions = append(conditions, "p."+to[0]+" IS NULL")
 	}
 	return fmt.Sprintf("SELECT %s AS missing FROM %s WHERE %s", strings.Join(values, " || ', ' || "), tables, strings.Join(conditions, " AND "))

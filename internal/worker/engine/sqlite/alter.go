@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
 )
@@ -17,14 +18,14 @@ func (c *Conn) AlterColumn(s alter.Statement) error {
 		return err
 	}
 	// The PRAGMA does nothing inside a transaction, and dropping the table would delete its children.
-	failure := c.EnforceForeignKeys(false)
+	failure := c.enforceForeignKeys(false)
 	if failure == nil {
 		failure = s.Run(c.runText)
 	}
 	if c.broken {
 		return failure
 	}
-	err := c.EnforceForeignKeys(session.Settings&foreignKeysOff == 0)
+	err := c.enforceForeignKeys(session.Settings&foreignKeysOff == 0)
 	if err == nil && failure != nil {
 		err = c.runText("ROLLBACK TO libsql_alter", nil)
 	}
@@ -36,12 +37,32 @@ func (c *Conn) AlterColumn(s alter.Statement) error {
 	return cmp.Or(failure, err)
 }
 
+// DropTable runs a DROP TABLE, and changes no row of another table: see [alter.JudgeDrop].
+func (c *Conn) DropTable(step *hrana.Step, rows Rows, keysExpectedOff bool) (effect hrana.Effect, err error) {
+	if !c.on.Session.ChecksKeys() {
+		return c.Execute(step, rows)
+	}
+	stmt, _ := sqltext.Cut(step.SQL.Text)
+	unenforced, err := alter.JudgeDrop(c.runText, stmt, keysExpectedOff)
+	if err != nil {
+		return effect, err
+	}
+	if !unenforced {
+		return c.Execute(step, rows)
+	}
+	if err = c.enforceForeignKeys(false); err == nil {
+		effect, err = c.Execute(step, rows)
+	}
+	c.broken = c.broken || c.enforceForeignKeys(true) != nil
+	return effect, err
+}
+
 // foreignKeysOff is the bit of the first of the switches.
 const foreignKeysOff Settings = 1
 
-// EnforceForeignKeys turns them on or off, inside a transaction too. The session doesn't learn of
+// enforceForeignKeys turns them on or off, inside a transaction too. The session doesn't learn of
 // it, so the caller puts them back.
-func (c *Conn) EnforceForeignKeys(on bool) error {
+func (c *Conn) enforceForeignKeys(on bool) error {
 	return c.safely(func() error {
 		c.db.Set(core.ForeignKeys, on)
 		return nil

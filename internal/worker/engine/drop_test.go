@@ -1,0 +1,67 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+
+	"paddock/internal/base/sqltext"
+)
+
+// apart sends each statement with a close, as ORMs do, and returns the message of the first that fails, or "".
+func (tn *tenant) apart(script string) string {
+	for stmt, rest := sqltext.Cut([]byte(script)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+		if failure := tn.stream().send(execute(string(stmt)), object{"type": "close"})[0].Error; failure != nil {
+			return failure.Message
+		}
+	}
+	return ""
+}
+
+const keysOff, keysOn = "PRAGMA foreign_keys=OFF;", "PRAGMA foreign_keys=ON;"
+
+func TestARebuildWithEachStatementApartKeepsTheRowsThatReferToIt(t *testing.T) {
+	tn := newTenant(t, newEngine(t), invoices+"; CREATE TABLE cards(account REFERENCES accounts ON DELETE RESTRICT); INSERT INTO cards VALUES (1)")
+	equal(t, tn.apart("PRAGMA defer_foreign_keys=ON;"+keysOff+rebuildAccounts+rebuildInvoices), "")
+	tn.stream().want(allInvoices, "2,3,2")
+
+	s := tn.stream().script("BEGIN;" + rebuildAccounts)
+	s.want("INSERT INTO lines VALUES (7, 7)", "SQLITE_CONSTRAINT")
+	s.script("DELETE FROM invoices WHERE id = 2; COMMIT").want(allInvoices, "1,2,1")
+
+	equal(t, tn.apart(keysOn+"DROP TABLE cards"), "")
+	tn.stream().want("DROP TABLE accounts", "SQLITE_CONSTRAINT")
+}
+
+func TestADropThatWouldChangeOtherTablesIsRefused(t *testing.T) {
+	for why, before := range map[string]func(*tenant){
+		"no PRAGMA":               func(*tenant) {},
+		"on again":                func(tn *tenant) { tn.apart(keysOff + keysOn) },
+		"another writer":          func(tn *tenant) { tn.apart(keysOff); tn.moveTo(newEngine(t)) },
+		"a stream that used it":   func(tn *tenant) { tn.stream().send(execute(keysOff), execute("SELECT 1"), object{"type": "close"}) },
+		"a stream that is open":   func(tn *tenant) { tn.stream().run(keysOff) },
+		"too late to take effect": func(tn *tenant) { tn.stream().send(execute("BEGIN"), execute(keysOff), object{"type": "close"}) },
+		"a read-only token":       func(tn *tenant) { (&stream{tn: tn, readOnly: true}).send(execute(keysOff), object{"type": "close"}) },
+	} {
+		t.Run(why, func(t *testing.T) {
+			tn := newTenant(t, newEngine(t), invoices)
+			before(tn)
+			for _, drop := range []string{"DROP TABLE accounts", `; drop table if exists "MAIN".[INVOICES] ; -- why`} {
+				if got := tn.stream().run(drop).Error; got == nil || !strings.Contains(got.Message, "would delete or change rows of lines") {
+					t.Errorf("%s gave %+v", drop, got)
+				}
+			}
+			tn.stream().want(allInvoices, "2,3,2")
+		})
+	}
+}
+
+func TestADropThatChangesNoOtherTableIsAsInSQLite(t *testing.T) {
+	s := newTenant(t, newEngine(t), invoices+"; CREATE TABLE cards(account REFERENCES accounts); INSERT INTO cards VALUES (1)").stream()
+	s.script("CREATE TEMP TABLE invoices(a); DROP TABLE invoices; CREATE TEMP TABLE invoices(a); DROP TABLE temp.invoices")
+	s.want(allInvoices, "2,3,2")
+	s.want("DROP TABLE", "SQLITE_ERROR")
+	s.script("DELETE FROM lines WHERE invoice < 3; DROP TABLE invoices; DROP TABLE IF EXISTS invoices") // it refers to itself, and an orphan to it
+	s.want("DROP TABLE accounts", "SQLITE_CONSTRAINT")
+	s.script("BEGIN; PRAGMA defer_foreign_keys=ON; DROP TABLE accounts").want("COMMIT", "SQLITE_CONSTRAINT")
+	s.script("DROP TABLE cards; COMMIT")
+}
