@@ -103,6 +103,7 @@ func (l *link) dial() (channel, error) {
 	if err != nil {
 		return channel{}, err
 	}
+	defer probeWhileQuiet(raw)()
 	ch, err := l.t.handshake(l.t.ctx, raw, tls.Client, l.lane)
 	if err == nil && ch.remote.name != l.node {
 		raw.Close()

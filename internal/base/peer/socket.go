@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,15 @@ func tuneSocket(_, _ string, socket syscall.RawConn) error {
 		)
 	})
 	return cmp.Or(controlErr, err)
+}
+
+// probeWhileQuiet has the kernel find out whether the other end's socket still exists, until stop is called.
+// A dialler that waits in a handshake sends nothing else that would show it. A busy or paused peer's kernel answers.
+func probeWhileQuiet(conn net.Conn) (stop func()) {
+	tcp := conn.(*net.TCPConn)
+	// Neither fails unless the connection has closed.
+	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second})
+	return func() { _ = tcp.SetKeepAlive(false) }
 }
 
 // expectReply has the kernel leave the acknowledgement of the peer's next call to its reply. It stops
