@@ -1,0 +1,24 @@
+# Moves of slots, and restores that are cut short
+
+An independent tester (a model) tried [the fix for a late map](../bugs/late-map-brings-back-lost-history.md) and the latest ones to `restore-cluster`, on real processes.
+It found that one full store of the first group stalls a move, that a purge misses the copies of a batch that is stuck, and that a new group takes two stores for lost if its third began on 0.2.0.
+
+## What held
+
+| What | How much |
+|---|---|
+| Groups added under keyed load, singly and two at once, while stores were killed, paused, cut off, emptied and restarted | 6 runs of 70 to 90 s with up to 8 groups, 590 faults, 27,000 commits, 17,000 reads and 7,500 deletes or purges. Every answer matched a model, and each backup passed `check --pages`. No seal lasted 2 s |
+| Stores of 0.2.0 that were upgraded during that load | Two of those runs, with no store emptied |
+| The first group put back to a copy from the middle of a move, with movers paused across that, and often a third group added | 13 runs, 4,500 later commits. No tenant that answered lacked one. The commit before the fix passed both its runs too, so they may not reach its races |
+| One full store in the new group, or the second or third of the first group | One run each. The move finished |
+| `restore-cluster` of 1,200 tenants, killed again and again, while nodes failed, two groups were added and restored tenants were written | It ended in its 29th run. All content was there, and the sweep reached every tenant |
+| A restore that was abandoned before any tenant appeared, with 100 of its names then created | That cluster's backup restored. The first restore later finished with `--without` |
+
+## Leads
+
+- If the first group's copy has a batch sealed, and the new group is ahead, that batch's tenants stay refused: 3 to 5 of 120, in 7 of the 13 runs, and before the fix too. The status offers only remedies that need other copies.
+- While a restore is unfinished, `migrate sweep` succeeds, and `migrate status` says that a sweep is waking tenants, though none runs. By the code, only finishing the restore ends that, so it needs the snapshot.
+- `node list` has a store as `up` while it is full, and it seems while it catches up too. A script that waited for that before it emptied the next store lost two directories of a group. Only the status tells.
+- Once, on starved cores, the first request to a new tenant got 504, "the tenant was deleted, and another has its name". An abandoned restore had probably reserved that name.
+- A move from a store of 0.2.0 waits, as the changelog says, but the mover logs only "malformed data", and the status only that slots are still to fetch.
+- Not run: a seal with tens of thousands of deletions, a batch that is stuck for over an hour, a lower retention during a restore, and a power cut after a prune.
