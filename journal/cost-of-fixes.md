@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Many fixes since 0.2.0 (`98a7e9d`) touch the commit path, so it was timed against `5ce4806`. The posting shows no cost that these runs can tell from noise.
-Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more, and [a later section](#all-fixes-against-020) has the sum. Nothing was tuned or profiled.
+Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more, and [the last section](#all-fixes-against-020) has the sum. Nothing was tuned or profiled.
 
 ## Method
 
@@ -91,7 +91,7 @@ which has the fixes above, by the same method without the migrated load. No requ
 A commit probably takes 3 to 5% more CPU: at 5,000 a second the ranges don't overlap. The audit's reads are clearly slower, perhaps because [SQL with literals is now prepared for each tenant](bugs/timing-confirms-anothers-literals.md).
 Not timed: the further call to storage in each cold open, and the audit log's fsyncs in administrative calls.
 
-## All fixes against 0.2.0
+## The fixes of txids, keys and admission
 
 `2aaa43c` adds an exact `Paddock-Txid`, a bounded index of keys, new rules of admission, notes of the log's position and a watch on lookups by rowid. It was timed against `98a7e9d` itself, by the same method without the migrated load.
 No request failed, and all books were correct. The host was busy: in 0.2.0's first run the cores waited 107 s for it, and at most 11 s in any other.
@@ -122,3 +122,23 @@ No request failed, and all books were correct. These runs can't tell any cost fr
 | | CPU µs a commit | 192.1; 191.9; 166.6 | 177.4; 186.4; 169.6 | 0.92 |
 | ORM, immediate | Commits a second | 310; 328; 345 | 317; 318; 321 | 0.97 |
 | ORM, concurrent | Commits a second | 2,364; 2,362; 2,583 | 2,427; 2,378; 2,339 | 1.01 |
+
+## All fixes against 0.2.0
+
+`ec51442` adds reports of a writer's waits, strict quoted names and a watch on `DROP TABLE`. It was timed against `98a7e9d` itself, by the same method without the migrated load.
+No request failed, and all books were correct. The host was quiet: in no run did the cores wait over 0.6 s for it.
+
+| Load | Figure | Before: `98a7e9d` | After: `ec51442` | Ratio of medians |
+|---|---|---|---|---|
+| Plain, at peak | Commits a second | 40,801; 43,018; 44,707 | 39,431; 42,954; 45,293 | 1.00 |
+| | p99, ms | 30.46; 26.11; 25.09 | 29.95; 25.34; 24.06 | 0.97 |
+| | CPU µs a commit | 174.0; 173.9; 172.0 | 186.8; 177.3; 170.3 | 1.02 |
+| 5,000 a second | p50, ms | 1.53; 1.63; 1.61 | 1.70; 1.63; 1.50 | 1.01 |
+| | p99, ms | 2.88; 2.91; 2.91 | 3.04; 3.13; 2.98 | 1.04 |
+| | CPU µs a commit | 573.6; 611.0; 603.9 | 666.0; 604.7; 552.0 | 1.00 |
+| ORM, immediate | Commits a second | 342; 347; 348 | 318; 336; 319 | 0.92 |
+| ORM, concurrent | Commits a second | 2,855; 3,011; 3,039 | 2,215; 2,473; 2,387 | 0.79 |
+| Creating 2,000 tenants, before the peak | Tenants a second | 2,983; 3,111; 3,189 | 2,245; 2,499; 2,465 | 0.79 |
+| The audit of their books, after it | Tenants a second | 7,904; 6,796; 8,186 | 6,480; 6,825; 7,244 | 0.86 |
+
+The posting's rate and CPU are level within the noise. The ranges don't overlap for its p99 at 5,000 a second, for both kinds of ORM's transaction, or for creating tenants.
