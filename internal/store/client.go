@@ -89,7 +89,13 @@ func (c *Client) call(ctx context.Context, q *request) (reply []byte, err error)
 }
 
 func (c *Client) head(ctx context.Context, req quorum.Request) (storage.State, error) {
-	reply, err := c.call(ctx, headRequest(req))
+	return c.headVia(ctx, req, nil)
+}
+
+func (c *Client) headVia(ctx context.Context, req quorum.Request, via *string) (storage.State, error) {
+	q := headRequest(req)
+	q.via = via
+	reply, err := c.call(ctx, q)
 	if err != nil {
 		return storage.State{}, err
 	}

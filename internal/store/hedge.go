@@ -91,6 +91,11 @@ func (s *stores) race(ctx context.Context, group []string, q *request) ([]byte, 
 func (s *stores) raceAfter(ctx context.Context, group []string, q *request, patience time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &race{stores: s, ctx: ctx, q: q, patience: patience, order: s.order(group, q.name), replies: make(chan reply, len(group))}
+	if q.via != nil {
+		if i := slices.Index(r.order, *q.via); i > 0 {
+			r.order = slices.Insert(slices.Delete(r.order, i, i+1), 0, *q.via)
+		}
+	}
 	defer func() {
 		// No attempt may still be reading the caller's data after the return.
 		for cancel(); r.running > 0; r.running-- {
@@ -108,6 +113,9 @@ func (s *stores) raceAfter(ctx context.Context, group []string, q *request, pati
 		case got := <-r.replies:
 			r.running--
 			if r.settles(got.err) {
+				if q.via != nil {
+					*q.via = got.store
+				}
 				return got.data, got.err
 			}
 			r.next()
@@ -120,8 +128,9 @@ func (s *stores) raceAfter(ctx context.Context, group []string, q *request, pati
 }
 
 type reply struct {
-	data []byte
-	err  error
+	store string
+	data  []byte
+	err   error
 }
 
 type race struct {
@@ -153,7 +162,7 @@ func (r *race) next() {
 		if r.ctx.Err() == nil && (errors.Is(err, peer.ErrNotSent) || errors.Is(err, peer.ErrBroken)) {
 			r.stores.noteFailure(store)
 		}
-		r.replies <- reply{data, err}
+		r.replies <- reply{store, data, err}
 	}()
 }
 

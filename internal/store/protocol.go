@@ -53,7 +53,8 @@ type request struct {
 	files          []string // one, except for opDelete and opErase
 	offset, length int64
 	data           []byte
-	room           []byte // memory for the reply; it isn't sent
+	room           []byte  // memory for the reply; it isn't sent
+	via            *string // if set, the store to try first, and afterwards the one that answered; it isn't sent
 }
 
 // A query asks for one page of a table, within slots whose data the store must have.

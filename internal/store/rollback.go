@@ -24,19 +24,20 @@ var errAhead = errors.New("it has seen a later map of slots than the first group
 // A claimant is a client whose publish counts only at stores that have run ever since its latest claim.
 type claimant struct {
 	*Client
-	id uint64
+	id      uint64
+	granter string // gets the publish first, since a store that missed the claim would refuse it
 }
 
 func newClaimantID() uint64 { return rand.Uint64() | 1 }
 
 func (c *claimant) Claim(ctx context.Context, name string, n lease.Number) (lease.Head, error) {
-	c.id = newClaimantID()
-	state, err := c.head(ctx, quorum.ClaimOf(name, n, c.id))
+	c.id, c.granter = newClaimantID(), ""
+	state, err := c.headVia(ctx, quorum.ClaimOf(name, n, c.id), &c.granter)
 	return state.Head, err
 }
 
 func (c *claimant) Publish(ctx context.Context, name string, head lease.Head) error {
-	_, err := c.head(ctx, boundPublish(name, head, c.id))
+	_, err := c.headVia(ctx, boundPublish(name, head, c.id), &c.granter)
 	return err
 }
 

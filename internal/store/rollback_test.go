@@ -93,6 +93,21 @@ func TestAMapThatWasReadBeforeTheFirstGroupWentBackIsNotSettled(t *testing.T) {
 	h.wantTenantInFirstGroup()
 }
 
+func TestAStoreThatMissedAClaimDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first)
+	usual := r.stores.order(first, quorum.MapName)[0]
+	r.stop(usual)
+	c := &claimant{Client: r.Client}
+	_, err := c.Claim(t.Context(), quorum.MapName, 1)
+	must(t, err)
+	r.start(usual)
+	r.awaitUp()
+	c.Client = r.newClient("another") // which holds nothing against that store
+	r.await("the store to be tried first", func() bool { return c.stores.order(first, quorum.MapName)[0] == usual })
+	must(t, c.Publish(t.Context(), quorum.MapName, mapHead(1, slots.First(first))))
+}
+
 func TestAGroupThatGetsAheadWhileAMoverWaitsStopsIt(t *testing.T) {
 	t.Parallel()
 	h := newHistory(t)

@@ -101,7 +101,7 @@ func (s *Store) begin(c *call) {
 	if c.done == nil {
 		return
 	}
-	if s.foreign(c.Request) {
+	if s.foreign(c.Request) && !s.cfg.Table.Full() { // a full store grants no claim, and leaves the publish to its peers too
 		c.answer.Result = Stale
 	} else {
 		c.answer = s.apply(c.Request)

@@ -118,6 +118,19 @@ func TestABoundPublishNeedsItsClaimOrItsVeryHead(t *testing.T) {
 	want("another head of that version", "b", 7, quorum.Stale)
 }
 
+func TestAFullStoreLeavesABoundPublishToThoseThatGrantedItsClaim(t *testing.T) {
+	g := newGroup()
+	g.settle(5)
+	g.tables[0].DiskFull = true
+	publish := quorum.PublishOf("t", head(1, 1))
+	publish.Claimant = 7
+	for _, q := range []quorum.Request{quorum.ClaimOf("t", 1, 7), publish} {
+		if full, sound := g.call(0, q).Result, g.call(1, q).Result; full != quorum.Unavailable || sound != quorum.OK {
+			t.Errorf("call %d: result %d at the full store, and %d at its peer", q.Op, full, sound)
+		}
+	}
+}
+
 func TestAnEmptiedStoreWaitsForBothPeers(t *testing.T) {
 	g := newGroup()
 	g.settle(5)
