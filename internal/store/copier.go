@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -80,9 +81,12 @@ func (c *copier) run(ctx context.Context, sealed bool) error {
 				kept, own := c.node.disk.Stat(key)
 				switch _, copied := c.copied.Load(key); {
 				case errors.Is(own, disk.ErrDeleted):
-				case info.DeletedAt != 0:
-					if name, file := disk.SplitFileKey(key); sealed { // until then the old group may go back to having it, and no map would show that (M4)
-						deleted[name] = append(deleted[name], file)
+				case info.DeletedAt != 0 && sealed:
+					name, file := disk.SplitFileKey(key)
+					deleted[name] = append(deleted[name], file)
+				case info.DeletedAt != 0: // no mark yet: the old group may go back to having it, and no map would show that (M4)
+					if own == nil {
+						c.dropCopy(slot, key)
 					}
 				case own == nil && kept.Differs(info): // the old group has gone back, and has used the name again
 					copies.Go(func() error { return fmt.Errorf("file %s: %w", key, disk.ErrDifferent) })
@@ -97,6 +101,15 @@ func (c *copier) run(ctx context.Context, sealed bool) error {
 		})
 	}
 	return errors.Join(listings.Wait(), copies.Wait())
+}
+
+// dropCopy erases this store's copy of a deleted file, since the seal may be long in coming. Its peers do
+// likewise, for they all try a batch that is stuck. Once the slot is sealed, another mover may count on the copy.
+func (c *copier) dropCopy(slot int, key string) {
+	if p := c.node.heads.table.place.Load(); int(p.Owner[slot]) != p.group && !slices.Contains(p.Arriving(p.group), slot) {
+		c.copied.Delete(key)
+		c.node.disk.ForgetFile(key)
+	}
 }
 
 func (c *copier) copyFile(ctx context.Context, key string, size int64) error {

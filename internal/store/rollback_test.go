@@ -216,3 +216,32 @@ func (r *rig) copyBeforeTheSeal(store string, batch []int) {
 	r.await("the files to be copied", func() bool { return files.run(r.Context(), false) == nil })
 	must(r, errors.Join(d.Sync(), d.Close()))
 }
+
+// A batch may wait long for its seal, and what is purged meanwhile must not stay.
+func TestACopyOfADeletedFileGoesBeforeTheSeal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	batch, numbers := firstBatch(t, 1)
+	name := tenant(numbers[0])
+	must(t, r.PutFile(t.Context(), name, 1, "1-a", content(0)))
+	r.plant(second[:1], numbers)
+	putBack := r.copyGroup(first)
+	must(t, r.DeleteFiles(t.Context(), name, 1, []string{"1-a"}))
+	r.stop("d")
+	r.copyBeforeTheSeal("d", batch)
+	r.stop("e") // or a peer might bring it back
+	r.start("d")
+	var err error
+	r.await("the store to answer", func() bool {
+		_, err = askReport(t.Context(), r.stores.peers, "d")
+		return err == nil
+	})
+	if _, err = ask(t.Context(), r.stores.peers, "d", fileRequest(opFetch, disk.FileKey(name, "1-a"), nil)); err == nil {
+		t.Error("the new group still has the file")
+	}
+	r.start("e")
+	putBack()
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	r.mustHave(numbers)
+}

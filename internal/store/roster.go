@@ -30,7 +30,9 @@ type seating struct {
 func (n *node) loadRoster() {
 	var roster quorum.Roster
 	n.directory = n.disk.Directory()
-	if !n.disk.Note(disk.RosterNote, &roster) && n.directory == disk.EarlierDirectory {
+	// A later group gets the identity and the map before any data, so a directory with neither says nothing of its peers'.
+	spare := !slices.Equal(n.Group, n.First) && n.disk.Storage() == 0 && n.disk.State(quorum.MapName).Head.Lease == 0
+	if !n.disk.Note(disk.RosterNote, &roster) && n.directory == disk.EarlierDirectory && !spare {
 		for _, store := range n.Group {
 			roster = roster.Found(quorum.Directories{store: disk.EarlierDirectory})
 		}

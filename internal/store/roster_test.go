@@ -246,3 +246,18 @@ func TestACallThatWasGivenUpIsNotMadeWhenTheLossIsAccepted(t *testing.T) {
 		t.Fatalf("the tenant has %+v: %v", state, err)
 	}
 }
+
+func TestASpareStoreOfAnEarlierReleaseTakesNoPeerForLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	r.fill(0, 10)
+	r.backdate("f")
+	r.start("f")
+	r.await("the store to give its verdict", func() bool { f := r.report("f"); return f.Able || len(f.Awaited) > 0 })
+	if awaited := r.report("f").Awaited; len(awaited) > 0 {
+		t.Fatalf("it waits for the directories of %q", awaited)
+	}
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	r.check(10)
+}

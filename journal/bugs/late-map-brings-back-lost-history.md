@@ -36,7 +36,7 @@ There were five more ways of the kind. Each was forced in a test on real stores 
 **Rejected** Not repeating the publish leaves the paused mover. Holding it to the head that it was made from passes a copy with the same map.
 For 6, refusing a file that the new group has marked costs no time, but an unconfirmed deletion on a store that is then lost could keep slots sealed for good.
 
-**Cost** One more read at a later group for each map that it is given, and one for each group that a batch passes over, which may wait 2 s for a silent one. A store that has missed a claim makes the mover claim again.
+**Cost** One more read at a later group for each map that it is given, and one for each group that a batch passes over, which may wait 2 s for a silent one. The fix also [stalled a move at a full store](full-store-stalls-move.md), and [kept purged files in a batch that is stuck](purge-misses-waiting-batch.md).
 The seal lasts longer by the batch's deletions of the last hour. With 30,000 of them, which is a million in the old group, it went from 0.1 s to 0.7 s at ten for each tenant. Sent one by one, as at one for each tenant, they took 4 to 5 s. That was on four cores and a shared disk.
 A commit does nothing more.
 

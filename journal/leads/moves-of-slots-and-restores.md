@@ -1,7 +1,7 @@
 # Moves of slots, and restores that are cut short
 
 An independent tester (a model) tried [the fix for a late map](../bugs/late-map-brings-back-lost-history.md) and the latest ones to `restore-cluster`, on real processes.
-It found that one full store of the first group stalls a move, that a purge misses the copies of a batch that is stuck, and that a new group takes two stores for lost if its third began on 0.2.0.
+It found that [one full store of the first group stalled a move](../bugs/full-store-stalls-move.md), that [a purge missed the copies of a batch that is stuck](../bugs/purge-misses-waiting-batch.md), and that [a new group took two stores for lost](../bugs/upgraded-spare-store-accuses-peers.md) if its third began on 0.2.0.
 
 ## What held
 
