@@ -104,6 +104,10 @@ func (t *Tenants) flushed(ctx context.Context, name string) (lease.Head, error) 
 		if time.Now().After(giveUp) || !ctxtime.Sleep(ctx, showPause) {
 			return head, api.Errorf(api.Conflict, "%s, which writes %s, made no checkpoint: %v", head.Route().Writer, name, err)
 		}
+		// If no member has a replica, only a request starts a takeover (L4). This one leaves a cold tenant cold.
+		opening, cancel := context.WithDeadline(ctx, giveUp)
+		_, _ = t.grant(opening, name) // the next round finds out how it went
+		cancel()
 	}
 }
 
