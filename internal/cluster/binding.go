@@ -27,6 +27,7 @@ type Binding struct {
 
 	checks    singleflight.Group
 	id        storage.ID  // 0 until the directory is bound; only a check uses it
+	astray    error       // the flags name two clusters. It lasts, since the stores that showed it may stop
 	toAsk     int         // for their marks, by the next check
 	confirmed atomic.Bool // a check has passed, and no call has met the wrong storage since
 	wrong     feed[wrongStorage]
@@ -206,7 +207,10 @@ func (b *Binding) bind(ctx context.Context) error {
 	if err == nil {
 		found, err = storage.Identify(ctx, b.storage)
 	}
-	if err != nil {
+	if err == nil && b.astray == nil {
+		b.astray = n.checkFlags() // last, so that the view has whatever addresses those calls went to
+	}
+	if err := cmp.Or(b.astray, err); err != nil {
 		return err
 	}
 	bound := n.label

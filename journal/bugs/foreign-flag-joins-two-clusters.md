@@ -8,7 +8,7 @@ It needs two clusters, A and B, that have one secret and the same node names, an
 
 | The node | What happened |
 |---|---|
-| A worker on an empty directory, with B's `--coordinators` | It replaced its namesake in B, and served B's tenants at A's URL to the admin token, which is the same in both |
+| A worker on an empty directory, with B's `--coordinators` | It replaced its namesake in B, and served B's tenants at A's URL to the admin token, which is the same in both. It now serves nothing if it reaches A's stores |
 | A worker on its own directory, with B's `--coordinators` or `--stores` | Its namesake in B exited. It served nothing of B's |
 | A store with B's `--coordinators` | Six healthy nodes of both clusters exited |
 
@@ -17,10 +17,28 @@ By reading, a foreign directory still does it if its view was last saved by 0.2.
 **Cause** The secret is all that says which cluster a new node or a coordinator belongs to. A node takes the coordinators' addresses of the stores over its flags', since stores may move.
 So the first row looks just like a replacement of B's worker whose `--stores` is out of date. A node that meets two processes of one name tells the earlier to exit, whichever cluster that is in.
 
+## What was built
+
+A developer (a model) added a check before a new directory takes its storage's identity. Where a store's address in `--stores` differs from the one that the coordinators give, the worker reads the greeting at both.
+It sends none of its own, so no process takes it for a replacement. If most of the group has two different processes under one name, the flags name two clusters: the worker says so, stays unbound, and takes no clients until it is restarted.
+
+`TestANewWorkerWhoseFlagsNameTwoClustersServesNeither` fails without it, for either flag. `TestANewWorkerJoinsThoughItsStoresFlagDiffersFromTheCoordinators` covers addresses that are out of date, or only spelled otherwise.
+One replaced store that still runs is no majority, and with no coordinator there is nothing to compare.
+
+**Cost** A new directory's first start takes 1 s longer if an address in `--stores` is silent. A new worker with its own coordinators and another running cluster's `--stores` used to join its own, and is now refused: it can't know which flag is meant.
+
+## What is left
+
+**The write, if A's stores don't answer within that second.** Take a true replacement of B's worker, after B's stores have moved from the addresses in its `--stores`, which [the manual allows](../../docs/deploy.md).
+It has the same flags, secret and empty directory as the stray worker. It hears the same from B, and nothing from those addresses. So any rule that refuses the one refuses the other.
+The same holds if both flags are B's. Only a further input, such as a name for the cluster, could tell them apart.
+
+**The exits.** These may be curable, and no fix was built.
+
 | Option | Against |
 |---|---|
-| Compare the stores in the flags with those that the coordinators name | The handshake that asks them already replaces the namesake |
+| Make the check above before joining, and in stores too | The handshake that asks the coordinators already replaces the namesake. It would take a way to ask without being admitted, which 0.2.0's coordinators lack |
 | The storage's identity in every handshake | Coordinators and empty directories have none, and 0.2.0's nodes would refuse the stores during an upgrade |
 | A name for the cluster, in a flag and in the certificates | It is a whole fix, but only for operators who set it. `--peer-ca` with an authority for each cluster does as much |
 
-None was built. The expected failure [`foreign_flag_joins_two_clusters.py`](../../openbugs/cases/foreign_flag_joins_two_clusters.py) shows the first and last rows.
+The expected failure [`foreign_flag_joins_two_clusters.py`](../../openbugs/cases/foreign_flag_joins_two_clusters.py) shows the first row, with A's stores paused while the worker starts, and the last.

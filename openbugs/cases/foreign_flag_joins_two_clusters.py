@@ -17,8 +17,12 @@ def check(w: World) -> Verdict:
 
     worker.kill(signal.SIGTERM)
     shutil.rmtree(worker.folder)
+    for node in own.stores:  # a new worker that reaches them notices the mistake
+        node.process.send_signal(signal.SIGSTOP)
     worker.start()
     until(worker.is_ready, 20)
+    for node in own.stores:
+        node.process.send_signal(signal.SIGCONT)
     own.as_admin("acme").sql("INSERT INTO t VALUES('astray')", via=0, timeout=12)
     found = theirs.sql("SELECT v FROM t", via=1, timeout=30)
     assert found.good, found

@@ -91,6 +91,23 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 	return ch, nil
 }
 
+// Peek returns the start of the process that listens at addr under the node's name, or 0 if none answers. It sends no
+// hello and admits nobody, so neither end takes the other for a namesake's replacement.
+func (t *Transport) Peek(ctx context.Context, node, addr string) (start uint64) {
+	raw, err := t.dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return 0
+	}
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	secure := tls.Client(raw, t.tls)
+	remote, err := readHello(secure)
+	if err != nil || remote.name != node || checkName(secure.ConnectionState().PeerCertificates[0], node) != nil {
+		return 0
+	}
+	return remote.start
+}
+
 // write sends b with one system call for each corkSize bytes, where TLS alone would make one for
 // each record of 16 KiB.
 func (ch channel) write(b []byte) error {
