@@ -24,7 +24,7 @@ const takenSQL = "SELECT taken FROM books"
 func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 	t.Parallel()
 	if release, program, saving := strings.Cut(*migratedBy, "="); saving {
-		saveArchive(t, filepath.Join(migratedDir, release+".tar.gz"), program, func(s site) releasedFacts { return s.fillMigrations(release, program) })
+		saveArchive(t, filepath.Join(migratedDir, release+".tar.gz"), savingConfig(t, program), func(s site) releasedFacts { return s.fillMigrations(release, program) })
 	}
 	type state struct {
 		taken string
@@ -39,6 +39,11 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 			"short":   {three, ""}, "restored": {"0;1;", api.HeldRestore}, "forked": {"0;1;", api.HeldFork}, "imported": {"0;1;", api.HeldImport},
 			// These are made here, from its backup and its deleted tenant.
 			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldImport}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
+		},
+		"0.3": {
+			"skipper": {three, ""},
+			"short":   {three, ""}, "restored": {"0;1;", api.HeldRestore}, "forked": {"0;1;", api.HeldFork}, "imported": {"0;1;", api.HeldImport},
+			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldRestore}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
 		},
 	} {
 		t.Run(release, func(t *testing.T) {

@@ -18,19 +18,34 @@ import (
 
 var newRelease = flag.String("save-release", "", "save this version's data as testdata/released/`NAME`.tar.gz")
 
-// saveRelease makes the archive of a new release:
+// saveRelease makes the archives of a new release, one with stores and one with a bucket:
 //
 //	go test -tags faults ./e2e -run TestDataOfEveryRelease -save-release NAME
 func saveRelease(t *testing.T) {
-	saveArchive(t, filepath.Join(releasedDir, *newRelease+".tar.gz"), "", site.fillRelease)
+	for suffix, bucket := range map[string]string{"": "", "-bucket": newBucket(t)} {
+		config := savingConfig(t, "")
+		config.Storage, config.Stores, config.UnusedStores = bucket, 6, true
+		doubted := commitInDoubt(t, config)
+		saveArchive(t, filepath.Join(releasedDir, *newRelease+suffix+".tar.gz"), config, func(s site) releasedFacts {
+			if bucket == "" {
+				s.loseStores()
+			}
+			return s.fillRelease(doubted)
+		})
+	}
 }
 
-// saveArchive has fill use a cluster of the program, by default this version, and saves its disks after a kill.
-func saveArchive(t *testing.T, archive, program string, fill func(site) releasedFacts) {
+// savingConfig describes a cluster of the program, by default this version, that leaves its commits in the logs.
+func savingConfig(t *testing.T, program string) devcluster.Config {
+	return devcluster.Config{Binary: program, Dir: t.TempDir(), Coordinators: 1, IdleAfter: time.Hour, WorkerArgs: []string{"--checkpoint-after=1h", "--balance=false"}}
+}
+
+// saveArchive has fill use a cluster, and saves its disks after a kill.
+func saveArchive(t *testing.T, archive string, config devcluster.Config, fill func(site) releasedFacts) {
 	if _, err := os.Stat(archive); err == nil {
 		t.Fatal(archive, " exists, and must never change")
 	}
-	s := startSite(t, devcluster.Config{Binary: program, Coordinators: 1, IdleAfter: time.Hour, WorkerArgs: []string{"--checkpoint-after=1h", "--balance=false"}})
+	s := startSite(t, config)
 	facts := fill(s)
 	s.awaitStatus(true, "")
 	s.Kill()
@@ -42,42 +57,53 @@ func saveArchive(t *testing.T, archive, program string, fill func(site) released
 	for _, n := range slices.Concat(s.Role("worker"), s.Role("store")) {
 		args = append(args, n.Name)
 	}
+	if config.Storage != "" {
+		s.ok(saveBucket(t, config.Storage, filepath.Join(s.Dir, bucketDir)))
+		args = append(args, bucketDir)
+	}
 	s.ok(os.MkdirAll(filepath.Dir(archive), 0o755))
 	tar(t, args...)
 }
 
-// fillRelease writes something in every stored format.
-func (s site) fillRelease() releasedFacts {
-	facts := releasedFacts{AdminToken: s.AdminToken, Tenants: map[string]releasedTenant{}, Deleted: "gone"}
+// fillRelease writes something in nearly every stored format. docs/formats.md lists the rest.
+func (s site) fillRelease(doubted time.Time) releasedFacts {
+	facts := releasedFacts{AdminToken: s.AdminToken, Tenants: map[string]releasedTenant{}, Deleted: "gone", Doubted: doubted, DeletedEarlier: "earlier"}
 	tokens := map[string]string{}
 	write := func(name string, sql ...string) {
-		key, request := fmt.Sprint("key-", len(facts.Receipts)), statements(nil, sql...)
-		request = request[:len(request)-2] + `,{"type":"close"}]}`
-		reply := s.send(tokens[name], "POST /v2/pipeline", request, api.HeaderKey, key).is(http.StatusOK)
-		facts.Receipts = append(facts.Receipts, releasedReceipt{name, key, request, string(reply.body)})
-		txid, err := strconv.ParseUint(reply.header.Get(api.HeaderTXID), 10, 64)
-		s.ok(err)
-		facts.History = append(facts.History, releasedPoint{name, s.content(tokens[name]), txid})
+		r := s.keyed(name, tokens[name], fmt.Sprint("key-", len(facts.Receipts)), "", sql...)
+		facts.Receipts = append(facts.Receipts, r)
+		facts.History = append(facts.History, releasedPoint{name, s.content(tokens[name]), r.TXID})
 	}
-	const post = "INSERT INTO t(v) VALUES (random()) RETURNING v"
+	writeNothing := func(name string) { // twice, since the second's record comes after the commit that it shows
+		for range 2 {
+			key, stamp := fmt.Sprint("key-", len(facts.Receipts)), strconv.FormatInt(time.Now().UnixMilli(), 10)
+			facts.Receipts = append(facts.Receipts, s.keyed(name, tokens[name], key, stamp, "DELETE FROM t WHERE id < 0", "SELECT random()"))
+		}
+	}
 
+	putLogBack := s.copyLog(s.Role("worker")[2])
 	path := filepath.Join(s.t.TempDir(), "ledger.db")
-	s.plainSQLite(path, `CREATE TABLE t(id INTEGER PRIMARY KEY, v); CREATE INDEX by_v ON t(v);`+fill("t(v)", 1000, "'entry ' || i"), "SELECT 1")
+	s.plainSQLite(path, ledgerSchema+"CREATE INDEX by_v ON t(v);"+fill("t(v)", 1000, "'entry ' || i"), "SELECT 1")
 	file, err := os.ReadFile(path)
 	s.ok(err)
 	s.admin("PUT /v1/templates/ledger", string(file)).is(http.StatusCreated)
 	s.importFile("imported", file).is(http.StatusCreated)
+	s.importSparse("sparse")
 	unmigrated := s.show("imported").TXID
 	s.admin("PUT /v1/settings", `{"retention_s": 2592000}`).is(http.StatusOK)
 	s.admin("POST /v1/migrations", `{"name": "1-due", "sql": "ALTER TABLE t ADD COLUMN due DEFAULT 30"}`).is(http.StatusCreated)
-	for _, name := range []string{"tail", "cold", "untouched", "gone"} {
+	for _, name := range []string{"tail", "cold", "untouched", "gone", "keys", facts.DeletedEarlier} {
 		tokens[name] = s.create(name, `{"template": "ledger"}`)
 	}
 	facts.Template = s.content(tokens["gone"])
 	facts.DeadTokens = []string{tokens["gone"], tokens["cold"]}
+	s.admin("DELETE /v1/tenants/"+facts.DeletedEarlier, "").is(http.StatusNoContent) // in time to get a head of its own
+	delete(tokens, facts.DeletedEarlier)
 	s.admin("DELETE /v1/tenants/cold/tokens", "").is(http.StatusNoContent)
 	s.admin("POST /v1/keys", "").has(`"keys"`)
-	tokens["cold"], tokens["imported"] = s.token("cold", ""), s.token("imported", "")
+	for _, name := range []string{"cold", "imported", "sparse", doubtedTenant} {
+		tokens[name] = s.token(name, "")
+	}
 	facts.ReadOnly = s.token("tail", `{"read_only": true}`)
 	s.admin("PUT /v1/tenants/cold/limits", `{"database_bytes": 5000000000, "concurrent": true}`).is(http.StatusOK)
 
@@ -89,23 +115,31 @@ func (s site) fillRelease() releasedFacts {
 	facts.Held = "held"
 	s.admin("POST /v1/tenants/imported/fork", fmt.Sprintf(`{"name": "held", "at_txid": %d}`, unmigrated)).is(http.StatusCreated)
 
+	writeNothing("cold")
 	for range 3 { // checkpoints, each with a span of the log and a segment of receipts
 		for _, name := range []string{"tail", "cold"} {
-			write(name, post, "UPDATE t SET due = due + 1 WHERE id % 97 = 0")
+			write(name, postSQL, "UPDATE t SET due = due + 1 WHERE id % 97 = 0")
 			s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
 		}
 	}
 	for range 16 { // patches that add up, and segments that merge
-		write("cold", post)
+		write("cold", postSQL)
 		s.admin("POST /v1/tenants/cold/sleep", "").is(http.StatusOK)
 	}
 	facts.History = slices.Delete(facts.History, 8, len(facts.History)-2) // each costs the test a fork
 	place := filepath.Join(s.Dir, backupDir)
 	s.ok(os.Mkdir(place, 0o700))
 	s.terminal().Prints("Snapshot", "backup run", place)
+	for _, name := range []string{"imported", "sparse", "held", "gone", doubtedTenant} { // so that none holds the logs' fronts
+		s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
+	}
+	putLogBack()
+	if len(s.Role("store")) == 0 { // three copies would make the archive too large
+		facts.Receipts = append(facts.Receipts, s.bindReceipts("keys", tokens["keys"])...)
+	}
 
 	// In the log only: small changes, one so large that it is uploaded, an error, and a restore.
-	write("tail", post)
+	write("tail", postSQL)
 	write("tail", fill("t(v)", 700, "printf('%04d%.2000c', i, 'x')"))
 	write("tail", "DELETE FROM t WHERE id > 1600", "INSERT INTO missing VALUES (1)")
 	write("imported", "INSERT INTO t(v) VALUES (NULL), (-9223372036854775808), (0.1), (x''), ('Zoë 💷'), (randomblob(9000))")
@@ -114,8 +148,9 @@ func (s site) fillRelease() releasedFacts {
 	s.admin("POST /v1/tenants/imported/restore", fmt.Sprintf(`{"at_txid": %d}`, undo)).is(http.StatusOK)
 	s.admin("POST /v1/tenants/tail/fork", `{"name": "fork"}`).is(http.StatusCreated)
 	tokens["fork"] = s.token("fork", "")
-	write("fork", post)
-	write("tail", post)
+	write("fork", postSQL)
+	writeNothing("tail")
+	write("tail", postSQL)
 	s.sql(tokens["gone"], "INSERT INTO t(v) VALUES ('last')").gives("")
 	facts.Kept, facts.Audited = s.content(tokens["gone"]), "DELETE /v1/tenants/gone"
 	s.admin("DELETE /v1/tenants/gone", "").is(http.StatusNoContent)
@@ -134,5 +169,8 @@ func (s site) fillRelease() releasedFacts {
 	waitUntil(s.t, "the audit log is stored", func() bool {
 		return bytes.Contains(s.admin("GET /v1/audit?tenant=gone", "").body, []byte(facts.Audited))
 	})
+	s.awaitStatus(true, "")
+	named("last") // so that its event is only on a worker's disk
+	facts.LastAudited = "named/last"
 	return facts
 }

@@ -41,6 +41,11 @@ type releasedFacts struct {
 	Usage      api.Usage // of the tenant "cold"
 	NamedToken string    // with the scope "tenants"
 	Audited    string    // part of an event
+
+	// These are empty up to 0.3.tar.gz.
+	Doubted        time.Time // which may be on either side of a commit of doubtedTenant
+	DeletedEarlier string    // a tenant that was as Template says
+	LastAudited    string    // part of an event that storage didn't have yet
 }
 
 type releasedTenant struct {
@@ -54,7 +59,19 @@ type releasedPoint struct {
 	TXID            uint64
 }
 
-type releasedReceipt struct{ Tenant, Key, Request, Answer string }
+type releasedReceipt struct {
+	Tenant, Key, Stamp, Request, Answer string
+	TXID                                uint64 // or 0, if the archive doesn't say
+}
+
+func (s site) sendKeyed(token string, r releasedReceipt) siteReply {
+	s.t.Helper()
+	headers := []string{api.HeaderKey, r.Key}
+	if r.Stamp != "" {
+		headers = append(headers, api.HeaderStamp, r.Stamp)
+	}
+	return s.send(token, "POST /v2/pipeline", r.Request, headers...).is(http.StatusOK)
+}
 
 // content returns a digest of a tenant's schema and rows, after SQLite has checked the database.
 func (s site) content(token string) string {
@@ -90,6 +107,9 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			s, facts := startReleased(t, archive)
 			s.holds(facts)
+			if facts.LastAudited != "" {
+				s.awaitAudited(facts.LastAudited)
+			}
 			// Again from storage alone, now that this version has written on top of the old one.
 			for name := range facts.Tenants {
 				s.admin("POST /v1/tenants/"+name+"/sleep", "").is(http.StatusOK)
@@ -113,6 +133,9 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			if facts.Kept != "" {
 				s.holdsWhatTheSecondReleaseAdded(facts)
 			}
+			if !facts.Doubted.IsZero() {
+				s.holdsWhatTheThirdReleaseAdded(facts)
+			}
 			for _, tenant := range facts.Tenants {
 				s.sql(tenant.Token, "INSERT INTO t(v) VALUES ('new') RETURNING v").gives("new")
 			}
@@ -134,12 +157,18 @@ func startReleased(t *testing.T, archive string) (site, releasedFacts) {
 	if err == nil {
 		err = writeJSON(plan, fault.Plan{ClockSkew: time.Until(facts.Saved.Add(time.Hour))})
 	}
+	stores, _ := filepath.Glob(filepath.Join(dir, "store-*"))
+	config := devcluster.Config{Dir: dir, Coordinators: 1, Stores: len(stores), UnusedStores: true, Prepare: func(n *devcluster.Node) {
+		n.Env = append(n.Env, "PADDOCK_FAULT_FILE="+plan)
+	}}
+	if err == nil && len(stores) == 0 {
+		config.Storage = newBucket(t)
+		err = loadBucket(t, config.Storage, filepath.Join(dir, bucketDir))
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := startSite(t, devcluster.Config{Dir: dir, Coordinators: 1, Prepare: func(n *devcluster.Node) {
-		n.Env = append(n.Env, "PADDOCK_FAULT_FILE="+plan)
-	}})
+	s := startSite(t, config)
 	s.AdminToken = facts.AdminToken
 	return s, facts
 }
@@ -147,10 +176,12 @@ func startReleased(t *testing.T, archive string) (site, releasedFacts) {
 func (s site) holds(facts releasedFacts) {
 	s.t.Helper()
 	for _, r := range facts.Receipts {
-		token := facts.Tenants[r.Tenant].Token
-		got := s.send(token, "POST /v2/pipeline", r.Request, api.HeaderKey, r.Key).is(http.StatusOK)
+		got := s.sendKeyed(facts.Tenants[r.Tenant].Token, r)
 		if string(got.body) != r.Answer {
-			s.t.Errorf("key %s got %s, and at first %s", r.Key, got.body, r.Answer)
+			s.t.Errorf("key %s got %.1000s, and at first %.1000s", r.Key, got.body, r.Answer)
+		}
+		if txid := got.header.Get(api.HeaderTXID); r.TXID != 0 && txid != fmt.Sprint(r.TXID) {
+			s.t.Errorf("key %s got txid %s, and at first %d", r.Key, txid, r.TXID)
 		}
 	}
 	for name, want := range facts.Tenants {
@@ -201,6 +232,15 @@ func (s site) holdsWhatTheSecondReleaseAdded(facts releasedFacts) {
 	cli.Prints("", "backup restore --as from-backup", place, "cold")
 	if s.content(s.token("from-backup", "")) != facts.Tenants["cold"].Content {
 		s.t.Error("the backup has changed")
+	}
+}
+
+func (s site) holdsWhatTheThirdReleaseAdded(facts releasedFacts) {
+	fork := fmt.Sprintf(`{"name": "unsure", "at_time": %q}`, facts.Doubted.Format(time.RFC3339Nano))
+	s.admin("POST /v1/tenants/"+doubtedTenant+"/fork", fork).refused(api.OutOfRange).has("no two machines agreed")
+	s.admin("POST /v1/tenants/"+facts.DeletedEarlier+"/undelete", "").is(http.StatusCreated)
+	if s.content(s.token(facts.DeletedEarlier, "")) != facts.Template {
+		s.t.Error("the tenant that was deleted earlier has changed")
 	}
 }
 

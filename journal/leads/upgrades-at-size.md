@@ -15,21 +15,19 @@ In 30 upgrades, with 80,362 acknowledged writes, every row was there, as were 80
 
 ## What `e2e/testdata/released` lacks
 
-`0.3.tar.gz` has the present heads, settings, logs and backups, but not every [format](../../docs/formats.md) that today's code writes. No archive has these:
+It listed many [formats](../../docs/formats.md) that no archive had. [Most are now saved](../released-data.md#later-archives). These are left:
 
-| Where | What |
-|---|---|
-| A bucket | Any object, of format 1 or 2 |
-| Receipts | An answer that starts with byte 31, a stamped key in a log, and a bound volume |
-| Pages | A date in doubt (manifest 2, change 2, catalog 3), and a database large enough for a block of leaves or a second branch |
-| Heads | `.log.HASH`, `.stores`, `.janitor`, `.inspected`, `.deleted.NAME.BORN`, and a reserved tombstone |
-| A worker | `OFFSET.front`, a label with a branch, `owes`, `audit` and `files.index` |
-| A store | A table of Pebble's: the indexes are only its log |
-| Others | This release's tenants in every state of migration, a backup's `progress`, and a fleet's plan |
+| Where | What | Why not |
+|---|---|---|
+| A bucket | A head of format 1 | Only an earlier release's program writes one |
+| Heads | A reserved tombstone | It takes a `restore-cluster` that is unfinished, and so a cluster of its own |
+| A worker | `owes` | It takes a damaged log, and a kill before the tenant has a new lease |
+| A worker | `files.index` | It is a cache, which is left out |
+| Others | A backup's `progress`, and a fleet's plan | The first takes a run of 30 s. The second is no part of a cluster's disks |
 
 ## Leads
 
-- From 0.2.0's backup, `backup restore` holds a template's tenant that never ran SQL as `imported`, so it takes no write until `release --has`.
+- From 0.2.0's backup, `backup restore` holds a template's tenant that never ran SQL as `imported`, so it takes no write until `release --has`. The manual says so.
 - `roll-back` left 29 of 45 tenants that had been restored and forked under 0.1.0, and 15 of 58 from 0.2.0, and failed. They kept each migration once.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
 - Not tried: your own etcd, a versioned bucket, and running hosts from an earlier release's plan.
