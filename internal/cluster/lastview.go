@@ -14,9 +14,9 @@ type savedMember struct {
 	Site string `json:"site,omitempty"`
 }
 
-// loadView returns the cached view, unless that came from other coordinators than the configured ones. The directory may
-// then be another cluster's, and its addresses would lead this node there, to take its namesake's place.
-func (n *Node) loadView() (members []Member, ok bool) {
+// loadView returns the cached view. It isn't trusted if it came from other coordinators than the configured ones. The directory
+// may then be another cluster's, and its addresses would lead this node there, to take its namesake's place.
+func (n *Node) loadView() (members []Member, trusted bool) {
 	var saved []savedMember
 	if !n.cache("view").load(&saved) {
 		return nil, false
@@ -34,8 +34,8 @@ func (n *Node) loadView() (members []Member, ok bool) {
 	}
 	familiar := func(addr string) bool { return slices.Contains(earlier, addr) || slices.Contains(announced, addr) }
 	if len(earlier) > 0 && !slices.ContainsFunc(strings.Fields(n.config.site()), familiar) {
-		n.config.Logger.Warn("ignoring the last known members, since this directory last ran with other coordinators", "those", earlier)
-		return nil, false
+		n.config.Logger.Warn("setting the last known members aside, since this directory last ran with other coordinators", "those", earlier)
+		return members, false
 	}
 	return members, true
 }

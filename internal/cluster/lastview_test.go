@@ -1,6 +1,10 @@
 package cluster
 
-import "testing"
+import (
+	"testing"
+
+	"paddock/internal/base/health"
+)
 
 func TestACachedViewIsUsedOnlyWithTheCoordinatorsThatItCameFrom(t *testing.T) {
 	// Nothing is dialled: the nodes are closed before they are given these addresses.
@@ -29,7 +33,7 @@ func TestACachedViewIsUsedOnlyWithTheCoordinatorsThatItCameFrom(t *testing.T) {
 		c.before(&before.config)
 		c.now(&now.config)
 		before.saveView()
-		if members, used := now.loadView(); used != c.used || used != (len(members) == 2) {
+		if members, used := now.loadView(); used != c.used || len(members) != 2 {
 			t.Errorf("%s: used is %v, with %+v", name, used, members)
 		}
 	}
@@ -56,5 +60,19 @@ func TestANodeOnAnotherClustersDirectoryDialsOnlyItsOwnCoordinators(t *testing.T
 		if addr, _ := n.resolve("c"); addr != ours.Peers().Addr() {
 			t.Fatalf("it dials %s, and knows %+v", addr, n.View().Members)
 		}
+	}
+}
+
+func TestWorkersThatWereSetAsideReturnOnlyAmongTheirOwn(t *testing.T) {
+	r := newRoster(nil, health.New("self", nil))
+	r.aside = []Member{{Name: "c", Role: Coordinator}, {Name: "down", Storage: 1, State: Down}, {Name: "other", Storage: 1, Addr: "old"}, {Name: "self", Storage: 1}}
+	r.announced(Member{Name: "self", Storage: 1})
+	r.announced(Member{Name: "foreign", Storage: 2})
+	if r.recall("self", 0) || len(r.members) != 2 {
+		t.Fatalf("among strangers: %+v", r.members)
+	}
+	r.announced(Member{Name: "other", Storage: 1, Addr: "new"})
+	if !r.recall("self", 0) || len(r.members) != 4 || r.members["down"].State != Down || r.members["other"].Addr != "new" {
+		t.Fatalf("among its own: %+v", r.members)
 	}
 }

@@ -102,7 +102,12 @@ func Join(c Config) (*Node, error) {
 	}
 	var lastKnown []Member
 	lastKnown, n.synced = n.loadView()
-	n.roster = newRoster(lastKnown, n.peers.Health())
+	if n.synced {
+		n.roster = newRoster(lastKnown, n.peers.Health())
+	} else {
+		n.roster = newRoster(nil, n.peers.Health())
+		n.roster.aside = lastKnown
+	}
 	n.markReady = sync.OnceFunc(func() { close(n.ready) })
 	n.rebuild()
 	n.peers.Handle(peer.Introduce, n.introduce)
@@ -216,7 +221,11 @@ func (n *Node) keepView() {
 func (n *Node) settle() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.live && n.roster.settle(n.peers.Now()) {
+	if !n.live {
+		return
+	}
+	recalled := n.roster.recall(n.self.Name, n.peers.Now())
+	if n.roster.settle(n.peers.Now()) || recalled {
 		signal(n.changed)
 	}
 }

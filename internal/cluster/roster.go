@@ -23,6 +23,7 @@ const (
 // those that the table gives up on. It does no I/O and reads no clock.
 type roster struct {
 	members map[string]Member
+	aside   []Member // last known, but perhaps in another cluster
 	health  *health.Table
 }
 
@@ -48,6 +49,22 @@ func (r *roster) heardOf(members []Member, now time.Duration) {
 			r.miss(m.Name, now, freshGrace)
 		}
 	}
+}
+
+// recall takes back the workers that were set aside, once a member other than self belongs to their storage,
+// and says whether it did. A new coordinator knows nothing of those that are down.
+func (r *roster) recall(self string, now time.Duration) bool {
+	i := slices.IndexFunc(r.aside, func(m Member) bool { return m.Name == self })
+	if i < 0 {
+		return false
+	}
+	id := r.aside[i].Storage
+	if here, _ := r.workersOf(id); !slices.ContainsFunc(here, func(m Member) bool { return m.Name != self }) {
+		return false
+	}
+	r.heardOf(slices.DeleteFunc(r.aside, func(m Member) bool { return m.Storage != id }), now)
+	r.aside = nil
+	return true
 }
 
 // workersOf returns the workers that are known to belong to a storage, and a digest of their names.

@@ -23,7 +23,10 @@ A store met both clusters' nodes of each name, took one for a restart of the oth
 Each directory had saved the strangers as later starts of its peers (S5), and so came home to refuse the real ones. A store now saves no start of a caller that speaks for other storage, which takes no part in its group anyway.
 `TestANamesakeOfOtherStorageReplacesNoPeerForGood` fails without that. A caller that knows no storage yet is still saved, since it may be a replacement.
 
-**Cost** A node whose every coordinator's address is changed in its flags, to ones that it has never heard announced, starts as if it had no cached view. That matters only if those coordinators are down too.
+**Cost** A node whose every coordinator's address is changed in its flags, to ones that it has never heard announced, starts as if it had no cached view. That matters if those coordinators are down too.
+
+**A wrong guess** We thought that it mattered only then. A second tester (a model) moved the coordinators while a worker was down: no node remembered that worker, and the status said that all was well.
+So the view is now set aside, and its workers are taken back once the coordinator lists another worker of the same storage (`TestWorkersThatWereSetAsideReturnOnlyAmongTheirOwn`). A node that restarts again before that still forgets them.
 
 **What wasn't done.** The storage's identity can't choose the view, since a foreign directory has the foreign identity too: only the flags say which cluster is meant.
 Stores can't put that identity in their handshake either, since 0.2.0's nodes would refuse them, and the status could no longer name a misplaced one. So [a wrong flag](foreign-flag-joins-two-clusters.md) still joins two clusters.
