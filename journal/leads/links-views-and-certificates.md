@@ -22,7 +22,6 @@ Neither showed in a build from before these fixes.
 ## Leads
 
 - At 8 Mbit/s, three requests took 10.7 to 12.4 s. No worker logged 11 s, so their own worker was probably paused. That wasn't traced.
-- `paddock shell` refuses CR alone only in the first line. If an LF comes earlier, even inside a string, a comment still takes the CR-ended lines after it, and the exit code is 0.
 - With no trusted authority and one worker dead, a command takes its whole 15 s to report the certificate.
 - By reading, a report of waiting counts as 1 ns of running, and so uses one of the two refunds of `Reruns.Refund`.
 - By reading, two requests with one key at one worker share an entry in `slowAttempts`, so the earlier hears no more reports.

@@ -53,12 +53,12 @@ type splitter struct {
 	lines  int
 	start  int // the line of the unfinished statement
 	text   strings.Builder
-	toEnd  string // the last comment or command that took the rest of its line
+	toEnd  string // the comment or command that took the rest of the last line
 }
 
 // feed takes a line without its ending, and returns the statements that it completes.
 func (s *splitter) feed(line string) (complete []statement) {
-	s.lines++
+	s.lines, s.toEnd = s.lines+1, ""
 	if !s.unfinished() && strings.HasPrefix(line, ".") {
 		s.toEnd = line
 		return []statement{{text: strings.TrimSuffix(line, "\r"), line: s.lines}}

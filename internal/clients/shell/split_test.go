@@ -105,7 +105,7 @@ func TestCSVTellsNullFromEmptyText(t *testing.T) {
 }
 
 func TestLinesThatEndInCRAloneAreNeverSkipped(t *testing.T) {
-	for _, script := range []string{"-- books\rCREATE TABLE a(x);\r", "SELECT 1;\r-- next\rSELECT 2;\r\n", ".tables\rSELECT 1;\r"} {
+	for _, script := range []string{"-- books\rCREATE TABLE a(x);\r", "SELECT 1;\r-- next\rSELECT 2;\r\n", ".tables\rSELECT 1;\r", "\n-- books\rSELECT 1;\r"} {
 		if got, err := splitAll(t, script); !errors.Is(err, errBareCR) || len(got) > 0 {
 			t.Errorf("%q gave %v, %v", script, got, err)
 		}
