@@ -25,6 +25,7 @@ var open = []bug{
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
+	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"held-answers-refuse-transactions", always, 1, 15},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},

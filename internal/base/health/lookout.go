@@ -45,8 +45,5 @@ func (l Lookout) KnownLate(node string) bool {
 // Congested is [Table.Congested].
 func (l Lookout) Congested() bool { return l.Table.Congested(l.Clock()) }
 
-// Lagging says whether there is any [Table.Lag].
-func (l Lookout) Lagging() bool { return l.Table.Lag() > 0 }
-
 // Together says whether two nodes are in one failure domain.
 func (l Lookout) Together(a, b string) bool { return l.Table.domainOf(a) == l.Table.domainOf(b) }

@@ -104,7 +104,7 @@ func TestOneCallClaimsItsMemoryBeforeItTakesIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	_, _, err := tn.Serve(ctx, tn.request("", tn.stream().body(execute(blob))), nil)
-	// Such a wait is reported again and again, or a router on slow links would take the request for lost.
+	// Such a wait is reported again and again, or a router would take a delayed request for lost.
 	patient, leave := context.WithTimeout(t.Context(), time.Minute)
 	defer leave()
 	req, reports := tn.request("", tn.stream().body(execute(blob))), 0

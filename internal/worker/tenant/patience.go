@@ -40,7 +40,7 @@ func (a *attempt) Running() {
 	}
 }
 
-// Busy implements [engine.Log]. On slow links the router gives up a request that has no report. This
+// Busy implements [engine.Log]. The router gives up a delayed request that has no report. This
 // one earns it no time, since what it waits for may have failed.
 func (a *attempt) Busy() {
 	if now := time.Since(a.arrived); now >= a.busyAt+reportEvery && a.Report != nil {
