@@ -45,6 +45,9 @@ type logbook struct {
 	// replace it end.
 	releasable, releaseAfter Offset
 
+	// Damage before oldest stays until the log is synced up to damageNoted, or a start after a crash would see none.
+	damageNoted Offset
+
 	// What lies before stale has stayed for a turnover. It makes way, so that the entries of deleted
 	// tenants around it can be erased. aging is where the log ended at turnedAt.
 	stale, aging Offset
@@ -179,6 +182,10 @@ func (l *logbook) sync(upTo Offset, now time.Duration) []*replica {
 }
 
 func (l *logbook) release() {
+	if l.damageNoted > 0 && l.synced >= l.damageNoted {
+		l.damageNoted = 0
+		l.disk.Release(l.oldest)
+	}
 	if l.releasable > l.oldest && l.synced >= l.releaseAfter {
 		l.oldest = l.releasable
 		l.disk.Release(l.oldest)

@@ -91,12 +91,16 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	if found.series != nil {
 		n.log.oldest = min(n.log.oldest, found.seriesAt)
 	}
-	earlier, bare := found.unfinished()
+	earlier, damaged, bare := found.unfinished()
 	if bare {
 		n.log.writeSeries(nil)
 	}
 	n.ids = newMinter(&n.log, cfg.Rand, earlier)
-	env.Disk.Release(n.log.oldest)
+	if damaged {
+		n.log.damageNoted = n.log.end
+	} else {
+		env.Disk.Release(n.log.oldest) // at once, since a full disk may need the room
+	}
 	return n
 }
 

@@ -106,7 +106,7 @@ func (f *foundReplica) reach(p lease.Pos) bool {
 
 // unfinished returns the series whose replicas may be missing with no harm. Damage may have taken a whole replica, so those that
 // were in use around it don't count. They are the ones in the first series entry after it, which the caller must write if bare.
-func (c *Recovery) unfinished() (series []lease.ReplicaID, bare bool) {
+func (c *Recovery) unfinished() (series []lease.ReplicaID, damaged, bare bool) {
 	damaged, after := c.damages > 0, c.doubted
 	for _, f := range c.order {
 		if f.tenant == "" && !f.replica.erased { // records with no mark
@@ -114,11 +114,11 @@ func (c *Recovery) unfinished() (series []lease.ReplicaID, bare bool) {
 		}
 	}
 	if after == len(c.series) {
-		return nil, damaged
+		return nil, damaged, damaged
 	}
 	return slices.DeleteFunc(slices.Clone(c.series[len(c.series)-1]), func(first lease.ReplicaID) bool {
 		return damaged && slices.Contains(c.series[after], first)
-	}), false
+	}), damaged, false
 }
 
 func (c *Recovery) replicas() (found []*foundReplica) {

@@ -127,3 +127,24 @@ func TestOldDamageDoesNotMakeALaterPowerCutALoss(t *testing.T) {
 	s.restartAll()
 	s.mustServe()
 }
+
+func TestDamageIsNotReleasedBeforeTheLogHasNotedIt(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		disk := &sizedDisk{scripted: newScript(t, "a").workers["a"], entries: map[Offset][]byte{0: nil}, end: 100}
+		var found Recovery
+		if damaged {
+			found.Damage()
+		}
+		env := disk.env
+		env.Disk = disk
+		n := New(disk.cfg, env, &found, disk.end)
+		n.Synced(disk.end - 1)
+		if _, kept := disk.entries[0]; kept != damaged { // a sound log on a full disk may need that room to start
+			t.Errorf("damaged is %v, and kept %v", damaged, kept)
+		}
+		n.Synced(disk.end)
+		if _, kept := disk.entries[0]; kept {
+			t.Errorf("damaged is %v, and the front stays", damaged)
+		}
+	}
+}

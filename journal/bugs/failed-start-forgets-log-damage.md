@@ -1,0 +1,17 @@
+# A start that found its log damaged gave up the evidence before it had noted the damage
+
+Status: fixed
+
+An independent tester (a model) found it, while trying [the fix for a missing first segment](lost-first-segment-passes-unnoticed.md).
+
+**How it showed** Two of a tenant's three logs were damaged at the front, within about 20 s of its opening. One of those workers started, logged the damage, and exited on an error in its first write.
+Its next start saw no damage. The tenant then answered "no such table", and the status said that all was well. Without the failed start, the tenant waited and was named, as it should.
+
+**Cause** A start notes damage in its first series entries, so that a missing replica counts as lost (T2). But `protocol.New` released the log's front, with the damage, before those entries were on disk.
+Every other release waits for the entries that replace it.
+
+**Fix** After damage, that release waits for the start's first fsync too. A sound log is still released at once, since a full disk may need the room in order to start.
+
+**Cost** A worker with both a damaged log and no room for one more segment now needs that room before it starts. That wasn't run.
+
+**Test** `TestDamageIsNotReleasedBeforeTheLogHasNotedIt`, which fails without the fix.
