@@ -65,3 +65,42 @@ func TestADropThatChangesNoOtherTableIsAsInSQLite(t *testing.T) {
 	s.script("BEGIN; PRAGMA defer_foreign_keys=ON; DROP TABLE accounts").want("COMMIT", "SQLITE_CONSTRAINT")
 	s.script("DROP TABLE cards; COMMIT")
 }
+
+func TestADropOfATableThatRefersToItselfChangesNoOtherTable(t *testing.T) {
+	const tidy = " ON notes BEGIN DELETE FROM files; END"
+	for name, c := range map[string]struct {
+		action, file, more string
+		refused            bool
+	}{
+		"a delete's trigger":        {"CASCADE", "", "CREATE TRIGGER tidy AFTER DELETE" + tidy, false},
+		"an update's trigger":       {"SET NULL", "", "CREATE TRIGGER tidy AFTER UPDATE" + tidy, false},
+		"a temporary trigger":       {"CASCADE", "", "CREATE TEMP TRIGGER tidy AFTER DELETE" + tidy, false},
+		"a trigger and a child":     {"CASCADE", "REFERENCES notes", "CREATE TRIGGER tidy AFTER DELETE" + tidy, true},
+		"a child that would follow": {"SET NULL", "REFERENCES notes(up) ON UPDATE CASCADE", "", true},
+		"a child that is deferred":  {"CASCADE", "REFERENCES notes DEFERRABLE INITIALLY DEFERRED", "BEGIN", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTenant(t, newEngine(t), "CREATE TABLE Notes(id INTEGER PRIMARY KEY, up UNIQUE REFERENCES notes ON DELETE "+c.action+
+				"); CREATE TABLE files(note "+c.file+"); INSERT INTO notes VALUES (1, NULL), (2, 1); INSERT INTO files VALUES (1)").stream()
+			s.script("SELECT 1;" + c.more)
+			equal(t, s.run("DROP TABLE notes").Error != nil, c.refused)
+			s.want("SELECT count(note) FROM files", "1")
+			s.want("PRAGMA foreign_keys", "1")
+		})
+	}
+}
+
+func TestADropChangesNoChildWhateverTheKeysTypes(t *testing.T) {
+	types, values := []string{"", "TEXT", "INTEGER", "REAL", "TEXT COLLATE NOCASE"}, [][2]string{{"1", "'1'"}, {"'1'", "1"}, {"1", "'01'"}, {"'01'", "1"}}
+	s := newTenant(t, newEngine(t), "CREATE TABLE p(a); CREATE TABLE c(a)").stream()
+	for _, parent := range types {
+		for _, child := range types {
+			for _, v := range values {
+				s.script(keysOff + "DROP TABLE c; DROP TABLE IF EXISTS p; CREATE TABLE p(id " + parent + " PRIMARY KEY); CREATE TABLE c(p " + child +
+					" REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (" + v[0] + "); INSERT INTO c VALUES (" + v[1] + ");" + keysOn)
+				s.run("DROP TABLE p")
+				s.want("SELECT count(*) FROM c -- "+parent+", "+child+", "+v[0]+", "+v[1], "1")
+			}
+		}
+	}
+}

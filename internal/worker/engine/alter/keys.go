@@ -16,6 +16,7 @@ type key struct {
 	child, parent string
 	from, to      []string // quoted; to is empty if the key means the parent's primary key
 	acts          bool     // deleting the parent's row deletes or changes the child's
+	follows       bool     // changing the parent's columns changes the child's
 }
 
 // id names the key in a way that outlasts a rebuild of either table.
@@ -24,11 +25,12 @@ func (k key) id() string {
 }
 
 func (s *steps) keys() (keys []key) {
-	for _, row := range s.run(`SELECT t.name, k."table", k.seq, k."from", k."to" IS NULL, k."to", k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
+	for _, row := range s.run(`SELECT t.name, k."table", k.seq, k."from", k."to" IS NULL, k."to",
+		k.on_delete NOT IN ('NO ACTION', 'RESTRICT'), k.on_update NOT IN ('NO ACTION', 'RESTRICT')
 		FROM main.sqlite_schema AS t, pragma_foreign_key_list(t.name, 'main') AS k
 		WHERE t.type = 'table' AND t.rootpage > 0 ORDER BY t.name, k.id, k.seq`) {
 		if row[2] == "0" {
-			keys = append(keys, key{child: row[0], parent: row[1], acts: row[6] == "1"})
+			keys = append(keys, key{child: row[0], parent: row[1], acts: row[6] == "1", follows: row[7] == "1"})
 		}
 		k := &keys[len(keys)-1]
 		k.from = append(k.from, name(row[3]))
@@ -70,10 +72,13 @@ func (k key) join(to []string) string {
 	return strings.Join(matches, " AND ")
 }
 
-// used says whether any row refers to another by the key.
+// used says whether any row refers to another by the key. SQLite checks a key with the parent's affinity,
+// but finds the rows for its actions with the child's, so either counts.
 func (s *steps) used(k key) bool {
 	to := s.parentColumns(k)
-	return to != nil && s.value("SELECT 1 FROM main.%s AS c CROSS JOIN main.%s AS p ON %s LIMIT 1", name(k.child), name(k.parent), k.join(to)) != ""
+	return to != nil && (s.value("SELECT 1 FROM main.%s AS c CROSS JOIN main.%s AS p ON %s LIMIT 1", name(k.child), name(k.parent), k.join(to)) != "" ||
+		s.value("SELECT 1 FROM main.%s AS p WHERE (+p.%s) IN (SELECT c.%s FROM main.%s AS c) LIMIT 1",
+			name(k.parent), strings.Join(to, ", +p."), strings.Join(k.from, ", c."), name(k.child)) != "")
 }
 
 // orphans returns a query for what each of the key's orphans refers to, as the column "missing".
