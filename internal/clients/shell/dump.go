@@ -152,7 +152,7 @@ func withBlobArguments(text string) client.Statement {
 		if isToken && strings.EqualFold(rest[:n], "x") && strings.HasPrefix(rest[n:], "'") {
 			digits, after, closed := strings.Cut(rest[2:], "'")
 			if blob, err := hex.DecodeString(digits); closed && err == nil && len(digits) >= largeBlob {
-				sql.WriteString("? ")
+				sql.WriteString("(?)") // a bare one that came first would end the dump: see [sqltext.IsDumpRow]
 				out.Args, rest = append(out.Args, blob), after
 				continue
 			}
