@@ -63,13 +63,29 @@ func Shape(sql []byte) uint64 {
 	return xxh3.Hash(bytes.ToLower(shape)) | 1
 }
 
-// SavepointOf returns the name, in lower case, in a SAVEPOINT, a RELEASE or a ROLLBACK TO.
+// SavepointOf returns the name in a SAVEPOINT, a RELEASE or a ROLLBACK TO, as SQLite compares it: unquoted, with ASCII in lower case.
 func SavepointOf(sql []byte) string {
-	t, name := tokens{sql}, []byte(nil)
+	t, name, doubled := tokens{sql}, []byte(nil), false
 	for word := t.next(); word != nil; word = t.next() {
-		if !is(word, ";") {
-			name = word
+		if is(word, ";") {
+			continue
+		}
+		if !doubled {
+			name = name[:0]
+		}
+		quote := word[0] == '"' || word[0] == '\'' || word[0] == '`'
+		doubled = quote && len(t.rest) > 0 && t.rest[0] == word[0] // the next token goes on with this one
+		if doubled {
+			word = word[1:]
+		} else if quote || word[0] == '[' {
+			word = word[1:max(1, len(word)-1)]
+		}
+		name = append(name, word...)
+	}
+	for i, c := range name {
+		if c-'A' < 26 {
+			name[i] |= 0x20
 		}
 	}
-	return string(bytes.ToLower(bytes.Trim(name, "\"'`[]")))
+	return string(name)
 }

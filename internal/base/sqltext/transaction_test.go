@@ -35,3 +35,15 @@ func FuzzAsDeferred(f *testing.F) {
 		}
 	})
 }
+
+func TestASavepointsNameIsReadAsSQLiteDoes(t *testing.T) {
+	for sql, want := range map[string]string{
+		`SAVEPOINT Ab;`: `ab`, `SAVEPOINT "x""A" ; -- why`: `x"a`, `RELEASE'x''''a'`: `x''a`, "ROLLBACK TO`x``a`": "x`a",
+		`SAVEPOINT "'a'"`: `'a'`, `SAVEPOINT [[a""]`: `[a""`, `SAVEPOINT É`: `É`, `SAVEPOINT ""`: ``, `SAVEPOINT "`: ``, ``: ``,
+		`ROLLBACK TRANSACTION "t" TO "a"`: `a`,
+	} {
+		if got := SavepointOf([]byte(sql)); got != want {
+			t.Errorf("%s: got %s, want %s", sql, got, want)
+		}
+	}
+}
