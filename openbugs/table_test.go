@@ -27,6 +27,7 @@ var open = []bug{
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"held-answers-refuse-transactions", always, 1, 15},
+	{"lone-pragma-rename-strands-children", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
