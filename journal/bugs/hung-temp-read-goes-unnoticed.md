@@ -16,7 +16,7 @@ The tester's script asked for 200 from the sick worker, which is not promised. W
 With the fix, that script still fails, on 503s that begin after 6 s. The copy passes, and still fails on the commit before the fix, with no answer for 67 s. Each ran once.
 Neither script checks what becomes of the four spooled answers.
 
-**What is not changed.** Writes to those files aren't watched, since a sound disk may take long over a large one. Only the probe, the log or a read shows that they hang.
+**What is not changed.** Writes to those files aren't watched, since a sound disk may take long over a large one. Only the probe, the log or a read shows that they hang. [Writes of pages](hung-page-write-goes-unnoticed.md) are watched.
 
 **Cost.** Two atomic additions for each read that the kernel hasn't cached.
 

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,17 @@ func (d *Disk) AwaitRead(read func() error) error {
 		}
 		return read()
 	})
+}
+
+// WatchWrite makes a small write of pages, which may be the only call that hangs. The caller has
+// already waited for any slow call to the same file, since that wait is no sign of a hang.
+func (d *Disk) WatchWrite(file io.WriterAt, data []byte, offset int64) error {
+	defer d.Begin().End()
+	if err := fault.Disk(fault.WritePages); err != nil {
+		return err
+	}
+	_, err := file.WriteAt(data, offset)
+	return err
 }
 
 func (c *calls) whenHung() <-chan struct{} {

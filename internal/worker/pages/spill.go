@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/rawfile"
 	"paddock/internal/base/room"
@@ -22,6 +21,9 @@ type spillFile struct {
 	limit int64 // slots
 	inUse atomic.Int64
 	late  atomic.Int64 // changes that were given up, and haven't returned
+
+	// A sound disk may take long over a large hole. Writes wait for that here, where they aren't watched, and not in the kernel.
+	freeing sync.RWMutex
 
 	mu    sync.Mutex
 	slots slotList
@@ -68,12 +70,11 @@ func (s *spillFile) write(p *page) (uint32, error) {
 	}
 	own := pagePool.Get().(*page)
 	*own = *p
-	err = s.change(func() (err error) {
+	err = s.change(func() error {
 		defer pagePool.Put(own)
-		if err = fault.Disk(fault.WritePages); err == nil {
-			_, err = s.file.WriteAt(own[:], int64(slot)*PageSize)
-		}
-		return err
+		s.freeing.RLock()
+		defer s.freeing.RUnlock()
+		return room.Local().WatchWrite(s.file, own[:], int64(slot)*PageSize)
 	})
 	if err != nil {
 		s.free(slot)
@@ -134,7 +135,11 @@ func (s *spillFile) trim() {
 }
 
 func (s *spillFile) punch(first, n uint32) error {
-	return s.change(func() error { return fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize) })
+	return s.change(func() error {
+		s.freeing.Lock()
+		defer s.freeing.Unlock()
+		return fsutil.Punch(s.file, int64(first)*PageSize, int64(n)*PageSize)
+	})
 }
 
 // erase removes from the disk the pages that free slots still hold.

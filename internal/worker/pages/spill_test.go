@@ -44,9 +44,10 @@ func TestASpillThatHangsIsGivenUpAndOverwritesNoLaterPage(t *testing.T) {
 		if _, err := s.write(later); !errors.Is(err, room.ErrHung) {
 			t.Fatalf("a write to the same slot gave %v", err)
 		}
-		if disk.Look(time.Second) {
-			t.Fatal("the disk still counts as hung")
+		if !disk.Look(time.Second) {
+			t.Fatal("the disk counts as well, though the write still hangs")
 		}
+		room.SetLocal(&room.Disk{Free: disk.Free}) // which knows of no hang, as when it is a hole that is late
 		if _, err := s.write(later); !errors.Is(err, room.ErrHung) {
 			t.Fatalf("with the first still under way, it gave %v", err)
 		}
@@ -56,5 +57,42 @@ func TestASpillThatHangsIsGivenUpAndOverwritesNoLaterPage(t *testing.T) {
 		if err := errors.Join(err, s.read(slot, pagefile.Hash(later), new(page))); err != nil {
 			t.Fatalf("once the first had returned: %v", err)
 		}
+	})
+}
+
+func TestASpillThatAloneHangsIsNoticedAndSlowOnesAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, err := openSpillFile(filepath.Join(t.TempDir(), "spill"), 1<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.close()
+		disk := &room.Disk{Free: func() int64 { return 1 << 40 }}
+		room.SetLocal(disk)
+		defer room.SetLocal(nil)
+		defer fault.Set(fault.Plan{})
+		write := func(takes time.Duration) error {
+			fault.Set(fault.Plan{WriteDelay: takes})
+			result := make(chan error, 1)
+			go func() {
+				_, err := s.write(&page{1})
+				result <- err
+			}()
+			for len(result) == 0 {
+				time.Sleep(time.Second)
+				disk.Look(time.Second)
+				synctest.Wait()
+			}
+			return <-result
+		}
+		for range 10 {
+			if err := write(4 * time.Second); err != nil {
+				t.Fatalf("a slow write gave %v", err)
+			}
+		}
+		if err := write(time.Minute); !errors.Is(err, room.ErrHung) {
+			t.Errorf("the write that hangs gave %v", err)
+		}
+		time.Sleep(time.Minute)
 	})
 }

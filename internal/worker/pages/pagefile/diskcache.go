@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"paddock/internal/base/buffer"
-	"paddock/internal/base/fault"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/rawfile"
@@ -143,9 +142,6 @@ var errNoSlot = errors.New("the disk cache has no room")
 
 // fill is write, for however long the disk takes.
 func (c *diskCache) fill(key fileKey, offset uint32, data []byte) error {
-	if err := fault.Disk(fault.WritePages); err != nil {
-		return err
-	}
 	for len(data) > 0 {
 		slots := c.reserve((len(data)+chunkSize-1)/chunkSize, room.Local().CacheMayGrow())
 		if len(slots) == 0 {
@@ -175,7 +171,7 @@ func (c *diskCache) writeRun(first int, key fileKey, offset uint32, run []byte) 
 		offset += chunkSize
 	}
 	c.writing.Lock()
-	_, err := c.file.WriteAt(c.cover(first, run), int64(first)*chunkSize)
+	err := room.Local().WatchWrite(c.file, c.cover(first, run), int64(first)*chunkSize)
 	if err == nil {
 		c.describe(first, filled...)
 	}
