@@ -30,3 +30,8 @@ So the view is now set aside, and its workers are taken back once the coordinato
 
 **What wasn't done.** The storage's identity can't choose the view, since a foreign directory has the foreign identity too: only the flags say which cluster is meant.
 Stores can't put that identity in their handshake either, since 0.2.0's nodes would refuse them, and the status could no longer name a misplaced one. So [a wrong flag](foreign-flag-joins-two-clusters.md) still joins two clusters.
+
+**A verdict on the tests of 088c1c45**, by an independent tester (a model). The changed assertion, that `loadView` returns the members even when it distrusts them, is as strict as it should be.
+What it used to guard moved to `Join`, and `TestANodeOnAnotherClustersDirectoryDialsOnlyItsOwnCoordinators` fails if `Join` uses them.
+That commit's new test was too loose. The package passed with nothing set aside in `Join`, and the test passed with another storage's workers taken back.
+It also accepted any second worker of the storage as proof, which [two foreign directories give each other](../leads/new-workers-backups-and-recalled-views.md).

@@ -42,3 +42,11 @@ The same holds if both flags are B's. Only a further input, such as a name for t
 | A name for the cluster, in a flag and in the certificates | It is a whole fix, but only for operators who set it. `--peer-ca` with an authority for each cluster does as much |
 
 The expected failure [`foreign_flag_joins_two_clusters.py`](../../openbugs/cases/foreign_flag_joins_two_clusters.py) shows the first row, with A's stores paused while the worker starts, and the last.
+
+## A verdict on the changed case
+
+An independent tester (a model) judged that pausing A's stores is fair, and hides nothing. Without the pause the write no longer lands, and the case is wrong by its exits alone.
+With it, both show, in 2 runs of 2, and the control passes. The end-to-end test now guards the unpaused steps.
+
+It is looser than it should be in two ways, both older than the change. One verdict covers the write and the exits, so curing either alone would go unnoticed.
+And it counts exits only in A, so B's namesakes may exit unseen.
