@@ -24,7 +24,7 @@ func (n *Node) checkFlags() error {
 		m, known := view.Member(name)
 		if seed := n.config.Seeds[name]; known && seed != m.Addr {
 			peeking.Go(func() {
-				if start := n.peers.Peek(ctx, name, seed); start != 0 && !slices.Contains([]uint64{0, start}, n.peers.Peek(ctx, name, m.Addr)) {
+				if twoRun(seed, m.Addr, func(addr string) uint64 { return n.peers.Peek(ctx, name, addr) }) {
 					twins[i] = fmt.Sprintf("%s runs at both %s and %s", name, seed, m.Addr)
 				}
 			})
@@ -35,4 +35,11 @@ func (n *Node) checkFlags() error {
 		return nil
 	}
 	return &wrongStorage{"--stores and --coordinators name different clusters, so correct them and restart this worker: " + strings.Join(twins, ", ")}
+}
+
+// twoRun says whether different processes run at two addresses at once. It looks at the first again, since one process
+// that has both may have restarted meanwhile. start gives 0 if nobody answers.
+func twoRun(a, b string, start func(addr string) uint64) bool {
+	first := start(a)
+	return first != 0 && !slices.Contains([]uint64{0, first}, start(b)) && start(a) == first
 }

@@ -56,6 +56,11 @@ func TestANodeOnAnotherClustersDirectoryDialsOnlyItsOwnCoordinators(t *testing.T
 
 	n := start(ours)
 	defer n.Close()
+	n.change(func() {
+		if len(n.roster.aside) != 2 {
+			t.Errorf("it set aside %+v", n.roster.aside)
+		}
+	})
 	for range 64 { // with two addresses, it draws one
 		if addr, _ := n.resolve("c"); addr != ours.Peers().Addr() {
 			t.Fatalf("it dials %s, and knows %+v", addr, n.View().Members)
@@ -65,14 +70,14 @@ func TestANodeOnAnotherClustersDirectoryDialsOnlyItsOwnCoordinators(t *testing.T
 
 func TestWorkersThatWereSetAsideReturnOnlyAmongTheirOwn(t *testing.T) {
 	r := newRoster(nil, health.New("self", nil))
-	r.aside = []Member{{Name: "c", Role: Coordinator}, {Name: "down", Storage: 1, State: Down}, {Name: "other", Storage: 1, Addr: "old"}, {Name: "self", Storage: 1}}
+	r.aside = []Member{{Name: "c", Role: Coordinator}, {Name: "down", Storage: 1, State: Up, Addr: "old"}, {Name: "stranger", Storage: 3}, {Name: "other", Storage: 1, Addr: "old"}, {Name: "self", Storage: 1}}
 	r.announced(Member{Name: "self", Storage: 1})
 	r.announced(Member{Name: "foreign", Storage: 2})
-	if r.recall("self", 0) || len(r.members) != 2 {
+	if r.recall("self") || len(r.members) != 2 {
 		t.Fatalf("among strangers: %+v", r.members)
 	}
 	r.announced(Member{Name: "other", Storage: 1, Addr: "new"})
-	if !r.recall("self", 0) || len(r.members) != 4 || r.members["down"].State != Down || r.members["other"].Addr != "new" {
+	if !r.recall("self") || len(r.members) != 4 || r.members["down"] != (Member{Name: "down", Storage: 1, State: Down}) || r.members["other"].Addr != "new" {
 		t.Fatalf("among its own: %+v", r.members)
 	}
 }

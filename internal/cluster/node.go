@@ -224,7 +224,7 @@ func (n *Node) settle() {
 	if !n.live {
 		return
 	}
-	recalled := n.roster.recall(n.self.Name, n.peers.Now())
+	recalled := n.roster.recall(n.self.Name)
 	if n.roster.settle(n.peers.Now()) || recalled {
 		signal(n.changed)
 	}

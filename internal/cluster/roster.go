@@ -52,8 +52,9 @@ func (r *roster) heardOf(members []Member, now time.Duration) {
 }
 
 // recall takes back the workers that were set aside, once a member other than self belongs to their storage,
-// and says whether it did. A new coordinator knows nothing of those that are down.
-func (r *roster) recall(self string, now time.Duration) bool {
+// and says whether it did. A new coordinator knows nothing of those that are down. They return without their
+// addresses, since two foreign directories would vouch for each other.
+func (r *roster) recall(self string) bool {
 	i := slices.IndexFunc(r.aside, func(m Member) bool { return m.Name == self })
 	if i < 0 {
 		return false
@@ -62,7 +63,12 @@ func (r *roster) recall(self string, now time.Duration) bool {
 	if here, _ := r.workersOf(id); !slices.ContainsFunc(here, func(m Member) bool { return m.Name != self }) {
 		return false
 	}
-	r.heardOf(slices.DeleteFunc(r.aside, func(m Member) bool { return m.Storage != id }), now)
+	for _, m := range r.aside {
+		if _, known := r.members[m.Name]; !known && m.Storage == id {
+			m.State, m.Addr, m.URL = Down, "", ""
+			r.members[m.Name] = m
+		}
+	}
 	r.aside = nil
 	return true
 }

@@ -26,7 +26,10 @@ Each directory had saved the strangers as later starts of its peers (S5), and so
 **Cost** A node whose every coordinator's address is changed in its flags, to ones that it has never heard announced, starts as if it had no cached view. That matters if those coordinators are down too.
 
 **A wrong guess** We thought that it mattered only then. A second tester (a model) moved the coordinators while a worker was down: no node remembered that worker, and the status said that all was well.
-So the view is now set aside, and its workers are taken back once the coordinator lists another worker of the same storage (`TestWorkersThatWereSetAsideReturnOnlyAmongTheirOwn`). A node that restarts again before that still forgets them.
+So the view is now set aside, and its workers are taken back once the coordinator lists another worker of the same storage (`TestWorkersThatWereSetAsideReturnOnlyAmongTheirOwn`). They return as down, with no address:
+at first they kept theirs, and a third tester (a model) showed that two foreign directories then vouch for each other, dial the other cluster, and make its workers exit.
+
+**Left** Down workers are still forgotten if only one worker runs when the coordinators move, or if it restarts again before it meets a second.
 
 **What wasn't done.** The storage's identity can't choose the view, since a foreign directory has the foreign identity too: only the flags say which cluster is meant.
 Stores can't put that identity in their handshake either, since 0.2.0's nodes would refuse them, and the status could no longer name a misplaced one. So [a wrong flag](foreign-flag-joins-two-clusters.md) still joins two clusters.
@@ -35,3 +38,4 @@ Stores can't put that identity in their handshake either, since 0.2.0's nodes wo
 What it used to guard moved to `Join`, and `TestANodeOnAnotherClustersDirectoryDialsOnlyItsOwnCoordinators` fails if `Join` uses them.
 That commit's new test was too loose. The package passed with nothing set aside in `Join`, and the test passed with another storage's workers taken back.
 It also accepted any second worker of the storage as proof, which [two foreign directories give each other](../leads/new-workers-backups-and-recalled-views.md).
+The tests now check all three.

@@ -23,6 +23,7 @@ A developer (a model) added a check before a new directory takes its storage's i
 It sends none of its own, so no process takes it for a replacement. If most of the group has two different processes under one name, the flags name two clusters: the worker says so, stays unbound, and takes no clients until it is restarted.
 
 `TestANewWorkerWhoseFlagsNameTwoClustersServesNeither` fails without it, for either flag. `TestANewWorkerJoinsThoughItsStoresFlagDiffersFromTheCoordinators` covers addresses that are out of date, or only spelled otherwise.
+It reads the flag's address twice: a tester (a model) showed that stores which restarted between two looks got an honest worker refused (`TestAStoreThatRestartsIsNotTakenForTwo`).
 One replaced store that still runs is no majority, and with no coordinator there is nothing to compare.
 
 **Cost** A new directory's first start takes 1 s longer if an address in `--stores` is silent. A new worker with its own coordinators and another running cluster's `--stores` used to join its own, and is now refused: it can't know which flag is meant.

@@ -4,6 +4,8 @@ An independent tester (a model) tried 991d4df0, 6d85e93a and 088c1c45 on real pr
 
 ## Found
 
+The [first](../bugs/foreign-directory-joins-two-clusters.md) and the [last](../bugs/foreign-flag-joins-two-clusters.md) are fixed.
+
 | Commit | What happened | Runs | Control |
 |---|---|---|---|
 | 088c1c45 | Two workers started on copies of a running cluster's directories, with its secret and their own coordinator. Each took the other as proof, and dialled a recalled worker. Their healthy namesakes exited | 3 of 3 with two directories copied, and 3 of 3 with every worker's and store's | None exited with the commit before, with one such worker, or with no worker left to recall |
@@ -18,6 +20,6 @@ An independent tester (a model) tried 991d4df0, 6d85e93a and 088c1c45 on real pr
 
 ## Not tried
 
-- Both looks at a store share 1 s, so by reading, a wrong flag goes unnoticed if the stores are far away.
+- All looks at a store share 1 s, so by reading, a wrong flag goes unnoticed if the stores are far away.
 - A backup of an unheld tenant on S3, amid a migration, or with the workers at their limit of open tenants.
 - Whether the joined clusters of the first find can exchange commits. The original's tenant was unchanged where we looked.
