@@ -12,6 +12,8 @@ Every other release waits for the entries that replace it.
 
 **Fix** After damage, that release waits for the start's first fsync too. A sound log is still released at once, since a full disk may need the room in order to start.
 
-**Cost** A worker with both a damaged log and no room for one more segment now needs that room before it starts. That wasn't run.
+**Cost** A worker with a damaged log, no ready segment and no room for one (16 MiB) now exits with "no space left on device" until it has that room. Before, it started by recycling the log's front.
+An independent tester (a model) ran this on a tmpfs with 1 MiB free. With a ready segment, which a log usually has, a worker with a damaged front still starts.
+With damage at the log's end it needed the room before the fix too. Once there was room, every worker started.
 
 **Test** `TestDamageIsNotReleasedBeforeTheLogHasNotedIt`, which fails without the fix.
