@@ -24,18 +24,24 @@ var open = []bug{
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
+	{"expired-certificate-looks-well", always, 1, 20},
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"held-answers-refuse-transactions", always, 1, 15},
 	{"lone-pragma-rename-strands-children", always, 1, 5},
+	{"moved-coordinators-forget-workers", always, 1, 20},
+	{"old-migration-reads-name-as-text", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
+	{"restore-holds-unused-tenant", always, 1, 5},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
+	{"waiting-sweep-shows-as-running", always, 1, 20},
 }
 
 // untested are the open bugs that have no case, with the reason.
 var untested = map[string]string{
-	"forwarding-collapses-at-size":   "it needs about 1,000 workers",
-	"lagging-machines-stall-tenants": "it was seen only on fleets of many machines",
+	"forwarding-collapses-at-size":        "it needs about 1,000 workers",
+	"lagging-machines-stall-tenants":      "it was seen only on fleets of many machines",
+	"restored-group-strands-sealed-batch": "the copy must fall within a seal, which so far happened only by chance",
 }

@@ -18,3 +18,7 @@ The wait for the cache's other writers doesn't count. Nor does the wait for a la
 
 **Tests.** `TestASpillThatAloneHangsIsNoticedAndSlowOnesAreNot` in `pages`, and `TestAWriteToTheDiskCacheThatAloneHangsIsNoticed` in `pagefile`.
 `TestASpillThatHangsIsGivenUpAndOverwritesNoLaterPage` expected the disk to count as well while its write still hung. It now expects the opposite, and makes its last check with a disk that knows of no hang.
+
+**A verdict on the changed test**, by an independent checker (a model). It is as strict as before. The old expectation was the bug itself, and only set up the next check, which the fresh disk now does.
+Each of three changes to `spill.go` fails it, at the check that is meant for it: ignoring writes that are late, never counting one as returned, and not watching the write.
+Its last write goes to the fresh disk, so it no longer shows that the first counts as well again. `TestAWriteToTheDiskCacheThatAloneHangsIsNoticed` checks that of `WatchWrite`.

@@ -15,3 +15,7 @@ An independent tester (a model) found it, on real processes. No release had it. 
 **What is not changed.** Such a request is still given up if probes show that it was [held up for over half a second](edges-of-the-time-bound.md) on its way. With the writer paused for 0.8 s, the SELECT got 504 at 9.6 s in 4 runs of 4, where 0.2.0 answered it after 19 s. The UPDATEs were answered.
 
 **Test.** The tester's script. The router's decision can no longer see the lag, so no unit test can set it off. The rows of `TestARequestThatWasDelayedOnItsWayEndsInTime` that asked for the rule went with it.
+
+**A verdict on the changed test**, by an independent checker (a model). Taking out the four rows is right. Two asked for the very cut-off that was the bug, and two for exceptions to it, for running SQL and a large body, which rows that stay still check after a delayed arrival.
+The package `routing`, with its tests, is byte for byte as in 787b6407, before the rule, and passes. So nothing that was checked then is lost, and the late refusals have their expected failure.
+But no test in the repository would notice a new rule that cuts off slow page reads: the tester's script isn't in it.

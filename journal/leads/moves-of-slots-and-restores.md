@@ -2,6 +2,7 @@
 
 An independent tester (a model) tried [the fix for a late map](../bugs/late-map-brings-back-lost-history.md) and the latest ones to `restore-cluster`, on real processes.
 It found that [one full store of the first group stalled a move](../bugs/full-store-stalls-move.md), that [a purge missed the copies of a batch that is stuck](../bugs/purge-misses-waiting-batch.md), and that [a new group took two stores for lost](../bugs/upgraded-spare-store-accuses-peers.md) if its third began on 0.2.0.
+Two more are open: [a sealed batch's tenants stay refused](../bugs/restored-group-strands-sealed-batch.md), and [a sweep that waits shows as running](../bugs/waiting-sweep-shows-as-running.md).
 
 ## What held
 
@@ -16,8 +17,6 @@ It found that [one full store of the first group stalled a move](../bugs/full-st
 
 ## Leads
 
-- If the first group's copy has a batch sealed, and the new group is ahead, that batch's tenants stay refused: 3 to 5 of 120, in 7 of the 13 runs, and before the fix too. The status offers only remedies that need other copies.
-- While a restore is unfinished, `migrate sweep` succeeds, and `migrate status` says that a sweep is waking tenants, though none runs. By the code, only finishing the restore ends that, so it needs the snapshot.
 - `node list` has a store as `up` while it is full, and it seems while it catches up too. A script that waited for that before it emptied the next store lost two directories of a group. Only the status tells.
 - Once, on starved cores, the first request to a new tenant got 504, "the tenant was deleted, and another has its name". An abandoned restore had probably reserved that name.
 - A move from a store of 0.2.0 waits, as the changelog says, but the mover logs only "malformed data", and the status only that slots are still to fetch.

@@ -1,6 +1,6 @@
 # Upgrades with large tenants, buckets and backups
 
-By an independent tester (a model), with the programs of 0.1.0 and 0.2.0. It follows [an earlier trial](upgrades.md), and found no bug.
+By an independent tester (a model), with the programs of 0.1.0 and 0.2.0. It follows [an earlier trial](upgrades.md), and found no new bug. Like that one, it saw that [a restore holds an unused tenant](../bugs/restore-holds-unused-tenant.md).
 
 ## What held
 
@@ -27,7 +27,6 @@ It listed many [formats](../../docs/formats.md) that no archive had. [Most are n
 
 ## Leads
 
-- From 0.2.0's backup, `backup restore` holds a template's tenant that never ran SQL as `imported`, so it takes no write until `release --has`. The manual says so.
 - `roll-back` left 29 of 45 tenants that had been restored and forked under 0.1.0, and 15 of 58 from 0.2.0, and failed. They kept each migration once.
 - With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
 - Not tried: your own etcd, a versioned bucket, and running hosts from an earlier release's plan.

@@ -20,5 +20,4 @@ Tokens and revocations held, and each migration ran once. Most were checked agai
 - After a full stop, an open tenant needs all its workers, and one still on 0.2.0 doesn't count. Only 0.2.0's notes on upgrading say to bring back or remove a worker that is down first.
 - 0.2.0's `backup run` succeeds against upgraded nodes, and makes a snapshot that only this release can check.
 - `roll-back` names, and leaves, tenants that took the migration under 0.1.0, a few that were taking it as 0.2.0 was killed, and one that 0.2.0 had restored.
-- A tenant from a template that never ran SQL, restored from 0.2.0's backup, is held as `imported`.
 - Not tried: backups in a bucket, a versioned bucket, your own etcd, tenants of gigabytes, damaged logs of version 1, and a move of slots that is certainly under way at the kill.
