@@ -12,3 +12,5 @@ An independent tester (a model) found them. The first three tests were seen to f
 | `paddock dev -- --tls-cert` neither started nor failed | It waited for its workers over plain HTTP | It is refused, and names the proxy | `TestMistakesInWorkersFlagsAreRefusedAtOnce` |
 
 `paddock verify` still has no `--ca`. Go reads a private authority from `SSL_CERT_FILE`.
+
+The check for CR first looked only at a script's first line, and then only between statements. Two later testers (models) got past each, and the second had a `DELETE` lose its `WHERE`. Now only a comment inside a `CREATE` may hold one.

@@ -115,7 +115,7 @@ func split(ctx context.Context, script io.Reader, statements chan<- statement) e
 			return fmt.Errorf("line %d is not UTF-8 text: convert the file with iconv, or for a database file use `paddock tenant import`", s.lines+1)
 		}
 		complete := s.feed(strings.TrimSuffix(lines.Text(), "\n"))
-		if (s.lines == 1 || !s.unfinished()) && strings.Contains(strings.TrimSpace(s.toEnd), "\r") {
+		if s.skippedLines() {
 			return errBareCR
 		}
 		if err := ends.note(lines.Text(), s.quoting()); err != nil {

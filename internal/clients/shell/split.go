@@ -1,6 +1,10 @@
 package shell
 
-import "strings"
+import (
+	"strings"
+
+	"paddock/internal/base/sqltext"
+)
 
 const byteOrderMark = "\uFEFF" // white space to SQLite
 
@@ -118,6 +122,12 @@ func (s *splitter) scan(text string) (n int, isToken bool) {
 
 func inWord(c byte) bool {
 	return c >= 0x80 || c == '_' || c == '$' || c >= '0' && c <= '9' || c|0x20 >= 'a' && c|0x20 <= 'z'
+}
+
+// skippedLines says whether a comment or command has just taken text that follows a CR. Inside a definition
+// that is let pass, since a dump has those as they were stored.
+func (s *splitter) skippedLines() bool {
+	return strings.Contains(strings.TrimSpace(s.toEnd), "\r") && (s.lines == 1 || !sqltext.Starts([]byte(s.text.String()), "create"))
 }
 
 func (s *splitter) unfinished() bool { return s.place != between || s.closer != "" }

@@ -105,7 +105,12 @@ func TestCSVTellsNullFromEmptyText(t *testing.T) {
 }
 
 func TestLinesThatEndInCRAloneAreNeverSkipped(t *testing.T) {
-	for _, script := range []string{"-- books\rCREATE TABLE a(x);\r", "SELECT 1;\r-- next\rSELECT 2;\r\n", ".tables\rSELECT 1;\r", "\n-- books\rSELECT 1;\r"} {
+	if got, err := splitAll(t, "BEGIN;\nCREATE TABLE a(x -- as\rstored\n);\n"); err != nil || len(got) != 2 {
+		t.Fatal(got, err)
+	}
+	for _, script := range []string{
+		"\nDELETE FROM t -- one\rWHERE id = 1;\r", "-- books\rCREATE TABLE a(x);\r", "SELECT 1;\r-- next\rSELECT 2;\r\n", ".tables\rSELECT 1;\r", "\n-- books\rSELECT 1;\r",
+	} {
 		if got, err := splitAll(t, script); !errors.Is(err, errBareCR) || len(got) > 0 {
 			t.Errorf("%q gave %v, %v", script, got, err)
 		}
