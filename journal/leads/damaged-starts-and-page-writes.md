@@ -2,7 +2,7 @@
 
 An independent tester (a model) tried three fixes on real processes, with three workers and three stores.
 
-**Found.** The case that [the fix for lagging links](../bugs/lag-cuts-off-page-reads.md) leaves is real, and 0.2.0 didn't have it.
+**Found.** The case that [the fix for lagging links](../bugs/lag-cuts-off-page-reads.md) leaves is [real](../bugs/pause-cuts-off-page-reads.md), and 0.2.0 didn't have it.
 If the stores are 100 ms away and the writer pauses for 0.8 s, a forwarded SELECT of 30 uncached rows gets 504 at 9.6 s. Nothing is lost.
 
 | Fix | What held |
