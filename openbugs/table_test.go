@@ -37,6 +37,7 @@ var open = []bug{
 	{"restore-holds-unused-tenant", always, 1, 5},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
+	{"unenforced-drop-fails-commit", always, 1, 5},
 	{"waiting-sweep-shows-as-running", always, 1, 20},
 }
 
