@@ -28,6 +28,7 @@ var open = []bug{
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"held-answers-refuse-transactions", always, 1, 15},
+	{"joined-stamps-break-js-clock", always, 1, 20},
 	{"lone-pragma-rename-strands-children", always, 1, 5},
 	{"moved-coordinators-forget-workers", always, 1, 20},
 	{"old-migration-reads-name-as-text", always, 1, 5},

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It doesn't count under a lease that began with a move or a cold open. A copy that an overload holds back still does. It costs nothing.
 
-**Test.** Seed 15273 in `TestSeedsThatOnceFailed`, and `TestAColdOpensQueuedCopyIsNoRepair`.
+**Test.** Seeds 15273 and 73009 in `TestSeedsThatOnceFailed`.

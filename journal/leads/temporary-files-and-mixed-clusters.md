@@ -21,7 +21,7 @@ By an independent tester (a model), on the real program. It found four bugs:
 
 ## Leads
 
-- A gateway that adds its echo to a real `Paddock-Stamp` makes the JavaScript client's skew `NaN`. Its later requests then get `BAD_REQUEST`, whatever its clock says. One that replaces the header keeps a fast clock from being corrected.
+- A gateway that adds its echo to a real `Paddock-Stamp` [broke the JavaScript client's clock](../bugs/joined-stamps-break-js-clock.md). One that replaces the header keeps a fast clock from being corrected.
 - A failed read of an import's temporary file gives `OUTCOME_UNKNOWN`, though nothing was created.
 - Read, not run: `readCached` isn't given up on, though noting the time of a read may wait for a hung disk.
 - Not tried: a cluster cloned from copies of all disks beside its original, hung reads of the index of keys, a real device whose reads hang, and the proxy behind an echoing gateway.
