@@ -24,7 +24,6 @@ var open = []bug{
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
-	{"expired-certificate-looks-well", always, 1, 20},
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"held-answers-refuse-transactions", always, 1, 15},

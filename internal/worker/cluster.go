@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/httpconn"
 	"paddock/internal/base/room"
 	"paddock/internal/cluster"
 	"paddock/internal/storage/maroon"
@@ -123,7 +125,7 @@ func (w *worker) ready() error {
 // maxWaitingNamed keeps a load small when every tenant waits.
 const maxWaitingNamed = 100
 
-func (w *worker) load() cluster.Load {
+func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 	replicas, tenants := w.replicator.Status(), w.host.Load()
 	load := cluster.Load{
 		OpenTenants: replicas.Writing, StandingBy: replicas.StandingBy,
@@ -131,7 +133,7 @@ func (w *worker) load() cluster.Load {
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,
 		Marooned: w.withoutStorage() != nil, WrongStorage: w.binding.Reason(),
-		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(),
+		Unchecked: !w.binding.Serves(), FailedMigrations: w.host.Failures(), Certificate: httpconn.OutOfDate(clientTLS, w.clock.Now()),
 		Directory: w.node.Directory(), Waiting: replicas.Waiting[:min(len(replicas.Waiting), maxWaitingNamed)],
 	}
 	if err := w.disk.err(); err != nil {

@@ -274,7 +274,7 @@ func (w *worker) serveClients(context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	w.node.ReportLoad(w.load) // only now is the worker listed as up
+	w.node.ReportLoad(func() cluster.Load { return w.load(tlsConfig) }) // only now is the worker listed as up
 	go func() {
 		if err := w.server.Serve(listener); err != nil {
 			w.fail(err)

@@ -12,6 +12,6 @@ An independent tester (a model) found it.
 
 **Cost** With a wrong authority, the error comes after one attempt or more at each URL.
 
-**Left** The status doesn't judge the certificates that clients see, so it [still says that all is well](expired-certificate-looks-well.md), and no metric has their expiry.
+The status [said that all was well](expired-certificate-looks-well.md) meanwhile, which has its own entry.
 
 **Test** `TestOnlyEveryWorkersBadCertificateFailsACall`, which fails without the fix.

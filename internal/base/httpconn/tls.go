@@ -1,7 +1,9 @@
 package httpconn
 
 import (
+	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,4 +42,28 @@ func LoadTLS(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error)
 		}
 		return current, nil
 	}}, nil
+}
+
+// OutOfDate says why the dates of what a configuration from [LoadTLS] now serves make clients refuse it, or "".
+// It judges the certificate and its issuer. Clients may have a way round those further up the chain.
+func OutOfDate(config *tls.Config, now time.Time) string {
+	if config == nil {
+		return ""
+	}
+	served, _ := config.GetCertificate(nil) // it never fails, and finds a renewal that no client has asked for yet
+	var issuer []byte
+	for i, der := range served.Certificate[:min(len(served.Certificate), 2)] {
+		which := [...]string{"it", "its issuer"}[i]
+		switch cert, err := x509.ParseCertificate(der); {
+		case err != nil || i > 0 && !bytes.Equal(cert.RawSubject, issuer):
+			return ""
+		case now.After(cert.NotAfter):
+			return which + " expired at " + cert.NotAfter.Format(time.RFC3339)
+		case now.Before(cert.NotBefore):
+			return which + " isn't valid until " + cert.NotBefore.Format(time.RFC3339)
+		default:
+			issuer = cert.RawIssuer
+		}
+	}
+	return ""
 }

@@ -20,6 +20,12 @@ func (s *survey) backedUp(ago, due time.Duration) {
 	s.record.Backup = cluster.Backup{Time: s.now.Add(-ago), Due: due}
 }
 
+func (s *survey) expire(workers ...string) {
+	for _, name := range workers {
+		s.loads[name] = cluster.Load{Certificate: "it expired"}
+	}
+}
+
 func TestWhichProblemsPutDataAtRisk(t *testing.T) {
 	for _, c := range []struct {
 		change    func(*survey)
@@ -35,6 +41,8 @@ func TestWhichProblemsPutDataAtRisk(t *testing.T) {
 		{func(s *survey) { s.change("w0", slowAs(cluster.Slow)) }, true, "Workers that are slow: w0 (its disk)"},
 		{func(s *survey) { s.change("w0", slowAs(cluster.Up)) }, true, "too few others are at work: w0 (its disk)"},
 		{func(s *survey) { s.change("s0", slowAs(cluster.Up)) }, true, "Stores that are slow: s0 (its disk)"},
+		{func(s *survey) { s.expire("w0", "w1") }, true, "out of date: w0 (it expired), w1 (it expired)"},
+		{func(s *survey) { s.expire("w0", "w1"); s.lose("w2") }, false, "out of date: w0"},
 		{func(s *survey) { s.backedUp(time.Hour, 2*time.Hour) }, true, "All is well"},
 		{func(s *survey) { s.backedUp(1000*time.Hour, 0) }, true, "All is well"},
 		{func(s *survey) { s.backedUp(3*time.Hour, 2*time.Hour) }, true, "3h0m0s old, and overdue"},

@@ -122,6 +122,7 @@ func (s survey) judge() api.Status {
 	s.losses.judge(&f)
 	s.damage.judge(&f)
 	s.judgeWorkers(&f)
+	s.judgeCertificates(&f)
 	s.judgeTenants(&f)
 	s.judgeLinks(&f)
 	s.judgeCoordinators(&f)
@@ -233,6 +234,27 @@ func (s survey) judgeWorkers(f *findings) {
 	}
 	if len(full) > 0 {
 		f.note("Check that storage keeps up. A worker whose log is full refuses writes.", "Workers whose logs are nearly full: %s.", names(full))
+	}
+}
+
+// judgeCertificates sees a risk only if one more failure could leave clients no worker, since any serves every tenant.
+func (s survey) judgeCertificates(f *findings) {
+	var refused []string
+	accepted := 0
+	for _, m := range s.view.Workers() {
+		if why := s.loads[m.Name].Certificate; why != "" {
+			refused = append(refused, fmt.Sprintf("%s (%s)", m.Name, why))
+		} else if s.serves(m.Name) {
+			accepted++
+		}
+	}
+	report := f.note
+	if accepted < 2 {
+		report = f.risk
+	}
+	if len(refused) > 0 {
+		report("Renew the files of --tls-cert and --tls-key, which are read again within a minute. Until then, clients that check them refuse those workers.",
+			"Workers whose certificate for clients is out of date: %s.", names(refused))
 	}
 }
 
