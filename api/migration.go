@@ -123,6 +123,7 @@ type MigrationStatus struct {
 	Failures   []MigrationResult   `json:"failures"` // the first 1,000
 	Held       []MigrationResult   `json:"held"`     // likewise
 	SweepPerS  float64             `json:"sweep_per_s"`
+	SweepWaits string              `json:"sweep_waits,omitempty"` // why that sweep wakes no tenant for now
 	Next       string              `json:"next"`
 	Rollout
 }

@@ -49,6 +49,24 @@ func TestASweepOfMigrationsGoesOnAfterARestore(t *testing.T) {
 	s.soon("the sweep has reached the last tenant", func() bool { return s.show(names[len(names)-1]).Migration == 1 })
 }
 
+func TestASweepThatWaitsSaysWhy(t *testing.T) {
+	t.Parallel()
+	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	s.sql(s.create("acme", ""), "CREATE TABLE t(v)").gives("")
+	s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+	s.admin("POST /v1/migrations", `{"name": "more", "sql": "ALTER TABLE t ADD w", "paused": true}`).is(http.StatusCreated)
+	s.restoreTerminal().Prints("A sweep is waiting, since more is paused", "migrate sweep")
+	s.afterDisaster(place)
+	s.restoreNoFiles(place)
+	s.restoreTerminal().Prints("A sweep is waiting, since a restore of the cluster has not finished", "migrate resume more")
+	if complaint := s.restoreCluster(place); complaint != "" {
+		t.Fatal(complaint)
+	}
+	if status := bodyOf[api.MigrationStatus](s.admin("GET /v1/migrations", "")); status.SweepWaits != "" {
+		t.Errorf("after the restore, the sweep waits since %s", status.SweepWaits)
+	}
+}
+
 func TestARestoredTenantsHistoryEndsWithALowerRetention(t *testing.T) {
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()

@@ -38,7 +38,6 @@ var open = []bug{
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 	{"unenforced-drop-fails-commit", always, 1, 5},
-	{"waiting-sweep-shows-as-running", always, 1, 20},
 }
 
 // untested are the open bugs that have no case, with the reason.

@@ -355,6 +355,8 @@ func printMigrations(w io.Writer, s api.MigrationStatus) {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", m.Name, m.Applied, m.Failed, s.Tenants-s.Unknown-m.Applied-m.Failed, m.Added.Local().Format(time.DateTime))
 	}
 	switch last := s.Migrations[len(s.Migrations)-1]; {
+	case s.SweepWaits != "":
+		fmt.Fprintf(w, "\nA sweep is waiting, since %s.\n", s.SweepWaits)
 	case s.SweepPerS > 0:
 		fmt.Fprintf(w, "\nA sweep is waking up to %g cold tenants a second.\n", s.SweepPerS)
 	case last.Applied+len(s.Failures)+len(s.Held)+s.Unknown < s.Tenants && !last.Paused:

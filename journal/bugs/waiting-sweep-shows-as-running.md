@@ -1,6 +1,6 @@
 # `migrate status` claims a sweep while a restore is unfinished
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester (a model), in [a trial of restores that are cut short](../leads/moves-of-slots-and-restores.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause** `Fleet.sweep` waits while the cluster record notes a restore, since a pass would miss the tenants that have yet to appear. The status reports only the rate that was asked for. By the code, only finishing the restore ends the wait, and that needs the snapshot.
 
-**Not fixed** No fix was tried, for lack of time. The status would have to carry the reason for the wait.
+**The same mistake** A paused migration also holds the sweep, and the status also said that it was waking tenants.
 
-**Case** `openbugs/cases/waiting_sweep_shows_as_running.py`.
+**Fix** One function, `sweepWaits`, says why a sweep waits. The sweep goes by it, and the status gives it as `sweep_waits`. A worker of 0.2.0 leaves that out, and the command then prints what it used to.
+
+**Test** `TestASweepThatWaitsSaysWhy` in `e2e`, which fails without the fix.

@@ -2,7 +2,7 @@
 
 An independent tester (a model) tried [the fix for a late map](../bugs/late-map-brings-back-lost-history.md) and the latest ones to `restore-cluster`, on real processes.
 It found that [one full store of the first group stalled a move](../bugs/full-store-stalls-move.md), that [a purge missed the copies of a batch that is stuck](../bugs/purge-misses-waiting-batch.md), and that [a new group took two stores for lost](../bugs/upgraded-spare-store-accuses-peers.md) if its third began on 0.2.0.
-Two more are open: [a sealed batch's tenants stay refused](../bugs/restored-group-strands-sealed-batch.md), and [a sweep that waits shows as running](../bugs/waiting-sweep-shows-as-running.md).
+It also found that [a sealed batch's tenants stay refused](../bugs/restored-group-strands-sealed-batch.md), and that [a sweep that waited showed as running](../bugs/waiting-sweep-shows-as-running.md).
 
 ## What held
 

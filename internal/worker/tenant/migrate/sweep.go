@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/pulse"
+	"paddock/internal/cluster"
 	"paddock/internal/storage"
 )
 
@@ -35,15 +36,24 @@ func (f *Fleet) Run(ctx context.Context) {
 	}
 }
 
+// sweepWaits says why the plan's sweep makes no pass for now, or "".
+func sweepWaits(record *cluster.Record, plan *Plan) string {
+	switch released := len(plan.Released()); {
+	case plan.SweepPerS == 0:
+	case record.Restoring != "": // a pass would miss the tenants that have yet to appear
+		return "a restore of the cluster has not finished"
+	case released < len(plan.Steps):
+		return plan.Steps[released].Name + " is paused"
+	}
+	return ""
+}
+
 // sweep makes one pass, and ends the plan's sweep if it has reached every tenant.
 func (f *Fleet) sweep(ctx context.Context) error {
 	record := f.Records.Current()
 	plan, err := ReadPlan(record.Migrations)
-	if err != nil || plan.SweepPerS == 0 || len(plan.Released()) < len(plan.Steps) {
-		return err // a paused migration pauses the sweep too
-	}
-	if record.Restoring != "" {
-		return nil // a pass would miss the tenants that have yet to appear
+	if err != nil || plan.SweepPerS == 0 || sweepWaits(record, plan) != "" {
+		return err
 	}
 	unbroken := true // or else this pass has left tenants out
 	wanted := func() bool {
