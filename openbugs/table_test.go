@@ -37,7 +37,6 @@ var open = []bug{
 	{"restore-holds-unused-tenant", always, 1, 5},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"unenforced-drop-fails-commit", always, 1, 5},
 }
 
 // untested are the open bugs that have no case, with the reason.

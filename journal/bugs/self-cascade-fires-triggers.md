@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause** `JudgeDrop` took a table's keys to itself for harmless. SQLite's own delete fires no trigger, but those keys' actions do, and a `SET NULL` can set off another table's `ON UPDATE`. And the search for rows that refer to the table used the parent's affinity, as a key's check does, while an action uses the child's.
 
-**Fix** If such a key is in use and the table has triggers, it is dropped with keys off. The drop is refused if another table's rows refer to it too, or would follow a changed column. The search tries both affinities.
+**Fix** No key's action runs in a drop (`core/drop.go`). The search tries both affinities. The first fix dropped such a table with keys off, which [failed valid transactions](unenforced-drop-fails-commit.md).
 
-**Cost** A second scan where the first finds nothing. Such a table with triggers and children can't be rebuilt under `defer_foreign_keys` alone.
+**Cost** A second scan where the first finds nothing.
 
 **Test** `TestADropOfATableThatRefersToItselfChangesNoOtherTable` and `TestADropChangesNoChildWhateverTheKeysTypes` in `internal/worker/engine`.

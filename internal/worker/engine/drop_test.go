@@ -104,3 +104,26 @@ func TestADropChangesNoChildWhateverTheKeysTypes(t *testing.T) {
 		}
 	}
 }
+
+func TestDeferredDropsOfATableThatRefersToItselfCommitInAnyOrder(t *testing.T) {
+	const schema = `CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1);
+		CREATE TABLE notes(id INTEGER PRIMARY KEY, author REFERENCES users, up REFERENCES notes ON DELETE SET NULL);
+		INSERT INTO notes VALUES (1, 1, NULL), (2, 1, 1);`
+	for name, c := range map[string]struct{ more, first, second string }{
+		"after its parent": {"CREATE TRIGGER noted AFTER INSERT ON notes BEGIN SELECT 1; END", "users", "notes"},
+		"before its child": {"CREATE TABLE files(note REFERENCES notes ON UPDATE CASCADE); INSERT INTO files VALUES (1)", "notes", "files"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTenant(t, newEngine(t), schema+c.more).stream()
+			s.script("BEGIN; PRAGMA defer_foreign_keys=ON; DROP TABLE "+c.first).want("COMMIT", "SQLITE_CONSTRAINT")
+			s.script("DROP TABLE " + c.second + "; COMMIT")
+		})
+	}
+}
+
+func TestKeysActAgainAfterADropThatFailed(t *testing.T) {
+	s := newTenant(t, newEngine(t), `CREATE TABLE notes(id INTEGER PRIMARY KEY, up REFERENCES notes ON DELETE CASCADE);
+		CREATE TABLE files(note REFERENCES notes); INSERT INTO notes VALUES (1, NULL), (2, 1), (3, NULL); INSERT INTO files VALUES (3)`).stream()
+	s.script("BEGIN").want("DROP TABLE notes", "SQLITE_CONSTRAINT")
+	s.script("DELETE FROM notes WHERE id = 1; COMMIT").want("SELECT id FROM notes", "3")
+}

@@ -8,31 +8,23 @@ import (
 
 // JudgeDrop says whether to turn foreign keys off for a DROP TABLE that would have them on.
 //
-// With them on it first deletes every row, and that cascades. But tools rebuild a table by dropping it, and count
-// on their being off. So where that is expected, a table that others refer to is dropped with them off.
+// With them on it first deletes every row, and in plain SQLite that cascades. But tools rebuild a table by dropping it,
+// and count on their being off. So where that is expected, a table that others refer to is dropped with them off.
 // Elsewhere nobody knows whether the other tables' rows should go or stay, and a drop that would touch them is refused.
+// A table's keys to itself don't matter, since package core runs no key's action in a drop.
 func JudgeDrop(conn Conn, stmt []byte, expectedOff bool) (unenforced bool, _ error) {
 	s := steps{conn: conn}
 	keys := s.keysToDropped(stmt)
 	if expectedOff {
 		return len(keys) > 0, s.err
 	}
-	// SQLite's own delete fires no trigger and changes no column, but the actions of the table's keys to itself do.
-	own := func(k key) bool { return sameName(k.child, k.parent) }
-	acts := slices.ContainsFunc(keys, func(k key) bool { return own(k) && k.acts && s.used(k) })
-	fires := acts && s.hasTriggers(keys[0].parent)
 	for _, k := range keys {
-		if !own(k) && (k.acts || fires || acts && k.follows) && s.used(k) {
+		if k.acts && !sameName(k.child, k.parent) && s.used(k) {
 			s.violate("FOREIGNKEY", "FOREIGN KEY constraint failed: dropping %s would delete or change rows of %s. If it should, delete the rows of %[1]s first. "+
 				"To rebuild it and keep them, send PRAGMA foreign_keys=OFF before, outside any transaction", k.parent, k.child)
 		}
 	}
-	return fires, s.err // no other table refers to its rows then, so there is nothing to enforce
-}
-
-func (s *steps) hasTriggers(table string) bool {
-	return s.value(`SELECT 1 FROM (SELECT type, tbl_name FROM main.sqlite_schema UNION ALL SELECT type, tbl_name FROM temp.sqlite_schema)
-		WHERE type = 'trigger' AND tbl_name = %s COLLATE NOCASE`, text(table)) != ""
+	return false, s.err
 }
 
 // IsDrop says whether a statement is a DROP TABLE.

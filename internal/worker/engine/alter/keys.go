@@ -16,7 +16,6 @@ type key struct {
 	child, parent string
 	from, to      []string // quoted; to is empty if the key means the parent's primary key
 	acts          bool     // deleting the parent's row deletes or changes the child's
-	follows       bool     // changing the parent's columns changes the child's
 }
 
 // id names the key in a way that outlasts a rebuild of either table.
@@ -26,11 +25,11 @@ func (k key) id() string {
 
 func (s *steps) keys() (keys []key) {
 	for _, row := range s.run(`SELECT t.name, k."table", k.seq, k."from", k."to" IS NULL, k."to",
-		k.on_delete NOT IN ('NO ACTION', 'RESTRICT'), k.on_update NOT IN ('NO ACTION', 'RESTRICT')
+		k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
 		FROM main.sqlite_schema AS t, pragma_foreign_key_list(t.name, 'main') AS k
 		WHERE t.type = 'table' AND t.rootpage > 0 ORDER BY t.name, k.id, k.seq`) {
 		if row[2] == "0" {
-			keys = append(keys, key{child: row[0], parent: row[1], acts: row[6] == "1", follows: row[7] == "1"})
+			keys = append(keys, key{child: row[0], parent: row[1], acts: row[6] == "1"})
 		}
 		k := &keys[len(keys)-1]
 		k.from = append(k.from, name(row[3]))

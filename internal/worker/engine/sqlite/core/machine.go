@@ -34,6 +34,7 @@ type machine struct {
 
 	nested       int   // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
 	altered      bool  // see testObject
+	dropping     bool  // see emptyDropped
 	likeRules    int32 // see SetCaseSensitiveLike
 	lastSequence int64 // see newRowID
 }

@@ -73,6 +73,9 @@ var patches = []patch{
 	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1816,", "m.seekRow(t1816,"},
 	// lookupName, where a name in double quotes is no column's, and SQLite isn't reading the schema.
 	{"_resolveExprStep", "t353 := ", "if !m.mayBeText(v1, v6) {\ngoto l103\n}\nt353 := "},
+	// sqlite3FkDropTable, and fkActionTrigger where it has a key's action.
+	{"_sqlite3DropTable", "m._sqlite3DeleteFrom(", "m.emptyDropped("},
+	{"_sqlite3FkActions", "v16 = p12\n", "v16 = p12\nif m.skipsAction(v16) {\ngoto l1\n}\n"},
 	{"_selectExpander", "m._sqlite3LocateTableItem(", "m.selectFrom("},
 	{"_sqlite3Insert", "m._sqlite3LocateTableItem(", "m.selectFrom("}, // in xferOptimization
 	{"_sqlite3InitOne", "m.Xsqlite3_exec(", "m.readSchemaRows("},
