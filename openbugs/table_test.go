@@ -21,6 +21,7 @@ var open = []bug{
 	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"distant-stores-fail-imports", always, 1, 25},
+	{"distant-stores-outlast-flag-check", always, 1, 30},
 	{"dropped-baton-commits-half", always, 1, 10},
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
