@@ -8,7 +8,7 @@ An independent tester (a model) saw these once, and judged them small:
 
 These were only read in the code:
 
-- A migration with mixed line ends that 0.2.0 stored now reads as other SQL, so adding its folder again should get 409. The changelog gives no step.
+- A migration with mixed line ends and a quoted CR alone, which 0.2.0 stored, now reads as other SQL, so adding its folder again should get 409. The error advises `amend`.
 - One tenant whose takeover is stuck, with its head on one store, fails its page of the listing, and so the whole backup.
 - A listing now writes, to settle heads, so it may fail on full stores.
 - 0.2.0's `paddock backup` asks new nodes about every tombstone on every run. It works, but slows with their number.

@@ -16,6 +16,7 @@ An independent tester (a model) tried the latest fixes on real processes. It fou
 
 - A worker whose own link is slow seems to send each call to several stores (`race.check`). At 10 Mbit/s an import of 20 MB sent 38 MB and got 504, twice, and an export of 25 MB fetched 137 MB in 110 s.
   On S3, 50 MB were imported at the speed of a link of 20 Mbit/s. Release 0.2.0 failed such an import too.
+  A later try, with only what the worker sends to the stores held to 10 Mbit/s, imported 20 MB in 19 s, twice.
 - Three migrations at once on a worker with 600 MiB free all failed for lack of room, and so needed `migrate retry`. Whether each fits alone wasn't tried.
 - Once, 15 s after `accept-loss --all` on an old copy with four workers, the status still named a tenant as waiting. It then went on unaided.
 - If the first group goes back to the middle of a move, the second has some slots and is ahead. All tenants are served, but the status stays not redundant, and both its remedies need copies that may not exist.
