@@ -26,11 +26,11 @@ It sends none of its own, so no process takes it for a replacement. If most of t
 It reads the flag's address twice: a tester (a model) showed that stores which restarted between two looks got an honest worker refused (`TestAStoreThatRestartsIsNotTakenForTwo`).
 One replaced store that still runs is no majority, and with no coordinator there is nothing to compare.
 
-**Cost** A new directory's first start takes 1 s longer if an address in `--stores` is silent. A new worker with its own coordinators and another running cluster's `--stores` used to join its own, and is now refused: it can't know which flag is meant.
+**Cost** A new directory's first start takes 2 s longer if an address in `--stores` is silent. A new worker with its own coordinators and another running cluster's `--stores` used to join its own, and is now refused: it can't know which flag is meant.
 
 ## What is left
 
-**The write, if A's stores don't answer within that second.** Take a true replacement of B's worker, after B's stores have moved from the addresses in its `--stores`, which [the manual allows](../../docs/deploy.md).
+**The write, if A's stores don't answer within those 2 s.** Take a true replacement of B's worker, after B's stores have moved from the addresses in its `--stores`, which [the manual allows](../../docs/deploy.md).
 It has the same flags, secret and empty directory as the stray worker. It hears the same from B, and nothing from those addresses. So any rule that refuses the one refuses the other.
 The same holds if both flags are B's. Only a further input, such as a name for the cluster, could tell them apart.
 

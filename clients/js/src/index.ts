@@ -25,6 +25,13 @@ const uploadMs = (body: ArrayBuffer | string) => Math.min((typeof body === "stri
 const statuses: Partial<Record<string, number>> = { OVERLOADED: 429, UNAVAILABLE: 503, OUTCOME_UNKNOWN: 504, KEY_EXPIRED: 504, ANSWER_LOST: 504 };
 const isFinal = (status: number) => status < 500 && status !== 408 && status !== 429;
 
+/** Reads the stamp of a refusal. A gateway may echo the request's, alone or beside it. */
+function clusterTime(response: Response, sent: Headers): number | undefined {
+  const stamps = response.headers.get(stampHeader)?.split(/\s*,\s*/);
+  const stamp = stamps?.find((value) => /^\d+$/.test(value) && value !== sent.get(stampHeader));
+  return stamp === undefined ? undefined : Number(stamp);
+}
+
 /**
  * Returns a `fetch` that gives each SQL request an idempotency key, and sends it to the tenant's
  * writer, or else through other workers, until it is answered.
@@ -47,7 +54,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
 
   /** Is for a refused stamp, when no send is in doubt. Nothing was applied, so the request can start afresh. */
   function correctClock(refusal: Response, headers: Headers): void {
-    skewMs = Number(refusal.headers.get(stampHeader) ?? Date.now()) - Date.now();
+    skewMs = (clusterTime(refusal, headers) ?? Date.now()) - Date.now();
     mintKey(headers);
   }
 
@@ -93,9 +100,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
       const response = await attempt(request, url, headers, body, inDoubt);
       if (response.ok) {
         // Inside a transaction, KEY_EXPIRED is an answer with a stamp. The writer still has the transaction.
-        const stamp = response.headers.get(stampHeader);
-        const echoed = stamp === headers.get(stampHeader); // by a gateway
-        if (stamp === null || echoed || inDoubt || !ownKey || corrected) return response;
+        if (clusterTime(response, headers) === undefined || inDoubt || !ownKey || corrected) return response;
         correctClock(response, headers);
         corrected = true;
         continue;

@@ -70,6 +70,21 @@ test("takes no stamp that a gateway echoes for a refusal", async () => {
   assert.equal(sends, 1);
 });
 
+test("corrects its clock by a refusal to which a gateway added the request's stamp", async (t) => {
+  const right = 1_800_000_000_000;
+  t.mock.method(Date, "now", () => 2 * right);
+  for (const echoFirst of [false, true]) {
+    const gateway: typeof fetch = (input, init) => {
+      const stamp = new Request(input, init).headers.get("Paddock-Stamp") ?? "";
+      if (!(Number(stamp) > 0)) return Promise.resolve(refuse(400, "BAD_REQUEST")());
+      const both = (echoFirst ? [stamp, right] : [right, stamp]).join(", ");
+      return Promise.resolve(Number(stamp) === right ? ok() : refuse(504, "KEY_EXPIRED", { "Paddock-Stamp": both })());
+    };
+    const response = await retryingFetch({ fetch: gateway })("http://a/db/acme/v2/pipeline", { method: "POST", body: "{}" });
+    assert.equal(response.status, 200);
+  }
+});
+
 test("goes on when a clock that was decades ahead is set right", async (t) => {
   const right = 1_800_000_000_000;
   let now = 3 * right;
