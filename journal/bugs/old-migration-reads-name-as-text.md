@@ -8,6 +8,18 @@ Status: open
 
 **Cause** Steps that an earlier release stored lack `quotes_names`, and run by SQLite's old rule.
 
-**Not fixed** Such a word can't be told from a string in double quotes, which 0.2.0 allowed. To refuse it would stop every new or cold tenant at a migration that is sound, and that the others have taken.
+**Fixed in part** Some forms make no sense for a string: a copy to a column that is spelt just so, as drizzle-kit writes it, a test for `NULL`, a comparison with a number, and a calculation. Both ways in which the bug was first met are among them. If such a statement has changed rows, it is compiled again with those words as names (`alter.InsistOnNames`), and a missing one fails the migration. A tenant with no such rows takes it as the others did. On a cluster upgraded from 0.2.0, a cold tenant so kept the names that an open one had lost, a new one got the whole schema, and `amend` brought the cold one on.
+
+Tests: `TestAnOldMigrationChangesNoRowByWhatMustBeAMissingColumn` and `TestAnOldMigrationsStringsInDoubleQuotesStayText` in `internal/worker/engine`. Cost: a tenant whose rows would be spoilt is stuck until the migration is amended, even if a later one repairs them. So is every new tenant, if an earlier migration seeds those rows.
+
+**No fix is possible for the rest** `UPDATE users SET name = "full_name"` and `UPDATE tasks SET state = "open"` differ only in their words. The second is sound, and 0.2.0's manual didn't list it among the differences from SQLite. Only the author knows which was meant, so any rule that stops the one stops the other. Two such rules were built, and run on three workers in a test, with sound migrations:
+
+| Rule | A new tenant, where the migration seeds a row and sets `v = "dollars"` | A cold tenant with 5 dollars, where it says `SET n = n * 100 WHERE typeof(n) = "integer"`. The application then writes 700 cents, and the operator amends it |
+|---|---|---|
+| Today's | Has its tables | 500 and 700 |
+| Refuse every such word | Has no table | 500 and **70,000** |
+| Refuse it if the statement changes rows | Has no table | 500 and **70,000** |
+
+So a refusal alters data too. A stuck tenant serves with its old schema, and the application, deployed when `add` succeeded, writes for the new one. Refusing those writes as well would turn an upgrade into an outage for sound programs.
 
 **Case** `openbugs/cases/old_migration_reads_name_as_text.py`, which restores a backup that 0.2.0 made.

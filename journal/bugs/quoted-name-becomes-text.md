@@ -9,7 +9,7 @@ Status: fixed
 **Fix** A hook where SQLite applies that rule (`core/quotes.go`) lets it stand only for what the schema holds. SQLite already marks the expressions of stored views and triggers, so one statement can be strict in its own text and lenient in a view's, also when SQLite prepares it again by itself. The exceptions:
 
 - `VACUUM`, `ALTER TABLE` and a dump's definitions, which compile stored SQL again.
-- Migrations that an earlier release stored. Their steps lack `quotes_names`, and run as they did, so no tenant is stuck or differs. Their statements aren't cached. **One that destroys data thus [still does](old-migration-reads-name-as-text.md), until it is amended.**
+- Migrations that an earlier release stored. Their steps lack `quotes_names`, and run as they did, so no tenant is stuck or differs. Their statements aren't cached. **One that destroys data thus [may still](old-migration-reads-name-as-text.md), until it is amended.**
 
 Rejected:
 

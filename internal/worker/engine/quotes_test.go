@@ -114,3 +114,55 @@ func TestDroppingAColumnTurnsNoStoredNameIntoText(t *testing.T) {
 		must(t, err)
 	}
 }
+
+// migrateAsBefore runs a migration that release 0.2.0 stored, and returns its error's text, or "".
+func (tn *tenant) migrateAsBefore(t *testing.T, sql string) string {
+	if _, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.ExecQuotingText(sql) }, tn.commit); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func TestAnOldMigrationChangesNoRowByWhatMustBeAMissingColumn(t *testing.T) {
+	e := newEngine(t)
+	for _, sql := range []string{
+		"PRAGMA foreign_keys=OFF; CREATE TABLE `__new_users`(id INTEGER PRIMARY KEY, gone);\n" + // as drizzle-kit writes it
+			"INSERT INTO `__new_users`(\"id\", \"gone\") SELECT \"id\", \"gone\" FROM `users`;--> statement-breakpoint\n" +
+			"DROP TABLE `users`; ALTER TABLE `__new_users` RENAME TO `users`; PRAGMA foreign_keys=ON",
+		`delete from "users" where "gone" is not null`,
+		`BEGIN; UPDATE users SET name = 'x'; COMMIT; DELETE FROM users WHERE id > 0 AND "gone" NOTNULL`,
+		`DELETE FROM users WHERE name <> "text" AND "gone" <> 0`,
+		`UPDATE users SET name = "gone" * 100`,
+		`UPDATE users SET name = round("gone" - 1)`,
+		`CREATE VIEW v AS SELECT * FROM users; CREATE TRIGGER d INSTEAD OF DELETE ON v BEGIN DELETE FROM users; END; DELETE FROM v WHERE "gone" > 5`,
+	} {
+		tn := newTenant(t, e, users)
+		if got := tn.migrateAsBefore(t, sql); !strings.Contains(got, "no such column: gone") {
+			t.Errorf("%s gave %q", sql, got)
+		}
+		tn.stream().want("SELECT id, name FROM users", "1,Ann")
+		equal(t, newTenant(t, e, users+"DELETE FROM users").migrateAsBefore(t, sql), "")
+		equal(t, newTenant(t, e, users+"ALTER TABLE users ADD gone DEFAULT 7").migrateAsBefore(t, sql), "")
+	}
+}
+
+func TestAnOldMigrationsStringsInDoubleQuotesStayText(t *testing.T) {
+	e := newEngine(t)
+	for sql, names := range map[string]string{
+		`UPDATE "users" SET "name" = "guest" WHERE "name" = "Ann" AND "id" = 1`:        "guest",
+		`INSERT INTO "users"("name") VALUES ("name")`:                                  "Ann;name",
+		`INSERT INTO users(name) SELECT "Name" FROM (SELECT 1)`:                        "Ann;Name",
+		`INSERT INTO users("id", "name") SELECT "id" + 1, "guest" FROM users`:          "Ann;guest",
+		`UPDATE users SET name = "5" * 2`:                                              "10",
+		`UPDATE users SET name = '{"n":2}' ->> "n" * 3`:                                "6",
+		`UPDATE users SET name = "null" -> '$'`:                                        "null",
+		`UPDATE users SET name = date("now", "-1 day") IS NULL`:                        "0",
+		`UPDATE users SET name = "b" WHERE "Ann" = name AND "prod" = 'prod'`:           "b",
+		`UPDATE users SET name = "b" WHERE name || "x" IS NOT NULL AND name > "A" = 1`: "b",
+		`UPDATE users SET name = "id" * 2; UPDATE users SET name = name || changes()`:  "21",
+	} {
+		tn := newTenant(t, e, users)
+		equal(t, tn.migrateAsBefore(t, sql), "")
+		tn.stream().want("SELECT name FROM users -- "+sql, names)
+	}
+}

@@ -120,6 +120,9 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 	if r.tx.transcript != nil && kind != sqltext.Commit && kind != sqltext.Rollback {
 		return r.record(step, rows)
 	}
+	if r.quotesText && changesRows(kind) {
+		return r.changeQuotingText(step, rows)
+	}
 	return r.conn.Execute(step, rows)
 }
 

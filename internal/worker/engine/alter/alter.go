@@ -4,6 +4,8 @@
 // libSQL only replaces the column's text in the schema, which old rows and indexes may then
 // contradict. Here the table is made again from the new text, in ordinary SQL, so SQLite itself
 // checks and converts every row, within the tenant's limits.
+//
+// It also finds the wrong names by which an earlier release's migration would spoil rows: see [InsistOnNames].
 package alter
 
 import (

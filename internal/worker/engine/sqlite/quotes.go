@@ -15,6 +15,15 @@ func (c *Conn) AllowQuoted(q core.Quoting) (end func()) {
 	return func() { c.quoting = was }
 }
 
+// Compile returns the error, if any, of preparing sql.
+func (c *Conn) Compile(sql []byte) error {
+	return c.safely(func() error {
+		_, err := c.prepare(sql)
+		c.finish()
+		return err
+	})
+}
+
 func (h *host) Quoting() core.Quoting {
 	if s := h.guard.running; s != nil && s.rereads {
 		return max(h.quoting, core.TextInRereading)
