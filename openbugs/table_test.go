@@ -28,6 +28,7 @@ var open = []bug{
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"held-answers-refuse-transactions", always, 1, 15},
 	{"lone-pragma-rename-strands-children", always, 1, 5},
+	{"math-functions-are-inexact", always, 1, 5},
 	{"moved-coordinators-forget-workers", always, 1, 20},
 	{"old-migration-reads-name-as-text", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
