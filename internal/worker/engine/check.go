@@ -121,6 +121,8 @@ func (c *check) Stuck() error {
 	return c.ctx.Err()
 }
 
+func (*check) PageRead() {}
+
 func (c *check) Tick() error {
 	c.stuck = 0
 	if c.task.Due(c.engine.now()) {

@@ -84,7 +84,8 @@ type Log interface {
 	Begin()
 	// Running is called again and again while long SQL makes progress.
 	Running()
-	// Busy is called again and again while it waits for a core or for memory, which its deadline doesn't bound.
+	// Busy is called again and again while it waits for a core or for memory, which its deadline doesn't bound,
+	// and while a long rehearsal reads its pages.
 	Busy()
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.

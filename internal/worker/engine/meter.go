@@ -80,6 +80,14 @@ func (r *run) Tick() error {
 	return r.offTheClock(r.yield)
 }
 
+// PageRead tells of the progress of a statement that waits for storage, where the next Tick may be many
+// seconds away. Only a page that has come counts, so a read that hangs earns no time.
+func (r *run) PageRead() {
+	if r.req.tab.waited.Load() > 0 && r.req.Log != nil {
+		r.req.Log.Running()
+	}
+}
+
 // Stuck stops a statement that has to stop, where SQLite calls no Tick.
 func (r *run) Stuck() error {
 	if r.engine.now() > r.timeUpAt {

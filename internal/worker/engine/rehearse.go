@@ -25,6 +25,9 @@ const (
 	// A rehearsal is cut short by either of these. The request then reads the rest in the turn.
 	rehearsalTicks = 256
 	rehearsalBytes = 1 << 20
+	// One that has read pages for so long says that its request is at work. A request that says so after
+	// less could go on to wait for the turn, and be late by the time that it lost on its way here.
+	rehearsalBusy = 500 * time.Millisecond
 )
 
 var (
@@ -42,6 +45,8 @@ func rehearsalsFor(storageLatency time.Duration) int {
 // A rehearsal is a run's first time through its statements.
 type rehearsal struct {
 	ctx     context.Context
+	log     Log
+	began   time.Time
 	conn    *sqlite.Conn
 	pages   overlay
 	session sqlite.Session
@@ -76,7 +81,7 @@ func (r *run) rehearse() {
 	// Both runs draw the same random numbers, since keys may be made of them.
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // it never fails
-	h := &rehearsal{ctx: ctx, session: r.session, chance: chance{stream: mathrand.NewChaCha8(seed)}}
+	h := &rehearsal{ctx: ctx, log: r.req.Log, began: time.Now(), session: r.session, chance: chance{stream: mathrand.NewChaCha8(seed)}}
 	r.chance.stream = mathrand.NewChaCha8(seed)
 	h.pages.over(snapshot)
 	limits := Limits{
@@ -151,6 +156,13 @@ func (h *rehearsal) Tick() error {
 		return errRehearsed
 	}
 	return h.ctx.Err()
+}
+
+// PageRead implements [sqlite.Watcher].
+func (h *rehearsal) PageRead() {
+	if time.Since(h.began) >= rehearsalBusy {
+		h.log.Busy()
+	}
 }
 
 // Grow implements [sqlite.Watcher]. The rehearsal's own limits bound its memory.

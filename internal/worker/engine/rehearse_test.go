@@ -89,3 +89,42 @@ func TestARehearsalLeavesNoTrace(t *testing.T) {
 		}
 	})
 }
+
+// A workLog notes the times at which a request says that it is at work.
+type workLog struct {
+	requestLog
+	at *[]time.Time
+}
+
+func (l workLog) Running() { l.Busy() }
+
+func (l workLog) Busy() { *l.at = append(*l.at, time.Now()) }
+
+// The worker that forwarded a request may give it up, if it has had no such word.
+func TestSQLThatReadsFewPagesSlowlySaysThatItIsAtWork(t *testing.T) {
+	var keys []string
+	for first := 0; first < 256; first += 10 {
+		keys = append(keys, fmt.Sprintf(`(SELECT length(filler) FROM t WHERE id > x'%02x' LIMIT 1)`, first))
+	}
+	sum := strings.Join(keys, "+")
+	for name, sql := range map[string]string{"in one step": `SELECT ` + sum, "in a rehearsal": `UPDATE counter SET n = ` + sum} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				tn, at := coldTenant(t, storedRows(t)), []time.Time{}
+				req := tn.request("", tn.stream().body(execute(sql), closeStream))
+				req.Log, at = workLog{requestLog{tenant: tn}, &at}, append(at, time.Now())
+				_, _, err := tn.Serve(pages.WithWait(t.Context(), func(bool) { req.Waited(storageCall / 2) }), req, nil)
+				must(t, err)
+				at = append(at, time.Now())
+				if took := time.Since(at[0]); took < 750*time.Millisecond {
+					t.Fatalf("it took only %v", took)
+				}
+				for i, then := range at[1:] {
+					if gap := then.Sub(at[i]); gap > 600*time.Millisecond {
+						t.Errorf("it was silent for %v", gap)
+					}
+				}
+			})
+		})
+	}
+}

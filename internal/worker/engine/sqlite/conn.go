@@ -67,6 +67,8 @@ type Order = core.Order
 type Watcher interface {
 	// Tick is called before each row, and about every thousand steps of SQLite's machine.
 	Tick() error
+	// PageRead is called after each page that was read from the [Pages]. It must not block.
+	PageRead()
 	// Grow is called before the connection takes so many more bytes. An error breaks the connection.
 	Grow(bytes int64) error
 	// Stuck is called about once a second while SQLite stays in one call. That is on another goroutine, but the

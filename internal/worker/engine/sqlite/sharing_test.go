@@ -12,6 +12,7 @@ type patient struct{}
 
 func (patient) Tick() error      { return nil }
 func (patient) Grow(int64) error { return nil }
+func (patient) PageRead()        {}
 func (patient) Stuck() error     { return nil }
 
 type texts []string

@@ -87,6 +87,9 @@ func (f *mainFile) ReadAt(p []byte, off int64) (int, error) {
 	if err != nil && err != io.EOF {
 		return 0, f.conn.abort(err)
 	}
+	if on.Watcher != nil {
+		on.Watcher.PageRead()
+	}
 	return n, err
 }
 
