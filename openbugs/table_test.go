@@ -32,7 +32,6 @@ var open = []bug{
 	{"moved-coordinators-forget-workers", always, 1, 20},
 	{"old-migration-reads-name-as-text", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
-	{"pause-cuts-off-page-reads", sometimes, 2, 35},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"restore-holds-unused-tenant", always, 1, 5},
 	{"scanned-time-misses-its-row", always, 2, 10},

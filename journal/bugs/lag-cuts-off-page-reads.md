@@ -12,7 +12,7 @@ An independent tester (a model) found it, on real processes. No release had it. 
 
 **Cost.** The late refusals are an open bug again.
 
-**What is not changed.** Such a request is still given up if probes show that it was [held up for over half a second](edges-of-the-time-bound.md) on its way. With the writer paused for 0.8 s, the SELECT got 504 at 9.6 s in 4 runs of 4, where 0.2.0 answered it after 19 s. The UPDATEs were answered. That is [an open bug](pause-cuts-off-page-reads.md).
+**What is not changed.** Such a request is still given up if probes show that it was [held up for over half a second](edges-of-the-time-bound.md) on its way. With the writer paused for 0.8 s, the SELECT got 504 at 9.6 s in 4 runs of 4, where 0.2.0 answered it after 19 s. The UPDATEs were answered. That was [a bug of its own](pause-cuts-off-page-reads.md), and is fixed.
 
 **Test.** The tester's script. The router's decision can no longer see the lag, so no unit test can set it off. The rows of `TestARequestThatWasDelayedOnItsWayEndsInTime` that asked for the rule went with it.
 
