@@ -4,8 +4,17 @@ Status: open
 
 **Found** by an independent tester (a model). It sent `PRAGMA legacy_alter_table=ON`, `PRAGMA foreign_keys=OFF`, a rename of the old table, the new table, the copy and the drop, each on a stream of its own. No step failed and no row was lost, but the children then referred to the dropped name, and took no insert.
 
-**Cause** Both PRAGMAs ended with their streams, so the rename rewrote the children's keys, as SQLite does by default. Only the drop [heeds a lone `foreign_keys=OFF`](lone-pragma-lets-drop-cascade.md). Before it did, the drop failed or cascaded.
+**Cause** Both PRAGMAs ended with their streams, so the rename rewrote the children's keys, as SQLite does by default. Only the drop [heeded a lone `foreign_keys=OFF`](lone-pragma-lets-drop-cascade.md). Before that, the drop failed or cascaded.
 
-**Not fixed** Two ways were weighed, and neither was built. Heeding a lone `legacy_alter_table` would change what other clients' renames do, and a failover would forget it without an error. Refusing a drop that strands children would stop every rebuild, since they all do so until their last step.
+**Fixed in part** The writer now remembers a lone `legacy_alter_table=ON` too, for 5 minutes. A table's rename that those PRAGMAs would have changed is refused (`alter.JudgeRename`), and says what to do. That is the rebuild's first step, so nothing is half done. The same goes for views and other tables' triggers that name the table. The tests are in `rename_test.go` in `internal/worker/engine`.
+
+Cost: in those 5 minutes another client's rename of such a table is refused too. A column, an alias or a string with the table's name, in a view or a trigger, counts as naming it.
+
+**Not fixed** If the tenant sleeps or its writer changes between that PRAGMA and the rename, or 5 minutes pass, nothing tells the rename from an ordinary one. Rejected:
+
+- Obeying the lone PRAGMA. Another client's rename would then strand its children, with no error.
+- Refusing the lone PRAGMA. Rebuilds that rename the new table last send it too, and work.
+- Refusing a drop that strands children. Every rebuild does so until its last step.
+- Logging the PRAGMA. It would become a write and a stored format, and would still have to expire.
 
 **Case** `openbugs/cases/lone_pragma_rename_strands_children.py`.

@@ -1,9 +1,8 @@
-"""A rebuild that renames the old table first, with each statement on a stream of its own, leaves its children referring to no table."""
+"""A rebuild that renames the old table first, with each statement apart, strands its children if the writer forgets its first PRAGMA."""
 
 from rig import Verdict, World
 
 REBUILD = [
-    "PRAGMA legacy_alter_table=ON",
     "PRAGMA foreign_keys=OFF",
     "ALTER TABLE accounts RENAME TO old_accounts",
     "CREATE TABLE accounts(id INTEGER PRIMARY KEY, name)",
@@ -13,9 +12,16 @@ REBUILD = [
 
 
 def check(w: World) -> Verdict:
-    t = w.cluster().tenant("acme", "CREATE TABLE accounts(id INTEGER PRIMARY KEY)")
+    c = w.cluster()
+    t = c.tenant("acme", "CREATE TABLE accounts(id INTEGER PRIMARY KEY)")
     t.do("CREATE TABLE entries(account REFERENCES accounts)", "INSERT INTO accounts VALUES (1)", "INSERT INTO entries VALUES (1)")
-    for statements in [REBUILD] if w.control else [[sql] for sql in REBUILD]:
-        t.do(*statements)
+    t.do("PRAGMA legacy_alter_table=ON")
+    if not w.control:
+        w.must(c, "tenant", "sleep", "acme")
+    for sql in REBUILD:
+        reply = t.insist(sql)
+        if not reply.good:
+            assert "would follow accounts" in reply.error, reply
+            break
     ((parent,),) = t.do("SELECT \"table\" FROM pragma_foreign_key_list('entries')")
     return parent == "accounts", f"after the rebuild, entries refers to {parent}"

@@ -39,7 +39,7 @@ type Database struct {
 	hotspots hotspots
 	rowIDs   *rowIDs
 
-	strayPragma strayPragma
+	stray strayPragmas
 
 	turn        fair.Queue // its holder alone uses pages.Writer
 	abandoned   abandoned

@@ -110,7 +110,12 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 		case sqltext.Starts(first, "vacuum"):
 			r.db.rowIDs.spoil()
 		case alter.IsDrop(first):
-			return r.conn.DropTable(step, rows, r.migrating || r.db.strayPragma.keysOff(r.engine.now()))
+			return r.conn.DropTable(step, rows, r.migrating || r.db.stray.keysOff.holds(r.engine.now()))
+		case !r.migrating && sqltext.Starts(first, "alter", "table"):
+			stray, now := &r.db.stray, r.engine.now()
+			if err := r.conn.JudgeRename(first, stray.legacyAlter.holds(now), stray.keysOff.holds(now)); err != nil {
+				return hrana.Effect{}, err
+			}
 		}
 		if change, ok := alter.Parse(step.SQL.Text); ok {
 			rows.Begin(hrana.NoColumns)

@@ -7,26 +7,42 @@ import (
 	"paddock/internal/base/sqltext"
 )
 
-// A strayPragma is the last PRAGMA foreign_keys that ended with its stream, and so did nothing. ORMs send one before
+// strayPragmas are the last PRAGMAs that ended with their streams, and so did nothing. ORMs send them before
 // they rebuild a table, and then each further statement on a stream of its own.
 //
-// Only DROP TABLE heeds it, so it never spares a row's write its checks. If it is forgotten, a drop is refused.
+// They never spare a row's write its checks. DROP TABLE heeds the first, and is refused if that is forgotten.
+// A table's renaming is refused if they would have changed it.
+type strayPragmas struct {
+	keysOff, legacyAlter strayPragma
+}
+
 type strayPragma struct {
-	offUntil atomic.Int64 // by the engine's clock
+	until atomic.Int64 // by the engine's clock
 }
 
 const strayPragmaLife = 5 * time.Minute
 
-func (p *strayPragma) keysOff(now time.Duration) bool { return int64(now) < p.offUntil.Load() }
+func (p *strayPragma) holds(now time.Duration) bool { return int64(now) < p.until.Load() }
+
+func (p *strayPragma) note(now time.Duration, holds bool) {
+	var until time.Duration
+	if holds {
+		until = now + strayPragmaLife
+	}
+	p.until.Store(int64(until))
+}
 
 // noteStrayPragma is called when the client closes its stream.
 func (r *run) noteStrayPragma() {
-	if name, sets := sqltext.PragmaOf(r.current); name != "foreign_keys" || !sets || r.req.ReadOnly {
+	name, sets := sqltext.PragmaOf(r.current)
+	if !sets || r.req.ReadOnly {
 		return
 	}
-	var until time.Duration
-	if !r.session.ChecksKeys() {
-		until = r.engine.now() + strayPragmaLife
+	keysOff, legacy := !r.session.ChecksKeys(), r.session.AltersAsLegacy()
+	if name == "foreign_keys" {
+		r.db.stray.keysOff.note(r.engine.now(), keysOff)
 	}
-	r.db.strayPragma.offUntil.Store(int64(until))
+	if name == "legacy_alter_table" || name == "foreign_keys" && keysOff && legacy { // the two may come together
+		r.db.stray.legacyAlter.note(r.engine.now(), legacy)
+	}
 }

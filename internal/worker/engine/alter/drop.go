@@ -32,13 +32,25 @@ func IsDrop(stmt []byte) bool { return sqltext.Starts(stmt, "drop", "table") }
 
 // keysToDropped returns the keys that refer to the table in a DROP TABLE, unless that is a temporary one.
 func (s *steps) keysToDropped(stmt []byte) []key {
-	t := slices.DeleteFunc(lex(string(stmt)), func(t token) bool { return t.is(";") })
-	table, qualified := t[len(t)-1].name(), t[len(t)-2].is(".")
-	if qualified && !sameName(t[len(t)-3].name(), "main") ||
-		!qualified && s.value("SELECT 1 FROM temp.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE", text(table)) != "" {
+	table, inMain := s.lastTable(words(stmt))
+	if !inMain {
 		return nil
 	}
 	return slices.DeleteFunc(s.keys(), func(k key) bool { return !sameName(k.parent, table) })
+}
+
+// words returns a statement's tokens, without semicolons.
+func words(stmt []byte) []token {
+	return slices.DeleteFunc(lex(string(stmt)), func(t token) bool { return t.is(";") })
+}
+
+// lastTable returns the table whose name ends t, and whether that means one of the main database.
+func (s *steps) lastTable(t []token) (table string, inMain bool) {
+	table = t[len(t)-1].name()
+	if t[len(t)-2].is(".") {
+		return table, sameName(t[len(t)-3].name(), "main")
+	}
+	return table, s.value("SELECT 1 FROM temp.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE", text(table)) == ""
 }
 
 // Drops watches the tables that a migration drops. It expects foreign keys off for that, as [JudgeDrop] has it,

@@ -57,6 +57,18 @@ func (c *Conn) DropTable(step *hrana.Step, rows Rows, keysExpectedOff bool) (eff
 	return effect, err
 }
 
+// JudgeRename is [alter.JudgeRename] for an ALTER TABLE whose sender may expect other settings than its stream has.
+func (c *Conn) JudgeRename(stmt []byte, legacyExpected, keysExpectedOff bool) error {
+	legacy, keysOff := c.on.Session.AltersAsLegacy(), !c.on.Session.ChecksKeys()
+	// SQLite leaves views and triggers behind with the first, and keys only with both.
+	leaveUsers := legacyExpected && !legacy
+	leaveKeys := (legacy || legacyExpected) && (keysOff || keysExpectedOff) && (!legacy || !keysOff)
+	if !leaveKeys && !leaveUsers {
+		return nil
+	}
+	return alter.JudgeRename(c.runText, stmt, leaveKeys, leaveUsers)
+}
+
 // foreignKeysOff is the bit of the first of the switches.
 const foreignKeysOff Settings = 1
 

@@ -46,6 +46,11 @@ func (s *Session) ChecksKeys() bool {
 	return s.Settings&(1<<pragma{name: "foreign_keys"}.switchIndex()) == 0
 }
 
+// AltersAsLegacy says whether legacy_alter_table is on.
+func (s *Session) AltersAsLegacy() bool {
+	return s.Settings&(1<<pragma{name: "legacy_alter_table"}.switchIndex()) != 0
+}
+
 // IsSwitch says whether a Session keeps what the PRAGMA of this name sets.
 func IsSwitch(name string) bool { return pragma{name: name}.switchIndex() >= 0 }
 
