@@ -134,7 +134,8 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		defer c.Close()
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
-		t, err := c.ImportTenantWith(cmd.Context(), name, api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits}, metered)
+		how := api.Import{Has: has, Hold: has == "" || tenant.Held, Lacks: tenant.Lacks, MaxBytes: tenant.Size, Limits: tenant.Limits}
+		t, err := c.ImportTenantWith(cmd.Context(), name, how, metered)
 		stop()
 		if err != nil {
 			return err

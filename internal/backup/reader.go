@@ -78,7 +78,8 @@ type Copy struct {
 	io.Reader
 	Size   int64
 	Limits api.Limits
-	Held   bool // it is from the past, or was held: it should take no migration unasked
+	Held   bool   // it is from the past, or was held: it should take no migration unasked
+	Lacks  string // as in [api.Import]
 }
 
 // Read passes use a tenant as the snapshot has it, or as it was at an earlier point of its history.
@@ -114,21 +115,22 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	defer db.Close()
 	content := db.Snapshot()
 	defer content.Release()
-	file, err := r.listed(ctx, content, settings.Migration, at != (api.Point{}))
+	progress := settings.Migration
+	if at != (api.Point{}) {
+		progress = r.plan.Rewound(progress, content.TXID(), api.HeldRestore)
+	}
+	file, err := r.listed(ctx, content, progress)
 	if err != nil {
 		return err
 	}
 	return use(Copy{
 		Reader: sqlitefile.Export(file, file.Size()), Size: cmp.Or(file.Size(), int64(len(sqlitefile.Empty()))),
-		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "",
+		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "", Lacks: r.plan.Lacked(progress),
 	})
 }
 
 // listed returns content as a file that lists the migrations that it has, whatever the tenant's SQL did to that list.
-func (r *Reader) listed(ctx context.Context, content *pages.Snapshot, at migrate.Progress, past bool) (*io.SectionReader, error) {
-	if past {
-		at = r.plan.Rewound(at, content.TXID(), api.HeldRestore)
-	}
+func (r *Reader) listed(ctx context.Context, content *pages.Snapshot, at migrate.Progress) (*io.SectionReader, error) {
 	if !at.Matters() {
 		return content.Reader(ctx), nil
 	}

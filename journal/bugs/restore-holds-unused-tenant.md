@@ -1,6 +1,6 @@
 # `backup restore` holds a template's tenant that had never run SQL
 
-Status: open
+Status: fixed
 
 **Found** by two independent testers (models), in trials of [upgrades](../leads/upgrades.md) and of [upgrades at size](../leads/upgrades-at-size.md).
 
@@ -10,6 +10,14 @@ Status: open
 
 **A wrong guess** We thought that it took a backup of 0.2.0, and the manual said so. The case was first written with one, and its control, with today's backup, was held too.
 
-**Not fixed** No fix was tried, for lack of time.
+**Fix** The snapshot knows that the tenant had none, so `backup restore` says so: `?lacks=` names the first migration of the snapshot's cluster. If that is the first here too, the tenant starts as a template's does.
+It is then held as `restored`, like any content that lacks a migration: it takes writes, and a plain `release` lets it go on. Content from a point before the first migration had the same fault, and the same fix.
 
-**Case** `openbugs/cases/restore_holds_unused_tenant.py`.
+| Option | Against |
+|---|---|
+| Send `--has none` | That overrules the file's tables, so a migration that another tool had left half done would run again. And in another cluster it would vouch for migrations that the tenant never faced |
+| Write an empty list into the file | A list that the tenant's own SQL had emptied would look the same |
+
+**Still held, rightly** If the snapshot's cluster had no migration yet, or another first one, nothing says whether the tables have this cluster's. A worker of 0.2.0 ignores `lacks`, and holds it as before.
+
+**Test** `TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport` in `e2e`, which fails without the fix. It also checks that what was in doubt stays so.

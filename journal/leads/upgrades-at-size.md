@@ -1,6 +1,6 @@
 # Upgrades with large tenants, buckets and backups
 
-By an independent tester (a model), with the programs of 0.1.0 and 0.2.0. It follows [an earlier trial](upgrades.md), and found no new bug. Like that one, it saw that [a restore holds an unused tenant](../bugs/restore-holds-unused-tenant.md).
+By an independent tester (a model), with the programs of 0.1.0 and 0.2.0. It follows [an earlier trial](upgrades.md), and found no new bug. Like that one, it saw that [a restore held an unused tenant](../bugs/restore-holds-unused-tenant.md).
 
 ## What held
 

@@ -145,7 +145,8 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		imported, err := s.Tenants.Import(r.Context(), subject(r), api.Import{Has: query.Get("has"), Hold: hold, MaxBytes: maxBytes, Limits: limits}, body)
+		how := api.Import{Has: query.Get("has"), Hold: hold, Lacks: query.Get("lacks"), MaxBytes: maxBytes, Limits: limits}
+		imported, err := s.Tenants.Import(r.Context(), subject(r), how, body)
 		return w.reply(http.StatusCreated, imported, err)
 	}
 	if r.URL.Query().Has("limits") {
