@@ -23,6 +23,8 @@ Only answering without the turn escapes this. A developer (a model) worked three
 | Run it as a concurrent transaction | Vanished clients would leave gaps in the rowids of a tenant that never chose that |
 | Run it, undo it, and run it again at its next request | Of several live ones, all but the first could then be lost, where they now wait and succeed. The vanished would fill the tenant's 256 streams |
 
+A second developer (a model) looked for a sign of a vanished client other than its silence, and found none. A closed connection is no sign, since a baton works on any connection, and through any worker.
+
 The expected failure [`abandoned_transactions_refuse_writes.py`](../../openbugs/cases/abandoned_transactions_refuse_writes.py) shows it.
 
 **Checked** by a developer who did not write the change (a model). From reading, the test is stricter: both times are exact, and the old one is still required.

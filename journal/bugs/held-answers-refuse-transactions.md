@@ -1,6 +1,6 @@
 # Large answers that are kept for a resend can fill the memory for transactions
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), trying [the fix for streams that kept their room](rolled-back-streams-refuse-transactions.md). Nothing is lost.
 
@@ -11,7 +11,15 @@ any other tenant there gets one open transaction, and 429 for a second. By the c
 
 **Cause.** Such a request leaves no receipt, so its stream keeps the answer for a resend (`park`, internal/worker/engine/park.go). A tenant keeps only its last 8, but nothing bounds them over all tenants, and they share a pool with open transactions.
 
-**Why it stays open.** A developer (a model) weighed two ways, and built neither. To drop such answers when the pool is half full takes three lines, but then a resend gets `STREAM_EXPIRED` in place of its first answer, which breaks another promise
-to avoid a clean refusal. To keep them on the disk breaks none, but is a new path for a stream's answers, with its own failures.
+**Fix.** Once an eighth of that pool is in use, such an answer of over 2 KiB moves to the disk, after its request has left (internal/worker/engine/shelf.go). All tenants share one temporary file with checksums, which exists while it holds any.
+An answer is erased there when its stream ends. A closed stream also no longer keeps its stored SQL.
 
-The expected failure [`held_answers_refuse_transactions.py`](../../openbugs/cases/held_answers_refuse_transactions.py) shows it.
+**Rejected.** To drop such answers when the pool is half full takes three lines, but then a resend gets `STREAM_EXPIRED` in place of its first answer, which breaks another promise to avoid a clean refusal.
+A file for each answer would take a descriptor and a MiB of the disk's room each.
+
+**Cost.** Up to 8 MiB of disk for a tenant, for 5 minutes. If the file is damaged, the resends of all its answers get `STREAM_EXPIRED`. Their writes are rolled back either way.
+
+**What is not changed.** The file leaves others as much of the disk as it takes. Past that, answers stay in memory, and can fill the pool as before.
+
+**Tests.** `TestAnswersThatAreKeptForAResendLeaveTheMemoryToTransactions` and `TestAKeptAnswerThatTheDiskHasDamagedIsNeverSent` in `engine`. On real processes, 8 clients sent 4,221 such requests to 48 tenants in 35 s.
+All of 3,790 resends got their first answer, and none of another tenant's 872 transactions was refused. Before the fix 53 of 148 were, and 8 resends got `STREAM_EXPIRED`, since a closed stream keeps no answer without room.

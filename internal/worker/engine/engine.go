@@ -110,6 +110,7 @@ type Engine struct {
 	crew    *fair.Crew
 	longSQL longSQL
 	spent   spentBatons
+	shelf   shelf
 	batons  *signer
 	metrics *metrics
 	born    time.Time
@@ -145,6 +146,7 @@ func New(cfg Config) (*Engine, error) {
 		running: admit.NewPool("writer's memory for running statements", cfg.BusyMemory/2),
 		held:    admit.NewPool("writer's memory for open transactions and cursors", cfg.BusyMemory/2),
 		crew:    fair.NewCrew(),
+		shelf:   shelf{dir: tempDir},
 		batons:  newSigner(cfg.BatonKey),
 		born:    time.Now(),
 		stop:    stop,

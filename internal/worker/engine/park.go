@@ -91,6 +91,7 @@ func (r *run) leave() {
 // then undone that, or closed it, and left no receipt for a resend. No later baton names it.
 func (r *run) linger() bool {
 	r.release(r.db)
+	r.stored, r.stream.stored = r.stored[:0], nil
 	r.db.mu.Lock()
 	r.stream.opener = nil
 	r.db.mu.Unlock()
@@ -119,6 +120,9 @@ func (r *run) park(s *stream, held bool, lastAt time.Duration) {
 	}
 	d.mu.Unlock()
 	d.police(s)
+	if d.engine.crowds(s) {
+		s.timer.Reset(0) // so that this request doesn't wait for the disk
+	}
 }
 
 // limitRepeats has all but the latest streams end that are held only for a resend. The caller holds d.mu.

@@ -97,10 +97,17 @@ func (r *run) givesUp() bool {
 
 // repeats returns s's last exchange, if the request is that one again.
 func (r *run) repeats(s *stream) *exchange {
-	if last := s.last; last.answer != nil && last.request == xxh3.Hash(r.req.Body) {
-		return &last
+	last := s.last
+	if last.request != xxh3.Hash(r.req.Body) {
+		return nil
 	}
-	return nil
+	if last.shelved != nil {
+		last.answer = r.engine.shelf.get(last.shelved)
+	}
+	if last.answer == nil {
+		return nil
+	}
+	return &last
 }
 
 // opener returns the key by which a later attempt finds the stream that this one opens. A read ignores its key.

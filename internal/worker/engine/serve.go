@@ -134,6 +134,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 	r.detach()
 	if s := r.stream; s != nil && (r.held() || r.lingers) {
 		s.seq++
+		r.engine.forgetLast(s)
 		s.last = exchange{request: xxh3.Hash(r.req.Body), shown: cmp.Or(out.Shown(), r.pagesAt)}
 		if answer := out.body[len(dst):]; len(answer) <= maxReplayBytes && !r.flushed {
 			s.last.answer = bytes.Clone(answer)

@@ -131,8 +131,9 @@ type status struct {
 
 // An exchange is a stream's last request and its answer, kept in case it is sent again.
 type exchange struct {
-	request uint64     // a hash of the body
-	answer  []byte     // nil if it was too large
+	request uint64 // a hash of the body
+	answer  []byte // nil if it was too large, or is shelved
+	shelved *shelved
 	shown   lease.TXID // the last commit that the answer shows
 }
 
@@ -231,6 +232,7 @@ func (d *Database) openedBy(key []byte) uint64 {
 // endStream releases a locked stream for good.
 func (d *Database) endStream(s *stream) {
 	s.release(d)
+	d.engine.forgetLast(s)
 	s.gone = true
 	s.timer.Stop()
 	d.mu.Lock()
@@ -267,6 +269,9 @@ func (d *Database) check(s *stream) {
 	defer s.mu.Unlock()
 	if !s.gone {
 		d.police(s)
+	}
+	if d.engine.crowds(s) {
+		d.engine.shelve(s)
 	}
 }
 
