@@ -27,7 +27,6 @@ var open = []bug{
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
 	{"forgotten-count-trusts-list", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
-	{"held-answers-refuse-transactions", always, 1, 15},
 	{"lone-pragma-rename-strands-children", always, 1, 5},
 	{"math-functions-are-inexact", always, 1, 5},
 	{"moved-coordinators-forget-workers", always, 1, 20},
