@@ -35,6 +35,7 @@ var open = []bug{
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
+	{"woken-process-ends-replacement", always, 1, 15},
 }
 
 // untested are the open bugs that have no case, with the reason.
