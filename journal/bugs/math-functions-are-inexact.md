@@ -21,4 +21,6 @@ The trigonometric functions often differ in the last bit too. An index on such a
 
 A fix changes the values in the indexes that tenants already have on such expressions, so those would need a `REINDEX`.
 
+**Tried** An exactly rounded `pow` for whole exponents, in a test of the engine, on a tenant whose index above had been built with today's. `pow(1.05, 12)` then agreed with SQLite. But `integrity_check` reported all 30 rows, and a search by the indexed expression found none where there is one. So exact functions alone would give wrong answers on data that is sound today. They need each tenant to rebuild such indexes once before it serves, also after a restore, and a mark that it has. That wasn't built.
+
 **Test** `openbugs/cases/math_functions_are_inexact.py`.
