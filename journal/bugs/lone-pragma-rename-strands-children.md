@@ -18,3 +18,6 @@ Cost: in those 5 minutes another client's rename of such a table is refused too.
 - Logging the PRAGMA. It would become a write and a stored format, and would still have to expire.
 
 **Case** `openbugs/cases/lone_pragma_rename_strands_children.py`.
+
+**A verdict on the changed case**, by an independent checker (a model). It is as strict as before: it still demands that the children refer to `accounts`, and accepts only the new refusal as an error.
+Its control is now the former trigger. It showed the bug in 5 runs of 5, and the control passed twice.
