@@ -69,7 +69,8 @@ func TestAMigrationNamesAWorkerThatOnlyStorageKnows(t *testing.T) {
 	s.must(s.WaitReady(t.Context()))
 	blind := s.through("worker-1")
 	s.soon("it takes tokens", func() bool { return blind.admin("GET /v1/tenants", "").status == http.StatusOK })
-	if nodes := blind.nodes(); slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == lost.Name }) {
+	// A view would have its domain. Storage has only its name.
+	if nodes := blind.nodes(); slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == lost.Name && n.Domain != "" }) {
 		t.Fatalf("it has heard of %s after all: %+v", lost.Name, nodes)
 	}
 	blind.migrationNamesUntilRemoved(lost)

@@ -29,7 +29,7 @@ Each directory had saved the strangers as later starts of its peers (S5), and so
 So the view is now set aside, and its workers are taken back once the coordinator lists another worker of the same storage (`TestWorkersThatWereSetAsideReturnOnlyAmongTheirOwn`). They return as down, with no address:
 at first they kept theirs, and a third tester (a model) showed that two foreign directories then vouch for each other, dial the other cluster, and make its workers exit.
 
-**Left** Down workers are [still forgotten](moved-coordinators-forget-workers.md) if only one worker runs when the coordinators move, or if it restarts again before it meets a second.
+**Left** Views still forget down workers if only one worker runs when the coordinators move, or if it restarts again before it meets a second. The status [finds them in storage](moved-coordinators-forget-workers.md).
 
 **What wasn't done.** The storage's identity can't choose the view, since a foreign directory has the foreign identity too: only the flags say which cluster is meant.
 Stores can't put that identity in their handshake either, since 0.2.0's nodes would refuse them, and the status could no longer name a misplaced one. So [a wrong flag](foreign-flag-joins-two-clusters.md) still joins two clusters.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -42,14 +43,15 @@ type FleetConfig struct {
 // A Fleet administers nodes, keys and the cluster's settings.
 type Fleet struct {
 	FleetConfig
-	surveys singleflight.Group
-	search  lossSearch
-	damage  damageSearch
+	surveys  singleflight.Group
+	search   lossSearch
+	damage   damageSearch
+	register register
 }
 
 // NewFleet returns a fleet, which at once starts to answer other workers' questions.
 func NewFleet(cfg FleetConfig) *Fleet {
-	f := &Fleet{FleetConfig: cfg, search: lossSearch{enrolled: cfg.Records.Directories}}
+	f := &Fleet{FleetConfig: cfg, search: lossSearch{enrolled: cfg.Records.Directories}, register: register{enrolled: cfg.Records.Directories}}
 	f.search.ask = f.askWithin
 	cfg.Node.Peers().Handle(peer.Admin, f.answer)
 	return f
@@ -64,8 +66,19 @@ func (f *Fleet) loads(ctx context.Context) map[string]cluster.Load {
 // Nodes lists the nodes. One that doesn't answer is shown as down, without waiting for its session
 // to expire, and a worker that takes no clients yet as catching up.
 func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
-	members := f.Node.View().Members
+	view := f.Node.View()
+	listing, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	var unannounced []string // none if storage doesn't answer, since the list must work without it
+	var wg sync.WaitGroup
+	wg.Go(func() { unannounced, _ = f.register.unannounced(listing, view, f.Records.Current().Removed) })
 	loads := f.loads(ctx)
+	wg.Wait()
+	members := slices.Clone(view.Members)
+	for _, name := range unannounced {
+		members = append(members, cluster.Member{Name: name, Role: cluster.Worker, State: cluster.Down})
+	}
+	slices.SortFunc(members, func(a, b cluster.Member) int { return cmp.Compare(a.Name, b.Name) })
 	for _, m := range members {
 		load, answered := loads[m.Name]
 		if !answered {

@@ -36,6 +36,8 @@ type survey struct {
 	unlisted     error    // why the stores are unknown
 	coordinators []string // that are configured
 	drains       []string // the workers that the operator has drained
+	unannounced  []string // the workers that only storage knows
+	unregistered error    // why those are unknown
 
 	stranded []string // tenants whose members are all down
 	unsure   bool     // the search for those didn't finish
@@ -53,6 +55,9 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.loads = f.loads(ctx) })
 	wg.Go(func() { _, s.storage = f.Records.Refresh(ctx) })
+	wg.Go(func() {
+		s.unannounced, s.unregistered = f.register.unannounced(ctx, s.view, f.Records.Current().Removed)
+	})
 	if f.Stores != nil {
 		s.stores, s.unlisted = f.Stores.Status(ctx)
 	}
@@ -216,7 +221,10 @@ func (s survey) judgeWorkers(f *findings) {
 		f.risk("Start or undrain a worker on another machine. Until then each commit waits for storage.",
 			"The workers that take tenants are in %s, so tenants can have no standby.", count(len(domains), "failure domain"))
 	}
-	if len(down) > 0 {
+	if s.unregistered != nil && s.storage == nil {
+		f.note("Try again. If it lasts, check storage.", "The workers that have run on this storage couldn't be listed (%v).", s.unregistered)
+	}
+	if down = append(down, s.unannounced...); len(down) > 0 {
 		f.note("Start each again, or `paddock node remove` one that is gone for good.", "Workers that are down: %s.", names(down))
 	}
 	if len(starting) > 0 {
