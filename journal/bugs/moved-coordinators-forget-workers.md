@@ -20,3 +20,5 @@ A worker lists the enrolments once, when it is first asked, since its view forge
 **Limits** Such a worker has no domain in the list. It isn't listed while the coordinators can't be reached, or by a worker that hasn't reached storage: the status then says *not redundant* for that reason.
 
 **Tests** `TestAWorkerThatOnlyStorageRemembersIsDownUntilRemoved` in `e2e` fails without the fix. `TestAMigrationNamesAWorkerThatOnlyStorageKnows` checked its own set-up by the worker's absence from the list, which was this bug. It now checks that the list has no domain for it, as any view would.
+
+**A verdict on the changed test**, by an independent checker (a model). It is as strict as before. Its assertions are unchanged, and its set-up's check still fails if the cached views are left in place.
