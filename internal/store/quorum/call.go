@@ -101,10 +101,13 @@ func (s *Store) begin(c *call) {
 	if c.done == nil {
 		return
 	}
-	if s.foreign(c.Request) && !s.cfg.Table.Full() { // a full store grants no claim, and leaves the publish to its peers too
-		c.answer.Result = Stale
-	} else {
+	switch {
+	case !s.foreign(c.Request):
 		c.answer = s.apply(c.Request)
+	case s.cfg.Table.Full(): // it grants no claim, and leaves the publish to its peers too
+		c.answer.Result = Unavailable
+	default:
+		c.answer.Result = Stale
 	}
 	if c.answer.Result != OK || c.Op == Look {
 		c.finish(c.answer)

@@ -131,6 +131,19 @@ func TestAFullStoreLeavesABoundPublishToThoseThatGrantedItsClaim(t *testing.T) {
 	}
 }
 
+func TestAStoreThatGetsRoomDuringAPublishTakesNoneWithoutItsClaim(t *testing.T) {
+	for looks := range 4 {
+		g := newGroup()
+		g.settle(5)
+		g.tables[0].FullFor = looks
+		publish := quorum.PublishOf("t", head(1, 1))
+		publish.Claimant = 7
+		if got := g.call(0, publish).Result; got == quorum.OK || g.tables[0].Get("t").Head.Lease != 0 {
+			t.Errorf("full for %d looks: result %d, and the store has %+v", looks, got, g.tables[0].Get("t").Head.Version)
+		}
+	}
+}
+
 func TestAnEmptiedStoreWaitsForBothPeers(t *testing.T) {
 	g := newGroup()
 	g.settle(5)

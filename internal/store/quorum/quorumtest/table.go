@@ -12,6 +12,7 @@ import (
 // A Table is a quorum.Table in memory that serves every name.
 type Table struct {
 	DiskFull     bool
+	FullFor      int // so many calls of Full find it full, whatever DiskFull says
 	live, synced map[string]storage.State
 }
 
@@ -38,7 +39,13 @@ func (t *Table) Put(name string, _, next storage.State) { t.live[name] = next }
 func (*Table) Serves(string) bool { return true }
 
 // Full implements quorum.Table.
-func (t *Table) Full() bool { return t.DiskFull }
+func (t *Table) Full() bool {
+	if t.FullFor > 0 {
+		t.FullFor--
+		return true
+	}
+	return t.DiskFull
+}
 
 // Scan implements quorum.Table.
 func (t *Table) Scan(after string) iter.Seq2[string, storage.State] {
