@@ -39,7 +39,7 @@ type node struct {
 	rebuilding bool // it started with no index, since the last one was damaged
 	caughtUp   atomic.Bool
 	joining    sync.Mutex  // held while the directory becomes part of a storage
-	emptied    atomic.Bool // its group owns slots, and has only empty directories
+	emptied    atomic.Bool // its group owns slots, and has only empty directories; void once it has joined a storage
 }
 
 func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuilding bool) (n *node, err error) {
@@ -49,7 +49,9 @@ func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuildi
 	for i, name := range cfg.peers() {
 		n.links[i] = newLink(i, name, cfg.Peers.Health())
 	}
-	n.loadRoster()
+	if err := n.loadRoster(); err != nil {
+		return nil, err
+	}
 	n.recallStarts()
 	n.mover = newMover(n)
 	n.files = newFiles(cfg, d, n.links, m)

@@ -27,12 +27,16 @@ type seating struct {
 	loggedLoss string // its code
 }
 
-func (n *node) loadRoster() {
-	var roster quorum.Roster
+func (n *node) loadRoster() (err error) {
+	roster := quorum.Roster{}
 	n.directory = n.disk.Directory()
-	// A later group gets the identity and the map before any data, so a directory with neither says nothing of its peers'.
-	spare := !slices.Equal(n.Group, n.First) && n.disk.Storage() == 0 && n.disk.State(quorum.MapName).Head.Lease == 0
-	if !n.disk.Note(disk.RosterNote, &roster) && n.directory == disk.EarlierDirectory && !spare {
+	switch {
+	case n.disk.Note(disk.RosterNote, &roster) || n.directory != disk.EarlierDirectory:
+	case !slices.Equal(n.Group, n.First) && n.disk.Storage() == 0 && n.disk.State(quorum.MapName).Head.Lease == 0:
+		// A later group gets the identity and the map before any data, so a directory with neither says nothing of its
+		// peers'. Once it has them, only the note can tell so.
+		err = n.disk.SetNote(disk.RosterNote, roster)
+	default:
 		for _, store := range n.Group {
 			roster = roster.Found(quorum.Directories{store: disk.EarlierDirectory})
 		}
@@ -40,6 +44,7 @@ func (n *node) loadRoster() {
 	n.roster.Store(&roster)
 	n.lost.Store(new([]string))
 	n.seated.Store(fault.Off(fault.S4) || fault.Off(fault.S2))
+	return err
 }
 
 // reviewRoster acts on the peers' latest reports. It returns the stores whose loss it has accepted.

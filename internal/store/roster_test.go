@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"os"
 	"slices"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
+	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
 )
 
@@ -253,11 +255,37 @@ func TestASpareStoreOfAnEarlierReleaseTakesNoPeerForLost(t *testing.T) {
 	r.fill(0, 10)
 	r.backdate("f")
 	r.start("f")
-	r.await("the store to give its verdict", func() bool { f := r.report("f"); return f.Able || len(f.Awaited) > 0 })
-	if awaited := r.report("f").Awaited; len(awaited) > 0 {
-		t.Fatalf("it waits for the directories of %q", awaited)
-	}
+	r.mustNotWait("f")
 	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	r.check(10)
+}
+
+func (r *rig) mustNotWait(store string) {
+	r.Helper()
+	r.await("the store to give its verdict", func() bool { got := r.report(store); return got.Able || len(got.Awaited) > 0 })
+	if awaited := r.report(store).Awaited; len(awaited) > 0 {
+		r.Fatalf("it waits for the directories of %q", awaited)
+	}
+}
+
+func TestASpareStoreOfAnEarlierReleaseThatDiesAsItIsAddedTakesNoPeerForLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	r.fill(0, 10)
+	identity, err := storage.Identify(t.Context(), r.Client)
+	must(t, err)
+	r.backdate("f")
+	r.start("f")
+	r.mustNotWait("f")
+	r.stop("f")
+	d, err := disk.Open(r.path("f"), "store f (group d,e,f; first group a,b,c)", slog.Default())
+	must(t, err)
+	d.SetStorage(identity.ID) // the last thing that it did
+	must(t, errors.Join(d.Sync(), d.Close()))
+	r.start("f")
+	r.mustNotWait("f")
+	r.seal(nil)
 	r.awaitUp()
 	r.check(10)
 }
