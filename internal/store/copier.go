@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
+	"paddock/internal/store/slots"
 )
 
 const (
@@ -110,6 +113,41 @@ func (c *copier) dropCopy(slot int, key string) {
 		c.copied.Delete(key)
 		c.node.disk.ForgetFile(key)
 	}
+}
+
+// dropPassing does the same for slots that it had begun to copy when a later group was added, and that are in none
+// of its batches now. It keeps their other files, since a mover with an earlier map may count on them. It runs between
+// this store's moves, so that none counts on what it drops. If a listing fails, the next step tries again.
+func (m *mover) dropPassing(ctx context.Context, now *slots.Map, group int) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	c := &copier{mover: m}
+	var listings errgroup.Group
+	listings.SetLimit(listingsAtOnce)
+	passing := now.Passing(group)
+	rand.Shuffle(len(passing), func(i, j int) { passing[i], passing[j] = passing[j], passing[i] }) // or the time might always run out before the same ones
+	for _, slot := range passing {
+		if !m.node.hasFilesIn(slot) {
+			continue
+		}
+		q := prefixQuery(disk.Files, disk.SlotPrefix(slot), []int{slot})
+		listings.Go(func() error {
+			return m.client.eachFile(ctx, now.Groups[now.Owner[slot]], q, func(key string, info disk.FileInfo) {
+				if _, own := m.node.disk.Stat(key); own == nil && info.DeletedAt != 0 {
+					c.dropCopy(slot, key)
+				}
+			})
+		})
+	}
+	_ = listings.Wait()
+}
+
+func (n *node) hasFilesIn(slot int) bool {
+	prefix := disk.SlotPrefix(slot)
+	for key := range n.disk.Scan(disk.Files, prefix) {
+		return strings.HasPrefix(key, prefix)
+	}
+	return false
 }
 
 func (c *copier) copyFile(ctx context.Context, key string, size int64) error {

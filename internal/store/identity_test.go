@@ -43,3 +43,46 @@ func TestALaterGroupOnEmptyDirectoriesAnswersNothing(t *testing.T) {
 	restart(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".own", dir)) })
 	r.check(20)
 }
+
+// newEmptiedRig has lost the directories of its second group, whose stores all know that.
+func newEmptiedRig(t *testing.T) (r *rig, putBack func()) {
+	r = newRig(t, first, second)
+	r.fill(0, 20)
+	putBack = r.copyGroup(first)
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	r.unmount(second...)
+	for _, store := range second {
+		r.start(store)
+	}
+	for _, store := range second {
+		r.await(store+" to miss its group's slots", func() bool { return r.report(store).Emptied })
+	}
+	return r, putBack
+}
+
+func TestAStoreIsNoLongerMisplacedOnceItsPeersHaveTheirDirectories(t *testing.T) {
+	t.Parallel()
+	r, _ := newEmptiedRig(t)
+	r.stop("e")
+	r.remount("d")
+	r.remount("e")
+	r.await("the third store to join", func() bool { return r.report("f").Storage != 0 })
+	if r.stores.peers.misplaced(new(r.report("f"))) {
+		t.Fatal("it is still misplaced")
+	}
+	r.awaitUp()
+	r.check(20)
+}
+
+func TestAnEmptiedGroupThatStorageHasForgottenCanBeAddedAgain(t *testing.T) {
+	t.Parallel()
+	r, putBack := newEmptiedRig(t)
+	putBack()
+	for _, store := range second {
+		r.await(store+" to see that it is in no map", func() bool { got := r.report(store); return got.Current && !got.Emptied })
+	}
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	r.check(20)
+}

@@ -93,6 +93,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 	}
 	to := now.Group(m.node.Peers.Name())
 	if to < 0 {
+		m.node.emptied.Store(false) // the first group may have gone back to before it was added
 		m.age.Store(new(error))
 		return false, nil
 	}
@@ -111,6 +112,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 			return false, err
 		}
 	}
+	m.dropPassing(ctx, now.Map, to)
 	batch := now.Arriving(to)
 	sealed := len(batch) > 0
 	if !sealed {

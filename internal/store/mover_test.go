@@ -33,6 +33,7 @@ func firstBatch(t *testing.T, tenants int) (batch, numbers []int) {
 // plant gives stores a small file of each tenant, with no word to their peers.
 func (r *rig) plant(stores []string, numbers []int) {
 	for _, store := range stores {
+		r.await(store+" to serve", func() bool { return r.report(store).Current })
 		r.each(0, len(numbers), func(ctx context.Context, i int) error {
 			q := movedFile(disk.FileKey(tenant(numbers[i]), "1-a"), content(0))
 			_, err := ask(ctx, r.stores.peers, store, &q)

@@ -72,9 +72,9 @@ func (n *node) fit() bool {
 func (n *node) report(to string) report {
 	r := report{
 		First: n.First, Group: n.Group, Rebuilding: n.rebuilding && !n.caughtUp.Load(),
-		Storage: n.calls.storage(), Emptied: n.emptied.Load(),
-		Directory: n.directory, Roster: *n.roster.Load(), Awaited: *n.lost.Load(),
+		Storage: n.calls.storage(), Directory: n.directory, Roster: *n.roster.Load(), Awaited: *n.lost.Load(),
 	}
+	r.Emptied = r.Storage == 0 && n.emptied.Load()
 	r.Offer.Start = n.heads.start
 	for _, l := range n.links {
 		if l.name == to {

@@ -245,3 +245,44 @@ func TestACopyOfADeletedFileGoesBeforeTheSeal(t *testing.T) {
 	r.awaitUp()
 	r.mustHave(numbers)
 }
+
+// The second group has copied a batch, of which some slots are then owed to a third that gets nowhere.
+func TestACopyOfADeletedFileGoesThoughItsSlotIsNowOwedToALaterGroup(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	addBoth := func(m *slots.Map) (*slots.Map, error) {
+		m, err := m.With(second)
+		if err != nil {
+			return nil, err
+		}
+		return m.With(third)
+	}
+	later, err := addBoth(slots.First(first))
+	must(t, err)
+	_, numbers := firstBatch(t, 30)
+	owed := later.Owed(2)
+	numbers = slices.DeleteFunc(numbers, func(i int) bool { return !slices.Contains(owed, slots.Of(tenant(i))) })
+	purged, kept := tenant(numbers[0]), tenant(numbers[1])
+	r.plant(slices.Concat(first, second), numbers)
+	_, err = r.updateMap(t.Context(), addBoth)
+	must(t, err)
+	r.await("the second group to have its slots", func() bool {
+		return r.ReadMap(t.Context()) == nil && len(r.known.Load().Owned(1)) == len(later.Owed(1))
+	})
+	putBack := r.copyGroup(first)
+	must(t, r.DeleteFiles(t.Context(), purged, 1, []string{"1-a"}))
+	for _, store := range second {
+		fetch := func(name string) error {
+			_, err := ask(t.Context(), r.stores.peers, store, fileRequest(opFetch, disk.FileKey(name, "1-a"), nil))
+			return err
+		}
+		r.await(store+" to drop its copy, and leave no mark", func() bool { return errors.Is(fetch(purged), storage.ErrNoFile) })
+		must(t, fetch(kept)) // a mover with an earlier map may count on it
+	}
+	putBack()
+	for _, store := range third {
+		r.start(store)
+	}
+	r.awaitUp()
+	r.mustHave(numbers)
+}

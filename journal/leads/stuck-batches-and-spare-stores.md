@@ -5,11 +5,12 @@ It saw no regression, no lost file and no wrong answer to SQL.
 
 ## Found
 
-| What | Cause | Way out |
-|---|---|---|
-| An upgraded spare store that is killed just as it gets the map still takes its peers for lost. After one of them restarts, the group's tenants are refused. 4 of 5 aimed runs, and none of 12 others | It has saved the identity but no roster, so `loadRoster` no longer takes it for spare | `accept-loss --stores`. Nothing is lost |
-| If another group is added while a move is stuck, purged rows stay on the group that had copied them. 2 of 6 tenants after 76 s, in both runs | Their slots are now owed to the later group, so the earlier one no longer lists them | They go when the move goes on |
-| After a whole later group has started empty and two stores have their own directories again, the status still calls the third misplaced | `emptied` is never cleared | Restart it |
+All four are fixed.
+
+- [An upgraded spare store that was killed just as it got the map took its peers for lost](../bugs/killed-spare-store-accuses-peers.md).
+- [Purged rows stayed on a group that had copied them, if another was added during a stuck move](../bugs/purge-misses-passed-over-group.md).
+- [The status still called a store misplaced after its peers had their directories again](../bugs/rejoined-store-stays-misplaced.md).
+- By reading: [a full store that got room during a publish took one that M4 refuses](../bugs/store-with-new-room-takes-unclaimed-map.md).
 
 ## What held
 
@@ -25,6 +26,5 @@ It saw no regression, no lost file and no wrong answer to SQL.
 
 These were read, and not run.
 
-- `begin` and `apply` each ask whether the store is full. If it gets room between the two, it takes a publish that M4 would refuse.
 - A full store passes on a publish that it would have refused. In a first group that has gone back, the next store may be on 0.2.0 and take it.
 - Spare stores of 0.1.0, and a batch that is stuck for over an hour.

@@ -79,6 +79,11 @@ func (m *Map) Owed(group int) []int {
 	})
 }
 
+// Passing returns the slots that an older group has, and that belong with a newer one.
+func (m *Map) Passing(group int) []int {
+	return where(func(slot int) bool { return int(m.Owner[slot]) < group && group < m.target(slot) })
+}
+
 // Covers says whether the map has come at least as far as another. Every map covers those before it,
 // whatever their versions: groups are only added, and slots only move on.
 func (m *Map) Covers(other *Map) bool {
