@@ -22,6 +22,7 @@ It found [inexact math functions](../bugs/math-functions-are-inexact.md), and no
 - `Transact` runs `fn` again for all of `RetryFor` if that ignores the error of an `OR ROLLBACK`. Nothing is applied.
 - `changes()` and `total_changes()` sometimes differ in tenants with FTS5, probably since it flushes at other moments.
 - A concurrent transaction once committed after a query of it had failed to compile, on a column that another had added by then.
+  Of 41 orders and forms that were tried later, only one did so: that query was the transaction's only statement. It wrote nothing, and so counts as of its snapshot.
 - `ALTER COLUMN` on an `AUTOINCREMENT` table that never had a row seems to leave a row with 0 in `sqlite_sequence`.
 - With keys on, `DROP TABLE` can succeed where SQLite reports a "foreign key mismatch".
 - One of 15 spellings of a PRAGMA's Boolean turned it on, where 3.53.4 turned it off.

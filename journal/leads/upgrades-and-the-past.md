@@ -21,7 +21,7 @@ After the first one's fix, the stray worker served nothing at 100, 200 and 300 m
 ## Leads
 
 - A restore's own txid may be above its `undo_txid` plus one. The txids between had the same content.
-- An `at_time` up to a minute ahead means now, which the manual doesn't say. A commit before that time may then be missing from the fork.
+- An `at_time` up to a minute ahead means now. A commit before that time may then be missing from the fork.
 - A restore is subject to neither `database_bytes` nor `transaction_bytes`: 80 MB came back under limits of 5 and 2 MB. A fork of that size then failed a migration on the limit.
 - `release --has` with a name below the count succeeds, and doesn't say that it lowered nothing.
 - `roll-back` doesn't name a tenant that is held as `imported`, though its file may have the migration.
