@@ -18,3 +18,6 @@ A developer (a model) found a second way. If the first group was instead put bac
 **Tests** `TestAStoreIsNoLongerMisplacedOnceItsPeersHaveTheirDirectories` and `TestAnEmptiedGroupThatStorageHasForgottenCanBeAddedAgain`. Both failed before the fix.
 The second first waited only for the stores to call themselves current, which one may take from a peer before it has read the map, and so failed in 4 of 20 runs. `add-stores` may still be refused for the half second until each has.
 On real processes the first way showed before the fix and not after, and all 20 tenants then answered with one of the other two stores down.
+
+**A verdict on the changed tests**, by an independent checker (a model). Both are as strict as before. The second test's longer wait is for the very state that the bug never cleared, and `AddGroup` must still succeed at its first call. It passed 10 runs of 10.
+The wait in `plant`, for each store to be current, only precedes a set-up, whose every write must still succeed.
