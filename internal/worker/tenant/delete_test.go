@@ -75,6 +75,7 @@ func TestOnlyAPurgeGivesUpCommitsThatADamagedTenantCannotStore(t *testing.T) {
 	f.expect("a", "INSERT INTO t VALUES (1)", "")
 	f.damage()
 	f.kill(0)
+	f.settle("a") // a send that met the takeover would leave the outcome unknown
 	f.refused(request("a", call.Delete, `{}`), api.Conflict)
 	f.delete("a", `{"purge":true}`)
 	if head := f.head("a"); !head.Deleted || len(head.Manifest) > 0 { // or the refused deletion did it

@@ -150,16 +150,10 @@ func (f *fleet) update(i int, change func(*replication.Worker)) {
 	defer f.mu.Unlock()
 	f.known = slices.Clone(f.known)
 	change(&f.known[i])
-	var homes []string
-	for _, w := range f.known {
-		if w.Up && !w.Draining {
-			homes = append(homes, w.Name)
-		}
-	}
 	for _, w := range f.workers {
 		w.replicator.SetFleet(f.known, nil)
 		w.SetFleet(f.known)
-		w.router.SetHomes(homes)
+		w.router.SetHomes(f.homes())
 	}
 }
 
@@ -172,6 +166,26 @@ func (f *fleet) kill(i int) {
 func (f *fleet) create(name string) {
 	must(f.workers[0].provisioner.Empty(f.Context(), name, nil))
 	must(f.workers[0].Serve(f.Context(), request(name, call.PipelineV2, pipeline("", true, "CREATE TABLE t(n)"))))
+	f.settle(name)
+}
+
+// settle waits for a lease with all its standbys, since one that began without a late standby is soon replaced.
+func (f *fleet) settle(name string) {
+	f.Helper()
+	f.eventually("the tenant has its standbys", func() bool {
+		state := must(f.storage.Read(f.Context(), name))
+		return state.Promised == state.Head.Lease && len(state.Head.Members) == min(3, len(f.homes()))
+	})
+}
+
+// homes are the workers that take tenants.
+func (f *fleet) homes() (names []string) {
+	for _, w := range f.known {
+		if w.Up && !w.Draining {
+			names = append(names, w.Name)
+		}
+	}
+	return names
 }
 
 func request(tenant string, op call.Op, body string) *call.Request {
