@@ -30,6 +30,7 @@ var open = []bug{
 	{"lone-pragma-rename-strands-children", always, 1, 5},
 	{"math-functions-are-inexact", always, 1, 5},
 	{"new-worker-founds-second-cluster", always, 1, 20},
+	{"old-baton-revives-transaction", always, 1, 5},
 	{"old-migration-reads-name-as-text", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"recent-copies-lose-commits", sometimes, 1, 20},

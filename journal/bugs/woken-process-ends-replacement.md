@@ -8,6 +8,19 @@ Status: open
 
 **Cause** A node takes the process that it meets last for the later one (`starts.admit` in `internal/base/peer`). One that started during the pause has met only the replacement. So it takes the old process for newer, retires the replacement, and sends that `frameSuperseded`, which ends it. [The earlier fix](replaced-node-is-accepted-again.md) ends the old process, but doesn't protect the new one.
 
-**Not fixed** Nothing was tried. A worker's enrolment in storage says which process is the later.
+**Not fixed** A node sees the same handshakes whether it meets the old process first or last, so it needs the order from elsewhere.
+
+A developer (a model) built one way, in about 70 lines and with no clock. Each node told a process which starts of its name it had retired. That process passed them on to all its peers, which then refused them.
+The case passed 3 runs of 3. It was dropped, for two reasons:
+
+- It spread a wrong order, and so let a replaced process stay. Say that P has met only the old process, and N only the replacement. The old one reaches N, hears that the replacement came before it, and tells P.
+  P then refuses the replacement and keeps the old process, 3 runs of 3 on bare transports. Without the change, P refuses the old one once it has met the replacement.
+- If all other nodes restart before the replacement starts, none knows the old process. The replacement still exited, 3 runs of 3.
+
+| Not built | Why |
+|---|---|
+| Compare start times, or ages | A wrong clock, or one that stood still with its machine, makes the old process the later |
+| Keep the process that still answers, or have the replacement ignore `frameSuperseded` | The first keeps a replaced process that runs. With the second, the node that retired the replacement still refuses it |
+| Compare workers' enrolments | That is the true order, and the likeliest fix. But a worker enrols only after its handshakes with the stores, the hello has no field for it, and stores don't enrol |
 
 **Case** `openbugs/cases/woken_process_ends_replacement.py`. Without the restarts, only the old process exits.

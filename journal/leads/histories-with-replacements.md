@@ -8,6 +8,7 @@ The checker caught a lost write (an unrecorded restore), a doubled one (resent w
 Two early runs failed on its own mistakes, which were mended: it asked a worker that had yet to start, and it took a quoted `OUTCOME_UNKNOWN` for the error's code.
 
 It found two bugs: [a replacement that exits](../bugs/woken-process-ends-replacement.md), and [a second cluster on empty stores](../bugs/new-worker-founds-second-cluster.md).
+One of its leads proved to be a third: [a transaction that goes on with its old baton](../bugs/old-baton-revives-transaction.md).
 
 ## Tried, with nothing wrong
 
@@ -24,5 +25,4 @@ It found two bugs: [a replacement that exits](../bugs/woken-process-ends-replace
 
 - After overlapping faults, `redundant` took 23 s and 28 s to return. Neither was traced. The second followed a power cut of nine stores.
 - With a tenant of 600 MB and several faults, a few requests took over 10 s, three of them for a 503. It may have been their own SQL's time.
-- A request in a transaction that is told `STREAM_EXPIRED`, after an attempt in doubt, can be resent with its old baton and its key. The transaction that was called rolled back then goes on.
 - Untried: wrong clocks, added latency, `accept-loss`, `migrate roll-back`, backups, and the Go and JavaScript clients.
