@@ -33,6 +33,8 @@ var open = []bug{
 	{"old-baton-revives-transaction", always, 1, 5},
 	{"old-migration-reads-name-as-text", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
+	{"own-restrict-blocks-drop", always, 1, 5},
+	{"rebuild-stops-after-its-drop", always, 1, 5},
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},

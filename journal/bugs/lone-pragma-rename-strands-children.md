@@ -17,6 +17,8 @@ Cost: in those 5 minutes another client's rename of such a table is refused too.
 - Refusing a drop that strands children. Every rebuild does so until its last step.
 - Logging the PRAGMA. It would become a write and a stored format, and would still have to expire.
 
+A second tester (a model) found two more ways past the refusal. Only a stream's last statement is noted, so `foreign_keys=OFF` and then `legacy_alter_table=ON` in one request are missed, though the other order isn't. So are both, if other SQL follows them. The refusal can also [stop a rebuild at its last step](rebuild-stops-after-its-drop.md).
+
 **Case** `openbugs/cases/lone_pragma_rename_strands_children.py`.
 
 **A verdict on the changed case**, by an independent checker (a model). It is as strict as before: it still demands that the children refer to `accounts`, and accepts only the new refusal as an error.
