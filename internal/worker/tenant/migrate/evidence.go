@@ -232,7 +232,7 @@ func (e evidence) toolShows(step int) bool {
 // Locate returns the progress of a tenant after a look at its tables. They add to its level only until
 // Paddock's first step. At any time they hold it, if they leave in doubt whether it has its next step.
 func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
-	if len(p.Steps) == 0 || at.basis == byCount && (at.Level >= len(p.Steps) || at.unsure) {
+	if len(p.Steps) == 0 || at.basis == byCount && (at.Level >= len(p.Steps) || at.unsure) || at.pin == lostPin && at.unsure {
 		return at, nil
 	}
 	e, err := p.readEvidence(q, at.basis == byTables || at.basis == byOldCount)
@@ -241,7 +241,12 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 	}
 	counted := at.Level
 	e.altered = at.altered(e.listed)
-	if at.basis != byCount {
+	switch {
+	case at.pin == lostPin: // no table counts, but the list may hold it until it has no row beyond what an operator has named
+		if at.Level > 0 && e.list.stray == "" && e.list.shows.end() <= at.Level {
+			at.basis, at.pin, e.altered = byCount, 0, false
+		}
+	case at.basis != byCount:
 		at = p.adopt(e, at)
 	}
 	if at.Level < len(p.Steps) && at.Level >= at.cleared && at.doubt == "" {
@@ -297,6 +302,8 @@ func (p *Plan) doubt(e evidence, at Progress, counted int) string {
 	switch {
 	case hasKey(e.listed, unsureRow):
 		return "it was exported from a tenant that may have had " + next.Name
+	case at.pin == lostPin:
+		return "its content is from before the count's history, so nothing says for certain whether it has " + next.Name
 	case e.altered && (at.pin != noRows || e.list.shows.end() > at.Level):
 		return "its own SQL has changed " + listTable + ", which therefore doesn't say whether it has " + next.Name
 	case e.list.shows != "" && e.list.stray != "":

@@ -13,8 +13,10 @@ import (
 // A list speaks for the file that a tenant came from, and the migrations that it names may be added long afterwards.
 // So the tenant's first write pins the list, and one that has changed since is only grounds for a hold.
 
-// noRows is the pin of a list that is empty, absent or can't be read.
-const noRows = 1
+const (
+	noRows  = 1 // the pin of a list that is empty, absent or can't be read
+	lostPin = 2 // the pin of forgotten content, which no list has
+)
 
 func pinOf(listed []row) uint64 {
 	if len(listed) == 0 {
@@ -26,7 +28,7 @@ func pinOf(listed []row) uint64 {
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return max(noRows+1, xxh3.HashString(strings.Join(names, "\n")))
+	return max(lostPin+1, xxh3.HashString(strings.Join(names, "\n")))
 }
 
 // Unpinned says whether the list would be believed, whatever it said.

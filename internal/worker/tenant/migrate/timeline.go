@@ -7,7 +7,7 @@ import (
 	"paddock/internal/base/lease"
 )
 
-// maxEntries bounds a timeline, which every head carries. What came before its first entry is unknown.
+// maxEntries bounds a timeline, which every head carries. What came before the first entry of a full one is forgotten.
 const maxEntries = 128
 
 // A timeline has each standing that a tenant has had, oldest first. It stays encoded, so that settings can be
@@ -24,8 +24,12 @@ type entry struct {
 	source   lease.TXID
 }
 
-// unknown is the standing of content that only its tables can speak for, though they may have lost rows.
+// unknown is the standing of an earlier release's content, which only its tables can speak for, though they may have lost rows.
 var unknown = Standing{unsure: true}
+
+// forgotten is the standing of content whose entry has been dropped. Its SQL may have added rows to any of its tables
+// while they didn't count, so only an operator can speak for it.
+var forgotten = Standing{unsure: true, pin: lostPin}
 
 // doubted returns the timeline of a tenant that turns out to have more than was counted. Nobody knows since when.
 func (t timeline) doubted() timeline {
@@ -112,8 +116,11 @@ func (at Progress) TookAt(step int) lease.TXID {
 // tenant has or is due.
 func (p *Plan) Rewound(at Progress, txid lease.TXID, why api.Hold) Progress {
 	then := Progress{Standing: unknown, past: at.past}
-	if entries := upTo(at.past.entries(), txid); len(entries) > 0 {
+	all := at.past.entries()
+	if entries := upTo(all, txid); len(entries) > 0 {
 		then.Standing = entries[len(entries)-1].Standing
+	} else if len(all) >= maxEntries {
+		then.Standing = forgotten
 	}
 	until := max(at.Level, at.until, at.ahead.end(), len(p.Released()))
 	if then.unsure && then.Standing != unknown { // of its next step, even if that is paused
