@@ -118,6 +118,44 @@ func TestStoresOnTheWrongDirectoriesLoseNothing(t *testing.T) {
 	})
 }
 
+const waitsForCoordinators = "a new cluster starts on it only once the coordinators have answered"
+
+func TestANewWorkerFoundsNoSecondClusterWhileTheCoordinatorsAreDown(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	stores, coordinator, newcomer, token := s.Role("store"), s.Node("coordinator-0"), s.Node("worker-2"), s.withRow("acme")
+	s.awaitStatus(true, "All is well")
+	coordinator.Kill()
+	killAll(stores)
+	s.ok(newcomer.Unmount())
+	s.ok(process.Each(stores, (*devcluster.Node).Unmount))
+	s.ok(process.Each(stores, (*devcluster.Node).Start))
+	s.ok(newcomer.Start())
+	s.soon("it waits", func() bool { return strings.Contains(newcomer.LogTail(20), waitsForCoordinators) })
+
+	s.ok(coordinator.Start()) // it knows of nobody at first
+	s.soon("it refuses the stores", func() bool { return strings.Contains(newcomer.LogTail(20), "belongs to the storage") })
+
+	s.ok(newcomer.Remount())
+	killAll(stores)
+	s.ok(process.Each(stores, (*devcluster.Node).Remount))
+	s.ok(s.Restart(t.Context()))
+	s.servesAgain(token)
+}
+
+func TestANewClusterStartsThoughItsCoordinatorsComeLast(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.Kill()
+	s.ok(process.Each(s.Nodes, (*devcluster.Node).Wipe))
+	s.ok(process.Each(append(s.Role("store"), s.Role("worker")...), (*devcluster.Node).Start))
+	for _, worker := range s.Role("worker") {
+		s.soon(worker.Name+" waits", func() bool { return strings.Contains(worker.LogTail(20), waitsForCoordinators) })
+	}
+	s.ok(s.Restart(t.Context()))
+	s.servesAgain(s.withRow("acme"))
+}
+
 func TestAnotherS3EndpointLosesNothing(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)

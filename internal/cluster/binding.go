@@ -25,16 +25,20 @@ type Binding struct {
 	storage  storage.Bindable
 	location string
 
-	checks    singleflight.Group
-	id        storage.ID  // 0 until the directory is bound; only a check uses it
-	astray    error       // the flags name two clusters. It lasts, since the stores that showed it may stop
-	toAsk     int         // for their marks, by the next check
-	confirmed atomic.Bool // a check has passed, and no call has met the wrong storage since
-	wrong     feed[wrongStorage]
-	lookedAt  atomic.Pointer[time.Time] // when the worker last read its enrolment
-	marks     marks
-	landmarks landmarks
+	checks      singleflight.Group
+	id          storage.ID  // 0 until the directory is bound; only a check uses it
+	astray      error       // the flags name two clusters. It lasts, since the stores that showed it may stop
+	unsureUntil time.Time   // until then, the view may lack running workers, so empty storage gets no identity
+	toAsk       int         // for their marks, by the next check
+	confirmed   atomic.Bool // a check has passed, and no call has met the wrong storage since
+	wrong       feed[wrongStorage]
+	lookedAt    atomic.Pointer[time.Time] // when the worker last read its enrolment
+	marks       marks
+	landmarks   landmarks
 }
+
+var errUnsureOfEmpty = fmt.Errorf("storage is empty, and a new cluster starts on it only once the coordinators have answered for %v, "+
+	"in case workers of an earlier one still run", freshGrace)
 
 // wrongStorage is an error that says why storage isn't this worker's.
 type wrongStorage struct{ why string }
@@ -197,16 +201,22 @@ func (b *Binding) judge(result error) error {
 func (b *Binding) bind(ctx context.Context) error {
 	n := b.node
 	view := n.View() // first, so that storage has whatever identity this shows
-	found, err := storage.ReadIdentity(ctx, b.storage)
-	if err == nil {
-		err = view.checkStorage(found.ID)
+	began := time.Now()
+	if !view.Live && len(n.config.Coordinators)+len(n.config.Etcd) > 0 {
+		b.unsureUntil = began.Add(freshGrace)
 	}
-	if err == nil && n.hadLog {
-		err = b.checkInherited(ctx, found)
-	}
-	if err == nil {
-		found, err = storage.Identify(ctx, b.storage)
-	}
+	found, err := storage.IdentifyIf(ctx, b.storage, func(found storage.Identity) error {
+		err := view.checkStorage(found.ID)
+		switch {
+		case err != nil:
+			return err
+		case n.hadLog:
+			return b.checkInherited(ctx, found)
+		case found == storage.Identity{} && began.Before(b.unsureUntil):
+			return errUnsureOfEmpty
+		}
+		return nil
+	})
 	if err == nil && b.astray == nil {
 		b.astray = n.checkFlags() // last, so that the view has whatever addresses those calls went to
 	}
@@ -229,9 +239,6 @@ func (b *Binding) bind(ctx context.Context) error {
 // checkInherited looks for signs that a log of release 0.1, which had no identities, belongs to this storage.
 func (b *Binding) checkInherited(ctx context.Context, found storage.Identity) (err error) {
 	fits := found.Inherited
-	if found.ID == 0 {
-		fits, err = storage.InUse(ctx, b.storage)
-	}
 	var name string
 	if fits && b.node.cache("worker").load(&name) {
 		var enrolment storage.State

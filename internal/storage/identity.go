@@ -60,19 +60,40 @@ func ReadIdentity(ctx context.Context, s Storage) (Identity, error) {
 
 // Identify returns the settled identity of s, and gives it one if it has none.
 func Identify(ctx context.Context, s Storage) (Identity, error) {
-	var inherited bool
-	head, err := UpdateUnless(ctx, s, IdentityName, func(state State) (_ bool, err error) {
-		if Settles(ctx, s, IdentityName, state) { // as for most of the workers that start together
-			return true, nil
+	return IdentifyIf(ctx, s, func(Identity) error { return nil })
+}
+
+// IdentifyIf is [Identify], but first asks approve about each identity that it meets, since storage may be swapped between
+// two calls. For storage that has none, the ID is 0, and Inherited says whether it is in use.
+func IdentifyIf(ctx context.Context, s Storage, approve func(Identity) error) (Identity, error) {
+	var inUse bool
+	ask := func(head lease.Head) error {
+		found, err := IdentityOf(head)
+		if err != nil {
+			return err
 		}
-		inherited, err = InUse(ctx, s)
-		return false, err
+		if found.ID == 0 {
+			found.Inherited = inUse
+		}
+		return approve(found)
+	}
+	head, err := UpdateUnless(ctx, s, IdentityName, func(state State) (_ bool, err error) {
+		if state.Head.Lease != 0 {
+			if err := ask(state.Head); err != nil || Settles(ctx, s, IdentityName, state) { // as for most of the workers that start together
+				return true, err
+			}
+		}
+		if inUse, err = InUse(ctx, s); err != nil {
+			return false, err
+		}
+		return false, ask(state.Head) // a refusal leaves no claim
 	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		err := ask(head)
 		if len(head.Settings) == 0 {
 			id := 2 + rand.N(ID(math.MaxUint64-1))
-			head.Settings = wire.Bool(wire.Fixed([]byte{identityFormat}, id), inherited)
+			head.Settings = wire.Bool(wire.Fixed([]byte{identityFormat}, id), inUse)
 		}
-		return head, nil
+		return head, err
 	})
 	if err != nil {
 		return Identity{}, err
