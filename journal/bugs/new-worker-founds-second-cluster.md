@@ -4,12 +4,14 @@ Status: open
 
 **Found** by an independent tester (a model), in a run that started workers and stores on empty directories, and then gave them their own back.
 
-**How it shows** The first group's three stores are on empty directories, and the running workers refuse them. A worker starts on an empty directory while the coordinators are down. It serves: existing tenants get 404, and a tenant that is created there takes writes. Once the stores have their own directories again, that tenant is gone. The other tenants lose nothing.
+**How it shows** The first group's three stores are on empty directories, and a worker starts on one too, while no other worker is registered with the coordinators. It serves: existing tenants get 404, and a tenant that is created there takes writes. Once the stores have their own directories again, that tenant is gone. The other tenants lose nothing.
 
-**Cause** A new directory learns of the running workers' storage only from the coordinators (`View.checkStorage` in `internal/cluster/binding.go`). Without them it takes empty stores for a new cluster's, and gives them an identity.
+**Cause** A new directory learns of the cluster's storage only from the running workers that the coordinators list (`View.checkStorage` in `internal/cluster/binding.go`). With none, it takes empty stores for a new cluster's, and gives them an identity.
 
-The run that found it had its coordinators up, and the stores were swapped just as the worker started. By reading, `bind` checked the identity that it first read, and `storage.Identify` then made another. A second new worker joined that one. This form was seen once.
+**Fixed in part** [Two forms](new-worker-skips-check-of-storage.md) in which other workers ran are gone. Two are left:
 
-**Not fixed** Nothing was tried.
+- Every other worker is down, or cut off from the coordinators. Coordinators keep nothing through a full restart, so the nodes that run then see exactly what a first start shows them. Only an explicit step that founds a cluster could tell the two apart, and 0.2.0's deployments have none.
+  Coordinators that stayed up do list the workers that are down. Refusing on their word would also stop a cluster that is rebuilt on purpose with other names or fewer workers.
+- The coordinators start at most 3 s after the new worker, or just before it, and it registers before any running worker has registered again. This is by reading. A wait there would delay every first start. The stores could be asked which workers have called them, which was not tried.
 
-**Case** `openbugs/cases/new_worker_founds_second_cluster.py`. With the coordinator up, the worker takes no clients.
+**Case** `openbugs/cases/new_worker_founds_second_cluster.py` shows the first. With the other workers up, the new one takes no clients.
