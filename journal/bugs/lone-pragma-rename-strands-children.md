@@ -8,7 +8,7 @@ Status: open
 
 **Fixed in part** The writer now remembers a lone `legacy_alter_table=ON` too, for 5 minutes. A table's rename that those PRAGMAs would have changed is refused (`alter.JudgeRename`), and says what to do. That is the rebuild's first step, so nothing is half done. The same goes for views and other tables' triggers that name the table. The tests are in `rename_test.go` in `internal/worker/engine`.
 
-Cost: in those 5 minutes another client's rename of such a table is refused too. A column, an alias or a string with the table's name, in a view or a trigger, counts as naming it.
+Cost: in those 5 minutes another client's rename of such a table is refused too.
 
 **Not fixed** If the tenant sleeps or its writer changes between that PRAGMA and the rename, or 5 minutes pass, nothing tells the rename from an ordinary one. Rejected:
 
@@ -17,7 +17,7 @@ Cost: in those 5 minutes another client's rename of such a table is refused too.
 - Refusing a drop that strands children. Every rebuild does so until its last step.
 - Logging the PRAGMA. It would become a write and a stored format, and would still have to expire.
 
-A second tester (a model) found two more ways past the refusal. Only a stream's last statement is noted, so `foreign_keys=OFF` and then `legacy_alter_table=ON` in one request are missed, though the other order isn't. So are both, if other SQL follows them. The refusal can also [stop a rebuild at its last step](rebuild-stops-after-its-drop.md).
+A second tester (a model) found two more ways past the refusal. `foreign_keys=OFF` and then `legacy_alter_table=ON` in one request were missed. Both are now noted if a stream has them and ends by setting any PRAGMA. That counts for renames only, and spares no drop its checks. They are still missed if other SQL follows them, since that stream may have done its rebuild. The refusal also [stopped a rebuild at its last step](rebuild-stops-after-its-drop.md).
 
 **Case** `openbugs/cases/lone_pragma_rename_strands_children.py`.
 

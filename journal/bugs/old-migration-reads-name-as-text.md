@@ -12,7 +12,7 @@ Status: open
 
 Tests: `TestAnOldMigrationChangesNoRowByWhatMustBeAMissingColumn` and `TestAnOldMigrationsStringsInDoubleQuotesStayText` in `internal/worker/engine`. Cost: a tenant whose rows would be spoilt is stuck until the migration is amended, even if a later one repairs them. So is every new tenant, if an earlier migration seeds those rows.
 
-A second tester (a model) found spellings of those forms that the patterns miss, and that still deleted or spoilt a cold tenant's rows: `"a" > -1`, `"a" > .5`, `0 < "a"`, `"a" NOT IN (1, 2)`, a test for `NULL` after `NOT`, `ON` or `SET b =`, and a copy of a name that begins with a digit.
+A second tester (a model) found spellings of those forms that the patterns miss, and that still deleted or spoilt a cold tenant's rows: `"a" > -1`, `"a" > .5`, `0 < "a"`, `"a" NOT IN (1, 2)`, a test for `NULL` after `NOT`, `ON` or `SET b =`, and a copy of a name that begins with a digit. Those are now caught, except `NOT IN`, and [the manual](../../docs/sql.md) gives the forms exactly. A test for `NULL` after any `=` would have hit `WHERE name = "Ann" IS NOT NULL`, which is sound, so only the first value after `SET` counts.
 
 **No fix is possible for the rest** `UPDATE users SET name = "full_name"` and `UPDATE tasks SET state = "open"` differ only in their words. The second is sound, and 0.2.0's manual didn't list it among the differences from SQLite. Only the author knows which was meant, so any rule that stops the one stops the other. Two such rules were built, and run on three workers in a test, with sound migrations:
 

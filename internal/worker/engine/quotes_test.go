@@ -132,6 +132,13 @@ func TestAnOldMigrationChangesNoRowByWhatMustBeAMissingColumn(t *testing.T) {
 		`delete from "users" where "gone" is not null`,
 		`BEGIN; UPDATE users SET name = 'x'; COMMIT; DELETE FROM users WHERE id > 0 AND "gone" NOTNULL`,
 		`DELETE FROM users WHERE name <> "text" AND "gone" <> 0`,
+		`DELETE FROM users WHERE "gone" >= -1`,
+		`DELETE FROM users WHERE "gone" > .5`,
+		`DELETE FROM users WHERE 0 < "gone"`,
+		`DELETE FROM users WHERE (-1.5 <= "gone") AND id > 0;`,
+		`DELETE FROM users WHERE NOT "gone" IS NULL`,
+		`DELETE FROM users WHERE id IN (SELECT id FROM users JOIN (SELECT 1) ON "gone" IS NOT NULL)`,
+		`UPDATE users SET "name" = "gone" IS NULL`,
 		`UPDATE users SET name = "gone" * 100`,
 		`UPDATE users SET name = round("gone" - 1)`,
 		`CREATE VIEW v AS SELECT * FROM users; CREATE TRIGGER d INSTEAD OF DELETE ON v BEGIN DELETE FROM users; END; DELETE FROM v WHERE "gone" > 5`,
@@ -146,6 +153,14 @@ func TestAnOldMigrationChangesNoRowByWhatMustBeAMissingColumn(t *testing.T) {
 	}
 }
 
+func TestAnOldMigrationCopiesNoMissingColumnThatStartsWithADigit(t *testing.T) {
+	tn := newTenant(t, newEngine(t), users+`CREATE TABLE fresh(id, "2fa")`)
+	if got := tn.migrateAsBefore(t, `INSERT INTO fresh("id", "2fa") SELECT "id", "2fa" FROM users`); !strings.Contains(got, "no such column: 2fa") {
+		t.Errorf("the copy gave %q", got)
+	}
+	tn.stream().want("SELECT count(*) FROM fresh", "0")
+}
+
 func TestAnOldMigrationsStringsInDoubleQuotesStayText(t *testing.T) {
 	e := newEngine(t)
 	for sql, names := range map[string]string{
@@ -153,6 +168,13 @@ func TestAnOldMigrationsStringsInDoubleQuotesStayText(t *testing.T) {
 		`INSERT INTO "users"("name") VALUES ("name")`:                                  "Ann;name",
 		`INSERT INTO users(name) SELECT "Name" FROM (SELECT 1)`:                        "Ann;Name",
 		`INSERT INTO users("id", "name") SELECT "id" + 1, "guest" FROM users`:          "Ann;guest",
+		`UPDATE users SET name = "b" WHERE name = "Ann" IS NOT NULL`:                   "b",
+		`UPDATE users SET name = name = "Ann" = 1`:                                     "1",
+		`UPDATE users SET name = "b" WHERE name IS NOT "Bob" = 1`:                      "b",
+		`UPDATE users SET name = "b" WHERE 1 = "A" < name`:                             "b",
+		`UPDATE users SET name = "b" WHERE name || 1 = "Ann1"`:                         "b",
+		`UPDATE users SET name = "b" WHERE name <> 'a or 1' AND name = "Ann"`:          "b",
+		`UPDATE users SET name = CASE WHEN id = 1 THEN "one" END`:                      "one",
 		`UPDATE users SET name = "5" * 2`:                                              "10",
 		`UPDATE users SET name = '{"n":2}' ->> "n" * 3`:                                "6",
 		`UPDATE users SET name = "null" -> '$'`:                                        "null",

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -22,6 +23,8 @@ func TestARenameThatLonePragmasWouldHaveChangedIsRefused(t *testing.T) {
 	for name, c := range map[string]struct{ user, apart, together, own string }{
 		"each apart":         {user: child, apart: legacyOn + keysOff},
 		"both together":      {user: child, together: legacyOn + keysOff},
+		"keys first":         {user: child, together: keysOff + legacyOn},
+		"with a third":       {user: child, together: legacyOn + keysOff + "PRAGMA defer_foreign_keys=ON"},
 		"only keys apart":    {user: child, apart: keysOff, own: legacyOn},
 		"only legacy apart":  {user: child, apart: legacyOn, own: keysOff},
 		"a view":             {user: viewOfRows, apart: legacyOn},
@@ -38,6 +41,41 @@ func TestARenameThatLonePragmasWouldHaveChangedIsRefused(t *testing.T) {
 			s.script(legacyOn+keysOff+renameOld+replaceOld).want("SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%old%'", "0")
 		})
 	}
+}
+
+func TestARebuildsLastRenameIsNotRefusedForAWordThatNamesNoTable(t *testing.T) {
+	e := newEngine(t)
+	for fresh, user := range map[string]string{
+		"new":     "CREATE TABLE log(a); CREATE TRIGGER logs AFTER INSERT ON entries BEGIN INSERT INTO log VALUES (NEW.account); END",
+		"tmp":     "CREATE VIEW v AS SELECT tmp.account FROM entries tmp",
+		"account": "CREATE VIEW v AS SELECT account, 'account' FROM entries",
+		"next":    "CREATE VIEW v AS WITH next AS (SELECT 1) SELECT * FROM next",
+	} {
+		t.Run(fresh, func(t *testing.T) {
+			const users = "SELECT hex(sql) FROM sqlite_schema WHERE type IN ('view', 'trigger')"
+			rebuild := "CREATE TABLE " + fresh + "(id INTEGER PRIMARY KEY, name DEFAULT 'x'); INSERT INTO " + fresh + "(id) SELECT id FROM accounts;" +
+				"DROP TABLE accounts; ALTER TABLE " + fresh + " RENAME TO accounts;"
+			tn := newTenant(t, e, parent+child+user)
+			equal(t, tn.apart(legacyOn+keysOff+rebuild), "")
+			tn.stream().want("SELECT * FROM accounts", "1,x")
+			tn.stream().want(childsKey, "accounts")
+			tn.stream().want(users, fmt.Sprintf("%X", user[strings.LastIndex(user, "CREATE"):]))
+
+			tn.stream().script("BEGIN; INSERT INTO accounts(id) VALUES (2);"+rebuild+"COMMIT").want("SELECT changes(), last_insert_rowid()", "2,2")
+			tn.stream().want("SELECT * FROM accounts", "1,x;2,x")
+			tn.stream().want("PRAGMA integrity_check", "ok")
+		})
+	}
+}
+
+func TestPragmasThatComeTogetherSpareNoDropItsChecks(t *testing.T) {
+	tn := newTenant(t, newEngine(t), parent+child)
+	tn.stream().send(object{"type": "sequence", "sql": keysOff + legacyOn}, closeStream)
+	if tn.stream().run("DROP TABLE accounts").Error == nil {
+		t.Error("a table that rows refer to was dropped")
+	}
+	equal(t, tn.apart(keysOn+renameOld), "")
+	tn.stream().want(childsKey, "old")
 }
 
 func TestOtherRenamesAreAsInSQLite(t *testing.T) {

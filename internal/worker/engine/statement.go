@@ -113,7 +113,7 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 			return r.conn.DropTable(step, rows, r.migrating || r.db.stray.keysOff.holds(r.engine.now()))
 		case !r.migrating && sqltext.Starts(first, "alter", "table"):
 			stray, now := &r.db.stray, r.engine.now()
-			if err := r.conn.JudgeRename(first, stray.legacyAlter.holds(now), stray.keysOff.holds(now)); err != nil {
+			if err := r.conn.JudgeRename(first, stray.legacyAlter.holds(now), stray.keysOffInRename.holds(now)); err != nil {
 				return hrana.Effect{}, err
 			}
 		}

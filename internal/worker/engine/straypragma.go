@@ -14,6 +14,7 @@ import (
 // A table's renaming is refused if they would have changed it.
 type strayPragmas struct {
 	keysOff, legacyAlter strayPragma
+	keysOffInRename      strayPragma // also if other PRAGMAs followed it, which is too little to spare a DROP its checks
 }
 
 type strayPragma struct {
@@ -42,7 +43,11 @@ func (r *run) noteStrayPragma() {
 	if name == "foreign_keys" {
 		r.db.stray.keysOff.note(r.engine.now(), keysOff)
 	}
-	if name == "legacy_alter_table" || name == "foreign_keys" && keysOff && legacy { // the two may come together
+	both := keysOff && legacy // the two may come together, in either order
+	if name == "foreign_keys" || both {
+		r.db.stray.keysOffInRename.note(r.engine.now(), keysOff)
+	}
+	if name == "legacy_alter_table" || both {
 		r.db.stray.legacyAlter.note(r.engine.now(), legacy)
 	}
 }

@@ -24,25 +24,49 @@ func InsistOnNames(stmt []byte) []byte {
 	return insisting
 }
 
+const (
+	condition  = `(^| )(where|and|or|when|on|\(|not) `
+	number     = `([-+] )?(\. ?)?\d\S* (\. )?(\d\S* )?`
+	comparison = `([<>=!] )+`
+)
+
+// These match the tokens before a word or after it, each followed by a space.
 var (
-	quotedWord = regexp.MustCompile("^\"[\\pL_][^\"`]*\"$") // which is no number
-	tests      = regexp.MustCompile(`(?i)^(isnull |notnull |(is |is not |not )null |([<>=!] )+\d)`)
-	computes   = regexp.MustCompile(`^([*/%+] |- [^>])`)
+	opensTest   = regexp.MustCompile(`(?i)(` + condition + `| set \S+ = )$`) // any other = may compare the word
+	isNot       = regexp.MustCompile(`(?i) is not $`)
+	tests       = regexp.MustCompile(`(?i)^(isnull |notnull |(is |is not |not )null |` + comparison + number + `)`)
+	numberFirst = regexp.MustCompile(`(?i)` + condition + number + comparison + `$`)
+	endsTest    = regexp.MustCompile(`(?i)^($|(;|\)|and|or|then) )`)
+	computes    = regexp.MustCompile(`^([*/%+] |- [^>])`)
+)
+
+var (
+	quotedWord = regexp.MustCompile("^\"[^\"`]+\"$")
+	noNumber   = regexp.MustCompile(`^"[\pL_]`)
 )
 
 // makesNoSenseAsText says whether t[i] alone is tested for NULL, is compared with a number, or begins a calculation.
 func makesNoSenseAsText(t []token, i int) bool {
-	var next strings.Builder
-	for _, after := range t[i+1 : min(i+4, len(t))] {
-		next.WriteString(after.text + " ")
-	}
-	switch {
-	case i == 0:
+	if i == 0 || !noNumber.MatchString(t[i].text) {
 		return false
-	case t[i-1].is("where", "and", "or", "when", "(") && tests.MatchString(next.String()):
-		return true
 	}
-	return t[i-1].is("where", "and", "or", "when", "(", "select", "then", "else", ",", "=") && computes.MatchString(next.String())
+	const reach = 8
+	before, after := spaced(t[max(i-reach, 0):i]), spaced(t[i+1:min(i+reach, len(t))])
+	return opensTest.MatchString(before) && !isNot.MatchString(before) && tests.MatchString(after) ||
+		numberFirst.MatchString(before) && endsTest.MatchString(after) ||
+		t[i-1].is("where", "and", "or", "when", "(", "select", "then", "else", ",", "=") && computes.MatchString(after)
+}
+
+// spaced returns the tokens with a space after each, and a question mark for each that is quoted.
+func spaced(tokens []token) string {
+	var s strings.Builder
+	for _, t := range tokens {
+		if isQuote(t.text[0]) || t.text[0] == '[' {
+			t.text = "?"
+		}
+		s.WriteString(t.text + " ")
+	}
+	return s.String()
 }
 
 // copied returns the words that an INSERT INTO t(...) SELECT ... FROM puts into columns which it spells just so,

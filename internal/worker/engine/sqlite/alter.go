@@ -9,24 +9,31 @@ import (
 	"paddock/internal/worker/engine/sqlite/core"
 )
 
-// AlterColumn runs the many statements of an ALTER COLUMN as one: whole or not at all, and with no
-// trace in changes() or last_insert_rowid().
+// AlterColumn runs the many statements of an ALTER COLUMN as one.
 func (c *Conn) AlterColumn(s alter.Statement) error {
 	defer c.AllowQuoted(TextInDefinitions)() // it makes the stored ones again
+	return c.asOne(true, func() error {
+		// The PRAGMA does nothing inside a transaction, and dropping the table would delete its children.
+		if err := c.enforceForeignKeys(false); err != nil {
+			return err
+		}
+		return s.Run(c.runText)
+	})
+}
+
+// asOne runs statements, and undoes them all unless they succeed and are to be kept. They leave no trace in
+// changes(), in last_insert_rowid(), or in whether foreign keys are enforced.
+func (c *Conn) asOne(keep bool, statements func() error) error {
 	session := *c.on.Session
 	if err := c.runText("SAVEPOINT libsql_alter", nil); err != nil {
 		return err
 	}
-	// The PRAGMA does nothing inside a transaction, and dropping the table would delete its children.
-	failure := c.enforceForeignKeys(false)
-	if failure == nil {
-		failure = s.Run(c.runText)
-	}
+	failure := statements()
 	if c.broken {
 		return failure
 	}
 	err := c.enforceForeignKeys(session.Settings&foreignKeysOff == 0)
-	if err == nil && failure != nil {
+	if err == nil && (failure != nil || !keep) {
 		err = c.runText("ROLLBACK TO libsql_alter", nil)
 	}
 	if err == nil {
@@ -66,7 +73,8 @@ func (c *Conn) JudgeRename(stmt []byte, legacyExpected, keysExpectedOff bool) er
 	if !leaveKeys && !leaveUsers {
 		return nil
 	}
-	return alter.JudgeRename(c.runText, stmt, leaveKeys, leaveUsers)
+	try := func(statements func() error) error { return c.asOne(false, statements) }
+	return alter.JudgeRename(c.runText, try, stmt, leaveKeys, leaveUsers)
 }
 
 // foreignKeysOff is the bit of the first of the switches.
