@@ -25,6 +25,7 @@ var open = []bug{
 	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
+	{"full-group-keeps-purged-tenant", always, 1, 75},
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"lone-pragma-rename-strands-children", always, 1, 5},
 	{"math-functions-are-inexact", always, 1, 5},
