@@ -123,6 +123,19 @@ No request failed, and all books were correct. These runs can't tell any cost fr
 | ORM, immediate | Commits a second | 310; 328; 345 | 317; 318; 321 | 0.97 |
 | ORM, concurrent | Commits a second | 2,364; 2,362; 2,583 | 2,427; 2,378; 2,339 | 1.01 |
 
+## The fixes of page reads and kept answers
+
+`c4cd327` reports the pages that SQL reads, and moves kept answers to disk when memory is short. It was timed against `7ae5024`, by the same method, at peak and with the ORM.
+No request failed, and all books were correct. Every pair of ranges overlaps, though immediate transactions were slower in each of the three rounds.
+
+| Load | Figure | Before: `7ae5024` | After: `c4cd327` | Ratio of medians |
+|---|---|---|---|---|
+| Plain, at peak | Commits a second | 43,099; 42,069; 40,680 | 42,453; 44,028; 40,492 | 1.01 |
+| | p99, ms | 26.88; 27.14; 27.39 | 26.11; 24.83; 27.65 | 0.96 |
+| | CPU µs a commit | 175.6; 181.7; 189.0 | 180.4; 173.6; 190.6 | 0.99 |
+| ORM, immediate | Commits a second | 359; 344; 325 | 322; 328; 312 | 0.94 |
+| ORM, concurrent | Commits a second | 2,556; 2,386; 2,366 | 2,436; 2,423; 2,381 | 1.02 |
+
 ## All fixes against 0.2.0
 
 `ec51442` adds reports of a writer's waits, strict quoted names and a watch on `DROP TABLE`. It was timed against `98a7e9d` itself, by the same method without the migrated load.

@@ -14,4 +14,6 @@ Status: open
   Coordinators that stayed up do list the workers that are down. Refusing on their word would also stop a cluster that is rebuilt on purpose with other names or fewer workers.
 - The coordinators start at most 3 s after the new worker, or just before it, and it registers before any running worker has registered again. This is by reading. A wait there would delay every first start. The stores could be asked which workers have called them, which was not tried.
 
+By reading, two short windows remain too: a store of a later group that joins calls `storage.Identify` with no such check, and a swap between reading an identity and settling it could copy it to empty stores.
+
 **Case** `openbugs/cases/new_worker_founds_second_cluster.py` shows the first. With the other workers up, the new one takes no clients.
