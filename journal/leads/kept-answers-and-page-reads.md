@@ -16,6 +16,5 @@ By an independent tester (a model), on the real program. It found one bug: [a sl
 
 - One failed call or damaged block loses the kept answers of all tenants. Read, not run: until the last of them ends, which may take 5 minutes, new ones stay in memory.
 - The file of answers never shrinks while it holds any, so a trickle keeps the room of an earlier peak.
-- Read, not run: a stream's next request waits while its answer is written, which on a slow disk may take 64 calls.
 - A tenant whose own SQL wrote only unknown rows to `libsql_migrations` takes its migrations, but its restored copy needs `--has`.
 - Not tried: a real device that is slow, a purge's erasure of kept answers, page reads through the proxy, and a delayed rehearsal.

@@ -64,9 +64,9 @@ func (r *run) resume(b *baton) (*exchange, error) {
 			}
 			return nil, nil
 		case b.seq == s.seq-1:
-			if last := r.repeats(s); last != nil {
+			if last, err := r.repeats(s); last != nil || err != nil {
 				s.mu.Unlock()
-				return last, nil
+				return last, err
 			}
 			// Its client got a refusal in place of the last answer, or is about to be told of a loss instead, or has given up waiting.
 			if b.lost || b.inTransaction && s.inTransaction && (s.last.request == xxh3.Hash(r.req.Body) || r.givesUp()) {
@@ -96,18 +96,18 @@ func (r *run) givesUp() bool {
 }
 
 // repeats returns s's last exchange, if the request is that one again.
-func (r *run) repeats(s *stream) *exchange {
+func (r *run) repeats(s *stream) (_ *exchange, err error) {
 	last := s.last
 	if last.request != xxh3.Hash(r.req.Body) {
-		return nil
+		return nil, nil
 	}
 	if last.shelved != nil {
-		last.answer = r.engine.shelf.get(last.shelved)
+		last.answer, err = r.engine.shelf.get(r.ctx, r.deadline(), last.shelved)
 	}
 	if last.answer == nil {
-		return nil
+		return nil, err
 	}
-	return &last
+	return &last, nil
 }
 
 // opener returns the key by which a later attempt finds the stream that this one opens. A read ignores its key.
@@ -129,7 +129,7 @@ func (r *run) resent() (*exchange, error) {
 	if s.readOnlyToken != r.req.ReadOnly {
 		return nil, nil
 	}
-	return r.repeats(s), nil
+	return r.repeats(s)
 }
 
 func (r *run) replay(dst []byte, last *exchange) reply {

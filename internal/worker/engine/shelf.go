@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,11 +23,16 @@ const (
 
 var blankBlock [shelfBlock]byte
 
+var errShelfSlow = fmt.Errorf("%w: the answer that is kept for this request is on a disk that is too slow; send it again", ErrOverloaded)
+
 // A shelf is one temporary file for the answers of all tenants. It exists while it holds any.
 type shelf struct {
 	dir string
 
-	mu   sync.Mutex
+	// The file can't be read beside a change. A change holds this for one call, so reads pass all that are queued.
+	access sync.RWMutex
+
+	mu   sync.Mutex // held while an answer is written or erased, so no request may wait for it
 	file *fsutil.TempFile
 	size int64
 	free []int64 // offsets of blocks
@@ -32,6 +40,7 @@ type shelf struct {
 
 // A shelved answer is in these blocks.
 type shelved struct {
+	file   *fsutil.TempFile
 	blocks []int64
 	size   int
 }
@@ -47,14 +56,14 @@ func (h *shelf) put(answer []byte) *shelved {
 			return nil
 		}
 	}
-	s := &shelved{size: len(answer)}
+	s := &shelved{file: h.file, size: len(answer)}
 	for part := range slices.Chunk(answer, shelfBlock) {
 		if len(h.free) == 0 {
 			h.free, h.size = append(h.free, h.size), h.size+shelfBlock
 		}
 		at := h.free[len(h.free)-1]
 		h.free, s.blocks = h.free[:len(h.free)-1], append(s.blocks, at)
-		if _, err = h.file.WriteAt(part, at); err != nil {
+		if h.write(part, at) != nil {
 			h.vacate(s)
 			return nil
 		}
@@ -62,13 +71,40 @@ func (h *shelf) put(answer []byte) *shelved {
 	return s
 }
 
-// get returns an answer, or nil if the disk has lost it.
-func (h *shelf) get(s *shelved) []byte {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+// write changes one block. The caller holds h.mu.
+func (h *shelf) write(part []byte, at int64) error {
+	h.access.Lock()
+	defer h.access.Unlock()
+	_, err := h.file.WriteAt(part, at)
+	return err
+}
+
+// get returns a locked stream's answer, or nil if the disk has lost it.
+func (h *shelf) get(ctx context.Context, deadline time.Time, s *shelved) ([]byte, error) {
+	wait, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	read := make(chan []byte, 1)
+	go func() { read <- h.read(wait, s) }()
+	select {
+	case answer := <-read:
+		if answer != nil || wait.Err() == nil {
+			return answer, nil
+		}
+	case <-wait.Done():
+	}
+	return nil, cmp.Or(ctx.Err(), errShelfSlow)
+}
+
+// read may outlast the get that started it, and so the answer. What it returns then is not used.
+func (h *shelf) read(ctx context.Context, s *shelved) []byte {
+	h.access.RLock()
+	defer h.access.RUnlock()
 	answer := make([]byte, s.size)
 	for i, at := range s.blocks {
-		if _, err := h.file.ReadAt(answer[i*shelfBlock:min((i+1)*shelfBlock, s.size)], at); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		if _, err := s.file.ReadAt(answer[i*shelfBlock:min((i+1)*shelfBlock, s.size)], at); err != nil {
 			return nil
 		}
 	}
@@ -84,12 +120,14 @@ func (h *shelf) drop(s *shelved) {
 // vacate erases an answer, since the file may outlast its tenant. The caller holds h.mu.
 func (h *shelf) vacate(s *shelved) {
 	if h.free = append(h.free, s.blocks...); int64(len(h.free))*shelfBlock == h.size {
+		h.access.Lock()
+		defer h.access.Unlock()
 		_ = h.file.Close() // nothing in it is needed
 		h.file, h.size, h.free = nil, 0, nil
 		return
 	}
 	for _, at := range s.blocks {
-		_, _ = h.file.WriteAt(blankBlock[:], at) // a file that has failed takes no more, and so is soon closed
+		_ = h.write(blankBlock[:], at) // a file that has failed takes no more, and so is soon closed
 	}
 }
 
@@ -98,17 +136,29 @@ func (e *Engine) crowds(s *stream) bool {
 	return s.repeatOnly && s.conn == nil && len(s.last.answer) > leastShelf && e.held.Used() > e.cfg.BusyMemory/16
 }
 
-// shelve moves a locked stream's answer there. It doesn't wait for others, since the stream's next request would too.
+// shelve starts to move a locked stream's answer there. The stream's requests don't wait for that: they use
+// the answer in memory meanwhile, or replace it.
 func (e *Engine) shelve(s *stream) {
 	if !e.shelf.mu.TryLock() {
 		s.timer.Reset(shelfRetry)
 		return
 	}
-	defer e.shelf.mu.Unlock()
-	if s.last.shelved = e.shelf.put(s.last.answer); s.last.shelved != nil {
-		s.last.answer = nil
+	answer, seq := s.last.answer, s.seq
+	go func() {
+		put := e.shelf.put(answer)
+		e.shelf.mu.Unlock()
+		if put == nil {
+			return
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.seq != seq || !e.crowds(s) {
+			go e.shelf.drop(put)
+			return
+		}
+		s.last.answer, s.last.shelved = nil, put
 		s.kept.Force(int64(s.stored.size()))
-	}
+	}()
 }
 
 // forgetLast drops a locked stream's last exchange.

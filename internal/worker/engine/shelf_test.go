@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -97,4 +98,70 @@ func TestAKeptAnswerThatTheDiskHasDamagedIsNeverSent(t *testing.T) {
 		must(t, err)
 		equal(t, results[1].String(), "STREAM_EXPIRED")
 	})
+}
+
+func TestAResendPassesTheAnswersThatWaitToBeErased(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		e, kept := keepAnswers(t, t.TempDir())
+		queue, _ := e.ShelfLocks()
+		queue.Lock()
+		defer queue.Unlock()
+		kept[len(kept)-9].tn.Close()
+		k := kept[len(kept)-1]
+		equal(t, bytes.Equal(k.resend(), k.answer), true)
+	})
+}
+
+func TestAResendThatTheDiskKeepsPastItsDeadlineIsRefusedAndMayBeSentAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		e, kept := keepAnswers(t, t.TempDir())
+		_, access := e.ShelfLocks()
+		for _, k := range kept[len(kept)-2:] {
+			req := k.tn.request("k", k.body)
+			req.Deadline = time.Now()
+			access.Lock()
+			_, _, err := k.tn.Serve(t.Context(), req, nil)
+			access.Unlock()
+			is(t, err, engine.ErrOverloaded)
+			equal(t, bytes.Equal(k.resend(), k.answer), true)
+		}
+	})
+}
+
+func TestAStreamGoesOnWhileItsAnswerIsWrittenToTheDisk(t *testing.T) {
+	dir := t.TempDir()
+	e, err := engine.New(engine.Config{BatonKey: []byte("test"), TempDir: dir, BusyMemory: 8 << 20})
+	must(t, err)
+	t.Cleanup(e.Close)
+	_, access := e.ShelfLocks()
+	tn := newTenant(t, e, bank)
+	s := tn.stream().script(`BEGIN CONCURRENT`)
+	large, undo := execute(`SELECT hex(randomblob(400000))`), execute(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`)
+
+	access.RLock()
+	first := keptAnswer{tn: tn, body: s.body(large, undo)}
+	first.answer = first.resend()
+	for access.TryRLock() { // until the write has begun to wait
+		access.RUnlock()
+		time.Sleep(time.Millisecond)
+	}
+	equal(t, bytes.Equal(first.resend(), first.answer), true)
+	_, err = s.take(first.answer)
+	must(t, err)
+	s.script(`ROLLBACK`)
+	s.script(`BEGIN CONCURRENT`)
+	next := keptAnswer{tn: tn, body: s.body(large, undo)}
+	next.answer = next.resend()
+	access.RUnlock()
+
+	onDisk := func(k keptAnswer) bool {
+		return slices.ContainsFunc(openIn(dir), func(path string) bool {
+			content, _ := os.ReadFile(path) // it may just have closed
+			return bytes.Contains(content, k.answer[1000:1100])
+		})
+	}
+	for !onDisk(next) || onDisk(first) {
+		time.Sleep(time.Millisecond)
+	}
+	equal(t, bytes.Equal(next.resend(), next.answer), true)
 }
