@@ -37,7 +37,6 @@ var open = []bug{
 	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"scanned-time-misses-its-row", always, 2, 10},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
-	{"slow-disk-delays-resends", always, 1, 30},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 	{"view-stops-rebuild-after-its-drop", always, 1, 5},
 	{"woken-process-ends-replacement", always, 1, 15},
