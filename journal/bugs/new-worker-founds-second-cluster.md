@@ -12,7 +12,7 @@ Status: open
 
 - Every other worker is down, or cut off from the coordinators. Coordinators keep nothing through a full restart, so the nodes that run then see exactly what a first start shows them. Only an explicit step that founds a cluster could tell the two apart, and 0.2.0's deployments have none.
   Coordinators that stayed up do list the workers that are down. Refusing on their word would also stop a cluster that is rebuilt on purpose with other names or fewer workers.
-- The coordinators start at most 3 s after the new worker, or just before it, and it registers before any running worker has registered again. This is by reading. A wait there would delay every first start. The stores could be asked which workers have called them, which was not tried.
+- The coordinators start at most 3 s after the new worker, or just before it, and it registers before any running worker has registered again. An independent tester (a model) saw this in 6 of 9 runs with the two starts at most 1 s apart, and in none of 6 with 1.5 to 4 s between them. The coordinator had been down for 10 s. A wait there would delay every first start. The stores could be asked which workers have called them, which was not tried.
 
 By reading, two short windows remain too: a store of a later group that joins calls `storage.Identify` with no such check, and a swap between reading an identity and settling it could copy it to empty stores.
 
