@@ -136,7 +136,7 @@ No request failed, and all books were correct. Every pair of ranges overlaps, th
 | ORM, immediate | Commits a second | 359; 344; 325 | 322; 328; 312 | 0.94 |
 | ORM, concurrent | Commits a second | 2,556; 2,386; 2,366 | 2,436; 2,423; 2,381 | 1.02 |
 
-## All fixes against 0.2.0
+## Most fixes against 0.2.0
 
 `ec51442` adds reports of a writer's waits, strict quoted names and a watch on `DROP TABLE`. It was timed against `98a7e9d` itself, by the same method without the migrated load.
 No request failed, and all books were correct. The host was quiet: in no run did the cores wait over 0.6 s for it.
@@ -155,3 +155,22 @@ No request failed, and all books were correct. The host was quiet: in no run did
 | The audit of their books, after it | Tenants a second | 7,904; 6,796; 8,186 | 6,480; 6,825; 7,244 | 0.86 |
 
 The posting's rate and CPU are level within the noise. The ranges don't overlap for its p99 at 5,000 a second, for both kinds of ORM's transaction, or for creating tenants.
+
+## All fixes against 0.2.0
+
+`a62ff01` was timed against `98a7e9d` in the same way. No request failed, all books were correct, and the host was as quiet.
+
+| Load | Figure | Before: `98a7e9d` | After: `a62ff01` | Ratio of medians |
+|---|---|---|---|---|
+| Plain, at peak | Commits a second | 43,414; 45,945; 46,884 | 44,814; 44,421; 43,895 | 0.97 |
+| | p99, ms | 27.39; 24.06; 23.55 | 25.34; 24.57; 25.09 | 1.04 |
+| | CPU µs a commit | 173.8; 167.6; 164.0 | 170.8; 174.4; 175.8 | 1.04 |
+| 5,000 a second | p50, ms | 1.57; 1.50; 1.57 | 1.66; 1.61; 1.61 | 1.03 |
+| | p99, ms | 2.98; 2.72; 2.88 | 3.23; 2.98; 3.13 | 1.09 |
+| | CPU µs a commit | 567.9; 564.3; 586.8 | 618.4; 599.9; 593.5 | 1.06 |
+| ORM, immediate | Commits a second | 386; 377; 386 | 353; 357; 322 | 0.91 |
+| ORM, concurrent | Commits a second | 3,033; 2,939; 3,012 | 2,448; 2,487; 2,526 | 0.83 |
+| Creating 2,000 tenants, before the peak | Tenants a second | 2,995; 3,380; 3,285 | 2,539; 2,258; 2,249 | 0.69 |
+| The audit of their books, after it | Tenants a second | 6,647; 7,829; 9,110 | 6,955; 6,331; 6,110 | 0.81 |
+
+The ranges overlap at peak and for the audit, touch for the p99 at 5,000 a second, and are apart for the rest.
