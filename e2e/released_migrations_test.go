@@ -31,6 +31,13 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 		held  api.Hold
 	}
 	const three, five = "0;1;2;", "0;1;2;3;4;"
+	third := func() map[string]state {
+		return map[string]state{
+			"skipper": {three, ""},
+			"short":   {three, ""}, "restored": {"0;1;", api.HeldRestore}, "forked": {"0;1;", api.HeldFork}, "imported": {"0;1;", api.HeldImport},
+			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldRestore}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
+		}
+	}
 	for release, tenants := range map[string]map[string]state{
 		// Its heads lag behind its logs, so nothing tells the gap before a skip from a lost row.
 		"0.1": {"short": {three, api.HeldUnlisted}, "skipper": {three, api.HeldUnclear}},
@@ -40,11 +47,7 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 			// These are made here, from its backup and its deleted tenant.
 			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldImport}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
 		},
-		"0.3": {
-			"skipper": {three, ""},
-			"short":   {three, ""}, "restored": {"0;1;", api.HeldRestore}, "forked": {"0;1;", api.HeldFork}, "imported": {"0;1;", api.HeldImport},
-			"short-backup": {three, api.HeldRestore}, "restored-backup": {"0;1;", api.HeldRestore}, "past-backup": {"0;1;", api.HeldRestore}, "deleted": {three, ""},
-		},
+		"0.3": third(), "0.3.0": third(),
 	} {
 		t.Run(release, func(t *testing.T) {
 			s, facts := startReleased(t, filepath.Join(migratedDir, release+".tar.gz"))
