@@ -111,7 +111,9 @@ func TestDroppingAColumnTurnsNoStoredNameIntoText(t *testing.T) {
 		tn := newTenant(t, newEngine(t), users+user)
 		tn.stream().want(drop, "SQLITE_ERROR")
 		_, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.ExecQuotingText(drop) }, tn.commit)
-		must(t, err)
+		if err == nil || !strings.Contains(err.Error(), "no such column") {
+			t.Errorf("as a migration of an earlier release, it gave %v", err)
+		}
 	}
 }
 

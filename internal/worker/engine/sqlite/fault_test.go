@@ -17,11 +17,10 @@ type vandal struct {
 }
 
 func (v *vandal) Tick() error {
-	const heapStart, heapEnd = 180_000, 5 << 16 // of its first part
 	v.ticks++
 	if v.ticks == 3 {
-		for i := heapStart; i < heapEnd; i++ {
-			v.conn.db.AddressSpace()[i] = v.with
+		for heap, i := v.conn.db.Heap(), 0; i < len(heap); i++ {
+			heap[i] = v.with
 		}
 	}
 	return nil

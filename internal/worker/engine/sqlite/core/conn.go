@@ -113,6 +113,9 @@ func (c *Conn) Memory() int64 { return int64(len(c.m.memory)) - int64(c.m.stackM
 // AddressSpace returns all that the connection's memory may grow into.
 func (c *Conn) AddressSpace() []byte { return c.m.memory[:MaxMemory] }
 
+// Heap returns the larger part of SQLite's heap.
+func (c *Conn) Heap() []byte { return c.m.memory[heapAt:] }
+
 func (m *machine) progress(int32) int32 {
 	return bit((m.parsed.catalog == nil || !m.parsing()) && !m.host.Progress()) // a table is parsed whole or not at all
 }

@@ -1,20 +1,21 @@
 package core
 
-// Where SQLite 3.54.1 keeps the fields that the hooks use, in bytes from the start of each structure.
+// Where SQLite 3.55.0 keeps the fields that the hooks use, in bytes from the start of each structure.
 // They are read off the generated code. A test checks the version, and the tests that compare
 // tenants with plain SQLite fail if one is wrong.
 const (
-	heapUsed = 168824 // the address of SQLITE_STATUS_MEMORY_USED
+	heapUsed = 629584 // the address of SQLITE_STATUS_MEMORY_USED
 
 	// sqlite3
 	dbDatabases      = 16 // aDb, whose first is the main one
 	dbFlags          = 24 // mDbFlags
-	dbAutocommit     = 85
+	dbAutocommit     = 81
+	dbFloatDigits    = 94
 	dbChanges        = 104
 	dbTotalChanges   = 112
-	dbInitBusy       = 189
-	dbModuleCount    = 408
-	dbCollationCount = 452
+	dbInitBusy       = 201
+	dbModuleCount    = 416
+	dbCollationCount = 460
 
 	// Db
 	databaseName   = 0
@@ -84,6 +85,16 @@ const (
 	loopSource       = 16
 	firstSourceTable = 16
 	sourceSize       = 48
+	firstSourceFlags = 22
+	isCTE            = 2 // one of those
+	firstSourceCTE   = 44
+
+	// Mem
+	valueFlags = 16
+	isReal     = 8 // one of those
+
+	// CteUse
+	cteUses = 0
 
 	// Parse
 	parseStmt = 8
@@ -97,7 +108,7 @@ const (
 	// Vdbe
 	stmtOps           = 104
 	stmtOpCount       = 108
-	stmtFlags         = 152
+	stmtExpired       = 152
 	stmtWeighedParams = 220 // expmask
 
 	// SortSubtask, VdbeSorter, SorterList, SorterRecord and KeyInfo
@@ -128,8 +139,8 @@ const (
 	opSize        = 20
 	p4Table       = 251 // a value of the first
 	opTransaction = 2   // an opcode
-	opIdxInsert   = 139 // another
-	opFkCounter   = 159 // another
+	opIdxInsert   = 140 // another
+	opFkCounter   = 162 // another
 
 	// VdbeCursor and BtCursor
 	cursorSeekResult  = 28

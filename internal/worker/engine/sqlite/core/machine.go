@@ -32,19 +32,18 @@ type machine struct {
 	parsed   parsed
 	compiled Compiled // of the statement that is being prepared
 
-	nested       int   // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
-	altered      bool  // see testObject
-	dropping     bool  // see emptyDropped
-	likeRules    int32 // see SetCaseSensitiveLike
-	lastSequence int64 // see newRowID
+	nested       int        // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
+	altered      bool       // see testObject
+	dropping     bool       // see emptyDropped
+	likeRules    int32      // see SetCaseSensitiveLike
+	lastSequence int64      // see newRowID
+	windowSkip   windowSkip // see stepWindow
 }
 
 const (
 	wasmPage = 64 << 10
 
-	dataAt  = wasmPage
-	stackAt = 5 * wasmPage
-	heapAt  = stackAt + 16*wasmPage
+	heapAt = stackAt + 16*wasmPage
 
 	// stackReserve is kept free for the frame that finds the stack full, and for those of extensions,
 	// which don't check.

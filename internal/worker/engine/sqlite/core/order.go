@@ -136,22 +136,31 @@ func (m *machine) disordered(btCursor int32) (*Order, *growth) {
 	return o, g
 }
 
-// walk is told of a cursor that a statement puts at an end of its b-tree, or at a bound of a range. It returns the cursor.
-func (m *machine) walk(btCursor int32) int32 {
+// walk is told of a cursor that a statement puts at an end of its b-tree, or at a bound of a range.
+func (m *machine) walk(btCursor int32) {
 	if o, _ := m.disordered(btCursor); o != nil {
 		o.Mattered = true
 	}
-	return btCursor
 }
 
-// scan is walk for OP_Rewind. A loop that ends by counting for a foreign key is SQLite's own search for a
-// row's children, which comes to the same in any order.
-func (m *machine) scan(stmt, op, btCursor int32) int32 {
+func (m *machine) walkFromLast(btCursor, result int32) int32 {
+	m.walk(btCursor)
+	return m._sqlite3BtreeLast(btCursor, result)
+}
+
+func (m *machine) walkFromRow(btCursor int32, rowID int64, bias, result int32) int32 {
+	m.walk(btCursor)
+	return m._sqlite3BtreeTableMoveto(btCursor, rowID, bias, result)
+}
+
+// scanFromFirst is OP_Rewind's call of sqlite3BtreeFirst. A loop that ends by counting for a foreign key is SQLite's
+// own search for a row's children, which comes to the same in any order.
+func (m *machine) scanFromFirst(stmt, op, btCursor, result int32) int32 {
 	// The loop's last step comes before its OP_Next, behind which an empty table jumps.
-	if end := m.get32(op + opP2); end >= 2 && m.memory[uint32(m.get32(stmt+stmtOps)+(end-2)*opSize)] == opFkCounter {
-		return btCursor
+	if end := m.get32(op + opP2); end < 2 || m.memory[uint32(m.get32(stmt+stmtOps)+(end-2)*opSize)] != opFkCounter {
+		m.walk(btCursor)
 	}
-	return m.walk(btCursor)
+	return m._sqlite3BtreeFirst(btCursor, result)
 }
 
 // seekRow is the call of sqlite3BtreeTableMoveto by OP_SeekRowid and OP_NotExists. That is also how an upsert or a REPLACE

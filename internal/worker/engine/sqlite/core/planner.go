@@ -225,4 +225,4 @@ func (m *machine) finishProgram(stmt, out int32) {
 func (s *Stmt) WeighsArguments() bool { return s.m.get32(s.at+stmtWeighedParams) != 0 }
 
 // Expire makes SQLite prepare the statement again before it next runs.
-func (s *Stmt) Expire() { s.m.set16(s.at+stmtFlags, s.m.get16(s.at+stmtFlags)&^3|1) }
+func (s *Stmt) Expire() { s.m.memory[s.at+stmtExpired] = 1 }

@@ -13,7 +13,7 @@ import (
 // known to lie within the reservation: 32 bits, and perhaps a constant.
 var (
 	access     = regexp.MustCompile(`(load|store)(16|32|64)\((mem|m\.memory), |(\bmem|\(m\.memory\))\[`)
-	address    = regexp.MustCompile(`^uint64\(uint32\(.*\)\)(\+(\d{1,6}|0x[[:xdigit:]]{1,5}))?$`)
+	address    = regexp.MustCompile(`^uint64\((uint32\(.*\)|\d{1,9}|0x[[:xdigit:]]{1,8})\)(\+(\d{1,6}|0x[[:xdigit:]]{1,5}))?$`)
 	refetch    = regexp.MustCompile(`\n\s*mem = m\.memory\n`)
 	bulk       = regexp.MustCompile(`(memory_\w+\()mem\b`)
 	smallConst = regexp.MustCompile(`\bi(32|64)\((\d{1,2})\)`)

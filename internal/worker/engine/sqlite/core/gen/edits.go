@@ -1,8 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"os"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -48,39 +52,82 @@ var hooks = map[string]string{
 
 	"_vdbeSorterSort":  "sortRecords",
 	"_renameTableTest": "testObject",
+
+	"_sqlite3VdbeIntegerAffinity": "makeInteger",
+	"_windowAggStep":              "stepWindow",
 }
 
-// A patch replaces text that occurs once in a function.
-type patch struct{ function, old, new string }
+// A patch changes the one place in a function that its pattern marks. If the marked word is a function that is called,
+// the new text replaces its name and the bracket. Otherwise it is a statement, which goes before that word's line.
+// It may use the names of its own pattern and of the function's earlier ones.
+type patch struct {
+	function string
+	where    pattern
+	new      string
+}
 
 var patches = []patch{
-	{"_randomFunc", "m.Xsqlite3_randomness(", "m.random("},
-	{"_randomBlob", "m.Xsqlite3_randomness(", "m.random("},
+	{"_randomFunc", "@Xsqlite3_randomness", "random("},
+	{"_randomBlob", "@Xsqlite3_randomness", "random("},
 	// OP_NewRowid, where it has read the counter of an AUTOINCREMENT table, and where it has its result.
-	{"_sqlite3VdbeExec", "v37 = t1783\n", "v37 = t1783\nm.lastSequence = v37\n"},
-	{"_sqlite3VdbeExec", "l372:\n", "l372:\nv37 = m.newRowID(v5, v4, v1, v37)\n"},
+	{"_sqlite3VdbeExec", "_sqlite3VdbeMemIntegerify($counter); _ := load64($counter); $rowid = _; @if $rowid == 0x7fffffffffffffff",
+		"m.lastSequence = $rowid"},
+	{"_sqlite3VdbeExec", "$out := _out2Prerelease($stmt, $op); _ := load32($stmt+_); _ := load32($op+4); _ := load32(_+_<<2); $cursor = _; _ := mem[$cursor+5]", ""},
+	{"_sqlite3VdbeExec", ": @store64($cursor+_, 0); mem[$cursor+3] = byte(0); store64($out, $rowid)",
+		"$rowid = m.newRowID($op, $cursor, $counter, $rowid)"},
 	// OP_Insert, OP_IdxInsert and OP_Delete.
-	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1757,", "m.insertRow(v5, t1757,"},
-	{"_sqlite3VdbeExec", "m._sqlite3BtreeInsert(t1446,", "m.insertKey(v5, t1446,"},
-	{"_sqlite3VdbeExec", "m._sqlite3BtreeDelete(t1649,", "m.deleteRow(t1649,"},
+	{"_sqlite3VdbeExec", "@_sqlite3BtreeInsert(_, _+_, _&138", "insertRow($op, "},
+	{"_sqlite3VdbeExec", "@_sqlite3BtreeInsert(_, _, _, _); _ =", "insertKey($op, "},
+	{"_sqlite3VdbeExec", "mem[$op+2]; _ := @_sqlite3BtreeDelete", "deleteRow("},
 	// OP_Rewind, OP_Last, and OP_SeekGE and its kin: on a table, with a bound above all rowids, and on an index.
-	{"_sqlite3VdbeExec", "t1522 := m._sqlite3BtreeFirst(v17,", "t1522 := m._sqlite3BtreeFirst(m.scan(v0, v5, v17),"},
-	{"_sqlite3VdbeExec", "t1543 := m._sqlite3BtreeLast(v4,", "t1543 := m._sqlite3BtreeLast(m.walk(v4),"},
-	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1900,", "m._sqlite3BtreeTableMoveto(m.walk(t1900),"},
-	{"_sqlite3VdbeExec", "m._sqlite3BtreeLast(t1894,", "m._sqlite3BtreeLast(m.walk(t1894),"},
-	{"_sqlite3VdbeExec", "t1909 := m._sqlite3BtreeIndexMoveto(", "t1909 := m.seekKey("},
+	{"_sqlite3VdbeExec", "@_sqlite3BtreeFirst(_, _+_); store32", "scanFromFirst($stmt, $op, "},
+	{"_sqlite3VdbeExec", "@_sqlite3BtreeLast(_, _+_); store32", "walkFromLast("},
+	{"_sqlite3VdbeExec", "_sqlite3IntFloatCompare ... @_sqlite3BtreeTableMoveto", "walkFromRow("},
+	{"_sqlite3VdbeExec", "if _ > 22 ... @_sqlite3BtreeLast", "walkFromLast("},
+	{"_sqlite3VdbeExec", "mem[_+3]; _ := @_sqlite3BtreeIndexMoveto", "seekKey("},
 	// OP_SeekRowid and OP_NotExists.
-	{"_sqlite3VdbeExec", "m._sqlite3BtreeTableMoveto(t1816,", "m.seekRow(t1816,"},
+	{"_sqlite3VdbeExec", "@_sqlite3BtreeTableMoveto(_, _, 0, _+_); _ = _; store64(_+_, _); store32(_+_, 0)", "seekRow("},
 	// lookupName, where a name in double quotes is no column's, and SQLite isn't reading the schema.
-	{"_resolveExprStep", "t353 := ", "if !m.mayBeText(v1, v6) {\ngoto l103\n}\nt353 := "},
+	{"_resolveExprStep", "mem[$expr+4]; if _&128 == 0 { goto $noText }; _ := mem[_+_]; if _ != 0 { goto _ }; @_ := load64(_+32); _ = _; _ := mem[$context+26]",
+		"if !m.mayBeText($expr, $context) { goto $noText }"},
 	// sqlite3FkDropTable, and fkActionTrigger where it has a key's action.
-	{"_sqlite3DropTable", "m._sqlite3DeleteFrom(", "m.emptyDropped("},
-	{"_sqlite3FkActions", "v16 = p12\n", "v16 = p12\nif m.skipsAction(v16) {\ngoto l1\n}\n"},
-	{"_selectExpander", "m._sqlite3LocateTableItem(", "m.selectFrom("},
-	{"_sqlite3Insert", "m._sqlite3LocateTableItem(", "m.selectFrom("}, // in xferOptimization
-	{"_sqlite3InitOne", "m.Xsqlite3_exec(", "m.readSchemaRows("},
-	{"_sqlite3Prepare", "m._sqlite3BtreeGetMeta(", "m.readCookie("},
-	{"_malloc", "m.memImp.Grow(int64(v1), maxMem)", "m.grow(int64(v1))"},
+	{"_sqlite3DropTable", "@_sqlite3DeleteFrom", "emptyDropped("},
+	{"_sqlite3FkActions", "_fkParentIsModified(_, _, _, _); if _ == 0 { goto $next } ... @var _ int32; if $action == 7",
+		"if m.skipsAction($action) { goto $next }"},
+	{"_selectExpander", "@_sqlite3LocateTableItem", "selectFrom("},
+	{"_sqlite3Insert", "@_sqlite3LocateTableItem", "selectFrom("}, // in xferOptimization
+	{"_sqlite3InitOne", "@Xsqlite3_exec", "readSchemaRows("},
+	{"_sqlite3Prepare", "@_sqlite3BtreeGetMeta", "readCookie("},
+	// Where the ORDER BY of a subquery in FROM is of no use to the query around it.
+	{"_sqlite3Select", "load32($source+_); _ := mem[_+18]; if _ == 0 ... @_selectOmitOrderBy", "omitOrderBy($source, "},
+	// Where an IN is to be answered by a seek-scan, and where a window's function passes over a row.
+	{"_whereLoopAddBtreeIndex", "@_ := load32(_+40); store32(_+40, _|0x100000); $plain:", "if !seekScans { goto $plain }"},
+	{"_windowAggStep", "if $counter != 0 { _ := @_sqlite3VdbeAddOp3(_, _, $counter, 0, 1)", "skipWindowRow("},
+}
+
+// apply makes a function's patches. One with no new text only gives names.
+func (f *function) apply(patches []patch) error {
+	names := map[string]string{}
+	for _, p := range patches {
+		if p.function != f.name {
+			continue
+		}
+		found, err := p.where.find(words(f.rest), names)
+		if err != nil {
+			return fmt.Errorf("in %s: %w", f.name, err)
+		}
+		names = found.names
+		text := os.Expand(p.new, func(name string) string { return names[name] })
+		before, after := f.rest[:found.marked.at], f.rest[found.marked.at:]
+		switch line := strings.LastIndexByte(before, '\n') + 1; {
+		case text == "":
+		case strings.HasSuffix(before, "m."):
+			f.rest = before + text + after[len(found.marked.text+"("):]
+		default:
+			f.rest = before[:line] + text + "\n" + f.rest[line:]
+		}
+	}
+	return nil
 }
 
 var (
@@ -96,34 +143,33 @@ var everywhere = strings.NewReplacer(
 	"m.___stack_pointer", "m.stackPointer",
 	"m.t0", "m.table",
 	"*m.memory", "m.memory",
+	"m.memImp.Grow(", "m.grow(",
+	", maxMem)", ")",
 )
 
-func edit(functions []function) ([]function, error) {
-	unmet := len(patches) + len(hooks)
+func edit(functions []function) error {
+	var errs []error
+	needed := slices.Sorted(maps.Keys(hooks))
+	for _, p := range patches {
+		needed = append(needed, p.function)
+	}
 	for i := range functions {
 		f := &functions[i]
 		if f.name == "New" {
 			*f = functionTable(f.rest)
 		}
-		if hooks[f.name] != "" {
-			unmet--
-		}
-		for _, p := range patches {
-			if p.function == f.name && strings.Count(f.rest, p.old) == 1 {
-				f.rest = strings.Replace(f.rest, p.old, p.new, 1)
-				unmet--
-			}
-		}
+		needed = slices.DeleteFunc(needed, func(name string) bool { return name == f.name })
+		errs = append(errs, f.apply(patches))
 		f.rest = importedCall.ReplaceAllString(f.rest, `panic("SQLite called $1, which this build lacks")`)
 		f.rest = methodName.ReplaceAllStringFunc(everywhere.Replace(f.rest), redirect)
 		if translated.MatchString(f.rest) {
 			f.rest = unchecked(f.rest)
 		}
 	}
-	if unmet != 0 {
-		return nil, fmt.Errorf("%d hooks or patches don't fit this version of %s", unmet, upstream)
+	for _, name := range needed {
+		errs = append(errs, fmt.Errorf("there is no function %s", name))
 	}
-	return functions, nil
+	return errors.Join(errs...)
 }
 
 func redirect(method string) string {

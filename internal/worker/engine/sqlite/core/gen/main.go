@@ -70,12 +70,13 @@ func generate(dir string) (map[string][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	functions, err := edit(split(source))
-	if err != nil {
-		return nil, err
+	image, bounds := memoryImage(source, data)
+	functions := split(source)
+	if err := edit(functions); err != nil {
+		return nil, fmt.Errorf("the edits don't fit this version of %s:\n%w", upstream, err)
 	}
-	code, err := format.Source([]byte(header + strings.Join(reachable(functions, ours), "\n")))
-	return map[string][]byte{"sqlite3.go": code, "sqlite3.dat": data}, err
+	code, err := format.Source([]byte(header + bounds + strings.Join(reachable(functions, ours), "\n")))
+	return map[string][]byte{"sqlite3.go": code, "sqlite3.dat": image}, err
 }
 
 func concatenate(paths ...string) (string, error) {
