@@ -9,14 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/lab/pin"
 )
 
 var controls = flag.Bool("controls", false, "run each case without its trigger, and require a right result")
@@ -35,44 +32,25 @@ func TestOpenBugsStillShow(t *testing.T) {
 	}
 	_, err := os.Stat("../clients/js/node_modules")
 	devtest.Need(t, "`npm ci` in clients/js", err)
-	binary, free := devtest.Binary(t), freeCores(t)
-
-	var running sync.WaitGroup
-	defer running.Wait()
+	binary := devtest.Binary(t)
+	pool, err := pin.NewPool()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pool.Wait()
 	for _, b := range slices.SortedStableFunc(slices.Values(open), func(a, b bug) int { return cmp.Compare(b.seconds, a.seconds) }) {
-		cores := make([]string, min(b.cores, cap(free)))
-		for i := range cores {
-			cores[i] = <-free
-		}
-		running.Go(func() {
+		pool.Go(b.cores, func(cores pin.Cores) {
 			t.Run(b.name, func(t *testing.T) { b.run(t, binary, cores) })
-			for _, core := range cores {
-				free <- core
-			}
 		})
 	}
 }
 
-func freeCores(t *testing.T) chan string {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		t.Fatal(err)
-	}
-	free := make(chan string, allowed.Count())
-	for core := 0; len(free) < cap(free); core++ {
-		if allowed.IsSet(core) {
-			free <- strconv.Itoa(core)
-		}
-	}
-	return free
-}
-
-func (b bug) run(t *testing.T, binary string, cores []string) {
-	args := slices.Concat([]string{"-c", strings.Join(cores, ",")}, isolate, []string{"python3", "-B", "-m", "rig", b.name, binary, t.TempDir()})
+func (b bug) run(t *testing.T, binary string, cores pin.Cores) {
+	args := slices.Concat(isolate, []string{"python3", "-B", "-m", "rig", b.name, binary, t.TempDir()})
 	if *controls {
 		args = append(args, "--control")
 	}
-	output, err := exec.CommandContext(t.Context(), "taskset", args...).CombinedOutput()
+	output, err := cores.Command(t.Context(), args...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}

@@ -18,7 +18,13 @@ var (
 	buildFlags = []string{"-tags", "faults", "-ldflags", "-w"} // tables for debuggers would take half of the linker's time
 )
 
+// BinaryVariable names the environment variable with which CI gives all its test programs one build of paddock.
+const BinaryVariable = "PADDOCK_TEST_BINARY"
+
 var build = sync.OnceValues(func() (path string, err error) {
+	if path = os.Getenv(BinaryVariable); path != "" {
+		return path, nil
+	}
 	if buildDir, err = os.MkdirTemp("", "paddock-test-"); err != nil {
 		return "", err
 	}
