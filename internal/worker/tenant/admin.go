@@ -3,6 +3,7 @@ package tenant
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -63,7 +64,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 type operation func(context.Context, *attempt) (call.Answer, error)
 
 // detach runs op to its end whether or not the caller stays, unless its token ends. A second attempt of the
-// same request waits for the first.
+// same request waits for the first. Only a key shows that two are the same: work that began before a call
+// arrived may lack what its caller has seen.
 func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error) {
 	req := *a.Request
 	req.Body = bytes.Clone(a.Body)
@@ -73,7 +75,11 @@ func (a *attempt) detach(ctx context.Context, op operation) (call.Answer, error)
 		ctx, cancel = context.WithDeadline(ctx, a.deadline)
 		defer cancel()
 	}
-	answer, err := share(ctx, a.t, fmt.Sprint(a.Op, a.Key.ID, a.hash), func(ctx context.Context) (call.Answer, error) {
+	name := fmt.Sprint(a.Op, a.Key.ID, a.hash)
+	if a.Key.Class == receipt.None {
+		name = rand.Text()
+	}
+	answer, err := share(ctx, a.t, name, func(ctx context.Context) (call.Answer, error) {
 		ctx, cancel := context.WithTimeout(ctx, time.Hour)
 		defer cancel()
 		if while := own.host.cfg.While; while != nil {

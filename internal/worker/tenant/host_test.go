@@ -170,6 +170,32 @@ func TestALoneWorkerCommitsByCheckpoint(t *testing.T) {
 	}
 }
 
+// A backup asks for one, and must have every commit that was acknowledged before it began.
+func TestACheckpointThatIsAskedForJoinsNoEarlierOne(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	must(f.send(insert("a", "first")))
+	f.settle("a")
+	saved := make(chan lease.TXID, 2)
+	ask := func() {
+		saved <- must(f.workers[0].router.Ask(t.Context(), f.head("a").Route().Writer, request("a", call.Checkpoint, ""))).TXID
+	}
+
+	f.storage.heads.Lock()
+	files := len(must(f.storage.ListFiles(t.Context(), "a")))
+	go ask()
+	for len(must(f.storage.ListFiles(t.Context(), "a"))) == files {
+		time.Sleep(time.Millisecond)
+	}
+	acknowledged := must(f.send(insert("a", "second"))).TXID
+	go ask()
+	time.Sleep(100 * time.Millisecond) // for it to arrive while the first is under way
+	f.storage.heads.Unlock()
+	if latest := max(<-saved, <-saved); latest < acknowledged || f.head("a").TXID < acknowledged {
+		t.Errorf("txid %d was acknowledged before the second call, which saved %d", acknowledged, latest)
+	}
+}
+
 func TestTokensAndLimits(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")
