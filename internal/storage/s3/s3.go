@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +20,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -182,8 +185,12 @@ func mayPass(err error) bool {
 	if !errors.As(err, &reply) {
 		return errors.Is(err, errBadReply) || errors.Is(err, context.DeadlineExceeded)
 	}
+	// Amazon passes on the throttling of its key service as a 400, with or without that service's name.
+	if _, throttled := awsretry.DefaultThrottleErrorCodes[strings.TrimPrefix(code(err), "KMS.")]; throttled {
+		return true
+	}
 	switch code(err) {
-	case "", "RequestTimeout": // no whole reply came, or no whole request
+	case "", "RequestTimeout", "BadDigest": // no whole reply came, or no whole request
 		return true
 	case "RequestTimeTooSkewed": // the SDK has learnt the server's time from this reply
 		return true
@@ -209,6 +216,9 @@ type condition struct{ match, noneMatch *string }
 
 // put returns errConflict if the condition fails, which may be the work of its own earlier attempt.
 func (s *Storage) put(ctx context.Context, key string, data []byte, c condition) (etag string, err error) {
+	// A bucket with Object Lock takes no upload without a checksum. Every server knows this one, unlike the SDK's own.
+	sum := md5.Sum(data)
+	checksum := base64.StdEncoding.EncodeToString(sum[:])
 	err = retry(ctx, len(data), func(ctx context.Context) error {
 		content := bytes.NewReader(data)
 		body := struct {
@@ -216,7 +226,7 @@ func (s *Storage) put(ctx context.Context, key string, data []byte, c condition)
 			io.Seeker
 		}{newMoving(ctx, content), content}
 		out, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: s.bucket, Key: s.key(key), Body: body, IfMatch: c.match, IfNoneMatch: c.noneMatch,
+			Bucket: s.bucket, Key: s.key(key), Body: body, ContentMD5: &checksum, IfMatch: c.match, IfNoneMatch: c.noneMatch,
 		})
 		if err != nil {
 			return err

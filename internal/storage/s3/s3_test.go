@@ -36,7 +36,7 @@ func TestOnARealServer(t *testing.T) {
 		storagetest.Run(t, open(t, s3test.Proxy(t, server, s3test.Sometimes(3, 1)), "faulty/deep/"))
 	})
 	t.Run("a reply that is no answer is asked for again", func(t *testing.T) {
-		for _, fault := range []s3test.Fault{s3test.Blank, s3test.Skewed} {
+		for _, fault := range []s3test.Fault{s3test.Blank, s3test.Skewed, s3test.Throttled, s3test.Garbled} {
 			var spoil atomic.Bool
 			s := open(t, s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
 				if (r.Method == http.MethodPut || r.URL.Query().Has("list-type")) && spoil.Swap(false) {
@@ -57,6 +57,17 @@ func TestOnARealServer(t *testing.T) {
 				t.Errorf("with fault %d there are the files %v and the heads %v: %v", fault, files, page, err)
 			}
 		}
+	})
+	t.Run("every upload has a checksum, as Object Lock demands", func(t *testing.T) {
+		locked := s3test.Proxy(t, server, func(r *http.Request) s3test.Fault {
+			if r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "" {
+				return s3test.Deny
+			}
+			return s3test.None
+		})
+		bucket, err := OpenBucket(t.Context(), s3test.Location(locked, "locked"))
+		must(t, err)
+		must(t, errors.Join(bucket.Put(t.Context(), "empty", nil), bucket.Put(t.Context(), "file", []byte("content"))))
 	})
 	t.Run("a trial upload is sent, and deleted", func(t *testing.T) {
 		var sent atomic.Int64

@@ -28,6 +28,8 @@ const (
 	Missing           // 404, as if the object had been deleted
 	Blank             // a 200 with nothing in it, from a gateway that never asked the server
 	Skewed            // 403, for a request signed at another time than the server's
+	Throttled         // 400, as from the service that holds the bucket's keys
+	Garbled           // 400, for an upload that doesn't match its checksum
 )
 
 // Sometimes picks a passing fault for about one request in n.
@@ -59,6 +61,10 @@ func Proxy(t testing.TB, endpoint string, pick func(*http.Request) Fault) string
 		case fault == Blank:
 		case fault == Skewed:
 			refuse(w, http.StatusForbidden, "RequestTimeTooSkewed")
+		case fault == Throttled:
+			refuse(w, http.StatusBadRequest, "ThrottlingException")
+		case fault == Garbled && r.Header.Get("Content-MD5") != "":
+			refuse(w, http.StatusBadRequest, "BadDigest")
 		case fault == Missing:
 			refuse(w, http.StatusNotFound, "NoSuchKey")
 		case fault == SlowDown:
