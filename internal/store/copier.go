@@ -21,6 +21,8 @@ const (
 	listingsAtOnce = 16
 	// retryFile is how long a file is tried before the batch is listed again, which may no longer show it.
 	retryFile = 2 * time.Second
+	// dropEvery keeps the listings for [mover.dropStrays] from slowing a move that gets on.
+	dropEvery = 3 * time.Second
 )
 
 // A copier brings one batch's files and deletions to the new group.
@@ -115,18 +117,22 @@ func (c *copier) dropCopy(slot int, key string) {
 	}
 }
 
-// dropPassing does the same for slots that it had begun to copy when a later group was added, and that are in none
-// of its batches now. It keeps their other files, since a mover with an earlier map may count on them. It runs between
-// this store's moves, so that none counts on what it drops. If a listing fails, the next step tries again.
-func (m *mover) dropPassing(ctx context.Context, now *slots.Map, group int) {
+// dropStrays does the same for every slot that this store had begun to copy, whether or not it works on that slot
+// now: its disk may be full, or the slot owed to a later group. It keeps their other files, since another mover may count
+// on them. It runs between this store's moves, so that none counts on what it drops. If a listing fails, the next round tries again.
+func (m *mover) dropStrays(ctx context.Context, now *slots.Map, group int) {
+	if time.Since(m.droppedAt) < dropEvery {
+		return
+	}
+	defer func() { m.droppedAt = time.Now() }()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	c := &copier{mover: m}
 	var listings errgroup.Group
 	listings.SetLimit(listingsAtOnce)
-	passing := now.Passing(group)
-	rand.Shuffle(len(passing), func(i, j int) { passing[i], passing[j] = passing[j], passing[i] }) // or the time might always run out before the same ones
-	for _, slot := range passing {
+	upstream := now.Upstream(group)
+	rand.Shuffle(len(upstream), func(i, j int) { upstream[i], upstream[j] = upstream[j], upstream[i] }) // or the time might always run out before the same ones
+	for _, slot := range upstream {
 		if !m.node.hasFilesIn(slot) {
 			continue
 		}

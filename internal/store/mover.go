@@ -33,6 +33,7 @@ type mover struct {
 	node      *node
 	client    *Client
 	transfers transfers
+	droppedAt time.Time // see [mover.dropStrays]
 
 	failing    atomic.Bool           // the latest step
 	ahead      atomic.Bool           // its own group is, as in errAhead
@@ -112,7 +113,7 @@ func (m *mover) step(ctx context.Context) (more bool, err error) {
 			return false, err
 		}
 	}
-	m.dropPassing(ctx, now.Map, to)
+	m.dropStrays(ctx, now.Map, to)
 	batch := now.Arriving(to)
 	sealed := len(batch) > 0
 	if !sealed {

@@ -286,3 +286,35 @@ func TestACopyOfADeletedFileGoesThoughItsSlotIsNowOwedToALaterGroup(t *testing.T
 	r.awaitUp()
 	r.mustHave(numbers)
 }
+
+// The new group gets nowhere with its first batch, as when its disks are full, and has copies from another.
+func TestACopyOfADeletedFileGoesThoughNobodyWorksOnItsSlot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	batch, stuck := firstBatch(t, 1)
+	r.plant(second, stuck)
+	must(t, r.PutFile(t.Context(), tenant(stuck[0]), 1, "1-a", content(1)))
+	planned, err := slots.First(first).With(second)
+	must(t, err)
+	var numbers []int
+	for i, later := 0, planned.Owed(1)[len(batch):]; len(numbers) < 2; i++ {
+		if slices.Contains(later, slots.Of(tenant(i))) {
+			numbers = append(numbers, i)
+		}
+	}
+	purged, kept := tenant(numbers[0]), tenant(numbers[1])
+	r.plant(slices.Concat(first, second), numbers)
+	must(t, r.AddGroup(t.Context(), second))
+	must(t, r.DeleteFiles(t.Context(), purged, 1, []string{"1-a"}))
+	for _, store := range second {
+		fetch := func(name string) error {
+			_, err := ask(t.Context(), r.stores.peers, store, fileRequest(opFetch, disk.FileKey(name, "1-a"), nil))
+			return err
+		}
+		r.await(store+" to drop its copy", func() bool { return errors.Is(fetch(purged), storage.ErrNoFile) })
+		must(t, fetch(kept))
+	}
+	if must(t, r.ReadMap(t.Context())); len(r.known.Load().Owned(1)) > 0 {
+		t.Error("the move got on, so this showed nothing")
+	}
+}

@@ -1,6 +1,6 @@
 # A new group that fills up during a move keeps its copies of purged tenants
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester (a model), who ran what [the fix for a stuck batch](purge-misses-waiting-batch.md) lists as not covered.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause** A store drops its copies of deleted files only while it works on their batch, and a full store works on none (`mover.leads`). `dropPassing` runs on a full store too, but only for slots that are owed to a later group.
 
-**Not fixed** Nothing was tried. `dropPassing` could also list the slots that the group is owed, if the store doesn't lead.
+**Fix** `dropPassing` became `dropStrays`, and covers every slot that an older group has and that isn't sealed on its way here, whether or not the store leads. So the rule no longer depends on why a store
+isn't working on a slot. That would have had two stores list each batch twice a second during a healthy move, so it runs at most every 3 s.
 
-**Case** `openbugs/cases/full_group_keeps_purged_tenant.py`. With room on the disks, the rows go at once.
+**Test** `TestACopyOfADeletedFileGoesThoughNobodyWorksOnItsSlot` in `store`. It holds up the first batch with a file that differs, since a full disk can't be given to one store of a process.
+The earlier case, on disks that really filled, then found no row of its three purged tenants.

@@ -79,9 +79,9 @@ func (m *Map) Owed(group int) []int {
 	})
 }
 
-// Passing returns the slots that an older group has, and that belong with a newer one.
-func (m *Map) Passing(group int) []int {
-	return where(func(slot int) bool { return int(m.Owner[slot]) < group && group < m.target(slot) })
+// Upstream returns the slots that an older group has, and that aren't sealed on their way to this one.
+func (m *Map) Upstream(group int) []int {
+	return where(func(slot int) bool { return int(m.Owner[slot]) < group && int(m.Next[slot]) != group })
 }
 
 // Covers says whether the map has come at least as far as another. Every map covers those before it,
