@@ -34,9 +34,6 @@ func (db *DB) Cursor(ctx context.Context, sql string, args ...any) (*Cursor, err
 	}
 	reply, err := db.deliver(ctx, delivery.Cursor, append(body, '}'))
 	if err != nil {
-		if ctx, earlier := asSentEarlier(ctx, err, Statement{sql, args}); earlier != nil {
-			return db.Cursor(ctx, sql, earlier[0].Args...)
-		}
 		return nil, err
 	}
 	db.learn(reply)

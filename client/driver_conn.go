@@ -172,7 +172,7 @@ func (r *driverRows) Next(dest []driver.Value) error {
 		return err
 	}
 	for i, value := range r.row {
-		dest[i] = timeOrValue(value, r.of.types[i])
+		dest[i] = unlessRespelled(timeOrValue(value, r.of.types[i]), value)
 	}
 	return nil
 }

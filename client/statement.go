@@ -97,9 +97,6 @@ func (r runner) execute(ctx context.Context, s Statement, wantRows bool) (Result
 	}
 	reply, txid, err := r.run(ctx, append(request, '}'))
 	if err != nil {
-		if ctx, earlier := asSentEarlier(ctx, err, s); earlier != nil {
-			return r.execute(ctx, earlier[0], wantRows)
-		}
 		return Result{}, err
 	}
 	return resultOf(reply, txid), nil
@@ -114,9 +111,6 @@ func (r runner) chain(ctx context.Context, statements []Statement, wantRows bool
 	}
 	reply, txid, err := r.run(ctx, append(request, '}'))
 	if err != nil {
-		if ctx, earlier := asSentEarlier(ctx, err, statements...); earlier != nil {
-			return r.chain(ctx, earlier, wantRows)
-		}
 		return nil, -1, err
 	}
 	if len(reply.Results) != len(statements) || len(reply.StepErrors) != len(statements) {

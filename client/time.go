@@ -1,6 +1,7 @@
 package client
 
 import (
+	"database/sql/driver"
 	"fmt"
 	"strings"
 	"time"
@@ -52,3 +53,24 @@ func timeOrValue(value any, declared string) any {
 	}
 	return value
 }
+
+// A TimeNotText is a time that package sql of Go 1.26 must not scan into a string. That package would spell it
+// otherwise than it is stored, and the string would no longer find its row. It scans into a [time.Time] or a
+// [database/sql.NullTime] as usual. Only an any or a program's own Scanner ever sees this type, and none does with Go 1.27.
+type TimeNotText time.Time
+
+// unlessRespelled returns value, but as a [TimeNotText] if it is a time that package sql would spell otherwise than stored.
+func unlessRespelled(value, stored any) any {
+	if t, ok := value.(time.Time); ok && t.Format(time.RFC3339Nano) != stored {
+		return TimeNotText(t)
+	}
+	return value
+}
+
+// Value lets the time be passed back as an argument.
+func (t TimeNotText) Value() (driver.Value, error) { return time.Time(t), nil }
+
+func (t TimeNotText) String() string { return time.Time(t).String() }
+
+// MarshalText spells the time as a [time.Time] does, in JSON too.
+func (t TimeNotText) MarshalText() ([]byte, error) { return time.Time(t).MarshalText() }

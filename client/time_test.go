@@ -2,18 +2,16 @@ package client
 
 import (
 	"database/sql"
+	"encoding/json"
 	"errors"
-	"slices"
-	"strconv"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
-	"paddock/api"
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/receipt"
 )
 
 // stored returns the text that a time is sent as.
@@ -72,18 +70,48 @@ func TestOtherProgramsTimesStayTheSameText(t *testing.T) {
 	}
 }
 
-func TestAnEarlierSpellingOfATimeIsSentOnlyToFindItsAnswer(t *testing.T) {
-	for arg, sends := range map[any]int{"no time": 1, time.Unix(1, 0): 2} {
-		w := startWorker(t, refuse(api.KeyReused))
-		_, err := connect(t, time.Minute, w.URL).Tenant("a").Exec(WithKey(t.Context(), "k"), "INSERT INTO t VALUES (?)", arg)
-		if stamps := w.sent(api.HeaderStamp); Code(err) != api.KeyReused || !slices.Equal(stamps, []string{"", recallStamp}[:sends]) {
-			t.Errorf("%v was sent with the stamps %q, and got %v", arg, stamps, err)
+// With Go 1.27 a string gets the stored text: see driver_scan_test.go.
+func TestATimeIsNeverScannedAsOtherText(t *testing.T) {
+	noon := time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
+	written, _ := stored(noon)
+	for _, column := range []struct{ declared, text string }{
+		{"TEXT", written}, {"", written}, {"DATETIME", written}, {"TEXT", "2026-03-01T12:00:00Z"}, {"TIMESTAMP", "2026-03-01 12:00:00"},
+	} {
+		w := startWorker(t, answer(fmt.Sprintf(`{"results":[{"type":"ok","response":{"type":"execute","result":{"cols":[{"name":"at","decltype":%q}],`+
+			`"rows":[[{"type":"text","value":%q}]]}}}]}`, column.declared, column.text)))
+		db := sql.OpenDB(connect(t, time.Second, w.URL).Tenant("acme").Connector())
+		defer db.Close()
+		rows, err := db.Query("SELECT at FROM t")
+		if err != nil || !rows.Next() {
+			t.Fatal(err)
 		}
-	}
-	now := time.Now().UnixMilli()
-	stamp, _ := strconv.ParseInt(recallStamp, 10, 64)
-	_, _, err := receipt.NewBook(nil).Find(t.Context(), receipt.ClientKey(receipt.Stamped, "k", stamp), receipt.Time{Wall: now, Passed: now})
-	if _, refused := errors.AsType[*receipt.ExpiredError](err); !refused {
-		t.Errorf("a writer that has forgotten the key would run it: %v", err)
+		defer rows.Close()
+
+		var plain string
+		var bytes []byte
+		var null sql.NullString
+		errs := []error{rows.Scan(&plain), rows.Scan(&bytes), rows.Scan(&null)}
+		for i, got := range []string{plain, string(bytes), null.String} {
+			if errs[i] == nil && got != column.text || errs[i] != nil && column.text == noon.Format(time.RFC3339) {
+				t.Errorf("%v came as %q in destination %d: %v", column, got, i, errs[i])
+			}
+		}
+
+		var at time.Time
+		var pointer *time.Time
+		var nullTime sql.NullTime
+		var generic sql.Null[time.Time]
+		var value any
+		if err := errors.Join(rows.Scan(&at), rows.Scan(&pointer), rows.Scan(&nullTime), rows.Scan(&generic), rows.Scan(&value)); err != nil {
+			t.Fatal(err)
+		}
+		if !at.Equal(noon) || !pointer.Equal(noon) || !nullTime.Time.Equal(noon) || !generic.V.Equal(noon) {
+			t.Errorf("%v came as %v, %v, %v and %v", column, at, pointer, nullTime, generic)
+		}
+		arg, argErr := appendArg(nil, value)
+		encoded, jsonErr := json.Marshal(value)
+		if !strings.Contains(string(arg), written) || string(encoded) != `"2026-03-01T12:00:00Z"` || !strings.HasPrefix(fmt.Sprint(value), "2026-03-01 12:00:00") {
+			t.Errorf("%v came as %v, which is sent as %s (%v), and is %s in JSON (%v)", column, value, arg, argErr, encoded, jsonErr)
+		}
 	}
 }

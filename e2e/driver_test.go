@@ -57,14 +57,19 @@ func TestSQLDriver(t *testing.T) {
 		var declared, text, latest, made time.Time
 		var spelled string
 		var note any
-		must(t, db.QueryRow("SELECT declared, text, max(text), made, text, note FROM times").Scan(&declared, &text, &latest, &made, &spelled, &note))
-		want := "2027-03-04T03:06:07.000000890-00:00"
-		if !slices.Contains(build.Default.ReleaseTags, "go1.27") { // an earlier package sql respells it
-			want = at.UTC().Format(time.RFC3339Nano)
+		must(t, db.QueryRow("SELECT declared, text, max(text), made, note FROM times").Scan(&declared, &text, &latest, &made, &note))
+		if !declared.Equal(at) || !text.Equal(at) || !latest.Equal(at) || made.Format(time.RFC3339) != "2027-01-02T03:04:05Z" || note != "2027-01-02" {
+			t.Fatal(declared, text, latest, made, note)
 		}
-		if !declared.Equal(at) || !text.Equal(at) || !latest.Equal(at) || made.Format(time.RFC3339) != "2027-01-02T03:04:05Z" ||
-			spelled != want || note != "2027-01-02" {
-			t.Fatal(declared, text, latest, made, spelled, note)
+		err := db.QueryRow("SELECT text FROM times").Scan(&spelled)
+		if !slices.Contains(build.Default.ReleaseTags, "go1.27") { // an earlier package sql would respell it
+			if err == nil {
+				t.Fatal("a time was scanned as", spelled)
+			}
+			err = db.QueryRow("SELECT CAST(text AS BLOB) FROM times").Scan(&spelled)
+		}
+		if err != nil || spelled != "2027-03-04T03:06:07.000000890-00:00" {
+			t.Fatal(spelled, err)
 		}
 	})
 	t.Run("a prepared statement reports its effect", func(t *testing.T) {

@@ -1,6 +1,6 @@
 # A time that `database/sql` scanned into a string no longer found its row
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -14,7 +14,7 @@ and the changelog say so. The conversion that they ask for brings old rows into 
 **Fixed for programs that Go 1.27 builds.** Its package `sql` shows a driver the destination (`driver.RowsColumnScanner`). A string or bytes, nullable or not, now get the stored text, and all else what it got before.
 That also mends a `DATETIME` column that SQLite's own `CURRENT_TIMESTAMP` filled, which 0.2.0 respelled too. `TestATimeThatIsScannedAsTextIsTheStoredText` shows it, and CI runs it with Go 1.27.
 
-**What is left: Go 1.26.** There a driver hands over a value before the destination is known. Package `sql` puts only a time into a `time.Time`, and spells a time for a `string` as `time.RFC3339Nano`.
+**Go 1.26.** There a driver hands over a value before the destination is known. Package `sql` puts only a time into a `time.Time`, and spells a time for a `string` as `time.RFC3339Nano`.
 No type of the driver's own reaches both. So the stored text would have to be that spelling, and in UTC that can't sort: `12:00:00Z` comes after `12:00:00.5Z`. Each way round gives up more:
 
 | Way | What breaks |
@@ -29,7 +29,14 @@ No type of the driver's own reaches both. So the stored text would have to be th
 
 The client's own `Row.Scan` sees the destination, and gives the stored text with any Go.
 
-**Why its cause isn't undone.** The old bug was worse. It struck the plainest use, a `time.Time` both ways: an entry that a job books a moment after midnight fell into the day before. A program's own tests would seldom meet that,
-and no version of Go would end it. This one needs a program that writes a time and reads a string, shows at the first such lookup, and ends with a rebuild. Raising `go.mod` to 1.27 would close it.
+**Fix for Go 1.26: the third way.** A time whose stored text differs from package `sql`'s spelling is handed over as `client.TimeNotText`. It reaches a `time.Time`, a pointer to one and both nullable types.
+A string or bytes get an error that names the type. It prints, marshals and goes back as an argument like a time, which takes away most of the harm to an `any`. An error was first judged worse than the bug, which was wrong:
+the error shows at the first scan, and the bug showed as rows that were missing.
 
-The expected failure [`scanned_time_misses_its_row.py`](../../openbugs/cases/scanned_time_misses_its_row.py) shows it, with Go 1.26.
+**Cost.** With Go 1.26, a program's own `Scanner` gets a type that it doesn't know, and so does a library that scans through one. Most then return an error. One that drops a failed type assertion, as in
+`t.Time, t.Valid = v.(time.Time)`, reads a NULL, as it does with any driver that returns text. The changelog tells such programs to build with Go 1.27.
+
+**Why the spelling stays.** The old bug was worse. It struck the plainest use, a `time.Time` both ways: an entry that a job books a moment after midnight fell into the day before.
+Raising `go.mod` to 1.27 would end both, but Paddock must build with Go 1.26 and no download.
+
+**Test.** `TestATimeIsNeverScannedAsOtherText` in `client`, with either Go. `TestSQLDriver` accepted the respelled text, and now requires an error.

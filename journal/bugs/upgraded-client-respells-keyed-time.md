@@ -34,3 +34,5 @@ The changelog has the step: don't hand a rebuilt program's retries to an earlier
 
 **Tests** `TestTheGoClientRepeatsAKeyedCallWithATimeThatAnEarlierClientSent` in `e2e` has 0.2.0's bodies for `Exec`, `Query`, `Batch` and `Cursor`. `TestAnEarlierSpellingOfATimeIsSentOnlyToFindItsAnswer` checks the stamp.
 By hand, a program that was built with the real 0.2.0's client and then with this one got the same answers to all four, and left the same rows.
+
+**Removed after 0.3.0** The second request served only programs that were rebuilt from 0.2.0's client within a key's 24 hours, so it went, with its tests. Such a repeat gets `KEY_REUSED`, and never applies twice.
