@@ -1,6 +1,8 @@
 # After an old copy of storage was accepted, backups keep the lost history's files, and are called sound
 
 Status: fixed
+Area: backups
+Severity: loss
 
 Found by an independent tester (a model), following the manual's steps for going on with an old copy.
 

@@ -1,6 +1,8 @@
 # `accept-loss` spared an old worker whose replacement hadn't enrolled
 
 Status: fixed
+Area: replication
+Severity: loss
 
 **Found by** CI, on a busy machine: in `TestAcceptingALossEndsTheWorkersOnTheFormerDirectories`, one of three old workers ran on. 25 more runs passed.
 

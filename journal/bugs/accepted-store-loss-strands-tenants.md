@@ -1,6 +1,8 @@
 # After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well
 
 Status: fixed
+Area: storage
+Severity: outage
 
 Found by an independent tester (a model), from an earlier tester's lead.
 

@@ -1,6 +1,8 @@
 # `migrate add` succeeds while a worker that is listed as down serves the old schema
 
 Status: fixed
+Area: migrations
+Severity: wrong
 
 Found by an independent tester (a model). It takes one fault: a worker that is cut off from the coordinators, and from nothing else.
 

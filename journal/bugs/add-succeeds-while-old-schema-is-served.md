@@ -1,6 +1,8 @@
 # `migrate add` succeeded while a cut-off worker served the old schema
 
 Status: fixed
+Area: migrations
+Severity: wrong
 
 **Found by** the developers (models), who had documented it.
 

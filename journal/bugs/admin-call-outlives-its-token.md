@@ -1,6 +1,8 @@
 # An administrative call ran on after its token had ended
 
 Status: fixed
+Area: access
+Severity: leak
 
 **Found by** the developer (a model) who fixed [waiting writes](revoked-token-writes-while-waiting.md), and left these.
 

@@ -1,6 +1,8 @@
 # Files that were named in their order were refused, with the advice to name them in their order
 
 Status: fixed
+Area: migrations
+Severity: refusal
 
 **Found by** an independent tester (a model), by reading. `migrate add 10_c.sql fix.sql 2_b.sql` shows it.
 

@@ -1,6 +1,8 @@
 # ALTER COLUMN renumbered rows when a primary key became INTEGER
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found** by an independent tester (a model), with an FTS5 index over the table: a search for one row gave another.
 

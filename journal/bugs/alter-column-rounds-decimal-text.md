@@ -1,6 +1,8 @@
 # ALTER COLUMN rounded numbers that were stored as text
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found** by an independent tester (a model), by changing `TEXT` to `NUMERIC`: `1234567890123456.78` became `…56.8`.
 

@@ -1,6 +1,8 @@
 # ALTER COLUMN added a foreign key that rows broke
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found** by an independent tester (a model), while the index of another key's parent was dropped, as drizzle-kit does.
 

@@ -1,6 +1,8 @@
 # An amendment made tenants run a migration that their tool had applied
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # Requests that finished during a clean stop were missing from the audit log
 
 Status: fixed
+Area: access
+Severity: minor
 
 **Found by** an independent tester (a model).
 

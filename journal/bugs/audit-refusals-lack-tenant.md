@@ -1,6 +1,8 @@
 # The audit log didn't say which tenant a refused SQL request was for
 
 Status: fixed
+Area: access
+Severity: minor
 
 **Found** by an independent tester (a model), whose 401s and 403s were logged under no tenant, or the token's.
 

@@ -1,6 +1,8 @@
 # The audit log's last day went by one machine's clock
 
 Status: fixed
+Area: access
+Severity: minor
 
 **Found by** CI, fifteen minutes after the saved data of 0.2.0 had become a day old. `TestDataOfEveryReleaseOpensWhole` had passed on the same commit half an hour before.
 

@@ -1,6 +1,8 @@
 # The test of a full backlog starved its own writer
 
 Status: fixed
+Area: tests
+Severity: minor
 
 **Found by** CI, under the race detector with all packages side by side. `TestWhatHasAppliedIsNeverRefusedAsOverloaded` took 5.65 s in place of 0.8, and then looked up a tenant that its worker no longer had.
 With seven busy threads a core, its writer was replaced in 53 runs of 100.

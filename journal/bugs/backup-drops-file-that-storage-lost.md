@@ -1,6 +1,8 @@
 # When storage lost a file, the backup dropped its own copy and said that all was sound
 
 Status: fixed
+Area: backups
+Severity: loss
 
 **Found** by an independent tester (a model), by deleting one object from the bucket.
 

@@ -1,6 +1,8 @@
 # A backup left out a live tenant whose delete had reached one store
 
 Status: fixed
+Area: backups
+Severity: loss
 
 **Found** by an independent tester (a model), with a purge that was cut off. The tenant went on serving, and the snapshot lacked it.
 

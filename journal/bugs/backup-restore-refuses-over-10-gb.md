@@ -1,6 +1,8 @@
 # backup restore refused a tenant of over 10 GB
 
 Status: fixed
+Area: backups
+Severity: refusal
 
 **Found** by an independent tester (a model), with a limit of 20 GB.
 

@@ -1,6 +1,8 @@
 # backup restore refused tenants that Paddock itself had made
 
 Status: fixed
+Area: backups
+Severity: refusal
 
 **Found** by an independent tester (a model), with a `CHECK` on the current time, and with `ignore_check_constraints`.
 

@@ -1,6 +1,8 @@
 # A tenant that was restored from a backup took a migration twice
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

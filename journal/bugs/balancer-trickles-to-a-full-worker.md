@@ -1,6 +1,8 @@
 # The balancer gives a worker a tenant a round for many minutes, while an emptier one waits
 
 Status: fixed
+Area: cluster
+Severity: minor
 
 A developer (a model) found it by running `TestAnyFleetSettlesNearItsFairShares` with many seeds: 4 fleets of 30,000 still moved tenants after 200 rounds. It was not seen on real processes, and no request fails.
 

@@ -1,6 +1,8 @@
 # With `--concurrent`, BEGIN IMMEDIATE after a PRAGMA fails on any unrelated commit
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # A lone `BEGIN` may name a txid that a failover takes back
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 An independent tester (a model) found it by reading. Nobody has seen it happen.
 

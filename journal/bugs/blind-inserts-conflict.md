@@ -1,6 +1,8 @@
 # Blind inserts and increments conflict when their table has an ordinary trigger
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # Blind inserts and increments now conflict, when the transaction that inserted first commits second
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 Found by an independent tester (a model), who was trying to break [the fix of rowids out of order](hot-select-reads-anothers-rowid.md).
 

@@ -1,6 +1,8 @@
 # The shell refused a dump with a large blob in a first column
 
 Status: fixed
+Area: imports
+Severity: refusal
 
 **Found** by an independent tester (a model). The dump had a blob of over 32 KiB, and later a `CHECK` with a string in double quotes. 0.2.0 loads it: it came with [the refusal of such strings](quoted-name-becomes-text.md).
 

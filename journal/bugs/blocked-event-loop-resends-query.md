@@ -1,6 +1,8 @@
 # `retryingFetch` sends a slow query again after its event loop has stood still
 
 Status: fixed
+Area: clients
+Severity: minor
 
 Found by an independent tester (a model), by reading, as [a lead](../leads/cursors-clocks-and-pauses.md). It was shown with a mock of the workers, and not on a cluster. Nothing is lost, since the resend has the same key.
 

@@ -1,6 +1,8 @@
 # A node whose standard error is blocked stands still when a peer dies
 
 Status: fixed
+Area: operations
+Severity: outage
 
 An independent tester (a model) found it. It breaks this promise: `redundant` means that one more failure would block nothing. The guarantees don't name a stalled reader of the log, either as a fault or as a limit.
 

@@ -1,6 +1,8 @@
 # A tenant that goes to sleep while the retention is briefly raised keeps its history for the longer time
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 Found by an independent tester (a model). It is what is left of [an earlier bug](cold-tenant-ignores-lower-retention.md). Nothing is lost: deleted rows stay in storage too long.
 

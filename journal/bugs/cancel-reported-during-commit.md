@@ -1,6 +1,8 @@
 # A cancel during a long `COMMIT` was reported for a transaction that could commit
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), by reading.
 

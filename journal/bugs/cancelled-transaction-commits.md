@@ -1,6 +1,8 @@
 # `cancel --all` spares a transaction that is running a query, and it commits
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

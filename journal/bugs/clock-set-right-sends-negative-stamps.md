@@ -1,6 +1,8 @@
 # A client whose clock was decades ahead gets 400 for good once that is set right
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 Found by an independent tester (a model), as [a lead](../leads/cursors-clocks-and-pauses.md). Nothing was lost.
 

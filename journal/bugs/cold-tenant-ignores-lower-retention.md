@@ -1,6 +1,8 @@
 # A cold tenant keeps its history after the retention is lowered
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 The manual admitted it, and a developer (a model) showed it with a test. It breaks the promise that content leaves storage after the retention.
 

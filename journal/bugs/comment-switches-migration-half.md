@@ -1,6 +1,8 @@
 # An ordinary comment switched between a migration's halves
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model), with `-- up` and `-- down` above two kinds of vote in a goose file. A row was never inserted, or the down half's `DELETE` ran.
 

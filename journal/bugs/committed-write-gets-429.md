@@ -1,6 +1,8 @@
 # A write that had committed got 429, when its answer found no memory at the forwarding worker
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A statement that is slow to compile can't be stopped, and keeps its tenant's write turn
 
 Status: fixed
+Area: sql
+Severity: outage
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

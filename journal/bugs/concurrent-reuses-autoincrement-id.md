@@ -1,6 +1,8 @@
 # Two committed rows get the same AUTOINCREMENT id, when one comes from a concurrent transaction
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

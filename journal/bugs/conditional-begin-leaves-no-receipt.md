@@ -1,6 +1,8 @@
 # A keyed batch whose BEGIN is conditional leaves no receipt, so its resend commits a write that the first send skipped
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

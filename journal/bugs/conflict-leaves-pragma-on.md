@@ -1,6 +1,8 @@
 # After a conflict, a stream's PRAGMAs are as they were in the middle of the transaction
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # The manual's `retrying` misses conflicts with `@tursodatabase/serverless`
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model), by reading. A developer (a model) then showed it in a test of the engine.
 

@@ -1,6 +1,8 @@
 # A conflict, RAISE(ROLLBACK) or OR ROLLBACK destroys a stream's temporary tables
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # Trials with a safeguard switched off depended on races, and one sound trial proved nothing
 
 Status: fixed
+Area: tests
+Severity: minor
 
 **Found by** CI, in two runs of two: `TestCheckerNoticesEachMissingSafeguard/store-forgets-without-s2` lost no write, though it should. Looping the test on too few cores showed the second cause.
 

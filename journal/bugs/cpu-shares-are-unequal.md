@@ -1,6 +1,8 @@
 # Tenants' shares of a busy CPU are only roughly equal
 
 Status: fixed
+Area: overload
+Severity: minor
 
 Developers (models) eased the test when the scheduler changed, from within 2% to within 1.6 times. On made-up time, beside three tenants with 16 tasks each, a tenant's one task
 took 25 to 29 s where an equal share would take 20 (875 runs).

@@ -1,6 +1,8 @@
 # A worker's crash lost audit events
 
 Status: fixed
+Area: access
+Severity: minor
 
 **Found by** developers (models), who knew of it from the log's design.
 

@@ -1,6 +1,8 @@
 # The shell's CSV printed NULL and the empty text alike
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found** by an independent tester (a model), beside `sqlite3 -csv`.
 

@@ -1,6 +1,8 @@
 # A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow
 
 Status: fixed
+Area: sql
+Severity: refusal
 
 Found by an independent tester (a model). Nothing is lost.
 

@@ -1,6 +1,8 @@
 # After a long cursor with a conditional ROLLBACK, half a transaction committed
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found** by an independent tester (a model), who was trying to break [the fix of the cursor's limit](read-only-cursor-hits-result-limit.md). No release had it.
 

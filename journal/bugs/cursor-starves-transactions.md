@@ -1,6 +1,8 @@
 # With a cursor open, the Go client's transactions starve each other again
 
 Status: fixed
+Area: clients
+Severity: outage
 
 Found by an independent tester (a model), who was trying to break [the fix for a cursor that took the last connection](cursor-takes-last-connection.md).
 

@@ -1,6 +1,8 @@
 # With `MaxConns` 2, a call that is made while a cursor is open waits for ever
 
 Status: fixed
+Area: clients
+Severity: outage
 
 Found by an independent tester (a model), who was trying to break [the bound on transactions' connections](transactions-pass-max-conns.md).
 

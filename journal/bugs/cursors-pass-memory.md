@@ -1,6 +1,8 @@
 # Cursors that come to a large row take their writer far past `--memory`
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Found by an independent tester (a model). It needs no fault, and no limit is changed.
 

@@ -1,6 +1,8 @@
 # A tenant's cursors wait for each other for two minutes, and its reads are refused
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Found by an independent tester (a model), reading [the fix that bounds a cursor's later parts](cursors-pass-memory.md). It came with that fix. It needs no fault, and no limit is changed.
 

@@ -1,6 +1,8 @@
 # A resent COMMIT whose body was cut was told "rolled back", though it had committed
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

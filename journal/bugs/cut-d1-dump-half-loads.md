@@ -1,6 +1,8 @@
 # A D1 dump that was cut short stayed half loaded
 
 Status: fixed
+Area: imports
+Severity: loss
 
 **Found** by an independent tester (a model), with 1,200 of 2,000 rows left after the error.
 

@@ -1,6 +1,8 @@
 # A new store that is cut from the old group keeps slots sealed for as long as the cut lasts
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # A `backup restore` that is cut off after its upload leaves the tenant without its limits
 
 Status: fixed
+Area: backups
+Severity: minor
 
 Found by an independent tester (a model), by reading. The content is whole.
 

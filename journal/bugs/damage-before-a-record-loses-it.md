@@ -1,6 +1,8 @@
 # Damage earlier in a segment loses sound records that a takeover had counted
 
 Status: fixed
+Area: replication
+Severity: loss
 
 **Found by** an independent tester (a model), trying the [fix for unread logs](takeover-trusts-unread-log.md).
 

@@ -1,6 +1,8 @@
 # A flipped bit in a worker's temporary files was served, committed and stored
 
 Status: fixed
+Area: storage
+Severity: loss
 
 **Found by** an independent tester (a model).
 

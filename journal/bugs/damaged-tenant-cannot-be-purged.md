@@ -1,6 +1,8 @@
 # A tenant that can't be opened can be neither deleted nor purged
 
 Status: fixed
+Area: tenants
+Severity: refusal
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # A migration named as newer diesel names them runs after all that are named as older diesel does
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A dbmate migration with a dash after its number ran again after an import
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A migration with no BEGIN had its deferred foreign keys checked after each statement
 
 Status: fixed
+Area: migrations
+Severity: refusal
 
 **Found** by an independent tester (a model), with a goose file that renumbers a parent and then its child. It failed, and the tenant was stuck.
 

@@ -1,6 +1,8 @@
 # A deleted tenant outlived a retention that was lowered
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 **Found** by an independent tester (a model), who could still undelete it past its `kept_until`.
 

@@ -1,6 +1,8 @@
 # A deleted tenant is refused to an undelete up to a second before its retention ends
 
 Status: fixed
+Area: tenants
+Severity: refusal
 
 Found by a developer, when `TestUndelete` failed: with a retention of 1 s, an undelete 27 ms after the deletion got 404.
 

@@ -1,6 +1,8 @@
 # `describe` gives a table's old columns after its own transaction has changed them
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

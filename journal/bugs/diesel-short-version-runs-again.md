@@ -1,6 +1,8 @@
 # A migration that diesel has applied runs again, if its version is no timestamp
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

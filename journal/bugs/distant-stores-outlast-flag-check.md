@@ -1,6 +1,8 @@
 # A new worker's check of its flags passes unfinished if the stores are far away
 
 Status: fixed
+Area: cluster
+Severity: wrong
 
 An independent tester (a model) found it, while trying the last change to [the check for a foreign flag](foreign-flag-joins-two-clusters.md).
 

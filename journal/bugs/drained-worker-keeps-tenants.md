@@ -1,6 +1,8 @@
 # A drained worker takes tenants over and keeps them, and `node drain` calls it empty
 
 Status: fixed
+Area: cluster
+Severity: wrong
 
 An independent tester (a model) found it. It breaks this promise: a drain returns once the worker holds nothing, and keeps it empty.
 

@@ -1,6 +1,8 @@
 # A new migration is skipped if Drizzle applied the same text before the cluster's first migration
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model), who was trying to break [the earlier fix](drizzle-new-migration-skipped.md).
 

@@ -1,6 +1,8 @@
 # Drizzle's rows from before the first migration hold every tenant, if the files are named by timestamps
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 Found by an independent tester (a model), from [another's lead](../leads/order-and-lists.md).
 

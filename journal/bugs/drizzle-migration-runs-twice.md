@@ -1,6 +1,8 @@
 # A migration that Drizzle had applied ran again after an import
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A new migration was skipped if Drizzle had once applied the same text
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A file that Drizzle had applied ran again, because of the first migration's number
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model), who was trying to break [the count of migrations](../levels.md). No release had it. It took a gap in the files' numbers, or an index of one's own named `0007_`.
 

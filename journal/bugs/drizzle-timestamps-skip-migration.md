@@ -1,6 +1,8 @@
 # An early row of Drizzle's still skips a new migration, if the files are named by timestamps
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model), who was trying to break [the fix for numbered files](drizzle-early-row-skips-migration.md).
 

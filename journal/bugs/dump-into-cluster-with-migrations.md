@@ -1,6 +1,8 @@
 # A dump that was loaded into a migrated tenant never took the migrations that it lacked
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

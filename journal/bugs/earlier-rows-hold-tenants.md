@@ -1,6 +1,8 @@
 # Rows from before the cluster's first migration held tenants
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 **Found** by an independent tester (a model), who was trying to break [the count of migrations](../levels.md). No release had it. Flyway's `V1.1` didn't count as before `V1.3`.
 

@@ -1,6 +1,8 @@
 # A tenant with no migration yet could skip one by listing it
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** the developer (a model) who fixed [the same for tenants that have one](own-row-skips-migration.md).
 

@@ -1,6 +1,8 @@
 # Behind a gateway that echoes headers, a write would apply twice
 
 Status: fixed
+Area: clients
+Severity: loss
 
 An independent tester (a model) found it by reading [the fix for fast clocks](fast-clock-fails-nested-transactions.md), before any release had it. It was shown with mocks only.
 

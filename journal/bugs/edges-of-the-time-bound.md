@@ -1,6 +1,8 @@
 # Requests fail or run late at the edges of their 9 s
 
 Status: fixed
+Area: overload
+Severity: refusal
 
 Developers (models) noted these while checking the bounds on time:
 

@@ -1,6 +1,8 @@
 # Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model), from [another's lead](../leads/concurrent-and-large.md).
 

@@ -1,6 +1,8 @@
 # One blank reply from S3 erased a deleted tenant that should have been kept
 
 Status: fixed
+Area: storage
+Severity: loss
 
 **Found** by an independent tester (a model), with a mock S3 that answered one listing with an empty 200. The tenant's files were gone in seconds, and its undelete failed.
 

@@ -1,6 +1,8 @@
 # One blank reply from S3 gave a hollow backup that passed its check
 
 Status: fixed
+Area: backups
+Severity: loss
 
 **Found** by an independent tester (a model), by spoiling the listing of the heads, or of one tenant's files.
 

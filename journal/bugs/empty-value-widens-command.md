@@ -1,6 +1,8 @@
 # An empty token file ran as the admin, and some commands took an empty flag for none
 
 Status: fixed
+Area: access
+Severity: leak
 
 **Found** by an independent tester (a model), who deleted rows with what should have been a read-only token.
 

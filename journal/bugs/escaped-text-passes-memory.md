@@ -1,6 +1,8 @@
 # A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours
 
 Status: fixed
+Area: overload
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

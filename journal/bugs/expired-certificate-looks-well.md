@@ -1,6 +1,8 @@
 # The status says that all is well while a worker's certificate for clients has expired
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found** by an independent tester (a model), with [the requests that such a worker failed](one-bad-certificate-fails-requests.md), which are fixed.
 

@@ -1,6 +1,8 @@
 # Expiry cuts short an export, a fork or a restore of the past
 
 Status: fixed
+Area: tenants
+Severity: refusal
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it with a test. A point that was within the retention when the call began
 lost its files while they were being read, if that was slow or the retention was lowered. The call failed, and gave no wrong data.

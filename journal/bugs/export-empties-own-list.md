@@ -1,6 +1,8 @@
 # Exports and backups drop the rows of a tenant's own `libsql_migrations`, in a cluster that has no migrations
 
 Status: fixed
+Area: imports
+Severity: loss
 
 Found by an independent tester (a model), who was trying to break [the pin of that list](early-list-row-skips-migration.md).
 

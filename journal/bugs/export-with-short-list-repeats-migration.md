@@ -1,6 +1,8 @@
 # An export at a txid kept a short list, so its import took a migration twice
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** a reviewer of the code (a model), who then ran it.
 

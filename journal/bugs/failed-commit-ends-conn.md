@@ -1,6 +1,8 @@
 # After a `Commit` that fails, a `sql.Conn` fails every statement
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 Found by an independent tester (a model). It needs no fault. Nothing is lost.
 

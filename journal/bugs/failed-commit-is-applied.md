@@ -1,6 +1,8 @@
 # A `COMMIT` that had been applied could fail with `SQLITE_IOERR`
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 An independent tester (a model) found it, while trying the change that gives up on a hung disk's temporary files.
 

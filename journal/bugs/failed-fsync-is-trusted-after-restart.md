@@ -1,6 +1,8 @@
 # A record whose fsync had failed counted as on disk after the restart
 
 Status: fixed
+Area: replication
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A store forgets a hole that it failed to punch, so purged bytes stay on its disk
 
 Status: fixed
+Area: storage
+Severity: leak
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

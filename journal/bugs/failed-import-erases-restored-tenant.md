@@ -1,6 +1,8 @@
 # After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back
 
 Status: fixed
+Area: backups
+Severity: loss
 
 Found by an independent tester (a model), trying the [fix for a restore without files](rerun-restores-tenant-without-files.md).
 

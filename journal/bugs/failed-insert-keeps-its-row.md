@@ -1,6 +1,8 @@
 # An INSERT that failed its foreign key is committed anyway, after `PRAGMA defer_foreign_keys`
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # A node that had failed didn't exit while nobody read its log
 
 Status: fixed
+Area: operations
+Severity: outage
 
 **Found by** an independent tester (a model), by reading [the fix for a blocked standard error](blocked-stderr-stops-failover.md).
 

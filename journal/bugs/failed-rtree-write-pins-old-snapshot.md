@@ -1,6 +1,8 @@
 # After a failed R*Tree write, a stream outside any transaction reads old data, and can't write
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

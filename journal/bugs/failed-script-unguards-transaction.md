@@ -1,6 +1,8 @@
 # After a failed libsql-client-go script, the rest of its transaction commits statement by statement
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # A start that found its log damaged gave up the evidence before it had noted the damage
 
 Status: fixed
+Area: replication
+Severity: loss
 
 An independent tester (a model) found it, while trying [the fix for a missing first segment](lost-first-segment-passes-unnoticed.md).
 

@@ -1,6 +1,8 @@
 # The files of a large transaction that failed stay until the tenant is written again
 
 Status: fixed
+Area: storage
+Severity: minor
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it with a test. It breaks the promise that content leaves storage after the retention.
 

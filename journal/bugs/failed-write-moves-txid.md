@@ -1,6 +1,8 @@
 # After a failed write, `Paddock-Txid` names a later commit than the transaction's read shows
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 Found by an independent tester (a model), trying [the fix of that header](txid-names-unseen-commit.md). It needs no fault. Nothing is lost.
 

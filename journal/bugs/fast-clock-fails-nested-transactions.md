@@ -1,6 +1,8 @@
 # A client whose clock is wrong fails every deferred transaction that has a savepoint
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
 

@@ -1,6 +1,8 @@
 # A blind insert in a writer's first concurrent transaction conflicts with an ordinary one's
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

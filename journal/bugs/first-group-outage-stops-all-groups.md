@@ -1,6 +1,8 @@
 # While the first group of stores is down, no other group's tenants open or fail over
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it. The check for an old copy of storage brought it in: 0.2.0 passes. It breaks this promise: with two stores of
 a group down, only "its tenants can't open, fail over or checkpoint".

@@ -1,6 +1,8 @@
 # After a slow start, a worker gives up the first tenants that it opens
 
 Status: fixed
+Area: cluster
+Severity: minor
 
 A developer (a model) found it by looping the tests of tenants on busy cores. In three runs, some test's first statement got "this worker no longer writes the tenant". It was not seen on real processes, where the router would send the request again.
 

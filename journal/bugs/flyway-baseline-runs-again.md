@@ -1,6 +1,8 @@
 # A migration that Flyway's baseline covers runs, if its version ends in zeros
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

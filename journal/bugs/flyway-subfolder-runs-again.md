@@ -1,6 +1,8 @@
 # A migration that Flyway has applied runs again, if its file is in a subfolder named after a version
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

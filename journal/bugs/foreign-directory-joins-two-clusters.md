@@ -1,6 +1,8 @@
 # One node on another cluster's directory stops both clusters, if they share a secret
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 Found by an independent tester (a model).
 

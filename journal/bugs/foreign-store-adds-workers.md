@@ -1,6 +1,8 @@
 # One store on another cluster's directory adds that cluster's workers to this one
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 Found by an independent tester (a model), trying [the fix that lets nodes meet](standbys-that-never-met.md). It came with that fix. Nothing is lost, and SQL was answered throughout.
 

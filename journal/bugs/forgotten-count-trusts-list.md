@@ -1,6 +1,8 @@
 # Content from before the count's history is counted by a list that SQL may have changed
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 An independent tester (a model) found it, with random restores, skips and changes to `libsql_migrations`, checked against a model.
 

@@ -1,6 +1,8 @@
 # A worker that forwards cursors to slow clients passes `--memory`
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Found by an independent tester (a model). It needs no fault, and one tenant.
 

@@ -1,6 +1,8 @@
 # A write that is refused because the answer is full leaves its transaction open, and COMMIT stores the other half
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

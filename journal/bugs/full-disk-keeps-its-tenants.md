@@ -1,6 +1,8 @@
 # A writer with a full disk keeps its tenants, and fails their larger statements
 
 Status: fixed
+Area: overload
+Severity: refusal
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

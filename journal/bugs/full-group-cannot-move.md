@@ -1,6 +1,8 @@
 # Adding a group, the remedy for full stores, trips over files that only one store took
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # A new group that fills up during a move keeps its copies of purged tenants
 
 Status: fixed
+Area: storage
+Severity: leak
 
 **Found** by an independent tester (a model), who ran what [the fix for a stuck batch](purge-misses-waiting-batch.md) lists as not covered.
 

@@ -1,6 +1,8 @@
 # A writer's standbys don't take over once their logs are full
 
 Status: fixed
+Area: replication
+Severity: outage
 
 The simulation found it, with seed 12287, and developers (models) read the trace. The writer is cut off from storage, so it can't checkpoint, and its records fill its own log
 and both standbys'. Writes then get 429, "the log's backlog is full", and its tenants stay with it for as long as the cut lasts. The simulated logs hold 8 kB. A real one holds

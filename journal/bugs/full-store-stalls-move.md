@@ -1,6 +1,8 @@
 # One full store of the first group stalls a move of slots, and keeps slots sealed
 
 Status: fixed
+Area: storage
+Severity: outage
 
 Found by an independent tester (a model), who tried [the fix for a late map](late-map-brings-back-lost-history.md). That fix caused it, and no release has it.
 

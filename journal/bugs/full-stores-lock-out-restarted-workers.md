@@ -1,6 +1,8 @@
 # A worker that restarts while the stores are full refuses every token
 
 Status: fixed
+Area: access
+Severity: outage
 
 An independent tester (a model) found it.
 

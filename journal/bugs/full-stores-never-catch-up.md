@@ -1,6 +1,8 @@
 # After a restart, full stores can neither delete nor give slots to a new group
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

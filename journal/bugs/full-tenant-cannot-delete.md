@@ -1,6 +1,8 @@
 # A tenant at its size limit can't delete rows that have a full-text index
 
 Status: fixed
+Area: sql
+Severity: refusal
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

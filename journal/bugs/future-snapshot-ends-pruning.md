@@ -1,6 +1,8 @@
 # One run with a clock that was ahead stopped pruning until that date
 
 Status: fixed
+Area: backups
+Severity: minor
 
 **Found** by an independent tester (a model), with a snapshot dated a year ahead.
 

@@ -1,6 +1,8 @@
 # The Go client and the proxy took a gateway's error for "not applied"
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

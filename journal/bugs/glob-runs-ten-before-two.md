@@ -1,6 +1,8 @@
 # One file without a number makes `migrate add` run 10 before 2
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model). It needs no fault.
 

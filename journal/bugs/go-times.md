@@ -1,6 +1,8 @@
 # The Go client's times sorted and compared wrongly, and some didn't come back
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

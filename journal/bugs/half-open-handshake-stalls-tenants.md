@@ -1,6 +1,8 @@
 # A few seconds of connection resets stalled tenants for 30 s after the fault
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 An independent tester (a model) found it, in recorded histories. Nothing was lost.
 

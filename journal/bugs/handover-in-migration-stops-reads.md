@@ -1,6 +1,8 @@
 # A worker's clean stop during a long migration takes its tenant down until the migration has run again
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 Found by an independent tester (a model). One SIGTERM is enough. Nothing is lost.
 

@@ -1,6 +1,8 @@
 # Large answers that are kept for a resend can fill the memory for transactions
 
 Status: fixed
+Area: overload
+Severity: outage
 
 **Found by** an independent tester (a model), trying [the fix for streams that kept their room](rolled-back-streams-refuse-transactions.md). Nothing is lost.
 

@@ -1,6 +1,8 @@
 # With `--concurrent`, a transaction that reads back its own new id gets another's, and commits
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # One tenant with over about 36,000 files made restore-cluster fail
 
 Status: fixed
+Area: backups
+Severity: refusal
 
 **Found** by an independent tester (a model), with a week's checkpoints of a busy tenant.
 

@@ -1,6 +1,8 @@
 # An HTTP/1.0 request for an export or a long cursor got a chunked body
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A request that meets its own worker's disk just after it has hung may get no answer
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it. It breaks this promise: under one fault, every SQL request is answered within 10 s.
 It is what [an earlier fix](hung-disk-stays-ready.md) left.

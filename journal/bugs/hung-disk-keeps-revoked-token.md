@@ -1,6 +1,8 @@
 # A worker whose disk hangs goes on taking a token whose revocation it missed
 
 Status: fixed
+Area: access
+Severity: leak
 
 An independent tester (a model) found it. It breaks this promise: a retired key, an old admin token or a revoked named token works at a worker that wasn't told only until that worker reaches storage.
 

@@ -1,6 +1,8 @@
 # A worker whose disk hangs stays ready, and leaves requests unanswered
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # A write to the spill file or the disk cache that alone hangs is never noticed
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it, on real processes. It breaks these promises: a worker whose disk hangs fails `/readyz` and gives up its tenants, and every request is answered within 10 s.
 

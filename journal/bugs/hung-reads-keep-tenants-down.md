@@ -1,6 +1,8 @@
 # A worker whose disk finishes no read keeps its tenants, and the status is well
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # A read of a temporary file that hangs is never noticed
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it, on real processes. It breaks these promises: a worker whose disk takes 5 s over a read fails `/readyz` and gives up its tenants, and every request is answered within 10 s.
 

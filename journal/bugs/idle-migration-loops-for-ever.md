@@ -1,6 +1,8 @@
 # A migration that changed no page ran for ever
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 **Found** by an independent tester (a model), who was trying to break [the count of migrations](../levels.md). No release had it. The tenant had listed it by hand, and then answered only 503.
 

@@ -1,6 +1,8 @@
 # An import of an export skipped migrations on the word of a tool that its tenant no longer believed
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model), by reading.
 

@@ -1,6 +1,8 @@
 # An import from standard input lost the commits in a live -wal file
 
 Status: fixed
+Area: imports
+Severity: loss
 
 **Found** by an independent tester (a model), with `tenant import NAME - < FILE`. It exited 0 with 1 row of 100.
 

@@ -1,6 +1,8 @@
 # A token that may only create tenants sets their limits
 
 Status: fixed
+Area: access
+Severity: leak
 
 Found by an independent tester (a model), reading [the fix that gives an import its limits](cut-restore-loses-limits.md). It came with that fix.
 

@@ -1,6 +1,8 @@
 # Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 Found by an independent tester (a model), who was trying to break [the fix for blind writes](blind-writes-conflict.md).
 

@@ -1,6 +1,8 @@
 # A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile
 
 Status: fixed
+Area: tenants
+Severity: loss
 
 Found by an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found** by an independent tester (a model), in [a trial of echoed stamps](../leads/temporary-files-and-mixed-clusters.md).
 

@@ -1,6 +1,8 @@
 # `retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found by** a reviewer of the causes (a model).
 

@@ -1,6 +1,8 @@
 # One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http
 
 Status: fixed
+Area: clients
+Severity: leak
 
 **Found by** an independent tester (a model).
 

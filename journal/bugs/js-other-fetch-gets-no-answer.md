@@ -1,6 +1,8 @@
 # With another fetch, retryingFetch applied each write and reported 504
 
 Status: fixed
+Area: clients
+Severity: loss
 
 **Found** by an independent tester (a model), with cross-fetch, while trying to break [the timeout's fix](js-send-timeout.md). No release had it.
 

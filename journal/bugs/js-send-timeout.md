@@ -1,6 +1,8 @@
 # `retryingFetch` gave up a send that was still moving after 45 s, and repeated it
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # retryingFetch never resent a large request that a gateway had swallowed
 
 Status: fixed
+Area: clients
+Severity: outage
 
 **Found** by an independent tester (a model), while trying to break [the timeout's fix](js-send-timeout.md). No release had it.
 

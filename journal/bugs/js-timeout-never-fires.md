@@ -1,6 +1,8 @@
 # On Node 20, `sendTimeoutMs` never fired once garbage had been collected
 
 Status: fixed
+Area: clients
+Severity: outage
 
 **Found by** an independent tester (a model).
 

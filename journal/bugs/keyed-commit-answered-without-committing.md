@@ -1,6 +1,8 @@
 # A keyed transaction's COMMIT is answered "ok" but never runs, if its BEGIN's request released a savepoint
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # A read that opens a transaction doesn't ignore its key, and gets an old answer under a new txid
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

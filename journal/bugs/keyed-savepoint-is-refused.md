@@ -1,6 +1,8 @@
 # A keyed transaction that begins with `SAVEPOINT` gets 400
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model), who saw it once. A developer (a model) then showed it in a test of the engine.
 

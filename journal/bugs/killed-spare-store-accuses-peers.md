@@ -1,6 +1,8 @@
 # An upgraded spare store that is killed as its group is added takes its peers for lost
 
 Status: fixed
+Area: storage
+Severity: outage
 
 Found by an independent tester (a model), who tried [the fix for such stores](upgraded-spare-store-accuses-peers.md), in 4 of 5 aimed runs and none of 12 others. No release has it.
 

@@ -1,6 +1,8 @@
 # On lagging links, SQL that reads pages from storage is cut off
 
 Status: fixed
+Area: storage
+Severity: refusal
 
 An independent tester (a model) found it, on real processes. No release had it. It breaks the promise that the 10 s omit the SQL's own time and its page reads.
 

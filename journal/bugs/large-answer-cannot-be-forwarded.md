@@ -1,6 +1,8 @@
 # An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer
 
 Status: fixed
+Area: sql
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # One batch within `request_bytes` takes a worker far past `--memory`
 
 Status: fixed
+Area: overload
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

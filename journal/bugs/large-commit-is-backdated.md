@@ -1,6 +1,8 @@
 # A large commit was dated before its upload, so a fork or restore to an earlier time contained it
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

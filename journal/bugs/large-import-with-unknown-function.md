@@ -1,6 +1,8 @@
 # An import of over 256 MiB with an index on an unknown function was accepted
 
 Status: fixed
+Area: imports
+Severity: wrong
 
 **Found** by an independent tester (a model), whose table then took no row.
 

@@ -1,6 +1,8 @@
 # A tenant's large `libsql_migrations` takes its worker past `--memory`
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

@@ -1,6 +1,8 @@
 # A restore that differs in more pages than its writer has room for never succeeds
 
 Status: fixed
+Area: tenants
+Severity: refusal
 
 Found by an independent tester (a model). docs/data.md says that a restore brings back any point within the retention as one commit, and names
 no limit on its size. `migrate roll-back` uses the same restore.

@@ -1,6 +1,8 @@
 # A writer whose uploads are far too slow never steps aside while its tenant's writes are large
 
 Status: fixed
+Area: replication
+Severity: outage
 
 Found by an independent tester (a model), trying the [fix for a worker's own uploads](own-upload-maroons-worker.md). It brings back half of [an earlier bug](marooning-has-gaps.md).
 

@@ -1,6 +1,8 @@
 # A request's last attempt hid why it had been refused
 
 Status: fixed
+Area: operations
+Severity: minor
 
 **Found** by a developer (a model), who looped the end-to-end tests on loaded cores, with random delays in fsyncs.
 

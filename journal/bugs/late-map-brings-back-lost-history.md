@@ -1,6 +1,8 @@
 # A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost
 
 Status: fixed
+Area: storage
+Severity: loss
 
 Found by a developer (a model), as one failure of `TestNoSlotMovesIntoAHistoryThatWasGivenUp` in five runs of the package under load. Another found the cause, and the rest by reading.
 It is what was left of [an earlier bug](readded-group-brings-back-lost-history.md).

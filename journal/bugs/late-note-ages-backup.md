@@ -1,6 +1,8 @@
 # A resent note of a backup could put back an older time and schedule
 
 Status: fixed
+Area: backups
+Severity: minor
 
 **Found by** a developer (a model), by reading.
 

@@ -1,6 +1,8 @@
 # A restarted coordinator waited 30 s for an etcd cluster that was gone
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 **Found by** a developer who measured how near the trials come to their bounds. In `TestEveryFaultOnEveryRole/coordinator`, on starved cores, redundancy took 23 and 26 s after one fault, in 2 runs of 5. It usually takes under a second, and the limit is 30 s.
 Restarting the coordinators in turn, twice each within a second, repeated it in 2 faults of 196. No request failed for it.

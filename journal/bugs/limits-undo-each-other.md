@@ -1,6 +1,8 @@
 # Two `tenant limits` commands undo each other
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it with a test. Both succeeded, and the first one's limit was gone.
 

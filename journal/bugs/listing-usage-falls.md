@@ -1,6 +1,8 @@
 # A listing's usage fell
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found** once by the verifier, as a tenant changed writer, and documented in place of a fix. An independent tester (a model) then made it repeat, by cutting a writer and one store from the other two.
 

@@ -1,6 +1,8 @@
 # A failed fsync in the log's upkeep is put off
 
 Status: fixed
+Area: replication
+Severity: loss
 
 **Found by** an independent tester (a model), by reading.
 

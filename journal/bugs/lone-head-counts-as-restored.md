@@ -1,6 +1,8 @@
 # A head that reached only one store counts as restored
 
 Status: fixed
+Area: backups
+Severity: loss
 
 An independent tester (a model) found it by reading. It was not seen on real processes.
 

@@ -1,6 +1,8 @@
 # An ORM's table rebuild deleted the rows of child tables
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found** by an independent tester (a model). `prisma db push` added a column to `Account`, said that all was in sync, and `Entry` was empty. Kysely's migrator did the same. 0.2.0 had it.
 

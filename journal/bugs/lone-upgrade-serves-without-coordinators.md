@@ -1,6 +1,8 @@
 # A worker that is upgraded alone serves, if the coordinators are silent for 3 s as it starts
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 Found by an independent tester (a model), trying the [fix for a rolling upgrade](rolling-upgrade-stops-tenants.md). No commit was lost or doubled, in two runs under load.
 

@@ -1,6 +1,8 @@
 # A worker that has heard of no other fails requests while it lacks storage
 
 Status: fixed
+Area: storage
+Severity: outage
 
 The simulation found it, with seed 331. Developers (models) then [changed the simulation](../promises.md#tests-that-were-changed-late) so that every worker learns the fleet at its start,
 as it does from a coordinator. Without that, the first worker knows no other home for a cold tenant. Cut off from the stores, it answers 503, though others could serve.

@@ -1,6 +1,8 @@
 # A migration that outlasted the idle time never ended
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 **Found by** an independent tester (a model).
 

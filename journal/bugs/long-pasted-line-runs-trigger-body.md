@@ -1,6 +1,8 @@
 # A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant
 
 Status: fixed
+Area: clients
+Severity: loss
 
 **Found by** an independent tester (a model), who was trying to break [the fix of pastes](shell-paste-alters-text.md).
 

@@ -1,6 +1,8 @@
 # One long read, or a cursor that is read slowly, gets its tenant's writes refused
 
 Status: fixed
+Area: overload
+Severity: refusal
 
 Found by an independent tester (a model), trying the [pool for receipts](receipts-pass-memory.md). It needs no fault. It breaks these promises:
 

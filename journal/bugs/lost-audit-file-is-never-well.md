@@ -1,6 +1,8 @@
 # A lost file of the audit log keeps the status at "not redundant", with no remedy
 
 Status: fixed
+Area: operations
+Severity: minor
 
 An independent tester (a model) found it. The fix for [damaged packs](redundant-with-damaged-packs.md) brought it in. It takes damage to every copy of one file, and breaks this promise:
 `redundant` means that one more failure loses and blocks nothing, and `status --wait` returns once that holds.

@@ -1,6 +1,8 @@
 # A log's first segment could go missing unnoticed, and its tenants' commits with it
 
 Status: fixed
+Area: replication
+Severity: loss
 
 **Found by** an independent tester (a model), by reading. A developer (a model) showed it on the real program.
 

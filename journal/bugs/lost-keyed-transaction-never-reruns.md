@@ -1,6 +1,8 @@
 # A keyed transaction that is lost to a move uses up its key, and can never be run again
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # Without its `temp/` folder, a worker failed larger statements until it was restarted
 
 Status: fixed
+Area: operations
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

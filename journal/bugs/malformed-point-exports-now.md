@@ -1,6 +1,8 @@
 # An export with a malformed point gave the present
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found** by an independent tester (a model), with `?at_txid=1;`.
 

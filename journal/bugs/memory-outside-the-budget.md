@@ -1,6 +1,8 @@
 # Some memory is outside any budget
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Developers (models) saw a worker with `--memory 512MB` killed in a cgroup of that size, under `paddock bench overload --via any --cores 4 --tenants 2000 --times 3 --duration 15s`.
 Open tenants and the check of an imported file were counted nowhere. A developer (a model) then tried other loads, and found two more causes.

@@ -1,6 +1,8 @@
 # A migration that outgrows its writer's room starts again for ever, and its tenant stays down
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 Found by an independent tester (a model). It breaks this promise of docs/migrations.md: when a migration fails on a tenant, that tenant
 stays as it was, keeps serving, and is listed by `paddock migrate status` and `paddock status`.

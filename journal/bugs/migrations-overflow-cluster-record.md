@@ -1,6 +1,8 @@
 # 600 KB of `<` in migrations overflowed the cluster record
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 **Found by** an independent tester (a model).
 

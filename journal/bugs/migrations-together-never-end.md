@@ -1,6 +1,8 @@
 # Migrations that each fit their worker refuse each other for ever, and their tenants stay down
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 Found by an independent tester (a model), trying the [fix for a migration on a tight disk](tight-disk-loops-migration.md). It needs no fault, and no tight disk.
 

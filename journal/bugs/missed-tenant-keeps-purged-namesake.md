@@ -1,6 +1,8 @@
 # A tenant that a backup missed was given its purged namesake's books
 
 Status: fixed
+Area: backups
+Severity: leak
 
 **Found** by an independent tester (a model), with a name that was purged and created again, and a file that storage then lost.
 

@@ -1,6 +1,8 @@
 # A tenant that a run had missed was restored from an older state, without a word
 
 Status: fixed
+Area: backups
+Severity: wrong
 
 **Found** by an independent tester (a model), with `export`, `restore` and `restore-cluster`.
 

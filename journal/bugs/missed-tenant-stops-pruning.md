@@ -1,6 +1,8 @@
 # If the day's first run missed a tenant, nothing was pruned that day
 
 Status: fixed
+Area: backups
+Severity: minor
 
 **Found** by an independent tester (a model), with twelve days of snapshots.
 

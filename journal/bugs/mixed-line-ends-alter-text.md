@@ -1,6 +1,8 @@
 # A comment's line end changed quoted text
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model), in a script and in a migration. With one CRLF after a comment, a quoted CRLF was stored as LF.
 

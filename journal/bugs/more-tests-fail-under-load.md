@@ -1,6 +1,8 @@
 # More tests failed on a busy machine
 
 Status: fixed
+Area: tests
+Severity: minor
 
 A developer (a model) found them by running the tests again and again under the race detector, with several busy threads a core. No limit on time was changed.
 

@@ -1,6 +1,8 @@
 # A new group's own fetches overload an idle old group, and each refusal starts the batch again
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

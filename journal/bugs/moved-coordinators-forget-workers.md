@@ -1,6 +1,8 @@
 # Workers that are down while the coordinators move are forgotten
 
 Status: fixed
+Area: cluster
+Severity: minor
 
 **Found** by an independent tester (a model), with one worker down. [That form is fixed](foreign-directory-joins-two-clusters.md), and this is what is left.
 

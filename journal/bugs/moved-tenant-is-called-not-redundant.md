@@ -1,6 +1,8 @@
 # The status says not redundant just after an ordinary move
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found by** the simulation, with seed 15273, which a developer (a model) ran.
 

@@ -1,6 +1,8 @@
 # With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 Found by an independent tester (a model), who was trying to break [the fix for a returning worker](returning-worker-wakes-old-schema.md).
 

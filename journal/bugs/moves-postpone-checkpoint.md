@@ -1,6 +1,8 @@
 # Each move restarts the checkpoint timer, so a commit may never reach storage
 
 Status: fixed
+Area: replication
+Severity: minor
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

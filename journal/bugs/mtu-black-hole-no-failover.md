@@ -1,6 +1,8 @@
 # A writer whose link drops only large packets is never replaced
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # One named argument overwrote another
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A rollback's dry run succeeded with a token that couldn't roll back
 
 Status: fixed
+Area: migrations
+Severity: minor
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A neighbour's `PRAGMA foreign_keys = OFF` makes another tenant's DELETE fail with `SQLITE_AUTH`
 
 Status: fixed
+Area: sql
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

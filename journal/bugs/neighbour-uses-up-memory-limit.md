@@ -1,6 +1,8 @@
 # A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail
 
 Status: fixed
+Area: overload
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # `migrate add` passes over files that lie two folders down, and succeeds
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model). It needs no fault.
 

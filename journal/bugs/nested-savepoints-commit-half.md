@@ -1,6 +1,8 @@
 # After a failed script with nested savepoints, later statements committed one by one
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), by reading.
 

@@ -1,6 +1,8 @@
 # After the secret was replaced, the next plan wrote the leaked one back
 
 Status: fixed
+Area: access
+Severity: leak
 
 **Found** by an independent tester (a model), following the manual's steps for a leak.
 

@@ -1,6 +1,8 @@
 # An old copy of the bucket is taken for the original
 
 Status: fixed
+Area: storage
+Severity: loss
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

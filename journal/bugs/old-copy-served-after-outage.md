@@ -1,6 +1,8 @@
 # After an outage, running workers take writes on an old copy of storage for seconds
 
 Status: fixed
+Area: storage
+Severity: loss
 
 An independent tester (a model) found it, in the fix for [an old copy of storage](old-copy-of-storage-accepted.md). It breaks these promises: a client sees its own acknowledged writes; and a
 worker "holds storage to its own mark and other workers' at its start, after an outage, and every 2 s". The guarantees excuse only a swap with no outage, for 2 s.

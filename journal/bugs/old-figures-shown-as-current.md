@@ -1,6 +1,8 @@
 # During an outage, the dashboard shows old or invented figures as current
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe.
 

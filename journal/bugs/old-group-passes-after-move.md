@@ -1,6 +1,8 @@
 # After a move of slots, an old copy of a later group of stores is served, and the status is well
 
 Status: fixed
+Area: storage
+Severity: loss
 
 Found by an independent tester (a model). It is what is left of [an earlier bug](old-later-group-is-served.md).
 

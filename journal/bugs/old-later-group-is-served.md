@@ -1,6 +1,8 @@
 # Running workers serve an old copy of a later group of stores, and their writes end the alarm
 
 Status: fixed
+Area: storage
+Severity: loss
 
 An independent tester (a model) found it, in the fix for [an old copy of storage](old-copy-of-storage-accepted.md). It breaks these promises: a client sees its own acknowledged writes; and a
 worker "holds storage to its own mark and other workers' at its start, after an outage, and every 2 s".

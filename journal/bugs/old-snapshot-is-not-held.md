@@ -1,6 +1,8 @@
 # `backup restore` from before a bad migration runs that migration again
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model). It needs no fault.
 

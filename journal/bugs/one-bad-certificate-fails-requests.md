@@ -1,6 +1,8 @@
 # One worker's bad certificate failed requests that the others would have served
 
 Status: fixed
+Area: clients
+Severity: outage
 
 An independent tester (a model) found it.
 

@@ -1,6 +1,8 @@
 # One tenant with a damaged file stopped the backup of every tenant
 
 Status: fixed
+Area: backups
+Severity: outage
 
 **Found** by an independent tester (a model), by damaging one file on all three stores.
 

@@ -1,6 +1,8 @@
 # One tenant's own SQL stopped a rollback for the whole cluster
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 **Found by** an independent tester (a model).
 

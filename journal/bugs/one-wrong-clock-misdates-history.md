@@ -1,6 +1,8 @@
 # One worker's wrong clock misdates commits, so a restore to a time gives wrong data
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

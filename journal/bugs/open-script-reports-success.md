@@ -1,6 +1,8 @@
 # The Go client reported success for a script that it had rolled back
 
 Status: fixed
+Area: clients
+Severity: loss
 
 **Found by** an independent tester (a model): `DB.Script` with `BEGIN` and no `COMMIT` returned nil, and applied nothing. The shell calls that an error.
 

@@ -1,6 +1,8 @@
 # A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused
 
 Status: fixed
+Area: overload
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # An idle tenant whose lease nobody holds fails every backup
 
 Status: fixed
+Area: backups
+Severity: outage
 
 Found by an independent tester (a model), first amid power cuts and old disks, and then with the steps below.
 

@@ -1,6 +1,8 @@
 # While one group of stores is down, tenants of a healthy group get 429 from a log that is under half live
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

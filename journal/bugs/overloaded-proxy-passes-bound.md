@@ -1,6 +1,8 @@
 # Through the proxy, requests to an overloaded cluster wait for over 10 s
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Developers (models) measured 13.9 s, and later 10.4 s, with `paddock bench overload --cores 2 --duration 14s --tenants 1000 --times 10 --via proxy`. The proxy promises 10 s.
 

@@ -1,6 +1,8 @@
 # After a request that was too large, an id of stored SQL ran its earlier text
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found** by an independent tester (a model), who was trying to break [the fix for a refused `store_sql`](refused-store-sql-runs-old-text.md). No release had it.
 

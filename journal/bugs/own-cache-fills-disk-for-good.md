@@ -1,6 +1,8 @@
 # A worker's own cache takes its log's room, and then keeps it from starting
 
 Status: fixed
+Area: operations
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # On a busy worker, a tenant's own short queries keep its long statement from ever running
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Found by an independent tester (a model), trying [the fix for equal shares](cpu-shares-are-unequal.md). It needs no fault. Nothing is lost. Release 0.2.0 doesn't have it.
 

@@ -1,6 +1,8 @@
 # A tenant that listed a future migration never took it
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** a reviewer of the code (a model), who then ran it.
 

@@ -1,6 +1,8 @@
 # A worker's own uploads maroon it, on a link that carried them before
 
 Status: fixed
+Area: storage
+Severity: outage
 
 Found by an independent tester (a model), trying the [fix for slow uplinks](marooning-has-gaps.md).
 

@@ -1,6 +1,8 @@
 # --at-txid 0100 restored txid 64
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found** by an independent tester (a model), with `tenant restore`.
 

@@ -1,6 +1,8 @@
 # Text that is pasted while the shell's prompt runs a statement is cut or altered, and runs
 
 Status: fixed
+Area: clients
+Severity: loss
 
 Found by an independent tester (a model), who was trying to break [the fix of pastes](shell-paste-alters-text.md).
 

@@ -1,6 +1,8 @@
 # After a writer's short pause, a SELECT that is reading pages gets 504
 
 Status: fixed
+Area: replication
+Severity: refusal
 
 **Found** by an independent tester (a model), who tried [what another fix left](lag-cuts-off-page-reads.md). It is a regression: 0.2.0 answers this request.
 

@@ -1,6 +1,8 @@
 # A Go client that has stood still for 15 s takes its healthy worker for silent
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 Found by an independent tester (a model). Nothing is lost.
 

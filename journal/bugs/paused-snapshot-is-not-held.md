@@ -1,6 +1,8 @@
 # `backup restore` from before a paused migration isn't held, and takes it at `resume`
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model), who was trying to break [the fix of old snapshots](old-snapshot-is-not-held.md). It needs no fault.
 

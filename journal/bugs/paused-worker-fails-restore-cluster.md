@@ -1,6 +1,8 @@
 # One paused worker fails `restore-cluster`, which then advises a purge
 
 Status: fixed
+Area: backups
+Severity: refusal
 
 Found by an independent tester (a model), trying the [fix for a restore without files](rerun-restores-tenant-without-files.md). Nothing is lost, and the next run succeeds.
 

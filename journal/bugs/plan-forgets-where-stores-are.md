@@ -1,6 +1,8 @@
 # A plan may move two stores of a group, if it is to hosts that they once had
 
 Status: fixed
+Area: operations
+Severity: outage
 
 Found by an independent tester (a model), reading the guard.
 

@@ -1,6 +1,8 @@
 # A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished
 
 Status: fixed
+Area: clients
+Severity: loss
 
 **Found by** an independent tester (a model).
 

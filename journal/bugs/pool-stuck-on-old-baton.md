@@ -1,6 +1,8 @@
 # A pooled connection kept a baton that no worker would take, and failed for good
 
 Status: fixed
+Area: clients
+Severity: outage
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # The proxy sent `Access-Control-Allow-Origin` twice on Hrana's version checks
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

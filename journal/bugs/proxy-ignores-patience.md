@@ -1,6 +1,8 @@
 # The proxy dropped `Paddock-Patience`
 
 Status: fixed
+Area: clients
+Severity: minor
 
 **Found by** an independent tester (a model).
 

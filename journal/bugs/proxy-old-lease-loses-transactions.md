@@ -1,6 +1,8 @@
 # A proxy that knew a deleted tenant loses the transactions of its namesake
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # The proxy resent an admin call that had an `Idempotency-Key` and no body
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # Pruning deleted files that Paddock never wrote
 
 Status: fixed
+Area: backups
+Severity: loss
 
 **Found** by an independent tester (a model), in a directory that already had `files/` and `snapshots/`.
 

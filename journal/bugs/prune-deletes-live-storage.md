@@ -1,6 +1,8 @@
 # Pruning a place that was also the cluster's storage deleted the live tenants' files
 
 Status: fixed
+Area: backups
+Severity: loss
 
 **Found** by an independent tester (a model), by giving both the same S3 URL.
 

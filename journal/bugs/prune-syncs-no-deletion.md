@@ -1,6 +1,8 @@
 # After a prune of a directory, a power cut can bring back a snapshot without its files
 
 Status: fixed
+Area: backups
+Severity: loss
 
 An independent tester (a model) found it by reading. No power cut was made to show it.
 

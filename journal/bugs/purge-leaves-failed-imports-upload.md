@@ -1,6 +1,8 @@
 # A purge left the late upload of an import that had failed and been repeated
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 **Found** by an independent tester (a model), who was trying to break [the narrower sweeps](empty-listing-erases-deleted-tenant.md). No release had it.
 

@@ -1,6 +1,8 @@
 # A purge leaves the files that an interrupted `restore-cluster` stored under the name
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 Found by an independent tester (a model), by reading. It showed on stores and in a bucket, in 3 runs of 3.
 

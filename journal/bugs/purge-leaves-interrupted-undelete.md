@@ -1,6 +1,8 @@
 # A purge left the files of an interrupted undelete
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 **Found** by an independent tester (a model), by killing the worker after the copy's upload.
 

@@ -1,6 +1,8 @@
 # A purged tenant stays on a new group's stores if another group is added during a stuck move
 
 Status: fixed
+Area: storage
+Severity: leak
 
 Found by an independent tester (a model), who tried [the fix for a purge in a stuck batch](purge-misses-waiting-batch.md). By its code, 0.2.0 has it too.
 

@@ -1,6 +1,8 @@
 # A purged tenant stays on the new group's stores for as long as its batch is stuck
 
 Status: fixed
+Area: storage
+Severity: leak
 
 Found by an independent tester (a model), who tried [the fix for a late map](late-map-brings-back-lost-history.md). That fix caused it, and no release has it.
 

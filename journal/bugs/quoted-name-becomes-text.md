@@ -1,6 +1,8 @@
 # A quoted name of a missing column was read as text
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found** by an independent tester (a model). drizzle-kit's rebuild for a renamed column says `SELECT "full_name" FROM users` before that column exists. `dry-run` and `add` succeeded, and every tenant's names became the word `full_name`. On a tenant that lacked a column, Kysely's `delete … where "deleted_at" is not null` took every row. A libSQL file refuses both. 0.2.0 had it.
 

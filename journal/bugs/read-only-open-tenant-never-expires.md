@@ -1,6 +1,8 @@
 # A tenant that is kept open by reads alone never expires its history
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # A group that is added again, after storage has gone back, replaces new commits with those that were given up
 
 Status: fixed
+Area: storage
+Severity: loss
 
 Found by an independent tester (a model), going on with an old copy as the manual says.
 

@@ -1,6 +1,8 @@
 # Rebuilding one table let a migration commit rows that break another's deferred key
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model), who was trying to break the fix of [rebuilds](rebuild-deletes-children.md). No release had it.
 

@@ -1,6 +1,8 @@
 # A table rebuild in a migration deleted the rows of child tables
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model), with files as drizzle-kit and dbmate write them. `migrate add` exited 0, and none of three `lines` was left after `invoices` had been rebuilt.
 

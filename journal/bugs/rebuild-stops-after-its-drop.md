@@ -1,6 +1,8 @@
 # A rebuild was refused its last step, and left the table missing
 
 Status: fixed
+Area: sql
+Severity: outage
 
 **Found** by an independent tester (a model). It sent `PRAGMA legacy_alter_table=ON`, a table called `new`, the copy, the old table's drop and the rename of `new`, each on a stream of its own. A trigger on an unrelated table had `NEW.amount`. The rename was refused, so the table was missing, and its rows were in `new` alone. The same went for a table `tmp` and a view with that alias. Release 0.2.0 finishes that rebuild.
 

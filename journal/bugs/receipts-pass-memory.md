@@ -1,6 +1,8 @@
 # While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's
 
 Status: fixed
+Area: overload
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # Creating a purged tenant's name again left its late upload in the bucket
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 **Found** by an independent tester (a model), with an upload only 10 s late.
 

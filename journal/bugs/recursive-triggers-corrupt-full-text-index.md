@@ -1,6 +1,8 @@
 # A neighbour that leaves `recursive_triggers` off corrupts the full-text index of a tenant that turns it on
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

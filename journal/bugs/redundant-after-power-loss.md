@@ -1,6 +1,8 @@
 # After a power cut, the status says redundant while a tenant can't be served
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

@@ -1,6 +1,8 @@
 # The status says redundant while a tenant can't be served, once all but one of its dead workers are removed
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 An independent tester (a model) found it. It breaks this promise: `redundant` means that one more failure loses and blocks nothing.
 

@@ -1,6 +1,8 @@
 # The status said `redundant` while tenants had lost their template's files
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found by** an independent tester (a model), as a lead.
 

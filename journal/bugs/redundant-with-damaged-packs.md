@@ -1,6 +1,8 @@
 # The status said "All is well" while a store had lost its files
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 An independent tester (a model) found it in 0.2.0. It broke the promise that one store of a group may come back with an old, damaged or
 empty disk, if the cluster is `redundant` between losses.

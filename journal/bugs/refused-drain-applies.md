@@ -1,6 +1,8 @@
 # The drain of a worker that was down got 409, and applied
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found by** a reviewer of the causes (a model).
 

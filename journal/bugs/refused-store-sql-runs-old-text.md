@@ -1,6 +1,8 @@
 # A refused request is told that its SQL was stored, and the id then runs the old text
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # After a refused upload, the next request on that connection fails, even another client's
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

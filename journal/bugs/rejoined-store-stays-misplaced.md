@@ -1,6 +1,8 @@
 # The status calls a store misplaced after its group has its directories again
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 Found by an independent tester (a model). By its code, 0.2.0 has it too.
 

@@ -1,6 +1,8 @@
 # A released tenant answered no read until its migration ended
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # After a nested transaction's RELEASE, a concurrent transaction gets the same rowid, even with AUTOINCREMENT
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 Found by an independent tester (a model), whose load had conflicts among blind inserts with no fault.
 

@@ -1,6 +1,8 @@
 # The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A released import took writes before its migrations, which then converted them
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model), who was trying to break [the count of migrations](../levels.md). No release had it. An acknowledged 500 became 50,000.
 

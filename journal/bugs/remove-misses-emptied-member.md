@@ -1,6 +1,8 @@
 # `node remove` gave up a tenant's last copy without consent
 
 Status: fixed
+Area: replication
+Severity: loss
 
 An independent tester (a model) found it in 0.2.0.
 

@@ -1,6 +1,8 @@
 # A replaced node's old process can be accepted again
 
 Status: fixed
+Area: cluster
+Severity: wrong
 
 Developers (models) reasoned it out, and it has been in the guarantees since 0.1.0.
 

@@ -1,6 +1,8 @@
 # A replaced writer served a transaction's new reads, to a revoked token
 
 Status: fixed
+Area: access
+Severity: leak
 
 **Found by** an independent tester (a model). The guarantees had stated it as an exception.
 

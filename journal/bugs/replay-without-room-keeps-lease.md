@@ -1,6 +1,8 @@
 # A worker with no room to replay a tenant's log keeps the tenant, and never serves it
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

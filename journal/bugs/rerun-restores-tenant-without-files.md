@@ -1,6 +1,8 @@
 # After a failed import of a name, `restore-cluster` can succeed without that tenant's files
 
 Status: fixed
+Area: backups
+Severity: loss
 
 Found by an independent tester (a model), by reading. The backup keeps the data, but nothing says that the new cluster lacks it.
 

@@ -1,6 +1,8 @@
 # A resend waits 5 s for its own first send's transaction, and then ends it
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

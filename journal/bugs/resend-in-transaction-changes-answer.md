@@ -1,6 +1,8 @@
 # A resent statement that rolled back its transaction doesn't get its first answer
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

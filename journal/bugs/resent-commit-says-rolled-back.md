@@ -1,6 +1,8 @@
 # A COMMIT that is resent without a key is told "rolled back, run it again", though it committed
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # A restore that had applied could be answered `OUT_OF_RANGE`
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found by** an independent tester (a model), by reading. It was shown in a test, and not on the real program.
 

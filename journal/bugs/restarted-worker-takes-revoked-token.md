@@ -1,6 +1,8 @@
 # A worker that missed a revocation, and restarts while storage is down, takes the revoked token
 
 Status: fixed
+Area: access
+Severity: leak
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

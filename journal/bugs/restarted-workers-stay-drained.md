@@ -1,6 +1,8 @@
 # After a clean stop, workers that start without coordinators take each other for drained
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 An independent tester (a model) found it. It breaks these promises: a dead coordinator holds up no commit, and restarts go on while all coordinators are down. Nothing is lost.
 

@@ -1,6 +1,8 @@
 # `restore-cluster` ends the snapshot's sweep of migrations before its tenants are there
 
 Status: fixed
+Area: migrations
+Severity: minor
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it on real processes.
 

@@ -1,6 +1,8 @@
 # `restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did
 
 Status: fixed
+Area: backups
+Severity: wrong
 
 Independent testers (models) saw the third, and suspected the others from the code. A developer (a model) showed them on real processes.
 

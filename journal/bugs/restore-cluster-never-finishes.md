@@ -1,6 +1,8 @@
 # A `restore-cluster` that can't restore one name never finishes, and the status never clears
 
 Status: fixed
+Area: backups
+Severity: outage
 
 Found by an independent tester (a model). Nothing is lost, and the other tenants are served.
 

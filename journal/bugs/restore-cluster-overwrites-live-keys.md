@@ -1,6 +1,8 @@
 # After one blank listing, restore-cluster replaced a live cluster's keys
 
 Status: fixed
+Area: backups
+Severity: loss
 
 **Found** by an independent tester (a model), by running it against the live cluster. A retired key's token worked again.
 

@@ -1,6 +1,8 @@
 # restore-cluster reported success and restored nothing, where the tenants had been deleted
 
 Status: fixed
+Area: backups
+Severity: wrong
 
 **Found** by an independent tester (a model), after purging three tenants.
 

@@ -1,6 +1,8 @@
 # `restore-cluster` brings back tokens that were revoked since the snapshot
 
 Status: fixed
+Area: access
+Severity: leak
 
 Developers (models) saw it while designing [backups](../backups.md).
 

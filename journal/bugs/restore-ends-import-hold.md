@@ -1,6 +1,8 @@
 # A restore or a fork of the past let an unknown import take writes
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # `backup restore` holds a template's tenant that had never run SQL
 
 Status: fixed
+Area: migrations
+Severity: refusal
 
 **Found** by two independent testers (models), in trials of [upgrades](../leads/upgrades.md) and of [upgrades at size](../leads/upgrades-at-size.md).
 

@@ -1,6 +1,8 @@
 # `restore-cluster` restores nothing while one worker is down
 
 Status: fixed
+Area: backups
+Severity: outage
 
 An independent tester (a model) found it.
 

@@ -1,6 +1,8 @@
 # After a restore, a migration that the content had ran again
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # Running `restore-cluster` again revives a retired key, and ends tokens that nobody ended
 
 Status: fixed
+Area: access
+Severity: leak
 
 An independent tester (a model) found it.
 

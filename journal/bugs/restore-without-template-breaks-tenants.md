@@ -1,6 +1,8 @@
 # A restore without a template counts its tenants as restored, and backups of them succeed
 
 Status: fixed
+Area: backups
+Severity: loss
 
 Found by an independent tester (a model), from [a lead](../leads/restores-and-buckets.md). It came with `--without`. Before, such a restore never finished.
 

@@ -1,6 +1,8 @@
 # After a restore, a tenant whose schema cookie had wrapped kept its later schema
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found by** an independent tester (a model), by reading. A developer (a model) showed it on the real program.
 

@@ -1,6 +1,8 @@
 # After your own etcd is restored from a backup, running nodes see no change of membership
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 Found by an independent tester (a model), with etcd 3.4.23. Nothing is lost.
 

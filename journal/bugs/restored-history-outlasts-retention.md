@@ -1,6 +1,8 @@
 # A restored tenant keeps its history for a retention that has been lowered
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it on real processes.
 

@@ -1,6 +1,8 @@
 # After an interrupted backup, the next snapshot had tenants twice
 
 Status: fixed
+Area: backups
+Severity: wrong
 
 **Found** by an independent tester (a model), who was trying to break the new backups. A purged tenant came back in a restore. No release had it.
 

@@ -1,6 +1,8 @@
 # A tenant still waits after its workers get their own disks back
 
 Status: fixed
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it, on real processes.
 

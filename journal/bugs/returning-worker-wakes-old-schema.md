@@ -1,6 +1,8 @@
 # A worker that had just regained storage woke tenants with the old schema
 
 Status: fixed
+Area: migrations
+Severity: wrong
 
 **Found by** developers (models), who knew of it from [the design of migrations](../migrations.md).
 

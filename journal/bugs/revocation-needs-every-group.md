@@ -1,6 +1,8 @@
 # A revocation fails while a later group of stores is down
 
 Status: fixed
+Area: access
+Severity: refusal
 
 An independent tester (a model) found it.
 

@@ -1,6 +1,8 @@
 # After `restore-cluster`, revoking doesn't end some tokens that were issued after the snapshot
 
 Status: fixed
+Area: access
+Severity: leak
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

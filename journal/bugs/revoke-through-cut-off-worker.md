@@ -1,6 +1,8 @@
 # A revocation through a cut-off worker succeeds, and healthy workers go on taking the token
 
 Status: fixed
+Area: access
+Severity: leak
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

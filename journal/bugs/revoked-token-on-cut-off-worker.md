@@ -1,6 +1,8 @@
 # A worker without storage and coordinators takes a revoked token for as long as that lasts
 
 Status: fixed
+Area: access
+Severity: leak
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

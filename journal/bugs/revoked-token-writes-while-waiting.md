@@ -1,6 +1,8 @@
 # A waiting write still applies after its named token, admin token or key has been ended
 
 Status: fixed
+Area: access
+Severity: leak
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # With slow storage, several undeletes of one name undo each other, and all fail
 
 Status: fixed
+Area: tenants
+Severity: refusal
 
 Found by an independent tester (a model), from [a lead](../leads/late-fixes.md). Nothing is lost, and each call is answered in time. An undelete that is sent alone succeeds.
 

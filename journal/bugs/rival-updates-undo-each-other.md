@@ -1,6 +1,8 @@
 # On slow storage, rival changes of one head undo each other for as long as they last
 
 Status: fixed
+Area: storage
+Severity: outage
 
 **Found by** a developer, who ran the trials on cores that were also compiling. `TestEveryFaultOnEveryRole` failed for a store and for a coordinator. Nothing was lost.
 

@@ -1,6 +1,8 @@
 # A rollback left restored tenants, and those whose writer died at the migration's commit
 
 Status: fixed
+Area: migrations
+Severity: wrong
 
 **Found by** the developers (models), who had documented it.
 

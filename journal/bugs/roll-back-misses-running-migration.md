@@ -1,6 +1,8 @@
 # `migrate roll-back` succeeds, and a tenant then commits the migration
 
 Status: fixed
+Area: migrations
+Severity: wrong
 
 Found by an independent tester (a model). It takes one cut link between two workers, and a command that is given several URLs.
 

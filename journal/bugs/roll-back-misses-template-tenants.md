@@ -1,6 +1,8 @@
 # A rollback didn't name cold tenants that had the migration from a template
 
 Status: fixed
+Area: migrations
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

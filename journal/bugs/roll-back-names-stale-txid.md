@@ -1,6 +1,8 @@
 # Undoing a rollback at the txid that it reported lost commits
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # Rolling back one migration made a tenant take an earlier one twice
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A `ROLLBACK` after a missed answer leaves the write turn taken
 
 Status: fixed
+Area: transactions
+Severity: outage
 
 **Found by** an independent tester (a model), by reading. A developer (a model) then showed it in a test of the engine.
 

@@ -1,6 +1,8 @@
 # An FTS5 setting that was rolled back orders the searches of later streams
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

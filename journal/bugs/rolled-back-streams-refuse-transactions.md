@@ -1,6 +1,8 @@
 # Concurrent transactions that have rolled themselves back keep their room, and their tenant can begin no other
 
 Status: fixed
+Area: transactions
+Severity: outage
 
 Found by an independent tester (a model), trying [the fix of their resends](resend-in-transaction-changes-answer.md). It needs no fault. Nothing is lost. Release 0.2.0 doesn't have it.
 

@@ -1,6 +1,8 @@
 # After ROLLBACK, statements keep the temporary objects of the abandoned transaction, and change main tables wrongly
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

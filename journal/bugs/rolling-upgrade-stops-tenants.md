@@ -1,6 +1,8 @@
 # An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well
 
 Status: fixed
+Area: operations
+Severity: outage
 
 Found by an independent tester (a model), following "Restart or upgrade" in [operating](../../docs/operate.md#restart-or-upgrade) under load.
 

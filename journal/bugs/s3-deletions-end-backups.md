@@ -1,6 +1,8 @@
 # On S3, enough deleted tenants made every listing and backup fail
 
 Status: fixed
+Area: storage
+Severity: outage
 
 **Found** by an independent tester (a model), with 1,800 deleted tenants and 100 ms for each read.
 

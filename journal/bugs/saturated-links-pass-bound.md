@@ -1,6 +1,8 @@
 # On saturated links, requests wait for over 10 s
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Developers (models) saw it in the overload benchmark, with links of 1 Mbit/s at ten times their capacity and a worker killed: waits of 20.4 s and 13.8 s in two runs of three,
 and later 30 s with unknown outcomes and healthy writers replaced. The books were right. [The trial had been eased](../promises.md#tests-that-were-changed-late) to 4 Mbit/s at three times.

@@ -1,6 +1,8 @@
 # `DB.Script` reported a rollback of a write that had applied
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found** by an independent tester (a model), with random scripts: `SAVEPOINT "a"; SAVEPOINT "x""a"; RELEASE a; INSERT …`.
 

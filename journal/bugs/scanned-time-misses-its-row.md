@@ -1,6 +1,8 @@
 # A time that `database/sql` scanned into a string no longer found its row
 
 Status: fixed
+Area: clients
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # If the moving store dies, its successor copies the whole batch again while it is sealed
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

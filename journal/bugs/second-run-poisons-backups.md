@@ -1,6 +1,8 @@
 # A run that overlapped another left later snapshots naming files that were gone
 
 Status: fixed
+Area: backups
+Severity: loss
 
 **Found** by an independent tester (a model), with a slow place. Two later runs exited 0 and copied nothing, and their snapshot couldn't be exported.
 

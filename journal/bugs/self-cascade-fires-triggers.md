@@ -1,6 +1,8 @@
 # Dropping a table that refers to itself deleted other tables' rows
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found** by an independent tester (a model), who tried [the rule that a drop never cascades](lone-pragma-lets-drop-cascade.md). `notes` referred to itself with `CASCADE`, and had a trigger that tidied `files`. Its drop took 2 of 3 files. A drop also cascaded to a `TEXT` child `'1'` of an untyped parent `1`. 0.2.0 had both.
 

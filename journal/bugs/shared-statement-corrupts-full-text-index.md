@@ -1,6 +1,8 @@
 # One tenant's `PRAGMA foreign_keys = OFF` corrupts another tenant's full-text index
 
 Status: fixed
+Area: sql
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

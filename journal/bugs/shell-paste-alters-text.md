@@ -1,6 +1,8 @@
 # Text that was pasted at the shell's prompt was stored altered
 
 Status: fixed
+Area: clients
+Severity: loss
 
 **Found** by an independent tester (a model), with U+FFFD, a form feed, and CRLF line ends.
 

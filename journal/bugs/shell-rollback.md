@@ -1,6 +1,8 @@
 # `paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

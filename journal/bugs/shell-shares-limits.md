@@ -1,6 +1,8 @@
 # A script failed on limits that none of its statements reached
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found** by an independent tester (a model), with 50 slow INSERTs, and with 20 large SELECTs.
 

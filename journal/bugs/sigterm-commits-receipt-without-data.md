@@ -1,6 +1,8 @@
 # A worker that stopped on SIGTERM could commit a receipt without its rows
 
 Status: fixed
+Area: replication
+Severity: loss
 
 **Found by** an independent tester (a model).
 

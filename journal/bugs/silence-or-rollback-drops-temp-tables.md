@@ -1,6 +1,8 @@
 # A lost transaction destroys temporary tables, and a DELETE can then empty the main table
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

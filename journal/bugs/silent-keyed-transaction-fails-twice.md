@@ -1,6 +1,8 @@
 # The next run of a keyed transaction that was lost to silence fails too
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model), who saw it once. A developer (a model) then showed it in a test of the engine.
 

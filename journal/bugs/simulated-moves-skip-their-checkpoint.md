@@ -1,6 +1,8 @@
 # The simulation took a true "not redundant" for a false alarm
 
 Status: fixed
+Area: tests
+Severity: minor
 
 **Found by** a developer (a model), in seed 21891, and in 73009 with `-unannounced`. No real node was at fault.
 

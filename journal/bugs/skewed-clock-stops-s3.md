@@ -1,6 +1,8 @@
 # A worker whose clock S3 refused didn't start
 
 Status: fixed
+Area: storage
+Severity: outage
 
 **Found** by an independent tester (a model), by reading.
 

@@ -1,6 +1,8 @@
 # The skip of a later migration was forgotten with the list
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** a reviewer of the code (a model), who then ran it.
 

@@ -1,6 +1,8 @@
 # A skip let a held import take writes, which a later migration would convert
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model), by reading.
 

@@ -1,6 +1,8 @@
 # A forwarded answer that was still arriving over a slow link got 504 at 9 s
 
 Status: fixed
+Area: overload
+Severity: refusal
 
 **Found by** a reviewer of the causes (a model).
 

@@ -1,6 +1,8 @@
 # With a bucket that takes 300 ms to answer, every backup of 1,000 tenants fails
 
 Status: fixed
+Area: backups
+Severity: refusal
 
 Found by an independent tester (a model), on SeaweedFS behind a relay that adds the delay. Nothing is lost.
 

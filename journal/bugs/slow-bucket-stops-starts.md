@@ -1,6 +1,8 @@
 # While storage is slow, a restarted worker serves nothing, and the status says "All is well"
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it. The check for [an old copy of storage](old-copy-of-storage-accepted.md) brought it in: 0.2.0 serves after 3 s. It breaks these promises:
 under one fault every tenant is served again in 10 s; and "All is well" means that no worker is down, slow or starting.

@@ -1,6 +1,8 @@
 # A cursor or an export that is read slowly, but steadily, is cut off
 
 Status: fixed
+Area: overload
+Severity: refusal
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # A few slow cursors of large rows hold up other tenants' large requests
 
 Status: fixed
+Area: overload
+Severity: outage
 
 Found by an independent tester (a model), reading [the fix that bounds a cursor's later parts](cursors-pass-memory.md). It came with that fix, whose entry names it as a cost. It needs no fault, and no limit is changed.
 

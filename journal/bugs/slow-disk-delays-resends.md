@@ -1,6 +1,8 @@
 # On a slow disk, a resend waits while other answers are erased
 
 Status: fixed
+Area: overload
+Severity: outage
 
 **Found** by an independent tester (a model), who tried [the fix that keeps answers on the disk](held-answers-refuse-transactions.md). It is a regression of that fix. Nothing is lost, and the answer is right.
 

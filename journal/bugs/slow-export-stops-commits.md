@@ -1,6 +1,8 @@
 # An export that is read slowly stops its tenant's commits, and its neighbours'
 
 Status: fixed
+Area: overload
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

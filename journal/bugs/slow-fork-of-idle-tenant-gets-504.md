@@ -1,6 +1,8 @@
 # A fork that outlasted its source's idle time got 504
 
 Status: fixed
+Area: tenants
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A writer whose links gain 400 ms sheds a steady load with 429
 
 Status: fixed
+Area: overload
+Severity: refusal
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

@@ -1,6 +1,8 @@
 # On a slow link, a backup in S3 could never be restored
 
 Status: fixed
+Area: backups
+Severity: refusal
 
 **Found** by an independent tester (a model), with a file of 12 MB at 220 kB/s.
 

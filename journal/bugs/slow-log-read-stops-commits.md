@@ -1,6 +1,8 @@
 # A change of standbys stops a tenant's commits until a slow disk has read its whole log
 
 Status: fixed
+Area: replication
+Severity: outage
 
 **Found by** an independent tester (a model). The [fix for unread logs](takeover-trusts-unread-log.md) caused it.
 

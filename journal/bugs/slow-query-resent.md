@@ -1,6 +1,8 @@
 # A slow query on a healthy worker was given up and resent, again and again
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # Stores that are far away, but idle, are taken for overloaded
 
 Status: fixed
+Area: storage
+Severity: refusal
 
 **Found by** an independent tester (a model), trying the [fix for swamped groups](swamped-group-stays-down.md), which caused it.
 

@@ -1,6 +1,8 @@
 # `accept-loss --stores` says that no group was waiting, while one waits
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 A developer (a model) found it when `TestConsentLetsAGroupGoOnAndCoversNoLaterLoss` failed once on starved cores. Nothing was lost: the group went on waiting, and the status said so.
 

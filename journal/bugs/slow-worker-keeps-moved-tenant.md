@@ -1,6 +1,8 @@
 # A slow worker keeps a tenant that an operator moved to it
 
 Status: fixed
+Area: cluster
+Severity: minor
 
 Developers (models) saw `TestASlowWorkerLosesItsTenants` wait in vain whenever its traffic moved a tenant to the victim, and took such moves out of that trial.
 

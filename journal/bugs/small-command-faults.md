@@ -1,6 +1,8 @@
 # Four small faults of the commands
 
 Status: fixed
+Area: operations
+Severity: minor
 
 An independent tester (a model) found them. The first three tests were seen to fail without their fixes. The finder saw the fourth command hang.
 

@@ -1,6 +1,8 @@
 # One tenant's sort fills its worker's disk, and the worker exits
 
 Status: fixed
+Area: overload
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

@@ -1,6 +1,8 @@
 # The first attempt of a resent admin call landed late, and undid a newer call
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # After `SQLITE_BUSY`, the rest of the request reads the old snapshot, even outside the transaction
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 Found by an independent tester (a model), with random requests against [the fix of `Paddock-Txid`](failed-write-moves-txid.md). It needs no fault, and 0.2.0 has it too.
 

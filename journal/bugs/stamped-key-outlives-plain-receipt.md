@@ -1,6 +1,8 @@
 # A stamped key ran again, a day after it had run without its stamp
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), by reading. A developer (a model) showed it on a build with faults, whose clocks it moved on by 30 hours.
 

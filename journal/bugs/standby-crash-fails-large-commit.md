@@ -1,6 +1,8 @@
 # The death of a standby failed a large commit
 
 Status: fixed
+Area: replication
+Severity: refusal
 
 An independent tester (a model) found it, from checkpoints that logged "storage has promised a later lease" at a writer that
 kept its tenant.

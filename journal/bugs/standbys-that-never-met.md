@@ -1,6 +1,8 @@
 # With the coordinators down, standbys that know nothing of each other never take over
 
 Status: fixed
+Area: replication
+Severity: outage
 
 `TestServesWithoutCoordinators` found it, once, on an idle machine. After the writer was killed, a write got 503 at the end of its 9 s. Both standbys logged
 `its address is unknown` about each other. No data was at risk, but the tenant would have waited for the writer or the coordinators. Release 0.2.0 has both causes.

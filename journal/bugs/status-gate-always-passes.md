@@ -1,6 +1,8 @@
 # `status --redundant` and `status --wait 0s` succeed whatever the status is
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it with a test. So `paddock status --redundant && paddock node remove ...` went on when no node could be spared.
 

@@ -1,6 +1,8 @@
 # The status says "All is well" with a coordinator that has never come up
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks this promise:
 

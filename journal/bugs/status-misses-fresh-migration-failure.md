@@ -1,6 +1,8 @@
 # The status said "All is well" for a second after a migration had failed
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found by** a developer (a model), who saw it once. Another made it repeat.
 

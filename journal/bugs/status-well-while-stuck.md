@@ -1,6 +1,8 @@
 # The status said that all was well while a migration was stuck
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

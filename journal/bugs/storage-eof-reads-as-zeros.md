@@ -1,6 +1,8 @@
 # When S3 hung up, a page read as zeros, and the zeros were committed
 
 Status: fixed
+Area: storage
+Severity: loss
 
 An independent tester (a model) found it by reading, after runs with kills, pauses and cuts had shown nothing: those use
 Paddock's own stores, whose client doesn't wrap the cause of a failure.

@@ -1,6 +1,8 @@
 # A statement that outlasts a pause of storage rolls its transaction back silently, and the rest commits
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

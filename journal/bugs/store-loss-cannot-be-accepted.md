@@ -1,6 +1,8 @@
 # The loss of two stores can't be accepted if no worker has its directory
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it. The roster of stores' directories brought it in: 0.2.0 recovers. It breaks this promise: each disaster loses only what its
 row of the table says, which for two stores of a group is what the third hadn't received.

@@ -1,6 +1,8 @@
 # A full store that gets room during a publish takes a map that it should refuse
 
 Status: fixed
+Area: storage
+Severity: loss
 
 Found by an independent tester (a model), by reading [the fix for a full store](full-store-stalls-move.md). That fix caused it, and no release has it.
 

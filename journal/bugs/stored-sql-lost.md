@@ -1,6 +1,8 @@
 # A stream that loses a transaction also loses its stored SQL, and goes on
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # The status says not redundant while a writer passes a claim that came to nothing
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found by** the simulation, with seed 8299. Later changes gave that seed another run, so it passed with the bug still there. A developer (a model) read its trace on the old code, and wrote down its weather and faults as a script.
 On today's code that failed in 1 timing of 100.

@@ -1,6 +1,8 @@
 # After one burst, a group of stores stays swamped by a load that it carried before
 
 Status: fixed
+Area: storage
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe. It breaks these promises:
 

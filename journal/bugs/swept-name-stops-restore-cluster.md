@@ -1,6 +1,8 @@
 # Once a half restored name has been purged, it ends every run of `restore-cluster`
 
 Status: fixed
+Area: backups
+Severity: outage
 
 Found by an independent tester (a model), trying the [fix for a purge after an interrupted restore](purge-leaves-interrupted-restore.md). Nothing is lost.
 

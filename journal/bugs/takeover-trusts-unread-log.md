@@ -1,6 +1,8 @@
 # A takeover counted damaged logs as copies, and the one sound copy was dropped
 
 Status: fixed
+Area: replication
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # On a stream with a temporary table, `PRAGMA defer_foreign_keys` before BEGIN does nothing
 
 Status: fixed
+Area: sql
+Severity: refusal
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

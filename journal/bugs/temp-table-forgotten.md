@@ -1,6 +1,8 @@
 # A TEMP table that was dropped in a lost transaction is forgotten, and statements hit the main table
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # After a transaction that wrote only to a temporary table, a stream answered from the old schema
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found** by an independent tester (a model), who was trying to break [the fix for temporary full-text tables](temp-full-text-table-forgets-rows.md). No release had it.
 

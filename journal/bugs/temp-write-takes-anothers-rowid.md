@@ -1,6 +1,8 @@
 # A subquery in a concurrent write to a temporary table takes another's rowid, with no conflict
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model).
 

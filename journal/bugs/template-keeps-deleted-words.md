@@ -1,6 +1,8 @@
 # A template kept the words of deleted rows in FTS4 and external-content indexes
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 **Found** by an independent tester (a model), who read one with a tenant's own token.
 

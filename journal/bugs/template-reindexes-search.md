@@ -1,6 +1,8 @@
 # A template rebuilt an FTS5 index from any table named NAME_content
 
 Status: fixed
+Area: tenants
+Severity: loss
 
 **Found** by an independent tester (a model), with an index of only the published rows. A draft became searchable.
 

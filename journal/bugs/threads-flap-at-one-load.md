@@ -1,6 +1,8 @@
 # At one load, a process goes back and forth between one thread and two
 
 Status: fixed
+Area: overload
+Severity: minor
 
 A developer (a model) found it by running `TestThreadsSettleOnEnoughForAnySteadyLoad` with many seeds: about one case in 20,000 failed. It was not seen on real processes, and costs only a change of `GOMAXPROCS` each second.
 

@@ -1,6 +1,8 @@
 # Three tests failed on a busy machine
 
 Status: fixed
+Area: tests
+Severity: minor
 
 Developers (models) saw each fail now and then in full runs. The first failed the README's test command on a fresh clone of 0.2.0.
 They were hunted with 8 to 40 copies of a test's binary on two or three cores.

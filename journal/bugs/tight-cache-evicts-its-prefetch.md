@@ -1,6 +1,8 @@
 # On a tight disk the cache evicts what it has just fetched ahead, and a failover takes 20 to 40 s, while the status is well
 
 Status: fixed
+Area: replication
+Severity: outage
 
 Found by an independent tester (a model), trying the [fix for tight disks](tight-disk-stalls-failover.md). That was tried with a tenant that takes 6 MB in storage. This is what is left, for one that is larger than the cache.
 

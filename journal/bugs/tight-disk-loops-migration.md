@@ -1,6 +1,8 @@
 # A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down
 
 Status: fixed
+Area: migrations
+Severity: outage
 
 Found by an independent tester (a model). It is what is left of [the bug of migrations without room](migration-without-room-loops.md), and breaks the same promise:
 a tenant whose migration fails stays as it was, keeps serving, and is listed by `paddock migrate status` and `paddock status`.

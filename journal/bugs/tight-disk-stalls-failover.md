@@ -1,6 +1,8 @@
 # A standby with under 704 MiB free caches nothing, and a failover to it takes 40 s, while the status is well
 
 Status: fixed
+Area: replication
+Severity: outage
 
 Found by an independent tester (a model), trying the [rules for full disks](../full-disks.md). It breaks these promises:
 

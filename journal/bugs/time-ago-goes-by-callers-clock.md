@@ -1,6 +1,8 @@
 # `--at-time 90m` counts back from the caller's clock
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it with a test. On a machine whose clock was off, a restore, a fork, an export or an undelete gave the data of another time.
 That breaks the promise that a time goes by the cluster's.

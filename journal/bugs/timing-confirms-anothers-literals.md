@@ -1,6 +1,8 @@
 # A tenant could confirm a guess at another's SQL literals by timing
 
 Status: fixed
+Area: access
+Severity: leak
 
 **Found by** developers (models), who had listed it as a limit of the guarantees.
 

@@ -1,6 +1,8 @@
 # One worker's wrong clock let expired tokens write, and gave new ones the wrong life
 
 Status: fixed
+Area: access
+Severity: leak
 
 **Found** by an independent tester (a model), with a clock that was a day off.
 

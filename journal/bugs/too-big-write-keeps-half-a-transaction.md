@@ -1,6 +1,8 @@
 # A write that fails on `result_bytes` doesn't roll its transaction back, so the other half commits
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found by** an independent tester (a model), in 0.2.0, which the paths here describe.
 

@@ -1,6 +1,8 @@
 # Flyway's and golang-migrate's tables were misread
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

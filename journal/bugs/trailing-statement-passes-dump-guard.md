@@ -1,6 +1,8 @@
 # The shell loads an old dump into a migrated tenant, if any other statement follows it
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model), who was trying to break [the shell's refusal of such dumps](dump-into-cluster-with-migrations.md).
 

@@ -1,6 +1,8 @@
 # Many `Transact` calls on one tenant starved the client's own open transaction
 
 Status: fixed
+Area: clients
+Severity: outage
 
 **Found by** an independent tester (a model).
 

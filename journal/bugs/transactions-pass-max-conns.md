@@ -1,6 +1,8 @@
 # Open transactions passed the Go client's `MaxConns`
 
 Status: fixed
+Area: clients
+Severity: minor
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # After a `COMMIT` statement, a Go transaction's later statements committed one by one
 
 Status: fixed
+Area: clients
+Severity: loss
 
 **Found by** a developer (a model), by reading.
 

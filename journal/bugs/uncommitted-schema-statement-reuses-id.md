@@ -1,6 +1,8 @@
 # AUTOINCREMENT gave an id twice after a schema statement that committed nothing
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found** by an independent tester (a model), who was trying to break [the earlier fix](concurrent-reuses-autoincrement-id.md). A misspelt statement with a read-only token was enough.
 

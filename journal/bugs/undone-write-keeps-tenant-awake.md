@@ -1,6 +1,8 @@
 # A write that its request undid keeps the tenant awake
 
 Status: fixed
+Area: tenants
+Severity: minor
 
 Found by an independent tester (a model), reading [the fix that keeps its answer](undone-write-loses-its-answer.md). It came with that fix. It needs no fault, and nothing is lost.
 

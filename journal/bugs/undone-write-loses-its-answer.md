@@ -1,6 +1,8 @@
 # A resent request that wrote and then rolled back got `STREAM_EXPIRED`
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), as [a lead](../leads/snapshots-keys-and-cores.md). Nothing applied either time.
 

@@ -1,6 +1,8 @@
 # Some valid drops of a table that refers to itself failed
 
 Status: fixed
+Area: sql
+Severity: refusal
 
 **Found** by an independent tester (a model). It came with [the first fix for drops that deleted other tables' rows](self-cascade-fires-triggers.md), so no release had it. Nothing was lost: the transaction failed whole.
 

@@ -1,6 +1,8 @@
 # The trial without the stores' fence sometimes never starts
 
 Status: fixed
+Area: tests
+Severity: minor
 
 **Found by** CI, twice: `deposed-writer-flushes-without-store-fence` failed after three minutes with "connection refused".
 

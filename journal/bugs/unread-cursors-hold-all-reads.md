@@ -1,6 +1,8 @@
 # Sixteen cursors that nobody reads refuse all of a tenant's reads
 
 Status: fixed
+Area: overload
+Severity: outage
 
 **Found by** an independent tester (a model), who saw it once. A developer (a model) then showed it in a test of the engine.
 

@@ -1,6 +1,8 @@
 # A worker didn't start if the first copy of its label couldn't be read
 
 Status: fixed
+Area: cluster
+Severity: outage
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # An overtaken transaction that has updated the other's new row goes by the order of rowids, and commits
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 Found by an independent tester (a model), who compared random pairs of concurrent transactions with plain SQLite.
 

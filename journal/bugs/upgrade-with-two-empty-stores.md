@@ -1,6 +1,8 @@
 # At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes
 
 Status: fixed
+Area: storage
+Severity: loss
 
 An independent tester (a model) found it, as a gap in the fix for [two empty stores](two-empty-stores-lose-writes.md). It breaks this promise: a client sees its own acknowledged writes.
 

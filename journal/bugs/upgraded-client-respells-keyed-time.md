@@ -1,6 +1,8 @@
 # A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it
 
 Status: fixed
+Area: clients
+Severity: refusal
 
 Found by an independent tester (a model), following the changelog from 0.2.0. Nothing was lost or doubled.
 

@@ -1,6 +1,8 @@
 # A new group with one store that was started on 0.2.0 takes its other two for lost
 
 Status: fixed
+Area: storage
+Severity: outage
 
 Found by an independent tester (a model), in a random run with stores of both releases. No release has it.
 

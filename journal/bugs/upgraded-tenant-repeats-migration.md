@@ -1,6 +1,8 @@
 # After the upgrade from 0.1.0, a tenant's own SQL could still make it repeat a migration
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,8 @@
 # An upload that landed over half a minute after a purge stayed in the bucket
 
 Status: fixed
+Area: tenants
+Severity: leak
 
 **Found** by an independent tester (a model), with a mock S3 that stored one PUT 45 s late.
 

@@ -1,6 +1,8 @@
 # The manual misdescribed how exact the counts of usage are
 
 Status: fixed
+Area: operations
+Severity: minor
 
 **Found by** developers (models), who had listed the counts as inexact. The manual also said that a listing's totals can fall, which [no longer happens](listing-usage-falls.md).
 

@@ -1,6 +1,8 @@
 # A listing's usage fell when a writer took its own next lease
 
 Status: fixed
+Area: tenants
+Severity: wrong
 
 **Found by** a developer who looped the trials: once in `TestWorkersStopWhileSomethingElseIsWrong`, after storage came back, and once in `TestEveryFaultOnEveryRole`, with a worker that could send but not hear.
 A tenant was listed with 53 requests, and then with 44 until its next checkpoint. No data is affected.

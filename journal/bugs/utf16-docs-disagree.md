@@ -1,6 +1,8 @@
 # The manual both refused UTF-16 databases and described them
 
 Status: fixed
+Area: operations
+Severity: minor
 
 **Found** by an independent tester (a model), by reading.
 

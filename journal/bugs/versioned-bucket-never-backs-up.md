@@ -1,6 +1,8 @@
 # With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants
 
 Status: fixed
+Area: storage
+Severity: outage
 
 Found by an independent tester (a model), in plain use of SeaweedFS 4.18, the server that the tests run on. The fault is that server's, but Paddock neither refuses it nor copes.
 

@@ -1,6 +1,8 @@
 # An old dump loads into a migrated tenant, if a virtual table comes before its first row
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 Found by an independent tester (a model), from [another's lead](../leads/order-and-lists.md).
 

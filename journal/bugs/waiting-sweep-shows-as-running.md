@@ -1,6 +1,8 @@
 # `migrate status` claims a sweep while a restore is unfinished
 
 Status: fixed
+Area: operations
+Severity: wrong
 
 **Found** by an independent tester (a model), in [a trial of restores that are cut short](../leads/moves-of-slots-and-restores.md).
 

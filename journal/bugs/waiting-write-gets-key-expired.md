@@ -1,6 +1,8 @@
 # A write with no key that waited over a minute got KEY_EXPIRED
 
 Status: fixed
+Area: transactions
+Severity: refusal
 
 **Found by** an independent tester (a model).
 

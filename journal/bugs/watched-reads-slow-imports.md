@@ -1,6 +1,8 @@
 # Watching temporary files made a large import five times slower
 
 Status: fixed
+Area: imports
+Severity: minor
 
 A developer (a model) found it by rerunning an earlier tester's restore of 11 GB, which took over 380 s in place of 74 s. No release had it.
 

@@ -1,6 +1,8 @@
 # An overtaken transaction could copy `sqlite_sequence`, and commit
 
 Status: fixed
+Area: transactions
+Severity: wrong
 
 **Found by** an independent tester (a model), by reading. A developer (a model) showed it on the real program.
 

@@ -1,6 +1,8 @@
 # A proxy that wakes from a pause opens transactions for clients that have left
 
 Status: fixed
+Area: clients
+Severity: outage
 
 Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
 

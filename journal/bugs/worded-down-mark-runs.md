@@ -1,6 +1,8 @@
 # A down half ran if its mark had words after it
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model), with `-- Down (rollback)` in a file that opened with `-- Up`. Every tenant lost a table.
 

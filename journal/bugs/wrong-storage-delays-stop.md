@@ -1,6 +1,8 @@
 # A worker on the wrong storage takes 25 s to stop
 
 Status: fixed
+Area: operations
+Severity: minor
 
 An independent tester (a model) noticed it, and a developer (a model) repeated it: three workers with open tenants, an old copy of the stores, and SIGTERM. The steps for going on with a copy stop every worker.
 
