@@ -39,7 +39,7 @@ type Taker struct {
 }
 
 // A Rollout answers the calls that change the migrations: the two above, POST /v1/migrations/sweep,
-// and POST /v1/migrations/{name}/pause, /resume and /retry. They wait a few seconds for it to be empty.
+// and POST /v1/migrations/{name}/pause, /stay, /resume and /retry. They wait a few seconds for it to be empty.
 type Rollout struct {
 	OpenWaiting int      `json:"open_waiting"`             // open tenants whose turn hasn't come yet
 	Silent      []string `json:"silent_workers,omitempty"` // workers that haven't confirmed the change
@@ -58,17 +58,18 @@ type SkipMigration struct {
 	Tenant string `json:"tenant"`
 }
 
-// A Hold is why a tenant takes no migration until it is released.
+// A Hold is why a tenant takes no migration until it is released. Meanwhile it refuses its application's writes, unless it is staying.
 type Hold string
 
 // The holds.
 const (
 	HeldRestore  Hold = "restored" // to before a migration
 	HeldFork     Hold = "forked"   // from before a migration
-	HeldImport   Hold = "imported" // with no word on which it has; it refuses writes
+	HeldImport   Hold = "imported" // with no word on which it has; it refuses the admin token's writes too
 	HeldSkip     Hold = "skipped"  // it had one migration already, so it may have the next
 	HeldUnlisted Hold = "unlisted" // it lists fewer than release 0.1.0 had counted
 	HeldUnclear  Hold = "unclear"  // its tables leave in doubt whether it has the next migration
+	HeldStay     Hold = "staying"  // an operator has said that its application does without the migrations that it lacked then
 )
 
 // HasNone stands for a migration's name, to say that a database has none of them.
@@ -93,6 +94,8 @@ type ReleaseMigrations struct {
 	// Has names the last migration that the tenant has already, or is HasNone. It may be left out if
 	// there is no doubt of that.
 	Has string `json:"has,omitempty"`
+	// Stay has the tenant take its application's writes, and no migration until it is released again.
+	Stay bool `json:"stay,omitempty"`
 }
 
 // DryRun is the body of POST /v1/migrations/dry-run, which runs SQL on some tenants and keeps nothing.
@@ -115,6 +118,8 @@ type MigrationResult struct {
 	Why       string  `json:"why,omitempty"` // what its tables leave in doubt, if they are why it is held
 	Error     string  `json:"error,omitempty"`
 	MS        float64 `json:"ms,omitempty"` // of a dry run: how long the tenant's writes would wait
+	// RefusesWrites says that it lacks a migration on which its application may count, and won't take it unasked.
+	RefusesWrites bool `json:"refuses_writes,omitempty"`
 }
 
 // MigrationStatus answers GET /v1/migrations?after=. In a large fleet it counts only the tenants up
@@ -138,4 +143,7 @@ type MigrationProgress struct {
 	Applied int `json:"applied"`
 	Failed  int `json:"failed"`
 	Held    int `json:"held"`
+	// RefusingWrites counts the tenants that refuse their applications' writes because this is the first that they lack.
+	RefusingWrites int  `json:"refusing_writes"`
+	Stay           bool `json:"stay,omitempty"` // it is paused, and applications do without it
 }

@@ -121,4 +121,4 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: A migration has failed on some tenants, which take no later one. See `paddock migrate status`.
+          summary: A migration has failed on some tenants, which refuse writes. See `paddock migrate status`.

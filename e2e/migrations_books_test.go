@@ -57,6 +57,8 @@ func TestMigrationsNeverDamageBooks(t *testing.T) {
 		s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
 		s.migrate(true, "acme 2_cents restored look 2_cents forked", "add", folder)
 		s.sql(s.token("look", ""), amounts).gives("7")
+		s.sql(acme, "INSERT INTO entries VALUES (800)").refused(api.Conflict)
+		s.migrate(true, "", "release", "--stay", "acme")
 		s.sql(acme, "INSERT INTO entries VALUES (8)", amounts).gives("7,8")
 		s.migrate(true, "", "release", "acme")
 		s.sql(acme, amounts).gives("701,801")

@@ -212,7 +212,7 @@ func (l *life) changeByHand() {
 		return
 	}
 	l.t.Log(tenant.name, stepSQL(step))
-	l.sql(tenant.token, stepSQL(step)).gives("")
+	l.repair(tenant.name, stepSQL(step))
 	tenant.txids, tenant.unrun = append(tenant.txids, l.show(tenant.name).TXID), append(tenant.unrun, step)
 	if l.random.IntN(2) == 0 && l.show(tenant.name).Migration == step {
 		l.change("POST /v1/migrations/"+stepName(step)+"/skip", fmt.Sprintf(`{"tenant": %q}`, tenant.name))
@@ -231,7 +231,7 @@ func (l *life) spoilList() {
 		fmt.Sprintf("INSERT OR IGNORE INTO libsql_migrations VALUES ('%s', 'never')", stepName(had)),
 	})
 	l.t.Log(tenant.name, sql)
-	l.sql(tenant.token, sql) // which fails if the table is gone, or the tenant takes no write
+	l.send(l.AdminToken, "POST /db/"+tenant.name+"/v2/pipeline", statements(nil, sql)) // which fails if the table is gone, or the tenant is an unknown import
 }
 
 func (l *life) release() { l.releaseOne(pick(l, l.tenants)) }

@@ -69,7 +69,7 @@ func TestMigrations(t *testing.T) {
 	s.sql(tokens["manual"], "SELECT n FROM t").gives("1")
 	s.migrate(true, "", "release", "manual")
 	s.sql(tokens["manual"], "SELECT n FROM t").gives("2")
-	s.sql(tokens["twins"], "DELETE FROM t WHERE rowid = 2").gives("")
+	s.repair("twins", "DELETE FROM t WHERE rowid = 2")
 	s.migrate(true, "3-later 4 0 1", "retry", "2-unique")
 	s.migrate(false, "exists with other SQL", "add", file("3-later", "SELECT 1"))
 

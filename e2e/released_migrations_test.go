@@ -76,7 +76,12 @@ func TestEveryReleaseKeepsItsLevelsAndHolds(t *testing.T) {
 				}
 			}
 			s.admin("GET /v1/migrations", "").has("the year is closed")
-			s.sql(s.token("stuck", ""), "DROP TRIGGER closed").gives("")
+			for name, want := range tenants {
+				if name == "stuck" || want.held != "" && want.held != api.HeldUnclear { // which is in doubt only of the paused step
+					s.sql(s.token(name, ""), "CREATE TABLE too_soon(n)").refused(api.Conflict)
+				}
+			}
+			s.repair("stuck", "DROP TRIGGER closed")
 			s.admin("POST /v1/migrations/step-2/retry", "").is(http.StatusOK)
 			s.sql(s.token("cold", ""), "DELETE FROM libsql_migrations", "INSERT INTO libsql_migrations VALUES ('step-3', 'never')").gives("")
 			if release != "0.1" {

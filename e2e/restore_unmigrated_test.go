@@ -45,6 +45,7 @@ func TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport(t *testing.T) {
 	}
 	for name, flags := range map[string][]string{"unused": nil, "cold": nil, "past": {before}} {
 		token := restore(s, name, api.HeldRestore, flags...)
+		cli.Prints("", "migrate release --stay "+name+"-copy")
 		s.sql(token, "UPDATE t SET v = 2 RETURNING v").gives("2")
 		cli.Prints("", "migrate release "+name+"-copy")
 		s.sql(token, "SELECT v FROM t").gives("200")

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -35,15 +34,15 @@ func newMigrateCommand() *cobra.Command {
 
 A migration is a named SQL script. Each tenant takes it once, whole or not at all, after those added
 before it. Open tenants take it now, and cold ones before their next request. A tenant on which it
-fails stays as it was and keeps serving, but takes no later migration until that is resolved.`,
+fails stays as it was and answers reads. It takes no later migration, and none of its application's
+writes, until that is resolved.`,
 		Example: `  paddock migrate dry-run 0007_due_dates.sql
   paddock migrate add migrations
   paddock migrate status`,
 	}
 	m := migrator{addConnectFlags(cmd)}
 	return group(cmd, m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(), m.release(),
-		m.rollOut(), m.tenants(), m.rollBack(), m.releaseAll(),
-		m.signal("pause", "Keep a migration, and all after it, from the tenants that haven't taken it"),
+		m.rollOut(), m.tenants(), m.rollBack(), m.releaseAll(), m.pause(),
 		m.signal("resume", "Go on with a paused migration"),
 		m.signal("retry", "Have the tenants on which a migration failed try again"))
 }
@@ -113,6 +112,26 @@ func (m migrator) signal(verb, short string) *cobra.Command {
 		})
 }
 
+func (m migrator) pause() *cobra.Command {
+	var stay bool
+	cmd := m.command(&cobra.Command{
+		Use:   "pause NAME",
+		Short: "Keep a migration, and all after it, from the tenants that haven't taken it",
+		Long: `Keep a migration, and all after it, from the tenants that haven't taken it. If its rollout had ended, your
+application may count on it already, so those tenants refuse writes. With --stay you say that the application
+does without it, and they take writes again, even if they are stuck or held before it.`,
+		Example: "  paddock migrate pause 0007_due_dates\n  paddock migrate pause 0007_due_dates --stay",
+	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		verb := "/pause"
+		if stay {
+			verb = "/stay"
+		}
+		return m.change(cmd, c, http.MethodPost, url.PathEscape(args[0])+verb, nil)
+	})
+	cmd.Flags().BoolVar(&stay, "stay", false, "the application does without it, so tenants that lack it may write")
+	return cmd
+}
+
 func (m migrator) skip() *cobra.Command {
 	return m.command(&cobra.Command{
 		Use:   "skip NAME TENANT",
@@ -129,10 +148,13 @@ func (m migrator) release() *cobra.Command {
 	var release api.ReleaseMigrations
 	cmd := m.command(&cobra.Command{
 		Use:   "release TENANT",
-		Short: "Have a held tenant take its migrations",
+		Short: "Have a held tenant take its migrations, or let a tenant stay behind",
 		Long: `Have a held tenant take its migrations. A tenant is held when it is restored or forked to before a
-migration, when it isn't clear which it has, and after a skip.`,
-		Example: "  paddock migrate release acme\n  paddock migrate release acme --has 0007_due_dates",
+migration, when it isn't clear which it has, and after a skip.
+
+A tenant that is held or stuck refuses its application's writes. With --stay you say that its application
+does without the migrations that it lacks now. It then takes writes, and no migration until you release it again.`,
+		Example: "  paddock migrate release acme\n  paddock migrate release acme --has 0007_due_dates\n  paddock migrate release acme --stay",
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		release.Tenant = args[0]
 		var result api.MigrationResult
@@ -142,12 +164,19 @@ migration, when it isn't clear which it has, and after a skip.`,
 		if result.Error != "" {
 			return fmt.Errorf("%s is no longer held, but %s failed on it: %s", result.Tenant, result.Migration, printable(result.Error))
 		}
+		if result.Held == api.HeldStay {
+			return m.printLine(cmd, result, "%s stays before %s and takes writes, until `paddock migrate release %[1]s` or the next new migration.", result.Tenant, result.Migration)
+		}
 		if result.Held != "" {
 			return fmt.Errorf("%s is held again, before %s: %s", result.Tenant, result.Migration, printable(cmp.Or(result.Why, string(result.Held))))
+		}
+		if result.RefusesWrites {
+			return fmt.Errorf("%s is no longer held, but refuses writes until its next migration is resumed or rolled out to it", result.Tenant)
 		}
 		return m.printLine(cmd, result, "%s has taken its migrations.", result.Tenant)
 	})
 	addHasFlag(cmd, &release.Has)
+	cmd.Flags().BoolVar(&release.Stay, "stay", false, "let it take writes as it is, without its migrations")
 	return cmd
 }
 
@@ -164,10 +193,13 @@ func heldNote(t api.Tenant) string {
 		return fmt.Sprintf("\nThe file doesn't say which migrations it has, or not clearly, so the tenant takes none, and no write, until you say: "+
 			"`paddock migrate release %s --has NAME`, or --has none.", t.Name)
 	case api.HeldUnclear:
-		return fmt.Sprintf("\nIt isn't clear which migrations it has, and `paddock migrate status` says why. It takes none until you say: "+
+		return fmt.Sprintf("\nIt isn't clear which migrations it has, and `paddock migrate status` says why. It takes none, and no write, until you say: "+
 			"`paddock migrate release %s --has NAME`.", t.Name)
+	case api.HeldStay:
+		return fmt.Sprintf("\nIt stays before a migration, and takes none until `paddock migrate release %s`.", t.Name)
 	}
-	return fmt.Sprintf("\nIt is from before a migration, and takes none until `paddock migrate release %s`.", t.Name)
+	return fmt.Sprintf("\nIt is from before a migration, and takes none, nor its application's writes, until `paddock migrate release %s`. "+
+		"To write to it as it is, add --stay.", t.Name)
 }
 
 func (m migrator) sweep() *cobra.Command {
@@ -317,84 +349,10 @@ func migrationStatus(ctx context.Context, c *client.Client) (total api.Migration
 			total.Migrations[i].Applied += page.Migrations[i].Applied
 			total.Migrations[i].Failed += page.Migrations[i].Failed
 			total.Migrations[i].Held += page.Migrations[i].Held
+			total.Migrations[i].RefusingWrites += page.Migrations[i].RefusingWrites
 		}
 	}
 	return total, err
-}
-
-// shown is how many tenants a status names, of those that are stuck and of those that are held.
-const shown = 20
-
-func printHeld(w io.Writer, held []api.MigrationResult) {
-	if len(held) == 0 {
-		return
-	}
-	fmt.Fprintln(w, "\nTENANT\tHELD BEFORE\tWHY")
-	for _, h := range held[:min(len(held), shown)] {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", h.Tenant, h.Migration, strings.TrimSuffix(string(h.Held)+": "+printable(h.Why), ": "))
-	}
-	if len(held) > shown {
-		fmt.Fprintln(w, "... --json lists more")
-	}
-	fmt.Fprintf(w, "\nThese tenants take no migration until you say so: paddock migrate release %s\n", held[0].Tenant)
-}
-
-func printMigrations(w io.Writer, s api.MigrationStatus) {
-	if len(s.Migrations) == 0 {
-		fmt.Fprintln(w, "There are no migrations. `paddock migrate add FILE` adds one.")
-		return
-	}
-	fmt.Fprintln(w, "MIGRATION\tAPPLIED\tFAILED\tPENDING\tADDED")
-	for _, m := range s.Migrations {
-		if m.Paused {
-			m.Name += " (paused)"
-		}
-		if m.Only != nil {
-			m.Name += fmt.Sprintf(" (only %d listed, and %g%%)", len(m.Only.Tenants), m.Only.Percent)
-		}
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", m.Name, m.Applied, m.Failed, s.Tenants-s.Unknown-m.Applied-m.Failed, m.Added.Local().Format(time.DateTime))
-	}
-	switch last := s.Migrations[len(s.Migrations)-1]; {
-	case s.SweepWaits != "":
-		fmt.Fprintf(w, "\nA sweep is waiting, since %s.\n", s.SweepWaits)
-	case s.SweepPerS > 0:
-		fmt.Fprintf(w, "\nA sweep is waking up to %g cold tenants a second.\n", s.SweepPerS)
-	case last.Applied+len(s.Failures)+len(s.Held)+s.Unknown < s.Tenants && !last.Paused:
-		fmt.Fprintln(w, "\nCold tenants migrate before their next request. `paddock migrate sweep` wakes them sooner.")
-	}
-	if s.Unknown > 0 {
-		fmt.Fprintf(w, "\nOpen tenants that aren't counted, since their writers didn't say in time what they have taken: %d. Ask again.\n", s.Unknown)
-	}
-	if len(s.Silent) > 0 {
-		fmt.Fprintf(w, "\nThese workers didn't answer, so their tenants' schemas may be old: %s\n", strings.Join(s.Silent, ", "))
-	}
-	printHeld(w, s.Held)
-	if len(s.Failures) == 0 {
-		return
-	}
-	fmt.Fprintln(w, "\nTENANT\tFAILED AT\tERROR")
-	for _, f := range s.Failures[:min(len(s.Failures), shown)] {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", f.Tenant, f.Migration, printable(f.Error))
-	}
-	if len(s.Failures) > shown {
-		fmt.Fprintln(w, "... --json lists more")
-	}
-	fmt.Fprintf(w, `
-These tenants are unchanged and serving, and take no later migration until you do one of these:
-  fix their data, then       paddock migrate retry %[1]s
-  fix the SQL, then          paddock migrate amend %[1]s FILE
-  change one by hand, then   paddock migrate skip %[1]s %[2]s
-`, s.Failures[0].Migration, s.Failures[0].Tenant)
-}
-
-// printable keeps a tenant's text, which its triggers can put in an error, from steering the terminal.
-func printable(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) {
-			return ' '
-		}
-		return r
-	}, text)
 }
 
 // readMigrations reads all that `migrate add` is given, so that it adds nothing if any of it is unclear.

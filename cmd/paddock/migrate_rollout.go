@@ -187,7 +187,8 @@ func (m migrator) rollBack() *cobra.Command {
 		Use:   "roll-back NAME",
 		Short: "Restore every tenant that took a migration to just before it",
 		Long: `Pause a migration, and restore every tenant that took it to just before it. That also undoes whatever those
-tenants have committed since, which it lists first. They are then held until 'paddock migrate release-all NAME'.`,
+tenants have committed since, which it lists first. They are then held until 'paddock migrate release-all NAME',
+and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 		Example: `  paddock migrate roll-back 0008_cents --dry-run
   paddock migrate roll-back 0008_cents`,
 	}
@@ -231,7 +232,8 @@ tenants have committed since, which it lists first. They are then held until 'pa
 		failed := forEach(all, func(u *undoing) error { return u.restore(ctx, c) })
 		err = m.print(cmd, all, func(w io.Writer) {
 			printUndoings(w, all)
-			fmt.Fprintf(w, "\n%[1]s is paused. Next: `paddock migrate amend %[1]s FILE`, `resume %[1]s` and `release-all %[1]s`.\n", name)
+			fmt.Fprintf(w, "\n%[1]s is paused. Next: `paddock migrate amend %[1]s FILE`, `resume %[1]s` and `release-all %[1]s`.\n"+
+				"Until then, tenants without it refuse writes. If the application is rolled back too, `paddock migrate pause %[1]s --stay` ends that.\n", name)
 		})
 		if failed > 0 {
 			return fmt.Errorf("%d tenants may still have the migration: running this again tries only those", failed)

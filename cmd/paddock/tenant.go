@@ -109,9 +109,9 @@ func (conn *connection) tenantShow() *cobra.Command {
 			fmt.Fprintf(w, "Name\t%s\nState\t%s\nWriter\t%s\nStandbys\t%s\nLease\t%d\nTxid\t%d%s\nSize\t%s%s\n", t.Name, t.State,
 				cmp.Or(t.Writer, "-")+silent, cmp.Or(strings.Join(t.Standbys, ", "), "-"), t.Lease, t.TXID, old, bytesText(t.SizeBytes), old)
 			if t.Held != "" {
-				refused := "migration"
-				if t.Held == api.HeldImport {
-					refused = "write"
+				refused := "write or migration"
+				if t.Held == api.HeldStay {
+					refused = "migration"
 				}
 				fmt.Fprintf(w, "Held\t%s: it takes no %s until `paddock migrate release`\n", t.Held, refused)
 			}

@@ -34,7 +34,10 @@ const (
 	planAge = 9 * time.Second
 )
 
-var errNoPlan = errors.New("the tenant's writer hasn't read the cluster's migrations from storage since it started")
+var (
+	errNoPlan     = errors.New("the tenant's writer hasn't read the cluster's migrations from storage since it started")
+	errCatchingUp = errors.New("the tenant takes no write until it has taken its migrations")
+)
 
 // SetPlan implements [migrate.Local]. The next survey starts on the open tenants.
 func (h *Host) SetPlan(plan *migrate.Plan) {
@@ -152,7 +155,7 @@ func (t *tenant) plan(ctx context.Context) (*migrate.Plan, error) {
 }
 
 // migrate brings the tenant up to the plan. A migration that fails is no error: the tenant stays as
-// it was, and serves. If working isn't nil, it is signalled when it has the write turn.
+// it was, and answers reads. If working isn't nil, it is signalled when it has the write turn.
 func (t *tenant) migrate(ctx context.Context, working chan<- struct{}) error {
 	for {
 		plan, err := t.plan(ctx)
@@ -279,21 +282,38 @@ func (t *tenant) noteProgress(d *data, at migrate.Progress) error {
 	if at == t.settings.Load().Migration && at.Dated() {
 		return nil
 	}
-	if t.settings.Load().Migration.Frozen() && !at.Frozen() {
-		t.catchingUp.Store(true)
+	if plan := t.host.plan.Load(); plan.Behind(t.name, t.settings.Load().Migration) && !plan.Behind(t.name, at) {
+		t.catchingUp.Store(true) // this worker's plan may not say that its steps were promised
+		t.lookAgain()
 	}
 	return t.appendSettings(d, receipt.Receipt{}, func(s *Settings) { s.Migration = at.Since(t.tenure.Last() + 1) })
 }
 
-// mayWrite refuses the SQL of an import whose schema nobody has vouched for. Its rows could be in the
-// units of a migration that it has yet to take.
+// lookAgain has the tenant brought up to the plan once more. It goes on serving, as in a rollout.
+func (t *tenant) lookAgain() {
+	if t.migrated.Load() != nil {
+		t.migrated.Store(new(migrate.Plan))
+	}
+}
+
+// mayWrite refuses an application's SQL on a tenant that is [migrate.Plan.Behind]. It judges the commit, so it makes no
+// difference when the transaction began. The admin token may still repair a tenant whose migrations are known.
 func (a *attempt) mayWrite() error {
-	if a.Op.SQL() && a.t.settings.Load().Migration.Frozen() {
-		return call.Refuse(api.Conflict, "the tenant was imported from a file that doesn't say for certain which migrations it has; "+
-			"it takes no write until `paddock migrate release %s --has NAME` names the last that it has, or %s", a.Tenant, api.HasNone)
+	if !a.Op.SQL() {
+		return nil
 	}
-	if a.Op.SQL() && a.t.catchingUp.Load() {
-		return call.Refuse(api.Unavailable, "the imported tenant takes no write until it has taken its migrations")
+	plan, at := a.t.host.plan.Load(), a.t.settings.Load().Migration
+	if a.t.catchingUp.Load() {
+		return errCatchingUp
 	}
-	return nil
+	if !plan.Behind(a.Tenant, at) {
+		return nil
+	}
+	if _, due := plan.For(a.Tenant).Next(at); due {
+		return errCatchingUp
+	}
+	if a.Grant.Admin && a.Grant.Source.Kind != call.NamedToken && !at.Frozen() {
+		return nil
+	}
+	return call.Refuse(api.Conflict, "%s", plan.Remedy(a.Tenant, at))
 }

@@ -86,9 +86,10 @@ func (t *tenant) override(ctx context.Context, d *data, order migrate.Order) err
 		if err != nil {
 			return err
 		}
-		if t.migrated.Load() != nil { // it goes on serving, as in a rollout
-			t.migrated.Store(new(migrate.Plan))
+		if order.Release != nil && order.Release.Stay {
+			at = plan.Stay(t.name, at)
 		}
+		t.lookAgain()
 		return t.noteProgress(d, at)
 	})
 }

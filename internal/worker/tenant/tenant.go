@@ -53,7 +53,7 @@ type tenant struct {
 	migrated atomic.Pointer[migrate.Plan] // the plan that it was last brought up to
 	planned  atomic.Bool                  // the worker's plan has been found recent in this tenure
 	pin      atomic.Uint64                // for its first write to log: see [migrate.Progress.Pinned]
-	// catchingUp is set from the end of an import's hold until it has no step left to take.
+	// catchingUp is set from when an operator lets a tenant that was behind go on, until it has no step left to take.
 	catchingUp atomic.Bool
 }
 

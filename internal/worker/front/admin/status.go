@@ -327,7 +327,7 @@ func (s survey) judgeMigrations(f *findings) {
 	}
 	if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {
 		f.note("`paddock migrate status` names the tenants, and says what to do. Once they are mended, `paddock migrate retry` clears this.",
-			"Migrations that have failed on some tenants: %s.", names(stuck))
+			"Migrations that have failed on some tenants, which may refuse writes: %s.", names(stuck))
 	}
 }
 

@@ -22,6 +22,7 @@ func (s *Server) migrationRoutes() {
 		return w.reply(http.StatusOK, takers, err)
 	})
 	s.admin("POST /v1/migrations/{id}/pause", named(m.Pause))
+	s.admin("POST /v1/migrations/{id}/stay", named(m.Stay))
 	s.admin("POST /v1/migrations/{id}/resume", named(m.Resume))
 	s.admin("POST /v1/migrations/{id}/retry", named(m.Retry))
 	s.admin("POST /v1/migrations/{id}/skip", withBody(http.StatusOK, m.Skip))

@@ -41,9 +41,9 @@ func (f *Fleet) Pause(ctx context.Context, name string) (api.Rollout, error) {
 	return f.changeStep(ctx, name, func(s *Step) { s.Paused = true })
 }
 
-// Resume undoes Pause.
+// Resume undoes Pause and Stay.
 func (f *Fleet) Resume(ctx context.Context, name string) (api.Rollout, error) {
-	return f.changeStep(ctx, name, func(s *Step) { s.Paused = false })
+	return f.changeStep(ctx, name, func(s *Step) { s.Paused, s.Stay = false, false })
 }
 
 func (f *Fleet) changeStep(ctx context.Context, name string, edit func(*Step)) (api.Rollout, error) {

@@ -18,11 +18,18 @@ const maxAudience = 1000
 
 const writersAskedAtOnce = 64
 
-// reaches says whether the step is meant for the tenant. A share goes by the tenant's name alone, so a larger
-// one includes a smaller, and migrations that go out together reach the same tenants.
-func (s Step) reaches(tenant string) bool {
+// reaches says whether the step is meant for the tenant.
+func (s Step) reaches(tenant string) bool { return s.Only == nil || includes(s.Only, tenant) }
+
+func includes(a *api.Audience, tenant string) bool {
+	return inShare(a.Percent, tenant) || slices.Contains(a.Tenants, tenant)
+}
+
+// inShare goes by the tenant's name alone, so a larger share includes a smaller, and migrations that go out together
+// reach the same tenants.
+func inShare(percent float64, tenant string) bool {
 	const parts = 1e6
-	return s.Only == nil || slices.Contains(s.Only.Tenants, tenant) || float64(xxh3.HashString(tenant)%parts) < s.Only.Percent/100*parts
+	return float64(xxh3.HashString(tenant)%parts) < percent/100*parts
 }
 
 // For returns the plan as one tenant follows it: paused at the first step that isn't meant for it yet.

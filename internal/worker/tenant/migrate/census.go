@@ -82,7 +82,7 @@ func newCensus(plan *Plan, templates *templates) *census {
 	c.Failures, c.Held, c.SweepPerS = []api.MigrationResult{}, []api.MigrationResult{}, plan.SweepPerS
 	c.Migrations = make([]api.MigrationProgress, len(plan.Steps))
 	for i, step := range plan.Steps {
-		c.Migrations[i].Migration = step.Migration
+		c.Migrations[i].Migration, c.Migrations[i].Stay = step.Migration, step.Stay
 	}
 	return c
 }
@@ -111,7 +111,11 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 			c.Migrations[i].Applied++
 		}
 	}
-	switch result := c.plan.Result(e.Name, at); {
+	result := c.plan.Result(e.Name, at)
+	if result.RefusesWrites && at.Level < len(c.Migrations) {
+		c.Migrations[at.Level].RefusingWrites++
+	}
+	switch {
 	case result.Error != "":
 		c.failed[result.Migration] = c.plan.Steps[at.Level].Attempt
 		c.Migrations[at.Level].Failed++

@@ -93,6 +93,7 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 		if plan, err = ReadPlan(r.Migrations); err != nil {
 			return err
 		}
+		plan.expect(plan.promised())
 		if err := edit(plan); err != nil {
 			return err
 		}

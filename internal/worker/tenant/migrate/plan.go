@@ -49,6 +49,10 @@ type Step struct {
 	Was []string `json:"was,omitempty"`
 	// Promised has the step's earlier terms, until somebody may be told that no open tenant waits for the present ones.
 	Promised *terms `json:"promised,omitempty"`
+	// Expected has the tenants to which it was ever promised, as of the plan's last revision. Nil is nobody.
+	Expected *api.Audience `json:"expected,omitempty"`
+	// Stay says of a paused step that applications do without it, so that tenants which lack it take their writes.
+	Stay bool `json:"stay,omitempty"`
 }
 
 // ReadPlan decodes the cluster record's field. No bytes are a plan with no steps.
@@ -86,15 +90,20 @@ func (p *Plan) Failed(at Progress) bool {
 	return at.Failure != "" && at.Held() == "" && at.Level < len(p.Steps) && at.Attempt >= p.Steps[at.Level].Attempt
 }
 
-// Result says where a tenant is stuck or held, if it is.
+// Result says where a tenant is stuck or held, if it is, and whether it refuses writes until an operator acts.
 func (p *Plan) Result(tenant string, at Progress) api.MigrationResult {
+	r := api.MigrationResult{Tenant: tenant}
+	if p.Behind(tenant, at) {
+		_, due := p.For(tenant).Next(at)
+		r.RefusesWrites = !due
+	}
 	switch {
 	case p.Failed(at):
-		return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Error: at.Failure}
+		r.Migration, r.Error = p.Steps[at.Level].Name, at.Failure
 	case at.Held() != "" && at.Level < len(p.Steps):
-		return api.MigrationResult{Tenant: tenant, Migration: p.Steps[at.Level].Name, Held: at.Held(), Why: at.doubt}
+		r.Migration, r.Held, r.Why = p.Steps[at.Level].Name, at.Held(), at.doubt
 	}
-	return api.MigrationResult{Tenant: tenant}
+	return r
 }
 
 // Next returns the step that a tenant should take now, if there is one.

@@ -82,7 +82,7 @@ func (at Progress) Held() api.Hold {
 // skippedImport is the hold after a skip, of a tenant that was frozen before it.
 const skippedImport api.Hold = "skipped import"
 
-// Frozen says whether the tenant is an import that takes no write, since nobody has said where its migrations end.
+// Frozen says whether the tenant is an import that takes no write, even an operator's, since nobody has said where its migrations end.
 func (at Progress) Frozen() bool { return at.unvouched || at.hold == skippedImport }
 
 // Fail returns the progress of a tenant on which step, its next, has failed.

@@ -57,7 +57,7 @@ func Promised(records *cluster.Records) func(context.Context) (*Plan, error) {
 	}
 }
 
-// promise stores that the plan's steps are promised as they now stand. That is no revision, since no tenant has more to do.
+// promise stores that the plan's steps are promised as they now stand. That alone is no revision, since no tenant has more to do.
 func (f *Fleet) promise(ctx context.Context, plan *Plan) error {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
@@ -65,6 +65,10 @@ func (f *Fleet) promise(ctx context.Context, plan *Plan) error {
 		now, err := ReadPlan(r.Migrations)
 		for i := range min(len(plan.Steps), len(now.Steps)) {
 			now.Steps[i].Promised = nil
+		}
+		if now.Revision != plan.Revision { // a pause may have come between
+			now.expect(plan)
+			now.Revision++
 		}
 		r.Migrations = encode(now)
 		return err

@@ -54,7 +54,7 @@ function heading({ name, state, writer, stale, held }) {
   const marks = [stale ? "unreachable" : state, held ? "held" : ""].filter(Boolean);
   const cautions = [
     stale && `Its writer, ${writer}, doesn't answer. All this is as of its last checkpoint, and leaves out later commits.`,
-    held && `It is held as ${held}, and takes no ${held === "imported" ? "write" : "migration"} until: paddock migrate release`,
+    held && `It is held as ${held}, and takes no ${held === "staying" ? "migration" : "write or migration"} until: paddock migrate release`,
   ];
   return h("div", {}, h("h1", {}, name, ...marks.flatMap((mark) => [" ", badge(mark)])), ...cautions.map((text) => (text ? caution(text) : "")));
 }

@@ -1,0 +1,40 @@
+# Which tenants may write without a migration
+
+## The problem
+
+A migration converts every row that it finds. So a row that the new application writes before the migration runs is [converted twice](bugs/stuck-tenant-takes-writes.md).
+Paddock can't see which application sends a write. It does know what it has told the operator: once `add` has succeeded, the new application may be running.
+
+## Who refuses
+
+| Rule | Trouble |
+|---|---|
+| Stuck and held tenants | It misses a pause. After `add` has succeeded, 95% of the tenants are cold and lack the migration. They are neither stuck nor held, and a pause or a smaller audience keeps them so |
+| Every tenant that lacks a migration | `add --paused` and a canary would stop everybody else's writes |
+| Only if the migration changes rows | A guess. A new column's default, a trigger or a rebuilt table changes what a write means too |
+| Tenants that lack a step which was ever promised to them | Earlier releases kept no such history, and their `roll-back` left tenants held before a paused step. An operator may also deploy although `add` failed on one tenant in a million |
+| The first and the last together | **Chosen** |
+
+The plan already stored a promise before any command said "done", but only for the present terms. Each revision now first folds those terms into the step's `expected`, an audience that only grows.
+It is the running intersection over the earlier steps, since a step that waits behind a paused or limited one was promised to nobody whom that one leaves out. So a commit looks at one step, the first that the tenant lacks.
+A tenant that has every step pays two comparisons.
+
+The check is where a request's record is appended, under the lock that orders records and settings. So open, concurrent and resent transactions need nothing of their own, and a new writer reads the same state from the log.
+
+## Who may say otherwise
+
+- **`release --stay`** is a hold like the others, so it needs no new field. Its `until` is the number of steps that had reached the tenant. A stay without an end was rejected: one that was granted for a failed index would also have covered next month's change of units.
+- **`pause --stay`** is the same for a fleet. A rollback of the application would otherwise need a write to each of two million cold tenants.
+- **The admin token** repairs. A named token with the scope `sql` has the same grant inside the writer, but it is what a program that serves all tenants uses, so it is refused.
+
+## What it costs
+
+- A migration that fails everywhere, as by a typing mistake, stops writes until it is amended or `pause --stay` is run. It used to be harmless. `add` prints both commands.
+- A pause after a finished rollout stops the writes of the cold tenants that wake.
+- A migration that 0.3.0 paused has no `expected`. The tenants that are stuck or held before it refuse, and the others don't.
+- Reads of a tenant that is behind still give the old units.
+
+## Wrong guesses
+
+- That workers know of a promise. Storing one is no revision of the plan, so that thousands of open tenants aren't looked at again. A released tenant therefore keeps a flag until it has no step left, and a promise that a pause has overtaken does make a revision.
+- That every hold should refuse. A tenant is held as `unclear` as soon as a step exists, even one that was added paused, or for a canary.
