@@ -14,6 +14,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/process"
 )
 
 func (s site) segments(worker *devcluster.Node) []string {
@@ -148,11 +149,16 @@ func TestATenantWaitsIfItsWorkersGoBackToCopiesOfTheirLogs(t *testing.T) {
 	rows := 1 + s.commitUntilNoted(token)
 	swapLogs := func() {
 		killAll(workers)
+		for _, store := range s.Role("store") { // so the workers start without their notes
+			store.Pause()
+			defer store.Resume()
+		}
 		for _, w := range workers {
 			s.ok(errors.Join(os.Rename(w.Dir+"/log", w.Dir+".other"), os.Rename(w.Dir+".copy", w.Dir+"/log"), os.Rename(w.Dir+".other", w.Dir+".copy")))
 		}
+		s.must(process.Each(workers, (*devcluster.Node).Start))
 		for _, w := range workers {
-			s.start(w)
+			s.awaitListening(w)
 		}
 	}
 	swapLogs()

@@ -26,6 +26,16 @@ func (s site) soon(what string, done func() bool) {
 	}
 }
 
+// awaitListening waits for a worker that may not get ready.
+func (s site) awaitListening(worker *devcluster.Node) {
+	s.t.Helper()
+	s.soon(worker.Name+" listens", func() bool {
+		req, _ := http.NewRequestWithContext(s.t.Context(), http.MethodGet, worker.URL+"/healthz", nil)
+		resp, err := s.client.Do(req)
+		return err == nil && resp.Body.Close() == nil
+	})
+}
+
 func copyDirs(nodes []*devcluster.Node, from, to string) error {
 	return process.Each(nodes, func(n *devcluster.Node) error {
 		if err := os.RemoveAll(n.Dir + to); err != nil {

@@ -68,15 +68,7 @@ func TestAWorkerThatStartsWithoutStorageTakesNoOldToken(t *testing.T) {
 	if err := absent.Start(); err != nil {
 		t.Fatal(err)
 	}
-	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
-		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, absent.URL+"/healthz", nil)
-		if resp, err := s.client.Do(req); err == nil {
-			resp.Body.Close()
-			break
-		} else if time.Since(start) > time.Minute {
-			t.Fatal(err)
-		}
-	}
+	s.awaitListening(absent)
 	via := viaWorker(t, absent.URL, s.AdminToken)
 	via.sqlOnAcme(job, nil, "SELECT 1").refused(api.Unavailable).has("which tokens were revoked")
 	via.admin("GET /v1/nodes", "").is(http.StatusOK)

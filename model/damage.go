@@ -8,11 +8,15 @@ package main
 // With hurts, again in place of the bad disk, two workers restart at any time with logs that they know to be damaged (T2).
 // Each has lost the end of one replica, and may or may not know how far that went.
 
-// But for rots and hurts, the zero value of each switch is the rule in docs/protocol.md.
+// With notes, a worker learns of that damage only from its note in storage, as with a disk that is a copy. Any worker
+// that has restarted, on a sound disk too, may answer a fence before it has read its note.
+
+// But for rots, hurts and notes, the zero value of each switch is the rule in docs/protocol.md.
 type damage struct {
-	rots, hurts bool
+	rots, hurts, notes bool
 
 	hurtIsEmpty bool // T2, naive: a damaged log counts for what is left of it, as after a power cut
+	trustUnread bool // T2, naive: a log counts as whole until its note has been read
 	adoptUnread bool // T4, naive: a new replica counts the records that it shares with an earlier one as stored
 }
 
@@ -65,6 +69,13 @@ func (m *workerModel) hurtSteps(s, t *workerState, w uint8, restart func(), do d
 				do("worker %d restarts with a damaged log, in which lease %d ends at txid %d", w, n, end)
 			}
 		}
+	}
+}
+
+// answerUnchecked turns an answer to a fence into that of a worker that hasn't read its note.
+func (m *workerModel) answerUnchecked(l *leaseState, w uint8) {
+	if l.owes[w] = 0; !m.trustUnread {
+		l.lost |= 1 << w
 	}
 }
 

@@ -33,7 +33,6 @@ var open = []bug{
 	{"old-migration-reads-name-as-text", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"own-restrict-blocks-drop", always, 1, 5},
-	{"recent-copies-lose-commits", sometimes, 1, 20},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 	{"view-stops-rebuild-after-its-drop", always, 1, 5},

@@ -42,7 +42,7 @@ type label struct {
 	Worker    string            `json:"worker"`
 	Directory lease.DirectoryID `json:"directory"`
 	Storage   storage.ID        `json:"storage,omitempty"` // 0 until the worker has reached storage
-	Branch    uint64            `json:"branch,omitempty"`  // new whenever the log is found to have gone back
+	Branch    uint64            `json:"branch,omitempty"`  // of the log's note, as release 0.3 left it. The log now keeps its own
 }
 
 // A label can't be fetched again, so it is in two files, and twice in each, a block apart. The file

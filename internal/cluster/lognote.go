@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"paddock/internal/base/ctxtime"
@@ -15,15 +14,19 @@ import (
 // A copy of a worker's directory is what a power cut at that moment would have left, so only something outside it
 // can tell the two apart. A worker therefore notes in storage how far its log is on disk, in a head under this prefix.
 // No commit waits for that, and a note that is missing or late only lets a copy pass.
-//
-// A log that is found to have gone back goes on as a new branch, with a note of its own. The real log may then return: it lacks
-// only replicas that were made on the branch, since one that was read from disk takes no records, and T2 counts those as lost.
 const logNotePrefix = ".log."
 
-const (
-	logNoteEvery = 5 * time.Second
-	logNoteWait  = 3 * time.Second // of a start, which must go on without storage
-)
+const logNoteEvery = 5 * time.Second
+
+// A Log is a worker's log, as far as its note concerns it.
+type Log interface {
+	// Branch names the note. It changes if the log is found to have gone back.
+	Branch() uint64
+	// Check holds the log to the offset in its note.
+	Check(ctx context.Context, noted uint64) error
+	// Reached returns an offset up to which the log is on disk.
+	Reached() uint64
+}
 
 type logNote struct {
 	Directory lease.DirectoryID `json:"directory"`
@@ -43,53 +46,42 @@ func notedOffset(head lease.Head) uint64 {
 	return note.Offset
 }
 
-// NotedLog returns an offset that this directory's log has reached on disk, or 0 if storage doesn't tell of one in time.
-func (b *Binding) NotedLog(ctx context.Context) uint64 {
-	if !b.node.hadLog {
-		return 0
+// NoteLog checks the log against its note, however long storage takes to give that. It then keeps the note up with the log, until ctx ends.
+func (b *Binding) NoteLog(ctx context.Context, log Log) {
+	current := func() label {
+		l := b.node.label
+		l.Branch ^= log.Branch()
+		return l
 	}
-	ctx, cancel := context.WithTimeout(ctx, logNoteWait)
-	defer cancel()
-	for range recordRetries.Tries(ctx) {
-		if state, err := b.Storage().Read(ctx, b.node.label.noteName()); err == nil {
-			return notedOffset(state.Head)
-		}
+	found := current()
+	noted, err := b.readNote(ctx, found)
+	if err != nil || log.Check(ctx, noted) != nil {
+		return
 	}
-	b.node.config.Logger.Warn("starting without storage, and so without a check that this directory is no earlier copy")
-	return 0
-}
-
-// NoteLog keeps the note, which is at noted, up with reached until ctx ends. A log that went back must have its damage on disk.
-func (b *Binding) NoteLog(ctx context.Context, noted uint64, wentBack bool, reached func() uint64) {
-	l := b.node.label
-	for wentBack {
-		var err error
-		if l, err = branch(b.node.config.Dir); err == nil {
-			noted = 0
-			break
-		}
-		b.node.config.Logger.Warn("can't write the directory's label, and so can't note how far its log is", "error", err)
-		if !ctxtime.Sleep(ctx, logNoteEvery) {
-			return
-		}
+	l := current()
+	if l.Branch != found.Branch {
+		noted = 0
 	}
 	for running := true; running; running = ctxtime.Sleep(ctx, logNoteEvery) {
-		if offset := reached(); offset > noted && b.noteLog(ctx, l, offset) == nil {
+		if offset := log.Reached(); offset > noted && b.noteLog(ctx, l, offset) == nil {
 			noted = offset
 		}
 	}
 }
 
-func branch(dir string) (label, error) {
-	l, err := readLabel(dir)
-	if err != nil {
-		return l, err
+func (b *Binding) readNote(ctx context.Context, l label) (offset uint64, _ error) {
+	for range recordRetries.Tries(ctx) {
+		step, cancel := context.WithTimeout(ctx, readTimeout)
+		state, err := b.Storage().Read(step, l.noteName())
+		cancel()
+		if err == nil {
+			return notedOffset(state.Head), nil
+		}
 	}
-	l.Branch = rand.Uint64()
-	return l, l.write(dir)
+	return 0, ctx.Err()
 }
 
-// noteLog never lowers a note, as a copy that started without storage would.
+// noteLog never lowers a note, as a recent copy that has passed for the log would.
 func (b *Binding) noteLog(ctx context.Context, l label, offset uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()

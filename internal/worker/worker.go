@@ -176,7 +176,7 @@ func (w *worker) openData(context.Context) (err error) {
 	return nil
 }
 
-func (w *worker) startTenants(ctx context.Context) (err error) {
+func (w *worker) startTenants(context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
 		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock, Recheck: w.tokens.Recheck, While: w.tokens.While,
 		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded,
@@ -187,17 +187,16 @@ func (w *worker) startTenants(ctx context.Context) (err error) {
 		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
-	noted := w.binding.NotedLog(ctx)
 	if w.replicator, err = replication.Start(replication.Config{
 		Node: w.Node.Name, Domain: w.Node.Domain, Dir: w.Node.Dir, Directory: w.node.Directory(), Standbys: w.Standbys, LogBytes: w.budget.logDisk,
-		Reached: noted, Peers: w.node.Peers(), Storage: w.storage, Reopens: w.stores == nil, MaxReplicas: w.budget.replicas(),
+		Peers: w.node.Peers(), Storage: w.storage, Reopens: w.stores == nil, MaxReplicas: w.budget.replicas(),
 		Opened: w.host.Opened, Stopped: w.host.Stopped, Hurry: w.host.Hurry, Carry: tenant.CarryUsage,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}); err != nil {
 		return err
 	}
 	w.host.Attach(w.replicator)
-	w.tasks.Go(func() { w.binding.NoteLog(w.ctx, noted, w.replicator.WentBack(), w.replicator.Reached) })
+	w.tasks.Go(func() { w.binding.NoteLog(w.ctx, w.replicator) })
 	w.closers = append(w.closers, func() error {
 		defer w.host.Close() // the tenures stop before their data closes
 		return w.replicator.Close()

@@ -15,6 +15,5 @@ An independent tester (a model) read these changes, and tried to break them on t
 ## Leads
 
 - **A healthy worker called itself slow**, for its round trips, 3 s after two of its five peers did. Only the limit on evictions kept it at work. It was seen once, on shared cores.
-- **A copy that is taken as a worker starts on a copy** may have the damage in its log but the old branch in its label. It would be compared with the old note, and could pass however much the branch has taken since. Only read.
 - **A day's counter is padded in a name, but not in diesel's row.** So `2027-01-01-3` compares as earlier than the row `202701012`. By reading, that can only hold a tenant needlessly.
 - Not run: the order of migrations, cursors' larger parts on a slow link, and `accept-loss` between two swaps of directories.

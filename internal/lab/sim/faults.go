@@ -26,6 +26,7 @@ type weather struct {
 	SecondLoss                                   bool // two workers may lose their disks, which is beyond the fault model
 	Strangers                                    bool // any workers may start with other directories, and later with their own
 	Bucket                                       bool // storage is like S3
+	Notes                                        bool // workers note in storage how far their logs are
 	LargeRecords                                 bool // some records fill a message
 }
 

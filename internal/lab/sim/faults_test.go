@@ -20,3 +20,17 @@ func TestCatchesEachRuleSwitchedOff(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
+	defer fault.Set(fault.Plan{})
+	for rule, s := range map[fault.Rule]scenario{fault.T2Note: copies} {
+		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
+		var err error
+		for seed := uint64(0); seed < 100 && !errors.Is(err, ErrWrong); seed++ {
+			_, err = s.run(seed, nil)
+		}
+		if !errors.Is(err, ErrWrong) {
+			t.Errorf("no client was given a wrong answer with %s off", rule)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
+	"paddock/internal/worker/replication/protocol"
 )
 
 // ErrWrong marks a broken promise of safety, as opposed to one of time.
@@ -56,6 +57,7 @@ type world struct {
 	spoiled   int    // how many times a worker has lost its disk, or been removed
 	strangers int    // how many times a worker has started with another directory, and kept its own
 	bucket    bucket // which the stores only pass calls to, if the weather says so
+	notes     map[noteName]protocol.Offset
 	elsewhere bucket // the wrong storage, which has no heads
 }
 
@@ -82,7 +84,7 @@ func (s scenario) run(seed uint64, trace io.Writer) (Result, error) {
 	if s.script == nil {
 		s.script = &script{drawWeather(w.rand), (*world).scheduleFaults}
 	}
-	w.scenario, w.weather = s, s.script.weather
+	w.scenario, w.weather, w.notes = s, s.script.weather, map[noteName]protocol.Offset{}
 	w.logf("%+v", w.weather)
 	w.build()
 	if !w.unannounced {

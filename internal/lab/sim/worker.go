@@ -68,6 +68,7 @@ func (k *worker) boot() {
 	k.node.Synced(k.disk.end)
 	k.node.SetSerialSyncs(w.chance(0.5))
 	k.readFleet()
+	k.checkLog()
 	k.every(protocol.TickInterval, func() { k.node.Tick(k.clock()) })
 	k.every(reviewEvery, func() { k.health.Review(k.clock()) })
 }

@@ -57,7 +57,6 @@ type Config struct {
 	Node, Domain string
 	Dir          string            // the log lives in Dir/log
 	Directory    lease.DirectoryID // of Dir
-	Reached      uint64            // the latest [Replicator.Reached] that is known of an earlier start on Dir
 	Standbys     int               // for each tenant; 0 means two
 	LogBytes     int64             // the log's limit
 	MaxReplicas  int               // as in [protocol.Config]
@@ -92,7 +91,6 @@ type Replicator struct {
 	syncWanted atomic.Bool   // by the protocol, since the last dispatch
 	lastRecord atomic.Uint64 // an offset within the log's last record
 	onDisk     atomic.Uint64 // the offset up to which the log is synced
-	foundEnd   uint64        // of the last entry that the start found
 
 	guard   // for the rest
 	node    *protocol.Node
@@ -124,21 +122,15 @@ func Start(cfg Config) (*Replicator, error) {
 			r.giveUp(err)
 		},
 	}, wal.Replay{
-		Reached: cfg.Reached,
-		Entry: func(offset uint64, entry []byte) error {
-			at := ref(offset, len(entry))
-			r.foundEnd = uint64(at.End())
-			return found.Add(at, entry)
-		},
+		Entry: func(offset uint64, entry []byte) error { return found.Add(ref(offset, len(entry)), entry) },
 		Damage: func(offset uint64) {
 			found.Damage()
-			cfg.Logger.Error("the log is damaged or an earlier copy, so this worker may lack commits that the others have; check its disk", "offset", offset)
+			cfg.Logger.Error("the log is damaged, so this worker may lack commits that the others have; check its disk", "offset", offset)
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.lastRecord.Store(min(cfg.Reached, r.log.End())) // so that a log that went back has a note at once
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
@@ -181,8 +173,32 @@ func (r *Replicator) synced(upTo uint64) {
 // Reached returns an offset that the log has reached on disk. It moves only with records, and so not on an idle worker.
 func (r *Replicator) Reached() uint64 { return min(r.lastRecord.Load(), r.onDisk.Load()) }
 
-// WentBack says whether the start found less than [Config.Reached].
-func (r *Replicator) WentBack() bool { return r.foundEnd < r.cfg.Reached }
+// Branch names the note that belongs to the log.
+func (r *Replicator) Branch() (branch uint64) {
+	r.do(func() { branch = r.node.Branch() })
+	return branch
+}
+
+// Check holds the log to the latest [Replicator.Reached] that was noted for its branch. Until then, what the start found in it counts as
+// lost. It returns once the verdict is on disk, which must come before any further note.
+func (r *Replicator) Check(ctx context.Context, noted uint64) error {
+	var end protocol.Offset
+	if !r.do(func() {
+		var wentBack bool
+		if wentBack, end = r.node.CheckLog(protocol.Offset(noted)); wentBack {
+			r.lastRecord.Store(uint64(end)) // so that the new branch has a note at once
+			r.cfg.Logger.Error("the log is damaged or an earlier copy, so this worker may lack commits that the others have; check its disk", "noted", noted)
+		}
+	}) {
+		return ErrStopped
+	}
+	for r.onDisk.Load() < uint64(end) {
+		if !ctxtime.Sleep(ctx, protocol.TickInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
 
 func (r *Replicator) timed(sync time.Duration) { r.cfg.Peers.Health().Waited(health.Disk, sync) }
 

@@ -17,7 +17,7 @@ const (
 	markEntry   = 1 // id, lease, base, end, tenant, writer, perhaps what it owes: a replica holds the chain from base to end
 	recordEntry = 2 // id, the position before it, payload: a replica took a record
 	eraseEntry  = 3 // id: a replica was dropped
-	seriesEntry = 4 // first ids: replicas of these series may be missing from the log's end
+	seriesEntry = 4 // first ids, perhaps the log's lineage: replicas of these series may be missing from the log's end
 )
 
 const (
@@ -34,6 +34,7 @@ const (
 type logbook struct {
 	disk  Disk
 	limit Offset
+	lineage
 
 	oldest, synced, end Offset        // oldest <= synced <= end
 	series              Offset        // of the latest series entry

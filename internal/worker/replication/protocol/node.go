@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -77,11 +78,12 @@ func (t *tenant) newest() *replica {
 
 // New starts a node with the replicas found in its log, none of them intact. New entries will
 // start at logEnd. Its clock reads 0 until the first tick. It writes an entry, which the caller must put on
-// disk before it gives the node any work.
+// disk before it gives the node any work. The caller must also go on to [Node.CheckLog].
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{regroups: pace.NewWindow(regroupLimits), cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
+	n.log.lineage = lineage{found.lineage.branch, cmp.Or(found.lineage.unchecked, found.end+1)}
 	n.copying.window = usualCopyWindow
 	n.run = cfg.Rand.Uint64() | 1
 	for _, f := range found.replicas() {

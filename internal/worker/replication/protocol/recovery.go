@@ -24,6 +24,9 @@ type Recovery struct {
 	seriesAt Offset              // of the last
 	damages  int                 // so far
 	doubted  int                 // how many series entries came before the last damage
+
+	lineage lineage // as the last series entry has it
+	end     Offset  // of the last entry
 }
 
 // unknownEnd is what a replica owes if its last entry comes before damage.
@@ -48,12 +51,16 @@ func (c *Recovery) Damage() { c.damages, c.doubted = c.damages+1, len(c.series) 
 // Add takes the log's next entry.
 func (c *Recovery) Add(ref Ref, entry []byte) error {
 	r := wire.NewReader(entry)
+	c.end = ref.End()
 	if kind := r.Byte(); kind == seriesEntry {
 		var ids []lease.ReplicaID
 		for range r.Len() {
 			ids = append(ids, lease.ReplicaID(r.Fixed()))
 		}
 		c.series, c.seriesAt = append(c.series, ids), ref.Offset
+		if r.More() {
+			c.lineage = lineage{r.Uint(), Offset(r.Uint())}
+		}
 	} else {
 		c.addToReplica(ref, kind, r)
 	}

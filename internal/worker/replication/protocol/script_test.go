@@ -65,6 +65,11 @@ func newScript(t testing.TB, names ...string) *script {
 
 // restart is a power cut: what wasn't synced is lost, and so is all that was on its way there.
 func (s *script) restart(name string) {
+	s.restartUnchecked(name)
+	s.workers[name].CheckLog(0)
+}
+
+func (s *script) restartUnchecked(name string) {
 	w := s.workers[name]
 	s.lose(name)
 	w.entries, w.held, w.noSync, w.tenure = w.entries[:w.synced], false, false, nil

@@ -62,7 +62,7 @@ func (l *logbook) writeSeries(all []lease.ReplicaID) {
 	for _, first := range all {
 		b = wire.Fixed(b, first)
 	}
-	l.series = l.writeUnhurried(b, nil).Offset
+	l.series = l.writeUnhurried(wire.Uint(wire.Uint(b, l.branch), l.unchecked), nil).Offset
 }
 
 func (m *minter) tick(now time.Duration) {

@@ -154,10 +154,10 @@ func (n *Node) onFence(from string, m *Message) {
 
 func (n *Node) fenceReply(m *Message) Message {
 	reply := Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To, End: m.Base, Directory: n.cfg.Directory}
-	r := n.byID[m.To]
+	r, unchecked := n.byID[m.To], n.log.unchecked != 0 && !fault.Off(fault.T2Note)
 	if r == nil {
 		if n.ids.cutShort(m.To) { // it acknowledged nothing, so its log is empty rather than lost
-			reply.Kind = FenceReply
+			reply.Kind, reply.Unchecked = FenceReply, unchecked
 		}
 		return reply
 	}
@@ -169,6 +169,7 @@ func (n *Node) fenceReply(m *Message) Message {
 	// A replica that lags behind the checkpoint has nothing to add, and can still vouch for that.
 	if r.holds(m.Base) || r.last() < m.Base.TXID {
 		reply.Kind, reply.OK, reply.Base.TXID = FenceReply, r.state == fenced, r.owes
+		reply.Unchecked = unchecked && r.state == restarted
 	}
 	return reply
 }

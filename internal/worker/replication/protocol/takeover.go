@@ -53,6 +53,7 @@ const (
 
 type answer struct {
 	heard, intact, lost bool
+	unchecked           bool // it is lost only until its worker has read its note
 	end                 lease.Pos
 	owes                lease.TXID
 }
@@ -60,7 +61,10 @@ type answer struct {
 // answerOf reads the answer that came under a member's name. Another directory can't vouch for the member.
 func answerOf(member lease.Member, m *Message) answer {
 	own := member.In(m.Directory)
-	return answer{heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica, end: m.End, owes: m.Base.TXID}
+	return answer{
+		heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica || m.Unchecked, unchecked: own && m.Unchecked,
+		end: m.End, owes: m.Base.TXID,
+	}
 }
 
 func (k *takeover) claiming() bool { return k != nil && k.step == claiming }
@@ -230,7 +234,9 @@ func (k *takeover) weighAnswers() {
 	switch {
 	case !superseded(k.answers):
 	case len(k.lost()) >= 2 && !k.answers[0].intact && !fault.Off(fault.T2Lost):
-		k.confirmLoss()
+		if !k.askUncheckedAgain() {
+			k.confirmLoss()
+		}
 	default:
 		k.choose()
 	}

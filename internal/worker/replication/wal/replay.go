@@ -27,8 +27,6 @@ type Replay struct {
 	Entry func(offset uint64, entry []byte) error
 	// Damage says that entries are missing here that had been on disk, or may have been. A power cut never leads to it.
 	Damage func(offset uint64)
-	// Reached is an offset up to which the log is known to have been on disk. One that ends sooner is damaged at its end.
-	Reached uint64
 }
 
 // A reader is one start's pass over the files.
@@ -59,7 +57,7 @@ func (r *reader) read(starts []uint64) (end uint64, _ error) {
 		}
 		next = start + SegmentSize
 	}
-	if err := r.writeAgain(buf); err != nil || max(r.flaw, r.Reached) <= r.end {
+	if err := r.writeAgain(buf); err != nil || r.flaw <= r.end {
 		return r.end, err
 	}
 	// No beacon says whether the log went on into the flaw. The next will say that it did, so that later starts know too.

@@ -229,23 +229,3 @@ func TestALogOfVersionOneGoesOn(t *testing.T) {
 		l.mustClose()
 	}
 }
-
-func TestALogThatEndsBeforeWhatItHadReachedIsDamagedForGood(t *testing.T) {
-	for _, beyond := range []uint64{0, 1, 3 * SegmentSize} {
-		dir := t.TempDir()
-		l := openLog(t, dir)
-		written := l.addTogether(rand.New(rand.NewPCG(5, 6)), 3, 100)
-		end := l.End()
-		l.mustClose()
-
-		l = openLogThatReached(t, dir, end+beyond)
-		if want := min(int(beyond), 1); len(l.damage) != want || len(l.found) != len(written) {
-			t.Fatalf("%d bytes short: found %d entries, with damage after %v", beyond, len(l.found), l.damage)
-		}
-		later := l.addTogether(rand.New(rand.NewPCG(7, 8)), 1, 10)
-		l.mustClose()
-		if beyond > 0 {
-			mustFind(t, dir, append(written, later...), len(written))
-		}
-	}
-}

@@ -45,17 +45,10 @@ func (l *testLog) replay() Replay {
 
 func openLog(t *testing.T, dir string) *testLog {
 	t.Helper()
-	return openLogThatReached(t, dir, 0)
-}
-
-func openLogThatReached(t *testing.T, dir string, offset uint64) *testLog {
-	t.Helper()
 	l := &testLog{t: t, synced: make(chan uint64, 1<<16)}
-	replay := l.replay()
-	replay.Reached = offset
 	var err error
 	fail := func(err error) { t.Error(err) }
-	l.Log, err = Open(Config{Dir: dir, Secret: testSecret, Synced: func(upTo uint64) { l.synced <- upTo }, Failed: fail, Stuck: fail}, replay)
+	l.Log, err = Open(Config{Dir: dir, Secret: testSecret, Synced: func(upTo uint64) { l.synced <- upTo }, Failed: fail, Stuck: fail}, l.replay())
 	if err != nil {
 		t.Fatal(err)
 	}

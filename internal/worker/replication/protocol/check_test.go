@@ -1,0 +1,72 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+// onCopies restarts the two members that alone have the third record on copies from before it. It returns their notes.
+func onCopies(t *testing.T) (s *script, notes map[*scripted]Offset) {
+	s, a, b, _ := withCommit(t)
+	notes = map[*scripted]Offset{}
+	for _, w := range []*scripted{a, b} {
+		w.synced = slices.IndexFunc(w.entries, func(entry []byte) bool { return entry[0] == recordEntry && string(Payload(entry)) == "3" })
+		notes[w] = Offset(w.synced + 1)
+		s.restartUnchecked(w.name)
+	}
+	s.restart("c")
+	return s, notes
+}
+
+func TestTwoLogsThatAreUncheckedHoldUpATakeoverEvenWithConsent(t *testing.T) {
+	s, _ := onCopies(t)
+	c := s.workers["c"]
+	c.AcceptLoss(testTenant)
+	s.elapse(5*time.Second, s.workers["a"], s.workers["b"], c)
+	if _, loss := errors.AsType[*Loss](c.refusal); c.tenure != nil || loss || c.endangered {
+		t.Errorf("the takeover gave %v, and a tenure: %v", c.refusal, c.tenure != nil)
+	}
+}
+
+func TestOneUncheckedLogHoldsUpNothing(t *testing.T) {
+	s, _, _, _ := withCommit(t)
+	s.restartAll()
+	s.restartUnchecked("a")
+	s.mustServe("1", "2", "3")
+}
+
+func TestACopyIsFoundOutThoughItGrewAndRestartedUnchecked(t *testing.T) {
+	s, notes := onCopies(t)
+	for w, noted := range notes {
+		s.restartUnchecked(w.name)
+		if w.log.end < noted {
+			t.Fatal("the log hasn't grown past its note")
+		}
+		if wentBack, _ := w.CheckLog(noted); !wentBack || w.Branch() == 0 {
+			t.Errorf("%s passed, or has no branch of its own", w.name)
+		}
+	}
+	s.run()
+	s.mustWait()
+
+	branch := s.workers["a"].Branch()
+	s.restartAll() // with the notes of the new branches
+	if s.mustWait(); s.workers["a"].Branch() != branch {
+		t.Error("the branch didn't last")
+	}
+}
+
+func TestALogThatReachesItsNoteExactlyIsWhole(t *testing.T) {
+	s, a, b, _ := withCommit(t)
+	for _, w := range []*scripted{a, b} {
+		noted := Offset(w.synced)
+		s.restartUnchecked(w.name)
+		if wentBack, _ := w.CheckLog(noted); wentBack {
+			t.Errorf("%s is taken for a copy", w.name)
+		}
+	}
+	s.restart("c")
+	s.mustServe("1", "2", "3")
+}
