@@ -101,6 +101,7 @@ type ReleaseMigrations struct {
 // DryRun is the body of POST /v1/migrations/dry-run, which runs SQL on some tenants and keeps nothing.
 type DryRun struct {
 	SQL     string   `json:"sql"`
+	Then    []string `json:"then,omitempty"` // further migrations, each run after the one before
 	Tenants []string `json:"tenants,omitempty"`
 	Sample  int      `json:"sample,omitempty"` // without Tenants: how many to pick at random; default 10
 }

@@ -30,7 +30,6 @@ var open = []bug{
 	{"math-functions-are-inexact", always, 1, 5},
 	{"new-worker-founds-second-cluster", always, 1, 20},
 	{"old-baton-revives-transaction", always, 1, 5},
-	{"old-migration-reads-name-as-text", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"own-restrict-blocks-drop", always, 1, 5},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},

@@ -68,19 +68,25 @@ they are. Files and halves of files that undo a migration are left out.`,
 			return err
 		}
 		var heldBy string
-		for _, file := range files {
+		for i, file := range files {
 			var rollout api.Rollout
 			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused, Only: audience()}
 			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, &rollout); err != nil {
+				if i > 0 {
+					cmd.PrintErrf("The migrations up to %s are stored, and tenants take them. It stopped at %s.\n", files[i-1].Name, file.Name)
+				}
 				return err
 			}
 			heldBy = cmp.Or(heldBy, rollout.HeldBy)
 		}
-		if err := m.follow(cmd, c); err != nil || heldBy == "" || paused || audience() != nil {
-			return err
+		if err = m.follow(cmd, c); err == nil && heldBy != "" && !paused && audience() == nil {
+			err = fmt.Errorf("%s is paused, or only for some tenants, so the others take neither it nor any later migration until "+
+				"`paddock migrate resume %[1]s`, or `paddock migrate roll-out %[1]s --percent 100`", heldBy)
 		}
-		return fmt.Errorf("%s is paused, or only for some tenants, so the others take neither it nor any later migration until "+
-			"`paddock migrate resume %[1]s`, or `paddock migrate roll-out %[1]s --percent 100`", heldBy)
+		if err != nil && len(files) > 0 {
+			cmd.PrintErrf("The migrations up to %s are stored, and every tenant that can take them does. Nothing is undone.\n", files[len(files)-1].Name)
+		}
+		return err
 	})
 	cmd.Args = cobra.MinimumNArgs(1)
 	audience = addAudienceFlags(cmd)
@@ -215,49 +221,6 @@ func (m migrator) sweep() *cobra.Command {
 	return cmd
 }
 
-func (m migrator) dryRun() *cobra.Command {
-	var run api.DryRun
-	cmd := m.command(&cobra.Command{
-		Use:   "dry-run FILE",
-		Short: "Try SQL on some tenants, and keep nothing",
-		Long: `Try SQL on some tenants, and keep nothing. It wakes them, so they first take the migrations that
-they are due. Their writes wait while it runs, as they would for the migration itself.`,
-		Example: "  paddock migrate dry-run 0007_due_dates.sql --sample 100",
-	}, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
-		if run.SQL, err = readScript(cmd, args[0]); err != nil {
-			return err
-		}
-		var report api.DryRunReport
-		if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath+"/dry-run", run, &report); err != nil {
-			return err
-		}
-		failed := 0
-		for _, r := range report.Results {
-			if r.Error != "" {
-				failed++
-			}
-		}
-		err = m.print(cmd, report, func(w io.Writer) {
-			fmt.Fprintln(w, "TENANT\tTIME\tRESULT")
-			for _, r := range report.Results {
-				if r.Held != "" {
-					r.Error = "not tried: held before " + r.Migration
-				} else if r.Migration != "" {
-					r.Error = "stuck at " + r.Migration + ": " + r.Error
-				}
-				fmt.Fprintf(w, "%s\t%.1f ms\t%s\n", r.Tenant, r.MS, cmp.Or(printable(r.Error), "ok"))
-			}
-		})
-		if err == nil && failed > 0 {
-			return fmt.Errorf("it would fail on %d of %d tenants", failed, len(report.Results))
-		}
-		return err
-	})
-	cmd.Flags().IntVar(&run.Sample, "sample", 10, "how many tenants to pick at random")
-	cmd.Flags().StringSliceVar(&run.Tenants, "tenant", nil, "use these `tenants` instead of a sample")
-	return cmd
-}
-
 func (m migrator) status() *cobra.Command {
 	return m.command(&cobra.Command{Use: "status", Short: "Show how far each migration has come, and where it failed", Example: "  paddock migrate status --json"},
 		func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -276,12 +239,17 @@ func (m migrator) change(cmd *cobra.Command, c *client.Client, method, path stri
 	return m.follow(cmd, c)
 }
 
+// planStatus returns the migrations and how many open tenants wait, without counting any tenant.
+func planStatus(cmd *cobra.Command, c *client.Client) (s api.MigrationStatus, err error) {
+	err = c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s) // no name comes after "~"
+	return s, err
+}
+
 // awaitOpenTenants returns once they have had their turn.
 func awaitOpenTenants(cmd *cobra.Command, c *client.Client) error {
 	for {
-		var s api.MigrationStatus
-		// No name comes after "~", so this lists no tenants.
-		if err := c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s); err != nil || s.OpenWaiting == 0 {
+		s, err := planStatus(cmd, c)
+		if err != nil || s.OpenWaiting == 0 {
 			return err
 		}
 		pauseFor(cmd, s.OpenWaiting)

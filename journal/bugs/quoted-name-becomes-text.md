@@ -11,7 +11,7 @@ Severity: loss
 **Fix** A hook where SQLite applies that rule (`core/quotes.go`) lets it stand only for what the schema holds. SQLite already marks the expressions of stored views and triggers, so one statement can be strict in its own text and lenient in a view's, also when SQLite prepares it again by itself. The exceptions:
 
 - `VACUUM`, `ALTER TABLE` and a dump's definitions, which compile stored SQL again.
-- Migrations that an earlier release stored. Their steps lack `quotes_names`, and run as they did, so no tenant is stuck or differs. Their statements aren't cached. **One that destroys data thus [may still](old-migration-reads-name-as-text.md), until it is amended.**
+- In 0.3.0, migrations that an earlier release had stored. [Those are now strict too](old-migration-reads-name-as-text.md).
 
 Rejected:
 
@@ -22,6 +22,6 @@ Rejected:
 
 **Cost** Programs that write strings in double quotes fail, with a message that says what to do. Dropping or renaming any column fails while a view or trigger has such a string where SQLite's own rewriting misses it. Of 47 forms tried, that was `SET (a) = ("x")`, an `ON` in a trigger's `UPDATE … FROM`, and a subquery's column that is named by its string.
 
-**Left** A wrong name in a new view or trigger, or in a constraint that `ALTER TABLE` adds, is still text: once stored, it can't be told from an old string.
+**Left** at first: [new views, triggers and columns](new-trigger-reads-name-as-text.md).
 
-**Test** `quotes_test.go` in `internal/worker/engine`, `TestOnlyAnEarlierReleasesMigrationMayQuoteText` in `internal/worker/tenant`, and `TestOnlySQLThatIsAddedOrAmendedQuotesNames` in its `migrate`.
+**Test** `quotes_test.go` in `internal/worker/engine`.

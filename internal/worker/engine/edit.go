@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -35,6 +36,9 @@ func (e *Engine) Edit(ctx context.Context, file *io.SectionReader, fn func(query
 	}
 	defer conn.Close()
 	err = fn(func(sql string) ([][]any, error) {
+		if change, ok := alter.Parse([]byte(sql)); ok {
+			return nil, conn.AlterColumn(change)
+		}
 		var rows table
 		_, err := conn.Execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(sql)}}, &rows)
 		return rows, err

@@ -4,7 +4,6 @@ import (
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
-	"paddock/internal/worker/engine/sqlite"
 )
 
 // Exec runs statements up to the first error, as the tools for migrations do. They must not leave a
@@ -34,28 +33,6 @@ func (s *Script) Exec(sql string) error {
 		return err
 	}
 	return s.commit()
-}
-
-// ExecQuotingText is Exec for SQL in which a word in double quotes is a string if it names no column.
-// It still fails if a statement changes rows by a word that can only have meant a column: see [alter.InsistOnNames].
-func (s *Script) ExecQuotingText(sql string) error {
-	s.run.quotesText = true
-	defer func() { s.run.quotesText = false }()
-	return s.Exec(sql)
-}
-
-// changeQuotingText runs an INSERT, UPDATE or DELETE of such a script, whose failure undoes it all. A wrong name
-// that changes no row passes, so that a new tenant still gets the schema that the others have.
-func (r *run) changeQuotingText(step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
-	before := r.session.TotalChanges
-	effect, err := r.conn.Execute(step, rows)
-	if err != nil || r.session.TotalChanges == before {
-		return effect, err
-	}
-	if insisting := alter.InsistOnNames(step.SQL.Text); insisting != nil {
-		err = r.conn.Compile(insisting)
-	}
-	return effect, err
 }
 
 // needsAutocommit says whether a script has a statement that controls transactions, or can't run in one.

@@ -1,10 +1,10 @@
 package engine_test
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"testing"
-
-	"paddock/internal/worker/engine"
 )
 
 const users = `CREATE TABLE users(id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 'Ann');`
@@ -62,9 +62,6 @@ func TestAPreparedStatementsQuotedNameNeverBecomesText(t *testing.T) {
 	with, without := newTenant(t, e, users), newTenant(t, e, "CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES (1)")
 	with.stream().want(query, "Ann")
 	without.stream().want(query, "SQLITE_ERROR")
-	_, err := without.Update(t.Context(), func(s *engine.Script) error { return s.ExecQuotingText(query) }, without.commit)
-	must(t, err)
-	without.stream().want(query, "SQLITE_ERROR")
 
 	s := with.stream().script("CREATE TEMP TABLE keeps_its_connection(a); BEGIN IMMEDIATE")
 	s.want(query, "Ann")
@@ -110,83 +107,83 @@ func TestDroppingAColumnTurnsNoStoredNameIntoText(t *testing.T) {
 	} {
 		tn := newTenant(t, newEngine(t), users+user)
 		tn.stream().want(drop, "SQLITE_ERROR")
-		_, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.ExecQuotingText(drop) }, tn.commit)
-		if err == nil || !strings.Contains(err.Error(), "no such column") {
-			t.Errorf("as a migration of an earlier release, it gave %v", err)
-		}
 	}
 }
 
-// migrateAsBefore runs a migration that release 0.2.0 stored, and returns its error's text, or "".
-func (tn *tenant) migrateAsBefore(t *testing.T, sql string) string {
-	if _, err := tn.Update(t.Context(), func(s *engine.Script) error { return s.ExecQuotingText(sql) }, tn.commit); err != nil {
-		return err.Error()
-	}
-	return ""
-}
-
-func TestAnOldMigrationChangesNoRowByWhatMustBeAMissingColumn(t *testing.T) {
-	e := newEngine(t)
+func TestANewDefinitionReadsNoNameAsText(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), users+quotedStrings)
+	const trigger = `CREATE TRIGGER x AFTER INSERT ON users `
 	for _, sql := range []string{
-		"PRAGMA foreign_keys=OFF; CREATE TABLE `__new_users`(id INTEGER PRIMARY KEY, gone);\n" + // as drizzle-kit writes it
-			"INSERT INTO `__new_users`(\"id\", \"gone\") SELECT \"id\", \"gone\" FROM `users`;--> statement-breakpoint\n" +
-			"DROP TABLE `users`; ALTER TABLE `__new_users` RENAME TO `users`; PRAGMA foreign_keys=ON",
-		`delete from "users" where "gone" is not null`,
-		`BEGIN; UPDATE users SET name = 'x'; COMMIT; DELETE FROM users WHERE id > 0 AND "gone" NOTNULL`,
-		`DELETE FROM users WHERE name <> "text" AND "gone" <> 0`,
-		`DELETE FROM users WHERE "gone" >= -1`,
-		`DELETE FROM users WHERE "gone" > .5`,
-		`DELETE FROM users WHERE 0 < "gone"`,
-		`DELETE FROM users WHERE (-1.5 <= "gone") AND id > 0;`,
-		`DELETE FROM users WHERE NOT "gone" IS NULL`,
-		`DELETE FROM users WHERE id IN (SELECT id FROM users JOIN (SELECT 1) ON "gone" IS NOT NULL)`,
-		`UPDATE users SET "name" = "gone" IS NULL`,
-		`UPDATE users SET name = "gone" * 100`,
-		`UPDATE users SET name = round("gone" - 1)`,
-		`CREATE VIEW v AS SELECT * FROM users; CREATE TRIGGER d INSTEAD OF DELETE ON v BEGIN DELETE FROM users; END; DELETE FROM v WHERE "gone" > 5`,
+		`CREATE VIEW x AS SELECT "gone" FROM users`,
+		`; /* a */ create view if not exists main."x"("a") as with w as (select id from pending where "gone") select * from w;`,
+		`CREATE VIEW IF NOT EXISTS logged AS SELECT "gone"`, // only a trigger has that name
+		trigger + `BEGIN UPDATE users SET name = "gone"; END`,
+		trigger + `FOR EACH ROW WHEN "gone" NOT NULL BEGIN DELETE FROM users; END`,
+		trigger + `BEGIN SELECT CASE 1 WHEN 1 THEN 2 END; DELETE FROM users WHERE "NEW"."id" = id AND "gone" IS NOT NULL; END;`,
+		trigger + `BEGIN INSERT INTO log VALUES (new.id, 'a') ON CONFLICT DO UPDATE SET what = "gone"; END`,
+		trigger + `BEGIN INSERT INTO tasks(state) VALUES ("gone"); END`, // which sets off one with strings
+		trigger + `BEGIN SELECT RAISE(ABORT, 'no ' || "gone"); END`,
+		trigger + `BEGIN SELECT RAISE(IGNORE) WHERE "gone"; END`,
+		`CREATE TRIGGER begin UPDATE OF name ON users WHEN old.id BEGIN SELECT RAISE(FAIL, 'no') WHERE "gone" > 0; END`,
+		`CREATE TRIGGER x INSTEAD OF DELETE ON pending BEGIN DELETE FROM tasks WHERE "gone" <> old.id; END`,
+		`ALTER TABLE users ADD COLUMN x AS (upper("gone"))`,
+		`ALTER TABLE main.tasks ADD x CHECK ("x" > 0) CHECK ("gone" NOT NULL)`,
+		`ALTER TABLE tasks ADD CONSTRAINT x CHECK ("gone" NOT NULL)`,
+		`ALTER TABLE tasks ALTER COLUMN spare TO spare CHECK ("gone" NOT NULL)`,
 	} {
-		tn := newTenant(t, e, users)
-		if got := tn.migrateAsBefore(t, sql); !strings.Contains(got, "no such column: gone") {
-			t.Errorf("%s gave %q", sql, got)
+		if failure := tn.stream().run(sql).Error; failure == nil || !strings.Contains(failure.Message, `no such column: "gone"`) {
+			t.Errorf("%s gave %+v", sql, failure)
 		}
-		tn.stream().want("SELECT id, name FROM users", "1,Ann")
-		equal(t, newTenant(t, e, users+"DELETE FROM users").migrateAsBefore(t, sql), "")
-		equal(t, newTenant(t, e, users+"ALTER TABLE users ADD gone DEFAULT 7").migrateAsBefore(t, sql), "")
+		if got := tn.migrate(t, sql); !strings.Contains(got, `no such column: "gone"`) {
+			t.Errorf("as a migration, %s gave %q", sql, got)
+		}
 	}
 }
 
-func TestAnOldMigrationCopiesNoMissingColumnThatStartsWithADigit(t *testing.T) {
-	tn := newTenant(t, newEngine(t), users+`CREATE TABLE fresh(id, "2fa")`)
-	if got := tn.migrateAsBefore(t, `INSERT INTO fresh("id", "2fa") SELECT "id", "2fa" FROM users`); !strings.Contains(got, "no such column: 2fa") {
-		t.Errorf("the copy gave %q", got)
-	}
-	tn.stream().want("SELECT count(*) FROM fresh", "0")
-}
-
-func TestAnOldMigrationsStringsInDoubleQuotesStayText(t *testing.T) {
+func TestASoundDefinitionIsStoredAsItWasWritten(t *testing.T) {
+	t.Parallel()
 	e := newEngine(t)
-	for sql, names := range map[string]string{
-		`UPDATE "users" SET "name" = "guest" WHERE "name" = "Ann" AND "id" = 1`:        "guest",
-		`INSERT INTO "users"("name") VALUES ("name")`:                                  "Ann;name",
-		`INSERT INTO users(name) SELECT "Name" FROM (SELECT 1)`:                        "Ann;Name",
-		`INSERT INTO users("id", "name") SELECT "id" + 1, "guest" FROM users`:          "Ann;guest",
-		`UPDATE users SET name = "b" WHERE name = "Ann" IS NOT NULL`:                   "b",
-		`UPDATE users SET name = name = "Ann" = 1`:                                     "1",
-		`UPDATE users SET name = "b" WHERE name IS NOT "Bob" = 1`:                      "b",
-		`UPDATE users SET name = "b" WHERE 1 = "A" < name`:                             "b",
-		`UPDATE users SET name = "b" WHERE name || 1 = "Ann1"`:                         "b",
-		`UPDATE users SET name = "b" WHERE name <> 'a or 1' AND name = "Ann"`:          "b",
-		`UPDATE users SET name = CASE WHEN id = 1 THEN "one" END`:                      "one",
-		`UPDATE users SET name = "5" * 2`:                                              "10",
-		`UPDATE users SET name = '{"n":2}' ->> "n" * 3`:                                "6",
-		`UPDATE users SET name = "null" -> '$'`:                                        "null",
-		`UPDATE users SET name = date("now", "-1 day") IS NULL`:                        "0",
-		`UPDATE users SET name = "b" WHERE "Ann" = name AND "prod" = 'prod'`:           "b",
-		`UPDATE users SET name = "b" WHERE name || "x" IS NOT NULL AND name > "A" = 1`: "b",
-		`UPDATE users SET name = "id" * 2; UPDATE users SET name = name || changes()`:  "21",
-	} {
-		tn := newTenant(t, e, users)
-		equal(t, tn.migrateAsBefore(t, sql), "")
-		tn.stream().want("SELECT name FROM users -- "+sql, names)
+	for _, begin := range []string{"SELECT 1", "BEGIN", "BEGIN CONCURRENT"} {
+		for sql, stored := range map[string]string{
+			`CREATE VIEW "x" AS SELECT "id" AS "key", "a" FROM "pending" ORDER BY "key"`: "",
+			`CREATE TRIGGER "x" BEFORE UPDATE OF "name" ON "users" WHEN "new"."name" <> OLD."name" BEGIN
+				INSERT INTO "tasks"("state") SELECT "name" FROM "users" WHERE "id" = new."id";
+				SELECT RAISE(ABORT, "a message") WHERE new.id < 0; END`: "",
+			`CREATE TRIGGER "x" INSTEAD OF DELETE ON "pending" BEGIN DELETE FROM "tasks" WHERE "id" = old."id"; END`: "",
+			`CREATE VIEW IF NOT EXISTS pending AS SELECT "open"`:                                                     `SELECT "with"`,
+			`CREATE TRIGGER IF NOT EXISTS "LOGGED" AFTER INSERT ON tasks BEGIN SELECT "first"; END`:                  `"again"`,
+			`ALTER TABLE "tasks" ADD "x" DEFAULT "none" CHECK ("x" <> "state" AND "rowid" > 0)`:                      `CHECK ("x" <> "state" AND "rowid" > 0)`,
+			`ALTER TABLE tasks ADD x AS (CAST("id" AS TEXT) || "label")`:                                             `"label")`,
+			`ALTER TABLE tasks ALTER COLUMN spare TO "other" CHECK ("other" <> "id")`:                                `CHECK ("other" <> "id")`,
+		} {
+			s := newTenant(t, e, users+quotedStrings).stream().script(begin)
+			s.want(sql, "")
+			s.want("SELECT count(*), changes() FROM sqlite_schema WHERE instr(sql, ?)", "1,0", cmp.Or(stored, sql))
+		}
 	}
+}
+
+func TestADefinitionThatCannotBeCheckedYetReadsNoNameAsText(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), users+`
+		CREATE VIEW sound AS SELECT "a""b", "c`+"`"+`d" FROM "later";
+		CREATE VIEW wrong AS SELECT "gone" FROM later;
+		CREATE TRIGGER copy AFTER INSERT ON users BEGIN SELECT RAISE(ABORT, "no") FROM later WHERE 0; INSERT INTO later SELECT "gone", 1 FROM users; END;
+		CREATE TABLE later([a"b], [c`+"`"+`d]); INSERT INTO later VALUES (1, 2)`).stream()
+	s.want("SELECT * FROM sound", "1,2")
+	s.want("SELECT * FROM wrong", "SQLITE_ERROR")
+	s.want("INSERT INTO users(name) VALUES ('Bob')", "SQLITE_ERROR")
+	s.script("ALTER TABLE users ADD gone").want("INSERT INTO users(name) VALUES ('Bob')", "")
+}
+
+func TestOneRunFindsEveryWordThatIsNoColumn(t *testing.T) {
+	t.Parallel()
+	found, err := newEngine(t).FindQuoted(t.Context(), []string{
+		`CREATE TABLE "t"("a", b CHECK (b <> "bad")); INSERT INTO t VALUES ("it's", "x""y"); ALTER TABLE t ALTER COLUMN "a" TO "c" TEXT`,
+		`BEGIN; UPDATE t SET "c" = "b"; CREATE VIEW v AS SELECT "c" FROM t; COMMIT; DROP TABLE absent`,
+		`CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET b = "a"; END; DELETE FROM t WHERE "a" OR "gone"; UPDATE absent SET a = "b"`,
+	})
+	must(t, err)
+	equal(t, fmt.Sprint(found), `[{[bad it's x"y] } {[] } {[a gone] no such table: absent}]`)
 }

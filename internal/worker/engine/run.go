@@ -30,8 +30,7 @@ type run struct {
 	reading  bool // it is one of the tenant's reads
 	queued   queuedRun
 
-	migrating  bool // it is in [Script.Exec]
-	quotesText bool // see [Script.ExecQuotingText]
+	migrating bool // it is in [Script.Exec]
 }
 
 // buffers is what a run keeps for the next.

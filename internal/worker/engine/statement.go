@@ -100,9 +100,7 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 }
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
-	if r.quotesText {
-		defer r.conn.AllowQuoted(sqlite.TextAnywhere)()
-	} else if r.dump != noDump {
+	if r.dump != noDump {
 		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
 	}
 	if kind == sqltext.Define {
@@ -124,9 +122,6 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 	}
 	if r.tx.transcript != nil && kind != sqltext.Commit && kind != sqltext.Rollback {
 		return r.record(step, rows)
-	}
-	if r.quotesText && changesRows(kind) {
-		return r.changeQuotingText(step, rows)
 	}
 	return r.conn.Execute(step, rows)
 }

@@ -218,11 +218,7 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		if err := t.serveMeanwhile(ctx, queryOf(s), at); err != nil {
 			return err
 		}
-		exec := s.Exec
-		if !step.QuotesNames {
-			exec = s.ExecQuotingText
-		}
-		if err := plan.Advance(queryOf(s), exec, at); err != nil || s.Changed() {
+		if err := plan.Advance(queryOf(s), s.Exec, at); err != nil || s.Changed() {
 			return err
 		}
 		return t.noteProgress(d, at.Took(t.tenure.Last()+1)) // it was listed already, and changed no page

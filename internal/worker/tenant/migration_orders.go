@@ -33,7 +33,7 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 	var result any
 	switch {
 	case order.DryRun != "":
-		result, err = a.dryRun(ctx, order.DryRun)
+		result, err = a.dryRun(ctx, order.DryRun, order.Then)
 	case order.Examine:
 		err = t.inTurn(ctx, a.d, func(s *engine.Script, plan *migrate.Plan) error {
 			_, err := t.look(a.d, s, plan)
@@ -99,7 +99,7 @@ func (t *tenant) migrationResult() api.MigrationResult {
 }
 
 // dryRun waits as a request's SQL does: for migrations, its turn and storage, no longer than its patience.
-func (a *attempt) dryRun(ctx context.Context, sql string) (result api.MigrationResult, err error) {
+func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result api.MigrationResult, err error) {
 	a.left = 0 // its work hasn't begun
 	stall := &stallContext{caller: ctx, request: a}
 	defer stall.end()
@@ -116,6 +116,9 @@ func (a *attempt) dryRun(ctx context.Context, sql string) (result api.MigrationR
 		a.Begin()
 		start := time.Now()
 		err := s.Exec(sql)
+		for i := 0; i < len(then) && err == nil; i++ {
+			err = s.Exec("PRAGMA foreign_keys = ON;" + then[i]) // as each migration begins
+		}
 		result.MS = time.Since(start).Seconds() * 1000
 		return err
 	}, nil)

@@ -310,14 +310,13 @@ func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
 	f.expect("a", "SELECT count(*) FROM sqlite_schema WHERE name = 'i'", "1")
 }
 
-func TestOnlyAnEarlierReleasesMigrationMayQuoteText(t *testing.T) {
+func TestAnEarlierReleasesMigrationReadsNoNameAsText(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("open")
 	f.create("cold")
 	f.admin("cold", call.Sleep, "")
-	earlier, later := step("earlier", `INSERT INTO t VALUES ("word")`), step("later", `UPDATE t SET n = "gone"`)
-	later.QuotesNames = true
-	f.plan(earlier, later)
+	f.plan(must(migrate.ReadPlan([]byte("\x01" + `{"steps": [{"name": "seed", "sql": "INSERT INTO t VALUES ('word')"},
+		{"name": "wrong", "sql": "UPDATE t SET n = \"gone\""}]}`))).Steps...)
 	for _, name := range []string{"open", "cold"} {
 		f.expect(name, "SELECT n FROM t", "word")
 		if level := f.admin(name, call.Show, "").Migration; level != 1 {

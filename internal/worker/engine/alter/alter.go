@@ -5,7 +5,7 @@
 // contradict. Here the table is made again from the new text, in ordinary SQL, so SQLite itself
 // checks and converts every row, within the tenant's limits.
 //
-// It also finds the wrong names by which an earlier release's migration would spoil rows: see [InsistOnNames].
+// It also keeps a wrong name in a new definition from being read as text: see [JudgeQuotes].
 package alter
 
 import (
@@ -21,6 +21,7 @@ func (s Statement) Run(conn Conn) error {
 	if s.name != s.column {
 		j.run("ALTER TABLE main.%s RENAME COLUMN %s TO %s", name(j.table), name(s.column), name(s.name))
 	}
+	s.definition = j.judgeQuotes(s.definition, expressions(j.table, lex(s.definition)))
 	create, found := s.redefine(j.value("SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = %s", text(j.table)))
 	if !found {
 		j.refuse("no such column: %s", name(s.column))

@@ -23,6 +23,9 @@ var ErrInDoubt = errors.New("SQLite failed just after a commit")
 // Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
 // error, check Broken.
 func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
+	if step, err = c.judgeQuotes(step); err != nil {
+		return effect, err
+	}
 	err = c.safely(func() error {
 		effect, err = c.execute(step, rows)
 		if c.guard.selected = (Selection{}); c.guard.running != nil {

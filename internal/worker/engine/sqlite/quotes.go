@@ -1,6 +1,10 @@
 package sqlite
 
-import "paddock/internal/worker/engine/sqlite/core"
+import (
+	"paddock/internal/base/hrana"
+	"paddock/internal/worker/engine/alter"
+	"paddock/internal/worker/engine/sqlite/core"
+)
 
 // Where [Conn.AllowQuoted] may let a statement have strings in double quotes.
 const (
@@ -15,13 +19,15 @@ func (c *Conn) AllowQuoted(q core.Quoting) (end func()) {
 	return func() { c.quoting = was }
 }
 
-// Compile returns the error, if any, of preparing sql.
-func (c *Conn) Compile(sql []byte) error {
-	return c.safely(func() error {
-		_, err := c.prepare(sql)
-		c.finish()
-		return err
-	})
+// judgeQuotes returns the step to run in place of one that may define something: see [alter.JudgeQuotes].
+func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
+	if c.quoting != core.TextInSchema || !alter.StoresExpressions(step.SQL.Text) {
+		return step, nil
+	}
+	judged := *step
+	var err error
+	judged.SQL.Text, err = alter.JudgeQuotes(c.runText, step.SQL.Text)
+	return &judged, err
 }
 
 func (h *host) Quoting() core.Quoting {

@@ -9,7 +9,7 @@ import (
 	"paddock/internal/base/lease"
 )
 
-// An Order is the body of a call.Migrate request. It has at most one of its fields. With none, the
+// An Order is the body of a call.Migrate request. It asks for at most one thing. With none, the
 // writer only brings the tenant up to the plan.
 type Order struct {
 	Skip    string                 `json:"skip,omitempty"` // a step's name: count it without running it
@@ -17,6 +17,7 @@ type Order struct {
 	Examine bool                   `json:"examine,omitempty"` // only read its tables
 	Tell    bool                   `json:"tell,omitempty"`    // only answer with a Told
 	DryRun  string                 `json:"dry_run,omitempty"` // SQL to run and drop
+	Then    []string               `json:"then,omitempty"`    // more, with DryRun
 	// Revision is that of the plan in which the order's names were found.
 	Revision uint64 `json:"revision,omitempty"`
 }

@@ -38,9 +38,6 @@ type Plan struct {
 // A Step is one migration of a plan.
 type Step struct {
 	api.Migration
-	// QuotesNames says that double quotes in the SQL hold only names. Releases up to 0.2.0 took strings there too, and
-	// SQL that they stored must do on each tenant what it has done on the others.
-	QuotesNames bool `json:"quotes_names,omitempty"`
 	// Attempt rises when the operator wants the tenants on which it failed to try again.
 	Attempt uint64 `json:"attempt"`
 	// Failures is above Attempt if the present attempt has failed on some tenant.
@@ -145,12 +142,12 @@ func (p *Plan) add(m api.Migration) (err error) {
 				"If the file was renamed, give it its old name; if it should run again, add a comment to it", m.Name, old.Name)
 		}
 	}
-	p.Steps = append(p.Steps, Step{Migration: m, QuotesNames: true, Promised: &terms{Paused: true}})
+	p.Steps = append(p.Steps, Step{Migration: m, Promised: &terms{Paused: true}})
 	return nil
 }
 
 func (s *Step) amend(sql string) {
-	s.Was, s.SQL, s.QuotesNames, s.Attempt = s.traits(), sql, true, s.Attempt+1
+	s.Was, s.SQL, s.Attempt = s.traits(), sql, s.Attempt+1
 }
 
 // sameAs says why the step's SQL isn't the given, if it isn't.

@@ -89,19 +89,3 @@ func FuzzReadPlan(f *testing.F) {
 		}
 	})
 }
-
-func TestOnlySQLThatIsAddedOrAmendedQuotesNames(t *testing.T) {
-	p, err := ReadPlan([]byte("\x01" + `{"steps": [{"name": "a", "sql": "SELECT 1"}, {"name": "b", "sql": "SELECT 2"}]}`))
-	for _, m := range []api.Migration{{Name: "a", SQL: "SELECT 1"}, {Name: "c", SQL: "SELECT 3"}} {
-		if err == nil {
-			err = p.add(m)
-		}
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	p.Steps[1].amend("SELECT 2")
-	if p, err = ReadPlan(encode(p)); err != nil || p.Steps[0].QuotesNames || !p.Steps[1].QuotesNames || !p.Steps[2].QuotesNames {
-		t.Errorf("got %+v, %v", p, err)
-	}
-}

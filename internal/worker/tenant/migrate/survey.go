@@ -48,7 +48,10 @@ func within(d time.Duration) func() bool {
 // DryRun runs SQL on some tenants, after the migrations that they are due, and drops what it changes.
 func (f *Fleet) DryRun(ctx context.Context, d api.DryRun) (api.DryRunReport, error) {
 	sql, err := upHalf(d.SQL)
-	order, tenants := Order{DryRun: sql}, d.Tenants
+	order, tenants := Order{DryRun: sql, Then: make([]string, len(d.Then))}, d.Tenants
+	for i := 0; i < len(d.Then) && err == nil; i++ {
+		order.Then[i], err = upHalf(d.Then[i])
+	}
 	switch {
 	case err != nil:
 		return api.DryRunReport{}, err

@@ -1,0 +1,204 @@
+package alter
+
+import (
+	"bytes"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+// In a stored view, trigger or constraint, a word in double quotes is a string if it names no column, since old schemas
+// count on that. SQLite looks up no name when it stores a view or a trigger, and ALTER TABLE looks them up only in the
+// stored text. So each part of a new definition is first compiled as a statement of its own, where such a word is an error.
+
+var quotedText = regexp.MustCompile(`(?s)no such column: "(.*)" - should this be a string literal`)
+
+// QuotedText returns the word in double quotes that an error says is no column, if it says so.
+func QuotedText(err error) (word string, is bool) {
+	if failure, own := errors.AsType[*hrana.Error](err); own {
+		if match := quotedText.FindStringSubmatch(failure.Message); match != nil {
+			return match[1], true
+		}
+	}
+	return "", false
+}
+
+// AsText returns a statement with single quotes for the double quotes around a word.
+func AsText(stmt, word string) string {
+	return requote(stmt, slices.DeleteFunc(lex(stmt), func(t token) bool { return !t.doubleQuoted() || t.name() != word }), "'")
+}
+
+// QuotesWords says whether a statement has a word in double quotes.
+func QuotesWords(stmt string) bool { return slices.ContainsFunc(lex(stmt), token.doubleQuoted) }
+
+// StoresExpressions says whether a statement may put into the schema what SQLite doesn't check: a view, a trigger, a column or a constraint.
+func StoresExpressions(sql []byte) bool {
+	if start := sqltext.TrimStart(sql); len(start) == 0 || strings.IndexByte("cCaA;", start[0]) < 0 { // every request comes by here
+		return false
+	}
+	sql, _ = sqltext.Cut(sql)
+	return sqltext.Starts(sql, "create", "view") || sqltext.Starts(sql, "create", "trigger") || sqltext.Starts(sql, "alter", "table")
+}
+
+// JudgeQuotes refuses such a statement if it has a word in double quotes that names no column.
+// Otherwise it returns the statement to run. A part that can't be compiled yet, as when its table doesn't exist,
+// gets backquotes, which are always names.
+func JudgeQuotes(conn Conn, sql []byte) ([]byte, error) {
+	first, rest := sqltext.Cut(sql)
+	if bytes.IndexByte(first, '"') < 0 || sqltext.Classify(rest) != sqltext.Empty {
+		return sql, nil
+	}
+	s, stmt := steps{conn: conn}, string(first)
+	var parts []part
+	switch t := lex(stmt); {
+	case t[1].is("table"):
+		parts = addedParts(t[2:])
+	case s.changesNothing(t[2:], t[1].is("trigger")):
+	case t[1].is("view"):
+		parts = []part{{tokens: after(t, "as")}}
+	default:
+		parts = triggerParts(t)
+	}
+	stmt = s.judgeQuotes(stmt, parts)
+	return []byte(stmt), s.err
+}
+
+// changesNothing says whether the rest of a CREATE has IF NOT EXISTS, and a name that exists. Triggers have names of their own.
+func (s *steps) changesNothing(t []token, isTrigger bool) bool {
+	if len(t) < 6 || !t[0].is("if") || !t[1].is("not") {
+		return false
+	}
+	named := t[3]
+	if t[4].is(".") {
+		named = t[5]
+	}
+	return s.value("SELECT 1 FROM main.sqlite_schema WHERE name = %s COLLATE NOCASE AND (type = 'trigger') = %t", text(named.name()), isTrigger) != ""
+}
+
+// A part is a piece of a definition, and what makes a statement of it.
+type part struct {
+	before, after string
+	tokens        []token
+	inTrigger     bool
+}
+
+func (t token) doubleQuoted() bool { return t.text[0] == '"' && len(t.text) > 1 }
+
+func (s *steps) judgeQuotes(sql string, parts []part) string {
+	var unchecked []token
+	for _, p := range parts {
+		probe, quoted := p.statement(sql)
+		if len(quoted) == 0 || s.err != nil {
+			continue
+		}
+		err := s.conn("EXPLAIN "+probe, func([]hrana.Value) {})
+		failure, own := errors.AsType[*hrana.Error](err)
+		if _, isText := QuotedText(err); own && !isText && !failure.Imposed {
+			unchecked = append(unchecked, quoted...)
+		} else {
+			s.err = err
+		}
+	}
+	return requote(sql, unchecked, "`")
+}
+
+// statement returns the part as one, and its words in double quotes. NULL stands for what only a trigger may say.
+func (p part) statement(sql string) (_ string, quoted []token) {
+	var b strings.Builder
+	for t := p.tokens; len(t) > 0; {
+		n, text := 1, t[0].text
+		switch {
+		case !p.inTrigger:
+		case len(t) > 2 && t[1].is(".") && !t[2].is("*") && (sameName(t[0].name(), "new") || sameName(t[0].name(), "old")):
+			n, text = 3, " NULL"
+		case len(t) > 3 && t[0].is("raise") && t[3].is(")"):
+			n, text = 4, " NULL"
+		case len(t) > 5 && t[0].is("raise") && t[5].is(")"): // a message of one word was never a name
+			n, text = 6, " NULL"
+		case len(t) > 5 && t[0].is("raise") && t[3].is(","):
+			n, text = 4, " ("
+		}
+		if n == 1 && t[0].doubleQuoted() {
+			quoted = append(quoted, t[0])
+		}
+		b.WriteString(text)
+		if n < len(t) {
+			b.WriteString(sql[t[n-1].to:t[n].from])
+		}
+		t = t[n:]
+	}
+	return p.before + b.String() + p.after, quoted
+}
+
+// requote returns sql with other quotes around some of its words, which are in order.
+func requote(sql string, words []token, quote string) string {
+	var b strings.Builder
+	at := 0
+	for _, t := range words {
+		b.WriteString(sql[at:t.from] + quote + strings.ReplaceAll(t.name(), quote, quote+quote) + quote)
+		at = t.to
+	}
+	return b.String() + sql[at:]
+}
+
+// after returns what follows the first such word.
+func after(t []token, word string) []token {
+	if i := slices.IndexFunc(t, func(t token) bool { return t.is(word) }); i >= 0 {
+		return t[i+1:]
+	}
+	return nil
+}
+
+// triggerParts returns a trigger's WHEN and its statements.
+func triggerParts(t []token) (parts []part) {
+	t = after(t, "on")
+	begin := 1 // a table or a column may be called begin
+	for begin+1 < len(t) && (!t[begin].is("begin") || !t[begin+1].is("select", "insert", "update", "delete", "replace", "with", "values")) {
+		begin++
+	}
+	if begin+1 >= len(t) {
+		return nil
+	}
+	parts = []part{{before: "SELECT ", tokens: after(t[:begin], "when"), inTrigger: true}}
+	for t = t[begin+1:]; ; {
+		end := slices.IndexFunc(t, func(t token) bool { return t.is(";") })
+		if end < 0 {
+			return parts
+		}
+		parts, t = append(parts, part{tokens: t[:end], inTrigger: true}), t[end+1:]
+	}
+}
+
+// addedParts returns the expressions of the column or the constraint that the rest of an ALTER TABLE adds.
+func addedParts(t []token) []part {
+	if len(t) > 2 && t[1].is(".") {
+		t = t[2:]
+	}
+	if len(t) < 4 || !t[1].is("add") {
+		return nil
+	}
+	table, added := t[0].name(), t[2:]
+	if added[0].is("column") {
+		added = added[1:]
+	}
+	return expressions(table, added)
+}
+
+// expressions returns the CHECKs in the definition of a column or a constraint, and what generates the column.
+func expressions(table string, definition []token) (parts []part) {
+	from := ") FROM " + name(table) + ")"
+	if !definition[0].is(tableConstraints...) {
+		from += " FROM (SELECT NULL AS " + name(definition[0].name()) + ")"
+	}
+	for i := 0; i+1 < len(definition); i++ {
+		if definition[i].is("check", "as") && definition[i+1].is("(") {
+			expression, _ := item(definition[i+2:])
+			parts, i = append(parts, part{before: "SELECT (SELECT (", tokens: expression, after: from}), i+len(expression)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,28 @@
+package alter
+
+import (
+	"strings"
+	"testing"
+
+	"paddock/internal/base/hrana"
+)
+
+// Whatever the statement, judging it changes nothing but quotes.
+func FuzzJudgeQuotes(f *testing.F) {
+	for _, sql := range []string{
+		`CREATE VIEW IF NOT EXISTS main.v AS SELECT "a""b"`, `ALTER TABLE "t" ADD COLUMN`, `ALTER TABLE main."t" ADD COLUMN`, `ALTER TABLE t ADD "c" CHECK ("`,
+		`CREATE TRIGGER t INSERT ON "u" WHEN new."a" BEGIN SELECT RAISE(ABORT, "a" || "b"); END`, `CREATE TRIGGER "`, `CREATE VIEW v AS "a`,
+	} {
+		f.Add(sql)
+	}
+	missing := func(string, EachRow) error { return &hrana.Error{Message: "no such table"} }
+	bare := strings.NewReplacer(`"`, "", "`", "").Replace
+	f.Fuzz(func(t *testing.T, sql string) {
+		if !StoresExpressions([]byte(sql)) {
+			return
+		}
+		if judged, err := JudgeQuotes(missing, []byte(sql)); err == nil && !strings.Contains(bare(sql), bare(string(judged))) {
+			t.Errorf("%q became %q", sql, judged)
+		}
+	})
+}
