@@ -11,7 +11,6 @@ import (
 	"unicode"
 
 	"paddock/internal/base/hrana"
-	"paddock/internal/base/sqltext"
 	"paddock/internal/clients/delivery"
 )
 
@@ -68,17 +67,7 @@ func (db *DB) Route() Route {
 // Script runs statements that are separated by semicolons, until one fails. Those before it stay applied,
 // unless they are in a transaction. One that the script leaves open is rolled back, and that is an error.
 func (db *DB) Script(ctx context.Context, sql string) error {
-	if err := db.runner.Script(ctx, sql); err != nil {
-		return err
-	}
-	var transaction sqltext.Nesting
-	for statement, rest := sqltext.Cut([]byte(sql)); len(statement) > 0; statement, rest = sqltext.Cut(rest) {
-		transaction.Follow(statement)
-	}
-	if transaction.Open {
-		return errLeftOpen
-	}
-	return nil
+	return db.runner.Script(ctx, sql)
 }
 
 // Batch runs the statements as one transaction, in one round trip: all are applied, or none.
@@ -115,7 +104,6 @@ func keyOf(ctx context.Context) string {
 var (
 	errMalformed = fmt.Errorf("%w: the answer doesn't match the request", ErrOutcomeUnknown)
 	errEndsBatch = errors.New("a batch is one transaction, so it can have no COMMIT or ROLLBACK")
-	errLeftOpen  = errors.New("the script ended inside a transaction, which was rolled back: is its COMMIT missing?")
 	errBadKey    = errors.New("a key can have no control character, and no space at either end")
 )
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,10 @@ func (db *DB) Session() *Session {
 	s.run = func(ctx context.Context, request []byte) (*hrana.Reply, uint64, error) {
 		if keyOf(ctx) != "" {
 			return nil, 0, errSessionKey
+		}
+		// By asking, it shows that it keeps its stream. The writer otherwise takes a last PRAGMA for one that a pool will drop.
+		if s.autocommits() && bytes.Contains(bytes.ToLower(request), []byte("pragma")) {
+			return s.send(ctx, ordinary, request, autocommitRequest)
 		}
 		return s.send(ctx, ordinary, request)
 	}

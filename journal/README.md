@@ -57,6 +57,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
 | [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as text |
+| [What a closed stream takes with it](closing-streams.md) | A request fails if its own close would undo its work, and one state machine reads every transaction |
 | [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |
 | [Migrations](migrations.md) | Listed in the tenant's own database, and taken when it is next used |
 | [The count of migrations](levels.md) | One record that commits with the pages, with a history by txid. A doubt holds the tenant |

@@ -22,11 +22,9 @@ var open = []bug{
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"distant-stores-fail-imports", always, 1, 25},
 	{"dropped-baton-commits-half", always, 1, 10},
-	{"dump-as-sql-misses-migrations", always, 1, 5},
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
-	{"lone-pragma-rename-strands-children", always, 1, 5},
 	{"math-functions-are-inexact", always, 1, 5},
 	{"new-worker-founds-second-cluster", always, 1, 20},
 	{"old-baton-revives-transaction", always, 1, 5},
@@ -34,7 +32,6 @@ var open = []bug{
 	{"own-restrict-blocks-drop", always, 1, 5},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"view-stops-rebuild-after-its-drop", always, 1, 5},
 	{"woken-process-ends-replacement", always, 1, 15},
 }
 

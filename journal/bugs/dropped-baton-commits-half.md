@@ -22,3 +22,6 @@ So even a name for the client wouldn't do: the application that has noticed the 
 The fix belongs in those clients. [The manual](../../docs/sql.md#transactions) says how to avoid it in each.
 
 The expected failure [`dropped_baton_commits_half.py`](../../openbugs/cases/dropped_baton_commits_half.py) shows it with the real `@tursodatabase/serverless`, and will say when a release of that mends it.
+
+**The `libsql` half is fixed.** That package doesn't close its stream as a correct client does: it sends a statement and the close together, with the transaction left open.
+[Both now fail](../closing-streams.md), so it keeps its baton, and the transaction is lost whole. `TestAStatementThatClosesItsTransactionsStreamLosesTheTransaction` in `internal/worker/engine` shows it.

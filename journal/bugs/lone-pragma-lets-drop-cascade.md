@@ -17,4 +17,6 @@ Severity: loss
 
 **Cost** A program that counted on a drop's cascade must delete the rows first. During those 5 minutes any client's drop goes unchecked, and may leave orphans. Inside a transaction, filling the table again may then [hide another deferred violation](rebuild-cancels-deferred-violation.md). Each drop reads the list of foreign keys, and may scan the tables that refer to it.
 
+Since then [a note in the log](../closing-streams.md) has replaced the five minutes.
+
 **Test** `drop_test.go` in `internal/worker/engine`.

@@ -12,4 +12,4 @@ Severity: outage
 
 Test: `TestARebuildsLastRenameIsNotRefusedForAWordThatNamesNoTable` in `internal/worker/engine`. Cost: such a rename runs twice. A last rename is still refused if another table's key, a view or a trigger really names the new table, which the PRAGMAs would have left with a name that is gone.
 
-[A view that names the old table](view-stops-rebuild-after-its-drop.md) still stops a rebuild at the same step.
+[A view that names the old table](view-stops-rebuild-after-its-drop.md) stopped a rebuild at the same step. The fix for that refuses the lone PRAGMA itself, and has replaced this one and its test.

@@ -1,11 +1,12 @@
 # A view stops a rebuild at its last step, and the table is missing
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester (a model). It sent `PRAGMA legacy_alter_table=ON`, the new table, the copy, the old table's drop and the rename, each on a stream of its own. A view named the old table. The rename failed with `error in view`, so the table was missing, and its rows were in the new one alone.
 
 **Cause** The PRAGMA had ended with its stream. Without it, SQLite renames no table while a view or a trigger names one that is missing.
 
-**No fix was tried.** The rename could obey the lone PRAGMA where nothing refers to the renamed table. That would also change other clients' renames: the bodies of the table's own triggers would keep its old name.
+**Fix** A lone `legacy_alter_table=ON` [now fails](../closing-streams.md), so the rebuild stops at its first step. If its stream stays open, as with a pool of `libsql-client-go`,
+the tenant logs a note of it, and refuses the rebuild's `DROP TABLE` or `ALTER TABLE`. To obey the PRAGMA would have changed other clients' renames.
 
-**Case** `openbugs/cases/view_stops_rebuild_after_its_drop.py`.
+**Test** `TestARebuildThatLacksItsLegacyPragmaStopsBeforeItDoesHarm` in `internal/worker/engine`.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 )
 
 // A Mark is the first byte of a baton that belongs to a transaction. The baton's signature doesn't
@@ -60,20 +61,24 @@ func (r *Request) RolledBackUnasked(outcomes []Outcome, inherited bool) bool {
 	if r.Steps[last].Condition.Holds(slices.Repeat([]Outcome{Succeeded}, last), false) {
 		return false // it is the application's own, which needs no failure
 	}
-	own, meant := !inherited, sqltext.Nesting{Open: inherited} // the transaction, as the script means it to be
-	for i, step := range r.Steps[:last] {
-		switch sqltext.Classify(step.SQL.Text) {
-		case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly:
-			own = own || outcomes[i] == Succeeded
-		case sqltext.Commit, sqltext.Rollback:
-			if !own && outcomes[i] == Skipped {
-				continue
-			}
-		}
-		meant.Follow(step.SQL.Text)
+	var meant txn.State // the transaction, as the script means it to be
+	if inherited {
+		meant = txn.Open()
 	}
-	return meant.Open
+	own := !inherited
+	for i, step := range r.Steps[:last] {
+		kind := sqltext.Classify(step.SQL.Text)
+		own = own || txn.Opens(kind) && kind != sqltext.Savepoint && outcomes[i] == Succeeded
+		if own || outcomes[i] != Skipped || kind != sqltext.Commit && kind != sqltext.Rollback {
+			meant.Suppose(kind, step.SQL.Text)
+		}
+	}
+	return meant.Inside()
 }
+
+// ErrSevered is what the statements of a pipeline get, and its close, if it [txn.Setup.Severs] its transaction.
+var ErrSevered = ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request runs a statement in it and then closes its stream. "+
+	"The libsql package does so for a statement that was prepared outside the transaction. Send ROLLBACK, and prepare it inside")
 
 // InTransaction says whether a request's baton belongs to a transaction that may still commit.
 func InTransaction(body []byte) bool {
@@ -114,7 +119,7 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 		return nil, false
 	}
 	a := standIn{
-		mark:    Aborted,
+		state:   txn.Lost(),
 		refused: ownError(why.Code, why.Message),
 		lost:    ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request was refused with "+why.Code+": "+why.Message),
 	}
@@ -122,7 +127,8 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 	var parsed Body
 	if rest == nil && parsed.outline(body, cursor) == nil {
 		resolveStored(parsed.Requests)
-		if intent := intentOf(parsed.Requests); why.MaybeApplied && intent.mayCommit {
+		intent := intentOf(parsed.Requests)
+		if a.severs = intent.severs; why.MaybeApplied && intent.mayCommit {
 			if !intent.staysOpen {
 				return nil, false
 			}
@@ -135,10 +141,13 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 		}
 		a.unread(countRequests(body, rest))
 	}
-	if a.closed {
+	if a.closed && !a.severs {
 		return a.answer.Finish(nil), true
 	}
-	baton := []byte{byte(a.mark)}
+	baton := []byte{byte(Aborted)}
+	if !a.state.Inside() {
+		baton[0] = byte(RolledBack)
+	}
 	switch _, has, mayHave := CutSpoilt(signed); {
 	case a.spoils && !has:
 		baton = append(baton, spoilt...)
@@ -175,36 +184,21 @@ func leadingBaton(body []byte) []byte {
 type intent struct {
 	mayCommit bool
 	staysOpen bool // afterwards, as far as their text shows: a RELEASE usually ends no transaction
+	severs    bool
 }
 
 func intentOf(requests []Request) intent {
-	in, unknown := intent{staysOpen: true}, false
-	rolledBack := false
-	for _, req := range requests {
-		if req.Type == Close {
-			in.staysOpen = false
-			break
-		}
-		for _, sql := range statementsOf(&req) {
-			unknown = unknown || !sql.HasText
-			switch kind := sqltext.Classify(sql.Text); kind {
-			case sqltext.Commit:
-				in.mayCommit, in.staysOpen = true, false
-			case sqltext.Release:
-				in.mayCommit = true
-			case sqltext.Rollback:
-				rolledBack, in.staysOpen = true, false
-			case sqltext.Begin, sqltext.BeginWrite, sqltext.BeginReadOnly, sqltext.Savepoint:
-				in.staysOpen = true
-			default:
-				in.mayCommit = in.mayCommit || rolledBack && kind.Writes()
-			}
-		}
+	var planner Planner
+	var plan txn.Plan
+	open, unknown := txn.Open(), false
+	plan.Start(&open, false)
+	for i := 0; i < len(requests) && !plan.Closes(); i++ {
+		req := &requests[i]
+		planner.Add(&plan, i, req, nil)
+		unknown = unknown || req.Type == Sequence && !req.SQL.HasText || slices.ContainsFunc(req.Steps, func(s Step) bool { return !s.SQL.HasText })
 	}
-	if unknown { // only the writer has the text, and the clients that store SQL stop at a status
-		return intent{mayCommit: true}
-	}
-	return in
+	// Only the writer has the text of stored SQL, and the clients that store any stop at a status.
+	return intent{mayCommit: unknown || plan.Commits || plan.Outlasts, staysOpen: !unknown && plan.Open(), severs: plan.Severs()}
 }
 
 // resolveStored fills in the SQL that the requests store themselves.
@@ -229,26 +223,11 @@ func resolveStored(requests []Request) {
 	}
 }
 
-func statementsOf(req *Request) (statements []SQL) {
-	for i := range req.Steps {
-		statements = append(statements, req.Steps[i].SQL)
-	}
-	if req.Type != Sequence {
-		return statements
-	}
-	if !req.SQL.HasText {
-		return []SQL{req.SQL}
-	}
-	for text, rest := sqltext.Cut(req.SQL.Text); text != nil; text, rest = sqltext.Cut(rest) {
-		statements = append(statements, SQL{Text: text, HasText: true})
-	}
-	return statements
-}
-
 // A standIn answers requests as a writer would that has lost their transaction, and can run nothing.
 type standIn struct {
 	answer        Answer
-	mark          Mark
+	state         txn.State
+	severs        bool // see [ErrSevered]
 	closed        bool
 	spoils        bool   // it has passed over a change of the stored SQL
 	guesses       bool   // at requests that it couldn't read
@@ -284,9 +263,12 @@ func (a *standIn) requests(requests []Request) {
 		case req.Type == Sequence:
 			a.sequence(req)
 		case req.Type == Describe:
-			a.answer.Fail(a.run(SQL{}))
+			a.answer.Fail(a.run(nil))
 		case req.Type == GetAutocommit:
-			a.answer.Autocommit(a.mark == RolledBack)
+			a.answer.Autocommit(!a.state.Inside())
+		case req.Type == Close && a.severs:
+			a.closed = true
+			a.answer.Fail(a.lost)
 		default:
 			a.closed, a.spoils = req.Type == Close, true
 			a.answer.Done(req.Type)
@@ -296,13 +278,13 @@ func (a *standIn) requests(requests []Request) {
 
 func (a *standIn) steps(req *Request) {
 	a.answer.BeginSteps(req.Type)
-	outcomes, inherited := make([]Outcome, len(req.Steps)), a.mark == Aborted
+	outcomes, inherited := make([]Outcome, len(req.Steps)), a.state.Inside()
 	for i := range req.Steps {
 		step := &req.Steps[i]
-		if !step.Condition.Holds(outcomes[:i], a.mark == RolledBack) {
+		if !step.Condition.Holds(outcomes[:i], !a.state.Inside()) {
 			outcomes[i] = Skipped
 			a.answer.SkipStep()
-		} else if err := a.run(step.SQL); err != nil {
+		} else if err := a.run(step.SQL.Text); err != nil {
 			outcomes[i] = Failed
 			a.answer.FailStep(err)
 		} else {
@@ -312,13 +294,17 @@ func (a *standIn) steps(req *Request) {
 		}
 	}
 	if req.RolledBackUnasked(outcomes, inherited) {
-		a.mark = Aborted
+		a.state = txn.Lost()
 	}
 	a.answer.EndSteps()
 }
 
 func (a *standIn) sequence(req *Request) {
-	for _, sql := range statementsOf(req) {
+	if !req.SQL.HasText {
+		a.answer.Fail(a.run(nil))
+		return
+	}
+	for sql, rest := sqltext.Cut(req.SQL.Text); sql != nil; sql, rest = sqltext.Cut(rest) {
 		if err := a.run(sql); err != nil {
 			a.answer.Fail(err)
 			return
@@ -328,15 +314,14 @@ func (a *standIn) sequence(req *Request) {
 }
 
 // run returns a statement's error. Only the first ROLLBACK has none.
-func (a *standIn) run(sql SQL) *Error {
-	switch {
-	case a.mark == RolledBack:
-		return a.refused
-	case sqltext.Classify(sql.Text) == sqltext.Rollback:
-		a.mark = RolledBack
+func (a *standIn) run(sql []byte) *Error {
+	switch a.state.Admit(sqltext.Classify(sql)) {
+	case txn.Acknowledge:
 		return nil
+	case txn.Refuse:
+		return a.lost
 	}
-	return a.lost
+	return a.refused
 }
 
 // maxUnreadRequests bounds the answer to a body that may be anything.

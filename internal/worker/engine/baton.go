@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/txn"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -28,7 +29,10 @@ type baton struct {
 
 	session sqlite.Session
 	stored  storedSQL // unless it is over maxBatonSQL
-	dump    dumpStage // outside a transaction; it is left out if there is none
+
+	// These are left out if there are none.
+	dump   dumpStage  // outside a transaction
+	sender txn.Sender // of the lone switches with which its last request ended
 }
 
 const (
@@ -65,8 +69,11 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 	for _, sql := range b.stored {
 		raw = wire.Bytes(wire.Int(raw, int64(sql.id)), sql.text)
 	}
-	if b.dump != noDump {
+	if b.dump != noDump || b.sender != 0 {
 		raw = append(raw, byte(b.dump))
+	}
+	if b.sender != 0 {
+		raw = wire.Uint(raw, b.sender)
 	}
 	var text []byte
 	if b.inTransaction {
@@ -97,6 +104,9 @@ func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
 	}
 	if r.More() {
 		b.dump = dumpStage(r.Byte())
+	}
+	if r.More() {
+		b.sender = txn.Sender(r.Uint())
 	}
 	if err := r.Close(); err != nil {
 		return b, fmt.Errorf("%w: %w", ErrBadRequest, err)

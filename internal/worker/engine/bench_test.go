@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/txn"
 	"paddock/internal/lab/ledger"
 	"paddock/internal/storage/memory"
 	"paddock/internal/worker/engine"
@@ -59,6 +60,8 @@ func (l *sealingLog) Commit(ctx context.Context, w *pages.Writer, _ []byte, _ le
 	w.Apply(l.db.TXID() + 1)
 	return l.db.TXID(), err
 }
+
+func (*sealingLog) Amend(context.Context, txn.Amendment, bool) (lease.TXID, error) { return 0, nil }
 
 func (*sealingLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 	return nil, 0, false, nil

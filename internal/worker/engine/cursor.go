@@ -39,7 +39,7 @@ func (r *run) streams() bool {
 		r.foresee()
 	}
 	// A COMMIT of writes may fail, or never run. Its early baton would then let the client's next writes commit alone.
-	return r.forecast.unknown < r.stepNumber() && (r.forecast.boundary < r.stepNumber() || !r.tx.triedToWrite)
+	return r.forecast.unknown < r.stepNumber() && (r.forecast.boundary < r.stepNumber() || !r.state.TriedToWrite())
 }
 
 func (r *run) stepNumber() int { return len(r.outcomes) + 1 }
@@ -112,7 +112,7 @@ func (r *run) earlyBaton() (_ []byte, err error) {
 
 // keepPromise fails a cursor whose baton has turned out wrong, once its steps' own errors have left.
 func (r *run) keepPromise() error {
-	if !r.flushed || r.forecast.promised == r.inTransaction() {
+	if !r.flushed || r.forecast.promised == r.state.Inside() {
 		return nil
 	}
 	if err := r.flush(); err != nil {

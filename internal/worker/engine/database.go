@@ -39,8 +39,6 @@ type Database struct {
 	hotspots hotspots
 	rowIDs   *rowIDs
 
-	stray strayPragmas
-
 	turn        fair.Queue // its holder alone uses pages.Writer
 	abandoned   abandoned
 	reads       fair.Queue

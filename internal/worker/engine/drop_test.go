@@ -21,14 +21,16 @@ const keysOff, keysOn = "PRAGMA foreign_keys=OFF;", "PRAGMA foreign_keys=ON;"
 
 func TestARebuildWithEachStatementApartKeepsTheRowsThatReferToIt(t *testing.T) {
 	tn := newTenant(t, newEngine(t), invoices+"; CREATE TABLE cards(account REFERENCES accounts ON DELETE RESTRICT); INSERT INTO cards VALUES (1)")
+	equal(t, tn.pooled(keysOff+rebuildAccounts+keysOn), "")
 	equal(t, tn.apart("PRAGMA defer_foreign_keys=ON;"+keysOff+rebuildAccounts+rebuildInvoices), "")
 	tn.stream().want(allInvoices, "2,3,2")
 
 	s := tn.stream().script("BEGIN;" + rebuildAccounts)
 	s.want("INSERT INTO lines VALUES (7, 7)", "SQLITE_CONSTRAINT")
-	s.script("DELETE FROM invoices WHERE id = 2; COMMIT").want(allInvoices, "1,2,1")
+	s.script("COMMIT").want(allInvoices, "2,3,2")
 
-	equal(t, tn.apart(keysOn+"DROP TABLE cards"), "")
+	equal(t, tn.apart(keysOn+"DROP TABLE cards; DELETE FROM invoices WHERE id = 2"), "")
+	tn.stream().want(allInvoices, "1,2,1")
 	tn.stream().want("DROP TABLE accounts", "SQLITE_CONSTRAINT")
 }
 
@@ -36,9 +38,8 @@ func TestADropThatWouldChangeOtherTablesIsRefused(t *testing.T) {
 	for why, before := range map[string]func(*tenant){
 		"no PRAGMA":               func(*tenant) {},
 		"on again":                func(tn *tenant) { tn.apart(keysOff + keysOn) },
-		"another writer":          func(tn *tenant) { tn.apart(keysOff); tn.moveTo(newEngine(t)) },
 		"a stream that used it":   func(tn *tenant) { tn.stream().send(execute(keysOff), execute("SELECT 1"), object{"type": "close"}) },
-		"a stream that is open":   func(tn *tenant) { tn.stream().run(keysOff) },
+		"a stream that is kept":   func(tn *tenant) { tn.stream().send(execute(keysOff), getAutocommit) },
 		"too late to take effect": func(tn *tenant) { tn.stream().send(execute("BEGIN"), execute(keysOff), object{"type": "close"}) },
 		"a read-only token":       func(tn *tenant) { (&stream{tn: tn, readOnly: true}).send(execute(keysOff), object{"type": "close"}) },
 	} {

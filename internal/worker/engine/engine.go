@@ -20,6 +20,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/threads"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/fair"
 	"paddock/internal/worker/engine/sqlite"
@@ -52,6 +53,7 @@ type Request struct {
 	Cursor     bool
 	ReadOnly   bool        // as the token says
 	Migrated   bool        // the tenant has taken a migration
+	Notes      txn.Notes   // the lone switches that stand for the tenant
 	Concurrent bool        // the tenant's setting: any BEGIN but an exclusive one is concurrent
 	Key        []byte      // the same in every attempt (E1); may be nil
 	Deadline   time.Time   // for waiting in queues; 8 s from now if zero
@@ -87,6 +89,8 @@ type Log interface {
 	// Busy is called again and again while it waits for a core or for memory, which its deadline doesn't bound,
 	// and while a long rehearsal reads its pages.
 	Busy()
+	// Amend appends a record that changes the tenant's [Request.Notes], and returns its txid. inTurn says that the caller has the write turn.
+	Amend(ctx context.Context, change txn.Amendment, inTurn bool) (lease.TXID, error)
 	// Commit appends one record with w's draft, which may be empty, and the request's receipt, and
 	// applies it. It is called in the write turn. After an error nothing was appended.
 	// The answer shows that record, or if the draft is empty only the pages as of pagesAt.

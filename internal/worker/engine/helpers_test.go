@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
@@ -49,6 +50,7 @@ type tenant struct {
 	mu        sync.Mutex
 	receipts  map[string]receipt
 	commitErr error
+	notes     txn.Notes
 }
 
 type receipt struct {
@@ -103,6 +105,13 @@ func (l requestLog) Recall(context.Context) ([]byte, lease.TXID, bool, error) {
 	return r.answer, r.txid, found, nil
 }
 
+func (l requestLog) Amend(_ context.Context, change txn.Amendment, _ bool) (lease.TXID, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.notes = l.notes.With(change)
+	return l.pages.TXID(), nil
+}
+
 func (requestLog) Begin() {}
 
 func (requestLog) Running() {}
@@ -124,7 +133,9 @@ func (l requestLog) Commit(_ context.Context, w *pages.Writer, answer []byte, sh
 }
 
 func (tn *tenant) request(key string, body []byte) *engine.Request {
-	return &engine.Request{Body: body, Key: []byte(key), Log: requestLog{tn, key}}
+	tn.mu.Lock()
+	defer tn.mu.Unlock()
+	return &engine.Request{Body: body, Key: []byte(key), Notes: tn.notes, Log: requestLog{tn, key}}
 }
 
 type object = map[string]any

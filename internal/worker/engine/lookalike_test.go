@@ -209,7 +209,7 @@ func (l *lookAlike) compare(script string) {
 		}
 		requests[i] = execute(sql, values...)
 	}
-	for i, result := range l.client.send(requests...) {
+	for i, result := range l.client.send(append(requests, getAutocommit)...)[:len(requests)] {
 		sql, got := strings.Replace(statements[i], "CONCURRENT", "DEFERRED", 1), result.String()
 		if result.Error != nil {
 			got += ": " + result.Error.Message

@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -33,7 +34,7 @@ func (r *run) loseTransaction() {
 	}
 	r.closeIfBroken()
 	r.endTransaction()
-	r.lost = true
+	r.state = txn.Lost()
 }
 
 // forfeit is loseTransaction between requests.
@@ -65,33 +66,30 @@ func (r *run) closeIfBroken() {
 	}
 }
 
-// afterCall notices what a statement's end did to the connection, and to the transaction if one was open.
-func (r *run) afterCall(wasOpen bool, kind sqltext.Kind, err error) {
-	failed := err != nil || r.conn != nil && r.conn.Broken()
-	r.closeIfBroken()
-	switch {
-	case !wasOpen:
-	case r.open():
-		if r.cutShort(kind, err) {
-			r.loseTransaction()
-		}
-	case failed && kind != sqltext.Rollback:
-		r.loseTransaction() // or the client's next statements would commit one by one
-	default:
-		r.endTransaction()
+// settle tells the state machine what a statement, or a call that ran none, has left of the transaction.
+func (r *run) settle(kind sqltext.Kind, sql []byte, err error) txn.Change {
+	result := txn.Result{Failed: err != nil || r.conn != nil && r.conn.Broken()}
+	if own, is := errors.AsType[*hrana.Error](err); is {
+		result.CutShort = own.Imposed
 	}
-}
-
-// cutShort says whether a limit or a cancel has ended a part of a transaction that writes, or is about to.
-func (r *run) cutShort(kind sqltext.Kind, err error) bool {
-	own, is := errors.AsType[*hrana.Error](err)
-	return is && own.Imposed && !r.tx.readOnly && (r.tx.triedToWrite || kind != sqltext.Query)
+	r.closeIfBroken()
+	result.Open = r.open()
+	change := r.state.Settle(kind, sql, result)
+	switch change {
+	case txn.Ends:
+		r.endTransaction()
+	case txn.Loses:
+		r.loseTransaction()
+	}
+	return change
 }
 
 // lossError is what a statement of a lost transaction gets.
 func (r *run) lossError() error {
 	switch {
-	case !r.orphaned || !r.plan.commits:
+	case r.plan.Severs():
+		return hrana.ErrSevered
+	case !r.orphaned || !r.plan.Commits:
 		return errTransactionLost
 	case r.spent:
 		return errBatonSpent

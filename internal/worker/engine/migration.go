@@ -26,7 +26,7 @@ func (s *Script) Exec(sql string) error {
 			return err
 		}
 	}
-	if !wrap && s.run.inTransaction() {
+	if !wrap && s.run.state.Inside() {
 		return errLeftOpen
 	}
 	if err := drops.Check(); err != nil {
@@ -55,14 +55,14 @@ func (s *Script) wrap(stmt []byte) error {
 	switch pragma, sets := sqltext.PragmaOf(stmt); {
 	case sets && (pragma == "foreign_keys" || pragma == "defer_foreign_keys"):
 		return s.commit()
-	case s.run.inTransaction():
+	case s.run.state.Inside():
 		return nil
 	}
 	return s.exec([]byte("BEGIN IMMEDIATE"))
 }
 
 func (s *Script) commit() error {
-	if !s.run.inTransaction() {
+	if !s.run.state.Inside() {
 		return nil
 	}
 	return s.exec([]byte("COMMIT"))

@@ -64,7 +64,7 @@ func (tw *twin) compare(t *rapid.T, statements []string) {
 	for _, sql := range statements {
 		requests = append(requests, execute(sql))
 	}
-	for i, result := range tw.client.send(requests...) {
+	for i, result := range tw.client.send(append(requests, getAutocommit)...)[:len(requests)] {
 		got := result.String()
 		if result.Error != nil {
 			got += ": " + result.Error.Message

@@ -24,7 +24,7 @@ func (r *run) held() bool {
 // owesRepeat says whether the request's writes have ended their transaction outside the turn. They leave no
 // receipt there, so only the stream can give a resend the same answer.
 func (r *run) owesRepeat() bool {
-	return r.lost && r.stream != nil && r.plan.drafts && r.turn != writing
+	return r.state.Lost() && r.stream != nil && r.plan.Drafts && r.turn != writing
 }
 
 func (r *run) holdIfNeeded() (err error) {
@@ -54,12 +54,12 @@ func (r *run) nextBaton() []byte {
 	if r.closed {
 		return nil
 	}
-	return r.batonOf(r.inTransaction(), r.held())
+	return r.batonOf(r.state.Inside(), r.held())
 }
 
 func (r *run) batonOf(inTransaction, held bool) []byte {
-	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.lost, needsWriter: r.gone || r.needsWriter(), session: r.session}
-	b.turnless = r.turn != writing
+	b := baton{tenant: r.db.id, inTransaction: inTransaction, lost: r.state.Lost(), needsWriter: r.gone || r.needsWriter(), session: r.session}
+	b.turnless, b.sender = r.turn != writing, r.sender
 	if !inTransaction {
 		b.dump = r.dump
 	}
@@ -140,7 +140,7 @@ func (r *run) shed() {
 	if r.plan.habit != 0 && r.open() {
 		r.tx.habit = r.plan.habit
 	}
-	if t := r.tx.transcript; t != nil && !r.tx.triedToWrite && t.full(r.limits) {
+	if t := r.tx.transcript; t != nil && !r.state.TriedToWrite() && t.full(r.limits) {
 		r.tx.makeOrdinary(r.db)
 	}
 	switch {
@@ -151,7 +151,7 @@ func (r *run) shed() {
 		if r.conn != nil && !r.conn.InTransaction() && !r.conn.Private() {
 			r.dropConn(r.db)
 		}
-	case r.tx.readOnly || r.tx.concurrent() || !r.snapshot.Current():
+	case r.state.ReadOnly() || r.tx.concurrent() || !r.snapshot.Current():
 		r.leaveTurn(r.db)
 	default:
 		r.turn = min(r.turn, reserved)

@@ -18,7 +18,7 @@ func (req *Request) keyedTransaction() bool {
 
 // mayHaveReceipt says whether an earlier attempt could have left one (E3).
 func (r *run) mayHaveReceipt() bool {
-	return r.orphaned || r.turn == writing && (r.plan.ends || !r.inTransaction())
+	return r.orphaned || r.turn == writing && (r.plan.Ends || !r.state.Inside())
 }
 
 // needsReceipt says, after the request has run, whether any attempt at it could commit (E2).
@@ -30,8 +30,8 @@ func (r *run) needsReceipt() bool {
 	case r.db.pages.Writer().Drafted() || r.exposed:
 		return true
 	case r.req.keyedTransaction(): // one that never came to its COMMIT leaves the key for the next run
-		return p.concludes && p.begins || r.stream != nil && r.stream.committing
+		return p.Concludes && p.Begins || r.stream != nil && r.stream.committing
 	default:
-		return p.concludes || p.commits || p.risks || p.writes && (p.ends || !r.open())
+		return p.Concludes || p.Commits || p.Risks || p.Writes && (p.Ends || !r.open())
 	}
 }

@@ -121,14 +121,14 @@ func TestAResentStatementThatEndedItsTransactionGetsItsFirstAnswer(t *testing.T)
 func TestAResentWriteThatItsRequestRolledBackGetsItsFirstAnswer(t *testing.T) {
 	write := execute(`INSERT INTO accounts VALUES (99, random()) RETURNING *`)
 	for _, begin := range []string{`BEGIN IMMEDIATE`, `BEGIN CONCURRENT`} {
-		for _, end := range []object{execute(`ROLLBACK`), closeStream} {
+		for _, requests := range [][]object{{write, execute(`ROLLBACK`)}, {write, execute(`ROLLBACK`), closeStream}} {
 			onFakeTime(t, func(t *testing.T, tn *tenant) {
 				tn.stream().script(bank)
 				var earliest *stream
 				for i := range 300 { // more than a tenant has room for
 					s, key := tn.stream().script(begin).script(balances), fmt.Sprint(i)
 					first := s.fork(key)
-					equal(t, first.send(write, end)[0].String(), s.fork(key).send(write, end)[0].String())
+					equal(t, first.send(requests...)[0].String(), s.fork(key).send(requests...)[0].String())
 					earliest = cmp.Or(earliest, first)
 					time.Sleep(time.Millisecond)
 				}

@@ -56,7 +56,7 @@ type rehearsal struct {
 
 // worthRehearsing is asked by a request that needs the write turn.
 func (r *run) worthRehearsing() bool {
-	return r.db.pages.Stalling() && r.conn == nil && !r.lost && len(r.req.Body) <= admit.SmallBody
+	return r.db.pages.Stalling() && r.conn == nil && !r.state.Lost() && len(r.req.Body) <= admit.SmallBody
 }
 
 func (r *run) rehearse() {

@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 )
@@ -46,14 +47,14 @@ func (r *run) request(index int, req *hrana.Request) error {
 	}
 	switch req.Type {
 	case hrana.Execute, hrana.Batch:
-		return r.steps(req)
+		return r.steps(index, req)
 	case hrana.Describe:
 		return r.describe(req.SQL)
 	case hrana.GetAutocommit:
-		r.answer.Autocommit(!r.inTransaction())
+		r.answer.Autocommit(!r.state.Inside())
 		return nil
 	case hrana.Sequence:
-		if err := r.sequence(req.SQL); err != nil {
+		if err := r.sequence(index, req.SQL); err != nil {
 			return err
 		}
 	case hrana.StoreSQL:
@@ -61,23 +62,27 @@ func (r *run) request(index int, req *hrana.Request) error {
 			return err
 		}
 	case hrana.Close:
-		r.closed, r.finished = true, true
-		r.noteStrayPragma()
+		r.finished = true
+		if r.plan.Severs() {
+			return hrana.ErrSevered
+		}
+		r.closed = true
 	}
 	r.answer.Done(req.Type)
 	return nil
 }
 
-func (r *run) steps(req *hrana.Request) error {
+func (r *run) steps(index int, req *hrana.Request) error {
 	r.answer.BeginSteps(req.Type)
 	r.outcomes = r.outcomes[:0]
-	inherited := r.inTransaction()
+	inherited := r.state.Inside()
 	for i := range req.Steps {
 		if err := r.beforeStep(); err != nil {
 			return err
 		}
 		step, outcome := &req.Steps[i], hrana.Skipped
-		if autocommit := !r.inTransaction(); !step.Condition.Holds(r.outcomes, autocommit) {
+		r.at = txn.PositionOf(index, i)
+		if autocommit := !r.state.Inside(); !step.Condition.Holds(r.outcomes, autocommit) {
 			r.exposed = r.exposed || autocommit && sqltext.Classify(step.SQL.Text).Writes()
 			r.answer.SkipStep()
 		} else if effect, err := r.statement(step, r); err == nil {
@@ -102,16 +107,18 @@ func (r *run) steps(req *hrana.Request) error {
 }
 
 // sequence runs a script up to its first error.
-func (r *run) sequence(sql hrana.SQL) error {
+func (r *run) sequence(index int, sql hrana.SQL) error {
 	if !sql.HasText {
 		return r.unusable(sql)
 	}
 	step := hrana.Step{SQL: sql, SkipRows: true}
+	r.at = txn.PositionOf(index, 0)
 	for text, rest := sqltext.Cut(sql.Text); text != nil; text, rest = sqltext.Cut(rest) {
 		step.SQL.Text = text
 		if _, err := r.statement(&step, noRows{}); err != nil {
 			return err
 		}
+		r.at++
 	}
 	return nil
 }
@@ -124,7 +131,7 @@ func (noRows) Row([]hrana.Value) error { return nil }
 // unusable says why sql can't be handed to SQLite, if it can't.
 func (r *run) unusable(sql hrana.SQL) error {
 	switch {
-	case r.lost:
+	case r.state.Lost():
 		return r.lossError()
 	case r.gone:
 		r.closed = true // not before its client has had an error, as some take a missing baton for a new stream
@@ -149,11 +156,10 @@ func (r *run) describe(sql hrana.SQL) error {
 		sql.Text = sqltext.AsDeferred(sql.Text)
 	}
 	r.look()
-	was := r.open()
 	err := r.attach()
 	if err == nil {
 		err = r.conn.Describe(sql.Text, &r.answer)
 	}
-	r.afterCall(was, sqltext.Query, err)
+	r.settle(sqltext.Query, nil, err)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -16,7 +17,6 @@ type standing struct {
 	session  sqlite.Session
 	orphaned bool // the baton names a stream that the writer doesn't hold, or no longer in that state
 	spent    bool // and a transaction has committed on that baton
-	lost     bool // the client's transaction is rolled back, and it hasn't said ROLLBACK yet
 	gone     bool // its temporary tables or stored SQL are, so its next statement outside that transaction closes it
 	closed   bool // the answer gets no baton
 	finished bool // the client has closed it
@@ -32,6 +32,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 		b, err = r.engine.batons.decode(tenant, r.body.Baton)
 	}
 	r.session, r.stored, r.dump = b.session, append(r.stored, b.stored...), b.dump
+	r.notes, r.sender = r.req.Notes, b.sender
 	if !b.inTransaction {
 		r.session.StopDeferring()
 	}
@@ -42,7 +43,7 @@ func (r *run) read(tenant string, known *hrana.Shapes) (b baton, err error) {
 // again, it returns the answer instead.
 func (r *run) resume(b *baton) (*exchange, error) {
 	if b.stream == 0 {
-		r.lost, r.gone = b.lost, b.needsWriter
+		r.state, r.gone = lostIf(b.lost), b.needsWriter
 		return nil, nil
 	}
 	s, err := r.lockStream(b.stream)
@@ -61,6 +62,8 @@ func (r *run) resume(b *baton) (*exchange, error) {
 			r.stored = append(r.stored[:0], s.stored...)
 			if b.lost || b.inTransaction && !r.open() {
 				r.forfeit()
+			} else if !r.open() {
+				r.state = txn.State{}
 			}
 			return nil, nil
 		case b.seq == s.seq-1:
@@ -76,8 +79,15 @@ func (r *run) resume(b *baton) (*exchange, error) {
 		s.mu.Unlock()
 	}
 	r.orphaned, r.spent = true, !b.lost && r.engine.spent.has(b.stream, b.seq)
-	r.lost, r.gone = b.inTransaction, b.needsWriter || !b.inTransaction
+	r.state, r.gone = lostIf(b.inTransaction), b.needsWriter || !b.inTransaction
 	return nil, nil
+}
+
+func lostIf(lost bool) txn.State {
+	if lost {
+		return txn.Lost()
+	}
+	return txn.State{}
 }
 
 // givesUp says whether the request begins with a ROLLBACK, or closes its stream.
@@ -112,7 +122,7 @@ func (r *run) repeats(s *stream) (_ *exchange, err error) {
 
 // opener returns the key by which a later attempt finds the stream that this one opens. A read ignores its key.
 func (r *run) opener() []byte {
-	if r.req.ReadOnly || !r.plan.writes && !r.plan.drafts {
+	if r.req.ReadOnly || !r.plan.Writes && !r.plan.Drafts {
 		return nil
 	}
 	return r.req.Key

@@ -36,7 +36,7 @@ func (r *run) Row(values []hrana.Value) error {
 
 // beforeStep sends a cursor's lines if steps without rows have come to fill them.
 func (r *run) beforeStep() error {
-	if int64(r.answer.Len()) < r.limits.ResultBytes/2 || r.lost || r.gone || !r.streams() {
+	if int64(r.answer.Len()) < r.limits.ResultBytes/2 || r.state.Lost() || r.gone || !r.streams() {
 		return nil
 	}
 	if err := r.flush(); r.ownFailure(err) == nil {

@@ -20,6 +20,7 @@ type run struct {
 
 	holdings
 	standing
+	setup
 	attachment
 	exposure
 	meter
@@ -37,6 +38,7 @@ type run struct {
 type buffers struct {
 	body     hrana.Body
 	answer   hrana.Answer
+	planner  hrana.Planner
 	stored   storedSQL
 	outcomes []hrana.Outcome
 	probe    sqlite.Probe

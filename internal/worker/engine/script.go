@@ -61,7 +61,7 @@ func (r *run) script(fn func(*Script) error) error {
 		r.leftThen = scriptTimeFactor * r.limits.SQLTime
 		return fn(&Script{r})
 	})
-	if err == nil && r.inTransaction() {
+	if err == nil && r.state.Inside() {
 		return errLeftOpen
 	}
 	return err

@@ -71,11 +71,14 @@ func (r *run) serve(dst []byte) (reply, error) {
 	}
 	last, err := r.resume(&b)
 	if last == nil && err == nil {
-		if err = r.makePlan(); err == nil && r.plan.begins && b.stream == 0 {
+		if err = r.makePlan(); err == nil && r.plan.Begins && b.stream == 0 {
 			last, err = r.resent()
 		}
 	}
 	if last == nil && err == nil {
+		if r.plan.Severs() {
+			r.forfeit()
+		}
 		err = r.admit()
 	}
 	if errors.Is(err, errMustQueue) {
@@ -129,7 +132,7 @@ func (r *run) perform(dst []byte) (reply, error) {
 			r.engine.spent.add(r.stream.id, r.stream.seq)
 		}
 	} else {
-		r.lingers = inherited && (r.plan.writes || r.plan.sketches) && !r.held() && !r.flushed
+		r.lingers = inherited && (r.plan.Writes || r.plan.Sketches) && !r.held() && !r.flushed
 	}
 	r.detach()
 	if s := r.stream; s != nil && (r.held() || r.lingers) {
@@ -151,6 +154,9 @@ func (r *run) conclude() error {
 	r.heedCancel()
 	if r.open() && r.req.keyedTransaction() && r.needsReceipt() { // its COMMIT failed or was skipped
 		r.loseTransaction()
+	}
+	if err := r.amendNotes(); err != nil {
+		return err
 	}
 	return r.holdIfNeeded()
 }

@@ -38,7 +38,7 @@ func keepAnswers(t *testing.T, dir string) (e *engine.Engine, kept []keptAnswer)
 			s, last := tn.stream().script(`BEGIN CONCURRENT`), execute(`INSERT OR ROLLBACK INTO accounts VALUES (1, 0)`)
 			k := keptAnswer{tn: tn, body: s.body(large, last)}
 			if i%2 == 1 {
-				k.body = s.body(large, execute(`DELETE FROM accounts`), closeStream)
+				k.body = s.body(large, execute(`DELETE FROM accounts`), execute(`ROLLBACK`), closeStream)
 			}
 			if k.answer = k.resend(); i >= 2 {
 				kept = append(kept, k)

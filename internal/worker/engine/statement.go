@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -22,7 +23,7 @@ var (
 // statement runs one statement.
 func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
 	r.heedCancel()
-	kind, was, session := sqltext.Classify(step.SQL.Text), r.open(), r.session
+	kind, session := sqltext.Classify(step.SQL.Text), r.session
 	concurrent := r.req.beginsConcurrent(kind, step.SQL.Text)
 	if concurrent || kind == sqltext.BeginWrite && r.tx.concurrent() {
 		step = asDeferred(step)
@@ -31,17 +32,19 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	if kind != sqltext.Begin && kind != sqltext.BeginWrite {
 		r.look()
 	}
-	if r.lost && kind == sqltext.Rollback {
-		r.lost = false
+	if r.state.Admit(kind) == txn.Acknowledge {
 		r.endTransaction()
 		rows.Begin(hrana.NoColumns)
 		return effect, nil
 	}
 	if err := r.unusable(step.SQL); err != nil {
-		r.afterCall(was, kind, err)
+		r.settle(kind, nil, err)
 		return effect, err
 	}
-	r.exposed = r.exposed || kind.Writes() && !was
+	if err := r.refuseSetup(kind, step.SQL.Text); err != nil {
+		return effect, err
+	}
+	r.exposed = r.exposed || kind.Writes() && !r.state.Inside()
 	if err := r.followDump(kind, step.SQL.Text); err != nil {
 		return effect, err
 	}
@@ -52,6 +55,9 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	r.current, r.sighted = step.SQL.Text, false
 	if err = r.prepareFor(kind); err == nil {
 		effect, err = r.execute(kind, step, rows)
+		if err == nil && kind == sqltext.Pragma {
+			err = r.judgePragma(step.SQL.Text, session)
+		}
 		r.req.tab.rowsWritten += effect.Affected
 		if errors.Is(err, pages.ErrTooLarge) {
 			err = sqlite.Imposed("TRANSACTION_TOO_LARGE", err.Error())
@@ -64,13 +70,8 @@ func (r *run) statement(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect
 	if err != nil {
 		r.look()
 	}
-	r.afterCall(was, kind, err)
-	switch {
-	case !r.open():
-	case !was:
+	if r.settle(kind, step.SQL.Text, err) == txn.Begins {
 		r.begin(kind, concurrent, step.SQL.Text, session)
-	case kind.Writes() && !r.tx.readOnly:
-		r.tx.triedToWrite = true
 	}
 	return effect, err
 }
@@ -91,7 +92,7 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 			return err
 		}
 	}
-	if kind == sqltext.Commit || kind == sqltext.Release && !r.tx.begun {
+	if r.state.MayCommit(kind) {
 		if err := r.shutOutCancel(); err != nil {
 			return err
 		}
@@ -103,17 +104,13 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 	if r.dump != noDump {
 		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
 	}
+	r.session.SparesChildren = r.lacks(txn.KeysOff)
 	if kind == sqltext.Define {
 		switch first, _ := sqltext.Cut(step.SQL.Text); {
 		case sqltext.Starts(first, "vacuum"):
 			r.db.rowIDs.spoil()
 		case alter.IsDrop(first):
-			return r.conn.DropTable(step, rows, r.migrating || r.db.stray.keysOff.holds(r.engine.now()))
-		case !r.migrating && sqltext.Starts(first, "alter", "table"):
-			stray, now := &r.db.stray, r.engine.now()
-			if err := r.conn.JudgeRename(first, stray.legacyAlter.holds(now), stray.keysOffInRename.holds(now)); err != nil {
-				return hrana.Effect{}, err
-			}
+			return r.conn.DropTable(step, rows, r.migrating || r.lacks(txn.KeysOff))
 		}
 		if change, ok := alter.Parse(step.SQL.Text); ok {
 			rows.Begin(hrana.NoColumns)
@@ -134,7 +131,7 @@ func (r *run) permits(kind sqltext.Kind) error {
 		return nil
 	case r.req.ReadOnly:
 		return errReadOnlyToken
-	case r.tx.readOnly:
+	case r.state.ReadOnly():
 		return errReadOnlyTransaction
 	case r.tx.concurrent() && changesRows(kind):
 		return nil

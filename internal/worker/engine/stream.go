@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/sqlite"
 	"paddock/internal/worker/pages"
@@ -50,6 +51,7 @@ type holdings struct {
 	kept     *admit.Claim  // its part of the memory for held streams
 	memory   int64         // its part of Database.memory
 
+	state   txn.State
 	tx      transaction
 	defines bool // it may have changed the schema or its statistics
 	dump    dumpStage

@@ -5,18 +5,14 @@ import (
 	"paddock/internal/worker/engine/sqlite"
 )
 
-// A transaction is what the engine knows of a stream's open transaction. Outside one it is zero.
+// A transaction is what the writer keeps for a stream's open transaction, beside its state. Outside one it is zero.
 //
 // One that may write, and hasn't yet done so in the write turn, keeps a transcript. With that it can
 // catch up: move from its snapshot to the latest pages, if its client couldn't have told the difference.
 // A deferred transaction does that at its first write. A concurrent one writes to an overlay
 // meanwhile, and does it at its COMMIT.
 type transaction struct {
-	begun        bool   // by BEGIN, so no RELEASE ends it
-	savepoint    string // else the one that began it
-	readOnly     bool
-	triedToWrite bool // so its COMMIT gets a receipt even if nothing changed
-	keepsTurn    bool // it was concurrent, and has caught up
+	keepsTurn bool // it was concurrent, and has caught up
 	// disorder is then the shape of the statement that gave a row a rowid out of order, if one did.
 	disorder uint64
 	order    *sqlite.Order // while it catches up, and afterwards if there is disorder
@@ -55,9 +51,6 @@ func (t *transaction) end(d *Database) {
 // open says whether SQLite has a transaction open.
 func (r *run) open() bool { return r.conn != nil && r.conn.InTransaction() }
 
-// inTransaction says whether the client takes the stream to be in a transaction.
-func (r *run) inTransaction() bool { return r.lost || r.open() }
-
 // endTransaction follows a commit or a rollback.
 func (r *run) endTransaction() {
 	r.tx.end(r.db)
@@ -76,12 +69,8 @@ func (req *Request) beginsConcurrent(kind sqltext.Kind, sql []byte) bool {
 
 // begin notes the transaction that a statement has begun, from the given session.
 func (r *run) begin(kind sqltext.Kind, concurrent bool, sql []byte, session sqlite.Session) {
-	r.tx.begun, r.tx.readOnly = kind != sqltext.Savepoint, kind == sqltext.BeginReadOnly
-	if !r.tx.begun {
-		r.tx.savepoint = sqltext.SavepointOf(sql)
-	}
-	endsInTheTurn := r.turn == writing && !r.plan.open
-	if kind == sqltext.BeginWrite || r.tx.readOnly || r.req.ReadOnly || endsInTheTurn || !concurrent && !r.plan.open {
+	endsInTheTurn := r.turn == writing && !r.plan.Open()
+	if kind == sqltext.BeginWrite || r.state.ReadOnly() || r.req.ReadOnly || endsInTheTurn || !concurrent && !r.plan.Open() {
 		return
 	}
 	r.tx.transcript = newTranscript(sql, session)

@@ -13,21 +13,21 @@ import (
 // admit waits until the request may run: in the write turn, or as one of the tenant's reads.
 func (r *run) admit() error {
 	d, p := r.db, &r.plan
-	if p.open && !r.inTransaction() {
+	if p.Open() && !r.state.Inside() {
 		if err := r.awaitNewTransaction(); err != nil {
 			return err
 		}
 	}
-	barred := r.req.ReadOnly || r.gone || (r.lost || r.tx.readOnly) && !p.ends
+	barred := r.req.ReadOnly || r.gone || (r.state.Lost() || r.state.ReadOnly()) && !p.Ends
 	switch {
-	case (p.writes || p.commits && r.tx.triedToWrite && !r.tx.concurrent()) && !barred:
+	case (p.Writes || p.Commits && r.state.TriedToWrite() && !r.tx.concurrent()) && !barred:
 		return r.takeTurn()
 	case r.turn != noTurn:
 		return nil
-	case p.open && p.reads && !p.readOnly && !p.concurrent && !barred && !r.hasRead():
+	case p.Open() && p.Reads && !p.ReadOnly() && !p.Concurrent() && !barred && !r.hasRead():
 		// A deferred transaction is about to pick its snapshot, and may be unable to write once that is
 		// out of date. But it may be only a reader, so it doesn't wait for a writer that stands still.
-		p.habit = sqltext.Shape(p.firstRead)
+		p.habit = sqltext.Shape(p.FirstRead)
 		if d.habits.onlyReads(p.habit) {
 			break
 		}
@@ -125,7 +125,7 @@ func (q *queuedRun) Do() {
 func behindAbandoned(several bool) func(a, b fair.Job) int {
 	rank := func(job fair.Job) time.Duration {
 		switch q, _ := job.(*queuedRun); {
-		case q == nil || !q.run.plan.open:
+		case q == nil || !q.run.plan.Open():
 			return math.MinInt64
 		case several:
 			return -q.run.req.tab.opened

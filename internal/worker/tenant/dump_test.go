@@ -40,6 +40,9 @@ func TestNoClientLoadsADumpIntoATenantThatHasTakenMigrations(t *testing.T) {
 			baton = parse(must(f.send(request("a", call.PipelineV2, pipeline(baton, false, sql))))).Baton
 		}
 	}
+	if script(d1) || script(begin) { // the openings of dumps whose statements come apart
+		t.Error("a dump was let begin")
+	}
 	f.expect("a", "SELECT group_concat(n) FROM t", "500")
 
 	for _, ordinary := range []string{

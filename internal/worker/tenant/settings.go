@@ -6,19 +6,21 @@ import (
 	"paddock/api"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/txn"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/tenant/migrate"
 )
 
-// Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage.
-const settingsFormat = 3
+// Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes.
+const settingsFormat = 4
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
 	Epoch     uint64 // tokens of any other epoch are revoked
 	Limits    api.Limits
 	Migration migrate.Progress
+	Notes     txn.Notes
 	// By stands for the request that forked this tenant into being. It tells a second attempt of
 	// that request that the name was taken by the first.
 	By receipt.ID
@@ -39,7 +41,8 @@ func (s Settings) encode() []byte {
 	for _, limit := range s.limits() {
 		b = wire.Int(b, *limit)
 	}
-	return appendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
+	b = appendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
+	return wire.Bytes(b, string(s.Notes))
 }
 
 // FirstSettings returns the settings of a new tenant's head.
@@ -59,6 +62,7 @@ func ReadSettings(b []byte) (s Settings, err error) {
 		readProgress = migrate.ReadFirstProgress
 	case r.Skip([]byte{2}):
 		readProgress = migrate.ReadSecondProgress
+	case r.Skip([]byte{3}):
 	default:
 		r.Version("a tenant's settings", settingsFormat)
 	}
@@ -70,6 +74,9 @@ func ReadSettings(b []byte) (s Settings, err error) {
 	copy(s.By[:], r.Take(len(s.By)))
 	if !first {
 		s.Limits.Concurrent, s.Usage = r.Bool(), readUsage(r)
+	}
+	if b[0] >= 4 {
+		s.Notes = txn.Notes(r.Bytes())
 	}
 	err = r.Close()
 	return s, err

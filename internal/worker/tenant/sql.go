@@ -10,6 +10,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/pages"
 )
@@ -24,7 +25,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.settings.Limits.Concurrent && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
-		Deadline:   a.deadline, Client: a.Client, Log: a, Flush: flush,
+		Deadline:   a.deadline, Client: a.Client, Notes: a.settings.Notes, Log: a, Flush: flush,
 	}
 	if a.Escort != nil && flush == nil {
 		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
@@ -91,6 +92,23 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 	a.d.appending.Lock() // the book has a record just before the pages do, and the client's next read must see it
 	defer a.d.appending.Unlock()
 	return answer, r.Shown(cmp.Or(r.TXID, a.d.db.TXID())), err == nil, err
+}
+
+// Amend implements [engine.Log].
+func (a *attempt) Amend(ctx context.Context, change txn.Amendment, inTurn bool) (lease.TXID, error) {
+	if !inTurn { // whoever ends the tenure counts on the log to stand still once it has this and the turn
+		ctx, cancel := context.WithDeadline(ctx, a.deadline)
+		defer cancel()
+		if err := a.t.leaving.acquire(ctx); err != nil {
+			return 0, err
+		}
+		defer a.t.leaving.release()
+	}
+	if err := a.recheck(); err != nil {
+		return 0, err
+	}
+	err := a.t.appendSettings(a.d, receipt.Receipt{}, func(s *Settings) { s.Notes = s.Notes.With(change) })
+	return a.d.db.TXID(), err
 }
 
 // Commit implements [engine.Log].

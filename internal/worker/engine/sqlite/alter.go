@@ -12,7 +12,7 @@ import (
 // AlterColumn runs the many statements of an ALTER COLUMN as one.
 func (c *Conn) AlterColumn(s alter.Statement) error {
 	defer c.AllowQuoted(TextInDefinitions)() // it makes the stored ones again
-	return c.asOne(true, func() error {
+	return c.asOne(func() error {
 		// The PRAGMA does nothing inside a transaction, and dropping the table would delete its children.
 		if err := c.enforceForeignKeys(false); err != nil {
 			return err
@@ -21,9 +21,9 @@ func (c *Conn) AlterColumn(s alter.Statement) error {
 	})
 }
 
-// asOne runs statements, and undoes them all unless they succeed and are to be kept. They leave no trace in
+// asOne runs statements, and undoes them all unless they succeed. They leave no trace in
 // changes(), in last_insert_rowid(), or in whether foreign keys are enforced.
-func (c *Conn) asOne(keep bool, statements func() error) error {
+func (c *Conn) asOne(statements func() error) error {
 	session := *c.on.Session
 	if err := c.runText("SAVEPOINT libsql_alter", nil); err != nil {
 		return err
@@ -33,7 +33,7 @@ func (c *Conn) asOne(keep bool, statements func() error) error {
 		return failure
 	}
 	err := c.enforceForeignKeys(session.Settings&foreignKeysOff == 0)
-	if err == nil && (failure != nil || !keep) {
+	if err == nil && failure != nil {
 		err = c.runText("ROLLBACK TO libsql_alter", nil)
 	}
 	if err == nil {
@@ -62,19 +62,6 @@ func (c *Conn) DropTable(step *hrana.Step, rows Rows, keysExpectedOff bool) (eff
 	}
 	c.broken = c.broken || c.enforceForeignKeys(true) != nil
 	return effect, err
-}
-
-// JudgeRename is [alter.JudgeRename] for an ALTER TABLE whose sender may expect other settings than its stream has.
-func (c *Conn) JudgeRename(stmt []byte, legacyExpected, keysExpectedOff bool) error {
-	legacy, keysOff := c.on.Session.AltersAsLegacy(), !c.on.Session.ChecksKeys()
-	// SQLite leaves views and triggers behind with the first, and keys only with both.
-	leaveUsers := legacyExpected && !legacy
-	leaveKeys := (legacy || legacyExpected) && (keysOff || keysExpectedOff) && (!legacy || !keysOff)
-	if !leaveKeys && !leaveUsers {
-		return nil
-	}
-	try := func(statements func() error) error { return c.asOne(false, statements) }
-	return alter.JudgeRename(c.runText, try, stmt, leaveKeys, leaveUsers)
 }
 
 // foreignKeysOff is the bit of the first of the switches.

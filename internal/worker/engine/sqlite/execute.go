@@ -20,6 +20,10 @@ type Rows interface {
 // ErrInDoubt means that a statement failed after it had committed to the draft.
 var ErrInDoubt = errors.New("SQLite failed just after a commit")
 
+var errKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
+	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though PRAGMA foreign_keys=OFF was sent by itself. " +
+		"That lasts only as long as its stream, so send it in one request with this statement. If the rows should change, first send PRAGMA foreign_keys=ON by itself"}
+
 // Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
 // error, check Broken.
 func (c *Conn) Execute(step *hrana.Step, rows Rows) (effect hrana.Effect, err error) {
@@ -83,7 +87,12 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 		c.db.LimitAttached(1)
 		defer c.db.LimitAttached(0)
 	}
+	s.BarKeyActions(c.on.Session.SparesChildren)
 	err = c.run(s, rows, step.SkipRows)
+	if s.TriedKeyAction() {
+		c.broken, err = true, errKeyAction
+	}
+	s.BarKeyActions(false)
 	if c.broken {
 		return hrana.Effect{}, cmp.Or(err, c.cause)
 	}

@@ -13,6 +13,9 @@ type Session struct {
 	LastRowID    int64
 	Changes      int64
 	TotalChanges int64
+
+	// SparesChildren fails a statement in which a foreign key's action would change a row. No baton has it.
+	SparesChildren bool
 }
 
 // Settings has a bit for each of the switches that differs from its default. Batons hold it, so
@@ -22,16 +25,18 @@ type Settings uint32
 var switches = []struct {
 	pragma string
 	on     bool // by default
+	// Without it a statement gives the same rows, or fails. Tools send these by themselves.
+	harmless bool
 }{
 	{pragma: "foreign_keys", on: true},
 	{pragma: "recursive_triggers"},
 	{pragma: "query_only"},
 	{pragma: "legacy_alter_table"},
 	{pragma: "ignore_check_constraints"},
-	{pragma: "reverse_unordered_selects"},
-	{pragma: "automatic_index", on: true},
+	{pragma: "reverse_unordered_selects", harmless: true},
+	{pragma: "automatic_index", on: true, harmless: true},
 	{pragma: "case_sensitive_like"},
-	{pragma: deferral},
+	{pragma: deferral, harmless: true},
 }
 
 const deferral = "defer_foreign_keys"
@@ -41,14 +46,18 @@ var defers = Settings(1) << pragma{name: deferral}.switchIndex()
 // StopDeferring turns off defer_foreign_keys, which lasts for one transaction, or outside any for one request.
 func (s *Session) StopDeferring() { s.Settings &^= defers }
 
-// ChecksKeys says whether foreign keys are on.
-func (s *Session) ChecksKeys() bool {
-	return s.Settings&(1<<pragma{name: "foreign_keys"}.switchIndex()) == 0
+// Changed says whether the switch that a PRAGMA of this name sets differs from its default.
+func (s *Session) Changed(name string) bool {
+	return s.Settings&(1<<pragma{name: name}.switchIndex()) != 0
 }
 
-// AltersAsLegacy says whether legacy_alter_table is on.
-func (s *Session) AltersAsLegacy() bool {
-	return s.Settings&(1<<pragma{name: "legacy_alter_table"}.switchIndex()) != 0
+// ChecksKeys says whether foreign keys are on.
+func (s *Session) ChecksKeys() bool { return s.Settings&foreignKeysOff == 0 }
+
+// Matters says whether the PRAGMA of this name sets a switch that an application would miss if it ended with its stream.
+func Matters(name string) bool {
+	i := pragma{name: name}.switchIndex()
+	return i >= 0 && !switches[i].harmless
 }
 
 // IsSwitch says whether a Session keeps what the PRAGMA of this name sets.

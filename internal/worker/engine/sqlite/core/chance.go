@@ -80,6 +80,9 @@ const preformatted = 0x80
 
 // insertRow is OP_Insert's call of sqlite3BtreeInsert. Only a statement's own rows name their table.
 func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int32 {
+	if m.actionBarred() {
+		return failedKey
+	}
 	if chance := m.host.Chance(); chance != nil && m.get16(op+opP5)&p5Updates == 0 && m.get32(btCursor+btCursorBtree) == m.mainBtree() {
 		chance.Inserted(uint32(m.get32(btCursor+btCursorRoot)), m.get64(payload+payloadKeySize))
 		if m.memory[uint32(op+opP4Type)] == p4Table {
@@ -94,6 +97,9 @@ func (m *machine) insertRow(op, btCursor, payload, flags, seekResult int32) int3
 
 // insertKey is OP_IdxInsert's, which also makes the rows of a table WITHOUT ROWID.
 func (m *machine) insertKey(op, btCursor, payload, flags, seekResult int32) int32 {
+	if m.actionBarred() {
+		return failedKey
+	}
 	if size := m.get64(payload + payloadKeySize); flags&preformatted == 0 {
 		m.wrote(btCursor, size, m.get32(payload+payloadKey), int32(size))
 		if m.get16(op+opP5)&p5AddsKey != 0 {
@@ -105,6 +111,9 @@ func (m *machine) insertKey(op, btCursor, payload, flags, seekResult int32) int3
 
 // deleteRow is OP_Delete's call of sqlite3BtreeDelete.
 func (m *machine) deleteRow(btCursor, flags int32) int32 {
+	if m.actionBarred() {
+		return failedKey
+	}
 	if m.host.Chance() != nil && m.memory[uint32(btCursor+btCursorState)] == cursorValid {
 		key := m._sqlite3BtreeIntegerKey(btCursor) // which parses the cell
 		m.wrote(btCursor, key, m.get32(btCursor+btCursorPayload), m.get32(btCursor+btCursorLocalSize)&0xffff)

@@ -109,7 +109,12 @@ const (
 	stmtOps           = 104
 	stmtOpCount       = 108
 	stmtExpired       = 152
+	stmtFrame         = 208
 	stmtWeighedParams = 220 // expmask
+
+	// VdbeFrame and Trigger
+	frameTrigger = 24 // token
+	triggerName  = 0
 
 	// SortSubtask, VdbeSorter, SorterList, SorterRecord and KeyInfo
 	taskSorter           = 12

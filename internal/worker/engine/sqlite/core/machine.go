@@ -32,9 +32,10 @@ type machine struct {
 	parsed   parsed
 	compiled Compiled // of the statement that is being prepared
 
-	nested       int        // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
-	altered      bool       // see testObject
-	dropping     bool       // see emptyDropped
+	nested       int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
+	altered      bool // see testObject
+	dropping     bool // see emptyDropped
+	actions      keyActions
 	likeRules    int32      // see SetCaseSensitiveLike
 	lastSequence int64      // see newRowID
 	windowSkip   windowSkip // see stepWindow

@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A Switch is a setting that tools send by itself before they rebuild a table, and then count on though its stream has ended.
+type Switch uint8
+
+// The switches. Their numbers are stored.
+const (
+	KeysOff     Switch = 1 // foreign_keys=OFF
+	LegacyAlter Switch = 2 // legacy_alter_table=ON
+)
+
+// Pragma returns the name of the PRAGMA that sets it.
+func (s Switch) Pragma() string {
+	return [...]string{KeysOff: "foreign_keys", LegacyAlter: "legacy_alter_table"}[s]
+}
+
+// A Sender stands for a stream that has ended a pipeline with a lone switch, and may yet show that it is being kept.
+// It has 56 bits. A closed stream can't, and is 0.
+type Sender uint64
+
+// SenderOf makes a Sender of a hash or a random number.
+func SenderOf(n uint64) Sender { return Sender(n>>8 | 1) }
+
+// Notes are the lone switches that stand for a tenant. They are never obeyed, since other clients haven't asked for them.
+// But while one stands, a statement that it would have kept from doing harm is refused.
+//
+// The tenant stores them as they are: for each, a byte for the switch and 7 for its sender, least significant first.
+type Notes string
+
+// A sender that comes after maxNotes others counts as closed.
+const maxNotes = 16
+
+type note uint64
+
+func noteOf(s Switch, by Sender) note { return note(by)<<8 | note(s) }
+
+func (n Notes) at(i int) note { return note(binary.LittleEndian.Uint64([]byte(n[8*i : 8*i+8]))) }
+
+// Has says whether a switch stands.
+func (n Notes) Has(s Switch) bool {
+	for i := range len(n) / 8 {
+		if Switch(n[8*i]) == s {
+			return true
+		}
+	}
+	return false
+}
+
+// An Amendment is what one pipeline does to the notes. To apply it again changes nothing, so the pipeline may be sent twice.
+type Amendment struct {
+	Withdraw Sender // its stream has been used again, so its client does have its switches
+	End      Switch // or several, as bits
+	Add      Switch // likewise
+	By       Sender // of those to add
+}
+
+// With returns the notes after an amendment.
+func (n Notes) With(a Amendment) Notes {
+	var notes []note
+	for i := range len(n) / 8 {
+		if old := n.at(i); Switch(old)&a.End == 0 && (a.Withdraw == 0 || Sender(old>>8) != a.Withdraw) {
+			notes = append(notes, old)
+		}
+	}
+	for _, s := range []Switch{KeysOff, LegacyAlter} {
+		switch {
+		case a.Add&s == 0, slices.Contains(notes, noteOf(s, 0)), slices.Contains(notes, noteOf(s, a.By)):
+		case len(notes) >= maxNotes:
+			notes = append(notes, noteOf(s, 0))
+		default:
+			notes = append(notes, noteOf(s, a.By))
+		}
+	}
+	var encoded []byte
+	for _, each := range notes {
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(each))
+	}
+	return Notes(encoded)
+}

@@ -1,0 +1,87 @@
+package txn
+
+import (
+	"strings"
+
+	"paddock/internal/base/sqltext"
+)
+
+// A Setup is what a pipeline leaves on its stream if no statement fails: a transaction, settings and temporary tables.
+//
+// Stock clients close the stream after each call. The application would then go on as if it still had those, so a pipeline
+// fails where its own close would undo its work.
+type Setup struct {
+	meant   State
+	closes  bool
+	runs    bool     // any statement
+	beganAt Position // that transaction, unless the pipeline inherited it
+
+	// The last statement that uses tables, that reads a PRAGMA, that is an ALTER, and that sets each PRAGMA.
+	usedAt, inspectedAt, alteredAt Position
+	setAt                          map[string]Position
+}
+
+func (u *Setup) follow(s *Statement) {
+	u.runs = true
+	if u.meant.Suppose(s.Kind, s.SQL) == Begins {
+		u.beganAt = s.At
+	}
+	switch s.Kind {
+	case sqltext.Query, sqltext.Explain, sqltext.Insert, sqltext.Modify:
+		u.usedAt = s.At
+	case sqltext.Define:
+		if !sqltext.CreatesTemp(s.SQL) {
+			u.usedAt = s.At
+		}
+		if sqltext.Starts(sqltext.First(s.SQL), "alter") {
+			u.alteredAt = s.At
+		}
+	case sqltext.Pragma:
+		name, hasArgument := sqltext.PragmaOf(sqltext.First(s.SQL))
+		if !hasArgument || strings.HasSuffix(name, "info") || strings.HasSuffix(name, "_list") || strings.HasSuffix(name, "_check") {
+			u.inspectedAt = s.At
+			return
+		}
+		if u.setAt == nil {
+			u.setAt = map[string]Position{}
+		}
+		u.setAt[name] = s.At
+	}
+}
+
+// Autocommit says whether the stream is outside any transaction by now, if no statement has failed.
+func (u *Setup) Autocommit() bool { return !u.meant.Inside() }
+
+// Close takes the pipeline's close, after which nothing runs.
+func (u *Setup) Close() { u.closes = true }
+
+// Runs says whether it has any statement.
+func (u *Setup) Runs() bool { return u.runs }
+
+// Closes says whether it has a close.
+func (u *Setup) Closes() bool { return u.closes }
+
+// Severs says whether the pipeline runs SQL in a transaction that it inherits, and then closes the stream without ending that.
+// The transaction is lost, and the close fails too: a client that had its stream closed would commit the rest one by one.
+func (u *Setup) Severs() bool { return u.closes && u.runs && u.meant.Inside() && u.beganAt == 0 }
+
+// Unended says whether a statement belongs to a transaction that the pipeline begins, and closes the stream without ending.
+func (u *Setup) Unended(at Position) bool {
+	return u.closes && u.meant.Inside() && u.beganAt != 0 && at >= u.beganAt
+}
+
+// Last says whether no later statement can use a temporary table that this one makes.
+func (u *Setup) Last(at Position) bool { return at > max(u.usedAt, u.inspectedAt) }
+
+// Lone says whether a statement has the last word on a PRAGMA, and no later one is affected by it.
+func (u *Setup) Lone(at Position, pragma string) bool {
+	switch {
+	case u.setAt[pragma] > at:
+		return false
+	case pragma == KeysOff.Pragma():
+		return at > u.usedAt // to read it back is no use of it
+	case pragma == LegacyAlter.Pragma():
+		return at > u.alteredAt
+	}
+	return u.Last(at)
+}

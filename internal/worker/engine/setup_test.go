@@ -1,0 +1,207 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+)
+
+const (
+	legacyOn, legacyOff = "PRAGMA legacy_alter_table=ON;", "PRAGMA legacy_alter_table=OFF;"
+
+	parent    = "CREATE TABLE accounts(id INTEGER PRIMARY KEY, up REFERENCES accounts); INSERT INTO accounts(id) VALUES (1);"
+	child     = "CREATE TABLE entries(account REFERENCES Accounts); INSERT INTO entries VALUES (1);"
+	childsKey = `SELECT lower("table") FROM pragma_foreign_key_list('entries')`
+
+	renameFirst = `ALTER TABLE main."accounts" RENAME TO old; CREATE TABLE accounts(id INTEGER PRIMARY KEY, name);
+		INSERT INTO accounts(id) SELECT id FROM old; DROP TABLE old;`
+	renameLast = `CREATE TABLE new(id INTEGER PRIMARY KEY, name); INSERT INTO new(id) SELECT id FROM accounts;
+		DROP TABLE accounts; ALTER TABLE new RENAME TO accounts;`
+)
+
+var getAutocommit = object{"type": "get_autocommit"}
+
+func sequence(sql string) object { return object{"type": "sequence", "sql": sql} }
+
+// once sends a script and a close, and returns the code of its error, or "".
+func (tn *tenant) once(script string) string {
+	return tn.stream().send(sequence(script), closeStream)[0].String()
+}
+
+// pooled is like apart, but as a pool of libsql-client-go does it: each close comes by itself, and after the next statement.
+func (tn *tenant) pooled(script string) string {
+	var last *stream
+	for stmt, rest := sqltext.Cut([]byte(script)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+		s := tn.stream()
+		failure := s.run(string(stmt)).Error
+		if last != nil {
+			last.send(closeStream)
+		}
+		if last = s; failure != nil {
+			return failure.Message
+		}
+	}
+	return ""
+}
+
+func TestARequestThatClosesItsStreamCannotBeginATransaction(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN CONCURRENT", "BEGIN TRANSACTION READONLY", "SAVEPOINT a", "SAVEPOINT a; SAVEPOINT A; RELEASE a"} {
+		equal(t, tn.once(begin), "SQLITE_MISUSE")
+		equal(t, tn.once(begin+";"+increment), "SQLITE_MISUSE")
+	}
+	s := tn.stream()
+	equal(t, fmt.Sprint(s.send(execute(increment), execute("BEGIN"), execute(increment), closeStream)), "[ SQLITE_MISUSE SQLITE_MISUSE ]")
+	equal(t, s.baton, nil)
+
+	// A ROLLBACK that runs only after a failure ends nothing.
+	steps := []object{{"stmt": stmt("BEGIN")}, {"stmt": stmt(increment)}, {"stmt": stmt("ROLLBACK"), "condition": object{"type": "error", "step": 1}}}
+	equal(t, s.send(object{"type": "batch", "batch": object{"steps": steps}}, closeStream)[0].Response.Result.Errors[1].Code, "SQLITE_MISUSE")
+	s.want(count, "1")
+
+	for _, whole := range []string{"BEGIN; %s; COMMIT", "BEGIN; %s; ROLLBACK", "SAVEPOINT a; SAVEPOINT b; SAVEPOINT a; ROLLBACK TO b; %s; RELEASE a"} {
+		equal(t, tn.once(fmt.Sprintf(whole, increment)), "")
+	}
+	equal(t, tn.once("BEGIN;"+increment+"; SELECT nonsense; COMMIT"), "SQLITE_ERROR")
+	s.want(count, "3")
+}
+
+// The libsql package sends a statement so if it was prepared outside the transaction, and keeps its baton only if the close fails.
+func TestAStatementThatClosesItsTransactionsStreamLosesTheTransaction(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN CONCURRENT", "SAVEPOINT a; SAVEPOINT a"} {
+		for _, sql := range []string{increment, count, "RELEASE a"} {
+			s := tn.stream().script(begin + ";" + increment)
+			for range 2 {
+				results := s.send(execute(sql), getAutocommit, closeStream)
+				equal(t, fmt.Sprint(results, results[1].Response.Autocommit), "[STREAM_EXPIRED  STREAM_EXPIRED] false")
+			}
+			answer, _ := hrana.Abort(s.body(execute(sql), closeStream), nil, false, hrana.Refusal{Code: "UNAVAILABLE"})
+			results, err := s.take(answer)
+			must(t, err)
+			equal(t, fmt.Sprint(results), "[STREAM_EXPIRED STREAM_EXPIRED]")
+			wantLost(t, s)
+			s.want(count, "0")
+			equal(t, tn.Busy(), false)
+		}
+	}
+	for _, end := range [][]object{{}, {execute("ROLLBACK")}, {execute(increment), execute("RELEASE a")}, {execute(increment), execute("COMMIT")}} {
+		s := tn.stream().script("SAVEPOINT a")
+		equal(t, strings.Trim(fmt.Sprint(s.send(append(end, closeStream)...)), "[ ]"), "")
+		equal(t, s.baton, nil)
+	}
+	tn.stream().want(count, "2")
+}
+
+func TestASettingOrTemporaryTableThatACloseWouldDropUnusedIsRefused(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	for _, lone := range []string{
+		"PRAGMA case_sensitive_like=ON", "; pragma main.QUERY_ONLY(1)", "PRAGMA recursive_triggers=yes; PRAGMA busy_timeout=5", "PRAGMA ignore_check_constraints=1",
+		"BEGIN; PRAGMA case_sensitive_like=ON; COMMIT", count + "; PRAGMA query_only=ON", legacyOn + keysOff, legacyOn + "CREATE TABLE new(a)",
+		"CREATE TEMP TABLE counter(n)", `CREATE TABLE IF NOT EXISTS "temp".counter(n)`, "CREATE TEMPORARY VIEW counter AS SELECT 1",
+		"BEGIN; CREATE TEMP TRIGGER t AFTER UPDATE ON counter BEGIN SELECT 1; END; COMMIT", "CREATE TEMP TABLE a(n); CREATE VIRTUAL TABLE temp.b USING fts5(n)",
+	} {
+		if got := tn.once(lone); got != "SQLITE_MISUSE" {
+			t.Errorf("%s gave %q", lone, got)
+		}
+	}
+	for _, harmless := range []string{
+		keysOn, legacyOff, "PRAGMA defer_foreign_keys=ON", "PRAGMA query_only=0", "PRAGMA recursive_triggers", "PRAGMA automatic_index=OFF",
+		"PRAGMA journal_mode=WAL; PRAGMA synchronous=NORMAL; PRAGMA busy_timeout=5000; PRAGMA cache_size=-2000; PRAGMA temp_store=MEMORY",
+		"PRAGMA query_only=ON; PRAGMA query_only=OFF", "PRAGMA query_only=ON; PRAGMA query_only", "PRAGMA case_sensitive_like=ON;" + count,
+		legacyOn + "ALTER TABLE counter ADD a", "CREATE TEMP TABLE a(n); INSERT INTO a VALUES (1)", "CREATE TEMP VIEW v AS SELECT 1; PRAGMA table_info(v)",
+		"CREATE TABLE temp(n)",
+	} {
+		if got := tn.once(harmless); got != "" {
+			t.Errorf("%s gave %q", harmless, got)
+		}
+	}
+	equal(t, tn.notes, "")
+	tn.stream().script("PRAGMA query_only=ON").want(increment, "SQLITE_READONLY")
+}
+
+func TestARebuildThatLacksItsLegacyPragmaStopsBeforeItDoesHarm(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, rebuild := range []string{renameFirst, renameLast} {
+		for _, send := range []func(*tenant, string) string{(*tenant).apart, (*tenant).pooled} {
+			tn := newTenant(t, e, parent+child+"CREATE VIEW ids AS SELECT id FROM accounts")
+			if got := send(tn, legacyOn+keysOff+rebuild); !strings.Contains(got, "legacy_alter_table") {
+				t.Errorf("the rebuild gave %q", got)
+			}
+			tn.stream().want(childsKey, "accounts")
+			tn.stream().want("SELECT * FROM ids", "1")
+
+			equal(t, send(tn, keysOn+legacyOff+"DROP TABLE IF EXISTS new"), "")
+			equal(t, tn.once(legacyOn+keysOff+rebuild), "")
+			tn.stream().want(childsKey, "accounts")
+			tn.stream().want("SELECT * FROM ids, accounts", "1,1,NULL")
+			equal(t, tn.once("ALTER TABLE accounts RENAME TO other"), "")
+			tn.stream().want(childsKey, "other")
+		}
+	}
+}
+
+func TestNoKeyActsWhileALonePragmaSaysThatKeysAreOff(t *testing.T) {
+	t.Parallel()
+	const schema = `CREATE TABLE p(id INTEGER PRIMARY KEY, code UNIQUE); CREATE TABLE asks(id); CREATE TABLE log(id);
+		CREATE TRIGGER asked AFTER INSERT ON asks BEGIN DELETE FROM p WHERE id = new.id; END;
+		CREATE TRIGGER gone AFTER DELETE ON p BEGIN INSERT INTO log VALUES (old.id); END;
+		CREATE TABLE c(n PRIMARY KEY, p UNIQUE REFERENCES p ON DELETE %[1]s ON UPDATE %[1]s) %s;
+		INSERT INTO p VALUES (1, 'a'), (2, 'b'), (3, 'c'); INSERT INTO c VALUES (1, 2)`
+	e := newEngine(t)
+	for _, action := range []string{"CASCADE", "SET NULL", "SET DEFAULT"} {
+		for _, options := range []string{"", "WITHOUT ROWID"} {
+			for _, send := range []func(*tenant, string) string{(*tenant).apart, (*tenant).pooled} {
+				tn := newTenant(t, e, fmt.Sprintf(schema, action, options))
+				equal(t, send(tn, keysOff+"SELECT 1"), "")
+				for _, sql := range []string{"REPLACE INTO p VALUES (2, 'x')", "REPLACE INTO p VALUES (7, 'b')", "DELETE FROM p", "UPDATE p SET id = id + 10", "INSERT INTO asks VALUES (2)"} {
+					tn.stream().want(sql, "SQLITE_CONSTRAINT")
+					for _, begin := range []string{"BEGIN; PRAGMA defer_foreign_keys=ON", "BEGIN CONCURRENT"} {
+						s := tn.stream().script(begin)
+						s.want(sql, "SQLITE_CONSTRAINT")
+						wantLost(t, s)
+					}
+				}
+				tn.stream().want("SELECT (SELECT count(*) FROM p), (SELECT count(*) FROM log), * FROM c", "3,0,1,2")
+
+				// Other rows, and other streams' own PRAGMAs, are as ever.
+				equal(t, tn.once("INSERT INTO asks VALUES (3); UPDATE p SET code = upper(code), id = id"), "")
+				equal(t, tn.once("INSERT INTO c VALUES (2, 404)"), "SQLITE_CONSTRAINT")
+				equal(t, tn.once(keysOff+"REPLACE INTO p VALUES (2, 'x');"+keysOn), "")
+				equal(t, tn.once(keysOn+"BEGIN; DELETE FROM p; ROLLBACK"), "")
+				tn.stream().want("DELETE FROM p", "SQLITE_CONSTRAINT")
+
+				equal(t, send(tn, keysOn+"DELETE FROM p"), "")
+				tn.stream().want("SELECT count(p) FROM c", "0")
+			}
+		}
+	}
+}
+
+func TestAStreamThatIsKeptLeavesNoNote(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), counter)
+	tn.stream().send(execute(keysOff), execute(legacyOn), getAutocommit)
+	tn.stream().script(keysOff + "BEGIN")
+	(&stream{tn: tn, readOnly: true}).send(execute(keysOff), closeStream)
+	equal(t, tn.notes, "")
+
+	first, second := tn.stream(), tn.stream().script(legacyOn)
+	first.fork("k").run(keysOff)
+	first.key = "k" // a resend
+	first.run(keysOff)
+	second.run(keysOff)
+	first.run(count)
+	if tn.notes == "" {
+		t.Error("one stream withdrew another's note")
+	}
+	second.run("BEGIN")
+	equal(t, tn.notes, "")
+}

@@ -1,0 +1,60 @@
+# What a closed stream takes with it
+
+## The problem
+
+Stock clients close the stream after each call. `execute("BEGIN")` so succeeded and did nothing, and a later `ROLLBACK` undid nothing.
+After a lone `PRAGMA foreign_keys=OFF`, a `REPLACE` deleted two child rows. After a lone `CREATE TEMP TABLE a`, `DELETE FROM a` emptied the main table.
+The `libsql` package closes a transaction's stream when it runs a statement that was prepared outside it, and a transaction of -5 and 5 left 5.
+A reviewer (a model) found that all have one cause: the server reported success for work that the same request undid.
+
+We had held that the server couldn't tell these from correct programs, and had mended single cases by guesses: three timers of five minutes
+in the writer's memory, and a trial run of each rename. That belief was wrong. A correct client never sends a statement and a close with a transaction left open.
+
+## A request fails if its own close would undo its work
+
+| The request | What fails | Why just that |
+|---|---|---|
+| Runs SQL in an inherited transaction, and leaves it open | Its statements and its close. The transaction is lost | `libsql` drops its baton if the close succeeds, and would commit the rest |
+| Begins a transaction, and leaves it open | The `BEGIN` and all after it | What came before has committed, as it would in SQLite |
+| Changes a switch or makes a temporary object, with no use after it | That statement | A script that sets something and uses it is correct |
+
+The request is read as its sender means it: with each condition evaluated as if no statement failed. Counting every statement, as the plan
+for the write turn does, would let `BEGIN; INSERT; ROLLBACK if that failed` pass, which stores nothing. Judging at the close instead would
+be too late for the statements' answers, and would fail `[COMMIT, close]` twice when the `COMMIT` fails.
+
+## Notes, for the PRAGMAs that can't be refused
+
+Prisma's `db push` and Kysely's migrator send `foreign_keys=OFF` alone, and must work. And `libsql-client-go` sends no close with any statement.
+
+| Option | Outcome |
+|---|---|
+| Keep it for five minutes in the writer's memory, as before | A sleep or a failover forgot it |
+| Obey it for the whole tenant | Other clients' writes would go unchecked |
+| Note it at the stream's close | The Go client sends that from a goroutine when it reuses the connection, so the next statement can come first |
+| Compile actions as `NO ACTION` meanwhile | Another client's `REPLACE` would silently keep rows that it meant to delete |
+| Compile them as `RESTRICT` | SQLite skips that under `defer_foreign_keys`, and caches compiled actions in the schema |
+| Log a note in the tenant's settings before the PRAGMA is answered, and refuse a statement when an action comes to a row | **Chosen** |
+
+A hook before each write to a b-tree asks whether the running frame is a trigger with no name, which is how SQLite runs an action. Such a statement may have
+no journal of its own, so the connection is closed, and an open transaction is lost. The record needs no write turn, so a PRAGMA never waits for a transaction.
+
+A stream that stays open may be a pinned connection, which has its PRAGMA. Its note therefore names its sender, the baton carries that name, and the stream's next statement withdraws it.
+A count in place of names would go wrong when a request is sent twice. A client that asks `get_autocommit` or uses a cursor follows its stream's state, and leaves no note at all:
+otherwise someone who paused in the shell after that PRAGMA would stop the application's cascades. A lone `legacy_alter_table=ON` on an open stream gets a note too, which refuses `DROP TABLE` and `ALTER TABLE`.
+
+**What it costs.** A tool that dies between `OFF` and `ON` leaves cascades refused until someone sends `ON`, as the error says.
+Any client's lone `ON` ends the note, since an application's on connecting is the same bytes as Prisma's last. And other lone switches from a pool of the Go client still do nothing,
+as on any pool: to refuse writes after a pinned connection's `query_only=ON` would stop the tenant.
+
+## One state machine
+
+The writer's plan, its statements and whoever refuses a request each had their own reading of a transaction, and the Go client had a fourth.
+All now drive `txn.State`. The old plan knew only the first savepoint's name, and counted its namesakes within one request. So it misread
+`SAVEPOINT a; SAVEPOINT b; SAVEPOINT a; ROLLBACK TO b; RELEASE a`, which would now have refused a correct script. The machine keeps the stack.
+
+`TestPlansForeseeWhatSQLiteDoes` compares it with plain SQLite on 20,000 seeded pipelines.
+The old engine and the new one also ran the same 4,000 seeded streams of up to 12 pipelines, with conditions, savepoints, concurrent transactions, refusals and changes of writer.
+33,108 answers and the txids after them were the same byte for byte, batons' signatures aside. A stream was compared up to its first difference, and each of those 2,128 was one of the rules above.
+
+The real tools then rebuilt a parent table and kept its children: drizzle-kit 0.31's `push` and `migrate`, Kysely 0.28's migrator, Prisma 6.19's `db push` on its libSQL adapter,
+and goose 3.30 and Atlas 0.38's SQLite driver on `libsql-client-go`, with a pool and with one connection.
