@@ -131,7 +131,7 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 
 // listed returns content as a file that lists the migrations that it has, whatever the tenant's SQL did to that list.
 func (r *Reader) listed(ctx context.Context, content *pages.Snapshot, at migrate.Progress) (*io.SectionReader, error) {
-	if !at.Matters() {
+	if !r.plan.Concerns(at) {
 		return content.Reader(ctx), nil
 	}
 	edits, err := tenant.MendList(ctx, r.engine, content, r.plan, at)

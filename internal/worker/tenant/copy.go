@@ -100,14 +100,14 @@ func (a *attempt) export(ctx context.Context) (call.Answer, error) {
 
 // listed returns a snapshot as a file that lists its migrations.
 func (a *attempt) listed(ctx context.Context, snapshot *pages.Snapshot, at migrate.Progress) (*io.SectionReader, error) {
-	if !at.Matters() {
-		return snapshot.Reader(ctx), nil
-	}
 	listing, cancel := a.allow(ctx, 0)
 	defer cancel()
 	plan, err := a.t.plan(listing)
 	if err != nil {
 		return nil, err
+	}
+	if !plan.Concerns(at) {
+		return snapshot.Reader(ctx), nil
 	}
 	edits, err := MendList(listing, a.host.cfg.Engine, snapshot, plan, at)
 	return edits.Over(snapshot.Reader(ctx)), err

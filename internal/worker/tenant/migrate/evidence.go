@@ -186,7 +186,7 @@ func readLastVersion(p *Plan, t tool, rows []row) reading {
 
 // evidence is what all of a database's tables say of a plan.
 type evidence struct {
-	empty  bool // it has no table
+	none   bool // it has no table, or its list says that it has no step
 	listed []row
 	// altered means that the tenant's own SQL has changed the list, which then shows nothing as applied.
 	altered bool
@@ -200,12 +200,12 @@ func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
 	tables, err := q.tables()
 	if err == nil && withList && hasKey(tables, listTable) {
 		e.listed, err = q.list()
-		e.list = p.pair(listTool, e.listed, func(i int) bool { return p.precedes(e.listed[i].key) })
+		e.list = p.pair(listTool, e.listed, func(i int) bool { return p.precedes(e.listed[i].key) || strings.HasPrefix(e.listed[i].key, beforeMark) })
 	}
 	if err != nil {
 		return e, err
 	}
-	e.empty = len(tables) == 0
+	e.none = len(tables) == 0 || hasKey(e.listed, p.beforeRow())
 	for _, t := range tools {
 		if !hasKey(tables, t.table) {
 			continue
@@ -255,7 +255,7 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 			at = at.held(cmp.Or(at.hold, api.HeldUnclear), at.Level+1)
 		}
 	}
-	at.unvouched = at.unvouched && (at.unsure || at.Level == 0 && !e.empty)
+	at.unvouched = at.unvouched && (at.unsure || at.Level == 0 && !e.none)
 	return at, nil
 }
 
@@ -268,7 +268,7 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 	// A file that lists migrations was a tenant's, whose tools' rows may have counted for nothing. So those can
 	// fill its gaps, and beyond them only hold it.
 	toolsEnd := len(p.Steps)
-	if at.Level == 0 && at.basis == byTables && !e.altered && (e.list.shows != "" || hasKey(e.listed, unsureRow)) {
+	if at.Level == 0 && at.basis == byTables && !e.altered && (e.list.shows != "" || e.none || hasKey(e.listed, unsureRow)) {
 		toolsEnd = e.list.shows.end()
 	}
 	for i := at.Level; i < len(p.Steps); i++ {

@@ -14,8 +14,13 @@ const listTable = "libsql_migrations"
 
 const createList = `CREATE TABLE IF NOT EXISTS ` + listTable + `(name TEXT PRIMARY KEY, applied_at TEXT NOT NULL) WITHOUT ROWID`
 
-// unsureRow is in the list of a copy that may have more than it lists. No step can have this name.
-const unsureRow = "(perhaps more)"
+// A copy's list has two more kinds of row, with names that no step can have.
+const (
+	unsureRow  = "(perhaps more)" // it may have more than it lists
+	beforeMark = "(before "       // it surely has no step of the plan that begins with the one named here
+)
+
+func (p *Plan) beforeRow() string { return beforeMark + p.Steps[0].Name + ")" }
 
 func (q Query) tables() ([]row, error) {
 	return q.rows(`SELECT lower(name), 1 FROM sqlite_schema WHERE type = 'table'`)
@@ -107,16 +112,21 @@ func (p *Plan) Advance(q Query, run func(sql string) error, at Progress) error {
 	return err
 }
 
-// Matters says whether the list of a copy must be checked against the progress.
-func (at Progress) Matters() bool { return at.Level > 0 || at.ahead != "" || at.unsure || at.pin != 0 }
+// Concerns says whether a copy of a tenant must say which migrations it has. In a cluster with none, a table with the
+// list's name is the tenant's own business, unless it came with a list that may yet be misread.
+func (p *Plan) Concerns(at Progress) bool { return len(p.Steps) > 0 || at.Level > 0 || at.pin > noRows }
 
 // Mend makes the list in a copy of a tenant say what the tenant's progress does, since an import has nothing else to
 // go by. It changes nothing if the two agree, or if the list can't be read: an import then takes no step.
 func (p *Plan) Mend(q Query, at Progress) error {
-	if len(p.Steps) == 0 && at.Level == 0 { // a table of that name is the tenant's own business
+	if !p.Concerns(at) {
 		return nil
 	}
-	listed, err := q.listed()
+	tables, err := q.tables()
+	var listed map[string]bool
+	if err == nil {
+		listed, err = q.listed()
+	}
 	if err == nil {
 		at, err = p.Locate(q, at)
 	}
@@ -128,12 +138,15 @@ func (p *Plan) Mend(q Query, at Progress) error {
 	names := p.names(at.Standing)
 	beyond := at.Level > len(p.Steps) // a backup's plan may be older than its tenants
 	altered := at.altered(rowsOf(listed))
-	if beyond || altered || at.Level > 0 && at.remembered().unsure {
+	switch s := at.remembered(); {
+	case len(names) == 0 && len(tables) == 0 && !beyond: // an empty file says enough
+	case beyond || altered || s.unsure || s.unvouched:
 		names = append(names, unsureRow)
+	case len(names) == 0 && len(p.Steps) > 0:
+		names = append(names, p.beforeRow())
 	}
-	missing := unlisted(names, listed)
-	mayList := beyond || at.basis == byTables && !altered
-	if len(missing) == 0 && (mayList || len(listed) == len(names)) {
+	mayList := beyond || len(p.Steps) == 0 || at.basis == byTables && !altered
+	if len(unlisted(names, listed)) == 0 && (mayList || len(listed) == len(names)) {
 		return nil
 	}
 	return q.rewriteList(names, mayList)

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -187,6 +188,11 @@ func TestTheListOfACopySaysWhatTheCountDoes(t *testing.T) {
 		"of steps yet to come":   {listing("b", "c", "d"), Progress{Standing: Standing{Level: 1}}, "a b c d"},
 		"of a tenant in doubt":   {listing("a"), skipped, unsureRow + " a b"},
 		"newer than its backup":  {listing("a", "b", "c"), afterSteps(4), unsureRow + " a b c"},
+		"with none":              {"CREATE TABLE t(n)", Progress{}, "(before a)"},
+		"overruled":              {listing("a"), Progress{Standing: Standing{basis: byCount}}, "(before a)"},
+		"of an unknown import":   {"CREATE TABLE t(n)", Progress{Standing: Standing{unvouched: true}}, unsureRow},
+		"in doubt of the first":  {"CREATE TABLE t(n)", Progress{Standing: Standing{unsure: true}}.held(api.HeldUnclear, 1), unsureRow},
+		"once a copy with none":  {listing("(before a)"), afterSteps(1), "a"},
 		"from an unknown moment": {listing("a"), abc.Rewound(firstProgress(3), 5, api.HeldFork), unsureRow + " a"},
 	} {
 		db := newDatabase(t, c.content)
@@ -295,5 +301,35 @@ func TestASkipOnAnUnknownImportLetsNoWriteIn(t *testing.T) {
 	db.catchUp(abc)
 	if ran := db.value("SELECT group_concat(n, '') FROM t"); ran != "c" || db.at.Frozen() {
 		t.Errorf("it ran %q, and is at %+v", ran, db.at)
+	}
+}
+
+func TestACopysWordOnTheFirstStepHoldsWhereverItGoes(t *testing.T) {
+	t.Parallel()
+	unknown, _ := abc.Imported("")
+	for name, c := range map[string]struct {
+		at      Progress
+		by      *Plan // the plan at its import
+		between string
+		then    *Plan
+		held    api.Hold
+	}{
+		"certain":                        {Progress{}, abc, "", abc, ""},
+		"certain of another plan":        {Progress{}, planOf("z", "SELECT 1"), "", planOf("z", "SELECT 1"), api.HeldImport},
+		"in doubt, before the plan":      {unknown, new(Plan), "", abc, api.HeldUnclear},
+		"in doubt, and it lost its list": {unknown, new(Plan), "DROP TABLE libsql_migrations", abc, api.HeldUnclear},
+	} {
+		db := newDatabase(t, "CREATE TABLE t(n)")
+		db.must(abc.Mend(db.Query, c.at))
+		db.note(c.by.Imported(""))
+		if c.between != "" { // and then it is copied once more
+			pin, err := db.at.Pin(db.Query)
+			db.must(errors.Join(err, db.Exec(c.between), c.by.Mend(db.Query, db.at.Pinned(pin))))
+			db.note(c.by.Imported(""))
+		}
+		db.catchUp(c.then)
+		if ran := db.value("SELECT count(*) FROM t"); db.at.Held() != c.held || (ran == "3") != (c.held == "") {
+			t.Errorf("%s: it ran %s steps, and is at %+v", name, ran, db.at)
+		}
 	}
 }
