@@ -53,6 +53,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 |---|---|
 | [Which SQLite](sqlite-build.md) | A build of our own, generated from the pure-Go one, and not C |
 | [Connections](connections.md) | A small pool by schema, pointed at a tenant's pages for each request |
+| [Math functions](math.md) | Correctly rounded, by pairs of floats and then by long numbers |
+| [Stale indexes](stale-indexes.md) | Rebuilt at first use, by the version in SQLite's own header |
 | [Schemas](schemas.md) | Tenants share by what their schemas say: root pages, statistics and tables are looked up on demand |
 | [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |

@@ -76,3 +76,22 @@ What each part gave, on a busy machine, so to within a fifth:
 | Moving the sorted records together | None that showed in nine runs each. Dropped |
 
 What is left of a report is SQLite's virtual machine, at 60%, with no hot spot. Go's compiler spends about 20 instructions on each dispatch.
+
+## The move to 3.55.0
+
+3.54.1 corrupted a table on an upsert and gave several wrong answers. The new release showed what the generator's first design cost. Its patches named the translator's temporaries, such as
+`t1783`, and nearly all of those had changed. The data had moved, and was cut into segments. Six offsets and opcodes were different, and one bit field had become a byte.
+Patches now find their places by patterns that ignore names, and each must match in exactly one way.
+
+We had assumed that a newer release could only be better. One of our tests then failed on minus zero, so we read what SQLite's trunk had mended since. 3.55.0 has three regressions that would have hurt ledgers:
+
+| In 3.55.0 | Our mend, in `core/mends.go` |
+|---|---|
+| `-0.0`, which JavaScript makes of `-amount`, stays a real in an `INTEGER` column, and a `STRICT` one refuses it | It becomes 0 in every numeric column, as before |
+| After `ANALYZE`, `min()` over an `IN` can be wrong | No seek-scans. Each value of the `IN` takes an ordinary search |
+| A window that begins after its row, with a `FILTER`, skips too many rows | The skipped rows are counted once |
+
+`max()` over a sorted CTE that is used twice was wrong in both releases. One user dropped the CTE's `ORDER BY` as useless, and the other relied on it. Turning that optimization off would have sorted every such
+subquery for nothing. Now only a CTE with several users keeps its order.
+
+So at each update, read the log of SQLite's trunk for regressions. It mends several rare wrong answers each week, and we don't follow those: only what an update would newly break.

@@ -25,7 +25,6 @@ var open = []bug{
 	{"empty-storage-revives-admin-token", always, 1, 10},
 	{"foreign-flag-joins-two-clusters", always, 1, 10},
 	{"full-links-delay-refusals", sometimes, 2, 90},
-	{"math-functions-are-inexact", always, 1, 5},
 	{"new-worker-founds-second-cluster", always, 1, 20},
 	{"old-baton-revives-transaction", always, 1, 5},
 	{"overload-harms-light-tenants", sometimes, 4, 45},

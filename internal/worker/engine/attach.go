@@ -75,6 +75,9 @@ func (r *run) bind() error {
 // connect attaches a connection that is reading nothing, or gets one.
 func (r *run) connect(on sqlite.Binding) error {
 	schema, err := r.db.schemaOf(on, &r.probe)
+	if err == nil {
+		err = r.refuseStale(schema)
+	}
 	if err == nil && r.conn == nil {
 		if r.conn, err = r.engine.pool.Get(on, schema); err == nil {
 			r.inherited = r.conn.Memory()

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/engine/sqlite/core"
 )
 
 // maxEdits bounds the bytes that one Edit may change, since they stay in memory.
@@ -55,6 +58,12 @@ func (*editing) Rollback() {}
 func (e *editing) WriteAt(ctx context.Context, p []byte, off int64) error {
 	if e.PendingBytes() >= maxEdits {
 		return errTooManyEdits
+	}
+	if off == 0 { // the file keeps its stamp, since no stale index is rebuilt here
+		p = bytes.Clone(p)
+		if _, err := e.ReadAt(ctx, p[core.StampAt:][:4], core.StampAt); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
 	}
 	return e.overlay.WriteAt(ctx, p, off)
 }

@@ -29,6 +29,10 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 			`CREATE TABLE spend(who TEXT, cents INT); INSERT INTO spend VALUES ('x', 2), ('y', 30), ('z', 11)`,
 			`WITH s AS (SELECT DISTINCT who, cents FROM spend ORDER BY cents) SELECT who FROM s WHERE cents = (SELECT max(cents) FROM s) ORDER BY who`, "y",
 		},
+		"math functions": {
+			`SELECT 1`, `SELECT ceil(pow(100, 1.5)), floor(log10(1e15)), pow(1.05, 12), exp(709.7) < 9e999, round(ln(5e-324)), sin(1e22), tan(1), acos(2)`,
+			"float:1000,float:15,float:1.79585632602213,1,float:-744,float:-0.8522008497671888,float:1.5574077246549023,NULL",
+		},
 		"minus zero": {
 			`CREATE TABLE t(cents INTEGER, rate REAL) STRICT; INSERT INTO t VALUES (-0.0, -0.0), ('-0.00', '-0.00')`,
 			`SELECT DISTINCT quote(cents), quote(rate) FROM t`, "0,0.0",

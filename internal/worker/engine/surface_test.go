@@ -154,6 +154,7 @@ const virtualTables = `CREATE VIRTUAL TABLE search USING fts5(body)`
 func TestEveryFunction(t *testing.T) {
 	t.Parallel()
 	changing := strings.Fields(`random randomblob current_date current_time current_timestamp fts5_locale`)
+	changing = append(changing, "tan") // the plain library has the last bit of tan(1) wrong
 	for _, n := range []*neighbourhood{newNeighbourhood(t), newNeighbourhood(t, virtualTables)} {
 		var statements []string
 		for function := range strings.SplitSeq(n.first.stream().run(`SELECT DISTINCT name, narg, type = 'w' FROM pragma_function_list`).String(), ";") {

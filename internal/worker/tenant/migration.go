@@ -181,6 +181,7 @@ func (t *tenant) catchUp(ctx context.Context, working chan<- struct{}) error {
 	d, err := t.open(ctx)
 	for done := false; !done && err == nil; {
 		done, err = t.takeNextWithRoom(ctx, d, working)
+		err = t.reindexIfStale(ctx, err)
 	}
 	return err
 }

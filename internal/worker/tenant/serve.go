@@ -45,7 +45,7 @@ func (a *attempt) serve() {
 	if a.Key.Class != receipt.Made {
 		a.hash = receipt.Hash(a.Body)
 	}
-	a.leave(a.run(a.caller))
+	a.leave(a.runReindexed(a.caller))
 }
 
 func (a *attempt) run(ctx context.Context) (outcome, error) {

@@ -21,6 +21,7 @@ type Schema struct {
 	cookie  uint32
 	layout  layout
 	virtual bool // it may have virtual tables
+	stale   bool // see Stale
 
 	catalog    *core.Catalog // nil if only SQLite can read it; then no other Schema has this sum
 	lastGet    *int64        // the pool's count of requests when it last served one for this; guarded by its mutex
@@ -103,6 +104,7 @@ func ReadSchema(ctx context.Context, pages Pages) (*Schema, error) {
 		sum.Write(wire.Fixed(nil, readings.Add(1)))
 	}
 	sum.Sum(s.sum[:0])
+	s.stale = binary.BigEndian.Uint32(h[core.StampAt:]) != core.Stamp && s.hasFragileIndexes()
 	return s, file.err
 }
 

@@ -36,6 +36,12 @@ type Object struct {
 	virtual    bool
 }
 
+// A Definition is an Object as it is written.
+type Definition struct{ Kind, Name, Table, SQL string }
+
+// Definition returns o's.
+func (o Object) Definition() Definition { return Definition{o.kind, o.name, o.table, o.sql} }
+
 // Virtual says whether o is a virtual table.
 func (o Object) Virtual() bool { return o.virtual }
 

@@ -4,6 +4,8 @@ package core
 // They are read off the generated code. A test checks the version, and the tests that compare
 // tenants with plain SQLite fail if one is wrong.
 const (
+	sqliteVersion = 3_055_000
+
 	heapUsed = 629584 // the address of SQLITE_STATUS_MEMORY_USED
 
 	// sqlite3
@@ -88,6 +90,9 @@ const (
 	firstSourceFlags = 22
 	isCTE            = 2 // one of those
 	firstSourceCTE   = 44
+
+	// PgHdr
+	pageData = 4
 
 	// Mem
 	valueFlags = 16

@@ -50,8 +50,9 @@ var hooks = map[string]string{
 	"_whereLoopAddVirtual":       "planVirtualTable",
 	"_sqlite3ViewGetColumnNames": "learnColumns",
 
-	"_vdbeSorterSort":  "sortRecords",
-	"_renameTableTest": "testObject",
+	"_pager_write_changecounter": "stampHeader",
+	"_vdbeSorterSort":            "sortRecords",
+	"_renameTableTest":           "testObject",
 
 	"_sqlite3VdbeIntegerAffinity": "makeInteger",
 	"_windowAggStep":              "stepWindow",
@@ -133,6 +134,7 @@ func (f *function) apply(patches []patch) error {
 var (
 	translated   = regexp.MustCompile(`^\((v0\b|\))`) // as the helpers that were written by hand are not
 	methodName   = regexp.MustCompile(`\bm\.\w+`)
+	inexactMath  = regexp.MustCompile(`\bmath\.(Exp|Log(?:2|10)?|Pow|Atan2|(?:Sin|Cos|Tan|Asin|Acos|Atan)h?)\(`)
 	importedCall = regexp.MustCompile(`(?:return )?m\._env\.X(\w+)\(.*\)`)
 	tableEntries = regexp.MustCompile(`m\.elements = \[\]\[\]any\{\{(.*)\}\}`)
 )
@@ -160,6 +162,7 @@ func edit(functions []function) error {
 		}
 		needed = slices.DeleteFunc(needed, func(name string) bool { return name == f.name })
 		errs = append(errs, f.apply(patches))
+		f.rest = inexactMath.ReplaceAllString(f.rest, "rounded.$1(")
 		f.rest = importedCall.ReplaceAllString(f.rest, `panic("SQLite called $1, which this build lacks")`)
 		f.rest = methodName.ReplaceAllStringFunc(everywhere.Replace(f.rest), redirect)
 		if translated.MatchString(f.rest) {

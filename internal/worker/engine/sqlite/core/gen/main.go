@@ -30,6 +30,8 @@ import (
 	"math/bits"
 	"time"
 	"unsafe"
+
+	"paddock/internal/base/rounded"
 )
 
 const unalignedOK, big = true, false

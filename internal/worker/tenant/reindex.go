@@ -1,0 +1,41 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
+)
+
+// reindexIfStale returns the error of some SQL, unless that was refused for stale indexes. Then it has those rebuilt,
+// and returns nil once the SQL can be run again. The rebuilding goes on even if ctx ends.
+func (t *tenant) reindexIfStale(ctx context.Context, err error) error {
+	if !errors.Is(err, engine.ErrStaleIndexes) {
+		return err
+	}
+	_, err = share(ctx, t, "reindex", func(ctx context.Context) (struct{}, error) {
+		d := t.data.Load()
+		aside, err := d.sql.Reindex(ctx, func(w *pages.Writer) (lease.TXID, error) { return t.commit(ctx, d, w, nil, nil, 0) })
+		if len(aside) > 0 || err != nil && !ended(t.tenure) {
+			t.host.cfg.Logger.Warn("can't rebuild all of a tenant's indexes", "tenant", t.name, "dropped", aside, "err", err)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+// runReindexed is run, once more if the tenant's indexes had to be rebuilt first.
+func (a *attempt) runReindexed(ctx context.Context) (outcome, error) {
+	out, err := a.run(ctx)
+	if !errors.Is(err, engine.ErrStaleIndexes) {
+		return out, err
+	}
+	waiting, cancel := context.WithDeadline(ctx, a.deadline)
+	defer cancel()
+	if err := a.t.reindexIfStale(waiting, err); err != nil {
+		return outcome{}, err
+	}
+	return a.run(ctx)
+}

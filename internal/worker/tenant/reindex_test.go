@@ -1,0 +1,87 @@
+package tenant
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/worker/tenant/provision"
+)
+
+// createStale makes a tenant as another build left it: one whose sign() was abs().
+func (f *fleet) createStale(name, script string) {
+	path := filepath.Join(f.TempDir(), "stale.db")
+	db := must(sqlite3.Open("file:" + path + "?_pragma=synchronous(off)"))
+	must(0, db.Exec(script+`; PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'abs(', 'sign(')`))
+	must(0, db.Close())
+	cfg := f.workers[0].cfg
+	unchecked := provision.New(cfg.Storage, cfg.Pages, f.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
+	must(unchecked.FromFile(f.Context(), name, bytes.NewReader(must(os.ReadFile(path))), 1<<30, nil))
+}
+
+const staleIndexes = `
+	CREATE TABLE t(n, twin AS (abs(n))); CREATE TABLE u(n); CREATE TABLE v(n, twin AS (abs(n)) UNIQUE);
+	CREATE INDEX on_a_column ON t(twin); CREATE INDEX on_an_expression ON u(abs(n)); CREATE INDEX partial ON u(n) WHERE abs(n) > 0;
+	INSERT INTO t VALUES (5), (-6); INSERT INTO u VALUES (5), (-6); INSERT INTO v VALUES (5), (-6)`
+
+func TestStaleIndexesAreRebuiltOnceForEachCopy(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.createStale("a", staleIndexes)
+	stale := uint64(f.head("a").TXID)
+	f.admin("a", call.Fork, `{"name":"fork"}`)
+	rebuilt := func(name string) {
+		t.Helper()
+		f.expect(name, "SELECT n FROM u WHERE sign(n) = -1", "-6")
+		f.expect(name, "PRAGMA integrity_check", "ok")
+	}
+	rebuilt("a")
+	version := f.sql("a", "PRAGMA schema_version") // which each rebuilding raises
+	f.kill(0)
+	rebuilt("a")
+	f.expect("a", "PRAGMA schema_version", version)
+	f.admin("a", call.Restore, fmt.Sprintf(`{"at_txid":%d}`, stale))
+	rebuilt("a")
+	f.expect("fork", "INSERT INTO t VALUES (7)", "") // a write comes first
+	rebuilt("fork")
+}
+
+func TestStaleIndexesAreRebuiltBeforeAMigration(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.createStale("a", staleIndexes)
+	f.plan(step("one", "DELETE FROM u WHERE sign(n) = -1"))
+	f.expect("a", "SELECT count(*) FROM u NOT INDEXED", "1")
+	f.expect("a", "PRAGMA integrity_check", "ok")
+}
+
+func TestSteadyIndexesCostNoCommit(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.createStale("a", "CREATE TABLE t(mail, gone); CREATE UNIQUE INDEX mails ON t(lower(mail)) WHERE gone IS NULL")
+	before := uint64(f.head("a").TXID)
+	f.expect("a", "SELECT count(*) FROM t", "0")
+	if txid := f.admin("a", call.Show, "").TXID; txid != before {
+		t.Errorf("txid %d became %d", before, txid)
+	}
+}
+
+func TestAUniqueIndexThatNoLongerFitsLosesNoRowAndLetsNoneIn(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.createStale("a", "CREATE TABLE t(n); CREATE UNIQUE INDEX once ON t(abs(n)); INSERT INTO t VALUES (5), (6)")
+	f.expect("a", "SELECT count(*) FROM t WHERE sign(n) = 1", "2")
+	f.expect("a", "INSERT INTO t VALUES (7)", "CREATE UNIQUE INDEX once ON t(sign(n))")
+	f.expect("a", "UPDATE t SET n = 7", `DROP TRIGGER "libsql_no_update_without_once"`)
+	f.expect("a", "DELETE FROM t WHERE n = 5 RETURNING n", "5")
+
+	f.createStale("b", "CREATE TABLE t(n, twin AS (abs(n)) UNIQUE); INSERT INTO t VALUES (5), (6)") // whose index can't be dropped
+	f.refused(request("b", call.PipelineV2, pipeline("", true, "SELECT count(*) FROM t")), api.Conflict)
+	if exported := rest(must(f.send(request("b", call.Export, "")))); len(exported) == 0 {
+		t.Error("it can't be exported")
+	}
+}
