@@ -3,57 +3,111 @@ package e2e
 import (
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"paddock/api"
+	"paddock/internal/base/peer"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/storage/storagetest"
 )
 
 // flagOf returns the place of a flag's value among a node's arguments.
 func flagOf(n *devcluster.Node, flag string) *string { return &n.Argv[slices.Index(n.Argv, flag)+1] }
 
-func TestANewWorkerWhoseFlagsNameTwoClustersServesNeither(t *testing.T) {
+// certified returns the flags for a certificate of an operator's own authority, which is always the same.
+func certified(t *testing.T, name string) (flags []string) {
+	identity, err := peer.NewIdentity(name, []byte("the operator's own authority"), "127.0.0.1")
+	storagetest.Must(t, err)
+	pem, dir := identity.PEM(), t.TempDir()
+	for flag, content := range map[string][]byte{"peer-ca": pem.CA, "peer-cert": pem.Cert, "peer-key": pem.Key} {
+		storagetest.Must(t, os.WriteFile(filepath.Join(dir, flag), content, 0o600))
+		flags = append(flags, "--"+flag, filepath.Join(dir, flag))
+	}
+	return flags
+}
+
+// twoClusters starts two with one secret and the same names. The test fails if a node of either ends unasked.
+func twoClusters(t *testing.T, config devcluster.Config) (own, other site) {
+	var exits sync.Map
+	config.Exited = func(n *devcluster.Node, _ string) { exits.Store(n.Dir, n.LogTail(3)) }
+	own = startSite(t, config)
+	secret, err := os.ReadFile(filepath.Join(own.Dir, "secret"))
+	config.Dir = t.TempDir()
+	own.must(err)
+	own.must(os.WriteFile(filepath.Join(config.Dir, "secret"), secret, 0o600))
+	other = startSite(t, config)
+	t.Cleanup(func() {
+		for dir, words := range exits.Range {
+			t.Errorf("%s has ended:\n%s", dir, words)
+		}
+	})
+	return own, other
+}
+
+func takesClients(worker *devcluster.Node) bool {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(worker.URL, "http://"))
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+var refusedAsStranger = regexp.MustCompile(`isn't of this cluster|belongs to another cluster`)
+
+func TestAnotherClustersAddressesInFlagsJoinNoClustersAndEndNoNodes(t *testing.T) {
 	t.Parallel()
-	for _, flag := range []string{"--coordinators", "--stores"} {
-		t.Run(flag, func(t *testing.T) {
+	for _, authority := range []string{"derived", "shared"} {
+		t.Run(authority, func(t *testing.T) {
 			t.Parallel()
-			config := devcluster.Config{Workers: 2, Coordinators: 1}
-			own := startSite(t, config)
-			secret, err := os.ReadFile(filepath.Join(own.Dir, "secret"))
-			own.must(err)
-			config.Dir = t.TempDir()
-			own.must(os.WriteFile(filepath.Join(config.Dir, "secret"), secret, 0o600))
-			other := startSite(t, config)
-			for _, s := range []site{own, other} {
-				s.withRow("acme")
-				s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+			config := devcluster.Config{Workers: 3, Coordinators: 1}
+			if authority == "shared" {
+				config.InitArgs = certified(t, "paddock-init")
+				config.Prepare = func(n *devcluster.Node) { n.Argv = append(n.Argv, certified(t, n.Name)...) }
 			}
-			worker := own.Node("worker-0")
-			own.must(worker.Wipe())
-			right := *flagOf(worker, flag)
-			*flagOf(worker, flag) = *flagOf(other.Node("worker-0"), flag)
-			own.must(worker.Start())
-			own.soon("the worker says what is wrong", func() bool { return strings.Contains(worker.LogTail(100), "name different clusters") })
+			own, other := twoClusters(t, config)
+			ours, theirs := own.withRow("acme"), other.withRow("acme")
+			other.send(own.AdminToken, "GET /v1/tenants", "").refused(api.Unauthorized)
 
-			// It keeps to that when the evidence has gone.
-			killAll(own.Role(api.RoleStore))
-			refusals := func() int { return strings.Count(worker.LogTail(1000), "waiting for storage") }
-			before := refusals()
-			own.soon("the worker has tried again", func() bool { return refusals() >= before+2 })
-			if conn, err := net.Dial("tcp", strings.TrimPrefix(worker.URL, "http://")); err == nil {
-				conn.Close()
-				t.Fatal("the worker takes clients")
+			for _, stray := range []struct {
+				name    string
+				emptied bool
+				flags   []string
+			}{
+				{"worker-0", false, []string{"--coordinators"}},
+				{"worker-0", true, []string{"--coordinators", "--stores"}},
+				{"store-0", false, []string{"--coordinators"}},
+				{"store-0", true, []string{"--coordinators"}},
+			} {
+				n := own.Node(stray.name)
+				argv := slices.Clone(n.Argv)
+				own.must(n.Stop())
+				own.must(os.RemoveAll(filepath.Join(n.Dir, "cluster", "view"))) // so that it has only the flags to go by
+				if own.must(os.Truncate(n.Log, 0)); stray.emptied {
+					own.must(n.Wipe())
+				}
+				for _, flag := range stray.flags {
+					*flagOf(n, flag) = *flagOf(other.Node(n.Name), flag)
+				}
+				own.must(n.Start())
+				own.soon(fmt.Sprint(stray, " is refused"), func() bool { return refusedAsStranger.MatchString(n.LogTail(100)) })
+				if len(stray.flags) == 2 {
+					own.soon("it gives up on the coordinators", func() bool { return strings.Contains(n.LogTail(100), "waiting for storage") })
+					if takesClients(n) {
+						t.Error("a worker that reaches none of its cluster takes clients")
+					}
+				}
+				other.servesAgain(theirs)
+				n.Kill()
+				n.Argv = argv
+				own.start(n)
+				own.servesAgain(ours)
 			}
-
-			worker.Kill()
-			*flagOf(worker, flag) = right // its directory is still bound to neither
-			own.must(own.Restart(t.Context()))
-			own.sql(own.token("acme", ""), "SELECT v FROM t").gives("kept")
 		})
 	}
 }

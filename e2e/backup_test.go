@@ -90,15 +90,9 @@ func testBackup(t *testing.T, place string) {
 
 	// An admin token that the backup never heard of must not come back either.
 	firstAdmin, laterAdmin := s.AdminToken, cli().Prints("", "key rotate-admin")
-	for _, node := range s.Nodes {
-		if err := node.Wipe(); err != nil {
-			t.Fatal(err)
-		}
-	}
+	s.Kill()
 	cli().Prints("Wrote", "backup export", place, "cold", "cold.db")
-	if err := s.Restart(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	s.must(s.StartAfresh(t.Context()))
 	cli().Fails("another cluster", "backup run", place)
 	s.AdminToken = cli().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", place)
 

@@ -21,6 +21,7 @@ import (
 
 	"paddock/api"
 	"paddock/client"
+	"paddock/internal/cluster/founding"
 	"paddock/internal/cluster/token"
 	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
@@ -152,7 +153,9 @@ func rebuildFromStorage(t *testing.T, forgotten bool) {
 	s.Kill()
 
 	secret := []byte(strings.Repeat("new", 16))
-	s.AdminToken = token.Admin(secret)
+	id, err := founding.Files(filepath.Join(s.Dir, "secret")).ID()
+	s.must(err)
+	s.AdminToken = token.Admin(id.Key(secret))
 	var lost []string
 	for _, n := range s.Nodes {
 		if n.Role == api.RoleWorker {

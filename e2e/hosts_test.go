@@ -35,6 +35,7 @@ func TestAPlannedFleetServesAndSurvivesAHost(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	devtest.Terminal{T: t}.Prints(manifest.AdminToken, "init --plan", plan)
 	s := viaWorker(t, manifest.Nodes[2].URL, manifest.AdminToken)
 	waitUntil(t, "all nodes have joined", func() bool { return len(s.nodes()) == len(manifest.Nodes) })
 	token := s.create("acme", "")

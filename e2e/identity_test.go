@@ -4,10 +4,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
@@ -82,10 +80,7 @@ func TestStoresOnTheWrongDirectoriesLoseNothing(t *testing.T) {
 		newcomer := s.Node("worker-2")
 		s.ok(newcomer.Unmount())
 		s.ok(newcomer.Start())
-		for !strings.Contains(newcomer.LogTail(20), "the worker worker-0 belongs to the storage") {
-			time.Sleep(20 * time.Millisecond)
-			s.ok(t.Context().Err())
-		}
+		s.logs(newcomer, awaitsInit)
 		s.ok(newcomer.Remount())
 		remount()
 		s.ok(s.Restart(t.Context()))
@@ -102,15 +97,17 @@ func TestStoresOnTheWrongDirectoriesLoseNothing(t *testing.T) {
 			}
 			return os.CopyFS(n.Dir, os.DirFS(other.Node(n.Name).Dir))
 		}
+		const complaint = "belongs to the cluster whose id ends in"
 		s.ok(swap(stores[0]))
-		s.ok(stores[0].Start())
-		s.awaitStatus(false, "another cluster's, or empty in their whole group: store-0")
+		s.refusesToStart(stores[0], complaint)
+		s.awaitStatus(false, "store-0")
 		s.admin("GET /v1/tenants/stranger", "").refused(api.TenantNotFound)
 		s.sql(token, "SELECT v FROM t").gives("kept")
 
 		s.ok(process.Each(stores[1:], swap))
-		s.ok(s.Restart(t.Context()))
-		s.servesNothing(token)
+		for _, n := range stores {
+			s.refusesToStart(n, complaint)
+		}
 		remount()
 		s.ok(s.Restart(t.Context()))
 		s.servesAgain(token)
@@ -118,23 +115,25 @@ func TestStoresOnTheWrongDirectoriesLoseNothing(t *testing.T) {
 	})
 }
 
-const waitsForCoordinators = "a new cluster starts on it only once the coordinators have answered"
-
-func TestANewWorkerFoundsNoSecondClusterWhileTheCoordinatorsAreDown(t *testing.T) {
+// Nobody can tell the new worker of its cluster: the other workers are down, and the coordinator is down or knows nothing.
+func TestANewWorkerAloneFoundsNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	stores, coordinator, newcomer, token := s.Role("store"), s.Node("coordinator-0"), s.Node("worker-2"), s.withRow("acme")
 	s.awaitStatus(true, "All is well")
-	coordinator.Kill()
-	killAll(stores)
+	killAll(s.Nodes)
 	s.ok(newcomer.Unmount())
 	s.ok(process.Each(stores, (*devcluster.Node).Unmount))
-	s.ok(process.Each(stores, (*devcluster.Node).Start))
-	s.ok(newcomer.Start())
-	s.soon("it waits", func() bool { return strings.Contains(newcomer.LogTail(20), waitsForCoordinators) })
-
-	s.ok(coordinator.Start()) // it knows of nobody at first
-	s.soon("it refuses the stores", func() bool { return strings.Contains(newcomer.LogTail(20), "belongs to the storage") })
+	s.startAll(stores)
+	for range 2 {
+		s.ok(os.Truncate(newcomer.Log, 0))
+		s.ok(newcomer.Start())
+		if s.logs(newcomer, awaitsInit); takesClients(newcomer) {
+			t.Fatal("it takes clients")
+		}
+		s.ok(newcomer.Wipe())
+		s.ok(coordinator.Start())
+	}
 
 	s.ok(newcomer.Remount())
 	killAll(stores)
@@ -143,17 +142,28 @@ func TestANewWorkerFoundsNoSecondClusterWhileTheCoordinatorsAreDown(t *testing.T
 	s.servesAgain(token)
 }
 
-func TestANewClusterStartsThoughItsCoordinatorsComeLast(t *testing.T) {
+func TestANewWorkerTakesNoOtherClustersBucketWhileTheCoordinatorsAreDown(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, devcluster.Config{Coordinators: 1})
-	s.Kill()
-	s.ok(process.Each(s.Nodes, (*devcluster.Node).Wipe))
-	s.ok(process.Each(append(s.Role("store"), s.Role("worker")...), (*devcluster.Node).Start))
-	for _, worker := range s.Role("worker") {
-		s.soon(worker.Name+" waits", func() bool { return strings.Contains(worker.LogTail(20), waitsForCoordinators) })
+	server, withKeys := s3test.Start(t), func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) }
+	config := devcluster.Config{Storage: s3test.Location(server, "other"), Workers: 1, Coordinators: 1, Prepare: withKeys}
+	other := startSite(t, config)
+	theirs := other.withRow("acme")
+	config.Storage = s3test.Location(server, "books")
+	own := startSite(t, config)
+	own.Kill()
+	worker := own.Node("worker-0")
+	own.must(worker.Wipe())
+	*flagOf(worker, "--storage") = s3test.Location(server, "other")
+	own.must(worker.Start())
+	if own.logs(worker, "is another cluster's"); takesClients(worker) {
+		t.Error("it takes clients")
 	}
-	s.ok(s.Restart(t.Context()))
-	s.servesAgain(s.withRow("acme"))
+	other.sql(theirs, "SELECT v FROM t").gives("kept")
+
+	worker.Kill()
+	*flagOf(worker, "--storage") = config.Storage // its directory is still bound to neither
+	own.must(own.Restart(t.Context()))
+	own.withRow("acme")
 }
 
 func TestAnotherS3EndpointLosesNothing(t *testing.T) {

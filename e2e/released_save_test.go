@@ -53,7 +53,7 @@ func saveArchive(t *testing.T, archive string, config devcluster.Config, fill fu
 	s.ok(writeJSON(filepath.Join(s.Dir, factsFile), facts))
 
 	// The coordinator's directory and the cached views hold only addresses, and pages/ is a cache.
-	args := []string{"-czf", archive, "-C", s.Dir, "--exclude=view", "--exclude=pages", "--owner=0", "--group=0", "--numeric-owner", factsFile, backupDir, "secret"}
+	args := []string{"-czf", archive, "-C", s.Dir, "--exclude=view", "--exclude=pages", "--owner=0", "--group=0", "--numeric-owner", factsFile, backupDir, "secret", "secret.id"}
 	for _, n := range slices.Concat(s.Role("worker"), s.Role("store")) {
 		args = append(args, n.Name)
 	}

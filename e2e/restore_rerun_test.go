@@ -18,14 +18,7 @@ import (
 func (s site) afterDisaster(place string) {
 	s.t.Helper()
 	s.restoreTerminal().Prints("", "backup run", place)
-	for _, node := range s.Nodes {
-		if err := node.Wipe(); err != nil {
-			s.t.Fatal(err)
-		}
-	}
-	if err := s.Restart(s.t.Context()); err != nil {
-		s.t.Fatal(err)
-	}
+	s.must(s.StartAfresh(s.t.Context()))
 }
 
 func (s site) restoreTerminal() devtest.Terminal {

@@ -115,15 +115,8 @@ func TestARestoredClusterTakesOnlyTheTokensThatItWasToldToKeep(t *testing.T) {
 			laterEpoch := s.token("acme", "")
 			s.admin("POST /v1/keys", "").is(http.StatusOK)
 			laterKey := s.token("globex", "")
-			for _, node := range s.Nodes {
-				if err := node.Wipe(); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if err := s.Restart(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			s.AdminToken = cli.Prints("^paddock-admin-", "backup restore-cluster"+flag, place)
+			s.must(s.StartAfresh(t.Context()))
+			s.AdminToken = s.restoreTerminal().Prints("^paddock-admin-", "backup restore-cluster"+flag, place)
 
 			if reply := s.sql(early, "SELECT 1"); flag == "" {
 				reply.refused(api.Unauthorized)
@@ -243,17 +236,18 @@ func TestOnlyOneOfTwoRotationsGetsANewAdminToken(t *testing.T) {
 	}
 }
 
-func TestEmptyStorageRevivesNoAdminTokenThatARotationMade(t *testing.T) {
+func TestANewClusterWithTheSameSecretRevivesNoToken(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	first := s.AdminToken
+	monitor := s.restoreTerminal().Prints("", "key monitoring-token")
 	leaked := bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)).Token
 	s.send(leaked, "POST /v1/tokens/admin", "").is(http.StatusOK)
-	for _, node := range s.Nodes {
-		s.must(node.Wipe())
+	s.must(s.StartAfresh(t.Context()))
+	for range 2 { // before a rotation of its own, and after
+		for _, token := range []string{first, leaked, monitor} {
+			s.send(token, "GET /metrics", "").refused(api.Unauthorized)
+		}
+		s.AdminToken = bodyOf[api.Token](s.admin("POST /v1/tokens/admin", "").is(http.StatusOK)).Token
 	}
-	s.must(s.Restart(t.Context()))
-	s.send(leaked, "GET /v1/tenants", "").refused(api.Unauthorized)
-	s.send(first, "POST /v1/tokens/admin", "").is(http.StatusOK)
-	s.send(leaked, "GET /v1/tenants", "").refused(api.Unauthorized)
 }

@@ -18,6 +18,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Old disks](old-disks.md) | A recent copy looks like a power cut, so one loss can't be noticed and one wait can't be ended |
 | [Lost directories](lost-directories.md) | A member is a directory, and a tenant that has lost two waits for the operator |
 | [Identities](identity.md) | Storage has an identity, which every call carries |
+| [Founding](founding.md) | `paddock init` draws a cluster's id once, and no node founds anything |
 | [Two signals](alarms.md) | "Redundant" is judged from each lease's members being intact |
 | [Full disks](full-disks.md) | Everything but the log asks what is really free, and a full worker drains only if another has room |
 | [Marooned workers](marooned.md) | A worker that lacks storage asks others, and steps aside only if they have it |

@@ -1,5 +1,7 @@
 # Names are not identities
 
+Who gives storage its identity has since changed: see [founding](founding.md).
+
 ## The problem
 
 Commit a row, kill everything, start once with the stores on empty directories, then start properly: the row was gone. The workers

@@ -33,7 +33,7 @@ It holds nothing that must last. To replace one, start another with the same nam
 	f.StringVar(&raft.Listen, "raft-listen", "", "the address at which etcd serves the other coordinators (default: two ports after --peer-listen)")
 	f.StringVar(&raft.Advertise, "raft-advertise", "", "where they reach it (default: two ports after --peer-advertise)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		node, err := flags.config()
+		node, err := flags.config(cmd.Context())
 		if err != nil {
 			return err
 		}

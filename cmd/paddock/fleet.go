@@ -30,7 +30,7 @@ func newFleetPlanCommand() *cobra.Command {
 
 If no host is marked as a coordinator, or as a store, the first three are. Both are numbered in the
 order of the list, so add hosts at its end, and put a replacement on the line of the host it replaces.
-Planning again into the same directory keeps the cluster's secret, and --storage, --workers and each of
+Planning again into the same directory keeps the cluster's secret and id, and --storage, --workers and each of
 the workers' flags, unless it is given again.`,
 		Example: `  paddock fleet plan hosts.txt --out fleet --workers 4
   paddock fleet plan hosts.txt --storage s3://books/paddock -- --idle-after 10m`,
@@ -71,7 +71,7 @@ the workers' flags, unless it is given again.`,
 		if err != nil {
 			return err
 		}
-		if err := fleet.Write(*out, configs, options); err != nil {
+		if err := fleet.Write(cmd.Context(), *out, configs, options); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), `Planned %d hosts. The workers' flags: %[3]s
@@ -80,6 +80,7 @@ Copy %[2]s/hosts/HOST to each, and run there:
   sudo install -m 640 -g paddock -t /etc/paddock HOST/*
   sudo systemctl enable --now paddock     # or, without the package: paddock fleet run --config HOST --dir DATA
 Then run here:
+  paddock init --plan %[2]s    # founds the cluster the first time, and changes nothing afterwards
   paddock status --cluster %[2]s --wait 1m
 `, len(configs), *out, cmp.Or(strings.Join(options.WorkerArgs, " "), "none"))
 		return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,14 +13,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"paddock/internal/base/peer"
 	"paddock/internal/cluster"
 )
 
 // nodeFlags are the flags that nodes of every role have.
 type nodeFlags struct {
 	node                 cluster.Config
-	secret, secretFile   string
+	keys                 keyFlags
 	coordinators, stores []string
 	logLevel             string
 }
@@ -35,8 +35,7 @@ func addNodeFlags(cmd *cobra.Command, role cluster.Role) *nodeFlags {
 	f.StringVar(&n.node.Domain, "domain", "", "the failure domain: nodes that can fail together share one (default: the host's name)")
 	f.StringVar(&n.node.Listen, "peer-listen", ":"+defaultPeerPorts[role], "the address to listen on for other nodes")
 	f.StringVar(&n.node.Advertise, "peer-advertise", "", "the address at which other nodes reach this one (default: --peer-listen, with the host's name if it has no host)")
-	f.StringVar(&n.secretFile, "secret-file", "", "a file that holds the cluster's secret, the same on every node")
-	f.StringVar(&n.secret, "secret", "", "the secret itself, in place of --secret-file; pass it as PADDOCK_SECRET, since others can see a command line")
+	n.keys.add(f)
 	f.StringSliceVar(&n.coordinators, "coordinators", nil, "every coordinator, as NAME=HOST:PORT,...")
 	if role != cluster.Coordinator {
 		f.StringSliceVar(&n.node.Etcd, "etcd", nil, "URLs of your own etcd, in place of --coordinators")
@@ -50,7 +49,7 @@ func addNodeFlags(cmd *cobra.Command, role cluster.Role) *nodeFlags {
 }
 
 // config checks the flags, and adds the node's logger and its registry of metrics.
-func (n *nodeFlags) config() (cluster.Config, error) {
+func (n *nodeFlags) config(ctx context.Context) (cluster.Config, error) {
 	c := n.node
 	if err := n.checkPresent(); err != nil {
 		return c, err
@@ -67,40 +66,37 @@ func (n *nodeFlags) config() (cluster.Config, error) {
 	var coordinatorsErr, storesErr, secretErr error
 	c.Coordinators, coordinatorsErr = parseNodes("--coordinators", n.coordinators, c.Seeds)
 	c.Stores, storesErr = parseNodes("--stores", n.stores, c.Seeds)
-	c.Secret, secretErr = n.readSecret()
+	c.Secret, secretErr = n.keys.readSecret()
 	err = errors.Join(cluster.CheckName(c.Name), cluster.CheckAddress(c.Advertise),
 		coordinatorsErr, storesErr, secretErr, level.UnmarshalText([]byte(n.logLevel)))
 
 	c.Logger = slog.New(slog.NewTextHandler(queuedStderr(), &slog.HandlerOptions{Level: level})).With("node", c.Name)
 	slog.SetDefault(c.Logger)
 	c.Metrics = newRegistry()
+	if err != nil {
+		return c, err
+	}
+	if c.Cluster, err = n.keys.nodeID(ctx, c); err == nil {
+		c.Logger.Info("starting", "cluster", c.Cluster)
+	}
 	return c, err
 }
 
 func (n *nodeFlags) checkPresent() error {
-	tls := n.node.TLS
 	switch {
 	case n.node.Name == "" || n.node.Dir == "":
 		return errors.New("a node needs --name and --dir")
-	case (n.secret == "") == (n.secretFile == ""):
-		return errors.New("give the cluster's secret once, by --secret-file or PADDOCK_SECRET: make one with `openssl rand -hex 32`")
 	case (len(n.coordinators) == 0) == (len(n.node.Etcd) == 0):
 		return errors.New("give either --coordinators NAME=HOST:PORT,... or, for your own etcd, --etcd URL")
-	case tls != cluster.TLSFiles{} && (tls.CA == "" || tls.Cert == "" || tls.Key == ""):
+	}
+	return checkTLSFlags(n.node.TLS)
+}
+
+func checkTLSFlags(tls cluster.TLSFiles) error {
+	if tls != (cluster.TLSFiles{}) && (tls.CA == "" || tls.Cert == "" || tls.Key == "") {
 		return errors.New("--peer-ca, --peer-cert and --peer-key go together")
 	}
 	return nil
-}
-
-func (n *nodeFlags) readSecret() (secret []byte, err error) {
-	secret = []byte(n.secret)
-	if n.secretFile != "" {
-		if secret, err = os.ReadFile(n.secretFile); err != nil {
-			return nil, fmt.Errorf("--secret-file: %w", err)
-		}
-	}
-	secret = cluster.TrimSecret(secret)
-	return secret, peer.CheckSecret(secret) // tokens come from it, even if certificates don't
 }
 
 // parseNodes returns the names in a list of NAME=HOST:PORT, and adds their addresses to addrs.

@@ -8,6 +8,7 @@ import (
 
 	"paddock/internal/base/threads"
 	"paddock/internal/cluster"
+	"paddock/internal/storage"
 	"paddock/internal/store"
 )
 
@@ -36,7 +37,7 @@ data from the other two before it answers.`,
 	group := cmd.Flags().StringSlice("group", nil, "the three stores of this one's group, as NAME=HOST:PORT,... (default: --stores)")
 	acceptLoss := cmd.Flags().String("accept-loss", "", "go on without two lost directories of the group, and perhaps confirmed writes; the `CODE` is in the log, and covers no later loss")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := flags.config()
+		c, err := flags.config(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -53,6 +54,7 @@ data from the other two before it answers.`,
 			return err
 		}
 		err = store.Run(cmd.Context(), store.Config{
+			Cluster:    storage.ID(c.Cluster.Number),
 			First:      c.Stores,
 			Group:      names,
 			AcceptLoss: *acceptLoss,

@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"net"
 	"regexp"
@@ -11,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker"
@@ -45,7 +48,7 @@ On SIGTERM it hands its tenants over before it stops.`,
 	f.DurationVar(&config.CheckpointAfter, "checkpoint-after", 10*time.Minute, "a commit reaches shared storage within about this long, or sooner if there is much log")
 	f.DurationVar(&config.StorageDelay, "storage-delay", 0, "add this to every storage call, to try out slower storage")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if config.Node, err = node.config(); err != nil {
+		if config.Node, err = node.config(cmd.Context()); err != nil {
 			return err
 		}
 		if *url != "" && !workerURL.MatchString(*url) {
@@ -70,23 +73,28 @@ func defaultURL(c worker.Config) string {
 func newAdminTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "admin-token",
-		Short:   "Print the admin token, from the cluster's secret",
+		Short:   "Print the admin token, from the cluster's secret and id",
 		Example: "  paddock admin-token --secret-file /etc/paddock/secret",
 		Args:    cobra.NoArgs,
 	}
-	var node nodeFlags
+	var keys keyFlags
 	var output connection
 	cmd.Flags().BoolVar(&output.json, "json", false, "print JSON")
-	cmd.Flags().StringVar(&node.secretFile, "secret-file", "", "the file that holds the cluster's secret")
-	cmd.Flags().StringVar(&node.secret, "secret", "", "the secret itself; pass it as PADDOCK_SECRET")
-	cmd.MarkFlagsOneRequired("secret-file", "secret")
+	keys.add(cmd.Flags())
 	generation := cmd.Flags().Int("generation", 0, "after a rotation, the number that a worker names when it refuses an older token")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		secret, err := node.readSecret()
+		secret, err := keys.readSecret()
 		if err != nil {
 			return err
 		}
-		return output.printToken(cmd, token.AdminAt(secret, *generation))
+		id, err := keys.givenID()
+		if errors.Is(err, fs.ErrNotExist) {
+			cmd.PrintErrf("There is no id in %s, so this token is only for a cluster from before `paddock init`.\n", keys.place())
+			id = clusterid.ID{Adopted: true}
+		} else if err != nil {
+			return err
+		}
+		return output.printToken(cmd, token.AdminAt(id.Key(secret), *generation))
 	}
 	return cmd
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -14,31 +13,29 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"paddock/internal/base/clusterid"
+	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
 
-// A Binding keeps a worker to the storage that its directory began with. Anywhere else it would find
+// A Binding keeps a worker to its cluster's storage. Anywhere else it would find
 // no head for its tenants, or a stranger's, and would write checkpoints that nobody will read.
 type Binding struct {
 	node     *Node
 	storage  storage.Bindable
 	location string
 
-	checks      singleflight.Group
-	id          storage.ID  // 0 until the directory is bound; only a check uses it
-	astray      error       // the flags name two clusters. It lasts, since the stores that showed it may stop
-	unsureUntil time.Time   // until then, the view may lack running workers, so empty storage gets no identity
-	toAsk       int         // for their marks, by the next check
-	confirmed   atomic.Bool // a check has passed, and no call has met the wrong storage since
-	wrong       feed[wrongStorage]
-	lookedAt    atomic.Pointer[time.Time] // when the worker last read its enrolment
-	marks       marks
-	landmarks   landmarks
+	checks    singleflight.Group
+	id        storage.ID
+	labelled  bool        // the directory names the storage; only a check uses it
+	toAsk     int         // for their marks, by the next check
+	confirmed atomic.Bool // a check has passed, and no call has met the wrong storage since
+	wrong     feed[wrongStorage]
+	lookedAt  atomic.Pointer[time.Time] // when the worker last read its enrolment
+	marks     marks
+	landmarks landmarks
 }
-
-var errUnsureOfEmpty = fmt.Errorf("storage is empty, and a new cluster starts on it only once the coordinators have answered for %v, "+
-	"in case workers of an earlier one still run", freshGrace)
 
 // wrongStorage is an error that says why storage isn't this worker's.
 type wrongStorage struct{ why string }
@@ -50,14 +47,15 @@ func (e *wrongStorage) Unwrap() error { return storage.ErrWrongStorage }
 // the worker keeps copies of what it read there.
 func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string) (*Binding, error) {
 	location, _, _ = strings.Cut(location, "?") // the endpoint may change
-	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores"), id: n.label.Storage, toAsk: askedInDoubt}
+	b := &Binding{node: n, storage: s, location: cmp.Or(strings.TrimSuffix(location, "/"), "stores"), toAsk: askedInDoubt}
+	b.id, b.labelled = storage.ID(n.config.Cluster.Number), n.label.Storage != 0
 	// An old copy of a bucket has the bucket's identity, so only its location tells it apart.
 	var earlier string
 	if file := n.cache("storage"); file.load(&earlier) && earlier != b.location {
 		return nil, fmt.Errorf("%s may hold commits that belong in %s, not in %s: correct --storage or --stores, or if the data has moved, delete %s",
 			n.config.Dir, earlier, b.location, file.path)
 	}
-	if b.id == 0 && !n.hadLog { // a cached record may be another storage's
+	if !b.labelled && !n.hadLog { // a cached record may be another storage's
 		if err := os.RemoveAll(n.cache("record").path); err != nil {
 			return nil, err
 		}
@@ -155,14 +153,11 @@ func (b *Binding) check() error {
 	n := b.node
 	ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
 	defer cancel()
-	if b.id == 0 {
-		if err := b.bind(ctx); err != nil {
-			return b.judge(err)
-		}
-	}
-	found, err := storage.ReadIdentity(ctx, b.storage)
-	if errors.Is(err, storage.ErrWrongStorage) || err == nil && found.ID != b.id {
-		err = &wrongStorage{fmt.Sprintf("%v: this worker's directory belongs to the storage %v", storage.ErrWrongStorage, b.id)}
+	var err error
+	if b.labelled {
+		_, err = b.checkIdentity(ctx)
+	} else {
+		err = b.bind(ctx)
 	}
 	if err == nil {
 		err = b.checkMarks(b.toAsk)
@@ -197,43 +192,72 @@ func (b *Binding) judge(result error) error {
 	return result
 }
 
-// bind chooses the directory's storage for good.
-func (b *Binding) bind(ctx context.Context) error {
-	n := b.node
-	view := n.View() // first, so that storage has whatever identity this shows
-	began := time.Now()
-	if !view.Live && len(n.config.Coordinators)+len(n.config.Etcd) > 0 {
-		b.unsureUntil = began.Add(freshGrace)
+// checkIdentity returns the head of the storage's identity, if that is the cluster's.
+func (b *Binding) checkIdentity(ctx context.Context) (lease.Head, error) {
+	var found storage.Identity
+	state, err := b.storage.Read(ctx, storage.IdentityName)
+	if err == nil {
+		found, err = storage.IdentityOf(state.Head)
 	}
-	found, err := storage.IdentifyIf(ctx, b.storage, func(found storage.Identity) error {
-		err := view.checkStorage(found.ID)
-		switch {
-		case err != nil:
-			return err
-		case n.hadLog:
-			return b.checkInherited(ctx, found)
-		case found == storage.Identity{} && began.Before(b.unsureUntil):
-			return errUnsureOfEmpty
+	if errors.Is(err, storage.ErrWrongStorage) || err == nil && found.ID() != b.id {
+		why := fmt.Sprintf("%v: this worker belongs to the cluster %v", storage.ErrWrongStorage, b.node.config.Cluster)
+		if !b.labelled {
+			why += ". If that is new, it needs `paddock init` to finish"
 		}
-		return nil
-	})
-	if err == nil && b.astray == nil {
-		b.astray = n.checkFlags() // last, so that the view has whatever addresses those calls went to
+		err = &wrongStorage{why}
 	}
-	if err := cmp.Or(b.astray, err); err != nil {
+	return state.Head, err
+}
+
+// bind makes the directory part of the cluster for good. While it can't, the worker is listed as down, so that it is given no work.
+func (b *Binding) bind(ctx context.Context) error {
+	n, id := b.node, b.node.config.Cluster
+	err := b.checkFirstContact(ctx)
+	if bound := n.label; err == nil {
+		bound.Storage, bound.Founded = b.id, !id.Adopted
+		err = bound.write(n.config.Dir)
+	}
+	if b.labelled = err == nil; !b.labelled {
+		n.SetState(Down)
+	} else if !n.member().Up() {
+		n.SetState(Up)
+	}
+	return err
+}
+
+func (b *Binding) checkFirstContact(ctx context.Context) error {
+	if c := b.node.config; b.node.hadLog && c.Cluster == clusterid.OfFirstRelease(c.Secret) {
+		if err := b.inherit(ctx); err != nil {
+			return err
+		}
+	}
+	head, err := b.checkIdentity(ctx)
+	if err == nil { // whoever founded the cluster may have been stopped before that was settled (S3)
+		err = b.storage.Publish(ctx, storage.IdentityName, head)
+	}
+	if errors.Is(err, storage.ErrStale) { // or after another claim
+		_, err = storage.Update(ctx, b.storage, storage.IdentityName, func(_ lease.Number, same lease.Head) (lease.Head, error) {
+			if found, err := storage.IdentityOf(same); err != nil || found.ID() != b.id {
+				return same, cmp.Or(err, storage.ErrWrongStorage)
+			}
+			return same, nil
+		})
+	}
+	if err != nil || !b.node.hadLog {
 		return err
 	}
-	bound := n.label
-	bound.Storage = found.ID
-	if err := bound.write(n.config.Dir); err != nil {
+	found, _ := storage.IdentityOf(head) // decoded already
+	return b.checkInherited(ctx, found)
+}
+
+// inherit gives an identity to the storage on which this worker ran release 0.1.
+func (b *Binding) inherit(ctx context.Context) error {
+	b.storage.Bind(0) // no other call runs before a check has passed
+	defer b.storage.Bind(b.id)
+	if err := b.checkInherited(ctx, storage.Identity{Inherited: true}); err != nil {
 		return err
 	}
-	b.id = found.ID
-	b.storage.Bind(b.id)
-	n.peers.SetCluster(peerCluster(b.id))
-	n.change(func() { n.self.Storage = found.ID })
-	signal(n.session.news)
-	return nil
+	return storage.Inherit(ctx, b.storage, b.node.config.Cluster)
 }
 
 // checkInherited looks for signs that a log of release 0.1, which had no identities, belongs to this storage.
@@ -250,16 +274,3 @@ func (b *Binding) checkInherited(ctx context.Context, found storage.Identity) (e
 	}
 	return err
 }
-
-// checkStorage keeps a new directory from starting a second cluster within a running one.
-func (v *View) checkStorage(found storage.ID) error {
-	bound := slices.DeleteFunc(v.Workers(), func(m Member) bool { return !m.Up() || m.Storage == 0 })
-	if !v.Live || len(bound) == 0 || slices.ContainsFunc(bound, func(m Member) bool { return m.Storage == found }) {
-		return nil
-	}
-	return &wrongStorage{fmt.Sprintf("%v: the worker %s belongs to the storage %v", storage.ErrWrongStorage, bound[0].Name, bound[0].Storage)}
-}
-
-// peerCluster keeps workers of different storage from talking to each other, and those that don't
-// know theirs yet from talking to any that do. It keeps editions apart too.
-func peerCluster(id storage.ID) uint64 { return max(uint64(id), 1) + Edition<<32 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/peer"
 )
 
@@ -25,8 +26,9 @@ type Config struct {
 	Advertise string // where they reach Listen; by default the address listened on
 	URL       string // where clients reach a worker
 
-	Secret []byte
-	TLS    TLSFiles // the operator's own certificates, in place of those derived from Secret
+	Cluster clusterid.ID
+	Secret  []byte
+	TLS     TLSFiles // the operator's own certificates, in place of those derived from Secret and Cluster
 
 	Coordinators []string          // their names
 	Etcd         []string          // URLs of the operator's own etcd, in place of coordinators
@@ -48,8 +50,11 @@ func (c Config) Identity(hosts ...string) (*peer.Identity, error) {
 	if c.TLS != (TLSFiles{}) {
 		return peer.LoadIdentity(c.Name, c.TLS.CA, c.TLS.Cert, c.TLS.Key)
 	}
-	return peer.NewIdentity(c.Name, c.Secret, hosts...)
+	return peer.NewIdentity(c.Name, c.Key(), hosts...)
 }
+
+// Key returns what the cluster's certificates and tokens are derived from.
+func (c Config) Key() []byte { return c.Cluster.Key(c.Secret) }
 
 // TrimSecret removes from a secret what editors add around a line.
 func TrimSecret(text []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF"))) }
@@ -73,7 +78,7 @@ func CheckAddress(addr string) error {
 	return nil
 }
 
-// site tells a cluster from another that was started on the same storage, by where its coordinators are.
+// site tells a cluster from a twin that was started with its id on its bucket, by where its coordinators are.
 func (c Config) site() string {
 	addresses := slices.Clone(c.Etcd)
 	for _, name := range c.Coordinators {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -42,7 +43,12 @@ type label struct {
 	Worker    string            `json:"worker"`
 	Directory lease.DirectoryID `json:"directory"`
 	Storage   storage.ID        `json:"storage,omitempty"` // 0 until the worker has reached storage
+	Founded   bool              `json:"founded,omitempty"` // its cluster's id isn't an adopted one
 	Branch    uint64            `json:"branch,omitempty"`  // of the log's note, as release 0.3 left it. The log now keeps its own
+}
+
+func (l label) cluster() clusterid.ID {
+	return clusterid.ID{Number: uint64(l.Storage), Adopted: !l.Founded}
 }
 
 // A label can't be fetched again, so it is in two files, and twice in each, a block apart. The file
@@ -99,17 +105,15 @@ func (l label) write(dir string) error {
 	return errors.Join(fsutil.SyncDir(dir), fsutil.SyncDir(filepath.Dir(dir)))
 }
 
-// ownDir keeps a worker off another's directory, and gives a directory with no log a new identity.
-func (n *Node) ownDir() error {
+// ownDir keeps a worker off another worker's directory or another cluster's, and gives a directory with no log a new identity.
+func (n *Node) ownDir() (err error) {
 	dir, name := n.config.Dir, n.config.Name
 	if err := os.MkdirAll(filepath.Join(dir, "log"), 0o700); err != nil {
 		return err
 	}
-	files, err := os.ReadDir(filepath.Join(dir, "log"))
-	if err != nil {
+	if n.hadLog, err = holdsLog(dir); err != nil {
 		return err
 	}
-	n.hadLog = slices.ContainsFunc(files, func(f fs.DirEntry) bool { return strings.HasSuffix(f.Name(), ".log") })
 
 	l, err := readLabel(dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -125,6 +129,9 @@ func (n *Node) ownDir() error {
 		return fmt.Errorf("%s is the directory of the worker %s, and may hold its commits: run it under that name, or give %s a directory of its own",
 			dir, l.Worker, name)
 	}
+	if l.Storage != 0 && uint64(l.Storage) != n.config.Cluster.Number {
+		return fmt.Errorf("%s belongs to the cluster %v, and may hold its commits, but this worker was given the id %v: correct that id, or --dir", dir, l.cluster(), n.config.Cluster)
+	}
 	if l.Directory == 0 || !n.hadLog {
 		l.Directory = 1 + rand.N(lease.DirectoryID(math.MaxUint64))
 	}
@@ -136,6 +143,11 @@ func (n *Node) ownDir() error {
 		}
 	}
 	return l.write(dir) // which also mends a damaged copy
+}
+
+func holdsLog(dir string) (bool, error) {
+	files, err := os.ReadDir(filepath.Join(dir, "log"))
+	return slices.ContainsFunc(files, func(f fs.DirEntry) bool { return strings.HasSuffix(f.Name(), ".log") }), err
 }
 
 // checkUnmarked passes a directory that names no worker only if it is from before that was written down. Whatever

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -79,8 +80,12 @@ type unchecked struct{ storage.Storage }
 func (unchecked) Bind(storage.ID) {}
 
 // reach starts a worker on storage, and returns the error of its first call.
-func reach(t *testing.T, name, dir string, s storage.Storage, location string) error {
-	n, err := Join(config(name, dir))
+func reach(t *testing.T, dir string, s storage.Storage, location string) error {
+	return reachAs(t, config("a", dir), s, location)
+}
+
+func reachAs(t *testing.T, c Config, s storage.Storage, location string) error {
+	n, err := Join(c)
 	if err != nil {
 		return err
 	}
@@ -97,24 +102,39 @@ func reach(t *testing.T, name, dir string, s storage.Storage, location string) e
 }
 
 func TestAWorkerKeepsToItsStorage(t *testing.T) {
-	dir, own, other := t.TempDir(), memory.New(), memory.New()
-	must(t, reach(t, "a", dir, own, "s3://books/prod?endpoint=http://old"))
-	must(t, reach(t, "a", t.TempDir(), other, "s3://books/prod"))
+	dir, own, other := t.TempDir(), founded(t), storagetest.Found(t, memory.New(), clusterid.Draw())
+	must(t, reach(t, dir, own, "s3://books/prod?endpoint=http://old"))
 	for location, fits := range map[string]bool{"s3://books/prod/?endpoint=http://new": true, "s3://books/prd": false, "s3://books": false, "": false} {
-		if err := reach(t, "a", dir, own, location); (err == nil) != fits {
+		if err := reach(t, dir, own, location); (err == nil) != fits {
 			t.Errorf("%q: %v", location, err)
 		}
 	}
 	must(t, os.WriteFile(filepath.Join(dir, "cluster", "storage"), []byte("damaged"), 0o600))
 	for _, wrong := range []storage.Storage{memory.New(), other} {
-		if err := reach(t, "a", dir, wrong, "s3://books/prd"); !errors.Is(err, storage.ErrWrongStorage) {
+		if err := reach(t, dir, wrong, "s3://books/prd"); !errors.Is(err, storage.ErrWrongStorage) {
 			t.Errorf("on the wrong storage: %v", err)
 		}
 	}
-	must(t, reach(t, "a", dir, own, "s3://books/prod"))
+	must(t, reach(t, dir, own, "s3://books/prod"))
+}
+
+func TestAWorkerRefusesAnotherClustersDirectory(t *testing.T) {
+	dir, own := t.TempDir(), founded(t)
+	must(t, reach(t, dir, own, ""))
+	c := config("a", dir)
+	c.Cluster = clusterid.Draw()
+	if err := reachAs(t, c, storagetest.Found(t, memory.New(), c.Cluster), ""); err == nil || !strings.Contains(err.Error(), storagetest.Cluster.String()) {
+		t.Errorf("got %v", err)
+	}
+	must(t, reach(t, dir, own, ""))
 }
 
 func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
+	upgrade := func(name, dir string, s storage.Storage) error {
+		c := config(name, dir)
+		c.Cluster = clusterid.OfFirstRelease(c.Secret)
+		return reachAs(t, c, s, "")
+	}
 	enrolled := func(worker string) storage.Storage {
 		s := memory.New()
 		must(t, s.Publish(t.Context(), enrolmentName(worker), storagetest.Head(1, 1)))
@@ -124,20 +144,20 @@ func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
 	marker := filepath.Join(dir, "cluster", "worker")
 	must(t, errors.Join(os.Mkdir(filepath.Join(dir, "log"), 0o700), os.Mkdir(filepath.Join(dir, "cluster"), 0o700)))
 	must(t, errors.Join(os.WriteFile(filepath.Join(dir, "log", "0.log"), nil, 0o600), os.WriteFile(marker, encode("a")[:4], 0o600)))
-	if err := reach(t, "b", dir, enrolled("b"), ""); err == nil {
+	if err := upgrade("b", dir, enrolled("b")); err == nil {
 		t.Error("a damaged marker let another worker in")
 	}
 	must(t, os.WriteFile(marker, encode("a"), 0o600))
 
-	newer := memory.New()
-	must(t, reach(t, "a", t.TempDir(), newer, ""))
+	newer := founded(t)
 	must(t, newer.Publish(t.Context(), enrolmentName("a"), storagetest.Head(1, 1)))
 	for what, s := range map[string]storage.Storage{"empty": memory.New(), "other workers'": enrolled("b"), "newer": newer} {
-		if err := reach(t, "a", dir, s, ""); !errors.Is(err, storage.ErrWrongStorage) {
-			t.Errorf("on %s storage: %v", what, err)
+		before := identityOf(t, s)
+		if err := upgrade("a", dir, s); !errors.Is(err, storage.ErrWrongStorage) || identityOf(t, s) != before {
+			t.Errorf("on %s storage: %v, and its identity became %v", what, err, identityOf(t, s))
 		}
 	}
-	must(t, reach(t, "a", dir, enrolled("a"), ""))
+	must(t, upgrade("a", dir, enrolled("a")))
 }
 
 func TestAWorkerStartsFromTheLabelThatItCanRead(t *testing.T) {

@@ -2,93 +2,103 @@ package cluster
 
 import (
 	"context"
-	"log/slog"
+	"errors"
+	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"paddock/internal/base/peer"
 )
 
-func TestAWorkerWaitsWhileTheClusterRunsOnAnEarlierEdition(t *testing.T) {
-	kinds := map[rune]Member{
-		'o': {Role: Worker, State: Up}, 'd': {Role: Worker, State: Down}, 's': {Role: Store, State: Up},
-		'n': {Role: Worker, State: Up, Edition: Edition},
-	}
-	viewOf := func(members string, live bool) *View {
-		view := &View{Live: live, Members: []Member{{Name: "self", Role: Worker, State: Up, Edition: Edition}}}
-		for _, kind := range members {
-			view.Members = append(view.Members, kinds[kind])
-		}
-		return view
-	}
-	for _, c := range []struct {
-		members     string
-		live, waits bool
-	}{
-		{"ooo", true, true}, {"ood", true, true}, {"on", true, true},
-		{"dds", true, false}, {"nnd", true, false}, {"onn", true, false}, {"dds", false, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			n := &Node{config: Config{Name: "self", Logger: slog.New(slog.DiscardHandler)}, session: &session{}, self: Member{State: Up}}
-			n.view.publish(viewOf(c.members, c.live))
-			if outvoted := n.View().Outvoted("self"); outvoted != (c.waits && c.members != "on") {
-				t.Errorf("%+v: outvoted is %v", c, outvoted)
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			if err := n.AwaitCluster(ctx, time.Second); (err != nil) != c.waits || n.member().Up() == c.waits {
-				t.Errorf("%+v: got %v, and it is %s", c, err, n.member().State)
-			}
-			n.view.publish(viewOf("ddd", true))
-			if err := n.AwaitCluster(t.Context(), time.Second); err != nil || !n.member().Up() {
-				t.Errorf("%+v: once they had stopped, got %v, and it is %s", c, err, n.member().State)
-			}
-		})
-	}
+// earlier runs what a node of the edition before shows of itself.
+func earlier(t *testing.T, name string) *peer.Transport {
+	c := config(name, "")
+	identity, err := c.Identity()
+	must(t, err)
+	old, err := peer.Listen(peer.Config{Identity: identity, Cluster: c.Cluster.Number, Edition: Edition - 1, Listen: c.Listen})
+	must(t, err)
+	t.Cleanup(func() { old.Close() })
+	return old
 }
 
-// upgraded starts a worker with no coordinators, whose cache has these as running on the edition before.
-func upgraded(t *testing.T, name string, cached ...*Node) *Node {
-	n := join(t, name, t.TempDir())
-	for _, other := range cached {
-		m := other.member()
-		m.Edition--
-		n.change(func() { n.roster.announced(m) })
+// upgraded starts a worker with no coordinators, and these members in its cache.
+func upgraded(t *testing.T, name string, cached ...Member) *Node {
+	var saved savedView
+	for _, m := range cached {
+		saved = append(saved, savedMember{Member: m})
 	}
-	n.rebuild()
-	return n
+	return join(t, name, withView(t, saved...))
 }
 
-func TestWithNoCoordinatorsAnUpgradedWorkerAsksTheOthers(t *testing.T) {
-	old := join(t, "old", t.TempDir())
-	old.peers.SetCluster(peerCluster(0) - 1<<32)
-	n := upgraded(t, "new", old)
-	for deadline := time.Now().Add(time.Minute); !refusedForEdition(n.meet("old")); { // so that a slow handshake can't matter
-		if time.Now().After(deadline) {
-			t.Fatal(n.meet("old"))
+// waitsFor checks whether n waits while the old nodes run, and that it goes on once they have stopped.
+func waitsFor(t *testing.T, n *Node, old ...*peer.Transport) (waited bool) {
+	for _, o := range old { // so that a slow handshake can't matter
+		for deadline := time.Now().Add(time.Minute); !errors.Is(n.meet(o.Name()), peer.ErrOtherEdition); time.Sleep(upgradePoll) {
+			if time.Now().After(deadline) {
+				t.Fatal(n.meet(o.Name()))
+			}
 		}
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	done := make(chan error, 1)
-	go func() { done <- n.AwaitCluster(t.Context(), 0) }()
-	for n.member().Up() {
-		select {
-		case err := <-done:
-			t.Fatalf("it went on beside an old worker: %v", err)
-		case <-time.After(upgradePoll):
+	go func() { done <- n.AwaitCluster(ctx, 0) }()
+	for n.member().Up() && len(done) == 0 {
+		time.Sleep(upgradePoll)
+	}
+	waited = !n.member().Up()
+	for _, o := range old {
+		must(t, o.Close())
+	}
+	if err := <-done; err != nil || !n.member().Up() {
+		t.Errorf("once the old nodes had stopped, got %v, and it is %s", err, n.member().State)
+	}
+	return waited
+}
+
+func TestAWorkerWaitsWhileTheClusterRunsOnAnEarlierEdition(t *testing.T) {
+	t.Parallel()
+	// o runs the earlier edition, and so does d, which is listed as down. s has stopped, and n is upgraded.
+	for members, waits := range map[string]bool{"ooo": true, "oos": true, "on": true, "d": true, "ss": false, "nns": false, "onn": false} {
+		var cached []Member
+		var running []*peer.Transport
+		for i, kind := range members {
+			old := earlier(t, fmt.Sprint("w", i))
+			m := Member{Name: old.Name(), Role: Worker, State: Up, Addr: old.Addr(), Edition: Edition - 1}
+			switch kind {
+			case 'd':
+				m.State = Down
+			case 'n':
+				m.Edition = Edition
+			}
+			if cached = append(cached, m); kind == 'o' || kind == 'd' {
+				running = append(running, old)
+			} else {
+				must(t, old.Close())
+			}
+		}
+		if waited := waitsFor(t, upgraded(t, "self", cached...), running...); waited != waits {
+			t.Errorf("beside %s, waited is %v", members, waited)
 		}
 	}
-	must(t, old.peers.Close())
-	if err := <-done; err != nil || !n.member().Up() {
-		t.Errorf("once the old one had stopped, got %v, and it is %s", err, n.member().State)
-	}
-	if refusedForEdition(peer.OtherClusterError{Ours: peerCluster(0), Theirs: peerCluster(12345)}) {
-		t.Error("a worker that has reached its storage first counts as old")
+}
+
+func TestAWorkerOnAnEmptyDirectoryWaitsForCoordinatorsOfAnEarlierEdition(t *testing.T) {
+	t.Parallel()
+	old, c := earlier(t, "c"), config("self", t.TempDir())
+	c.Coordinators, c.Seeds = []string{"c"}, map[string]string{"c": old.Addr()}
+	n, err := Join(c)
+	must(t, err)
+	defer n.Close()
+	if !waitsFor(t, n, old) {
+		t.Error("it went on")
 	}
 }
 
 func TestWithNoCoordinatorsUpgradedWorkersFindEachOther(t *testing.T) {
-	n := upgraded(t, "second", join(t, "first", t.TempDir()))
+	first := join(t, "first", t.TempDir()).member()
+	first.Edition--
+	n := upgraded(t, "second", first)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(upgradePoll) {
 		if m, _ := n.View().Member("first"); m.Edition == Edition {
 			return

@@ -69,7 +69,7 @@ func TestAFormerDirectoryIsOustedThoughItsReplacementHasNotEnrolled(t *testing.T
 }
 
 func TestAWorkerThatIsOustedWhollyEnds(t *testing.T) {
-	s, ended := memory.New(), make(chan int, 16)
+	s, ended := founded(t), make(chan int, 16)
 	n := join(t, "a", t.TempDir())
 	n.exit = func(code int) { ended <- code }
 	b, err := n.UseStorage(unchecked{s}, "")

@@ -43,7 +43,7 @@ func (g twoGroups) Publish(ctx context.Context, name string, head lease.Head) er
 }
 
 func TestAnOldCopyOfALaterGroupIsRefused(t *testing.T) {
-	dir, first, own, old, down := t.TempDir(), memory.New(), memory.New(), memory.New(), new([2]atomic.Bool)
+	dir, first, own, old, down := t.TempDir(), founded(t), memory.New(), memory.New(), new([2]atomic.Bool)
 	run := func(later storage.Storage, use func(*Node, *Binding)) {
 		n, err := Join(config("a", dir))
 		must(t, err)
@@ -84,7 +84,7 @@ func (s switchable) Read(ctx context.Context, name string) (storage.State, error
 
 func TestAnOutageOfTheFirstGroupHoldsUpOnlyItsOwnCalls(t *testing.T) {
 	dir, down, now := t.TempDir(), new([2]atomic.Bool), new(atomic.Pointer[storage.Storage])
-	var first storage.Storage = memory.New()
+	first := founded(t)
 	work(t, dir, first, "x")
 	old := copyOf(t, first)
 	work(t, dir, first, "y")
@@ -111,7 +111,7 @@ func TestAnOutageOfTheFirstGroupHoldsUpOnlyItsOwnCalls(t *testing.T) {
 }
 
 func TestAnIdleWorkerGoesByOthersMarksAfterAnOutage(t *testing.T) {
-	own, down, now := storage.Storage(memory.New()), new([2]atomic.Bool), new(atomic.Pointer[storage.Storage])
+	own, down, now := founded(t), new([2]atomic.Bool), new(atomic.Pointer[storage.Storage])
 	now.Store(&own)
 	var nodes []*Node
 	var bindings []*Binding

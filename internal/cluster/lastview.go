@@ -2,40 +2,63 @@ package cluster
 
 import (
 	"slices"
-	"strings"
 	"time"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/storage"
 )
 
-// A savedMember is a member in the cached view. The node's own has the [Config.site] that it ran with, except in release 0.2.0.
+// A savedMember is a member in the cached view.
 type savedMember struct {
 	Member
-	Site string `json:"site,omitempty"`
+	// The node's own entry has its cluster, and the [Config.site] that it ran with.
+	Cluster clusterid.ID `json:"cluster,omitzero"`
+	Site    string       `json:"site,omitempty"`
+	// Storage is what a worker of 0.2.0 or 0.3.0 announced.
+	Storage storage.ID `json:"storage,omitempty"`
 }
 
-// loadView returns the cached view. It isn't trusted if it came from other coordinators than the configured ones. The directory
-// may then be another cluster's, and its addresses would lead this node there, to take its namesake's place.
-func (n *Node) loadView() (members []Member, trusted bool) {
-	var saved []savedMember
+type savedView []savedMember
+
+// cluster returns the cluster that the view is of. An earlier release's says so only if its workers agree.
+func (v savedView) cluster() (id clusterid.ID, known bool) {
+	var announced []storage.ID
+	for _, m := range v {
+		if m.Cluster.Number != 0 {
+			return m.Cluster, true
+		}
+		if m.Storage != 0 && !slices.Contains(announced, m.Storage) {
+			announced = append(announced, m.Storage)
+		}
+	}
+	if len(announced) != 1 {
+		return id, false
+	}
+	return clusterid.ID{Number: uint64(announced[0]), Adopted: true}, true
+}
+
+// ofFirstRelease says whether the view has workers, and none of them announced what later releases do.
+func (v savedView) ofFirstRelease() bool {
+	return slices.ContainsFunc(v, func(m savedMember) bool { return m.Role == Worker }) &&
+		!slices.ContainsFunc(v, func(m savedMember) bool { return m.Storage != 0 || m.Edition != 0 })
+}
+
+// loadView returns the cached view, unless it is another cluster's.
+func (n *Node) loadView() (members []Member, found bool) {
+	var saved savedView
 	if !n.cache("view").load(&saved) {
 		return nil, false
 	}
-	var earlier, announced []string // addresses of coordinators
+	if id, known := saved.cluster(); known && id.Number != n.config.Cluster.Number {
+		n.config.Logger.Warn("ignoring the last known members, which are another cluster's", "cluster", id)
+		return nil, false
+	}
 	for _, m := range saved {
-		earlier = append(earlier, strings.Fields(m.Site)...)
-		if m.Role == Coordinator {
-			announced = append(announced, m.Addr)
-		}
 		if m.Draining() { // it may have been stopping, and have started again. If the operator wished it, the record says so
 			m.State = Up
 		}
 		members = append(members, m.Member)
-	}
-	familiar := func(addr string) bool { return slices.Contains(earlier, addr) || slices.Contains(announced, addr) }
-	if len(earlier) > 0 && !slices.ContainsFunc(strings.Fields(n.config.site()), familiar) {
-		n.config.Logger.Warn("setting the last known members aside, since this directory last ran with other coordinators", "those", earlier)
-		return members, false
 	}
 	return members, true
 }
@@ -53,11 +76,11 @@ func (n *Node) saveViews() {
 }
 
 func (n *Node) saveView() {
-	var saved []savedMember
+	var saved savedView
 	for _, m := range n.announcements() {
 		entry := savedMember{Member: m}
 		if m.Name == n.config.Name {
-			entry.Site = n.config.site()
+			entry.Cluster, entry.Site = n.config.Cluster, n.config.site()
 		}
 		saved = append(saved, entry)
 	}

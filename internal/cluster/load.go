@@ -98,9 +98,6 @@ func (n *Node) Loads(ctx context.Context) (map[string]Load, error) {
 }
 
 func (n *Node) loadOf(ctx context.Context, m Member) (load Load, _ error) {
-	if m.Role == Worker && m.Up() && m.Storage == 0 && n.member().Storage != 0 {
-		return Load{Starting: true}, nil // it can't be asked until it has reached its storage
-	}
 	reply, err := n.peers.Call(ctx, m.Name, peer.Load)
 	if err != nil {
 		return load, err

@@ -39,15 +39,15 @@ func copyOf(t *testing.T, s storage.Storage) storage.Storage {
 }
 
 func TestAnOldCopyOfStorageIsRefusedUntilTheMarkIsDeleted(t *testing.T) {
-	dir, own := t.TempDir(), memory.New()
+	dir, own := t.TempDir(), founded(t)
 	work(t, dir, own, "x")
 	old := copyOf(t, own)
 	work(t, dir, own, "y")
-	if err := reach(t, "a", dir, old, ""); !errors.Is(err, storage.ErrWrongStorage) || !strings.Contains(err.Error(), "old copy") {
+	if err := reach(t, dir, old, ""); !errors.Is(err, storage.ErrWrongStorage) || !strings.Contains(err.Error(), "old copy") {
 		t.Fatalf("on an old copy: %v", err)
 	}
-	must(t, reach(t, "a", dir, own, ""))
-	must(t, reach(t, "a", dir, copyOf(t, own), ""))
+	must(t, reach(t, dir, own, ""))
+	must(t, reach(t, dir, copyOf(t, own), ""))
 
 	cached := filepath.Join(dir, "pages")
 	must(t, errors.Join(os.Mkdir(cached, 0o700), os.Remove(filepath.Join(dir, "cluster", "mark"))))
@@ -80,7 +80,7 @@ func TestAnEnrolmentOfAnEarlierReleaseIsRead(t *testing.T) {
 }
 
 func TestAReplacedWorkerEndsThoughNoPeerTellsIt(t *testing.T) {
-	s, ended := memory.New(), make(chan string, 16)
+	s, ended := founded(t), make(chan string, 16)
 	for _, which := range []string{"old", "new"} {
 		n := join(t, "a", t.TempDir())
 		n.exit = func(int) { ended <- which }
@@ -100,7 +100,7 @@ func TestAReplacedWorkerEndsThoughNoPeerTellsIt(t *testing.T) {
 
 func TestComparingManyMarksTakesAsLongAsOneRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slow := storage.Intercept(memory.New(), func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+		slow := storage.Intercept(founded(t), func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
 			time.Sleep(time.Second)
 			return run(ctx)
 		})

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -10,7 +11,6 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
-	"paddock/internal/storage"
 )
 
 const (
@@ -20,18 +20,17 @@ const (
 	revisited = 3
 )
 
-// An introduction is a node's word about itself. A reply also has the workers of the asker's storage, unless the asker
-// knows the same names. It has no other members, since a node on the wrong directory knows those of another cluster.
+// An introduction is a node's word about itself. A reply also has the workers, unless the asker knows the same names.
 type introduction struct {
 	Self   Member   `json:"self"`
 	Digest uint64   `json:"digest,omitempty"`
 	Known  []Member `json:"known,omitempty"`
 }
 
-func (n *Node) workersOf(id storage.ID) ([]Member, uint64) {
+func (n *Node) workers() ([]Member, uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.roster.workersOf(id)
+	return n.roster.workers()
 }
 
 func (n *Node) introduce(r *peer.Request) error {
@@ -40,7 +39,7 @@ func (n *Node) introduce(r *peer.Request) error {
 		return err
 	}
 	reply := introduction{Self: n.member()}
-	if known, digest := n.workersOf(told.Self.Storage); digest != told.Digest {
+	if known, digest := n.workers(); digest != told.Digest {
 		reply.Known = known
 	}
 	return r.Reply(encode(reply))
@@ -90,7 +89,7 @@ func (n *Node) meetAll(names []string) []string {
 	var asking sync.WaitGroup
 	for i, name := range names {
 		asking.Go(func() {
-			if refusedForEdition(n.meet(name)) {
+			if errors.Is(n.meet(name), peer.ErrOtherEdition) {
 				refusing[i] = name
 			}
 		})
@@ -103,7 +102,7 @@ func (n *Node) meet(name string) error {
 	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 	defer cancel()
 	own := introduction{Self: n.member()}
-	_, own.Digest = n.workersOf(own.Self.Storage)
+	_, own.Digest = n.workers()
 	reply, err := n.peers.Call(ctx, name, peer.Introduce, encode(own))
 	if err == nil {
 		_, err = n.hear(name, reply)

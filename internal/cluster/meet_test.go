@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"paddock/internal/base/peer"
-	"paddock/internal/storage"
 )
 
 func dial(t *testing.T, name string, role Role, to *Node) *Node {
@@ -51,30 +50,8 @@ func TestWorkersWithNoCoordinatorLearnOfEachOtherThroughAThirdNode(t *testing.T)
 	for _, role := range []Role{Worker, Store} {
 		a := join(t, "a", t.TempDir())
 		b := dial(t, "b", Worker, dial(t, "third", role, a))
-		belong(1, a, b)
 		learnsOf(t, a, b)
 		learnsOf(t, b, a)
-	}
-}
-
-func belong(id storage.ID, nodes ...*Node) {
-	for _, n := range nodes {
-		n.change(func() { n.self.Storage = id })
-	}
-}
-
-func TestANodeOnAnotherClustersDirectoryPassesOnNoneOfItsMembers(t *testing.T) {
-	a := join(t, "a", t.TempDir())
-	store := dial(t, "store", Store, a)
-	store.change(func() {
-		store.roster.heardOf([]Member{{Name: "x", Role: Worker, Storage: 2}, {Name: "y", Role: Worker}, {Name: "z", Role: Store}, {Name: "kin", Role: Worker, Storage: 1}}, 0)
-	})
-	for id, want := range []int{2, 3} { // before it knows its storage, and after
-		belong(storage.ID(id), a)
-		must(t, errors.Join(store.meet("a"), a.meet("store")))
-		if known := a.announcements(); len(known) != want {
-			t.Errorf("a knows %+v", known)
-		}
 	}
 }
 

@@ -104,10 +104,9 @@ func (b *Binding) tellFirst(ctx context.Context) {
 	}
 }
 
-// others returns the other workers of this storage that are up, in order of name.
+// others returns the other workers that are up, in order of name.
 func (b *Binding) others() []Member {
-	self := b.node.member()
-	return slices.DeleteFunc(b.node.View().Workers(), func(m Member) bool { return m.Name == self.Name || m.Storage != self.Storage || !m.Up() })
+	return slices.DeleteFunc(b.node.View().Workers(), func(m Member) bool { return m.Name == b.node.config.Name || !m.Up() })
 }
 
 // prove has a name's group show its newest landmark, to a read that begins after the call.

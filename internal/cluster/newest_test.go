@@ -10,7 +10,6 @@ import (
 
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
-	"paddock/internal/storage/memory"
 	"paddock/internal/storage/storagetest"
 )
 
@@ -50,7 +49,7 @@ func TestNoCallSucceedsOnACopyThatIsSwappedInDuringIt(t *testing.T) {
 		"publish": func(s storage.Storage) error { return s.Publish(t.Context(), "near", storagetest.Head(1, 1)) },
 		"missing": func(s storage.Storage) error { _, err := s.Read(t.Context(), "new"); return err },
 	} {
-		dir, own := t.TempDir(), memory.New()
+		dir, own := t.TempDir(), founded(t)
 		work(t, dir, own, "x")
 		s := swapping{own, copyOf(t, own), new(atomic.Bool)}
 		work(t, dir, own, "y")
@@ -65,9 +64,7 @@ func TestNoCallSucceedsOnACopyThatIsSwappedInDuringIt(t *testing.T) {
 }
 
 func TestIdleWorkersKnowTheNewestMarkOfOneThatTheyNeverAsk(t *testing.T) {
-	own := memory.New()
-	_, err := storage.Identify(t.Context(), own)
-	must(t, err)
+	own := founded(t)
 	s := swapping{own, copyOf(t, own), new(atomic.Bool)}
 	var bindings []*Binding
 	for i := range 3 {
@@ -115,7 +112,7 @@ func TestACopyThatNobodyHasNoticedIsLeftAsItIs(t *testing.T) {
 		"publish": func(s storage.Storage) error { return s.Publish(t.Context(), "near", storagetest.Head(1, 1)) },
 		"delete":  func(s storage.Storage) error { return s.DeleteFiles(t.Context(), "near", 1, []string{"1-1"}) },
 	} {
-		dir, own := t.TempDir(), memory.New()
+		dir, own := t.TempDir(), founded(t)
 		work(t, dir, own, "x")
 		s := changing{swapping{own, copyOf(t, own), new(atomic.Bool)}, new(atomic.Int64)}
 		work(t, dir, own, "y")

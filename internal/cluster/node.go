@@ -77,17 +77,15 @@ func Join(c Config) (*Node, error) {
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}
-	var cluster uint64
 	if c.Role == Worker {
 		if err := n.ownDir(); err != nil {
 			return nil, errors.Join(err, n.lock.Unlock())
 		}
-		cluster = peerCluster(n.label.Storage)
 	}
 	n.view.publish(&View{})
 	n.peers, err = peer.Listen(peer.Config{
-		Identity: identity, Cluster: cluster, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf, Superseded: n.superseded,
-		Metrics: c.Metrics, Logger: c.Logger,
+		Identity: identity, Cluster: c.Cluster.Number, Edition: Edition, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf,
+		Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
@@ -98,16 +96,11 @@ func Join(c Config) (*Node, error) {
 
 	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp}
 	if c.Role == Worker {
-		n.self.State, n.self.Storage, n.self.Edition = Up, n.label.Storage, Edition
+		n.self.State, n.self.Edition = Up, Edition
 	}
 	var lastKnown []Member
 	lastKnown, n.synced = n.loadView()
-	if n.synced {
-		n.roster = newRoster(lastKnown, n.peers.Health())
-	} else {
-		n.roster = newRoster(nil, n.peers.Health())
-		n.roster.aside = lastKnown
-	}
+	n.roster = newRoster(lastKnown, n.peers.Health())
 	n.markReady = sync.OnceFunc(func() { close(n.ready) })
 	n.rebuild()
 	n.peers.Handle(peer.Introduce, n.introduce)
@@ -221,11 +214,7 @@ func (n *Node) keepView() {
 func (n *Node) settle() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.live {
-		return
-	}
-	recalled := n.roster.recall(n.self.Name)
-	if n.roster.settle(n.peers.Now()) || recalled {
+	if n.live && n.roster.settle(n.peers.Now()) {
 		signal(n.changed)
 	}
 }

@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"paddock/internal/storage"
-	"paddock/internal/storage/memory"
 )
 
 func TestAWorkerWithoutStorageHearsFromAnotherThatItIsOusted(t *testing.T) {
-	s, ended := memory.New(), make(chan int, 16)
+	s, ended := founded(t), make(chan int, 16)
 	var cut atomic.Bool
 	link := storage.Intercept(s, func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
 		if cut.Load() {

@@ -17,10 +17,11 @@ import (
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/storage/storagetest"
 )
 
 func config(name, dir string) Config {
-	return Config{Name: name, Role: Worker, Dir: dir, Listen: "127.0.0.1:0", Secret: []byte("a secret for tests only")}
+	return Config{Name: name, Role: Worker, Dir: dir, Listen: "127.0.0.1:0", Cluster: storagetest.Cluster, Secret: []byte("a secret for tests only")}
 }
 
 func join(t *testing.T, name, dir string) *Node {

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"paddock/internal/base/health"
-	"paddock/internal/storage"
 )
 
 const (
@@ -23,7 +22,6 @@ const (
 // those that the table gives up on. It does no I/O and reads no clock.
 type roster struct {
 	members map[string]Member
-	aside   []Member // last known, but perhaps in another cluster
 	health  *health.Table
 }
 
@@ -51,32 +49,10 @@ func (r *roster) heardOf(members []Member, now time.Duration) {
 	}
 }
 
-// recall takes back the workers that were set aside, once a member other than self belongs to their storage,
-// and says whether it did. A new coordinator knows nothing of those that are down. They return without their
-// addresses, since two foreign directories would vouch for each other.
-func (r *roster) recall(self string) bool {
-	i := slices.IndexFunc(r.aside, func(m Member) bool { return m.Name == self })
-	if i < 0 {
-		return false
-	}
-	id := r.aside[i].Storage
-	if here, _ := r.workersOf(id); !slices.ContainsFunc(here, func(m Member) bool { return m.Name != self }) {
-		return false
-	}
-	for _, m := range r.aside {
-		if _, known := r.members[m.Name]; !known && m.Storage == id {
-			m.State, m.Addr, m.URL = Down, "", ""
-			r.members[m.Name] = m
-		}
-	}
-	r.aside = nil
-	return true
-}
-
-// workersOf returns the workers that are known to belong to a storage, and a digest of their names.
-func (r *roster) workersOf(id storage.ID) (workers []Member, digest uint64) {
+// workers returns those that are known, and a digest of their names.
+func (r *roster) workers() (workers []Member, digest uint64) {
 	for _, m := range r.members {
-		if id != 0 && m.Storage == id {
+		if m.Role == Worker {
 			workers, digest = append(workers, m), digest+xxhash.Sum64String(m.Name)
 		}
 	}

@@ -14,18 +14,19 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/namespace"
 
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/peer"
 )
 
-// All of Paddock's keys in etcd. Every node watches those under watchedPrefix.
+// All of a cluster's keys in etcd, beneath /paddock/ and the number in its id. Every node watches those under watchedPrefix.
 const (
-	watchedPrefix = "/paddock/1/now/"
+	watchedPrefix = "/now/"
 	presentPrefix = watchedPrefix + "node/"  // + name: a Member, while its session lives
 	recordKey     = watchedPrefix + "record" // the latest settled version of the record
-	pastPrefix    = "/paddock/1/past/"       // + name: a Member, so that a node that is down stays known
+	pastPrefix    = "/past/"                 // + name: a Member, so that a node that is down stays known
 )
 
 const (
@@ -125,7 +126,12 @@ func (s *session) dial(server string) (*etcd.Client, error) {
 		}
 		server = status.Etcd
 	}
-	return DialEtcd(server, s.identity)
+	client, err := DialEtcd(server, s.identity)
+	if err == nil {
+		prefix := fmt.Sprintf("/paddock/%016x", s.node.config.Cluster.Number)
+		client.KV, client.Watcher = namespace.NewKV(client.KV, prefix), namespace.NewWatcher(client.Watcher, prefix)
+	}
+	return client, err
 }
 
 // resume renews the lease, or registers afresh if this etcd doesn't know it.

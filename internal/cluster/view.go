@@ -3,8 +3,6 @@ package cluster
 import (
 	"slices"
 	"strings"
-
-	"paddock/internal/storage"
 )
 
 // A Role is the job of a node.
@@ -39,8 +37,7 @@ type Member struct {
 	URL    string `json:"url,omitempty"`
 	State  State  `json:"state"`
 
-	Storage storage.ID `json:"storage,omitempty"` // that a worker's directory belongs to, once it knows
-	Edition int        `json:"edition,omitempty"` // of a worker's program
+	Edition int `json:"edition,omitempty"` // of a worker's program
 
 	Slow     string `json:"slow,omitempty"`      // why the node takes itself for slow
 	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier, or 0 if it crawls

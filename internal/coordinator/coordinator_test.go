@@ -181,14 +181,14 @@ func TestALateFarewellDoesNotKeepASuccessorDown(t *testing.T) {
 	b.Close()
 	r.await(a, cluster.Down, "b")
 	client := r.etcd(a)
-	farewell, err := client.Get(t.Context(), "/paddock/1/past/b")
+	farewell, err := client.Get(t.Context(), "/paddock/0000000000000000/past/b")
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.worker("b")
 	r.await(a, cluster.Up, "b")
 
-	if _, err := client.Put(t.Context(), "/paddock/1/now/node/b", string(farewell.Kvs[0].Value)); err != nil {
+	if _, err := client.Put(t.Context(), "/paddock/0000000000000000/now/node/b", string(farewell.Kvs[0].Value)); err != nil {
 		t.Fatal(err)
 	}
 	r.await(r.worker("c"), cluster.Up, "b")

@@ -7,12 +7,13 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 )
 
-// An ID tells one cluster's storage from any other, and from its own place once that is empty. It
-// is random and never changes. 0 stands for none, and 1 is never used.
+// An ID is the number of the cluster that storage belongs to. It tells that storage from any other,
+// and from its own place once that is empty. 0 stands for none.
 type ID uint64
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
@@ -20,8 +21,14 @@ func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 // IdentityName is the name whose head's settings are the storage's [Identity].
 const IdentityName = ".identity"
 
-// ErrWrongStorage means that a call reached storage that is empty, or is another cluster's.
-var ErrWrongStorage = errors.New("the storage is empty, or is another cluster's")
+var (
+	// ErrWrongStorage means that a call reached storage that is empty, or is another cluster's.
+	ErrWrongStorage = errors.New("the storage is empty, or is another cluster's")
+	// ErrInUse means that storage can't be a new cluster's.
+	ErrInUse = errors.New("the storage already holds a cluster")
+	// ErrNotReserved means that storage lacks the reservation on which a cluster was to be founded.
+	ErrNotReserved = errors.New("the storage is not the one on which the founding began")
+)
 
 // A Bindable is storage that can be held to one identity.
 type Bindable interface {
@@ -32,21 +39,39 @@ type Bindable interface {
 
 // An Identity is what storage says about itself.
 type Identity struct {
-	ID        ID
-	Inherited bool // it held the data of release 0.1, which had no identities, when it got this one
+	Cluster   clusterid.ID // zero until a cluster is founded
+	Inherited bool         // it held the data of release 0.1, which had no identities, when it got this one
+
+	reservation Reservation
 }
 
-const identityFormat = 1
+// ID returns the number of the storage's cluster.
+func (i Identity) ID() ID { return ID(i.Cluster.Number) }
 
-// IdentityOf decodes the head of [IdentityName]. With no head, the ID is 0.
-func IdentityOf(head lease.Head) (Identity, error) {
+// Clusters from before `paddock init` have the first format, and keep it.
+const adoptedFormat, foundedFormat = 1, 2
+
+// IdentityOf decodes the head of [IdentityName], if there is one.
+func IdentityOf(head lease.Head) (i Identity, _ error) {
 	if head.Lease == 0 {
-		return Identity{}, nil
+		return i, nil
 	}
 	r := wire.NewReader(head.Settings)
-	r.Version("the storage's identity", identityFormat)
-	identity := Identity{ID(r.Fixed()), r.Bool()}
-	return identity, r.Close()
+	i.Cluster.Adopted = r.VersionUpTo("the storage's identity", foundedFormat) == adoptedFormat
+	i.Cluster.Number = r.Fixed()
+	if i.Cluster.Adopted {
+		i.Inherited = r.Bool()
+	} else {
+		i.reservation = Reservation(r.Fixed())
+	}
+	return i, r.Close()
+}
+
+func (i Identity) encode() []byte {
+	if i.Cluster.Adopted {
+		return wire.Bool(wire.Fixed([]byte{adoptedFormat}, i.ID()), i.Inherited)
+	}
+	return wire.Fixed(wire.Fixed([]byte{foundedFormat}, i.ID()), i.reservation)
 }
 
 // ReadIdentity changes nothing. What it returns may not be settled (S3).
@@ -58,47 +83,67 @@ func ReadIdentity(ctx context.Context, s Storage) (Identity, error) {
 	return IdentityOf(state.Head)
 }
 
-// Identify returns the settled identity of s, and gives it one if it has none.
-func Identify(ctx context.Context, s Storage) (Identity, error) {
-	return IdentifyIf(ctx, s, func(Identity) error { return nil })
+// A Reservation marks one storage as the place of a cluster that is about to be founded. Whoever saves it before calling [Found]
+// can be interrupted and try again, and yet never founds one cluster in two places. It is never 0.
+type Reservation uint64
+
+// Reserve marks storage that is empty, in place of any earlier reservation. No node can use it yet.
+func Reserve(ctx context.Context, s Storage) (Reservation, error) {
+	reservation := 1 + rand.N(Reservation(math.MaxUint64))
+	if inUse, err := InUse(ctx, s); err != nil {
+		return 0, err
+	} else if inUse {
+		return 0, ErrInUse
+	}
+	return reservation, changeIdentity(ctx, s, func(found Identity) (Identity, error) {
+		if found.ID() != 0 {
+			return found, ErrInUse
+		}
+		return Identity{reservation: reservation}, nil
+	})
 }
 
-// IdentifyIf is [Identify], but first asks approve about each identity that it meets, since storage may be swapped between
-// two calls. For storage that has none, the ID is 0, and Inherited says whether it is in use.
-func IdentifyIf(ctx context.Context, s Storage, approve func(Identity) error) (Identity, error) {
-	var inUse bool
-	ask := func(head lease.Head) error {
-		found, err := IdentityOf(head)
-		if err != nil {
-			return err
+// Found gives the storage that has a reservation to a cluster, for good. It may be repeated.
+func Found(ctx context.Context, s Storage, reservation Reservation, id clusterid.ID) error {
+	return changeIdentity(ctx, s, func(found Identity) (Identity, error) {
+		if found.Cluster != id && found.reservation != reservation {
+			return found, ErrNotReserved
 		}
-		if found.ID == 0 {
-			found.Inherited = inUse
-		}
-		return approve(found)
-	}
-	head, err := UpdateUnless(ctx, s, IdentityName, func(state State) (_ bool, err error) {
-		if state.Head.Lease != 0 {
-			if err := ask(state.Head); err != nil || Settles(ctx, s, IdentityName, state) { // as for most of the workers that start together
-				return true, err
-			}
-		}
-		if inUse, err = InUse(ctx, s); err != nil {
-			return false, err
-		}
-		return false, ask(state.Head) // a refusal leaves no claim
-	}, func(_ lease.Number, head lease.Head) (lease.Head, error) {
-		err := ask(head)
-		if len(head.Settings) == 0 {
-			id := 2 + rand.N(ID(math.MaxUint64-1))
-			head.Settings = wire.Bool(wire.Fixed([]byte{identityFormat}, id), inUse)
-		}
-		return head, err
+		return Identity{Cluster: id}, nil
 	})
-	if err != nil {
-		return Identity{}, err
+}
+
+// Inherit gives an identity to storage that holds the data of release 0.1. It leaves any other storage as it is.
+func Inherit(ctx context.Context, s Storage, id clusterid.ID) error {
+	if found, err := ReadIdentity(ctx, s); err != nil || found.ID() != 0 {
+		return err
 	}
-	return IdentityOf(head)
+	if inUse, err := InUse(ctx, s); err != nil || !inUse {
+		return err
+	}
+	return changeIdentity(ctx, s, func(found Identity) (Identity, error) {
+		if found.ID() != 0 {
+			return found, nil
+		}
+		return Identity{Cluster: id, Inherited: true}, nil
+	})
+}
+
+// changeIdentity also tries the change on what it has only read, so that a refusal leaves no claim.
+func changeIdentity(ctx context.Context, s Storage, change func(Identity) (Identity, error)) error {
+	apply := func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		identity, err := IdentityOf(head)
+		if err == nil {
+			identity, err = change(identity)
+		}
+		head.Settings = identity.encode()
+		return head, err
+	}
+	_, err := UpdateUnless(ctx, s, IdentityName, func(state State) (bool, error) {
+		_, err := apply(0, state.Head)
+		return false, err
+	}, apply)
+	return err
 }
 
 // InUse says whether s has any head but its identity.

@@ -115,7 +115,7 @@ func (c *Client) AddGroup(ctx context.Context, stores []string) error {
 		if err != nil {
 			return fmt.Errorf("%w: start all three stores first: %w", ErrBadGroup, err)
 		}
-		if c.stores.peers.misplaced(r) && known.Group(store) < 0 {
+		if r.Emptied && known.Group(store) < 0 {
 			return fmt.Errorf("%w: the directory of store %s belongs to other storage", ErrBadGroup, store)
 		}
 		if !slices.Equal(r.Group, stores) || !slices.Equal(r.First, known.Groups[0]) {
@@ -154,7 +154,7 @@ const (
 	Up         = "up"
 	CatchingUp = "catching-up"
 	Down       = "down"
-	Misplaced  = "misplaced" // its directory is another storage's, or its whole group's are empty
+	Misplaced  = "misplaced" // its whole group's directories are empty
 )
 
 // NodeStatus describes one store. Storage is redundant when every store is Up.
@@ -199,7 +199,7 @@ func (c *Client) statusWithin(ctx context.Context, patience time.Duration) ([]No
 			switch r, err := askReport(short, c.stores.peers, s.Name); {
 			case err != nil:
 				s.State, s.Detail = Down, "doesn't answer"
-			case c.stores.peers.misplaced(r):
+			case r.Emptied:
 				s.State = Misplaced
 			case r.Trouble != "":
 				s.State, s.Detail, s.Remedy, s.Awaited = CatchingUp, r.Trouble, r.Remedy, r.Awaited

@@ -13,7 +13,7 @@ import (
 )
 
 // A caller is a transport, and the storage that it speaks for. Every call and every message to a store
-// starts with that storage's id, or with 0 until the caller knows it.
+// starts with that storage's id, or with 0 from a store that is part of none yet, and from whoever founds the cluster.
 type caller struct {
 	*peer.Transport
 	bound atomic.Uint64
@@ -31,7 +31,7 @@ func cutLabel(b []byte) (id storage.ID, rest []byte) {
 // Bind implements [storage.Bindable].
 func (c *Client) Bind(id storage.ID) { c.stores.peers.bound.Store(uint64(id)) }
 
-// join makes the directory part of a storage for good, unless it is another's. It says whether the
+// join makes the directory part of the cluster's storage for good, if id stands for that. It says whether the
 // store may hear whoever speaks for id.
 func (n *node) join(id storage.ID) bool {
 	if id == 0 || id == n.calls.storage() {
@@ -39,7 +39,7 @@ func (n *node) join(id storage.ID) bool {
 	}
 	n.joining.Lock()
 	defer n.joining.Unlock()
-	if n.calls.storage() == 0 {
+	if n.calls.storage() == 0 && id == n.Cluster {
 		n.disk.SetStorage(id)
 		n.calls.bound.Store(uint64(id))
 	}
@@ -61,7 +61,7 @@ func (n *node) receive(from string, batch [][]byte) {
 	n.heads.receive(from, heard)
 }
 
-// admit lets in a call that is meant for this storage. A store that doesn't know which that is takes
+// admit lets in a call that is meant for this storage. A store that doesn't know yet that it is founded takes
 // a peer's word, or in the first group the head's. In a later group its mover finds out.
 func (n *node) admit(from string, id storage.ID) error {
 	switch own := n.calls.storage(); {
@@ -77,7 +77,7 @@ func (n *node) admit(from string, id storage.ID) error {
 		if err != nil {
 			return err
 		}
-		if found, _ := storage.IdentityOf(state.Head); found.ID != id {
+		if found, _ := storage.IdentityOf(state.Head); found.ID() != id {
 			return storage.ErrWrongStorage
 		}
 	}
@@ -87,7 +87,7 @@ func (n *node) admit(from string, id storage.ID) error {
 	return nil
 }
 
-// joinFirstGroup gives a store of a later group the first group's identity, and says whether it has one.
+// joinFirstGroup makes a store of a later group part of the storage, and says whether it is.
 // A group gets its copy of the map before any slot, so one that owns slots and has no copy has lost them.
 func (m *mover) joinFirstGroup(ctx context.Context, owned int) (bool, error) {
 	n := m.node
@@ -104,14 +104,5 @@ func (m *mover) joinFirstGroup(ctx context.Context, owned int) (bool, error) {
 		}
 		return false, nil
 	}
-	identity, err := storage.Identify(ctx, m.client)
-	return err == nil && n.join(identity.ID), err
+	return n.join(n.Cluster), nil
 }
-
-// misplaced says whether a store that gives this report has no part in the caller's storage.
-func (c *caller) misplaced(r *report) bool {
-	return r.Emptied || c.foreign(r.Storage)
-}
-
-// foreign says whether id is known to be another storage than the caller's.
-func (c *caller) foreign(id storage.ID) bool { return id != 0 && c.storage() != 0 && id != c.storage() }

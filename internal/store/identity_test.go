@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/storage"
 	"paddock/internal/store/slots"
@@ -12,9 +15,8 @@ import (
 
 func TestALaterGroupOnEmptyDirectoriesAnswersNothing(t *testing.T) {
 	r := newRig(t, first, second)
-	identity, err := storage.Identify(t.Context(), r.Client)
-	must(t, err)
-	r.Bind(identity.ID)
+	r.found()
+	r.Bind(rigID)
 	r.fill(0, 20)
 	must(t, r.AddGroup(t.Context(), second))
 	r.awaitUp()
@@ -68,7 +70,7 @@ func TestAStoreIsNoLongerMisplacedOnceItsPeersHaveTheirDirectories(t *testing.T)
 	r.remount("d")
 	r.remount("e")
 	r.await("the third store to join", func() bool { return r.report("f").Storage != 0 })
-	if r.stores.peers.misplaced(new(r.report("f"))) {
+	if r.report("f").Emptied {
 		t.Fatal("it is still misplaced")
 	}
 	r.awaitUp()
@@ -85,4 +87,19 @@ func TestAnEmptiedGroupThatStorageHasForgottenCanBeAddedAgain(t *testing.T) {
 	must(t, r.AddGroup(t.Context(), second))
 	r.awaitUp()
 	r.check(20)
+}
+
+func TestAStoreRefusesAnotherClustersDirectory(t *testing.T) {
+	t.Parallel()
+	r := newFoundedRig(t)
+	r.stop("a")
+	peers := r.network.Start("a")
+	err := Run(t.Context(), Config{Cluster: rigID + 1, First: first, Dir: r.path("a"), Peers: peers, Metrics: prometheus.NewRegistry()})
+	if err == nil || !strings.Contains(err.Error(), rigID.String()) {
+		t.Errorf("got %v", err)
+	}
+	must(t, peers.Close())
+	r.start("a")
+	r.awaitUp()
+	r.check(1)
 }

@@ -61,7 +61,7 @@ func (l *link) tookAll(r *report) bool {
 func (l *link) watch(ctx context.Context, peers *caller, period func() time.Duration, heard func()) {
 	look := func() {
 		r, err := askReport(ctx, peers, l.name)
-		ready := err == nil && (r.Emptied || !peers.misplaced(r)) // a misplaced peer is as good as absent
+		ready := err == nil
 		if ready {
 			l.latest.Store(r)
 		}

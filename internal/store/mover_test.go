@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"paddock/internal/base/peer/peertest"
-	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
@@ -51,6 +50,7 @@ func (r *rig) mustHave(numbers []int) {
 
 // seal leaves the map as a mover does that dies under its first seal.
 func (r *rig) seal(batch []int) {
+	r.found()
 	_, err := r.updateMap(r.Context(), func(m *slots.Map) (*slots.Map, error) {
 		m, err := m.With(second)
 		if err != nil {
@@ -158,8 +158,7 @@ func TestStoresThatCannotCatchUpStillListDeleteAndGiveSlotsAway(t *testing.T) {
 
 // copyGroup returns a function that puts the copy back, and gives the rig a client that knows nothing later.
 func (r *rig) copyGroup(group []string) (putBack func()) {
-	_, err := storage.Identify(r.Context(), r.Client)
-	must(r, err)
+	r.found()
 	restart := func(change func(dir string)) {
 		for _, store := range group {
 			r.stop(store)

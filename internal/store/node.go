@@ -43,6 +43,9 @@ type node struct {
 }
 
 func newNode(ctx context.Context, cfg Config, d *disk.Disk, m *metrics, rebuilding bool) (n *node, err error) {
+	if own := d.Storage(); own != 0 && own != cfg.Cluster {
+		return nil, fmt.Errorf("%s belongs to the cluster whose id ends in %v, and holds its data, but this store's id ends in %v: correct that id, or --dir", cfg.Dir, own, cfg.Cluster)
+	}
 	cfg.seated = new(atomic.Bool)
 	n = &node{Config: cfg, ctx: ctx, disk: d, metrics: m, rebuilding: rebuilding, heard: make(chan struct{}, 1)}
 	cfg.calls.bound.Store(uint64(d.Storage()))
@@ -96,7 +99,7 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 			return nil, err
 		}
 	}
-	result, err := n.dispatch(from, id, q)
+	result, err := n.dispatch(from, q)
 	if failure := n.disk.Err(); failure != nil {
 		return nil, failure
 	}
@@ -110,7 +113,7 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 	return result, err
 }
 
-func (n *node) dispatch(from string, id storage.ID, q *request) ([]byte, error) {
+func (n *node) dispatch(from string, q *request) ([]byte, error) {
 	switch q.op {
 	case opHead:
 		if err := n.refuseEarlierMap(q.head); err != nil {
@@ -148,7 +151,7 @@ func (n *node) dispatch(from string, id storage.ID, q *request) ([]byte, error) 
 	case opAcceptLoss:
 		return n.acceptLoss()
 	default:
-		return n.encodeReport(from, id)
+		return n.encodeReport(from)
 	}
 }
 

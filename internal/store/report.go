@@ -43,11 +43,10 @@ type offer struct {
 	Missed uint64 `json:"missed"`
 }
 
-// encodeReport answers a caller that speaks for the storage id. A peer's namesake of other storage takes no part
-// in this group, so its start isn't saved: that would have the real peer refused for good.
-func (n *node) encodeReport(to string, id storage.ID) ([]byte, error) {
+// encodeReport saves a peer's start before it answers that peer.
+func (n *node) encodeReport(to string) ([]byte, error) {
 	for _, l := range n.links {
-		if l.name != to || n.calls.foreign(id) {
+		if l.name != to {
 			continue
 		}
 		if err := n.saveStart(l); err != nil {

@@ -14,8 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 )
 
@@ -25,6 +27,8 @@ var (
 	third  = []string{"g", "h", "i"}
 	must   = storagetest.Must
 )
+
+const rigID storage.ID = 0x1234
 
 // A rig runs real stores in this process. A store that starts again does so at a new address.
 type rig struct {
@@ -63,12 +67,27 @@ func (r *rig) newClient(name string) *Client {
 	return c
 }
 
+// found gives the stores their identity, unless they have it. Many tests use them first, as release 0.1 did.
+func (r *rig) found() {
+	must(r, storage.Inherit(r.Context(), r.Client, clusterid.ID{Number: uint64(rigID), Adopted: true}))
+	identity, err := storage.ReadIdentity(r.Context(), r.Client)
+	if must(r, err); identity.ID() == 0 {
+		storagetest.Found(r, r.Client, clusterid.ID{Number: uint64(rigID)})
+	}
+}
+
+// AddGroup founds the storage first, since a later group speaks only for one that is.
+func (r *rig) AddGroup(ctx context.Context, stores []string) error {
+	r.found()
+	return r.Client.AddGroup(ctx, stores)
+}
+
 func (r *rig) start(name string) { r.run(r.network.Start(name)) }
 
 func (r *rig) run(peers *peer.Transport) {
 	name := peers.Name()
 	r.registries[name] = prometheus.NewRegistry()
-	cfg := Config{First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name], AcceptLoss: r.consent}
+	cfg := Config{Cluster: rigID, First: first, Dir: r.path(name), Peers: peers, Metrics: r.registries[name], AcceptLoss: r.consent}
 	cfg.Logger = slog.New(slog.NewTextHandler(r.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("store", name)
 	for _, group := range [][]string{second, third} {
 		if slices.Contains(group, name) {

@@ -264,6 +264,7 @@ func TestACopyOfADeletedFileGoesThoughItsSlotIsNowOwedToALaterGroup(t *testing.T
 	numbers = slices.DeleteFunc(numbers, func(i int) bool { return !slices.Contains(owed, slots.Of(tenant(i))) })
 	purged, kept := tenant(numbers[0]), tenant(numbers[1])
 	r.plant(slices.Concat(first, second), numbers)
+	r.found()
 	_, err = r.updateMap(t.Context(), addBoth)
 	must(t, err)
 	r.await("the second group to have its slots", func() bool {

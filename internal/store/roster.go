@@ -52,7 +52,7 @@ func (n *node) reviewRoster(acceptLoss bool) (accepted []string) {
 	n.reviewing.Lock()
 	defer n.reviewing.Unlock()
 	a, b := n.links[0].report(), n.links[1].report()
-	if a == nil || b == nil || a.Storage != b.Storage && min(a.Storage, b.Storage) != 0 {
+	if a == nil || b == nil {
 		n.lost.Store(new([]string))
 		return nil
 	}

@@ -15,7 +15,6 @@ import (
 
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
-	"paddock/internal/storage"
 	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/quorum"
@@ -24,9 +23,8 @@ import (
 // newFoundedRig has a storage identity, which all its stores have recorded with their roster.
 func newFoundedRig(t *testing.T) *rig {
 	r := newRig(t, first)
-	identity, err := storage.Identify(t.Context(), r.Client)
-	must(t, err)
-	r.Bind(identity.ID)
+	r.found()
+	r.Bind(rigID)
 	r.fill(0, 1)
 	for _, store := range first {
 		r.await("the roster of "+store, func() bool { return len(r.report(store).Roster) == len(first) })
@@ -273,15 +271,14 @@ func TestASpareStoreOfAnEarlierReleaseThatDiesAsItIsAddedTakesNoPeerForLost(t *t
 	t.Parallel()
 	r := newRig(t, first, second)
 	r.fill(0, 10)
-	identity, err := storage.Identify(t.Context(), r.Client)
-	must(t, err)
+	r.found()
 	r.backdate("f")
 	r.start("f")
 	r.mustNotWait("f")
 	r.stop("f")
 	d, err := disk.Open(r.path("f"), "store f (group d,e,f; first group a,b,c)", slog.Default())
 	must(t, err)
-	d.SetStorage(identity.ID) // the last thing that it did
+	d.SetStorage(rigID) // the last thing that it did
 	must(t, errors.Join(d.Sync(), d.Close()))
 	r.start("f")
 	r.mustNotWait("f")

@@ -19,12 +19,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/peer"
+	"paddock/internal/storage"
 	"paddock/internal/store/disk"
 	"paddock/internal/store/slots"
 )
 
 // Config describes one store. Its name is that of Peers.
 type Config struct {
+	Cluster  storage.ID
 	First    []string // the cluster's first group
 	Group    []string // this store's group, if that is another
 	Dir      string

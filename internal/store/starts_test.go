@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"paddock/internal/base/peer/peertest"
-	"paddock/internal/storage"
 )
 
 func TestAReplacedProcessIsRefusedByPeersThatHaveRestarted(t *testing.T) {
@@ -38,38 +37,4 @@ func TestAReplacedProcessIsRefusedByPeersThatHaveRestarted(t *testing.T) {
 	}
 	r.fill(0, 5)
 	r.awaitUp()
-}
-
-// A directory that ran for a moment in another cluster must not come home with its own peers as replaced.
-func TestANamesakeOfOtherStorageReplacesNoPeerForGood(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, first)
-	identity, err := storage.Identify(t.Context(), r.Client)
-	must(t, err)
-	r.Bind(identity.ID)
-	r.fill(0, 5)
-	r.await("b to know its storage", func() bool {
-		report, err := askReport(t.Context(), r.stores.peers, "b")
-		return err == nil && report.Storage == identity.ID
-	})
-	r.stop("a")
-	book := peertest.New(t)
-	own, stranger := &caller{Transport: book.Start("a")}, &caller{Transport: book.Start("a")}
-	own.bound.Store(uint64(identity.ID))
-	stranger.bound.Store(uint64(identity.ID + 1))
-	isAnswered := func(a *caller) {
-		book.Route("b", r.addrs["b"])
-		for range retries.Within(time.Minute).Tries(t.Context()) {
-			if _, err = askReport(t.Context(), a, "b"); err == nil {
-				break
-			}
-		}
-		must(t, err)
-	}
-	isAnswered(own)
-	isAnswered(stranger)
-	r.stop("b")
-	must(t, stranger.Close())
-	r.start("b")
-	isAnswered(own)
 }

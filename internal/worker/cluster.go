@@ -26,9 +26,8 @@ func (w *worker) followCluster() {
 		var fleet []replication.Worker
 		var homes, slow []string
 		view := w.node.View()
-		self, _ := view.Member(w.Node.Name)
 		for _, m := range view.Workers() {
-			if m.Storage != self.Storage || m.OtherEdition() {
+			if m.OtherEdition() {
 				m.State = cluster.Down // the two don't talk
 			}
 			marooned := m.Name == w.Node.Name && w.withoutStorage() != nil
@@ -106,9 +105,6 @@ func (w *worker) ready() error {
 	case <-w.node.Ready():
 	default:
 		return errors.New("this worker hasn't heard from the coordinators yet")
-	}
-	if w.node.View().Outvoted(w.Node.Name) {
-		return errors.New("most workers run a release that can't work with this one: stop every worker, upgrade them all, and start them")
 	}
 	if err := w.disk.err(); err != nil && (!errors.Is(err, room.ErrFull) || w.disk.leaving.Load()) {
 		return err // but if all disks are full, small requests are better served than not

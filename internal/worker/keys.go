@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 )
@@ -21,7 +22,7 @@ var errNotEnrolled = errors.New("this worker hasn't reached storage since it sta
 // followKeys returns an authority that follows the cluster record. It takes no token before the worker is
 // enrolled, by this start or an earlier one, since only then does it have every earlier revocation, and is told of every later one.
 func (w *worker) followKeys() *token.Authority {
-	tokens := token.New(w.Node.Secret, func(ctx context.Context) (token.Ring, error) {
+	tokens := token.New(w.Node.Key(), func(ctx context.Context) (token.Ring, error) {
 		if !w.enrolledWithin(enrolWait) {
 			return token.Ring{}, cmp.Or(w.binding.Wrong(), errNotEnrolled)
 		}
@@ -32,6 +33,7 @@ func (w *worker) followKeys() *token.Authority {
 		return ringOf(record)
 	})
 	tokens.Clock, tokens.Sure = w.clock, w.records.Informed()
+	tokens.KeyOf = func(id clusterid.ID) []byte { return id.Key(w.Node.Secret) }
 	w.records.OnChange(func(record *cluster.Record) {
 		if ring, err := ringOf(record); err != nil {
 			w.fail(err) // or retired keys would go on working

@@ -113,7 +113,7 @@ func (w *worker) join(ctx context.Context) (err error) {
 		return err
 	}
 	w.closers = append(w.closers, w.node.Close)
-	// This comes before the first call to storage, which a new directory checks against the other workers'.
+	// This comes before the first call to storage, which workers of another edition may be using.
 	if err := w.node.AwaitCluster(ctx, viewWait); err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func (w *worker) openData(context.Context) (err error) {
 	keeper := &keeper{budget: w.budget, lend: w.pages.Lend}
 	w.node.Peers().LimitArrivals(w.budget.forwarded / 2)
 	if w.engine, err = engine.New(engine.Config{
-		BatonKey: token.BatonKey(w.Node.Secret), TempDir: temp,
+		BatonKey: token.BatonKey(w.Node.Key()), TempDir: temp,
 		Memory: w.budget.idle, BusyMemory: w.budget.sqlite, StatementMemory: w.budget.statement, Overdrawn: keeper.makeRoomForSQLite,
 		LongWork: threads.LongWork, Metrics: w.Node.Metrics,
 	}); err != nil {

@@ -17,4 +17,4 @@ The finder's case on real processes no longer shows the write.
 
 **Cost** Silent addresses in `--stores` add 2 s to a new directory's first start, where they added 1 s.
 
-**Test** `TestTwoDistantStoresAreToldApart` in `cluster`.
+**Test** `TestTwoDistantStoresAreToldApart` in `cluster`, which went with the whole check when [`paddock init`](../founding.md) replaced it.

@@ -1,6 +1,6 @@
 # Another cluster's address in a flag joins two clusters, if they share a secret
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it beside [the same with a directory](foreign-directory-joins-two-clusters.md), which is fixed. A developer (a model) found the forms with an empty directory and with a store.
 
@@ -17,7 +17,11 @@ By reading, a foreign directory still does it if its view was last saved by 0.2.
 **Cause** The secret is all that says which cluster a new node or a coordinator belongs to. A node takes the coordinators' addresses of the stores over its flags', since stores may move.
 So the first row looks just like a replacement of B's worker whose `--stores` is out of date. A node that meets two processes of one name tells the earlier to exit, whichever cluster that is in.
 
-## What was built
+**Fix** Each cluster has [an id from `paddock init`](../founding.md), which is in its derived certificates and in every greeting. A node refuses a stranger before it could take that for a namesake's replacement.
+`TestAnotherClustersAddressesInFlagsJoinNoClustersAndEndNoNodes` in `e2e` tries workers and stores, on their own directories and on empty ones, with derived certificates and with one authority for both clusters.
+It counts exits in both. The check below, its tests and the expected failure are deleted.
+
+## What was built before that
 
 A developer (a model) added a check before a new directory takes its storage's identity. Where a store's address in `--stores` differs from the one that the coordinators give, the worker reads the greeting at both.
 It sends none of its own, so no process takes it for a replacement. If most of the group has two different processes under one name, the flags name two clusters: the worker says so, stays unbound, and takes no clients until it is restarted.
@@ -28,7 +32,7 @@ One replaced store that still runs is no majority, and with no coordinator there
 
 **Cost** A new directory's first start takes 2 s longer if an address in `--stores` is silent. A new worker with its own coordinators and another running cluster's `--stores` used to join its own, and is now refused: it can't know which flag is meant.
 
-## What is left
+## What that left
 
 **The write, if A's stores don't answer within those 2 s.** Take a true replacement of B's worker, after B's stores have moved from the addresses in its `--stores`, which [the manual allows](../../docs/deploy.md).
 It has the same flags, secret and empty directory as the stray worker. It hears the same from B, and nothing from those addresses. So any rule that refuses the one refuses the other.
@@ -42,7 +46,7 @@ The same holds if both flags are B's. Only a further input, such as a name for t
 | The storage's identity in every handshake | Coordinators and empty directories have none, and 0.2.0's nodes would refuse the stores during an upgrade |
 | A name for the cluster, in a flag and in the certificates | It is a whole fix, but only for operators who set it. `--peer-ca` with an authority for each cluster does as much |
 
-The expected failure [`foreign_flag_joins_two_clusters.py`](../../openbugs/cases/foreign_flag_joins_two_clusters.py) shows the first row, with A's stores paused while the worker starts, and the last.
+The expected failure `foreign_flag_joins_two_clusters.py` showed the first row, with A's stores paused while the worker starts, and the last.
 
 ## A verdict on the changed case
 

@@ -1,6 +1,6 @@
 # A new worker founds a second cluster on stores that lack their mounts
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester (a model), in a run that started workers and stores on empty directories, and then gave them their own back.
 
@@ -8,7 +8,7 @@ Status: open
 
 **Cause** A new directory learns of the cluster's storage only from the running workers that the coordinators list (`View.checkStorage` in `internal/cluster/binding.go`). With none, it takes empty stores for a new cluster's, and gives them an identity.
 
-**Fixed in part** [Two forms](new-worker-skips-check-of-storage.md) in which other workers ran are gone. Two are left:
+**Fixed in part at first** [Two forms](new-worker-skips-check-of-storage.md) in which other workers ran went. Two were left:
 
 - Every other worker is down, or cut off from the coordinators. Coordinators keep nothing through a full restart, so the nodes that run then see exactly what a first start shows them. Only an explicit step that founds a cluster could tell the two apart, and 0.2.0's deployments have none.
   Coordinators that stayed up do list the workers that are down. Refusing on their word would also stop a cluster that is rebuilt on purpose with other names or fewer workers.
@@ -16,4 +16,7 @@ Status: open
 
 By reading, two short windows remain too: a store of a later group that joins calls `storage.Identify` with no such check, and a swap between reading an identity and settling it could copy it to empty stores.
 
-**Case** `openbugs/cases/new_worker_founds_second_cluster.py` shows the first. With the other workers up, the new one takes no clients.
+**Fix** No node founds anything now. [`paddock init`](../founding.md) draws the cluster's id, and writes it to storage once. A worker is given that id, and takes
+only storage that has it, so it needs no word from coordinators or other workers. A store of a later group no longer writes an identity, and a worker settles one only through calls that carry it.
+
+**Tests** `TestANewWorkerAloneFoundsNoSecondCluster` and `TestANewWorkerTakesNoOtherClustersBucketWhileTheCoordinatorsAreDown` in `e2e`, and `TestANewDirectoryTakesOnlyItsClustersStorage` in `cluster`.

@@ -18,4 +18,4 @@ Severity: loss
 
 **Cost** A new cluster doesn't serve before its coordinators do, and starts 10 s later if they answer over 3 s after its workers start. Commits are untouched.
 
-**Left** [With no other worker registered](new-worker-founds-second-cluster.md), it still happens.
+**Left** [With no other worker registered](new-worker-founds-second-cluster.md), it still happened, until `paddock init` replaced this check.

@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -64,11 +63,8 @@ def addresses(nodes: Sequence[Node]) -> str:
 class Cluster:
     """Its nodes run once `start` is called."""
 
-    def __init__(self, binary: str, folder: Path, port: int, flags: Sequence[str], secret: str, groups: int) -> None:
+    def __init__(self, binary: str, folder: Path, port: int, flags: Sequence[str], groups: int) -> None:
         folder.mkdir()
-        self.secret = secret or uuid.uuid4().hex + uuid.uuid4().hex
-        (folder / "secret").write_text(self.secret)
-        self.token = subprocess.check_output([binary, "admin-token", "--secret-file", folder / "secret"], env=ENV, text=True).strip()
         ports = iter(range(port, port + 1000, 10))
         self.workers, self.stores, self.coordinators = (
             [Node(f"{role}-{i}", folder / f"{role}-{i}", next(ports)) for i in range(count)]
@@ -94,6 +90,12 @@ class Cluster:
         for node in self.coordinators:
             etcd, raft = f"127.0.0.1:{node.port + 1}", f"127.0.0.1:{node.port + 2}"
             configure(node, f"--etcd-listen {etcd} --etcd-advertise {etcd} --raft-listen {raft} --raft-advertise {raft}")
+
+        keys = ["--secret-file", f"{folder}/secret"]
+        with (folder / "init.log").open("ab") as log:  # it ends by itself once the stores run
+            subprocess.Popen([binary, "init", *keys, *where.split()], env=ENV, stdout=log, stderr=log)
+        assert until((folder / "secret.id").exists, 60), (folder / "init.log").read_text()
+        self.token = subprocess.check_output([binary, "admin-token", *keys], env=ENV, text=True).strip()
 
     def start(self) -> "Cluster":
         for node in self.nodes:

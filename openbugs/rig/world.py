@@ -30,12 +30,12 @@ class World:
         """Returns a path that is not in use."""
         return self.folder / f"{next(self.numbers)}-{name}"
 
-    def plan(self, *flags: str, secret: str = "", groups: int = 1) -> Cluster:
+    def plan(self, *flags: str, groups: int = 1) -> Cluster:
         """Returns a cluster that hasn't started. The flags are its workers'."""
-        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, secret, groups)
+        return Cluster(self.binary, self.path("cluster"), next(self.ports), flags, groups)
 
-    def cluster(self, *flags: str, secret: str = "") -> Cluster:
-        return self.plan(*flags, secret=secret).start()
+    def cluster(self, *flags: str) -> Cluster:
+        return self.plan(*flags).start()
 
     def env(self, cluster: Cluster | None) -> dict[str, str]:
         """Returns the environment of an operator's commands."""

@@ -59,17 +59,24 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{bulkLane, 7, 9, "worker-1"}.encode())
-	f.Add([]byte{1, protocolVersion + 1})
+	f.Add(hello{2, 9, bulkLane, 7, "worker-1"}.encode())
+	f.Add([]byte{1, helloFormat + 1})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		h, err := readHello(bytes.NewReader(b))
 		if err == nil && h.lane >= laneCount {
 			t.Errorf("accepted lane %d", h.lane)
 		}
-		if len(b) > 1 && b[0] > 0 && len(b) > int(b[0]) && b[1] != protocolVersion && !errors.Is(err, wire.ErrVersion) {
+		if len(b) > 1 && b[0] > 0 && len(b) > int(b[0]) && b[1] != helloFormat && !errors.Is(err, wire.ErrVersion) {
 			t.Errorf("version %d gave %v", b[1], err)
 		}
 	})
+}
+
+func TestTheGreetingOfAnEarlierReleaseIsAnotherEditions(t *testing.T) {
+	earlier := wire.Bytes(wire.Fixed(wire.Fixed([]byte{20, 2, byte(mainLane)}, uint64(7)), uint64(0)), "w")
+	if _, err := readHello(bytes.NewReader(earlier)); !errors.Is(err, ErrOtherEdition) {
+		t.Error(err)
+	}
 }
 
 func TestAnIdleConnectionIsRetiredAndThenClosed(t *testing.T) {

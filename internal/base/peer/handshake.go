@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,27 +15,41 @@ import (
 	"paddock/internal/base/wire"
 )
 
-const protocolVersion = 2
+// helloFormat was 2 up to release 0.3.0. Each format starts with its length and its number.
+const helloFormat = 3
 
 // A hello is the first thing that each end sends inside TLS.
 type hello struct {
+	edition uint64 // see [Config]
+	cluster uint64 // likewise
 	lane    lane
 	start   uint64 // random for each start of a process
-	cluster uint64 // see [Config]
 	name    string
 }
 
-var errOtherCluster = errors.New("the two workers' directories belong to different storage, one has not reached its own yet, or their releases can't work together")
-
-// An OtherClusterError says that a peer runs, and has another [Config.Cluster].
-type OtherClusterError struct{ Ours, Theirs uint64 }
-
-func (OtherClusterError) Error() string { return errOtherCluster.Error() }
+var (
+	// ErrOtherEdition means that a peer runs, and can't work with this node.
+	ErrOtherEdition = errors.New("the peer runs a release that can't work with this one")
+	// ErrOtherCluster means that a peer has a certificate of the same authority, and another cluster's id.
+	ErrOtherCluster = errors.New("the peer belongs to another cluster")
+)
 
 func (h hello) encode() []byte {
-	b := wire.Bytes(wire.Fixed(wire.Fixed([]byte{0, protocolVersion, byte(h.lane)}, h.start), h.cluster), h.name)
+	b := wire.Fixed(wire.Uint([]byte{0, helloFormat}, h.edition), h.cluster)
+	b = wire.Bytes(wire.Fixed(append(b, byte(h.lane)), h.start), h.name)
 	b[0] = byte(len(b) - 1)
 	return b
+}
+
+// fits says why the ends that sent these hellos can't work together, if they can't.
+func (h hello) fits(theirs hello) error {
+	switch {
+	case h.cluster != theirs.cluster:
+		return fmt.Errorf("%w: the number in its id is %016x, and in this node's %016x", ErrOtherCluster, theirs.cluster, h.cluster)
+	case h.edition != theirs.edition:
+		return fmt.Errorf("%w: its edition is %d, and this node's %d", ErrOtherEdition, theirs.edition, h.edition)
+	}
+	return nil
 }
 
 func readHello(from io.Reader) (h hello, err error) {
@@ -47,8 +62,10 @@ func readHello(from io.Reader) (h hello, err error) {
 		return h, err
 	}
 	r := wire.NewReader(b)
-	r.Version("the peer protocol", protocolVersion)
-	h = hello{lane(r.Byte()), r.Fixed(), r.Fixed(), r.Text()}
+	if r.Version("the peer's greeting", helloFormat); errors.Is(r.Err(), wire.ErrVersion) {
+		return h, fmt.Errorf("%w: %w", ErrOtherEdition, r.Err())
+	}
+	h = hello{r.Uint(), r.Fixed(), lane(r.Byte()), r.Fixed(), r.Text()}
 	if h.lane >= laneCount {
 		r.Fail(wire.ErrMalformed)
 	}
@@ -71,15 +88,12 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 
 	ch.socket, ch.began = &socket{Conn: rawconn.WrapThrifty(raw), raw: raw}, time.Now()
 	ch.tls = role(ch.socket, t.tls)
-	ch.local = hello{l, t.start, t.cluster.Load(), t.name}
+	ch.local = hello{t.edition, t.cluster, l, t.start, t.name}
 	if _, err = ch.tls.Write(ch.local.encode()); err == nil {
 		ch.remote, err = readHello(ch.tls)
 	}
 	if err == nil {
-		err = checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name)
-	}
-	if err == nil && ch.local.cluster != ch.remote.cluster && min(ch.local.cluster, ch.remote.cluster) != 0 {
-		err = OtherClusterError{ch.local.cluster, ch.remote.cluster}
+		err = cmp.Or(checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name), ch.local.fits(ch.remote))
 	}
 	if !keep() {
 		err = ctx.Err()
@@ -89,23 +103,6 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 		return ch, fmt.Errorf("handshake with %s: %w", raw.RemoteAddr(), err)
 	}
 	return ch, nil
-}
-
-// Peek returns the start of the process that listens at addr under the node's name, or 0 if none answers. It sends no
-// hello and admits nobody, so neither end takes the other for a namesake's replacement.
-func (t *Transport) Peek(ctx context.Context, node, addr string) (start uint64) {
-	raw, err := t.dialer.DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return 0
-	}
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	secure := tls.Client(raw, t.tls)
-	remote, err := readHello(secure)
-	if err != nil || remote.name != node || checkName(secure.ConnectionState().PeerCertificates[0], node) != nil {
-		return 0
-	}
-	return remote.start
 }
 
 // write sends b with one system call for each corkSize bytes, where TLS alone would make one for

@@ -39,7 +39,7 @@ type Identity struct {
 // PEM is an identity in the form that files hold.
 type PEM struct{ CA, Cert, Key []byte }
 
-// NewIdentity derives the cluster's authority from its secret, and has it certify a fresh key for
+// NewIdentity derives the cluster's authority from its key, and has it certify a fresh key for
 // name. The certificate also lists hosts, for clients such as etcd's that check the address.
 func NewIdentity(name string, secret []byte, hosts ...string) (*Identity, error) {
 	if err := CheckSecret(secret); err != nil {
@@ -145,7 +145,7 @@ func (id *Identity) verify(s tls.ConnectionState) error {
 		options.Intermediates.AddCert(cert)
 	}
 	if _, err := s.PeerCertificates[0].Verify(options); err != nil {
-		return fmt.Errorf("the peer isn't of this cluster (give every node the same secret or authority): %w", err)
+		return fmt.Errorf("the peer isn't of this cluster (give every node the same secret and cluster id, or the same authority): %w", err)
 	}
 	return nil
 }

@@ -42,8 +42,8 @@ func (e *RemoteError) Error() string { return e.Message }
 type Config struct {
 	Identity *Identity
 	Listen   string
-	// Nodes whose Cluster differs refuse each other. One whose Cluster is 0 talks to all.
-	Cluster uint64
+	// Nodes refuse each other if the numbers of their clusters differ, or the editions of their programs.
+	Cluster, Edition uint64
 	// Resolve is asked for a node's address before every dial. It must not block.
 	Resolve func(node string) (addr string, ok bool)
 	// Domain, if set, returns a node's failure domain. It must not block.
@@ -64,7 +64,8 @@ type Transport struct {
 
 	name     string
 	start    uint64
-	cluster  atomic.Uint64
+	cluster  uint64
+	edition  uint64
 	tls      *tls.Config
 	listener net.Listener
 	dialer   net.Dialer
@@ -107,6 +108,8 @@ func Listen(c Config) (*Transport, error) {
 	t := &Transport{
 		name:       c.Identity.name,
 		start:      rand.Uint64(),
+		cluster:    c.Cluster,
+		edition:    c.Edition,
 		tls:        c.Identity.TLS(),
 		listener:   listener,
 		dialer:     net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tuneSocket},
@@ -121,7 +124,6 @@ func Listen(c Config) (*Transport, error) {
 	}
 	t.Lookout = health.Lookout{Table: health.New(t.name, c.Domain), Clock: t.Now, Ping: t.ping}
 	t.ctx, t.stop = context.WithCancel(context.Background())
-	t.cluster.Store(c.Cluster)
 	go t.accept()
 	go t.watch()
 	return t, nil
@@ -132,20 +134,6 @@ func (t *Transport) Name() string { return t.name }
 
 // Addr returns the address that the transport listens on.
 func (t *Transport) Addr() string { return t.listener.Addr().String() }
-
-// SetCluster changes [Config.Cluster], and closes the connections that the old value allowed.
-func (t *Transport) SetCluster(cluster uint64) {
-	t.cluster.Store(cluster)
-	for _, c := range t.connections() {
-		if t.outdated(c.channel) {
-			c.close(errOtherCluster)
-		}
-	}
-}
-
-func (t *Transport) outdated(ch channel) bool {
-	return ch.remote.cluster != 0 && ch.local.cluster != t.cluster.Load()
-}
 
 // Close breaks every connection, and cancels the handlers that are running.
 func (t *Transport) Close() error {
@@ -242,9 +230,6 @@ func (t *Transport) admit(raw net.Conn) {
 func (t *Transport) track(c *conn) (outdated []*conn, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.outdated(c.channel) {
-		return nil, errOtherCluster
-	}
 	replaces, err := t.remotes[c.link.node].starts.admit(c.remote.start, c.began, time.Now())
 	if err := cmp.Or(err, t.ctx.Err()); err != nil {
 		return nil, err

@@ -356,6 +356,34 @@ func TestOnlyTheNamedNodeOfTheSameClusterIsTrusted(t *testing.T) {
 	}
 }
 
+// They have one authority, as with --peer-ca. A stranger that was admitted would replace its namesake.
+func TestANamesakeOfAnotherClusterOrEditionReplacesNobody(t *testing.T) {
+	_, a, b := pair(t)
+	b.Handle(peer.Forward, echo)
+	id, err := peer.NewIdentity("a", []byte("a secret for tests only"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, c := range map[error]peer.Config{peer.ErrOtherCluster: {Cluster: 1}, peer.ErrOtherEdition: {Edition: 1}} {
+		if _, err := a.Call(t.Context(), "b", peer.Forward); err != nil {
+			t.Fatal(err)
+		}
+		before := b.Lineage("a")
+		c.Identity, c.Listen, c.Resolve = id, "127.0.0.1:0", func(string) (string, bool) { return b.Addr(), true }
+		stranger, err := peer.Listen(c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := stranger.Call(t.Context(), "b", peer.Forward); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+		stranger.Close()
+		if _, err := a.Call(t.Context(), "b", peer.Forward); err != nil || b.Lineage("a").Current != before.Current {
+			t.Errorf("the namesake was replaced: %v", err)
+		}
+	}
+}
+
 func BenchmarkCall(b *testing.B) {
 	_, caller, server := pair(b)
 	server.Handle(peer.Forward, echo)

@@ -9,10 +9,11 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/clusterid"
 )
 
 // A Ring says which keys and which admin token are valid. It lives in the cluster record, and holds
-// no secret: keys and admin tokens are derived from the cluster's secret and their numbers.
+// no secret: keys and admin tokens are derived from the cluster's secret and id, and their numbers.
 // The zero Ring is a new cluster's.
 type Ring struct {
 	Signing int   `json:"signing"`         // the key that signs new tokens
@@ -23,7 +24,25 @@ type Ring struct {
 
 	Withheld []int `json:"withheld,omitempty"` // a backup's keys that its restore didn't keep, and that nobody has retired
 
+	Origins []Origin `json:"origins,omitempty"` // of the keys that came with backups, oldest first
+
 	Version uint64 `json:"-"` // of the record that has it
+}
+
+// An Origin says that the keys up to a number were those of another cluster, and so are derived with its id.
+type Origin struct {
+	Through int          `json:"through"`
+	Cluster clusterid.ID `json:"cluster"`
+}
+
+// origin returns the cluster from which a token's key came, or the zero id if the key is this cluster's own.
+func (r *Ring) origin(s call.Source) clusterid.ID {
+	for _, o := range r.Origins {
+		if s.Kind == call.SigningKey && s.Number <= o.Through {
+			return o.Cluster
+		}
+	}
+	return clusterid.ID{}
 }
 
 // ParseRing decodes a ring's JSON. No bytes at all are the zero Ring.
@@ -71,11 +90,12 @@ func (r Ring) NextAdmin() int { return r.Admin + jump() }
 
 func jump() int { return 1<<20 + rand.IntN(1<<30) }
 
-// Restored returns the ring for a cluster that is restored from a backup with this one. The backup can't know what
-// was ended or issued after it. So no token lasts, unless its keys are kept, and the numbers go on from
-// random ones, which no other cluster with this past has used.
-func (r Ring) Restored(keepKeys bool) Ring {
+// Restored returns the ring for a cluster that is restored from a backup, which has this ring and is of the cluster from.
+// The backup can't know what was ended or issued after it. So no token lasts, unless its keys are kept, and the numbers
+// go on from random ones, which no other cluster with this past has used.
+func (r Ring) Restored(from clusterid.ID, keepKeys bool) Ring {
 	restored := Ring{Signing: r.Signing + jump(), Admin: r.NextAdmin(), Older: append(slices.Clip(r.Older), r.Signing)}
+	restored.Origins = append(slices.Clip(r.Origins), Origin{r.Signing, from})
 	restored.KeepKeysOf(r, keepKeys)
 	return restored
 }

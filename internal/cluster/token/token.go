@@ -23,6 +23,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/stack"
@@ -65,19 +66,33 @@ type Authority struct {
 	Clock *clock.Clock
 	// Sure, if it is set before any use, is closed once the ring has every revocation. Until then refresh must not succeed.
 	Sure <-chan struct{}
+	// KeyOf returns what another cluster with this one's secret derives its tokens from. A ring with [Origin]s needs it set before any use.
+	KeyOf func(clusterid.ID) []byte
 
 	secret  []byte
 	ring    atomic.Pointer[Ring]
 	stored  refresher
-	watches sync.Map                               // of *watch
-	cache   *hint.Cache[[sha256.Size]byte, Claims] // checking a signature costs half as much as a commit
-	keys    *hint.Cache[int, ed25519.PrivateKey]   // and deriving its key as much again
+	watches sync.Map                                 // of *watch
+	cache   *hint.Cache[[sha256.Size]byte, verified] // checking a signature costs half as much as a commit
+	keys    *hint.Cache[keyName, ed25519.PrivateKey] // and deriving its key as much again
 }
 
-// New returns an authority with the zero Ring. It calls refresh for the latest ring when it meets
+// verified is what a genuine token says, for as long as the ring gives its key the same origin.
+type verified struct {
+	Claims
+	origin clusterid.ID
+}
+
+type keyName struct {
+	number int
+	origin clusterid.ID
+}
+
+// New returns an authority with the zero Ring, for the cluster whose [clusterid.ID.Key] is secret.
+// It calls refresh for the latest ring when it meets
 // a token that may be newer than its own.
 func New(secret []byte, refresh func(context.Context) (Ring, error)) *Authority {
-	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, Claims](cacheSize), keys: hint.New[int, ed25519.PrivateKey](maxKeys)}
+	a := &Authority{secret: secret, cache: hint.New[[sha256.Size]byte, verified](cacheSize), keys: hint.New[keyName, ed25519.PrivateKey](maxKeys)}
 	a.stored.read, a.stored.turn = refresh, make(chan struct{}, 1)
 	a.SetRing(Ring{})
 	return a
@@ -168,12 +183,13 @@ func (a *Authority) Recheck(s call.Source) error {
 // check also says whether a later ring could lift its refusal.
 func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err error) {
 	sum := sha256.Sum256(text)
-	c, ok := a.cache.Get(sum)
-	if !ok {
-		if c, err = a.verifyAside(string(text)); err != nil {
+	known, ok := a.cache.Get(sum)
+	c := known.Claims
+	if !ok || known.origin != ring.origin(c.Source) {
+		if c, err = a.verifyAside(string(text), ring); err != nil {
 			return Claims{}, false, api.Errorf(api.Unauthorized, "the token is not valid for this cluster: %v", err)
 		}
-		a.cache.Put(sum, c)
+		a.cache.Put(sum, verified{c, ring.origin(c.Source)})
 	}
 	if early, err := ring.judge(c.Source); err != nil {
 		return Claims{}, early, err
@@ -191,13 +207,13 @@ func (a *Authority) check(text []byte, ring *Ring) (_ Claims, early bool, err er
 }
 
 // verifyAside is verify, which needs twice the stack that a connection otherwise does.
-func (a *Authority) verifyAside(text string) (c Claims, err error) {
-	stack.Aside(func() { c, err = a.verify(text) })
+func (a *Authority) verifyAside(text string, ring *Ring) (c Claims, err error) {
+	stack.Aside(func() { c, err = a.verify(text, ring) })
 	return c, err
 }
 
 // verify checks a token's signature. It may have expired, or been rotated out.
-func (a *Authority) verify(text string) (c Claims, err error) {
+func (a *Authority) verify(text string, ring *Ring) (c Claims, err error) {
 	if len(text) > maxLength {
 		return c, errors.New("it is too long")
 	}
@@ -211,7 +227,7 @@ func (a *Authority) verify(text string) (c Claims, err error) {
 			c.Source.Number, genuine = adminGeneration(a.secret, text)
 		}
 		if !genuine {
-			return Claims{}, errors.New("it wasn't made from this cluster's secret")
+			return Claims{}, errors.New("it wasn't made from this cluster's secret and id")
 		}
 		return c, nil
 	}
@@ -225,21 +241,26 @@ func (a *Authority) verify(text string) (c Claims, err error) {
 	if err != nil {
 		return c, errors.New("it names no key")
 	}
-	if !a.signed(key, parts[0]+"."+parts[1], parts[2]) {
+	source := call.Source{Kind: call.SigningKey, Number: key}
+	if !a.signed(keyName{key, ring.origin(source)}, parts[0]+"."+parts[1], parts[2]) {
 		return c, jwt.ErrTokenSignatureInvalid
 	}
 	c, err = p.claims()
-	c.Source = call.Source{Kind: call.SigningKey, Number: key}
+	c.Source = source
 	return c, err
 }
 
 // signed says whether the key made the signature. Ed25519 gives a message only one, and to make
 // that again takes under half as long as to verify it.
-func (a *Authority) signed(number int, message, signature string) bool {
-	key, ok := a.keys.Get(number)
+func (a *Authority) signed(name keyName, message, signature string) bool {
+	key, ok := a.keys.Get(name)
 	if !ok {
-		key = signingKey(a.secret, number)
-		a.keys.Put(number, key)
+		secret := a.secret
+		if name.origin != (clusterid.ID{}) {
+			secret = a.KeyOf(name.origin)
+		}
+		key = signingKey(secret, name.number)
+		a.keys.Put(name, key)
 	}
 	return hmac.Equal(base64.RawURLEncoding.AppendEncode(nil, ed25519.Sign(key, []byte(message))), []byte(signature))
 }

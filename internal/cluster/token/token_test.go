@@ -2,6 +2,7 @@ package token
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 )
@@ -173,6 +175,30 @@ func FuzzCheck(f *testing.F) {
 	})
 }
 
+func TestARestoredRingTakesTheTokensOfEachClusterThatItsKeysCameFrom(t *testing.T) {
+	of := func(id clusterid.ID, ring Ring) *Authority {
+		a := New(id.Key(secret), func(context.Context) (Ring, error) { return ring, nil })
+		a.KeyOf = func(id clusterid.ID) []byte { return id.Key(secret) }
+		a.SetRing(ring)
+		return a
+	}
+	first, second, third := clusterid.OfFirstRelease(secret), clusterid.Draw(), clusterid.Draw()
+	once := Ring{}.Restored(first, true)
+	a := of(third, Ring{})
+	ofFirst, ofSecond, own := issue(t, of(first, Ring{}), 0, acme), issue(t, of(second, once), once.Signing, acme), issue(t, a, 0, acme)
+	for _, step := range []struct {
+		ring  Ring
+		valid []string
+	}{{Ring{}, []string{own}}, {once.Restored(second, true), []string{ofFirst, ofSecond}}, {once.Restored(second, false), nil}} {
+		a.SetRing(step.ring)
+		for _, text := range []string{own, ofFirst, ofSecond, Admin(first.Key(secret))} {
+			if _, err := a.CheckNow([]byte(text)); (err == nil) != slices.Contains(step.valid, text) {
+				t.Errorf("with %+v, %s gave %v", step.ring, text, err)
+			}
+		}
+	}
+}
+
 func BenchmarkCheck(b *testing.B) {
 	a := authority(&Ring{})
 	text := issue(b, a, 0, acme)
@@ -183,7 +209,7 @@ func BenchmarkCheck(b *testing.B) {
 	})
 	b.Run("signature", func(b *testing.B) {
 		for b.Loop() {
-			_, _ = a.verify(text)
+			_, _ = a.verify(text, &Ring{})
 		}
 	})
 }

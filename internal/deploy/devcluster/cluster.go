@@ -15,6 +15,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"paddock/internal/cluster/founding"
 	"paddock/internal/cluster/token"
 	"paddock/internal/deploy/process"
 )
@@ -27,7 +28,7 @@ type Cluster struct {
 
 	layout *layout
 	lock   *flock.Flock
-	secret []byte
+	key    []byte // that its tokens are derived from
 }
 
 // Start starts every node, and returns once the cluster serves. A directory that has been used before
@@ -52,20 +53,44 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
-	if c.secret, err = KeepSecret(c.layout.secretFile()); err != nil {
-		return err
-	}
-	c.AdminToken = token.Admin(c.secret)
 	if c.Nodes, err = c.layout.nodes(); err != nil {
 		return err
 	}
+	return c.launch(ctx)
+}
+
+// StartAfresh empties every node's directory, and starts a new cluster of the same nodes, with the same secret.
+func (c *Cluster) StartAfresh(ctx context.Context) error {
+	c.Kill()
+	if err := process.Each(c.Nodes, (*Node).Wipe); err != nil {
+		return err
+	}
+	return c.launch(ctx)
+}
+
+func (c *Cluster) launch(ctx context.Context) error {
+	secret, err := founding.Files(c.layout.secretFile()).KeepSecret(ctx)
+	if err != nil {
+		return err
+	}
+	id, err := c.keepID(ctx, secret)
+	if err != nil {
+		return err
+	}
+	c.key = id.Key(secret)
+	c.AdminToken = token.Admin(c.key)
 	if err := os.RemoveAll(filepath.Join(c.Dir, ManifestFile)); err != nil {
 		return err
 	}
-	for _, n := range slices.Backward(c.Nodes) {
-		if err := n.Start(); err != nil {
-			return err
-		}
+	others := slices.Concat(c.Role("coordinator"), c.Role("store"))
+	if err := process.Each(others, (*Node).Start); err != nil {
+		return err
+	}
+	if err := c.found(ctx, others); err != nil { // before the workers start, which would complain of empty storage
+		return err
+	}
+	if err := process.Each(c.Role("worker"), (*Node).Start); err != nil {
+		return err
 	}
 	if err := c.await(ctx, c.Nodes); err != nil {
 		return err

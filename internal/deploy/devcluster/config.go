@@ -1,20 +1,14 @@
 package devcluster
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
-
-	"paddock/internal/base/fsutil"
-	"paddock/internal/cluster"
 )
 
 // Defaults of `paddock dev`.
@@ -38,6 +32,7 @@ type Config struct {
 	Storage    string // an S3 URL, in place of stores
 	IdleAfter  time.Duration
 	WorkerArgs []string
+	InitArgs   []string // for `paddock init`
 
 	// Advertise is called once for each address at which a node listens for other nodes, and returns
 	// the one that they should dial, such as a proxy's.
@@ -76,16 +71,6 @@ func (c Config) withDefaults() (_ Config, err error) {
 }
 
 func (c Config) secretFile() string { return filepath.Join(c.Dir, "secret") }
-
-// KeepSecret returns the cluster secret in a file, which it makes if it is missing.
-func KeepSecret(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		text = []byte(rand.Text() + rand.Text() + "\n")
-		err = fsutil.Replace(path, bytes.NewReader(text))
-	}
-	return cluster.TrimSecret(text), err
-}
 
 // checkReuse refuses a start that would leave out a node of an earlier one, with data on it.
 func (c Config) checkReuse() error {

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 
 	"paddock/internal/deploy/process"
@@ -16,6 +17,11 @@ type Node struct {
 	Dir        string // its data
 
 	addr string // for other nodes
+}
+
+func (n *Node) hasData() bool {
+	entries, err := os.ReadDir(n.Dir)
+	return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 // Wipe kills the node and empties its directory.

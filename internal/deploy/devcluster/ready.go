@@ -57,10 +57,8 @@ func poll(ctx context.Context, nodes []*Node, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		for _, n := range nodes {
-			if !n.Running() {
-				return fmt.Errorf("%s has ended. From %s:\n%s", n.Name, n.Log, lastWords(n.LogTail(200)))
-			}
+		if err := checkRunning(nodes); err != nil {
+			return err
 		}
 		if !ctxtime.Sleep(ctx, probeEvery+time.Duration(len(nodes))*time.Millisecond) {
 			for _, n := range nodes {
@@ -69,6 +67,15 @@ func poll(ctx context.Context, nodes []*Node, check func() error) error {
 			return fmt.Errorf("the cluster isn't ready (%w): %w", ctx.Err(), err)
 		}
 	}
+}
+
+func checkRunning(nodes []*Node) error {
+	for _, n := range nodes {
+		if !n.Running() {
+			return fmt.Errorf("%s has ended. From %s:\n%s", n.Name, n.Log, lastWords(n.LogTail(200)))
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) sees(ctx context.Context, worker *Node, nodes []*Node) error {
@@ -107,7 +114,7 @@ func (c *Cluster) get(ctx context.Context, worker *Node, path string, answer any
 	body, err := io.ReadAll(response.Body)
 	if named := currentGeneration.FindSubmatch(body); named != nil { // the admin token was rotated: the next try has the new one
 		generation, _ := strconv.Atoi(string(named[1]))
-		c.AdminToken = token.AdminAt(c.secret, generation)
+		c.AdminToken = token.AdminAt(c.key, generation)
 	}
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s answers %s with %s: %s", worker.Name, path, response.Status, body)

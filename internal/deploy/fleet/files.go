@@ -3,14 +3,19 @@ package fleet
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/cluster"
+	"paddock/internal/cluster/founding"
 	"paddock/internal/cluster/token"
 	"paddock/internal/deploy/devcluster"
 )
@@ -21,22 +26,27 @@ const (
 	secretFile = "secret"
 )
 
-// Write gives each host a directory beneath dir, and adds a manifest for the command line. It keeps
-// the secret of an earlier plan, so that a fleet can grow.
-func Write(dir string, configs []Config, o Options) error {
+// Write gives each host a directory beneath dir, and adds a manifest for the command line. It keeps the secret
+// and the id of an earlier plan, so that a fleet can grow. A first plan draws the id, which `paddock init` then founds.
+func Write(ctx context.Context, dir string, configs []Config, o Options) error {
 	if err := cmp.Or(checkReplan(dir, configs, o.Storage), os.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
-	secret, err := devcluster.KeepSecret(filepath.Join(dir, secretFile))
+	keys := founding.Files(filepath.Join(dir, secretFile))
+	secret, err := keys.KeepSecret(ctx)
 	if err != nil {
 		return err
 	}
 	if err := checkSecrets(dir, secret); err != nil {
 		return err
 	}
-	manifest := devcluster.Manifest{AdminToken: token.Admin(secret)}
+	id, err := keepID(ctx, dir, keys)
+	if err != nil {
+		return err
+	}
+	manifest := devcluster.Manifest{AdminToken: token.Admin(id.Key(secret))}
 	for _, c := range configs {
-		if err := c.write(filepath.Join(dir, "hosts", c.Host), secret); err != nil {
+		if err := c.write(filepath.Join(dir, "hosts", c.Host), secret, id); err != nil {
 			return err
 		}
 		for _, n := range c.Nodes {
@@ -44,6 +54,38 @@ func Write(dir string, configs []Config, o Options) error {
 		}
 	}
 	return errors.Join(writeChoices(dir, configs, o), manifest.Write(dir))
+}
+
+// keepID draws no id for hosts that may be running with one.
+func keepID(ctx context.Context, dir string, keys founding.Files) (clusterid.ID, error) {
+	id, err := keys.ID()
+	if !errors.Is(err, fs.ErrNotExist) {
+		return id, err
+	}
+	if hosts, _ := fs.Glob(os.DirFS(dir), "hosts/*/"+configFile); len(hosts) > 0 { // the pattern is sound
+		return id, fmt.Errorf("%s is missing: put the cluster's id in it, which its nodes log when they start, or for a new cluster, plan into a new directory", keys.IDFile())
+	}
+	return keys.Draw(ctx)
+}
+
+// Founding returns what `paddock init` needs from the plan in dir: the secret's file, and a bucket or the first group of stores.
+func Founding(dir string) (secret, bucket string, stores []string, err error) {
+	plan, err := ReadPlan(dir)
+	if err != nil {
+		return "", "", nil, err
+	}
+	for _, c := range plan.configs {
+		for _, n := range c.Nodes {
+			if i := slices.Index(n.Args, "--stores"); i >= 0 && i+1 < len(n.Args) {
+				stores = strings.Split(n.Args[i+1], ",")
+			}
+		}
+	}
+	secret = filepath.Join(dir, secretFile)
+	if _, err := founding.Files(secret).ID(); err != nil || len(plan.configs) == 0 { // or it would draw one that no host has
+		return "", "", nil, errors.Join(fmt.Errorf("%s holds no plan with a cluster's id: make one with `paddock fleet plan`", dir), err)
+	}
+	return secret, plan.Storage, stores, nil
 }
 
 // checkSecrets refuses to overwrite a host's secret with another, which may be one that has leaked.
@@ -65,12 +107,13 @@ func checkSecrets(dir string, secret []byte) error {
 	return nil
 }
 
-func (c Config) write(dir string, secret []byte) error {
+func (c Config) write(dir string, secret []byte, id clusterid.ID) error {
 	text, err := json.MarshalIndent(c, "", "  ")
 	return errors.Join(err,
 		os.MkdirAll(dir, 0o700),
 		os.WriteFile(filepath.Join(dir, configFile), append(text, '\n'), 0o600),
 		os.WriteFile(filepath.Join(dir, secretFile), fmt.Appendf(nil, "%s\n", secret), 0o600),
+		os.WriteFile(founding.Files(filepath.Join(dir, secretFile)).IDFile(), fmt.Appendln(nil, id), 0o600),
 	)
 }
 

@@ -29,7 +29,7 @@ type Options struct {
 	Workers    *int     `json:"workers,omitempty"` // that the hosts were parsed with, for the next plan
 }
 
-// A Config is all that one host needs, apart from the secret.
+// A Config is all that one host needs, apart from the secret and the cluster's id.
 type Config struct {
 	Version int        `json:"version"`
 	Host    string     `json:"host"`

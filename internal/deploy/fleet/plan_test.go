@@ -25,12 +25,16 @@ func TestAGrownFleetKeepsItsSecretAndItsOldHosts(t *testing.T) {
 	for _, text := range []string{list, list + "fd00::4\n"} {
 		configs, err := plan(text)
 		if err == nil {
-			err = Write(dir, configs, Options{})
+			err = Write(t.Context(), dir, configs, Options{})
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
 		secret, _ := os.ReadFile(filepath.Join(dir, "hosts", configs[len(configs)-1].Host, secretFile))
+		id, _ := os.ReadFile(filepath.Join(dir, "hosts", configs[len(configs)-1].Host, secretFile+".id"))
+		if secret = append(secret, id...); len(id) == 0 {
+			t.Error("the last host has no id")
+		}
 		first, _ := readConfig(filepath.Join(dir, "hosts", "a"))
 		secrets, firsts = append(secrets, string(secret)), append(firsts, first)
 	}
@@ -99,11 +103,25 @@ func TestANewPlanPutsNoOldSecretBack(t *testing.T) {
 	dir := t.TempDir()
 	configs, err := plan("a\nb\nc")
 	path := filepath.Join(dir, "hosts", "b", secretFile)
-	if err := cmp.Or(err, Write(dir, configs, Options{}), os.WriteFile(path, []byte("new"), 0o600)); err != nil {
+	if err := cmp.Or(err, Write(t.Context(), dir, configs, Options{}), os.WriteFile(path, []byte("new"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	err = Write(dir, configs, Options{})
+	err = Write(t.Context(), dir, configs, Options{})
 	if secret, _ := os.ReadFile(path); err == nil || string(secret) != "new" {
 		t.Errorf("the plan gave %v, and left the secret %q", err, secret)
+	}
+}
+
+func TestAPlanWhoseHostsMayRunDrawsNoOtherID(t *testing.T) {
+	dir := t.TempDir()
+	configs, err := plan("a\nb\nc")
+	path := filepath.Join(dir, secretFile+".id")
+	if err := cmp.Or(err, Write(t.Context(), dir, configs, Options{}), os.Remove(path)); err != nil {
+		t.Fatal(err)
+	}
+	_, _, _, foundingErr := Founding(dir)
+	err = Write(t.Context(), dir, configs, Options{})
+	if _, missing := os.Stat(path); err == nil || foundingErr == nil || missing == nil {
+		t.Errorf("the plan gave %v, its founding %v, and the id's file %v", err, foundingErr, missing)
 	}
 }

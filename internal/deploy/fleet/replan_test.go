@@ -27,7 +27,7 @@ func TestPlanningAgainKeepsTheData(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			return Write(dir, configs, Options{Storage: storage})
+			return Write(t.Context(), dir, configs, Options{Storage: storage})
 		}
 		if err := plan("a,b,c", c.firstStorage); err != nil {
 			t.Fatal(err)

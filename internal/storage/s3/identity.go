@@ -22,7 +22,7 @@ func (s *Storage) confirm(ctx context.Context) error {
 		return err
 	}
 	found, err := storage.IdentityOf(o.Head)
-	if err == nil && found.ID != s.id() {
+	if err == nil && found.ID() != s.id() {
 		return storage.ErrWrongStorage
 	}
 	return err

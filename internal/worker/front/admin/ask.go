@@ -161,10 +161,9 @@ func (f *Fleet) announce(ctx context.Context) {
 // be listed it still tells those that are up, and returns the error too.
 func (f *Fleet) announceToAll(ctx context.Context) (untold []string, _ error) {
 	workers, err := f.Records.Workers(ctx)
-	ctx = context.WithoutCancel(ctx) // the listing may have used up its time
-	self, _ := f.Node.View().Member(f.Node.Peers().Name())
+	ctx = context.WithoutCancel(ctx)            // the listing may have used up its time
 	for _, m := range f.Node.View().Workers() { // in case the listing is short
-		if m.Up() && m.Storage == self.Storage {
+		if m.Up() {
 			workers = append(workers, m.Name)
 		}
 	}

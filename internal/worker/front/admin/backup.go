@@ -138,7 +138,7 @@ func (t *Tenants) Stored(ctx context.Context) (api.StoredCluster, error) {
 			return api.StoredCluster{}, err
 		}
 		encoded, err := json.Marshal(record.Portable())
-		return api.StoredCluster{Storage: identity.ID.String(), Record: encoded, Time: now}, err
+		return api.StoredCluster{Storage: identity.Cluster.String(), Record: encoded, Time: now}, err
 	})
 }
 

@@ -35,7 +35,6 @@ func TestWhichProblemsPutDataAtRisk(t *testing.T) {
 	}{
 		{func(s *survey) { s.loads["w1"] = cluster.Load{WrongStorage: "it is empty"} }, false, "wrong storage: w1 (it is empty)"},
 		{func(s *survey) { s.self, s.storage = "w0", storage.ErrWrongStorage }, false, "wrong storage: w0"},
-		{func(s *survey) { delete(s.loads, "w2"); s.change("w2", func(m *cluster.Member) { m.Storage = 7 }) }, false, "same storage as this worker's: w2"},
 		{func(s *survey) { s.stores[1].State = store.Misplaced }, false, "empty in their whole group: s1"},
 		{func(s *survey) { s.losses.waiting = []string{"acme"} }, false, "their heads: acme"},
 		{func(s *survey) { s.losses.searching = true }, false, "hasn't finished"},

@@ -9,13 +9,11 @@ import (
 
 // judgeIdentities finds the nodes whose directories and storage don't belong together.
 func (s survey) judgeIdentities(f *findings) {
-	var wrong, foreign, stores []string
+	var wrong, stores []string
 	var why string
 	for _, m := range s.view.Workers() {
 		if reason := s.loads[m.Name].WrongStorage; reason != "" {
 			wrong, why = append(wrong, m.Name), reason
-		} else if s.foreign(m.Name) {
-			foreign = append(foreign, m.Name)
 		}
 	}
 	for _, node := range s.stores {
@@ -28,17 +26,13 @@ func (s survey) judgeIdentities(f *findings) {
 	}
 	if len(wrong) > 0 {
 		f.risk("Check --storage, or that the stores have their own directories. The workers keep their logs, and go on once storage is right. "+
-			"If it is gone for good, empty their directories to start afresh. To go on with an old copy, stop every worker, "+
+			"If it is gone for good, found a new cluster with `paddock init`. To go on with an old copy, stop every worker, "+
 			"delete each one's cluster/mark, and start them.",
 			"Workers that serve nothing, since they are on the wrong storage: %s (%s).", names(wrong), why)
 	}
-	if len(foreign) > 0 {
-		f.risk("Read their logs, and check their --storage and --dir. Empty a directory that was never this cluster's.",
-			"Workers whose directories don't belong to the same storage as this worker's: %s.", names(foreign))
-	}
 	if len(stores) > 0 {
-		f.risk("Start them on their own directories. If one store's is lost, empty it.",
-			"Stores whose directories are another cluster's, or empty in their whole group: %s.", names(stores))
+		f.risk("Start them on their own directories.",
+			"Stores whose directories are empty in their whole group: %s.", names(stores))
 	}
 }
 
@@ -50,14 +44,7 @@ func (s survey) judgeEditions(f *findings) {
 		}
 	}
 	if len(others) > 0 {
-		f.risk("Stop them, and start them with this worker's release. The changelog says which upgrades need every worker stopped.",
+		f.risk("Stop them, and start them with this worker's release. The changelog says which upgrades need every node stopped.",
 			"Workers of a release that can't work with this one: %s.", names(others))
 	}
-}
-
-// foreign says whether a running worker can't be asked, since workers of different storage don't talk.
-func (s survey) foreign(worker string) bool {
-	m, _ := s.view.Member(worker)
-	self, _ := s.view.Member(s.self)
-	return m.Up() && !s.answered(worker) && m.Storage != self.Storage
 }

@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/backoff"
+	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
@@ -32,18 +33,22 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 	if err != nil {
 		return api.Token{}, api.Errorf(api.BadRequest, "%v", err)
 	}
+	origin, err := clusterid.Parse(from.Storage)
+	if err != nil {
+		return api.Token{}, api.Errorf(api.BadRequest, "the backup names no cluster: %v", err)
+	}
 	identity, err := read(ctx, func(ctx context.Context) (storage.Identity, error) { return storage.ReadIdentity(ctx, f.Storage) })
 	if err != nil {
 		return api.Token{}, err
 	}
-	if identity.ID.String() == from.Storage {
+	if identity.Cluster == origin {
 		return api.Token{}, errNotNew
 	}
 	used, err := everUsed(ctx, f.Storage)
 	if err != nil {
 		return api.Token{}, err
 	}
-	restored := ring.Restored(from.KeepTokens)
+	restored := ring.Restored(origin, from.KeepTokens)
 	current, untold, err := f.endTokens(ctx, func(r *cluster.Record) error {
 		if r.Restoring == backup { // the latest run says what is kept
 			return onRing(func(now *token.Ring) error {

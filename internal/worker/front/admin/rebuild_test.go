@@ -6,19 +6,15 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/lease"
-	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
+	"paddock/internal/storage/storagetest"
 	"paddock/internal/worker/tenant/provision"
 )
 
 func TestAClusterThatHasHadATenantTakesNoWholeBackup(t *testing.T) {
 	order := api.Rebuild{StoredCluster: api.StoredCluster{Record: []byte("{}")}}
-	heads := memory.New()
-	identity, err := storage.Identify(t.Context(), heads)
-	if err != nil {
-		t.Fatal(err)
-	}
-	order.Storage = identity.ID.String()
+	heads := storagetest.Found(t, memory.New(), storagetest.Cluster)
+	order.Storage = storagetest.Cluster.String()
 	if _, err := (&Fleet{FleetConfig: FleetConfig{Storage: heads}}).BeginRebuild(t.Context(), "id", order); !errors.Is(err, errNotNew) {
 		t.Errorf("a restore into the backup's own storage gave %v", err)
 	}

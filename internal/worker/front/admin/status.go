@@ -192,7 +192,7 @@ func (s survey) judgeWorkers(f *findings) {
 	for _, m := range s.view.Workers() {
 		load, answered := s.loads[m.Name]
 		switch {
-		case load.WrongStorage != "" || s.foreign(m.Name) || m.OtherEdition(): // said already
+		case load.WrongStorage != "" || m.OtherEdition(): // said already
 		case !answered && m.Up():
 			silent = append(silent, m.Name)
 		case !answered:
