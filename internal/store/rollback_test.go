@@ -96,7 +96,7 @@ func TestAMapThatWasReadBeforeTheFirstGroupWentBackIsNotSettled(t *testing.T) {
 func TestAStoreThatMissedAClaimDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, first)
-	usual := r.stores.order(first, quorum.MapName)[0]
+	usual := r.newClient("fresh").stores.order(first, quorum.MapName)[0] // the rig's may take that one for slow
 	r.stop(usual)
 	c := &claimant{Client: r.Client}
 	_, err := c.Claim(t.Context(), quorum.MapName, 1)
