@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,7 +60,7 @@ The last line is always of this form:
 		}
 		return b.withSite(cmd, func(site *bench.Site) error { return b.runPosting(cmd, site, *via, layout, l) })
 	}
-	cmd.AddCommand(b.compare(), b.office(), b.orm(), b.fleet())
+	cmd.AddCommand(b.app(), b.compare(), b.office(), b.fleet(), newRelayCommand())
 	cmd.AddCommand(b.scenarios()...)
 	root.AddCommand(cmd)
 }
@@ -83,9 +84,18 @@ func addViaFlag(cmd *cobra.Command, via bench.Via) *bench.Via {
 	return &via
 }
 
+func addSchemaFlag(cmd *cobra.Command, layout *ledger.Layout) {
+	cmd.Flags().Var(layout, "schema", "plain: the ledger's 3 tables; pristine: 60; migrated: the same after 20 migrations, with statistics and FTS5; "+
+		"custom: and with columns of each tenant's own")
+}
+
+// ballast keeps a generator's small heap from being collected many times a second. It is never touched.
+var ballast []byte
+
 // becomeGenerator prepares this process to make load, and returns the log for its progress.
 func becomeGenerator(cmd *cobra.Command) *log.Logger {
 	debug.SetGCPercent(400) // its collections delay requests, which counts against the cluster
+	ballast = slices.Grow(ballast, 32<<20)
 	fsutil.GrowFileTable()
 	return log.New(cmd.ErrOrStderr(), "", log.Ltime)
 }

@@ -23,7 +23,7 @@ Each machine runs one shard with the same flags. Numbers are for all shards toge
   paddock bench fleet run --shard 0/8 --start 1799150400 --out shard-0.json.gz
   paddock bench fleet merge shard-*.json.gz --every 10 --fault kill:120:30:worker-7`,
 	}
-	return group(cmd, b.fleetCreate(), b.fleetRun(), b.fleetMerge())
+	return group(cmd, b.fleetCreate(), b.fleetRun(), b.fleetApp(), b.fleetMerge())
 }
 
 // shardCommand completes cmd with the work of one shard.
@@ -78,28 +78,82 @@ func (b *benchFlags) fleetRun() *cobra.Command {
 	flags.IntVar(&p.CrowdSize, "crowd-size", 8000, "how many")
 	flags.Float64Var(&p.CrowdRate, "crowd-rate", 1000, "their commits a second, in all")
 	via := addViaFlag(cmd, bench.ViaKeyed)
-	unix := flags.Int64("start", 0, "the Unix `time` at which all shards start; leave them time to open their tenants (default when ready)")
-	out := flags.String("out", "", "save the result in this `file`, for merge")
+	run := addRunFlags(cmd)
 	return b.shardCommand(cmd, func(site *bench.Site, shard fleet.Shard) error {
-		var start time.Time
-		if *unix != 0 {
-			start = time.Unix(*unix, 0)
-		} else if shard.Count > 1 {
-			return errors.New("several shards need a common --start, such as $(($(date +%s) + 60))")
-		}
-		p.Via = *via
-		result, err := fleet.Run(cmd.Context(), site, shard, p, start, func(r fleet.Result) error {
-			if *out == "" {
-				return nil
-			}
-			return r.WriteFile(*out)
-		})
-		if result.Recording == nil {
+		start, err := run.start(shard)
+		if err != nil {
 			return err
 		}
-		report := result.Report(fleet.View{})
-		return errors.Join(err, b.print(cmd, report, report.Print))
+		p.Via = *via
+		result, err := fleet.Run(cmd.Context(), site, shard, p, start, run.save)
+		return errors.Join(err, b.printShard(cmd, result))
 	})
+}
+
+func (b *benchFlags) fleetApp() *cobra.Command {
+	var a fleet.App
+	cmd := &cobra.Command{Use: "app", Short: "Send this shard's part of an application's traffic through proxies on this machine, and save its result"}
+	addAppFlags(cmd, &a.Population, &a.Habits, 400_000)
+	flags := cmd.Flags()
+	flags.Float64Var(&a.Commits, "commits", 150_000, "commits a second in all, each with seven reads")
+	flags.DurationVar(&a.Duration, "duration", 10*time.Minute, "how long to run")
+	flags.DurationVar(&a.Ramp, "ramp", 0, "raise the traffic over this first part of the run")
+	create := flags.Bool("create", false, "only create the tenants, so that a later run is ready soon")
+	run := addRunFlags(cmd)
+	return b.shardCommand(cmd, func(site *bench.Site, shard fleet.Shard) error {
+		if err := a.Validate(shard); err != nil {
+			return err
+		}
+		return site.Deploy(cmd.Context(), b.own.Cluster.Binary, func(d *bench.Deployment) error {
+			if *create {
+				_, _, err := a.Create(cmd.Context(), d, shard)
+				return err
+			}
+			start, err := run.start(shard)
+			if err != nil {
+				return err
+			}
+			result, err := a.Run(cmd.Context(), d, shard, start, run.save)
+			return errors.Join(err, b.printShard(cmd, result))
+		})
+	})
+}
+
+// runFlags say when a shard starts, and where its result goes.
+type runFlags struct {
+	unix int64
+	out  string
+}
+
+func addRunFlags(cmd *cobra.Command) *runFlags {
+	r := &runFlags{}
+	cmd.Flags().Int64Var(&r.unix, "start", 0, "the Unix `time` at which all shards start; leave them time to open their tenants (default when ready)")
+	cmd.Flags().StringVar(&r.out, "out", "", "save the result in this `file`, for merge")
+	return r
+}
+
+func (r *runFlags) start(shard fleet.Shard) (start time.Time, err error) {
+	if r.unix != 0 {
+		start = time.Unix(r.unix, 0)
+	} else if shard.Count > 1 {
+		err = errors.New("several shards need a common --start, such as $(($(date +%s) + 60))")
+	}
+	return start, err
+}
+
+func (r *runFlags) save(result fleet.Result) error {
+	if r.out == "" {
+		return nil
+	}
+	return result.WriteFile(r.out)
+}
+
+func (b *benchFlags) printShard(cmd *cobra.Command, result fleet.Result) error {
+	if result.Recording == nil {
+		return nil
+	}
+	report := result.Report(fleet.View{})
+	return b.print(cmd, report, report.Print)
 }
 
 func (b *benchFlags) fleetMerge() *cobra.Command {

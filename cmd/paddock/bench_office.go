@@ -34,9 +34,6 @@ func (b *benchFlags) office() *cobra.Command {
 	flags.Int64SliceVar(&config.SizesMB, "sizes-mb", []int64{1, 1000}, "the sizes of tenant")
 	flags.IntVar(&config.Scale, "scale", 1, "make bank feeds, reports and the 100 MB transaction so many times as large")
 	flags.DurationVar(&config.Each, "each", 2*time.Second, "repeat each kind of request for this long, or 200 times")
-	flags.IntVar(&config.Mix.Tenants, "tenants", 2000, "tenants in the mixed run, with Zipf traffic; 0 skips it")
-	flags.Float64Var(&config.Mix.Rate, "rate", 5000, "requests a second in the mixed run")
-	flags.DurationVar(&config.Mix.Duration, "duration", 30*time.Second, "how long the mixed run lasts")
 	addPostgresFlags(cmd, &config.Postgres)
 	return cmd
 }

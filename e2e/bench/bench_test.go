@@ -2,13 +2,17 @@
 package bench
 
 import (
-	"bytes"
-	"os"
+	"encoding/json"
+	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/devcluster/devtest"
+	"paddock/internal/lab/bench/app"
 	"paddock/internal/lab/bench/postgres"
+	"paddock/internal/lab/zones"
 )
 
 func TestMain(m *testing.M) {
@@ -23,12 +27,11 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 	t.Parallel()
 	const clean = `(?s)failed requests +≤ 0 +0\n.*books +ok +ok\n`
 	for command, pattern := range map[string]string{
-		"stampede --runs 1 --tenants 100 --large-mb 2":                                              clean,
-		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill":                             clean,
-		"orm --modes concurrent --duration 1s --rate 0":                                             `concurrent +20 clients(?s).*books=ok`,
-		"moves --runs 1 --moves 2":                                                                  clean,
-		"restart --runs 1 --tenants 50 --rate 100":                                                  clean,
-		"office --engines sqlite,paddock --sizes-mb 1 --each 0 --tenants 5 --rate 50 --duration 1s": `(?s)bank feed.*mixed, on Paddock`,
+		"stampede --runs 1 --tenants 100 --large-mb 2":                  clean,
+		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill": clean,
+		"moves --runs 1 --moves 2":                                      clean,
+		"restart --runs 1 --tenants 50 --rate 100":                      clean,
+		"office --engines sqlite,paddock --sizes-mb 1 --each 0":         `bank feed`,
 	} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
@@ -41,12 +44,42 @@ func TestBenchmarksRunOnPostgreSQL(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	devtest.Need(t, "PostgreSQL's programs on PATH", postgres.Config{}.Check())
-	plot := filepath.Join(t.TempDir(), "plot.svg")
-	const small = " --postgres-wal-mb 32"
-	term := devtest.Terminal{T: t, Dir: t.TempDir()}
-	term.Prints(`books +ok +ok\n`, "bench compare --systems postgres,any --runs 1 --tenants 20 --settle 0s --peak 1s --step 1s"+small, "--plot", plot)
-	if svg, err := os.ReadFile(plot); !bytes.Contains(svg, []byte("<polyline")) {
-		t.Errorf("the plot is %q (%v)", svg, err)
+	devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(`(?s)postgres.*bank feed`, "bench office --engines postgres --sizes-mb 1 --each 0 --postgres-wal-mb 32")
+}
+
+const smallApp = " --tenants 12 --large-mb 1 --warmup 0s --duration 1s --clients 4"
+
+func TestTheApplicationRunsInZonesOnBothSystems(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	nodeDir, err := filepath.Abs("../../clients/bench")
+	devtest.Need(t, "npm ci in clients/bench", errors.Join(err, app.CheckNode(nodeDir)))
+	devtest.Need(t, "PostgreSQL's programs on PATH", postgres.Config{}.Check())
+	_, release, err := zones.Create()
+	devtest.Need(t, "root", err)
+	release()
+	out := devtest.Terminal{T: t, Dir: t.TempDir()}.Prints("", "bench compare --json --runs 1 --zones 4ms --postgres-wal-mb 32 --postgres-conns 6"+smallApp,
+		"--node-dir", nodeDir, "node:orm", "drizzle:orm", "mix")
+	var reports []app.Report
+	_, list, _ := strings.Cut(out, "[\n") // after the progress
+	if err := json.NewDecoder(strings.NewReader("[" + list)).Decode(&reports); err != nil || len(reports) != 2 {
+		t.Fatalf("%v in %s", err, out)
 	}
-	term.Prints(`(?s)postgres.*bank feed`, "bench office --engines postgres --sizes-mb 1 --each 0 --tenants 0"+small)
+	for _, r := range reports {
+		mix := r.Loads[2]
+		if r.Books != "ok" || len(mix.Errors) > 0 || mix.Reads.Succeeded == 0 || mix.CPUPerRequest == 0 || mix.RoundTrip.P50 < 2 || mix.Commits.P50 < 2 {
+			t.Errorf("%+v", r)
+		}
+	}
+}
+
+func TestTheApplicationRunsOnAClusterThatHasItsTenants(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{})
+	term := devtest.Terminal{T: t, Dir: t.TempDir()}
+	term.Prints(`(?s)of which proxy.*of which worker.*failed +0 +0 +0\nbooks=ok\n`, "bench app --concurrent mix point@50 posting"+smallApp, "--cluster", c.Dir)
+	term.Prints("", "bench fleet app --shard 1/2 --tenants 14 --large-mb 1 --create", "--cluster", c.Dir)
+	term.Prints("", "bench fleet app --tenants 14 --large-mb 1 --commits 30 --duration 2s --out shard.gz", "--cluster", c.Dir)
+	term.Prints(`(?s)\norm +[1-9]\d* +0 .*requests a second took.*errors=0 books=ok\n`, "bench fleet merge shard.gz")
 }

@@ -15,8 +15,8 @@ func TestBodiesAreThoseOfTheStockClient(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ours := appendPosting(nil, ledger.Posting{Ref: "REF", Memo: "MEMO", PostedAt: 1800000000, Debit: 3, Credit: 7, Amount: 250})
-	ours = append(appendRead(append(ours, '\n'), 3), '\n')
+	ours := appendBatch(nil, ledger.Posting{Ref: "REF", Memo: "MEMO", PostedAt: 1800000000, Debit: 3, Credit: 7, Amount: 250}.Statements())
+	ours = append(appendExecute(append(ours, '\n'), client.SQL(ledger.ReadBalance, int64(3))), '\n')
 	if string(ours) != string(recorded) {
 		t.Fatalf("ours:\n%s\nrecorded:\n%s", ours, recorded)
 	}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"paddock/internal/clients/picker"
+	"paddock/internal/base/rawconn"
 )
 
 const (
@@ -27,10 +27,9 @@ const (
 
 var errNotSent = errors.New("got no connection")
 
-// A connPool holds a bounded number of HTTP connections to one worker. Unlike a library's client,
+// A connPool holds a bounded number of HTTP connections to one worker or proxy. Unlike a library's client,
 // it writes the headers exactly as Node's fetch does, and never sends a request again by itself.
 type connPool struct {
-	worker        *picker.Worker
 	host, address string
 	dial          func(ctx context.Context, network, address string) (net.Conn, error)
 	inUse         chan struct{} // holds a token for each
@@ -48,14 +47,14 @@ type conn struct {
 	used    time.Time
 }
 
-func newConnPool(w *picker.Worker, config *tls.Config, size int) (*connPool, error) {
-	u, err := url.Parse(w.URL)
+func newConnPool(to string, config *tls.Config, size int) (*connPool, error) {
+	u, err := url.Parse(to)
 	if err != nil {
 		return nil, err
 	}
 	dialer := &net.Dialer{Timeout: answerWithin, KeepAlive: -1}
 	p := &connPool{
-		worker: w, host: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)),
+		host: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)),
 		dial: dialer.DialContext, inUse: make(chan struct{}, size),
 	}
 	if u.Scheme == "https" {
@@ -65,9 +64,8 @@ func newConnPool(w *picker.Worker, config *tls.Config, size int) (*connPool, err
 }
 
 // exchange sends one pipeline request, once a connection is free, and reads its answer.
-func (p *connPool) exchange(t *Tenant, headers string, body []byte, answer *fasthttp.Response) error {
-	ctx, watch := p.worker.Watch(context.Background(), nil, picker.Times{Sent: time.Now()})
-	defer watch.Stop()
+// It gives up when ctx ends.
+func (p *connPool) exchange(ctx context.Context, t *Tenant, headers string, body []byte, answer *fasthttp.Response) error {
 	select {
 	case p.inUse <- struct{}{}:
 		defer func() { <-p.inUse }()
@@ -123,6 +121,7 @@ func (p *connPool) take(ctx context.Context) (*conn, error) {
 		p.dialError, p.dialed = err, time.Now()
 		return nil, err
 	}
+	socket = rawconn.Wrap(socket)
 	return &conn{Conn: socket, answers: bufio.NewReader(socket)}, nil
 }
 

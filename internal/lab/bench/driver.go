@@ -104,14 +104,21 @@ func RandomAccount() int64 { return 1 + rand.Int64N(ledger.Accounts) }
 
 // outcome files a request under the writer that the tenant had before, and notes the one it has now.
 func (t *Tenant) outcome(err error, before, now string) load.Outcome {
-	if now != "" && now != before {
-		if old := t.writer.Swap(&now); old != nil && *old != now {
-			t.moves.Add(1)
-		}
+	if now != before {
+		t.noteWriter([]byte(now))
 	}
 	o := Failure(err)
 	o.Writer = cmp.Or(before, now)
 	return o
+}
+
+func (t *Tenant) noteWriter(name []byte) {
+	if len(name) == 0 || string(name) == t.Writer() {
+		return
+	}
+	if old := t.writer.Swap(new(string(name))); old != nil && *old != string(name) {
+		t.moves.Add(1)
+	}
 }
 
 // direct is the Go client.

@@ -21,7 +21,7 @@ type Traffic struct {
 	HotShare float64 // of all postings
 }
 
-// Posting is the traffic of every comparison.
+// Posting is the usual traffic of the posting.
 var Posting = Traffic{Tenants: 8000, Hot: 8, HotShare: 0.3}
 
 // Pick returns the number of the tenant that gets the next posting.
@@ -59,7 +59,7 @@ func (l Load) Validate() error {
 	return nil
 }
 
-// A System is a database that takes postings: Paddock, or what it is compared with.
+// A System is a cluster's tenants, ready to take postings.
 type System struct {
 	Post  func(ctx context.Context, tenant int) load.Outcome
 	CPU   func(context.Context) (time.Duration, error) // used so far, by all its processes

@@ -96,9 +96,7 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 			l.Cluster.Prepare(n)
 		}
 	}
-	config.Exited = func(n *devcluster.Node, how string) {
-		l.Log.Printf("%s ended by itself (%s):\n%s", n.Name, how, n.LogTail(30))
-	}
+	config.Exited = l.logExit
 	l.Log.Printf("starting a cluster in %s", dir)
 	local, err := devcluster.Start(ctx, config)
 	if err != nil {
@@ -113,6 +111,10 @@ func (l Lab) start(ctx context.Context) (*Site, error) {
 		return nil, errors.Join(err, site.Close())
 	}
 	return site, nil
+}
+
+func (l Lab) logExit(n *devcluster.Node, how string) {
+	l.Log.Printf("%s ended by itself (%s):\n%s", n.Name, how, n.LogTail(30))
 }
 
 // Avoid keeps administration calls, and drivers that are made later, from entering through a worker.

@@ -17,6 +17,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/clients/picker"
+	"paddock/internal/lab/ledger"
 	"paddock/internal/lab/load"
 )
 
@@ -37,7 +38,7 @@ func newStock(config client.Config, via Via) (*stock, error) {
 	var urls []string
 	for _, url := range config.URLs {
 		worker := s.workers.Worker(url)
-		pool, err := newConnPool(worker, config.TLS, config.MaxConns)
+		pool, err := newConnPool(worker.URL, config.TLS, config.MaxConns)
 		if err != nil {
 			return nil, err
 		}
@@ -60,14 +61,14 @@ func (s *stock) Post(ctx context.Context, t *Tenant) load.Outcome {
 	body := bytebufferpool.Get()
 	defer bytebufferpool.Put(body)
 	p := t.Book.Next()
-	body.B = appendPosting(body.B, p)
+	body.B = appendBatch(body.B, p.Statements())
 	o := s.send(ctx, t, body.B, checkPosting)
 	t.Book.Settle(p, Fate(o.Err))
 	return o
 }
 
 func (s *stock) Read(ctx context.Context, t *Tenant) load.Outcome {
-	return s.send(ctx, t, appendRead(nil, RandomAccount()), checkRead)
+	return s.send(ctx, t, appendExecute(nil, client.SQL(ledger.ReadBalance, RandomAccount())), checkRead)
 }
 
 // send delivers one pipeline, and passes a successful answer to check.
@@ -85,7 +86,9 @@ func (s *stock) send(ctx context.Context, t *Tenant, body []byte, check func([]b
 	inDoubt := false
 	for backoff := 5 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
 		worker := s.pick()
-		err := s.pools[worker].exchange(t, keyHeaders, body, answer)
+		watched, watch := worker.Watch(context.Background(), nil, picker.Times{Sent: time.Now()})
+		err := s.pools[worker].exchange(watched, t, keyHeaders, body, answer)
+		watch.Stop()
 		if err == nil {
 			worker.Answered()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -34,6 +35,9 @@ type Tenant struct {
 	writer atomic.Pointer[string] // as of its latest answer
 	moves  atomic.Int64
 }
+
+// Token returns the tenant's own.
+func (t *Tenant) Token() string { return t.token }
 
 // Moves returns how often an answer came from another writer than the one before.
 func (t *Tenant) Moves() int64 { return t.moves.Load() }
@@ -96,23 +100,9 @@ func (s *Site) Template(ctx context.Context, size int64, extra string) (Template
 	if err != nil || slices.ContainsFunc(stored, func(other api.Template) bool { return other.Name == t.Name }) {
 		return t, err
 	}
-	dir, err := os.MkdirTemp("", "paddock-ledger-")
-	if err != nil {
-		return t, err
-	}
-	defer os.RemoveAll(dir)
-	s.Log.Printf("making a ledger of %d MB", size/1e6)
-	path := filepath.Join(dir, "ledger.db")
-	if err := ledger.WriteFile(path, size, extra); err != nil {
-		return t, err
-	}
-	return t, ensure(func() error {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		_, err = s.Admin.PutTemplate(ctx, t.Name, file)
+	s.Log.Printf("making a ledger of %.1f MB", float64(size)/1e6)
+	return t, upload(size, extra, func(file io.Reader) error {
+		_, err := s.Admin.PutTemplate(ctx, t.Name, file)
 		return err
 	})
 }
@@ -122,6 +112,38 @@ func (s *Site) Create(ctx context.Context, name string, from Template) error {
 	return ensure(func() error {
 		_, err := s.Admin.CreateTenantFrom(ctx, name, from.Name)
 		return err
+	})
+}
+
+// Import creates a tenant from a ledger file of about size bytes, changed by the extra SQL, unless it exists.
+func (s *Site) Import(ctx context.Context, name string, size int64, extra string) error {
+	if _, err := s.Admin.ShowTenant(ctx, name); err == nil {
+		return nil
+	}
+	return upload(size, extra, func(file io.Reader) error {
+		_, err := s.Admin.ImportTenant(ctx, name, file)
+		return err
+	})
+}
+
+// upload makes a ledger file, and has it sent until it is stored.
+func upload(size int64, extra string, send func(io.Reader) error) error {
+	dir, err := os.MkdirTemp("", "paddock-ledger-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "ledger.db")
+	if err := ledger.WriteFile(path, size, extra); err != nil {
+		return err
+	}
+	return ensure(func() error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return send(file)
 	})
 }
 

@@ -31,7 +31,8 @@ type Book struct {
 
 	mu     sync.Mutex
 	next   uint32
-	others map[uint32]Fate // those that were not acknowledged
+	others map[uint32]Fate     // those that were not acknowledged
+	flows  *[Accounts + 1]flow // nil until [Book.Resume]
 }
 
 // NewBook returns a Book for the tenant with the given number, which no other tenant may share.
@@ -43,17 +44,18 @@ func NewBook(number int, history int64) *Book {
 // Next returns a new posting. Pass it to Settle once it is answered.
 func (b *Book) Next() Posting {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	seq := b.next
 	b.next++
 	if b.others == nil {
 		b.others = map[uint32]Fate{}
 	}
 	b.others[seq] = Unknown
-	b.mu.Unlock()
 
 	ref := string(appendPadded([]byte(b.prefix), uint64(seq), 10, refLength-prefixEnd))
 	p := Posting{Ref: ref, Memo: memo(ref), PostedAt: time.Now().Unix(), seq: seq}
 	p.Debit, p.Credit, p.Amount = transfer(ref)
+	b.move(p, func(f *flow) *sums { return &f.sent })
 	return p
 }
 
@@ -63,7 +65,11 @@ func (b *Book) Settle(p Posting, fate Fate) {
 	defer b.mu.Unlock()
 	if fate == Acknowledged {
 		delete(b.others, p.seq)
+		b.move(p, func(f *flow) *sums { return &f.acknowledged })
 	} else {
 		b.others[p.seq] = fate
+	}
+	if fate == Refused {
+		b.move(p, func(f *flow) *sums { return &f.refused })
 	}
 }

@@ -51,7 +51,8 @@ CREATE TABLE attachments(KEY, name TEXT NOT NULL, content BYTEA NOT NULL);
 // Each document has a table of its own and one of its lines. Each list has one table.
 var (
 	firstDocuments = strings.Fields(`quote order delivery bill credit_note expense payslip statement budget stock_count purchase_order receipt timesheet tax_return`)
-	firstLists     = strings.Fields(`currency tax_rate payment_term product warehouse project department employee bank role
+	// Lists are the first release's, without the "_list" that ends their tables' names.
+	Lists = strings.Fields(`currency tax_rate payment_term product warehouse project department employee bank role
 		member period journal category unit price_list template setting`)
 )
 
@@ -73,7 +74,7 @@ func firstRelease() string {
 	for _, name := range firstDocuments {
 		sql.WriteString(document(name))
 	}
-	for _, name := range firstLists {
+	for _, name := range Lists {
 		sql.WriteString(list(name))
 	}
 	return sql.String()
@@ -128,15 +129,11 @@ func (l *Layout) Template() string {
 	return ""
 }
 
-// Postgres returns the SQL that gives PostgreSQL's shared ledger the same tables. They have no columns
-// for single tenants.
-func (l *Layout) Postgres() string {
-	if *l == Plain {
-		return ""
-	}
+// PostgresTables returns the SQL that adds the other tables, with all migrations, to a ledger that
+// tenants share in PostgreSQL.
+func PostgresTables() string {
 	sql := forPostgres.Replace(firstRelease() + strings.Join(migrations, "\n"))
-	return reference.ReplaceAllString(sql, "$1 BIGINT$2, FOREIGN KEY (tenant, $1) REFERENCES $3") +
-		"CREATE INDEX search ON contacts USING gin (to_tsvector('simple', name));"
+	return reference.ReplaceAllString(sql, "$1 BIGINT$2, FOREIGN KEY (tenant, $1) REFERENCES $3")
 }
 
 // Lived counts a row if the tenant has run [Layout.Life].
@@ -154,9 +151,7 @@ INSERT INTO contacts(name) SELECT 'Customer ' || i || ' of tenant%d' FROM n;
 WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
 INSERT INTO invoices(contact_id, number, issued_at, status) SELECT 1 + i %% %[2]d, 'INV-' || i, 86400 * i, iif(i %% %[5]d, 'paid', 'sent') FROM n;`,
 		History(2*random.Int64N(50)), contacts, number, 1+random.IntN(1+random.IntN(400)), 1+random.IntN(20))
-	for _, migration := range migrations {
-		fmt.Fprintf(&sql, "\nINSERT INTO attachments(name, content) VALUES ('scan', zeroblob(%d));\n%s", random.IntN(10_000), forSQLite.Replace(migration))
-	}
+	sql.WriteString(Migrate(random, len(migrations)))
 	if *l == Custom {
 		for _, table := range []string{"entries", "contacts"} {
 			fmt.Fprintf(&sql, "\nALTER TABLE %s ADD COLUMN field_%d_%x TEXT;", table, number, random.Uint32())
@@ -167,6 +162,18 @@ CREATE VIRTUAL TABLE search USING fts5(name);
 INSERT INTO search(rowid, name) SELECT id, name FROM contacts;
 ANALYZE;
 COMMIT;`)
+	return sql.String()
+}
+
+// Migrations returns how many migrations there are.
+func Migrations() int { return len(migrations) }
+
+// Migrate returns SQL that takes the first n migrations, and stores a file of random size before each.
+func Migrate(random *rand.Rand, n int) string {
+	var sql strings.Builder
+	for _, migration := range migrations[:n] {
+		fmt.Fprintf(&sql, "\nINSERT INTO attachments(name, content) VALUES ('scan', zeroblob(%d));\n%s", random.IntN(10_000), forSQLite.Replace(migration))
+	}
 	return sql.String()
 }
 

@@ -29,6 +29,9 @@ var unsent = Outcome{Err: errors.New("the run ended before the request could be 
 // A Request sends one request and waits for its answer. It must end within a bounded time.
 type Request func() Outcome
 
+// An Act sends any number of requests, and passes each to [Generator.Record]. It too must end within a bounded time.
+type Act func(due time.Time)
+
 // A Generator runs streams of requests, each under a class name, until it is stopped.
 type Generator struct {
 	// Ramp is how long the rates of [Generator.Open] take to rise to the full. Set it before any stream starts.
@@ -36,7 +39,10 @@ type Generator struct {
 	// Outstanding bounds one stream's requests under way, and so its connections. Requests beyond it are
 	// sent late, and their waits include that. Change it before any stream starts.
 	Outstanding int
+	// Seed decides when the requests of open loops are due. Change it before any stream starts.
+	Seed uint64
 
+	streams atomic.Uint64
 	start   time.Time
 	stopped atomic.Pointer[time.Time]
 	running sync.WaitGroup
@@ -48,15 +54,20 @@ type Generator struct {
 // New returns a Generator whose second 0 begins at start. Streams wait for that time.
 func New(start time.Time) *Generator {
 	now := time.Now()
-	return &Generator{Outstanding: maxInFlight, start: now.Add(start.Sub(now))} // on the monotonic clock
+	return &Generator{Outstanding: maxInFlight, Seed: rand.Uint64(), start: now.Add(start.Sub(now))} // on the monotonic clock
 }
 
 // Closed starts clients that each send a request as soon as their last one is answered.
 func (g *Generator) Closed(class string, clients int, request Request) {
+	g.ClosedActs(clients, g.recorded(class, request))
+}
+
+// ClosedActs is [Generator.Closed] for acts.
+func (g *Generator) ClosedActs(clients int, act Act) {
 	for range clients {
 		g.running.Go(func() {
 			for g.waitUntil(g.start) {
-				g.send(class, time.Now(), request)
+				act(time.Now())
 			}
 		})
 	}
@@ -64,12 +75,18 @@ func (g *Generator) Closed(class string, clients int, request Request) {
 
 // Open starts requests that arrive at random, rate a second on average, however they are answered.
 func (g *Generator) Open(class string, rate float64, request Request) {
+	g.OpenActs(class, rate, g.recorded(class, request))
+}
+
+// OpenActs is [Generator.Open] for acts. One that could never be started counts as a failure of the class.
+func (g *Generator) OpenActs(class string, rate float64, act Act) {
 	if rate <= 0 {
 		return
 	}
+	random := rand.New(rand.NewPCG(g.Seed, g.streams.Add(1)))
 	g.running.Go(func() {
-		g.dispatch(class, func() (time.Duration, Request) {
-			return time.Duration(rand.ExpFloat64() / (rate * g.level()) * float64(time.Second)), request
+		g.dispatch(class, func() (time.Duration, Act) {
+			return time.Duration(random.ExpFloat64() / (rate * g.level()) * float64(time.Second)), act
 		})
 	})
 }
@@ -88,26 +105,26 @@ func (g *Generator) Each(class string, n int, gap time.Duration, request func(i 
 	done, next := make(chan struct{}), 0
 	g.running.Go(func() {
 		defer close(done)
-		g.dispatch(class, func() (time.Duration, Request) {
+		g.dispatch(class, func() (time.Duration, Act) {
 			i := next
 			next++
 			if i == n {
 				return 0, nil
 			}
-			return gap, func() Outcome { return request(i) }
+			return gap, func(due time.Time) { g.Record(class, due, request(i)) }
 		})
 	})
 	return done
 }
 
-// dispatch sends the requests that next returns, each a gap after the last, until one is nil.
-func (g *Generator) dispatch(class string, next func() (time.Duration, Request)) {
+// dispatch starts the acts that next returns, each a gap after the last, until one is nil.
+func (g *Generator) dispatch(class string, next func() (time.Duration, Act)) {
 	inFlight := make(chan struct{}, g.Outstanding)
 	var sending sync.WaitGroup
 	defer sending.Wait()
 
 	due := g.start.Add(max(time.Since(g.start), 0))
-	for gap, request := next(); request != nil; gap, request = next() {
+	for gap, act := next(); act != nil; gap, act = next() {
 		due = due.Add(gap)
 		if !g.waitUntil(due) {
 			late := g.stopped.Load().Sub(due)
@@ -115,14 +132,14 @@ func (g *Generator) dispatch(class string, next func() (time.Duration, Request))
 				return
 			}
 			if late > time.Second {
-				g.record(class, due, unsent)
+				g.Record(class, due, unsent)
 				continue
 			}
 		}
 		inFlight <- struct{}{}
 		at := due
 		sending.Go(func() {
-			g.send(class, at, request)
+			act(at)
 			<-inFlight
 		})
 	}
@@ -142,11 +159,12 @@ func (g *Generator) waitUntil(t time.Time) bool {
 	return false
 }
 
-func (g *Generator) send(class string, due time.Time, request Request) {
-	g.record(class, due, request())
+func (g *Generator) recorded(class string, request Request) Act {
+	return func(due time.Time) { g.Record(class, due, request()) }
 }
 
-func (g *Generator) record(class string, due time.Time, o Outcome) {
+// Record files a request that has just ended.
+func (g *Generator) Record(class string, due time.Time, o Outcome) {
 	wait := time.Since(due)
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -12,10 +12,11 @@ import (
 	"strings"
 
 	"paddock/internal/lab/bench"
+	"paddock/internal/lab/bench/app"
 	"paddock/internal/lab/load"
 )
 
-var commitClasses = []string{"crowd", "hot", "post", "wake"}
+var commitClasses = []string{"crowd", "hot", "post", "wake", app.Commits, app.Transactions}
 
 // A Fault is something that was done to the cluster during a run.
 type Fault struct {
@@ -40,13 +41,22 @@ func ParseFault(text string) (f Fault, err error) {
 type Report struct {
 	bench.Figures                        // of all commits
 	Classes       map[string]bench.Waits `json:"classes"`
-	Cores         float64                `json:"cores"` // in use, over all nodes
+	Cores         float64                `json:"cores"` // in use, over all nodes and the shards' own proxies
+	App           AppReport              `json:"app,omitzero"`
 	Faults        []FaultReport          `json:"faults,omitempty"`
 	Timeline      []Moment               `json:"timeline,omitempty"`
 	Shards        int                    `json:"shards"`
 	Of            int                    `json:"of"`
 	LateS         float64                `json:"late_s"`
 	Books         string                 `json:"books"`
+}
+
+// An AppReport says what a request of the application's traffic took, in microseconds of CPU.
+type AppReport struct {
+	RequestsPerS float64 `json:"requests_per_s"`
+	CPU          float64 `json:"cpu_us_per_request"` // the proxies' included
+	ProxyCPU     float64 `json:"proxy_cpu_us_per_request"`
+	GeneratorCPU float64 `json:"generator_cpu_us_per_request"`
 }
 
 // A FaultReport sets the requests whose writer or entry a fault hit against all the others.
@@ -78,7 +88,11 @@ func (r Result) Report(v View) Report {
 	report := Report{Classes: map[string]bench.Waits{}, Shards: len(r.Shards), Of: r.Of, LateS: r.LateS, Books: r.Books}
 	report.Waits, report.Errors = bench.Summarize(commits), r.Recording.Errors
 	report.CommitsPerS = float64(commits.Finished) / float64(max(to-from, 1))
-	report.Cores = r.cores(from, to)
+	requests, proxies, generators := r.ownRates(from, to)
+	report.Cores = r.cores(from, to) + proxies
+	if requests > 0 {
+		report.App = AppReport{requests, 1e6 * report.Cores / requests, 1e6 * proxies / requests, 1e6 * generators / requests}
+	}
 	report.CPUMicroseconds = 1e6 * report.Cores / max(report.CommitsPerS, 1)
 	for class := range r.Recording.Classes {
 		report.Classes[class] = bench.Summarize(r.Recording.Window(from, to, class))
@@ -101,6 +115,17 @@ func (r Result) cores(from, to int) float64 {
 		}
 	}
 	return used / max(elapsed, 1)
+}
+
+// ownRates returns the requests a second of all shards together, and the cores that their proxies and they used.
+func (r Result) ownRates(from, to int) (requests, proxies, generators float64) {
+	for _, sample := range r.Own {
+		if overlap := min(sample.To, to) - max(sample.From, from); overlap > 0 {
+			weight := float64(overlap) / float64((sample.To-sample.From)*(to-from))
+			requests, proxies, generators = requests+weight*float64(sample.Requests), proxies+weight*sample.Proxies, generators+weight*sample.Generator
+		}
+	}
+	return requests, proxies, generators
 }
 
 func (r Result) reportFault(f Fault) FaultReport {
@@ -147,6 +172,10 @@ func (r Report) Print(w io.Writer) {
 	bench.PrintErrors(w, r.Errors)
 	if r.LateS > 0 {
 		fmt.Fprintf(w, "A shard began %.0f s late.\n", r.LateS)
+	}
+	if a := r.App; a.RequestsPerS > 0 {
+		fmt.Fprintf(w, "%.0f requests a second took %.0f µs of CPU each, of which the proxies %.0f. The generators took another %.0f.\n",
+			a.RequestsPerS, a.CPU, a.ProxyCPU, a.GeneratorCPU)
 	}
 	fmt.Fprintf(w, "%d of %d shards. All nodes used %.1f cores.\n%s books=%s\n", r.Shards, r.Of, r.Cores, r.Figures, r.Books)
 }

@@ -29,6 +29,7 @@ type Result struct {
 	LateS     float64           `json:"late_s"`  // how long after Start a shard was ready
 	Workers   map[string]string `json:"workers"` // their names, by URL
 	CPU       []CPUSample       `json:"cpu"`
+	Own       []OwnSample       `json:"own,omitempty"` // only of the application's traffic
 	Books     string            `json:"books"`
 	Recording *load.Recording   `json:"recording"`
 }
@@ -40,10 +41,24 @@ type CPUSample struct {
 	Seconds float64 `json:"cpu_seconds"`
 }
 
-func newResult(ctx context.Context, site *bench.Site, shard Shard, p Profile) (Result, error) {
+// Own is what a shard knows of itself: its requests that were answered, and CPU in seconds.
+type Own struct {
+	Requests  int64   `json:"requests"`
+	Proxies   float64 `json:"proxies_cpu_seconds"`
+	Generator float64 `json:"generator_cpu_seconds"`
+}
+
+// An OwnSample is what one shard added between two seconds of the run.
+type OwnSample struct {
+	From int `json:"from"`
+	To   int `json:"to"`
+	Own
+}
+
+func newResult(ctx context.Context, site *bench.Site, shard Shard, d time.Duration) (Result, error) {
 	r := Result{
 		Version: resultVersion, Shards: []int{shard.Index}, Of: shard.Count,
-		Seconds: bench.Seconds(p.Duration), Workers: map[string]string{}, Books: "unchecked",
+		Seconds: bench.Seconds(d), Workers: map[string]string{}, Books: "unchecked",
 	}
 	nodes, err := site.Admin.Nodes(ctx)
 	for _, n := range nodes {
@@ -54,15 +69,48 @@ func newResult(ctx context.Context, site *bench.Site, shard Shard, p Profile) (R
 	return r, err
 }
 
-// watch returns when the run is over. Meanwhile it logs how it goes, and samples the nodes' CPU if asked.
-func (r *Result) watch(ctx context.Context, g *load.Generator, site *bench.Site, sampleCPU bool) {
+// begin returns a generator that starts at start, or now if that is zero.
+func (r *Result) begin(site *bench.Site, start time.Time) *load.Generator {
+	r.Start = start
+	if start.IsZero() {
+		r.Start = time.Now()
+	} else if late := time.Since(start); late > 0 {
+		r.LateS = late.Seconds()
+		site.Log.Printf("ready %.0f s after the start: give the next run a later --start", r.LateS)
+	}
+	site.Log.Printf("running from %s for %d s", r.Start.Format(time.TimeOnly), r.Seconds)
+	return load.New(r.Start)
+}
+
+// finish stops the generator and audits the books. It saves the result before that too, in case it never ends.
+func (r *Result) finish(g *load.Generator, save func(Result) error, audit func() error) (Result, error) {
+	r.Recording = g.Stop()
+	if err := save(*r); err != nil {
+		return *r, err
+	}
+	err := errors.Join(bench.CheckAnswers(r.Recording), audit())
+	r.Books = bench.Verdict(err)
+	return *r, errors.Join(err, save(*r))
+}
+
+// watch returns when the run is over. Meanwhile it logs how it goes, and samples what own returns, if that is set. The
+// first shard also samples the nodes' CPU.
+func (r *Result) watch(ctx context.Context, g *load.Generator, site *bench.Site, own func() Own) {
+	var before Own
 	used, last := map[string]float64{}, 0 // by node, so that one that dies or restarts spoils nothing
 	for second := g.Second(); ; second = min(second+sampleEvery, r.Seconds) {
 		g.Await(ctx, second)
 		if second > last {
 			site.Log.Printf("second %d: %s", second, bench.Summarize(g.Window(last, second)))
 		}
-		if sampleCPU {
+		if own != nil {
+			now := own()
+			if second > last && before != (Own{}) {
+				r.Own = append(r.Own, OwnSample{last, second, Own{now.Requests - before.Requests, now.Proxies - before.Proxies, now.Generator - before.Generator}})
+			}
+			before = now
+		}
+		if r.Shards[0] == 0 {
 			sample := CPUSample{From: last, To: second}
 			limited, cancel := context.WithTimeout(ctx, 5*time.Second)
 			nodes, _ := site.Admin.Nodes(limited) // the next sample makes up for a missed one
@@ -146,6 +194,7 @@ func Merge(paths []string) (sum Result, err error) {
 
 func (r *Result) add(other Result) {
 	r.Shards, r.CPU = append(r.Shards, other.Shards...), append(r.CPU, other.CPU...)
+	r.Own = append(r.Own, other.Own...)
 	r.LateS = max(r.LateS, other.LateS)
 	r.Books = max(r.Books, other.Books) // the verdicts sort from best to worst
 	maps.Copy(r.Workers, other.Workers)

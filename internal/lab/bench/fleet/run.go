@@ -106,7 +106,7 @@ func Run(ctx context.Context, site *bench.Site, shard Shard, p Profile, start ti
 	if err := p.validate(shard); err != nil {
 		return Result{}, err
 	}
-	result, err := newResult(ctx, site, shard, p)
+	result, err := newResult(ctx, site, shard, p.Duration)
 	if err != nil {
 		return result, err
 	}
@@ -119,29 +119,14 @@ func Run(ctx context.Context, site *bench.Site, shard Shard, p Profile, start ti
 	if err != nil {
 		return result, err
 	}
-	result.Start = start
-	if start.IsZero() {
-		result.Start = time.Now()
-	} else if late := time.Since(start); late > 0 {
-		result.LateS = late.Seconds()
-		site.Log.Printf("ready %.0f s after the start: give the next run a later --start", result.LateS)
-	}
-	site.Log.Printf("running from %s for %s", result.Start.Format(time.TimeOnly), p.Duration)
-
-	g := load.New(result.Start)
+	g := result.begin(site, start)
 	g.Ramp = p.Ramp
 	if p.Via == bench.ViaWriter {
 		g.Outstanding = load.Unbounded // the Go client refuses what it can't send
 	}
 	tenants.startStreams(ctx, g, driver, result.Start, p, float64(shard.Count))
-	result.watch(ctx, g, site, shard.Index == 0)
-	result.Recording = g.Stop()
-	if err := save(result); err != nil {
-		return result, err
-	}
-	audit := errors.Join(bench.CheckAnswers(result.Recording), site.Audit(ctx, slices.Concat(tenants.all, tenants.crowd)))
-	result.Books = bench.Verdict(audit)
-	return result, errors.Join(audit, save(result))
+	result.watch(ctx, g, site, nil)
+	return result.finish(g, save, func() error { return site.Audit(ctx, slices.Concat(tenants.all, tenants.crowd)) })
 }
 
 func (c cast) startStreams(ctx context.Context, g *load.Generator, d bench.Driver, start time.Time, p Profile, shards float64) {

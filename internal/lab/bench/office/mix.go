@@ -2,22 +2,13 @@ package office
 
 import (
 	"context"
-	"errors"
 	"math"
 	"math/rand/v2"
-	"time"
 
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/ledger"
 	"paddock/internal/lab/load"
 )
-
-// A Mix is all kinds of request at once, in an open loop over small tenants.
-type Mix struct {
-	Tenants  int // 0 skips it
-	Rate     float64
-	Duration time.Duration
-}
 
 // zipf returns a number below n. The chance of i is about proportional to 1/(i+1).
 func zipf(n int) int { return min(int(math.Pow(float64(n+1), rand.Float64()))-1, n-1) }
@@ -59,28 +50,4 @@ func (o Offices) Audit(ctx context.Context, site *bench.Site) error {
 	offices := o.reach(site)
 	_, err := site.Step(ctx, "auditing books", len(offices), func(ctx context.Context, i int) error { return offices[i].audit(ctx) })
 	return err
-}
-
-func (r *runner) mix(ctx context.Context, site *bench.Site) error {
-	const warmup = 5
-	if r.Mix.Tenants < 1 {
-		return nil
-	}
-	offices, err := Create(ctx, site, "mixed", r.Mix.Tenants, r.Scale)
-	if err != nil {
-		return err
-	}
-	if err := site.Wake(ctx, offices.Tenants); err != nil {
-		return err
-	}
-	g := load.New(time.Now())
-	offices.Offer(ctx, site, g, r.Mix.Rate)
-	end := warmup + bench.Seconds(r.Mix.Duration)
-	g.Await(ctx, end)
-	recording := g.Stop()
-	r.Mixed, r.Errors = map[string]bench.Waits{}, recording.Errors
-	for class := range recording.Classes {
-		r.Mixed[class] = bench.Summarize(recording.Window(warmup, end, class))
-	}
-	return errors.Join(offices.Audit(ctx, site), bench.CheckAnswers(recording))
 }

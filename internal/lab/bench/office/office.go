@@ -1,6 +1,6 @@
 // Package office is a wider workload than the posting: reads, triggers, interactive transactions,
 // bank feeds and reports, on a schema of 60 tables. It times each kind of request alone on Paddock,
-// PostgreSQL and a local SQLite file, and then mixes them on Paddock.
+// PostgreSQL and a local SQLite file.
 package office
 
 import (
@@ -30,7 +30,6 @@ type Config struct {
 	Scale    int           // multiplies the rows of a bank feed and of a report, and the large transaction
 	Each     time.Duration // how long to repeat each kind of request
 	Postgres postgres.Config
-	Mix      Mix
 }
 
 // A Timing is one kind of request, sent by one client to a tenant of one size.
@@ -45,9 +44,7 @@ type Timing struct {
 
 // A Report holds what was measured, all of it with audited books.
 type Report struct {
-	Timings []Timing               `json:"timings"`
-	Mixed   map[string]bench.Waits `json:"mixed,omitempty"`
-	Errors  map[string]load.Errors `json:"errors,omitempty"` // of the mix
+	Timings []Timing `json:"timings"`
 }
 
 // An engine gets ready to create tenants with so many past entries.
@@ -89,7 +86,7 @@ func (r *runner) onSQLite(ctx context.Context, lab bench.Lab) error {
 }
 
 func (r *runner) onPostgres(ctx context.Context, lab bench.Lab) error {
-	return r.Postgres.With(ctx, lab, func(cluster *postgres.Cluster) error {
+	return r.Postgres.With(ctx, lab, &bench.Network{}, func(cluster *postgres.Cluster) error {
 		conn, err := cluster.Connect(ctx)
 		if err != nil {
 			return err
@@ -101,10 +98,7 @@ func (r *runner) onPostgres(ctx context.Context, lab bench.Lab) error {
 
 func (r *runner) onPaddock(ctx context.Context, lab bench.Lab) error {
 	return lab.With(ctx, func(site *bench.Site) error {
-		if err := r.timeSizes(ctx, "paddock", onPaddock(site), site.Local.Role(api.RoleWorker)); err != nil {
-			return err
-		}
-		return r.mix(ctx, site)
+		return r.timeSizes(ctx, "paddock", onPaddock(site), site.Local.Role(api.RoleWorker))
 	})
 }
 
@@ -182,15 +176,6 @@ func (r Report) Print(w io.Writer) {
 	if watched := slices.DeleteFunc(slices.Clone(r.Timings), func(t Timing) bool { return t.Engine != "paddock" }); len(watched) > 0 {
 		fmt.Fprintln(w)
 		printTable(w, "the workers' memory rose by, MB", watched, func(t Timing) string { return fmt.Sprintf("%.0f", t.GrowthMB) })
-	}
-	if r.Mixed != nil {
-		fmt.Fprintf(w, "\nmixed, on Paddock\t%s\n", bench.WaitsHeader)
-		for _, k := range kinds {
-			if k.share > 0 {
-				fmt.Fprintf(w, "%s\t%s\n", k.name, r.Mixed[k.name].Columns())
-			}
-		}
-		bench.PrintErrors(w, r.Errors)
 	}
 }
 

@@ -7,13 +7,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,11 +21,17 @@ import (
 	"github.com/prometheus/procfs"
 
 	"paddock/internal/lab/bench"
+	"paddock/internal/lab/zones"
 )
 
 const segmentMB = 16
 
-// settings are the best that were found for the posting. The verb takes the size of the log.
+// MaxConns is the most connections that the generator may have. The servers allow some more, for Node.js and the standbys.
+const MaxConns = 240
+
+var standbys = []string{"standby1", "standby2"}
+
+// settings are the best that were found. The verb takes the size of the log.
 const settings = `
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
@@ -36,6 +42,8 @@ wal_buffers = 64MB
 min_wal_size = %[1]dMB
 max_wal_size = %[1]dMB
 checkpoint_timeout = 15min
+random_page_cost = 1.1
+effective_cache_size = 16GB
 jit = off
 plan_cache_mode = force_generic_plan
 `
@@ -46,15 +54,17 @@ type Config struct {
 	WALMB int    // the size of each server's log
 }
 
-// A Cluster is a running primary with its standbys.
+// A Cluster is a running primary with its standbys, each in a zone of its own.
 type Cluster struct {
 	Config
-	lab      bench.Lab
-	dir      string
-	owner    *syscall.Credential // nil unless we are root, which PostgreSQL refuses to be
-	password string
-	url      string
-	servers  []*exec.Cmd
+	lab       bench.Lab
+	network   *bench.Network
+	addresses [zones.Count]string // the primary's first
+	dir       string
+	owner     *syscall.Credential // nil unless we are root, which PostgreSQL refuses to be
+	password  string
+	url       string
+	servers   []*exec.Cmd
 }
 
 // Check reports a PostgreSQL that isn't installed.
@@ -66,18 +76,18 @@ func (c Config) Check() error {
 }
 
 // With runs fn on a new, empty cluster, on the lab's cores.
-func (c Config) With(ctx context.Context, lab bench.Lab, fn func(*Cluster) error) (err error) {
+func (c Config) With(ctx context.Context, lab bench.Lab, network *bench.Network, fn func(*Cluster) error) (err error) {
 	dir, remove, err := lab.TempDir()
 	if err != nil {
 		return err
 	}
-	cluster := &Cluster{Config: c, lab: lab, password: rand.Text()}
+	cluster := &Cluster{Config: c, lab: lab, network: network, password: rand.Text()}
 	defer func() { cluster.stop(); err = errors.Join(err, remove()) }()
 	if cluster.dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
 	lab.Log.Printf("starting PostgreSQL in %s", dir)
-	for _, step := range []func(context.Context) error{cluster.chooseOwner, cluster.startPrimary, cluster.startStandbys, cluster.recycleLog} {
+	for _, step := range []func(context.Context) error{cluster.chooseOwner, cluster.chooseAddresses, cluster.startPrimary, cluster.startStandbys, cluster.recycleLog} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("start PostgreSQL: %w", err)
 		}
@@ -99,6 +109,27 @@ func (c *Cluster) chooseOwner(context.Context) error {
 	return os.Chown(c.dir, uid, gid)
 }
 
+func (c *Cluster) chooseAddresses(ctx context.Context) error {
+	homes := map[string]int{}
+	for len(homes) < zones.Count {
+		address, err := bench.FreeAddress()
+		if err != nil {
+			return err
+		}
+		if _, taken := homes[address]; !taken {
+			c.addresses[len(homes)] = address
+			homes[address] = len(homes)
+		}
+	}
+	c.url = c.urlIn(0)
+	return c.network.Connect(ctx, homes)
+}
+
+// urlIn returns the URL of a zone's server, without the password.
+func (c *Cluster) urlIn(zone int) string {
+	return "postgres://bench@" + c.addresses[zone] + "/postgres?sslmode=disable"
+}
+
 func (c *Cluster) command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	argv := slices.Concat(c.lab.Pin, []string{filepath.Join(c.Bin, program)}, args)
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
@@ -114,7 +145,7 @@ func (c *Cluster) run(ctx context.Context, program string, args ...string) error
 	return nil
 }
 
-func (c *Cluster) startPrimary(ctx context.Context) (err error) {
+func (c *Cluster) startPrimary(ctx context.Context) error {
 	// The folder around the password is private.
 	if err := os.WriteFile(filepath.Join(c.dir, "password"), []byte(c.password), 0o644); err != nil {
 		return err
@@ -125,50 +156,43 @@ func (c *Cluster) startPrimary(ctx context.Context) (err error) {
 	if err := os.WriteFile(filepath.Join(c.dir, "primary", "postgresql.conf"), fmt.Appendf(nil, settings, c.WALMB), 0o600); err != nil {
 		return err
 	}
-	c.url, err = c.serve(ctx, "primary", "-c", "synchronous_standby_names=ANY 1 (standby1, standby2)")
-	return err
+	return c.serve(ctx, 0, "primary", "-c", "synchronous_standby_names=ANY 1 (standby1, standby2)")
 }
 
 func (c *Cluster) startStandbys(ctx context.Context) error {
-	for _, name := range []string{"standby1", "standby2"} {
+	for i, name := range standbys {
 		if err := c.run(ctx, "pg_basebackup", "-D", name, "-d", c.url, "--checkpoint=fast", "--write-recovery-conf", "--create-slot", "--slot", name); err != nil {
 			return err
 		}
-		if _, err := c.serve(ctx, name, "-c", "cluster_name="+name); err != nil {
+		if err := c.serve(ctx, 1+i, name, "-c", "cluster_name="+name); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// serve starts a server on the named data folder, and returns its URL once it takes connections.
-func (c *Cluster) serve(ctx context.Context, name string, args ...string) (string, error) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	free.Close()
-	port := strconv.Itoa(free.Addr().(*net.TCPAddr).Port)
+// serve starts a server on the named data folder, and returns once it takes connections.
+func (c *Cluster) serve(ctx context.Context, zone int, name string, args ...string) error {
+	_, port, _ := strings.Cut(c.addresses[zone], ":")
 	log, err := os.Create(filepath.Join(c.dir, name+".log"))
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer log.Close()
 	server := c.command(context.WithoutCancel(ctx), "postgres", append([]string{"-D", name, "-p", port}, args...)...)
 	server.Stdout, server.Stderr = log, log
-	if err := server.Start(); err != nil {
-		return "", err
+	if err := c.network.Zones[zone].Do(server.Start); err != nil {
+		return err
 	}
 	c.servers = append(c.servers, server)
-	url := "postgres://bench@127.0.0.1:" + port + "/postgres?sslmode=disable"
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		err := c.exec(ctx, url)
+		err := c.exec(ctx, c.urlIn(zone))
 		if err == nil {
-			return url, nil
+			return nil
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			said, _ := os.ReadFile(log.Name())
-			return "", fmt.Errorf("%s: %w\n%s", name, err, said)
+			return fmt.Errorf("%s: %w\n%s", name, err, said)
 		}
 	}
 }
@@ -203,18 +227,18 @@ func (c *Cluster) exec(ctx context.Context, url string, statements ...string) er
 }
 
 // CPU returns the processor time of all three servers and their children.
-func (c *Cluster) CPU(context.Context) (time.Duration, error) {
+func (c *Cluster) CPU(context.Context) (bench.CPU, error) {
 	const tick = 10 * time.Millisecond
 	processes, err := procfs.AllProcs()
-	var ticks int
+	used := bench.CPU{}
 	for _, process := range processes {
 		stat, err := process.Stat()
 		ours := func(server *exec.Cmd) bool { return server.Process.Pid == stat.PID || server.Process.Pid == stat.PPID }
-		if err == nil && slices.ContainsFunc(c.servers, ours) {
-			ticks += int(stat.UTime+stat.STime) + stat.CUTime + stat.CSTime
+		if i := slices.IndexFunc(c.servers, ours); err == nil && i >= 0 {
+			used[[]string{"primary", "standby"}[min(i, 1)]] += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * tick
 		}
 	}
-	return time.Duration(ticks) * tick, err
+	return used, err
 }
 
 func (c *Cluster) stop() {

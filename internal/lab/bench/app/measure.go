@@ -1,0 +1,122 @@
+package app
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"paddock/internal/lab/bench"
+	"paddock/internal/lab/load"
+)
+
+// Figures are the result of one load. A request is one round trip, so an ORM's transaction is several. CPU
+// is in microseconds.
+type Figures struct {
+	Load         string  `json:"load"`
+	Offered      float64 `json:"offered_per_s,omitempty"`
+	CommitsPerS  float64 `json:"commits_per_s"` // of both kinds
+	ReadsPerS    float64 `json:"reads_per_s"`   // outside transactions
+	RequestsPerS float64 `json:"requests_per_s"`
+
+	Reads        bench.Waits `json:"reads"`
+	Commits      bench.Waits `json:"one_request_commits"`
+	Transactions bench.Waits `json:"orm_transactions"`
+	Conflicts    int64       `json:"conflicts"` // after which a transaction was run again
+
+	CPUPerRequest float64            `json:"cpu_us_per_request"` // of all servers, the proxies included
+	CPUPerCommit  float64            `json:"cpu_us_per_commit"`  // the same, so with the commit's reads
+	CPUByRole     map[string]float64 `json:"cpu_us_per_request_by_role"`
+	Cores         float64            `json:"cores"`                     // that the servers kept busy
+	ClientCPU     float64            `json:"client_cpu_us_per_request"` // the generator's or Node's
+
+	RelayCPU  float64     `json:"relay_cpu_us_per_request,omitempty"`
+	RoundTrip bench.Waits `json:"round_trip,omitzero"` // between zones
+
+	Errors map[string]load.Errors `json:"errors,omitempty"` // those of the warm-up too
+}
+
+// A meter reads what a stretch of traffic costs.
+type meter struct {
+	*Traffic
+	network *bench.Network
+}
+
+// A usage is what has been done and spent, in all or during a stretch.
+type usage struct {
+	servers             bench.CPU
+	client, relay       time.Duration
+	requests, conflicts int64
+	roundTrip           bench.Waits
+}
+
+// OwnCPU returns the processor time that this process has used.
+func OwnCPU() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // fails only for bad arguments
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+func (m *meter) read(ctx context.Context) (u usage, err error) {
+	u.servers, err = m.db.CPU(ctx)
+	u.client, u.relay, u.requests, u.conflicts = OwnCPU(), m.network.RelayCPU(), m.requests.Load(), m.conflicts.Load()
+	return u, err
+}
+
+// during returns the usage while wait runs.
+func (m *meter) during(ctx context.Context, wait func() error) (usage, error) {
+	before, err := m.read(ctx)
+	if err != nil {
+		return usage{}, err
+	}
+	stop := m.network.Watch(ctx)
+	waitErr := wait()
+	u, err := m.read(ctx)
+	for role := range u.servers {
+		u.servers[role] -= before.servers[role]
+	}
+	u.client, u.relay, u.requests, u.conflicts = u.client-before.client, u.relay-before.relay, u.requests-before.requests, u.conflicts-before.conflicts
+	roundTrip, probeErr := stop()
+	u.roundTrip = roundTrip
+	return u, errors.Join(waitErr, err, probeErr)
+}
+
+func (p Plan) measure(ctx context.Context, m *meter, l Load) (Figures, error) {
+	g := load.New(time.Now())
+	defer g.Stop()
+	m.Send(ctx, g, l.Work, l.Rate, p.Clients)
+	from := bench.Seconds(p.Warmup)
+	to := from + bench.Seconds(p.Duration)
+	g.Await(ctx, from)
+	used, err := m.during(ctx, func() error {
+		g.Await(ctx, to)
+		return ctx.Err()
+	})
+	recording := g.Stop()
+	f := used.figures(l, to-from, func(class string) load.Second { return recording.Window(from, to, class) })
+	f.Errors = recording.Errors
+	return f, errors.Join(err, bench.CheckAnswers(recording))
+}
+
+func (u usage) figures(l Load, seconds int, class func(string) load.Second) Figures {
+	reads, commits, transactions := class(Reads), class(Commits), class(Transactions)
+	committed := commits.Finished + transactions.Finished
+	perSecond := func(n int64) float64 { return float64(n) / float64(seconds) }
+	each := func(d time.Duration, n int64) float64 {
+		if n == 0 {
+			return 0
+		}
+		return float64(d.Microseconds()) / float64(n)
+	}
+	f := Figures{
+		Load: l.Name, Offered: l.Rate, CommitsPerS: perSecond(committed), ReadsPerS: perSecond(reads.Finished), RequestsPerS: perSecond(u.requests),
+		Reads: bench.Summarize(reads), Commits: bench.Summarize(commits), Transactions: bench.Summarize(transactions), Conflicts: u.conflicts,
+		CPUByRole: map[string]float64{}, ClientCPU: each(u.client, u.requests), RelayCPU: each(u.relay, u.requests), RoundTrip: u.roundTrip,
+	}
+	var total time.Duration
+	for role, used := range u.servers {
+		total, f.CPUByRole[role] = total+used, each(used, u.requests)
+	}
+	f.CPUPerRequest, f.CPUPerCommit, f.Cores = each(total, u.requests), each(total, committed), total.Seconds()/float64(seconds)
+	return f
+}

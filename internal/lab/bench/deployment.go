@@ -1,0 +1,196 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"paddock/api"
+	"paddock/client"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/process"
+	"paddock/internal/lab/zones"
+)
+
+// RoleProxy is the proxies' name among the roles of [CPU].
+const RoleProxy = "proxy"
+
+// CPU is the processor time that servers have used, by their role.
+type CPU map[string]time.Duration
+
+// A Deployment is a cluster as applications meet it: with a proxy in each zone.
+type Deployment struct {
+	*Site
+	Fronts [zones.Count]*Front
+
+	nodes   []*devcluster.Node // none unless the benchmark started them
+	proxies []*devcluster.Proxy
+	tallies map[string]*cpuTally // by role, for nodes that it didn't start
+}
+
+// Deploy runs fn on a new, empty cluster, whose nodes and proxies are dealt out to the network's zones. The
+// program founds the cluster with its own `dev`, so it may be of another release.
+func (l Lab) Deploy(ctx context.Context, network *Network, fn func(*Deployment) error) (err error) {
+	dir, remove, err := l.TempDir()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, remove()) }()
+	l.Log.Printf("starting a cluster in %s", dir)
+	manifest, err := l.found(ctx, dir)
+	if err != nil {
+		return err
+	}
+	d := &Deployment{}
+	config, homes := client.Config{Token: manifest.AdminToken}, map[string]int{}
+	for i, info := range manifest.Nodes {
+		zone := i % zones.Count // a role's nodes follow each other
+		n := &devcluster.Node{Role: info.Role}
+		n.Name, n.Log = info.Name, filepath.Join(dir, "logs", info.Name+".log")
+		n.Argv = slices.Concat(l.Pin, network.Zones[zone].Enter(), info.Argv, []string{"--domain", fmt.Sprint("zone-", zone)})
+		n.Exited = func(how string) { l.logExit(n, how) }
+		d.nodes = append(d.nodes, n)
+		for at, word := range info.Argv {
+			if strings.HasPrefix(word, "--") && strings.HasSuffix(word, "listen") {
+				homes[info.Argv[at+1]] = zone
+			}
+		}
+		if info.URL != "" {
+			config.URLs = append(config.URLs, info.URL)
+		}
+	}
+	if d.Site, err = Join(config, l.Log); err != nil {
+		return err
+	}
+	defer d.Close()
+	if err := network.Connect(ctx, homes); err != nil {
+		return err
+	}
+	if err := d.startNodes(ctx); err != nil {
+		return err
+	}
+	if err := d.startProxies(ctx, devcluster.Config{Binary: l.Cluster.Binary, Dir: dir, Exited: l.logExit}, l.Pin, network.Zones); err != nil {
+		return err
+	}
+	return fn(d)
+}
+
+// found lets `paddock dev` make a cluster in dir, and stops it again.
+func (l Lab) found(ctx context.Context, dir string) (devcluster.Manifest, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return devcluster.Manifest{}, err
+	}
+	program, err := filepath.Abs(cmp.Or(l.Cluster.Binary, self))
+	if err != nil {
+		return devcluster.Manifest{}, err
+	}
+	dev := &process.Process{Name: "paddock dev", Log: filepath.Join(dir, "dev.log"), Argv: slices.Concat(l.Pin, []string{
+		program, "dev", "--dir", dir, "--port", "0", "--workers", strconv.Itoa(cmp.Or(l.Cluster.Workers, zones.Count)),
+		"--idle-after", l.Cluster.IdleAfter.String(), "--",
+	}, l.Cluster.WorkerArgs)}
+	if err := dev.Start(); err != nil {
+		return devcluster.Manifest{}, err
+	}
+	defer dev.Kill()
+	for dev.Running() && ctxtime.Sleep(ctx, 20*time.Millisecond) {
+		if manifest, err := devcluster.ReadManifest(dir); err == nil {
+			return manifest, dev.Stop()
+		}
+	}
+	return devcluster.Manifest{}, cmp.Or(ctx.Err(), fmt.Errorf("`%s dev` has ended:\n%s", program, dev.LogTail(20)))
+}
+
+func (d *Deployment) startNodes(ctx context.Context) error {
+	if err := process.Each(d.nodes, (*devcluster.Node).Start); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	for {
+		nodes, err := d.Admin.Nodes(ctx)
+		if len(slices.DeleteFunc(nodes, func(n api.Node) bool { return n.State != api.NodeUp })) == len(d.nodes) {
+			return d.Admin.SetSettings(ctx, api.Settings{RetentionS: retentionS})
+		}
+		if slices.ContainsFunc(d.nodes, func(n *devcluster.Node) bool { return !n.Running() }) || !ctxtime.Sleep(ctx, 100*time.Millisecond) {
+			return errors.Join(errors.New("the cluster's nodes didn't all come up"), err)
+		}
+	}
+}
+
+// Deploy runs fn on a running cluster, with proxies on this machine.
+func (s *Site) Deploy(ctx context.Context, binary string, fn func(*Deployment) error) error {
+	d := &Deployment{Site: s, tallies: map[string]*cpuTally{}}
+	defer d.closeProxies()
+	if err := d.startProxies(ctx, devcluster.Config{Binary: binary}, nil, [zones.Count]zones.Zone{}); err != nil {
+		return err
+	}
+	return fn(d)
+}
+
+func (d *Deployment) startProxies(ctx context.Context, config devcluster.Config, pin []string, in [zones.Count]zones.Zone) error {
+	for i, zone := range in {
+		config.Prepare = func(n *devcluster.Node) { n.Argv = slices.Concat(pin, zone.Enter(), n.Argv) }
+		err := zone.Do(func() error {
+			proxy, err := devcluster.StartProxy(ctx, config, d.config.URLs)
+			if err == nil {
+				d.proxies = append(d.proxies, proxy)
+				d.Fronts[i], err = NewFront(proxy.URL, zone)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Deployment) closeProxies() {
+	for i, proxy := range d.proxies {
+		d.Fronts[i].Close()
+		proxy.Close()
+	}
+}
+
+// Close kills the servers.
+func (d *Deployment) Close() {
+	d.closeProxies()
+	d.Admin.Close()
+	_ = process.Each(d.nodes, func(n *devcluster.Node) error { n.Kill(); return nil })
+}
+
+// ProxyCPU returns the processor time that the proxies have used.
+func (d *Deployment) ProxyCPU() (used time.Duration) {
+	for _, proxy := range d.proxies {
+		used += proxy.CPU()
+	}
+	return used
+}
+
+// CPU returns what all nodes and proxies have used. It asks the kernel about those that the benchmark started.
+func (d *Deployment) CPU(ctx context.Context) (CPU, error) {
+	used := CPU{RoleProxy: d.ProxyCPU()}
+	for _, n := range d.nodes {
+		used[n.Role] += n.CPU()
+	}
+	if d.nodes != nil {
+		return used, nil
+	}
+	nodes, err := d.Admin.Nodes(ctx)
+	for _, n := range nodes {
+		if d.tallies[n.Role] == nil {
+			d.tallies[n.Role] = &cpuTally{}
+		}
+		used[n.Role] = d.tallies[n.Role].add([]api.Node{n})
+	}
+	return used, err
+}
