@@ -1,18 +1,22 @@
 package engine
 
 import (
+	"errors"
+
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
 	"paddock/internal/worker/engine/alter"
+	"paddock/internal/worker/engine/sqlite"
 )
 
 // Exec runs statements up to the first error, as the tools for migrations do. They must not leave a
 // transaction open. If they have none of their own they share one, so that deferred foreign keys
-// are judged at the end. Dropping a table deletes no row of another: see [alter.Drops].
+// are judged at the end. Dropping a table deletes no row of another: see [alter.Drops] and [alter.Actions].
 func (s *Script) Exec(sql string) error {
 	s.run.migrating = true
 	defer func() { s.run.migrating = false }()
 	drops, wrap := alter.WatchDrops(s.scan, []byte(sql)), !needsAutocommit([]byte(sql))
+	actions := alter.WatchActions(s.scan, []byte(sql))
 	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
 		if wrap {
 			if err := s.wrap(stmt); err != nil {
@@ -22,7 +26,7 @@ func (s *Script) Exec(sql string) error {
 		if err := drops.Before(stmt); err != nil {
 			return err
 		}
-		if err := s.exec(stmt); err != nil {
+		if err := s.execWatched(actions, stmt); err != nil {
 			return err
 		}
 	}
@@ -33,6 +37,20 @@ func (s *Script) Exec(sql string) error {
 		return err
 	}
 	return s.commit()
+}
+
+var errUnsaidKeys = sqlite.NewError("SQLITE_CONSTRAINT", "a foreign key's ON DELETE or ON UPDATE would change rows, which a tool that leaves foreign keys off "+
+	"would keep. Begin the migration, before any BEGIN, with PRAGMA foreign_keys=OFF to keep them, or with PRAGMA foreign_keys=ON to change them")
+
+func (s *Script) execWatched(actions *alter.Actions, stmt []byte) (err error) {
+	defer func() { s.run.sparing = false }()
+	if s.run.sparing, err = actions.Barred(stmt); err == nil {
+		err = s.exec(stmt)
+	}
+	if errors.Is(err, sqlite.ErrKeyAction) {
+		return errUnsaidKeys
+	}
+	return err
 }
 
 // needsAutocommit says whether a script has a statement that controls transactions, or can't run in one.

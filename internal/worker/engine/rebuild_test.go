@@ -164,3 +164,32 @@ func TestARebuildHidesNoOtherBrokenKey(t *testing.T) {
 	}
 	equal(t, tn.migrate(t, deferred+refill+"ALTER TABLE entries ALTER COLUMN note TO note TEXT"), "")
 }
+
+func TestAMigrationCascadesOnlyWhereThatMustBeMeant(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	for _, sql := range []string{
+		"INSERT OR REPLACE INTO invoices VALUES (2, 1)",
+		"CREATE TEMP TABLE kept AS SELECT * FROM invoices WHERE id = 2; DELETE FROM invoices WHERE id = 2; INSERT INTO Invoices SELECT * FROM kept",
+		`DELETE FROM invoices WHERE id = 2; UPDATE "lines" SET invoice = 1 WHERE invoice = 2; INSERT INTO invoices VALUES (3, 1)`,
+		"BEGIN; REPLACE INTO invoices VALUES (2, 1); COMMIT",
+	} {
+		tn := newTenant(t, e, invoices)
+		if got := tn.migrate(t, sql); !strings.Contains(got, "Begin the migration") {
+			t.Errorf("%s gave %q", sql, got)
+		}
+		equal(t, tn.migrate(t, "PRAGMA foreign_keys = OFF;"+sql), "")
+		tn.stream().want(allInvoices, "2,3,2")
+		tn = newTenant(t, e, invoices)
+		equal(t, tn.migrate(t, "PRAGMA foreign_keys = ON;"+sql), "")
+		tn.stream().want(allInvoices, "2,2,1")
+	}
+
+	tn := newTenant(t, e, invoices)
+	if got := tn.migrate(t, "BEGIN; PRAGMA foreign_keys = OFF; DELETE FROM invoices; COMMIT"); !strings.Contains(got, "before any BEGIN") {
+		t.Errorf("a PRAGMA too late gave %q", got)
+	}
+	equal(t, tn.migrate(t, `REPLACE INTO accounts VALUES (7); CREATE TABLE log(what);
+		DELETE FROM invoices WHERE id = 2; DELETE FROM accounts; INSERT INTO log VALUES ('invoices')`), "")
+	tn.stream().want(allInvoices, "1,2,0")
+}

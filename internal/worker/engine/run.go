@@ -32,6 +32,7 @@ type run struct {
 	queued   queuedRun
 
 	migrating bool // it is in [Script.Exec]
+	sparing   bool // and no foreign key's action may change a row in its statement
 }
 
 // buffers is what a run keeps for the next.

@@ -104,7 +104,7 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 	if r.dump != noDump {
 		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
 	}
-	r.session.SparesChildren = r.lacks(txn.KeysOff)
+	r.session.SparesChildren = r.sparing || r.lacks(txn.KeysOff)
 	if kind == sqltext.Define {
 		switch first, _ := sqltext.Cut(step.SQL.Text); {
 		case sqltext.Starts(first, "vacuum"):

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -117,7 +118,7 @@ func (a *attempt) dryRun(ctx context.Context, sql string, then []string) (result
 		start := time.Now()
 		err := s.Exec(sql)
 		for i := 0; i < len(then) && err == nil; i++ {
-			err = s.Exec("PRAGMA foreign_keys = ON;" + then[i]) // as each migration begins
+			err = cmp.Or(s.Exec("PRAGMA foreign_keys = ON"), s.Exec(then[i])) // as each migration begins
 		}
 		result.MS = time.Since(start).Seconds() * 1000
 		return err

@@ -20,7 +20,8 @@ type Rows interface {
 // ErrInDoubt means that a statement failed after it had committed to the draft.
 var ErrInDoubt = errors.New("SQLite failed just after a commit")
 
-var errKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
+// ErrKeyAction is the failure of a statement under [Session.SparesChildren].
+var ErrKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
 	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though PRAGMA foreign_keys=OFF was sent by itself. " +
 		"That lasts only as long as its stream, so send it in one request with this statement. If the rows should change, first send PRAGMA foreign_keys=ON by itself"}
 
@@ -90,7 +91,7 @@ func (c *Conn) execute(step *hrana.Step, rows Rows) (hrana.Effect, error) {
 	s.BarKeyActions(c.on.Session.SparesChildren)
 	err = c.run(s, rows, step.SkipRows)
 	if s.TriedKeyAction() {
-		c.broken, err = true, errKeyAction
+		c.broken, err = true, ErrKeyAction
 	}
 	s.BarKeyActions(false)
 	if c.broken {
