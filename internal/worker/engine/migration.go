@@ -17,6 +17,10 @@ func (s *Script) Exec(sql string) error {
 	defer func() { s.run.migrating = false }()
 	drops, wrap := alter.WatchDrops(s.scan, []byte(sql)), !needsAutocommit([]byte(sql))
 	actions := alter.WatchActions(s.scan, []byte(sql))
+	names, err := alter.WatchNames(s.scan, []byte(sql))
+	if err != nil {
+		return err
+	}
 	for stmt, rest := sqltext.Cut([]byte(sql)); stmt != nil; stmt, rest = sqltext.Cut(rest) {
 		if wrap {
 			if err := s.wrap(stmt); err != nil {
@@ -34,6 +38,9 @@ func (s *Script) Exec(sql string) error {
 		return errLeftOpen
 	}
 	if err := drops.Check(); err != nil {
+		return err
+	}
+	if err := names.Check(); err != nil {
 		return err
 	}
 	return s.commit()

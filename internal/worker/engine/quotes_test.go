@@ -187,3 +187,18 @@ func TestOneRunFindsEveryWordThatIsNoColumn(t *testing.T) {
 	must(t, err)
 	equal(t, fmt.Sprint(found), `[{[bad it's x"y] } {[] } {[a gone] no such table: absent}]`)
 }
+
+func TestAMigrationsRebuildTurnsNoStoredNameIntoText(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), users+quotedStrings+`; CREATE VIEW names AS SELECT "name" FROM users;
+		CREATE TRIGGER copy AFTER DELETE ON log BEGIN UPDATE log SET what = (SELECT "name" FROM names); END`)
+	for sql, want := range map[string]string{
+		"DROP TABLE users; CREATE TABLE users(full_name)":           `the view names uses the column "name", which is gone`,
+		"DROP VIEW names; CREATE VIEW names AS SELECT 1 AS another": `the trigger copy uses the column "name", which is gone`,
+	} {
+		if got := tn.migrate(t, sql); !strings.Contains(got, want) {
+			t.Errorf("%s gave %q", sql, got)
+		}
+	}
+	equal(t, tn.migrate(t, "DROP TABLE users; CREATE TABLE users(name); DROP TABLE tasks; CREATE TABLE tasks(id, state)"), "")
+}
