@@ -119,6 +119,6 @@ groups:
       - alert: PaddockMigrationStuck
         expr: max(paddock_migrations_stuck) > 0
         for: 5m
-        labels: { severity: warning }
+        labels: { severity: critical }
         annotations:
           summary: A migration has failed on some tenants, which refuse writes. See `paddock migrate status`.
