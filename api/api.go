@@ -19,6 +19,9 @@ const (
 	// HeaderProgress, on the request for a shared connection or as the value of Connection, asks to be told how long
 	// SQL has run. In an interim response it gives that, in milliseconds.
 	HeaderProgress = "Paddock-Progress"
+	// HeaderPublicURL is the URL that the client has used, of its database or of the whole request. With it, an answer can
+	// give an open transaction a URL of its own, whatever stands between the client and the server.
+	HeaderPublicURL = "Paddock-Public-Url"
 )
 
 // Response headers.

@@ -98,7 +98,7 @@ func sqlPaths(s site) {
 	token := s.create("v2", "") // the name that is hardest to tell from a path
 	query := statements(nil, "SELECT 7")
 	least := s.show("v2").Lease + 1 // the first request wakes it, and all later ones have its complete lease
-	for _, path := range []string{"/v2/pipeline", "/db/v2/pipeline", "/db/v2/v2/pipeline", "/db/v2/v3/pipeline", "/db/v2//v3/pipeline"} {
+	for _, path := range []string{"/v2/pipeline", "/db/v2/v2/pipeline", "/db/v2/v3/pipeline", "/db/v2//v3/pipeline"} {
 		h, tenant := s.send(token, "POST "+path, query).gives("7").header, s.showComplete("v2")
 		lease, _ := strconv.ParseUint(h.Get(api.HeaderLease), 10, 64)
 		if h.Get(api.HeaderWriter) != tenant.Writer || h.Get(api.HeaderWriterURL) != s.Node(tenant.Writer).URL ||
@@ -108,7 +108,11 @@ func sqlPaths(s site) {
 		least = tenant.Lease
 	}
 	s.admin("POST /db/v2/v2/pipeline", query).gives("7")
-	s.admin("POST /db/v2/pipeline", query).refused(api.BadRequest).has("slash")
+	s.admin("POST /v2/pipeline", query).refused(api.BadRequest).has("slash")
+	for _, path := range []string{"/db/v2/pipeline", "/db/v3/pipeline", "/db/v3/cursor"} {
+		s.admin("POST "+path, query).refused(api.BadRequest).has("slash")
+		s.send(token, "POST "+path, query).refused(api.BadRequest).has("slash")
+	}
 	s.send("", "GET /db/v2/v3", "").is(http.StatusOK)
 	s.send("", "GET /v3-protobuf", "").refused(api.NotFound)
 

@@ -23,7 +23,7 @@ import (
 
 const jsClients = "../clients/js"
 
-// Two tests run these clients, and share one build.
+// Several tests run these clients, and share one build.
 var buildJSClients = sync.OnceValues(exec.Command("npm", "--prefix", jsClients, "run", "build").CombinedOutput)
 
 // A clientRig gives a stock client tenants that worker-1 writes and worker-0 serves.
@@ -94,7 +94,9 @@ func runStockClients(t *testing.T, rig *clientRig) {
 	}
 }
 
-func javaScriptClients(r *clientRig) {
+func javaScriptClients(r *clientRig) { r.runJavaScript(nil, "dist/test") }
+
+func (r *clientRig) runJavaScript(env []string, tests ...string) {
 	needNode(r.t, jsClients)
 	var mu sync.Mutex
 	control := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -115,7 +117,8 @@ func javaScriptClients(r *clientRig) {
 	if out, err := buildJSClients(); err != nil {
 		r.t.Fatalf("%v\n%s", err, out)
 	}
-	r.command(jsClients, []string{"PADDOCK_CONTROL=" + control.URL}, "node", "--test", "--test-concurrency=1", "--test-reporter=spec", "dist/test")
+	node := []string{"node", "--test", "--test-concurrency=1", "--test-reporter=spec"}
+	r.command(jsClients, append(env, "PADDOCK_CONTROL="+control.URL), append(node, tests...)...)
 }
 
 func goClientSuite(r *clientRig) {

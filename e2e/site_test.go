@@ -56,8 +56,13 @@ type siteReply struct {
 // send makes a request such as "PUT /v1/tenants/acme". Headers come as name, value, name, value.
 func (s site) send(token, what, body string, headers ...string) siteReply {
 	s.t.Helper()
+	return s.sendTo(s.url(), token, what, body, headers...)
+}
+
+func (s site) sendTo(url, token, what, body string, headers ...string) siteReply {
+	s.t.Helper()
 	method, path, _ := strings.Cut(what, " ")
-	req, err := http.NewRequestWithContext(s.t.Context(), method, s.url()+path, strings.NewReader(body))
+	req, err := http.NewRequestWithContext(s.t.Context(), method, url+path, strings.NewReader(body))
 	if err != nil {
 		s.t.Fatal(err)
 	}

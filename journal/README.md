@@ -43,6 +43,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The transport](transport.md) | Frames of our own over TLS, in batches |
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |
 | [Refusals](refusals.md) | Inside a transaction every refusal comes in a 200, by a mark on the baton |
+| [A URL for each transaction](transaction-urls.md) | `base_url` names it where the client's URL is known, and only the writer says that it was rolled back |
 | [Admission](admission.md) | Cores, memory and disk are shared by tenant |
 | [Overload](overload.md) | Work in flight follows the delay that commits see, and clients refuse the excess themselves |
 | [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |

@@ -44,9 +44,10 @@ It needs no secret. Only unread answers past 256 MiB go to the disk, in $TMPDIR.
 	listen := f.String("listen", "127.0.0.1:7100", "the address to listen on for clients")
 	cert := f.String("tls-cert", "", "a PEM certificate chain, to serve clients with TLS; a renewed file is picked up within a minute")
 	key := f.String("tls-key", "", "the PEM key of that certificate")
+	public := f.String("public-url", "", publicURLUsage)
 	metrics := addMetricsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config := proxy.Config{Logger: slog.New(slog.NewTextHandler(queuedStderr(), nil))}
+		config := proxy.Config{PublicURL: *public, Logger: slog.New(slog.NewTextHandler(queuedStderr(), nil))}
 		workers, reachErr := cluster.reach()
 		var tlsErr error
 		config.TLS, tlsErr = httpconn.LoadTLS(*cert, *key, config.Logger)

@@ -37,6 +37,7 @@ On SIGTERM it hands its tenants over before it stops.`,
 	f.StringVar(&config.Listen, "listen", ":7400", "the address to listen on for clients")
 	url := f.String("url", "", "the URL at which clients reach this worker directly; in the environment, PADDOCK_WORKER_URL (default: from --listen and --peer-advertise)")
 	f.Lookup("url").Annotations = map[string][]string{variable: {"PADDOCK_WORKER_URL"}}
+	f.StringVar(&config.PublicURL, "public-url", "", publicURLUsage)
 	f.StringVar(&config.TLSCert, "tls-cert", "", "a PEM certificate chain, to serve clients with TLS; a renewed file is picked up within a minute")
 	f.StringVar(&config.TLSKey, "tls-key", "", "the PEM key of that certificate")
 	f.Var((*byteSize)(&config.Memory), "memory", "the memory to fit in, such as 2GiB (default: half the machine's, up to 4GiB)")
@@ -59,6 +60,8 @@ On SIGTERM it hands its tenants over before it stops.`,
 	}
 	return cmd
 }
+
+const publicURLUsage = "the URL of the load balancer or gateway that clients use, up to /db/TENANT/"
 
 var workerURL = regexp.MustCompile(`^https?://[^,\s]+$`)
 

@@ -15,6 +15,8 @@ type Config struct {
 	Node   cluster.Config
 	Listen string // for clients
 
+	PublicURL string // of the gateway that clients use; may be empty
+
 	TLSCert, TLSKey string // PEM files; without them clients speak plain HTTP
 
 	Storage      string        // an s3:// URL, in place of Node.Stores
@@ -42,7 +44,12 @@ func (c *Config) check() error {
 	case c.IdleAfter < 0 || c.CheckpointAfter < 0 || c.StorageDelay < 0:
 		return errors.New("a duration can't be negative")
 	}
-	return nil
+	_, err := c.site()
+	return err
+}
+
+func (c *Config) site() (httpconn.Site, error) {
+	return httpconn.NewSite(c.Node.URL, c.PublicURL, c.Node.Logger)
 }
 
 func (c *Config) clientTLS() (*tls.Config, error) {

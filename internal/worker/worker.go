@@ -247,6 +247,10 @@ func (w *worker) serveClients(context.Context) error {
 	if err != nil {
 		return err
 	}
+	site, err := w.site()
+	if err != nil {
+		return err
+	}
 	fleet := admin.NewFleet(admin.FleetConfig{
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
 		Replicas: w.replicator,
@@ -255,6 +259,7 @@ func (w *worker) serveClients(context.Context) error {
 	w.runUntilClosed(events.Run) // and so until the server has answered its last request
 	w.server = httpapi.New(httpapi.Config{
 		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: w.tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
+		Site: site, Signed: w.engine.Signed,
 		Tenants: &admin.Tenants{
 			Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
 			Pages: w.pages, Retention: w.retention, Reread: w.records.Reread,

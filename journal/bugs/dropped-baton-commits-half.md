@@ -1,11 +1,11 @@
 # Half a transaction commits if the client drops its baton and carries on
 
-Status: open
+Status: fixed
 
 Developers (models) saw it while trying stock clients. `@tursodatabase/serverless` drops its baton after its own timeout or a broken connection, and the `libsql` npm
 package sends a statement that was prepared outside the transaction on another stream. The statements that follow commit one by one.
 
-The server can't fix it. Take two histories that are the same up to a request with no baton and one INSERT. In the first, a client has dropped its
+At first we held that the server can't fix it. Take two histories that are the same up to a request with no baton and one INSERT. In the first, a client has dropped its
 transaction's baton and sends that transaction's next statement. In the second, that client has died, or has rolled back, and another with the same token sends an INSERT of its own.
 The server gets the same bytes in both, and must commit in the second. So it commits in the first. A second developer (a model) checked this, and looked for anything else that tells the two apart:
 
@@ -19,9 +19,9 @@ The server gets the same bytes in both, and must commit in the second. So it com
 
 So even a name for the client wouldn't do: the application that has noticed the error and the one that hasn't send the same bytes through the same client.
 
-The fix belongs in those clients. [The manual](../../docs/sql.md#transactions) says how to avoid it in each.
-
-The expected failure [`dropped_baton_commits_half.py`](../../openbugs/cases/dropped_baton_commits_half.py) shows it with the real `@tursodatabase/serverless`, and will say when a release of that mends it.
+**That was wrong about `base_url`.** Refusing a client's next write until `ROLLBACK` is PostgreSQL's rule, and a refusal loses nothing. [Each transaction now has a URL](../transaction-urls.md).
+The other objection stands in part: behind a gateway the server must be told its clients' URL, and the guarantees list that as a limit.
+`clients/js/test/dropped.test.ts` shows the fix with the real client, at a worker, through the proxy and behind nginx.
 
 **The `libsql` half is fixed.** That package doesn't close its stream as a correct client does: it sends a statement and the close together, with the transaction left open.
 [Both now fail](../closing-streams.md), so it keeps its baton, and the transaction is lost whole. `TestAStatementThatClosesItsTransactionsStreamLosesTheTransaction` in `internal/worker/engine` shows it.

@@ -1,6 +1,6 @@
 # A transaction that was called rolled back goes on with its old baton
 
-Status: open
+Status: fixed
 
 **Found** as a lead by an independent tester (a model), in recorded histories. A developer (a model) reproduced it.
 
@@ -21,7 +21,7 @@ So it takes a client that ignores the baton of an answer which it has received, 
 
 **Cause** The worker or proxy that refuses answers in the writer's place (`hrana.Abort`). The rollback is only a mark on the new baton, and happens when that reaches the writer, or when the transaction has been silent for too long.
 
-**Not fixed** These were weighed, and none was built.
+**At first it wasn't fixed** These were weighed, and none was built.
 
 | Option | Why not |
 |---|---|
@@ -29,4 +29,5 @@ So it takes a client that ignores the baton of an answer which it has received, 
 | Give the refusal its own status when the writer can't be told | One stock client then drops its baton, and commits the rest one by one |
 | Have the worker that refused remember the baton | The resend may go to another. And docs/api.md lets a client resend the same body after `KEY_EXPIRED`, with a new key and stamp |
 
-**Case** `openbugs/cases/old_baton_revives_transaction.py`. With the answer's baton, nothing commits.
+**Fix** The first option was right, with the claim left out where the writer can't be told: see [who says "rolled back"](../transaction-urls.md#who-says-rolled-back). The call that it adds under overload
+is one for each open transaction, and frees the write turn. `TestOnlyTheWriterSaysThatATransactionWasRolledBack` in `e2e` shows it, at workers, through the proxy and with a paused writer.

@@ -14,9 +14,10 @@ export interface RetryOptions {
 
 const keyHeader = "Idempotency-Key";
 const stampHeader = "Paddock-Stamp";
+const publicUrlHeader = "Paddock-Public-Url";
 const adminToken = /^Bearer +paddock-admin-/i;
 const noStatements = JSON.stringify({ requests: [{ type: "close" }] });
-const hranaPath = /(?:\/db(?:\/([^/]+))?)?\/v[23]\/(?:pipeline|cursor)$/;
+const hranaPath = /(?:\/db(?:\/([^/]+))?)?(?:\/tx\/[0-9a-z]+)?\/v[23]\/(?:pipeline|cursor)$/;
 
 /** No `fetch` tells how an upload goes, so a body gets the time that it takes at 8 kB/s, while its key can outlast a resend. */
 const uploadMs = (body: ArrayBuffer | string) => Math.min((typeof body === "string" ? body.length : body.byteLength) / 8, 240_000);
@@ -92,6 +93,8 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
   async function deliver(request: Request, url: URL, body: ArrayBuffer | string, headers = new Headers(request.headers)): Promise<Response> {
     const ownKey = !headers.get(keyHeader); // Paddock takes an empty one for none
     if (ownKey) mintKey(headers);
+    // A transaction's URL then stays with the application's own, whichever worker answers.
+    if (!headers.has(publicUrlHeader)) headers.set(publicUrlHeader, request.url);
 
     const deadline = performance.now() + giveUpAfterMs + uploadMs(body);
     let inDoubt = false;
@@ -129,7 +132,7 @@ export function retryingFetch(options: RetryOptions = {}): typeof fetch {
    */
   async function deliverToOneTenant(request: Request, name: string, body: ArrayBuffer): Promise<Response> {
     const url = new URL(request.url);
-    const at = (path: string) => new URL(url.pathname.replace(/[^/]+\/(v[23]\/\w+)$/, path), url);
+    const at = (path: string) => new URL(url.pathname.replace(hranaPath, (sqlPath) => sqlPath.replace(/^\/db\/[^/]+\/(.*)/, `/db/${path}`)), url);
     const tenant = `${clusterOf(url)} ${name}`;
     const known = leases.get(tenant);
     if (known) {

@@ -25,11 +25,6 @@ test("values and arguments", async () => {
   assert.deepEqual((await db.execute("SELECT id FROM t WHERE 0")).columnTypes, ["INTEGER"]);
 });
 
-test("a URL without its last slash still finds the token's tenant", async () => {
-  const { tenant } = await start();
-  assert.deepEqual(await column(createClient({ url: tenant.url.slice(0, -1), authToken: tenant.authToken })), []);
-});
-
 test("errors keep their codes, and a failed batch changes nothing", async () => {
   const { tenant, db } = await start();
   await assert.rejects(db.batch([insert(1), insert(1)], "write"), { code: "SQLITE_CONSTRAINT", message: /UNIQUE constraint failed: t.a/ });

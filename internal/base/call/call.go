@@ -38,6 +38,7 @@ const (
 	NewGrant                    // the answer is the Grant of a token made now, as JSON
 	Checkpoint                  // stores every acknowledged commit; like Show, it opens nothing, and its answer is empty
 	ChangeLimits                // the body has some of the fields of an api.Limits
+	RollBack                    // the body is a transaction's baton, whose signature stands in for a grant; it opens nothing, and its answer is empty
 )
 
 // SQL says whether the operation is one of Hrana's.
@@ -47,7 +48,7 @@ func (op Op) SQL() bool { return op < Show }
 func (op Op) Pipeline() bool { return op == PipelineV2 || op == PipelineV3 }
 
 // OpensNothing says whether a worker that isn't the writer refuses it.
-func (op Op) OpensNothing() bool { return op == Show || op == Checkpoint }
+func (op Op) OpensNothing() bool { return op == Show || op == Checkpoint || op == RollBack }
 
 // A Grant is what the caller's token allows. The writer checks it on every request.
 type Grant struct {

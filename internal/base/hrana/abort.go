@@ -102,7 +102,22 @@ const maxSkippedBytes = 2 << 30
 type Refusal struct {
 	Code, Message string
 	MaybeApplied  bool // by this send of the request, or an earlier one
+	// RollBack, if set, asks the writer to roll back the transaction of a baton, and says whether it has.
+	RollBack func(baton []byte) bool
 }
+
+// loss returns what the statements of the refused request get. Only the writer can say that a transaction was rolled back:
+// until it hears, the refused baton still works.
+func (why *Refusal) loss(baton []byte) *Error {
+	cause := why.Code + ": " + why.Message
+	if mark, _ := CutMark(baton); mark == Open && why.RollBack != nil && why.RollBack(baton) {
+		return ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request was refused with "+cause)
+	}
+	return ownError("STREAM_EXPIRED", "the transaction can't go on: send ROLLBACK, then run it again. This request was refused with "+cause)
+}
+
+var errDropped = ownError("STREAM_EXPIRED", "the client dropped its transaction's baton, after a timeout or a broken connection, so this "+
+	"statement was not run. Send ROLLBACK. If it was the answer to a COMMIT that was lost, read the data to find out whether that applied")
 
 // Abort returns the 200 answer to send in place of a refusal, if the request is inside a transaction.
 // One stock client forgets its baton after any other status, and so commits the transaction's later
@@ -114,14 +129,20 @@ type Refusal struct {
 // There is no such answer if the request ends the transaction and may have been applied: its
 // sender needs the status, to know that it should ask again.
 func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte, ok bool) {
-	mark, signed := CutMark(leadingBaton(body))
+	sent := leadingBaton(body)
+	mark, signed := CutMark(sent)
 	if mark != Open && mark != Aborted {
 		return nil, false
 	}
-	a := standIn{
-		state:   txn.Lost(),
-		refused: ownError(why.Code, why.Message),
-		lost:    ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request was refused with "+why.Code+": "+why.Message),
+	a := standIn{state: txn.Lost(), refused: ownError(why.Code, why.Message)}
+	_, dropped := Dropped(sent)
+	if dropped {
+		a.lost, why.MaybeApplied = errDropped, false
+	}
+	settle := func() {
+		if a.lost == nil {
+			a.lost = why.loss(sent)
+		}
 	}
 	a.answer.Reset(nil, cursor)
 	var parsed Body
@@ -134,19 +155,25 @@ func Abort(body []byte, rest io.Reader, cursor bool, why Refusal) (answer []byte
 			}
 			a.doubt(why)
 		}
+		settle()
 		a.requests(parsed.Requests)
 	} else {
 		if why.MaybeApplied {
 			a.doubt(why)
 		}
+		settle()
 		a.unread(countRequests(body, rest))
 	}
-	if a.closed && !a.severs {
+	switch {
+	case a.closed && !a.severs, dropped && !a.state.Inside():
 		return a.answer.Finish(nil), true
+	case dropped:
+		return a.answer.Finish(sent), true
 	}
 	baton := []byte{byte(Aborted)}
 	if !a.state.Inside() {
 		baton[0] = byte(RolledBack)
+		signed, _ = CutName(signed)
 	}
 	switch _, has, mayHave := CutSpoilt(signed); {
 	case a.spoils && !has:
@@ -236,8 +263,8 @@ type standIn struct {
 
 // doubt is for a request that may have committed.
 func (a *standIn) doubt(why Refusal) {
-	a.lost = ownError("OUTCOME_UNKNOWN", "if this request commits, it may have been applied, whole; otherwise its transaction was "+
-		"rolled back. Send ROLLBACK, and read the data to find out. It was refused with "+why.Code+": "+why.Message)
+	a.lost = ownError("OUTCOME_UNKNOWN", "if this request commits, it may have been applied, whole; otherwise its transaction "+
+		"can't go on. Send ROLLBACK, and read the data to find out. It was refused with "+why.Code+": "+why.Message)
 	a.refused = a.lost
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/hrana"
 )
 
 var errEvicted = api.Errorf(api.Overloaded, "the server has as many connections as it can hold, and the request's body had stopped coming")
@@ -17,7 +18,8 @@ type Body struct {
 	conn   *conn
 	stream io.Reader // nil if there is no body
 	left   int
-	err    error // the first: read again, a broken stream of chunks might pass for a sound one
+	ahead  []byte // what has been taken from it, and is still to be read
+	err    error  // the first: read again, a broken stream of chunks might pass for a sound one
 }
 
 func newBody(x *fasthttp.RequestCtx) *Body {
@@ -28,12 +30,30 @@ func newBody(x *fasthttp.RequestCtx) *Body {
 }
 
 // Left returns how many bytes are still to come, or a negative number if the length wasn't announced.
-func (b *Body) Left() int { return b.left }
+func (b *Body) Left() int {
+	if b.left < 0 {
+		return b.left
+	}
+	return b.left + len(b.ahead)
+}
 
 // Ended says whether the body has been read to its end.
-func (b *Body) Ended() bool { return !b.conn.unread.Load() }
+func (b *Body) Ended() bool { return len(b.ahead) == 0 && !b.conn.unread.Load() }
+
+// Reattach comes before the first read of a request for SQL. If that came to a transaction's URL with no baton, it is given one.
+func (b *Body) Reattach(t Target) {
+	if len(t.Transaction) > 0 {
+		head, _ := io.ReadAll(io.LimitReader(b, hrana.HeadBytes)) // the next read fails in the same way
+		b.ahead = hrana.Reattach(head, t.Transaction)
+	}
+}
 
 func (b *Body) Read(p []byte) (n int, _ error) {
+	if len(b.ahead) > 0 {
+		n = copy(p, b.ahead)
+		b.ahead = b.ahead[n:]
+		return n, nil
+	}
 	if b.err == nil {
 		n, b.err = b.read(p)
 	}
@@ -59,6 +79,14 @@ func (b *Body) read(p []byte) (int, error) {
 		b.conn.unread.Store(false)
 	}
 	return n, err
+}
+
+// ReadCloser returns a body that is read from one and closed by the other.
+func ReadCloser(r io.Reader, c io.Closer) io.ReadCloser {
+	return struct {
+		io.Reader
+		io.Closer
+	}{r, c}
 }
 
 // CanStream refuses a client that knows no chunks. Without them, an answer that fails would look whole.

@@ -6,6 +6,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"paddock/api"
+	"paddock/internal/base/hrana"
 )
 
 // An Endpoint is one of Hrana's.
@@ -22,42 +23,78 @@ const (
 
 // A Target is what a request's path says.
 type Target struct {
-	Endpoint Endpoint
-	Tenant   []byte // empty if the path leaves it to the token
+	Endpoint    Endpoint
+	Tenant      []byte // empty if the path leaves it to the token
+	Transaction []byte // the name of the one that the client was last told it is in, if it follows base_url
+
+	lostTenant bool
 }
 
 // RunsSQL says whether the endpoint takes statements.
 func (t Target) RunsSQL() bool { return t.Endpoint != NotHrana && t.Endpoint != Version }
 
-var endpoints = []struct {
-	suffix   string
-	endpoint Endpoint
-}{{"/v2/pipeline", PipelineV2}, {"/v3/pipeline", PipelineV3}, {"/v3/cursor", Cursor}, {"/v2", Version}, {"/v3", Version}}
+const (
+	tenantPath      = "/db/"
+	transactionPath = "/tx/"
+)
+
+var suffixes = [...]string{PipelineV2: "/v2/pipeline", PipelineV3: "/v3/pipeline", Cursor: "/v3/cursor"}
+
+var errLostTenant = api.Errorf(api.BadRequest, "this URL names no tenant. A client drops the tenant from a URL that lacks its last slash: "+
+	"write it as /db/TENANT/")
 
 // ParseTarget fails if tidying the path may have led to another tenant or call than was meant, as with
 // the names "x/../acme" and "". A doubled slash in a URL for SQL can't.
-func ParseTarget(uri *fasthttp.URI) (Target, error) {
-	target, sent := parsePath(uri.Path()), uri.PathOriginal()
+func (s *Site) ParseTarget(uri *fasthttp.URI) (Target, error) {
+	target, sent := s.parsePath(uri.Path()), uri.PathOriginal()
 	if len(sent) > 0 && !bytes.Equal(sent, uri.Path()) && (target.Endpoint == NotHrana || bytes.ContainsAny(sent, "%.")) {
 		return Target{}, api.Errorf(api.BadRequest, "the path %.200q has a name that is empty, or has characters that no name can have", sent)
+	}
+	if target.lostTenant && target.RunsSQL() {
+		return Target{}, errLostTenant
 	}
 	return target, nil
 }
 
-func parsePath(path []byte) Target {
-	for _, e := range endpoints {
-		prefix, ok := bytes.CutSuffix(path, []byte(e.suffix))
-		if !ok {
-			continue
-		}
-		if len(prefix) == 0 || string(prefix) == "/db" {
-			return Target{Endpoint: e.endpoint}
-		}
-		if tenant, ok := bytes.CutPrefix(prefix, []byte("/db/")); ok {
-			return Target{e.endpoint, tenant}
+// parsePath takes a path with or without the public URL's, since a gateway may strip that or keep it.
+func (s *Site) parsePath(path []byte) Target {
+	if rest, kept := bytes.CutPrefix(path, []byte(s.prefix)); kept && s.prefix != "" {
+		if target := parsePath(rest); target.Endpoint != NotHrana {
+			return target
 		}
 	}
-	return Target{}
+	return parsePath(path)
+}
+
+func parsePath(path []byte) (t Target) {
+	path, t.Endpoint = cutEndpoint(path)
+	if at := bytes.LastIndex(path, []byte(transactionPath)); at >= 0 {
+		name := path[at+len(transactionPath):]
+		if _, ok := hrana.ParseName(name); ok {
+			path, t.Transaction = path[:at], name
+		}
+	}
+	tenant, named := bytes.CutPrefix(path, []byte(tenantPath))
+	t.lostTenant = string(path) == "/db"
+	if t.Endpoint == NotHrana || len(path) > 0 && !named && !t.lostTenant {
+		return Target{}
+	}
+	if named {
+		t.Tenant = tenant
+	}
+	return t
+}
+
+func cutEndpoint(path []byte) ([]byte, Endpoint) {
+	for e := PipelineV2; e <= Cursor; e++ {
+		if rest, ok := bytes.CutSuffix(path, []byte(suffixes[e])); ok {
+			return rest, e
+		}
+	}
+	if bytes.HasSuffix(path, []byte("/v2")) || bytes.HasSuffix(path, []byte("/v3")) {
+		return path[:len(path)-len("/v2")], Version
+	}
+	return path, NotHrana
 }
 
 // BearerToken returns the request's token, if it has one.

@@ -11,7 +11,7 @@ func FuzzSQLPath(f *testing.F) {
 	f.Fuzz(func(t *testing.T, path string) {
 		target := parsePath([]byte(path))
 		ok := target.Endpoint != NotHrana
-		if ok && strings.HasPrefix(path, "/v1/") || ok && len(target.Tenant) > 0 && !strings.HasPrefix(path, "/db/"+string(target.Tenant)+"/v") {
+		if ok && strings.HasPrefix(path, "/v1/") || ok && len(target.Tenant) > 0 && !strings.HasPrefix(path, "/db/"+string(target.Tenant)+"/") {
 			t.Fatalf("%q was taken for SQL to %q", path, target.Tenant)
 		}
 	})

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"paddock/api"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/base/hrana"
 )
 
 // A shared connection can't be held up for one slow client, and an answer that is cut short must be asked for again.
@@ -78,6 +80,7 @@ type tail struct {
 	pieces           net.Buffers
 	file             *fsutil.TempFile // has what follows those
 	inMemory, onDisk int64
+	end              []byte // see lastBytes
 	dropped          bool
 }
 
@@ -87,7 +90,14 @@ func (t *tail) Write(piece []byte) (int, error) {
 		t.Reset()
 		t.dropped = true
 	}
+	t.end = lastBytes(t.end, piece)
 	return len(piece), nil
+}
+
+// lastBytes returns a copy of as much of the end of a and b as can hold a pipeline's base_url.
+func lastBytes(a, b []byte) []byte {
+	b = b[max(len(b)-hrana.EndBytes, 0):]
+	return slices.Concat(a[max(len(a)+len(b)-hrana.EndBytes, 0):], b)
 }
 
 func (t *tail) hold(piece []byte) bool {

@@ -38,6 +38,7 @@ type Config struct {
 	Workers   []string    // URLs of some workers, or of a load balancer
 	WorkerTLS *tls.Config // for https URLs; nil trusts the system's authorities
 	TLS       *tls.Config // for its own clients; nil for plain HTTP
+	PublicURL string      // of a gateway before it; may be empty
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger
 }
@@ -45,6 +46,7 @@ type Config struct {
 // A Proxy serves the clients of one cluster.
 type Proxy struct {
 	server   *httpconn.Server
+	site     httpconn.Site
 	sender   *delivery.Sender
 	routes   *hint.Cache[tenantKey, route]
 	bodyRoom atomic.Int64 // what is left of bodyMemory
@@ -63,16 +65,20 @@ type route struct {
 
 // New returns a proxy that isn't listening yet.
 func New(config Config) (*Proxy, error) {
+	site, err := httpconn.NewSite("", config.PublicURL, config.Logger)
+	if err != nil {
+		return nil, err
+	}
 	sender, err := delivery.New(delivery.Config{
 		URLs: config.Workers, TLS: config.WorkerTLS, RetryFor: retryFor, MaxConns: maxConns, ShareAt: 1, PassOverload: true, KeepPromise: true,
 	})
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
+	p := &Proxy{site: site, sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
 	p.answers = newAnswers(answerMemory, os.TempDir(), min(room.FreeIn(os.TempDir())/4, maxSpool))
-	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, TLS: config.TLS, Logger: config.Logger})
+	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, Site: site, TLS: config.TLS, Logger: config.Logger})
 	return p, nil
 }
 
@@ -92,7 +98,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (p *Proxy) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
-	target, err := httpconn.ParseTarget(x.URI())
+	target, err := p.site.ParseTarget(x.URI())
 	switch {
 	case err != nil:
 		return err

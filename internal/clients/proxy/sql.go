@@ -1,10 +1,12 @@
 package proxy
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,6 +38,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	r.Path = delivery.SQLPath(r.Tenant, r.Kind)
 	sentBefore := r.Key != ""
 
+	body.Reattach(target)
 	size, reserved := p.reserve(body)
 	defer p.bodyRoom.Add(reserved)
 	memory := buffer.Get(int(min(size, smallBody)) + bytes.MinRead) // any more follows the bytes that come
@@ -62,7 +65,7 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	room := buffer.Get(answerRoom)
 	defer buffer.Put(room)
 	r.Room = *room
-	reply, err := p.send(x, r, tenant)
+	reply, err := p.send(x, r, target, tenant)
 	if err == nil {
 		if now := (route{reply.WriterURL, reply.Lease}); reply.Writer != "" && now != known {
 			p.routes.Put(tenant, now)
@@ -75,18 +78,19 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	}
 
 	refusal, maybeApplied := refusalFor(err)
+	// It refuses mostly for want of a worker, so it doesn't ask for a rollback, and claims none.
 	why := hrana.Refusal{Code: string(refusal.Code), Message: refusal.Message, MaybeApplied: maybeApplied || sentBefore}
 	p.metrics.refusals.WithLabelValues(why.Code).Inc()
 	if answer, ok := hrana.Abort(r.Body, unread, r.Kind == delivery.Cursor, why); ok {
 		x.SetContentType(api.ContentJSON)
-		x.SetBody(answer)
+		x.SetBody(p.rebased(x, target, answer))
 		return nil
 	}
 	httpconn.WriteRefusal(x, refusal, reply.Stamp)
 	return nil
 }
 
-func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request, tenant tenantKey) (reply delivery.Reply, err error) {
+func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request, target httpconn.Target, tenant tenantKey) (reply delivery.Reply, err error) {
 	if r.Patience, err = httpconn.Patience(x); err != nil {
 		return reply, err
 	}
@@ -112,7 +116,42 @@ func (p *Proxy) send(x *fasthttp.RequestCtx, r *delivery.Request, tenant tenantK
 	case rest.size() > 0:
 		reply.Stream, reply.Length = rest.after(reply.Body), int64(len(reply.Body))+rest.size()
 	}
-	return reply, deliverable(x, reply)
+	if err := deliverable(x, reply); err != nil {
+		return reply, err
+	}
+	return p.rebase(x, target, reply, rest), nil
+}
+
+// rebase gives an answer the base_url for the proxy's own client, in place of any that would lead that past it.
+func (p *Proxy) rebase(x *fasthttp.RequestCtx, target httpconn.Target, reply delivery.Reply, rest *tail) delivery.Reply {
+	if reply.Stream == nil {
+		reply.Body = p.rebased(x, target, reply.Body)
+		return reply
+	}
+	var old, rebased []byte
+	var whole io.Reader
+	if target.Endpoint == httpconn.Cursor {
+		lines := bufio.NewReaderSize(reply.Stream, hrana.HeadBytes)
+		old, _ = lines.ReadSlice('\n') // if it fails, so will the rest
+		rebased = bytes.Clone(p.rebased(x, target, old))
+		whole = io.MultiReader(bytes.NewReader(rebased), lines)
+	} else {
+		old = lastBytes(reply.Body, rest.end)
+		rebased = p.rebased(x, target, old)
+		whole = io.MultiReader(io.LimitReader(reply.Stream, reply.Length-int64(len(old))), bytes.NewReader(rebased))
+	}
+	reply.Stream = httpconn.ReadCloser(whole, reply.Stream)
+	if reply.Length >= 0 {
+		reply.Length += int64(len(rebased) - len(old))
+	}
+	return reply
+}
+
+func (p *Proxy) rebased(x *fasthttp.RequestCtx, target httpconn.Target, answer []byte) []byte {
+	if head, body, end := p.site.Rebase(x, target, answer); head != nil || end != nil {
+		return slices.Concat(head, body, end)
+	}
+	return answer
 }
 
 // deliverable drops a reply that the client couldn't read.

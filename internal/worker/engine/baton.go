@@ -82,10 +82,15 @@ func (s *signer) encode(tenant string, b *baton) []byte {
 			text = append(text, hrana.Turnless...)
 		}
 	}
-	return base64.RawURLEncoding.AppendEncode(text, s.sign(tenant, raw))
+	text = base64.RawURLEncoding.AppendEncode(text, s.sign(tenant, raw))
+	if b.inTransaction {
+		text = hrana.AppendName(text, b.stream)
+	}
+	return text
 }
 
 func (s *signer) decode(tenant string, text []byte) (b baton, err error) {
+	text, _ = hrana.CutName(text)
 	mark, signed := hrana.CutMark(text)
 	signed, spoilt, mayBeSpoilt := hrana.CutSpoilt(signed)
 	raw, err := base64.RawURLEncoding.AppendDecode(nil, signed)

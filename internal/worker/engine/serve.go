@@ -64,7 +64,7 @@ func (d *Database) finish(req *Request) {
 func (r *run) serve(dst []byte) (reply, error) {
 	b, err := r.read(r.db.name, &r.db.shapes)
 	if err != nil {
-		return reply{}, err
+		return reply{}, r.refuseBaton(err)
 	}
 	if len(r.body.Baton) > 0 && b.tenant != r.db.id {
 		return reply{}, errBaton

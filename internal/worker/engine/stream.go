@@ -184,10 +184,7 @@ var errCursorUnread = fmt.Errorf("%w: the request waited too long for its stream
 // lockStream returns the held stream with the given id, locked, or nil. It outwaits any request but a cursor, whose end
 // is up to its client. To refuse one would tell of a rollback, while the request before it may yet commit.
 func (r *run) lockStream(id uint64) (*stream, error) {
-	d := r.db
-	d.mu.Lock()
-	s := d.streams[id]
-	d.mu.Unlock()
+	s := r.db.heldStream(id)
 	if s == nil {
 		return nil, nil
 	}

@@ -31,6 +31,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 		return a.show(ctx)
 	case call.NewGrant:
 		return a.grant()
+	case call.RollBack:
+		return a.rollBack(ctx)
 	case call.Checkpoint:
 		return a.detach(ctx, flush)
 	case call.Export:

@@ -16,6 +16,8 @@ func (a *attempt) authorize() error {
 		return err
 	}
 	switch g := a.Grant; {
+	case a.Op == call.RollBack: // the engine checks its baton
+		return nil
 	case a.Meant != 0 && a.Meant < a.t.born:
 		return call.Refuse(api.TenantNotFound, "the tenant that had lease %d was deleted, and another has its name", a.Meant)
 	case g.Admin && g.ID == lease.TenantID{} && a.predatesTenant():

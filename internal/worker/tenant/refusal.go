@@ -47,6 +47,7 @@ var codes = []struct {
 	{pages.ErrTooLarge, api.TooLarge},
 	{engine.ErrOverloaded, api.Overloaded},
 	{engine.ErrBadRequest, api.BadRequest},
+	{engine.ErrNotRolledBack, api.Conflict},
 	{receipt.ErrQuota, api.Overloaded},
 	{receipt.ErrReused, api.KeyReused},
 	{receipt.ErrAnswerLost, api.AnswerLost},

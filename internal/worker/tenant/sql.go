@@ -44,6 +44,12 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 	return a.outcomeOf(answer, basis), nil
 }
 
+func (a *attempt) rollBack(ctx context.Context) (call.Answer, error) {
+	ctx, cancel := context.WithDeadline(ctx, a.deadline)
+	defer cancel()
+	return call.Answer{Route: a.t.tenure.Route()}, a.d.sql.RollBack(ctx, a.Body)
+}
+
 // A coroutine runs a cursor, one part of its answer at a time.
 type coroutine struct {
 	pull  func() (outcome, error, bool)

@@ -12,6 +12,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
 	"paddock/internal/base/httpconn"
 	"paddock/internal/base/mux"
 	"paddock/internal/base/timing"
@@ -87,8 +88,10 @@ func (s *Server) routeShared(ctx context.Context, from origin, in mux.Request[[]
 	req.body, req.resendable = append(req.body[:0], in.Body...), len(in.Key) > 0
 	if err != nil {
 		req.release()
-		answer, err := s.abort(req, call.PipelineV3, nil, err)
-		s.answerShared(slot, admit.Escort{Tenant: req.Tenant}, answer, err)
+		refuseShared(req, func() {
+			answer, err := s.abort(ctx, req, call.PipelineV3, nil, err)
+			s.answerShared(slot, admit.Escort{Tenant: req.Tenant}, answer, err)
+		})
 		return
 	}
 	req.begin(s.Answers, from.client)
@@ -112,13 +115,26 @@ func (s *Server) routeShared(ctx context.Context, from origin, in mux.Request[[]
 func (s *Server) sendShared(ctx context.Context, req *sqlRequest, slot *mux.Slot) {
 	s.Router.Start(ctx, &req.Request, func(answer call.Answer, err error) {
 		req.release()
-		answer, err = s.conclude(req, answer, err)
-		s.answerShared(slot, req.escort, answer, err)
-		req.escort = admit.Escort{}
-		if err == nil {
-			requestPool.Put(req)
+		if err := s.conclude(req, answer, err); err != nil {
+			refuseShared(req, func() {
+				answer, err := s.abort(ctx, req, req.Op, nil, err)
+				s.answerShared(slot, req.escort, answer, err)
+			})
+			return
 		}
+		s.answerShared(slot, req.escort, answer, nil)
+		req.escort = admit.Escort{}
+		requestPool.Put(req)
 	})
+}
+
+// refuseShared never blocks, though a refusal inside a transaction waits for the writer.
+func refuseShared(req *sqlRequest, refuse func()) {
+	if hrana.InTransaction(req.body) {
+		go refuse()
+	} else {
+		refuse()
+	}
 }
 
 // An answer that may be in its request's memory must be copied before that is used again.

@@ -51,7 +51,7 @@ func (r rig) share() *mux.Client {
 
 // overHTTP makes the POST that a shared call stands for.
 func (r rig) overHTTP(in mux.Request[string]) (mux.Answer, error) {
-	url := "http://" + r.addr + strings.TrimSuffix("/db/"+in.Tenant, "/") + "/v3/pipeline"
+	url := "http://" + r.addr + strings.TrimSuffix("/db/"+in.Tenant, "/db/") + "/v3/pipeline"
 	req, _ := http.NewRequest(http.MethodPost, url, strings.NewReader(string(in.Body)))
 	req.Header = http.Header{"Authorization": {"Bearer " + in.Token}, api.HeaderKey: {in.Key}, api.HeaderStamp: {in.Stamp}}
 	resp, err := http.DefaultClient.Do(req)

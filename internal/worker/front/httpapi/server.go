@@ -33,6 +33,8 @@ import (
 type Config struct {
 	Router call.Starter
 	Tokens *token.Authority
+	Signed func(tenant string, baton []byte) bool // says whether a transaction's baton is this cluster's
+	Site   httpconn.Site
 	URLOf  func(node string) string
 	Ready  func() error // says why a load balancer should send nothing here
 
@@ -63,6 +65,8 @@ type Server struct {
 	shared  atomic.Int64 // calls under way on shared connections
 	metrics *metrics
 
+	rollBacks atomic.Int64 // under way
+
 	running context.Context // until Shutdown
 	stop    context.CancelFunc
 }
@@ -76,7 +80,7 @@ func New(cfg Config) *Server {
 	}, func() float64 { return float64(s.shared.Load()) })
 	s.routes()
 	s.http = httpconn.NewServer(httpconn.Config{
-		Handle: s.dispatch, Refuse: s.refuse, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
+		Handle: s.dispatch, Refuse: s.refuse, Site: cfg.Site, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
 	})
 	return s
 }
@@ -98,7 +102,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 }
 
 func (s *Server) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
-	switch target, err := httpconn.ParseTarget(x.URI()); {
+	switch target, err := s.Site.ParseTarget(x.URI()); {
 	case err != nil:
 		return err
 	case target.Endpoint != httpconn.NotHrana:

@@ -49,6 +49,7 @@ type rig struct {
 func newRig(t testing.TB, serve routerFunc, changes ...func(*Config)) rig {
 	config := Config{
 		Router: serve, Tokens: token.New(secret, nil), URLOf: func(node string) string { return "http://" + node },
+		Signed: func(string, []byte) bool { return false },
 		Bodies: admit.NewPool("memory", 4<<20), SmallBodies: admit.NewPool("memory", 4<<20), Answers: admit.NewPool("memory", 4<<20),
 		SmallAnswers: admit.NewPool("memory", 4<<20), Spool: admit.NewPool("disk", 128<<20), SpoolDir: t.TempDir(),
 		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),

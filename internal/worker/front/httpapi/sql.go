@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"bytes"
+	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -67,16 +69,14 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	if !x.IsPost() {
 		return api.Errorf(api.MethodNotAllowed, "SQL is sent with POST")
 	}
+	from.Reattach(target)
 	req := requestPool.Get().(*sqlRequest)
 	answer, err := s.answerSQL(x, target, from, req)
 	if err != nil {
 		req.escort.Release()
 		return err
 	}
-	s.writeAnswer(x, api.ContentJSON, answer)
-	if answer.Rest == nil && len(answer.Body) > freeAnswer {
-		x.SetBodyStream(s.keepAnswer(req.Tenant, answer.Body), len(answer.Body)) // fasthttp closes it
-	}
+	s.writeSQLAnswer(x, target, req.Tenant, answer)
 	req.escort.Release()
 	switch {
 	case answer.Rest != nil:
@@ -86,6 +86,31 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 		requestPool.Put(req)
 	}
 	return nil
+}
+
+// writeSQLAnswer is writeAnswer with the client's base_url. It copies no long answer for that.
+func (s *Server) writeSQLAnswer(x *fasthttp.RequestCtx, target httpconn.Target, tenant string, a call.Answer) {
+	whole := a.Body
+	head, body, tail := s.Site.Rebase(x, target, whole)
+	if a.Rest == nil && len(whole) > freeAnswer {
+		s.writeAnswer(x, api.ContentJSON, a)
+		kept := s.keepAnswer(tenant, whole)
+		if head != nil {
+			_, _ = io.CopyN(io.Discard, kept, int64(len(whole)-len(body))) // if it fails, so will the rest
+		}
+		parts := io.MultiReader(bytes.NewReader(head), io.LimitReader(kept, int64(len(body))), bytes.NewReader(tail))
+		x.SetBodyStream(httpconn.ReadCloser(parts, kept), len(head)+len(body)+len(tail)) // fasthttp closes it
+		return
+	}
+	if rest := a.Rest; rest != nil && head != nil {
+		a.Body, a.Rest = head, func(w io.Writer) error {
+			_, _ = w.Write(body) // if it fails, so will the rest, which must run anyway
+			return rest(w)
+		}
+	} else if head != nil || tail != nil {
+		a.Body = slices.Concat(head, body, tail)
+	}
+	s.writeAnswer(x, api.ContentJSON, a)
 }
 
 func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *httpconn.Body, req *sqlRequest) (call.Answer, error) {
@@ -108,7 +133,7 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 		err = s.readBody(httpconn.Context(x), req, from)
 	}
 	if err != nil {
-		return s.abortUnread(req, ops[target.Endpoint], from, err)
+		return s.abortUnread(httpconn.Context(x), req, ops[target.Endpoint], from, err)
 	}
 	req.begin(s.Answers, httpconn.Client(x))
 	if claims.Admin {
@@ -120,7 +145,10 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	}
 	answer, err := s.Router.Serve(httpconn.Context(x), &req.Request)
 	answer, err = deliverable(x, answer, err)
-	return s.conclude(req, answer, err)
+	if err = s.conclude(req, answer, err); err != nil {
+		return s.abort(httpconn.Context(x), req, req.Op, nil, err)
+	}
+	return answer, nil
 }
 
 // authorize checks a request's token and key, before its body is read.
@@ -177,17 +205,16 @@ func clientKey(key, stamp string) (receipt.Key, error) {
 	return receipt.ClientKey(receipt.Stamped, key, millis), nil
 }
 
-// conclude turns what the router made of a request into what the client should hear.
-func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) (call.Answer, error) {
+// conclude takes what the router made of a request, and says why it must be refused, if it must.
+func (s *Server) conclude(req *sqlRequest, answer call.Answer, err error) error {
 	s.metrics.latency.Observe(time.Since(req.began).Seconds())
 	if err == nil && answer.Rest == nil && len(answer.Body) > smallAnswer && s.Spool.Check(req.Tenant) != nil {
 		err = errNoRoomForAnswer
 	}
 	if err == nil {
 		s.auditSQL(req, nil)
-		return answer, nil
 	}
-	return s.abort(req, req.Op, nil, err)
+	return err
 }
 
 // deliverable abandons an answer with a rest that the client couldn't read. Only requests that change nothing have one.

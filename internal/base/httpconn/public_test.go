@@ -1,0 +1,103 @@
+package httpconn
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/valyala/fasthttp"
+)
+
+func TestPathsOfSQL(t *testing.T) {
+	t.Parallel()
+	site, _ := NewSite("", "https://example.com/paddock/", slog.Default())
+	for path, want := range map[string]string{
+		"/v3/cursor": "|", "/tx/k3/v3/cursor": "|k3", "/db/acme/tx/k3//v3/pipeline": "acme|k3", "/paddock/db/acme/v2/pipeline": "acme|",
+		"/db/v2/v2/pipeline": "v2|", "/db/v3/v3/cursor": "v3|", "/db/tx/v3/cursor": "tx|", "/db/tx/tx/tx/v3/cursor": "tx|tx", "/db/db/v3/cursor": "db|",
+		"/db/v2/pipeline": "lost", "/db/v3/pipeline": "lost", "/db//v3/cursor": "lost", "/paddock/db/v2/pipeline": "lost", "/db/tx/k3/v3/cursor": "lost",
+		"/other/db/acme/v3/cursor": "none", "/paddockx/v3/cursor": "none", "/v1/tenants/v2": "none",
+	} {
+		var uri fasthttp.URI
+		_ = uri.Parse(nil, []byte(path))
+		target, err := site.ParseTarget(&uri)
+		got := fmt.Sprintf("%s|%s", target.Tenant, target.Transaction)
+		if err != nil {
+			got = "lost"
+		} else if !target.RunsSQL() {
+			got = "none"
+		}
+		if got != want {
+			t.Errorf("%s gives %s, want %s", path, got, want)
+		}
+	}
+}
+
+func TestABadPublicURLIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, url := range []string{"db.example.com", "libsql://db.example.com", "https://", "https://me:secret@example.com", "https://example.com?a"} {
+		if _, err := NewSite("", url, slog.Default()); err == nil {
+			t.Errorf("%s was taken", url)
+		}
+	}
+}
+
+func TestATransactionGetsAURLOnlyIfTheClientsIsKnown(t *testing.T) {
+	t.Parallel()
+	const direct, told = "Host: OWN\nConnection: keep-alive", "Host: OWN\nPaddock-Public-Url: "
+	for _, c := range []struct{ public, path, headers, want string }{
+		{headers: direct, want: "http://OWN/db/acme/tx/k3"},
+		{headers: direct, public: "https://gate", want: "http://OWN/db/acme/tx/k3"},
+		{headers: direct, path: "/v3/pipeline", want: "http://OWN/tx/k3"},
+		{headers: direct, path: "/db/acme@7/tx/old/v3/pipeline", want: "http://OWN/db/acme@7/tx/k3"},
+		{headers: direct, path: "/db/acme/v2/pipeline"},
+		{headers: "Host: w1:7400\nConnection: keep-alive", want: "http://w1:7400/db/acme/tx/k3"},
+		{headers: "Host: tunnel\nConnection: keep-alive"},
+		{headers: direct + "\nX-Real-IP: 192.0.2.1"},
+		{headers: "Host: OWN"},
+		{headers: "Host: gate\nX-Forwarded-Proto: https"},
+		{headers: "Host: OWN", public: "https://gate/p/", want: "https://gate/p/db/acme/tx/k3"},
+		{headers: "Host: gate\nX-Forwarded-Proto: https", public: "http://gate"},
+		{headers: told + "https://acme.gate/tx/old/v3/pipeline?a", path: "/db/acme/tx/old/v3/pipeline", want: "https://acme.gate/tx/k3"},
+		{headers: told + "https://gate/db/v2/", public: "https://other", want: "https://gate/db/v2/tx/k3"},
+		{headers: told + "http://gate/db/acme\nX-Forwarded-Proto: https"},
+		{headers: told + "gate/db/acme", public: "https://other"},
+	} {
+		site, _ := NewSite("http://w1:7400", c.public, slog.New(slog.DiscardHandler))
+		server := NewServer(Config{Site: site, Logger: slog.Default(), Handle: func(x *fasthttp.RequestCtx, _ *Body) error {
+			target, err := site.ParseTarget(x.URI())
+			head, body, tail := site.Rebase(x, target, []byte(`{"results":[],"baton":"+abc/k3","base_url":"https://elsewhere/tx/k3"}`))
+			x.SetBody(slices.Concat(head, body, tail))
+			return err
+		}})
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() { _ = server.Serve(l) }()
+		socket, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		fill := strings.NewReplacer("OWN", l.Addr().String(), "\n", "\r\n").Replace
+		fmt.Fprint(socket, fill("POST "+cmp.Or(c.path, "/db/acme/v3/pipeline")+" HTTP/1.1\nContent-Length: 0\n"+c.headers+"\n\n"))
+		resp, err := http.ReadResponse(bufio.NewReader(socket), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, _ := io.ReadAll(resp.Body)
+		want := `{"results":[],"baton":"+abc/k3","base_url":` + strings.Replace(`"`+fill(c.want)+`"}`, `""`, "null", 1)
+		if string(got) != want {
+			t.Errorf("%+v gives %s", c, got)
+		}
+		resp.Body.Close()
+		socket.Close()
+		l.Close()
+	}
+}

@@ -1,0 +1,59 @@
+# A URL for each transaction, and who may say that it was rolled back
+
+Two bugs had one root: only the baton named a transaction, and only the baton recorded its loss.
+[A client that drops it](bugs/dropped-baton-commits-half.md) committed the rest statement by statement, and [one that resent an older one](bugs/old-baton-revives-transaction.md)
+committed what it had been told was rolled back.
+
+## What the clients do with `base_url`
+
+| Client | Version | Takes it as | Keeps it when it drops the baton |
+|---|---|---|---|
+| `@tursodatabase/serverless` 1.4.1 | 3 | A string, to which it appends `/v3/cursor` for `fetch` | Yes |
+| `libsql` 0.5.29 | 3 | It followed an absolute URL in the tests | It keeps the baton |
+| `@libsql/client` 0.18.0 | 2 | The base of `new URL` | It keeps the baton |
+| `libsql-client-go` | 2 | The connection's URL from then on | It keeps the baton |
+
+So no relative form works: Node's `fetch` refuses one, and the first client never combines it with its own URL. A null leaves the last one in force, so the end of a
+transaction needs an absolute URL too. Version 2 gets none, since its clients don't need one.
+
+## Knowing the client's URL
+
+| Option | Outcome |
+|---|---|
+| `Host`, with `https` unless that is our own address. An independent tester (a model) prototyped this | By default nginx sends our own address as `Host`, so a TLS client would be sent to `http://127.0.0.1:7400` with its token |
+| `Host` and `X-Forwarded-Proto` | The usual `Host $host` drops the port. And a gateway that strips a prefix sends just what one with no prefix does, so the token would go to another application on that host |
+| Also demand `X-Forwarded-Prefix` | A gateway with no prefix doesn't send it, and an inner gateway knows only its own part |
+| Let the client prove a guess, by a redirect | A wrong guess fails the request, and has already sent its body there |
+| Let the worker try the guess | It would call any address that a `Host` names, and see it otherwise than the client does |
+| Refuse version 3's transactions where the URL is unknown | Never wrong, but it stops every working application behind a load balancer at the upgrade, those on `libsql` too |
+| Name a URL only when told, or when the connection is plainly direct: **chosen** | Nothing breaks. Behind a gateway the protection takes a flag or a header, and the server warns until it has one |
+
+The last is a real limit, and the guarantees list it. The test for "direct" rests on `Connection: keep-alive`, which is meant for one hop. nginx sends `close` or nothing.
+A gateway that forwards it, names our own address as the host and adds no header of its own can't be told from a client. The manual asks such a gateway for one header.
+
+The header takes the whole request's URL because every gateway has that at hand, whatever it rewrites. `retryingFetch` needs it too. It sends requests straight to the writer,
+which would otherwise have moved the application to the writer's address for good.
+
+## What the URL holds
+
+The prototype put the baton there. A baton carries up to 8 KiB of stored SQL and the last rowid in the clear, can pass the limit on headers, and with any token of the tenant lets its holder
+go on with the transaction. A bare `/tx/` would do to refuse statements. But the client's own retry would then wait 5 s behind its dead transaction, and a `COMMIT` that was
+still on its way could apply after the `ROLLBACK` had succeeded. So the URL has the stream's random id, which ends the stream and does nothing else.
+
+That name also ends each baton in a transaction. The proxy has no secret and may have a long answer on its disk, and so needs only the answer's last bytes to rewrite it.
+
+A request with no baton at such a URL is given the unsigned baton `!/NAME` as it is read. From there on it takes paths that existed: the proxy forwards it, the writer refuses it after
+ending that stream, and `hrana.Abort` answers until `ROLLBACK`. Giving it a signed, lost baton was the first idea. But the writer would then say "rolled back", and what was lost may be the answer to a `COMMIT`.
+
+## Who says "rolled back"
+
+A worker that refuses a request now asks the writer first. The baton's signature authorises that, since a bad token is one reason to refuse, and the worker checks it before it calls anybody.
+
+- The writer rolls back only if no request has run on that baton. A paused worker may refuse a request long after another has delivered it, and must not end a healthy transaction.
+- A stream that is gone is not confirmed, since it may have committed.
+- The wait is 400 ms. A second, as first proposed, would break the promise of 10 s for a request that has been held for 9.
+- `KEY_EXPIRED` asks for nothing, since our clients then send the same body with a new key.
+- The proxy never asks, and never claims it. It refuses mostly because no worker answers.
+
+Without a confirmation the code is still `STREAM_EXPIRED`, and the message says only that the transaction can't go on. That is true of the baton in the answer.
+A `ROLLBACK` still succeeds without the writer, for the reason in [Refusals](refusals.md).
