@@ -75,7 +75,7 @@ const (
 // HasNone stands for a migration's name, to say that a database has none of them.
 const HasNone = "none"
 
-// Import is the query of PUT /v1/tenants/{tenant} with an SQLite file.
+// Import is the query of PUT /v1/tenants/{tenant} with an SQLite file or a dump.
 type Import struct {
 	Has  string // ?has=: the last migration that the file has, or HasNone, if it doesn't list them
 	Hold bool   // ?hold=true: if it lacks a migration, it is held as after a restore
@@ -85,7 +85,17 @@ type Import struct {
 	// MaxBytes, as ?max_bytes=, lets a file of this size in, if that is more than the default limit on a database.
 	MaxBytes int64
 	Limits   Limits // ?limits=, as JSON: the tenant has them from the start
+	// FloatDigits, as ?float_digits=, is ShortFloats or LongFloats. Without it, a file's header tells, and a dump gets LongFloats.
+	FloatDigits int
+	// AllowMissing, as ?allow_missing=true, lets a file in whose defaults, triggers, views or virtual tables need what Paddock lacks.
+	AllowMissing bool
 }
+
+// The most digits that a float has when SQL turns it into text.
+const (
+	ShortFloats = 15 // as in libSQL, and in SQLite before 3.52
+	LongFloats  = 17
+)
 
 // ReleaseMigrations is the body of POST /v1/migrations/release, which has a held tenant take its
 // migrations. The answer is a MigrationResult.

@@ -39,7 +39,7 @@ func (c *Client) CreateTenantFrom(ctx context.Context, name, template string) (t
 	return t, err
 }
 
-// ImportTenant creates a tenant from an SQLite file.
+// ImportTenant creates a tenant from an SQLite file or an SQL dump, gzipped or not.
 func (c *Client) ImportTenant(ctx context.Context, name string, file io.Reader) (t api.Tenant, err error) {
 	return c.ImportMigratedTenant(ctx, name, "", file)
 }
@@ -61,6 +61,12 @@ func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Impo
 	}
 	if how.MaxBytes > 0 {
 		query.Set("max_bytes", strconv.FormatInt(how.MaxBytes, 10))
+	}
+	if how.FloatDigits != 0 {
+		query.Set("float_digits", strconv.Itoa(how.FloatDigits))
+	}
+	if how.AllowMissing {
+		query.Set("allow_missing", "true")
 	}
 	if how.Limits != (api.Limits{}) {
 		limits, _ := json.Marshal(how.Limits) // numbers and a boolean

@@ -171,7 +171,7 @@ func damagedFiles(s site) {
 		"copy it again":   string(sound[:len(sound)/2]),
 		"integrity_check": strings.Replace(string(sound), "Zoë", "Zoé", 1), // in the table, but not in its index
 		"not a usable":    string(sound[:4096]) + strings.Repeat("x", len(sound)-4096),
-		"paddock shell":   awkward,
+		"line 1":          "CREATE TABEL t(n);",
 	} {
 		s.importFile("damaged", []byte(file)).is(http.StatusBadRequest).has(says)
 		s.admin("GET /v1/tenants/damaged", "").refused(api.TenantNotFound)

@@ -60,6 +60,8 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Schemas](schemas.md) | Tenants share by what their schemas say: root pages, statistics and tables are looked up on demand |
 | [Taking turns](sharing-sql.md) | A deferred transaction takes the turn at its first read, and gives it up when that hurts |
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
+| [Floats as text](float-digits.md) | Each database keeps its writer's 15 or 17 digits, in a field of its header that every copy carries |
+| [Importing dumps](dumps.md) | The worker loads one into a file, which is then imported as any other |
 | [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as text |
 | [What a closed stream takes with it](closing-streams.md) | A request fails if its own close would undo its work, and one state machine reads every transaction |
 | [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |

@@ -22,7 +22,7 @@ A script stops at its first error, and a transaction that it left open is rolled
 The token may be the admin's or the tenant's.`,
 		Example: `  paddock shell acme
   paddock shell acme "SELECT name, balance FROM accounts" --mode csv
-  sqlite3 acme.db .dump | paddock shell acme`,
+  paddock shell acme < corrections.sql`,
 	}
 	mode := cmd.Flags().String("mode", "", "print results as table, list, csv or json (default table on a terminal, else list)")
 	conn := addConnectFlags(cmd)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 	"paddock/internal/base/fsutil"
 )
 
-// upload passes send an SQLite file, or standard input for "-", and shows the progress.
+// upload passes send a file, or standard input for "-", and shows the progress.
 func upload[T any](cmd *cobra.Command, path string, send func(io.Reader) (T, error)) (answer T, err error) {
 	file := os.Stdin
 	if path != "-" {
@@ -59,6 +60,7 @@ func checkDatabaseFile(file *os.File, content *bufio.Reader) (int64, error) {
 		return 0, nil
 	}
 	for _, suffix := range []string{"-wal", "-journal"} {
+		path := strings.TrimSuffix(path, ".gz") // gzip leaves those where they were
 		if beside, err := os.Stat(path + suffix); err == nil && beside.Size() > 0 {
 			return 0, fmt.Errorf("%[1]s may lack changes that are in %[1]s%[2]s: make a whole copy with `sqlite3 %[1]s \"VACUUM INTO 'copy.db'\"`, and use that", path, suffix)
 		}
@@ -67,24 +69,27 @@ func checkDatabaseFile(file *os.File, content *bufio.Reader) (int64, error) {
 }
 
 func (conn *connection) tenantImport() *cobra.Command {
-	var has string
+	var how api.Import
 	cmd := conn.command(&cobra.Command{
 		Use:   "import NAME FILE",
-		Short: "Create a tenant from an SQLite file",
-		Long:  "Create a tenant from an SQLite file, or from standard input if FILE is -. To load SQL text, use `paddock shell`.",
+		Short: "Create a tenant from an SQLite file or an SQL dump",
+		Long: `Create a tenant from an SQLite file or an SQL dump, gzipped or not, or from standard input if FILE is -.
+The tenant appears only once all of it is loaded and checked.`,
 		Example: `  paddock tenant import acme acme.db
-  paddock tenant import acme acme.db --has 0007_due_dates
-  gunzip -c acme.db.gz | paddock tenant import acme -`,
+  paddock tenant import acme acme.sql.gz --has 0007_due_dates
+  turso db shell acme .dump | paddock tenant import acme - --float-digits 15`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		t, err := upload(cmd, args[1], func(file io.Reader) (api.Tenant, error) {
-			return c.ImportMigratedTenant(cmd.Context(), args[0], has, file)
+			return c.ImportTenantWith(cmd.Context(), args[0], how, file)
 		})
 		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
 	})
-	addHasFlag(cmd, &has)
+	addHasFlag(cmd, &how.Has)
+	cmd.Flags().IntVar(&how.FloatDigits, "float-digits", 0, "turn floats into text with 15 digits, as libSQL does, or with 17 (default as the file's writer did, and 17 for a dump)")
+	cmd.Flags().BoolVar(&how.AllowMissing, "allow-missing", false, "take it even if its defaults, triggers, views or virtual tables need what Paddock lacks")
 	return cmd
 }
 

@@ -172,7 +172,7 @@ func (w *worker) openData(context.Context) (err error) {
 		w.tasks.Go(func() { keeper.followHeap(w.ctx, w.engine.CountUnclaimed) })
 	}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.engine.Check)
-	w.provisioner.Forget = w.engine.Forget
+	w.provisioner.Editor = w.engine
 	return nil
 }
 

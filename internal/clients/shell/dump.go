@@ -1,8 +1,10 @@
 package shell
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -10,28 +12,29 @@ import (
 	"strings"
 
 	"paddock/client"
+	"paddock/internal/base/sqlscript"
 	"paddock/internal/base/sqltext"
 )
 
 // A dump lists tables and rows in any order, and counts on sqlite3's foreign keys being off. sqlite3's own
-// dumps say so. Those of D1 and of Python's iterdump don't, and are known by how they open.
+// dumps say so. Those of D1, DB Browser and Python's iterdump don't, and are known by how they open.
 var (
-	dumpOpening   = regexp.MustCompile(`^(` + d1Opening + `|BEGIN TRANSACTION;)$`)
-	dumpStatement = regexp.MustCompile(`^(?i:CREATE\s|INSERT INTO\s|ANALYZE\b|COMMIT;|PRAGMA writable_schema\b|DELETE FROM "?sqlite_)`)
+	dumpOpening = regexp.MustCompile(`^(` + d1Opening + `|BEGIN TRANSACTION;)$`)
+	// DB Browser's either drop each table or say IF NOT EXISTS, so they load over what a tenant has.
+	dumpDrop      = regexp.MustCompile(`^DROP (TABLE|VIEW|INDEX|TRIGGER) IF EXISTS "((?:[^"]|"")*)";$`)
+	dumpStatement = regexp.MustCompile(`^(?i:CREATE\s|INSERT INTO\s|ANALYZE\b|COMMIT;|PRAGMA writable_schema\b|DELETE FROM "?sqlite_|DROP \w+ IF EXISTS ")`)
 )
 
 const (
-	d1Opening     = sqltext.DumpDeferral + ";"
-	sqliteOpening = "PRAGMA foreign_keys=OFF;"
+	d1Opening     = sqlscript.D1Opening
+	sqliteOpening = sqlscript.SQLiteOpening
 )
 
 var errMigrated = errors.New("the script is a dump with tables of its own, and the tenant has taken migrations that the dump may lack, " +
-	"so none of it was loaded: make a file of it with `sqlite3 new.db < DUMP`, and import that with `paddock tenant import`")
+	"so none of it was loaded: make a new tenant of it with `paddock tenant import NAME DUMP`")
 
 var errNoLongerADump = errors.New("the script began as a dump does, so foreign keys are off in this transaction, which was rolled back: " +
 	"make `PRAGMA foreign_keys=ON;` or `=OFF;` its first line")
-
-var errCutDump = errors.New("the dump ends before this statement's semicolon, so none of it was loaded: was it cut short?")
 
 // A dump is what the shell has done in order to load one.
 type dump struct {
@@ -43,10 +46,10 @@ func (d dump) loading() bool { return d.keysOff || d.wrapped }
 
 // endsAt says whether a dump is being loaded, and next is no part of it.
 func (d dump) endsAt(next statement) bool {
-	return d.loading() && (d.wrapped && next.unended || !dumpStatement.MatchString(next.text) && !dumpOpening.MatchString(next.text))
+	return d.loading() && (d.wrapped && next.Unended || !dumpStatement.MatchString(next.Text) && !dumpOpening.MatchString(next.Text))
 }
 
-// beginDump prepares for the script, if it is such a dump. Foreign keys go off only if the tenant has no
+// beginDump prepares for the script, if it is such a dump. Foreign keys go off only if the tenant keeps no
 // tables. It returns the statements that it took in order to tell.
 func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (taken []statement, err error) {
 	for size := 0; len(taken) < maxStatements && size < maxBytes; {
@@ -56,22 +59,22 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 			return nil, ctx.Err()
 		case next = <-statements:
 		}
-		if next.text == "" {
+		if next.Text == "" {
 			break
 		}
 		pattern := dumpStatement
-		if len(taken) == 0 || len(taken) == 1 && taken[0].text == sqliteOpening {
+		if len(taken) == 0 || len(taken) == 1 && taken[0].Text == sqliteOpening {
 			pattern = dumpOpening
 		}
-		taken, size = append(taken, next), size+len(next.text)
-		matches := pattern.MatchString(next.text) || len(taken) == 1 && next.text == sqliteOpening
-		if next.unended { // a cut can leave any text, but a script on one line was typed
-			matches = next.line > 1 && taken[0].text == d1Opening
+		taken, size = append(taken, next), size+len(next.Text)
+		matches := pattern.MatchString(next.Text) || len(taken) == 1 && next.Text == sqliteOpening
+		if next.Unended { // a cut can leave any text, but a script on one line was typed
+			matches = next.Line > 1 && taken[0].Text == d1Opening
 		}
 		if matches {
 			continue
 		}
-		if slices.ContainsFunc(taken, func(s statement) bool { return sqltext.IsDumpRow([]byte(s.text)) }) {
+		if slices.ContainsFunc(taken, func(s statement) bool { return sqltext.IsDumpRow([]byte(s.Text)) }) {
 			err = s.refuseIfMigrated(ctx, taken) // it is a dump to which somebody has added
 		}
 		return taken, err
@@ -79,25 +82,42 @@ func (s *Shell) beginDump(ctx context.Context, statements <-chan statement) (tak
 	if len(taken) == 0 {
 		return nil, nil
 	}
-	if err := s.refuseIfMigrated(ctx, taken); err != nil || taken[0].text == sqliteOpening {
+	if err := s.refuseIfMigrated(ctx, taken); err != nil || taken[0].Text == sqliteOpening {
 		return taken, err
 	}
-	err = s.session.QueryRow(ctx, "SELECT count(*) = 0 FROM sqlite_schema").Scan(&s.dump.keysOff)
-	if s.dump.keysOff {
+	s.dump.keysOff, err = s.keepsNothing(ctx, taken)
+	if s.mender.IntoEmpty = s.dump.keysOff; s.dump.keysOff {
 		_, err = s.session.Exec(ctx, "PRAGMA foreign_keys=OFF")
 	}
-	if err == nil && taken[0].text == d1Opening {
+	if err == nil && taken[0].Text == d1Opening {
 		s.dump.wrapped = true
 		_, err = s.session.Exec(ctx, "BEGIN IMMEDIATE")
 	}
 	return taken, err
 }
 
+// keepsNothing says whether the tenant has no table, apart from those that the dump's first statements drop.
+func (s *Shell) keepsNothing(ctx context.Context, dump []statement) (nothing bool, err error) {
+	dropped := []string{"sqlite_sequence", "sqlite_stat1", "sqlite_stat4"}
+	for _, next := range dump {
+		if match := dumpDrop.FindStringSubmatch(next.Text); match != nil {
+			dropped = append(dropped, strings.ReplaceAll(match[2], `""`, `"`))
+		}
+	}
+	names, _ := json.Marshal(dropped) // strings
+	const query = "SELECT count(*) = 0 FROM sqlite_schema WHERE tbl_name NOT IN (SELECT value FROM json_each(?))"
+	err = s.session.QueryRow(ctx, query, string(names)).Scan(&nothing)
+	return nothing, err
+}
+
 // refuseIfMigrated keeps a dump's rows out of tables that migrations have made, where they would never take those that
 // they lack. Python's dumps open as any script may, but never say IF NOT EXISTS, so they fail by themselves.
 func (s *Shell) refuseIfMigrated(ctx context.Context, dump []statement) error {
-	if dump[0].text != d1Opening && dump[0].text != sqliteOpening ||
-		!slices.ContainsFunc(dump, func(s statement) bool { return strings.HasPrefix(s.text, sqltext.DumpTable) }) {
+	has := func(prefix string) bool {
+		return slices.ContainsFunc(dump, func(s statement) bool { return strings.HasPrefix(s.Text, prefix) })
+	}
+	browsers := has(`INSERT INTO "`) && (has(`DROP TABLE IF EXISTS "`) || has(sqltext.DumpTable+`IF NOT EXISTS "`))
+	if !has(sqltext.DumpTable) || dump[0].Text != d1Opening && dump[0].Text != sqliteOpening && !browsers {
 		return nil
 	}
 	var migrated bool
@@ -146,18 +166,17 @@ func withBlobArguments(text string) client.Statement {
 	}
 	var out client.Statement
 	var sql strings.Builder
-	var s splitter
-	for rest := text; rest != ""; {
-		n, isToken := s.scan(rest)
-		if isToken && strings.EqualFold(rest[:n], "x") && strings.HasPrefix(rest[n:], "'") {
-			digits, after, closed := strings.Cut(rest[2:], "'")
-			if blob, err := hex.DecodeString(digits); closed && err == nil && len(digits) >= largeBlob {
+	for rest := []byte(text); len(rest) > 0; {
+		n, _ := sqltext.Piece(rest)
+		if n == 1 && rest[0]|0x20 == 'x' && bytes.HasPrefix(rest[n:], []byte("'")) {
+			digits, after, closed := bytes.Cut(rest[2:], []byte("'"))
+			if blob, err := hex.AppendDecode(nil, digits); closed && err == nil && len(digits) >= largeBlob {
 				sql.WriteString("(?)") // a bare one that came first would end the dump: see [sqltext.IsDumpRow]
 				out.Args, rest = append(out.Args, blob), after
 				continue
 			}
 		}
-		sql.WriteString(rest[:n])
+		sql.Write(rest[:n])
 		rest = rest[n:]
 	}
 	out.SQL = sql.String()

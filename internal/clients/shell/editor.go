@@ -11,6 +11,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/term"
+
+	"paddock/internal/base/sqlscript"
 )
 
 const (
@@ -29,7 +31,7 @@ var errLongLine = fmt.Errorf("a typed line must have under %d characters: break 
 type editor struct {
 	*term.Terminal
 	console *console
-	input   splitter
+	input   sqlscript.Splitter
 	adrift  bool // some text was refused or has failed, and nobody knows where its statement ends
 }
 
@@ -41,7 +43,7 @@ func newEditor(keyboard io.Reader, screen io.Writer) *editor {
 		case '\t': // dropped otherwise, even from a pasted string
 			return line[:pos] + "\t" + line[pos:], pos + 1, true
 		case cancelKey:
-			e.input.take()
+			e.input.Take()
 			e.adrift = false
 			return "", 0, true
 		}
@@ -62,17 +64,17 @@ func (e *editor) readStatements() ([]statement, error) {
 		refusal = errLongLine
 	}
 	if e.adrift = e.adrift || refusal != nil; e.adrift {
-		e.input.take()
+		e.input.Take()
 		return nil, refusal
 	}
-	return e.input.feed(line), nil
+	return e.input.Feed(line), nil
 }
 
 // failed follows an error, and says whether all is now ignored until Ctrl-C. A paste stops at its first error as
 // a script does: the rest may be the body of a trigger whose head was misspelt.
 func (e *editor) failed() bool {
 	if e.adrift = e.adrift || len(bytes.TrimSpace(e.console.keys)) > 0; e.adrift {
-		e.input.take()
+		e.input.Take()
 	}
 	return e.adrift
 }

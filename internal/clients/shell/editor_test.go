@@ -33,7 +33,7 @@ func TestTheEditorRunsOnlyWhatWasTyped(t *testing.T) {
 				got = append(got, map[error]string{errLongLine: "too long", errBadPaste: "refused"}[err])
 			}
 			for _, s := range statements {
-				got = append(got, s.text)
+				got = append(got, s.Text)
 			}
 		}
 		if !slices.Equal(got, want) {

@@ -30,7 +30,7 @@ func (s *Shell) Prompt(ctx context.Context, keyboard *os.File, screen io.Writer,
 	fmt.Fprintln(screen, "End statements with a semicolon. Type .help for more, or Ctrl-D to leave.")
 	for {
 		editor.SetPrompt(name + "> ")
-		if editor.input.unfinished() || editor.adrift {
+		if editor.input.Unfinished() || editor.adrift {
 			editor.SetPrompt(strings.Repeat(".", len(name)) + "> ")
 		}
 		if width, height, err := term.GetSize(t.fd); err == nil && width > 0 {

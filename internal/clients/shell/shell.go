@@ -8,15 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
-	"paddock/api"
 	"paddock/client"
+	"paddock/internal/base/sqlscript"
 	"paddock/internal/base/sqltext"
 )
 
@@ -34,8 +29,7 @@ const help = `End each SQL statement with a semicolon.
 Ctrl-C drops the statement that you are typing.
 `
 
-// maxLine holds, in hexadecimal, a blob that fills a request.
-const maxLine = 2 * api.MaxRequestBytes
+type statement = sqlscript.Statement
 
 var errQuit = errors.New("quit")
 
@@ -46,6 +40,7 @@ type Shell struct {
 	notes   io.Writer // for what isn't a result
 	mode    string
 	dump    dump // what the shell has done in order to load one
+	mender  sqlscript.Mender
 }
 
 // New returns a shell that prints in the named mode: table, list, csv or json.
@@ -74,11 +69,11 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 	}()
 	first, err := s.beginDump(ctx, statements)
 	if err == nil {
-		err = s.runAll(ctx, first)
+		err = s.runAll(ctx, s.mender.Mend(first...))
 	}
 	for err == nil {
 		if group := gather(ctx, statements); len(group) > 0 {
-			err = s.runAll(ctx, group)
+			err = s.runAll(ctx, s.mender.Mend(group...))
 		} else if err = ctx.Err(); err == nil {
 			err = cmp.Or(<-unreadable, errQuit)
 		}
@@ -96,52 +91,19 @@ func (s *Shell) Run(ctx context.Context, script io.Reader) error {
 	return err
 }
 
+// split sends on the script's statements, and returns why it couldn't be read to its end.
 func split(ctx context.Context, script io.Reader, statements chan<- statement) error {
-	lines := bufio.NewScanner(transform.NewReader(script, unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(nil, maxLine)
-	lines.Split(scanLinesWithEnds)
-	var s splitter
-	var ends lineEnds
-	emit := func(all ...statement) {
-		for _, one := range all {
-			select {
-			case statements <- ends.apply(one):
-			case <-ctx.Done():
-			}
+	for next, err := range sqlscript.Read(script) {
+		if err != nil {
+			return err
 		}
-	}
-	for ctx.Err() == nil && lines.Scan() {
-		if line := lines.Bytes(); !utf8.Valid(line) || slices.Contains(line, 0) {
-			return fmt.Errorf("line %d is not UTF-8 text: convert the file with iconv, or for a database file use `paddock tenant import`", s.lines+1)
+		select {
+		case statements <- next:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		complete := s.feed(strings.TrimSuffix(lines.Text(), "\n"))
-		if s.skippedLines() {
-			return errBareCR
-		}
-		if err := ends.note(lines.Text(), s.quoting()); err != nil {
-			return fmt.Errorf("line %d: %w", s.lines, err)
-		}
-		emit(complete...)
-	}
-	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return fmt.Errorf("line %d is too long for a request: load the dump with sqlite3, and use `paddock tenant import`", s.lines+1)
-	} else if err != nil {
-		return fmt.Errorf("read line %d: %w", s.lines+1, err)
-	}
-	if last := s.take(); last.text != "" {
-		last.unended = true
-		emit(last)
 	}
 	return nil
-}
-
-// scanLinesWithEnds is [bufio.ScanLines], but keeps each line's end.
-func scanLinesWithEnds(data []byte, atEOF bool) (int, []byte, error) {
-	n, line, err := bufio.ScanLines(data, atEOF)
-	if n > 0 {
-		line = data[:n]
-	}
-	return n, line, err
 }
 
 // gather waits for one statement, and adds those that are already waiting behind it.
@@ -154,7 +116,7 @@ func gather(ctx context.Context, statements <-chan statement) (group []statement
 			if !ok {
 				return group
 			}
-			group, size = append(group, next), size+len(next.text)
+			group, size = append(group, next), size+len(next.Text)
 		}
 	}
 	return group
@@ -168,7 +130,7 @@ func (s *Shell) runAll(ctx context.Context, statements []statement) error {
 			return flushErr
 		}
 		if err != nil {
-			return fmt.Errorf("line %d: %w", statements[done].line, err)
+			return fmt.Errorf("line %d: %w", statements[done].Line, err)
 		}
 		statements = statements[done:]
 	}
@@ -178,24 +140,24 @@ func (s *Shell) runAll(ctx context.Context, statements []statement) error {
 // runSome runs one command, or the SQL up to the next one, and returns how many succeeded.
 func (s *Shell) runSome(ctx context.Context, statements []statement) (done int, err error) {
 	if s.dump.endsAt(statements[0]) {
-		if s.dump.wrapped && statements[0].unended {
-			return 0, errCutDump
+		if s.dump.wrapped && statements[0].Unended {
+			return 0, sqlscript.ErrUnended
 		}
 		return 0, s.endDump(ctx)
 	}
-	if statements[0].isCommand() {
-		if err := s.command(ctx, strings.Fields(strings.TrimSuffix(statements[0].text, ";"))); err != nil {
+	if statements[0].IsCommand() {
+		if err := s.command(ctx, strings.Fields(strings.TrimSuffix(statements[0].Text, ";"))); err != nil {
 			return 0, err
 		}
 		return 1, nil
 	}
 	var batch []client.Statement
 	for _, next := range statements {
-		alone := !isLight(next.text)
-		if next.isCommand() || s.dump.endsAt(next) || len(batch) > 0 && alone {
+		alone := !isLight(next.Text)
+		if next.IsCommand() || s.dump.endsAt(next) || len(batch) > 0 && alone {
 			break
 		}
-		if batch = append(batch, withBlobArguments(next.text)); alone {
+		if batch = append(batch, withBlobArguments(next.Text)); alone {
 			break
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -20,41 +22,76 @@ import (
 // a random read for each row.
 const maxFullCheckBytes = 256 << 20
 
+// maxCheckedValue is SQLite's own limit on a value.
+const maxCheckedValue = 1e9
+
+const (
+	quickCheck = "quick_check"
+	fullCheck  = "integrity_check"
+)
+
 // Check has SQLite examine a file before it becomes a tenant or a template. The error quotes SQLite.
 func (e *Engine) Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	c := &check{engine: e, ctx: ctx, file: io.NewSectionReader(file, 0, size)}
-	if err := c.open(sqlite.Binding{Pages: c}, Limits{ResultBytes: 1e9}); err != nil {
+	if err := c.open(sqlite.Binding{Pages: c}, Limits{ResultBytes: maxCheckedValue}); err != nil {
 		return err
 	}
 	defer c.close()
-	sql := "PRAGMA integrity_check(1)"
 	if size > maxFullCheckBytes {
-		sql = "PRAGMA quick_check(1)"
+		return c.verify(quickCheck)
 	}
-	var rows table
-	for _, step := range []string{
-		"EXPLAIN PRAGMA integrity_check",       // compiles every index and CHECK, and so finds the functions that are missing
-		"PRAGMA ignore_check_constraints = ON", // a row that breaks one is no damage: it may have held when it was written
-		sql,
-	} {
-		if err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: []byte(step)}, SkipRows: step != sql}, &rows); err != nil {
-			return explainMissing(c.conn, err)
+	return c.verify(fullCheck)
+}
+
+// verify runs one of SQLite's checks. A row that only breaks a rule of its table is no damage, since it may have kept
+// the rules of its time: libSQL's ALTER COLUMN, for one, changes a type or adds NOT NULL without a look at the rows.
+func (c *check) verify(pragma string) error {
+	if _, err := c.query("PRAGMA ignore_check_constraints = ON"); err != nil {
+		return err
+	}
+	// The pages come first, and SQLite gathers all that is wrong with them in memory. So ask for more only if they are sound.
+	for _, most := range []int{1, math.MaxInt32} {
+		var found findings
+		err := c.execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, "PRAGMA %s(%d)", pragma, most)}}, &found)
+		if found.damage != "" {
+			return fmt.Errorf("PRAGMA %s says: %s", pragma, found.damage)
+		} else if err != nil || !found.brokenRule {
+			return err
 		}
 	}
-	if verdict := rows[0][0]; verdict != "ok" {
-		return fmt.Errorf("%s says: %v", sql, verdict)
+	return nil
+}
+
+// findings are the rows of a check, up to the first that tells of damage.
+type findings struct {
+	brokenRule bool
+	damage     string
+}
+
+var brokenRule = regexp.MustCompile(`^(NULL|NUMERIC|TEXT|non-[A-Z]+) value in `)
+
+func (*findings) Begin(hrana.Columns) {}
+
+func (f *findings) Row(values []hrana.Value) error {
+	switch finding := values[0].Bytes; {
+	case brokenRule.Match(finding):
+		f.brokenRule = true
+	case string(finding) != "ok":
+		f.damage = string(finding)
+		return io.EOF
 	}
 	return nil
 }
 
 type check struct {
-	engine *Engine
-	ctx    context.Context
-	file   *io.SectionReader
-	task   admit.Task
-	stuck  int // calls of Stuck since the last Tick
-	conn   *sqlite.Conn
-	memory *admit.Claim
+	engine   *Engine
+	ctx      context.Context
+	file     *io.SectionReader
+	task     admit.Task
+	stuck    int           // calls of Stuck since the last Tick
+	deadline time.Duration // by the engine's clock, if it isn't 0
+	conn     *sqlite.Conn
+	memory   *admit.Claim
 }
 
 // uploads stands for a tenant's name in the pool, so all files together get one share. No tenant can have it.
@@ -81,7 +118,7 @@ func (c *check) close() {
 	c.memory.Release()
 }
 
-func (c *check) execute(step *hrana.Step, rows *table) error {
+func (c *check) execute(step *hrana.Step, rows sqlite.Rows) error {
 	_, err := c.conn.Execute(step, rows)
 	if own, is := errors.AsType[*hrana.Error](err); is && own.Code == "SQLITE_NOMEM" && c.engine.cfg.StatementMemory < 1<<30 && c.engine.cfg.StatementMemory > 0 {
 		return call.Refuse(api.TooLarge, "examining the file takes more than the %d bytes that this worker's --memory allows a statement; "+
@@ -126,6 +163,9 @@ func (*check) PageRead() {}
 func (c *check) Tick() error {
 	c.stuck = 0
 	if c.task.Due(c.engine.now()) {
+		if c.deadline != 0 && c.engine.now() > c.deadline {
+			return fmt.Errorf("it has run for over %v", maxLoadedStatement)
+		}
 		if err := c.Grow(0); err != nil {
 			return err
 		}

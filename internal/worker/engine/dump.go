@@ -8,7 +8,7 @@ import (
 )
 
 var errDump = sqlite.NewError("SQLITE_CONSTRAINT", "this is a dump with tables of its own, and the tenant has taken migrations that its rows may lack, "+
-	"so its transaction was rolled back: make a file of it with `sqlite3 new.db < DUMP`, and import that with `paddock tenant import`. "+
+	"so its transaction was rolled back: make a new tenant of it with `paddock tenant import NAME DUMP`. "+
 	"If the rows need no migration, leave out the first PRAGMA")
 
 // A dumpStage is how much a request, or a transaction, has shown of a dump.

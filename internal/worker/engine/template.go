@@ -5,28 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 
 	"paddock/internal/base/fsutil"
-	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
-	"paddock/internal/worker/engine/sqlite"
+	"paddock/internal/worker/pages/pagefile"
 )
 
 // Forget removes from a file, which [Engine.Check] has passed, what SQLite's own tables still hold of
 // deleted rows. It returns the file's new size. After an error the file is of no use.
 func (e *Engine) Forget(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error) {
-	f := &editedFile{check: check{engine: e, ctx: ctx, file: io.NewSectionReader(file, 0, size)}, out: file}
-	if err := f.open(sqlite.Binding{Pages: f, Draft: f}, Limits{}); err != nil {
-		return 0, err
-	}
-	defer f.close()
-	err := forget(func(format string, args ...any) (rows table, err error) {
-		err = f.execute(&hrana.Step{SQL: hrana.SQL{Text: fmt.Appendf(nil, format, args...)}}, &rows)
-		return rows, err
-	})
-	return f.Size(), err
+	return e.editFile(ctx, file, size, pagefile.MaxSize, func(f *editedFile) error { return forget(f.query) })
 }
 
 type query func(format string, args ...any) (table, error)
@@ -96,24 +85,3 @@ func virtualTableOf(create string) (module, content string, hasContent bool) {
 	}
 	return module, content, hasContent
 }
-
-// An editedFile takes SQLite's writes at once.
-type editedFile struct {
-	check
-	out *fsutil.TempFile
-}
-
-func (f *editedFile) WriteAt(_ context.Context, p []byte, off int64) error {
-	f.file = io.NewSectionReader(f.out, 0, max(f.Size(), off+int64(len(p))))
-	_, err := f.out.WriteAt(p, off)
-	return err
-}
-
-func (f *editedFile) Truncate(_ context.Context, size int64) error {
-	f.file = io.NewSectionReader(f.out, 0, size)
-	return f.out.Truncate(size)
-}
-
-func (f *editedFile) PendingBytes() int64 { return 0 }
-func (f *editedFile) Commit()             {}
-func (f *editedFile) Rollback()           {}

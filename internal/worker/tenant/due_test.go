@@ -118,7 +118,7 @@ func TestExpiryWaitsForAnExportOfThePast(t *testing.T) {
 	time.Sleep(2 * time.Second) // expiry goes by whole seconds
 	must(tenant.checkpoint(t.Context()))
 	f.refused(request("a", call.Export, `{"at_txid":2}`), api.OutOfRange)
-	must(f.workers[0].provisioner.FromFile(t.Context(), "copy", bytes.NewReader(rest(export)), 1<<30, nil))
+	must(f.workers[0].provisioner.FromFile(t.Context(), "copy", bytes.NewReader(rest(export)), api.Import{MaxBytes: 1 << 30}, nil))
 	f.expect("copy", "SELECT length(n) FROM t", "3000000")
 	f.eventually("the files are gone", func() bool { return f.stored() < 1e5 })
 }

@@ -364,7 +364,7 @@ func TestAnExportOutlastsAMove(t *testing.T) {
 	export := must(f.workers[0].Serve(t.Context(), request("a", call.Export, "")))
 	f.admin("a", call.Move, `{"to":"w1"}`)
 	f.expect("a", "DELETE FROM t", "")
-	must(f.workers[0].provisioner.FromFile(t.Context(), "copy", bytes.NewReader(rest(export)), 1<<30, nil))
+	must(f.workers[0].provisioner.FromFile(t.Context(), "copy", bytes.NewReader(rest(export)), api.Import{MaxBytes: 1 << 30}, nil))
 	f.expect("copy", "SELECT length(n) FROM t", "300000")
 }
 

@@ -27,7 +27,7 @@ func (f *fleet) expectHeld(name string, held api.Hold, amount string) {
 
 func (f *fleet) copyByFile(from, to string) {
 	file := rest(must(f.send(request(from, call.Export, ""))))
-	must(f.workers[1].provisioner.FromFile(f.Context(), to, bytes.NewReader(file), 1<<30, nil))
+	must(f.workers[1].provisioner.FromFile(f.Context(), to, bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil))
 }
 
 func TestARowThatATenantListsBeforeAnyMigrationHoldsIt(t *testing.T) {

@@ -86,7 +86,7 @@ func TestAnExportMendsItsListAndLeavesTheTenantAlone(t *testing.T) {
 		txid := f.admin("a", call.Show, "").TXID
 		for j, point := range []string{"", fmt.Sprintf(`{"at_txid":%d}`, txid)} {
 			name, export := fmt.Sprint("copy", i, "-", j), must(f.send(request("a", call.Export, point)))
-			must(f.workers[0].provisioner.FromFile(t.Context(), name, bytes.NewReader(rest(export)), 1<<30, nil))
+			must(f.workers[0].provisioner.FromFile(t.Context(), name, bytes.NewReader(rest(export)), api.Import{MaxBytes: 1 << 30}, nil))
 			f.expect(name, "SELECT group_concat(n) FROM t", "700")
 		}
 		if now := f.admin("a", call.Show, "").TXID; now != txid {
@@ -127,7 +127,7 @@ func TestAReleasedImportTakesNoWriteBeforeItsMigrations(t *testing.T) {
 	file := rest(must(f.send(request("a", call.Export, ""))))
 	f.plan(step("cents", "UPDATE t SET n = n * 100"))
 	w := f.workers[0]
-	must(w.provisioner.FromFile(t.Context(), "b", bytes.NewReader(file), 1<<30, FirstSettings(must(w.plan.Load().Imported("")), api.Limits{})))
+	must(w.provisioner.FromFile(t.Context(), "b", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, FirstSettings(must(w.plan.Load().Imported("")), api.Limits{})))
 	f.expect("b", "SELECT count(*) FROM t", "0")
 	b := w.lookup("b")
 	var refusal error

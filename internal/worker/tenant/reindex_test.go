@@ -24,7 +24,7 @@ func (f *fleet) createStale(name, script string) {
 	must(0, db.Close())
 	cfg := f.workers[0].cfg
 	unchecked := provision.New(cfg.Storage, cfg.Pages, f.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
-	must(unchecked.FromFile(f.Context(), name, bytes.NewReader(must(os.ReadFile(path))), 1<<30, nil))
+	must(unchecked.FromFile(f.Context(), name, bytes.NewReader(must(os.ReadFile(path))), api.Import{MaxBytes: 1 << 30}, nil))
 }
 
 const staleIndexes = `

@@ -135,6 +135,9 @@ func (c *Conn) configure(schema *Schema) (err error) {
 		return err
 	}
 	c.attachLeash()
+	if c.layout.shortFloats {
+		c.db.SpellShortFloats()
+	}
 	c.db.Reset(schema.catalog) // since setting up parses the schema
 	c.db.LimitAttached(0)
 	// The last three are on in stock SQLite, and existing schemas rely on them. A core.Quoting narrows the last two.

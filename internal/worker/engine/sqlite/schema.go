@@ -13,6 +13,7 @@ import (
 
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/engine/sqlite/core"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // A Schema is one database's sqlite_schema, at one time.
@@ -35,6 +36,7 @@ type layout struct {
 	pageSize                   int
 	reserved, format, encoding byte
 	autoVacuum, incremental    bool
+	shortFloats                bool // text may hold floats with 15 digits, so SQL must go on spelling them so
 }
 
 const headerBytes = 100
@@ -60,6 +62,7 @@ func (h *header) layout() layout {
 		encoding:    max(h[59], 1),
 		autoVacuum:  binary.BigEndian.Uint32(h[52:]) != 0,
 		incremental: h[67] != 0,
+		shortFloats: (*sqlitefile.Header)(h).FloatDigits() == core.ShortFloatDigits,
 	}
 }
 

@@ -61,13 +61,14 @@ func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTen
 	return t.created(ctx, name, head, err)
 }
 
-// Import makes a tenant of an SQLite file.
+// Import makes a tenant of an SQLite file or a dump.
 func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file io.Reader) (api.Tenant, error) {
 	progress, err := t.Migrations.Import(ctx, how)
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	head, err := t.Provisioner.FromFile(ctx, name, file, max(maxImport, how.MaxBytes), tenant.FirstSettings(progress, how.Limits))
+	how.MaxBytes = max(maxImport, how.MaxBytes)
+	head, err := t.Provisioner.FromFile(ctx, name, file, how, tenant.FirstSettings(progress, how.Limits))
 	imported, err := t.created(ctx, name, head, err)
 	return t.examined(ctx, imported), err
 }

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -18,7 +17,6 @@ import (
 	"paddock/internal/base/httpconn"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/dashboard"
-	"paddock/internal/worker/tenant"
 )
 
 const acceptLossRoute = "POST /v1/accept-loss"
@@ -128,26 +126,9 @@ func (s *Server) putTemplate(w *exchange, r *http.Request) error {
 }
 
 func (s *Server) createTenant(w *exchange, r *http.Request) error {
-	// curl labels any body as a form unless told otherwise, so look at the body too.
 	body := bufio.NewReader(r.Body)
-	start, _ := body.Peek(len(sqliteMagic))
-	if strings.HasPrefix(r.Header.Get("Content-Type"), api.ContentSQLite) || bytes.Equal(start, []byte(sqliteMagic)) {
-		query := r.URL.Query()
-		hold, err := strconv.ParseBool(cmp.Or(query.Get("hold"), "false"))
-		if err != nil {
-			return api.Errorf(api.BadRequest, "hold must be true or false")
-		}
-		maxBytes, err := strconv.ParseInt(cmp.Or(query.Get("max_bytes"), "0"), 10, 64)
-		if err != nil {
-			return api.Errorf(api.BadRequest, "max_bytes must be a whole number")
-		}
-		limits, err := tenant.ParseLimits([]byte(cmp.Or(query.Get("limits"), "{}")))
-		if err != nil {
-			return err
-		}
-		how := api.Import{Has: query.Get("has"), Hold: hold, Lacks: query.Get("lacks"), MaxBytes: maxBytes, Limits: limits}
-		imported, err := s.Tenants.Import(r.Context(), subject(r), how, body)
-		return w.reply(http.StatusCreated, imported, err)
+	if isUpload(r, body) {
+		return s.importTenant(w, r, body)
 	}
 	if r.URL.Query().Has("limits") {
 		return api.Errorf(api.BadRequest, "only an import takes limits: set them once the tenant is created")
@@ -155,8 +136,6 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 	r.Body = io.NopCloser(body)
 	return withBody(http.StatusCreated, s.Tenants.Create)(w, r)
 }
-
-const sqliteMagic = "SQLite format 3\x00"
 
 func (s *Server) exportTenant(w *exchange, r *http.Request) error {
 	at, err := api.ParsePoint(r.URL.Query())

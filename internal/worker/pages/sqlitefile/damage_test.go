@@ -14,7 +14,7 @@ import (
 func TestAnUploadThatTheDiskHasDamagedIsNeitherReadNorBlamed(t *testing.T) {
 	for name, damage := range fsutiltest.Damages {
 		dir := t.TempDir()
-		f, err := Receive(bytes.NewReader(sample(func(*Header) {})), 8192, dir)
+		f, err := Receive(bytes.NewReader(sample(func(*Header) {})), 8192, 0, dir)
 		if err != nil {
 			t.Fatal(err)
 		}

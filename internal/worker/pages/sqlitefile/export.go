@@ -7,9 +7,10 @@ import (
 
 // Export returns the file to give a user for a database of size bytes. That is the database, scrubbed,
 // unless it was never written: other programs take a file of no bytes for a failed download.
+// It says how it spells floats, so that an import knows, whichever SQLite has written to it since.
 func Export(database io.ReaderAt, size int64) io.Reader {
 	if size > 0 {
-		return Scrubbed(database, size)
+		return &scrubber{file: database, size: size, marks: true}
 	}
 	return bytes.NewReader(Empty())
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
 )
 
 var (
@@ -72,30 +71,28 @@ func (h *Header) check(n int) error {
 	case size < 512 || bits.OnesCount64(uint64(size)) != 1:
 		return invalid("its header is damaged: it gives a page size of %d", size)
 	case h[readVersionAt] > 2 || h[writeVersionAt] > 2:
-		return invalid("it is in a later version of SQLite's file format; load a dump of it with paddock shell instead")
+		return invalid("it is in a later version of SQLite's file format; import a dump of it instead")
 	case h[reservedAt] == checksumBytes:
-		return invalid("its pages end in checksums of SQLite's checksum extension; drop them with: sqlite3 old.db .dump | sqlite3 new.db")
+		return invalid("its pages end in checksums of SQLite's checksum extension; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -")
 	case h.field(encodingAt) > 1:
-		return invalid("its text is UTF-16; convert it to UTF-8 with: sqlite3 old.db .dump | sqlite3 new.db")
+		return invalid("its text is UTF-16; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -")
+	case h[writeVersionAt] == 2 && h.field(schemaCookieAt) == 0:
+		// So it is until its first checkpoint. After that, nothing in the file tells whether its log has more.
+		return invalid("it is in WAL mode and has no tables, so all that it holds is in the -wal file beside it; send a whole copy, " +
+			"from: sqlite3 FILE \"VACUUM INTO 'copy.db'\"")
 	}
 	return nil
 }
 
 // describe says what a file that lacks SQLite's magic seems to be, and what to do about it.
 func describe(start []byte) string {
-	startsWith := func(b []byte, prefixes ...string) bool {
-		return slices.ContainsFunc(prefixes, func(p string) bool { return bytes.HasPrefix(b, []byte(p)) })
-	}
-	text := bytes.ToUpper(bytes.TrimSpace(bytes.TrimPrefix(start, []byte("\ufeff"))))
 	switch {
-	case startsWith(text, "PRAGMA ", "BEGIN", "CREATE ", "--", "/*"):
-		return "it is SQL text; create an empty tenant and load the file with paddock shell"
-	case startsWith(start, "\x1f\x8b", "\x28\xb5\x2f\xfd", "PK\x03\x04"): // gzip, zstd, zip
-		return "it is compressed; unpack it first"
+	case startsWith(start, gzipMagic, "\x28\xb5\x2f\xfd", "PK\x03\x04", "\xfd7zXZ", "BZh"):
+		return "it is compressed, and not just with gzip; unpack it first"
 	case startsWith(start, "\x37\x7f\x06"):
 		return "it is a database's -wal file; send the database itself, after: sqlite3 DATABASE 'PRAGMA wal_checkpoint(TRUNCATE)'"
 	}
-	return "it doesn't start with SQLite's header; if it is encrypted, decrypt it first"
+	return "it is no SQL text, and doesn't start with SQLite's header; if it is encrypted, decrypt it first"
 }
 
 // leaveWAL marks the file as using a rollback journal. Once its log has been checkpointed, that is

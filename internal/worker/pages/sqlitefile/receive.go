@@ -23,11 +23,13 @@ type File struct {
 
 // Receive copies a database from body into dir, in bounded memory, and checks that it is whole. A bad
 // header is refused before the rest is read. The caller closes the file.
-func Receive(body io.Reader, maxBytes int64, dir string) (*File, error) {
+// It is marked with floatDigits, or if that is 0, with those that its header tells.
+func Receive(body io.Reader, maxBytes int64, floatDigits int, dir string) (*File, error) {
 	header, err := readHeader(body, maxBytes)
 	if err != nil {
 		return nil, err
 	}
+	header.markDigits(cmp.Or(floatDigits, header.writersDigits()))
 	f := new(File)
 	if err = fault.Disk(fault.Write); err == nil {
 		f.TempFile, err = fsutil.CreateTemp(dir, "upload-")
@@ -89,10 +91,8 @@ func (f *File) fill(h *Header, body io.Reader, maxBytes int64) error {
 	n, err := io.CopyBuffer(f, io.LimitReader(body, maxBytes), make([]byte, 256<<10))
 	f.Size = n + int64(len(h))
 	switch {
-	case errors.Is(err, io.ErrUnexpectedEOF):
-		return invalid("the upload broke off after %d bytes; send it again", f.Size)
 	case err != nil:
-		return fmt.Errorf("receive the file: %w", err)
+		return brokenUpload(err, f.Size)
 	case f.Size > maxBytes:
 		return tooLarge(maxBytes)
 	case f.Size < h.size():

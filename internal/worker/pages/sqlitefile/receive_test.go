@@ -2,12 +2,15 @@ package sqlitefile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
 	"strings"
 	"testing"
+
+	"paddock/api"
 )
 
 // sample returns four pages of 512 bytes behind a header that says so.
@@ -16,12 +19,14 @@ func sample(edit func(*Header)) []byte {
 	copy(h[:], magic+"\x02\x00\x01\x01")
 	h.setField(pageCountAt, 4)
 	h.setField(encodingAt, 1)
+	h.setField(schemaCookieAt, 1)
+	h.markDigits(api.LongFloats)
 	edit(&h)
 	return append(h[:], bytes.Repeat([]byte{7}, 4*512-len(h))...)
 }
 
 func receive(t *testing.T, file []byte, verdict error) ([]byte, error) {
-	f, err := Receive(bytes.NewReader(file), 8192, t.TempDir())
+	f, err := Receive(bytes.NewReader(file), 8192, 0, t.TempDir())
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +59,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		says    string
 	}{
 		{nil, nil, ErrInvalid, "empty"},
-		{[]byte("\ufeffPRAGMA foreign_keys=OFF;\r\n"), nil, ErrInvalid, "paddock shell"},
+		{sample(func(h *Header) { h[writeVersionAt], h[readVersionAt], h[schemaCookieAt+3] = 2, 2, 0 }), nil, ErrInvalid, "in the -wal file"},
 		{[]byte("\x1f\x8b\x08"), nil, ErrInvalid, "unpack"},
 		{[]byte("\x37\x7f\x06\x82"), nil, ErrInvalid, "-wal"},
 		{plain[1:], nil, ErrInvalid, "encrypted"},
@@ -81,6 +86,30 @@ func TestAnEmptyDatabaseIsExportedAsAFileThatCanBeImported(t *testing.T) {
 	}
 }
 
+func TestAFileKeepsItsWritersFloatDigits(t *testing.T) {
+	for _, c := range []struct{ version, mark, told, want int }{
+		{3_045_001, 0, 0, 15}, {0, 0, 0, 15}, {3_053_002, 0, 0, 17}, {3_045_001, 17, 0, 17}, {3_055_000, 15, 0, 15}, {3_055_000, 17, 15, 15},
+	} {
+		file := sample(func(h *Header) {
+			h.setField(versionAt, uint32(c.version))
+			if h.setField(cacheSizeAt, 2015); c.mark != 0 { // a true cache size is no mark
+				h.markDigits(c.mark)
+			}
+		})
+		if stored := (*Header)(file).FloatDigits(); stored != cmp.Or(c.mark, 17) {
+			t.Errorf("%+v: content that is stored so has %d", c, stored)
+		}
+		f, err := Receive(bytes.NewReader(file), 8192, c.told, t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		var h Header
+		if _, err := f.ReadAt(h[:], 0); errors.Join(err, f.Close()) != nil || h.markedDigits() != c.want {
+			t.Errorf("%+v: got %d, %v", c, h.markedDigits(), err)
+		}
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	f.Add(sample(func(*Header) {}))
 	f.Fuzz(func(t *testing.T, file []byte) {
@@ -88,7 +117,7 @@ func FuzzReceive(f *testing.F) {
 		if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrTooLarge) {
 			t.Fatal(err)
 		}
-		if err == nil && (len(got)%512 != 0 || !bytes.HasPrefix(file[readVersionAt+1:], got[readVersionAt+1:])) {
+		if err == nil && (len(got)%512 != 0 || !bytes.HasPrefix(file[cacheSizeAt+4:], got[cacheSizeAt+4:])) {
 			t.Errorf("%d bytes were received as %d others", len(file), len(got))
 		}
 	})

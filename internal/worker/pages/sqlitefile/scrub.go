@@ -23,8 +23,9 @@ func Scrubbed(file io.ReaderAt, size int64) io.Reader {
 // A scrubber reads the file in order. To find where an overflow chain ends it needs the cell that the
 // chain belongs to, so its survey of the pages sometimes runs ahead.
 type scrubber struct {
-	file io.ReaderAt
-	size int64
+	file  io.ReaderAt
+	size  int64
+	marks bool // it notes the float digits in the header
 
 	header Header
 	usable int    // bytes in a page, without those reserved
@@ -161,6 +162,10 @@ func (s *scrubber) advance() error {
 		if err := s.scrubChainEnd(number, page); err != nil {
 			return err
 		}
+	}
+	if number == 1 && s.marks {
+		s.header.markDigits(s.header.FloatDigits())
+		copy(page, s.header[:])
 	}
 	s.rest = page
 	return nil

@@ -3,12 +3,15 @@
 package provision
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 
+	"paddock/api"
 	"paddock/internal/base/fsutil"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -40,6 +43,16 @@ var (
 	ErrNoTemplate = errors.New("no such template")
 )
 
+// An Editor has SQLite change a file before it is stored. Each method returns the file's new size.
+type Editor interface {
+	// Load runs a dump on an empty database.
+	Load(ctx context.Context, dump io.Reader, file *fsutil.TempFile, size int64, how api.Import) (int64, error)
+	// Adopt refuses a file that needs what Paddock lacks, and rebuilds what another SQLite may have computed otherwise.
+	Adopt(ctx context.Context, file *fsutil.TempFile, size int64, allowMissing bool) (int64, error)
+	// Forget removes the traces of deleted rows from a template's tables.
+	Forget(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error)
+}
+
 // A Provisioner is safe for concurrent use. Each of its ways to create a tenant takes the Settings
 // of the first head, and returns that head once it is settled.
 type Provisioner struct {
@@ -47,8 +60,7 @@ type Provisioner struct {
 	cache   *pages.Cache
 	tempDir string
 	check   sqlitefile.Checker
-	// Forget, if set, removes the traces of deleted rows from a template's tables, and returns its size.
-	Forget func(ctx context.Context, file *fsutil.TempFile, size int64) (int64, error)
+	Editor  Editor // without one, a file is stored as it comes
 
 	mu        sync.Mutex
 	templates map[string]lease.Head // they never change
@@ -79,9 +91,9 @@ func (p *Provisioner) FromTemplate(ctx context.Context, name, template string, s
 	return p.create(ctx, name, lease.Content{Size: head.Size, Manifest: manifest.Bytes(), Settings: settings}, nil)
 }
 
-// FromFile creates a tenant from an SQLite file. A file that isn't sound creates nothing.
-func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader, maxBytes int64, settings []byte) (lease.Head, error) {
-	file, err := p.receive(ctx, name, body, maxBytes)
+// FromFile creates a tenant from an SQLite file or a dump, of up to how.MaxBytes. One that isn't sound creates nothing.
+func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader, how api.Import, settings []byte) (lease.Head, error) {
+	file, err := p.receive(ctx, name, body, how)
 	if err != nil {
 		return lease.Head{}, err
 	}
@@ -103,11 +115,34 @@ func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader,
 	})
 }
 
-func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, maxBytes int64) (*sqlitefile.File, error) {
+// receive makes a file of an upload, that is ready to be checked and stored.
+func (p *Provisioner) receive(ctx context.Context, name string, body io.Reader, how api.Import) (*sqlitefile.File, error) {
 	if _, err := p.vacant(ctx, name); err != nil {
 		return nil, err
 	}
-	return sqlitefile.Receive(body, min(maxBytes, pagefile.MaxSize), p.tempDir)
+	how.MaxBytes = min(how.MaxBytes, pagefile.MaxSize)
+	body, isDump, err := sqlitefile.Unpack(body)
+	if err != nil {
+		return nil, err
+	}
+	database := body
+	if isDump = isDump && p.Editor != nil; isDump {
+		database = bytes.NewReader(sqlitefile.Empty())
+	}
+	file, err := sqlitefile.Receive(database, how.MaxBytes, how.FloatDigits, p.tempDir)
+	if err != nil || p.Editor == nil {
+		return file, err
+	}
+	if isDump {
+		file.Size, err = p.Editor.Load(ctx, body, file.TempFile, file.Size, how)
+	} else {
+		file.Size, err = p.Editor.Adopt(ctx, file.TempFile, file.Size, how.AllowMissing)
+	}
+	if err != nil {
+		defer file.Close()
+		return nil, cmp.Or(ctx.Err(), file.Blame(err))
+	}
+	return file, nil
 }
 
 // Fork creates a tenant with a scrubbed copy of a snapshot, which owes nothing to its source afterwards.
@@ -124,7 +159,7 @@ func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number,
 
 // PutTemplate stores an SQLite file as a template, for good, without the remains of its deleted rows.
 func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.Reader, maxBytes int64) (lease.Head, error) {
-	file, err := p.receive(ctx, TemplatePrefix+template, body, maxBytes)
+	file, err := p.receive(ctx, TemplatePrefix+template, body, api.Import{MaxBytes: maxBytes})
 	if err != nil {
 		return lease.Head{}, err
 	}
@@ -132,8 +167,8 @@ func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.
 	if err := file.Check(ctx, p.check); err != nil {
 		return lease.Head{}, err
 	}
-	if p.Forget != nil {
-		if file.Size, err = p.Forget(ctx, file.TempFile, file.Size); err != nil {
+	if p.Editor != nil {
+		if file.Size, err = p.Editor.Forget(ctx, file.TempFile, file.Size); err != nil {
 			return lease.Head{}, file.Blame(fmt.Errorf("can't clear it of deleted rows: %w", err))
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
@@ -94,6 +95,7 @@ func database(seed byte, pages int) []byte {
 	b := make([]byte, pages*512)
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b[100:])
 	copy(b, "SQLite format 3\x00\x02\x00\x01\x01")
+	copy(b[48:], "\xff\xff\xf8\x1f") // the mark of 17 digits, which an import would add
 	return b
 }
 
@@ -126,7 +128,7 @@ func TestTenantsShareATemplateAndThenPart(t *testing.T) {
 
 func TestAForkOutlivesItsSource(t *testing.T) {
 	s, ctx, file := newSite(t), t.Context(), database(2, 40001)
-	s.must(s.FromFile(ctx, "a", bytes.NewReader(file), 1<<30, nil))
+	s.must(s.FromFile(ctx, "a", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil))
 	s.must(s.Fork(ctx, "b", 0, pagestest.Open(t, s.cache, s, "a").Snapshot(), nil))
 	s.deleteA()
 	if tombstones, records := s.tidy(), s.tidy(); tombstones != 1 || records != 1 || s.tidy() != 0 {
@@ -138,7 +140,7 @@ func TestAForkOutlivesItsSource(t *testing.T) {
 
 func TestAReusedNameInheritsNothing(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
-	first, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), 1<<30, nil)
+	first, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), api.Import{MaxBytes: 1 << 30}, nil)
 	s.ok(err)
 	s.deleteA()
 	second, err := s.Empty(ctx, "a", []byte("settings"))
@@ -191,7 +193,7 @@ func TestRivalsDoNotUndoEachOtherOnSlowStorage(t *testing.T) {
 		for i := range 8 {
 			rivals.Go(func() {
 				time.Sleep(time.Duration(i) * 170 * time.Millisecond)
-				if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), 1<<30, nil); err == nil {
+				if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), api.Import{MaxBytes: 1 << 30}, nil); err == nil {
 					winners.Add(1)
 				} else if !errors.Is(err, provision.ErrExists) {
 					t.Error(err)
@@ -225,13 +227,13 @@ func TestRivalsWaitForACreationThatGetsOn(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, file := newSite(t), database(1, 9)
 			p := s.slowly(crawl(metered.New(s, latency*time.Millisecond, nil), 500*time.Millisecond))
-			s.must(s.FromFile(t.Context(), "a", bytes.NewReader(database(2, 9)), 1<<30, nil))
+			s.must(s.FromFile(t.Context(), "a", bytes.NewReader(database(2, 9)), api.Import{MaxBytes: 1 << 30}, nil))
 			s.deleteA()
 			var rivals sync.WaitGroup
 			var winners atomic.Int64
 			for range 8 {
 				rivals.Go(func() {
-					if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(file), 1<<30, nil); err == nil {
+					if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil); err == nil {
 						winners.Add(1)
 					} else if !errors.Is(err, provision.ErrExists) {
 						t.Errorf("at %d ms a call: %v", latency, err)
@@ -252,12 +254,12 @@ func TestACreationThatIsStuckLosesTheName(t *testing.T) {
 		s, file := newSite(t), database(1, 9)
 		var stuck sync.WaitGroup
 		stuck.Go(func() {
-			if _, err := s.slowly(crawl(s, time.Hour)).FromFile(t.Context(), "a", bytes.NewReader(database(2, 9)), 1<<30, nil); err == nil {
+			if _, err := s.slowly(crawl(s, time.Hour)).FromFile(t.Context(), "a", bytes.NewReader(database(2, 9)), api.Import{MaxBytes: 1 << 30}, nil); err == nil {
 				t.Error("the one that was stuck succeeded")
 			}
 		})
 		time.Sleep(100 * time.Millisecond)
-		s.must(s.FromFile(t.Context(), "a", bytes.NewReader(file), 1<<30, nil))
+		s.must(s.FromFile(t.Context(), "a", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil))
 		stuck.Wait()
 		s.want("a", file)
 	})
@@ -275,7 +277,7 @@ func TestARefusedPublishThatWonIsASuccess(t *testing.T) {
 	s.publish = refuseOnce
 	s.must(s.Empty(t.Context(), "a", nil))
 	s.publish = refuseOnce
-	s.must(s.FromFile(t.Context(), "b", bytes.NewReader(file), 1<<30, nil))
+	s.must(s.FromFile(t.Context(), "b", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil))
 	s.want("b", file)
 }
 
@@ -315,7 +317,7 @@ func TestASmallImportGivesUpOnSilentStorageInTime(t *testing.T) {
 		for _, toReads := range []bool{true, false} {
 			p := provision.New(deaf{memory.New(), toReads}, nil, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return nil })
 			start := time.Now()
-			_, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), 1<<30, nil)
+			_, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 9)), api.Import{MaxBytes: 1 << 30}, nil)
 			if err == nil || errors.Is(err, provision.ErrNoStorage) != toReads || time.Since(start) >= 10*time.Second {
 				t.Errorf("got %v after %s", err, time.Since(start))
 			}
@@ -325,7 +327,7 @@ func TestASmallImportGivesUpOnSilentStorageInTime(t *testing.T) {
 
 func TestABadFileCreatesNothing(t *testing.T) {
 	s := newSite(t)
-	if _, err := s.FromFile(t.Context(), "a", strings.NewReader("hello"), 1<<30, nil); !errors.Is(err, sqlitefile.ErrInvalid) {
+	if _, err := s.FromFile(t.Context(), "a", strings.NewReader("hello"), api.Import{MaxBytes: 1 << 30}, nil); !errors.Is(err, sqlitefile.ErrInvalid) {
 		t.Errorf("got %v", err)
 	}
 	if state, _ := s.Read(t.Context(), "a"); state.Promised != 0 {
@@ -336,7 +338,7 @@ func TestABadFileCreatesNothing(t *testing.T) {
 func TestALargeDamagedFileLeavesNothing(t *testing.T) {
 	s := newSite(t)
 	p := provision.New(s, s.cache, t.TempDir(), func(context.Context, io.ReaderAt, int64) error { return errors.New("page 7 is never used") })
-	if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 40001)), 1<<30, nil); !errors.Is(err, sqlitefile.ErrInvalid) {
+	if _, err := p.FromFile(t.Context(), "a", bytes.NewReader(database(1, 40001)), api.Import{MaxBytes: 1 << 30}, nil); !errors.Is(err, sqlitefile.ErrInvalid) {
 		t.Errorf("got %v", err)
 	}
 	s.tidy()
@@ -351,7 +353,7 @@ func TestTheFilesOfAnAbandonedCreationGo(t *testing.T) {
 			s.ok(s.PutFile(ctx, "a", head.Lease, "1-1", []byte("half an upload")))
 			return errors.New("the worker died")
 		}
-		if _, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), 1<<30, nil); err == nil {
+		if _, err := s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), api.Import{MaxBytes: 1 << 30}, nil); err == nil {
 			t.Fatal("it succeeded")
 		}
 		s.publish = func(lease.Head) error { return nil }

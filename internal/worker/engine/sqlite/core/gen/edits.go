@@ -50,6 +50,7 @@ var hooks = map[string]string{
 	"_whereLoopAddVirtual":       "planVirtualTable",
 	"_sqlite3ViewGetColumnNames": "learnColumns",
 
+	"_jsonPrintf":                "printJSON",
 	"_pager_write_changecounter": "stampHeader",
 	"_vdbeSorterSort":            "sortRecords",
 	"_renameTableTest":           "testObject",

@@ -1,4 +1,4 @@
-package shell
+package sqlscript
 
 import (
 	"errors"
@@ -34,9 +34,9 @@ func (e *lineEnds) note(line string, quoting bool) error {
 	return nil
 }
 
-func (e *lineEnds) apply(s statement) statement {
-	if e.crlf && !e.lf && strings.Contains(s.text, "\r\n") {
-		s.text = strings.ReplaceAll(s.text, "\r\n", "\n")
+func (e *lineEnds) apply(s Statement) Statement {
+	if e.crlf && !e.lf && strings.Contains(s.Text, "\r\n") {
+		s.Text = strings.ReplaceAll(s.Text, "\r\n", "\n")
 		e.converted = e.quoted
 	}
 	return s

@@ -1,4 +1,4 @@
-package shell
+package sqlscript
 
 import (
 	"errors"
@@ -8,18 +8,16 @@ import (
 	"unicode/utf16"
 
 	"pgregory.net/rapid"
-
-	"paddock/client"
 )
 
-func splitAll(t *testing.T, script string) (all []statement, err error) {
-	statements := make(chan statement, len(script)+1)
-	err = split(t.Context(), strings.NewReader(script), statements)
-	close(statements)
-	for s := range statements {
+func splitAll(script string) (all []Statement, _ error) {
+	for s, err := range Read(strings.NewReader(script)) {
+		if err != nil {
+			return all, err
+		}
 		all = append(all, s)
 	}
-	return all, err
+	return all, nil
 }
 
 func TestScriptsSplitAsSQLiteWould(t *testing.T) {
@@ -43,43 +41,46 @@ func TestScriptsSplitAsSQLiteWould(t *testing.T) {
 		},
 	})
 	rapid.Check(t, func(r *rapid.T) {
-		script, want := ".tables\n", []statement{{text: ".tables", line: 1}}
+		script, want := ".tables\n", []Statement{{Text: ".tables", Line: 1}}
 		for _, text := range rapid.SliceOf(statements).Draw(r, "statements") {
 			script += gaps.Draw(r, "gap")
-			want = append(want, statement{text: text, line: 1 + strings.Count(script, "\n")})
+			want = append(want, Statement{Text: text, Line: 1 + strings.Count(script, "\n")})
 			script += text
 		}
-		if got, err := splitAll(t, encodings.Draw(r, "encoding")(script)); err != nil || !slices.Equal(got, want) {
+		if got, err := splitAll(encodings.Draw(r, "encoding")(script)); err != nil || !slices.Equal(got, want) {
 			r.Fatalf("got %+v, %v\nwant %+v", got, err, want)
 		}
 	})
 }
 
 func TestTheLastSemicolonIsOptional(t *testing.T) {
-	if got, err := splitAll(t, "SELECT 1; SELECT 2"); err != nil || len(got) != 2 || got[1].text != "SELECT 2\n" {
+	if got, err := splitAll("SELECT 1; SELECT 2"); err != nil || len(got) != 2 || got[1].Text != "SELECT 2\n" {
 		t.Fatal(got, err)
 	}
 }
 
 func TestTextThatIsNotUTF8IsRefusedWithItsLine(t *testing.T) {
 	for _, line := range []string{"SELECT 'caf\xe9';", "SQLite format 3\x00"} {
-		if _, err := splitAll(t, "\n"+line); err == nil || !strings.Contains(err.Error(), "line 2 is not UTF-8") {
+		if _, err := splitAll("\n" + line); err == nil || !strings.Contains(err.Error(), "line 2 is not UTF-8") {
 			t.Errorf("%q: %v", line, err)
 		}
 	}
 }
 
 func FuzzSplit(f *testing.F) {
+	f.Add(`PRAGMA defer_foreign_keys=TRUE; CREATE VIRTUAL TABLE "w""" USING fts5(a); CREATE TABLE IF NOT EXISTS 'w"_data'(a); INSERT INTO [w"_data] VALUES(1);`)
 	f.Add("CREATE TRIGGER t BEGIN SELECT 'a;'; END; -- x\n.tables\n/* y */ SELECT [z]")
 	f.Fuzz(func(t *testing.T, script string) {
-		var s splitter
+		whole, _ := splitAll(script)
+		(&Mender{IntoEmpty: true}).Mend(whole...) // it mustn't panic
+		var s Splitter
 		rest := script + "\n"
 		for line := range strings.SplitSeq(script, "\n") {
-			for _, complete := range s.feed(line) {
+			for _, complete := range s.Feed(line) {
 				var found bool
-				_, rest, found = strings.Cut(rest, complete.text)
-				if !found || complete.text == "" {
-					t.Fatalf("%q is not the next piece of the script", complete.text)
+				_, rest, found = strings.Cut(rest, complete.Text)
+				if !found || complete.Text == "" {
+					t.Fatalf("%q is not the next piece of the script", complete.Text)
 				}
 			}
 		}
@@ -88,34 +89,34 @@ func FuzzSplit(f *testing.F) {
 
 func TestQuotedLineEndsAreDataInAScriptWithMixedOnes(t *testing.T) {
 	const insert = "INSERT 'a\r\nb';"
-	if got, err := splitAll(t, "-- note\r\nCREATE;\n"+insert+"\n"); err != nil || got[1].text != insert {
+	if got, err := splitAll("-- note\r\nCREATE;\n" + insert + "\n"); err != nil || got[1].Text != insert {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if got, err := splitAll(t, insert+"\r\nCOMMIT;\n"); !errors.Is(err, errMixedLineEnds) || len(got) != 1 {
+	if got, err := splitAll(insert + "\r\nCOMMIT;\n"); !errors.Is(err, errMixedLineEnds) || len(got) != 1 {
 		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
-func TestCSVTellsNullFromEmptyText(t *testing.T) {
-	var out strings.Builder
-	err := printCSV(&out, client.Result{Columns: []string{"a,b"}, Rows: []client.Row{{Values: []any{nil, "", `"`, []byte{1}, int64(2)}}}})
-	if want := `"a,b"` + "\n" + `,"","""",x'01',2` + "\n"; err != nil || out.String() != want {
-		t.Errorf("got %q, %v", &out, err)
 	}
 }
 
 func TestLinesThatEndInCRAloneAreNeverSkipped(t *testing.T) {
-	if got, err := splitAll(t, "BEGIN;\nCREATE TABLE a(x -- as\rstored\n);\n"); err != nil || len(got) != 2 {
+	if got, err := splitAll("BEGIN TRANSACTION;\nCREATE TABLE a(x -- as\rstored\n);\n"); err != nil || len(got) != 2 {
 		t.Fatal(got, err)
 	}
 	for _, script := range []string{
 		"\nDELETE FROM t -- one\rWHERE id = 1;\r", "-- books\rCREATE TABLE a(x);\r", "SELECT 1;\r-- next\rSELECT 2;\r\n", ".tables\rSELECT 1;\r", "\n-- books\rSELECT 1;\r",
 	} {
-		if got, err := splitAll(t, script); !errors.Is(err, errBareCR) || len(got) > 0 {
+		if got, err := splitAll(script); !errors.Is(err, errBareCR) || len(got) > 0 {
 			t.Errorf("%q gave %v, %v", script, got, err)
 		}
 	}
-	if got, err := splitAll(t, "SELECT '--\r1';\rSELECT 2;\r-- the end\r"); err != nil || len(got) != 2 {
+	for _, script := range []string{
+		"SELECT 1;\nCREATE INDEX i ON t(a) -- live ones\rWHERE live\n;\n",
+		"BEGIN TRANSACTION;\nCREATE INDEX i ON t(a) -- live ones\rWHERE live;\rDELETE FROM t;\n;\n",
+	} {
+		if got, err := splitAll(script); !errors.Is(err, errBareCR) || len(got) != 1 {
+			t.Errorf("%q gave %v, %v", script, got, err)
+		}
+	}
+	if got, err := splitAll("SELECT '--\r1';\rSELECT 2;\r-- the end\r"); err != nil || len(got) != 2 {
 		t.Fatal(got, err)
 	}
 }

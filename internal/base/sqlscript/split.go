@@ -1,4 +1,4 @@
-package shell
+package sqlscript
 
 import (
 	"strings"
@@ -8,14 +8,15 @@ import (
 
 const byteOrderMark = "\uFEFF" // white space to SQLite
 
-// A statement is SQL or a dot command, with the line that it starts on.
-type statement struct {
-	text    string
-	line    int
-	unended bool // the input ended before its semicolon
+// A Statement is SQL or a dot command, with the line that it starts on.
+type Statement struct {
+	Text    string
+	Line    int
+	Unended bool // the input ended before its semicolon
 }
 
-func (s statement) isCommand() bool { return strings.HasPrefix(s.text, ".") }
+// IsCommand says whether s is a dot command.
+func (s Statement) IsCommand() bool { return strings.HasPrefix(s.Text, ".") }
 
 // A place is where in a statement the splitter is. A trigger's body has semicolons of its own, so
 // a trigger ends only at "; END ;".
@@ -50,8 +51,8 @@ func (p place) next(token string) place {
 	return inStatement
 }
 
-// A splitter cuts lines of input into statements.
-type splitter struct {
+// A Splitter cuts lines of input into statements.
+type Splitter struct {
 	place  place
 	closer string // what ends the quotation or comment that is open, if any
 	lines  int
@@ -60,12 +61,12 @@ type splitter struct {
 	toEnd  string // the comment or command that took the rest of the last line
 }
 
-// feed takes a line without its ending, and returns the statements that it completes.
-func (s *splitter) feed(line string) (complete []statement) {
+// Feed takes a line without its ending, and returns the statements that it completes.
+func (s *Splitter) Feed(line string) (complete []Statement) {
 	s.lines, s.toEnd = s.lines+1, ""
-	if !s.unfinished() && strings.HasPrefix(line, ".") {
+	if !s.Unfinished() && strings.HasPrefix(line, ".") {
 		s.toEnd = line
-		return []statement{{text: strings.TrimSuffix(line, "\r"), line: s.lines}}
+		return []Statement{{Text: strings.TrimSuffix(line, "\r"), Line: s.lines}}
 	}
 	for rest := line + "\n"; rest != ""; {
 		n, isToken := s.scan(rest)
@@ -82,14 +83,14 @@ func (s *splitter) feed(line string) (complete []statement) {
 		}
 		s.text.WriteString(piece)
 		if s.place == between {
-			complete = append(complete, s.take())
+			complete = append(complete, s.Take())
 		}
 	}
 	return complete
 }
 
 // scan returns the length of the next piece of text, and whether it starts a token.
-func (s *splitter) scan(text string) (n int, isToken bool) {
+func (s *Splitter) scan(text string) (n int, isToken bool) {
 	if closer := s.closer; closer != "" {
 		end := strings.Index(text, closer)
 		if end < 0 {
@@ -124,19 +125,21 @@ func inWord(c byte) bool {
 	return c >= 0x80 || c == '_' || c == '$' || c >= '0' && c <= '9' || c|0x20 >= 'a' && c|0x20 <= 'z'
 }
 
-// skippedLines says whether a comment or command has just taken text that follows a CR. Inside a definition
-// that is let pass, since a dump has those as they were stored.
-func (s *splitter) skippedLines() bool {
-	return strings.Contains(strings.TrimSpace(s.toEnd), "\r") && (s.lines == 1 || !sqltext.Starts([]byte(s.text.String()), "create"))
+// skippedLines says whether a comment or command has just taken text that follows a CR. A dump has its definitions
+// as they were stored, so there that is let pass, unless the text seems to end a statement.
+func (s *Splitter) skippedLines(inDump bool) bool {
+	_, skipped, found := strings.Cut(strings.TrimSpace(s.toEnd), "\r")
+	return found && (!inDump || strings.Contains(skipped, ";") || !sqltext.Starts([]byte(s.text.String()), "create"))
 }
 
-func (s *splitter) unfinished() bool { return s.place != between || s.closer != "" }
+// Unfinished says whether a statement or a comment has begun and not ended.
+func (s *Splitter) Unfinished() bool { return s.place != between || s.closer != "" }
 
-func (s *splitter) quoting() bool { return s.closer != "" && s.closer != "*/" }
+func (s *Splitter) quoting() bool { return s.closer != "" && s.closer != "*/" }
 
-// take returns the statement so far, which may be empty, and starts another.
-func (s *splitter) take() statement {
-	taken := statement{text: s.text.String(), line: s.start}
+// Take returns the statement so far, which may be empty, and starts another.
+func (s *Splitter) Take() Statement {
+	taken := Statement{Text: s.text.String(), Line: s.start}
 	s.text.Reset()
 	s.place, s.closer = between, ""
 	return taken

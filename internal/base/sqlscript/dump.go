@@ -1,0 +1,105 @@
+package sqlscript
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"paddock/internal/base/sqltext"
+)
+
+// The first statements of dumps. Those of Python and of DB Browser open with their BEGIN.
+const (
+	SQLiteOpening = "PRAGMA foreign_keys=OFF;"
+	D1Opening     = sqltext.DumpDeferral + ";"
+)
+
+// failedDump is sqlite3's last line if it couldn't read all of the database.
+const failedDump = "ROLLBACK; -- due to errors"
+
+var (
+	errFailedDump = errors.New("sqlite3 couldn't read all of the database when it wrote this dump, so none of it was loaded: try `sqlite3 FILE .recover | sqlite3 new.db`, and import new.db")
+	errCutD1      = errors.New("a dump of D1 with AUTOINCREMENT has sqlite_sequence after its last table, and this one ends before that, so none of it was loaded: " +
+		"was it cut short? If it is whole, add the line `DELETE FROM sqlite_sequence WHERE 0;` at its end")
+)
+
+// A dump follows a script, to tell whether it is one, and whole.
+type dump struct {
+	first  string
+	tables int
+	// counts means that a table has AUTOINCREMENT, and only other tables have come since.
+	counts bool
+}
+
+func (d *dump) opened() bool {
+	return d.first == SQLiteOpening || d.first == D1Opening || d.first == sqltext.DumpBegin+";"
+}
+
+func (d *dump) note(sql string) {
+	switch {
+	case d.first == "":
+		d.first = sql
+	case d.first != D1Opening:
+	case strings.HasPrefix(sql, sqltext.DumpTable):
+		d.tables++
+		d.counts = d.counts || slices.ContainsFunc(words(sql, len(sql)), func(w word) bool { return w.is("autoincrement") })
+	case !strings.HasPrefix(sql, "INSERT INTO ") && !strings.HasPrefix(sql, "ANALYZE "), strings.HasPrefix(sql, `INSERT INTO "sqlite_sequence"`):
+		d.counts = false
+	}
+}
+
+// end judges a dump of D1, which has no transaction to show where it ends. One of a single table, as
+// --table makes them, never has sqlite_sequence.
+func (d *dump) end() error {
+	if d.counts && d.tables > 1 {
+		return errCutD1
+	}
+	return nil
+}
+
+// A word is a token of SQL, as it is spelled.
+type word string
+
+// words returns up to the first n of a statement.
+func words(sql string, n int) (found []word) {
+	const longest = 1 << 20 // of a definition; rows may be far longer
+	joins := false          // a doubled quote ends one piece and starts the next
+	for rest := []byte(sql[:min(len(sql), longest, 256*n)]); len(rest) > 0; {
+		length, blank := sqltext.Piece(rest)
+		piece := word(rest[:length])
+		switch last := len(found) - 1; {
+		case blank:
+		case joins && found[last][0] == piece[0]:
+			found[last] += piece
+		case len(found) == n:
+			return found
+		default:
+			found = append(found, piece)
+		}
+		joins, rest = !blank && strings.IndexByte("\"'`", piece[0]) >= 0, rest[length:]
+	}
+	return found
+}
+
+func (w word) is(keyword string) bool { return strings.EqualFold(string(w), keyword) }
+
+// name returns w without its quotes.
+func (w word) name() string {
+	quote := string(w[:1])
+	if len(w) < 2 || !strings.ContainsAny(quote, "\"'`[") {
+		return string(w)
+	}
+	return strings.ReplaceAll(string(w[1:len(w)-1]), quote+quote, quote)
+}
+
+// after returns what follows the keywords, if the words start with them and go on.
+func after(all []word, keywords string) (rest []word, found bool) {
+	rest = all
+	for keyword := range strings.FieldsSeq(keywords) {
+		if len(rest) < 2 || !rest[0].is(keyword) {
+			return all, false
+		}
+		rest = rest[1:]
+	}
+	return rest, true
+}

@@ -1,0 +1,130 @@
+package sqlscript
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A Mender makes dumps load that wouldn't as they stand. Those of Python and DB Browser have a virtual table's content twice:
+// as its rows, and as those of its shadow tables, in which SQLite stores it. Only the shadow tables have
+// the rowids, and the words of an index that keeps no content, so those are loaded, as from sqlite3's own dumps.
+type Mender struct {
+	// IntoEmpty says that the database has nothing but what the script creates, so that this may be replaced.
+	IntoEmpty bool
+
+	created  map[string]*virtualTable // by name, in lower case
+	declared string                   // by the last statement but its own rows: it has no shadow tables yet
+}
+
+type virtualTable struct {
+	name, module, definition string
+	shadows                  map[string]Statement // the dump's CREATE TABLEs, which wait for a row
+}
+
+// shadowSuffixes are those of each module.
+var shadowSuffixes = map[string][]string{
+	"fts5":      {"config", "content", "data", "docsize", "idx"},
+	"rtree":     {"node", "parent", "rowid"},
+	"rtree_i32": {"node", "parent", "rowid"},
+	"geopoly":   {"node", "parent", "rowid"},
+}
+
+var createVirtual = regexp.MustCompile(`^(?i)CREATE\s+VIRTUAL\s+TABLE\s+(IF\s+NOT\s+EXISTS\s+)?`)
+
+// declaration follows INSERT INTO sqlite_schema, where a dump declares a virtual table without creating its shadow tables.
+const declaration = "(type,name,tbl_name,rootpage,sql)VALUES('table',"
+
+// Mend returns what to run in place of the script's next statements.
+func (m *Mender) Mend(statements ...Statement) (mended []Statement) {
+	for _, s := range statements {
+		if len(m.created) == 0 && m.declared == "" && strings.HasPrefix(s.Text, "INSERT INTO ") && !strings.HasPrefix(s.Text, "INSERT INTO sqlite_") {
+			mended = append(mended, s)
+		} else {
+			mended = append(mended, m.mend(s)...)
+		}
+	}
+	return mended
+}
+
+func (m *Mender) mend(s Statement) []Statement {
+	start, declared := words(s.Text, 9), m.declared
+	m.declared = ""
+	if rest, found := after(start, "insert into"); found {
+		if table := rest[0].name(); table != declared {
+			return m.insert(s, strings.ToLower(table))
+		}
+		m.declared = declared
+		return nil
+	}
+	if rest, found := after(start, "create table"); found {
+		rest, _ = after(rest, "if not exists")
+		if table := strings.ToLower(rest[0].name()); m.ownerOf(table) != nil {
+			m.ownerOf(table).shadows[table] = s
+			return nil
+		}
+	}
+	if rest, found := after(start, "drop table if exists"); found && m.ownerOf(strings.ToLower(rest[0].name())) != nil {
+		return nil
+	}
+	if opening := createVirtual.FindString(s.Text); opening != "" && m.IntoEmpty {
+		m.create(strings.TrimSuffix(s.Text[len(opening):], ";"))
+	}
+	if s.Text == `DELETE FROM "sqlite_sequence";` && m.IntoEmpty { // older Pythons have it before the tables whose names sort later
+		return []Statement{{Line: s.Line, Text: "CREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq);"}, s}
+	}
+	if len(start) > 0 && (start[0].is("commit") || start[0].is("end") || start[0].is("alter")) {
+		*m = Mender{} // the dump is over
+	}
+	return []Statement{s}
+}
+
+// create notes a table, given what follows CREATE VIRTUAL TABLE.
+func (m *Mender) create(definition string) {
+	start := words(definition, 3)
+	if len(start) < 3 || !start[1].is("using") {
+		return
+	}
+	if m.created == nil {
+		m.created = map[string]*virtualTable{}
+	}
+	name := start[0].name()
+	m.created[strings.ToLower(name)] = &virtualTable{name, strings.ToLower(start[2].name()), "CREATE VIRTUAL TABLE " + definition, map[string]Statement{}}
+}
+
+// ownerOf returns the virtual table that has made a shadow table of this name, or nil.
+func (m *Mender) ownerOf(table string) *virtualTable {
+	cut := strings.LastIndexByte(table, '_')
+	if t := m.created[table[:max(cut, 0)]]; t != nil && slices.Contains(shadowSuffixes[t.module], table[cut+1:]) {
+		return t
+	}
+	return nil
+}
+
+// insert returns what to run for a row. At the first of a shadow table, its virtual table is dropped and only declared.
+func (m *Mender) insert(s Statement, table string) []Statement {
+	if _, values, found := strings.Cut(s.Text, declaration); found && (table == "sqlite_master" || table == "sqlite_schema") {
+		if name := words(values, 1); len(name) > 0 {
+			m.declared = name[0].name()
+		}
+	}
+	if t := m.created[table]; t != nil && t.module == "fts5vocab" { // a view of another table's words
+		return nil
+	}
+	t := m.ownerOf(table)
+	if t == nil || t.shadows[table].Text == "" {
+		return []Statement{s}
+	}
+	delete(m.created, strings.ToLower(t.name))
+	quote := func(mark, text string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
+	mended := []Statement{
+		{Line: s.Line, Text: `DROP TABLE IF EXISTS ` + quote(`"`, t.name) + ";"},
+		{Line: s.Line, Text: fmt.Sprintf("INSERT INTO sqlite_schema%s%s,%[2]s,0,%s);", declaration, quote(`'`, t.name), quote(`'`, t.definition))},
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.shadows)) {
+		mended = append(mended, t.shadows[name])
+	}
+	return append(mended, s)
+}

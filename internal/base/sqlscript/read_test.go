@@ -1,0 +1,60 @@
+package sqlscript
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+)
+
+func TestALineThatBreaksOffIsNotRun(t *testing.T) {
+	script := io.MultiReader(strings.NewReader("SELECT 1;\nCOMMIT; -- no"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	var last error
+	for s, err := range Read(script) {
+		if last = err; s.Text == "COMMIT;" {
+			t.Error("it was")
+		}
+	}
+	if !errors.Is(last, io.ErrUnexpectedEOF) {
+		t.Error(last)
+	}
+}
+
+func TestAQuotationThatNeverEndsTakesBoundedMemory(t *testing.T) {
+	line := strings.Repeat("x", 1<<20) + "\n"
+	if _, err := splitAll("\nSELECT '" + strings.Repeat(line, maxStatement>>20+1)); !errors.Is(err, errTooLong) || !strings.HasPrefix(err.Error(), "line 2 ") {
+		t.Error(err)
+	}
+}
+
+func TestACutInADumpOfD1IsNoticedWhereItCanBe(t *testing.T) {
+	lines := []string{
+		D1Opening, "CREATE TABLE a(id INTEGER PRIMARY KEY AUTOINCREMENT);", `INSERT INTO "a" VALUES(1);`,
+		"CREATE TABLE b(n);", `INSERT INTO "b" VALUES(1);`, "DELETE FROM sqlite_sequence;", "CREATE INDEX i ON b(n);",
+	}
+	for n := range len(lines) + 1 {
+		script := strings.Join(lines[:n], "\n")
+		if _, err := splitAll(script); errors.Is(err, errCutD1) != (n == 4 || n == 5) {
+			t.Errorf("after %d lines: %v", n, err)
+		}
+		if _, err := splitAll(strings.Replace(script, "AUTOINCREMENT", "DEFAULT 'autoincrement'", 1)); err != nil {
+			t.Errorf("with no counter, after %d lines: %v", n, err)
+		}
+	}
+}
+
+func TestMendingLeavesOtherScriptsAsTheyAre(t *testing.T) {
+	const shadowed = `CREATE VIRTUAL TABLE IF NOT EXISTS w USING fts5(a); CREATE TABLE IF NOT EXISTS w_data(id, block); INSERT INTO w_data VALUES(1, '');`
+	for script, intoEmpty := range map[string]bool{
+		shadowed: false, // w may hold the tenant's own rows
+		`CREATE VIRTUAL TABLE w USING fts5(a); CREATE TABLE w_notes(n); INSERT INTO w_notes VALUES(1); INSERT INTO w VALUES('x');`: true,
+		`INSERT INTO sqlite_schema` + declaration + `'w','w',0,''); CREATE TABLE w_data(id, block); INSERT INTO w VALUES('x');`:    true,
+	} {
+		all, err := splitAll(script)
+		if mended := (&Mender{IntoEmpty: intoEmpty}).Mend(all...); err != nil || !slices.Equal(mended, all) {
+			t.Errorf("%s became %v, %v", script, mended, err)
+		}
+	}
+}

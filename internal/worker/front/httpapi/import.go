@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"bufio"
+	"cmp"
+	"io"
+	"mime"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"paddock/api"
+	"paddock/internal/worker/pages/sqlitefile"
+	"paddock/internal/worker/tenant"
+)
+
+// isUpload says whether a body is a database or a dump. curl labels any as a form unless told otherwise, so it looks at the body too.
+func isUpload(r *http.Request, body *bufio.Reader) bool {
+	start, _ := body.Peek(16)
+	label, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	return label == api.ContentSQLite || label == "application/sql" || sqlitefile.LooksLikeUpload(start)
+}
+
+func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) error {
+	how, err := parseImport(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	imported, err := s.Tenants.Import(r.Context(), subject(r), how, body)
+	return w.reply(http.StatusCreated, imported, err)
+}
+
+func parseImport(query url.Values) (how api.Import, err error) {
+	how.Has, how.Lacks = query.Get("has"), query.Get("lacks")
+	for name, option := range map[string]*bool{"hold": &how.Hold, "allow_missing": &how.AllowMissing} {
+		if *option, err = strconv.ParseBool(cmp.Or(query.Get(name), "false")); err != nil {
+			return how, api.Errorf(api.BadRequest, "%s must be true or false", name)
+		}
+	}
+	if how.MaxBytes, err = strconv.ParseInt(cmp.Or(query.Get("max_bytes"), "0"), 10, 64); err != nil {
+		return how, api.Errorf(api.BadRequest, "max_bytes must be a whole number")
+	}
+	if digits := query.Get("float_digits"); digits != "" {
+		if how.FloatDigits, _ = strconv.Atoi(digits); how.FloatDigits != api.ShortFloats && how.FloatDigits != api.LongFloats {
+			return how, api.Errorf(api.BadRequest, "float_digits must be %d or %d", api.ShortFloats, api.LongFloats)
+		}
+	}
+	how.Limits, err = tenant.ParseLimits([]byte(cmp.Or(query.Get("limits"), "{}")))
+	return how, err
+}
