@@ -139,6 +139,14 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			for _, tenant := range facts.Tenants {
 				s.sql(tenant.Token, "INSERT INTO t(v) VALUES ('new') RETURNING v").gives("new")
 			}
+			if facts.Kept != "" && len(s.Role("store")) > 0 { // a new cluster, whose id is not the release's, takes its backup and its tokens
+				s.ok(s.StartAfresh(t.Context()))
+				s.sql(facts.Tenants["cold"].Token, "SELECT 1").refused(api.Unauthorized)
+				s.terminal().Prints("^paddock-admin-", "backup restore-cluster --keep-tokens", filepath.Join(s.Dir, backupDir))
+				if cold := facts.Tenants["cold"]; s.content(cold.Token) != cold.Content {
+					t.Error("the restored cluster has other content")
+				}
+			}
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -94,8 +95,11 @@ func (f *founder) run(ctx context.Context) (err error) {
 	if err := f.readFlags(); err != nil {
 		return err
 	}
+	_, missing := os.Stat(f.secretFile)
 	if f.self.Secret, err = f.files().KeepSecret(ctx); err != nil {
 		return err
+	} else if missing != nil {
+		f.cmd.PrintErrf("Made a new secret in %s. Keep it private, and back it up.\n", f.secretFile)
 	}
 	if err := peer.CheckSecret(f.self.Secret); err != nil {
 		return err

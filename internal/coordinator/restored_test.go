@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
+	"paddock/internal/base/clusterid"
 	"paddock/internal/cluster"
 )
 
@@ -73,4 +74,20 @@ func TestNodesFollowAnEtcdThatIsRestored(t *testing.T) {
 	c := e.worker("c")
 	e.await(a, cluster.Up, "c")
 	e.await(c, cluster.Draining, "b") // which the backup doesn't say
+}
+
+func TestClustersThatShareAnEtcdKnowNothingOfEachOther(t *testing.T) {
+	t.Parallel()
+	r := &rig{t: t}
+	e := &ownEtcd{rig: r, client: r.freeAddr(), raft: r.freeAddr()}
+	e.start(filepath.Join(t.TempDir(), "data"))
+	t.Cleanup(e.server.Close)
+	c := e.config("stranger", cluster.Worker, "127.0.0.1:0")
+	c.Etcd, c.Cluster = []string{"http://" + e.client}, clusterid.Draw()
+	e.await(e.join(c), cluster.Up)
+
+	a, _ := e.worker("a"), e.worker("b")
+	if e.await(a, cluster.Up, "b"); len(a.View().Members) != 2 {
+		t.Errorf("a knows %+v", a.View().Members)
+	}
 }
