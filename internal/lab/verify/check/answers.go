@@ -23,7 +23,7 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			r.fail(Documented, op, "send %d is garbled", i)
 			continue
 		}
-		if declined(op, s) || s.Code == "NODE_NOT_FOUND" && removed(faults, op.To, s.End) ||
+		if declined(op, s) || behind(s) || s.Code == "NODE_NOT_FOUND" && removed(faults, op.To, s.End) ||
 			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
 			continue
 		}
@@ -137,7 +137,7 @@ func permitted(s history.Send) (Promise, bool) {
 		return Migrates, s.OK() || transient
 	case history.Scan: // it may fail part-way, with any error
 		return Documented, s.Status == http.StatusOK || transient
-	case history.List, history.Inquiry, history.Progress, history.Migrate, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
+	case history.List, history.Inquiry, history.Progress, history.Migrate, history.Spoil, history.Stay, history.Creation, history.Deletion, history.Show, history.Mint, history.Revoke, history.Limit, history.Restore:
 		return Documented, s.Succeeded() || transient
 	case history.Stage, history.Slip, history.Reread:
 		// One stock client autocommits its next statements after any status but 200.

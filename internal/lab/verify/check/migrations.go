@@ -16,7 +16,7 @@ func checkMigrations(r *Report, ops []history.Op) {
 		op := &ops[i]
 		for _, s := range op.Sends {
 			switch {
-			case s.Step == history.Migrate && s.Migrated > 0:
+			case (s.Step == history.Migrate || s.Step == history.Spoil) && s.Migrated > 0:
 				rollouts = append(rollouts, span{op, s.Start, s.End, math.MaxUint64, uint64(s.Migrated)}) // it finds nothing itself
 			case s.Step == history.Schema && s.OK() && s.Migrated < 1:
 				r.fail(Migrates, op, "its tenant hasn't taken each once, whole and in order")
@@ -32,6 +32,7 @@ func checkMigrations(r *Report, ops []history.Op) {
 		}
 	}
 	checkProgress(r, ops, reads)
+	checkBehind(r, ops, holds)
 	for _, spans := range reads {
 		for late, early := range inversions(append(spans, rollouts...)) {
 			r.fail(Migrates, late.op, "it found %d in place, after %s had shown %d", late.from, describe(early.op), early.to)

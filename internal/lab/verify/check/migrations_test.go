@@ -1,6 +1,7 @@
 package check
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -45,6 +46,38 @@ func TestTheStatusMustCountATenantThatHasShownAMigration(t *testing.T) {
 		checkMigrations(r, []history.Op{{Tenant: tenant, Sends: []history.Send{read, status}}})
 		if _, broken := r.Broken[Migrates]; broken != want {
 			t.Errorf("with %d counted, broken is %v", found, broken)
+		}
+	}
+}
+
+func TestATenantRefusesWritesJustWhileItIsBehind(t *testing.T) {
+	t.Parallel()
+	spoil, stay, mend, taken := ok(history.Spoil, 0), ok(history.Stay, 0), ok(history.Migrate, 0), ok(history.Write, 0)
+	spoil.Migrated, mend.Migrated = 1, 2
+	refused := history.Send{Step: history.Write, Status: http.StatusConflict, Message: "the tenant lacks the migration two"}
+	for name, c := range map[string]struct {
+		sends  []history.Send
+		broken bool
+	}{
+		"refused while stuck": {[]history.Send{taken, spoil, refused, stay, taken, mend, taken}, false},
+		"taken while stuck":   {[]history.Send{spoil, taken, stay, mend}, true},
+		"refused too early":   {[]history.Send{refused, spoil, stay, mend}, true},
+		"refused when mended": {[]history.Send{spoil, stay, mend, refused}, true},
+		"refused while held":  {[]history.Send{ok(history.Restore, 0), refused}, false},
+	} {
+		ops := []history.Op{{Migration: 2}}
+		for i, s := range c.sends {
+			s.Start, s.End = time.Duration(i+1)*time.Minute, time.Duration(i+1)*time.Minute+time.Second
+			if s.Step == history.Write || s.Step == history.Restore {
+				ops = append(ops, history.Op{Tenant: tenant, Sends: []history.Send{s}})
+			} else {
+				ops[0].Sends = append(ops[0].Sends, s)
+			}
+		}
+		r := History(&history.History{})
+		checkMigrations(r, ops)
+		if _, broken := r.Broken[Migrates]; broken != c.broken {
+			t.Errorf("%s: broken is %v", name, broken)
 		}
 	}
 }

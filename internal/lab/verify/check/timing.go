@@ -96,7 +96,7 @@ func (t timing) checkSends(op *history.Op, episode []*history.Op) {
 		if !single(s) || victim || compound {
 			continue
 		}
-		if !s.Answered() && !declined(op, s) && !t.outlived(op, s, episode) {
+		if !s.Answered() && !declined(op, s) && !behind(s) && !t.outlived(op, s, episode) {
 			t.fail(NoError, op, "send %d failed", i)
 		}
 		for j, f := range t.faults {
@@ -113,7 +113,7 @@ func (t timing) checkServed(ops []*history.Op) {
 	var answered []time.Duration
 	for _, op := range ops {
 		for _, s := range op.Sends {
-			if s.Step == history.Write && s.Answered() {
+			if s.Step == history.Write && (s.Answered() || behind(s)) {
 				answered = append(answered, s.End)
 			}
 		}

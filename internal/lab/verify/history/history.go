@@ -73,7 +73,9 @@ const (
 	Ghost    Step = "ghost"    // reads a copy that was deleted, or whose creation was refused
 	BackUp   Step = "back-up"  // runs a backup, which a fault may stop
 	Unpack   Step = "unpack"   // checks, prunes or exports from a backup that has succeeded
-	Migrate  Step = "migrate"  // adds or amends a migration
+	Migrate  Step = "migrate"  // adds, amends or resumes a migration
+	Spoil    Step = "spoil"    // adds a migration that fails on every tenant
+	Stay     Step = "stay"     // says that the application does without it
 	Schema   Step = "schema"   // asks how many migrations the tenant has taken
 	Progress Step = "progress" // asks how many tenants have taken a migration
 	Scan     Step = "scan"     // reads the book at the start and the end of a long streamed answer
@@ -120,7 +122,7 @@ type Send struct {
 	TenantID string        `json:"tenant_id,omitempty"` // in the answer of an administration call
 	Limit    int64         `json:"limit,omitempty"`     // the transaction_bytes in such an answer, or in an error
 	// Migrated is how many migrations the answer says are in place: in its tenant for a Schema, and
-	// everywhere for a Migrate. It is [Disordered] if the tenant hasn't taken each once, whole and in order.
+	// everywhere for a Migrate or a Spoil. It is [Disordered] if the tenant hasn't taken each once, whole and in order.
 	// For a Progress it is the migration that was asked about.
 	Migrated int `json:"migrated,omitempty"`
 

@@ -69,24 +69,36 @@ func (w *Workload) migrate(random *rand.Rand) {
 		o := w.newOp(migrating, &tenant{}, Worker{}, random.Uint64())
 		o.Migration = n
 		if sql := w.migrationSQL(n); o.oneIn(4) {
-			if o.rollOut(w.addMigration(n, sql+" INSERT INTO missing VALUES(1);"), n-1) {
-				pause()
-				o.rollOut(w.admin(http.MethodPut, "migrations/"+w.migrationName(n), object{"sql": sql}), n)
-			}
+			o.failAndMend(sql, pause)
 		} else {
-			o.rollOut(w.addMigration(n, sql), n)
+			o.rollOut(history.Migrate, w.addMigration(n, sql), n)
 		}
 		if o.oneIn(5) && pause() {
-			o.rollOut(w.admin(http.MethodPost, "migrations/sweep", object{"per_s": 50}), n)
+			o.rollOut(history.Migrate, w.admin(http.MethodPost, "migrations/sweep", object{"per_s": 50}), n)
 		}
 		w.History.Op(o.Op)
 	}
 }
 
+// failAndMend leaves every tenant stuck. They refuse writes meanwhile, which would spare those the faults, so it
+// soon says that the application does without the migration.
+func (o *op) failAndMend(sql string, pause func() bool) {
+	n, path := o.Migration, "migrations/"+o.migrationName(o.Migration)
+	if !o.rollOut(history.Spoil, o.addMigration(n, sql+" INSERT INTO missing VALUES(1);"), n-1) {
+		return
+	}
+	o.Pause(500 * time.Millisecond)
+	o.rollOut(history.Stay, o.admin(http.MethodPost, path+"/stay", nil), 0)
+	pause()
+	if o.rollOut(history.Migrate, o.admin(http.MethodPut, path, object{"sql": sql}), 0) {
+		o.rollOut(history.Migrate, o.admin(http.MethodPost, path+"/resume", nil), n)
+	}
+}
+
 // rollOut repeats a call until the cluster has it, or the run ends, and says which. Once the call has
 // rolled out, this many migrations are in place.
-func (o *op) rollOut(req request, inPlace int) bool {
-	for req.step = history.Migrate; ; {
+func (o *op) rollOut(step history.Step, req request, inPlace int) bool {
+	for req.step = step; ; {
 		r := o.do(o.anyWorker(), req)
 		if rolledOut(r) {
 			o.Sends[len(o.Sends)-1].Migrated = inPlace

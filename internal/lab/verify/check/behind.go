@@ -1,0 +1,70 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"paddock/internal/lab/verify/history"
+)
+
+// behind says whether the tenant's writer refused a write because the tenant lacks a migration. See checkBehind.
+func behind(s history.Send) bool {
+	return s.Status == http.StatusConflict && (s.Step == history.Write || s.Step == history.Commit) && strings.Contains(s.Message, "lacks the migration")
+}
+
+// A failure is the course of a migration that failed on every tenant.
+type failure struct {
+	added, mended time.Duration // tenants may refuse writes between these
+	stuck, stayed time.Duration // and must between these
+}
+
+func failuresOf(ops []history.Op) (failures []failure) {
+	for _, op := range ops {
+		if len(op.Sends) == 0 || op.Sends[0].Step != history.Spoil {
+			continue
+		}
+		f := failure{added: op.Sends[0].Start, mended: mendedAt(ops, op.Migration), stuck: never, stayed: never}
+		for _, s := range op.Sends {
+			if s.Step != history.Spoil {
+				f.stayed = min(f.stayed, s.Start)
+			} else if s.Migrated > 0 {
+				f.stuck = s.End
+			}
+		}
+		failures = append(failures, f)
+	}
+	return failures
+}
+
+// mendedAt returns when an answer first said that every worker has so many migrations in place.
+func mendedAt(ops []history.Op, migration int) time.Duration {
+	at := never
+	for i := range ops {
+		for _, s := range ops[i].Sends {
+			if ops[i].Migration > 0 && s.Migrated >= migration {
+				at = min(at, s.End)
+			}
+		}
+	}
+	return at
+}
+
+// checkBehind checks that a tenant refuses its own tokens' writes while it is stuck, and only while it may be stuck or held.
+func checkBehind(r *Report, ops []history.Op, holds map[string]holds) {
+	failures := failuresOf(ops)
+	for i := range ops {
+		op := &ops[i]
+		for _, s := range op.Sends {
+			mayRefuse := func(f failure) bool { return f.added <= s.End && s.Start <= f.mended }
+			mustRefuse := func(f failure) bool { return f.stuck < op.Sends[0].Start && s.End < f.stayed }
+			switch {
+			case behind(s) && !slices.ContainsFunc(failures, mayRefuse) && !holds[op.Tenant].mayCover(s):
+				r.fail(Migrates, op, "its write was refused, though its tenant was neither stuck nor held")
+			case s.Step == history.Write && s.OK() && (op.Theme == "" || op.Token != 0) && slices.ContainsFunc(failures, mustRefuse):
+				r.fail(Migrates, op, "its write was taken while its tenant was stuck")
+			}
+		}
+	}
+}
