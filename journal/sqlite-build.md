@@ -95,3 +95,13 @@ We had assumed that a newer release could only be better. One of our tests then 
 subquery for nothing. Now only a CTE with several users keeps its order.
 
 So at each update, read the log of SQLite's trunk for regressions. It mends several rare wrong answers each week, and we don't follow those: only what an update would newly break.
+
+## `LIMIT` on `UPDATE` and `DELETE`
+
+D1 has these clauses, and Drizzle writes them. They are an option of SQLite's grammar, which the library leaves out, and the generator can't make parser tables.
+So a statement that SQLite refuses gets a second try as `WHERE key IN (SELECT key ... LIMIT ...)`, which is what SQLite itself makes of it. Other statements pay nothing.
+Three things could have deleted the wrong rows, and each has a test:
+
+- `RETURNING` changes places with `LIMIT`, so each parameter is first given its number. Fuzzing that against SQLite found two forms of name that we had missed.
+- A column may be called `rowid`, and a primary key may have another collation than its column. The key is read from the table each time, and the statement isn't cached.
+- A CTE with the table's name would take its place in the subquery. That is refused.

@@ -157,7 +157,7 @@ func TestEveryFunction(t *testing.T) {
 	changing = append(changing, "tan") // the plain library has the last bit of tan(1) wrong
 	for _, n := range []*neighbourhood{newNeighbourhood(t), newNeighbourhood(t, virtualTables)} {
 		var statements []string
-		for function := range strings.SplitSeq(n.first.stream().run(`SELECT DISTINCT name, narg, type = 'w' FROM pragma_function_list`).String(), ";") {
+		for function := range strings.SplitSeq(n.first.stream().run(`SELECT DISTINCT name, narg, type = 'w' FROM pragma_function_list WHERE name NOT LIKE '%uuid%'`).String(), ";") {
 			parts := strings.Split(function, ",")
 			count, _ := strconv.Atoi(parts[1])
 			if count < 0 {

@@ -205,23 +205,29 @@ func (c *Conn) exec(sql string) error {
 }
 
 // query runs SQL of our own, and returns the first column of its rows. Text is cloned.
-func (c *Conn) query(sql string) ([]hrana.Value, error) {
+func (c *Conn) query(sql string) (values []hrana.Value, err error) {
+	err = c.eachRow(sql, 1, func(row []hrana.Value) {
+		row[0].Bytes = slices.Clone(row[0].Bytes)
+		values = append(values, row[0])
+	})
+	return values, err
+}
+
+// eachRow runs SQL of our own, and passes on so many columns of each row.
+func (c *Conn) eachRow(sql string, columns int, each func([]hrana.Value)) error {
 	defer c.trust()()
 	s, _, err := c.prepareLeashed([]byte(sql))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer s.Close()
-	var values []hrana.Value
-	for {
+	for row := make([]hrana.Value, columns); ; {
 		more, err := c.step(s)
 		if !more {
-			return values, err
+			return err
 		}
-		var row [1]hrana.Value
-		s.ReadRow(row[:])
-		row[0].Bytes = slices.Clone(row[0].Bytes)
-		values = append(values, row[0])
+		s.ReadRow(row)
+		each(row)
 	}
 }
 

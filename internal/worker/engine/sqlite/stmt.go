@@ -24,8 +24,9 @@ type stmt struct {
 	vacuums      bool
 	rereads      bool // it compiles the schema's SQL as if that were its own
 	selects      Selection
-	checks       bool   // the database's integrity, perhaps through a view or a trigger
-	virtualTable string // that it creates
+	checks       bool             // the database's integrity, perhaps through a view or a trigger
+	virtualTable string           // that it creates
+	limited      *sqltext.Limited // what it was, if it has been rewritten for its table as that is now
 
 	cached     bool
 	plannedFor *statistics // if its plan is fluid
@@ -71,12 +72,14 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.params = s.Params()
+	if s.params = s.Params(); s.limited != nil {
+		s.params = s.limited.Params
+	}
 	if err := s.describe(&c.limits); err != nil {
 		return nil, err
 	}
 	// The others run seldom, or do their work while they are prepared, or may mean something else to the next stream.
-	if sharedKind(kind) && kind != sqltext.Pragma && c.quoting != TextAnywhere {
+	if s.limited == nil && sharedKind(kind) && kind != sqltext.Pragma && c.quoting != TextAnywhere {
 		c.cache(sql, s)
 	}
 	return s, nil
@@ -101,6 +104,9 @@ func (c *Conn) compile(sql []byte, kind sqltext.Kind) (*stmt, error) {
 		}
 	}
 	prepared, rest, err := c.prepareLeashed(sql)
+	if err != nil && (kind == sqltext.Modify || kind == sqltext.Explain) {
+		prepared, rest, err = c.prepareLimited(s, sql, err)
+	}
 	s.Stmt = prepared
 	switch {
 	case err != nil:

@@ -9,7 +9,7 @@ import (
 type Chance interface {
 	// Now is the time for the date functions.
 	Now() time.Time
-	// Random fills p for random() and randomblob().
+	// Random fills p for random(), randomblob() and new UUIDs.
 	Random(p []byte)
 	// NewRowID may replace the rowid that SQLite proposes for a new row of the table with this root
 	// page in the main database. SQLite's own stands if a row has the other already. With
@@ -41,12 +41,15 @@ func (m *machine) random(size, out int32) {
 
 func (m *machine) currentTime(_, out int32) int32 {
 	const unixEpoch = 210_866_760_000_000 // in milliseconds from the first Julian day
-	now := time.Now()
-	if chance := m.host.Chance(); chance != nil {
-		now = chance.Now()
-	}
-	m.set64(out, unixEpoch+now.UnixMilli())
+	m.set64(out, unixEpoch+m.now().UnixMilli())
 	return ok
+}
+
+func (m *machine) now() time.Time {
+	if chance := m.host.Chance(); chance != nil {
+		return chance.Now()
+	}
+	return time.Now()
 }
 
 // newRowID ends OP_NewRowid. With AUTOINCREMENT, sequence is the register that counts for the table,

@@ -92,7 +92,7 @@ func Open(host Host) (*Conn, error) {
 	}
 	m.Xsqlite3_progress_handler_go(m.db, 1000)
 	m.Xsqlite3_set_authorizer_go(m.db, 1)
-	m.addBase64()
+	m.addFunctions()
 	return c, nil
 }
 

@@ -1,9 +1,6 @@
 package core
 
 import (
-	"bytes"
-	"encoding/base64"
-
 	"github.com/ncruces/go-sqlite3-wasm/v6/fts5"
 	"github.com/ncruces/go-sqlite3-wasm/v6/rtree"
 )
@@ -82,39 +79,4 @@ func (m *machine) nest() *machine {
 func (m *machine) unnest(code int32) int32 {
 	m.nested--
 	return code
-}
-
-// addBase64 registers the one function that is written in Go.
-func (m *machine) addBase64() {
-	const deterministic, anyHandle = 0x800, 1
-	name := m.newString("base64")
-	m.Xsqlite3_create_function_go(m.db, name, 1, deterministic, anyHandle)
-	m.Xsqlite3_free(name)
-}
-
-// base64Function encodes a blob, or decodes as much of a text as is valid.
-func (m *machine) base64Function(context, _, _, args int32) {
-	arg := m.get32(args)
-	switch m.Xsqlite3_value_type(arg) {
-	case nullType:
-	case blobType:
-		blob := m.bytes(m.Xsqlite3_value_blob(arg), m.Xsqlite3_value_bytes(arg))
-		size := base64.StdEncoding.EncodedLen(len(blob))
-		text := m.allocate(size + 1)
-		room := m.bytes(text, int32(size+1))
-		base64.StdEncoding.Encode(room, blob)
-		room[size] = 0
-		m.Xsqlite3_result_text_go(context, text, int64(size))
-	case textType:
-		text := m.bytes(m.Xsqlite3_value_text(arg), m.Xsqlite3_value_bytes(arg))
-		text = bytes.TrimRight(bytes.Trim(text, " \t\n\v\f\r"), "=")
-		room := base64.RawStdEncoding.DecodedLen(len(text))
-		blob := m.allocate(room + 1)
-		size, _ := base64.RawStdEncoding.Decode(m.bytes(blob, int32(room)), text)
-		m.Xsqlite3_result_blob_go(context, blob, int64(size))
-	default:
-		message := m.newString("base64: accepts only blob or text")
-		m.Xsqlite3_result_error(context, message, -1)
-		m.Xsqlite3_free(message)
-	}
 }

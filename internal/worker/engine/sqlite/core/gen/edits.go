@@ -34,7 +34,7 @@ var hooks = map[string]string{
 	"_go_current_time_64":        "currentTime",
 	"_go_progress_handler":       "progress",
 	"_go_authorizer":             "authorize",
-	"_go_func":                   "base64Function",
+	"_go_func":                   "callFunction",
 
 	"_sqlite3HashFind":           "find",
 	"_sqlite3SchemaClear":        "clearSchema",

@@ -1,0 +1,45 @@
+package sqlite
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/engine/sqlite/core"
+)
+
+// prepareLimited is the second try for a statement that SQLite has refused. If it is an UPDATE or a DELETE with a
+// LIMIT, it is prepared as one that picks its rows by a subquery, as builds of SQLite that have this clause do.
+func (c *Conn) prepareLimited(s *stmt, sql []byte, refusal error) (_ *core.Stmt, rest int, _ error) {
+	limited, ok := sqltext.ParseLimited(sql)
+	if !ok || c.broken || c.cause != nil {
+		return nil, 0, refusal
+	}
+	key, err := c.keyOf(limited.Schema, limited.Table)
+	if err != nil {
+		return nil, 0, refusal
+	}
+	s.limited = &limited
+	return c.prepareLeashed(limited.ByKey(key))
+}
+
+// keyOf returns what tells a table's rows apart: its primary key if it has no rowid, and else a name of that.
+func (c *Conn) keyOf(schema, table string) (string, error) {
+	const columnName, indexName, indexCollation, inKey = 1, 2, 4, 5
+	var key []string
+	err := c.eachRow(fmt.Sprintf("PRAGMA %sindex_xinfo(%s)", schema, table), inKey+1, func(row []hrana.Value) {
+		if row[inKey].Int != 0 {
+			key = append(key, quote(`"`, string(row[indexName].Bytes))+" COLLATE "+quote(`"`, string(row[indexCollation].Bytes)))
+		}
+	})
+	if len(key) > 0 || err != nil {
+		return strings.Join(key, ", "), err
+	}
+	names := []string{"_rowid_", "rowid", "oid", ""} // the last is a syntax error
+	err = c.eachRow(fmt.Sprintf("PRAGMA %stable_xinfo(%s)", schema, table), columnName+1, func(row []hrana.Value) {
+		names = slices.DeleteFunc(names, func(name string) bool { return name != "" && name == core.Fold(string(row[columnName].Bytes)) })
+	})
+	return names[0], err
+}
