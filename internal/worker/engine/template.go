@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -34,33 +32,22 @@ func forget(run query) error {
 	return err
 }
 
-var errStaleIndex = errors.New("it has rows that its content table lacks")
-
-// forgetIn cleans a virtual table, and changes the result of no search. An index of another table's content
-// isn't rebuilt, since it may cover only some of those rows, or other words than they have.
+// forgetIn cleans a virtual table, and changes the result of no search.
 func forgetIn(run query, name, create string) error {
 	module, content, hasContent := virtualTableOf(create)
-	if module != "fts5" {
-		_, err := run("SELECT 1 FROM %s LIMIT 0", name) // it fails for a module that Paddock lacks
-		return err
-	}
-	command := "optimize"
-	if !hasContent {
-		command = "rebuild"
-	} else if content != "" {
-		if _, err := run("CREATE VIRTUAL TABLE temp.libsql_words USING fts5vocab(main, %s, instance)", name); err != nil {
+	switch {
+	case module == "rtree", module == "rtree_i32", module == "geopoly":
+		return refill(run, name, create)
+	case module != "fts5":
+		return runAll(run, "SELECT 1 FROM %s LIMIT 0", name) // it fails for a module that Paddock lacks
+	case !hasContent:
+		return runAll(run, "INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", name)
+	case content != "":
+		if err := checkWords(run, name); err != nil {
 			return err
 		}
-		stale, err := run("SELECT 1 FROM temp.libsql_words WHERE doc NOT IN (SELECT rowid FROM main.%s) LIMIT 1", name)
-		if len(stale) > 0 {
-			return errStaleIndex
-		}
-		if _, dropped := run("DROP TABLE temp.libsql_words"); err != nil || dropped != nil {
-			return cmp.Or(err, dropped)
-		}
 	}
-	_, err := run("INSERT INTO main.%s(%[1]s) VALUES ('%s')", name, command)
-	return err
+	return merge(run, name)
 }
 
 // virtualTableOf reads a CREATE VIRTUAL TABLE: its module, and FTS5's option content, which may be abbreviated.

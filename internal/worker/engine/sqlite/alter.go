@@ -2,6 +2,9 @@ package sqlite
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"strings"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
@@ -45,11 +48,39 @@ func (c *Conn) asOne(statements func() error) error {
 }
 
 // DropTable runs a DROP TABLE, and changes no row of another table: see [alter.JudgeDrop].
-func (c *Conn) DropTable(step *hrana.Step, rows Rows, keysExpectedOff bool) (effect hrana.Effect, err error) {
+func (c *Conn) DropTable(step *hrana.Step, rows Rows, keysExpectedOff bool) (hrana.Effect, error) {
+	stmt, _ := sqltext.Cut(step.SQL.Text)
+	effect, err := c.dropTable(step, stmt, rows, keysExpectedOff)
+	if failure, own := errors.AsType[*hrana.Error](err); own && !c.broken {
+		if _, module, missing := strings.Cut(failure.Message, "no such module: "); missing {
+			return effect, c.dropModuleless(stmt, module, rows, err)
+		}
+	}
+	return effect, err
+}
+
+// dropModuleless drops an imported virtual table, such as FTS4's, which SQLite would ask its module to do.
+func (c *Conn) dropModuleless(stmt []byte, module string, rows Rows, refusal error) error {
+	table, shadows, err := alter.Moduleless(c.runText, stmt, module)
+	if err != nil || table == "" {
+		return cmp.Or(err, refusal)
+	}
+	// The view makes SQLite raise the schema's cookie.
+	sql := fmt.Sprintf(`PRAGMA writable_schema = ON; DELETE FROM main.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE;
+		PRAGMA writable_schema = RESET; CREATE VIEW main.%s AS SELECT 1; DROP VIEW main.%[2]s`, quote(`'`, table), quote(`"`, table))
+	for _, shadow := range shadows {
+		sql += "; DROP TABLE IF EXISTS main." + quote(`"`, shadow)
+	}
+	rows.Begin(hrana.NoColumns)
+	return c.asOne(func() error {
+		return c.safely(func() error { return c.define(sql) })
+	})
+}
+
+func (c *Conn) dropTable(step *hrana.Step, stmt []byte, rows Rows, keysExpectedOff bool) (effect hrana.Effect, err error) {
 	if !c.on.Session.ChecksKeys() {
 		return c.Execute(step, rows)
 	}
-	stmt, _ := sqltext.Cut(step.SQL.Text)
 	unenforced, err := alter.JudgeDrop(c.runText, stmt, keysExpectedOff)
 	if err != nil {
 		return effect, err
