@@ -66,14 +66,14 @@ func (c *Conn) dropModuleless(stmt []byte, module string, rows Rows, refusal err
 		return cmp.Or(err, refusal)
 	}
 	// The view makes SQLite raise the schema's cookie.
-	sql := fmt.Sprintf(`PRAGMA writable_schema = ON; DELETE FROM main.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE;
+	sql := fmt.Appendf(nil, `PRAGMA writable_schema = ON; DELETE FROM main.sqlite_schema WHERE type = 'table' AND name = %s COLLATE NOCASE;
 		PRAGMA writable_schema = RESET; CREATE VIEW main.%s AS SELECT 1; DROP VIEW main.%[2]s`, quote(`'`, table), quote(`"`, table))
 	for _, shadow := range shadows {
-		sql += "; DROP TABLE IF EXISTS main." + quote(`"`, shadow)
+		sql = fmt.Appendf(sql, "; DROP TABLE IF EXISTS main.%s", quote(`"`, shadow))
 	}
 	rows.Begin(hrana.NoColumns)
 	return c.asOne(func() error {
-		return c.safely(func() error { return c.define(sql) })
+		return c.safely(func() error { return c.define(string(sql)) })
 	})
 }
 
