@@ -58,7 +58,7 @@ func (r *run) bind() error {
 		on.Pages = r.snapshot
 	}
 	r.pagesAt = r.version().TXID
-	r.chance.numbers, r.chance.txid, r.chance.order = d.rowIDs, r.pagesAt, r.tx.order
+	r.chance.run, r.chance.numbers, r.chance.txid, r.chance.order = r, d.rowIDs, r.pagesAt, r.tx.order
 	if r.snapshot == nil && on.Version != (sqlite.Version{}) && (r.conn == nil || !r.conn.Writing()) {
 		r.chance.numbers.watch(r.chance.txid)
 	}

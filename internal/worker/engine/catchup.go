@@ -164,6 +164,7 @@ func (r *run) record(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, e
 }
 
 func (r *run) play(t *take) (seen, wrote digest, effect hrana.Effect, err error) {
+	defer r.chance.endStatement()
 	r.chance.take = t
 	effect, err = r.conn.Execute(&t.step, t)
 	r.chance.take = nil

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"crypto/rand"
+	"fmt"
 	mathrand "math/rand/v2"
 	"time"
 
@@ -17,6 +18,9 @@ type chance struct {
 	numbers *rowIDs           // nil in a rehearsal
 	txid    lease.TXID        // of the pages that the run is attached to
 	cleared row               // the last whose rowid is known to be reserved for no other
+
+	run    *run
+	floors []row // the statement's first new rowid in each table. With any, it holds [rowIDs.numbering]
 }
 
 type row struct {
@@ -47,7 +51,8 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 		return proposed
 	}
 	if c.drafting() {
-		id, forgets := c.numbers.reserve(table, proposed, c.txid)
+		id := c.next(table, proposed, c.txid)
+		forgets := c.numbers.reserve(table, id)
 		if c.take.ground == nil { // its first row's, which is the least sure
 			c.take.ground = &ground{c.txid, forgets}
 		}
@@ -56,7 +61,8 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 	id, reserved := c.take.nextRowID(table)
 	intact := reserved && c.numbers.intact(table, id, *c.take.ground)
 	if !reserved || counted && !intact && id < proposed { // the counter may have handed it out meanwhile
-		id, intact = c.numbers.take(table, proposed), true
+		id, intact = c.next(table, proposed, unwatched), true
+		c.numbers.take(table, id)
 	} else {
 		c.order.Lost = c.order.Lost || id < proposed
 		c.numbers.claim(table, id)
@@ -67,7 +73,55 @@ func (c *chance) NewRowID(table uint32, proposed int64, counted bool) int64 {
 	return id
 }
 
+// next numbers a row. After a statement's first in a table it follows SQLite, which uses the rowid of a skipped row again.
+func (c *chance) next(table uint32, proposed int64, snapshot lease.TXID) int64 {
+	for _, floor := range c.floors {
+		if floor.table == table {
+			return max(floor.id, proposed)
+		}
+	}
+	if len(c.floors) == 0 && !c.numbers.numbering.TryLock() && c.run.conn.Wait(c.run.awaitNumbering) != nil {
+		return proposed // the statement fails
+	}
+	id := c.numbers.floor(table, proposed, snapshot)
+	c.floors = append(c.floors, row{table, id})
+	return id
+}
+
+// endStatement follows any statement that may have added rows.
+func (c *chance) endStatement() {
+	if len(c.floors) > 0 {
+		c.floors = c.floors[:0]
+		c.numbers.numbering.Unlock()
+	}
+}
+
+var errNumbering = sqlite.Imposed("SQLITE_BUSY", fmt.Sprint("database is locked: other transactions' statements have been adding rows for ",
+	blockingIdle, ". Roll back and run it again"))
+
+// awaitNumbering waits for the statement of another transaction that is adding rows. That one may need this one's core.
+func (r *run) awaitNumbering() error {
+	r.req.task.Pause()
+	return r.offTheClock(func() error {
+		const checks = 50
+		for range checks {
+			select {
+			case r.db.rowIDs.numbering <- struct{}{}:
+				return nil
+			case <-time.After(blockingIdle / checks):
+			}
+			if err := r.waiting(); err != nil {
+				return err
+			}
+		}
+		return errNumbering
+	})
+}
+
 func (c *chance) Inserted(table uint32, id int64) {
+	if c.take != nil {
+		c.take.noteInsert(table, id)
+	}
 	if c.numbers != nil && !c.drafting() && c.cleared != (row{table, id}) {
 		c.numbers.noteStray(table, id)
 	}

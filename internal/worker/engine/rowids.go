@@ -13,6 +13,9 @@ import (
 // SQLite never takes a rowid that is in use. But AUTOINCREMENT must not give one that was, so it also
 // knows since when it has seen every new row, and which rows got their rowids past it.
 type rowIDs struct {
+	// numbering is held by a statement from its first new rowid to its end. Clients take its rowids to be consecutive.
+	numbering latch
+
 	mu       sync.Mutex
 	users    int              // concurrent transactions that are open
 	reserved map[uint32]int64 // the highest that one of them was given
@@ -71,7 +74,7 @@ type ground struct {
 const unwatched lease.TXID = math.MaxUint64
 
 func newRowIDs() *rowIDs {
-	return &rowIDs{reserved: map[uint32]int64{}}
+	return &rowIDs{numbering: make(latch, 1), reserved: map[uint32]int64{}}
 }
 
 func (n *rowIDs) join() {
@@ -140,25 +143,35 @@ func (n *rowIDs) intact(table uint32, id int64, on ground) bool {
 	return on.forgets == n.forgets && on.snapshot >= n.since && (id > highest || !unseen)
 }
 
-// reserve returns the rowid for a concurrent transaction's row, for which SQLite proposes one.
-func (n *rowIDs) reserve(table uint32, proposed int64, snapshot lease.TXID) (id int64, forgets uint64) {
+// floor returns the rowid from which a statement on that snapshot can number a table's rows, where SQLite proposes one.
+// It holds numbering. In the write turn its snapshot is unwatched.
+func (n *rowIDs) floor(table uint32, proposed int64, snapshot lease.TXID) int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	id = n.aboveReserved(table, proposed)
-	if last, unseen := n.written.unseen(table, snapshot); unseen {
-		id = above(last, id)
+	if last, found := n.reserved[table]; found {
+		proposed = above(last, proposed)
 	}
-	n.reserved[table] = id
-	return id, n.forgets
+	if last, unseen := n.written.unseen(table, snapshot); unseen {
+		proposed = above(last, proposed)
+	}
+	return proposed
+}
+
+// reserve notes the rowid of a concurrent transaction's row.
+func (n *rowIDs) reserve(table uint32, id int64) (forgets uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if last, found := n.reserved[table]; !found || id > last {
+		n.reserved[table] = id
+	}
+	return n.forgets
 }
 
 // take is reserve for a row that is made in the write turn, on top of the latest commit.
-func (n *rowIDs) take(table uint32, proposed int64) int64 {
+func (n *rowIDs) take(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	id := n.aboveReserved(table, proposed)
 	n.written.set(table, id)
-	return id
 }
 
 // claim notes that a reserved rowid is being written.
@@ -166,13 +179,6 @@ func (n *rowIDs) claim(table uint32, id int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.written.raise(table, id)
-}
-
-func (n *rowIDs) aboveReserved(table uint32, id int64) int64 {
-	if last, found := n.reserved[table]; found {
-		return above(last, id)
-	}
-	return id
 }
 
 func above(last, id int64) int64 {

@@ -1,6 +1,10 @@
 package engine_test
 
-import "testing"
+import (
+	"fmt"
+	"sync"
+	"testing"
+)
 
 func TestAutoincrementNeverGivesAnIDTwice(t *testing.T) {
 	const add, clean = `INSERT INTO entries DEFAULT VALUES RETURNING id`, `DELETE FROM entries`
@@ -125,5 +129,38 @@ func TestATransactionAfterAPragmaCanCatchUp(t *testing.T) {
 		s.script(`PRAGMA defer_foreign_keys = on; BEGIN IMMEDIATE; SELECT * FROM parent`)
 		tn.stream().script(increment)
 		s.script(`INSERT INTO child VALUES (1); INSERT INTO parent VALUES (1)`).want(`COMMIT`, "")
+	})
+}
+
+// ORMs work out the ids of a statement's rows from the last one and their count.
+func TestAStatementsRowIDsAreConsecutive(t *testing.T) {
+	t.Parallel()
+	t.Run("beside other transactions", func(t *testing.T) {
+		tn := newTenant(t, newEngine(t), bank)
+		var clients sync.WaitGroup
+		for client, begin := range []string{`BEGIN CONCURRENT`, `BEGIN CONCURRENT`, `BEGIN CONCURRENT`, `BEGIN IMMEDIATE`} {
+			clients.Go(func() {
+				for round := range 10 {
+					tn.stream().script(fmt.Sprintf(`%s; INSERT INTO lines(entry) SELECT '%d %d' FROM generate_series(1, 3000)`, begin, client, round)).script(`COMMIT`)
+				}
+			})
+		}
+		clients.Wait()
+		tn.stream().want(`SELECT count(*) FROM (SELECT 1 FROM lines GROUP BY entry HAVING max(id) - min(id) + 1 = 3000)`, "40")
+	})
+	t.Run("where it skips rows", func(t *testing.T) {
+		atBank(t, func(_ *testing.T, tn *tenant) {
+			tn.stream().script(`CREATE UNIQUE INDEX once ON lines(entry); INSERT INTO lines VALUES (1, 'old')`)
+			other, s := tn.concurrent().script(`INSERT INTO lines(entry) VALUES ('other')`), tn.concurrent()
+			s.script(`INSERT OR IGNORE INTO lines(entry) VALUES ('old'), ('a'), ('old'), ('b')`).script(`COMMIT`)
+			other.script(`COMMIT`).want(`SELECT group_concat(id || entry ORDER BY id) FROM lines`, "1old,2other,3a,4b")
+		})
+	})
+	t.Run("or it conflicts, if another has named one of them", func(t *testing.T) {
+		atBank(t, func(_ *testing.T, tn *tenant) {
+			s := tn.concurrent().script(`INSERT INTO lines(entry) VALUES ('a'), ('b'), ('c'), ('d')`)
+			tn.stream().script(`INSERT INTO lines VALUES (2, 'named'), (100, 'named')`)
+			s.wantConflict(`COMMIT`)
+		})
 	})
 }

@@ -43,6 +43,7 @@ type buffers struct {
 	stored   storedSQL
 	outcomes []hrana.Outcome
 	probe    sqlite.Probe
+	floors   []row
 }
 
 const maxPooledBodyBytes = 256 << 10
@@ -52,6 +53,7 @@ var runs = sync.Pool{New: func() any { return new(run) }}
 func (d *Database) newRun(ctx context.Context, req *Request) *run {
 	r := runs.Get().(*run)
 	r.engine, r.db, r.ctx, r.req, r.limits = d.engine, d, ctx, req, d.limits.Load()
+	r.chance.floors = r.floors
 	return r
 }
 
@@ -61,7 +63,7 @@ func (r *run) free() {
 		return
 	}
 	r.answer.Reset(nil, true)
-	r.stored = r.stored[:0]
+	r.stored, r.floors = r.stored[:0], r.chance.floors[:0]
 	*r = run{buffers: r.buffers}
 	runs.Put(r)
 }

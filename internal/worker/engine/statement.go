@@ -101,6 +101,7 @@ func (r *run) prepareFor(kind sqltext.Kind) error {
 }
 
 func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
+	defer r.chance.endStatement()
 	if r.dump != noDump {
 		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
 	}

@@ -122,6 +122,15 @@ type latch chan struct{}
 func (l latch) Lock()   { l <- struct{}{} }
 func (l latch) Unlock() { <-l }
 
+func (l latch) TryLock() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 // A status is how a stream's last request left it.
 type status struct {
 	lastAt        time.Duration
@@ -199,10 +208,8 @@ func (r *run) lockStream(id uint64) (*stream, error) {
 }
 
 func (s *stream) lockBy(ctx context.Context, deadline time.Time) error {
-	select {
-	case s.mu <- struct{}{}:
+	if s.mu.TryLock() {
 		return nil
-	default:
 	}
 	for wait := time.Until(deadline); ; wait = time.Second {
 		select {

@@ -84,6 +84,8 @@ type take struct {
 	stream      *mathrand.ChaCha8
 	used        map[uint32]int // of rowIDs, by table
 	newRows     int64
+	latest      []row            // the last new row of each table that it has numbered rows in
+	gaps        int64            // between those rows
 	fresh       map[uint32]int64 // the transcript's
 	seen, wrote xxh3.Hasher
 	scratch     []byte
@@ -124,6 +126,22 @@ func (t *take) nextRowID(table uint32) (id int64, found bool) {
 	return t.rowIDs[table][t.used[table]-1], true
 }
 
+// noteInsert counts the gaps between a table's new rowids. A client works them all out from the last, so it would notice one.
+func (t *take) noteInsert(table uint32, id int64) {
+	for i := range t.latest {
+		if last := &t.latest[i]; last.table == table {
+			if id != last.id+1 {
+				t.gaps++
+			}
+			last.id = id
+			return
+		}
+	}
+	if t.again && t.used[table] > 0 || !t.again && len(t.rowIDs[table]) > 0 {
+		t.latest = append(t.latest, row{table, id})
+	}
+}
+
 func (t *take) noteWrite(table uint32, rowID int64, record []byte) {
 	t.scratch = wire.Len(wire.Int(wire.Uint(t.scratch[:0], uint64(table)), rowID), len(record))
 	_, _ = t.wrote.Write(t.scratch)
@@ -147,7 +165,7 @@ func (t *take) Row(values []hrana.Value) error {
 
 // finish returns the hashes of what the client sees of the statement, and of what a subquery may have decided.
 func (t *take) finish(effect hrana.Effect, err error, subqueried bool) (seen, wrote digest) {
-	t.scratch = wire.Int(t.scratch[:0], effect.Affected)
+	t.scratch = wire.Int(wire.Int(t.scratch[:0], effect.Affected), t.gaps)
 	if effect.Inserted {
 		t.scratch = wire.Int(t.scratch, effect.RowID)
 	}

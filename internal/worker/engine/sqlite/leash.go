@@ -38,6 +38,15 @@ func (c *Conn) step(s *core.Stmt) (more bool, err error) {
 	return more, err
 }
 
+// Wait lets a callback of the running statement block. An error fails the statement, and breaks the connection.
+func (c *Conn) Wait(wait func() error) error {
+	if c.cause != nil { // SQLite has yet to notice
+		return c.cause
+	}
+	defer c.leash.tighten(c.leash.slacken())
+	return c.abort(wait())
+}
+
 // leashed makes any other call that may take long.
 func (c *Conn) leashed(call func() error) error {
 	c.leash.state.Add(1)
