@@ -145,12 +145,6 @@ func goClient(r *clientRig) {
 	db := open(tenant.URL, tenant.Token)
 	must(db.Exec(`CREATE TABLE t(note TEXT, scan BLOB, at datetime); INSERT INTO t VALUES ('before', x'01', '2024-05-06 07:08:09')`))
 
-	var infinite float64
-	must(nil, db.QueryRow("SELECT -1e999").Scan(&infinite))
-	if !math.IsInf(infinite, -1) {
-		t.Errorf("an infinity came back as %v", infinite)
-	}
-
 	// It shows only an error's text, so that must hold the code.
 	fails := func(code string) func(any, error) {
 		return func(_ any, err error) {
@@ -160,6 +154,7 @@ func goClient(r *clientRig) {
 			}
 		}
 	}
+	fails("1e999")(nil, db.QueryRow("SELECT -1e999").Scan(new(any))) // no form of an infinity reaches it as a number
 	fails("UNAUTHORIZED")(open(tenant.URL, "wrong").Exec(`SELECT 1`))
 
 	// It adds a ROLLBACK of its own to a script that fails.

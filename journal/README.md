@@ -63,6 +63,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Floats as text](float-digits.md) | Each database keeps its writer's 15 or 17 digits, in a field of its header that every copy carries |
 | [Importing dumps](dumps.md) | The worker loads one into a file, which is then imported as any other |
 | [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as text |
+| [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as `1e999` |
 | [What a closed stream takes with it](closing-streams.md) | A request fails if its own close would undo its work, and one state machine reads every transaction |
 | [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |
 | [Migrations](migrations.md) | Listed in the tenant's own database, and taken when it is next used |

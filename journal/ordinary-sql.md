@@ -26,12 +26,14 @@ served by a mock to the real clients:
 
 | Sent as | `@libsql/client` 0.18 | `@tursodatabase/serverless` 1.4 | `libsql` 0.5 | `libsql-client-go`, into a `float64` |
 |---|---|---|---|---|
-| Float, `1e999` | Infinity | Infinity | Error | Error |
+| Float, `1e999`: **chosen** | Infinity | Infinity | Error | Error |
 | Float, `null` | Error | null | Error | Error |
 | Float, `"Infinity"` | Error | "Infinity" | Error | +Inf |
 | Float, the largest finite one | 1.8e308 | 1.8e308 | 1.8e308 | 1.8e308 |
-| Text, `"Infinity"`: **chosen** | "Infinity" | "Infinity" | "Infinity" | +Inf |
+| Text, `"Infinity"`: 0.3.0's choice | "Infinity" | "Infinity" | "Infinity" | +Inf |
 
 Only the last two can be read by all. The largest float is a wrong number that looks right, and would be stored as such. The
 text is plainly not a finite amount, and JavaScript's `Number` and Go's `Scan` turn it back. The price is that two clients get a
-string where they got a number. An extra field, which all four ignore, lets Paddock's own client tell it from real text.
+string where they got a number. An extra field, which all four ignore, let Paddock's own client tell it from real text.
+
+That choice was wrong: [a row that was read and written back changed](bugs/values-change-on-the-way-out.md). We went back to `1e999`, which is right in two clients and an error in the others.

@@ -18,7 +18,7 @@ test("values and arguments", async () => {
   const { db } = await start({ intMode: "bigint" });
   const values = [2n ** 63n - 1n, 1.5, "", "é\0😀", new Uint8Array([1]).buffer, new ArrayBuffer(0), null];
   for (const value of values) assert.deepEqual((await db.execute("SELECT ?", [value])).rows[0]?.[0], value);
-  assert.deepEqual(await column(db, "SELECT -1e999"), ["-Infinity"]);
+  assert.deepEqual(await column(db, "SELECT -1e999"), [-Infinity]);
   assert.equal((await db.execute("SELECT :a || @b || $c", { a: "1", "@b": "2", c: "3" })).rows[0]?.[0], "123");
   const inserted = await db.execute(insert("x"));
   assert.deepEqual([inserted.rowsAffected, inserted.lastInsertRowid], [1, 1n]);

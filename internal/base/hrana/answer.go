@@ -179,16 +179,21 @@ func (a *Answer) BeginStep(cols Columns) {
 }
 
 // RowBytes returns how many bytes a row's texts and blobs take in an answer. The rest is a few dozen for each value.
-func RowBytes(values []Value) (size int) {
+// It fails if JSON can't carry the row unchanged.
+func RowBytes(values []Value) (size int, _ error) {
 	for i := range values {
 		switch v := &values[i]; v.Type {
 		case Text:
-			size += escapedLen(v.Bytes)
+			length, valid := escapedLen(v.Bytes)
+			if !valid {
+				return 0, ownError("SQLITE_MISMATCH", "column "+strconv.Itoa(i+1)+" of the result has text that isn't valid UTF-8: CAST it AS BLOB to read its bytes")
+			}
+			size += length
 		case Blob:
 			size += len(v.Bytes) * 4 / 3
 		}
 	}
-	return size
+	return size, nil
 }
 
 // RowMarkup returns the most that the rest of a row takes.
@@ -203,7 +208,7 @@ func (a *Answer) Row(values []Value, size int) {
 		b = append(comma(b), '[')
 	}
 	for i := range values {
-		b = appendResult(comma(b), &values[i])
+		b = appendValue(comma(b), &values[i])
 	}
 	b = append(b, ']')
 	a.buf = b

@@ -319,7 +319,6 @@ var valueNames = [...]string{Null: "null", Integer: "integer", Float: "float", T
 type valueFields struct {
 	typ                   ValueType
 	text, number, encoded []byte
-	infinite              bool // the text stands for a float
 }
 
 // usualStarts are how clients begin the values that they send most.
@@ -358,8 +357,6 @@ func (d *decoder) anyValue() (f valueFields) {
 			d.scalar(&f)
 		case "base64":
 			f.encoded = d.string()
-		case "infinite":
-			f.infinite = d.bool()
 		default:
 			d.skip()
 		}
@@ -376,9 +373,6 @@ func (d *decoder) value() (v Value) {
 	}
 	if d.values != nil {
 		*d.values = append(*d.values, span{from, d.pos})
-	}
-	if f.infinite && f.typ == Text && (string(f.text) == "Infinity" || string(f.text) == "-Infinity") {
-		f.typ, f.number = Float, f.text
 	}
 	v.Type = f.typ
 	var err error

@@ -54,7 +54,9 @@ const NoColumns Columns = "[]"
 func EncodeColumns(cols []Column, limit int) (_ Columns, ok bool) {
 	size := 0
 	for _, c := range cols {
-		size += escapedLen([]byte(c.Name)) + escapedLen([]byte(c.DeclType))
+		name, _ := escapedLen([]byte(c.Name))
+		declared, _ := escapedLen([]byte(c.DeclType))
+		size += name + declared
 	}
 	if size > limit {
 		return NoColumns, false
@@ -75,18 +77,6 @@ func comma(b []byte) []byte {
 	return append(b, ',')
 }
 
-// appendResult is appendValue for an answer. JSON has no infinity, and text is the only form of one that
-// every stock client can read: see journal/ordinary-sql.md. Ours know it by the last field.
-func appendResult(b []byte, v *Value) []byte {
-	switch {
-	case v.Type != Float || !math.IsInf(v.Float, 0):
-		return appendValue(b, v)
-	case v.Float > 0:
-		return append(b, `{"type":"text","value":"Infinity","infinite":true}`...)
-	}
-	return append(b, `{"type":"text","value":"-Infinity","infinite":true}`...)
-}
-
 func appendValue(b []byte, v *Value) []byte {
 	switch v.Type {
 	case Integer:
@@ -103,7 +93,7 @@ func appendValue(b []byte, v *Value) []byte {
 	return append(b, '}')
 }
 
-// appendFloat writes infinity as a number too large to be anything else. SQLite has no NaN.
+// appendFloat writes infinity as a number too large to be anything else: see journal/ordinary-sql.md. SQLite has no NaN.
 func appendFloat(b []byte, f float64) []byte {
 	switch {
 	case math.IsInf(f, 1):
@@ -122,13 +112,13 @@ func appendOptional(b, s []byte) []byte {
 	return appendString(b, s)
 }
 
-// escapedLen returns how many bytes appendString puts between the quotes.
-func escapedLen(s []byte) (length int) {
-	for {
+// escapedLen returns how many bytes appendString puts between the quotes, and whether s is valid UTF-8.
+func escapedLen(s []byte) (length int, valid bool) {
+	for valid = true; ; {
 		n := plainRun(s)
 		length, s = length+n, s[n:]
 		if len(s) == 0 {
-			return length
+			return length, valid
 		}
 		r, size := utf8.DecodeRune(s)
 		s = s[size:]
@@ -138,7 +128,7 @@ func escapedLen(s []byte) (length int) {
 		case r < ' ':
 			length += 6
 		default:
-			length += utf8.RuneLen(r)
+			length, valid = length+utf8.RuneLen(r), valid && (r != utf8.RuneError || size > 1)
 		}
 	}
 }

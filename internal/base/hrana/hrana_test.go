@@ -138,9 +138,13 @@ func TestValuesEncodeAsJSONReadsThem(t *testing.T) {
 		a.BeginSteps(Execute)
 		a.BeginStep(NoColumns)
 		row := []Value{{Type: Text, Bytes: text}, {Type: Blob, Bytes: text}, {Type: Integer, Int: n}, {Type: Float, Float: x}, {}}
-		a.Row(row, RowBytes(row))
-		if want := len(appendString(nil, text)) - len(`""`) + base64.RawStdEncoding.EncodedLen(len(text)); RowBytes(row) != want && RowBytes(row) != want-1 {
-			t.Fatalf("the row was measured at %d bytes, and has %d", RowBytes(row), want)
+		size, unfit := RowBytes(row)
+		if (unfit == nil) != utf8.Valid(text) {
+			t.Fatalf("the row's measure gave %v", unfit)
+		}
+		a.Row(row, size)
+		if want := len(appendString(nil, text)) - len(`""`) + base64.RawStdEncoding.EncodedLen(len(text)); unfit == nil && size != want && size != want-1 {
+			t.Fatalf("the row was measured at %d bytes, and has %d", size, want)
 		}
 		a.EndStep(Effect{})
 		a.EndSteps()

@@ -11,7 +11,10 @@ func (r *run) Begin(columns hrana.Columns) { r.answer.BeginStep(columns) }
 
 // Row adds a row to the answer.
 func (r *run) Row(values []hrana.Value) error {
-	more := hrana.RowBytes(values)
+	more, err := hrana.RowBytes(values)
+	if err != nil {
+		return err
+	}
 	if int64(more) <= r.limits.ResultBytes && int64(r.answer.Len()+more+hrana.RowMarkup(values)) > r.limits.ResultBytes && r.answer.Len() > 0 && r.streams() {
 		if err := r.flush(); err != nil {
 			return err

@@ -15,7 +15,10 @@ func TestValuesSurvive(t *testing.T) {
 	s.want(`SELECT ?, ?, ?, ?, ?`, "-9223372036854775808,float:1.5,é\x00\"\n😀,blob:AQ,NULL", -1<<63, 1.5, "é\x00\"\n😀", []byte{1}, nil)
 	s.want(`SELECT typeof(?1), typeof(?2), typeof(?3), ?1, ?2`, "text,blob,real,,blob:", "", []byte{}, 7.0)
 	s.want(`SELECT length('`+strings.Repeat("a", 1<<20)+`')`, "1048576")
-	s.want(`SELECT 1e999, -1e999, cast(x'61ff' AS TEXT)`, "Infinity,-Infinity,a\uFFFD")
+	s.want(`SELECT 1e999, -1e999, char(65533)`, "float:1e999,float:-1e999,\uFFFD")
+	s.want(`SELECT cast(x'61ff' AS TEXT)`, "SQLITE_MISMATCH")
+	s.script(`CREATE TABLE names(name)`).want(`INSERT INTO names VALUES (cast(x'61ff' AS TEXT)) RETURNING name`, "SQLITE_MISMATCH")
+	s.want(`SELECT count(*) FROM names`, "0")
 }
 
 func TestResultsDescribeWhatHappened(t *testing.T) {

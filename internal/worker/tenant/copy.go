@@ -43,8 +43,11 @@ func (a *attempt) snapshotAt(ctx context.Context, at api.Point) (_ *pages.Snapsh
 		return a.snapshot(ctx)
 	}
 	point, err := history.PointOf(at, 0)
+	if err == nil {
+		err = point.Await(ctx, a.t.host.cfg.Pages.Clock())
+	}
 	if err != nil {
-		return nil, nil, call.AsRefusal(err)
+		return nil, nil, err
 	}
 	unpin := a.t.pinPast()
 	defer func() {

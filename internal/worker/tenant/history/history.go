@@ -10,12 +10,13 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/clock"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagefile"
 )
 
-// clockSlack is how far ahead of the clock a time may be and still mean "now".
+// clockSlack is how far another machine's clock may be ahead of this one.
 const clockSlack = time.Minute
 
 // A Point is a moment in a tenant's history: a txid if one is set, and otherwise a time.
@@ -38,6 +39,22 @@ func PointOf(at api.Point, latest lease.TXID) (Point, error) {
 		return Point{Time: *at.AtTime}, nil
 	}
 	return Point{TXID: &latest}, nil
+}
+
+// maxAwaited is how far ahead a time may be, as it is from a caller whose clock is a little fast.
+const maxAwaited = 2 * time.Second
+
+// Await returns once the point is in the past. Until then, a tenant that is in use may get more commits before it.
+func (p Point) Await(ctx context.Context, c *clock.Clock) error {
+	now := c.Now()
+	switch ahead := p.Time.Sub(now); {
+	case p.TXID != nil || ahead <= 0:
+	case ahead > maxAwaited:
+		return api.Errorf(api.OutOfRange, "that time is outside the tenant's history, since it has yet to come: the cluster's time is %s", now.UTC().Format(time.RFC3339Nano))
+	case !ctxtime.Sleep(ctx, ahead):
+		return ctx.Err()
+	}
+	return nil
 }
 
 // A RangeError says that a point lies outside a tenant's history, and what lies inside.
