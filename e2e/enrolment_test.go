@@ -35,12 +35,20 @@ func TestAWorkerThatCannotEnrolTakesNoTokenAndRunsNoSQL(t *testing.T) {
 
 	_, err := s.AddWorker(t.Context())
 	s.must(err)
-	s.soon("it is listed as up", func() bool {
+	listed := func() bool {
 		return slices.ContainsFunc(old.nodes(), func(n api.Node) bool { return n.Name == name && n.State == api.NodeUp })
-	})
+	}
+	s.soon("it is listed as up", listed)
 	late := s.through(name)
 	late.sql(token, "SELECT count(*) FROM t").refused(api.Unavailable).has("which tokens were revoked")
 
+	// With no enrolment it has no term, and takes no tenant. An earlier start's gives it one, but doesn't vouch for its migrations.
+	allowed.Store(true)
+	s.soon("it takes the token", func() bool { return late.sql(token, "SELECT count(*) FROM t").status == http.StatusOK })
+	s.must(s.Node(name).Stop())
+	allowed.Store(false)
+	s.must(s.Node(name).Start())
+	s.soon("it is listed as up again", listed)
 	old.admin("POST /v1/tenants/a/move", `{"to":"`+name+`"}`).is(http.StatusOK)
 	old.sql(token, "SELECT count(*) FROM t").refused(api.Unavailable).has("migrations")
 

@@ -145,7 +145,8 @@ func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
 
 // Stores that remember the lost workers may tell of them, if the new ones start before the coordinators have a quorum.
 func rebuildFromStorage(t *testing.T, forgotten bool) {
-	s := startSite(t, devcluster.Config{})
+	// Nobody can tell the lost coordinators to stop the lost workers, so their removal waits for so long.
+	s := startSite(t, devcluster.Config{WorkerArgs: []string{"--outlast-storage=10s"}})
 	old := s.counters(1)["counter-0"]
 	s.sql(old, "UPDATE counter SET n = 5").gives("")
 	s.admin("POST /v1/tenants/counter-0/sleep", "").is(http.StatusOK)

@@ -18,7 +18,6 @@ const (
 )
 
 var open = []bug{
-	{"accepted-loss-leaves-two-writers", always, 1, 10},
 	{"abandoned-transactions-refuse-writes", always, 1, 15},
 	{"distant-stores-fail-imports", always, 1, 25},
 	{"full-links-delay-refusals", sometimes, 2, 90},

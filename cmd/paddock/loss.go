@@ -23,8 +23,9 @@ func init() {
 A tenant waits when two of its workers have come back without their directories, or when storage has
 lost its head. Bring back what is missing if you can, and it goes on by itself with nothing lost.
 
-Otherwise this gives up its commits since the last checkpoint, unless a third worker has them. First
-stop for good any worker that still runs on a former directory. The workers keep their names.
+Otherwise this gives up its commits since the last checkpoint, unless a third worker has them. The
+workers keep their names. It takes about 30 s, to be sure that none still serves from a former directory.
+If the coordinators were lost too, it refuses until the workers' --outlast-storage has passed.
 
 A whole group of stores waits when two of them have come back without their directories. --stores lets
 it go on with what the third has. Any of its tenants may then be at an earlier state, or gone. Never

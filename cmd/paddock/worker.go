@@ -47,6 +47,7 @@ On SIGTERM it hands its tenants over before it stops.`,
 	f.IntVar(&config.Standbys, "standbys", 2, "standbys for each tenant that this worker writes: 1 or 2")
 	f.DurationVar(&config.IdleAfter, "idle-after", 2*time.Minute, "a tenant with no request for this long goes cold")
 	f.DurationVar(&config.CheckpointAfter, "checkpoint-after", 10*time.Minute, "a commit reaches shared storage within about this long, or sooner if there is much log")
+	outlast := f.Duration("outlast-storage", cluster.DefaultOutlast, "how long open tenants go on while storage is down; accept-loss waits as long if the coordinators were lost too")
 	f.DurationVar(&config.StorageDelay, "storage-delay", 0, "add this to every storage call, to try out slower storage")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Node, err = node.config(cmd.Context()); err != nil {
@@ -55,6 +56,10 @@ On SIGTERM it hands its tenants over before it stops.`,
 		if *url != "" && !workerURL.MatchString(*url) {
 			return fmt.Errorf("--url (or PADDOCK_WORKER_URL) is %q: give this worker's own URL, like http://10.0.0.1:7400", *url)
 		}
+		if *outlast < time.Second {
+			return fmt.Errorf("--outlast-storage is %v: give at least 1s", *outlast)
+		}
+		config.Node.OutlastStorage = *outlast
 		config.Node.URL = cmp.Or(*url, defaultURL(config))
 		return worker.Run(cmd.Context(), config)
 	}

@@ -8,14 +8,12 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/peer"
 	"paddock/internal/storage"
 )
 
@@ -32,7 +30,6 @@ type Binding struct {
 	toAsk     int         // for their marks, by the next check
 	confirmed atomic.Bool // a check has passed, and no call has met the wrong storage since
 	wrong     feed[wrongStorage]
-	lookedAt  atomic.Pointer[time.Time] // when the worker last read its enrolment
 	marks     marks
 	landmarks landmarks
 }
@@ -66,8 +63,6 @@ func (n *Node) UseStorage(s storage.Bindable, location string, caches ...string)
 	s.Bind(b.id)
 	n.tasks.Go(b.watch)
 	n.tasks.Go(b.spread)
-	n.peers.Handle(peer.Enrolment, b.tellEnrolment)
-	n.tasks.Go(b.askForEnrolment)
 	n.ReportLoad(func() Load { return Load{Starting: true, WrongStorage: b.Reason()} })
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_storage_wrong", Help: "1 while this worker's storage is empty, another cluster's or an old copy, so that it serves nothing.",

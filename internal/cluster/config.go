@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,6 +35,8 @@ type Config struct {
 	Etcd         []string          // URLs of the operator's own etcd, in place of coordinators
 	Stores       []string          // the names of the first group
 	Seeds        map[string]string // addresses of those nodes, used until the view has them
+
+	OutlastStorage time.Duration // how long a worker may go on without storage; 0 for [DefaultOutlast]
 
 	StayAtWork bool         // never say that this node is slow
 	MakeRoom   func() error // a worker's; it is called once Dir is known to be its own, before anything is written there

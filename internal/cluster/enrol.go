@@ -3,13 +3,10 @@ package cluster
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
-	"time"
 
-	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -19,13 +16,19 @@ import (
 // changes the record and then lists the heads either finds the worker, or was read by it.
 const enrolledPrefix = ".worker."
 
+var errNotEnrolled = errors.New("this worker hasn't reached storage since it started, so it doesn't know which tokens were revoked")
+
 // An enrolment describes the latest start of a worker.
 type enrolment struct {
 	Name      string            `json:"name"`
 	Start     lease.Number      `json:"start"` // the lease under which it enrolled
 	Directory lease.DirectoryID `json:"directory"`
 	Site      string            `json:"site,omitempty"`
-	Ousted    lease.Number      `json:"ousted,omitempty"` // the starts before this one were given up with a loss
+
+	// The starts before Ousted were given up with a loss, but for Spared (A3).
+	Ousted   lease.Number `json:"ousted,omitempty"`
+	Spared   lease.Number `json:"spared,omitempty"`
+	Warrants []warrant    `json:"warrants,omitempty"` // of earlier starts too
 }
 
 // readEnrolment also reads those of releases 0.1 and 0.2, which are only the name.
@@ -39,8 +42,12 @@ func readEnrolment(head lease.Head) (e enrolment, _ error) {
 
 // replaces says whether an earlier start must end. A twin in another cluster is more likely a mistake
 // than a replacement, and T2 keeps the two apart until the operator accepts a loss.
-func (e enrolment) replaces(start lease.Number, site string) bool {
-	return start < e.Ousted || start < e.Start && site == e.Site
+func (e enrolment) replaces(s start, site string) bool {
+	return e.bars(s) || s.enrolled && s.number < e.Start && site == e.Site
+}
+
+func (e enrolment) bars(s start) bool {
+	return s.number < e.Ousted && (!s.enrolled || s.number == 0 || s.number != e.Spared)
 }
 
 // enrolmentName hashes a worker's name, since storage's names have no capitals.
@@ -52,59 +59,78 @@ func enrolmentName(worker string) string {
 // from storage. Until then the record may be an old copy from the disk.
 func (r *Records) Enrolled() <-chan struct{} { return r.enrolled }
 
-// Informed is like [Records.Enrolled], but an earlier start's enrolment will do if this one's can't be
-// written, as on full stores. Either way the worker has every earlier change, and later ones find it.
-func (r *Records) Informed() <-chan struct{} { return r.informed }
+// Start returns the number under which this start of a worker has enrolled, or 0.
+func (n *Node) Start() lease.Number {
+	if s := n.term.start.Load(); s != nil && s.enrolled {
+		return s.number
+	}
+	return 0
+}
 
+// enrol begins the worker's first term. An earlier start's enrolment will do for that if this one's can't be written, as on
+// full stores. Either way the worker then has every earlier change of the record, and later ones find it.
 func (r *Records) enrol() {
-	ctx, name := r.node.ctx, r.node.config.Name
-	inform := sync.OnceFunc(func() {
-		r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
-		close(r.informed)
-	})
-	earlier := r.enrolledEarlier(ctx, name) // first, since a failed try may leave a head that listings miss
-	for range recordRetries.Tries(ctx) {
-		if r.tryEnrol(ctx, name) == nil {
-			r.record.update(func(same *Record) *Record { return same }) // likewise
-			inform()
+	n := r.node
+	earlier := r.enrolledEarlier(n.ctx) // first, since a failed try may leave a head that listings miss
+	for range recordRetries.Tries(n.ctx) {
+		if r.tryEnrol(n.ctx) == nil {
+			r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
 			close(r.enrolled)
 			return
 		}
-		if earlier && r.refreshWithin(ctx, readTimeout) == nil {
-			earlier = false
-			inform()
+		if earlier != 0 {
+			n.term.start.Store(&start{number: earlier})
 		}
 	}
 }
 
-// enrolledEarlier waits until storage says whether the worker has a head.
-func (r *Records) enrolledEarlier(ctx context.Context, name string) bool {
+// enrolledEarlier waits until storage gives the lease of the worker's enrolment, or says that there is none.
+func (r *Records) enrolledEarlier(ctx context.Context) lease.Number {
 	for range recordRetries.Tries(ctx) {
 		step, cancel := context.WithTimeout(ctx, readTimeout)
-		state, err := r.storage.Read(step, enrolmentName(name))
+		state, err := r.storage.Read(step, enrolmentName(r.node.config.Name))
 		cancel()
 		if err == nil {
-			return len(state.Head.Settings) > 0
+			return state.Head.Lease
 		}
 	}
-	return false
+	return 0
 }
 
-func (r *Records) tryEnrol(ctx context.Context, name string) error {
+func (r *Records) tryEnrol(ctx context.Context) error {
+	n := r.node
 	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
 	defer cancel()
-	head, err := storage.Update(ctx, r.storage, enrolmentName(name), func(n lease.Number, head lease.Head) (lease.Head, error) {
-		earlier, _ := readEnrolment(head) // a new worker has none
-		head.Settings = encode(enrolment{name, n, r.node.Directory(), r.node.config.site(), earlier.Ousted})
-		return head, nil
+	by := n.beginRenewal()
+	head, err := r.changeEnrolment(ctx, n.config.Name, func(number lease.Number, e *enrolment) error {
+		if by.start != nil && e.bars(*by.start) { // it has served, so it mustn't pass for a start after the bar
+			return errNoTerm
+		}
+		e.Start, e.Directory, e.Site, e.Warrants = number, n.Directory(), n.config.site(), condense(e.Warrants)
+		return nil
 	})
 	if err == nil {
 		_, err = r.Refresh(ctx)
 	}
-	if err == nil { // only now, since another try would pass for a later start
-		r.node.enrolledAt.Store(uint64(head.Lease))
+	if err != nil {
+		return err
 	}
-	return err
+	by.start = &start{head.Lease, true} // only now, since another try would pass for a later start
+	n.term.start.Store(by.start)
+	_ = n.heed(ctx, by, head) // or else a later renewal begins the term
+	return nil
+}
+
+func (r *Records) changeEnrolment(ctx context.Context, worker string, change func(lease.Number, *enrolment) error) (lease.Head, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*readTimeout)
+	defer cancel()
+	return storage.Update(ctx, r.storage, enrolmentName(worker), func(n lease.Number, head lease.Head) (lease.Head, error) {
+		e, _ := readEnrolment(head) // a new worker has none
+		e.Name = worker
+		err := change(n, &e)
+		head.Settings = encode(e)
+		return head, err
+	})
 }
 
 // Directories returns the directory on which each worker that has ever enrolled last did so, or 0 if that isn't known.
@@ -132,38 +158,4 @@ func (r *Records) Workers(ctx context.Context) (names []string, _ error) {
 		}
 	}
 	return names, err
-}
-
-// Oust ends every start of these workers, in whatever cluster, but the latest if that is on the given directory.
-// It may not be, since a replacement serves before it has enrolled. Oust returns once those that reach storage have had the time to notice.
-func (r *Records) Oust(ctx context.Context, kept map[string]lease.DirectoryID) error {
-	return r.oust(ctx, slices.Sorted(maps.Keys(kept)), func(e enrolment) bool { return e.Directory == kept[e.Name] })
-}
-
-// OustWholly is [Records.Oust] for a worker's latest start too.
-func (r *Records) OustWholly(ctx context.Context, worker string) error {
-	return r.oust(ctx, []string{worker}, func(enrolment) bool { return false })
-}
-
-func (r *Records) oust(ctx context.Context, workers []string, spares func(latest enrolment) bool) error {
-	for _, name := range workers {
-		step, cancel := context.WithTimeout(ctx, readTimeout)
-		_, err := storage.Update(step, r.storage, enrolmentName(name), func(n lease.Number, head lease.Head) (lease.Head, error) {
-			e, _ := readEnrolment(head) // with none, there is no start to end
-			e.Name, e.Ousted = name, max(e.Ousted, e.Start)
-			if !spares(e) {
-				e.Ousted = n
-			}
-			head.Settings = encode(e)
-			return head, nil
-		})
-		cancel()
-		if err != nil {
-			return err
-		}
-	}
-	if len(workers) > 0 && !ctxtime.Sleep(ctx, lookEvery+3*markWait+time.Second) {
-		return ctx.Err()
-	}
-	return nil
 }

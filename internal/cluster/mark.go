@@ -238,13 +238,12 @@ func (b *Binding) look(ctx context.Context, others int, raise bool) error {
 	if err := b.seekBriefly(ctx, b.landmarks.borrow(heard)); err != nil {
 		return err
 	}
-	started := lease.Number(n.enrolledAt.Load())
+	renewal := n.beginRenewal()
 	head, err := b.compare(ctx, b.marks.all())
 	if err != nil {
 		return err
 	}
-	b.lookedAt.Store(new(time.Now()))
-	b.heed(started, head)
+	_ = n.heed(ctx, renewal, head) // the term has other ways to be renewed
 	if raise && head.Exists() {
 		if err := b.raise(ctx, head); err != nil {
 			return err

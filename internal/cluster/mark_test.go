@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -60,12 +61,21 @@ func TestAnOldCopyOfStorageIsRefusedUntilTheMarkIsDeleted(t *testing.T) {
 }
 
 func TestWhichStartsAreReplaced(t *testing.T) {
-	e := enrolment{Start: 7, Site: "here", Ousted: 4}
+	e := enrolment{Start: 7, Site: "here", Ousted: 4, Spared: 2}
 	for _, c := range []struct {
-		start lease.Number
+		start start
 		site  string
 		ends  bool
-	}{{7, "here", false}, {6, "here", true}, {6, "there", false}, {4, "there", false}, {3, "there", true}} {
+	}{
+		{start{7, true}, "here", false},
+		{start{6, true}, "here", true},
+		{start{6, true}, "there", false},
+		{start{4, true}, "there", false},
+		{start{3, true}, "there", true},
+		{start{2, true}, "there", false},
+		{start{2, false}, "there", true},
+		{start{6, false}, "here", false}, // 7 may be a try of its own
+	} {
 		if e.replaces(c.start, c.site) != c.ends {
 			t.Errorf("%+v", c)
 		}
@@ -74,7 +84,7 @@ func TestWhichStartsAreReplaced(t *testing.T) {
 
 func TestAnEnrolmentOfAnEarlierReleaseIsRead(t *testing.T) {
 	e, err := readEnrolment(lease.Head{Content: lease.Content{Settings: encode("a")}})
-	if err != nil || e != (enrolment{Name: "a"}) {
+	if err != nil || !reflect.DeepEqual(e, enrolment{Name: "a"}) {
 		t.Errorf("got %+v, %v", e, err)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"paddock/internal/base/clock"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/peer"
@@ -38,7 +39,8 @@ type Node struct {
 	records atomic.Pointer[Records]
 	view    feed[View]
 
-	enrolledAt atomic.Uint64 // the lease of its enrolment under which this start of a worker enrolled
+	clock clock.Clock // of a worker
+	term  term
 
 	overloaded atomic.Bool // in the current window of the vitals
 	trials     chan health.Trial
@@ -73,7 +75,7 @@ func Join(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: c, exit: os.Exit, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
-	n.trials = make(chan health.Trial)
+	n.trials, n.term.length = make(chan health.Trial), termLength
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}
@@ -97,6 +99,9 @@ func Join(c Config) (*Node, error) {
 	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp}
 	if c.Role == Worker {
 		n.self.State, n.self.Edition = Up, Edition
+	}
+	if c.Role == Coordinator {
+		n.offerPledges()
 	}
 	var lastKnown []Member
 	lastKnown, n.synced = n.loadView()

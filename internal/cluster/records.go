@@ -34,7 +34,7 @@ type Records struct {
 	storage storage.Storage
 	record  feed[Record]
 
-	enrolled, informed chan struct{}
+	enrolled chan struct{}
 
 	turn     chan struct{} // held while reading storage
 	reads    atomic.Uint64 // started so far
@@ -47,7 +47,7 @@ type Records struct {
 // OpenRecord reads the record from storage, or from the node's cache if storage is slow to answer.
 // With neither it waits. It fails with [ErrRemoved] if the record says so.
 func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, error) {
-	r := &Records{node: n, storage: s, turn: make(chan struct{}, 1), enrolled: make(chan struct{}), informed: make(chan struct{})}
+	r := &Records{node: n, storage: s, turn: make(chan struct{}, 1), enrolled: make(chan struct{})}
 	record := &Record{}
 	cached := n.cache("record").load(record)
 	r.record.publish(record)
@@ -63,6 +63,8 @@ func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, err
 	n.tasks.Go(r.follow)
 	if n.config.Role == Worker {
 		n.tasks.Go(r.enrol)
+		n.tasks.Go(r.keepTerm)
+		n.tasks.Go(r.keepWarrant)
 		r.reportBackups(n.config.Metrics)
 	}
 	return r, nil

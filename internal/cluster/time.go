@@ -30,7 +30,7 @@ func tellTime(r *peer.Request) error { return r.Reply(wire.Int(nil, fault.Now().
 // FollowTime returns a clock that follows the other nodes' until the node is closed. It has had its
 // first vote, if any other node answers.
 func (n *Node) FollowTime() *clock.Clock {
-	c := new(clock.Clock)
+	c := &n.clock
 	n.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_clock_error_seconds",
 		Help: "How far this machine's clock is ahead of the time that other machines agree on, once that is over a second either way.",

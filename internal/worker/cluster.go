@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -112,10 +113,7 @@ func (w *worker) ready() error {
 	if self, _ := w.node.View().Member(w.Node.Name); self.State != cluster.Up {
 		return fmt.Errorf("this worker is %s", self.State)
 	}
-	if err := w.withoutStorage(); err != nil || !w.tokens.Unsure() {
-		return err
-	}
-	return errNotEnrolled
+	return cmp.Or(w.withoutStorage(), w.node.Lapsed())
 }
 
 // maxWaitingNamed keeps a load small when every tenant waits.

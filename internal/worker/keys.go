@@ -3,28 +3,26 @@ package worker
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"paddock/internal/base/clusterid"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
 )
 
 const (
-	// A worker waits so long to be enrolled before it listens, and so long for each token after that.
-	enrolWaitAtStart = 2 * time.Second
-	enrolWait        = 400 * time.Millisecond
+	// A worker waits so long for its first term before it joins the protocol, and so long for each token that finds it without one.
+	termWaitAtStart = 2 * time.Second
+	termWait        = 150 * time.Millisecond // a token may wait for two such rounds, and should still hear the reason
 )
 
-var errNotEnrolled = errors.New("this worker hasn't reached storage since it started, so it doesn't know which tokens were revoked")
-
-// followKeys returns an authority that follows the cluster record. It takes no token before the worker is
-// enrolled, by this start or an earlier one, since only then does it have every earlier revocation, and is told of every later one.
+// followKeys returns an authority that follows the cluster record. It takes no token while the worker has no term. Before
+// the first it lacks earlier revocations, and isn't told of later ones. After one has ended it may have missed any.
 func (w *worker) followKeys() *token.Authority {
 	tokens := token.New(w.Node.Key(), func(ctx context.Context) (token.Ring, error) {
-		if !w.enrolledWithin(enrolWait) {
-			return token.Ring{}, cmp.Or(w.binding.Wrong(), errNotEnrolled)
+		if err := w.awaitTerm(ctx, termWait); err != nil {
+			return token.Ring{}, cmp.Or(w.binding.Wrong(), err)
 		}
 		record, err := w.records.Refresh(ctx)
 		if err != nil {
@@ -32,7 +30,7 @@ func (w *worker) followKeys() *token.Authority {
 		}
 		return ringOf(record)
 	})
-	tokens.Clock, tokens.Sure = w.clock, w.records.Informed()
+	tokens.Clock, tokens.Sure = w.clock, w.node.InTerm
 	tokens.KeyOf = func(id clusterid.ID) []byte { return id.Key(w.Node.Secret) }
 	w.records.OnChange(func(record *cluster.Record) {
 		if ring, err := ringOf(record); err != nil {
@@ -44,12 +42,13 @@ func (w *worker) followKeys() *token.Authority {
 	return tokens
 }
 
-func (w *worker) enrolledWithin(wait time.Duration) bool {
-	select {
-	case <-w.records.Informed():
-		return true
-	case <-time.After(wait):
-		return false
+func (w *worker) awaitTerm(ctx context.Context, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for {
+		if err := w.node.Lapsed(); err == nil || !ctxtime.Sleep(ctx, 5*time.Millisecond) {
+			return err
+		}
 	}
 }
 

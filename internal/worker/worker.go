@@ -176,7 +176,7 @@ func (w *worker) openData(context.Context) (err error) {
 	return nil
 }
 
-func (w *worker) startTenants(context.Context) (err error) {
+func (w *worker) startTenants(ctx context.Context) (err error) {
 	w.host = tenant.New(tenant.Config{
 		Node: w.Node.Name, Storage: w.storage, Pages: w.pages, Engine: w.engine, Clock: w.clock, Recheck: w.tokens.Recheck, While: w.tokens.While,
 		ReceiptMemory: w.budget.receipts, TempDir: w.tempDir(), Crowded: w.budget.crowded,
@@ -187,10 +187,11 @@ func (w *worker) startTenants(context.Context) (err error) {
 		IdleAfter: w.IdleAfter, CheckpointAfter: w.CheckpointAfter, Promised: migrate.Promised(w.records),
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
+	_ = w.awaitTerm(ctx, termWaitAtStart) // without one it still answers fences
 	if w.replicator, err = replication.Start(replication.Config{
 		Node: w.Node.Name, Domain: w.Node.Domain, Dir: w.Node.Dir, Directory: w.node.Directory(), Standbys: w.Standbys, LogBytes: w.budget.logDisk,
 		Peers: w.node.Peers(), Storage: w.storage, Reopens: w.stores == nil, MaxReplicas: w.budget.replicas(),
-		Opened: w.host.Opened, Stopped: w.host.Stopped, Hurry: w.host.Hurry, Carry: tenant.CarryUsage,
+		Opened: w.host.Opened, Stopped: w.host.Stopped, Hurry: w.host.Hurry, Carry: tenant.CarryUsage, InTerm: w.node.InTerm,
 		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	}); err != nil {
 		return err
@@ -204,7 +205,7 @@ func (w *worker) startTenants(context.Context) (err error) {
 
 	w.throttle = w.newThrottle()
 	w.router = router.New(router.Config{
-		Peers: w.node.Peers(), Local: w.guardWriter(w.host), Locate: w.replicator.Locate, Member: w.replicator.Route,
+		Peers: w.node.Peers(), Local: gate{w.guardWriter(w.host), w.node.Lapsed}, Locate: w.replicator.Locate, Member: w.replicator.Route,
 		Finish: w.replicator.Finish,
 		Clock:  w.clock, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
@@ -273,7 +274,6 @@ func (w *worker) serveClients(context.Context) error {
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.
-	w.enrolledWithin(enrolWaitAtStart)
 	listener, err := net.Listen("tcp", w.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

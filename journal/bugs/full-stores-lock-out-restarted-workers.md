@@ -22,4 +22,4 @@ It costs one read at each start. A worker that has never enrolled still refuses 
 One gap is left, by reading. If a worker's only earlier start died with its head on one store, a listing may miss that head. A revocation then overlooks the worker
 only if it is also listed as down, and still hasn't enrolled although the stores take heads again.
 
-`TestOnlyAnEarlierEnrolmentInformsAWorkerThatCannotWriteItsOwn` shows it.
+`TestOnlyAnEarlierEnrolmentGivesATermToAWorkerThatCannotWriteItsOwn` shows it.

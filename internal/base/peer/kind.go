@@ -27,7 +27,7 @@ const (
 	padding // has no receiver
 	Introduce
 	Progress
-	Enrolment
+	Pledge
 
 	kindCount
 )

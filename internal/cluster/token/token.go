@@ -64,8 +64,8 @@ const (
 type Authority struct {
 	// Clock is the cluster's, by which tokens expire. It is set before any use, and nil means this machine's.
 	Clock *clock.Clock
-	// Sure, if it is set before any use, is closed once the ring has every revocation. Until then refresh must not succeed.
-	Sure <-chan struct{}
+	// Sure, if it is set before any use, says whether the ring can be taken to have every revocation. While it doesn't, refresh must not succeed.
+	Sure func() bool
 	// KeyOf returns what another cluster with this one's secret derives its tokens from. A ring with [Origin]s needs it set before any use.
 	KeyOf func(clusterid.ID) []byte
 
@@ -156,15 +156,8 @@ func (a *Authority) CheckNow(text []byte) (Claims, error) {
 	return claims, err
 }
 
-// Unsure says whether the ring may be an old one from the worker's disk.
-func (a *Authority) Unsure() bool {
-	select {
-	case <-a.Sure:
-		return false
-	default:
-		return a.Sure != nil
-	}
-}
+// Unsure says whether the ring may be an old one: from the worker's disk, or from before it was cut off.
+func (a *Authority) Unsure() bool { return a.Sure != nil && !a.Sure() }
 
 // CheckUnsure checks a token by the ring at hand, however old. It is for calls that an operator needs to bring storage back.
 func (a *Authority) CheckUnsure(text []byte) (Claims, error) {

@@ -123,6 +123,8 @@ func (w *world) answered(op *operation, k *worker, postings []uint64) {
 	h := op.history
 	w.logf("%s answers posting %d of %s with %d postings", k.name, op.posting, h.name, len(postings))
 	switch wrong := h.show(op, postings); {
+	case slices.Contains(w.ousted, k):
+		w.fail("%w: %s answers about %s after its loss was accepted", ErrWrong, k.name, h.name)
 	case wrong == "" || h.lost:
 	case h.endangered: // the promises are off for this tenant, and the operator has been told
 		h.lost = true

@@ -27,6 +27,7 @@ type weather struct {
 	Strangers                                    bool // any workers may start with other directories, and later with their own
 	Bucket                                       bool // storage is like S3
 	Notes                                        bool // workers note in storage how far their logs are
+	Lapses                                       bool // workers' terms end now and then
 	LargeRecords                                 bool // some records fill a message
 }
 
@@ -83,6 +84,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.Strangers {
 		kinds = append(kinds, w.swapDirectories, w.swapDirectories)
+	}
+	if w.Lapses {
+		kinds = append(kinds, w.lapse, w.lapse)
 	}
 	if w.Healthy {
 		kinds = []func(time.Duration){w.move}

@@ -23,7 +23,7 @@ func TestCatchesEachRuleSwitchedOff(t *testing.T) {
 
 func TestCatchesEachRuleOfAScriptSwitchedOff(t *testing.T) {
 	defer fault.Set(fault.Plan{})
-	for rule, s := range map[fault.Rule]scenario{fault.T2Note: copies} {
+	for rule, s := range map[fault.Rule]scenario{fault.T2Note: copies, fault.Term: abandoned} {
 		fault.Set(fault.Plan{Off: []fault.Rule{rule}})
 		var err error
 		for seed := uint64(0); seed < 100 && !errors.Is(err, ErrWrong); seed++ {

@@ -28,11 +28,11 @@ func TestCopiesThatStartWithoutStorageLoseNothingUnnoticed(t *testing.T) {
 	}
 }
 
-func TestNotesRaiseNoFalseAlarm(t *testing.T) {
+func TestNotesAndLapsedTermsRaiseNoFalseAlarmAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds / 6 {
 		weather := drawWeather(rand.New(rand.NewPCG(seed, 1)))
-		weather.Notes = true
+		weather.Notes, weather.Lapses = true, true
 		if _, err := (scenario{script: &script{weather, (*world).scheduleFaults}}).run(seed, nil); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -54,9 +54,10 @@ type world struct {
 	calm      bool
 	victims   []string // the nodes that a fault has hit
 	removed   []string
-	spoiled   int    // how many times a worker has lost its disk, or been removed
-	strangers int    // how many times a worker has started with another directory, and kept its own
-	bucket    bucket // which the stores only pass calls to, if the weather says so
+	ousted    []*worker // whose loss was accepted while they ran
+	spoiled   int       // how many times a worker has lost its disk, or been removed
+	strangers int       // how many times a worker has started with another directory, and kept its own
+	bucket    bucket    // which the stores only pass calls to, if the weather says so
 	notes     map[noteName]protocol.Offset
 	elsewhere bucket // the wrong storage, which has no heads
 }

@@ -16,19 +16,20 @@ import (
 // A worker is a [protocol.Node] with its environment.
 type worker struct {
 	process
-	domain    string
-	draining  bool
-	refuses   bool // while it is down, its machine refuses connections instead of ignoring them
-	node      *protocol.Node
-	health    *health.Table
-	router    router
-	disk      disk
-	unmounted disk                              // a directory that isn't mounted
-	astray    bool                              // this start was given the wrong storage
-	waiting   map[string][]func(*ledger, error) // for Answer
-	held      map[string][]func()               // unhurried messages, by receiver
-	fleet     []protocol.Worker                 // as far as it has heard
-	minted    map[lease.ReplicaID]bool          // the replicas of this start that have met another member
+	domain      string
+	draining    bool
+	refuses     bool // while it is down, its machine refuses connections instead of ignoring them
+	node        *protocol.Node
+	health      *health.Table
+	router      router
+	disk        disk
+	unmounted   disk                              // a directory that isn't mounted
+	astray      bool                              // this start was given the wrong storage
+	lapsedUntil time.Duration                     // it has no term until then
+	waiting     map[string][]func(*ledger, error) // for Answer
+	held        map[string][]func()               // unhurried messages, by receiver
+	fleet       []protocol.Worker                 // as far as it has heard
+	minted      map[lease.ReplicaID]bool          // the replicas of this start that have met another member
 }
 
 func newWorker(w *world, i int) *worker {
@@ -57,7 +58,7 @@ func (k *worker) boot() {
 	found := k.disk.recover()
 	k.node = protocol.New(protocol.Config{
 		Name: k.name, Domain: k.domain, Directory: k.disk.id, Standbys: w.Standbys, LogLimit: w.LogLimit,
-		Reopens: w.Bucket, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Reopens: w.Bucket, InTerm: k.inTerm, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, protocol.Env{Network: k, Disk: &k.disk, Heads: heads{k}, Host: k, Health: k.health}, found, k.disk.end)
 	if !w.calm && w.chance(0.05) { // it loses power again, before its first fsync
 		k.crash()

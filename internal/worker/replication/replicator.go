@@ -64,7 +64,9 @@ type Config struct {
 	Storage      storage.Storage
 	Reopens      bool // Storage supports Reopen
 
-	Carry func(settings, seen []byte) []byte // as in [protocol.Config]
+	// These are as in [protocol.Config].
+	InTerm func() bool
+	Carry  func(settings, seen []byte) []byte
 
 	// These are called in order, one at a time, and may call back into the replicator.
 	Opened  func(*Tenure) // a new tenure, asked for or not
@@ -135,7 +137,7 @@ func Start(cfg Config) (*Replicator, error) {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	r.node = protocol.New(protocol.Config{
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
-		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry,
+		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry, InTerm: cfg.InTerm,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, &found, protocol.Offset(r.log.End()))
 	r.node.GiveWayTo(pace.Clients.Outcome)
@@ -284,9 +286,9 @@ func (r *Replicator) Take(ctx context.Context, tenant string, from lease.Number)
 	return t, t.Await(ctx, 0, false)
 }
 
-// AcceptLoss opens a tenant that waits with what is left of it, and returns once it serves or is gone.
-// It reports false, and does no more than Open, for a tenant that doesn't wait.
-func (r *Replicator) AcceptLoss(ctx context.Context, tenant string) (waited bool, _ error) {
+// OpenWaiting opens a tenant, and reports whether it waited. With consent, one that waits goes on with
+// what is left of it, and the call returns once it serves or is gone.
+func (r *Replicator) OpenWaiting(ctx context.Context, tenant string, consent bool) (waited bool, _ error) {
 	defer r.post(func() { r.node.WithdrawConsent(tenant) })
 	for {
 		var t *Tenure
@@ -304,7 +306,9 @@ func (r *Replicator) AcceptLoss(ctx context.Context, tenant string) (waited bool
 			return waited, nil
 		}
 		if _, ok := errors.AsType[*Loss](err); ok {
-			waited = true
+			if waited = true; !consent {
+				return true, nil
+			}
 		}
 		if !ctxtime.Sleep(ctx, protocol.TickInterval) {
 			return waited, err

@@ -26,8 +26,8 @@ type Replicas interface {
 	Missing([]lease.ReplicaID) (map[lease.ReplicaID]bool, error)
 	// Revive begins to open a tenant.
 	Revive(tenant string)
-	// AcceptLoss opens a tenant with what is left of it, and says whether it waited.
-	AcceptLoss(ctx context.Context, tenant string) (waited bool, _ error)
+	// OpenWaiting opens a tenant, and says whether it waited. Only with consent does such a one go on.
+	OpenWaiting(ctx context.Context, tenant string, consent bool) (waited bool, _ error)
 }
 
 // AcceptLoss lets tenants that wait go on. The consent isn't stored, so it covers no later loss.
@@ -35,37 +35,35 @@ func (f *Fleet) AcceptLoss(ctx context.Context, _ string, which api.AcceptLoss) 
 	if which.Stores {
 		return f.acceptLossOfStores(ctx, which)
 	}
-	accepted := api.AcceptedLoss{Tenants: []string{}}
-	plan, err := f.clearTheWay(ctx, which)
-	if err != nil {
-		return accepted, err
-	}
-	var (
-		mu    sync.Mutex
-		group errgroup.Group
-	)
-	group.SetLimit(maxAccepting)
-	for tenant, worker := range plan.deciders {
-		group.Go(func() error {
-			r, err := f.askWithin(ctx, storageWait, worker, question{Record: f.Records.Current().Version, AcceptLoss: tenant})
-			if err != nil {
-				return fmt.Errorf("%s couldn't open %s: %w", worker, tenant, err)
+	accepted, cleared := api.AcceptedLoss{Tenants: []string{}}, map[string]lease.Number{}
+	// A takeover with consent fences no process on a former directory, so those must end first. As they end
+	// one by one, the rest take over from them, so only a plan made afterwards holds.
+	for {
+		plan, err := f.planAcceptance(ctx, which)
+		if err != nil && len(cleared)+len(accepted.Tenants) == 0 {
+			return accepted, err
+		}
+		var due map[string]lease.Number
+		if err == nil {
+			due, err = f.openPlanned(ctx, plan, cleared, &accepted)
+		}
+		if len(due) > 0 {
+			if failure := f.Records.Oust(ctx, due); failure != nil {
+				code := api.Unavailable
+				if len(accepted.Tenants) > 0 {
+					code = api.OutcomeUnknown
+				}
+				return accepted, api.Errorf(code, "the loss was accepted for %s, and workers on former directories may have been stopped, but %v", count(len(accepted.Tenants), "tenant"), failure)
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			if r.Waited {
-				accepted.Tenants = append(accepted.Tenants, tenant)
-			}
-			return nil
-		})
+			maps.Copy(cleared, due)
+			continue
+		}
+		if err = cmp.Or(err, plan.stuck); err != nil { // it may have applied even to a tenant that isn't open yet
+			return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted for %s, and perhaps for more, but %v. "+
+				"Start a worker under each name that is down, or `paddock node remove` it, and try again", count(len(accepted.Tenants), "tenant"), err)
+		}
+		return accepted, nil
 	}
-	err = cmp.Or(group.Wait(), plan.stuck)
-	slices.Sort(accepted.Tenants)
-	if err != nil { // it may have applied even to a tenant that isn't open yet
-		return accepted, api.Errorf(api.OutcomeUnknown, "the loss was accepted for %s, and perhaps for more, but %v. "+
-			"Start a worker under each name that is down, or `paddock node remove` it, and try again", count(len(accepted.Tenants), "tenant"), err)
-	}
-	return accepted, nil
 }
 
 // An acceptance is what a call of [Fleet.AcceptLoss] has to do.
@@ -73,31 +71,55 @@ type acceptance struct {
 	// deciders has, for each tenant that may be waiting, the worker that would take it over: one that
 	// knows it to wait, or else the first that runs under a member's name.
 	deciders map[string]string
-	replaced directories // the present ones of the workers whose former ones are given up
-	stuck    error       // about a tenant that no consent can open
+	members  map[string][]string     // by tenant
+	starts   map[string]lease.Number // of the workers that run, and 0 for those that were removed
+	stuck    error                   // about a tenant that no consent can open
 }
 
-// clearTheWay ends the processes on former directories, which a takeover without them couldn't fence.
-// As they end one by one, the rest take over from them, so only a plan made afterwards holds.
-func (f *Fleet) clearTheWay(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
-	for ousted := (directories{}); ; {
-		plan, err := f.planAcceptance(ctx, which)
-		maps.DeleteFunc(plan.replaced, func(worker string, _ lease.DirectoryID) bool { _, done := ousted[worker]; return done })
-		if err == nil && len(plan.replaced) > 0 {
-			maps.Copy(ousted, plan.replaced)
-			if err = f.Records.Oust(ctx, plan.replaced); err == nil {
-				continue
+// openPlanned gives consent for the tenants whose members' former starts have all been ended, and only tries the others.
+// It returns the members that are still to be cleared for those that wait, each with its present start.
+func (f *Fleet) openPlanned(ctx context.Context, plan acceptance, cleared map[string]lease.Number, accepted *api.AcceptedLoss) (due map[string]lease.Number, _ error) {
+	var (
+		mu    sync.Mutex
+		group errgroup.Group
+	)
+	due = map[string]lease.Number{}
+	group.SetLimit(maxAccepting)
+	for tenant, worker := range plan.deciders {
+		group.Go(func() error {
+			uncleared := slices.DeleteFunc(plan.members[tenant], func(member string) bool { _, done := cleared[member]; return done })
+			r, err := f.askWithin(ctx, storageWait, worker, question{Record: f.Records.Current().Version, Open: tenant, AcceptLoss: len(uncleared) == 0})
+			if err != nil {
+				return fmt.Errorf("%s couldn't open %s: %w", worker, tenant, err)
 			}
-		}
-		if err != nil && len(ousted) > 0 {
-			err = api.Errorf(api.OutcomeUnknown, "no loss was accepted, though workers on former directories may have been stopped: %v", err)
-		}
-		return plan, err
+			mu.Lock()
+			defer mu.Unlock()
+			if r.Waited && len(uncleared) == 0 {
+				accepted.Tenants = append(accepted.Tenants, tenant)
+			} else if r.Waited {
+				return plan.toClear(uncleared, due)
+			}
+			return nil
+		})
 	}
+	err := group.Wait()
+	slices.Sort(accepted.Tenants)
+	return due, err
+}
+
+// toClear adds workers to due. To bar one whose present start isn't known would end that too.
+func (a acceptance) toClear(workers []string, due map[string]lease.Number) error {
+	if i := slices.IndexFunc(workers, func(worker string) bool { _, runs := a.starts[worker]; return !runs }); i >= 0 {
+		return fmt.Errorf("%s gave no answer", workers[i])
+	}
+	for _, worker := range workers {
+		due[worker] = a.starts[worker]
+	}
+	return nil
 }
 
 func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
-	plan := acceptance{deciders: map[string]string{}, replaced: directories{}}
+	plan := acceptance{deciders: map[string]string{}, members: map[string][]string{}, starts: map[string]lease.Number{}}
 	if which.All == (len(which.Tenants) > 0) {
 		return plan, api.Errorf(api.BadRequest, `give either "tenants" or "all"`)
 	}
@@ -107,12 +129,15 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 	}
 	running := map[string]bool{}
 	for _, r := range f.askAll(ctx, question{Waiting: true}) {
-		running[r.From] = true
+		running[r.From], plan.starts[r.From] = true, r.Start
 		for _, tenant := range r.Waiting {
 			if which.All || slices.Contains(which.Tenants, tenant) {
 				plan.deciders[tenant] = r.From
 			}
 		}
+	}
+	for _, worker := range workers.record.Removed {
+		plan.starts[worker] = 0
 	}
 	consider := func(e storage.Entry) {
 		if awaited := workers.awaited(e.Head); len(awaited) > 0 {
@@ -120,10 +145,8 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 			delete(plan.deciders, e.Name)
 			return
 		}
-		if workers.hasLostTwo(e.Head) {
-			for _, m := range workers.replaced(e.Head) {
-				plan.replaced[m.Node] = workers.directories[m.Node]
-			}
+		if !e.Head.Cold() {
+			plan.members[e.Name] = nodesOf(e.Head.Members)
 		}
 		i := slices.IndexFunc(e.Head.Members, func(m lease.Member) bool { return running[m.Node] })
 		if i >= 0 && plan.deciders[e.Name] == "" {

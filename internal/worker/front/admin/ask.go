@@ -30,7 +30,8 @@ type question struct {
 	News *cluster.Record `json:"news,omitempty"` // the record itself, for a worker that may not reach storage
 
 	Waiting    bool   `json:"waiting,omitempty"`     // the tenants that wait are wanted
-	AcceptLoss string `json:"accept_loss,omitempty"` // of this tenant
+	Open       string `json:"open,omitempty"`        // a tenant that may turn out to wait
+	AcceptLoss bool   `json:"accept_loss,omitempty"` // of that tenant
 
 	Replicas []lease.ReplicaID `json:"replicas,omitempty"` // of which the missing ones are wanted
 	Reopen   []string          `json:"reopen,omitempty"`   // tenants to open, since no worker knows that they need it
@@ -42,6 +43,7 @@ type question struct {
 
 type reply struct {
 	State     cluster.State            `json:"state"`
+	Start     lease.Number             `json:"start,omitempty"`
 	Handovers []api.Handover           `json:"handovers,omitempty"`
 	Waiting   []string                 `json:"waiting,omitempty"`
 	Waited    bool                     `json:"waited,omitempty"`
@@ -66,7 +68,7 @@ func (f *Fleet) answer(in *peer.Request) error {
 		}
 	}
 	member, _ := f.Node.View().Member(q.Node)
-	r := reply{State: member.State}
+	r := reply{State: member.State, Start: f.Node.Start()}
 	if r.State == cluster.Drained && q.Node == f.Node.Peers().Name() && f.Replicas.Status().Holds() { // its drain is about to notice
 		r.State = cluster.Draining
 	}
@@ -91,9 +93,9 @@ func (f *Fleet) answer(in *peer.Request) error {
 	for _, tenant := range q.Reopen {
 		f.Replicas.Revive(tenant)
 	}
-	if q.AcceptLoss != "" {
+	if q.Open != "" {
 		var err error
-		if r.Waited, err = f.Replicas.AcceptLoss(in.Context(), q.AcceptLoss); err != nil {
+		if r.Waited, err = f.Replicas.OpenWaiting(in.Context(), q.Open, q.AcceptLoss); err != nil {
 			return err
 		}
 	}

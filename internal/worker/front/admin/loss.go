@@ -194,8 +194,8 @@ func (f *Fleet) scanForLosses(ctx context.Context, s survey) (found losses, _ er
 
 func (l losses) judge(f *findings) {
 	if len(l.waiting) > 0 {
-		f.risk("Start their workers with their former directories, and the storage as it was. If those are lost, and no worker "+
-			"runs on them any more, `paddock accept-loss --all` gives up the commits since each tenant's last checkpoint.",
+		f.risk("Start their workers with their former directories, and the storage as it was. If those are lost, "+
+			"`paddock accept-loss --all` gives up the commits since each tenant's last checkpoint.",
 			"These tenants wait, since two of their workers have lost their directories, or storage their heads: %s.", names(l.waiting))
 	}
 	if len(l.forgotten) > 0 {

@@ -25,8 +25,8 @@ func (f *Fleet) Remove(ctx context.Context, name string, options api.RemoveNode)
 		return none, err
 	}
 	if options.AcceptLoss { // takeovers will go on without fencing it, so it must end first
-		if err := f.Records.OustWholly(ctx, name); err != nil {
-			return none, api.Errorf(api.Unavailable, "%s can't be told to end, in case it still runs: %v", name, err)
+		if err := f.Records.Oust(ctx, map[string]lease.Number{name: 0}); err != nil {
+			return none, api.Errorf(api.Unavailable, "%s wasn't removed, though it may have been stopped: %v", name, err)
 		}
 	}
 	return none, f.update(ctx, func(r *cluster.Record) error {

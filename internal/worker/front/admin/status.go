@@ -149,7 +149,7 @@ func (s survey) judge() api.Status {
 
 func (s survey) judgeStorage(f *findings) {
 	if s.storage != nil && !errors.Is(s.storage, storage.ErrWrongStorage) {
-		f.risk("Bring it back. Open tenants keep committing until their workers' logs fill, but cold ones can't open and none can fail over.",
+		f.risk("Bring it back. Open tenants keep committing until their workers' logs fill or --outlast-storage has passed, but cold ones can't open and none can fail over.",
 			"Storage doesn't answer (%v).", s.storage)
 	}
 	if s.unlisted != nil && s.storage == nil {

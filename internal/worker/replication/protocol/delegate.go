@@ -118,7 +118,7 @@ func (n *Node) meets(c lease.Condition) bool {
 	switch {
 	case fault.Off(fault.C8):
 		return true
-	case r == nil || r.lease != c.Lease || r.state == restarted:
+	case r == nil || r.lease != c.Lease || r.state == restarted || !n.inTerm():
 		return false
 	case c.Open && r.state != open && !fault.Off(fault.StandbyFence):
 		return false

@@ -25,6 +25,8 @@ type Config struct {
 	LogLimit     int64             // bytes between the log's oldest needed entry and its end
 	MaxReplicas  int               // from which it asks to stand by for no further tenant; 0 for any number
 	Rand         *rand.Rand        // mints replica ids, so it must differ at each start
+	// InTerm, if set, says whether the worker's term lasts at this very moment. Without one it answers and confirms nothing (A1).
+	InTerm func() bool
 	// Carry, if set, returns a head's settings with whatever must not fall below those of a head that may have been seen.
 	Carry func(settings, seen []byte) []byte
 }
@@ -231,6 +233,8 @@ func (n *Node) reportSynced(r *replica) {
 		n.ack(r, true)
 	}
 }
+
+func (n *Node) inTerm() bool { return n.cfg.InTerm == nil || n.cfg.InTerm() || fault.Off(fault.Term) }
 
 func (n *Node) down(worker string) bool {
 	return worker != n.cfg.Name && (n.fleet.removed[worker] || n.env.Health.Watch(worker).Down)

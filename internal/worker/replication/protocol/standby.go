@@ -11,11 +11,13 @@ import (
 const quietLink = 10 * time.Second
 
 // admit is the fence: it returns the replica that a writer's message is for, if that is open and of
-// the message's lease (C2, C5). Otherwise it refuses the writer.
+// the message's lease (C2, C5). Otherwise it refuses the writer. Between terms it is silent, and the writer asks again.
 func (n *Node) admit(from string, m *Message) *replica {
 	r := n.byID[m.To]
 	if r != nil && r.lease == m.Lease && (r.state == open || fault.Off(fault.StandbyFence)) {
-		r.heardAt = n.now
+		if r.heardAt = n.now; !n.inTerm() {
+			return nil
+		}
 		return r
 	}
 	n.env.Host.Count(RefusedStale)
@@ -40,7 +42,7 @@ func (n *Node) onAttach(from string, m *Message) {
 	if superseded {
 		n.env.Host.Count(RefusedStale)
 	}
-	if superseded || n.fleet.draining || !n.log.hasRoom(8) {
+	if superseded || n.fleet.draining || !n.log.hasRoom(8) || !n.inTerm() {
 		n.send(from, Message{Kind: Refused, To: m.From})
 		return
 	}

@@ -182,9 +182,9 @@ func (t *Tenure) ask(w *waiter) {
 
 func (t *Tenure) satisfied(w waiter) bool {
 	if w.delegate != nil { // so the lease has a settled head
-		return w.txid <= max(t.committed, t.own.synced)
+		return w.txid <= max(t.committed, t.own.synced) && t.node.inTerm()
 	}
-	return t.served && w.txid <= t.committed && w.round <= t.confirmed
+	return t.served && w.txid <= t.committed && w.round <= t.confirmed && t.node.inTerm()
 }
 
 func (t *Tenure) answer(w waiter) {
@@ -280,6 +280,7 @@ func (t *Tenure) review() {
 	for _, s := range t.standbys {
 		t.reviewStream(s)
 	}
+	t.release() // what waited only for a new term
 	t.askConfirmation()
 	if len(t.standbys) == 0 && t.head.TXID < t.own.last() {
 		t.node.env.Host.Hurry(t)

@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"paddock/internal/base/peer"
+)
+
+// A pledge is a coordinator's word that it has heard of no accepted loss since it drew the number (A2). It draws anew at each start too,
+// so a coordinator that has forgotten a bar can't renew the term of a worker that was barred.
+type pledge struct {
+	Directory uint64 `json:"directory"` // random too, but kept on its disk, where one process runs at a time
+	Number    uint64 `json:"number"`
+}
+
+const pledgeWait = 2 * time.Second
+
+// offerPledges is for a coordinator that hasn't announced itself yet.
+func (n *Node) offerPledges() {
+	n.self.Pledge = pledge{rand.Uint64() | 1, rand.Uint64()}
+	if file := n.cache("directory"); !file.load(&n.self.Pledge.Directory) {
+		file.save(n.self.Pledge.Directory)
+	}
+	n.peers.Handle(peer.Pledge, func(r *peer.Request) error {
+		var redraw bool
+		if err := decode("a request for a pledge", r.Body, &redraw); err != nil {
+			return err
+		}
+		if redraw {
+			n.change(func() { n.self.Pledge.Number = rand.Uint64() })
+			signal(n.session.news)
+		}
+		return r.Reply(encode(n.member().Pledge))
+	})
+}
+
+// pledges are by the coordinator's directory.
+type pledges map[uint64]uint64
+
+// heardPledges returns those that the coordinators have last announced.
+func (n *Node) heardPledges() pledges {
+	heard, view := pledges{}, n.View()
+	for _, name := range n.config.Coordinators {
+		if m, _ := view.Member(name); m.Pledge.Directory != 0 {
+			heard[m.Pledge.Directory] = m.Pledge.Number
+		}
+	}
+	return heard
+}
+
+// askPledges returns the present pledges of the coordinators that answer. With redraw, those are new ones.
+func (n *Node) askPledges(ctx context.Context, redraw bool) pledges {
+	ctx, cancel := context.WithTimeout(ctx, pledgeWait)
+	defer cancel()
+	var (
+		mu     sync.Mutex
+		asking sync.WaitGroup
+		given  = pledges{}
+	)
+	for _, name := range n.config.Coordinators {
+		asking.Go(func() {
+			var p pledge
+			if reply, err := n.peers.Call(ctx, name, peer.Pledge, encode(redraw)); err == nil && decode("a pledge", reply, &p) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				given[p.Directory] = p.Number
+			}
+		})
+	}
+	asking.Wait()
+	return given
+}

@@ -1,0 +1,199 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"paddock/internal/base/clock"
+	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
+)
+
+// An accepted loss fences nobody, so a worker that was given up must stop by itself. It therefore serves only during a term (A1).
+// Each read of its enrolment that shows no bar renews that. While storage is away, the coordinators do (A2).
+
+const (
+	// DefaultOutlast is the default of [Config.OutlastStorage].
+	DefaultOutlast = time.Hour
+
+	termLength = 30 * time.Second
+	// A warrant is written so many times in its life.
+	warrantWrites = 12
+)
+
+var errNoTerm = errors.New("this worker has been without storage for too long, so it can't know that it hasn't been replaced, or which tokens were revoked")
+
+// A start is one process of a worker, as far as bars go.
+type start struct {
+	number   lease.Number // under which it enrolled; or else of the enrolment that it first read
+	enrolled bool
+}
+
+type term struct {
+	length  time.Duration
+	ends    clock.Deadline
+	start   atomic.Pointer[start]   // nil until the worker has an enrolment
+	pinned  atomic.Pointer[pledges] // heard before a read of the enrolment that showed no bar
+	readAt  atomic.Int64            // the uptime at which that read began
+	warrant atomic.Pointer[heldWarrant]
+}
+
+// A heldWarrant is one that storage has taken.
+type heldWarrant struct {
+	warrant
+	writtenAt time.Duration // the uptime at which its write began
+}
+
+// InTerm says whether a worker may serve at this moment. It takes some nanoseconds.
+func (n *Node) InTerm() bool { return n.term.ends.Ahead() }
+
+// Lapsed says why the worker has no term, or returns nil.
+func (n *Node) Lapsed() error {
+	switch {
+	case n.InTerm():
+		return nil
+	case n.term.start.Load() == nil:
+		return errNotEnrolled
+	}
+	return errNoTerm
+}
+
+// A renewal is what was so when a read of the enrolment began.
+type renewal struct {
+	began   time.Duration
+	start   *start
+	pledges pledges
+}
+
+func (n *Node) beginRenewal() renewal {
+	return renewal{clock.Uptime(), n.term.start.Load(), n.heardPledges()}
+}
+
+// heed renews the term by the enrolment that was read, or ends the process if that says so.
+func (n *Node) heed(ctx context.Context, by renewal, own lease.Head) error {
+	e, err := readEnrolment(own)
+	if err != nil || by.start == nil {
+		return cmp.Or(err, errNotEnrolled)
+	}
+	r := n.records.Load()
+	if e.replaces(*by.start, n.config.site()) {
+		r.resign(ctx, *by.start)
+		return errNoTerm
+	}
+	if !n.InTerm() { // tokens may have been revoked meanwhile
+		if err := r.refreshWithin(ctx, readTimeout); err != nil {
+			return err
+		}
+		r.record.update(func(same *Record) *Record { return same }) // waits for subscribers that are being told
+	}
+	n.term.pinned.Store(&by.pledges)
+	n.term.readAt.Store(int64(by.began))
+	n.term.ends.Extend(by.began + n.term.length)
+	return nil
+}
+
+// resign ends the process. It first withdraws its warrant, so that nobody need wait for that to expire.
+func (r *Records) resign(ctx context.Context, own start) {
+	r.node.term.ends.Close()
+	if own.enrolled {
+		_, _ = r.changeEnrolment(ctx, r.node.config.Name, func(_ lease.Number, e *enrolment) error { // or else it expires
+			e.Warrants = withdraw(e.Warrants, own.number, time.Time{})
+			return nil
+		})
+	}
+	r.node.superseded()
+}
+
+// keepTerm runs until the node closes. It asks nobody while the worker's looks at storage renew the term.
+func (r *Records) keepTerm() {
+	n, t := r.node, &r.node.term
+	for served := false; ctxtime.Sleep(n.ctx, t.length/40); {
+		if t.ends.Left() < t.length*3/4 && t.start.Load() != nil {
+			var both sync.WaitGroup
+			both.Go(func() { _ = r.renewInStorage() }) // the next round tries again
+			both.Go(r.renewByCoordinators)
+			both.Wait()
+		}
+		if serves := n.InTerm(); serves != served {
+			if served = serves; !serves {
+				n.config.Logger.Error("serving nothing until storage answers, or the coordinators renew this worker's term")
+			}
+		}
+	}
+}
+
+func (r *Records) renewInStorage() error {
+	n := r.node
+	ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
+	defer cancel()
+	by := n.beginRenewal()
+	state, err := r.storage.Read(ctx, enrolmentName(n.config.Name))
+	if err != nil {
+		return err
+	}
+	return n.heed(ctx, by, state.Head)
+}
+
+func (r *Records) renewByCoordinators() {
+	n, t := r.node, &r.node.term
+	began, held, pinned := clock.Uptime(), t.warrant.Load(), t.pinned.Load()
+	if held == nil {
+		return
+	}
+	moment, given := time.Now(), n.askPledges(n.ctx, false)
+	unchanged := func(directory uint64) bool {
+		number, answered := given[directory]
+		return answered && number == (*pinned)[directory]
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, readTimeout)
+	defer cancel()
+	if held.stands(unchanged) && (n.InTerm() || r.CatchUp(ctx, moment) == nil) { // as in heed
+		t.ends.Extend(min(began+t.length, held.writtenAt+held.Lasts))
+	}
+}
+
+// keepWarrant runs until the node closes. It writes only while storage answers reads, so an outage costs the worker no warrant that it has.
+func (r *Records) keepWarrant() {
+	n, t := r.node, &r.node.term
+	for pause := t.length / 200; ctxtime.Sleep(n.ctx, pause); {
+		if n.Start() != 0 && t.pinned.Load() != nil && clock.Uptime()-time.Duration(t.readAt.Load()) < t.length/4 {
+			r.writeWarrant()
+		}
+		pause = min(2*pause, t.length/20)
+	}
+}
+
+// writeWarrant does nothing unless that is due, or the coordinators have changed.
+func (r *Records) writeWarrant() {
+	n, t := r.node, &r.node.term
+	by, held, now := n.beginRenewal(), t.warrant.Load(), n.clock.Latest()
+	if len(n.View().Members) == 1 {
+		now = n.clock.Now()
+	}
+	w := warrant{Start: by.start.number, Coordinators: slices.Sorted(maps.Keys(by.pledges)), Lasts: cmp.Or(n.config.OutlastStorage, DefaultOutlast)}
+	same := held != nil && slices.Equal(w.Coordinators, held.Coordinators)
+	if same && by.began-held.writtenAt < w.Lasts/warrantWrites || now.IsZero() || len(w.Coordinators) == 0 && len(n.config.Coordinators) > 0 {
+		return
+	}
+	if !same { // a write that fails may still replace it
+		t.warrant.Store(nil)
+	}
+	w.Expires = now.Add(withSlack(w.Lasts))
+	head, err := r.changeEnrolment(n.ctx, n.config.Name, func(_ lease.Number, e *enrolment) error {
+		if e.replaces(*by.start, n.config.site()) {
+			return errNoTerm
+		}
+		e.Warrants = append(withdraw(e.Warrants, w.Start, n.clock.Passed()), w)
+		return nil
+	})
+	if err == nil {
+		t.warrant.Store(&heldWarrant{w, by.began})
+		_ = n.heed(n.ctx, by, head) // so that the pledges of new coordinators count at once
+	}
+}

@@ -1,0 +1,181 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"paddock/internal/base/lease"
+	"paddock/internal/storage"
+	"paddock/internal/storage/memory"
+)
+
+const testTerm = 2 * time.Second
+
+// A site has a coordinator, and a worker whose link to storage can be cut. It has no etcd: the test passes announcements on.
+type site struct {
+	t           *testing.T
+	coordinator *Node
+	worker      *Node
+	records     *Records
+	cut, ended  atomic.Bool
+}
+
+func newSite(t *testing.T, name string, s storage.Storage, outlast time.Duration) *site {
+	c := config(name, t.TempDir())
+	c.Coordinators, c.OutlastStorage = []string{"c"}, outlast
+	n, err := Join(c)
+	must(t, err)
+	t.Cleanup(func() { n.Close() })
+	at := &site{t: t, worker: n}
+	n.exit, n.term.length = func(int) { at.ended.Store(true) }, testTerm
+	at.startCoordinator(t.TempDir())
+	n.FollowTime()
+	n.followedAt.Store(new(time.Now().Add(time.Hour))) // it has etcd's word that the record hasn't changed
+	at.records = open(t, n, storage.Intercept(s, func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
+		if at.cut.Load() {
+			return errors.New("no route to storage")
+		}
+		return run(ctx)
+	}))
+	at.await("a warrant", func() bool { return n.term.warrant.Load() != nil })
+	return at
+}
+
+func (s *site) startCoordinator(dir string) {
+	c := config("c", dir)
+	c.Role = Coordinator
+	n, err := Join(c)
+	must(s.t, err)
+	s.t.Cleanup(func() { n.Close() })
+	s.coordinator = n
+	s.worker.change(func() { s.worker.roster.announced(n.member()) })
+}
+
+func (s *site) await(what string, done func() bool) {
+	s.t.Helper()
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			s.t.Fatal("still waiting for", what)
+		}
+	}
+}
+
+func (s *site) lapsed() bool { return !s.worker.InTerm() }
+
+// serves waits until a term that began before the call can no longer be the reason.
+func (s *site) serves() {
+	s.t.Helper()
+	time.Sleep(testTerm)
+	s.await("a term", s.worker.InTerm)
+}
+
+// operator returns the records of another worker, which has the site's coordinator.
+func (s *site) operator(shared storage.Storage) *Records {
+	other := newSite(s.t, "operator", shared, 0)
+	other.worker.change(func() { other.worker.roster.announced(s.coordinator.member()) })
+	must(s.t, other.coordinator.Close())
+	other.await("the coordinator", func() bool { return len(other.worker.askPledges(s.t.Context(), false)) == 1 })
+	return other.records
+}
+
+var wholly = map[string]lease.Number{"old": 0}
+
+func TestATermEndsOnlyWithoutBothStorageAndTheCoordinators(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "old", memory.New(), 0)
+	s.cut.Store(true)
+	s.serves()
+	must(t, s.coordinator.Close())
+	s.await("the term's end", s.lapsed)
+	s.cut.Store(false)
+	if s.serves(); s.ended.Load() {
+		t.Error("the worker has exited")
+	}
+}
+
+func TestNoCoordinatorRenewsAWorkerThatWasOusted(t *testing.T) {
+	t.Parallel()
+	shared := memory.New()
+	s := newSite(t, "old", shared, 0)
+	operator := s.operator(shared)
+	s.cut.Store(true)
+	s.serves()
+	must(t, operator.Oust(t.Context(), wholly))
+	for _, dir := range []string{s.coordinator.config.Dir, t.TempDir(), ""} { // as it is, restarted, and wiped
+		s.await("the coordinator", func() bool { return len(s.worker.askPledges(t.Context(), false)) == 1 })
+		if s.records.renewByCoordinators(); !s.lapsed() {
+			t.Fatal("the worker has a term")
+		}
+		if must(t, s.coordinator.Close()); dir != "" {
+			s.startCoordinator(dir)
+		}
+	}
+	s.cut.Store(false)
+	s.await("its exit", s.ended.Load)
+}
+
+func TestOustingRefusesUntilTheWarrantOfAWorkerWithOtherCoordinatorsHasExpired(t *testing.T) {
+	t.Parallel()
+	shared := memory.New()
+	operator, s := newSite(t, "operator", shared, 0).records, newSite(t, "old", shared, 4*testTerm)
+	s.cut.Store(true)
+	if err := operator.Oust(t.Context(), wholly); err == nil || !strings.Contains(err.Error(), "stops by itself") {
+		t.Fatalf("while its own coordinator renews it: %v", err)
+	}
+	s.await("consent", func() bool { return operator.Oust(t.Context(), wholly) == nil })
+	if s.records.renewByCoordinators(); !s.lapsed() {
+		t.Error("the worker has a term")
+	}
+}
+
+func TestAnOustedWorkerThatReachesStorageEndsAndWithdrawsItsWarrant(t *testing.T) {
+	t.Parallel()
+	shared := memory.New()
+	s, operator := newSite(t, "old", shared, 0), newSite(t, "operator", shared, 0)
+	spared := map[string]lease.Number{"old": 0, "operator": operator.worker.Start()}
+	s.await("consent", func() bool { return operator.records.Oust(t.Context(), spared) == nil })
+	if operator.serves(); !s.ended.Load() || !s.lapsed() || operator.ended.Load() {
+		t.Errorf("the ousted start has ended: %v, and the spared one: %v", s.ended.Load(), operator.ended.Load())
+	}
+}
+
+func TestAStartThatWasBarredIsNeverSpared(t *testing.T) {
+	var e enrolment
+	e.bar(5, 0, time.Time{})
+	if e.bar(6, 3, time.Time{}); !e.bars(start{3, true}) {
+		t.Error("a second bar has lifted the first")
+	}
+}
+
+func TestWarrantsStayFewAndExpire(t *testing.T) {
+	var e enrolment
+	now := time.Now()
+	for i := range lease.Number(100) {
+		e.Warrants = append(condense(e.Warrants), warrant{i + 1, []uint64{7}, time.Hour, now.AddDate(100-int(i), 0, 0)})
+	}
+	if len(e.Warrants) != 2 || e.Warrants[0].Start != 0 || !e.Warrants[0].Expires.Equal(now.AddDate(100, 0, 0)) {
+		t.Fatalf("after 100 starts: %+v", e.Warrants)
+	}
+	if e.bar(101, 0, now); len(withdraw(e.Warrants, 101, now.Add(2*time.Hour))) != 0 {
+		t.Error("a warrant that a wrong clock has dated outlasts its bar")
+	}
+}
+
+func TestCoordinatorsBeginNoNewTermForAWorkerThatHasMissedAChangeOfTheRecord(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "old", memory.New(), 0)
+	s.cut.Store(true)
+	s.coordinator.change(func() { s.coordinator.self.Pledge.Number++ }) // as if it gave no answer
+	s.await("the term's end", s.lapsed)
+	s.worker.announcedRecord.Store(7)
+	s.coordinator.change(func() { s.coordinator.self.Pledge.Number-- })
+	if s.records.renewByCoordinators(); !s.lapsed() {
+		t.Fatal("the worker has a term, and would take revoked tokens")
+	}
+	s.records.Learn(&Record{Version: 7})
+	s.serves()
+}
