@@ -79,9 +79,6 @@ const HasNone = "none"
 type Import struct {
 	Has  string // ?has=: the last migration that the file has, or HasNone, if it doesn't list them
 	Hold bool   // ?hold=true: if it lacks a migration, it is held as after a restore
-	// Lacks, as ?lacks=, is the first migration of the file's cluster, if the file was a tenant that had taken none. Where
-	// that is this cluster's first too, the file isn't held as imported. Unlike Has, it overrules none of the file's tables.
-	Lacks string
 	// MaxBytes, as ?max_bytes=, lets a file of this size in, if that is more than the default limit on a database.
 	MaxBytes int64
 	Limits   Limits // ?limits=, as JSON: the tenant has them from the start

@@ -56,9 +56,6 @@ func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Impo
 	if how.Hold {
 		query.Set("hold", "true")
 	}
-	if how.Lacks != "" {
-		query.Set("lacks", how.Lacks)
-	}
 	if how.MaxBytes > 0 {
 		query.Set("max_bytes", strconv.FormatInt(how.MaxBytes, 10))
 	}

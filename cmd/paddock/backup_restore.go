@@ -134,7 +134,7 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		defer c.Close()
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
-		how := api.Import{Has: has, Hold: has == "" || tenant.Held, Lacks: tenant.Lacks, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true}
+		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true}
 		t, err := c.ImportTenantWith(cmd.Context(), name, how, metered)
 		stop()
 		if err != nil {

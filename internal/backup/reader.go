@@ -78,8 +78,7 @@ type Copy struct {
 	io.Reader
 	Size   int64
 	Limits api.Limits
-	Held   bool   // it is from the past, or was held: it should take no migration unasked
-	Lacks  string // as in [api.Import]
+	Held   bool // it is from the past, or was held: it should take no migration unasked
 }
 
 // Read passes use a tenant as the snapshot has it, or as it was at an earlier point of its history.
@@ -125,7 +124,7 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	}
 	return use(Copy{
 		Reader: sqlitefile.Export(file, file.Size()), Size: cmp.Or(file.Size(), int64(len(sqlitefile.Empty()))),
-		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "", Lacks: r.plan.Lacked(progress),
+		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "",
 	})
 }
 

@@ -23,3 +23,5 @@ It is then held as `restored`, like any content that lacks a migration: it takes
 **Still held, rightly** If the snapshot's cluster had no migration yet, or another first one, nothing says whether the tables have this cluster's. A worker of 0.2.0 ignores `lacks`, and holds it as before.
 
 **Test** `TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport` in `e2e`, which fails without the fix. It also checks that what was in doubt stays so.
+
+The file [now says this itself](export-keeps-overruled-list.md), so `lacks` is gone, and a held tenant [takes no writes](stuck-tenant-takes-writes.md).

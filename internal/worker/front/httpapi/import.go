@@ -31,7 +31,7 @@ func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) erro
 }
 
 func parseImport(query url.Values) (how api.Import, err error) {
-	how.Has, how.Lacks = query.Get("has"), query.Get("lacks")
+	how.Has = query.Get("has")
 	for name, option := range map[string]*bool{"hold": &how.Hold, "allow_missing": &how.AllowMissing} {
 		if *option, err = strconv.ParseBool(cmp.Or(query.Get(name), "false")); err != nil {
 			return how, api.Errorf(api.BadRequest, "%s must be true or false", name)

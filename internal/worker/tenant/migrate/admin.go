@@ -86,10 +86,7 @@ func (f *Fleet) Import(ctx context.Context, how api.Import) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	var at Progress // as of a template's new tenant
-	if how.Has != "" || how.Lacks == "" || how.Lacks != plan.Lacked(at) {
-		at, err = plan.Imported(how.Has)
-	}
+	at, err := plan.Imported(how.Has)
 	if how.Hold {
 		at = plan.Restored(at)
 	}

@@ -128,14 +128,6 @@ func (p *Plan) Imported(has string) (at Progress, err error) {
 	return at.OfCopy(), err
 }
 
-// Lacked returns the name of the first step if the tenant surely has no step, or "". No list in its file can say so.
-func (p *Plan) Lacked(at Progress) string {
-	if s := at.remembered(); len(p.Steps) == 0 || s.Level > 0 || s.ahead != "" || s.unsure || s.unvouched {
-		return ""
-	}
-	return p.Steps[0].Name
-}
-
 // Restored returns at, for an import that is to stay as it is if it lacks a step, even a paused one.
 func (p *Plan) Restored(at Progress) Progress { return at.held(api.HeldRestore, len(p.Steps)) }
 
