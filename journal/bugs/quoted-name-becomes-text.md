@@ -18,7 +18,7 @@ Rejected:
 - SQLite's options off. Stored views and triggers would fail at each use.
 - Trying again with them on. A statement with a wrong name and such a view would pass.
 
-**Wrong guess** That `DROP COLUMN` refuses to turn a view's `"name"` into text. SQLite turns its options off for that check, but on again before it resolves views and triggers. A second hook covers that.
+**Wrong guess** That `DROP COLUMN` refuses to turn a view's `"name"` into text. SQLite turns its options off for that check, but on again before it resolves views and triggers. A second hook covered that, until SQLite 3.55 did.
 
 **Cost** Programs that write strings in double quotes fail, with a message that says what to do. Dropping or renaming any column fails while a view or trigger has such a string where SQLite's own rewriting misses it. Of 47 forms tried, that was `SET (a) = ("x")`, an `ON` in a trigger's `UPDATE … FROM`, and a subquery's column that is named by its string.
 

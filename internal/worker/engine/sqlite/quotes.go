@@ -32,7 +32,7 @@ func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 
 func (h *host) Quoting() core.Quoting {
 	if s := h.guard.running; s != nil && s.rereads {
-		return max(h.quoting, core.TextInRereading)
+		return TextAnywhere
 	}
 	return h.quoting
 }

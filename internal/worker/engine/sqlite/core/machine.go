@@ -33,7 +33,6 @@ type machine struct {
 	compiled Compiled // of the statement that is being prepared
 
 	nested       int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
-	altered      bool // see testObject
 	dropping     bool // see emptyDropped
 	actions      keyActions
 	likeRules    int32      // see SetCaseSensitiveLike

@@ -10,25 +10,12 @@ type Quoting uint8
 const (
 	TextInSchema      Quoting = iota // in what that holds already
 	TextInDefinitions                // in the CHECKs, indexes and generated columns that the statement makes
-	TextInRereading                  // in all that it compiles, which for VACUUM and ALTER TABLE is the schema's SQL
-	TextAnywhere                     // even where ALTER TABLE has just taken away the column
+	TextAnywhere                     // in all that it compiles, which for VACUUM and ALTER TABLE is the schema's SQL
 )
 
 // mayBeText is asked about a word in double quotes that names no column.
 func (m *machine) mayBeText(expr, context int32) bool {
 	q := m.host.Quoting()
-	if m.altered {
-		return q == TextAnywhere
-	}
-	return q >= TextInRereading || m.get32(expr+exprFlags)&fromSchema != 0 ||
+	return q == TextAnywhere || m.get32(expr+exprFlags)&fromSchema != 0 ||
 		q == TextInDefinitions && m.get32(context+contextFlags)&inDefinition != 0
-}
-
-// testObject is how ALTER TABLE checks that a row of the schema compiles. The last argument says that a column has been
-// dropped or renamed, and all strings were put in single quotes before that. SQLite doesn't heed it in views and triggers.
-func (m *machine) testObject(context, count, args int32) {
-	const lastAt = 6 * 4
-	m.altered = m._sqlite3VdbeIntValue(m.get32(args+lastAt)) != 0
-	m._renameTableTest(context, count, args)
-	m.altered = false
 }

@@ -53,7 +53,6 @@ var hooks = map[string]string{
 	"_jsonPrintf":                "printJSON",
 	"_pager_write_changecounter": "stampHeader",
 	"_vdbeSorterSort":            "sortRecords",
-	"_renameTableTest":           "testObject",
 
 	"_sqlite3VdbeIntegerAffinity": "makeInteger",
 	"_windowAggStep":              "stepWindow",
