@@ -53,7 +53,7 @@ func TestARestoredTenantThatHadNoMigrationYetIsNoUnknownImport(t *testing.T) {
 
 	// What was in doubt stays so.
 	restore(s, "unknown", api.HeldImport)
-	restore(s, "dirty", api.HeldRestore)
+	restore(s, "dirty", api.HeldImport)
 	cli.Fails("isn't certain", "migrate release dirty-copy")
 	other := startSite(t, devcluster.Config{Coordinators: 1})
 	other.admin("POST /v1/migrations", `{"name": "0_baseline", "sql": "CREATE TABLE t(v)"}`).is(http.StatusCreated)
