@@ -44,7 +44,7 @@ func TestAStuckTenantRefusesItsApplicationsWrites(t *testing.T) {
 	s.sql(acme, addCents).refused(api.Conflict).has("migrate retry cents")
 	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "BEGIN CONCURRENT"} {
 		baton := bodyOf[siteResults](s.sql(acme, begin, addCents).is(http.StatusOK)).Baton
-		s.send(acme, "POST /v2/pipeline", statements(baton, "COMMIT")).has("rolled back").has("migrate retry cents")
+		s.send(acme, "POST /v2/pipeline", statements(baton, "COMMIT")).has("STREAM_EXPIRED").has("migrate retry cents")
 	}
 	s.send(cli.Prints("", "token create app --scope sql"), "POST /db/acme/v2/pipeline", statements(nil, addCents)).refused(api.Conflict)
 	cli.Prints(`(?s)acme +cents +UNIQUE.*until they have cents: 1\.`, "migrate status")
