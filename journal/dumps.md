@@ -14,6 +14,20 @@
 
 The shell and the worker read scripts with one package, `sqlscript`. Rows that come without a transaction are gathered into one.
 
+Two runs each, in milliseconds, on a busy machine with the whole cluster on it:
+
+| Import | 2,000 rows, 0.3.0 | Now | A million rows (97 MB), 0.3.0 | Now |
+|---|---|---|---|---|
+| A file from `sqlite3` 3.40 | 68, 84 | 75, 72 | 1,086, 1,188 | 1,107, 1,085 |
+| With an index on a float's text | Refused | 71, 84 | Refused | 3,939, 4,180 |
+| Its dump, through the shell | 148, 138 | 133, 163 | 18,766 (one run) | Not run |
+| Its dump, imported | Refused | 87, 83 | Refused | 13,097, 11,718 |
+| Gzipped | | | Refused | 12,884, 12,383 |
+
+`sqlite3` loads the large dump into memory in 4.6 s. The loader alone takes 8 s: a third is SQLite preparing each `INSERT`, a quarter running them, and a sixth our splitter.
+It peaked at 76 MB while it built an index, and at 37 MB for a dump of 373 MB without one.
+Binding the values to one prepared statement might halve it, but would take a second parser of literals, which must round as SQLite's does.
+
 ## Virtual tables
 
 Python and DB Browser write a virtual table's rows, and then its shadow tables' too. `sqlite3` fails on those. Loading only the rows was our first thought, but they lack their

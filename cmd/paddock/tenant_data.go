@@ -20,6 +20,7 @@ import (
 	"paddock/api"
 	"paddock/client"
 	"paddock/internal/base/fsutil"
+	"paddock/internal/worker/pages/sqlitefile"
 )
 
 // upload passes send a file, or standard input for "-", and shows the progress.
@@ -50,19 +51,23 @@ func checkDatabaseFile(file *os.File, content *bufio.Reader) (int64, error) {
 	if info.IsDir() {
 		return 0, fmt.Errorf("%s is a folder, not an SQLite file", file.Name())
 	}
+	var header sqlitefile.Header
 	path, err := filepath.EvalSymlinks(file.Name()) // for /dev/stdin too, if a file was redirected to it
 	if err != nil || !info.Mode().IsRegular() {
 		const modeAt, walMode = 18, 2
-		if header, _ := content.Peek(modeAt + 1); len(header) > modeAt && bytes.HasPrefix(header, []byte("SQLite format 3")) && header[modeAt] == walMode {
+		start, _ := content.Peek(len(header))
+		if copy(header[:], start); bytes.HasPrefix(start, []byte("SQLite format 3")) && header[modeAt] == walMode {
 			return 0, errors.New("this database is in WAL mode, and through a pipe it can't be seen whether its -wal file has more commits: " +
-				"name the file, or pipe a whole copy from `sqlite3 FILE \"VACUUM INTO 'copy.db'\"`")
+				"name the file, or pipe a whole copy from `sqlite3 FILE \"VACUUM INTO 'copy.db'\"`" + header.CopyAdvice())
 		}
 		return 0, nil
 	}
+	path = strings.TrimSuffix(path, ".gz") // gzip leaves the others where they were
 	for _, suffix := range []string{"-wal", "-journal"} {
-		path := strings.TrimSuffix(path, ".gz") // gzip leaves those where they were
 		if beside, err := os.Stat(path + suffix); err == nil && beside.Size() > 0 {
-			return 0, fmt.Errorf("%[1]s may lack changes that are in %[1]s%[2]s: make a whole copy with `sqlite3 %[1]s \"VACUUM INTO 'copy.db'\"`, and use that", path, suffix)
+			_, _ = file.ReadAt(header[:], 0) // only for the advice
+			return 0, fmt.Errorf("%[1]s may lack changes that are in %[1]s%[2]s: make a whole copy with `sqlite3 %[1]s \"VACUUM INTO 'copy.db'\"`, and use that%[3]s",
+				path, suffix, header.CopyAdvice())
 		}
 	}
 	return info.Size(), nil

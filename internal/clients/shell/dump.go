@@ -21,7 +21,7 @@ import (
 var (
 	dumpOpening = regexp.MustCompile(`^(` + d1Opening + `|BEGIN TRANSACTION;)$`)
 	// DB Browser's either drop each table or say IF NOT EXISTS, so they load over what a tenant has.
-	dumpDrop      = regexp.MustCompile(`^DROP (TABLE|VIEW|INDEX|TRIGGER) IF EXISTS "((?:[^"]|"")*)";$`)
+	dumpDrop      = regexp.MustCompile(`^DROP (TABLE|VIEW) IF EXISTS "((?:[^"]|"")*)";$`)
 	dumpStatement = regexp.MustCompile(`^(?i:CREATE\s|INSERT INTO\s|ANALYZE\b|COMMIT;|PRAGMA writable_schema\b|DELETE FROM "?sqlite_|DROP \w+ IF EXISTS ")`)
 )
 
@@ -31,7 +31,8 @@ const (
 )
 
 var errMigrated = errors.New("the script is a dump with tables of its own, and the tenant has taken migrations that the dump may lack, " +
-	"so none of it was loaded: make a new tenant of it with `paddock tenant import NAME DUMP`")
+	"so none of it was loaded: make a new tenant of it with `paddock tenant import NAME DUMP`. " +
+	"If its rows need no migration, make `BEGIN;` its first line")
 
 var errNoLongerADump = errors.New("the script began as a dump does, so foreign keys are off in this transaction, which was rolled back: " +
 	"make `PRAGMA foreign_keys=ON;` or `=OFF;` its first line")

@@ -1,6 +1,10 @@
 package sqlitefile
 
-import "paddock/api"
+import (
+	"cmp"
+
+	"paddock/api"
+)
 
 // A database keeps the number of digits with which its floats become text, since its rows and indexes may hold such
 // text. That is in the header's suggested cache size, which SQLite needn't heed, and copies even in a VACUUM. Only the
@@ -29,15 +33,28 @@ func (h *Header) FloatDigits() int {
 	return api.LongFloats
 }
 
-// writersDigits returns those of a file that comes from elsewhere. SQLite has noted its version since 3.7.0.
-func (h *Header) writersDigits() int {
-	switch isEmpty := h.field(schemaCookieAt) == 0; {
-	case h.markedDigits() != 0:
-		return h.markedDigits()
-	case h.field(versionAt) < longFloatsSince && !isEmpty:
+// versionDigits returns those of the SQLite that last wrote the file. One that noted no version is older than 3.7.0.
+func (h *Header) versionDigits() int {
+	if h.field(versionAt) < longFloatsSince {
 		return api.ShortFloats
 	}
 	return api.LongFloats
+}
+
+// writersDigits returns those of a file that comes from elsewhere. One that has never had a table is as good as new.
+func (h *Header) writersDigits() int {
+	if h.field(schemaCookieAt) == 0 {
+		return h.FloatDigits()
+	}
+	return cmp.Or(h.markedDigits(), h.versionDigits())
+}
+
+// CopyAdvice ends any advice to import a copy or a dump of the file, which wouldn't tell who wrote the original.
+func (h *Header) CopyAdvice() string {
+	if startsWith(h[:], magic) && cmp.Or(h.markedDigits(), h.versionDigits()) == api.ShortFloats {
+		return " (import it with --float-digits 15, which this file's writer had)"
+	}
+	return ""
 }
 
 func (h *Header) markDigits(digits int) { h.setField(cacheSizeAt, uint32(int32(digitsBase-digits))) }

@@ -73,13 +73,13 @@ func (h *Header) check(n int) error {
 	case h[readVersionAt] > 2 || h[writeVersionAt] > 2:
 		return invalid("it is in a later version of SQLite's file format; import a dump of it instead")
 	case h[reservedAt] == checksumBytes:
-		return invalid("its pages end in checksums of SQLite's checksum extension; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -")
+		return invalid("its pages end in checksums of SQLite's checksum extension; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -%s", h.CopyAdvice())
 	case h.field(encodingAt) > 1:
-		return invalid("its text is UTF-16; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -")
+		return invalid("its text is UTF-16; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -%s", h.CopyAdvice())
 	case h[writeVersionAt] == 2 && h.field(schemaCookieAt) == 0:
 		// So it is until its first checkpoint. After that, nothing in the file tells whether its log has more.
-		return invalid("it is in WAL mode and has no tables, so all that it holds is in the -wal file beside it; send a whole copy, " +
-			"from: sqlite3 FILE \"VACUUM INTO 'copy.db'\"")
+		return invalid("it is in WAL mode and has no tables, so all that it holds is in the -wal file beside it; send a whole copy, "+
+			"from: sqlite3 FILE \"VACUUM INTO 'copy.db'\"%s", h.CopyAdvice())
 	}
 	return nil
 }

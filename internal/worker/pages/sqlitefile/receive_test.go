@@ -68,6 +68,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{unsized[:1000], nil, ErrInvalid, "whole number"},
 		{sample(func(h *Header) { h[pageSizeAt] = 3 }), nil, ErrInvalid, "page size of 768"},
 		{sample(func(h *Header) { h.setField(encodingAt, 2) }), nil, ErrInvalid, "UTF-16"},
+		{sample(func(h *Header) { h.setField(encodingAt, 2); h.setField(cacheSizeAt, 0) }), nil, ErrInvalid, "--float-digits 15"},
 		{sample(func(h *Header) { h[reservedAt] = 8 }), nil, ErrInvalid, "checksum"},
 		{plain, errors.New("row 3 missing from index"), ErrInvalid, "row 3"},
 		{sample(func(h *Header) { h.setField(pageCountAt, 99) }), nil, ErrTooLarge, "8192"},
