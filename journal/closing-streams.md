@@ -58,3 +58,8 @@ The old engine and the new one also ran the same 4,000 seeded streams of up to 1
 
 The real tools then rebuilt a parent table and kept its children: drizzle-kit 0.31's `push` and `migrate`, Kysely 0.28's migrator, Prisma 6.19's `db push` on its libSQL adapter,
 and goose 3.30 and Atlas 0.38's SQLite driver on `libsql-client-go`, with a pool and with one connection.
+In four alternating runs of `BenchmarkSteadyPosting` on a busy machine, a posting took 69 to 84 µs of CPU before and 68 to 83 after, with one allocation each.
+
+## A lead that was no bug
+
+`PRAGMA recursive_triggers=256` turns the switch on here, and off in `sqlite3` 3.40. Paddock has SQLite read the argument, and the shell of SQLite 3.55 turns it on too.

@@ -22,7 +22,6 @@ var open = []bug{
 	{"distant-stores-fail-imports", always, 1, 25},
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
-	{"own-restrict-blocks-drop", always, 1, 5},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 	{"woken-process-ends-replacement", always, 1, 15},

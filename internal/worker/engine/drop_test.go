@@ -128,3 +128,13 @@ func TestKeysActAgainAfterADropThatFailed(t *testing.T) {
 	s.script("BEGIN").want("DROP TABLE notes", "SQLITE_CONSTRAINT")
 	s.script("DELETE FROM notes WHERE id = 1; COMMIT").want("SELECT id FROM notes", "3")
 }
+
+func TestATablesRestrictToItselfBlocksNoDrop(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE notes(id INTEGER PRIMARY KEY, up REFERENCES notes ON DELETE CASCADE, undoes REFERENCES notes ON DELETE RESTRICT);
+		CREATE TABLE files(note REFERENCES notes ON DELETE RESTRICT DEFERRABLE INITIALLY DEFERRED);
+		INSERT INTO notes VALUES (1, NULL, NULL), (2, NULL, NULL), (3, 1, 2); INSERT INTO files VALUES (1)`).stream()
+	s.script("BEGIN").want("DROP TABLE notes", "SQLITE_CONSTRAINT") // another table's does
+	s.want("DELETE FROM notes WHERE id = 2", "SQLITE_CONSTRAINT")
+	s.script("DELETE FROM files; DROP TABLE notes; COMMIT")
+}

@@ -18,6 +18,9 @@ type keyedSchema struct {
 	cascade map[string][]string // for each table, a query for each other table's key to it that has an action, which gives rows if that is used
 }
 
+// ownRestrict is how a table's ON DELETE RESTRICT to itself is spelt.
+const ownRestrict = "restrict"
+
 func drawKeyedSchema(t *rapid.T) keyedSchema {
 	pick := func(from ...string) string { return rapid.SampledFrom(from).Draw(t, "part") }
 	action := func() string { return pick("CASCADE", "NO ACTION", "SET NULL", "NO ACTION", "SET DEFAULT", "RESTRICT") }
@@ -28,6 +31,9 @@ func drawKeyedSchema(t *rapid.T) keyedSchema {
 		for _, column := range []string{"x", "y"} {
 			parent, onDelete := pick(table, "a", "b", "c"), action()
 			keys = append(keys, fmt.Sprintf("REFERENCES %s(%s) ON DELETE %s ON UPDATE %s %s", parent, pick("id", "twin"), onDelete, action(), pick("", "DEFERRABLE INITIALLY DEFERRED")))
+			if key := keys[len(keys)-1].(string); parent == table && onDelete == "RESTRICT" {
+				keys[len(keys)-1] = strings.Replace(key, "DELETE RESTRICT", "DELETE "+ownRestrict, 1)
+			}
 			if parent != table && onDelete != "NO ACTION" && onDelete != "RESTRICT" {
 				k.cascade[parent] = append(k.cascade[parent], "SELECT 1 FROM "+table+" WHERE "+column+" NOT NULL")
 			}
@@ -52,10 +58,10 @@ func drawKeyedSchema(t *rapid.T) keyedSchema {
 }
 
 // A drop is refused if other tables' rows would follow it. Otherwise it, and its COMMIT, do what plain SQLite's would if
-// no key had an action that changes rows.
+// no key had an action that changes rows, and no table restricted itself.
 func TestRandomDropsChangeNoOtherTableAndLeaveNoOrphan(t *testing.T) {
 	e := newEngine(t)
-	inert := strings.NewReplacer("CASCADE", "NO ACTION", "SET NULL", "NO ACTION", "SET DEFAULT", "NO ACTION")
+	inert := strings.NewReplacer("CASCADE", "NO ACTION", "SET NULL", "NO ACTION", "SET DEFAULT", "NO ACTION", ownRestrict, "NO ACTION")
 	rapid.Check(t, func(rt *rapid.T) {
 		k := drawKeyedSchema(rt)
 		tw := &twin{tenant: newTenant(t, e, k.sql), plain: enginetest.NewPlain(t)}

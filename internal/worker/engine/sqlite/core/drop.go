@@ -9,8 +9,9 @@ func (m *machine) emptyDropped(parse, table, where int32) {
 	m.dropping = false
 }
 
-// skipsAction is asked about a key's ON DELETE or ON UPDATE, before that is compiled.
-func (m *machine) skipsAction(action int32) bool {
+// skipsAction is asked about a key's ON DELETE or ON UPDATE, before that is compiled. Another table's RESTRICT still runs.
+// The table's own would fail on rows that a skipped CASCADE would have taken along.
+func (m *machine) skipsAction(parent, key, action int32) bool {
 	const restrict = 7 // OE_Restrict, which changes no row
-	return m.dropping && action != restrict
+	return m.dropping && (action != restrict || m.get32(key+keyChild) == parent)
 }

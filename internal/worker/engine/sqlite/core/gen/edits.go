@@ -93,8 +93,8 @@ var patches = []patch{
 		"if !m.mayBeText($expr, $context) { goto $noText }"},
 	// sqlite3FkDropTable, and fkActionTrigger where it has a key's action.
 	{"_sqlite3DropTable", "@_sqlite3DeleteFrom", "emptyDropped("},
-	{"_sqlite3FkActions", "_fkParentIsModified(_, _, _, _); if _ == 0 { goto $next } ... @var _ int32; if $action == 7",
-		"if m.skipsAction($action) { goto $next }"},
+	{"_sqlite3FkActions", "_fkParentIsModified($parent, $key, _, _); if _ == 0 { goto $next } ... @var _ int32; if $action == 7",
+		"if m.skipsAction($parent, $key, $action) { goto $next }"},
 	{"_selectExpander", "@_sqlite3LocateTableItem", "selectFrom("},
 	{"_sqlite3Insert", "@_sqlite3LocateTableItem", "selectFrom("}, // in xferOptimization
 	{"_sqlite3InitOne", "@Xsqlite3_exec", "readSchemaRows("},
