@@ -31,10 +31,21 @@ type copier struct {
 	source []string
 	batch  []int
 	copied sync.Map // the keys of the files that two stores of the new group have on disk
+	starts []uint64 // of the source's stores, when that was last looked up
 }
 
-// findCopied notes what earlier tries have brought, here or on another store. It may miss some.
+// findCopied notes what earlier tries have brought, here or on another store. It may miss some. Peers drop
+// only what the source has deleted, so the result holds until the source goes back, for which its stores must restart.
 func (c *copier) findCopied(ctx context.Context) error {
+	var starts []uint64
+	for _, store := range c.source {
+		starts = append(starts, c.node.Peers.Lineage(store).Current)
+	}
+	if slices.Equal(starts, c.starts) {
+		return nil
+	}
+	c.starts = starts
+	c.copied.Clear()
 	var asking sync.WaitGroup
 	for _, l := range c.node.links {
 		if l.report() != nil {
@@ -64,6 +75,9 @@ func (c *copier) findCopiedAt(ctx context.Context, peer string) {
 
 // run goes on past a file that fails, so that the next try has only that one to bring.
 func (c *copier) run(ctx context.Context, sealed bool) error {
+	if err := c.findCopied(ctx); err != nil {
+		return err
+	}
 	var listings, copies errgroup.Group
 	listings.SetLimit(listingsAtOnce)
 	start := func(size int64, transfer func() error) {

@@ -162,9 +162,6 @@ func (m *mover) changeMap(ctx context.Context, change func(*slots.Map) (*slots.M
 func (m *mover) move(ctx context.Context, now *slots.Map, batch []int, from, to int) error {
 	source := now.Groups[from]
 	files := &copier{mover: m, source: source, batch: batch}
-	if err := files.findCopied(ctx); err != nil {
-		return err
-	}
 	if now.Serves(from, batch[0]) { // not sealed yet
 		if err := m.checkBetween(ctx, now, batch, from, to); err != nil {
 			return err

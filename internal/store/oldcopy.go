@@ -20,6 +20,7 @@ import (
 
 var (
 	errUnchecked = errors.New("it has not yet heard from the first group, so it can't tell whether its own is an old copy")
+	errLacksSeal = errors.New("its group has yet to take a seal")
 	errOldCopy   = errors.New("its group is an old copy, from before a move of slots that the first group has recorded")
 )
 
@@ -64,20 +65,28 @@ func (m *mover) checkAge(ctx context.Context, now *knownMap, group int) error {
 		return errOldCopy
 	}
 	arrived := slices.DeleteFunc(now.Owned(group), func(slot int) bool { return int(own.Owner[slot]) >= group })
-	return eachSlot(ctx, arrived, func(ctx context.Context, slot int) error {
+	err = eachSlot(ctx, arrived, func(ctx context.Context, slot int) error {
 		state, err := heads.call(ctx, quorum.Request{Op: quorum.Read, Name: filledName(slot)})
 		if err == nil && state.Head.Lease == 0 {
 			return errOldCopy
 		}
 		return err
 	})
+	if err == nil && slices.ContainsFunc(own.Owned(group), func(slot int) bool { return own.Serves(group, slot) && !now.Serves(group, slot) }) {
+		return errLacksSeal
+	}
+	return err
 }
 
-// judgeAge keeps the verdict of checkAge, if that has one.
+// judgeAge keeps the verdict of checkAge, if that has one. A group that lacks a seal may have had it before it went
+// back, and a mover may count on that. So a start gets no verdict until the group has taken the seal.
 func (m *mover) judgeAge(ctx context.Context, now *knownMap, group int) error {
 	err := m.checkAge(ctx, now, group)
 	if err == nil || errors.Is(err, errOldCopy) {
 		m.age.Store(&err)
+	}
+	if errors.Is(err, errLacksSeal) {
+		return nil
 	}
 	return err
 }

@@ -2,7 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,4 +101,55 @@ func TestACopyOfAGroupFromBeforeSomeSlotsLeftIsRefused(t *testing.T) {
 	r.awaitUp()
 	putBack()
 	r.wantRefused()
+}
+
+// A mover may have read the slot's heads under the seal, and would go on to open it without what the copy took meanwhile.
+func TestACopyOfAGroupFromBeforeASealNeverServesThoseSlots(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	must(t, r.AddGroup(t.Context(), second))
+	r.awaitUp()
+	var sealed []int
+	putBack := r.copyGroup(second)
+	head, err := r.updateMap(t.Context(), func(m *slots.Map) (*slots.Map, error) {
+		m, err := m.With(third)
+		if err != nil {
+			return nil, err
+		}
+		sealed = slices.DeleteFunc(m.Owed(2), func(slot int) bool { return m.Owner[slot] != 1 })
+		return m.Seal(sealed, 1, 2)
+	})
+	must(t, err)
+	for _, store := range second { // so that none serves the slots before the copy is back either
+		r.await(store+" to take the seal", func() bool {
+			_, err := ask(t.Context(), r.stores.peers, store, headRequest(quorum.PublishOf(quorum.MapName, head)))
+			return err == nil
+		})
+	}
+	name := tenant(0)
+	for i := 1; !slices.Contains(sealed, slots.Of(name)); i++ {
+		name = tenant(i)
+	}
+
+	prober := r.newClient("prober")
+	var probing sync.WaitGroup
+	var back atomic.Bool
+	for _, store := range second {
+		probing.Go(func() { // with no pause, since the moment is short
+			for began := time.Now(); time.Since(began) < time.Minute; {
+				wasBack := back.Load()
+				_, err := ask(t.Context(), prober.stores.peers, store, headRequest(quorum.Request{Op: quorum.Read, Name: name}))
+				if err == nil {
+					t.Errorf("%s serves a sealed slot", store)
+				}
+				if err == nil || wasBack && errors.Is(err, errElsewhere) {
+					return
+				}
+			}
+			t.Errorf("%s doesn't have the seal again", store)
+		})
+	}
+	putBack()
+	back.Store(true)
+	probing.Wait()
 }

@@ -204,7 +204,7 @@ func TestADeletionThatWasGivenUpTakesNoFileFromAMove(t *testing.T) {
 }
 
 // copyBeforeTheSeal runs a store of the second group, for as long as it takes to do that part of a move.
-func (r *rig) copyBeforeTheSeal(store string, batch []int) {
+func (r *rig) copyBeforeTheSeal(store string, batch []int, thinksCopied ...string) {
 	cfg := Config{First: first, Group: second, Dir: r.path(store), Peers: r.network.Start(store), Metrics: prometheus.NewRegistry()}
 	must(r, cfg.complete())
 	defer cfg.Peers.Close()
@@ -213,6 +213,9 @@ func (r *rig) copyBeforeTheSeal(store string, batch []int) {
 	n, err := newNode(r.Context(), cfg, d, newMetrics(cfg.Metrics), false)
 	must(r, err)
 	files := &copier{mover: n.mover, source: first, batch: batch}
+	for _, key := range thinksCopied {
+		files.copied.Store(key, nil)
+	}
 	r.await("the files to be copied", func() bool { return files.run(r.Context(), false) == nil })
 	must(r, errors.Join(d.Sync(), d.Close()))
 }
@@ -317,5 +320,23 @@ func TestACopyOfADeletedFileGoesThoughNobodyWorksOnItsSlot(t *testing.T) {
 	}
 	if must(t, r.ReadMap(t.Context())); len(r.known.Load().Owned(1)) > 0 {
 		t.Error("the move got on, so this showed nothing")
+	}
+}
+
+// While a mover is paused, its peers may drop their copies of a deleted file, and the first group may then go back to having it.
+func TestAMoverCountsOnNoCopyThatItSawBeforeTheSourceRestarted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, first, second)
+	batch, numbers := firstBatch(t, 1)
+	key := disk.FileKey(tenant(numbers[0]), "1-a")
+	r.plant(slices.Concat(first, second[:1]), numbers)
+	r.stop("d")
+	r.copyBeforeTheSeal("d", batch, key)
+	has := func(store string) bool {
+		_, err := ask(t.Context(), r.stores.peers, store, fileRequest(opFetch, key, nil))
+		return err == nil
+	}
+	if !slices.ContainsFunc(second[1:], has) {
+		t.Error("the file is on one store of the new group")
 	}
 }

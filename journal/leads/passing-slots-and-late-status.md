@@ -21,8 +21,5 @@ An independent tester (a model) tried the fixes for [a purge in slots that pass 
 
 ## Leads
 
-- Seen once: with one worker's certificate expired, and the other two in one failure domain, the status says `redundant`. It counts workers there, not domains.
 - Seen once: `node drain` of a worker that only storage knows prints "Draining" for 15 s, and then fails.
-- Read, not run: a mover that is paused in a batch counts on its peers' copies. If a group is added, files are deleted and the first group is put back meanwhile, the peers have dropped theirs and don't fetch them again.
-  Should the mover wake and seal that batch first, such a file is on one store, and the next group's listing of two may miss it.
 - Not run: the first group put back to a copy, and a sweep during a restore.

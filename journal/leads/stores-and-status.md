@@ -4,7 +4,6 @@ An independent tester (a model) left these. Each says how far it was taken.
 
 - A worker that started while cut off from S3 enrols late, and so counts as later than a replacement that started after it. The replacement exits, even if the old one reaches only S3. Seen twice; the guarantees nearly cover it.
 - A new group on this release can't fetch from a group on 0.2.0, which refuses `hand_over` as malformed. The move goes on once that group is upgraded. Seen once. Slots that were sealed before such a refusal would stay sealed: not tried.
-- A later group that is put back to a copy from before a seal, while the first group has that seal and has not opened it, is no old copy by its own check. It serves those slots until its mover has brought the seal, and only the workers' marks stand in the way. Read, not run.
 - If two groups each lose two stores and the workers restart, `accept-loss --stores` reaches only the first, and must be run again. The status says so. Seen once.
 - Two empty stores beside a third that still runs 0.2.0 have no roster to go by. Not tried.
 - A worker saves its mark in the loop that looks for a replacement, so a hung disk would stop both. Not tried.
