@@ -4,10 +4,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
 )
@@ -150,4 +152,22 @@ func TestRequestsAtAWriterWhoseDiskHasJustHungAreAnswered(t *testing.T) {
 			direct.sql(s.token, sql).gives("20000")
 		})
 	}
+}
+
+func TestAFullStoreIsNotListedAsUp(t *testing.T) {
+	s := startDiskSite(t)
+	listed := func(state string) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(s.nodes(), func(n api.Node) bool { return n.Name == "store-1" && n.State == state })
+		}
+	}
+	s.soon("it is up", listed(api.NodeUp))
+	s.set("store-1", fault.Plan{DiskFull: true})
+	s.soon("it is no longer up", func() bool {
+		s.admin("POST /v1/tenants/books/sleep", "") // which writes to it
+		s.sql(s.token, "INSERT INTO t VALUES (1, 1)")
+		return listed(api.NodeCatchingUp)()
+	})
+	s.set("store-1", fault.Plan{})
+	s.soon("it is up again", listed(api.NodeUp))
 }

@@ -17,7 +17,6 @@ It also found that [a sealed batch's tenants stay refused](../bugs/restored-grou
 
 ## Leads
 
-- `node list` has a store as `up` while it is full, and it seems while it catches up too. A script that waited for that before it emptied the next store lost two directories of a group. Only the status tells.
 - Once, on starved cores, the first request to a new tenant got 504, "the tenant was deleted, and another has its name". An abandoned restore had probably reserved that name.
 - A move from a store of 0.2.0 waits, as the changelog says, but the mover logs only "malformed data", and the status only that slots are still to fetch.
 - Not run: a seal with tens of thousands of deletions, a batch that is stuck for over an hour, a lower retention during a restore, and a power cut after a prune.

@@ -72,8 +72,16 @@ func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 	var unannounced []string // none if storage doesn't answer, since the list must work without it
 	var wg sync.WaitGroup
 	wg.Go(func() { unannounced, _ = f.register.unannounced(listing, view, f.Records.Current().Removed) })
+	var stores []store.NodeStatus
+	if f.Stores != nil {
+		wg.Go(func() { stores, _ = f.Stores.Status(listing) }) // one that it doesn't get to is listed as its load says
+	}
 	loads := f.loads(ctx)
 	wg.Wait()
+	unfit := map[string]bool{}
+	for _, node := range stores {
+		unfit[node.Name] = node.State == store.Misplaced || behind(node, stores, view)
+	}
 	members := slices.Clone(view.Members)
 	for _, name := range unannounced {
 		members = append(members, cluster.Member{Name: name, Role: cluster.Worker, State: cluster.Down})
@@ -83,7 +91,7 @@ func (f *Fleet) Nodes(ctx context.Context) (list api.NodeList, _ error) {
 		load, answered := loads[m.Name]
 		if !answered {
 			m.State = cluster.Down
-		} else if load.Starting {
+		} else if load.Starting || unfit[m.Name] {
 			m.State = cluster.CatchingUp
 		}
 		node := api.Node{

@@ -43,6 +43,7 @@ func TestWhichProblemsPutDataAtRisk(t *testing.T) {
 		{func(s *survey) { s.change("s0", slowAs(cluster.Up)) }, true, "Stores that are slow: s0 (its disk)"},
 		{func(s *survey) { s.expire("w0", "w1") }, true, "out of date: w0 (it expired), w1 (it expired)"},
 		{func(s *survey) { s.expire("w0", "w1"); s.lose("w2") }, false, "out of date: w0"},
+		{func(s *survey) { s.expire("w0"); s.change("w1 w2 w3", func(m *cluster.Member) { m.Domain = "one" }) }, false, "out of date: w0"},
 		{func(s *survey) { s.unannounced = []string{"w9"} }, true, "Workers that are down: w9"},
 		{func(s *survey) { s.unregistered = context.DeadlineExceeded }, true, "couldn't be listed"},
 		{func(s *survey) { s.backedUp(time.Hour, 2*time.Hour) }, true, "All is well"},

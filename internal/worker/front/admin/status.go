@@ -155,27 +155,22 @@ func (s survey) judgeStorage(f *findings) {
 	if s.unlisted != nil && s.storage == nil {
 		f.risk("Try again. If it lasts, check the first group of stores.", "The stores couldn't be checked (%v).", s.unlisted)
 	}
-	var down, behind []string
+	var down, catchingUp []string
 	owed, explained := map[int]int{}, s.judgeStoresInNeed(f)
 	for _, node := range s.stores {
-		// A sound store also calls itself behind while a peer is down, which is said already.
-		m, _ := s.view.Member(node.Name)
-		onlyWaiting := m.State == cluster.Up && slices.ContainsFunc(s.stores, func(peer store.NodeStatus) bool {
-			return peer.Group == node.Group && peer.State == api.NodeDown
-		})
 		switch {
 		case node.State == api.NodeDown:
 			down = append(down, node.Name)
-		case node.State == api.NodeCatchingUp && !onlyWaiting && !explained[node.Name]:
-			behind = append(behind, fmt.Sprintf("%s (%s)", node.Name, node.Detail))
+		case behind(node, s.stores, s.view) && !explained[node.Name]:
+			catchingUp = append(catchingUp, fmt.Sprintf("%s (%s)", node.Name, node.Detail))
 		}
 		owed[node.Group] = node.Owed
 	}
 	if len(down) > 0 {
 		f.risk("Start each again, or start a replacement under the same name with an empty directory.", "Stores that are down: %s.", names(down))
 	}
-	if len(behind) > 0 {
-		f.risk("Wait. A store catches up by itself, once both others of its group are running.", "Stores that are catching up: %s.", names(behind))
+	if len(catchingUp) > 0 {
+		f.risk("Wait. A store catches up by itself, once both others of its group are running.", "Stores that are catching up: %s.", names(catchingUp))
 	}
 	slots := 0
 	for _, n := range owed {
@@ -184,6 +179,15 @@ func (s survey) judgeStorage(f *findings) {
 	if slots > 0 {
 		f.note("Wait before adding another group.", "A new group of stores has %s still to fetch.", count(slots, "slot"))
 	}
+}
+
+// behind says whether a store is no whole copy of its group's data. A sound one also says so while a peer is down, which doesn't count.
+func behind(node store.NodeStatus, all []store.NodeStatus, view *cluster.View) bool {
+	m, _ := view.Member(node.Name)
+	onlyWaiting := m.State == cluster.Up && node.Remedy == "" && slices.ContainsFunc(all, func(peer store.NodeStatus) bool {
+		return peer.Group == node.Group && peer.State == api.NodeDown
+	})
+	return node.State == api.NodeCatchingUp && !onlyWaiting
 }
 
 func (s survey) judgeWorkers(f *findings) {
@@ -248,16 +252,16 @@ func (s survey) judgeWorkers(f *findings) {
 // judgeCertificates sees a risk only if one more failure could leave clients no worker, since any serves every tenant.
 func (s survey) judgeCertificates(f *findings) {
 	var refused []string
-	accepted := 0
+	accepted := map[string]bool{} // by failure domain
 	for _, m := range s.view.Workers() {
 		if why := s.loads[m.Name].Certificate; why != "" {
 			refused = append(refused, fmt.Sprintf("%s (%s)", m.Name, why))
 		} else if s.serves(m.Name) {
-			accepted++
+			accepted[m.Domain] = true
 		}
 	}
 	report := f.note
-	if accepted < 2 {
+	if len(accepted) < 2 {
 		report = f.risk
 	}
 	if len(refused) > 0 {
