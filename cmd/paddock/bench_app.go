@@ -83,7 +83,7 @@ func addAppFlags(cmd *cobra.Command, p *app.Population, h *app.Habits, tenants i
 func addPlanFlags(cmd *cobra.Command, plan *app.Plan) {
 	addAppFlags(cmd, &plan.Population, &plan.Habits, 2000)
 	flags := cmd.Flags()
-	flags.IntVar(&plan.Clients, "clients", 128, "flat out, how many users each wait for their page or commit")
+	flags.IntVar(&plan.Clients, "clients", 256, "flat out, how many users each wait for their page or commit")
 	flags.DurationVar(&plan.Warmup, "warmup", 10*time.Second, "send each load for this long before measuring")
 	flags.DurationVar(&plan.Duration, "duration", 30*time.Second, "measure each load for this long")
 	flags.DurationVar(&plan.RoundTrip, "zones", 0, "put the servers in three zones with this round trip between them, such as 1ms; needs root")

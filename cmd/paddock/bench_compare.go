@@ -12,7 +12,7 @@ import (
 
 func addPostgresFlags(cmd *cobra.Command, config *postgres.Config) {
 	cmd.Flags().StringVar(&config.Bin, "postgres-bin", "", "the `folder` that holds initdb and postgres (default the PATH)")
-	cmd.Flags().IntVar(&config.WALMB, "postgres-wal-mb", 3072, "the size of the log of each of PostgreSQL's three servers")
+	cmd.Flags().IntVar(&config.WALMB, "postgres-wal-mb", 3072, "how much log each of PostgreSQL's three servers writes beforehand")
 }
 
 func (b *benchFlags) compare() *cobra.Command {
@@ -45,7 +45,7 @@ Paddock. They take turns on the same cores, each from empty disks, and all books
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Systems, "systems", []string{compare.Postgres, compare.Paddock}, "postgres, paddock, or paths of other builds of Paddock")
 	flags.IntVar(&config.Runs, "runs", 3, "how many times to run each system")
-	flags.IntVar(&config.PostgresConns, "postgres-conns", 96, "connections to PostgreSQL, from all zones together")
+	flags.IntVar(&config.PostgresConns, "postgres-conns", 192, "connections to PostgreSQL, from all zones together")
 	addPostgresFlags(cmd, &config.Postgres)
 	return cmd
 }

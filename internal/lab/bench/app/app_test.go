@@ -22,27 +22,35 @@ import (
 
 // local keeps one tenant in a plain SQLite file, and can be made to lie.
 type local struct {
-	t      *testing.T
+	t      testing.TB
 	turn   sync.Mutex
 	conn   *sqlite3.Conn
 	commit string // what it runs in place of a COMMIT
+
+	prepared map[string]*sqlite3.Stmt // by their text, without its comment
+	running  time.Duration            // in those
 }
 
-func newLocal(t *testing.T, tenant *Tenant) (*local, *Traffic) {
+func newLocal(t testing.TB, tenant *Tenant) (*local, *Traffic) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "db")
 	must(t, ledger.WriteFile(path, tenant.ledgerSize, tenant.template()+tenant.life()))
 	conn, err := sqlite3.Open(path)
 	must(t, err)
-	t.Cleanup(func() { conn.Close() })
-	must(t, conn.Exec("PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY"))
-	db := &local{t: t, conn: conn, commit: "COMMIT"}
+	must(t, conn.Exec("PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY; PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = -500000; PRAGMA cache_spill = OFF"))
+	db := &local{t: t, conn: conn, commit: "COMMIT", prepared: map[string]*sqlite3.Stmt{}}
+	t.Cleanup(func() {
+		for _, stmt := range db.prepared {
+			stmt.Close()
+		}
+		conn.Close()
+	})
 	traffic, err := Open(t.Context(), db, []*Tenant{tenant}, Habits{Traced: 0.5}, 1)
 	must(t, err)
 	return db, traffic
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -50,11 +58,15 @@ func must(t *testing.T, err error) {
 }
 
 func (l *local) Execute(_ context.Context, s Statement) (result bench.Result, err error) {
-	stmt, _, err := l.conn.Prepare(s.SQLite + s.Comment)
-	if err != nil {
-		return result, err
+	stmt := l.prepared[s.SQLite]
+	if stmt == nil {
+		if stmt, _, err = l.conn.Prepare(s.SQLite + s.Comment); err != nil {
+			return result, err
+		}
+		l.prepared[s.SQLite] = stmt
 	}
-	at := 0
+	at, start := 0, time.Now()
+	defer func() { l.running += time.Since(start) }()
 	for _, arg := range s.Args {
 		numbers, _ := arg.([]int64)
 		switch arg := arg.(type) {
@@ -74,7 +86,7 @@ func (l *local) Execute(_ context.Context, s Statement) (result bench.Result, er
 		err, result.Rows = errors.Join(err, stmt.Columns(row...)), append(result.Rows, row)
 	}
 	result.Changed = l.conn.Changes()
-	return result, errors.Join(err, stmt.Err(), stmt.Close())
+	return result, errors.Join(err, stmt.Err(), stmt.Reset())
 }
 
 func (l *local) Begin(int, *Tenant) Transaction {
@@ -119,7 +131,7 @@ func (*local) Address(*Tenant) (url, token string)    { return "", "" }
 func (*local) CPU(context.Context) (bench.CPU, error) { return bench.CPU{}, nil }
 
 // send sends the work until so many requests have been answered.
-func send(t *testing.T, tr *Traffic, work Work, requests int64) *load.Recording {
+func send(t testing.TB, tr *Traffic, work Work, requests int64) *load.Recording {
 	g, goal := load.New(time.Now()), tr.Requests()+requests
 	tr.Send(t.Context(), g, work, 0, 4)
 	for tr.Requests() < goal && g.Window(0, g.Second()+1).Failed.Count() == 0 {
@@ -202,7 +214,7 @@ func TestARunFailsOnADatabaseThatLosesWrites(t *testing.T) {
 	for _, c := range []struct{ load, commit, want string }{
 		{"mix", "ROLLBACK", "answers were wrong"},
 		{"posting", "ROLLBACK", "acknowledged, but is missing"},
-		{"orm", "DELETE FROM payments WHERE entry_id > 0; COMMIT", "payments were acknowledged"},
+		{"orm", "DELETE FROM payments WHERE entry_id > 2000; COMMIT", "payments were acknowledged"},
 	} {
 		t.Run(c.load, func(t *testing.T) {
 			t.Parallel()

@@ -10,7 +10,7 @@ import (
 // The rows that tenants start with follow from the tenant's number and the row's. This file has each rule
 // twice: in SQL, to make the rows, and in Go, to know what a read must answer.
 
-// PaymentsTable has random keys. Payments that a tenant starts with have the entry 0.
+// PaymentsTable has random keys. Payments that a tenant starts with have entries of its history.
 var PaymentsTable = sql(`
 CREATE TABLE payments({id TEXT PRIMARY KEY|tenant int, id uuid, PRIMARY KEY (tenant, id)}, invoice_id BIGINT NOT NULL, entry_id BIGINT NOT NULL,
 	amount BIGINT NOT NULL, paid_at BIGINT NOT NULL);
@@ -49,7 +49,7 @@ func Fills() []Fill {
 			`i, 1 + (i * 31 + tenant) %% contacts, 'INV-' || i, %d + %d * i, CASE i %% %d WHEN 0 THEN 'sent' ELSE 'paid' END, 100 + (i * 7919 + tenant * 97) %% 99991`,
 			firstIssued, issuedEvery, sentOneIn)),
 		fill("invoices", "payments", "id, invoice_id, entry_id, amount, paid_at",
-			fmt.Sprintf("{lower(hex(randomblob(18)))|gen_random_uuid()}, i, 0, 100, %d + i", firstIssued)),
+			fmt.Sprintf("{lower(hex(randomblob(18)))|gen_random_uuid()}, i, i, 100, %d + i", firstIssued)),
 	}
 	for _, list := range ledger.Lists {
 		fills = append(fills, fill("items", list+"_list", "id, code, name", fmt.Sprintf("i, '%s-' || i, 'Item ' || i || ' of ' || tenant", list)))

@@ -121,7 +121,8 @@ func (t *Tenant) open(ctx context.Context, query ledger.Query) error {
 		return err
 	}
 	var last, payments int64
-	if err := scanRow(ctx, query, "SELECT (SELECT max(id) FROM entries), (SELECT count(*) FROM payments WHERE entry_id > 0)", &last, &payments); err != nil {
+	const state = "SELECT (SELECT max(id) FROM entries), (SELECT count(*) FROM payments WHERE entry_id > %d)"
+	if err := scanRow(ctx, query, fmt.Sprintf(state, t.Entries), &last, &payments); err != nil {
 		return err
 	}
 	t.Book.Resume(uint32(xxhash.Sum64String(fmt.Sprint(t.seed, last))), balances)
@@ -157,8 +158,8 @@ func (t *Tenant) audit(ctx context.Context, query ledger.Query) error {
 		return err
 	}
 	var payments, entries int64
-	const count = "SELECT count(*), count(DISTINCT entries.id) FROM payments LEFT JOIN entries ON entries.id = entry_id WHERE entry_id > 0"
-	if err := scanRow(ctx, query, count, &payments, &entries); err != nil {
+	const count = "SELECT count(*), count(DISTINCT entries.id) FROM payments LEFT JOIN entries ON entries.id = entry_id WHERE entry_id > %d"
+	if err := scanRow(ctx, query, fmt.Sprintf(count, t.Entries), &payments, &entries); err != nil {
 		return err
 	}
 	if least := t.payments.Load(); payments != entries || payments < least || payments > least+t.doubtful.Load() {

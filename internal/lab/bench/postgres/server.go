@@ -31,7 +31,8 @@ const MaxConns = 240
 
 var standbys = []string{"standby1", "standby2"}
 
-// settings are the best that were found. The verb takes the size of the log.
+// settings are the best that were found. The verb takes the size of the log that is written beforehand. The log
+// may grow far beyond that, since frequent checkpoints would put whole pages into it again and again.
 const settings = `
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
@@ -39,8 +40,8 @@ max_connections = 300
 shared_buffers = 4GB
 huge_pages = try
 wal_buffers = 64MB
-min_wal_size = %[1]dMB
-max_wal_size = %[1]dMB
+min_wal_size = %dMB
+max_wal_size = 32GB
 checkpoint_timeout = 15min
 random_page_cost = 1.1
 effective_cache_size = 16GB
