@@ -144,6 +144,18 @@ func TestStockClientsBehindNginx(t *testing.T) {
 	}
 }
 
+func TestATransactionsURLKeepsAServersOwnTLS(t *testing.T) {
+	t.Parallel()
+	s, dir := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	s.writeCertificates(dir)
+	proxy, file := s.startProxy(), filepath.Join(dir, "tls.pem")
+	proxy.Kill()
+	proxy.Argv = append(proxy.Argv, "--tls-cert", file, "--tls-key", file)
+	s.must(proxy.Restart(t.Context()))
+	rig := &clientRig{site: s, front: strings.Replace(proxy.URL, "http://127.0.0.1", "https://localhost", 1)}
+	rig.runJavaScript([]string{"NODE_EXTRA_CA_CERTS=" + filepath.Join(dir, "ca.pem")}, "dist/test/dropped.test.js")
+}
+
 // Nothing of a baton but its transaction's name may be in the gateway's log.
 var loggedPath = regexp.MustCompile(`^/paddock/db(/books-\d+)?(/tx/[0-9a-z]{1,13})?/+v[23]/(pipeline|cursor)$`)
 

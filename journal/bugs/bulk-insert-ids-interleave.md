@@ -19,3 +19,5 @@ A row that `OR IGNORE` skipped used up a rowid, which in SQLite it doesn't. And 
 
 **Fix** That lock. After its first row in a table, a statement follows SQLite's own numbering. A statement that waits gives up its core, since the holder may need it, and fails after 5 s.
 Gaps are part of what the commit compares with the first run, so a new one is a conflict. `TestAStatementsRowIDsAreConsecutive` shows all three kinds. Before the fix, 23 of its 40 statements had gaps.
+
+With 32 clients on one tenant, a concurrent transaction of two inserts took 121, 115 and 74 µs in the engine before, and 101, 137 and 77 µs after. The runs alternated, on a busy machine, whose noise is larger than any difference.

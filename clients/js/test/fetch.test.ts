@@ -291,3 +291,20 @@ test("takes the answers of a fetch that has no streams", async () => {
   const got = await postSlowly("{}", 1000, () => Promise.resolve(Object.defineProperty(ok(), "body", { value: {} })));
   assert.deepEqual(got, ["answer", 1]);
 });
+
+test("the admin token's lease goes into a transaction's URL", async () => {
+  const sent: Request[] = [];
+  const send = retryingFetch({
+    fetch: (input, init) => {
+      sent.push(new Request(input, init));
+      return Promise.resolve(new Response("{}", { headers: { "Paddock-Lease": "7" } }));
+    },
+  });
+  const url = "https://gateway.test/p/db/acme/tx/k3/v3/cursor";
+  await send(url, { method: "POST", body: "{}", headers: { Authorization: "Bearer paddock-admin-0" } });
+  assert.deepEqual(
+    sent.map((request) => new URL(request.url).pathname),
+    ["/p/db/acme/v2/pipeline", "/p/db/acme@7/tx/k3/v3/cursor"],
+  );
+  assert.equal(sent[1]?.headers.get("Paddock-Public-Url"), url);
+});

@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/hrana"
+	"paddock/internal/base/mux"
 	"paddock/internal/cluster/token"
 )
 
@@ -111,5 +112,35 @@ func TestAKeyedCommitWhoseBodyBreaksOffMayHaveCommitted(t *testing.T) {
 	}
 	if got := r.verdict(`{"baton":"+b","requests":[{"type":"execute"},{}]}`, api.HeaderKey, "k"); got != "STREAM_EXPIRED !?b" {
 		t.Errorf("a whole body that no worker could run gets %s", got)
+	}
+}
+
+func TestARefusalAsksTheWriterToRollBack(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		baton, sql string
+		code       api.Code
+		want       bool
+	}{
+		{"+signed", "DELETE FROM t", api.Overloaded, true},
+		{"+forged", "DELETE FROM t", api.Overloaded, false},
+		{"+signed", "DELETE FROM t", api.KeyExpired, false}, // the same body may follow, with a new key
+		{"+signed", "COMMIT", api.OutcomeUnknown, false},    // and here with the same
+	} {
+		asked := make(chan struct{}, 1)
+		r := newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
+			if req.Op != call.RollBack {
+				return call.Answer{}, call.Refuse(c.code, "no")
+			}
+			asked <- struct{}{}
+			return call.Answer{}, nil
+		}, func(config *Config) {
+			config.Signed = func(tenant string, baton []byte) bool { return tenant == "acme" && string(baton) == "+signed" }
+		})
+		in := mux.Request[string]{Tenant: "acme", Token: token.Admin(secret), Body: []byte(pipelineOf(c.baton, c.sql))}
+		got, err := r.share().Call(t.Context(), in)
+		if err != nil || strings.Contains(string(got.Body), "rolled back") != c.want || (len(asked) > 0) != c.want {
+			t.Errorf("%+v asked %d times, and gave %s: %v", c, len(asked), got.Body, err)
+		}
 	}
 }
