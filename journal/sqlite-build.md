@@ -62,7 +62,7 @@ So C is worth a quarter at most, and only with our own code in C too. It would a
 | **Rewrite the library's generated Go** | Chosen. `go generate` takes two seconds and needs only Go, and a test checks that the result is what is committed |
 
 The generator sends a list of SQLite's calls to methods of ours, and patches a few lines. It fails if one no longer fits. The price is 5 MB of generated
-code, about half a minute of CPU in a cold build, and a table of offsets into SQLite's structures that must be read off again for each new version.
+code, about half a minute of CPU in a cold build, and a table of offsets into SQLite's structures that changes with each new version.
 The plain library stays, as what the tests compare with.
 
 What each part gave, on a busy machine, so to within a fifth:
@@ -82,6 +82,9 @@ What is left of a report is SQLite's virtual machine, at 60%, with no hot spot. 
 3.54.1 corrupted a table on an upsert and gave several wrong answers. The new release showed what the generator's first design cost. Its patches named the translator's temporaries, such as
 `t1783`, and nearly all of those had changed. The data had moved, and was cut into segments. Six offsets and opcodes were different, and one bit field had become a byte.
 Patches now find their places by patterns that ignore names, and each must match in exactly one way.
+
+The offsets are read off the code by the same kind of pattern, and the generator refuses a number in `layout.go` that has none. We checked them once against the C source, with `offsetof`.
+Run on 3.54.1, the patterns gave that release's offsets, and failed in just the two places where the code was really different.
 
 We had assumed that a newer release could only be better. One of our tests then failed on minus zero, so we read what SQLite's trunk had mended since. 3.55.0 has three regressions that would have hurt ledgers:
 

@@ -20,6 +20,7 @@ An independent tester (a model) tried them on real processes.
 ## Seen, and not followed up
 
 - Where a key's columns differ in affinity from its parent's, a few `COMMIT`s and one `UPDATE` were judged otherwise than by SQLite 3.40, with and without a drop. Both leave orphans with such keys. The versions differ, and there was no control.
+  Beside the same version of SQLite, 2,500 scripts with such keys differed in nothing but drops that met a "foreign key mismatch".
 - A rename is refused after another stream's lone `legacy_alter_table=ON`, even if its own stream has just set that off.
 
 ## Not tried

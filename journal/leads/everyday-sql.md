@@ -21,10 +21,12 @@ It found [inexact math functions](../bugs/math-functions-are-inexact.md), and no
 - The shell still lets a comment inside a `CREATE` take the CR-ended lines after it, unless it is on the first line. A partial index so lost its `WHERE`, later statements were skipped, and the shell exited 0. It takes mixed line ends, and `sqlite3` does the same.
 - `Transact` runs `fn` again for all of `RetryFor` if that ignores the error of an `OR ROLLBACK`. Nothing is applied.
 - `changes()` and `total_changes()` sometimes differ in tenants with FTS5, probably since it flushes at other moments.
+  Tried later beside the same version of SQLite, with savepoints, triggers, neighbours and moves: no difference in 800 scripts of 20 statements.
 - A concurrent transaction once committed after a query of it had failed to compile, on a column that another had added by then.
   Of 41 orders and forms that were tried later, only one did so: that query was the transaction's only statement. It wrote nothing, and so counts as of its snapshot.
 - `ALTER COLUMN` on an `AUTOINCREMENT` table that never had a row seems to leave a row with 0 in `sqlite_sequence`.
 - With keys on, `DROP TABLE` can succeed where SQLite reports a "foreign key mismatch".
+  That repeats, and stays. SQLite meets the error in compiling a key's action, and [a drop runs none here](../../docs/sql.md#dropping-and-rebuilding-a-table). Without an action it ignores the mismatch too.
 - One of 15 spellings of a PRAGMA's Boolean turned it on, where 3.53.4 turned it off.
 - Six sorts of 400,000 rows with `LIMIT -1` used up a request's 30 s, on an overloaded machine.
 

@@ -1,8 +1,7 @@
 package core
 
-// Where SQLite 3.55.0 keeps the fields that the hooks use, in bytes from the start of each structure.
-// They are read off the generated code. A test checks the version, and the tests that compare
-// tenants with plain SQLite fail if one is wrong.
+// Where SQLite keeps the fields that the hooks use, in bytes from the start of each structure. The generator reads
+// each number off SQLite's code and rewrites it here, so a new one needs a witness in gen/layout.go.
 const (
 	sqliteVersion = 3_055_000
 
@@ -16,8 +15,13 @@ const (
 	dbChanges        = 104
 	dbTotalChanges   = 112
 	dbInitBusy       = 201
-	dbModuleCount    = 416
-	dbCollationCount = 460
+	dbModuleCount    = dbModules + hashCount
+	dbModules        = 412
+	dbCollationCount = dbCollations + hashCount
+	dbCollations     = 456
+
+	// Hash
+	hashCount = 4
 
 	// Db
 	databaseName   = 0
@@ -105,10 +109,11 @@ const (
 	parseStmt = 8
 
 	// Expr and NameContext
-	exprFlags    = 4
-	fromSchema   = 0x40000000 // one of those: EP_FromDDL
-	contextFlags = 24
-	inDefinition = 0x10000 // one of those: NC_IsDDL
+	exprFlags         = 4
+	fromSchema        = 0x40000000 // one of those: EP_FromDDL
+	contextFlags      = contextThirdFlags - 2
+	contextThirdFlags = 26      // the third byte of those
+	inDefinition      = 0x10000 // one of those: NC_IsDDL
 
 	// Vdbe
 	stmtOps           = 104
@@ -128,7 +133,9 @@ const (
 	allIntegers, allText = 1, 2 // two of those
 	listFirst            = 0
 	listBuffer           = 4
-	listBytes            = 8
+	listBytes            = sorterListBytes - sorterList
+	sorterList           = 40
+	sorterListBytes      = 48
 	recordNext           = 4
 	recordData           = 8
 	keyInfoColumns       = 6
@@ -141,8 +148,8 @@ const (
 	// VdbeOp
 	opP4Type      = 1
 	opP5          = 2
-	p5Updates     = 4     // one of its flags, in an OP_Insert
-	p5AddsKey     = 0x100 // one that SQLite doesn't use: see completeInsertion
+	p5Updates     = 4      // one of its flags, in an OP_Insert
+	p5AddsKey     = 1 << 8 // one that SQLite doesn't use: see completeInsertion
 	opP2          = 8
 	opP3          = 12
 	opP4          = 16
@@ -157,12 +164,17 @@ const (
 	cursorBtCursor    = 36
 	btCursorBtree     = 8
 	btCursorRoot      = 64
-	btCursorPayload   = 40
-	btCursorLocalSize = 48
+	btCursorPayload   = btCursorCell + cellPayload
+	btCursorLocalSize = btCursorCell + cellLocalSize
+	btCursorCell      = 32
 	btCursorState     = 0
 	cursorValid       = 0 // a value of the last
 	btCursorHints     = 3
 	seeksEqual        = 2 // one of those
+
+	// CellInfo
+	cellPayload   = 8
+	cellLocalSize = 16
 
 	// UnpackedRecord
 	unpackedBias     = 22 // default_rc

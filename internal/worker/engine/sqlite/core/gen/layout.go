@@ -1,0 +1,150 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"go/ast"
+	"go/format"
+	"go/parser"
+	"go/token"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A witness is a place in one of SQLite's functions that shows some of the numbers in package core's layout.go.
+// Its pattern has their names.
+type witness struct {
+	function string
+	where    pattern
+}
+
+var witnesses = []witness{
+	{"Xsqlite3_libversion_number", "return $sqliteVersion"},
+	{"Xsqlite3_free", "_ := load32($heapUsed); store32($heapUsed, _-_); _ := load32($count); store32($count, _-1)"},
+
+	// sqlite3, Db, Schema and Hash
+	{"_sqlite3ResetAllSchemasOfConnection", "$at = $databaseSchema; _: ... load32(v0+$dbDatabases); _ := load32(_+$at) ... $at = $at+$databaseSize"},
+	{"_sqlite3ResetAllSchemasOfConnection", "load32(v0+$dbFlags); store32(v0+$dbFlags, _&"},
+	{"Xsqlite3_txn_state", "<<4|$databaseBtree"},
+	{"Xsqlite3_get_autocommit", "mem[v0+$dbAutocommit]"},
+	{"Xsqlite3_changes64", "load64(v0+$dbChanges)"},
+	{"Xsqlite3_total_changes64", "load64(v0+$dbTotalChanges)"},
+	{"_sqlite3VdbeMemStringify", "mem[_+$dbFloatDigits]; _ = _ } else { _ = 17"},
+	{"_sqlite3ReadSchema", "mem[_+$dbInitBusy]; if _ != 0 { goto _ }; _ := _sqlite3Init"},
+	{"_sqlite3VtabCreateModule", "_ := _sqlite3HashInsert(v0+$dbModules, _, _); _ = _"},
+	{"_sqlite3FindCollSeq", "$hash = v0+$dbCollations; _ := _sqlite3HashFind($hash"},
+	{"_sqlite3HashInsert", "Xsqlite3_free(_); _ := load32(v0+$hashCount)"},
+	{"_sqlite3FindTable", "_sqlite3HashFind(_+$schemaTables"},
+	{"_sqlite3FindIndex", "_sqlite3HashFind(_+$schemaIndexes"},
+	{"_sqlite3FkReferences", "_sqlite3HashFind(_+$schemaForeignKeys"},
+	{"_sqlite3InitOne", "store16(_+$schemaFlags, uint16(_|$schemaLoaded)); _ = 0"},
+
+	// InitData
+	{"_corruptSchema", "load32(v0+$initMessage); store32(_, _); _ := _sqlite3ReportError ... store32(_+$initCode"},
+	{"_sqlite3InitCallback", "_sqlite3GetUInt32(_, _); if _ != 0 { _ := load32(_); _ := load32(v0+$initMaxPage)"},
+
+	// Table, Index, IndexSample and FKey
+	{"_sqlite3OpenTable", "mem[_+$tableFlags]; if _&$withoutRowID == 0 { _ := load32(_+$tableRoot) ... load32(_+$indexRoot); _ = _sqlite3VdbeAddOp3"},
+	{"_sqlite3StartTable", "store32($table, _); store16($table+$tableRows, uint16($defaultRows))"},
+	{"_sqlite3LocateTable", "mem[$table+$tableKind] = byte($virtualTable) ... store32($table+28, _|$eponymous)"},
+	{"_sqlite3PrimaryKeyIndex", "v0 = v0+$tableIndexes; _: ... v0 = v0+$indexNext"},
+	{"_analysisLoader", "load16(_+$indexKeyColumns); _ = _+1; _ := load32(_+$indexExactCounts)"},
+	{"_analysisLoader", "store16(_+$indexFlags, uint16(_|$indexHasStat1))"},
+	{"_analysisLoader", "store16(_+$tableRowSize, uint16(_)); _ := load32(_+28); store32(_+28, _|$hasStat1); _:"},
+	{"_estimateIndexWidth", "load16(v0+$indexColumns) ... store16(v0+$indexRowSize"},
+	{"_sqlite3DeleteIndexSamples", "load32(v1+$indexSamples); _ = _; _ := load32(v1+$indexSampleCount) ... _sqlite3DbFree(_, _); _ = _+$sampleSize"},
+	{"_sqlite3AnalysisLoad", "store32(_+$indexAverages, _+_); _ := load32(_+12); _ = _; _ := load32(_+28); store32(_+28, _|$hasStat4)"},
+	{"_sqlite3AnalysisLoad", "load32(_+$indexSampleRoom); if _ >= _ { goto _ }; _ := load32(_+$indexSampleColumns)"},
+	{"_sqlite3AnalysisLoad", "Xsqlite3_column_text(_, 1); _ := load32(_+$sampleCounts) ... Xsqlite3_column_bytes(_, 4) ... store32(_+$sampleKeySize"},
+	{"_sqlite3DeleteTable", "load32($key+$keyNext); _ = _; _ := load32($key+$keyPrevious) ... load32(_+$keyParentName); _ = _sqlite3HashInsert"},
+
+	// The planner's, and the compiler's
+	{"_whereLoopAddBtree", "load32(_+$querySources); _ := load32(v0+$builderLoop); _ = _; _ := mem[_+$loopSource]; _ = _+_*$sourceSize; _ = _+_; _ := load32(_+$firstSourceTable)"},
+	{"_sqlite3Select", "mem[$source+$firstSourceFlags]; if _&$isCTE != 0 { _ := load32($source+$firstSourceCTE); _ := mem[_+18]; if _ == 0 ... _selectOmitOrderBy"},
+	{"_sqlite3GetVdbe", "load32(v0+$parseStmt); _ = _; if _ == 0"},
+	{"_fixExprCb", "store32(v1+$exprFlags, _|$fromSchema)"},
+	{"_sqlite3ResolveSelfReference", "store32(_+$context, v0); store32(_+_, _|$inDefinition)"},
+	{"_resolveExprStep", "mem[_+$contextThirdFlags]; _ := _; var _ int32; if _&1 != 0 { if _&0x50000001"},
+	{"Xsqlite3_user_data", "load32(_+$functionData); return"},
+	{"_windowAggStep", "mem[_+$functionFlags]; if _&32 != 0 ... _sqlite3ExprNNCollSeq"},
+
+	// Vdbe, VdbeOp, VdbeFrame and Mem
+	{"_sqlite3VdbeAddOp3", "store32(v0+$stmtOpCount, _+1); _ := load32(v0+$stmtOps); v0 = _+_*$opSize; store32(v0+$opP4, 0); store32(v0+$opP3, v4); store32(v0+$opP2, v3)" +
+		"... store16(v0+$opP5, uint16(0)) ... mem[v0+$opP4Type] = byte(0)"},
+	{"_sqlite3ExpirePreparedStatements", "mem[_+$stmtExpired] ="},
+	{"_vdbeUnbind", "*40; _ := load32(_+$stmtWeighedParams)"},
+	{"_resolveP2Values", "case $opTransaction: _ := load32(_+_); if _ == 0"},
+	{"_sqlite3CompleteInsertion", "_sqlite3VdbeAddOp4Int(_, $opIdxInsert, _, _, _, _); _ := load32"},
+	{"_fkScanChildren", "mem[_+24]; _ = _sqlite3VdbeAddOp3(_, $opFkCounter, _, _, 0); if"},
+	{"_sqlite3VdbeExec", "mem[_+1]; if _ != $p4Table { goto _ } ... mem[_+2]; if _&$p5Updates != 0 { goto _ }; _sqlite3VdbePreUpdateHook(_, _, 18"},
+	{"_sqlite3VdbeExec", "load32(v0+$stmtFrame); _ = _; store32(v0+$stmtFrame, $frame); store32($frame+4"},
+	{"_sqlite3VdbeExec", "load32(_+20); store32($frame+$frameTrigger, _); _ = $frame+"},
+	{"_sqlite3VdbeMemRealify", "store16(v0+$valueFlags, uint16(_&_|$isReal))"},
+
+	// Cursors, records and pages
+	{"_sqlite3VdbeExec", "load32($cursor+$cursorBtCursor) ... load32($cursor+$cursorSeekResult); _ = _ } else { _ = 0 }; _ := _sqlite3BtreeInsert"},
+	{"_sqlite3VdbeExec", "$hints := mem[_+$btCursorHints]; _ := _sqlite3BtreeIndexMoveto ... = $hints&$seeksEqual"},
+	{"_btreeCursor", "store32(v4+$btCursorRoot, v1) ... store32(v4+$btCursorBtree, v0)"},
+	{"_sqlite3BtreeIntegerKey", "load64(v0+$btCursorCell)"},
+	{"_btreeParseCellPtrIndex", "+1; store32(_+$cellPayload, _) ... store16(v2+$cellLocalSize"},
+	{"_sqlite3BtreeInsert", "load32(v1+$payloadData); _ = _; var _ int32; _ := load32(v1+$payloadDataSize)"},
+	{"_sqlite3BtreeInsert", "load64(v1+$payloadKeySize)"},
+	{"_sqlite3VdbeRecordCompareWithSkip", "mem[v2+$unpackedSawEqual] = byte(1); _ := int8(mem[v2+$unpackedBias])"},
+	{"_pager_write_changecounter", "load32(v0+$pageData); store32(_+96"},
+
+	// The sorter
+	{"_vdbeSorterSort", "load32(v0+$taskSorter); _ := _; _ = _; _ := load32(_+$sorterKeyInfo); _ := load16(_+$keyInfoColumns)" +
+		"... mem[_+$sorterTypes]; _ = _; if _&$allIntegers != 0 ... if _&$allText != 0"},
+	{"_vdbeSorterSort", "load32(v1+$listBuffer); _ = _; if _ != 0 ... load32(_+$recordNext)"},
+	{"_vdbeSorterFlushPMA", "load64(v0+$sorterListBytes); _vdbeSorterExtendFile ... _vdbeSorterSort(v0+_, v0+$sorterList)"},
+	{"_vdbeSorterMerge", ": _ = v2+$recordData"},
+	{"_vdbeSorterCompareInt", "load32(_+$keyInfoOrders); _ := mem[_]; _ := _; if _ != 0"},
+}
+
+// readLayout returns what the witnesses' names stand for. It must come before any edit.
+func readLayout(functions []function) (map[string]string, error) {
+	var errs []error
+	layout, code := map[string]string{}, map[string][]word{}
+	for _, w := range witnesses {
+		if i := slices.IndexFunc(functions, func(f function) bool { return f.name == w.function }); i >= 0 && code[w.function] == nil {
+			code[w.function] = words(functions[i].rest)
+		}
+		found, err := w.where.find(code[w.function], map[string]string{})
+		if err != nil {
+			errs = append(errs, fmt.Errorf("in %s: %w", w.function, err))
+		}
+		maps.Copy(layout, found.names)
+	}
+	return layout, errors.Join(errs...)
+}
+
+// updateLayout returns layout.go with this release's numbers. Each needs a witness, unless it is 0: the code shows
+// no offset for a structure's first field.
+func updateLayout(source string, layout map[string]string) ([]byte, error) {
+	file, err := parser.ParseFile(token.NewFileSet(), "layout.go", source, 0)
+	if err != nil {
+		return nil, err
+	}
+	var errs []error
+	var updated strings.Builder
+	copied := 0
+	for node := range ast.Preorder(file) {
+		spec, _ := node.(*ast.ValueSpec)
+		for i := 0; spec != nil && i < len(spec.Values); i++ {
+			literal, _ := spec.Values[i].(*ast.BasicLit)
+			switch name := spec.Names[i].Name; {
+			case literal == nil || literal.Value == "0":
+			case layout[name] == "":
+				errs = append(errs, fmt.Errorf("%s has no witness in gen/layout.go", name))
+			case number(layout[name]) != number(literal.Value):
+				updated.WriteString(source[copied:literal.Pos()-file.FileStart] + layout[name])
+				copied = int(literal.End() - file.FileStart)
+			}
+		}
+	}
+	if len(errs) > 0 {
+		return nil, errors.Join(errs...)
+	}
+	return format.Source([]byte(updated.String() + source[copied:]))
+}
