@@ -61,3 +61,8 @@ The term is 30 s so that it outlasts a failover, a read that hangs for 5 s and a
 - With the operator's own etcd there are no coordinators to draw pledges. A key in it would come back with a restored snapshot. So the warrant alone renews the term there, and `accept-loss` waits for it.
 - A coordinator that restarts during an outage of storage counts no more until storage is back. Two of three that do so stop the workers.
 - A worker that is lost along with most coordinators' directories, as two machines of three would be, costs the hour too.
+
+## Seen on the way
+
+One of 5,000 seeds of the simulation, 4374, kept a tenant unserved for over 10 s after one worker was cut off from storage. It has 40 tenants on three workers with logs of 8 KiB, and the tenant changed hands again and again.
+Nothing was lost. Release 0.3.0 does the same in that weather: 35 of 1,500 timings fail there, and 39 with these changes. Logs that are full are the likely cause, which we didn't confirm.
