@@ -82,9 +82,31 @@ func TestInitTakesABucketThatHoldsAClusterOnlyIfAsked(t *testing.T) {
 		t.Fatal(err)
 	}
 	term.Fails("already holds a cluster.*--adopt", "init --secret-file b --storage", bucket)
-	term.Prints(token, "init --adopt --secret-file b --storage", bucket)
+	term.Fails("holds no cluster", "init --adopt --secret-file b --storage", strings.Replace(bucket, "books", "boks", 1))
+	for range 2 {
+		term.Prints(token, "init --adopt --secret-file b --storage", bucket)
+	}
+	term.Prints("^paddock-admin-0-", "init --secret-file c --storage", strings.Replace(bucket, "books", "other", 1))
+	term.Fails("c.id has another", "init --adopt --secret-file c --storage", bucket)
+	if err := os.Remove(filepath.Join(term.Dir, "b")); err != nil {
+		t.Fatal(err)
+	}
+	term.Fails("put back the secret", "init --secret-file b --storage", bucket)
 	term.Fails("either --stores", "init --secret-file a")
 	term.Fails("holds no plan", "init --plan .")
+}
+
+func TestDevFoundsANewClusterOnceItsWorkersAndStoresAreEmpty(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{Dir: t.TempDir(), Workers: 1, Coordinators: 1}
+	s := startSite(t, config)
+	s.soon("the coordinator knows its cluster", func() bool {
+		_, err := os.Stat(filepath.Join(s.Node("coordinator-0").Dir, "cluster", "view"))
+		return err == nil
+	})
+	s.must(s.Stop())
+	s.must(process.Each(append(s.Role(api.RoleWorker), s.Role(api.RoleStore)...), (*devcluster.Node).Wipe))
+	startSite(t, config).send(s.AdminToken, "GET /v1/tenants", "").refused(api.Unauthorized)
 }
 
 // So it is after an upgrade from before `paddock init`.

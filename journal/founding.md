@@ -65,4 +65,18 @@ or with no cache the coordinators. It no longer waits 10 s for stopped workers t
 
 ## Left open
 
-A copy of the directory that is made between `fleet plan` and `init` has a permit too. Two clusters of release 0.1 that share a secret get the same id.
+A copy of the directory that is made between `fleet plan` and `init` has a permit too. It is used up when `init` meets the founded cluster from there, but before that it could found the id on empty storage.
+Nothing that is stored in a directory can tell it from its copy. Two clusters of release 0.1 that share a secret get the same id, unless the operator chooses one.
+
+## What an independent tester (a model) tried
+
+It found [three ways for `init` to mislead](bugs/init-misleads-after-a-slip.md), [an id that passed without its prefix](bugs/id-passes-without-its-prefix.md) and [a `paddock dev` that never started](bugs/dev-takes-id-from-coordinator.md). These held:
+
+- A killed cluster of 0.3.0 came up from the same command lines and by `paddock dev`, with its tokens, and then on an emptied directory of each role. So did one of 0.1 from its command lines.
+- With `PADDOCK_SECRET`, or a folder that the nodes can't write, the upgrade works, and only an emptied node needs to be given the id.
+- `init --adopt` on a bucket of 0.1, and a restore of a restore, which kept the tokens of both earlier clusters. Three racing runs of `init` printed one token.
+- On a bucket, a worker of 0.3.0 was paused through the upgrade and then woke. No tenant had two writers, and no commit was lost. It refused a tenant that an upgraded worker had written, whose settings have a later version, and couldn't take over an open one.
+  It did serve the others. A later format for the bucket's heads would stop that, but one worker that was upgraded by mistake could then shut out the whole old cluster.
+
+The tests that were deleted with the guesses tested only those. The rewritten ones are as strict, except that nothing is left of `Outvoted`, which the last case above covers by hand.
+`TestAStoreThatMissedAClaimDoesNotUndoIt` still waits until the store that missed the claim is asked first, so it has lost nothing.

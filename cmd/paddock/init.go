@@ -57,7 +57,7 @@ An id is founded only once, so it is safe to interrupt this command, or to run i
 	flags.StringSliceVar(&f.stores, "stores", nil, "the three stores of the first group, as NAME=HOST:PORT,...")
 	flags.StringVar(&f.bucket, "storage", "", "s3://BUCKET/PREFIX, in place of --stores")
 	flags.StringVar(&f.plan, "plan", "", "the `folder` of 'paddock fleet plan', in place of those three flags")
-	flags.BoolVar(&f.adopt, "adopt", false, "if the bucket holds a cluster already, write that cluster's id beside the secret")
+	flags.BoolVar(&f.adopt, "adopt", false, "found nothing, but write the id of the cluster that the bucket holds beside the secret")
 	flags.StringVar(&f.self.TLS.CA, "peer-ca", "", "your own authority's PEM certificate, if the stores use one")
 	flags.StringVar(&f.self.TLS.Cert, "peer-cert", "", "a PEM certificate from that authority, issued to "+founderName)
 	flags.StringVar(&f.self.TLS.Key, "peer-key", "", "the PEM key of that certificate")
@@ -96,6 +96,9 @@ func (f *founder) run(ctx context.Context) (err error) {
 		return err
 	}
 	_, missing := os.Stat(f.secretFile)
+	if id, err := f.files().ID(); err == nil && missing != nil { // a new secret would fit none of its nodes
+		return fmt.Errorf("put back the secret of the cluster %v, or to start a new cluster, delete %s: %w", id, f.files().IDFile(), missing)
+	}
 	if f.self.Secret, err = f.files().KeepSecret(ctx); err != nil {
 		return err
 	} else if missing != nil {
@@ -105,8 +108,7 @@ func (f *founder) run(ctx context.Context) (err error) {
 		return err
 	}
 	f.self.Cluster, err = f.files().ID()
-	fresh := errors.Is(err, fs.ErrNotExist)
-	if fresh {
+	if f.adopt || errors.Is(err, fs.ErrNotExist) {
 		f.self.Cluster, err = f.chooseID(ctx)
 	}
 	if err != nil {
@@ -117,7 +119,7 @@ func (f *founder) run(ctx context.Context) (err error) {
 		return err
 	case unfounded:
 		return f.found(ctx)
-	case fresh:
+	case f.adopt:
 		f.cmd.PrintErrf("The bucket holds the cluster %v. Give every node %s and %s. Its first admin token is:\n", f.self.Cluster, f.secretFile, f.files().IDFile())
 	default:
 		f.cmd.PrintErrf("The cluster %v is founded already, or its id was drawn elsewhere, so nothing was changed.\n"+
@@ -140,16 +142,20 @@ func (f *founder) chooseID(ctx context.Context) (id clusterid.ID, _ error) {
 	switch err = cmp.Or(identityErr, err); {
 	case err != nil:
 		return id, err
+	case found.ID() == 0 && !inUse && f.adopt:
+		return id, errors.New("the bucket holds no cluster at that prefix: correct --storage, or to found a new one, leave out --adopt")
 	case found.ID() == 0 && !inUse:
 		return f.files().Draw(ctx)
 	case !f.adopt:
 		return id, fmt.Errorf("%w: choose another bucket or prefix, or to run that cluster, add --adopt", storage.ErrInUse)
 	}
-	id = cmp.Or(found.Cluster, clusterid.OfFirstRelease(f.self.Secret))
-	if err := storage.Inherit(ctx, bucket, id); err != nil {
+	own := cmp.Or(found.Cluster, clusterid.OfFirstRelease(f.self.Secret))
+	if id, err = f.files().Adopt(ctx, own); err != nil {
 		return id, err
+	} else if id != own {
+		return id, fmt.Errorf("the bucket holds the cluster %v, but %s has another id: correct --storage, or delete that file", own, f.files().IDFile())
 	}
-	return f.files().Adopt(ctx, id)
+	return id, storage.Inherit(ctx, bucket, id)
 }
 
 func (f *founder) found(ctx context.Context) (err error) {

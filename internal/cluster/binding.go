@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 )
@@ -194,9 +193,11 @@ func (b *Binding) checkIdentity(ctx context.Context) (lease.Head, error) {
 	if err == nil {
 		found, err = storage.IdentityOf(state.Head)
 	}
-	if errors.Is(err, storage.ErrWrongStorage) || err == nil && found.ID() != b.id {
+	if errors.Is(err, storage.ErrWrongStorage) || err == nil && found.Cluster != b.node.config.Cluster {
 		why := fmt.Sprintf("%v: this worker belongs to the cluster %v", storage.ErrWrongStorage, b.node.config.Cluster)
-		if !b.labelled {
+		if found.ID() != 0 {
+			why += fmt.Sprintf(", and the storage to %v", found.Cluster)
+		} else if !b.labelled {
 			why += ". If that is new, it needs `paddock init` to finish"
 		}
 		err = &wrongStorage{why}
@@ -221,7 +222,7 @@ func (b *Binding) bind(ctx context.Context) error {
 }
 
 func (b *Binding) checkFirstContact(ctx context.Context) error {
-	if c := b.node.config; b.node.hadLog && c.Cluster == clusterid.OfFirstRelease(c.Secret) {
+	if b.node.hadLog && b.node.config.Cluster.Adopted {
 		if err := b.inherit(ctx); err != nil {
 			return err
 		}

@@ -129,6 +129,19 @@ func TestAWorkerRefusesAnotherClustersDirectory(t *testing.T) {
 	must(t, reach(t, dir, own, ""))
 }
 
+// The prefix decides what tokens are derived from.
+func TestAWorkerRefusesItsClustersIDWithoutThePrefix(t *testing.T) {
+	used, own := t.TempDir(), founded(t)
+	must(t, reach(t, used, own, ""))
+	for _, dir := range []string{used, t.TempDir()} {
+		c := config("a", dir)
+		c.Cluster.Adopted = true
+		if err := reachAs(t, c, own, ""); err == nil {
+			t.Errorf("it took %v for %v", c.Cluster, storagetest.Cluster)
+		}
+	}
+}
+
 func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
 	upgrade := func(name, dir string, s storage.Storage) error {
 		c := config(name, dir)
@@ -157,6 +170,10 @@ func TestALogOfTheFirstReleaseKeepsToItsStorage(t *testing.T) {
 			t.Errorf("on %s storage: %v, and its identity became %v", what, err, identityOf(t, s))
 		}
 	}
+	twin, chosen := config("a", t.TempDir()), enrolled("a") // of a cluster with the same secret, whose operator picks an id
+	twin.Cluster = clusterid.ID{Number: 7, Adopted: true}
+	must(t, os.CopyFS(twin.Dir, os.DirFS(dir)))
+	must(t, reachAs(t, twin, chosen, ""))
 	must(t, upgrade("a", dir, enrolled("a")))
 }
 

@@ -41,4 +41,4 @@ the error shows at the first scan, and the bug showed as rows that were missing.
 **Why the spelling stays.** The old bug was worse. It struck the plainest use, a `time.Time` both ways: an entry that a job books a moment after midnight fell into the day before.
 Raising `go.mod` to 1.27 would end both, but Paddock must build with Go 1.26 and no download.
 
-**Test.** `TestATimeIsNeverScannedAsOtherText` in `client`, with either Go. `TestSQLDriver` accepted the respelled text, and now requires an error.
+**Test.** `TestATimeIsNeverScannedAsOtherText` in `client`, with either Go. `TestSQLDriver` accepted the respelled text, and now requires an error. An independent tester (a model) judged that stricter than before.

@@ -104,7 +104,11 @@ func (f Files) Found(ctx context.Context, s storage.Storage) error {
 		if !held {
 			return err
 		}
-		if p.reservation == 0 {
+		there, err := storage.ReadIdentity(ctx, s)
+		if err != nil {
+			return err
+		}
+		if p.reservation == 0 && there.Cluster != p.id { // or else a copy of the permit has founded it, and this one must go too
 			if p.reservation, err = storage.Reserve(ctx, s); err != nil {
 				return err
 			}

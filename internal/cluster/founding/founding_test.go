@@ -105,6 +105,18 @@ func TestStorageThatIsTakenIsLeftAsItIs(t *testing.T) {
 	}
 }
 
+func TestACopyOfThePermitIsUsedUpOnceItMeetsItsCluster(t *testing.T) {
+	t.Parallel()
+	f, id := drawn(t)
+	copied, own, empty := Files(filepath.Join(t.TempDir(), "secret")), memory.New(), memory.New()
+	must(t, os.CopyFS(filepath.Dir(string(copied)), os.DirFS(filepath.Dir(string(f)))))
+	must(t, errors.Join(f.Found(t.Context(), own), own.Publish(t.Context(), "acme", storagetest.Head(1, 1))))
+	err := errors.Join(copied.Found(t.Context(), own), copied.Found(t.Context(), empty))
+	if err != nil || clusterOf(t, own) != id || clusterOf(t, empty).Number != 0 {
+		t.Errorf("got %v, and %v was founded as %v and %v", err, id, clusterOf(t, own), clusterOf(t, empty))
+	}
+}
+
 func TestOnlyAnIDThatWasDrawnHereIsFounded(t *testing.T) {
 	t.Parallel()
 	f, _ := drawn(t)

@@ -19,7 +19,8 @@ import (
 func (c *Cluster) keepID(ctx context.Context, secret []byte) (id clusterid.ID, _ error) {
 	files := founding.Files(c.layout.secretFile())
 	// With no worker's or store's data left, this is a new cluster. An id is founded only once.
-	if !slices.ContainsFunc(slices.Concat(c.Role("worker"), c.Role("store")), (*Node).hasData) {
+	keepers := slices.Concat(c.Role("worker"), c.Role("store"))
+	if !slices.ContainsFunc(keepers, (*Node).hasData) {
 		if err := os.RemoveAll(files.IDFile()); err != nil {
 			return id, err
 		}
@@ -27,7 +28,7 @@ func (c *Cluster) keepID(ctx context.Context, secret []byte) (id clusterid.ID, _
 	if id, err := files.ID(); !errors.Is(err, fs.ErrNotExist) {
 		return id, err
 	}
-	for _, n := range c.Nodes {
+	for _, n := range keepers {
 		if id, err := cluster.IDInDir(n.Dir, secret); err == nil {
 			return files.Adopt(ctx, id)
 		}
@@ -35,8 +36,10 @@ func (c *Cluster) keepID(ctx context.Context, secret []byte) (id clusterid.ID, _
 	if c.layout.Storage == "" {
 		return files.Draw(ctx)
 	}
-	if err := c.runInit(ctx, nil, "--adopt"); err != nil {
-		return id, err
+	if err := c.runInit(ctx, nil, "--adopt"); err != nil { // as on an empty bucket, the only kind that the next one takes
+		if failure := c.runInit(ctx, nil); failure != nil {
+			return id, errors.Join(err, failure)
+		}
 	}
 	return files.ID()
 }
