@@ -86,18 +86,24 @@ Patches now find their places by patterns that ignore names, and each must match
 The offsets are read off the code by the same kind of pattern, and the generator refuses a number in `layout.go` that has none. We checked them once against the C source, with `offsetof`.
 Run on 3.54.1, the patterns gave that release's offsets, and failed in just the two places where the code was really different.
 
-We had assumed that a newer release could only be better. One of our tests then failed on minus zero, so we read what SQLite's trunk had mended since. 3.55.0 has three regressions that would have hurt ledgers:
+We had assumed that a newer release could only be better. One of our tests then failed on minus zero, so we read what SQLite's trunk had mended since. 3.55.0 has four regressions that would have hurt ledgers:
 
 | In 3.55.0 | Our mend, in `core/mends.go` |
 |---|---|
 | `-0.0`, which JavaScript makes of `-amount`, stays a real in an `INTEGER` column, and a `STRICT` one refuses it | It becomes 0 in every numeric column, as before |
 | After `ANALYZE`, `min()` over an `IN` can be wrong | No seek-scans. Each value of the `IN` takes an ordinary search |
 | A window that begins after its row, with a `FILTER`, skips too many rows | The skipped rows are counted once |
+| An `OR` on a table to the left of a `RIGHT JOIN` gives rows too many | Such a table isn't searched by the sides of an `OR` |
 
 `max()` over a sorted CTE that is used twice was wrong in both releases. One user dropped the CTE's `ORDER BY` as useless, and the other relied on it. Turning that optimization off would have sorted every such
 subquery for nothing. Now only a CTE with several users keeps its order.
 
-So at each update, read the log of SQLite's trunk for regressions. It mends several rare wrong answers each week, and we don't follow those: only what an update would newly break.
+The log called only two of those regressions. The surer way was to build both releases from C, run the trunk's new tests on each, and look at what passes only on the older.
+That found the fourth, and these, which we left: `IN` with three or more values misses a number in a `FULL JOIN`'s `USING` column that is text on one side, a partial index on `json_quote(x)` can miss a row
+that was inserted from `json()`, and `CREATE TABLE AS` of a compound of casts to `REAL` declares its column `NUM`. The rest concerned damaged files or modules that we lack. 13 of the 76 files in Tcl didn't run to their end.
+
+Do the same at each update. The trunk also mends several old and rare wrong answers each week, which we get with the next release. Two that we saw: `count(DISTINCT x) FILTER (...)` can be too low
+after `ANALYZE`, and a trigger's bare `SELECT` ignores its `ORDER BY` even with a `LIMIT`.
 
 ## `LIMIT` on `UPDATE` and `DELETE`
 

@@ -33,6 +33,10 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 			`SELECT 1`, `SELECT ceil(pow(100, 1.5)), floor(log10(1e15)), pow(1.05, 12), exp(709.7) < 9e999, round(ln(5e-324)), sin(1e22), tan(1), acos(2)`,
 			"float:1000,float:15,float:1.79585632602213,1,float:-744,float:-0.8522008497671888,float:1.5574077246549023,NULL",
 		},
+		"an OR on the left of a RIGHT JOIN": {
+			`CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (7, 4), (8, 6)`,
+			`SELECT b.n FROM t a JOIN t b ON b.id = a.id RIGHT JOIN t c ON c.n = b.n WHERE unlikely(b.n = 9) OR unlikely(b.n IS NULL) ORDER BY b.n`, "",
+		},
 		"minus zero": {
 			`CREATE TABLE t(cents INTEGER, rate REAL) STRICT; INSERT INTO t VALUES (-0.0, -0.0), ('-0.00', '-0.00')`,
 			`SELECT DISTINCT quote(cents), quote(rate) FROM t`, "0,0.0",

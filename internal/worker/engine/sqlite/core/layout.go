@@ -91,6 +91,8 @@ const (
 	loopSource       = 16
 	firstSourceTable = 16
 	sourceSize       = 48
+	firstSourceJoin  = 20
+	leftOfRightJoin  = 1 << 6 // one of its flags: JT_LTORJ
 	firstSourceFlags = 22
 	isCTE            = 2 // one of those
 	firstSourceCTE   = 44

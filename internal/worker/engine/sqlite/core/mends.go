@@ -45,3 +45,12 @@ func (m *machine) skipWindowRow(stmt, opcode, counter, target, _ int32) int32 {
 	m.windowSkip = windowSkip{stmt, opcode, counter}
 	return m._sqlite3VdbeAddOp3(stmt, opcode, counter, target, 0)
 }
+
+// planOr lists the ways to search a table once for each side of an OR. On the left of a RIGHT JOIN there are none,
+// since SQLite would take the rows that such a search leaves out for rows with no match.
+func (m *machine) planOr(builder int32, prerequisites, unusable int64) int32 {
+	if m.memory[m.plannedSource(builder)+firstSourceJoin]&leftOfRightJoin != 0 {
+		return ok
+	}
+	return m._whereLoopAddOr(builder, prerequisites, unusable)
+}

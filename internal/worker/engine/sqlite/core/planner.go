@@ -68,9 +68,14 @@ func (m *machine) planTable(builder int32, prerequisites int64) int32 {
 }
 
 func (m *machine) plannedTable(builder int32) int32 {
+	return m.get32(m.plannedSource(builder) + firstSourceTable)
+}
+
+// plannedSource returns the query's list of sources, shifted so that the planned one is its first.
+func (m *machine) plannedSource(builder int32) int32 {
 	sources := m.get32(m.get32(builder+builderQuery) + querySources)
 	position := int32(m.memory[m.get32(builder+builderLoop)+loopSource])
-	return m.get32(sources + sourceSize*position + firstSourceTable)
+	return sources + sourceSize*position
 }
 
 // estimate gives a table the statistics of the current catalog's database, as sqlite3AnalysisLoad would.

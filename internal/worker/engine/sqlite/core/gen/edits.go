@@ -55,6 +55,7 @@ var hooks = map[string]string{
 	"_vdbeSorterSort":            "sortRecords",
 
 	"_sqlite3VdbeIntegerAffinity": "makeInteger",
+	"_whereLoopAddOr":             "planOr",
 	"_windowAggStep":              "stepWindow",
 }
 

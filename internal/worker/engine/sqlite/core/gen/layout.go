@@ -62,6 +62,7 @@ var witnesses = []witness{
 	// The planner's, and the compiler's
 	{"_whereLoopAddBtree", "load32(_+$querySources); _ := load32(v0+$builderLoop); _ = _; _ := mem[_+$loopSource]; _ = _+_*$sourceSize; _ = _+_; _ := load32(_+$firstSourceTable)"},
 	{"_sqlite3Select", "mem[$source+$firstSourceFlags]; if _&$isCTE != 0 { _ := load32($source+$firstSourceCTE); _ := mem[_+18]; if _ == 0 ... _selectOmitOrderBy"},
+	{"_whereLoopAddOr", "*48; _ := mem[_+$firstSourceJoin]; if _&16 != 0"},
 	{"_sqlite3GetVdbe", "load32(v0+$parseStmt); _ = _; if _ == 0"},
 	{"_fixExprCb", "store32(v1+$exprFlags, _|$fromSchema)"},
 	{"_sqlite3ResolveSelfReference", "store32(_+$context, v0); store32(_+_, _|$inDefinition)"},
