@@ -63,6 +63,9 @@ func run() error {
 		p.tests = slices.DeleteFunc(p.tests, func(test string) bool { return !chosen.MatchString(p.key(test)) })
 		shards = append(shards, split(p, known)...)
 	}
+	if len(shards) == 0 {
+		return fmt.Errorf("no test matches %q", *only)
+	}
 	fmt.Printf("built %d test programs in %.0f s, and split them into %d shards\n", len(programs), time.Since(start).Seconds(), len(shards))
 
 	results, err := runAll(ctx, shards)

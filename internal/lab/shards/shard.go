@@ -16,6 +16,9 @@ import (
 // shardSeconds is the most that a shard's tests take together, unless one alone takes longer.
 const shardSeconds = 100
 
+// shardLimit ends a shard that hangs, with the stacks of its goroutines.
+const shardLimit = 20 * time.Minute
+
 // A shard is some of a program's tests.
 type shard struct {
 	program
@@ -39,14 +42,17 @@ func split(p program, known durations) (shards []shard) {
 }
 
 func (s shard) run(ctx context.Context, cores pin.Cores) result {
+	ctx, cancel := context.WithTimeout(ctx, shardLimit+time.Minute) // for a process that outlives its test, and keeps the output open
+	defer cancel()
 	cmd := cores.Command(ctx, "go", "tool", "test2json", "-t", s.path,
-		"-test.v=test2json", "-test.paniconexit0", "-test.timeout=30m", "-test.run=^("+strings.Join(s.tests, "|")+")$")
+		"-test.v=test2json", "-test.paniconexit0", "-test.timeout="+shardLimit.String(), "-test.run=^("+strings.Join(s.tests, "|")+")$")
 	cmd.Args = append(cmd.Args, s.suite.args...)
 	var events bytes.Buffer
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = s.pkg, append(os.Environ(), s.env...), &events, &events
 	// Whatever a test leaves running would take the next shard's cores.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	cmd.WaitDelay = time.Second
 
 	start := time.Now()
 	err := cmd.Run()
