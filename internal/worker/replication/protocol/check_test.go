@@ -23,11 +23,16 @@ func onCopies(t *testing.T) (s *script, notes map[*scripted]Offset) {
 func TestTwoLogsThatAreUncheckedHoldUpATakeoverEvenWithConsent(t *testing.T) {
 	s, _ := onCopies(t)
 	c := s.workers["c"]
+	s.watch = func() {
+		for _, w := range s.workers {
+			if _, loss := errors.AsType[*Loss](w.refusal); w.tenure != nil || loss || w.endangered {
+				t.Fatalf("the takeover by %s gave %v, and a tenure: %v", w.name, w.refusal, w.tenure != nil)
+			}
+		}
+	}
+	s.take("c")
 	c.AcceptLoss(testTenant)
 	s.elapse(5*time.Second, s.workers["a"], s.workers["b"], c)
-	if _, loss := errors.AsType[*Loss](c.refusal); c.tenure != nil || loss || c.endangered {
-		t.Errorf("the takeover gave %v, and a tenure: %v", c.refusal, c.tenure != nil)
-	}
 }
 
 func TestOneUncheckedLogHoldsUpNothing(t *testing.T) {
