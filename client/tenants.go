@@ -15,9 +15,14 @@ import (
 
 func tenantPath(name string) string { return "/v1/tenants/" + url.PathEscape(name) }
 
-// PutTemplate stores an SQLite file that tenants can be created from. A template never changes.
+// PutTemplate stores an SQLite file or an SQL dump that tenants can be created from. A template never changes.
 func (c *Client) PutTemplate(ctx context.Context, name string, file io.Reader) (t api.Template, err error) {
-	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: "/v1/templates/" + url.PathEscape(name), Upload: file}, nil, &t)
+	return c.PutTemplateWith(ctx, name, api.Import{}, file)
+}
+
+// PutTemplateWith is like [Client.PutTemplate], and heeds the options FloatDigits and AllowMissing.
+func (c *Client) PutTemplateWith(ctx context.Context, name string, how api.Import, file io.Reader) (t api.Template, err error) {
+	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: "/v1/templates/" + url.PathEscape(name) + importQuery(how), Upload: file}, nil, &t)
 	return t, err
 }
 
@@ -52,6 +57,11 @@ func (c *Client) ImportMigratedTenant(ctx context.Context, name, has string, fil
 
 // ImportTenantWith is like [Client.ImportTenant], with all the options.
 func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Import, file io.Reader) (t api.Tenant, err error) {
+	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + importQuery(how), Upload: file}, nil, &t)
+	return t, err
+}
+
+func importQuery(how api.Import) string {
 	query := url.Values{"has": {how.Has}}
 	if how.Hold {
 		query.Set("hold", "true")
@@ -69,8 +79,7 @@ func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Impo
 		limits, _ := json.Marshal(how.Limits) // numbers and a boolean
 		query.Set("limits", string(limits))
 	}
-	err = c.call(ctx, &delivery.Request{Method: http.MethodPut, Path: tenantPath(name) + "?" + query.Encode(), Upload: file}, nil, &t)
-	return t, err
+	return "?" + query.Encode()
 }
 
 // ExportTenant streams a consistent SQLite file of the tenant, which keeps serving. Close it when done.

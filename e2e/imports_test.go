@@ -107,6 +107,7 @@ func TestFilesFromLibSQL(t *testing.T) {
 		s.importFile("altered-and-damaged", bytes.Replace(file, []byte("last"), []byte("lost"), 1)).refused(api.BadDatabase).has("missing from index")
 	})
 	s.run("what Paddock lacks is named", func(s site) {
+		const theirTokenizer = "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'ascii', 'theirs')"
 		for i, c := range []struct {
 			schema, says string
 			allowed      bool
@@ -118,6 +119,8 @@ func TestFilesFromLibSQL(t *testing.T) {
 			{"CREATE VIEW v AS SELECT * FROM vector_top_k('i', '[1]', 1)", "function vector_top_k, used by the view", true},
 			{"CREATE VIRTUAL TABLE t USING fts4(a)", "module fts4", true},
 			{"CREATE TABLE t(a); PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a COLLATE theirs)'", "collation theirs", true},
+			{"CREATE VIRTUAL TABLE t USING fts5(a, tokenize = ascii);" + theirTokenizer, "tokenizer theirs", true},
+			{"CREATE VIRTUAL TABLE t USING fts5(a, tokenize = ascii); INSERT INTO t VALUES ('x');" + theirTokenizer, "tokenizer theirs", false},
 			{"CREATE TABLE t(a CHECK (vector(a) NOT NULL))", "function vector, used by the table", false},
 			{"CREATE TABLE t(e F32_BLOB(3)); CREATE INDEX i ON t(libsql_vector_idx(e))", "function libsql_vector_idx, used by the index", false},
 			{"CREATE TABLE t(a) RANDOM ROWID", "RANDOM ROWID", false},
@@ -177,6 +180,14 @@ COMMIT;
 		cli.With(dump).Prints("^$", "shell twice")
 		s.sql(token, "SELECT count(*) FROM a").gives("1")
 	})
+	s.run("one with only some of an index's tables loads nothing", func(s site) {
+		const dump = `BEGIN TRANSACTION; CREATE VIRTUAL TABLE w USING fts5(a); CREATE TABLE "w_content"(id INTEGER PRIMARY KEY, c0);
+			INSERT INTO "w" VALUES ('tea'); INSERT INTO "w_content" VALUES (1, 'tea'); COMMIT;`
+		token := s.create("some", "")
+		cli.With(dump).Fails("no such table: w_config", "shell some")
+		cli.With(dump).Fails("no such table: w_config", "tenant import some-more -")
+		s.sql(token, "SELECT count(*) FROM sqlite_schema").gives("0")
+	})
 	s.run("an older Python's has its counters before their tables", func(s site) {
 		cli.With(`BEGIN TRANSACTION; DELETE FROM "sqlite_sequence"; INSERT INTO "sqlite_sequence" VALUES('task',8);
 			CREATE TABLE task(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO "task" VALUES(2); COMMIT;`).Prints("Created", "tenant import tasks -")
@@ -214,5 +225,16 @@ COMMIT;
 		s.sql(s.token("packed", ""), "SELECT count(*) FROM entry").gives("2")
 		s.admin("PUT /v1/templates/typed", `CREATE TABLE t(a CHECK (a <> "none")); INSERT INTO t VALUES ("some");`).is(http.StatusCreated)
 		s.sql(s.create("typed", `{"template": "typed"}`), "SELECT a FROM t").gives("some")
+	})
+	s.run("a template takes the options of an import", func(s site) {
+		cli := cli.With("CREATE TABLE t(a DEFAULT (theirs()));")
+		cli.Fails("--allow-missing", "template create lacking -")
+		cli.Prints("Stored", "template create lacking - --allow-missing --float-digits 15")
+		s.sql(s.create("lacking", `{"template": "lacking"}`), "SELECT (1 / 7.0) || ''").gives("0.142857142857143")
+	})
+	s.run("gzip doesn't hide that a piped file is in WAL mode", func(s site) {
+		file := s.admin("GET /v1/tenants/d1/export", "").is(http.StatusOK).body
+		file[18], file[19] = 2, 2
+		cli.With(gzipped(string(file))).Fails("WAL mode.*--float-digits 17", "tenant import logged -")
 	})
 }

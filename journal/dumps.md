@@ -39,3 +39,17 @@ The shadow's `CREATE TABLE` can't be the signal: `.schema` prints those with no 
 They have no transaction and no last line. But D1 writes `sqlite_sequence` after all other tables, and Wrangler's table of migrations has `AUTOINCREMENT`. So a dump with such a table
 that ends before `sqlite_sequence` was cut. One made with `--table` lacks it too, so a dump of a single table is let in, and the refusal says how to mark another as whole.
 A cut among the indexes and triggers at the end still can't be seen.
+
+## An independent test
+
+A tester (a model) compared about 50 dumps and scripts with what `sqlite3` makes of them, through the import and the shell. The mender was the weak part: see [its bug](bugs/dump-loses-table-named-like-a-shadow.md).
+
+These held: rollbacks of 30 MB inside a dump; `ATTACH`, `VACUUM INTO`, extensions and dot commands, which are refused; a cut upload and a killed worker, which create nothing;
+two resends at once, of which one wins; 300 MB of gzipped blanks; CRLF, BOM and UTF-16; and restoring 0.3.0's backups of ten odd tenants, with FTS4 and missing functions.
+
+The tests that had been changed for dumps are as strict as before, but for `FuzzReceive`, which had stopped comparing bytes 20 to 47 of the header. It compares them again.
+
+Two things stay as they are:
+
+- The shell could turn foreign keys off for any script on an empty tenant. But then a seed script with a wrong key would load where it now fails, so only known dumps get that.
+- A worker sees that a client has gone only when it reads. A statement that never ends, with more of the dump behind it, therefore runs for its 30 minutes. It takes turns with other work, and needs the right to create tenants.

@@ -45,3 +45,16 @@ Imitating that would take one routine for each old version and processor, and th
 
 The header names only the last writer. A libSQL file that a new `sqlite3` has vacuumed looks new, and a dump names no version. `--float-digits` is for those.
 We thought of guessing from text that looks like a float, and rejected it: `0.142857142857143` is a valid spelling in both.
+
+## An independent test
+
+Twelve tenants of one schema, with 15 and 17 digits, kept their spelling under load, through `VACUUM`, `PRAGMA default_cache_size`, sleeps, moves and restores. A file's own cache size of 2017 is no mark.
+
+Old versions also read some decimals otherwise. Of 30,000 literals of each kind, this many had been stored one bit away from what Paddock reads:
+
+| Writer | Two places | Six places | 17 digits |
+|---|---|---|---|
+| libSQL 3.45.1 | 0 | 7 | 2 |
+| `sqlite3` 3.40.1 | 0 | 3 | 1 |
+
+That too comes of `long double`, and isn't imitated. The floats in 3.40's dumps of these rows all came back exactly.

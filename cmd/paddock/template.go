@@ -17,18 +17,23 @@ func init() {
 }
 
 func (conn *connection) templateCreate() *cobra.Command {
-	return conn.command(&cobra.Command{
+	var how api.Import
+	cmd := conn.command(&cobra.Command{
 		Use:   "create NAME FILE",
-		Short: "Store an SQLite file as a template, which never changes",
+		Short: "Store an SQLite file or an SQL dump as a template, which never changes",
 		Example: `  paddock template create ledger ledger.db
   paddock tenant create acme --template ledger`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		t, err := upload(cmd, args[1], func(file io.Reader) (api.Template, error) { return c.PutTemplate(cmd.Context(), args[0], file) })
+		t, err := upload(cmd, args[1], func(file io.Reader) (api.Template, error) {
+			return c.PutTemplateWith(cmd.Context(), args[0], how, file)
+		})
 		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "Stored %[1]s, of %[2]s. Use it with `paddock tenant create NAME --template %[1]s`.", t.Name, bytesText(t.SizeBytes))
 	})
+	addImportFlags(cmd, &how)
+	return cmd
 }
 
 func (conn *connection) templateList() *cobra.Command {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -51,12 +50,9 @@ func checkDatabaseFile(file *os.File, content *bufio.Reader) (int64, error) {
 	if info.IsDir() {
 		return 0, fmt.Errorf("%s is a folder, not an SQLite file", file.Name())
 	}
-	var header sqlitefile.Header
 	path, err := filepath.EvalSymlinks(file.Name()) // for /dev/stdin too, if a file was redirected to it
 	if err != nil || !info.Mode().IsRegular() {
-		const modeAt, walMode = 18, 2
-		start, _ := content.Peek(len(header))
-		if copy(header[:], start); bytes.HasPrefix(start, []byte("SQLite format 3")) && header[modeAt] == walMode {
+		if header := sqlitefile.PeekHeader(content); header.InWAL() {
 			return 0, errors.New("this database is in WAL mode, and through a pipe it can't be seen whether its -wal file has more commits: " +
 				"name the file, or pipe a whole copy from `sqlite3 FILE \"VACUUM INTO 'copy.db'\"`" + header.CopyAdvice())
 		}
@@ -65,7 +61,7 @@ func checkDatabaseFile(file *os.File, content *bufio.Reader) (int64, error) {
 	path = strings.TrimSuffix(path, ".gz") // gzip leaves the others where they were
 	for _, suffix := range []string{"-wal", "-journal"} {
 		if beside, err := os.Stat(path + suffix); err == nil && beside.Size() > 0 {
-			_, _ = file.ReadAt(header[:], 0) // only for the advice
+			header := sqlitefile.PeekHeader(bufio.NewReader(io.NewSectionReader(file, 0, info.Size()))) // standard input keeps its place
 			return 0, fmt.Errorf("%[1]s may lack changes that are in %[1]s%[2]s: make a whole copy with `sqlite3 %[1]s \"VACUUM INTO 'copy.db'\"`, and use that%[3]s",
 				path, suffix, header.CopyAdvice())
 		}
@@ -93,9 +89,14 @@ The tenant appears only once all of it is loaded and checked.`,
 		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
 	})
 	addHasFlag(cmd, &how.Has)
+	addImportFlags(cmd, &how)
+	return cmd
+}
+
+// addImportFlags adds those that tenants and templates share.
+func addImportFlags(cmd *cobra.Command, how *api.Import) {
 	cmd.Flags().IntVar(&how.FloatDigits, "float-digits", 0, "turn floats into text with 15 digits, as libSQL does, or with 17 (default as the file's writer did, and 17 for a dump)")
 	cmd.Flags().BoolVar(&how.AllowMissing, "allow-missing", false, "take it even if its defaults, triggers, views or virtual tables need what Paddock lacks")
-	return cmd
 }
 
 func (conn *connection) tenantExport() *cobra.Command {

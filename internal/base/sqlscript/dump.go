@@ -92,6 +92,16 @@ func (w word) name() string {
 	return strings.ReplaceAll(string(w[1:len(w)-1]), quote+quote, quote)
 }
 
+// key returns the name in the form by which SQLite compares it, which folds only ASCII.
+func (w word) key() string {
+	return strings.Map(func(r rune) rune {
+		if r >= 'A' && r <= 'Z' {
+			return r - 'A' + 'a'
+		}
+		return r
+	}, w.name())
+}
+
 // after returns what follows the keywords, if the words start with them and go on.
 func after(all []word, keywords string) (rest []word, found bool) {
 	rest = all

@@ -15,12 +15,14 @@ type Mender struct {
 	// IntoEmpty says that the database has nothing but what the script creates, so that this may be replaced.
 	IntoEmpty bool
 
-	created  map[string]*virtualTable // by name, in lower case
+	created  map[string]*virtualTable // by [word.key]
 	declared string                   // by the last statement but its own rows: it has no shadow tables yet
+	needed   []string                 // the shadow tables without which those that were replaced would be broken
 }
 
 type virtualTable struct {
 	name, module, definition string
+	suffixes                 []string             // of the shadow tables that it has
 	shadows                  map[string]Statement // the dump's CREATE TABLEs, which wait for a row
 }
 
@@ -53,21 +55,26 @@ func (m *Mender) mend(s Statement) []Statement {
 	start, declared := words(s.Text, 9), m.declared
 	m.declared = ""
 	if rest, found := after(start, "insert into"); found {
-		if table := rest[0].name(); table != declared {
-			return m.insert(s, strings.ToLower(table))
+		if table := rest[0].name(); declared == "" || table != declared {
+			return m.insert(s, rest[0].key())
 		}
 		m.declared = declared
 		return nil
 	}
 	if rest, found := after(start, "create table"); found {
 		rest, _ = after(rest, "if not exists")
-		if table := strings.ToLower(rest[0].name()); m.ownerOf(table) != nil {
+		if table := rest[0].key(); m.ownerOf(table) != nil {
 			m.ownerOf(table).shadows[table] = s
 			return nil
 		}
 	}
-	if rest, found := after(start, "drop table if exists"); found && m.ownerOf(strings.ToLower(rest[0].name())) != nil {
+	if rest, found := after(start, "drop table if exists"); found && m.ownerOf(rest[0].key()) != nil {
 		return nil
+	}
+	if rest, found := after(start, "drop table"); found {
+		for _, w := range rest { // one of them is its name
+			delete(m.created, w.key())
+		}
 	}
 	if opening := createVirtual.FindString(s.Text); opening != "" && m.IntoEmpty {
 		m.create(strings.TrimSuffix(s.Text[len(opening):], ";"))
@@ -75,29 +82,50 @@ func (m *Mender) mend(s Statement) []Statement {
 	if s.Text == `DELETE FROM "sqlite_sequence";` && m.IntoEmpty { // older Pythons have it before the tables whose names sort later
 		return []Statement{{Line: s.Line, Text: "CREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq);"}, s}
 	}
-	if len(start) > 0 && (start[0].is("commit") || start[0].is("end") || start[0].is("alter")) {
-		*m = Mender{} // the dump is over
+	if len(start) > 0 && slices.ContainsFunc([]string{"commit", "end", "rollback", "alter"}, start[0].is) {
+		return append(m.end(s.Line), s)
 	}
 	return []Statement{s}
 }
 
+// end forgets the dump. It returns statements that change nothing, but fail if the dump had only some of a table's shadows.
+func (m *Mender) end(line int) (checks []Statement) {
+	for _, table := range m.needed {
+		checks = append(checks, Statement{Line: line, Text: fmt.Sprintf("INSERT INTO %s SELECT * FROM %[1]s WHERE 0;", quote(`"`, table))})
+	}
+	*m = Mender{}
+	return checks
+}
+
+func quote(mark, text string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
+
 // create notes a table, given what follows CREATE VIRTUAL TABLE.
 func (m *Mender) create(definition string) {
-	start := words(definition, 3)
+	start := words(definition, len(definition))
 	if len(start) < 3 || !start[1].is("using") {
 		return
 	}
 	if m.created == nil {
 		m.created = map[string]*virtualTable{}
 	}
-	name := start[0].name()
-	m.created[strings.ToLower(name)] = &virtualTable{name, strings.ToLower(start[2].name()), "CREATE VIRTUAL TABLE " + definition, map[string]Statement{}}
+	module := start[2].key()
+	options := map[string]string{}
+	for i := 3; i+2 < len(start); i++ {
+		if start[i+1] == "=" {
+			options[start[i].key()] = start[i+2].name()
+		}
+	}
+	_, elsewhere := options["content"]
+	suffixes := slices.DeleteFunc(slices.Clone(shadowSuffixes[module]), func(suffix string) bool {
+		return suffix == "content" && elsewhere && options["contentless_unindexed"] != "1" || suffix == "docsize" && options["columnsize"] == "0"
+	})
+	m.created[start[0].key()] = &virtualTable{start[0].name(), module, "CREATE VIRTUAL TABLE " + definition, suffixes, map[string]Statement{}}
 }
 
 // ownerOf returns the virtual table that has made a shadow table of this name, or nil.
 func (m *Mender) ownerOf(table string) *virtualTable {
 	cut := strings.LastIndexByte(table, '_')
-	if t := m.created[table[:max(cut, 0)]]; t != nil && slices.Contains(shadowSuffixes[t.module], table[cut+1:]) {
+	if t := m.created[table[:max(cut, 0)]]; t != nil && slices.Contains(t.suffixes, table[cut+1:]) {
 		return t
 	}
 	return nil
@@ -117,8 +145,10 @@ func (m *Mender) insert(s Statement, table string) []Statement {
 	if t == nil || t.shadows[table].Text == "" {
 		return []Statement{s}
 	}
-	delete(m.created, strings.ToLower(t.name))
-	quote := func(mark, text string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
+	delete(m.created, table[:strings.LastIndexByte(table, '_')])
+	for _, suffix := range t.suffixes {
+		m.needed = append(m.needed, t.name+"_"+suffix)
+	}
 	mended := []Statement{
 		{Line: s.Line, Text: `DROP TABLE IF EXISTS ` + quote(`"`, t.name) + ";"},
 		{Line: s.Line, Text: fmt.Sprintf("INSERT INTO sqlite_schema%s%s,%[2]s,0,%s);", declaration, quote(`'`, t.name), quote(`'`, t.definition))},

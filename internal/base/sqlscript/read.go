@@ -20,6 +20,9 @@ import (
 // maxStatement holds, in hexadecimal, a blob that fills a request.
 const maxStatement = 2 * api.MaxRequestBytes
 
+// maxHeld is how many statements may wait until the end of their line has been found sound.
+const maxHeld = 1024
+
 var (
 	// ErrUnended is for a dump whose last statement is [Statement.Unended].
 	ErrUnended = errors.New("the dump ends before this statement's semicolon, so none of it was loaded: was it cut short?")
@@ -75,7 +78,14 @@ func (r *reader) line(line string) error {
 	if !r.Unfinished() && strings.HasPrefix(line, failedDump) {
 		return fmt.Errorf("line %d: %w", r.lines+1, errFailedDump)
 	}
-	complete := r.Feed(strings.TrimSuffix(line, "\n"))
+	var complete []Statement
+	r.feed(strings.TrimSuffix(line, "\n"), func(one Statement) bool {
+		if complete = append(complete, one); len(complete) == maxHeld {
+			r.emit(complete...)
+			complete = complete[:0]
+		}
+		return !r.stopped
+	})
 	if r.text.Len() > maxStatement {
 		return fmt.Errorf("line %d %w", r.start, errTooLong)
 	}
@@ -85,15 +95,15 @@ func (r *reader) line(line string) error {
 	if err := r.ends.note(line, r.quoting()); err != nil {
 		return fmt.Errorf("line %d: %w", r.lines, err)
 	}
-	for _, one := range complete {
-		r.emit(one)
-	}
+	r.emit(complete...)
 	return nil
 }
 
-func (r *reader) emit(s Statement) {
-	r.dump.note(s.Text)
-	r.stopped = r.stopped || !r.yield(r.ends.apply(s), nil)
+func (r *reader) emit(statements ...Statement) {
+	for _, s := range statements {
+		r.dump.note(s.Text)
+		r.stopped = r.stopped || !r.yield(r.ends.apply(s), nil)
+	}
 }
 
 // A lineCutter is [bufio.ScanLines], but keeps each line's end, and searches a long line only once.

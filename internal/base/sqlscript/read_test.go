@@ -58,3 +58,35 @@ func TestMendingLeavesOtherScriptsAsTheyAre(t *testing.T) {
 		}
 	}
 }
+
+func TestMendingKeepsTablesThatOnlyLookLikeAVirtualTables(t *testing.T) {
+	const words = "CREATE VIRTUAL TABLE w USING fts5(a);"
+	for _, script := range []string{
+		words + `CREATE TABLE ""(n); INSERT INTO "" VALUES(1);`,
+		words + `DROP TABLE main.W; CREATE TABLE w_data(n);`,
+		words + `DROP TABLE IF EXISTS "w"; CREATE TABLE w_data(n);`,
+		"BEGIN;" + words + `ROLLBACK; CREATE TABLE w_data(n);`,
+		`CREATE VIRTUAL TABLE v USING fts5vocab(w, row); DROP TABLE v; CREATE TABLE v(n); INSERT INTO v VALUES(1);`,
+		`CREATE VIRTUAL TABLE w USING fts5(a, content = 'w_content'); CREATE TABLE w_content(a);`,
+		`CREATE VIRTUAL TABLE w USING fts5(a, columnsize=0); CREATE TABLE w_docsize(a);`,
+		`CREATE VIRTUAL TABLE É USING rtree(id, a, b); CREATE TABLE é_node(n);`,
+	} {
+		all, err := splitAll(script)
+		if mended := (&Mender{IntoEmpty: true}).Mend(all...); err != nil || !slices.Equal(mended, all) {
+			t.Errorf("%s became %v, %v", script, mended, err)
+		}
+	}
+}
+
+func TestALineOfManyStatementsTakesBoundedMemory(t *testing.T) {
+	line := strings.Repeat("a;", 1<<20)
+	allocations := testing.AllocsPerRun(1, func() {
+		Read(strings.NewReader(line))(func(Statement, error) bool { return false })
+	})
+	if allocations > 1<<14 {
+		t.Errorf("%v allocations came before the first statement", allocations)
+	}
+	if all, err := splitAll(line[:10_000]); len(all) != 5000 || err != nil {
+		t.Error(len(all), err)
+	}
+}

@@ -63,10 +63,20 @@ type Splitter struct {
 
 // Feed takes a line without its ending, and returns the statements that it completes.
 func (s *Splitter) Feed(line string) (complete []Statement) {
+	s.feed(line, func(one Statement) bool {
+		complete = append(complete, one)
+		return true
+	})
+	return complete
+}
+
+// feed is [Splitter.Feed], but passes on each statement at once, for as long as more are wanted.
+func (s *Splitter) feed(line string, yield func(Statement) bool) {
 	s.lines, s.toEnd = s.lines+1, ""
 	if !s.Unfinished() && strings.HasPrefix(line, ".") {
 		s.toEnd = line
-		return []Statement{{Text: strings.TrimSuffix(line, "\r"), Line: s.lines}}
+		yield(Statement{Text: strings.TrimSuffix(line, "\r"), Line: s.lines})
+		return
 	}
 	for rest := line + "\n"; rest != ""; {
 		n, isToken := s.scan(rest)
@@ -82,11 +92,10 @@ func (s *Splitter) Feed(line string) (complete []Statement) {
 			s.start = s.lines
 		}
 		s.text.WriteString(piece)
-		if s.place == between {
-			complete = append(complete, s.Take())
+		if s.place == between && !yield(s.Take()) {
+			return
 		}
 	}
-	return complete
 }
 
 // scan returns the length of the next piece of text, and whether it starts a token.

@@ -11,6 +11,8 @@ import (
 	"paddock/internal/base/hrana"
 )
 
+var noTokenizer = regexp.MustCompile(`no such tokenizer: (.+)$`)
+
 // lacks has, for each kind of thing that SQLite may lack, the error that names one, and how SQL that uses it goes.
 var lacks = []struct {
 	kind  string
@@ -20,12 +22,12 @@ var lacks = []struct {
 	{"function", regexp.MustCompile(`(?:(?:unknown|no such) function:|wrong number of arguments to function) (.+?)(?:\(\))?$`), `\W%s(\W|$)`},
 	{"collation", regexp.MustCompile(`no such collation sequence: (.+)$`), `\W%s(\W|$)`},
 	{"module", regexp.MustCompile(`no such module: (.+)$`), `\W%s(\W|$)`},
-	{"tokenizer", regexp.MustCompile(`no such tokenizer: (.+)$`), `\W%s\W`},
+	{"tokenizer", noTokenizer, `\W%s\W`},
 	// Any other table that is missing was dropped, and is as missing where the file comes from.
 	{"table-valued function", regexp.MustCompile(`no such table: (?:main\.)?(.+)$`), `(\bfrom\s+|\bjoin\s+|,\s*)%s\s*\(`},
 }
 
-// refuseMissing names what the file needs and Paddock lacks. With allowMissing, only its indexes and CHECKs count,
+// refuseMissing names what the file needs and Paddock lacks. With allowMissing, only its indexes, CHECKs and the tokenizers of stored text count,
 // without which it can't be examined.
 func (c *check) refuseMissing(allowMissing bool) error {
 	schema, err := c.query("SELECT type, name, sql, format('main.\"%%w\"', name), rootpage FROM main.sqlite_schema WHERE sql NOT NULL")
@@ -50,6 +52,16 @@ func (c *check) refuseMissing(allowMissing bool) error {
 	probe(compile + "PRAGMA integrity_check")
 	essential := len(needs) > 0
 	for _, object := range schema {
+		// FTS5 looks for its tokenizer only when it has text to split, and only a search names it.
+		if module, _, _ := virtualTableOf(fmt.Sprint(object[2])); module == "fts5" && object[4] == int64(0) {
+			const search = "SELECT 1 FROM %s('word') LIMIT 1"
+			if _, failure := c.query(search, object[3]); noTokenizer.MatchString(fmt.Sprint(failure)) {
+				_, unchecked := c.query("PRAGMA quick_check(%s)", quoteName(fmt.Sprint(object[1])))
+				if essential = essential || unchecked != nil; unchecked != nil || !allowMissing {
+					probe(search, object[3])
+				}
+			}
+		}
 		if name := object[3]; !allowMissing && (object[0] == "table" || object[0] == "view") && !strings.HasPrefix(fmt.Sprint(object[1]), "sqlite_") {
 			probe(compile+"SELECT DISTINCT * FROM %s", name)
 			probe(compile+"INSERT INTO %s DEFAULT VALUES", name)

@@ -118,8 +118,9 @@ func provisionError(err error) error {
 }
 
 // PutTemplate stores an SQLite file for new tenants to start from.
-func (t *Tenants) PutTemplate(ctx context.Context, name string, file io.Reader) (api.Template, error) {
-	head, err := t.Provisioner.PutTemplate(ctx, name, file, maxImport)
+func (t *Tenants) PutTemplate(ctx context.Context, name string, how api.Import, file io.Reader) (api.Template, error) {
+	how.MaxBytes = maxImport
+	head, err := t.Provisioner.PutTemplate(ctx, name, file, how)
 	if err != nil {
 		return api.Template{}, provisionError(err)
 	}

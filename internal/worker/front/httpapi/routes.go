@@ -121,7 +121,11 @@ func (s *Server) listDeleted(w *exchange, r *http.Request) error {
 }
 
 func (s *Server) putTemplate(w *exchange, r *http.Request) error {
-	template, err := s.Tenants.PutTemplate(r.Context(), subject(r), r.Body)
+	how, err := parseImport(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	template, err := s.Tenants.PutTemplate(r.Context(), subject(r), how, r.Body)
 	return w.reply(http.StatusCreated, template, err)
 }
 

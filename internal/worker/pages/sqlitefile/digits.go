@@ -2,6 +2,7 @@ package sqlitefile
 
 import (
 	"cmp"
+	"fmt"
 
 	"paddock/api"
 )
@@ -49,12 +50,12 @@ func (h *Header) writersDigits() int {
 	return cmp.Or(h.markedDigits(), h.versionDigits())
 }
 
-// CopyAdvice ends any advice to import a copy or a dump of the file, which wouldn't tell who wrote the original.
+// CopyAdvice ends any advice to import a copy or a dump of the file, which would tell of the SQLite that made the copy, be it older or newer.
 func (h *Header) CopyAdvice() string {
-	if startsWith(h[:], magic) && cmp.Or(h.markedDigits(), h.versionDigits()) == api.ShortFloats {
-		return " (import it with --float-digits 15, which this file's writer had)"
+	if !startsWith(h[:], magic) {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf(" (import it with --float-digits %d, which this file's writer had)", cmp.Or(h.markedDigits(), h.versionDigits()))
 }
 
 func (h *Header) markDigits(digits int) { h.setField(cacheSizeAt, uint32(int32(digitsBase-digits))) }

@@ -76,7 +76,7 @@ func (h *Header) check(n int) error {
 		return invalid("its pages end in checksums of SQLite's checksum extension; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -%s", h.CopyAdvice())
 	case h.field(encodingAt) > 1:
 		return invalid("its text is UTF-16; import a dump of it instead: sqlite3 FILE .dump | paddock tenant import NAME -%s", h.CopyAdvice())
-	case h[writeVersionAt] == 2 && h.field(schemaCookieAt) == 0:
+	case h.InWAL() && h.field(schemaCookieAt) == 0:
 		// So it is until its first checkpoint. After that, nothing in the file tells whether its log has more.
 		return invalid("it is in WAL mode and has no tables, so all that it holds is in the -wal file beside it; send a whole copy, "+
 			"from: sqlite3 FILE \"VACUUM INTO 'copy.db'\"%s", h.CopyAdvice())
@@ -94,6 +94,9 @@ func describe(start []byte) string {
 	}
 	return "it is no SQL text, and doesn't start with SQLite's header; if it is encrypted, decrypt it first"
 }
+
+// InWAL says whether the file is a database in WAL mode.
+func (h *Header) InWAL() bool { return startsWith(h[:], magic) && h[writeVersionAt] == 2 }
 
 // leaveWAL marks the file as using a rollback journal. Once its log has been checkpointed, that is
 // all that sets a file in WAL mode apart.

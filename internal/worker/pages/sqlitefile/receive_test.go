@@ -69,6 +69,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{sample(func(h *Header) { h[pageSizeAt] = 3 }), nil, ErrInvalid, "page size of 768"},
 		{sample(func(h *Header) { h.setField(encodingAt, 2) }), nil, ErrInvalid, "UTF-16"},
 		{sample(func(h *Header) { h.setField(encodingAt, 2); h.setField(cacheSizeAt, 0) }), nil, ErrInvalid, "--float-digits 15"},
+		{sample(func(h *Header) { h[writeVersionAt], h[readVersionAt], h[schemaCookieAt+3] = 2, 2, 0 }), nil, ErrInvalid, "--float-digits 17"},
 		{sample(func(h *Header) { h[reservedAt] = 8 }), nil, ErrInvalid, "checksum"},
 		{plain, errors.New("row 3 missing from index"), ErrInvalid, "row 3"},
 		{sample(func(h *Header) { h.setField(pageCountAt, 99) }), nil, ErrTooLarge, "8192"},
@@ -118,7 +119,8 @@ func FuzzReceive(f *testing.F) {
 		if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrTooLarge) {
 			t.Fatal(err)
 		}
-		if err == nil && (len(got)%512 != 0 || !bytes.HasPrefix(file[cacheSizeAt+4:], got[cacheSizeAt+4:])) {
+		if err == nil && (len(got)%512 != 0 || !bytes.Equal(file[reservedAt:cacheSizeAt], got[reservedAt:cacheSizeAt]) ||
+			!bytes.HasPrefix(file[cacheSizeAt+4:], got[cacheSizeAt+4:])) {
 			t.Errorf("%d bytes were received as %d others", len(file), len(got))
 		}
 	})

@@ -42,6 +42,15 @@ func Unpack(body io.Reader) (_ io.Reader, isDump bool, _ error) {
 	return content, len(start) > 0 && !isBinary || startsWith(start, "\xff\xfe", "\xfe\xff"), nil // or UTF-16
 }
 
+// PeekHeader returns the first bytes of an upload, without its gzip, and leaves them to be read. Those that it lacks are zeros.
+func PeekHeader(upload *bufio.Reader) (h Header) {
+	start, _ := upload.Peek(upload.Size()) // whoever reads the upload meets any fault again
+	if content, _, err := Unpack(bytes.NewReader(start)); err == nil {
+		_, _ = io.ReadFull(content, h[:])
+	}
+	return h
+}
+
 // brokenUpload explains an error of reading one, after so many bytes.
 func brokenUpload(err error, size int64) error {
 	_, isCorrupt := errors.AsType[flate.CorruptInputError](err)

@@ -158,8 +158,8 @@ func (p *Provisioner) Fork(ctx context.Context, name string, since lease.Number,
 }
 
 // PutTemplate stores an SQLite file as a template, for good, without the remains of its deleted rows.
-func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.Reader, maxBytes int64) (lease.Head, error) {
-	file, err := p.receive(ctx, TemplatePrefix+template, body, api.Import{MaxBytes: maxBytes})
+func (p *Provisioner) PutTemplate(ctx context.Context, template string, body io.Reader, how api.Import) (lease.Head, error) {
+	file, err := p.receive(ctx, TemplatePrefix+template, body, how)
 	if err != nil {
 		return lease.Head{}, err
 	}

@@ -101,8 +101,8 @@ func database(seed byte, pages int) []byte {
 
 func TestTenantsShareATemplateAndThenPart(t *testing.T) {
 	s, ctx, file := newSite(t), t.Context(), database(1, 2001)
-	s.must(s.PutTemplate(ctx, "ledger", bytes.NewReader(file), 1<<30))
-	if _, err := s.PutTemplate(ctx, "ledger", bytes.NewReader(file), 1<<30); !errors.Is(err, provision.ErrExists) {
+	s.must(s.PutTemplate(ctx, "ledger", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}))
+	if _, err := s.PutTemplate(ctx, "ledger", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}); !errors.Is(err, provision.ErrExists) {
 		t.Errorf("a second template of the name: %v", err)
 	}
 	if _, err := s.FromTemplate(ctx, "a", "other", nil); !errors.Is(err, provision.ErrNoTemplate) {
