@@ -22,6 +22,8 @@ const (
 	// HeaderPublicURL is the URL that the client has used, of its database or of the whole request. With it, an answer can
 	// give an open transaction a URL of its own, whatever stands between the client and the server.
 	HeaderPublicURL = "Paddock-Public-Url"
+	// NoPublicURL is its value from a sender that ignores base_url and keeps its batons, as the proxy does.
+	NoPublicURL = "none"
 )
 
 // Response headers.

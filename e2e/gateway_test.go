@@ -4,10 +4,12 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -46,14 +48,14 @@ func (s site) writeCertificates(dir string) {
 	}
 }
 
-// startNginx serves /paddock/ with TLS.
-func (s site) startNginx(dir, address, location string) {
+// startNginx serves a path with TLS.
+func (s site) startNginx(dir, address, path, location string) {
 	config := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 		http {
 			log_format paths $request_uri; access_log access.log paths;
 			client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
-			server { listen %s ssl; ssl_certificate tls.pem; ssl_certificate_key tls.pem; location /paddock/ { %s } }
-		}`, address, location)
+			server { listen %s ssl; ssl_certificate tls.pem; ssl_certificate_key tls.pem; location %s/ { %s } }
+		}`, address, path, location)
 	s.must(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config), 0o600))
 	nginx := exec.CommandContext(s.t.Context(), "nginx", "-p", dir, "-c", "nginx.conf", "-e", "stderr")
 	nginx.Stderr = s.t.Output()
@@ -85,18 +87,27 @@ func TestStockClientsBehindNginx(t *testing.T) {
 	const (
 		strips, keeps = "proxy_pass UPSTREAM/;", "proxy_pass UPSTREAM;"
 		http11        = "proxy_http_version 1.1;"
+		host          = http11 + "proxy_set_header Host $http_host;"
 		usual         = http11 + "proxy_set_header Host $host; proxy_set_header X-Forwarded-Proto $scheme;"
+		prefix        = "proxy_set_header X-Forwarded-Prefix /paddock;"
 		tells         = http11 + "proxy_set_header " + api.HeaderPublicURL + " https://$http_host$request_uri;"
 	)
 	type gateway struct {
-		name, location string
-		named          bool // transactions have URLs
+		name, path, location string
+		named                bool // transactions have URLs, and else the client that needs them is refused
 	}
 	for withFlag, gateways := range map[bool][]gateway{
-		true: {{"strips the prefix and the host", strips + http11, true}, {"keeps the prefix", keeps + usual, true}},
+		true: {{"strips the prefix and the host", "/paddock", strips + http11, true}, {"keeps the prefix", "/paddock", keeps + usual, true}},
 		false: {
-			{"tells the URL", strips + tells, true}, {"with its defaults", strips, false},
-			{"with HTTP 1.1", strips + http11 + `proxy_set_header Connection "";`, false}, {"with the usual headers", strips + usual, false},
+			{"tells the URL", "/paddock", strips + tells, true},
+			{"keeps the host", "", keeps + host, true},
+			{"keeps the prefix and names the port", "/paddock", keeps + usual + "proxy_set_header X-Forwarded-Port $server_port;", true},
+			{"names the host and the prefix", "/paddock", strips + http11 + prefix + "proxy_set_header X-Forwarded-Host $http_host;", true},
+			{"sends Forwarded", "", keeps + http11 + `proxy_set_header Forwarded 'proto=https;host="$http_host"';`, true},
+			{"with its defaults", "/paddock", strips, false},
+			{"with HTTP 1.1", "/paddock", strips + http11 + `proxy_set_header Connection "";`, false},
+			{"passes on keep-alive", "/paddock", strips + http11 + `proxy_set_header Connection $http_connection;`, false},
+			{"drops the port", "/paddock", strips + usual, false},
 		},
 	} {
 		t.Run(fmt.Sprint("flag=", withFlag), func(t *testing.T) {
@@ -111,10 +122,10 @@ func TestStockClientsBehindNginx(t *testing.T) {
 			defer spare.Close()
 			spare.Kill()
 			address := strings.TrimPrefix(spare.URL, "http://")
-			public := "https://" + strings.Replace(address, "127.0.0.1", "localhost", 1) + "/paddock"
+			public := "https://" + strings.Replace(address, "127.0.0.1", "localhost", 1)
 			var flags []string
 			if withFlag {
-				flags = []string{"--public-url", public}
+				flags = []string{"--public-url", public + "/paddock"}
 			}
 			s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: flags})
 			proxy := s.startProxy()
@@ -128,8 +139,8 @@ func TestStockClientsBehindNginx(t *testing.T) {
 					s.run(server+" "+g.name, func(s site) {
 						dir := s.t.TempDir()
 						s.writeCertificates(dir)
-						s.startNginx(dir, address, strings.ReplaceAll(g.location, "UPSTREAM", upstream))
-						rig.site, rig.front = s, public
+						s.startNginx(dir, address, g.path, strings.ReplaceAll(g.location, "UPSTREAM", upstream))
+						rig.site, rig.front = s, public+g.path
 						rig.behindGateway(dir, g.named)
 					})
 				}
@@ -156,16 +167,59 @@ func TestATransactionsURLKeepsAServersOwnTLS(t *testing.T) {
 	rig.runJavaScript([]string{"NODE_EXTRA_CA_CERTS=" + filepath.Join(dir, "ca.pem")}, "dist/test/dropped.test.js")
 }
 
+// A container's published port, a Kubernetes service and a tunnel that ends TLS pass a connection's bytes on unchanged.
+func TestATransactionGetsAURLThroughAPortThatIsPassedOn(t *testing.T) {
+	t.Parallel()
+	s, dir := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
+	s.writeCertificates(dir)
+	file := filepath.Join(dir, "tls.pem")
+	cert, err := tls.LoadX509KeyPair(file, file)
+	s.must(err)
+	rig := &clientRig{site: s}
+	for _, scheme := range []string{"http", "https"} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		s.must(err)
+		t.Cleanup(func() { l.Close() })
+		if scheme == "https" {
+			l = tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12})
+		}
+		go passOn(l, strings.TrimPrefix(s.Node("worker-0").URL, "http://"))
+		rig.front = scheme + "://" + strings.Replace(l.Addr().String(), "127.0.0.1", "localhost", 1)
+		rig.runJavaScript([]string{"NODE_EXTRA_CA_CERTS=" + filepath.Join(dir, "ca.pem")}, "dist/test/dropped.test.js")
+	}
+}
+
+func passOn(l net.Listener, to string) {
+	for {
+		client, err := l.Accept()
+		if err != nil {
+			return
+		}
+		server, err := net.Dial("tcp", to)
+		if err != nil {
+			client.Close()
+			continue
+		}
+		for from, to := range map[net.Conn]net.Conn{client: server, server: client} {
+			go func() {
+				_, _ = io.Copy(to, from) // either side may hang up
+				to.Close()
+			}()
+		}
+	}
+}
+
 // Nothing of a baton but its transaction's name may be in the gateway's log.
-var loggedPath = regexp.MustCompile(`^/paddock/db(/books-\d+)?(/tx/[0-9a-z]{1,13})?/+v[23]/(pipeline|cursor)$`)
+var loggedPath = regexp.MustCompile(`^(/paddock)?/db(/books-\d+)?(/tx/[0-9a-z]{1,13})?/+v[23]/(pipeline|cursor)$`)
 
 func (r *clientRig) behindGateway(dir string, named bool) {
-	tests := []string{"dist/test/stay.test.js"}
-	if named {
-		tests = append(tests, "dist/test/dropped.test.js")
-	}
 	ca := filepath.Join(dir, "ca.pem")
-	r.runJavaScript([]string{"NODE_EXTRA_CA_CERTS=" + ca, "SSL_CERT_FILE=" + ca}, tests...)
+	env := []string{"NODE_EXTRA_CA_CERTS=" + ca, "SSL_CERT_FILE=" + ca}
+	if named {
+		r.runJavaScript(env, "dist/test/stay.test.js", "dist/test/dropped.test.js")
+	} else {
+		r.runJavaScript(append(env, "PADDOCK_URL_UNKNOWN=1"), "dist/test/stay.test.js")
+	}
 	log, err := os.ReadFile(filepath.Join(dir, "access.log"))
 	r.must(err)
 	for path := range strings.FieldsSeq(string(log)) {
@@ -173,8 +227,8 @@ func (r *clientRig) behindGateway(dir string, named bool) {
 			r.t.Errorf("the gateway has logged %s", path)
 		}
 	}
-	if got := strings.Contains(string(log), "/tx/"); got != named {
-		r.t.Errorf("that transactions have URLs is %v, want %v", got, named)
+	if !strings.Contains(string(log), "/tx/") {
+		r.t.Error("no transaction has had a URL")
 	}
 }
 

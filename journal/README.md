@@ -44,7 +44,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The transport](transport.md) | Frames of our own over TLS, in batches |
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |
 | [Refusals](refusals.md) | Inside a transaction every refusal comes in a 200, by a mark on the baton |
-| [A URL for each transaction](transaction-urls.md) | `base_url` names it where the client's URL is known, and only the writer says that it was rolled back |
+| [A URL for each transaction](transaction-urls.md) | `base_url` names it, or else the client that needs that is refused. Only the writer says that it was rolled back |
 | [Admission](admission.md) | Cores, memory and disk are shared by tenant |
 | [Overload](overload.md) | Work in flight follows the delay that commits see, and clients refuse the excess themselves |
 | [Large requests](large-requests.md) | Their neighbours waited for the collector, which waited for large copies |
@@ -63,7 +63,6 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [ORMs' transactions](transactions.md) | A snapshot is proved once, and concurrent transactions catch up at their commit |
 | [Floats as text](float-digits.md) | Each database keeps its writer's 15 or 17 digits, in a field of its header that every copy carries |
 | [Importing dumps](dumps.md) | The worker loads one into a file, which is then imported as any other |
-| [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as text |
 | [Ordinary SQL](ordinary-sql.md) | `ALTER COLUMN` rebuilds the table, and infinity is sent as `1e999` |
 | [What a closed stream takes with it](closing-streams.md) | A request fails if its own close would undo its work, and one state machine reads every transaction |
 | [Large transactions](large-transactions.md) | They are uploaded as an image, which their record names |

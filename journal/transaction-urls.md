@@ -26,10 +26,27 @@ transaction needs an absolute URL too. Version 2 gets none, since its clients do
 | Let the client prove a guess, by a redirect | A wrong guess fails the request, and has already sent its body there |
 | Let the worker try the guess | It would call any address that a `Host` names, and see it otherwise than the client does |
 | Refuse version 3's transactions where the URL is unknown | Never wrong, but it stops every working application behind a load balancer at the upgrade, those on `libsql` too |
-| Name a URL only when told, or when the connection is plainly direct: **chosen** | Nothing breaks. Behind a gateway the protection takes a flag or a header, and the server warns until it has one |
+| Name a URL only when told, or when the connection is plainly direct: built first | Nothing broke. But behind any gateway, published port or service, half a transaction still committed until somebody read a warning and set a flag |
+| Tell the one client by its framing, work its URL out from the request, and refuse its `BEGIN` where that shows none: **chosen** | No transaction of that client is left without a URL. Other clients get no URL that isn't sure, and no refusal |
 
-The last is a real limit, and the guarantees list it. The test for "direct" rests on `Connection: keep-alive`, which is meant for one hop. nginx sends `close` or nothing.
-A gateway that forwards it, names our own address as the host and adds no header of its own can't be told from a client. The manual asks such a gateway for one header.
+An independent tester (a model) built the last. Two things that the first design had missed made it possible:
+
+- **The body tells the clients apart.** All of that client's requests end with the same probe of `autocommit`. So do those of `libsql`, but they begin otherwise (`"condition":null`).
+  The objections above all assumed that every client of version 3 would bear a wrong guess or a refusal.
+- **Node.js shows its scheme.** It sends `Accept-Encoding: br, gzip, deflate` over https, and `gzip, deflate` over http. That tells a tunnel that ends TLS from a published port,
+  though neither adds a header. It also shows up a gateway that ends TLS, passes on `Connection: keep-alive` and names our own address, whose clients were sent to that address over http.
+  Without this sign or a gateway's word, only the server's own or a loopback address is taken for http.
+
+A gateway's `Host` is not believed if it has our own address or port, or has neither a dot nor a port, as nginx's name for an upstream does.
+Paths are now taken with any prefix before `/db/`, which needs no flag and less code than the flag's prefix did.
+
+**What can't be covered.** A gateway that keeps the host and silently strips a prefix or a port sends the same bytes as one whose clients use neither. Both must get the same answer: a URL, or a refusal.
+A refusal would stop the commonest set-up of all, so both get the URL. Where it is wrong, the transaction's next request fails, and nothing commits. The price is that this request, with its token, goes to another
+path or port of the same host, by the same scheme. A relative redirect can't find the prefix, since the gateway strips it again and Node.js sends no `Referer`.
+Likewise, a gateway without TLS that passes on `keep-alive`, names our own address and adds no header is taken for a client, and its clients are sent past it.
+
+Only a request that *means* to leave a transaction open is refused. A script that fails between its `BEGIN` and its `COMMIT` leaves one open too, with no URL.
+Refusing those would stop every migration, and the application has had an error for the whole script. The guarantees list it.
 
 The header takes the whole request's URL because every gateway has that at hand, whatever it rewrites. `retryingFetch` needs it too. It sends requests straight to the writer,
 which would otherwise have moved the application to the writer's address for good.

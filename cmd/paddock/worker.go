@@ -66,7 +66,7 @@ On SIGTERM it hands its tenants over before it stops.`,
 	return cmd
 }
 
-const publicURLUsage = "the URL of the load balancer or gateway that clients use, up to /db/TENANT/"
+const publicURLUsage = "the URL of the load balancer or gateway that clients use, up to /db/TENANT/; needed if that hides the host, the port or a prefix of the path"
 
 var workerURL = regexp.MustCompile(`^https?://[^,\s]+$`)
 

@@ -49,7 +49,7 @@ func (c *Config) check() error {
 }
 
 func (c *Config) site() (httpconn.Site, error) {
-	return httpconn.NewSite(c.Node.URL, c.PublicURL, c.Node.Logger)
+	return httpconn.NewSite(c.Node.URL, c.PublicURL)
 }
 
 func (c *Config) clientTLS() (*tls.Config, error) {

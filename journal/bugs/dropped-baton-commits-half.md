@@ -20,7 +20,7 @@ The server gets the same bytes in both, and must commit in the second. So it com
 So even a name for the client wouldn't do: the application that has noticed the error and the one that hasn't send the same bytes through the same client.
 
 **That was wrong about `base_url`.** Refusing a client's next write until `ROLLBACK` is PostgreSQL's rule, and a refusal loses nothing. [Each transaction now has a URL](../transaction-urls.md).
-The other objection stands in part: behind a gateway the server must be told its clients' URL, and the guarantees list that as a limit.
+The other objection was wrong too. The server can usually work that client's URL out, and otherwise refuses its `BEGIN`.
 `clients/js/test/dropped.test.ts` shows the fix with the real client, at a worker, through the proxy and behind nginx.
 
 **The `libsql` half is fixed.** That package doesn't close its stream as a correct client does: it sends a statement and the close together, with the transaction left open.

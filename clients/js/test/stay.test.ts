@@ -11,8 +11,18 @@ const sum = "SELECT sum(a) AS sum FROM t";
 test("@tursodatabase/serverless", async (t) => {
   const tenant = await newTenant();
   const sent = t.mock.method(globalThis, "fetch");
-  const db = connect(tenant);
+  let db = connect(tenant);
   await db.exec("CREATE TABLE t(a)");
+  if (process.env.PADDOCK_URL_UNKNOWN) {
+    // It may begin no transaction that it could forget, until it says which URL it uses. All else works.
+    for (const begin of [() => db.exec("BEGIN; INSERT INTO t VALUES (7)"), () => db.run("BEGIN IMMEDIATE"), () => db.batch(["SAVEPOINT a"])]) {
+      await assert.rejects(begin(), { code: "BAD_REQUEST", message: /--public-url/ });
+      assert.equal(db.inTransaction, false);
+    }
+    await db.batch(["INSERT INTO t VALUES (-1)"], "immediate");
+    await db.exec("BEGIN; INSERT INTO t VALUES (1); COMMIT");
+    db = connect({ ...tenant, requestHeaders: { "Paddock-Public-Url": tenant.url } });
+  }
   for (const end of ["COMMIT", "ROLLBACK", "COMMIT"]) {
     await db.exec("BEGIN");
     await db.run("INSERT INTO t VALUES (1)");

@@ -22,8 +22,8 @@ func asksForWebSocket(x *fasthttp.RequestCtx) bool {
 
 // allowOrigin lets a page of any origin call the SQL paths, and reports whether that has answered the
 // request. It gives a page nothing without a token, since no browser adds one by itself.
-func (s *Site) allowOrigin(x *fasthttp.RequestCtx) (answered bool) {
-	if len(x.Request.Header.Peek("Origin")) == 0 || s.parsePath(x.Path()).Endpoint == NotHrana {
+func allowOrigin(x *fasthttp.RequestCtx) (answered bool) {
+	if len(x.Request.Header.Peek("Origin")) == 0 || parsePath(x.Path()).Endpoint == NotHrana {
 		return false
 	}
 	h := &x.Response.Header

@@ -3,12 +3,9 @@ package httpconn
 import (
 	"bytes"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/valyala/fasthttp"
 
@@ -16,9 +13,9 @@ import (
 	"paddock/internal/base/hrana"
 )
 
-// A transaction's URL must be absolute, since no stock client resolves a relative base_url. A wrong one would break the
-// client, and could send its token elsewhere or in the clear. So a server gives one only if it has been told its
-// client's URL, or can see that no gateway stands between them: see journal/transaction-urls.md.
+// A transaction's URL must be absolute, since the client that needs one resolves no other. A wrong one breaks a client, so
+// only that client is given a URL that the server has had to work out. If there is none, it may begin no transaction.
+// See journal/transaction-urls.md.
 
 // maxURLBytes leaves room in [hrana.EndBytes] for a tenant's and a transaction's name.
 const maxURLBytes = hrana.EndBytes / 4
@@ -27,16 +24,11 @@ const maxURLBytes = hrana.EndBytes / 4
 type Site struct {
 	own    string // with no gateway between
 	public string // through one, with no last slash
-	prefix string // the path of that
-	warn   func() // that a transaction has gone without a URL
 }
 
 // NewSite takes the server's own URL and its gateway's. Either may be empty.
-func NewSite(own, public string, logger *slog.Logger) (Site, error) {
-	s := Site{own: strings.TrimRight(own, "/"), warn: sync.OnceFunc(func() {
-		logger.Warn("a client began a transaction at a URL that this server doesn't know: give it --public-url, " +
-			"or @tursodatabase/serverless may commit the rest of a transaction that it has lost")
-	})}
+func NewSite(own, public string) (Site, error) {
+	s := Site{own: strings.TrimRight(own, "/")}
 	if public == "" {
 		return s, nil
 	}
@@ -44,7 +36,7 @@ func NewSite(own, public string, logger *slog.Logger) (Site, error) {
 	if !ok || u.RawQuery != "" {
 		return s, fmt.Errorf("--public-url is %.200q: give what precedes /db/TENANT/ in your clients' URLs, like https://db.example.com", public)
 	}
-	s.prefix, s.public = strings.TrimRight(u.Path, "/"), origin(u)+strings.TrimRight(u.EscapedPath(), "/")
+	s.public = origin(u) + strings.TrimRight(u.EscapedPath(), "/")
 	return s, nil
 }
 
@@ -54,6 +46,19 @@ func parseURL(text string) (*url.URL, bool) {
 }
 
 func origin(u *url.URL) string { return u.Scheme + "://" + u.Host }
+
+const unknownURL = "@tursodatabase/serverless would commit the rest of a transaction after a timeout, unless the server knows the URL that " +
+	"it uses, and this server can't tell. Start the server with --public-url, or send your database's URL in the header " + api.HeaderPublicURL
+
+// Vet notes whether a request is from the client that forgets its transactions. It returns the answer to send in place
+// of running the request, if that would begin a transaction that can have no URL.
+func (s *Site) Vet(x *fasthttp.RequestCtx, t *Target, body []byte) []byte {
+	t.forgetful = t.Endpoint != PipelineV2 && hrana.Forgetful(body) && string(x.Request.Header.Peek(api.HeaderPublicURL)) != api.NoPublicURL
+	if !t.forgetful || s.databaseURL(x, *t) != "" {
+		return nil
+	}
+	return hrana.RefuseBeginning(body, t.Endpoint == Cursor, string(api.BadRequest), unknownURL)
+}
 
 // Rebase gives a pipeline's answer, or its end, or the beginning of a cursor's, the base_url that the request's client needs.
 // The result is head, body and tail. Only body is a part of answer.
@@ -79,9 +84,6 @@ func (s *Site) baseURL(x *fasthttp.RequestCtx, t Target, transaction []byte) str
 		return ""
 	}
 	database := s.databaseURL(x, t)
-	if database == "" && s.warn != nil && len(x.Request.Header.Peek(api.HeaderStamp)) == 0 { // our own clients send one
-		s.warn()
-	}
 	if database == "" || len(transaction) == 0 {
 		return database
 	}
@@ -94,24 +96,31 @@ func (s *Site) databaseURL(x *fasthttp.RequestCtx, t Target) string {
 	if len(t.Tenant) > 0 {
 		path = tenantPath + url.PathEscape(string(t.Tenant))
 	}
-	h := &x.Request.Header
-	// One gateway may stand behind another, which has ended TLS.
-	secure := bytes.Contains(bytes.ToLower(h.Peek("X-Forwarded-Proto")), []byte("https"))
 	var database string
-	if told := h.Peek(api.HeaderPublicURL); len(told) > 0 {
+	seen := s.look(x)
+	switch told := x.Request.Header.Peek(api.HeaderPublicURL); {
+	case len(told) > 0:
 		database = toldURL(string(told), t)
-	} else if own := s.directOrigin(x); own != "" {
-		database = own + path
-	} else if s.public != "" {
-		database, secure = s.public+path, secure || overTLS(x)
+	case s.public != "" && !seen.direct:
+		database = s.public + path
+	case seen.origin != "" && (seen.direct || t.forgetful || len(t.Transaction) > 0):
+		database = seen.origin + escapePath(joinPrefixes(seen.stripped, string(t.prefix))) + path
 	}
-	if secure && !strings.HasPrefix(database, "https://") || len(database) > 2*maxURLBytes-len(transactionPath)-32 {
+	if seen.secure && !strings.HasPrefix(database, "https://") || len(database) > 2*maxURLBytes-len(transactionPath)-32 {
 		return ""
 	}
 	return database
 }
 
-func overTLS(x *fasthttp.RequestCtx) bool { return connOf(x).from.tls != nil }
+// joinPrefixes returns the path before /db/, from what a gateway says that it has stripped and what it has left in. Some name a prefix that they keep.
+func joinPrefixes(stripped, kept string) string {
+	if stripped == kept {
+		return kept
+	}
+	return stripped + kept
+}
+
+func escapePath(path string) string { return (&url.URL{Path: path}).EscapedPath() }
 
 // toldURL returns a database's URL, from that or from the URL of a request to it.
 func toldURL(text string, t Target) string {
@@ -121,29 +130,4 @@ func toldURL(text string, t Target) string {
 	}
 	path := strings.TrimRight(strings.TrimSuffix(u.EscapedPath(), suffixes[t.Endpoint]), "/")
 	return origin(u) + strings.TrimSuffix(path, transactionPath+string(t.Transaction))
-}
-
-var gatewayHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Forwarded-Prefix", "X-Real-Ip"}
-
-// directOrigin returns the origin that the client has connected to, if nothing stands between, and else "".
-func (s *Site) directOrigin(x *fasthttp.RequestCtx) string {
-	h := &x.Request.Header
-	// Browsers and Node.js ask to keep the connection. A gateway doesn't pass that on, even one that names us as the host and adds no header.
-	if !h.IsHTTP11() || !bytes.EqualFold(h.Peek("Connection"), []byte("keep-alive")) ||
-		slices.ContainsFunc(gatewayHeaders, func(name string) bool { return len(h.Peek(name)) > 0 }) {
-		return ""
-	}
-	host := string(h.Host())
-	if overTLS(x) {
-		if u, ok := parseURL("https://" + host); ok && u.Host == host {
-			return origin(u)
-		}
-		return ""
-	}
-	// Any other name may be that of a tunnel, which has ended TLS and passes the rest on unchanged.
-	local, _ := x.LocalAddr().(*net.TCPAddr)
-	if "http://"+host == s.own || local != nil && (host == local.String() || local.IP.IsLoopback() && host == fmt.Sprint("localhost:", local.Port)) {
-		return "http://" + host
-	}
-	return ""
 }

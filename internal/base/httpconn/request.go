@@ -27,7 +27,9 @@ type Target struct {
 	Tenant      []byte // empty if the path leaves it to the token
 	Transaction []byte // the name of the one that the client was last told it is in, if it follows base_url
 
+	prefix     []byte // a gateway's own part of the path, if it has left that in
 	lostTenant bool
+	forgetful  bool // see [Site.Vet]
 }
 
 // RunsSQL says whether the endpoint takes statements.
@@ -45,8 +47,8 @@ var errLostTenant = api.Errorf(api.BadRequest, "this URL names no tenant. A clie
 
 // ParseTarget fails if tidying the path may have led to another tenant or call than was meant, as with
 // the names "x/../acme" and "". A doubled slash in a URL for SQL can't.
-func (s *Site) ParseTarget(uri *fasthttp.URI) (Target, error) {
-	target, sent := s.parsePath(uri.Path()), uri.PathOriginal()
+func ParseTarget(uri *fasthttp.URI) (Target, error) {
+	target, sent := parsePath(uri.Path()), uri.PathOriginal()
 	if len(sent) > 0 && !bytes.Equal(sent, uri.Path()) && (target.Endpoint == NotHrana || bytes.ContainsAny(sent, "%.")) {
 		return Target{}, api.Errorf(api.BadRequest, "the path %.200q has a name that is empty, or has characters that no name can have", sent)
 	}
@@ -56,23 +58,23 @@ func (s *Site) ParseTarget(uri *fasthttp.URI) (Target, error) {
 	return target, nil
 }
 
-// parsePath takes a path with or without the public URL's, since a gateway may strip that or keep it.
-func (s *Site) parsePath(path []byte) Target {
-	if rest, kept := bytes.CutPrefix(path, []byte(s.prefix)); kept && s.prefix != "" {
-		if target := parsePath(rest); target.Endpoint != NotHrana {
-			return target
-		}
-	}
-	return parsePath(path)
-}
-
 func parsePath(path []byte) (t Target) {
 	path, t.Endpoint = cutEndpoint(path)
+	if bytes.HasPrefix(path, []byte("/v1/")) {
+		return Target{}
+	}
 	if at := bytes.LastIndex(path, []byte(transactionPath)); at >= 0 {
 		name := path[at+len(transactionPath):]
 		if _, ok := hrana.ParseName(name); ok {
 			path, t.Transaction = path[:at], name
 		}
+	}
+	if !bytes.HasPrefix(path, []byte(tenantPath)) {
+		at := bytes.LastIndex(path, []byte(tenantPath))
+		if at < 0 && bytes.HasSuffix(path, []byte("/db")) {
+			at = len(path) - len("/db")
+		}
+		t.prefix, path = path[:max(at, 0)], path[max(at, 0):]
 	}
 	tenant, named := bytes.CutPrefix(path, []byte(tenantPath))
 	t.lostTenant = string(path) == "/db"

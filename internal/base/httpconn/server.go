@@ -32,7 +32,6 @@ type Config struct {
 	// Handle answers a request. If it returns an error, it has written nothing, and Refuse gets the error.
 	Handle func(*fasthttp.RequestCtx, *Body) error
 	Refuse func(*fasthttp.RequestCtx, error)
-	Site   Site
 	TLS    *tls.Config   // nil for plain HTTP
 	Idle   time.Duration // after which a quiet connection is closed; 0 for the default
 	Stall  time.Duration // after which a body or an answer that stands still is cut; 0 for the default
@@ -108,7 +107,7 @@ func (s *Server) handle(x *fasthttp.RequestCtx) {
 	switch body := newBody(x); {
 	case asksForWebSocket(x):
 		err = errWebSocket
-	case !s.config.Site.allowOrigin(x):
+	case !allowOrigin(x):
 		err = s.config.Handle(x, body)
 	}
 	if err != nil {

@@ -122,6 +122,9 @@ func (r *Request) build(ctx context.Context, base string) (*http.Request, error)
 		req.Header.Set("Content-Type", contentType)
 		req.Header.Set("Authorization", "Bearer "+r.Token)
 	}
+	if r.Kind.sql() {
+		req.Header.Set(api.HeaderPublicURL, api.NoPublicURL)
+	}
 	if r.Key != "" {
 		req.Header.Set(api.HeaderKey, r.Key)
 	}

@@ -65,7 +65,7 @@ type route struct {
 
 // New returns a proxy that isn't listening yet.
 func New(config Config) (*Proxy, error) {
-	site, err := httpconn.NewSite("", config.PublicURL, config.Logger)
+	site, err := httpconn.NewSite("", config.PublicURL)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func New(config Config) (*Proxy, error) {
 	p := &Proxy{site: site, sender: sender, routes: hint.New[tenantKey, route](maxRoutes), metrics: newMetrics(config.Metrics)}
 	p.bodyRoom.Store(bodyMemory)
 	p.answers = newAnswers(answerMemory, os.TempDir(), min(room.FreeIn(os.TempDir())/4, maxSpool))
-	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, Site: site, TLS: config.TLS, Logger: config.Logger})
+	p.server = httpconn.NewServer(httpconn.Config{Handle: p.dispatch, Refuse: p.refuse, TLS: config.TLS, Logger: config.Logger})
 	return p, nil
 }
 
@@ -98,7 +98,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (p *Proxy) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
-	target, err := p.site.ParseTarget(x.URI())
+	target, err := httpconn.ParseTarget(x.URI())
 	switch {
 	case err != nil:
 		return err

@@ -48,6 +48,10 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	if err != nil {
 		return api.Errorf(api.BadRequest, "reading the request: %v", err)
 	}
+	if answer := p.site.Vet(x, &target, r.Body); answer != nil {
+		x.Success(api.ContentJSON, answer)
+		return nil
+	}
 	var unread io.Reader
 	if !body.Ended() {
 		rest := &loan{reader: body}

@@ -80,7 +80,7 @@ func New(cfg Config) *Server {
 	}, func() float64 { return float64(s.shared.Load()) })
 	s.routes()
 	s.http = httpconn.NewServer(httpconn.Config{
-		Handle: s.dispatch, Refuse: s.refuse, Site: cfg.Site, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
+		Handle: s.dispatch, Refuse: s.refuse, TLS: cfg.TLS, Idle: cfg.Idle, Connections: cfg.Connections, Logger: cfg.Logger,
 	})
 	return s
 }
@@ -102,7 +102,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 }
 
 func (s *Server) dispatch(x *fasthttp.RequestCtx, body *httpconn.Body) error {
-	switch target, err := s.Site.ParseTarget(x.URI()); {
+	switch target, err := httpconn.ParseTarget(x.URI()); {
 	case err != nil:
 		return err
 	case target.Endpoint != httpconn.NotHrana:

@@ -71,7 +71,7 @@ func (s *Server) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *
 	}
 	from.Reattach(target)
 	req := requestPool.Get().(*sqlRequest)
-	answer, err := s.answerSQL(x, target, from, req)
+	answer, err := s.answerSQL(x, &target, from, req)
 	if err != nil {
 		req.escort.Release()
 		return err
@@ -113,13 +113,13 @@ func (s *Server) writeSQLAnswer(x *fasthttp.RequestCtx, target httpconn.Target, 
 	s.writeAnswer(x, api.ContentJSON, a)
 }
 
-func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from *httpconn.Body, req *sqlRequest) (call.Answer, error) {
+func (s *Server) answerSQL(x *fasthttp.RequestCtx, target *httpconn.Target, from *httpconn.Body, req *sqlRequest) (call.Answer, error) {
 	key := x.Request.Header.Peek(api.HeaderKey)
 	req.body, req.resendable = req.body[:0], len(key) > 0
 	claims, err := s.authenticate(x)
 	req.caller, req.Request = caller{claims, x.RemoteAddr()}, call.Request{}
 	if err == nil {
-		err = authorize(claims, target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
+		err = authorize(claims, *target, key, x.Request.Header.Peek(api.HeaderStamp), &req.Request)
 	}
 	if err != nil {
 		req.nameRefused(target.Tenant)
@@ -134,6 +134,9 @@ func (s *Server) answerSQL(x *fasthttp.RequestCtx, target httpconn.Target, from 
 	}
 	if err != nil {
 		return s.abortUnread(httpconn.Context(x), req, ops[target.Endpoint], from, err)
+	}
+	if answer := s.Site.Vet(x, target, req.body); answer != nil {
+		return call.Answer{Body: answer}, nil
 	}
 	req.begin(s.Answers, httpconn.Client(x))
 	if claims.Admin {
