@@ -3,14 +3,12 @@
 package engine_test
 
 import (
-	"errors"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"paddock/api"
-	"paddock/internal/worker/engine/sqlite"
 )
 
 func TestAStatementGivesUpWaitingForItsRowIDs(t *testing.T) {
@@ -35,10 +33,7 @@ func TestAStatementGivesUpWaitingForItsRowIDs(t *testing.T) {
 	})
 	waiters.Go(func() {
 		tn.stream().want(`UPDATE accounts SET balance = 1`, "")
-		if results, err := tn.stream().try(execute(add)); !errors.Is(err, sqlite.ErrInDoubt) {
-			must(t, err)
-			equal(t, results[0].String(), "SQLITE_BUSY")
-		}
+		tn.stream().want(add, "SQLITE_BUSY")
 	})
 	waiters.Wait()
 	tn.Activity(api.Cancel{All: true})

@@ -99,6 +99,8 @@ func (f *mainFile) WriteAt(p []byte, off int64) (int, error) {
 	switch {
 	case !f.writing():
 		return 0, errDetached
+	case c.broken && c.cause != nil: // a short statement reaches its commit before SQLite asks whether to go on
+		return 0, c.cause
 	case growth > 0 && f.startSize+growth > c.limits.DatabaseBytes && f.adds:
 		return 0, c.abort(c.limits.databaseError())
 	case growth > 0 && f.startSize+growth > c.limits.deleteBytes():
