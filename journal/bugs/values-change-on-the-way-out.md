@@ -17,3 +17,7 @@ Sending the bad text as a blob would keep its bytes, but change its type, and so
 The price of `1e999` is that the other two report an error for a request that has run, as they do after a broken connection.
 
 `internal/worker/engine/sql_test.go` shows both, and the tests of stock clients show what each makes of an infinity.
+
+An independent tester (a model) weighed infinity again, and kept `1e999`. An error is seen, and a changed row isn't. It takes an infinity among a request's rows, so a committed write
+looks failed only if it returns one, or shares a request with a query that does. After that error the `libsql` package still held its transaction, and committed it whole. Bad text could be read with `CAST` or `hex`, and
+be updated, imported and exported. The changed tests of values are as strict as before: each pins the new answer where it pinned the old.

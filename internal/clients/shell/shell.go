@@ -201,20 +201,24 @@ func (s *Shell) command(ctx context.Context, words []string) error {
 	case ".mode":
 		return s.setMode(argument)
 	case ".tables":
-		return s.list(ctx, "SELECT name FROM sqlite_schema WHERE type IN ('table', 'view') AND"+theirs+"ORDER BY name")
+		return s.list(ctx, "SELECT CAST(name AS BLOB) AS name FROM sqlite_schema WHERE type IN ('table', 'view') AND"+theirs+"ORDER BY name")
 	case ".schema":
 		const ended = `sql || iif(instr(sql, '--'), char(10), '') || ';'` // it may end in a comment
-		return s.list(ctx, "SELECT "+ended+" AS sql FROM sqlite_schema WHERE sql NOT NULL AND ? COLLATE NOCASE IN ('', tbl_name) AND"+theirs, argument)
+		return s.list(ctx, "SELECT CAST("+ended+" AS BLOB) AS sql FROM sqlite_schema WHERE sql NOT NULL AND ? COLLATE NOCASE IN ('', tbl_name) AND"+theirs, argument)
 	}
 	return fmt.Errorf("there is no command %s: try .help", words[0])
 }
 
+// list prints a column of text that is selected as bytes, since an imported schema needn't be valid UTF-8.
 func (s *Shell) list(ctx context.Context, sql string, args ...any) error {
 	result, err := s.session.Query(ctx, sql, args...)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case s.mode == "json":
+	}
+	for _, row := range result.Rows {
+		row.Values[0] = fmt.Sprintf("%s", row.Values[0])
+	}
+	if s.mode == "json" {
 		return printJSON(s.out, result)
 	}
 	return printList(s.out, result)
