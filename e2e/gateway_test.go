@@ -50,7 +50,7 @@ func (s site) writeCertificates(dir string) {
 
 // startNginx serves a path with TLS.
 func (s site) startNginx(dir, address, path, location string) {
-	config := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
+	config := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {}
 		http {
 			log_format paths $request_uri; access_log access.log paths;
 			client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
@@ -94,20 +94,21 @@ func TestStockClientsBehindNginx(t *testing.T) {
 	)
 	type gateway struct {
 		name, path, location string
-		named                bool // transactions have URLs, and else the client that needs them is refused
+		url                  string // what Paddock makes of its clients': "known", "unknown" or "wrong"
 	}
 	for withFlag, gateways := range map[bool][]gateway{
-		true: {{"strips the prefix and the host", "/paddock", strips + http11, true}, {"keeps the prefix", "/paddock", keeps + usual, true}},
+		true: {{"strips the prefix and the host", "/paddock", strips + http11, "known"}, {"keeps the prefix", "/paddock", keeps + usual, "known"}},
 		false: {
-			{"tells the URL", "/paddock", strips + tells, true},
-			{"keeps the host", "", keeps + host, true},
-			{"keeps the prefix and names the port", "/paddock", keeps + usual + "proxy_set_header X-Forwarded-Port $server_port;", true},
-			{"names the host and the prefix", "/paddock", strips + http11 + prefix + "proxy_set_header X-Forwarded-Host $http_host;", true},
-			{"sends Forwarded", "", keeps + http11 + `proxy_set_header Forwarded 'proto=https;host="$http_host"';`, true},
-			{"with its defaults", "/paddock", strips, false},
-			{"with HTTP 1.1", "/paddock", strips + http11 + `proxy_set_header Connection "";`, false},
-			{"passes on keep-alive", "/paddock", strips + http11 + `proxy_set_header Connection $http_connection;`, false},
-			{"drops the port", "/paddock", strips + usual, false},
+			{"tells the URL", "/paddock", strips + tells, "known"},
+			{"keeps the host", "", keeps + host, "known"},
+			{"keeps the prefix and names the port", "/paddock", keeps + usual + "proxy_set_header X-Forwarded-Port $server_port;", "known"},
+			{"names the host and the prefix", "/paddock", strips + http11 + prefix + "proxy_set_header X-Forwarded-Host $http_host;", "known"},
+			{"sends Forwarded", "", keeps + http11 + `proxy_set_header Forwarded 'proto=https;host="$http_host"';`, "known"},
+			{"strips the prefix unseen", "/paddock", strips + host, "wrong"},
+			{"with its defaults", "/paddock", strips, "unknown"},
+			{"with HTTP 1.1", "/paddock", strips + http11 + `proxy_set_header Connection "";`, "unknown"},
+			{"passes on keep-alive", "/paddock", strips + http11 + `proxy_set_header Connection $http_connection;`, "unknown"},
+			{"drops the port", "/paddock", strips + usual, "unknown"},
 		},
 	} {
 		t.Run(fmt.Sprint("flag=", withFlag), func(t *testing.T) {
@@ -141,7 +142,7 @@ func TestStockClientsBehindNginx(t *testing.T) {
 						s.writeCertificates(dir)
 						s.startNginx(dir, address, g.path, strings.ReplaceAll(g.location, "UPSTREAM", upstream))
 						rig.site, rig.front = s, public+g.path
-						rig.behindGateway(dir, g.named)
+						rig.behindGateway(dir, g.url)
 					})
 				}
 				if withFlag {
@@ -212,14 +213,13 @@ func passOn(l net.Listener, to string) {
 // Nothing of a baton but its transaction's name may be in the gateway's log.
 var loggedPath = regexp.MustCompile(`^(/paddock)?/db(/books-\d+)?(/tx/[0-9a-z]{1,13})?/+v[23]/(pipeline|cursor)$`)
 
-func (r *clientRig) behindGateway(dir string, named bool) {
+func (r *clientRig) behindGateway(dir, url string) {
 	ca := filepath.Join(dir, "ca.pem")
-	env := []string{"NODE_EXTRA_CA_CERTS=" + ca, "SSL_CERT_FILE=" + ca}
-	if named {
-		r.runJavaScript(env, "dist/test/stay.test.js", "dist/test/dropped.test.js")
-	} else {
-		r.runJavaScript(append(env, "PADDOCK_URL_UNKNOWN=1"), "dist/test/stay.test.js")
+	tests := []string{"dist/test/stay.test.js"}
+	if url == "known" {
+		tests = append(tests, "dist/test/dropped.test.js")
 	}
+	r.runJavaScript([]string{"NODE_EXTRA_CA_CERTS=" + ca, "SSL_CERT_FILE=" + ca, "PADDOCK_URL_IS=" + url}, tests...)
 	log, err := os.ReadFile(filepath.Join(dir, "access.log"))
 	r.must(err)
 	for path := range strings.FieldsSeq(string(log)) {

@@ -74,3 +74,11 @@ A worker that refuses a request now asks the writer first. The baton's signature
 
 Without a confirmation the code is still `STREAM_EXPIRED`, and the message says only that the transaction can't go on. That is true of the baton in the answer.
 A `ROLLBACK` still succeeds without the writer, for the reason in [Refusals](refusals.md).
+
+## What an independent tester (a model) tried
+
+- A baton dropped during a move, and with the writer paused until a failover: nothing committed, and `ROLLBACK` freed the connection. On 0.3.0 both committed half.
+- `libsql` keeps its baton after a 502, a cut connection and a lost answer, so it needs no URL.
+- A refusal that the writer hasn't confirmed leaves the earlier baton alive. That stays: the message claims nothing, and no stock client that has read the answer sends that baton again.
+- The tests of URLs, rollbacks, values and times each fail on the code before their fix.
+- The changed tests of paths follow the deliberate refusal of `/db/v2/pipeline`, and are as strict. `FuzzSQLPath` had lost its check of what follows the tenant, and has it back.

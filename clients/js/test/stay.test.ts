@@ -11,9 +11,10 @@ const sum = "SELECT sum(a) AS sum FROM t";
 test("@tursodatabase/serverless", async (t) => {
   const tenant = await newTenant();
   const sent = t.mock.method(globalThis, "fetch");
+  const told = { ...tenant, requestHeaders: { "Paddock-Public-Url": tenant.url } };
   let db = connect(tenant);
   await db.exec("CREATE TABLE t(a)");
-  if (process.env.PADDOCK_URL_UNKNOWN) {
+  if (process.env.PADDOCK_URL_IS === "unknown") {
     // It may begin no transaction that it could forget, until it says which URL it uses. All else works.
     for (const begin of [() => db.exec("BEGIN; INSERT INTO t VALUES (7)"), () => db.run("BEGIN IMMEDIATE"), () => db.batch(["SAVEPOINT a"])]) {
       await assert.rejects(begin(), { code: "BAD_REQUEST", message: /--public-url/ });
@@ -21,7 +22,15 @@ test("@tursodatabase/serverless", async (t) => {
     }
     await db.batch(["INSERT INTO t VALUES (-1)"], "immediate");
     await db.exec("BEGIN; INSERT INTO t VALUES (1); COMMIT");
-    db = connect({ ...tenant, requestHeaders: { "Paddock-Public-Url": tenant.url } });
+    db = connect(told);
+  } else if (process.env.PADDOCK_URL_IS === "wrong") {
+    // A gateway has stripped a prefix and left no trace. Nothing commits, and no request leaves the origin.
+    await db.exec("BEGIN");
+    for (const sql of ["INSERT INTO t VALUES (7)", "INSERT INTO t VALUES (7)", "COMMIT"]) await assert.rejects(db.exec(sql), { message: /404/ });
+    const origins = new Set(sent.mock.calls.map((call) => new URL(new Request(call.arguments[0]).url).origin));
+    assert.deepEqual([...origins], [new URL(tenant.url).origin]);
+    sent.mock.resetCalls();
+    db = connect(told);
   }
   for (const end of ["COMMIT", "ROLLBACK", "COMMIT"]) {
     await db.exec("BEGIN");
