@@ -5,7 +5,7 @@ linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, intrange, misspell, modernize, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
   settings:
-    depguard: # Imports run down the table in docs/architecture.md.
+    depguard: # Imports run down the table in docs/internals/architecture.md.
       rules:
         base:
           files: ["**/internal/base/**", "!$test"]

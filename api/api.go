@@ -1,5 +1,5 @@
 // Package api defines what travels over Paddock's HTTP interface: header names, error codes and the
-// JSON bodies of the administration calls. docs/api.md describes the calls.
+// JSON bodies of the administration calls. docs/reference/api.md describes the calls.
 package api
 
 // Request headers.

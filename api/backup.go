@@ -10,7 +10,7 @@ import (
 // A Stored is a tenant or a template as storage holds it.
 type Stored struct {
 	Name  string       `json:"name"`
-	Head  []byte       `json:"head"`            // in the format of docs/formats.md
+	Head  []byte       `json:"head"`            // in the format of docs/internals/formats.md
 	Files []StoredFile `json:"files,omitempty"` // left out of a list; a restore sends only one of the highest lease
 }
 

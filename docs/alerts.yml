@@ -1,4 +1,4 @@
-# Example Prometheus alerts for Paddock. docs/operate.md says how to scrape the nodes.
+# Example Prometheus alerts for Paddock. docs/operating/operate.md says how to scrape the nodes.
 groups:
   - name: paddock
     rules:

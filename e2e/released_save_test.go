@@ -65,7 +65,7 @@ func saveArchive(t *testing.T, archive string, config devcluster.Config, fill fu
 	tar(t, args...)
 }
 
-// fillRelease writes something in nearly every stored format. docs/formats.md lists the rest.
+// fillRelease writes something in nearly every stored format. docs/internals/formats.md lists the rest.
 func (s site) fillRelease(doubted time.Time) releasedFacts {
 	facts := releasedFacts{AdminToken: s.AdminToken, Tenants: map[string]releasedTenant{}, Deleted: "gone", Doubted: doubted, DeletedEarlier: "earlier"}
 	tokens := map[string]string{}

@@ -38,7 +38,7 @@ Four more came from reading alone, and were fixed later: a lease's first head th
   fasthttp reports a chunked body that is cut short, and doesn't take an unread body for a request.
 - **Stores and S3:** the order of fsyncs, holes in packs, marks of deleted files, slot moves, and conditional writes whose
   reply is lost.
-- **The protocol and the log:** against [protocol.md](../docs/protocol.md), with recycled segments and recovery.
+- **The protocol and the log:** against [protocol.md](../docs/internals/protocol.md), with recycled segments and recovery.
 
 ## Tests that were changed after they failed
 

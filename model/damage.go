@@ -11,7 +11,7 @@ package main
 // With notes, a worker learns of that damage only from its note in storage, as with a disk that is a copy. Any worker
 // that has restarted, on a sound disk too, may answer a fence before it has read its note.
 
-// But for rots, hurts and notes, the zero value of each switch is the rule in docs/protocol.md.
+// But for rots, hurts and notes, the zero value of each switch is the rule in docs/internals/protocol.md.
 type damage struct {
 	rots, hurts, notes bool
 

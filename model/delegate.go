@@ -6,7 +6,7 @@ package main
 // outlives the writer: a standby shows it as soon as its own disk allows, although the writer has since
 // died, or taken over from itself.
 
-// But for delegates, the zero value of each switch is the rule in docs/protocol.md.
+// But for delegates, the zero value of each switch is the rule in docs/internals/protocol.md.
 type delegation struct {
 	delegates bool
 

@@ -7,7 +7,7 @@ package main
 // A store hears its peers' reports at different times, and a peer may restart right after its report.
 // The roster of directories isn't spelt out: a store that has kept its directory has it.
 
-// The zero value of each switch but the first is the rule in docs/protocol.md.
+// The zero value of each switch but the first is the rule in docs/internals/protocol.md.
 type directorySwitches struct {
 	newDirectories bool
 

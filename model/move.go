@@ -27,7 +27,7 @@ var (
 // adopt brings a head, and the promise of its lease.
 func adopt(lease, seq uint8) call { return call{adoptCall, headOf(lease, seq), 0} }
 
-// The zero value of each switch but the first is the rule in docs/protocol.md.
+// The zero value of each switch but the first is the rule in docs/internals/protocol.md.
 type moveSwitches struct {
 	orAllThree bool // the mover may also read all three stores, caught up or not, as it does for files
 

@@ -7,7 +7,7 @@ package main
 // and may still publish a shorter history and delete what that leaves out. Once one rival has the
 // number, everything is as in worker.go, so this checks only that the other leaves no trace.
 
-// The zero value of each switch is the rule in docs/protocol.md.
+// The zero value of each switch is the rule in docs/internals/protocol.md.
 type reopenModel struct {
 	plainPublish bool // naive: an ordinary publish, which takes any number that isn't too low
 	anyHead      bool // off: the number must be free, but the head may have changed

@@ -6,7 +6,7 @@ package main
 // The invariant: the group that the first group's map names has the latest write that was confirmed, unless the
 // operator has given that up.
 
-// The zero value of each switch is the rule in docs/protocol.md.
+// The zero value of each switch is the rule in docs/internals/protocol.md.
 type rollbackModel struct {
 	plainPublish bool // off: a publish of the map outlives the start that granted its claim
 	plainSettle  bool // off: the first group settles a map that it doesn't have

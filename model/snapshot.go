@@ -7,7 +7,7 @@ package main
 // The client sends BEGIN and then reads twice. Other requests commit meanwhile, here or under the next
 // lease, and every message may be delayed for ever.
 
-// The zero value of each switch is the rule in docs/protocol.md.
+// The zero value of each switch is the rule in docs/internals/protocol.md.
 type snapshotModel struct {
 	immediate bool // BEGIN takes the snapshot, as BEGIN IMMEDIATE does. Otherwise the first read does.
 

@@ -9,7 +9,7 @@ import "math/bits"
 // The worker hears of each pledge at once, since to know fewer would only make it stop sooner.
 // It must answer nothing once the loss is accepted. From then on all is as in worker.go.
 
-// The zero value of each switch is the rule in docs/protocol.md.
+// The zero value of each switch is the rule in docs/internals/protocol.md.
 type termModel struct {
 	fromAnswer     bool // A1, naive: a term counts from the answer to its renewal
 	anyPledge      bool // A2, naive: a coordinator renews unless it remembers a bar

@@ -6,7 +6,7 @@ Severity: loss
 
 Found by an independent tester (a model), following the manual's steps for going on with an old copy.
 
-**Promise** "A run that exits 0 has a snapshot that restores" ([backups](../../docs/backups.md)).
+**Promise** "A run that exits 0 has a snapshot that restores" ([backups](../../docs/operating/backups.md)).
 
 **Steps**
 

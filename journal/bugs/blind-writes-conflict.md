@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model), who was trying to break [the fix of rowids out of order](hot-select-reads-anothers-rowid.md).
 
-**Promise** In [the table of conflicts](../../docs/sql.md#concurrent-transactions), transactions that insert into one table, or add to a balance, don't conflict.
+**Promise** In [the table of conflicts](../../docs/applications/sql.md#concurrent-transactions), transactions that insert into one table, or add to a balance, don't conflict.
 
 **Steps** Two streams send `BEGIN CONCURRENT` and the same kind of writes. The second commits, and then the first gets `SQLITE_BUSY` at its `COMMIT`. Neither reads anything, or has a subquery.
 

@@ -6,7 +6,7 @@ Severity: leak
 
 Found by an independent tester (a model). It is what is left of [an earlier bug](cold-tenant-ignores-lower-retention.md). Nothing is lost: deleted rows stay in storage too long.
 
-**Promise** Expired files go an eighth of the retention later. After it is lowered, [cold tenants' files follow](../../docs/data.md#retention) after one pass over all tenants.
+**Promise** Expired files go an eighth of the retention later. After it is lowered, [cold tenants' files follow](../../docs/tenants/data.md#retention) after one pass over all tenants.
 
 **Steps** With a retention of a few seconds, insert rows and delete them. Raise the retention to a day, put the tenant to sleep, and lower it again within a second or so, as after a typing mistake.
 

@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model). Nothing is lost.
 
-**Promise** "A cursor that only reads, outside a writing transaction, streams and has no limit" (docs/sql.md).
+**Promise** "A cursor that only reads, outside a writing transaction, streams and has no limit" (docs/applications/sql.md).
 
 **Steps** Set `result_bytes` to 1 MiB.
 

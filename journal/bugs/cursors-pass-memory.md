@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model). It needs no fault, and no limit is changed.
 
-**Promise** "From 512 MB up, a worker keeps its resident memory within `--memory`", and the pool `streams` holds "cursors being read" (docs/admission.md).
+**Promise** "From 512 MB up, a worker keeps its resident memory within `--memory`", and the pool `streams` holds "cursors being read" (docs/internals/admission.md).
 
 **Steps**
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), reading [the fix that bounds a cursor's later parts](cursors-pass-memory.md). It came with that fix. It needs no fault, and no limit is changed.
 
-**Promise** "One claim at a time may be larger, so that every request within the limits gets its turn" (docs/admission.md). A tenant may have 256 cursors that wait for their clients, beside its 16 reads (docs/sql.md).
+**Promise** "One claim at a time may be larger, so that every request within the limits gets its turn" (docs/internals/admission.md). A tenant may have 256 cursors that wait for their clients, beside its 16 reads (docs/applications/sql.md).
 
 **Steps** Give a tenant on a worker of 1 GiB 8,000 rows of 1 kB, and then ten of 2 MB. Open 40 cursors on that table, and read each at 5 MB a second.
 None ends within a minute, and the tenant's other reads get 429 after 9 s. Every run, and so at 4 GiB with rows of 5 MB.

@@ -6,7 +6,7 @@ Severity: minor
 
 Found by an independent tester (a model), by reading. The content is whole.
 
-**Promise** `backup restore` brings back "the content, limits and migrations" (docs/backups.md).
+**Promise** `backup restore` brings back "the content, limits and migrations" (docs/operating/backups.md).
 
 **Steps** Back up a tenant that has limits of its own. Restore it through a relay that loses the answer to the upload, and run the command again.
 

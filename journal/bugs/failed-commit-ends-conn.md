@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model). It needs no fault. Nothing is lost.
 
-**Promise** After `TransactionConflict` or `TransactionLost`, "run the transaction again", and each connection is a `Session` (docs/go-client.md). A stream that loses a transaction goes on after `ROLLBACK` (docs/sql.md).
+**Promise** After `TransactionConflict` or `TransactionLost`, "run the transaction again", and each connection is a `Session` (docs/applications/go-client.md). A stream that loses a transaction goes on after `ROLLBACK` (docs/applications/sql.md).
 
 **Steps** On a concurrent tenant, take `db.Conn`, as one does for a PRAGMA or a temporary table. Run a transaction on it that meets a conflict at `Commit`, and run it again.
 

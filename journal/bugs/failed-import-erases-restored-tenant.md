@@ -6,7 +6,7 @@ Severity: loss
 
 Found by an independent tester (a model), trying the [fix for a restore without files](rerun-restores-tenant-without-files.md).
 
-**Promise** `restore-cluster` brings back everything in the snapshot (docs/backups.md), and a deleted tenant is kept for the retention (docs/data.md).
+**Promise** `restore-cluster` brings back everything in the snapshot (docs/operating/backups.md), and a deleted tenant is kept for the retention (docs/tenants/data.md).
 
 **Steps** Interrupt a restore once it has reserved a name, and before it has stored its files. Let an import of that name fail while it is being stored. Wait a minute, as the command advises, and run it again. Then either:
 

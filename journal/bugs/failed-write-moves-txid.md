@@ -6,7 +6,7 @@ Severity: wrong
 
 Found by an independent tester (a model), trying [the fix of that header](txid-names-unseen-commit.md). It needs no fault. Nothing is lost.
 
-**Promise** The header is "the tenant's last commit that the answer reflects, so a fork at it has that data", and "a transaction keeps its snapshot's while others commit" (docs/api.md).
+**Promise** The header is "the tenant's last commit that the answer reflects, so a fork at it has that data", and "a transaction keeps its snapshot's while others commit" (docs/reference/api.md).
 
 **Steps**
 
@@ -40,4 +40,4 @@ The `COMMIT` of a transaction that conflicts, or that was overtaken before its f
 
 **Tests** `TestAFailedWriteNamesItsSnapshotEveryTime`, with a worker's key and a client's, resent at once, after a failover and after a sleep; `TestAFailedWriteKeepsItsTransactionsTXID`; `TestAReceiptKeepsWhatItsAnswerShows`.
 
-**Checked** by an independent checker (a model). The rule is looser only in when an overtaken `COMMIT` is judged, as docs/api.md promises, and now fixes its txid exactly. With the second cause put back, `transactions-overlap` broke it 296 times.
+**Checked** by an independent checker (a model). The rule is looser only in when an overtaken `COMMIT` is judged, as docs/reference/api.md promises, and now fixes its txid exactly. With the second cause put back, `transactions-overlap` broke it 296 times.

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model).
 
-**Promise** With one store on another cluster's directory the other two "take nothing from it", and a worker on foreign storage "refuses every request" (docs/storage.md).
+**Promise** With one store on another cluster's directory the other two "take nothing from it", and a worker on foreign storage "refuses every request" (docs/operating/storage.md).
 
 **Steps** Run two clusters, A and B, with one secret and the same node names, as after a restore with `--keep-tokens`. Start one node of A on a copy of its namesake's directory from B. Its flags name only A.
 

@@ -34,7 +34,7 @@ One replaced store that still runs is no majority, and with no coordinator there
 
 ## What that left
 
-**The write, if A's stores don't answer within those 2 s.** Take a true replacement of B's worker, after B's stores have moved from the addresses in its `--stores`, which [the manual allows](../../docs/deploy.md).
+**The write, if A's stores don't answer within those 2 s.** Take a true replacement of B's worker, after B's stores have moved from the addresses in its `--stores`, which [the manual allows](../../docs/operating/deploy.md).
 It has the same flags, secret and empty directory as the stray worker. It hears the same from B, and nothing from those addresses. So any rule that refuses the one refuses the other.
 The same holds if both flags are B's. Only a further input, such as a name for the cluster, could tell them apart.
 

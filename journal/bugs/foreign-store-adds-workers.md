@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), trying [the fix that lets nodes meet](standbys-that-never-met.md). It came with that fix. Nothing is lost, and SQL was answered throughout.
 
-**Promise** With one store on another cluster's directory, "the other two serve, and take nothing from it" (docs/storage.md).
+**Promise** With one store on another cluster's directory, "the other two serve, and take nothing from it" (docs/operating/storage.md).
 
 **Steps** Stop a cluster, and start it with one store on a directory from another cluster, whose secret may differ. Put that store back on its own directory.
 Starting the store while the coordinators are down does the same.

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model). It needs no fault, and one tenant.
 
-**Promise** A worker keeps its resident memory within `--memory`, and "past its share of `small_answers`, a slow client holds disk, and no memory" (docs/admission.md).
+**Promise** A worker keeps its resident memory within `--memory`, and "past its share of `small_answers`, a slow client holds disk, and no memory" (docs/internals/admission.md).
 
 **Steps** Start workers with `--memory 512MiB`. Through one that isn't the writer, open 80 cursors on a row of 8 MB, one after another, and don't read them yet. `@tursodatabase/serverless` sends every query as a cursor.
 

@@ -6,7 +6,7 @@ Severity: loss
 
 Found by an independent tester (a model). It needs no fault.
 
-**Promise** "Numbered ones go in the order of their numbers, so 2 comes before 10, and others in the order given" (docs/migrations.md, and the command's help).
+**Promise** "Numbered ones go in the order of their numbers, so 2 comes before 10, and others in the order given" (docs/tenants/migrations.md, and the command's help).
 
 **Steps**
 

@@ -6,7 +6,7 @@ Severity: outage
 
 **Found by** an independent tester (a model), trying [the fix for streams that kept their room](rolled-back-streams-refuse-transactions.md). Nothing is lost.
 
-**The promise.** "Outside a transaction a stream costs the server nothing" (docs/sql.md).
+**The promise.** "Outside a transaction a stream costs the server nothing" (docs/applications/sql.md).
 
 **How it shows.** A concurrent transaction's request has an answer of 600 KB, and a write that rolls it back. Its client sends nothing more. After about 240 of those, over 30 tenants of a worker with `--memory 1GiB`,
 any other tenant there gets one open transaction, and 429 for a second. By the code that lasts 5 minutes. With small answers, none is refused.

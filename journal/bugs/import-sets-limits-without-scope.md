@@ -6,7 +6,7 @@ Severity: leak
 
 Found by an independent tester (a model), reading [the fix that gives an import its limits](cut-restore-loses-limits.md). It came with that fix.
 
-**Promise** Limits belong to the scope `tenants`, and "a call outside a token's scopes gets 403" (docs/access.md).
+**Promise** Limits belong to the scope `tenants`, and "a call outside a token's scopes gets 403" (docs/operating/access.md).
 
 **Steps** Make a named token with the scope `create`. With it, import a file with `?limits={"sql_time_ms":86400000}`. It gets 201, and the tenant has that limit. Every run.
 

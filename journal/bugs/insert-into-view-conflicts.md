@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model), who was trying to break [the fix for blind writes](blind-writes-conflict.md).
 
-**Promise** In [the table of conflicts](../../docs/sql.md#concurrent-transactions), transactions that insert into one table, or add to a balance, don't conflict.
+**Promise** In [the table of conflicts](../../docs/applications/sql.md#concurrent-transactions), transactions that insert into one table, or add to a balance, don't conflict.
 
 **Steps** A view's `INSTEAD OF INSERT` trigger inserts into `lines`, whose trigger adds to a balance. Two concurrent transactions each run `INSERT INTO postings VALUES (1, 5)`. The second commits,
 and the first gets `SQLITE_BUSY`, ten times of ten. Neither reads the view, or has a subquery. Nothing is applied.

@@ -6,7 +6,7 @@ Severity: loss
 
 Found by an independent tester (a model).
 
-**Promise** [A deleted tenant is kept for the retention](../../docs/data.md#delete), and can be brought back with every acknowledged commit. Safety holds under partitions.
+**Promise** [A deleted tenant is kept for the retention](../../docs/tenants/data.md#delete), and can be brought back with every acknowledged commit. Safety holds under partitions.
 
 **Steps** Run three workers, three stores and a coordinator, with a retention of 10 s. Delete four tenants. After 6 s, cut the worker that is the janitor off from all other nodes.
 Raise the retention to an hour through another worker, which answers 200 before any tenant has expired. Mend the links 5.5 to 8 s later, and undelete.

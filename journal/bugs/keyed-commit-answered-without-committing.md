@@ -8,7 +8,7 @@ Severity: loss
 
 **The promise.** "With `keyed_transaction`, a later BEGIN with the key gets the COMMIT's answer." "All that a 200 reflects is durable."
 
-**How it showed.** Both bodies begin with `{"keyed_transaction":true,` and have one key, as docs/api.md says. The first has `BEGIN IMMEDIATE`, `SAVEPOINT a`, an INSERT and `RELEASE a`. The second has `COMMIT` and `close`, and gets a 200 in which every result is `ok`. That is the first request's answer again. The transaction stays open, is rolled back later, and the row never appears. The key is used up too.
+**How it showed.** Both bodies begin with `{"keyed_transaction":true,` and have one key, as docs/reference/api.md says. The first has `BEGIN IMMEDIATE`, `SAVEPOINT a`, an INSERT and `RELEASE a`. The second has `COMMIT` and `close`, and gets a 200 in which every result is `ok`. That is the first request's answer again. The transaction stays open, is rolled back later, and the row never appears. The key is used up too.
 
 A write before the `BEGIN`, such as `CREATE TABLE IF NOT EXISTS`, does the same. Both cases, in 3 runs of 3. The Go client sends `BEGIN` alone, so it is safe.
 

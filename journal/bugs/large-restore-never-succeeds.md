@@ -4,7 +4,7 @@ Status: fixed
 Area: tenants
 Severity: refusal
 
-Found by an independent tester (a model). docs/data.md says that a restore brings back any point within the retention as one commit, and names
+Found by an independent tester (a model). docs/tenants/data.md says that a restore brings back any point within the retention as one commit, and names
 no limit on its size. `migrate roll-back` uses the same restore.
 
 ## Steps

@@ -6,7 +6,7 @@ Severity: loss
 
 An independent tester (a model) found it by reading. It was not seen on real processes.
 
-**Promise** `restore-cluster` can be run again, and brings back "everything in the snapshot" (docs/backups.md).
+**Promise** `restore-cluster` can be run again, and brings back "everything in the snapshot" (docs/operating/backups.md).
 
 **Cause** A rerun skips a name whose head is the snapshot's tenant. `restored` (internal/worker/front/admin/rebuild.go) settled that head, but ignored which one had won.
 That was mended with no test. A developer (a model) who wrote the test found that a head with members still wasn't settled at all. That takes a publish of the restore and one of an opening that each reach one store.

@@ -8,7 +8,7 @@ Severity: refusal
 
 **The promise.** "During failover or a move, requests may be delayed or refused with a retryable error." "Run it again from the start."
 
-**How it showed.** A client uses `keyed_transaction` as docs/api.md says, and sends its last INSERT in one request with the COMMIT. A move loses the transaction, so both get `STREAM_EXPIRED`: "run it again". But each new `BEGIN IMMEDIATE` with the key gets that same answer, for as long as the key is kept. The payment is never stored. 3 runs of 3. If the COMMIT travels alone, as with the Go client, the rerun commits.
+**How it showed.** A client uses `keyed_transaction` as docs/reference/api.md says, and sends its last INSERT in one request with the COMMIT. A move loses the transaction, so both get `STREAM_EXPIRED`: "run it again". But each new `BEGIN IMMEDIATE` with the key gets that same answer, for as long as the key is kept. The payment is never stored. 3 runs of 3. If the COMMIT travels alone, as with the Go client, the rerun commits.
 
 **Cause.** On a lost transaction, a request with a write and a COMMIT still takes the turn (`admit`, internal/worker/engine/turn.go). `needsReceipt` (basis.go) then stores its answer under the transaction's key, though nothing of it ran.
 

@@ -4,7 +4,7 @@ Status: fixed
 Area: migrations
 Severity: outage
 
-Found by an independent tester (a model). It breaks this promise of docs/migrations.md: when a migration fails on a tenant, that tenant
+Found by an independent tester (a model). It breaks this promise of docs/tenants/migrations.md: when a migration fails on a tenant, that tenant
 stays as it was, keeps serving, and is listed by `paddock migrate status` and `paddock status`.
 
 ## Steps

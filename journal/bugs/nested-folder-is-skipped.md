@@ -6,7 +6,7 @@ Severity: loss
 
 Found by an independent tester (a model). It needs no fault.
 
-**Promise** Flyway's layout works as it is (`migrate add --help`), and a folder that is unclear adds nothing (docs/migrations.md). Flyway scans subfolders to any depth. Flyway itself wasn't run.
+**Promise** Flyway's layout works as it is (`migrate add --help`), and a folder that is unclear adds nothing (docs/tenants/migrations.md). Flyway scans subfolders to any depth. Flyway itself wasn't run.
 
 **Steps** Add a folder with `V1__fees.sql`, `releases/2027/V2__cents.sql`, which multiplies the fees by 100, and `V3__late_fee.sql`, which inserts one of 700 cents.
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), trying [the fix for equal shares](cpu-shares-are-unequal.md). It needs no fault. Nothing is lost. Release 0.2.0 doesn't have it.
 
-**Promise** Every request within the limits gets its turn, and "a report ends no later than one that is a second longer would with an equal share for each tenant" (docs/admission.md).
+**Promise** Every request within the limits gets its turn, and "a report ends no later than one that is a second longer would with an equal share for each tenant" (docs/internals/admission.md).
 
 **Steps**
 

@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model). Nothing is lost.
 
-**Promise** The client leaves only a worker that has answered nothing, health checks included, and "a slow query on a healthy worker is never sent twice" (docs/go-client.md). A body is cut only after a still minute (docs/api.md).
+**Promise** The client leaves only a worker that has answered nothing, health checks included, and "a slow query on a healthy worker is never sent twice" (docs/applications/go-client.md). A body is cut only after a still minute (docs/reference/api.md).
 
 **Steps** Open a `Cursor` of 50 MB, and stop the client's process for 17 s.
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), reading the guard.
 
-**Promise** "A plan that would move two stores of a group ... is refused" ([deploying](../../docs/deploy.md#from-a-list-of-hosts)).
+**Promise** "A plan that would move two stores of a group ... is refused" ([deploying](../../docs/operating/deploy.md#from-a-list-of-hosts)).
 
 **Steps** Plan the hosts 1, 2, 3. Replace two in turn, into the same directory: 4, 2, 3 and then 4, 5, 3. Plan from the first list again. It exits 0, and gives `store-0` and `store-1` to hosts 1 and 2.
 So does 1, 2, 6, which moves all three. Every time. Only the plan was run: on those hosts the stores would be empty or stale.

@@ -6,7 +6,7 @@ Severity: loss
 
 An independent tester (a model) found it by reading. No power cut was made to show it.
 
-**Promise** A snapshot that is listed restores, and a prune erases a deleted tenant (docs/backups.md).
+**Promise** A snapshot that is listed restores, and a prune erases a deleted tenant (docs/operating/backups.md).
 
 **Cause** A prune deletes snapshots before their files, but `directory.Delete` (internal/backup/place.go) synced nothing. So the disk could take the deletions in any order, or lose them.
 

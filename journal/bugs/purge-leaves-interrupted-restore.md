@@ -6,7 +6,7 @@ Severity: leak
 
 Found by an independent tester (a model), by reading. It showed on stores and in a bucket, in 3 runs of 3.
 
-**Promise** `--purge` erases the name's tenants "and what an unfinished creation stored", from storage within a minute (docs/data.md).
+**Promise** `--purge` erases the name's tenants "and what an unfinished creation stored", from storage within a minute (docs/tenants/data.md).
 
 **Steps**
 

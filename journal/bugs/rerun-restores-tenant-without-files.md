@@ -6,7 +6,7 @@ Severity: loss
 
 Found by an independent tester (a model), by reading. The backup keeps the data, but nothing says that the new cluster lacks it.
 
-**Promise** `restore-cluster` brings back "everything in the snapshot", and can be run again (docs/backups.md).
+**Promise** `restore-cluster` brings back "everything in the snapshot", and can be run again (docs/operating/backups.md).
 
 **Steps**
 

@@ -6,7 +6,7 @@ Severity: minor
 
 An independent tester (a model) suspected it from the code, and a developer (a model) showed it on real processes.
 
-**Promise** A sweep "runs in the cluster, outlasts its worker, and ends by itself" (docs/migrations.md), and a restore brings back "everything in the snapshot" (docs/backups.md).
+**Promise** A sweep "runs in the cluster, outlasts its worker, and ends by itself" (docs/tenants/migrations.md), and a restore brings back "everything in the snapshot" (docs/operating/backups.md).
 
 **Steps** Back up a cluster while a sweep has cold tenants left. Restore it, so that they appear a few seconds after the restore began. The sweep has ended, and they stay behind until each is opened. No data is lost.
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model). Nothing is lost, and the other tenants are served.
 
-**Promise** An interrupted run can be repeated, and "a tenant whose files are damaged is named, and the others are restored" (docs/backups.md). The manual says to wait for *All is well* before stopping a node.
+**Promise** An interrupted run can be repeated, and "a tenant whose files are damaged is named, and the others are restored" (docs/operating/backups.md). The manual says to wait for *All is well* before stopping a node.
 
 **Steps**
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), trying [the fix of their resends](resend-in-transaction-changes-answer.md). It needs no fault. Nothing is lost. Release 0.2.0 doesn't have it.
 
-**Promise** "Outside a transaction a stream costs the server nothing", a silent transaction ends after 60 s, and a tenant may have 256 open ones (docs/sql.md).
+**Promise** "Outside a transaction a stream costs the server nothing", a silent transaction ends after 60 s, and a tenant may have 256 open ones (docs/applications/sql.md).
 
 **Steps**
 

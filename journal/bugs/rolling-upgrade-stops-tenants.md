@@ -4,7 +4,7 @@ Status: fixed
 Area: operations
 Severity: outage
 
-Found by an independent tester (a model), following "Restart or upgrade" in [operating](../../docs/operate.md#restart-or-upgrade) under load.
+Found by an independent tester (a model), following "Restart or upgrade" in [operating](../../docs/operating/operate.md#restart-or-upgrade) under load.
 
 **Promise** That page asks for a full stop only from 0.1.0: "Otherwise go a host at a time, and wait until all is well before the next". "Clients that retry with keys see no error."
 Only the changelog says to stop every worker for this upgrade.

@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model), on SeaweedFS behind a relay that adds the delay. Nothing is lost.
 
-**Promise** A run adds a snapshot of the whole cluster, on either kind of storage (docs/backups.md). No bound on the bucket's distance is given.
+**Promise** A run adds a snapshot of the whole cluster, on either kind of storage (docs/operating/backups.md). No bound on the bucket's distance is given.
 
 **Steps** Create 1,000 tenants in a bucket, and delay its answers by 300 ms. SQL is served, a cold tenant's in under a second, and the status is "All is well".
 But `paddock backup run` fails after a minute of retries, with "storage doesn't answer". Two runs of two. So do `tenant list` and `migrate status`.

@@ -15,6 +15,6 @@ It is the most that still leaves a new stamp its 10 minutes when the agreed time
 
 **Cost.** A client whose clock is over 3 hours slow may get `KEY_EXPIRED` from a tenant that has only had plain keys, as it already could from others. Paddock's clients then correct their clocks.
 
-**What no writer can know** is the stamp of a send that it never got. One that is later than the send that ran by more than that lead, or at all if both had stamps, may run once the receipt is gone. So docs/api.md asks for one stamp on every send.
+**What no writer can know** is the stamp of a send that it never got. One that is later than the send that ran by more than that lead, or at all if both had stamps, may run once the receipt is gone. So docs/reference/api.md asks for one stamp on every send.
 
 **Test.** `TestAStampedKeyNeverRunsAgainAfterASendWithoutItsStamp`.

@@ -20,7 +20,7 @@ No worker ever listens, so neither that command nor the status can be run. The t
 The consent goes through a worker's API. A worker with no cached record waits for storage before it listens (`Records.firstRead`), and storage waits for the consent.
 A worker whose `cluster/mark` is missing drops its cached record, so the same holds at the first start after an upgrade, and for an operator who deletes the marks first.
 
-The table of disasters in docs/operate.md also still says only "Start both empty. They copy from the third".
+The table of disasters in docs/operating/operate.md also still says only "Start both empty. They copy from the third".
 
 ## The fix
 

@@ -8,7 +8,7 @@ Severity: wrong
 
 **The promise.** "Outside a transaction a stream never expires, and keeps its rowid, change counts, PRAGMAs and 8 KiB of stored SQL"
 
-**How it showed.** A stream stores a short INSERT with `store_sql`. It then begins a transaction, and is silent for 5 s while another writer waits. `ROLLBACK` succeeds, and the stream gets a new baton. But running the transaction again, as docs/sql.md says to, gets "SQL_NOT_FOUND: no SQL is stored as 1 on this stream". 3 of 3 runs. If the transaction isn't lost, the text stays.
+**How it showed.** A stream stores a short INSERT with `store_sql`. It then begins a transaction, and is silent for 5 s while another writer waits. `ROLLBACK` succeeds, and the stream gets a new baton. But running the transaction again, as docs/applications/sql.md says to, gets "SQL_NOT_FOUND: no SQL is stored as 1 on this stream". 3 of 3 runs. If the transaction isn't lost, the text stays.
 
 **Cause.** internal/worker/engine/park.go leaves the stored SQL out of the baton while the writer holds the stream, as it does in any transaction. When the held stream is gone, internal/worker/engine/resume.go notes lost temporary tables, but not lost SQL.
 

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), trying the [fix for a purge after an interrupted restore](purge-leaves-interrupted-restore.md). Nothing is lost.
 
-**Promise** An interrupted restore can be run again, and one name's trouble stops no other (docs/backups.md).
+**Promise** An interrupted restore can be run again, and one name's trouble stops no other (docs/operating/backups.md).
 
 **Steps** On stores, interrupt a restore among a tenant's files. Purge that name, which the command advises after an import that was cut off. A minute later, run it again.
 

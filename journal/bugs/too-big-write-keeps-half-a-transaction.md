@@ -8,7 +8,7 @@ Severity: loss
 
 **The promise.** "by a limit that ends a write" "Half a transaction never commits."
 
-**How it showed.** With `result_bytes` at 1 MiB, a transaction inserts an invoice, and then its attachment of 8 MiB. That fails with "SQLITE_TOOBIG: … exceeds the limit result_bytes". `COMMIT` succeeds, and the invoice is stored alone. 3 runs of 3. If `transaction_bytes` stops the same INSERT, `COMMIT` gets `STREAM_EXPIRED`, as docs/sql.md says of every limit.
+**How it showed.** With `result_bytes` at 1 MiB, a transaction inserts an invoice, and then its attachment of 8 MiB. That fails with "SQLITE_TOOBIG: … exceeds the limit result_bytes". `COMMIT` succeeds, and the invoice is stored alone. 3 runs of 3. If `transaction_bytes` stops the same INSERT, `COMMIT` gets `STREAM_EXPIRED`, as docs/applications/sql.md says of every limit.
 
 **Cause.** internal/worker/engine/sqlite/errors.go turns SQLite's error into the limit's, without marking the connection broken as the other limits do.
 

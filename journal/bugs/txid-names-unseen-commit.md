@@ -4,8 +4,8 @@ Status: fixed
 Area: transactions
 Severity: wrong
 
-Found by an independent tester (a model), from [an earlier lead](../leads/history.md). docs/api.md called the header "the tenant's last commit that the
-answer reflects", and docs/data.md offers it as the point for a fork, an export or a restore.
+Found by an independent tester (a model), from [an earlier lead](../leads/history.md). docs/reference/api.md called the header "the tenant's last commit that the
+answer reflects", and docs/tenants/data.md offers it as the point for a fork, an export or a restore.
 
 ## Steps
 

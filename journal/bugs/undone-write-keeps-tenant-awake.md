@@ -6,7 +6,7 @@ Severity: minor
 
 Found by an independent tester (a model), reading [the fix that keeps its answer](undone-write-loses-its-answer.md). It came with that fix. It needs no fault, and nothing is lost.
 
-**Promise** A tenant sleeps after two idle minutes, or `--idle-after` (docs/architecture.md).
+**Promise** A tenant sleeps after two idle minutes, or `--idle-after` (docs/internals/architecture.md).
 
 **Steps** Begin a concurrent transaction. In one request send a write, `ROLLBACK` and a close. No stream is left, but the tenant is still open after ten times `--idle-after`. Every run.
 By the code it sleeps after five minutes, and not earlier when its worker is full either.

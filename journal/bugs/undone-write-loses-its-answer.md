@@ -6,7 +6,7 @@ Severity: wrong
 
 **Found by** an independent tester (a model), as [a lead](../leads/snapshots-keys-and-cores.md). Nothing applied either time.
 
-**The promise.** "Inside a transaction, a resend gets its first answer too, unless the transaction has been lost since" (docs/api.md).
+**The promise.** "Inside a transaction, a resend gets its first answer too, unless the transaction has been lost since" (docs/reference/api.md).
 
 **How it showed.** In a concurrent transaction, send `INSERT … RETURNING` and `ROLLBACK` in one request, with a key. The same again gets `STREAM_EXPIRED`, not the row.
 We took it for a matter of concurrent transactions, but any transaction does the same if `close` stands in place of `ROLLBACK`.

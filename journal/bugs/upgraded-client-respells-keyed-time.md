@@ -6,7 +6,7 @@ Severity: refusal
 
 Found by an independent tester (a model), following the changelog from 0.2.0. Nothing was lost or doubled.
 
-**Promise** [The Go client](../../docs/go-client.md): a call under `WithKey` may be repeated for 24 hours, from any process, and gets its first answer. The changelog's notes on times name no exception.
+**Promise** [The Go client](../../docs/applications/go-client.md): a call under `WithKey` may be repeated for 24 hours, from any process, and gets its first answer. The changelog's notes on times name no exception.
 
 **Steps**
 

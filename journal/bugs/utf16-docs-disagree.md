@@ -6,7 +6,7 @@ Severity: minor
 
 **Found** by an independent tester (a model), by reading.
 
-**Cause** docs/sql.md was older than the refusal.
+**Cause** docs/applications/sql.md was older than the refusal.
 
 **Fix** It no longer speaks of them.
 

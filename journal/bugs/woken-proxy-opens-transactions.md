@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
 
-**Promise** Once the client of a request with a key "has closed even its own half of the connection, it isn't forwarded and opens no transaction" (docs/api.md).
+**Promise** Once the client of a request with a key "has closed even its own half of the connection, it isn't forwarded and opens no transaction" (docs/reference/api.md).
 
 **Steps** Pause a proxy. Send it four `BEGIN IMMEDIATE` with keys, and close their connections, as `retryingFetch` does when it leaves for another proxy. Let it go on 2 s later.
 

@@ -8,7 +8,7 @@ An independent tester (a model) left these. None has a script.
 
 ## Only read
 
-- In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the `retrying` function in docs/sql.md.
+- In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the `retrying` function in docs/applications/sql.md.
 - The proxy reserves 32 MiB for each chunked request, however small. Eight at once leave every request over 64 KiB without retries.
 
 ## Untried

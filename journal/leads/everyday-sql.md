@@ -26,7 +26,7 @@ It found [inexact math functions](../bugs/math-functions-are-inexact.md), and no
   Of 41 orders and forms that were tried later, only one did so: that query was the transaction's only statement. It wrote nothing, and so counts as of its snapshot.
 - `ALTER COLUMN` on an `AUTOINCREMENT` table that never had a row seems to leave a row with 0 in `sqlite_sequence`.
 - With keys on, `DROP TABLE` can succeed where SQLite reports a "foreign key mismatch".
-  That repeats, and stays. SQLite meets the error in compiling a key's action, and [a drop runs none here](../../docs/sql.md#dropping-and-rebuilding-a-table). Without an action it ignores the mismatch too.
+  That repeats, and stays. SQLite meets the error in compiling a key's action, and [a drop runs none here](../../docs/applications/sql.md#dropping-and-rebuilding-a-table). Without an action it ignores the mismatch too.
 - One of 15 spellings of a PRAGMA's Boolean turned it on, where 3.53.4 turned it off.
 - Six sorts of 400,000 rows with `LIMIT -1` used up a request's 30 s, on an overloaded machine.
 

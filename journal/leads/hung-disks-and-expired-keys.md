@@ -19,5 +19,5 @@ Five bugs came from reading and from single trials. None loses data: [hung reads
 
 ## Leads
 
-- A worker on an emptied directory, with the coordinators down, served SQL and stood by, but failed `/readyz` throughout. It has no list of the nodes, and docs/api.md says that such a worker isn't ready.
+- A worker on an emptied directory, with the coordinators down, served SQL and stood by, but failed `/readyz` throughout. It has no list of the nodes, and docs/reference/api.md says that such a worker isn't ready.
 - Untried: torn sectors, a real device whose reads hang, hung disks with thousands of tenants or while a group is added, a worker's new address without coordinators, and the proxy and the clients at a key's expiry.

@@ -20,5 +20,5 @@ An independent tester (a model) ran these on real processes. It found [that real
 - By the code, waits for a core or for memory after SQL has begun are reported as running time, and given back.
 - A repeated key gets the txid of its first answer, so a client sees `Paddock-Txid` go down. That is meant, and the checker was changed to allow it. It then skipped that check for keyed and concurrent transactions.
 - By the code, a worker without storage asks only those that its last view has as up whether it was given up. One that has returned or joined since isn't asked. Being told by another worker was read, and not run.
-- A later group that restarts whole while the first is down waits, as [storage.md](../../docs/storage.md) says. The table of where availability ends doesn't say so.
+- A later group that restarts whole while the first is down waits, as [storage.md](../../docs/operating/storage.md) says. The table of where availability ends doesn't say so.
 - Not run: a worker's slow uploads, and opens on distant stores.

@@ -11,7 +11,7 @@ An independent tester (a model) followed the manual from a fresh clone, and then
 
 | Tried | Result |
 |---|---|
-| The quick start, the JavaScript example, and the examples of docs/go-client.md | They work as written |
+| The quick start, the JavaScript example, and the examples of docs/applications/go-client.md | They work as written |
 | 23,162 operations of Prisma 7.10 and Kysely 0.28 over TLS, by proxies, `retryingFetch` and workers. 130 events: kills, stops, pauses, moves, sleeps, 17 migrations, and jumps of a proxy's clock | None was lost, doubled, split or stale, and none that was refused applied. The checker caught a planted loss and a planted half |
 | 2,572 keys over 13 minutes through the proxy, most of them stamped by the client | 1,831 resends got the first answer or, from 10 minutes on, a refusal. None ran twice |
 | 128 random changes of schema by drizzle-kit, through `migrate` of the client and of Paddock, against libSQL | They differ only as documented: a new default changes no row |

@@ -15,7 +15,7 @@ In 30 upgrades, with 80,362 acknowledged writes, every row was there, as were 80
 
 ## What `e2e/testdata/released` lacks
 
-It listed many [formats](../../docs/formats.md) that no archive had. [Most are now saved](../released-data.md#later-archives). These are left:
+It listed many [formats](../../docs/internals/formats.md) that no archive had. [Most are now saved](../released-data.md#later-archives). These are left:
 
 | Where | What | Why not |
 |---|---|---|

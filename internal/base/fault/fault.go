@@ -7,7 +7,7 @@ import "time"
 // A Rule is one safeguard that a test can switch off, to show that the checkers notice.
 type Rule string
 
-// The rules, named as in docs/protocol.md.
+// The rules, named as in docs/internals/protocol.md.
 const (
 	StandbyFence Rule = "standby-fence" // a fenced replica takes no record and confirms no read
 	StoreFence   Rule = "store-fence"   // storage refuses older lease numbers

@@ -1,5 +1,5 @@
 // Package quorum decides what one of a group's three stores does with heads: rules S1 to S3 of
-// docs/protocol.md, as model/store.go checks them. It has no goroutine, clock, socket or disk of its
+// docs/internals/protocol.md, as model/store.go checks them. It has no goroutine, clock, socket or disk of its
 // own, so the same inputs always give the same outputs.
 package quorum
 

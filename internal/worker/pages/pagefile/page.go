@@ -5,7 +5,7 @@
 // the caller's sections, the span of the log since the catalog before, and links to earlier ones.
 // An image maps pages to blocks through two levels of index nodes, so finding a page takes the same
 // few reads at any size and after any number of checkpoints. A page or a node is stored whole, and then
-// as up to two patches, which are read side by side. docs/formats.md has the bytes.
+// as up to two patches, which are read side by side. docs/internals/formats.md has the bytes.
 package pagefile
 
 import (

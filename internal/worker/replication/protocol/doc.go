@@ -1,5 +1,5 @@
 // Package protocol makes one worker's decisions under the lease protocol: what a replica takes,
-// when a record is committed, and who takes a tenant over. docs/protocol.md states the rules, and
+// when a record is committed, and who takes a tenant over. docs/internals/protocol.md states the rules, and
 // comments here cite them by name (C2, T4 and so on).
 //
 // The package has no goroutine, socket, file or clock. Its caller feeds a [Node] messages, ticks and
