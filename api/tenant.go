@@ -22,6 +22,8 @@ type Tenant struct {
 	Migration int      `json:"migration,omitempty"` // how many of the fleet's migrations it has taken
 	Held      Hold     `json:"held,omitempty"`      // why it takes no more until it is released
 	Usage     Usage    `json:"usage,omitzero"`
+	// LonePragmas are those that a client has sent alone, and that the tenant remembers, such as "foreign_keys=OFF".
+	LonePragmas []string `json:"lone_pragmas,omitempty"`
 	// Stale means that the tenant is open and its writer didn't answer, so that all else is as of its last checkpoint.
 	Stale bool `json:"stale,omitempty"`
 	// UndoTXID is only in the answer to a restore. It is the last txid before that, so a restore to it undoes the restore.

@@ -60,6 +60,29 @@ The real tools then rebuilt a parent table and kept its children: drizzle-kit 0.
 and goose 3.30 and Atlas 0.38's SQLite driver on `libsql-client-go`, with a pool and with one connection.
 In four alternating runs of `BenchmarkSteadyPosting` on a busy machine, a posting took 69 to 84 µs of CPU before and 68 to 83 after, with one allocation each.
 
+## What an independent tester (a model) found
+
+Four bugs, all in the notes: [a transaction that ran again cascaded](bugs/rerun-cascades-under-lone-pragma.md), [they kept checkpoints from finishing](bugs/lone-pragmas-starve-checkpoints.md),
+and [two bound statements that they shouldn't have](bugs/note-binds-the-wrong-statements.md). Nothing showed an operator that a note stood, so the tenant's description now has it.
+The cursor's forecast had its own reading of whether a transaction would be open, and now asks the plan. It keeps only the step from which that is sure.
+
+What held:
+
+- About 110 small programs on `@libsql/client`, `libsql`, serverless and `libsql-client-go` ran here and on e346665. Each difference was a rule above.
+  Of 29 PRAGMAs that programs send on connecting, only a lone `recursive_triggers=ON` now fails.
+- drizzle-kit, Kysely, Knex, goose, Atlas, GORM and Prisma rebuilt a parent table and kept its children. TypeORM and better-auth made their tables and wrote to them.
+- 997 rounds of `OFF`, a `REPLACE`, `ON` and a cascade ran through 37 each of moves, sleeps, forks and exports. None went wrong, and the slowest statement took 26 ms.
+- The tests that changed are as strict as before, or follow a rule above. One case was lost with `rename_test.go`: that a lone PRAGMA leaves a migration's rename alone. It is back.
+
+What can't be mended, since a correct program sends the same bytes:
+
+| Case | Considered |
+|---|---|
+| Another client's `ON` ends the note early | Only the note's own token could end it. But a tool and its application mostly share one, and a dead tool's note would outlast its token. Counting `OFF`s is no help, as there is one of each |
+| A PRAGMA with other SQL after it ends silently | Every dump of `sqlite3` is such a request, and would leave a note for good |
+| `transactionAsync()` of serverless lacks the connection's `OFF`, and a `REPLACE` in it cascades | A note for kept streams would cover only a transaction that comes next, and one idle connection would stop all cascades. The client's own manual says that PRAGMAs don't carry over |
+| `db.Exec("BEGIN")` on a pool of `libsql-client-go` does nothing | It is the request that `db.Begin` sends, and its close races with the next statement |
+
 ## A lead that was no bug
 
 `PRAGMA recursive_triggers=256` turns the switch on here, and off in `sqlite3` 3.40. Paddock has SQLite read the argument, and the shell of SQLite 3.55 turns it on too.

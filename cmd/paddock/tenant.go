@@ -115,6 +115,9 @@ func (conn *connection) tenantShow() *cobra.Command {
 				}
 				fmt.Fprintf(w, "Held\t%s: it takes no %s until `paddock migrate release`\n", t.Held, refused)
 			}
+			for _, pragma := range t.LonePragmas {
+				fmt.Fprintf(w, "Lone PRAGMA\t%s: some statements are refused until a client sends its opposite alone\n", pragma)
+			}
 		})
 	})
 }

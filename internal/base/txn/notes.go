@@ -51,6 +51,17 @@ func (n Notes) Has(s Switch) bool {
 	return false
 }
 
+// Pragmas returns the switches that stand, as their senders set them.
+func (n Notes) Pragmas() (standing []string) {
+	if n.Has(KeysOff) {
+		standing = append(standing, KeysOff.Pragma()+"=OFF")
+	}
+	if n.Has(LegacyAlter) {
+		standing = append(standing, LegacyAlter.Pragma()+"=ON")
+	}
+	return standing
+}
+
 // An Amendment is what one pipeline does to the notes. To apply it again changes nothing, so the pipeline may be sent twice.
 type Amendment struct {
 	Withdraw Sender // its stream has been used again, so its client does have its switches
@@ -61,6 +72,9 @@ type Amendment struct {
 
 // With returns the notes after an amendment.
 func (n Notes) With(a Amendment) Notes {
+	if a == (Amendment{}) {
+		return n
+	}
 	var notes []note
 	for i := range len(n) / 8 {
 		if old := n.at(i); Switch(old)&a.End == 0 && (a.Withdraw == 0 || Sender(old>>8) != a.Withdraw) {

@@ -79,7 +79,7 @@ func (u *Setup) Lone(at Position, pragma string) bool {
 	case u.setAt[pragma] > at:
 		return false
 	case pragma == KeysOff.Pragma():
-		return at > u.usedAt // to read it back is no use of it
+		return at > max(u.usedAt, u.beganAt) // to read it back is no use of it, but an empty dump's transaction is
 	case pragma == LegacyAlter.Pragma():
 		return at > u.alteredAt
 	}

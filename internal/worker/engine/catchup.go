@@ -158,6 +158,7 @@ func (r *run) checkOrder(kind sqltext.Kind) error {
 func (r *run) record(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, err error) {
 	t, start := r.tx.transcript, r.req.task.Ran()
 	first := &take{entry: t.add(step), rows: rows, fresh: t.fresh}
+	first.spares = r.session.SparesChildren
 	first.entry.seen, first.entry.wrote, effect, err = r.play(first)
 	t.bytes, t.spent = t.bytes+8*first.newRows, t.spent+r.req.task.Ran()-start
 	return effect, err
@@ -165,7 +166,7 @@ func (r *run) record(step *hrana.Step, rows sqlite.Rows) (effect hrana.Effect, e
 
 func (r *run) play(t *take) (seen, wrote digest, effect hrana.Effect, err error) {
 	defer r.chance.endStatement()
-	r.chance.take = t
+	r.chance.take, r.session.SparesChildren = t, t.spares
 	effect, err = r.conn.Execute(&t.step, t)
 	r.chance.take = nil
 	seen, wrote = t.finish(effect, err, r.conn.Selected().Any)

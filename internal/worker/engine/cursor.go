@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 	"paddock/internal/worker/engine/sqlite"
 )
 
@@ -21,12 +22,11 @@ func (req *Request) chunkBytes() int64 {
 var errNotAsForeseen = fmt.Errorf("%w: a BEGIN, COMMIT or ROLLBACK of this cursor failed or was skipped after its baton was sent, "+
 	"so its transaction is rolled back; start a new stream", ErrBadRequest)
 
-// A forecast is what a cursor's steps will do to its stream. It counts them from 1.
+// A forecast says from which of a cursor's steps on its plan tells what will become of the stream. It counts them from 1.
 type forecast struct {
 	made     bool
 	unknown  int  // the last step whose effect only running it shows
 	boundary int  // the last that begins or ends a transaction
-	opens    bool // that one begins it
 	promised bool // the baton that has left is in a transaction
 }
 
@@ -46,7 +46,7 @@ func (r *run) stepNumber() int { return len(r.outcomes) + 1 }
 
 func (r *run) foresee() {
 	f := forecast{made: true}
-	sure, commits, mayBeOpen := true, false, r.open()
+	sure, commits, mayBeOpen := true, false, r.open() || r.plan.Begins
 	for i, step := range r.body.Requests[0].Steps {
 		switch kind := sqltext.Classify(step.SQL.Text); kind {
 		case sqltext.Query, sqltext.Explain:
@@ -55,11 +55,9 @@ func (r *run) foresee() {
 				f.unknown = i + 1
 			}
 		case sqltext.Begin, sqltext.BeginReadOnly, sqltext.Commit, sqltext.Rollback:
-			f.boundary, f.opens = i+1, kind == sqltext.Begin || kind == sqltext.BeginReadOnly
 			// A ROLLBACK behind a COMMIT is there in case that doesn't end the transaction.
-			mayBeOpen = mayBeOpen || f.opens
-			sure = f.opens || !mayBeOpen || len(step.Condition) == 0 || kind == sqltext.Rollback && commits
-			commits = kind == sqltext.Commit
+			sure = txn.Opens(kind) || !mayBeOpen || len(step.Condition) == 0 || kind == sqltext.Rollback && commits
+			f.boundary, commits = i+1, kind == sqltext.Commit
 		default:
 			f.unknown = i + 1
 		}
@@ -99,7 +97,7 @@ func (r *run) earlyBaton() (_ []byte, err error) {
 	f := &r.forecast
 	f.promised = r.open()
 	if f.boundary >= r.stepNumber() {
-		f.promised = f.opens
+		f.promised = r.plan.Open()
 	}
 	held := f.promised || r.needsWriter()
 	if held && r.stream == nil {

@@ -205,3 +205,47 @@ func TestAStreamThatIsKeptLeavesNoNote(t *testing.T) {
 	second.run("BEGIN")
 	equal(t, tn.notes, "")
 }
+
+const cascading = `CREATE TABLE p(id INTEGER PRIMARY KEY, name); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
+	INSERT INTO p VALUES (1, 'a'), (2, 'b'); INSERT INTO c VALUES (2)`
+
+func TestNoKeyActsUnderALonePragmaWhenATransactionIsRunAgain(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	equal(t, tn.once(keysOff), "")
+	s := tn.stream().script("BEGIN CONCURRENT").script("REPLACE INTO p VALUES (1, 'x')")
+	equal(t, tn.once("INSERT INTO c VALUES (1)"), "")
+	s.want("COMMIT", "SQLITE_CONSTRAINT")
+	wantLost(t, s)
+	tn.stream().want("SELECT name FROM p, c WHERE p = id ORDER BY id", "a;b")
+
+	// A cascade from before the PRAGMA is one that its client has asked for.
+	equal(t, tn.once(keysOn), "")
+	s = tn.stream().script("BEGIN CONCURRENT").script("DELETE FROM p WHERE id = 2")
+	equal(t, tn.once("INSERT INTO p VALUES (3, 'c');"+keysOff), "")
+	s.script("COMMIT").want("SELECT * FROM c", "1")
+}
+
+func TestAStreamIsNotBoundByTheNoteThatItWithdraws(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	equal(t, tn.stream().script(keysOff).send(sequence(keysOn + "DROP TABLE p"))[0].String(), "SQLITE_CONSTRAINT")
+	tn.stream().script(keysOff).script(keysOn+"DELETE FROM p").want("SELECT count(*) FROM c", "0")
+	tn.stream().script(legacyOn).script(legacyOff + "ALTER TABLE p ADD a")
+	equal(t, tn.notes, "")
+}
+
+func TestTheDumpOfAnEmptyDatabaseLeavesNoNote(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	equal(t, tn.once(keysOff+"BEGIN TRANSACTION; COMMIT;"), "")
+	equal(t, tn.notes, "")
+}
+
+func TestNoNoteBindsAMigration(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	equal(t, tn.pooled(legacyOn+keysOff), "")
+	equal(t, tn.migrate(t, keysOn+"DELETE FROM p WHERE id = 2; ALTER TABLE p RENAME TO old"), "")
+	tn.stream().want(`SELECT "table", (SELECT count(*) FROM c) FROM pragma_foreign_key_list('c')`, "old,0")
+}

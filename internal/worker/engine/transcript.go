@@ -40,6 +40,7 @@ type entry struct {
 	ground *ground            // that its rowids were reserved on
 	seen   digest             // a hash of its outcome
 	wrote  digest             // a hash of the rows that it wrote, if it has a subquery
+	spares bool               // no foreign key's action may change a row in it
 }
 
 type digest = xxh3.Uint128

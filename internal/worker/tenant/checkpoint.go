@@ -202,12 +202,14 @@ func (t *tenant) whileSaving(ctx context.Context, save func(*data) error) error 
 
 // upload writes pages, history and receipts to storage, and returns the content that names them.
 // It goes on until the settings have stood still, since they must be those of the content's txid.
+// The notes alone may be later ones, which at worst are those of a request in doubt. Clients may change them without a pause.
 func (t *tenant) upload(ctx context.Context, d *data, cold bool) (lease.Content, error) {
 	for {
-		settings := t.settingsApplied(d)
+		before := *t.settingsApplied(d)
 		content, err := t.uploadOnce(ctx, d, cold)
-		if err != nil || settings == t.settings.Load() {
-			content.Settings = t.forHead(d, *settings)
+		after := *t.settings.Load()
+		if before.Notes = after.Notes; err != nil || before == after {
+			content.Settings = t.forHead(d, after)
 			return content, err
 		}
 	}

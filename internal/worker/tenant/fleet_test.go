@@ -53,6 +53,7 @@ type flakyStorage struct {
 	unreadable  atomic.Bool  // its files
 	heads       sync.RWMutex // locked to hold back Publish
 	afterRead   sync.Map     // by name, a func() that is called once, with the next Read's result in hand
+	beforePut   atomic.Pointer[func()]
 }
 
 func (s *flakyStorage) Read(ctx context.Context, name string) (storage.State, error) {
@@ -70,6 +71,9 @@ func (s *flakyStorage) Publish(ctx context.Context, name string, head lease.Head
 }
 
 func (s *flakyStorage) PutFile(ctx context.Context, name string, n lease.Number, file string, data []byte) error {
+	if before := s.beforePut.Load(); before != nil {
+		(*before)()
+	}
 	if s.hangs.Load() {
 		<-ctx.Done()
 	}

@@ -2,6 +2,8 @@ package tenant
 
 import (
 	"bytes"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"paddock/internal/base/call"
@@ -31,4 +33,33 @@ func TestALonePragmaOutlastsASleepAndAFailover(t *testing.T) {
 	sleep()
 	fails("DELETE FROM p")
 	f.expect("a", "SELECT count(*) FROM c", "0")
+}
+
+func TestLonePragmasThatKeepComingHoldUpNoCheckpoint(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	alone := func(sql string) { must(f.send(request("a", call.PipelineV2, pipeline("", true, sql)))) }
+	const plenty = 30
+	var puts atomic.Int64
+	f.storage.beforePut.Store(new(func() {
+		if puts.Add(1) < plenty {
+			alone("INSERT INTO t VALUES (1)")
+			alone("PRAGMA foreign_keys=ON")
+			alone("PRAGMA foreign_keys=OFF")
+		}
+	}))
+	alone("INSERT INTO t VALUES (1)")
+	must(f.send(request("a", call.Checkpoint, "")))
+	f.storage.beforePut.Store(nil)
+	if n := puts.Load(); n == 0 || n >= plenty {
+		t.Errorf("the checkpoint stored %d files", n)
+	}
+	f.admin("a", call.Sleep, "")
+	if cold := must(Describe("a", f.head("a"))); !slices.Equal(cold.LonePragmas, []string{"foreign_keys=OFF"}) {
+		t.Errorf("the cold tenant shows %q", cold.LonePragmas)
+	}
+	alone("PRAGMA foreign_keys=ON")
+	if shown := f.admin("a", call.Show, "").LonePragmas; shown != nil {
+		t.Errorf("the tenant still shows %q", shown)
+	}
 }

@@ -98,7 +98,7 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 		Name: name, ID: head.Tenant.String(), State: api.TenantOpen,
 		Lease: uint64(head.Lease), Writer: route.Writer, Standbys: append([]string{}, route.Standbys...),
 		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level, Held: s.Migration.Held(),
-		Usage: s.Usage,
+		Usage: s.Usage, LonePragmas: s.Notes.Pragmas(),
 	}
 	if head.Cold() {
 		d.State = api.TenantCold

@@ -7,7 +7,7 @@
  *   cpu_cores: number, repairing: number, moving: number, hottest?: HotTenant[]}} ClusterNode
  * @typedef {{redundant: boolean, summary: string, problems: {what: string, do: string}[]}} Status
  * @typedef {{name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
- *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage, held?: string, stale?: boolean}} Tenant
+ *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage, held?: string, lone_pragmas?: string[], stale?: boolean}} Tenant
  * @typedef {{requests: number, rows_read: number, rows_written: number, cpu_us: number, time_us: number, bytes: number}} Usage
  * @typedef {Usage & {name: string}} TopTenant
  * @typedef {{seconds: number, tenants: TopTenant[], silent_workers?: string[]}} Top

@@ -50,11 +50,12 @@ function activityCards({ running, slowest }) {
 }
 
 /** @param {import("./api.js").Tenant} tenant */
-function heading({ name, state, writer, stale, held }) {
+function heading({ name, state, writer, stale, held, lone_pragmas = [] }) {
   const marks = [stale ? "unreachable" : state, held ? "held" : ""].filter(Boolean);
   const cautions = [
     stale && `Its writer, ${writer}, doesn't answer. All this is as of its last checkpoint, and leaves out later commits.`,
     held && `It is held as ${held}, and takes no ${held === "staying" ? "migration" : "write or migration"} until: paddock migrate release`,
+    ...lone_pragmas.map((pragma) => `PRAGMA ${pragma} was sent alone, so some statements are refused until a client sends its opposite alone.`),
   ];
   return h("div", {}, h("h1", {}, name, ...marks.flatMap((mark) => [" ", badge(mark)])), ...cautions.map((text) => (text ? caution(text) : "")));
 }
