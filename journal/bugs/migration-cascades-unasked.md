@@ -22,4 +22,10 @@ So did deleting a duplicate and then pointing its children at the other.
 
 **Test** `TestAMigrationCascadesOnlyWhereThatMustBeMeant` in `internal/worker/engine`.
 
-The same reader suspected that `ALTER COLUMN` drops the constraints that it doesn't repeat. It does, and that stays: the statement replaces a column's definition, in libSQL too, and is the only way to remove such a constraint.
+The same reader suspected that `ALTER COLUMN` drops the constraints that it doesn't repeat. It does, and that stays: the statement replaces a column's definition, and is the only way to remove such a constraint.
+The `libsql` package drops `NOT NULL`, `DEFAULT`, `CHECK`, `COLLATE` and `REFERENCES` likewise. It refuses to alter a column that is `UNIQUE`, where Paddock drops that too, as the manual says.
+
+A second tester (a model) found that `UPDATE OR REPLACE`, and a later write to a table in single quotes, got past the guard. Both are now caught.
+Upserts, `INSERT OR IGNORE`, a `REPLACE` of a row with no children, a rebuild in the form that Prisma and Drizzle write, one inside its own `BEGIN`, and a `DELETE` before an index all pass.
+It saw two refusals that are probably false: a cascading `DELETE` before an `INSERT` into an unrelated table that has a key, and a cascading `UPDATE` of ids before another of the same table.
+Those stay, since triggers can relate any two tables. They are loud, lose nothing and take one line to mend, while the loss was silent. So users gain, but stored migrations need a look before the upgrade.

@@ -19,8 +19,6 @@ There the text is strict, and the stored views and triggers that it uses stay le
 
 **Cost** A view or trigger that names a column in double quotes must come after that column. A tool that copies an old trigger with strings in double quotes fails, until those are mended.
 
-A migration that drops a table or a view also checks, at its end, each view and trigger that had only names before it.
-
-**Left** Outside a migration, `DROP TABLE` and then `CREATE TABLE` without a column that a surviving view or trigger names in double quotes. SQLite checks nothing there, and the word can't be told from an old string. A rebuild that ends with a rename is refused by SQLite while such a view exists, unless `legacy_alter_table` is on.
+A definition that outlives its table is [a bug of its own](lost-table-turns-name-into-text.md).
 
 **Test** `TestANewDefinitionReadsNoNameAsText` and the two after it, in `internal/worker/engine`.

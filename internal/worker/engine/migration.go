@@ -40,10 +40,18 @@ func (s *Script) Exec(sql string) error {
 	if err := drops.Check(); err != nil {
 		return err
 	}
-	if err := names.Check(); err != nil {
+	if err := s.checkNames(names); err != nil {
 		return err
 	}
 	return s.commit()
+}
+
+func (s *Script) checkNames(names alter.Names) error {
+	if names.Idle() {
+		return nil
+	}
+	defer s.run.chance.endStatement() // it may add a row to sqlite_schema
+	return s.run.conn.CheckNames(names)
 }
 
 var errUnsaidKeys = sqlite.NewError("SQLITE_CONSTRAINT", "a foreign key's ON DELETE or ON UPDATE would change rows, which a tool that leaves foreign keys off "+

@@ -107,6 +107,10 @@ func TestDroppingAColumnTurnsNoStoredNameIntoText(t *testing.T) {
 	} {
 		tn := newTenant(t, newEngine(t), users+user)
 		tn.stream().want(drop, "SQLITE_ERROR")
+		tn.stream().script("PRAGMA legacy_alter_table=ON").want(drop, "SQLITE_ERROR")
+		if got := tn.migrate(t, "PRAGMA legacy_alter_table=ON;"+drop); !strings.Contains(got, "which is gone") {
+			t.Errorf("as a migration, it gave %q", got)
+		}
 	}
 }
 
@@ -175,6 +179,7 @@ func TestADefinitionThatCannotBeCheckedYetReadsNoNameAsText(t *testing.T) {
 	s.want("SELECT * FROM wrong", "SQLITE_ERROR")
 	s.want("INSERT INTO users(name) VALUES ('Bob')", "SQLITE_ERROR")
 	s.script("ALTER TABLE users ADD gone").want("INSERT INTO users(name) VALUES ('Bob')", "")
+	s.script(`CREATE TEMP TABLE users(hidden); CREATE VIEW main.shadowed AS SELECT "hidden" FROM users`).want("SELECT * FROM shadowed", "SQLITE_ERROR")
 }
 
 func TestOneRunFindsEveryWordThatIsNoColumn(t *testing.T) {
@@ -193,12 +198,59 @@ func TestAMigrationsRebuildTurnsNoStoredNameIntoText(t *testing.T) {
 	tn := newTenant(t, newEngine(t), users+quotedStrings+`; CREATE VIEW names AS SELECT "name" FROM users;
 		CREATE TRIGGER copy AFTER DELETE ON log BEGIN UPDATE log SET what = (SELECT "name" FROM names); END`)
 	for sql, want := range map[string]string{
-		"DROP TABLE users; CREATE TABLE users(full_name)":           `the view names uses the column "name", which is gone`,
-		"DROP VIEW names; CREATE VIEW names AS SELECT 1 AS another": `the trigger copy uses the column "name", which is gone`,
+		"DROP TABLE users; CREATE TABLE users(full_name)":                                        `the view names uses the column "name", which is gone`,
+		"ALTER TABLE users RENAME TO u; DROP TABLE u; CREATE TABLE u(a)":                         `the view names uses the column "name", which is gone`,
+		`CREATE TABLE n(a); CREATE VIEW v AS SELECT "a" FROM n; DROP TABLE n; CREATE TABLE n(b)`: `the view v uses the column "a", which is gone`,
+		"DROP VIEW names; CREATE VIEW names AS SELECT 1 AS another":                              `the trigger copy uses the column "name", which is gone`,
 	} {
 		if got := tn.migrate(t, sql); !strings.Contains(got, want) {
 			t.Errorf("%s gave %q", sql, got)
 		}
 	}
 	equal(t, tn.migrate(t, "DROP TABLE users; CREATE TABLE users(name); DROP TABLE tasks; CREATE TABLE tasks(id, state)"), "")
+}
+
+func TestATableThatIsMadeAgainTurnsNoStoredNameIntoText(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const schema = users + quotedStrings + `; CREATE VIEW everyone AS SELECT * FROM users; CREATE VIEW names AS SELECT "name" FROM everyone;
+		CREATE TABLE copies(name); CREATE TRIGGER copy INSTEAD OF INSERT ON names BEGIN INSERT INTO copies SELECT "name" FROM users; END`
+	for _, away := range []string{
+		"DROP TABLE users",
+		"BEGIN; DROP TABLE IF EXISTS main.'USERS'; COMMIT",
+		"BEGIN CONCURRENT; INSERT INTO copies VALUES (1); DROP TABLE users; DELETE FROM copies; COMMIT",
+		"PRAGMA legacy_alter_table=ON; ALTER TABLE users RENAME TO old",
+	} {
+		for _, migrating := range []bool{false, true} {
+			tn := newTenant(t, e, schema)
+			other := tn.stream().script("CREATE TEMP TABLE keeps_its_connection(a); SELECT * FROM names")
+			if migrating {
+				equal(t, tn.migrate(t, strings.Replace(away, " CONCURRENT", "", 1)), "")
+			} else {
+				tn.stream().script(away)
+			}
+			s := tn.stream().script("CREATE TABLE users(full_name); INSERT INTO users VALUES ('Bob')")
+			other.want("SELECT * FROM names", "SQLITE_ERROR")
+			s.want("SELECT * FROM names", "SQLITE_ERROR")
+			s.want("INSERT INTO names VALUES (1)", "SQLITE_ERROR")
+			s.script("DROP TABLE users; CREATE TABLE users(name); INSERT INTO users VALUES ('Cy'); INSERT INTO names VALUES (1)")
+			s.want("SELECT * FROM names, copies", "Cy,Cy")
+			s.want("PRAGMA integrity_check", "ok")
+		}
+	}
+	s := newTenant(t, e, schema).stream().script("BEGIN; DROP VIEW everyone; CREATE VIEW everyone AS SELECT 1 AS another")
+	s.want("SELECT * FROM names", "SQLITE_ERROR")
+	s.script("ROLLBACK; ALTER TABLE users RENAME TO people").want(`SELECT count(*) FROM sqlite_schema WHERE instr(sql, 'SELECT "name" FROM')`, "2")
+	s.script("DROP TABLE tasks; CREATE TABLE tasks(id, state); INSERT INTO tasks VALUES (1, 'open')")
+	s.want("SELECT * FROM pending", "1,with,sub,7,1;0,v,w,0,0") // whose strings stay strings
+}
+
+func TestADropThatFailsRequotesNothing(t *testing.T) {
+	t.Parallel()
+	for _, key := range []string{"", "ON DELETE CASCADE", "DEFERRABLE INITIALLY DEFERRED"} {
+		s := newTenant(t, newEngine(t), users+`CREATE VIEW names AS SELECT "name" FROM users;
+			CREATE TABLE pets(owner REFERENCES users `+key+`); INSERT INTO pets VALUES (1)`).stream()
+		s.want("DROP TABLE users", "SQLITE_CONSTRAINT")
+		s.want(`SELECT names.name, instr(sql, '"') > 0 FROM names, sqlite_schema WHERE type = 'view'`, "Ann,1")
+	}
 }

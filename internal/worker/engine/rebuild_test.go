@@ -173,6 +173,8 @@ func TestAMigrationCascadesOnlyWhereThatMustBeMeant(t *testing.T) {
 		"CREATE TEMP TABLE kept AS SELECT * FROM invoices WHERE id = 2; DELETE FROM invoices WHERE id = 2; INSERT INTO Invoices SELECT * FROM kept",
 		`DELETE FROM invoices WHERE id = 2; UPDATE "lines" SET invoice = 1 WHERE invoice = 2; INSERT INTO invoices VALUES (3, 1)`,
 		"BEGIN; REPLACE INTO invoices VALUES (2, 1); COMMIT",
+		"DELETE FROM invoices WHERE id = 2; INSERT INTO 'invoices' VALUES (2, 1)",
+		"INSERT INTO invoices VALUES (3, 1); UPDATE OR REPLACE invoices SET id = 2 WHERE id = 3",
 	} {
 		tn := newTenant(t, e, invoices)
 		if got := tn.migrate(t, sql); !strings.Contains(got, "Begin the migration") {

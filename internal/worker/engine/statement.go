@@ -106,6 +106,13 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
 	}
 	r.session.SparesChildren = r.sparing || r.lacks(txn.KeysOff)
+	if kind == sqltext.Define && !r.migrating { // which is judged as a whole
+		return r.conn.KeepingNames(step.SQL.Text, func() (hrana.Effect, error) { return r.dispatch(kind, step, rows) })
+	}
+	return r.dispatch(kind, step, rows)
+}
+
+func (r *run) dispatch(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hrana.Effect, error) {
 	if kind == sqltext.Define {
 		switch first, _ := sqltext.Cut(step.SQL.Text); {
 		case sqltext.Starts(first, "vacuum"):

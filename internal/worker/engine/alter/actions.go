@@ -27,8 +27,9 @@ func WatchActions(conn Conn, script []byte) *Actions {
 			continue
 		}
 		a.last = n
-		for _, t := range lex(string(stmt)) {
-			if t.text[0] != '\'' {
+		words := lex(string(stmt))
+		for i, t := range words {
+			if t.text[0] != '\'' || i > 0 && words[i-1].is("into", "update", "from", "join", ".") { // where a string is a name
 				a.lastWrite[fold(t.name())] = n
 			}
 		}
@@ -54,7 +55,7 @@ func (a *Actions) Barred(stmt []byte) (bool, error) {
 		return false, nil
 	case a.said:
 		return a.saidOff, nil
-	case sqltext.Classify(stmt) == sqltext.Insert: // which deletes a row only to replace it
+	case sqltext.Classify(stmt) == sqltext.Insert || sqltext.Starts(stmt, "update", "or", "replace"): // which deletes a row only to replace it
 		return true, nil
 	case a.last <= a.done:
 		return false, nil

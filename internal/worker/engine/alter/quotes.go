@@ -67,55 +67,6 @@ func JudgeQuotes(conn Conn, sql []byte) ([]byte, error) {
 	return []byte(stmt), s.err
 }
 
-// Names watches a migration that drops a table or a view. If it makes that again without a column, SQLite lets the views and
-// triggers that have the column's name in double quotes go on with that as a string.
-type Names struct {
-	conn  Conn
-	sound []string // the definitions with double quotes that held only names before
-}
-
-// WatchNames is called before the migration's first statement.
-func WatchNames(conn Conn, script []byte) (Names, error) {
-	n, s, drops := Names{conn: conn}, steps{conn: conn}, false
-	for stmt, rest := sqltext.Cut(script); stmt != nil && !drops; stmt, rest = sqltext.Cut(rest) {
-		drops = IsDrop(stmt) || sqltext.Starts(stmt, "drop", "view")
-	}
-	if !drops {
-		return n, nil
-	}
-	for _, row := range s.run(quotingDefinitions) {
-		_, err := JudgeQuotes(conn, []byte(row[1]))
-		if _, hasText := QuotedText(err); err == nil {
-			n.sound = append(n.sound, row[1])
-		} else if !hasText {
-			return n, err
-		}
-	}
-	return n, s.err
-}
-
-const quotingDefinitions = `SELECT type || ' ' || name, sql FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(sql, '"')`
-
-// Check is called after its last.
-func (n Names) Check() error {
-	if len(n.sound) == 0 {
-		return nil
-	}
-	s := steps{conn: n.conn}
-	for _, row := range s.run(quotingDefinitions) {
-		if !slices.Contains(n.sound, row[1]) {
-			continue
-		}
-		_, err := JudgeQuotes(n.conn, []byte(row[1]))
-		if word, hasText := QuotedText(err); hasText {
-			s.refuse("the %s uses the column %s, which is gone; drop it or make it again", row[0], name(word))
-		} else if err != nil {
-			return err
-		}
-	}
-	return s.err
-}
-
 // changesNothing says whether the rest of a CREATE has IF NOT EXISTS, and a name that exists. Triggers have names of their own.
 func (s *steps) changesNothing(t []token, isTrigger bool) bool {
 	if len(t) < 6 || !t[0].is("if") || !t[1].is("not") {
@@ -144,6 +95,10 @@ func (s *steps) judgeQuotes(sql string, parts []part) string {
 		if len(quoted) == 0 || s.err != nil {
 			continue
 		}
+		if s.meetsTemporary(p.tokens) {
+			unchecked = append(unchecked, quoted...)
+			continue
+		}
 		err := s.conn("EXPLAIN "+probe, func([]hrana.Value) {})
 		failure, own := errors.AsType[*hrana.Error](err)
 		if _, isText := QuotedText(err); own && !isText && !failure.Imposed {
@@ -153,6 +108,13 @@ func (s *steps) judgeQuotes(sql string, parts []part) string {
 		}
 	}
 	return requote(sql, unchecked, "`")
+}
+
+// meetsTemporary says whether a statement of those words may find a temporary table, which a stored definition wouldn't.
+func (s *steps) meetsTemporary(words []token) bool {
+	return slices.ContainsFunc(s.values("SELECT name FROM temp.sqlite_schema WHERE type IN ('table', 'view')"), func(table string) bool {
+		return slices.ContainsFunc(words, func(t token) bool { return sameName(t.name(), table) })
+	})
 }
 
 // statement returns the part as one, and its words in double quotes. NULL stands for what only a trigger may say.

@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"fmt"
+
 	"paddock/internal/base/hrana"
 	"paddock/internal/worker/engine/alter"
 	"paddock/internal/worker/engine/sqlite/core"
@@ -28,6 +30,40 @@ func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 	var err error
 	judged.SQL.Text, err = alter.JudgeQuotes(c.runText, step.SQL.Text)
 	return &judged, err
+}
+
+// KeepingNames runs a statement that defines something, and lets that turn no stored name into text: see [alter.Names].
+func (c *Conn) KeepingNames(stmt []byte, run func() (hrana.Effect, error)) (effect hrana.Effect, _ error) {
+	names, err := alter.WatchNames(c.runText, stmt)
+	if err != nil {
+		return effect, err
+	}
+	if !names.Threatened() {
+		return run()
+	}
+	return effect, c.asOne(func() error {
+		if _, err := run(); err != nil {
+			return err
+		}
+		return c.CheckNames(names)
+	})
+}
+
+// CheckNames ends a watch. It changes a definition in place, since making it again would drop a view's triggers, or reorder a table's.
+func (c *Conn) CheckNames(names alter.Names) error {
+	requoted, err := names.Check()
+	if err != nil || len(requoted) == 0 {
+		return err
+	}
+	sql := []byte("PRAGMA writable_schema = ON")
+	for _, d := range requoted {
+		sql = fmt.Appendf(sql, "; UPDATE main.sqlite_schema SET sql = %s WHERE type = '%s' AND name = %s", quote(`'`, d.SQL), d.Type, quote(`'`, d.Name))
+	}
+	// The view makes SQLite raise the schema's cookie.
+	sql = append(sql, "; PRAGMA writable_schema = RESET; CREATE VIEW main.libsql_requoted AS SELECT 1; DROP VIEW main.libsql_requoted"...)
+	return c.asOne(func() error {
+		return c.safely(func() error { return c.define(string(sql)) })
+	})
 }
 
 func (h *host) Quoting() core.Quoting {

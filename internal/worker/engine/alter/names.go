@@ -1,0 +1,126 @@
+package alter
+
+import (
+	"slices"
+
+	"paddock/internal/base/sqltext"
+)
+
+// Names watches SQL that takes a table, a view or a column away. SQLite may let the views and triggers that have
+// a lost column's name in double quotes go on with that as a string, at once or when the table is made again.
+type Names struct {
+	conn       Conn
+	exempt     map[string]bool // the definitions that it can't affect, or that had strings already; nil if it takes nothing away
+	threatened bool            // there are others
+}
+
+// A Definition is a view's or a trigger's row of sqlite_schema.
+type Definition struct{ Type, Name, SQL string }
+
+func (d Definition) String() string { return d.Type + " " + d.Name }
+
+// WatchNames is called before the script's first statement.
+func WatchNames(conn Conn, script []byte) (Names, error) {
+	var going []string
+	for stmt, rest := sqltext.Cut(script); stmt != nil; stmt, rest = sqltext.Cut(rest) {
+		if table := losing(stmt); table != "" {
+			going = append(going, fold(table))
+		}
+	}
+	n, s := Names{conn: conn}, steps{conn: conn}
+	if len(going) == 0 {
+		return n, nil
+	}
+	n.exempt = map[string]bool{}
+	if s.value(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(sql, '"')`) == "" {
+		return n, s.err
+	}
+	all := s.definitions()
+	for _, d := range all {
+		n.exempt[d.String()] = true
+	}
+	for _, d := range users(all, going) {
+		judged, err := JudgeQuotes(conn, []byte(d.SQL))
+		if _, hasText := QuotedText(err); err != nil && !hasText {
+			return n, err
+		} else if err == nil && string(judged) == d.SQL {
+			n.exempt[d.String()], n.threatened = false, n.threatened || QuotesWords(d.SQL)
+		}
+	}
+	return n, s.err
+}
+
+// losing returns the table or view that a statement drops or renames, or whose column it does, or "".
+// SQLite checks the views and triggers after an ALTER TABLE, but not under legacy_alter_table.
+func losing(stmt []byte) string {
+	if IsDrop(stmt) || sqltext.Starts(stmt, "drop", "view") {
+		t := words(stmt)
+		return t[len(t)-1].name()
+	}
+	if !sqltext.Starts(stmt, "alter", "table") {
+		return ""
+	}
+	t := words(stmt)[2:]
+	if len(t) > 2 && t[1].is(".") {
+		t = t[2:]
+	}
+	if len(t) < 2 || t[1].is("add") {
+		return ""
+	}
+	return t[0].name()
+}
+
+func (s *steps) definitions() (all []Definition) {
+	for _, row := range s.run("SELECT type, name, sql FROM main.sqlite_schema WHERE type IN ('view', 'trigger')") {
+		all = append(all, Definition{row[0], row[1], row[2]})
+	}
+	return all
+}
+
+// users returns the definitions that have one of the names, or that of a view which does.
+func users(all []Definition, names []string) (found []Definition) {
+	having := map[string][]int{}
+	for i, d := range all {
+		for _, t := range lex(d.SQL) {
+			having[fold(t.name())] = append(having[fold(t.name())], i)
+		}
+	}
+	seen := make([]bool, len(all))
+	for names = slices.Clone(names); len(names) > 0; names = names[1:] {
+		for _, i := range having[names[0]] {
+			if seen[i] {
+				continue
+			}
+			if seen[i], found = true, append(found, all[i]); all[i].Type == "view" {
+				names = append(names, fold(all[i].Name))
+			}
+		}
+	}
+	return found
+}
+
+// Idle says whether the script takes nothing away.
+func (n Names) Idle() bool { return n.exempt == nil }
+
+// Threatened says whether it may affect a name in a definition that exists already.
+func (n Names) Threatened() bool { return n.threatened }
+
+// Check is called after the last statement, and fails if a name has become a string. Where a table is still missing,
+// nothing will check what takes its place, so it returns those definitions with backquotes, for the caller to store.
+func (n Names) Check() (requoted []Definition, _ error) {
+	s := steps{conn: n.conn}
+	for _, d := range s.definitions() {
+		if n.exempt[d.String()] {
+			continue
+		}
+		judged, err := JudgeQuotes(n.conn, []byte(d.SQL))
+		if word, hasText := QuotedText(err); hasText {
+			s.refuse("the %s uses the column %s, which is gone; drop it or make it again", d, name(word))
+		} else if err != nil {
+			return nil, err
+		} else if string(judged) != d.SQL {
+			requoted = append(requoted, Definition{d.Type, d.Name, string(judged)})
+		}
+	}
+	return requoted, s.err
+}
