@@ -43,7 +43,10 @@ type Taker struct {
 type Rollout struct {
 	OpenWaiting int      `json:"open_waiting"`             // open tenants whose turn hasn't come yet
 	Silent      []string `json:"silent_workers,omitempty"` // workers that haven't confirmed the change
-	HeldBy      string   `json:"held_by,omitempty"`        // of adding: a migration, this or an earlier one, that is paused or only for some tenants
+	HeldBy      string   `json:"held_by,omitempty"`        // of adding: a migration, this or an earlier one, that is paused, only for some tenants, or FailedEverywhere
+	// FailedEverywhere names a new migration that has failed on every tenant that tried it. Neither it nor a later one
+	// is in force, so deploy nothing that needs them. The tenants go on taking writes.
+	FailedEverywhere string `json:"failed_everywhere,omitempty"`
 }
 
 // Sweep is the body of POST /v1/migrations/sweep.

@@ -121,4 +121,4 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: A migration has failed on some tenants, which refuse writes. See `paddock migrate status`.
+          summary: A migration has failed on some tenants, which may refuse writes. See `paddock migrate status`.

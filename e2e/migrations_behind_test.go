@@ -119,3 +119,59 @@ func TestAPauseAfterARolloutLetsNoTenantWriteInTheWrongUnits(t *testing.T) {
 	s.sql(tokens["cold"], amounts).gives("400 700")
 	s.sql(tokens["other"], amounts).gives("500 600 700")
 }
+
+func TestAMigrationThatFailsEverywhereStopsNoWrites(t *testing.T) {
+	t.Parallel()
+	s, tokens := startInDollars(t, "acme", "cold", "twins")
+	cli := s.terminal()
+	write := func(amount int, names ...string) {
+		t.Helper()
+		for _, name := range names {
+			s.sql(tokens[name], fmt.Sprintf("INSERT INTO e VALUES ('%d', %[1]d)", amount)).gives("")
+		}
+	}
+	write(6, "acme", "twins")
+	s.repair("twins", "INSERT INTO e VALUES ('twice', 1), ('twice', 1)")
+	const typo = `{"name": "cents", "sql": "UPDATE e SET amout = amount * 100"}`
+	for range 2 {
+		s.admin("POST /v1/migrations", typo).is(http.StatusCreated).has(`"held_by":"cents"`).has(`"failed_everywhere":"cents"`)
+	}
+	s.admin("POST /v1/migrations", `{"name": "later", "sql": "CREATE TABLE later(n)"}`).is(http.StatusCreated).has(`"held_by":"cents"`)
+	write(7, "acme", "cold", "twins")
+	cli.With("UPDATE e SET amount = amout * 100").Fails("failed on every tenant", "migrate amend cents -")
+	s.Node(s.show("acme").Writer).Kill()
+	cli.Prints(`acme +cents .*\(takes writes`, "migrate pause cents")
+	write(8, "acme", "cold", "twins")
+
+	cli.With(toCents).Prints("", "migrate amend cents -")
+	cli.Fails("failed on some tenants", "migrate resume cents")
+	s.sql(tokens["twins"], addCents).refused(api.Conflict) // since others have it now
+	s.sql(tokens["acme"], amounts).gives("500 600 700 800")
+}
+
+func TestTransactionsAndKeysAcrossTheMomentThatATenantSticks(t *testing.T) {
+	t.Parallel()
+	s, tokens := startInDollars(t, "acme", "other")
+	acme := tokens["acme"]
+	keyed := func(key, sql string) siteReply {
+		return s.send(acme, "POST /v2/pipeline", statements(nil, sql), api.HeaderKey, key)
+	}
+	s.sql(tokens["other"], amounts).gives("5")
+	s.repair("acme", "INSERT INTO e VALUES ('twice', 1), ('twice', 1)")
+	const addDollars = "INSERT INTO e VALUES ('dollars', 6) RETURNING amount"
+	keyed("before", addDollars).gives("6")
+	open := bodyOf[siteResults](s.sql(acme, "BEGIN CONCURRENT", "INSERT INTO e VALUES ('open', 900)").is(http.StatusOK)).Baton
+	s.terminal().With(toCents).Fails("failed on some tenants", "migrate add - --name cents")
+
+	s.send(acme, "POST /v2/pipeline", statements(open, "COMMIT")).has("migrate retry cents")
+	for range 2 {
+		keyed("before", addDollars).gives("6")
+		keyed("after", addCents).refused(api.Conflict)
+		s.admin("POST /v1/tenants/acme/sleep", "").is(http.StatusOK)
+	}
+	s.repair("acme", "DELETE FROM e WHERE ref = 'twice'")
+	s.admin("POST /v1/migrations/cents/retry", "").is(http.StatusOK)
+	keyed("before", addDollars).gives("6")
+	keyed("after", addCents).gives("")
+	s.sql(acme, amounts).gives("500 600 700")
+}

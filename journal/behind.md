@@ -29,12 +29,24 @@ The check is where a request's record is appended, under the lock that orders re
 
 ## What it costs
 
-- A migration that fails everywhere, as by a typing mistake, stops writes until it is amended or `pause --stay` is run. It used to be harmless. `add` prints both commands.
+- A typing mistake stops writes if `add` found no open tenant to fail on. Otherwise [it doesn't](bugs/typo-stops-every-tenant.md).
 - A pause after a finished rollout stops the writes of the cold tenants that wake.
-- A migration that 0.3.0 paused has no `expected`. The tenants that are stuck or held before it refuse, and the others don't.
+- A migration that 0.3.0 paused has no `expected`. The tenants that are stuck or held before it refuse, and the others don't. Its plan looks just like that of `add --paused`, where a refusal would stop the whole fleet at the upgrade. So the changelog has a step for it.
 - Reads of a tenant that is behind still give the old units.
 
 ## Wrong guesses
 
 - That workers know of a promise. Storing one is no revision of the plan, so that thousands of open tenants aren't looked at again. A released tenant therefore keeps a flag until it has no step left, and a promise that a pause has overtaken does make a revision.
 - That every hold should refuse. A tenant is held as `unclear` as soon as a step exists, even one that was added paused, or for a canary.
+
+## An independent test
+
+A tester (a model) found [that a typing mistake stopped every tenant](bugs/typo-stops-every-tenant.md), [more ways for a name to become text](bugs/lost-table-turns-name-into-text.md), and [two gaps in the guard of cascades](bugs/migration-cascades-unasked.md).
+
+These held: a concurrent transaction that was open as its tenant stuck; keys that were resent from before and after that, through sleeps; a pause and a killed writer on a stuck tenant; the older scripts on migrations; and a dozen odd spellings of triggers and views.
+
+It judged the changed tests:
+
+- `verify` says `/stay` after 500 ms, so that writes still meet faults, and its checker demands more than before. But `amend` then always came under a pause, so a plain one no longer met random faults. Half of the failures now take the old course again.
+- The tests in `e2e` that now repair with the admin token or say `--stay` keep every assertion, and two gained a refusal.
+- The deleted tests of lenient migrations and of `quotes_names` tested what was removed on purpose. Their wrong names are all refused by the strict rule, which has its own tests.

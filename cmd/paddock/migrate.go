@@ -77,7 +77,9 @@ they are. Files and halves of files that undo a migration are left out.`,
 				}
 				return err
 			}
-			heldBy = cmp.Or(heldBy, rollout.HeldBy)
+			if rollout.HeldBy != rollout.FailedEverywhere { // which follow reports, if that is still so
+				heldBy = cmp.Or(heldBy, rollout.HeldBy)
+			}
 		}
 		if err = m.follow(cmd, c); err == nil && heldBy != "" && !paused && audience() == nil {
 			err = fmt.Errorf("%s is paused, or only for some tenants, so the others take neither it nor any later migration until "+
@@ -289,6 +291,9 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 		switch err = m.report(cmd, s); {
 		case err != nil || !runs:
 			return err
+		case s.FailedEverywhere != "":
+			return fmt.Errorf("%s has failed on every tenant that tried it, so deploy nothing that needs it. Tenants go on taking writes "+
+				"without it, until `paddock migrate amend %[1]s FILE` or `paddock migrate retry %[1]s`", s.FailedEverywhere)
 		case len(s.Failures) > 0:
 			return errors.New("a migration has failed on some tenants")
 		case len(s.Silent) > 0 && s.Unknown > 0:

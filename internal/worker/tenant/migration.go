@@ -312,5 +312,8 @@ func (a *attempt) mayWrite() error {
 	if a.Grant.Admin && a.Grant.Source.Kind != call.NamedToken && !at.Frozen() {
 		return nil
 	}
+	if plan.Unsettled(at) {
+		return errCatchingUp
+	}
 	return call.Refuse(api.Conflict, "%s", plan.Remedy(a.Tenant, at))
 }

@@ -22,11 +22,12 @@ type failure struct {
 
 func failuresOf(ops []history.Op) (failures []failure) {
 	for _, op := range ops {
-		if len(op.Sends) == 0 || op.Sends[0].Step != history.Spoil {
+		first := slices.IndexFunc(op.Sends, func(s history.Send) bool { return s.Step == history.Spoil })
+		if first < 0 {
 			continue
 		}
-		f := failure{added: op.Sends[0].Start, mended: mendedAt(ops, op.Migration), stuck: never, stayed: never}
-		for _, s := range op.Sends {
+		f := failure{added: op.Sends[first].Start, mended: mendedAt(ops, op.Migration), stuck: never, stayed: never}
+		for _, s := range op.Sends[first:] {
 			if s.Step != history.Spoil {
 				f.stayed = min(f.stayed, s.Start)
 			} else if s.Migrated > 0 {

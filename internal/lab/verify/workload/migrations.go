@@ -58,8 +58,9 @@ func rolledOut(r reply) bool {
 	var rollout struct {
 		Waiting *int     `json:"open_waiting"`
 		Silent  []string `json:"silent_workers"`
+		HeldBy  string   `json:"held_by"`
 	}
-	return r.Succeeded() && json.Unmarshal(r.body, &rollout) == nil && rollout.Waiting != nil && *rollout.Waiting+len(rollout.Silent) == 0
+	return r.Succeeded() && json.Unmarshal(r.body, &rollout) == nil && rollout.Waiting != nil && *rollout.Waiting+len(rollout.Silent) == 0 && rollout.HeldBy == ""
 }
 
 // migrate adds a migration every few seconds. Some fail half-way on every tenant, until they are amended.
@@ -80,17 +81,27 @@ func (w *Workload) migrate(random *rand.Rand) {
 	}
 }
 
-// failAndMend leaves every tenant stuck. They refuse writes meanwhile, which would spare those the faults, so it
-// soon says that the application does without the migration.
+// failAndMend leaves every tenant stuck. They take writes meanwhile, unless the migration was promised to a canary first.
+// Refusals would spare the writes the faults, so it then soon says that the application does without the migration.
 func (o *op) failAndMend(sql string, pause func() bool) {
 	n, path := o.Migration, "migrations/"+o.migrationName(o.Migration)
-	if !o.rollOut(history.Spoil, o.addMigration(n, sql+" INSERT INTO missing VALUES(1);"), n-1) {
+	mistake, amend := sql+" INSERT INTO missing VALUES(1);", o.admin(http.MethodPut, path, object{"sql": sql})
+	if o.oneIn(2) {
+		if o.rollOut(history.Spoil, o.addMigration(n, mistake), n-1) {
+			pause()
+			o.rollOut(history.Migrate, amend, n)
+		}
+		return
+	}
+	canary := object{"name": o.migrationName(n), "sql": mistake, "only": object{"tenants": []string{"nobody"}}}
+	if !o.rollOut(history.Migrate, o.admin(http.MethodPost, "migrations", canary), 0) ||
+		!o.rollOut(history.Spoil, o.admin(http.MethodPut, path+"/audience", object{"percent": 100}), n-1) {
 		return
 	}
 	o.Pause(500 * time.Millisecond)
 	o.rollOut(history.Stay, o.admin(http.MethodPost, path+"/stay", nil), 0)
 	pause()
-	if o.rollOut(history.Migrate, o.admin(http.MethodPut, path, object{"sql": sql}), 0) {
+	if o.rollOut(history.Migrate, amend, 0) {
 		o.rollOut(history.Migrate, o.admin(http.MethodPost, path+"/resume", nil), n)
 	}
 }

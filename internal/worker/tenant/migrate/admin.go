@@ -11,13 +11,14 @@ import (
 // Add appends a migration to the plan.
 func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
 	m.Added = fault.Now().UTC().Truncate(time.Second)
-	var heldBy string
+	var plan *Plan
 	rollout, err := f.change(ctx, func(p *Plan) error {
-		err := p.add(m)
-		heldBy = p.holder(m.Name)
-		return err
+		plan = p
+		return p.add(m)
 	})
-	rollout.HeldBy = heldBy
+	if err == nil {
+		rollout.HeldBy = plan.holder(m.Name, rollout.FailedEverywhere)
+	}
 	return rollout, err
 }
 

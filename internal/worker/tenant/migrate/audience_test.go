@@ -43,7 +43,7 @@ func TestATenantStopsAtTheFirstStepThatIsNotMeantForIt(t *testing.T) {
 		t.Errorf("the shared plan was changed: %+v", p.Steps)
 	}
 	for step, want := range map[string]string{"a": "", "b": "b", "d": "b"} {
-		if got := p.holder(step); got != want {
+		if got := p.holder(step, ""); got != want {
 			t.Errorf("%s is held back by %q, want %q", step, got, want)
 		}
 	}

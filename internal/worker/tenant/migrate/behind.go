@@ -28,6 +28,8 @@ func (p *Plan) Behind(tenant string, at Progress) bool {
 		return true
 	case at.hold == "" && at.Failure == "": // it waits for its turn, or for the step to reach it
 		return false
+	case p.excused(at):
+		return false
 	case at.hold == api.HeldStay || at.hold == api.HeldUnclear: // which may be about a step that no tenant has yet
 		return next < len(p.For(tenant).Released())
 	}

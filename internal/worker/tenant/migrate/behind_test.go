@@ -55,7 +55,7 @@ func TestAPauseThatOvertakesAPromiseForgetsNothing(t *testing.T) {
 		_, err = p.Pause(t.Context(), "one")
 	}
 	if err == nil {
-		err = p.promise(t.Context(), told)
+		_, _, err = p.promise(t.Context(), told, trial{})
 	}
 	if now, _ := ReadPlan(p.Records.Current().Migrations); err != nil || !now.Behind("a", Progress{}) || now.Revision != told.Revision+2 {
 		t.Errorf("the plan is %+v (%v)", now, err)

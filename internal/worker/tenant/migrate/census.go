@@ -27,7 +27,7 @@ type census struct {
 	sightings map[string]Sighting
 	unsure    []storage.Entry // tenants whose writers must be asked
 	templates *templates
-	failed    map[string]uint64 // as [Local.Failures]
+	seen      trial
 }
 
 // Status counts the tenants at each step. It wakes no cold one.
@@ -36,28 +36,39 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
-	s, err := f.takeCensus(ctx, plan, after)
-	// Whoever goes by a status has read its first page, and doesn't go on while a silent worker may have tenants.
-	if err != nil || !plan.exceedsPromise() || after != "" || s.OpenWaiting > 0 || len(s.Silent) > 0 && s.Unknown > 0 {
-		return s, err
+	c, err := f.takeCensus(ctx, plan, after)
+	if err != nil {
+		return api.MigrationStatus{}, err
 	}
-	if err := f.promise(ctx, plan); err != nil {
+	// Whoever goes by a status has read its first page, and doesn't go on while a silent worker may have tenants.
+	if !plan.exceedsPromise() || after != "" || c.OpenWaiting > 0 || len(c.Silent) > 0 && c.Unknown > 0 {
+		return c.MigrationStatus, nil
+	}
+	revision, flop, err := f.promise(ctx, plan, c.seen)
+	if err == nil && revision != plan.Revision {
+		return f.Status(ctx, after) // whose counts must be of the new revision
+	}
+	if err != nil {
 		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "noting that the open tenants have their migrations: %v", err)
 	}
-	return f.takeCensus(ctx, plan, after)
+	if c, err = f.takeCensus(ctx, plan, after); err != nil {
+		return api.MigrationStatus{}, err
+	}
+	c.FailedEverywhere = flop
+	return c.MigrationStatus, nil
 }
 
-func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (api.MigrationStatus, error) {
+func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (*census, error) {
 	workers, err := f.workers(ctx)
 	if err != nil {
-		return api.MigrationStatus{}, api.Errorf(api.Unavailable, "%v", err)
+		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	c := newCensus(plan, f.templates(plan))
 	c.SweepWaits = sweepWaits(f.Records.Current(), plan)
 	c.Rollout, c.sightings = f.poll(ctx, workers, poll{Revision: plan.Revision, Details: true})
 	c.Next, err = f.each(ctx, after, within(surveyTime), func(e storage.Entry) { c.list(ctx, e, f.Local) })
 	if err != nil {
-		return api.MigrationStatus{}, err
+		return nil, err
 	}
 	waiting := 0
 	for i, told := range f.askWriters(ctx, c.unsure, plan.Revision) {
@@ -70,15 +81,15 @@ func (f *Fleet) takeCensus(ctx context.Context, plan *Plan, after string) (api.M
 			waiting++
 		}
 	}
-	c.OpenWaiting = max(c.OpenWaiting, waiting)           // the poll has counted some of them, unless their workers were silent
-	if err := f.noteFailures(ctx, c.failed); err != nil { // their writers may have died before they could
+	c.OpenWaiting = max(c.OpenWaiting, waiting)                // the poll has counted some of them, unless their workers were silent
+	if err := f.noteFailures(ctx, c.seen.failed); err != nil { // their writers may have died before they could
 		f.Logger.Warn("can't note that a migration has failed", "err", err)
 	}
-	return c.MigrationStatus, nil
+	return c, nil
 }
 
 func newCensus(plan *Plan, templates *templates) *census {
-	c := &census{plan: plan, templates: templates, failed: map[string]uint64{}}
+	c := &census{plan: plan, templates: templates}
 	c.Failures, c.Held, c.SweepPerS = []api.MigrationResult{}, []api.MigrationResult{}, plan.SweepPerS
 	c.Migrations = make([]api.MigrationProgress, len(plan.Steps))
 	for i, step := range plan.Steps {
@@ -111,13 +122,13 @@ func (c *census) count(ctx context.Context, e storage.Entry, at Progress) {
 			c.Migrations[i].Applied++
 		}
 	}
+	c.seen.add(c.plan, at)
 	result := c.plan.Result(e.Name, at)
 	if result.RefusesWrites && at.Level < len(c.Migrations) {
 		c.Migrations[at.Level].RefusingWrites++
 	}
 	switch {
 	case result.Error != "":
-		c.failed[result.Migration] = c.plan.Steps[at.Level].Attempt
 		c.Migrations[at.Level].Failed++
 		c.Failures = appendFew(c.Failures, result)
 	case result.Held != "":

@@ -70,9 +70,9 @@ func (p *Plan) Released() []Step {
 }
 
 // holder returns the name of the step that keeps the named one from some or all tenants, or "".
-func (p *Plan) holder(name string) string {
+func (p *Plan) holder(name, flop string) string {
 	for _, s := range p.Steps {
-		if s.Paused || s.Only != nil {
+		if s.Paused || s.Only != nil || s.Name == flop {
 			return s.Name
 		}
 		if s.Name == name {

@@ -57,37 +57,53 @@ func Promised(records *cluster.Records) func(context.Context) (*Plan, error) {
 	}
 }
 
-// promise stores that the plan's steps are promised as they now stand. That alone is no revision, since no tenant has more to do.
-func (f *Fleet) promise(ctx context.Context, plan *Plan) error {
+// promise stores that the plan's steps are promised as they now stand, up to one that is a [Plan.flop]. It returns the revision that
+// workers must have before anybody is told, and that step's name. A promise alone is no revision, since no tenant has more to do.
+func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision uint64, flop string, _ error) {
+	told := &Plan{Steps: slices.Clone(plan.Steps)}
+	news := told.note(seen.failed)
+	if i := told.flop(seen); i >= 0 {
+		told.Steps, flop = told.Steps[:i], told.Steps[i].Name
+	}
+	if !news && !told.exceedsPromise() {
+		return plan.Revision, flop, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	_, err := f.Records.Update(ctx, func(r *cluster.Record) error {
 		now, err := ReadPlan(r.Migrations)
-		for i := range min(len(plan.Steps), len(now.Steps)) {
+		revised := now.note(seen.failed) || now.Revision != plan.Revision // a pause may have come between
+		for i := range min(len(told.Steps), len(now.Steps)) {
+			revised = revised || now.Steps[i].failedUnpromised() // its stuck tenants must now refuse writes
 			now.Steps[i].Promised = nil
 		}
-		if now.Revision != plan.Revision { // a pause may have come between
-			now.expect(plan)
+		if revised {
+			now.expect(told)
 			now.Revision++
 		}
-		r.Migrations = encode(now)
+		revision, r.Migrations = now.Revision, encode(now)
 		return err
 	})
-	return err
+	return revision, flop, err
 }
 
 // rollOut has the workers learn of a plan, and waits a little for their open tenants.
 func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (rollout api.Rollout) {
+	var sightings map[string]Sighting
 	done := func(p poll) bool {
-		rollout, _ = f.poll(ctx, workers, p)
+		rollout, sightings = f.poll(ctx, workers, p)
 		return rollout.OpenWaiting == 0 && len(rollout.Silent) == 0
 	}
 	// While one worker waited, its tenant may have gone to another that had answered. An early promise would stall that.
-	again := poll{Revision: plan.Revision}
+	again := poll{Revision: plan.Revision, Details: slices.ContainsFunc(plan.Steps, Step.unpromised)}
 	if !done(poll{Revision: plan.Revision, Wait: rolloutWait}) || !plan.exceedsPromise() || !done(again) {
 		return rollout
 	}
-	err := f.promise(ctx, plan)
+	var seen trial
+	for _, sighting := range sightings {
+		seen.add(plan, sighting.Progress)
+	}
+	revision, flop, err := f.promise(ctx, plan, seen)
 	if err == nil {
 		workers, err = f.workers(ctx) // one may have started meanwhile
 	}
@@ -95,6 +111,11 @@ func (f *Fleet) rollOut(ctx context.Context, workers []string, plan *Plan) (roll
 		f.Logger.Warn("can't note that the open tenants have their migrations", "err", err)
 		return api.Rollout{OpenWaiting: 1} // for all that is known
 	}
-	done(again)
+	last := poll{Revision: revision}
+	if revision != plan.Revision { // so each open tenant is looked at again
+		last.Wait = rolloutWait
+	}
+	done(last)
+	rollout.FailedEverywhere, rollout.HeldBy = flop, flop
 	return rollout
 }

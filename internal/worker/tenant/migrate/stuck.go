@@ -38,14 +38,19 @@ func (f *Fleet) noteFailures(ctx context.Context, failures map[string]uint64) er
 		return err
 	}
 	_, err = f.store(ctx, func(p *Plan) error {
-		for i, s := range p.Steps {
-			if isNews(s) {
-				p.Steps[i].Failures = failures[s.Name] + 1
-			}
-		}
+		p.note(failures)
 		return nil
 	})
 	return err
+}
+
+func (p *Plan) note(failures map[string]uint64) (news bool) {
+	for i, s := range p.Steps {
+		if s.hasNewsIn(failures) {
+			p.Steps[i].Failures, news = failures[s.Name]+1, true
+		}
+	}
+	return news
 }
 
 // Collector returns the gauge of migrations that are stuck.
