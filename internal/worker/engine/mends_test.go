@@ -51,6 +51,45 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 			`SELECT sum(n) FILTER (WHERE n > 1) OVER w, sum(n) FILTER (WHERE n > 2) OVER w FROM t
 			WINDOW w AS (ORDER BY n ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)`, "14,12;12,12;8,8;NULL,NULL",
 		},
+		"an IN on a column of a FULL JOIN that is text on one side": {
+			`CREATE TABLE a(c TEXT); CREATE TABLE b(c REAL); INSERT INTO a VALUES ('2'); INSERT INTO b VALUES (1)`,
+			`WITH j AS MATERIALIZED (SELECT c FROM a FULL JOIN b USING (c)) SELECT
+			(SELECT count(*) FROM a FULL JOIN b USING (c) WHERE c IN (1, 2, 3)), (SELECT count(*) FROM j WHERE c IN (1, 2, 3)),
+			(SELECT count(*) FROM (SELECT c FROM j GROUP BY c HAVING c IN (1, 2, 3) OR count(*) > 5))`, "2,2,2",
+		},
+		"indexes on functions of JSON": {
+			`CREATE TABLE t(doc, rate REAL, kept AS (json(doc)) STORED, same AS (doc), live AS (json(doc)), CHECK (json_quote(doc) != '[1]'));
+			CREATE INDEX some ON t(doc) WHERE json_quote(doc) = '"[1]"';
+			CREATE INDEX every ON t(json_array(rate, kept, same, live));
+			INSERT INTO t VALUES (json('[1]'), json('[2]')), ('[3]', 4); UPDATE t SET doc = json('[1]') WHERE rate = 4`,
+			`SELECT *, (SELECT count(*) FROM t INDEXED BY some WHERE json_quote(doc) = '"[1]"') FROM pragma_integrity_check`, "ok,2",
+		},
+		"a trigger still sees JSON as JSON": {
+			`CREATE TABLE t(doc, first AS (json_array(doc))); CREATE TABLE seen(doc);
+			CREATE TRIGGER audit AFTER INSERT ON t BEGIN INSERT INTO seen VALUES (json_array(new.doc)); END; INSERT INTO t VALUES (json('[1]'))`,
+			`SELECT doc FROM seen`, "[[1]]",
+		},
+		"a table made from a compound of casts": {
+			`CREATE TABLE t AS SELECT CAST(3 AS REAL) x, CAST(1 AS INT) y UNION ALL SELECT CAST(7 AS REAL), 2.0`,
+			`SELECT x / 2, typeof(y), (SELECT group_concat(type, ' ') FROM pragma_table_info('t')) FROM t`, "float:1.5,integer,REAL NUM;float:3.5,integer,REAL NUM",
+		},
+		"a DISTINCT aggregate with a FILTER": {
+			`CREATE TABLE t(firm, who, paid, note);
+			WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 60) INSERT INTO t SELECT i % 2, 'x', i > 58, zeroblob(60) FROM n;
+			CREATE INDEX by_who ON t(who, paid); CREATE INDEX by_firm ON t(firm, who, paid); ANALYZE`,
+			`SELECT count(DISTINCT who) FILTER (WHERE paid) FROM t UNION ALL SELECT count(DISTINCT who) FILTER (WHERE paid) FROM t GROUP BY firm`, "1;1;1",
+		},
+		"a trigger's SELECT with an order and a limit": {
+			`CREATE TABLE period(at, state); INSERT INTO period VALUES (1, 'open'), (2, 'closed'); CREATE TABLE t(n);
+			CREATE TRIGGER guard BEFORE INSERT ON t BEGIN
+				SELECT iif(state = 'closed', RAISE(IGNORE), 0) FROM period WHERE at <= new.n ORDER BY at DESC LIMIT 1;
+			END; INSERT INTO t VALUES (1), (2)`,
+			`SELECT n FROM t`, "1",
+		},
+		"the logarithm in a rank": {
+			`CREATE VIRTUAL TABLE t USING fts5(word); INSERT INTO t VALUES ('a'), ('b'), ('c'), ('d'), ('e')`,
+			`SELECT rank FROM t('a')`, "float:-1.0986122886681098",
+		},
 	} {
 		t.Run(name, func(t *testing.T) { newTenant(t, e, c.setUp).stream().want(c.query, c.want) })
 	}

@@ -1,8 +1,9 @@
 package core
 
 import (
-	"github.com/ncruces/go-sqlite3-wasm/v6/fts5"
 	"github.com/ncruces/go-sqlite3-wasm/v6/rtree"
+
+	"paddock/internal/worker/engine/sqlite/core/fts5"
 )
 
 // AddVirtualTables registers FTS5 and R*Tree, which are libraries that link to the machine.

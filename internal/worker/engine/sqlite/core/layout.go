@@ -45,6 +45,8 @@ const (
 
 	// Table
 	tableName                        = 0
+	tableColumns                     = 4
+	tableColumnCount                 = 34
 	tableIndexes                     = 8
 	tableRoot                        = 20
 	tableFlags                       = 28
@@ -55,6 +57,20 @@ const (
 	tableRowSize                     = 40
 	tableKind                        = 43
 	ordinaryTable, virtualTable      = 0, 1 // two of those
+
+	// Column
+	columnAffinity   = 5
+	flexibleAffinity = 70 // a value of that
+	columnFlags      = 10
+	isVirtual        = 32 // one of those
+	columnSize       = 12
+
+	// Select, ExprList and AggInfo
+	selectResults        = 20
+	selectNext           = 48
+	firstItem            = 8
+	aggregateFunctions   = 36
+	forDistinctAggregate = 1280 // flags of the loop that feeds those
 
 	// Index
 	indexName          = 0
@@ -111,6 +127,8 @@ const (
 	parseStmt = 8
 
 	// Expr and NameContext
+	columnExpr        = 168 // a value of the first byte
+	exprTable         = 44
 	exprFlags         = 4
 	fromSchema        = 0x40000000 // one of those: EP_FromDDL
 	contextFlags      = contextThirdFlags - 2
@@ -148,18 +166,21 @@ const (
 	functionData  = 8
 
 	// VdbeOp
-	opP4Type      = 1
-	opP5          = 2
-	p5Updates     = 4      // one of its flags, in an OP_Insert
-	p5AddsKey     = 1 << 8 // one that SQLite doesn't use: see completeInsertion
-	opP2          = 8
-	opP3          = 12
-	opP4          = 16
-	opSize        = 20
-	p4Table       = 251 // a value of the first
-	opTransaction = 2   // an opcode
-	opIdxInsert   = 140 // another
-	opFkCounter   = 162 // another
+	opP4Type       = 1
+	opP5           = 2
+	p5Updates      = 4      // one of its flags, in an OP_Insert
+	p5AddsKey      = 1 << 8 // one that SQLite doesn't use: see completeInsertion
+	opP2           = 8
+	opP3           = 12
+	opP4           = 16
+	opSize         = 20
+	p4Table        = 251 // a value of the first
+	opTransaction  = 2   // an opcode
+	opIdxInsert    = 140 // another
+	opFkCounter    = 162 // another
+	opShallowCopy  = 82  // another
+	opResultRow    = 85  // another
+	opClearSubtype = 184 // another
 
 	// VdbeCursor and BtCursor
 	cursorSeekResult  = 28

@@ -32,12 +32,13 @@ type machine struct {
 	parsed   parsed
 	compiled Compiled // of the statement that is being prepared
 
-	nested       int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
-	dropping     bool // see emptyDropped
-	actions      keyActions
-	likeRules    int32      // see SetCaseSensitiveLike
-	lastSequence int64      // see newRowID
-	windowSkip   windowSkip // see stepWindow
+	nested        int  // calls by virtual tables that are under way, and may prepare a statement; see also learnColumns
+	dropping      bool // see emptyDropped
+	actions       keyActions
+	likeRules     int32      // see SetCaseSensitiveLike
+	lastSequence  int64      // see newRowID
+	windowSkip    windowSkip // see stepWindow
+	hidesSubtypes bool       // see codeArguments
 }
 
 const (

@@ -57,6 +57,8 @@ var hooks = map[string]string{
 	"_sqlite3VdbeIntegerAffinity": "makeInteger",
 	"_whereLoopAddOr":             "planOr",
 	"_windowAggStep":              "stepWindow",
+
+	"_sqlite3ExprCodeGeneratedColumn": "codeGeneratedColumn",
 }
 
 // A patch changes the one place in a function that its pattern marks. If the marked word is a function that is called,
@@ -105,6 +107,24 @@ var patches = []patch{
 	// Where an IN is to be answered by a seek-scan, and where a window's function passes over a row.
 	{"_whereLoopAddBtreeIndex", "@_ := load32(_+40); store32(_+40, _|0x100000); $plain:", "if !seekScans { goto $plain }"},
 	{"_windowAggStep", "if $counter != 0 { _ := @_sqlite3VdbeAddOp3(_, _, $counter, 0, 1)", "skipWindowRow("},
+	// Where the list of an IN is to become an index, and where a column of text may hold numbers.
+	{"_sqlite3FindInIndex", "store32(v1+_, 0); _ := @_exprIsConst ... store32(v1+_, $left)", "indexesList($left, "},
+	{"_sqlite3ExprTextMayBeNumeric", "$op := mem[v0]; @if $op != _", "$op = m.asColumn(v0, $op)"},
+	// The loops of an aggregate query, without GROUP BY and with.
+	{"_sqlite3Select", "_resetAccumulator(v0, $aggregates); _ := @_sqlite3WhereBegin", "loopForAggregates($aggregates, "},
+	{"_sqlite3Select", "@_sqlite3WhereBegin(_, _, _, _, _, _, _|_|_, 0)", "loopForAggregates($aggregates, "},
+	// Where a compound's column is given the affinity FLEXNUM, and where CREATE TABLE AS takes its columns.
+	{"_sqlite3SubqueryColumnTypes", "$first = v2; _ := load32($first+_) ... $item = _<<4", ""},
+	{"_sqlite3SubqueryColumnTypes", "@mem[$column+5] = byte(70); goto $done", "if m.termsAgree($first, $item, $column) { goto $done }"},
+	{"_sqlite3EndTable", "@_sqlite3ResultSetOfSelect", "columnsOfNewTable("},
+	// A function's arguments, and the reading of a new row's column, generated or not.
+	{"_sqlite3ExprCodeTarget", "_sqlite3FindFunction(_, _, _, _, 0); $function = _", ""},
+	{"_sqlite3ExprCodeTarget", "@_sqlite3ExprCodeExprList(v0, _, _, 0, 2)", "codeArguments($function, "},
+	{"_sqlite3ExprCodeTarget", "_sqlite3ExprCodeGeneratedColumn(v0, _, $column, $register) ... @store16($column+_, uint16(_&65151))",
+		"m.readNewGenerated(v0, $column, $register)"},
+	{"_sqlite3ExprCodeTarget", "&65151)); goto _ }; @_ := mem[$column+5]", "$register = m.readNewColumn(v0, $register, v2)"},
+	// A SELECT that is a step of a trigger.
+	{"_getRowTrigger", "@_sqlite3Select", "codeSelectStep("},
 }
 
 // apply makes a function's patches. One with no new text only gives names.

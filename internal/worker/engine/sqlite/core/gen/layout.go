@@ -69,6 +69,15 @@ var witnesses = []witness{
 	{"_resolveExprStep", "mem[_+$contextThirdFlags]; _ := _; var _ int32; if _&1 != 0 { if _&0x50000001"},
 	{"Xsqlite3_user_data", "load32(_+$functionData); return"},
 	{"_windowAggStep", "mem[_+$functionFlags]; if _&32 != 0 ... _sqlite3ExprNNCollSeq"},
+	{"_sqlite3ExprTextMayBeNumeric", "if _ != $columnExpr ... load32(v0+$exprTable); _ := load32(_+$tableColumns); _ := mem[_+_*$columnSize"},
+	{"_sqlite3SubqueryColumnTypes", "load16(v1+$tableColumnCount)"},
+	{"_sqlite3SubqueryColumnTypes", "load32(_+$selectResults); _ := load32(_+_+$firstItem); _ := _sqlite3ExprDataType(_); _ = _|_; _ := load32(_+$selectNext); _ = _; goto"},
+	{"_sqlite3SubqueryColumnTypes", "!= 36 { goto _ }; mem[_+$columnAffinity] = byte($flexibleAffinity)"},
+	{"_sqlite3ExprCodeGeneratedColumn", "mem[v2+$columnFlags]; if _&$isVirtual == 0"},
+	{"_sqlite3Select", "_ := load32($all+$aggregateFunctions); _ = _; _ := load32(_+8); if _ < 0 ... _sqlite3ExprListAppend ... if _ != 0 { _ = $forDistinctAggregate }"},
+	{"_sqlite3ExprCodeTarget", "_sqlite3VdbeAddOp3(_, $opShallowCopy, _, v2, 0); _ = _sqlite3VdbeAddOp3(_, 88"},
+	{"_sqlite3ExprCodeTarget", "load32(v1+12); _sqlite3ExprCode(v0, _, v2); _ = _sqlite3VdbeAddOp3(_, $opClearSubtype, v2, 0, 0)"},
+	{"_sqlite3VdbeMultiLoad", "_sqlite3VdbeAddOp3(v0, $opResultRow, v1"},
 
 	// Vdbe, VdbeOp, VdbeFrame and Mem
 	{"_sqlite3VdbeAddOp3", "store32(v0+$stmtOpCount, _+1); _ := load32(v0+$stmtOps); v0 = _+_*$opSize; store32(v0+$opP4, 0); store32(v0+$opP3, v4); store32(v0+$opP2, v3)" +
