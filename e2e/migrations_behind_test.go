@@ -175,3 +175,15 @@ func TestTransactionsAndKeysAcrossTheMomentThatATenantSticks(t *testing.T) {
 	keyed("after", addCents).gives("")
 	s.sql(acme, amounts).gives("500 600 700")
 }
+
+func TestAMigrationIsNoLongerStuckOnceItsStuckTenantIsGone(t *testing.T) {
+	t.Parallel()
+	s, tokens := startInDollars(t, "branch", "cold")
+	cli := s.terminal()
+	s.repair("branch", "INSERT INTO e VALUES ('twice', 1), ('twice', 1)")
+	cli.With(toCents).Fails("failed on every tenant", "migrate add - --name cents")
+	s.admin("DELETE /v1/tenants/branch", "").is(http.StatusNoContent)
+	cli.With(toCents).Prints("", "migrate add - --name cents")
+	cli.Prints("", "status --wait 30s")
+	s.sql(tokens["cold"], addCents, amounts).gives("500 700")
+}

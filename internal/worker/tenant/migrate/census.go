@@ -40,6 +40,9 @@ func (f *Fleet) Status(ctx context.Context, after string) (api.MigrationStatus, 
 	if err != nil {
 		return api.MigrationStatus{}, err
 	}
+	if after == "" && f.forgetFailures(ctx, c) {
+		return f.Status(ctx, after)
+	}
 	// Whoever goes by a status has read its first page, and doesn't go on while a silent worker may have tenants.
 	if !plan.exceedsPromise() || after != "" || c.OpenWaiting > 0 || len(c.Silent) > 0 && c.Unknown > 0 {
 		return c.MigrationStatus, nil

@@ -53,6 +53,30 @@ func (p *Plan) note(failures map[string]uint64) (news bool) {
 	return news
 }
 
+// forgetFailures retries the steps whose stuck tenants are all gone, as by a deletion, and says whether it did.
+// The census must have begun at the first tenant.
+func (f *Fleet) forgetFailures(ctx context.Context, c *census) bool {
+	var gone []int
+	for i, s := range c.plan.Steps {
+		if s.Failures > s.Attempt && c.Migrations[i].Failed == 0 {
+			gone = append(gone, i)
+		}
+	}
+	if len(gone) == 0 || c.Next != "" || c.Unknown > 0 {
+		return false
+	}
+	_, err := f.store(ctx, func(p *Plan) error {
+		for _, i := range gone {
+			p.Steps[i].Attempt = max(p.Steps[i].Attempt, c.plan.Steps[i].Attempt+1)
+		}
+		return nil
+	})
+	if err != nil {
+		f.Logger.Warn("can't note that a migration has no stuck tenant left", "err", err)
+	}
+	return err == nil
+}
+
 // Collector returns the gauge of migrations that are stuck.
 func (f *Fleet) Collector() prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
