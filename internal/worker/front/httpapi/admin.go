@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -98,8 +101,33 @@ func (s *Server) public(pattern string, h handler) {
 	})
 }
 
-// admin serves a call that needs the admin token.
-func (s *Server) admin(pattern string, h handler) { s.public(pattern, s.guard(scopeOf(pattern), h)) }
+// admin serves a call that needs the admin token, and takes only the given query parameters.
+func (s *Server) admin(pattern string, h handler, parameters ...string) {
+	s.adminTool(pattern, func(w *exchange, r *http.Request) error {
+		if err := checkQuery(r, "this call", parameters...); err != nil {
+			return err
+		}
+		return h(w, r)
+	})
+}
+
+// adminTool is [Server.admin] for a library's handler, whose parameters are its own affair.
+func (s *Server) adminTool(pattern string, h handler) {
+	s.public(pattern, s.guard(scopeOf(pattern), h))
+}
+
+// checkQuery refuses a parameter that would be ignored: a filter that doesn't exist must not list every tenant.
+func checkQuery(r *http.Request, taker string, known ...string) error {
+	for name, values := range r.URL.Query() {
+		if !slices.Contains(known, name) {
+			return api.Errorf(api.BadRequest, "%s has no parameter %.80q: it takes %s", taker, name, cmp.Or(strings.Join(known, ", "), "none"))
+		}
+		if len(values) > 1 {
+			return api.Errorf(api.BadRequest, "the parameter %q is given more than once", name)
+		}
+	}
+	return nil
+}
 
 func (s *Server) handle(h handler, w *exchange, r *http.Request) {
 	if err := h(w, r); err != nil {

@@ -10,15 +10,15 @@ import (
 
 func (s *Server) backupRoutes() {
 	s.admin("GET /v1/backup/cluster", whole(http.StatusOK, s.Tenants.Stored))
-	s.admin("GET /v1/backup/names", s.listStored)
+	s.admin("GET /v1/backup/names", s.listStored, "of", "after")
 	s.admin("GET /v1/backup/names/{stored}", named(s.Tenants.Capture))
-	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored)
+	s.admin("GET /v1/backup/names/{stored}/files/{file}", s.readStored, "size")
 	s.admin("PUT /v1/backup/latest", withBody(http.StatusOK, unnamed(s.Fleet.NoteBackup)))
 
 	s.admin("PUT /v1/backup/restores/{id}", withBody(http.StatusOK, s.Fleet.BeginRebuild))
 	s.admin("POST /v1/backup/names/{stored}", withBody(http.StatusOK, s.Tenants.ReserveStored))
-	s.admin("PUT /v1/backup/names/{stored}/files/{file}", s.writeStored)
-	s.admin("PUT /v1/backup/names/{stored}", s.publishStored)
+	s.admin("PUT /v1/backup/names/{stored}/files/{file}", s.writeStored, "lease")
+	s.admin("PUT /v1/backup/names/{stored}", s.publishStored, "lease")
 	s.admin("POST /v1/backup/restores/finish", done(s.Fleet.FinishRebuild))
 }
 

@@ -30,6 +30,8 @@ func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) erro
 	return w.reply(http.StatusCreated, imported, err)
 }
 
+var importParameters = []string{"has", "hold", "allow_missing", "max_bytes", "float_digits", "limits"}
+
 func parseImport(query url.Values) (how api.Import, err error) {
 	how.Has = query.Get("has")
 	for name, option := range map[string]*bool{"hold": &how.Hold, "allow_missing": &how.AllowMissing} {

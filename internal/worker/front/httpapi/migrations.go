@@ -10,7 +10,7 @@ func (s *Server) migrationRoutes() {
 	s.admin("GET /v1/migrations", func(w *exchange, r *http.Request) error {
 		status, err := m.Status(r.Context(), r.FormValue("after"))
 		return w.reply(http.StatusOK, status, err)
-	})
+	}, "after")
 	s.admin("POST /v1/migrations", withBody(http.StatusCreated, unnamed(m.Add)))
 	s.admin("POST /v1/migrations/dry-run", withBody(http.StatusOK, unnamed(m.DryRun)))
 	s.admin("POST /v1/migrations/sweep", withBody(http.StatusOK, unnamed(m.Sweep)))
@@ -20,7 +20,7 @@ func (s *Server) migrationRoutes() {
 	s.admin("GET /v1/migrations/{id}/tenants", func(w *exchange, r *http.Request) error {
 		takers, err := m.Takers(r.Context(), subject(r), r.FormValue("after"))
 		return w.reply(http.StatusOK, takers, err)
-	})
+	}, "after")
 	s.admin("POST /v1/migrations/{id}/pause", named(m.Pause))
 	s.admin("POST /v1/migrations/{id}/stay", named(m.Stay))
 	s.admin("POST /v1/migrations/{id}/resume", named(m.Resume))

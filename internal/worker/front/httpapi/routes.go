@@ -29,7 +29,7 @@ func (s *Server) routes() {
 	s.public("GET /{$}", mount(http.RedirectHandler("dashboard/", http.StatusFound)))
 	s.public("GET /dashboard/", mount(http.StripPrefix("/dashboard", dashboard.Handler()))) // only code: its data needs a token
 
-	s.admin("GET /metrics", mount(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{})))
+	s.adminTool("GET /metrics", mount(promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{})))
 	s.admin("GET /v1/status", whole(http.StatusOK, s.Fleet.Status))
 	s.admin("GET /v1/nodes", whole(http.StatusOK, s.Fleet.Nodes))
 	s.admin("POST /v1/nodes/{node}/drain", done(s.Fleet.Drain))
@@ -41,14 +41,14 @@ func (s *Server) routes() {
 	s.admin("PUT /v1/settings", withBody(http.StatusOK, s.Fleet.SetSettings))
 
 	s.admin("GET /v1/templates", whole(http.StatusOK, s.Tenants.Templates))
-	s.admin("PUT /v1/templates/{name}", s.putTemplate)
-	s.admin("GET /v1/tenants", s.listTenants)
-	s.admin("PUT /v1/tenants/{name}", s.createTenant)
+	s.admin("PUT /v1/templates/{name}", s.putTemplate, importParameters...)
+	s.admin("GET /v1/tenants", s.listTenants, "after", "limit")
+	s.admin("PUT /v1/tenants/{name}", s.createTenant, importParameters...)
 	s.admin("GET /v1/tenants/{name}", named(s.Tenants.Show))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
 	s.admin("POST /v1/tenants/{name}/purge", done(s.Tenants.Purge))
 	s.admin("POST /v1/tenants/{name}/undelete", withBody(http.StatusCreated, s.Tenants.Undelete))
-	s.admin("GET /v1/deleted", s.listDeleted)
+	s.admin("GET /v1/deleted", s.listDeleted, "after")
 	s.admin("POST /v1/tenants/{name}/tokens", withBody(http.StatusOK, s.Tenants.CreateToken))
 	s.admin("DELETE /v1/tenants/{name}/tokens", done(s.Tenants.Revoke))
 	s.admin("PUT /v1/tenants/{name}/limits", withBody(http.StatusOK, s.Tenants.SetLimits))
@@ -57,7 +57,7 @@ func (s *Server) routes() {
 	s.admin("POST /v1/tenants/{name}/sleep", named(s.Tenants.Sleep))
 	s.admin("POST /v1/tenants/{name}/fork", withBody(http.StatusCreated, s.Tenants.Fork))
 	s.admin("POST /v1/tenants/{name}/restore", withBody(http.StatusOK, s.Tenants.Restore))
-	s.admin("GET /v1/tenants/{name}/export", s.exportTenant)
+	s.admin("GET /v1/tenants/{name}/export", s.exportTenant, "at_txid", "at_time")
 	s.admin("GET /v1/tenants/{name}/handovers", named(s.Tenants.Handovers))
 	s.admin("GET /v1/tenants/{name}/activity", named(s.Tenants.Activity))
 	s.admin("POST /v1/tenants/{name}/cancel", withBody(http.StatusOK, s.Tenants.Cancel))
@@ -71,14 +71,14 @@ func (s *Server) routes() {
 	s.admin("GET /v1/tokens/named", whole(http.StatusOK, s.Fleet.NamedTokens))
 	s.admin("PUT /v1/tokens/named/{name}", withBody(http.StatusCreated, s.Fleet.CreateNamedToken))
 	s.admin("DELETE /v1/tokens/named/{name}", done(s.Fleet.RevokeNamedToken))
-	s.admin("GET /v1/audit", s.readAudit)
+	s.admin("GET /v1/audit", s.readAudit, "since", "until", "tenant", "token")
 
 	s.migrationRoutes()
 	s.backupRoutes()
 
-	s.admin("GET /debug/pprof/", mount(http.HandlerFunc(pprof.Index)))
-	s.admin("GET /debug/pprof/profile", mount(http.HandlerFunc(pprof.Profile)))
-	s.admin("GET /debug/pprof/trace", mount(http.HandlerFunc(pprof.Trace)))
+	s.adminTool("GET /debug/pprof/", mount(http.HandlerFunc(pprof.Index)))
+	s.adminTool("GET /debug/pprof/profile", mount(http.HandlerFunc(pprof.Profile)))
+	s.adminTool("GET /debug/pprof/trace", mount(http.HandlerFunc(pprof.Trace)))
 }
 
 func probe(check func() error) handler {
@@ -134,8 +134,8 @@ func (s *Server) createTenant(w *exchange, r *http.Request) error {
 	if isUpload(r, body) {
 		return s.importTenant(w, r, body)
 	}
-	if r.URL.Query().Has("limits") {
-		return api.Errorf(api.BadRequest, "only an import takes limits: set them once the tenant is created")
+	if err := checkQuery(r, "a creation with no file to import"); err != nil {
+		return err
 	}
 	r.Body = io.NopCloser(body)
 	return withBody(http.StatusCreated, s.Tenants.Create)(w, r)
