@@ -150,8 +150,7 @@ func (n *node) lookForDamage() {
 	turn, _ := pace.NewLane(scrubLimits, 0).Enter(n.ctx) // if the node stops, so does the walk
 	defer turn.Leave()
 	for key := range n.walk(disk.Files) {
-		_, err := n.disk.ReadFile(key, 0, disk.Whole)
-		n.files.noteDamage(key, err)
+		n.files.noteDamage(key, n.disk.CheckFile(key))
 		if _, inDoubt := n.files.damage.doubt(); inDoubt {
 			return
 		}

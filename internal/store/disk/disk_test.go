@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"paddock/internal/base/wire"
@@ -113,5 +115,22 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	must(t, errors.Join(d.db.Set(identity.key(""), []byte{directoryFormat + 1}, pebble.Sync), d.Close()))
 	if _, err := Open(dir, "a", slog.Default()); !errors.Is(err, wire.ErrVersion) {
 		t.Fatal(err)
+	}
+}
+
+func TestACheckReadsTheDiskAndNotTheKernelsCache(t *testing.T) {
+	runtime.LockOSThread() // whose reads are counted
+	defer runtime.UnlockOSThread()
+	blocksRead := func(read func() error) int64 {
+		var before, after unix.Rusage
+		must(t, errors.Join(unix.Getrusage(unix.RUSAGE_THREAD, &before), read(), unix.Getrusage(unix.RUSAGE_THREAD, &after)))
+		return after.Inblock - before.Inblock
+	}
+	d, cold, cached, data := open(t), FileKey("t", "1-a"), FileKey("t", "1-b"), storagetest.Bytes(4<<20)
+	must(t, d.PutUncached(cold, data))
+	whole := blocksRead(func() error { _, err := d.ReadFile(cold, 0, Whole); return err }) // none, if the disk is in memory
+	must(t, d.PutFile(cached, data))
+	if got := blocksRead(func() error { return d.CheckFile(cached) }); got < whole/2 {
+		t.Errorf("the check read %d blocks from the disk, of about %d", got, whole)
 	}
 }

@@ -168,6 +168,15 @@ func (d *Disk) ReadFile(key string, offset, length int64) ([]byte, error) {
 	return data, err
 }
 
+// CheckFile reads a whole file from the disk itself, since a sound copy in the kernel's cache would hide damage there.
+func (d *Disk) CheckFile(key string) error {
+	if info, err := d.Stat(key); err == nil {
+		d.packs.uncache(info.extent())
+	}
+	_, err := d.ReadFile(key, 0, Whole)
+	return err
+}
+
 func (d *Disk) read(info FileInfo, offset, length int64) (data []byte, err error) {
 	first, end := offset/blockSize, blocks(offset+length)
 	start := first * blockSize

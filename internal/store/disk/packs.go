@@ -102,6 +102,16 @@ func (p *packs) read(e extent) ([]byte, error) {
 	return data, errors.Join(err, fault.Disk(fault.Read))
 }
 
+func (p *packs) uncache(e extent) {
+	if e.size == 0 { // which would mean all the rest
+		return
+	}
+	if f, err := os.Open(p.path(e.pack)); err == nil { // or else the read fails too
+		defer f.Close()
+		fsutil.Uncache(f, e.offset, e.end()-e.offset)
+	}
+}
+
 // writePacked puts data on disk, and only then has list record where it is.
 func (d *Disk) writePacked(data []byte, uncached bool, list func(extent)) (err error) {
 	defer d.packSyncs.watch()()
