@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -27,9 +28,13 @@ func TestAPlannedFleetServesAndSurvivesAHost(t *testing.T) {
 	if out, err := exec.Command(binary, "fleet", "plan", filepath.Join(dir, "hosts"), "--out", plan).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	installed := filepath.Join(dir, "paddock")
+	if out, err := exec.Command("cp", binary, installed).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
 	var running []*process.Process
 	for _, host := range hosts {
-		running = append(running, startProgram(t, binary, "fleet", "run", "--config", filepath.Join(plan, "hosts", host), "--dir", filepath.Join(dir, host)))
+		running = append(running, startProgram(t, installed, "fleet", "run", "--config", filepath.Join(plan, "hosts", host), "--dir", filepath.Join(dir, host)))
 	}
 	manifest, err := devcluster.ReadManifest(plan)
 	if err != nil {
@@ -41,9 +46,14 @@ func TestAPlannedFleetServesAndSurvivesAHost(t *testing.T) {
 	token := s.create("acme", "")
 	s.sql(token, "CREATE TABLE t AS SELECT 5 AS n").gives("")
 
+	// Nodes that crash must come back as the program that their host runs, whatever has been installed since.
+	s.must(errors.Join(os.Remove(installed), os.WriteFile(installed, []byte("another release"), 0o600)))
 	second, err := devcluster.ReadManifest(filepath.Join(dir, hosts[1]))
 	s.must(err)
 	for _, n := range second.Nodes {
+		if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", n.PID)); string(name) != "paddock\n" {
+			t.Errorf("ps calls a node %q", name)
+		}
 		s.must(syscall.Kill(n.PID, syscall.SIGKILL))
 	}
 	s.sql(token, "UPDATE t SET n = n + 1").gives("")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 )
 
 func init() {
+	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // or `top` would call the nodes of `fleet run` "exe"
 	cmd := &cobra.Command{Use: "fleet", Short: "Configure and run a cluster on many hosts"}
 	root.AddCommand(group(cmd, newFleetPlanCommand(), newFleetRunCommand()))
 }
@@ -100,7 +102,7 @@ func mergeWorkerFlags(earlier, given, unset []string) ([]string, error) {
 	}
 	for _, name := range unset {
 		name = strings.TrimLeft(name, "-")
-		if newWorkerCommand().Flags().Lookup(name) == nil {
+		if flags.Lookup(name) == nil {
 			return nil, fmt.Errorf("--unset: workers have no flag %q", name)
 		}
 		delete(kept, name)
@@ -110,13 +112,36 @@ func mergeWorkerFlags(earlier, given, unset []string) ([]string, error) {
 	for _, name := range slices.Sorted(maps.Keys(kept)) {
 		merged = append(merged, kept[name]...)
 	}
-	return merged, nil
+	return merged, checkWorkerFlags(merged)
+}
+
+// plannedFlags say who a worker is, and in which cluster. Workers' flags come after the plan's own, and would override them.
+var plannedFlags = []string{
+	"name", "dir", "domain", "url", "peer-advertise", "secret", "secret-file", "cluster-id", "coordinators", "etcd", "stores", "storage",
+}
+
+// checkWorkerFlags refuses flags with which no worker of a plan should start.
+func checkWorkerFlags(args []string) error {
+	cmd, check := newWorkerCommand()
+	if err := cmd.Flags().Parse(args); err != nil {
+		return err
+	}
+	for _, name := range plannedFlags {
+		if cmd.Flags().Changed(name) {
+			return fmt.Errorf("--%s can't be among the workers' flags, since the plan decides that. If an earlier plan has it, add --unset %[1]s", name)
+		}
+	}
+	if err := check(); err != nil {
+		return fmt.Errorf("the workers' flags: %w", err)
+	}
+	return nil
 }
 
 // parseWorkerFlags finds a mistake in flags that workers will be given only later, on other hosts.
 // It returns each flag's uses as --name=value, by name.
 func parseWorkerFlags(args []string) (map[string][]string, *pflag.FlagSet, error) {
-	flags, uses := newWorkerCommand().Flags(), map[string][]string{}
+	cmd, _ := newWorkerCommand()
+	flags, uses := cmd.Flags(), map[string][]string{}
 	err := flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
 		uses[flag.Name] = append(uses[flag.Name], "--"+flag.Name+"="+value)
 		return flags.Set(flag.Name, value)

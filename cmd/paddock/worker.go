@@ -19,10 +19,14 @@ import (
 	"paddock/internal/worker"
 )
 
-func init() { root.AddCommand(newWorkerCommand(), newAdminTokenCommand()) }
+func init() {
+	cmd, _ := newWorkerCommand()
+	root.AddCommand(cmd, newAdminTokenCommand())
+}
 
-func newWorkerCommand() *cobra.Command {
-	cmd := &cobra.Command{
+// newWorkerCommand also returns a check of the values of its flags, which needs nothing of the worker's machine.
+func newWorkerCommand() (cmd *cobra.Command, check func() error) {
+	cmd = &cobra.Command{
 		Use:   "worker",
 		Short: "Run a worker, which serves clients and writes tenants",
 		Long: `Run a worker. It accepts any tenant's requests, writes some tenants, and stands by for others.
@@ -49,21 +53,27 @@ On SIGTERM it hands its tenants over before it stops.`,
 	f.DurationVar(&config.CheckpointAfter, "checkpoint-after", 10*time.Minute, "a commit reaches shared storage within about this long, or sooner if there is much log")
 	outlast := f.Duration("outlast-storage", cluster.DefaultOutlast, "how long open tenants go on while storage is down; accept-loss waits as long if the coordinators were lost too")
 	f.DurationVar(&config.StorageDelay, "storage-delay", 0, "add this to every storage call, to try out slower storage")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if config.Node, err = node.config(cmd.Context()); err != nil {
-			return err
-		}
+	check = func() error {
 		if *url != "" && !workerURL.MatchString(*url) {
 			return fmt.Errorf("--url (or PADDOCK_WORKER_URL) is %q: give this worker's own URL, like http://10.0.0.1:7400", *url)
 		}
 		if *outlast < time.Second {
 			return fmt.Errorf("--outlast-storage is %v: give at least 1s", *outlast)
 		}
+		return cmp.Or(config.CheckSettings(), checkTLSFlags(node.node.TLS))
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if err := check(); err != nil {
+			return err
+		}
+		if config.Node, err = node.config(cmd.Context()); err != nil {
+			return err
+		}
 		config.Node.OutlastStorage = *outlast
 		config.Node.URL = cmp.Or(*url, defaultURL(config))
 		return worker.Run(cmd.Context(), config)
 	}
-	return cmd
+	return cmd, check
 }
 
 const publicURLUsage = "the URL of the load balancer or gateway that clients use, up to /db/TENANT/; needed if that hides the host, the port or a prefix of the path"

@@ -32,9 +32,17 @@ type Config struct {
 }
 
 func (c *Config) check() error {
-	switch {
-	case (c.Storage == "") == (len(c.Node.Stores) == 0):
+	if (c.Storage == "") == (len(c.Node.Stores) == 0) {
 		return errors.New("give either --stores NAME=HOST:PORT,... or --storage s3://BUCKET/PREFIX")
+	}
+	return c.CheckSettings()
+}
+
+// CheckSettings finds the mistakes that are such on any machine and in any cluster.
+func (c *Config) CheckSettings() error {
+	switch {
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("--tls-cert and --tls-key go together")
 	case c.Standbys < 0 || c.Standbys > 2:
 		return errors.New("--standbys must be 1 or 2")
 	case c.Memory != 0 && c.Memory < minMemory:

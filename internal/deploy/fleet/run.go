@@ -13,6 +13,10 @@ import (
 	"paddock/internal/deploy/process"
 )
 
+// ownProgram is the program that is running, even after another release was installed in its place.
+// A crash must not upgrade one node.
+const ownProgram = "/proc/self/exe"
+
 // RunOptions say how to run one host's nodes.
 type RunOptions struct {
 	ConfigDir string // the host's directory from [Write]
@@ -37,17 +41,16 @@ type host struct {
 
 func newHost(o RunOptions) (*host, error) {
 	c, configErr := readConfig(o.ConfigDir)
-	binary, binaryErr := os.Executable()
 	secret, secretErr := filepath.Abs(filepath.Join(o.ConfigDir, secretFile))
 	dataDir, dirErr := filepath.Abs(o.DataDir)
-	if err := errors.Join(configErr, binaryErr, secretErr, dirErr); err != nil {
+	if err := errors.Join(configErr, secretErr, dirErr); err != nil {
 		return nil, err
 	}
 	h := &host{dataDir: dataDir}
 	for _, spec := range c.Nodes {
 		n := &devcluster.Node{Role: string(spec.Role), URL: spec.URL, Dir: filepath.Join(dataDir, spec.Name)}
-		n.Name = spec.Name
-		n.Argv = slices.Concat([]string{binary, n.Role, "--name", n.Name, "--dir", n.Dir, "--secret-file", secret}, c.Args, spec.Args)
+		n.Name, n.Path = spec.Name, ownProgram
+		n.Argv = slices.Concat([]string{os.Args[0], n.Role, "--name", n.Name, "--dir", n.Dir, "--secret-file", secret}, c.Args, spec.Args)
 		n.Exited = func(how string) { slog.Error("a node has ended", "node", n.Name, "how", how) }
 		h.nodes = append(h.nodes, n)
 	}

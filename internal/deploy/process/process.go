@@ -3,6 +3,7 @@ package process
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,7 @@ const stopTimeout = time.Minute
 type Process struct {
 	Name string
 	Argv []string
+	Path string   // of the program, if that isn't Argv[0]
 	Env  []string // on top of this process's
 	Log  string   // a file for the output of all its runs; by default, this process's standard error
 	// Exited, if set, hears of a run that ended without being asked to.
@@ -56,7 +58,8 @@ func (p *Process) Start() error {
 		defer file.Close()
 		log = file
 	}
-	r := &run{cmd: exec.Command(p.Argv[0], p.Argv[1:]...), ended: make(chan struct{})}
+	r := &run{cmd: exec.Command(cmp.Or(p.Path, p.Argv[0])), ended: make(chan struct{})}
+	r.cmd.Args = p.Argv
 	r.cmd.Env, r.cmd.Stdout, r.cmd.Stderr = append(os.Environ(), p.Env...), log, log
 	// Children don't get Ctrl-C, so that they can be stopped in order, and end if this process dies.
 	r.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
