@@ -88,11 +88,16 @@ func (db *DB) Transact(ctx context.Context, fn func(*Tx) error) error {
 	}
 	for failures := 1; ; failures++ {
 		err := once(ctx, fn)
-		again := Code(err) == TransactionLost || Code(err) == TransactionConflict
-		if !again || errors.Is(err, ErrOutcomeUnknown) || time.Now().After(deadline) || !ctxtime.Sleep(ctx, retries.Pause(failures)) {
+		if !worthRepeating(err) || time.Now().After(deadline) || !ctxtime.Sleep(ctx, retries.Pause(failures)) {
 			return err
 		}
 	}
+}
+
+// worthRepeating says whether a transaction applied nothing, and may succeed if it is run again.
+func worthRepeating(err error) bool {
+	lost := Code(err) == TransactionLost && !hrana.LostToRefusal(err.Error(), string(api.TooLarge))
+	return (lost || Code(err) == TransactionConflict) && !errors.Is(err, ErrOutcomeUnknown)
 }
 
 func (db *DB) transactOnce(ctx context.Context, fn func(*Tx) error) error {

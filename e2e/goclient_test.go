@@ -60,6 +60,21 @@ func TestGoClient(t *testing.T) {
 		}
 	})
 
+	t.Run("a transaction with a statement that is too large runs once", func(t *testing.T) {
+		_, err := c.CreateTenant(ctx, "narrow")
+		_, limitErr := c.SetLimits(ctx, "narrow", api.Limits{RequestBytes: 10_000})
+		runs := 0
+		tooLarge := c.Tenant("narrow").Transact(ctx, func(tx *client.Tx) error {
+			runs++
+			_, first := tx.Exec(ctx, "CREATE TABLE t(n)")
+			_, second := tx.Exec(ctx, "INSERT INTO t VALUES (?)", strings.Repeat("a", 20_000))
+			return cmp.Or(first, second)
+		})
+		if err != nil || limitErr != nil || runs != 1 || !strings.Contains(fmt.Sprint(tooLarge), "request_bytes") {
+			t.Fatalf("%d runs gave %v, after %v and %v", runs, tooLarge, err, limitErr)
+		}
+	})
+
 	t.Run("values come back exactly", func(t *testing.T) {
 		values := []any{nil, int64(math.MinInt64), 0.1, math.Inf(1), "", "a\x00<é>", []byte{}, []byte{0, 255}}
 		result, err := db.Query(ctx, "SELECT ?, ?, ?, ?, ?, ?, ?, ?", values...)

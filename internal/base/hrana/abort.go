@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 
 	"paddock/internal/base/sqltext"
 	"paddock/internal/base/txn"
@@ -111,9 +112,16 @@ type Refusal struct {
 func (why *Refusal) loss(baton []byte) *Error {
 	cause := why.Code + ": " + why.Message
 	if mark, _ := CutMark(baton); mark == Open && why.RollBack != nil && why.RollBack(baton) {
-		return ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request was refused with "+cause)
+		return ownError("STREAM_EXPIRED", "the transaction was rolled back, since this request"+refusedWith+cause)
 	}
-	return ownError("STREAM_EXPIRED", "the transaction can't go on: send ROLLBACK, then run it again. This request was refused with "+cause)
+	return ownError("STREAM_EXPIRED", "the transaction can't go on: send ROLLBACK, then run it again. This request"+refusedWith+cause)
+}
+
+const refusedWith = " was refused with "
+
+// LostToRefusal says whether the message of a lost transaction blames a refusal with that code.
+func LostToRefusal(message, code string) bool {
+	return strings.Contains(message, refusedWith+code+": ")
 }
 
 var errDropped = ownError("STREAM_EXPIRED", "the client dropped its transaction's baton, after a timeout or a broken connection, so this "+
