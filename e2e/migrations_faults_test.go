@@ -217,3 +217,17 @@ func TestARollBackAwaitsAMigrationThatOnePollMissed(t *testing.T) {
 		}
 	}
 }
+
+func TestARollBackGivesNoCountThatItCouldNotMake(t *testing.T) {
+	t.Parallel()
+	cluster := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/tenants/a" { // as of its last checkpoint
+			_, _ = io.WriteString(w, `{"name": "a", "id": "x", "txid": 5, "stale": true}`)
+		} else {
+			_, _ = io.WriteString(w, `{"tenants": [{"tenant": "a", "id": "x", "txid": 5}]}`)
+		}
+	}))
+	defer cluster.Close()
+	term := devtest.Terminal{T: t}
+	term.Prints("unknown, since its writer", "migrate roll-back 1 --dry-run --token t --url", cluster.URL)
+}

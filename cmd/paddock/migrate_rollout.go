@@ -102,7 +102,9 @@ type undoing struct {
 	api.Taker
 	LaterCommits uint64 `json:"later_commits"`
 	LastTXID     uint64 `json:"last_txid"` // a restore to this undoes the rollback
-	Error        string `json:"error,omitempty"`
+	// Uncounted says that its writer didn't answer, so there may be any number of commits after LastTXID.
+	Uncounted bool   `json:"uncounted,omitempty"`
+	Error     string `json:"error,omitempty"`
 }
 
 func undoingsOf(tenants []api.Taker) []undoing {
@@ -119,6 +121,7 @@ func (u *undoing) undoes(last uint64) { u.LastTXID, u.LaterCommits = last, last-
 // look counts the txids since the migration.
 func (u *undoing) look(ctx context.Context, c *client.Client) error {
 	now, err := c.ShowTenant(ctx, u.Tenant)
+	u.Uncounted = now.Stale || err != nil && api.CodeOf(err) != api.TenantNotFound
 	switch {
 	case err != nil:
 		return err
@@ -136,8 +139,12 @@ func (u *undoing) restore(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	restored, err := c.RestoreTenant(ctx, u.Tenant, api.Point{AtTXID: new(u.TXID - 1)})
+	if err != nil {
+		return fmt.Errorf("%w (before this attempt it was at txid %d or later)", err, u.LastTXID)
+	}
+	u.Uncounted = false
 	u.undoes(restored.UndoTXID)
-	return err
+	return nil
 }
 
 // forEach runs step on the tenants side by side, and returns how many of them failed.
@@ -160,12 +167,29 @@ func forEach(all []undoing, step func(*undoing) error) (failed int) {
 func printUndoings(w io.Writer, all []undoing) {
 	fmt.Fprintln(w, "TENANT\tBACK TO TXID\tFROM\tLATER COMMITS, AT MOST")
 	for _, u := range all {
-		if u.Error == "" {
-			fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", u.Tenant, u.TXID-1, u.LastTXID, u.LaterCommits)
-		} else {
+		switch {
+		case u.Error != "":
 			fmt.Fprintf(w, "%s\t-\t-\t%s\n", u.Tenant, printable(u.Error))
+		case u.Uncounted:
+			fmt.Fprintf(w, "%s\t%d\t-\tunknown, since its writer didn't answer\n", u.Tenant, u.TXID-1)
+		default:
+			fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", u.Tenant, u.TXID-1, u.LastTXID, u.LaterCommits)
 		}
 	}
+}
+
+// costOf says what a rollback would undo.
+func costOf(all []undoing) string {
+	var later, uncounted uint64
+	for _, u := range all {
+		if later += u.LaterCommits; u.Uncounted {
+			uncounted++
+		}
+	}
+	if uncounted > 0 {
+		return fmt.Sprintf("This restores %d tenants, and undoes an unknown number of commits: %d of them couldn't be counted (--dry-run lists them).", len(all), uncounted)
+	}
+	return fmt.Sprintf("This restores %d tenants, and undoes up to %d commits that they have made since (--dry-run lists them).", len(all), later)
 }
 
 // finalTakers returns those of a paused migration, from a list for which every worker has said that no tenant is still at it.
@@ -213,12 +237,7 @@ and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 		if *dryRun {
 			return m.print(cmd, all, func(w io.Writer) { printUndoings(w, all) })
 		}
-		var later uint64
-		for _, u := range all {
-			later += u.LaterCommits
-		}
-		warning := fmt.Sprintf("This restores %d tenants, and undoes up to %d commits that they have made since (--dry-run lists them).", len(all), later)
-		if err := confirm(cmd, warning, name); err != nil {
+		if err := confirm(cmd, costOf(all), name); err != nil {
 			return err
 		}
 		// Once the pause has returned, no further tenant begins it.
