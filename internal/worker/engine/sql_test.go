@@ -54,6 +54,9 @@ func TestArguments(t *testing.T) {
 		return s.send(object{"type": "execute", "stmt": object{"sql": sql, "named_args": args}})[0].String()
 	}
 	equal(t, named(`SELECT :a, @b, $c, $a`, "a", "@b", "c"), "0,1,2,0")
+	equal(t, named(`SELECT '?', ?3 -- ?`, "?3"), "?,0")
+	equal(t, named(`SELECT ?, ?3`, "?3"), "ARGS_INVALID")
+	equal(t, named(`SELECT ?3, ?`, "?3"), "ARGS_INVALID")
 	equal(t, named(`SELECT :a, @a`, ":a", "@a"), "0,1")
 	equal(t, named(`SELECT :a, @a`, ":a", "a"), "0,1")
 	equal(t, named(`SELECT :a, @a`, "a", ":a"), "1,0")

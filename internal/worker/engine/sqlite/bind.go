@@ -35,8 +35,10 @@ func (s *stmt) bind(step *hrana.Step) error {
 	if err := s.bindNamed(step.NamedArgs, bound); err != nil {
 		return err
 	}
-	if i := slices.Index(bound, false); i >= 0 && s.kind != sqltext.Explain {
-		return argsError("parameter %d %.100s has no argument", i+1, s.params[i])
+	for i, name := range s.params {
+		if gap := name == "" && !s.anonymous; !bound[i] && !gap && s.kind != sqltext.Explain {
+			return argsError("parameter %d %.100s has no argument", i+1, name)
+		}
 	}
 	return nil
 }

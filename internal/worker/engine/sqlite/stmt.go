@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"cmp"
+	"slices"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
@@ -14,6 +15,7 @@ type stmt struct {
 	kind         sqltext.Kind
 	params       []string         // their names, where they have any
 	byName       map[string][]int // made when first needed
+	anonymous    bool             // it has a bare ?, so a parameter with no name may be more than a gap before a ?3
 	width        int
 	columns      hrana.Columns
 	prepares     int    // how often SQLite had prepared it again when columns was encoded
@@ -75,6 +77,7 @@ func (c *Conn) prepare(sql []byte) (*stmt, error) {
 	if s.params = s.Params(); s.limited != nil {
 		s.params = s.limited.Params
 	}
+	s.anonymous = slices.Contains(s.params, "") && sqltext.HasBareParameter(first)
 	if err := s.describe(&c.limits); err != nil {
 		return nil, err
 	}
