@@ -368,3 +368,19 @@ func TestAKeyedRequestWhoseClientHasLeftIsNotPassedOn(t *testing.T) {
 		t.Errorf("the worker got %v, and the client %s", sent, answer)
 	}
 }
+
+func TestABodyInChunksTakesOnlyTheRoomThatItNeeds(t *testing.T) {
+	const room = 1 << 20
+	for size, want := range map[int]int{100: http.StatusOK, 300_000: http.StatusOK, room: http.StatusOK, 2 * room: http.StatusGatewayTimeout} {
+		w, body := startWorker(t, hangUp, answerFrom("")), strings.Repeat(" ", size)
+		p := startWith(t, func(p *Proxy) { p.bodyRoom.Store(room) }, w.URL)
+		resp, err := http.Post(p.url+"/db/acme/v2/pipeline", api.ContentJSON, io.MultiReader(strings.NewReader(body)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		resp.Body.Close()
+		if changed := slices.ContainsFunc(w.requests(), func(r received) bool { return r.body != body }); resp.StatusCode != want || changed || p.bodyRoom.Load() != room {
+			t.Errorf("%d bytes got %d, want %d; changed: %v; room left: %d", size, resp.StatusCode, want, changed, p.bodyRoom.Load())
+		}
+	}
+}

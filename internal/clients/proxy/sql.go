@@ -39,11 +39,10 @@ func (p *Proxy) serveSQL(x *fasthttp.RequestCtx, target httpconn.Target, body *h
 	sentBefore := r.Key != ""
 
 	body.Reattach(target)
-	size, reserved := p.reserve(body)
-	defer p.bodyRoom.Add(reserved)
-	memory := buffer.Get(int(min(size, smallBody)) + bytes.MinRead) // any more follows the bytes that come
+	memory := buffer.Get(int(min(sizeOf(body), smallBody)) + bytes.MinRead) // any more follows the bytes that come
 	read := bytes.NewBuffer((*memory)[:0])
-	_, err := read.ReadFrom(io.LimitReader(body, size+1))
+	reserved, err := p.keep(read, body)
+	defer p.bodyRoom.Add(reserved)
 	r.Body = read.Bytes()
 	if err != nil {
 		return api.Errorf(api.BadRequest, "reading the request: %v", err)
@@ -174,21 +173,35 @@ func deliverable(x *fasthttp.RequestCtx, reply delivery.Reply) error {
 	return fmt.Errorf("%w: %w", delivery.ErrOutcomeUnknown, err) // a gateway may have put a write's answer into chunks
 }
 
-// reserve returns how much of a body to read: all if it can be kept for sending again, and else only
-// its beginning. It also returns what it took from bodyRoom.
-func (p *Proxy) reserve(body *httpconn.Body) (size, reserved int64) {
-	size = int64(body.Left())
-	if size < 0 {
-		size = api.MaxRequestBytes
-	}
-	if size > smallBody {
-		reserved = size
-		if p.bodyRoom.Add(-size) < 0 || size > api.MaxRequestBytes {
-			p.bodyRoom.Add(size)
-			size, reserved = smallBody, 0
+// keep reads all of a body if there is room to keep it for sending again, and else only its beginning.
+// It returns what it took from bodyRoom. A body in chunks takes room as it comes, since most are small.
+func (p *Proxy) keep(into *bytes.Buffer, body *httpconn.Body) (reserved int64, err error) {
+	for size := max(sizeOf(body), smallBody); ; size *= 2 {
+		fits := size <= smallBody || size <= api.MaxRequestBytes && p.takeRoom(size-reserved)
+		if fits && size > smallBody {
+			reserved = size
+		}
+		_, err = into.ReadFrom(io.LimitReader(body, max(reserved, smallBody)+1-int64(into.Len())))
+		if err != nil || body.Ended() || !fits {
+			return reserved, err
 		}
 	}
-	return size, reserved
+}
+
+// sizeOf returns the size of a body that is unread, or a first guess if it comes in chunks.
+func sizeOf(body *httpconn.Body) int64 {
+	if body.Left() < 0 {
+		return smallBody
+	}
+	return int64(body.Left())
+}
+
+func (p *Proxy) takeRoom(size int64) bool {
+	if p.bodyRoom.Add(-size) < 0 {
+		p.bodyRoom.Add(size)
+		return false
+	}
+	return true
 }
 
 // writeAnswer leaves out the writer's URL, so that a client that would go there stays with the proxy.
