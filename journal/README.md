@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 those of their day. [The manual](../docs/performance.md) has the current ones.
 
 [`bugs/`](bugs) has a file for each bug, open or fixed: who found it, how it showed, its cause, and its fix with the cost. The open ones are the
-[known issues](../README.md#known-issues). [`leads/`](leads) has what testers suspected, and had no time to show.
+[known issues](../README.md#known-issues). [`leads/`](leads) has what is suspected and still open, by area. [`trials/`](trials) has what testers tried, how, and what held.
 
 ## Leases and failures
 

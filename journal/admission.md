@@ -167,4 +167,4 @@ Peak memory in MB, on a virtual machine of 8 cores:
 
 - A read transaction that waits for its client keeps its whole connection, although it needs only its snapshot.
 - Small statements should take a claim when they wait for a page, rather than be counted afterwards.
-- [Some memory may still be outside any budget](leads/memory.md).
+- [Some memory may still be outside any budget](leads/load.md#memory).

@@ -4,7 +4,7 @@ Status: fixed
 Area: clients
 Severity: minor
 
-Found by an independent tester (a model), by reading, as [a lead](../leads/cursors-clocks-and-pauses.md). It was shown with a mock of the workers, and not on a cluster. Nothing is lost, since the resend has the same key.
+Found by an independent tester (a model), by reading, as a lead. It was shown with a mock of the workers, and not on a cluster. Nothing is lost, since the resend has the same key.
 
 **Steps** Block the event loop for 1.5 s during a slow query. Let another worker's answer be read before the next timer runs.
 

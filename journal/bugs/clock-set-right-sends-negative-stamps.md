@@ -4,7 +4,7 @@ Status: fixed
 Area: clients
 Severity: refusal
 
-Found by an independent tester (a model), as [a lead](../leads/cursors-clocks-and-pauses.md). Nothing was lost.
+Found by an independent tester (a model), as a lead. Nothing was lost.
 
 **Steps** Write through `retryingFetch` with a clock that is 73 years ahead, set the clock right, and write again. Every request then gets `BAD_REQUEST`.
 

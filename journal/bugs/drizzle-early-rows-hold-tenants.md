@@ -4,7 +4,7 @@ Status: fixed
 Area: migrations
 Severity: outage
 
-Found by an independent tester (a model), from [another's lead](../leads/order-and-lists.md).
+Found by an independent tester (a model), from another's lead.
 
 **Promise** A row that matches no migration holds a tenant, but "rows from before the cluster's first migration don't count as such".
 

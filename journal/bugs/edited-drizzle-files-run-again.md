@@ -4,7 +4,7 @@ Status: fixed
 Area: migrations
 Severity: loss
 
-Found by an independent tester (a model), from [another's lead](../leads/concurrent-and-large.md).
+Found by an independent tester (a model), from another's lead.
 
 **Promise** A tenant is held for "a row that matches no migration, as that of a file that was edited after Drizzle had applied it". If no row matches, that holds when the next migration "looks like that tool's own file".
 

@@ -4,7 +4,7 @@ Status: fixed
 Area: clients
 Severity: refusal
 
-Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
+Found by an independent tester (a model), from a lead. Nothing is lost.
 
 **Promise** "No single wrong clock ... leaves a tenant refusing keys" (docs/guarantees.md). The clients correct a clock whose stamp is refused (docs/applications/go-client.md).
 

@@ -39,5 +39,5 @@ Stores can't put that identity in their handshake either, since 0.2.0's nodes wo
 **A verdict on the tests of 088c1c45**, by an independent tester (a model). The changed assertion, that `loadView` returns the members even when it distrusts them, is as strict as it should be.
 What it used to guard moved to `Join`, and `TestANodeOnAnotherClustersDirectoryDialsOnlyItsOwnCoordinators` fails if `Join` uses them.
 That commit's new test was too loose. The package passed with nothing set aside in `Join`, and the test passed with another storage's workers taken back.
-It also accepted any second worker of the storage as proof, which [two foreign directories give each other](../leads/new-workers-backups-and-recalled-views.md).
+It also accepted any second worker of the storage as proof, which [two foreign directories give each other](../trials/operations.md#new-workers-flags-unheld-leases-and-recalled-views).
 The tests now check all three.

@@ -4,7 +4,7 @@ Status: fixed
 Area: clients
 Severity: refusal
 
-**Found** by an independent tester (a model), in [a trial of echoed stamps](../leads/temporary-files-and-mixed-clusters.md).
+**Found** by an independent tester (a model), in [a trial of echoed stamps](../trials/sql.md#temporary-files-echoed-stamps-and-mixed-up-clusters).
 
 **How it shows** The client's clock is two days ahead, and a gateway adds the request's `Paddock-Stamp` to the answer's. Every request of that `retryingFetch` then gets 400, even once the clock is right. Nothing is applied. Without the echo, the clock is corrected and they succeed.
 

@@ -45,4 +45,4 @@ Its heartbeats now say when it holds one for each 8 KiB of `--memory`, and write
 With that limit lowered to 256, a real cluster kept its leases steady, and served all 900 tenants after a writer was killed. It costs such tenants a standby if there is no other worker: after that kill, 435 had none, and the status said so.
 `TestACrowdedWorkerKeepsItsTenantsAndStandsByForNoMore` shows it.
 
-None of these fixes has run in a cgroup, which also counts the kernel's buffers. [What else may grow](../leads/memory.md) has not been shown.
+None of these fixes has run in a cgroup, which also counts the kernel's buffers. [What else may grow](../leads/load.md#memory) has not been shown.

@@ -4,7 +4,7 @@ Status: fixed
 Area: migrations
 Severity: refusal
 
-**Found** by two independent testers (models), in trials of [upgrades](../leads/upgrades.md) and of [upgrades at size](../leads/upgrades-at-size.md).
+**Found** by two independent testers (models), in trials of [upgrades](../trials/operations.md#upgrades-from-010-and-020) and of [upgrades at size](../trials/operations.md#upgrades-with-large-tenants-buckets-and-backups).
 
 **How it shows** The cluster has migrations, and the template lists none. The restored tenant is held as `imported`: it answers reads, and writes get 409 until `migrate release TENANT --has none`. The original would have taken every migration at its first request. The same happens to a tenant with tables that has been cold since before the first migration.
 

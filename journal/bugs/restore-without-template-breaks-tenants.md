@@ -4,7 +4,7 @@ Status: fixed
 Area: backups
 Severity: loss
 
-Found by an independent tester (a model), from [a lead](../leads/restores-and-buckets.md). It came with `--without`. Before, such a restore never finished.
+Found by an independent tester (a model), from a lead. It came with `--without`. Before, such a restore never finished.
 
 **Promise** "A run that exits 0 has a snapshot that restores", and a name that can't be restored "is named" (docs/operating/backups.md).
 

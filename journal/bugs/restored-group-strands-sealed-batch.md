@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found** by an independent tester (a model), in [a trial of moves of slots](../leads/moves-of-slots-and-restores.md).
+**Found** by an independent tester (a model), in [a trial of moves of slots](../trials/storage.md#moves-of-slots-and-restores-that-are-cut-short).
 
 **How it shows** The first group alone is put back to a copy from the middle of a move. If a batch was sealed in that copy, and the new group is ahead, that batch's tenants stay refused: 3 to 5 of 120, in 7 runs of 13. The status offers only remedies that need other copies. No tenant that answered lacked a commit.
 

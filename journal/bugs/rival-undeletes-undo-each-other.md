@@ -4,7 +4,7 @@ Status: fixed
 Area: tenants
 Severity: refusal
 
-Found by an independent tester (a model), from [a lead](../leads/late-fixes.md). Nothing is lost, and each call is answered in time. An undelete that is sent alone succeeds.
+Found by an independent tester (a model), from a lead. Nothing is lost, and each call is answered in time. An undelete that is sent alone succeeds.
 
 **Promise** "A deleted tenant can be brought back" (docs/guarantees.md). Of rivals, one should get 201 and the others 409.
 

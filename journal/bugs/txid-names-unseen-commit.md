@@ -4,7 +4,7 @@ Status: fixed
 Area: transactions
 Severity: wrong
 
-Found by an independent tester (a model), from [an earlier lead](../leads/history.md). docs/reference/api.md called the header "the tenant's last commit that the
+Found by an independent tester (a model), from an earlier lead. docs/reference/api.md called the header "the tenant's last commit that the
 answer reflects", and docs/tenants/data.md offers it as the point for a fork, an export or a restore.
 
 ## Steps
@@ -15,7 +15,7 @@ answer reflects", and docs/tenants/data.md offers it as the point for a fork, an
 4. Fork at txid 2. The fork has `v = 2`.
 
 So a report that keeps its last header, to reproduce its figures later, gets other figures. In the control, without step 2, the header is 1 and the fork agrees.
-Reads outside a transaction agreed with their forks in [every recorded history](../leads/histories-at-size.md).
+Reads outside a transaction agreed with their forks in [every recorded history](../trials/histories.md#recorded-histories-with-many-tenants-and-small-caches).
 
 ## Cause
 

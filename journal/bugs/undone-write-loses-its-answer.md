@@ -4,7 +4,7 @@ Status: fixed
 Area: transactions
 Severity: wrong
 
-**Found by** an independent tester (a model), as [a lead](../leads/snapshots-keys-and-cores.md). Nothing applied either time.
+**Found by** an independent tester (a model), as a lead. Nothing applied either time.
 
 **The promise.** "Inside a transaction, a resend gets its first answer too, unless the transaction has been lost since" (docs/reference/api.md).
 

@@ -4,7 +4,7 @@ Status: fixed
 Area: migrations
 Severity: loss
 
-Found by an independent tester (a model), from [another's lead](../leads/order-and-lists.md).
+Found by an independent tester (a model), from another's lead.
 
 **Promise** "A dump of `sqlite3` or D1 with tables is refused at its first row if it comes through `paddock shell`, in one request or in one transaction."
 

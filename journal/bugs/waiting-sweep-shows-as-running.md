@@ -4,7 +4,7 @@ Status: fixed
 Area: operations
 Severity: wrong
 
-**Found** by an independent tester (a model), in [a trial of restores that are cut short](../leads/moves-of-slots-and-restores.md).
+**Found** by an independent tester (a model), in [a trial of restores that are cut short](../trials/storage.md#moves-of-slots-and-restores-that-are-cut-short).
 
 **How it shows** A `restore-cluster` has failed or was interrupted. `migrate sweep` succeeds, and `migrate status` says "A sweep is waking up to 50 cold tenants a second", but no tenant is woken. Each still migrates before its next request.
 

@@ -4,7 +4,7 @@ Status: fixed
 Area: clients
 Severity: outage
 
-Found by an independent tester (a model), from [a lead](../leads/clients-and-connectors.md). Nothing is lost.
+Found by an independent tester (a model), from a lead. Nothing is lost.
 
 **Promise** Once the client of a request with a key "has closed even its own half of the connection, it isn't forwarded and opens no transaction" (docs/reference/api.md).
 

@@ -1,15 +1,28 @@
-# Leads in the clients, the proxy and forwarding
+# Leads in the clients, the proxy and the shell
 
-From an independent tester (a model).
+These are suspicions and oddities that are still open. [The trials](../trials/clients.md) have what held.
 
-Seen, but no promise is broken:
+## Seen
 
-- A long reading cursor over HTTP/1.0 gets 400 from a worker, but 504 from the proxy, which invites retries that can't succeed.
+- `@libsql/client` ignores a named argument that the statement lacks when it runs on a local file. Paddock gives `ARGS_INVALID`, on purpose.
+- Prisma reports a broken constraint as P2039, and not as P2002 or P2003, since its client passes on no extended code over HTTP.
+- `Transact` runs its function again for all of `RetryFor` if that ignores the error of an `OR ROLLBACK`. Nothing is applied.
+- A long cursor over HTTP/1.0 gets 400 from a worker but 504 from the proxy, which invites retries that can't succeed.
+- A proxy whose clock is wrong, and not yet corrected, gives `KEY_EXPIRED` if its first write meets a paused writer (6 of 6). Nothing applied.
+- A gateway that replaces `Paddock-Stamp` with its own echo keeps a client's fast clock from being corrected.
+- When 16 Prisma clients started in one process, one single write through the proxy got 429, and so did a few transactions. That wasn't traced.
+- With no trusted authority and one worker dead, a command takes its whole 15 s to report the certificate.
+- After its stream has expired with temporary tables, or its baton was refused, the shell's prompt answers every statement by saying that the session has ended.
+- Ctrl-C waits behind a paste of over 4 KB that came while a statement ran, so it doesn't interrupt that statement.
+- The shell refuses a script that opens with `PRAGMA defer_foreign_keys=TRUE;` and has only `CREATE` and `INSERT`, if its last statement has no semicolon. It takes it for a dump that was cut. This was seen once.
+- A CRLF script with line ends inside quotes and one last LF fails, after its statements have applied. This was seen once, before the shell's reading of line ends last changed.
 
-Not tried:
+## Only read
 
-- A forwarded answer that has begun, on a slow link that is then cut one way, may pass 10 s. Only pauses on the loopback were tried.
-- Transactions through the proxy have no bound on their connections, and might fill a worker's limit.
-- A forwarded answer of up to 2 GiB, against the forwarding worker's memory.
-- A drain of a dead worker while the coordinators are down seems never to return.
-- The rule that https never leads to http, on a real cluster.
+- In a nested Drizzle transaction, `STREAM_EXPIRED` from `ROLLBACK TO` may hide a conflict from the manual's `retrying` function.
+- The `ROLLBACK` after a refused statement waits for a place in the Go client, like any other call.
+- The shell knows a paste's opening mark only if its six bytes come in one read.
+- Transactions through the proxy have no bound on their connections, and might fill a worker's limit. Unread cursors can take all of a proxy's 1,024 connections to a worker.
+- A proxy whose clock is 23 hours ahead has its receipts kept for so long, which may fill a busy tenant's 8 GiB.
+- A forwarded answer that has begun, on a slow link that is then cut one way, may take over 10 s to fail.
+- Two requests with one key at one worker share an entry in `slowAttempts`, so the earlier hears no more reports of progress. A report of waiting also uses one of the two refunds of `Reruns.Refund`.

@@ -1,0 +1,30 @@
+# Leads in memory, and in waits under load
+
+These are suspicions and oddities that are still open. Many were seen on starved cores, where the bounds on time aren't promised.
+
+## Memory
+
+These were only read.
+
+- A log's index takes 32 bytes for each record, and the log's limit goes by the disk alone. While storage is down, 8 GiB of postings would be about 14 million records, which is too many for a worker of 512 MB.
+- A worker that has asked to stand by for no further tenant still takes those that it opens or inherits. A tenant that moves away from it then keeps it as a standby.
+- The proxy takes 100,000 connections whatever its memory, and each may hold a body of 64 KiB and an answer of 16 KiB.
+- A forwarded answer may have 2 GiB, which wasn't tried against the forwarding worker's memory.
+- `Engine` estimates the memory of running connections as those open less its streams, but a lingering stream has no connection.
+- Several slow snapshots can together hold a tenant's whole share of unsaved pages. A write that is short of room for pages gets 429 at once, while one that is short of room for its receipt waits.
+
+## Requests that took long
+
+None of these was traced.
+
+- With `--memory 128MiB` and `--cache-disk 4MiB`, six requests beside transactions of up to 15 MB took 18 s or more.
+- With about 300 MiB of disk free, scans of tenants of some tens of MB met `SQL_TIMEOUT` on a busy machine. So did six sorts of 400,000 rows.
+- While disks hung, three large transactions ended after 21 to 28 s with 504 or 429, for lack of room for unsaved pages.
+- Under several faults, a few requests took 10 to 13 s: through the proxy, to a tenant of 600 MB, and on links of 8 Mbit/s.
+- A request that has waited over 9 s for memory gets 504 at once when its writer dies (4 of 4), though it had not begun. By reading, waits for a core or for memory after SQL has begun are reported as running time.
+- On saturated cores, the `stampede` and `large` benchmarks got `OVERLOADED`, a few tests timed out once each, and one worker took 60 s to write its first line. [What gives way first](../trials/tests.md#how-near-the-trials-come-to-their-bounds) was measured.
+
+## Slow repairs
+
+- With 8,000 open tenants, `redundant` once took 30 s or more to return after a worker was cut off. After overlapping faults it took 23 s and 28 s.
+- After a restart of one of three workers with 36,000 open tenants, 11,000 still lacked a standby 35 s later. All nodes and the load shared three cores.

@@ -1,0 +1,40 @@
+# Leads in migrations, restores and backups
+
+These are suspicions and oddities that are still open. Most would hold a tenant or fail a command needlessly.
+
+## Migrations
+
+These were seen:
+
+- A tenant of 0.2.0 whose list has a row that is none of the migrations is held as `unclear` at the first migration after the upgrade, and `release-all` refuses it. There was no control.
+- An import with `--has` of the last migration, whose list has `(perhaps more)`, was held at the next `add`. That was before copies carried their doubt, and wasn't tried again.
+- A migration that rebuilds a parent is blamed for old orphans if it first renames their table or column, rolls back to an early savepoint, or runs `ALTER COLUMN` after the drop. It fails, and harms nothing.
+- `release --has` with a name below the tenant's count succeeds, and doesn't say that it lowered nothing.
+- `roll-back` doesn't name a tenant that is held as `imported`, though its file may have the migration.
+- Three migrations at once on a worker with 600 MiB free all failed for lack of room, and needed `migrate retry`. Whether each fits alone wasn't tried.
+- With tenants of 20 MB, slow disks and restarts, one worker's open tenants were two migrations behind for over 15 s. `add` rightly said that they waited.
+- If the only tenant on which a migration failed is deleted, `status --wait` fails until `migrate retry`, and `migrate status` names nobody.
+
+These were only read:
+
+- An error of a migration that always repeats, and is no SQL error, would keep a waking tenant down with nothing in the log. No such error is known.
+- A rollback of a step that an operator released over another tool's row brings the doubt back, so `release-all` would refuse.
+- A fleet that starts again from 1 under golang-migrate's old number is held before each step up to that number. diesel's row for a day's counter isn't padded, which may hold a tenant too.
+- A migration that 0.2.0 stored with mixed line ends and a quoted CR now reads as other SQL, so adding its folder again should get 409. The error advises `amend`.
+- Any change of the cluster record, such as a backup's note, starts a sweep's pass again.
+
+## Restores, forks and deletions
+
+- A restore is subject to neither `database_bytes` nor `transaction_bytes`: 80 MB came back under limits of 5 and 2 MB.
+- 23 of 67 slow exports of the past were cut while moves, sleeps, deletes and kills went on beside them. No cut was traced, and none happened without those.
+- Once, on starved cores, the first request to a new tenant got 504, "the tenant was deleted, and another has its name". An abandoned restore had probably reserved that name.
+- A failed read of an import's temporary file gives `OUTCOME_UNKNOWN`, though nothing was created.
+- By reading, a creation that dies between its tombstone and `deleted.Keep` may hide the name's deleted tenant from the listing for six hours. Its data stays.
+- By reading, a fork, export or restore of the past on a worker that is short of disk may get 429 at every try.
+- A long import republishes its head twice a second. What that leaves in a bucket with versioning wasn't measured.
+
+## Backups
+
+- By reading, one tenant whose takeover is stuck, with its head on one store, fails its page of the listing and so the whole backup. A listing writes to settle heads, so it may also fail on full stores.
+- With several URLs, `backup restore` once ended with an unknown outcome, when a worker on saturated cores was silent.
+- A backup's `known` checkpoint, and its failing once for a gap, weren't tried across an interrupted run.
