@@ -15,6 +15,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/receipt"
+	"paddock/internal/base/sqltext"
 )
 
 // Requests on a stream, in Hrana's JSON, that never vary.
@@ -79,6 +80,7 @@ func (s Statement) append(b []byte, wantRows bool) (_ []byte, err error) {
 	}
 	b = append(hrana.AppendString(append(b, `{"sql":`...), s.SQL), `,"args":[`...)
 	var named []byte
+	positional := 0
 	for i, arg := range s.Args {
 		if n, ok := arg.(sql.NamedArg); ok {
 			if named == nil {
@@ -89,9 +91,15 @@ func (s Statement) append(b []byte, wantRows bool) (_ []byte, err error) {
 			named = append(named, '}')
 		} else {
 			b, err = appendArg(comma(b), arg)
+			positional++
 		}
 		if err != nil {
 			return nil, fmt.Errorf("argument %d: %w", i+1, err)
+		}
+	}
+	if positional > 1 && strings.Contains(s.SQL, "$") {
+		if p := sqltext.Misnumbered([]byte(s.SQL), positional); p != "" {
+			return nil, fmt.Errorf("SQLite fills parameters like %s in the order in which they appear, and not by their numbers: write ?%s, and likewise for the others", p, p[1:])
 		}
 	}
 	b = append(append(b, named...), ']')

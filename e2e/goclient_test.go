@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"database/sql"
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"strings"
@@ -72,6 +73,16 @@ func TestGoClient(t *testing.T) {
 		})
 		if err != nil || limitErr != nil || runs != 1 || !strings.Contains(fmt.Sprint(tooLarge), "request_bytes") {
 			t.Fatalf("%d runs gave %v, after %v and %v", runs, tooLarge, err, limitErr)
+		}
+	})
+
+	t.Run("no argument goes to another number", func(t *testing.T) {
+		var got string
+		if err := db.QueryRow(ctx, "SELECT $2 || $1", "a", "b").Scan(&got); !strings.Contains(fmt.Sprint(err), "write ?2") {
+			t.Fatalf("%q, %v", got, err)
+		}
+		if err := db.QueryRow(ctx, "SELECT $1 || $2 || $1", "a", "b").Scan(&got); err != nil || got != "aba" {
+			t.Fatalf("%q, %v", got, err)
 		}
 	})
 

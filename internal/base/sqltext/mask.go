@@ -58,15 +58,3 @@ func quotesName(token []byte) bool {
 	}
 	return len(token) > 2 && token[1]-'0' >= 10
 }
-
-// HasBareParameter says whether sql has a ? with no number.
-func HasBareParameter(sql []byte) bool {
-	for len(sql) > 0 {
-		if sql[0] == '?' && (len(sql) == 1 || sql[1] < '0' || sql[1] > '9') {
-			return true
-		}
-		n, _ := Piece(sql)
-		sql = sql[n:]
-	}
-	return false
-}

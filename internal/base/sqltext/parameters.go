@@ -1,0 +1,52 @@
+package sqltext
+
+import (
+	"iter"
+	"strconv"
+	"strings"
+)
+
+// parameters yields each use of a parameter in sql, as it is written.
+func parameters(sql []byte) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for len(sql) > 0 {
+			n, _ := Piece(sql)
+			for sql[0] == '?' && n < len(sql) && '0' <= sql[n] && sql[n] <= '9' {
+				n++
+			}
+			if strings.IndexByte("?$:@", sql[0]) >= 0 && !yield(string(sql[:n])) {
+				return
+			}
+			sql = sql[n:]
+		}
+	}
+}
+
+// HasBareParameter says whether sql has a ? with no number.
+func HasBareParameter(sql []byte) bool {
+	for p := range parameters(sql) {
+		if p == "?" {
+			return true
+		}
+	}
+	return false
+}
+
+// Misnumbered returns the first parameter like $2 that SQLite gives another of the first n arguments than its
+// number says, or "". To SQLite that is a name, which takes the next argument where it first appears.
+func Misnumbered(sql []byte, n int) string {
+	seen, last := map[string]bool{}, 0
+	for p := range parameters(sql) {
+		number, err := strconv.Atoi(p[1:])
+		switch {
+		case p[0] == '?' && err == nil:
+			last = max(last, number)
+		case p == "?" || !seen[p]:
+			seen[p] = true
+			if last++; p[0] == '$' && err == nil && number != last && last <= n {
+				return p
+			}
+		}
+	}
+	return ""
+}
