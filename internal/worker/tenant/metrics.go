@@ -43,7 +43,7 @@ func newMetrics(registry prometheus.Registerer, load func() Load) *metrics {
 	gauge("paddock_checkpoint_failing_tenants", "Tenants whose last checkpoint failed.", func() float64 { return float64(load().FailingCheckpoints) })
 	return &metrics{
 		commits:     counter("paddock_commits_total", "Log records that this worker made as a writer."),
-		logBytes:    counter("paddock_commit_bytes_total", "Bytes of those records."),
+		logBytes:    counter("paddock_commit_bytes_total", "Bytes of the log records that this worker made as a writer."),
 		repeats:     counter("paddock_repeated_requests_total", "Requests that found their receipt, and weren't run again."),
 		opens:       timed("paddock_tenant_open_seconds", "Time to open a tenant's checkpoint and replay its log."),
 		checkpoints: timed("paddock_checkpoint_seconds", "Time to checkpoint a tenant, or to put it to sleep."),
