@@ -59,7 +59,15 @@ func TestAStuckTenantRefusesItsApplicationsWrites(t *testing.T) {
 	}
 
 	s.Node(s.show("acme").Writer).Kill()
-	s.sql(acme, addCents).refused(api.Conflict)
+	write := func() siteReply {
+		return s.send(acme, "POST /v2/pipeline", statements(nil, addCents), api.HeaderKey, "across-the-failover")
+	}
+	reply := write()
+	if reply.status == http.StatusGatewayTimeout { // an attempt on its way to the dead writer is in doubt (E4)
+		reply.has("migrate retry cents")
+		reply = write()
+	}
+	reply.refused(api.Conflict)
 	s.repair("acme", "DELETE FROM e WHERE ref = 'twice'")
 	s.admin("POST /v1/migrations/cents/retry", "").is(http.StatusOK)
 	s.sql(acme, addCents, amounts).gives("500 700")

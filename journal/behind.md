@@ -50,3 +50,7 @@ It judged the changed tests:
 - `verify` says `/stay` after 500 ms, so that writes still meet faults, and its checker demands more than before. But `amend` then always came under a pause, so a plain one no longer met random faults. Half of the failures now take the old course again.
 - The tests in `e2e` that now repair with the admin token or say `--stay` keep every assertion, and two gained a refusal.
 - The deleted tests of lenient migrations and of `quotes_names` tested what was removed on purpose. Their wrong names are all refused by the strict rule, which has its own tests.
+
+Under load, one test got 504 for a write just after a stuck tenant's writer was killed, where it wanted 409. The 504 is right by E4. The new writer has found no receipt, but it records none for a refusal,
+so an earlier attempt that is still on its way could commit after a `retry`. A receipt for the refusal would make it final, but then the key could never succeed, and each refused write would be a commit.
+So the test now sends the key once more and demands the 409. `verify` likewise takes a 504 with that message for the refusal, and only at the same times.

@@ -10,8 +10,9 @@ import (
 )
 
 // behind says whether the tenant's writer refused a write because the tenant lacks a migration. See checkBehind.
+// After an attempt that is in doubt, that refusal comes as an unknown outcome (E4).
 func behind(s history.Send) bool {
-	return s.Status == http.StatusConflict && (s.Step == history.Write || s.Step == history.Commit) && strings.Contains(s.Message, "lacks the migration")
+	return (s.Status == http.StatusConflict || s.Status == http.StatusGatewayTimeout) && (s.Step == history.Write || s.Step == history.Commit) && strings.Contains(s.Message, "lacks the migration")
 }
 
 // A failure is the course of a migration that failed on every tenant.
