@@ -30,7 +30,7 @@ type TakerList struct {
 	Templates []string `json:"templates,omitempty"`
 }
 
-// A Taker is a tenant that has a migration, or else is held just before it.
+// A Taker is a tenant that has a migration, or else is held just before it, or is an import that may have it.
 type Taker struct {
 	Tenant string `json:"tenant"`
 	ID     string `json:"id"`

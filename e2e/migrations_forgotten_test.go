@@ -3,9 +3,12 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestContentFromBeforeTheCountsHistoryTakesEachMigrationOnce(t *testing.T) {
@@ -44,4 +47,18 @@ func TestContentFromBeforeTheCountsHistoryTakesEachMigrationOnce(t *testing.T) {
 	s.admin("DELETE /v1/tenants/acme", "").is(http.StatusNoContent)
 	s.admin("POST /v1/tenants/acme/undelete", fmt.Sprintf(`{"as": "revived", "at_txid": %d}`, before)).is(http.StatusCreated)
 	goesOnOnlyWhenTold("revived")
+}
+
+func TestARollBackNamesAnImportThatMayHaveTheMigration(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devcluster.Config{Coordinators: 1})
+	s.sql(s.create("acme", ""), "CREATE TABLE e(amount)").gives("")
+	file := s.admin("GET /v1/tenants/acme/export", "").is(http.StatusOK).body
+	s.admin("POST /v1/migrations", `{"name": "1_books", "sql": "CREATE TABLE books(n)"}`).is(http.StatusCreated)
+	s.admin("POST /v1/migrations", `{"name": "2_cents", "sql": "UPDATE e SET amount = amount * 100"}`).is(http.StatusCreated)
+	s.importFile("stranger", file).is(http.StatusCreated)
+	out, err := exec.Command(devtest.Binary(t), "migrate", "roll-back", "2_cents", "--dry-run", "--url", s.URLs()[0], "--token", s.AdminToken).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "stranger stays as it is, and may have 2_cents") {
+		t.Fatalf("%v: %s", err, out)
+	}
 }

@@ -220,9 +220,14 @@ and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 	addYesFlag(cmd)
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		ctx, name := cmd.Context(), args[0]
-		took, _, _, err := takersOf(cmd, c, name)
+		took, held, _, err := takersOf(cmd, c, name)
 		if err != nil {
 			return err
+		}
+		for _, t := range held {
+			if t.Held == api.HeldImport {
+				cmd.PrintErrf("%s stays as it is, and may have %s: it is an import whose migrations aren't known.\n", t.Tenant, name)
+			}
 		}
 		all := undoingsOf(took)
 		var forbidden atomic.Bool

@@ -10,4 +10,6 @@ It counted a tenant whose writer was slow to answer as of its last checkpoint, a
 **Fix** Such a tenant is listed as unknown, and the question then gives no number. Refusing to go on would let one slow tenant block a rollback in an emergency.
 If a restore fails, its error now has the txid that was seen just before, since the restore may have applied and that is where to look for the way back.
 
-**Test** `TestARollBackGivesNoCountThatItCouldNotMake`, in `e2e`.
+**Of the same kind,** it said nothing of a tenant that was held as `imported`, whose file may have the migration. It now names those.
+
+**Tests** `TestARollBackGivesNoCountThatItCouldNotMake` and `TestARollBackNamesAnImportThatMayHaveTheMigration`, in `e2e`.

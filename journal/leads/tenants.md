@@ -10,14 +10,13 @@ These were seen:
 - An import with `--has` of the last migration, whose list has `(perhaps more)`, was held at the next `add`. That was before copies carried their doubt, and wasn't tried again.
 - A migration that rebuilds a parent is blamed for old orphans if it first renames their table or column, rolls back to an early savepoint, or runs `ALTER COLUMN` after the drop. It fails, and harms nothing.
 - `release --has` with a name below the tenant's count succeeds, and doesn't say that it lowered nothing.
-- `roll-back` doesn't name a tenant that is held as `imported`, though its file may have the migration.
 - Three migrations at once on a worker with 600 MiB free all failed for lack of room, and needed `migrate retry`. Whether each fits alone wasn't tried.
 - With tenants of 20 MB, slow disks and restarts, one worker's open tenants were two migrations behind for over 15 s. `add` rightly said that they waited.
-- If the only tenant on which a migration failed is deleted, `status --wait` fails until `migrate retry`, and `migrate status` names nobody.
+- If the only tenant on which a migration failed is deleted, `status --wait` still fails until somebody runs `migrate status`, which [then clears it](../bugs/deleted-tenant-keeps-migration-stuck.md).
 
 These were only read:
 
-- An error of a migration that always repeats, and is no SQL error, would keep a waking tenant down with nothing in the log. No such error is known.
+- An error of a migration that always repeats, and is no SQL error, would keep a waking tenant down, and show only in the worker's log. No such error is known.
 - A rollback of a step that an operator released over another tool's row brings the doubt back, so `release-all` would refuse.
 - A fleet that starts again from 1 under golang-migrate's old number is held before each step up to that number. diesel's row for a day's counter isn't padded, which may hold a tenant too.
 - A migration that 0.2.0 stored with mixed line ends and a quoted CR now reads as other SQL, so adding its folder again should get 409. The error advises `amend`.

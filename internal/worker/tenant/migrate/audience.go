@@ -101,7 +101,7 @@ func (f *Fleet) Takers(ctx context.Context, name, after string) (api.TakerList, 
 			switch at := progress[i]; {
 			case at.Has(step):
 				taker.TXID = uint64(at.TookAt(step))
-			case at.Level == step && at.Held() != "":
+			case at.Level == step && at.Held() != "", at.Held() == api.HeldImport:
 				taker.Held = at.Held()
 			default:
 				continue
