@@ -104,7 +104,7 @@ func (l *logbook) mark(r *replica) {
 	if r.short() {
 		b = wire.Uint(b, r.owes)
 	}
-	r.marked = l.write(b, nil).Offset
+	r.marked = l.write(b, nil)
 	l.await(r)
 }
 
@@ -216,14 +216,15 @@ func (l *logbook) reclaim(replicas []*replica) (lagging []*replica) {
 		l.stale, l.aging, l.turnedAt = l.aging, l.end, l.progressAt
 	}
 	var live, moved int64
+	remark := l.limit / 16 // the age at which a mark is written again; marks alone must not bring each other to it
 	for _, r := range replicas {
-		live += r.bytes
+		live, remark = live+r.bytes, remark+Offset(r.marked.Size)
 	}
 	before, oldest := l.moveBefore(Offset(live)), l.series
 	for _, r := range replicas {
 		age, stale := l.end-r.oldest(), r.oldest() < l.stale
 		switch {
-		case len(r.records) == 0 && (age > l.limit/16 || stale):
+		case len(r.records) == 0 && (age > remark || stale):
 			l.mark(r)
 		case r.rewriting:
 			moved += min(r.bytes, maxBatch)
@@ -272,7 +273,7 @@ func (l *logbook) rewrite(r *replica, after lease.TXID, before Offset) {
 	r.rewriting = first >= 0 && l.end-l.synced < maxUnsynced/4
 	if !r.rewriting {
 		r.setRecords(r.records)
-		if r.marked < before {
+		if r.marked.Offset < before {
 			l.mark(r)
 		}
 		return

@@ -102,3 +102,19 @@ func TestRecordsThatCannotBeCheckpointedLeaveRoomForOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMarksOfManyIdleTenantsDoNotKeepRewritingEachOther(t *testing.T) {
+	s := newScript(t, "a")
+	w := s.workers["a"]
+	w.log.disk = &sizedDisk{w, map[Offset][]byte{}, w.log.end}
+	for i := 0; w.log.end < w.log.limit/8; i++ {
+		w.mint(w.tenant(fmt.Sprintf("idle-%050d", i)), 1, "b", lease.Pos{}, nil, 0)
+	}
+	before := w.log.end
+	for range 10 {
+		w.log.reclaim(w.replicas)
+	}
+	if w.log.end > 2*before {
+		t.Errorf("with nothing to do, a log of %d bytes grew to %d", before, w.log.end)
+	}
+}

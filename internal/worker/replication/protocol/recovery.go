@@ -84,7 +84,7 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 	case markEntry:
 		f.replica.lease, f.replica.base = lease.Number(r.Uint()), readPos(r)
 		f.reach(readPos(r))
-		f.tenant, f.replica.writer, f.replica.marked, f.damages = r.Text(), r.Text(), ref.Offset, c.damages
+		f.tenant, f.replica.writer, f.replica.marked, f.damages = r.Text(), r.Text(), ref, c.damages
 		if r.More() {
 			f.replica.owes = lease.TXID(r.Uint())
 		}

@@ -35,7 +35,7 @@ type replica struct {
 	bytes   int64      // their total size
 	flushed lease.TXID // the last that an fsync has covered
 	synced  lease.TXID // the last that counts as stored; base.TXID <= synced <= end().TXID
-	marked  Offset     // the log entry that describes this replica
+	marked  Ref        // the log entry that describes this replica
 	owes    lease.TXID // the last that it had, if damage has taken any; perhaps unknownEnd
 	adoption
 	ahead *ahead
@@ -119,7 +119,7 @@ func (r *replica) trim(checkpoint lease.Pos) (changed bool) {
 }
 
 // oldest returns the first offset in the log that the replica needs.
-func (r *replica) oldest() Offset { return min(r.marked, r.lowest) }
+func (r *replica) oldest() Offset { return min(r.marked.Offset, r.lowest) }
 
 func (r *replica) namedBy(head lease.Head) bool {
 	return head.Lease == r.lease && slices.ContainsFunc(head.Members, func(m lease.Member) bool { return m.Replica == r.id })
