@@ -62,7 +62,34 @@ The term is 30 s so that it outlasts a failover, a read that hangs for 5 s and a
 - A coordinator that restarts during an outage of storage counts no more until storage is back. Two of three that do so stop the workers.
 - A worker that is lost along with most coordinators' directories, as two machines of three would be, costs the hour too.
 
-## Seen on the way
+## Review
 
-One of 5,000 seeds of the simulation, 4374, kept a tenant unserved for over 10 s after one worker was cut off from storage. It has 40 tenants on three workers with logs of 8 KiB, and the tenant changed hands again and again.
-Nothing was lost. Release 0.3.0 does the same in that weather: 35 of 1,500 timings fail there, and 39 with these changes. Logs that are full are the likely cause, which we didn't confirm.
+An independent tester (a model) asked whether the hour is needed, and tried the rest on six workers in three zones, under load.
+
+**The model shows only half of the argument above.** It finds that endless warrants are unsafe if a lost site can be rebuilt. They are safe if it never can (`ok/endless-warrant-no-rebuild`).
+The third way is to let the operator vouch that the lost coordinators are stopped. Nobody would then stop for one outage, a rebuild would wait 32 s, and the expiry and its flag would go. We kept the hour, for three reasons.
+
+- In run C the operator can't know either, and a false word gives two writers (`off/A3-coordinators`). That is the very bug that terms are to end.
+- With the operator's own etcd, every `accept-loss` would rest on that word, and no term would ever end.
+- Without an expiry, a start that crashed leaves its warrant for good. Once two coordinators had been replaced, every `accept-loss` would ask for the word, and operators would learn to give it.
+
+| Tried | Result |
+|---|---|
+| A worker, or every node, wakes from a pause of 40 s | It serves within 0.31 s, with no error |
+| A zone is cut off for 50 s, and returns | The longest wait is 1.3 s, with no error |
+| A power cut, after which one coordinator stays away | The longest wait is 2.0 s |
+| No coordinators for 50 s, and a worker restarts | No wait |
+| Storage hangs for 45 s, and one coordinator is dead | No wait |
+| A worker wakes from a pause during that outage | It served after 3.5 s, since a hanging read held up its next call to the coordinators. The two now run apart |
+| Two coordinators restart during that outage | Every worker stops, as designed. They serve 0.9 s after storage is back |
+| Two workers are wiped | `accept-loss` takes 33 s. No other tenant waits, and no worker exits |
+| A real etcd, and storage hangs for 40 s | No wait. A later `accept-loss` refuses until the warrants have expired, and then succeeds |
+
+Answers, delegated answers, each part of a cursor and a standby's confirmation all check the term as their last step. An answer can still be delayed after that, as on any network,
+but it then reflects only commits from before the term's end, which the operator has given up.
+
+It found three bugs: [a copy of a coordinator spoke for the original](bugs/copied-coordinators-speak-for-originals.md), [a failed write dropped the warrant](bugs/failed-write-drops-the-warrant.md),
+and `accept-loss` could bar a new worker that had answered before it enrolled (`TestAWorkerThatIsStillEnrollingIsNotBarred`). The slow seed of the simulation, 4374, [had nothing to do with terms](bugs/marks-fill-the-log.md).
+
+The tests that terms replaced are as strict, or follow the change. No existing case of the model, the simulation or the trials was loosened. `rebuildFromStorage` passes only with a short `--outlast-storage`, which is the price named above.
+The test of a worker that can't enrol now gives it an earlier enrolment before it moves a tenant there, since it can otherwise take none.

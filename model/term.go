@@ -20,6 +20,7 @@ type termModel struct {
 	pledgesFirst   bool // A3, naive: the coordinators may be told before storage
 	byName         bool // A3, naive: a coordinator's replacement speaks for it
 	noWait         bool // A4 off
+	noRebuild      bool // A4, stricter: the command refuses for as long as it can't tell the coordinators
 }
 
 const termTicks, warrantTicks = 2, 5
@@ -157,7 +158,7 @@ func (m *termModel) operatorSteps(s, t *termState, do func(string, uint8)) {
 			do("the command tells the replacement of coordinator %d", c)
 		}
 	}
-	if s.barred && (s.waited == termTicks || m.noWait) && (bits.OnesCount8(s.told) >= 2 || s.date == 0 || m.storageOnly) {
+	if s.barred && (s.waited == termTicks || m.noWait) && (bits.OnesCount8(s.told) >= 2 || s.date == 0 && !m.noRebuild || m.storageOnly) {
 		t.accepted = true
 		do("the loss is accepted", 0)
 	}

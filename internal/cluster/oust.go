@@ -67,7 +67,7 @@ func (r *Records) checkWarrants(ctx context.Context, worker string, redrawn pled
 	}
 	if last.After(r.node.clock.Passed()) {
 		return fmt.Errorf("a former process of %s may still be serving without storage, since the coordinators that it relied on can't be told to stop it. "+
-			"It stops by itself within %v. Try again then, or start those coordinators on their own directories", worker, max(last.Sub(r.node.clock.Now()), 0).Truncate(time.Second)+time.Second)
+			"It stops by itself within %v. Try again then, or start those coordinators on their own directories and addresses", worker, max(last.Sub(r.node.clock.Now()), 0).Truncate(time.Second)+time.Second)
 	}
 	return err
 }

@@ -6,13 +6,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"paddock/internal/base/peer"
 )
 
 // A pledge is a coordinator's word that it has heard of no accepted loss since it drew the number (A2). It draws anew at each start too,
 // so a coordinator that has forgotten a bar can't renew the term of a worker that was barred.
 type pledge struct {
-	Directory uint64 `json:"directory"` // random too, but kept on its disk, where one process runs at a time
+	Directory uint64 `json:"directory"` // stands for its disk, where one process runs at a time, and its address
 	Number    uint64 `json:"number"`
 }
 
@@ -24,6 +26,7 @@ func (n *Node) offerPledges() {
 	if file := n.cache("directory"); !file.load(&n.self.Pledge.Directory) {
 		file.save(n.self.Pledge.Directory)
 	}
+	n.self.Pledge.Directory ^= xxh3.HashString(n.self.Addr) // a copy elsewhere mustn't speak for an original that still runs
 	n.peers.Handle(peer.Pledge, func(r *peer.Request) error {
 		var redraw bool
 		if err := decode("a request for a pledge", r.Body, &redraw); err != nil {

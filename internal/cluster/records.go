@@ -64,7 +64,6 @@ func (n *Node) OpenRecord(ctx context.Context, s storage.Storage) (*Records, err
 	if n.config.Role == Worker {
 		n.tasks.Go(r.enrol)
 		n.tasks.Go(r.keepTerm)
-		n.tasks.Go(r.keepWarrant)
 		r.reportBackups(n.config.Metrics)
 	}
 	return r, nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +47,7 @@ type term struct {
 type heldWarrant struct {
 	warrant
 	writtenAt time.Duration // the uptime at which its write began
+	alone     bool          // storage has dropped the one that it replaces
 }
 
 // InTerm says whether a worker may serve at this moment. It takes some nanoseconds.
@@ -110,15 +110,13 @@ func (r *Records) resign(ctx context.Context, own start) {
 	r.node.superseded()
 }
 
-// keepTerm runs until the node closes. It asks nobody while the worker's looks at storage renew the term.
+// keepTerm runs until the node closes. It asks the coordinators only while storage doesn't renew the term.
 func (r *Records) keepTerm() {
 	n, t := r.node, &r.node.term
+	n.tasks.Go(r.keepEnrolment) // apart, since a read of storage may hang
 	for served := false; ctxtime.Sleep(n.ctx, t.length/40); {
-		if t.ends.Left() < t.length*3/4 && t.start.Load() != nil {
-			var both sync.WaitGroup
-			both.Go(func() { _ = r.renewInStorage() }) // the next round tries again
-			both.Go(r.renewByCoordinators)
-			both.Wait()
+		if t.ends.Left() < t.length*3/4 {
+			r.renewByCoordinators()
 		}
 		if serves := n.InTerm(); serves != served {
 			if served = serves; !serves {
@@ -158,14 +156,17 @@ func (r *Records) renewByCoordinators() {
 	}
 }
 
-// keepWarrant runs until the node closes. It writes only while storage answers reads, so an outage costs the worker no warrant that it has.
-func (r *Records) keepWarrant() {
+// keepEnrolment runs until the node closes. It reads the enrolment if the worker's looks at storage haven't, and else sees to the warrant.
+func (r *Records) keepEnrolment() {
 	n, t := r.node, &r.node.term
-	for pause := t.length / 200; ctxtime.Sleep(n.ctx, pause); {
-		if n.Start() != 0 && t.pinned.Load() != nil && clock.Uptime()-time.Duration(t.readAt.Load()) < t.length/4 {
+	for pause := t.length / 200; ctxtime.Sleep(n.ctx, pause); pause = min(2*pause, t.length/40) {
+		switch own := t.start.Load(); {
+		case own == nil:
+		case t.pinned.Load() == nil || clock.Uptime()-time.Duration(t.readAt.Load()) > t.length/4:
+			_ = r.renewInStorage() // the next round tries again
+		case own.enrolled:
 			r.writeWarrant()
 		}
-		pause = min(2*pause, t.length/20)
 	}
 }
 
@@ -177,12 +178,10 @@ func (r *Records) writeWarrant() {
 		now = n.clock.Now()
 	}
 	w := warrant{Start: by.start.number, Coordinators: slices.Sorted(maps.Keys(by.pledges)), Lasts: cmp.Or(n.config.OutlastStorage, DefaultOutlast)}
-	same := held != nil && slices.Equal(w.Coordinators, held.Coordinators)
-	if same && by.began-held.writtenAt < w.Lasts/warrantWrites || now.IsZero() || len(w.Coordinators) == 0 && len(n.config.Coordinators) > 0 {
+	replaces := held != nil && !slices.Equal(w.Coordinators, held.Coordinators)
+	due := held == nil || replaces || !held.alone || by.began-held.writtenAt >= w.Lasts/warrantWrites
+	if !due || now.IsZero() || len(w.Coordinators) == 0 && len(n.config.Coordinators) > 0 {
 		return
-	}
-	if !same { // a write that fails may still replace it
-		t.warrant.Store(nil)
 	}
 	w.Expires = now.Add(withSlack(w.Lasts))
 	head, err := r.changeEnrolment(n.ctx, n.config.Name, func(_ lease.Number, e *enrolment) error {
@@ -190,10 +189,13 @@ func (r *Records) writeWarrant() {
 			return errNoTerm
 		}
 		e.Warrants = append(withdraw(e.Warrants, w.Start, n.clock.Passed()), w)
+		if replaces { // the worker goes by that one until it hears that this write has succeeded, which it may never
+			e.Warrants = append(e.Warrants, held.warrant)
+		}
 		return nil
 	})
 	if err == nil {
-		t.warrant.Store(&heldWarrant{w, by.began})
+		t.warrant.Store(&heldWarrant{w, by.began, !replaces})
 		_ = n.heed(n.ctx, by, head) // so that the pledges of new coordinators count at once
 	}
 }

@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"errors"
+	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,14 +27,19 @@ type site struct {
 }
 
 func newSite(t *testing.T, name string, s storage.Storage, outlast time.Duration) *site {
+	return newSiteWith(t, name, s, outlast, "c")
+}
+
+// newSiteWith configures these coordinators, of which only c runs. With none, it is as with the operator's own etcd.
+func newSiteWith(t *testing.T, name string, s storage.Storage, outlast time.Duration, coordinators ...string) *site {
 	c := config(name, t.TempDir())
-	c.Coordinators, c.OutlastStorage = []string{"c"}, outlast
+	c.Coordinators, c.OutlastStorage = coordinators, outlast
 	n, err := Join(c)
 	must(t, err)
 	t.Cleanup(func() { n.Close() })
 	at := &site{t: t, worker: n}
 	n.exit, n.term.length = func(int) { at.ended.Store(true) }, testTerm
-	at.startCoordinator(t.TempDir())
+	at.startCoordinator(t.TempDir()) // which also tells the time
 	n.FollowTime()
 	n.followedAt.Store(new(time.Now().Add(time.Hour))) // it has etcd's word that the record hasn't changed
 	at.records = open(t, n, storage.Intercept(s, func(ctx context.Context, _ storage.Call, run func(context.Context) error) error {
@@ -52,7 +59,7 @@ func (s *site) startCoordinator(dir string) {
 	must(s.t, err)
 	s.t.Cleanup(func() { n.Close() })
 	s.coordinator = n
-	s.worker.change(func() { s.worker.roster.announced(n.member()) })
+	s.hearOf(n.member())
 }
 
 func (s *site) await(what string, done func() bool) {
@@ -76,7 +83,7 @@ func (s *site) serves() {
 // operator returns the records of another worker, which has the site's coordinator.
 func (s *site) operator(shared storage.Storage) *Records {
 	other := newSite(s.t, "operator", shared, 0)
-	other.worker.change(func() { other.worker.roster.announced(s.coordinator.member()) })
+	other.hearOf(s.coordinator.member())
 	must(s.t, other.coordinator.Close())
 	other.await("the coordinator", func() bool { return len(other.worker.askPledges(s.t.Context(), false)) == 1 })
 	return other.records
@@ -177,5 +184,96 @@ func TestCoordinatorsBeginNoNewTermForAWorkerThatHasMissedAChangeOfTheRecord(t *
 		t.Fatal("the worker has a term, and would take revoked tokens")
 	}
 	s.records.Learn(&Record{Version: 7})
+	s.serves()
+}
+
+func TestAWorkerKeepsItsWarrantIfStorageFailsAsTheCoordinatorsChange(t *testing.T) {
+	t.Parallel()
+	for _, takesEffect := range []bool{false, true} {
+		var failing atomic.Bool
+		shared, failed := memory.New(), make(chan struct{}, 1)
+		s := newSiteWith(t, "old", storage.Intercept(shared, func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+			if !failing.Load() || call.Kind != "publish" {
+				return run(ctx)
+			}
+			if takesEffect {
+				_ = run(ctx)
+			}
+			signal(failed)
+			return errors.New("no answer")
+		}), 0, "c", "d")
+		failing.Store(true)
+		s.hearOf(Member{Name: "d", Role: Coordinator, State: Up, Pledge: pledge{7, 7}})
+		<-failed
+		s.cut.Store(true)
+		s.serves()
+		if !s.stands(shared, pledges{7: 8}) {
+			t.Error("storage lacks the warrant that the worker goes by")
+		}
+	}
+}
+
+func TestAWarrantThatWasReplacedSoonHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	shared := memory.New()
+	s := newSiteWith(t, "old", shared, 0, "c", "d")
+	s.hearOf(Member{Name: "d", Role: Coordinator, State: Up, Pledge: pledge{7, 7}})
+	s.await("the new warrant alone", func() bool { w := s.worker.term.warrant.Load(); return len(w.Coordinators) == 2 && w.alone })
+	if s.stands(shared, pledges{7: 8}) {
+		t.Error("c alone could still renew it")
+	}
+}
+
+func (s *site) hearOf(m Member) { s.worker.change(func() { s.worker.roster.announced(m) }) }
+
+// stands says whether storage has a warrant of the worker that would outlast these new pledges.
+func (s *site) stands(shared storage.Storage, redrawn pledges) bool {
+	state, err := shared.Read(s.t.Context(), enrolmentName(s.worker.config.Name))
+	must(s.t, err)
+	e, err := readEnrolment(state.Head)
+	must(s.t, err)
+	return slices.ContainsFunc(e.Warrants, func(w warrant) bool { return w.stands(func(d uint64) bool { return redrawn[d] == 0 }) })
+}
+
+func TestACopyOfACoordinatorDoesNotSpeakForTheOriginal(t *testing.T) {
+	t.Parallel()
+	shared, copied := memory.New(), t.TempDir()
+	s, operator := newSite(t, "old", shared, 0), newSite(t, "operator", shared, 0)
+	s.cut.Store(true)
+	must(t, os.CopyFS(copied, os.DirFS(s.coordinator.config.Dir)))
+	must(t, operator.coordinator.Close())
+	operator.startCoordinator(copied)
+	operator.await("the copy", func() bool { return len(operator.worker.askPledges(t.Context(), false)) == 1 })
+	if err := operator.records.Oust(t.Context(), wholly); err == nil {
+		t.Errorf("the loss was accepted, and the old worker has a term: %v", s.worker.InTerm())
+	}
+}
+
+func TestWithItsOwnEtcdAWorkerServesUntilItsWarrantExpiresAndOustingWaitsForThat(t *testing.T) {
+	t.Parallel()
+	shared := memory.New()
+	operator, s := newSiteWith(t, "operator", shared, 0).records, newSiteWith(t, "old", shared, 5*testTerm)
+	s.cut.Store(true)
+	s.serves()
+	if err := operator.Oust(t.Context(), wholly); err == nil || !strings.Contains(err.Error(), "stops by itself") {
+		t.Fatalf("while its warrant lasts: %v", err)
+	}
+	s.await("consent", func() bool { return operator.Oust(t.Context(), wholly) == nil })
+	if s.records.renewByCoordinators(); !s.lapsed() {
+		t.Error("the worker has a term")
+	}
+}
+
+func TestAReadOfStorageThatHangsHoldsUpNoRenewalByTheCoordinators(t *testing.T) {
+	t.Parallel()
+	var hangs atomic.Bool
+	s := newSite(t, "old", storage.Intercept(memory.New(), func(ctx context.Context, call storage.Call, run func(context.Context) error) error {
+		if hangs.Load() && call.Name == enrolmentName("old") {
+			<-t.Context().Done()
+		}
+		return run(ctx)
+	}), 0)
+	hangs.Store(true)
+	time.Sleep(testTerm)
 	s.serves()
 }

@@ -39,6 +39,7 @@ After a power cut all workers are unchecked for a moment, and the first to reach
 Every start now takes this one path, so the wait of 3 s and the check inside the log's replay are gone.
 
 The log's branch moved from the label into the same entry. Before, a copy that was taken between the two writes had the damage but the old branch, and a copy of it could pass. Now one entry has both.
+An independent tester (a model) added `TestACopyOfACopyIsFoundOutWheneverItWasTaken`, and judged `check_test.go` as strict as the test of the log's replay that it replaced.
 
 `TestATenantWaitsIfItsWorkersGoBackToCopiesOfTheirLogs` now starts the workers while the stores are paused. `TestACopyIsFoundOutThoughItGrewAndRestartedUnchecked` and the simulation's
 `TestCopiesThatStartWithoutStorageLoseNothingUnnoticed` cover the restarts.

@@ -72,7 +72,7 @@ type acceptance struct {
 	// knows it to wait, or else the first that runs under a member's name.
 	deciders map[string]string
 	members  map[string][]string     // by tenant
-	starts   map[string]lease.Number // of the workers that run, and 0 for those that were removed
+	starts   map[string]lease.Number // see [startsToSpare]
 	stuck    error                   // about a tenant that no consent can open
 }
 
@@ -107,10 +107,24 @@ func (f *Fleet) openPlanned(ctx context.Context, plan acceptance, cleared map[st
 	return due, err
 }
 
+// startsToSpare returns the start of each worker that has answered and has enrolled, and 0 for each that was removed.
+func startsToSpare(replies []reply, removed []string) map[string]lease.Number {
+	starts := map[string]lease.Number{}
+	for _, r := range replies {
+		if r.Start != 0 {
+			starts[r.From] = r.Start
+		}
+	}
+	for _, worker := range removed {
+		starts[worker] = 0
+	}
+	return starts
+}
+
 // toClear adds workers to due. To bar one whose present start isn't known would end that too.
 func (a acceptance) toClear(workers []string, due map[string]lease.Number) error {
 	if i := slices.IndexFunc(workers, func(worker string) bool { _, runs := a.starts[worker]; return !runs }); i >= 0 {
-		return fmt.Errorf("%s gave no answer", workers[i])
+		return fmt.Errorf("%s gave no answer, or hasn't reached storage since it started", workers[i])
 	}
 	for _, worker := range workers {
 		due[worker] = a.starts[worker]
@@ -119,7 +133,7 @@ func (a acceptance) toClear(workers []string, due map[string]lease.Number) error
 }
 
 func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (acceptance, error) {
-	plan := acceptance{deciders: map[string]string{}, members: map[string][]string{}, starts: map[string]lease.Number{}}
+	plan := acceptance{deciders: map[string]string{}, members: map[string][]string{}}
 	if which.All == (len(which.Tenants) > 0) {
 		return plan, api.Errorf(api.BadRequest, `give either "tenants" or "all"`)
 	}
@@ -127,17 +141,15 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 	if err != nil {
 		return plan, err
 	}
-	running := map[string]bool{}
-	for _, r := range f.askAll(ctx, question{Waiting: true}) {
-		running[r.From], plan.starts[r.From] = true, r.Start
+	running, replies := map[string]bool{}, f.askAll(ctx, question{Waiting: true})
+	plan.starts = startsToSpare(replies, workers.record.Removed)
+	for _, r := range replies {
+		running[r.From] = true
 		for _, tenant := range r.Waiting {
 			if which.All || slices.Contains(which.Tenants, tenant) {
 				plan.deciders[tenant] = r.From
 			}
 		}
-	}
-	for _, worker := range workers.record.Removed {
-		plan.starts[worker] = 0
 	}
 	consider := func(e storage.Entry) {
 		if awaited := workers.awaited(e.Head); len(awaited) > 0 {

@@ -75,3 +75,22 @@ func TestALogThatReachesItsNoteExactlyIsWhole(t *testing.T) {
 	s.restart("c")
 	s.mustServe("1", "2", "3")
 }
+
+func TestACopyOfACopyIsFoundOutWheneverItWasTaken(t *testing.T) {
+	for lacks := 0; ; lacks++ { // the last entries of those that the check writes
+		s, notes := onCopies(t)
+		more := false
+		for w, noted := range notes {
+			before := len(w.entries)
+			w.CheckLog(noted)
+			w.synced = max(before, len(w.entries)-lacks)
+			more = more || w.synced > before
+			s.restartUnchecked(w.name)
+			w.CheckLog(map[uint64]Offset{0: noted}[w.Branch()]) // a new branch has no note yet
+		}
+		s.run()
+		if s.mustWait(); !more {
+			return
+		}
+	}
+}
