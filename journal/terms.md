@@ -80,8 +80,9 @@ The third way is to let the operator vouch that the lost coordinators are stoppe
 | A power cut, after which one coordinator stays away | The longest wait is 2.0 s |
 | No coordinators for 50 s, and a worker restarts | No wait |
 | Storage hangs for 45 s, and one coordinator is dead | No wait |
-| A worker wakes from a pause during that outage | It served after 3.5 s, since a hanging read held up its next call to the coordinators. The two now run apart |
+| A worker wakes from a pause during that outage | It serves after 3.5 s. We blamed a hanging read, which held up the next call to the coordinators. The two now run apart, and it still takes 3.4 s, probably to learn from etcd that the record hasn't changed |
 | Two coordinators restart during that outage | Every worker stops, as designed. They serve 0.9 s after storage is back |
+| 6,000 tenants wake on stores that run a tenth of the time, and a worker dies | Open tenants wait at most 4.4 s, with no error |
 | Two workers are wiped | `accept-loss` takes 33 s. No other tenant waits, and no worker exits |
 | A real etcd, and storage hangs for 40 s | No wait. A later `accept-loss` refuses until the warrants have expired, and then succeeds |
 
