@@ -1,5 +1,5 @@
 // Package store is Paddock's own shared storage: the store node, which runs in groups of three,
-// and the client that makes any number of groups one storage.Storage. docs/operating/storage.md describes it.
+// and the client that makes any number of groups one storage.Storage. docs/internals/storage.md describes it.
 //
 // The decisions about heads are in package quorum, the directory in package disk, and the map from
 // names to groups in package slots.

@@ -6,7 +6,7 @@ Severity: outage
 
 Found by an independent tester (a model), from an earlier tester's lead.
 
-**Promise** After `accept-loss --stores`, "any of its tenants may be at an earlier state, or gone" ([storage](../../docs/operating/storage.md#two-lost-directories)).
+**Promise** After `accept-loss --stores`, "any of its tenants may be at an earlier state, or gone" ([storage](../../docs/operating/recovery.md#two-lost-stores)).
 If no store has a sound copy of a file, "the status names one such file", and the remedy is to "purge those tenants and restore them from a backup".
 
 **Steps**

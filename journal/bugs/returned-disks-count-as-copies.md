@@ -12,7 +12,7 @@ Only `accept-loss` ends that. In our runs it then lost nothing, but it says that
 
 It showed in 4 runs of 4. With no commit while the copies run, the tenant resumes. Before workers noted their logs, it resumed with such commits too.
 
-**The promise.** "If the cause is a mistake, such as a missing mount, undo it: the tenant goes on by itself, with nothing lost" ([operate.md](../../docs/operating/operate.md#tenants-that-wait)).
+**The promise.** "If the cause is a mistake, such as a missing mount, undo it: the tenant goes on by itself, with nothing lost" ([operate.md](../../docs/operating/recovery.md#tenants-that-wait)).
 
 **Cause.** [The note of a log](recent-copies-lose-commits.md) is one offset for each directory, and a copy has the directory's identity. A start on the copy goes on in a later segment, so its first record raises the note past
 the end of the real log. The real log then counts as damaged at its end, and every replica in it owes an unknown end, even one whose lease began and ended before the copy ran.
