@@ -89,8 +89,8 @@ The third way is to let the operator vouch that the lost coordinators are stoppe
 Answers, delegated answers, each part of a cursor and a standby's confirmation all check the term as their last step. An answer can still be delayed after that, as on any network,
 but it then reflects only commits from before the term's end, which the operator has given up.
 
-It found three bugs: [a copy of a coordinator spoke for the original](bugs/copied-coordinators-speak-for-originals.md), [a failed write dropped the warrant](bugs/failed-write-drops-the-warrant.md),
-and `accept-loss` could bar a new worker that had answered before it enrolled (`TestAWorkerThatIsStillEnrollingIsNotBarred`). The slow seed of the simulation, 4374, [had nothing to do with terms](bugs/marks-fill-the-log.md).
+It found four bugs: [a copy of a coordinator spoke for the original](bugs/copied-coordinators-speak-for-originals.md), [a failed write dropped the warrant](bugs/failed-write-drops-the-warrant.md),
+`accept-loss` [passed over tenants whose workers were starting](bugs/accept-loss-passes-over-starting-workers.md), and it could bar a new worker that had answered before it enrolled (`TestAWorkerThatIsStillEnrollingIsNotBarred`). The slow seed of the simulation, 4374, [had nothing to do with terms](bugs/marks-fill-the-log.md).
 
 The tests that terms replaced are as strict, or follow the change. No existing case of the model, the simulation or the trials was loosened. `rebuildFromStorage` passes only with a short `--outlast-storage`, which is the price named above.
 The test of a worker that can't enrol now gives it an earlier enrolment before it moves a tenant there, since it can otherwise take none.

@@ -151,9 +151,10 @@ func (f *Fleet) planAcceptance(ctx context.Context, which api.AcceptLoss) (accep
 			}
 		}
 	}
+	workers = workers.among(running)
 	consider := func(e storage.Entry) {
 		if awaited := workers.awaited(e.Head); len(awaited) > 0 {
-			plan.stuck = fmt.Errorf("%s can't be opened while these of its workers are down: %s", e.Name, names(nodesOf(awaited)))
+			plan.stuck = fmt.Errorf("%s can't be opened while these of its workers are down or starting: %s", e.Name, names(nodesOf(awaited)))
 			delete(plan.deciders, e.Name)
 			return
 		}

@@ -46,6 +46,13 @@ func (f *Fleet) currentRoll(ctx context.Context) (roll, error) {
 	return s.callRoll(ctx, f.Records.Directories)
 }
 
+// among takes all other workers for down. One that is starting tells its load before it can take part in a takeover.
+func (r roll) among(running map[string]bool) roll {
+	r.loads = maps.Clone(r.loads)
+	maps.DeleteFunc(r.loads, func(worker string, _ cluster.Load) bool { return !running[worker] })
+	return r
+}
+
 func (r roll) fate(m lease.Member) fate {
 	switch directory := r.directories[m.Node]; {
 	case slices.Contains(r.record.Removed, m.Node), directory != 0 && !m.In(directory), r.missing[m.Replica]:
