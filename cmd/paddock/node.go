@@ -16,7 +16,7 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "node", Short: "List, drain and remove nodes, and add stores"}
 	conn := addConnectFlags(cmd)
-	root.AddCommand(group(cmd, conn.nodeList(), conn.nodeDrain(), conn.nodeUndrain(), conn.nodeRemove(), conn.nodeAddStores()))
+	root.AddCommand(group(cmd, conn.nodeList(), conn.nodeCanStop(), conn.nodeDrain(), conn.nodeUndrain(), conn.nodeRemove(), conn.nodeAddStores()))
 }
 
 func (conn *connection) nodeList() *cobra.Command {

@@ -30,7 +30,7 @@ func init() {
 	root.AddCommand(conn.command(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		reached := func(s api.Status) bool { return s.Redundant && (*redundant || len(s.Problems) == 0) }
 		stop := showWaiting(cmd, "Waiting")
-		status, err := awaitStatus(cmd.Context(), c, reached, time.Now().Add(wait))
+		status, err := await(cmd.Context(), wait, c.Status, reached)
 		stop()
 		if err != nil {
 			return err
@@ -51,12 +51,12 @@ func init() {
 	}))
 }
 
-// awaitStatus also outlasts a time in which no worker answers, as while a cluster starts.
-func awaitStatus(ctx context.Context, c *client.Client, reached func(api.Status) bool, deadline time.Time) (api.Status, error) {
-	for {
-		status, err := c.Status(ctx)
+// await asks until it likes the answer, or the limit has passed. It also outlasts a time in which no worker answers, as while a cluster starts.
+func await[T any](ctx context.Context, limit time.Duration, ask func(context.Context) (T, error), reached func(T) bool) (T, error) {
+	for start := time.Now(); ; {
+		status, err := ask(ctx)
 		refused := client.Code(err) != "" && client.Code(err) != api.Unavailable
-		if reached(status) || refused || time.Now().After(deadline) {
+		if reached(status) || refused || time.Since(start) >= limit {
 			return status, err
 		}
 		if !ctxtime.Sleep(ctx, 250*time.Millisecond) {

@@ -54,6 +54,7 @@ type Load struct {
 	FailedMigrations map[string]uint64 `json:"failed_migrations,omitempty"`
 
 	// Filled in by this package.
+	Leaving    bool    `json:"leaving,omitempty"` // it is draining or stopping, which views show only later
 	Version    string  `json:"version,omitempty"`
 	CPU        float64 `json:"cpu"`         // cores in use lately
 	CPUSeconds float64 `json:"cpu_seconds"` // since the process started
@@ -117,9 +118,10 @@ type loadMeter struct {
 
 type cpuSample struct{ age, used time.Duration }
 
-func (m *loadMeter) serve(r *peer.Request) error {
+func (n *Node) tellLoad(r *peer.Request) error {
+	m := &n.loads
 	load := (*m.measure.Load())()
-	load.Version = version.String()
+	load.Version, load.Leaving = version.String(), n.member().Draining()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return err

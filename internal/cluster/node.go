@@ -93,7 +93,7 @@ func Join(c Config) (*Node, error) {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
 	n.ReportLoad(func() Load { return Load{Starting: c.Role == Worker} })
-	n.peers.Handle(peer.Load, n.loads.serve)
+	n.peers.Handle(peer.Load, n.tellLoad)
 	n.peers.Handle(peer.Time, tellTime)
 
 	n.self = Member{Name: c.Name, Role: c.Role, Domain: c.Domain, Addr: cmp.Or(c.Advertise, n.peers.Addr()), URL: c.URL, State: CatchingUp}

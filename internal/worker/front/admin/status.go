@@ -51,9 +51,20 @@ type survey struct {
 func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
+	s := f.survey(ctx, f.loads)
+	s.findStranded(ctx, f.Storage)
+	s.losses = f.findLosses(ctx, s)
+	s.damage = f.findDamage(ctx, s.stores)
+	status := s.judge()
+	status.LastBackup = s.record.Backup.Time
+	return status, nil
+}
+
+// survey asks every node, and storage. It looks at no tenant.
+func (f *Fleet) survey(ctx context.Context, loads func(context.Context) map[string]cluster.Load) survey {
 	s := survey{self: f.Node.Peers().Name(), view: f.Node.View(), coordinators: f.Node.Coordinators()}
 	var wg sync.WaitGroup
-	wg.Go(func() { s.loads = f.loads(ctx) })
+	wg.Go(func() { s.loads = loads(ctx) })
 	wg.Go(func() { _, s.storage = f.Records.Refresh(ctx) })
 	wg.Go(func() {
 		s.unannounced, s.unregistered = f.register.unannounced(ctx, s.view, f.Records.Current().Removed)
@@ -64,12 +75,7 @@ func (f *Fleet) Status(ctx context.Context) (api.Status, error) {
 	wg.Wait()
 	s.drains = f.Records.Current().Draining
 	s.record, s.now = *f.Records.Current(), fault.Now()
-	s.findStranded(ctx, f.Storage)
-	s.losses = f.findLosses(ctx, s)
-	s.damage = f.findDamage(ctx, s.stores)
-	status := s.judge()
-	status.LastBackup = s.record.Backup.Time
-	return status, nil
+	return s
 }
 
 // findStranded looks for the tenants that no running worker knows of. That takes a scan of all heads,

@@ -75,6 +75,7 @@ func (s *Server) routes() {
 
 	s.migrationRoutes()
 	s.backupRoutes()
+	s.upgradeRoutes()
 
 	s.adminTool("GET /debug/pprof/", mount(http.HandlerFunc(pprof.Index)))
 	s.adminTool("GET /debug/pprof/profile", mount(http.HandlerFunc(pprof.Profile)))
