@@ -183,7 +183,7 @@ func (f *founder) foundOnStores(ctx context.Context) error {
 		return err
 	}
 	peers, err := peer.Listen(peer.Config{
-		Identity: identity, Cluster: f.self.Cluster.Number, Edition: cluster.Edition, Listen: "127.0.0.1:0",
+		Identity: identity, Cluster: f.self.Cluster.Number, Listen: "127.0.0.1:0",
 		Resolve: func(name string) (string, bool) { addr, known := f.self.Seeds[name]; return addr, known },
 	})
 	if err != nil {

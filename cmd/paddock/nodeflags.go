@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 )
 
@@ -27,7 +28,7 @@ type nodeFlags struct {
 var defaultPeerPorts = map[cluster.Role]string{cluster.Coordinator: "7200", cluster.Store: "7300", cluster.Worker: "7500"}
 
 func addNodeFlags(cmd *cobra.Command, role cluster.Role) *nodeFlags {
-	n := &nodeFlags{node: cluster.Config{Role: role}}
+	n := &nodeFlags{node: cluster.Config{Role: role, Level: level.Own}}
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&n.node.Name, "name", "", "the node's name, unique in the cluster and kept for life (required)")
@@ -62,15 +63,15 @@ func (n *nodeFlags) config(ctx context.Context) (cluster.Config, error) {
 	c.Advertise = cmp.Or(c.Advertise, withHost(c.Listen, host))
 	c.Seeds = map[string]string{}
 
-	var level slog.Level
+	var least slog.Level
 	var coordinatorsErr, storesErr, secretErr error
 	c.Coordinators, coordinatorsErr = parseNodes("--coordinators", n.coordinators, c.Seeds)
 	c.Stores, storesErr = parseNodes("--stores", n.stores, c.Seeds)
 	c.Secret, secretErr = n.keys.readSecret()
 	err = errors.Join(cluster.CheckName(c.Name), cluster.CheckAddress(c.Advertise),
-		coordinatorsErr, storesErr, secretErr, level.UnmarshalText([]byte(n.logLevel)))
+		coordinatorsErr, storesErr, secretErr, least.UnmarshalText([]byte(n.logLevel)))
 
-	c.Logger = slog.New(slog.NewTextHandler(queuedStderr(), &slog.HandlerOptions{Level: level})).With("node", c.Name)
+	c.Logger = slog.New(slog.NewTextHandler(queuedStderr(), &slog.HandlerOptions{Level: least})).With("node", c.Name)
 	slog.SetDefault(c.Logger)
 	c.Metrics = newRegistry()
 	if err != nil {

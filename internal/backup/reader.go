@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"paddock/api"
+	"paddock/internal/base/level"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
 	"paddock/internal/worker/engine"
@@ -41,6 +42,9 @@ func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
 	var record cluster.Record
 	if err := json.Unmarshal(s.Cluster.Record, &record); err != nil {
 		return nil, fmt.Errorf("the snapshot's cluster record: %w", err)
+	}
+	if record.Level.Level > level.Own.Newest {
+		return nil, level.Need(record.Level, "this snapshot")
 	}
 	plan, err := migrate.ReadPlan(record.Migrations)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"paddock/internal/base/clusterid"
+	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 )
 
@@ -28,6 +29,7 @@ type Config struct {
 	URL       string // where clients reach a worker
 
 	Cluster clusterid.ID
+	Level   *level.Tracker // [level.Own], unless several nodes share a process
 	Secret  []byte
 	TLS     TLSFiles // the operator's own certificates, in place of those derived from Secret and Cluster
 

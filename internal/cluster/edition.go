@@ -8,7 +8,7 @@ import (
 	"paddock/internal/base/ctxtime"
 )
 
-// Edition rises with each release whose nodes can't work with the last one's. It was 1 in 0.3.0.
+// Edition tells the releases that have levels from those before, with which they can't work. It was 1 in 0.3.0, and rises no more.
 const Edition = 2
 
 const upgradePoll = 20 * time.Millisecond

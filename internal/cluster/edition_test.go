@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 )
 
@@ -15,7 +16,7 @@ func earlier(t *testing.T, name string) *peer.Transport {
 	c := config(name, "")
 	identity, err := c.Identity()
 	must(t, err)
-	old, err := peer.Listen(peer.Config{Identity: identity, Cluster: c.Cluster.Number, Edition: Edition - 1, Listen: c.Listen})
+	old, err := peer.Listen(peer.Config{Identity: identity, Cluster: c.Cluster.Number, Level: level.NewTracker(level.Range{}), Listen: c.Listen})
 	must(t, err)
 	t.Cleanup(func() { old.Close() })
 	return old

@@ -9,6 +9,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/threads"
 	"paddock/internal/base/version"
@@ -54,11 +55,13 @@ type Load struct {
 	FailedMigrations map[string]uint64 `json:"failed_migrations,omitempty"`
 
 	// Filled in by this package.
-	Leaving    bool    `json:"leaving,omitempty"` // it is draining or stopping, which views show only later
-	Version    string  `json:"version,omitempty"`
-	CPU        float64 `json:"cpu"`         // cores in use lately
-	CPUSeconds float64 `json:"cpu_seconds"` // since the process started
-	Cores      float64 `json:"cores"`       // that it may use
+	Leaving    bool        `json:"leaving,omitempty"` // it is draining or stopping, which views show only later
+	Levels     level.Range `json:"levels"`            // of its release
+	Level      level.Level `json:"level"`             // at which it runs
+	Version    string      `json:"version,omitempty"`
+	CPU        float64     `json:"cpu"`         // cores in use lately
+	CPUSeconds float64     `json:"cpu_seconds"` // since the process started
+	Cores      float64     `json:"cores"`       // that it may use
 }
 
 // A TenantLoad is one tenant's share of a [Load].
@@ -122,6 +125,7 @@ func (n *Node) tellLoad(r *peer.Request) error {
 	m := &n.loads
 	load := (*m.measure.Load())()
 	load.Version, load.Leaving = version.String(), n.member().Draining()
+	load.Levels, load.Level = n.Level().Range, n.Level().Now()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return err

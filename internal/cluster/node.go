@@ -23,6 +23,7 @@ import (
 	"paddock/internal/base/clock"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
+	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 )
 
@@ -38,6 +39,8 @@ type Node struct {
 	loads   loadMeter
 	records atomic.Pointer[Records]
 	view    feed[View]
+
+	savingLevel sync.Mutex
 
 	clock clock.Clock // of a worker
 	term  term
@@ -70,6 +73,7 @@ type Node struct {
 func Join(c Config) (*Node, error) {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Metrics = cmp.Or(c.Metrics, prometheus.NewRegistry())
+	c.Level = cmp.Or(c.Level, level.NewTracker(level.Own.Range))
 	identity, err := c.Identity()
 	if err := errors.Join(CheckName(c.Name), err); err != nil {
 		return nil, err
@@ -79,6 +83,9 @@ func Join(c Config) (*Node, error) {
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
 	}
+	if err := n.followLevel(); err != nil {
+		return nil, errors.Join(err, n.lock.Unlock())
+	}
 	if c.Role == Worker {
 		if err := n.ownDir(); err != nil {
 			return nil, errors.Join(err, n.lock.Unlock())
@@ -86,7 +93,7 @@ func Join(c Config) (*Node, error) {
 	}
 	n.view.publish(&View{})
 	n.peers, err = peer.Listen(peer.Config{
-		Identity: identity, Cluster: c.Cluster.Number, Edition: Edition, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf,
+		Identity: identity, Cluster: c.Cluster.Number, Level: c.Level, Listen: c.Listen, Resolve: n.resolve, Domain: n.domainOf,
 		Superseded: n.superseded, Metrics: c.Metrics, Logger: c.Logger,
 	})
 	if err != nil {

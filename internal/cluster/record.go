@@ -1,9 +1,16 @@
 package cluster
 
 import (
+	"context"
+	"encoding/json"
+	"maps"
+	"reflect"
+	"strings"
 	"time"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
+	"paddock/internal/storage"
 )
 
 // recordName is the name in storage whose head's settings are the record.
@@ -14,6 +21,8 @@ const recordName = ".cluster"
 type Record struct {
 	// Version rises with every change. It is 0 until the first.
 	Version uint64 `json:"version"`
+	// Level only rises. A cluster from before there were levels has none, which stands for the first.
+	Level level.Stamp `json:"level,omitzero"`
 
 	Removed    []string      `json:"removed,omitempty"`    // nodes that never rejoin
 	Draining   []string      `json:"draining,omitempty"`   // nodes that are to have no work
@@ -25,17 +34,65 @@ type Record struct {
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster
 	Restored  string `json:"restored,omitempty"`  // the one whose restore has finished
+
+	later map[string]json.RawMessage // the fields of a later release, which this one passes on
+}
+
+// knownFields has the fields of a Record, and none of its methods.
+type knownFields Record
+
+// UnmarshalJSON keeps the fields that this release doesn't know.
+func (r *Record) UnmarshalJSON(text []byte) error {
+	if err := json.Unmarshal(text, &r.later); err != nil {
+		return err
+	}
+	for field := range reflect.TypeFor[knownFields]().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		delete(r.later, name)
+	}
+	if len(r.later) == 0 {
+		r.later = nil
+	}
+	return json.Unmarshal(text, (*knownFields)(r))
+}
+
+// MarshalJSON puts them back.
+func (r Record) MarshalJSON() ([]byte, error) {
+	text, err := json.Marshal(knownFields(r))
+	if err != nil || r.later == nil {
+		return text, err
+	}
+	all := maps.Clone(r.later)
+	if err := json.Unmarshal(text, &all); err != nil {
+		return nil, err
+	}
+	return json.Marshal(all)
+}
+
+// Found gives a new cluster's record the newest level. It leaves a level that is there already.
+func Found(ctx context.Context, s storage.Storage) error {
+	_, err := storage.Update(ctx, s, recordName, func(n lease.Number, head lease.Head) (lease.Head, error) {
+		record, err := readRecord(head)
+		if record.Version = uint64(n); record.Level.Level == 0 {
+			record.Level = level.Own.Newest.Stamp()
+		}
+		head.Settings = encode(record)
+		return head, err
+	})
+	return err
 }
 
 // Adopt takes on all of another cluster's record, apart from what concerns that cluster's own nodes and backups.
+// It keeps its level, which must be no lower.
 func (r *Record) Adopt(from Record) {
-	from.Version, from.Removed, from.Draining = r.Version, r.Removed, r.Draining
+	from.Version, from.Level, from.Removed, from.Draining = r.Version, r.Level, r.Removed, r.Draining
 	from.Backup, from.Restoring, from.Restored = r.Backup, r.Restoring, r.Restored
 	*r = from
 }
 
-// Portable returns the part of the record that another cluster would adopt.
+// Portable returns the part of the record that another cluster would adopt, and the level that it needs.
 func (r *Record) Portable() (portable Record) {
+	portable.Level = r.Level
 	portable.Adopt(*r)
 	return portable
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/storage"
 	"paddock/internal/store/disk"
@@ -210,14 +211,14 @@ func encodeReply(result []byte, err error) [][]byte {
 			if err != nil {
 				result = []byte(strings.TrimPrefix(err.Error(), known.Error()))
 			}
-			return [][]byte{{protocolFormat, byte(code)}, result}
+			return [][]byte{append(level.Pose(nil), protocolFormat, byte(code)), result}
 		}
 	}
 	return encodeReply(nil, fmt.Errorf("%w: %w", errUnavailable, err))
 }
 
 func decodeReply(b []byte) ([]byte, error) {
-	r := wire.NewReader(b)
+	r := wire.NewReader(level.Unpose(b))
 	r.Version("a store's reply", protocolFormat)
 	code, rest := int(r.Byte()), r.Rest()
 	switch {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"strings"
 	"sync"
 )
 
@@ -28,6 +29,17 @@ const (
 	// roomyQueue is how much may wait to be written before a worker stops adding to it.
 	roomyQueue = 256 << 10
 )
+
+// Offered says whether a client's Upgrade header lists [Protocol]. Clients and proxies are outside the cluster's level,
+// so one that speaks a later version offers both, and the worker's answer names the one to use.
+func Offered(header string) bool {
+	for offer := range strings.SplitSeq(header, ",") {
+		if strings.TrimSpace(offer) == Protocol {
+			return true
+		}
+	}
+	return false
+}
 
 type kind byte
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/buffer"
+	"paddock/internal/base/level"
 )
 
 const (
@@ -33,14 +34,15 @@ type conn struct {
 	counted     Traffic       // by [Transport.Traffic]
 	writing     sync.Mutex    // held from taking the queue until it is written
 
-	mu      sync.Mutex
-	cause   error         // why it closed
-	queue   *[]byte       // whole frames, or nil
-	due     bool          // the writer has been told of them
-	room    chan struct{} // if anyone waits: closed when it is worth looking again
-	pings   pings
-	written bool          // since the last tick
-	beatDue time.Duration // if not 0, when the heartbeat in the queue is to go alone
+	mu        sync.Mutex
+	cause     error         // why it closed
+	queue     *[]byte       // whole frames, or nil
+	due       bool          // the writer has been told of them
+	room      chan struct{} // if anyone waits: closed when it is worth looking again
+	pings     pings
+	written   bool          // since the last tick
+	beatDue   time.Duration // if not 0, when the heartbeat in the queue is to go alone
+	toldLevel level.Level
 	twinning
 	pushing
 	lastCall uint32
@@ -214,6 +216,7 @@ func (c *conn) hold(h header, parts [][]byte) {
 	if c.queue == nil {
 		c.queue = newBuffer()
 	}
+	c.tellLevel()
 	if size := len(*c.queue) + headerSize + totalSize(parts); size > max(cap(*c.queue), buffer.Piece) {
 		old := *c.queue
 		*c.queue = append(buffer.Take(max(size, 2*cap(old))), old...)

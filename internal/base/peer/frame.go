@@ -42,6 +42,7 @@ const (
 	frameBody       // the size of a large call's body, whose parts follow; 0 takes it back
 	framePart
 	frameLargeCall // a call of the body that has come in parts
+	frameLevel     // the cluster's
 
 	frameTypeCount
 )

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
@@ -59,7 +60,7 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{2, 9, bulkLane, 7, "worker-1"}.encode())
+	f.Add(hello{level.Own.Range, level.First.Stamp(), 9, bulkLane, 7, "worker-1"}.encode())
 	f.Add([]byte{1, helloFormat + 1})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		h, err := readHello(bytes.NewReader(b))
@@ -80,7 +81,7 @@ func TestTheGreetingOfAnEarlierReleaseIsAnotherEditions(t *testing.T) {
 }
 
 func TestAnIdleConnectionIsRetiredAndThenClosed(t *testing.T) {
-	transport := &Transport{Lookout: health.Lookout{Table: health.New("a", nil)}}
+	transport := &Transport{level: level.Own, Lookout: health.Lookout{Table: health.New("a", nil)}}
 	c := newConn(&link{t: transport, node: "b"})
 	var retiredAt, closedAt int
 	for closedAt = 1; c.tick() == nil; closedAt++ {

@@ -11,17 +11,20 @@ import (
 	"sync"
 	"time"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/rawconn"
 	"paddock/internal/base/wire"
 )
 
 // helloFormat was 2 up to release 0.3.0. Each format starts with its length and its number.
+// A hello is read before any level is agreed, so it grows only at its end, which a reader ignores.
 const helloFormat = 3
 
 // A hello is the first thing that each end sends inside TLS.
 type hello struct {
-	edition uint64 // see [Config]
-	cluster uint64 // likewise
+	levels  level.Range // of the sender's release
+	level   level.Stamp // the cluster's, if the sender knows it
+	cluster uint64      // see [Config]
 	lane    lane
 	start   uint64 // random for each start of a process
 	name    string
@@ -35,7 +38,8 @@ var (
 )
 
 func (h hello) encode() []byte {
-	b := wire.Fixed(wire.Uint([]byte{0, helloFormat}, h.edition), h.cluster)
+	b := wire.Uint(wire.Uint([]byte{0, helloFormat}, h.levels.Oldest), h.levels.Newest)
+	b = wire.Fixed(appendStamp(b, h.level), h.cluster)
 	b = wire.Bytes(wire.Fixed(append(b, byte(h.lane)), h.start), h.name)
 	b[0] = byte(len(b) - 1)
 	return b
@@ -43,11 +47,12 @@ func (h hello) encode() []byte {
 
 // fits says why the ends that sent these hellos can't work together, if they can't.
 func (h hello) fits(theirs hello) error {
+	agreed := cmp.Or(max(h.level.Level, theirs.level.Level), max(h.levels.Oldest, theirs.levels.Oldest))
 	switch {
 	case h.cluster != theirs.cluster:
 		return fmt.Errorf("%w: the number in its id is %016x, and in this node's %016x", ErrOtherCluster, theirs.cluster, h.cluster)
-	case h.edition != theirs.edition:
-		return fmt.Errorf("%w: its edition is %d, and this node's %d", ErrOtherEdition, theirs.edition, h.edition)
+	case !h.levels.Holds(agreed) || !theirs.levels.Holds(agreed):
+		return fmt.Errorf("%w at level %d: it runs at %v, and this node at %v", ErrOtherEdition, agreed, theirs.levels, h.levels)
 	}
 	return nil
 }
@@ -65,11 +70,11 @@ func readHello(from io.Reader) (h hello, err error) {
 	if r.Version("the peer's greeting", helloFormat); errors.Is(r.Err(), wire.ErrVersion) {
 		return h, fmt.Errorf("%w: %w", ErrOtherEdition, r.Err())
 	}
-	h = hello{r.Uint(), r.Fixed(), lane(r.Byte()), r.Fixed(), r.Text()}
+	h = hello{level.Range{Oldest: level.Level(r.Uint()), Newest: level.Level(r.Uint())}, readStamp(r), r.Fixed(), lane(r.Byte()), r.Fixed(), r.Text()}
 	if h.lane >= laneCount {
 		r.Fail(wire.ErrMalformed)
 	}
-	return h, r.Close()
+	return h, r.Err()
 }
 
 // A channel is an authenticated connection to a peer.
@@ -88,12 +93,18 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, role func(net.C
 
 	ch.socket, ch.began = &socket{Conn: rawconn.WrapThrifty(raw), raw: raw}, time.Now()
 	ch.tls = role(ch.socket, t.tls)
-	ch.local = hello{t.edition, t.cluster, l, t.start, t.name}
+	ch.local = hello{t.level.Range, t.level.Stamp(), t.cluster, l, t.start, t.name}
 	if _, err = ch.tls.Write(ch.local.encode()); err == nil {
 		ch.remote, err = readHello(ch.tls)
 	}
 	if err == nil {
-		err = cmp.Or(checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name), ch.local.fits(ch.remote))
+		err = checkName(ch.tls.ConnectionState().PeerCertificates[0], ch.remote.name)
+	}
+	if err == nil {
+		if ch.remote.cluster == t.cluster {
+			t.level.Learn(ch.remote.level)
+		}
+		err = ch.local.fits(ch.remote)
 	}
 	if !keep() {
 		err = ctx.Err()

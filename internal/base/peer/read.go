@@ -114,6 +114,9 @@ func (in *inbox) frame(h header, bytes []byte, owned bool) {
 	case frameAlive:
 		in.activity.transferring.Store(true)
 		return
+	case frameLevel:
+		in.hearLevel(bytes)
+		return
 	case frameProbe:
 		in.deliver() // its echo says that all before it has been read
 		fallthrough

@@ -24,6 +24,7 @@ import (
 
 	"paddock/internal/base/crew"
 	"paddock/internal/base/health"
+	"paddock/internal/base/level"
 )
 
 var (
@@ -42,8 +43,10 @@ func (e *RemoteError) Error() string { return e.Message }
 type Config struct {
 	Identity *Identity
 	Listen   string
-	// Nodes refuse each other if the numbers of their clusters differ, or the editions of their programs.
-	Cluster, Edition uint64
+	// Nodes refuse each other if the numbers of their clusters differ, or if either can't run at the cluster's level.
+	Cluster uint64
+	// Level hears what the peers know of that, and is told to them. It is optional.
+	Level *level.Tracker
 	// Resolve is asked for a node's address before every dial. It must not block.
 	Resolve func(node string) (addr string, ok bool)
 	// Domain, if set, returns a node's failure domain. It must not block.
@@ -65,7 +68,7 @@ type Transport struct {
 	name     string
 	start    uint64
 	cluster  uint64
-	edition  uint64
+	level    *level.Tracker
 	tls      *tls.Config
 	listener net.Listener
 	dialer   net.Dialer
@@ -109,7 +112,7 @@ func Listen(c Config) (*Transport, error) {
 		name:       c.Identity.name,
 		start:      rand.Uint64(),
 		cluster:    c.Cluster,
-		edition:    c.Edition,
+		level:      cmp.Or(c.Level, level.NewTracker(level.Own.Range)),
 		tls:        c.Identity.TLS(),
 		listener:   listener,
 		dialer:     net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tuneSocket},

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
 	"paddock/internal/base/pulse"
@@ -364,7 +365,7 @@ func TestANamesakeOfAnotherClusterOrEditionReplacesNobody(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for want, c := range map[error]peer.Config{peer.ErrOtherCluster: {Cluster: 1}, peer.ErrOtherEdition: {Edition: 1}} {
+	for want, c := range map[error]peer.Config{peer.ErrOtherCluster: {Cluster: 1}, peer.ErrOtherEdition: {Level: level.NewTracker(level.Range{Oldest: 98, Newest: 99})}} {
 		if _, err := a.Call(t.Context(), "b", peer.Forward); err != nil {
 			t.Fatal(err)
 		}

@@ -119,6 +119,12 @@ func (f Files) Found(ctx context.Context, s storage.Storage) error {
 		if err := storage.Found(ctx, s, p.reservation, p.id); err != nil {
 			return err
 		}
+		if bindable, ok := s.(storage.Bindable); ok {
+			bindable.Bind(storage.ID(p.id.Number))
+		}
+		if err := cluster.Found(ctx, s); err != nil {
+			return err
+		}
 		return cmp.Or(os.Remove(f.permitFile()), fsutil.SyncDir(filepath.Dir(string(f))))
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/stack"
 	"paddock/internal/base/timing"
@@ -22,7 +23,7 @@ type network struct {
 }
 
 func (n *network) Send(to string, m protocol.Message) bool {
-	n.buf = m.Append(n.buf[:0])
+	n.buf = m.Append(level.Pose(n.buf[:0]))
 	if m.Unhurried {
 		return n.peers.SendUnhurried(to, peer.Replication, n.buf)
 	}

@@ -23,6 +23,7 @@ import (
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
@@ -222,7 +223,7 @@ func (r *Replicator) giveUp(err error) {
 func (r *Replicator) receive(from string, batch [][]byte) {
 	r.do(func() {
 		for _, b := range batch {
-			if err := r.inbound.Decode(b); err != nil {
+			if err := r.inbound.Decode(level.Unpose(b)); err != nil {
 				r.cfg.Logger.Warn("dropped a replication message", "from", from, "error", err)
 				continue
 			}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/wire"
 	"paddock/internal/worker/pages"
@@ -39,6 +40,7 @@ type record struct {
 }
 
 func readRecord(b []byte) (record, error) {
+	b = level.Unpose(b)
 	if len(b) > 0 && (b[0] == settingsRecord || b[0] == progressRecord) {
 		in := wire.NewReader(b[1:])
 		r, encoded := record{receipt: receipt.Read(in)}, in.Rest
@@ -71,7 +73,7 @@ func (t *tenant) commit(ctx context.Context, d *data, w *pages.Writer, by *attem
 	if t.pin.Load() != 0 && by != nil && w.Drafted() {
 		return t.commitFirst(ctx, d, w, by, r)
 	}
-	record, err := w.Seal(ctx, r.Append(append(s.record[:0], recordFormat)))
+	record, err := w.Seal(ctx, r.Append(append(level.Pose(s.record[:0]), recordFormat)))
 	if err != nil {
 		return 0, err
 	}

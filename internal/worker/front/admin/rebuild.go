@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/backoff"
 	"paddock/internal/base/clusterid"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
 	"paddock/internal/cluster/token"
@@ -28,6 +29,9 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 	var saved cluster.Record
 	if err := json.Unmarshal(from.Record, &saved); err != nil {
 		return api.Token{}, api.Errorf(api.BadRequest, "the backup's cluster record can't be read: %v", err)
+	}
+	if err := level.Need(saved.Level, "this backup"); err != nil {
+		return api.Token{}, err
 	}
 	ring, err := token.ParseRing(saved.Keys)
 	if err != nil {

@@ -32,7 +32,7 @@ type origin struct {
 
 // serveMux turns a connection over to package mux. Its token only opens the door: each call has its own.
 func (s *Server) serveMux(x *fasthttp.RequestCtx) error {
-	if string(x.Request.Header.Peek("Upgrade")) != mux.Protocol {
+	if !mux.Offered(string(x.Request.Header.Peek("Upgrade"))) {
 		return api.Errorf(api.BadRequest, "%s is only for upgrading to %s", mux.Path, mux.Protocol)
 	}
 	if claims, err := s.authenticate(x); err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"paddock/internal/base/clock"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/level"
 	"paddock/internal/base/wire"
 )
 
@@ -61,7 +62,7 @@ func (m Manifest) Bytes() []byte {
 	if doubt {
 		format = manifestFormat
 	}
-	b := wire.Bytes(append(make([]byte, 0, 128), format), m.Template.Name)
+	b := wire.Bytes(append(level.Pose(make([]byte, 0, 128)), format), m.Template.Name)
 	if m.Template.Name != "" {
 		b = append(b, m.Template.ID[:]...)
 	}
@@ -73,7 +74,7 @@ func ParseManifest(b []byte) (m Manifest, err error) {
 	if len(b) == 0 {
 		return m, nil
 	}
-	r := wire.NewReader(b)
+	r := wire.NewReader(level.Unpose(b))
 	doubt := r.VersionUpTo("a tenant's manifest", manifestFormat) > 1
 	m.Template.Name = r.Text()
 	if m.Template.Name != "" {
