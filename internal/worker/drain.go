@@ -40,15 +40,42 @@ func (w *worker) live(ctx context.Context) error {
 		case <-w.ctx.Done():
 			return context.Cause(w.ctx)
 		case <-ctx.Done():
+			w.router.SetStopping()
 			if w.binding.Wrong() != nil { // no handover could finish, and the log keeps all
 				return nil
 			}
 			handover, cancel := context.WithTimeout(w.ctx, handoverWait)
 			defer cancel()
+			w.tasks.Go(func() {
+				for ctxtime.Sleep(handover, drainPoll) {
+					if w.nowhereToGo() {
+						w.Node.Logger.Info("keeping the tenants in the log, since the other workers and the stores have stopped too")
+						cancel()
+					}
+				}
+			})
 			w.drain(handover)
 			return nil
 		}
 	}
+}
+
+// nowhereToGo says whether neither a worker nor storage could take this worker's tenants. That happens when all hosts stop at once,
+// and the quicker ones end their stores. If over a third of those have gone, some group has lost two.
+func (w *worker) nowhereToGo() bool {
+	stores, gone := 0, 0
+	for _, m := range w.node.View().Members {
+		reachable := w.node.Peers().Reachable(m.Name)
+		if m.Role == cluster.Worker && m.Name != w.Node.Name && m.Up() && !m.Draining() && reachable {
+			return false
+		}
+		if m.Role == cluster.Store {
+			if stores++; !reachable {
+				gone++
+			}
+		}
+	}
+	return 3*gone > stores
 }
 
 // startDrain drains in the background, and returns a function that puts the worker back to work.

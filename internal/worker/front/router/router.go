@@ -113,6 +113,9 @@ func (r *Router) SetHomes(workers []string) { r.table.SetHomes(workers) }
 // SetSlow gives the workers that are out of service for being slow.
 func (r *Router) SetSlow(workers []string) { r.table.SetSlow(workers) }
 
+// SetStopping has requests held only while another worker could take their tenants.
+func (r *Router) SetStopping() { r.table.SetStopping() }
+
 // Serve sends the request to the tenant's writer, again and again with the same key, until it has an
 // answer or the time is up (E3). It fills in the request's key and its patience, if it has none.
 //

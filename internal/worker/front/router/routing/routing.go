@@ -40,8 +40,9 @@ type Table struct {
 	Hold   time.Duration     // how long a request may wait in all
 	Random func(int64) int64 // like rand.Int64N
 
-	homes atomic.Pointer[homes]
-	slow  atomic.Pointer[[]string]
+	homes    atomic.Pointer[homes]
+	slow     atomic.Pointer[[]string]
+	stopping atomic.Bool
 }
 
 // SetHomes gives the workers that may open cold tenants. It must come before any other call.
@@ -49,6 +50,14 @@ func (t *Table) SetHomes(workers []string) { t.homes.Store(newHomes(workers)) }
 
 // SetSlow gives the workers that are out of service for being slow.
 func (t *Table) SetSlow(workers []string) { t.slow.Store(&workers) }
+
+// SetStopping says that this worker is about to end.
+func (t *Table) SetStopping() { t.stopping.Store(true) }
+
+// deserted says whether to hold a request would only keep this worker from ending, since no other could open its tenant.
+func (t *Table) deserted(tenant string) bool {
+	return t.stopping.Load() && !slices.ContainsFunc(t.Homes(tenant), t.reachable)
+}
 
 func (t *Table) isSlow(node string) bool {
 	slow := t.slow.Load()

@@ -53,6 +53,26 @@ func TestOnASlowNetworkADeadWritersStandbysAreStillAsked(t *testing.T) {
 	}
 }
 
+func TestAStoppingWorkerHoldsARequestOnlyIfAnotherCouldTakeIt(t *testing.T) {
+	for _, c := range []struct {
+		stopping, holds bool
+		homes           []string
+	}{{false, true, nil}, {true, true, []string{"dead", "c"}}, {true, false, []string{"dead"}}, {true, false, nil}} {
+		table := newTable(fakePeers{dead: "dead"}, c.homes...)
+		if c.stopping {
+			table.SetStopping()
+		}
+		trip := table.NewTrip(request(), lease.Route{}, 0)
+		step := trip.Next(0)
+		for ; step.Node != ""; step = trip.Next(0) {
+			trip.Refused(call.Refuse(api.Unavailable, "it is draining"))
+		}
+		if holds := step.Pause > 0; holds != c.holds || trip.Verdict().Code != api.Unavailable {
+			t.Errorf("%+v: got %+v and %v", c, step, trip.Verdict())
+		}
+	}
+}
+
 func TestASilentHomeIsNotAsked(t *testing.T) {
 	for late, want := range map[string]string{"": "c", "c": "a"} {
 		trip := newTable(fakePeers{late: late}, "c").NewTrip(request(), lease.Route{}, 0)

@@ -87,6 +87,9 @@ func (t *Trip) Next(now time.Duration) Step {
 }
 
 func (t *Trip) endRound() Step {
+	if t.table.deserted(t.req.Tenant) {
+		return Step{}
+	}
 	if t.searches() {
 		t.searchAt = t.now + searchEvery
 	}
