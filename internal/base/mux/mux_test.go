@@ -245,3 +245,11 @@ func TestTheRoomOfACallThatWasGivenUpStaysUntouched(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientMayOfferLaterVersionsToo(t *testing.T) {
+	for header, want := range map[string]bool{"paddock-mux/1": true, "paddock-mux/2, paddock-mux/1": true, "paddock-mux/10": false, "": false} {
+		if Offered(header) != want {
+			t.Errorf("%q isn't %v", header, want)
+		}
+	}
+}

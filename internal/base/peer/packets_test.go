@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"paddock/internal/base/level"
 	"paddock/internal/base/timing"
 )
 
@@ -19,7 +20,7 @@ func TestAHeartbeatSharesOnlyALaneThatFlows(t *testing.T) {
 		{now - timing.Heartbeat, 0, false},
 		{now - time.Millisecond, maxHeld, false},
 	} {
-		conn := newConn(nil)
+		conn := newConn(&link{t: &Transport{level: level.Own}})
 		conn.pings.echoed = c.echoed
 		conn.hold(header{}, [][]byte{make([]byte, c.queued)})
 		if got := conn.holdBeat([]byte("beat"), now); got != c.shares || conn.due {
@@ -29,7 +30,7 @@ func TestAHeartbeatSharesOnlyALaneThatFlows(t *testing.T) {
 }
 
 func TestAConnectionChangesOverOnlyOnceAllItsMessagesWereRead(t *testing.T) {
-	l := new(link)
+	l := &link{t: &Transport{level: level.Own}}
 	own, twin := newConn(l), newConn(l)
 	l.current.Store(own)
 	own.setTwin(twin)

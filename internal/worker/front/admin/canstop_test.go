@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"paddock/api"
+	"paddock/internal/base/level"
+	"paddock/internal/cluster"
+)
+
+func TestCanStop(t *testing.T) {
+	t.Parallel()
+	load := func(name string, l cluster.Load) func(*departure) { return func(d *departure) { d.loads[name] = l } }
+	storeDown := func(d *departure) {
+		d.lose("s0")
+		d.stores[0].State, d.stores[1].State, d.stores[2].State = api.NodeDown, api.NodeCatchingUp, api.NodeCatchingUp
+	}
+	coordinatorDown := func(d *departure) { d.lose("c0"); delete(d.quorum, "c0") }
+	well := func(*departure) {}
+	for i, c := range []struct {
+		leaving string
+		change  func(*departure)
+		refusal string
+	}{
+		{"w0", well, ""},
+		{"w0 w1 s0 c0", func(d *departure) { d.change("w0 w1 s0 c0", inOneRack) }, ""},
+		{"w0 w1", well, "several failure domains"},
+		{"w0 w1 w2 w3", func(d *departure) { d.change("w0 w1 w2 w3", inOneRack) }, "No worker would be left"},
+		{"w0", func(d *departure) { d.lose("w1") }, "not at work: w1"},
+		{"w0", func(d *departure) { d.lose("w1"); d.drains = []string{"w1"} }, ""},
+		{"w0", func(d *departure) {
+			d.loads["w1"], d.drains = cluster.Load{Leaving: true, StandingBy: 1}, []string{"w1"}
+		}, "not at work: w1"},
+		{"w0", func(d *departure) { delete(d.loads, "w1") }, "not at work: w1"},
+		{"w0", func(d *departure) { d.unannounced = []string{"w9"} }, "not at work: w9"},
+		{"w0", load("w1", cluster.Load{Leaving: true}), "not at work: w1"},
+		{"w0", load("w1", cluster.Load{Starting: true}), "not at work: w1"},
+		{"w0", load("w1", cluster.Load{Unchecked: true}), "not at work: w1"},
+		{"w0", load("w1", cluster.Load{Repairing: 1}), "replacing a standby"},
+		{"w0", load("w0", cluster.Load{Unprotected: 1}), "no standby"},
+		{"w0", load("w0", cluster.Load{Unsaved: 1}), "Checkpoints are failing"},
+		{"w0", load("w1", cluster.Load{Unheard: map[string]bool{"w2": true}}), "w1 and w2"},
+		{"w2", func(d *departure) { d.need(7, 9) }, "stopped or restarted: w1"},
+		{"w1", func(d *departure) { d.lose("w1", "w2") }, ""},
+		{"w1", func(d *departure) { d.need(7, 7); d.lose("w1") }, "stopped or restarted: w1"},
+		{"w0", func(d *departure) { d.storage = errors.New("late") }, "Storage doesn't answer"},
+		{"w0", func(d *departure) { d.view.Live = false }, "can't reach the coordinators"},
+		{"w0", storeDown, ""},
+		{"w0", func(d *departure) { storeDown(d); d.stores[1].State = api.NodeDown }, "needs these stores"},
+		{"s0", storeDown, ""},
+		{"s0", func(d *departure) { storeDown(d); d.stores[1].State = api.NodeUp }, "needs these stores first: s2"},
+		{"s1", storeDown, "needs these stores first: s0"},
+		{"s1", func(d *departure) { d.stores[0].State = api.NodeCatchingUp }, "needs these stores first: s0"},
+		{"s0 s1", well, "more than one store"},
+		{"c0", coordinatorDown, ""},
+		{"c1", coordinatorDown, "no majority"},
+		{"c0 c1", well, "no majority"},
+		{"c1", func(d *departure) { d.quorum["c0"] = cluster.CoordinatorStatus{Cluster: 1} }, "no majority"},
+		{"c1", func(d *departure) { d.quorum["c0"] = cluster.CoordinatorStatus{Cluster: 2, Open: true} }, "no majority"},
+	} {
+		d := departure{survey: *healthy(), leaving: map[string]bool{}, quorum: map[string]cluster.CoordinatorStatus{}}
+		d.coordinators = []string{"c0", "c1", "c2"}
+		for _, name := range d.coordinators {
+			d.quorum[name] = cluster.CoordinatorStatus{Cluster: 1, Voters: 3, Open: true}
+		}
+		for name := range strings.FieldsSeq(c.leaving) {
+			d.leaving[name] = true
+		}
+		c.change(&d)
+		if got := d.judge(); got.OK != (c.refusal == "") || !strings.Contains(fmt.Sprint(got.Problems), c.refusal) {
+			t.Errorf("case %d, of %s: got %+v, want %q", i, c.leaving, got, c.refusal)
+		}
+	}
+}
+
+func TestEveryNodeThatTheClusterCountsOnCanBlockAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for want, change := range map[string]func(*survey){
+		"[]":      func(s *survey) { s.lose("s2"); s.stores = s.stores[:2] }, // it is in no group
+		"[c1]":    func(s *survey) { s.loads["c1"] = cluster.Load{Levels: level.Range{Oldest: 1, Newest: 1}} },
+		"[s1 w0]": func(s *survey) { s.lose("s1", "w0") },
+		"[c9 w9]": func(s *survey) { s.coordinators, s.unannounced = []string{"c9"}, []string{"w9"} },
+	} {
+		s := healthy()
+		for name := range s.loads {
+			s.loads[name] = cluster.Load{Levels: level.Range{Oldest: 1, Newest: 2}}
+		}
+		change(s)
+		if got := s.upgrade(1); got.Target != 2 || fmt.Sprint(got.Blocking) != want {
+			t.Errorf("got %+v, want %s", got, want)
+		}
+	}
+}
