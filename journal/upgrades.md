@@ -1,0 +1,76 @@
+# Upgrades
+
+## The problem
+
+Every release up to 0.3.0 needed all workers stopped, and had no way back. On a fleet of 18 workers that was 15 s and 3,499 errors. Peers had to match exactly, and a new
+release wrote its new formats from its first start.
+
+## One level, for formats, messages and SQL alike
+
+A cluster has a level, a release has a range of one or two, and all code asks `level.Has`. A release reads every form that it knows, and writes the level's.
+
+| How messages could grow | |
+|---|---|
+| Each connection agrees on the newest version that both ends know | Messages are encoded, and queued, before the dial has ended, so the version would belong to a process that may have been rolled back since. Log records also pass through messages to a disk, so they need the cluster's level anyway |
+| Tagged fields, which an old reader skips | Costs bytes and time in every commit. And an old standby that skips a field of the protocol is wrong without a word |
+| **Messages follow the level, as stored formats do** | Chosen. The sender appends a field or raises a version only under `level.Has`, and the reader takes both. No codec had to change, old readers stay strict, and the cost is one atomic load |
+
+Only what is read before a level is agreed must bear unknown bytes: the greeting ignores its tail. The cluster record and nodes' announcements are JSON, and the record keeps the top-level fields that it doesn't know.
+Proxies and clients are outside the cluster, and speak HTTP and `mux`. A worker now takes a list in `Upgrade:`, and a client with no version in common already falls back to HTTP.
+
+### The level travels ahead of the data
+
+The first plan had nodes learn the level from the record. But stores and coordinators don't read it, and workers learn of it up to 10 s apart. A worker that is behind could read settings
+of the new level, and write them back without the new field. So the transport puts a frame with the level in front of the first frame after a rise, on each connection, and the receiver saves it
+before it reads on. That is one load and one comparison for each frame. A bucket tells nobody anything, so a reader that meets a new format also calls `level.Saw`.
+
+If the file can't be saved within a second, the node goes on. The greeting, the record and each format's own version then still stop an old release.
+
+### The race with `upgrade finish`
+
+A node may answer that it can take the level, and be rolled back before the record changes.
+
+| Option | |
+|---|---|
+| Two phases: each node first promises, on its disk, not to go back | An interrupted `finish` leaves promises with no level. To withdraw them a store would have to read the record, which needs the stores. So "any node can go back until then" would be false just when things go wrong |
+| A worker writes its range in its enrolment and then reads the record, and `finish` does the reverse | Leaves out stores, coordinators, and workers that start from their caches while storage is down. Those need the next rule anyway |
+| **The late node loses** | Chosen. It has nothing of the new level, since a node saves the level before it uses it. It can't receive anything of it either, since the level arrives first, and ends it. So it is one failed node, as if it had started a second later |
+
+What is left: on a bucket, such a node that is also cut off from every other may serve for up to 10 s, until it polls the record. It refuses new formats by their versions, but has the old SQL behaviour.
+So a change of SQL that leaves a trace in the data must come with a stored mark.
+
+`finish` wants an answer from every enrolled worker, every store of the map and every configured coordinator. A record of releases would let it pass nodes that are down, but would say only what they last ran.
+
+A node that starts with storage and the coordinators down goes by its file. With no file it has no data either, and waits for a peer as it did before. The file and the record carry the name of the release that brought the level, since an old program can't know it.
+
+### Backups
+
+A snapshot's record is read after its tenants, so its level covers them all. A restore never changes the new cluster's level: lowering it would strand nodes that had seen it, and raising it would skip `finish`'s check.
+It refuses a snapshot of a higher one.
+
+A record with no level is from 0.3.0 or earlier, and counts as the first. Once a release drops the first level, such directories, and the archives in `e2e/testdata/released`, must pass through an earlier release or a backup,
+unless that release lets a stopped cluster take its oldest level. That is left to the release that first drops one.
+
+## `node can-stop`
+
+`paddock status` speaks of any one node, and shares its survey between callers, so its answer may be from before the last stop. `can-stop` asks afresh. It asks each coordinator itself, since the view shows one that has just restarted as it was,
+and it takes a worker's own word that it is stopping. It says no while any other worker is down, although no tenant need wait then: otherwise a release that fails to start would be rolled over the whole fleet.
+It says yes for a node that is down for everyone, or a crashed node could never be rolled back.
+
+## The full stop
+
+The fleet's report blamed 12 of the 15 s on handovers that nobody could take. That was a wrong guess. With 6 workers, 600 open tenants and 3,500 requests a second, every worker had put its tenants to sleep after 2 to 3 s.
+The other 9 s were requests, which each worker's router held for a writer that could never come, while the server waited for them.
+
+| Change | Until the last worker had ended | Failed requests |
+|---|---|---|
+| Before | 12.4 s | 14,380 |
+| A stopping worker holds a request only while one of the tenant's homes is within reach | 1.6 s | 4, all open transactions |
+
+Both are single runs on a busy machine, and the workers were started again at once. When whole hosts stop together, the quicker ones end their stores, and the slower workers then waited out all 25 s of their handover.
+They now end as soon as no other worker takes tenants and over a third of the stores are out of reach. Their logs keep the rest. To skip the sleep in every full stop would save another second, but a clean stop would no longer leave everything in storage.
+
+## The proof
+
+With the tag `faults`, `PADDOCK_POSE_AS=1` makes a node the next release, and `2` the one after it. At their level, log records, manifests, replication's messages and stores' replies begin with a mark that other nodes can't read.
+`TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults` runs the verifier through a half roll, faults, a roll-back, a whole roll, `finish`, and a zone of the release after that. No base commit is named yet.
