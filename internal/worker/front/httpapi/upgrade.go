@@ -8,5 +8,5 @@ func (s *Server) upgradeRoutes() {
 	s.admin("GET /v1/can-stop", func(w *exchange, r *http.Request) error {
 		answer, err := s.Fleet.CanStop(r.Context(), r.FormValue("target"))
 		return w.reply(http.StatusOK, answer, err)
-	})
+	}, "target")
 }
