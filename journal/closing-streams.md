@@ -72,6 +72,8 @@ What held:
   Of 29 PRAGMAs that programs send on connecting, only a lone `recursive_triggers=ON` now fails.
 - drizzle-kit, Kysely, Knex, goose, Atlas, GORM and Prisma rebuilt a parent table and kept its children. TypeORM and better-auth made their tables and wrote to them.
 - 997 rounds of `OFF`, a `REPLACE`, `ON` and a cascade ran through 37 each of moves, sleeps, forks and exports. None went wrong, and the slowest statement took 26 ms.
+- Three alternating runs of `BenchmarkSteadyPosting` took 29 to 51 µs of CPU at e346665, 35 to 44 just before the state machine, 26 to 39 with it, and 31 to 42 with these fixes, at the same allocations.
+  The machine was busy, so that rules out only a large slowdown.
 - The tests that changed are as strict as before, or follow a rule above. One case was lost with `rename_test.go`: that a lone PRAGMA leaves a migration's rename alone. It is back.
 
 What can't be mended, since a correct program sends the same bytes:
