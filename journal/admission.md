@@ -48,7 +48,7 @@ counting at four times the quickest recent answer.
 
 These runs were on virtual machines of 8 cores, with the servers on 6 (4 for overload), one run for each figure. Their first touch of a
 page of memory is very dear, and the neighbours' p99 with no heavy work ranged from 4 to 30 ms. So only large differences mean anything.
-[Performance](../docs/performance.md#month-end) has the final figures.
+[Performance](past-runs.md#month-end) has the final figures.
 
 ### Reports
 

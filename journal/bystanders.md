@@ -8,7 +8,7 @@ each. Everyone else's p99 went from about 10 ms to over a second, and the longes
 ## Method
 
 `paddock bench stampede --large-mb 20 --cores 6 --workers 3 --office-rate 500`, on one virtual machine of 8 cores whose host was shared. Each figure below is one run unless a range is given, and the same build varies by a third.
-[Performance](../docs/performance.md#failover) has the final figures, from a quiet machine.
+[Performance](past-runs.md#failover) has the final figures, from a quiet machine.
 
 **The generator was part of the figure.** It opens thousands of connections on the two cores that are left. A request that does nothing had a p99 of 220 to 450 ms in it. The scenario now reports that, and
 keeps the generator from collecting. "Probe" below is a second process, with open connections, that sent the other tenants 300 small writes a second.

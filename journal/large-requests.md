@@ -34,7 +34,7 @@ The neighbours' p99 in ms, on a virtual machine of 8 cores with the servers on 6
 | An index build takes its slot again after a wait for storage | | | | 12, 13, 13 |
 
 **Part of it was the generator.** In the second row, the first second's p99 was 193 ms and the others' 7 to 32. The generator's trace showed its own goroutines waiting up to
-112 ms for one of two threads, behind the forty uploads. It now runs 64 threads, and reads slow answers into one buffer. [The figures in the docs](../docs/performance.md#month-end) compare builds under that generator.
+112 ms for one of two threads, behind the forty uploads. It now runs 64 threads, and reads slow answers into one buffer. [The figures in the docs](past-runs.md#month-end) compare builds under that generator.
 
 Three runs of each build in turn, under the same generator, on a quiet machine of 32 cores:
 

@@ -169,7 +169,7 @@ heartbeat is 200 ms. Three clusters ran side by side on a busy machine, once. Th
 | An idle worker, in another such run | 2.0; 374 | 1.6; 234 | 1.5; 240 |
 
 [Fewer hand-overs](one-loop.md) gave nothing on one thread. On an idle machine of 32 cores, three runs in turn with 87dad97, the ratio is now 0.60, 0.51 and 0.60.
-[docs/performance.md](../docs/performance.md#light-load) has the figures. That is about 1.6 times the roofline, with 13 context switches in the workers against 5.4.
+[past-runs.md](past-runs.md#light-load) has the figures. That is about 1.6 times the roofline, with 13 context switches in the workers against 5.4.
 
 | What is left at 600 a second | % |
 |---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 Beside PostgreSQL, small reads took 2.3 to 5 times as long, the month-end report 2.3 to 3.3 times, interactive transactions
-1.7 times, and cursors up to twice. [performance.md](../docs/performance.md#the-office) has today's table. The figures here
+1.7 times, and cursors up to twice. [past-runs.md](past-runs.md#the-office) has today's table. The figures here
 are from a shared 32-core EPYC, and from `perf` during `paddock bench office`.
 
 ## Small reads

@@ -72,7 +72,7 @@ These parse the few tables that a request names, and prepare its statements. The
 The machine's noise is as large as the last step, which the migrated column shows: it has no misses to gain from. Parsing again only the table that differs might
 save another third, and wasn't built, as it needs each statement's dependencies.
 
-Whole commits are in [performance.md](../docs/performance.md#migrated-schemas): migrated tenants went from 5,100 to 6,500 commits a second, a fifth of the pristine throughput, to level with it.
+Whole commits are in [past-runs.md](past-runs.md#migrated-schemas): migrated tenants went from 5,100 to 6,500 commits a second, a fifth of the pristine throughput, to level with it.
 
 ## Wrong guesses
 

@@ -126,4 +126,4 @@ The later runs found three more things:
 The separate machines were never all healthy for long: about every ten minutes one's commits waited three times as long as the others', and it went out. Where we measured, its host was stealing a fifth of its time.
 So the half hour was run on one machine. A worker on a machine that stayed marginal was kept out for ten minutes, where it would have come and gone before.
 
-[The table of health](health.md) holds these measurements. [performance.md](../docs/performance.md#slow-machines) has the figures.
+[The table of health](health.md) holds these measurements. [past-runs.md](past-runs.md#slow-machines) has the figures.

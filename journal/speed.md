@@ -394,7 +394,7 @@ None helps. The cores were about two thirds busy, and the rest is queueing. 87da
 ### The result, after five minutes
 
 Until now we had quoted 20 s at the peak, which gave 2.2 to 2.5 times PostgreSQL's commits for each CPU-second via any, and 3.0 to 3.8 with the Go client.
-After five minutes, in one run each, it is less. [docs/performance.md](../docs/performance.md#after-five-minutes-at-peak) has the method.
+After five minutes, in one run each, it is less. [past-runs.md](past-runs.md#after-five-minutes-at-peak) has the method.
 
 | CPU µs a commit, and the ratio | PostgreSQL | Any worker (aim 2.5) | The Go client (aim 3.5) | The proxy, with its CPU |
 |---|---|---|---|---|

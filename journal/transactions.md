@@ -14,7 +14,7 @@ second, and hot tenants need 500. Three things added up:
 
 ## What each change gained
 
-Four virtual machines of 4 cores, as in [performance.md](../docs/performance.md#orms-transactions): three rounds in turn, the third on a much
+Four virtual machines of 4 cores, as in [past-runs.md](past-runs.md#orms-transactions): three rounds in turn, the third on a much
 noisier host. Each row isolates one change, since each applies to a different way of beginning. Transactions a second:
 
 | Change | Load | Before, via any | After | Before, via writer | After |
