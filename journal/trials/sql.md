@@ -27,7 +27,7 @@ It found [inexact math functions](../bugs/math-functions-are-inexact.md), and no
 - A concurrent transaction once committed after a query of it had failed to compile, on a column that another had added by then.
   Of 41 orders and forms that were tried later, only one did so: that query was the transaction's only statement. It wrote nothing, and so counts as of its snapshot.
 - With keys on, `DROP TABLE` can succeed where SQLite reports a "foreign key mismatch".
-  That repeats, and stays. SQLite meets the error in compiling a key's action, and [a drop runs none here](../../docs/applications/sql.md#dropping-and-rebuilding-a-table). Without an action it ignores the mismatch too.
+  That repeats, and stays. SQLite meets the error in compiling a key's action, and [a drop runs none here](../../docs/reference/sql.md#dropping-and-rebuilding-a-table). Without an action it ignores the mismatch too.
 
 **Not tried**
 

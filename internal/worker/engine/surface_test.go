@@ -12,7 +12,7 @@ import (
 )
 
 // These tests try every PRAGMA, function and virtual table that SQLite lists. Each must answer as in
-// plain SQLite, unless docs/applications/sql.md says otherwise, and must leave nothing for a neighbour to see.
+// plain SQLite, unless docs/reference/sql.md says otherwise, and must leave nothing for a neighbour to see.
 
 // survey asks all that a connection can tell about itself.
 const survey = `SELECT changes(), total_changes(), last_insert_rowid(), 'a' LIKE 'A',
@@ -102,7 +102,7 @@ func (n *neighbourhood) same(statements ...string) {
 var (
 	perStream = strings.Fields(`automatic_index case_sensitive_like foreign_keys ignore_check_constraints legacy_alter_table
 		query_only recursive_triggers reverse_unordered_selects`)
-	// unlikePlain are tuning, which does nothing here, and the other differences that docs/applications/sql.md lists.
+	// unlikePlain are tuning, which does nothing here, and the other differences that docs/reference/sql.md lists.
 	unlikePlain = strings.Fields(`analysis_limit auto_vacuum busy_timeout cache_size cache_spill cell_size_check
 		checkpoint_fullfsync count_changes data_version defer_foreign_keys empty_result_callbacks encoding full_column_names
 		fullfsync hard_heap_limit journal_mode journal_size_limit locking_mode max_page_count mmap_size page_size
