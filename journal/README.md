@@ -103,6 +103,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [How benchmarks measure](benchmark-method.md) | Every posting is numbered and audited, in turn with PostgreSQL |
 | [CPU for a commit](speed.md) | No single peak: many small gains |
 | [Past runs](past-runs.md) | Every run behind the manual's figures, for releases 0.1.0 to 0.3.0 |
+| [Release notes](release-notes.md) | Every fix of releases 0.1.0 to 0.3.0, and how to look for its damage |
 | [What the fixes cost](cost-of-fixes.md) | Nothing that shows in the posting; 8% and 23% of ORMs' immediate and concurrent transactions |
 | [CPU at light load](light-load.md) | Most of it was threads waking each other, so their number follows the load |
 | [One I/O loop](one-loop.md) | Go's scheduler is one already, given fewer hand-overs; SQL inline lost |
