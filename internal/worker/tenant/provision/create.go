@@ -120,8 +120,12 @@ func (p *Provisioner) try(ctx context.Context, name string, since lease.Number, 
 		head = fresh
 	default:
 		// First a tombstone, which frees the files of earlier tenants of this name (F4), and leads
-		// the janitor to ours if we die.
-		head.Deleted, head.SweepAt = true, p.cache.Clock().Now().Add(abandonAfter).Unix()
+		// the janitor to ours if we die. It must come soon if it would have a deleted tenant's record to make.
+		wait := abandonAfter
+		if deleted.Pending(head) {
+			wait = patience
+		}
+		head.Deleted, head.SweepAt = true, p.cache.Clock().Now().Add(wait).Unix()
 	}
 	head.Version = lease.Version{Lease: fresh.Born, Seq: 1}
 	if err := p.storage.Publish(ctx, name, head); err != nil || taken(head) {
@@ -168,6 +172,9 @@ func (p *Provisioner) replaceTombstone(ctx context.Context, name string, tombsto
 	shown := showProgress(ctx, p.storage, name, tombstone)
 	s := storage.Intercept(p.storage, shown.call)
 	err = deleted.Keep(ctx, s, name, tombstone, p.cache.Clock().Latest())
+	if err == nil && from != nil && deleted.Pending(tombstone) {
+		err = shown.putOffJanitor(p.cache.Clock().Now().Add(abandonAfter))
+	}
 	if err == nil && unswept {
 		err = deleted.Outlast(ctx, s, name, tombstone, p.cache.Clock().Now())
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
@@ -18,6 +19,8 @@ const showEvery = uploadWait / 6
 // Seq. One that is stuck shows nothing, and so loses the name as a dead one does.
 type progress struct {
 	made atomic.Bool // since it was last shown
+	// putOffJanitor shows the tombstone at once, with another sweep time.
+	putOffJanitor func(until time.Time) error
 	// stop returns the last version of the tombstone that storage may have.
 	stop func() lease.Head
 }
@@ -28,16 +31,25 @@ func atWork(head lease.Head) bool { return head.SweepAt > 1 && head.Seq%2 == 1 }
 func showProgress(ctx context.Context, s storage.Storage, name string, tombstone lease.Head) *progress {
 	ctx, cancel := context.WithCancel(ctx)
 	var showing sync.WaitGroup
-	p := &progress{stop: func() lease.Head {
-		cancel()
-		showing.Wait()
-		return tombstone
-	}}
+	var mu sync.Mutex
+	show := func(sweepAt int64) error {
+		mu.Lock()
+		defer mu.Unlock()
+		tombstone.Seq, tombstone.SweepAt = tombstone.Seq+2, max(tombstone.SweepAt, sweepAt)
+		return s.Publish(ctx, name, tombstone)
+	}
+	p := &progress{
+		putOffJanitor: func(until time.Time) error { return show(until.Unix()) },
+		stop: func() lease.Head {
+			cancel()
+			showing.Wait()
+			return tombstone
+		},
+	}
 	showing.Go(func() {
 		for ctxtime.Sleep(ctx, showEvery) {
 			if p.made.Swap(false) {
-				tombstone.Seq += 2
-				_ = s.Publish(ctx, name, tombstone) // if a rival has the name, the work itself is refused
+				_ = show(0) // if a rival has the name, the work itself is refused
 			}
 		}
 	})

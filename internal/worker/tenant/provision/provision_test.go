@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ import (
 	"paddock/internal/worker/pages"
 	"paddock/internal/worker/pages/pagestest"
 	"paddock/internal/worker/pages/sqlitefile"
+	"paddock/internal/worker/tenant/deleted"
 	"paddock/internal/worker/tenant/history"
 	"paddock/internal/worker/tenant/provision"
 )
@@ -344,6 +346,54 @@ func TestALargeDamagedFileLeavesNothing(t *testing.T) {
 	s.tidy()
 	s.wantFiles("a", 0)
 	s.must(s.Empty(t.Context(), "a", nil))
+}
+
+// deleteAndKeepA deletes the tenant "a" as its writer does, which leaves the record to whoever comes next.
+func (s *site) deleteAndKeepA() {
+	s.must(storage.Update(s.t.Context(), s, "a", func(_ lease.Number, head lease.Head) (lease.Head, error) {
+		head.Deleted, head.SweepAt = true, 1
+		return head, nil
+	}))
+}
+
+func TestACreationThatDiesDoesNotHideTheNamesDeletedTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newSite(t), t.Context()
+		s.must(s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), api.Import{MaxBytes: 1 << 30}, nil))
+		s.deleteAndKeepA()
+		s.publish = func(lease.Head) error { return errors.New("the worker died") }
+		if _, err := s.Empty(ctx, "a", nil); err == nil {
+			t.Fatal("it succeeded")
+		}
+		s.publish = func(lease.Head) error { return nil }
+		time.Sleep(15 * time.Second)
+		s.tidy()
+		if kept, err := deleted.Named(ctx, s, "a"); err != nil || len(kept) != 1 || !kept[0].Head.Exists() {
+			t.Fatalf("the deleted tenants are %v: %v", kept, err)
+		}
+	})
+}
+
+func TestTheJanitorLeavesAnUploadToADeletedNameAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx, file := newSite(t), t.Context(), database(2, 8192)
+		s.must(s.FromFile(ctx, "a", bytes.NewReader(database(1, 9)), api.Import{MaxBytes: 1 << 30}, nil))
+		s.deleteAndKeepA()
+		var once sync.Once
+		stalling := storage.Intercept(s, func(ctx context.Context, c storage.Call, run func(context.Context) error) error {
+			if c.Kind == "put_file" {
+				once.Do(func() {
+					time.Sleep(15 * time.Second)
+					if due, err := s.Due(ctx, time.Now().Unix(), 10); err != nil || slices.Contains(due, "a") {
+						t.Errorf("during the upload, %v are due: %v", due, err)
+					}
+				})
+			}
+			return run(ctx)
+		})
+		s.must(s.slowly(stalling).FromFile(ctx, "a", bytes.NewReader(file), api.Import{MaxBytes: 1 << 30}, nil))
+		s.want("a", file)
+	})
 }
 
 func TestTheFilesOfAnAbandonedCreationGo(t *testing.T) {
