@@ -27,6 +27,9 @@ Otherwise this gives up its commits since the last checkpoint, unless a third wo
 workers keep their names. It takes about 30 s, to be sure that none still serves from a former directory.
 If the coordinators were lost too, it refuses until the workers' --outlast-storage has passed.
 
+After storage was put back to an old copy, every tenant is as the copy has it. Only those whose logs
+the workers still hold wait, so the others are not named, though they may have lost commits too.
+
 A whole group of stores waits when two of them have come back without their directories. --stores lets
 it go on with what the third has. Any of its tenants may then be at an earlier state, or gone. Never
 start a store on one of the former directories afterwards.`,
