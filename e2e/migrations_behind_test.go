@@ -195,3 +195,18 @@ func TestAMigrationIsNoLongerStuckOnceItsStuckTenantIsGone(t *testing.T) {
 	cli.Prints("", "status --wait 30s")
 	s.sql(tokens["cold"], addCents, amounts).gives("500 700")
 }
+
+func TestTheStatusRecoversByItselfOnceTheStuckTenantIsDeleted(t *testing.T) {
+	t.Parallel()
+	for name, how := range map[string]string{"kept": "", "purged": " --purge"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := startInDollars(t, "branch", "cold")
+			cli := s.terminal()
+			s.repair("branch", "INSERT INTO e VALUES ('twice', 1), ('twice', 1)")
+			cli.With(toCents).Fails("failed on every tenant", "migrate add - --name cents")
+			cli.Prints("", "tenant delete branch --yes"+how)
+			cli.Prints("", "status --wait 30s")
+		})
+	}
+}

@@ -12,7 +12,6 @@ These were seen:
 - `release --has` with a name below the tenant's count succeeds, and doesn't say that it lowered nothing.
 - Three migrations at once on a worker with 600 MiB free all failed for lack of room, and needed `migrate retry`. Whether each fits alone wasn't tried.
 - With tenants of 20 MB, slow disks and restarts, one worker's open tenants were two migrations behind for over 15 s. `add` rightly said that they waited.
-- If the only tenant on which a migration failed is deleted, `status --wait` still fails until somebody runs `migrate status`, which [then clears it](../bugs/deleted-tenant-keeps-migration-stuck.md).
 
 These were only read:
 
@@ -28,7 +27,6 @@ These were only read:
 - 23 of 67 slow exports of the past were cut while moves, sleeps, deletes and kills went on beside them. No cut was traced, and none happened without those.
 - Once, on starved cores, the first request to a new tenant got 504, "the tenant was deleted, and another has its name". An abandoned restore had probably reserved that name.
 - A failed read of an import's temporary file gives `OUTCOME_UNKNOWN`, though nothing was created.
-- By reading, a creation that dies between its tombstone and `deleted.Keep` may hide the name's deleted tenant from the listing for six hours. Its data stays.
 - By reading, a fork, export or restore of the past on a worker that is short of disk may get 429 at every try.
 - A long import republishes its head twice a second. What that leaves in a bucket with versioning wasn't measured.
 

@@ -79,5 +79,10 @@ func (t *tenant) deleteAsStored(ctx context.Context, keep bool) error {
 
 func (t *tenant) delete(ctx context.Context, kept lease.Content) error {
 	defer t.host.cfg.Pages.Purge(t.id)
-	return t.tenure.Delete(ctx, kept)
+	stuck := t.stuck()
+	err := t.tenure.Delete(ctx, kept)
+	if stuck { // even after an error, the tenant may be gone
+		t.host.stuckDeleted.Store(true)
+	}
+	return err
 }

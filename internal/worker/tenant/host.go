@@ -110,6 +110,8 @@ type Host struct {
 	load     atomic.Pointer[Load]
 	dueBytes atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
 
+	stuckDeleted atomic.Bool // see [Host.DeletedStuck]
+
 	crowding
 
 	mu       sync.RWMutex

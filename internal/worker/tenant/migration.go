@@ -94,6 +94,18 @@ func (h *Host) noteFailure(step migrate.Step) {
 	h.failures[step.Name] = max(h.failures[step.Name], step.Attempt)
 }
 
+// DeletedStuck implements [migrate.Local].
+func (h *Host) DeletedStuck() bool { return h.stuckDeleted.Swap(false) }
+
+// stuck says whether the tenant's next step has failed, as far as can be told without opening it.
+func (t *tenant) stuck() bool {
+	at := t.host.Progress(t.tenure.Head())
+	if s := t.settings.Load(); s != nil {
+		at = s.Migration
+	}
+	return t.host.plan.Load().Failed(at)
+}
+
 // Progress implements [migrate.Local].
 func (*Host) Progress(head lease.Head) migrate.Progress {
 	s, _ := ReadSettings(head.Settings) // a tenant whose head can't be read counts as not migrated

@@ -34,6 +34,8 @@ type Local interface {
 	Sightings(context.Context) map[string]Sighting
 	// Failures returns, by name, the latest attempt of each step that has failed on one of its tenants.
 	Failures() map[string]uint64
+	// DeletedStuck says whether it has deleted a stuck tenant since the last call.
+	DeletedStuck() bool
 	// Inspect returns the progress that a look at a head's stored tables gives a new tenant.
 	Inspect(ctx context.Context, name string, head lease.Head, plan *Plan) (Progress, error)
 	// Progress returns what a head mirrors.

@@ -53,6 +53,19 @@ func (p *Plan) note(failures map[string]uint64) (news bool) {
 	return news
 }
 
+// recount looks whether the noted failures still have a stuck tenant.
+func (f *Fleet) recount(ctx context.Context) error {
+	plan, err := f.freshPlan(ctx)
+	if err != nil || len(plan.Stuck()) == 0 {
+		return err
+	}
+	c, err := f.takeCensus(ctx, plan, "")
+	if err == nil {
+		f.forgetFailures(ctx, c)
+	}
+	return err
+}
+
 // forgetFailures retries the steps whose stuck tenants are all gone, as by a deletion, and says whether it did.
 // The census must have begun at the first tenant.
 func (f *Fleet) forgetFailures(ctx context.Context, c *census) bool {

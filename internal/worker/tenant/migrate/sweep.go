@@ -27,6 +27,11 @@ func (f *Fleet) Run(ctx context.Context) {
 		if err := f.noteFailures(ctx, f.Local.Failures()); err != nil && ctx.Err() == nil {
 			f.Logger.Warn("can't note that a migration has failed; will try again", "err", err)
 		}
+		if f.Local.DeletedStuck() {
+			if err := f.recount(ctx); err != nil && ctx.Err() == nil {
+				f.Logger.Warn("can't tell whether any tenant is still stuck; `paddock migrate status` looks again", "err", err)
+			}
+		}
 		if !f.Sweeper() {
 			continue
 		}
