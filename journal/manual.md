@@ -1,0 +1,44 @@
+# The manual
+
+## The problem
+
+An independent tester (a model) tried release 0.3.0 as a new user. The README showed eight ways to lose data before any feature. The manual had 54,000 words on 25 flat pages, and no tutorial.
+Some sentences couldn't be understood without the code, such as "It holds storage to its own mark and other workers' at its start".
+
+The cause was a budget on length together with a rule to lose no fact. Each fix added a clause to a page, and each page then got shorter by dropping subjects and connectives. By the time of this change it had 59,000 words, and the changelog 11,500.
+
+## Where a fact goes
+
+| Option | |
+|---|---|
+| Delete the rare cases | It is the shortest, but testers check the program against these rules, and they are written nowhere else |
+| Keep them at the end of each page | The page still looks as hard as its hardest rule, and the next fix adds to it |
+| **Sort by reader** | Chosen. A task's page has what a user does and sees. `reference/` has what a user looks up after an error. `internals/` has what a user can neither see nor act on, and `internals/fine-rules.md` has a section for each page's leftovers |
+
+Plain sentences are longer. So the hand-written part of `docs/` is as long as it was, and the gain is in what a newcomer must read. These are words, by `wc -w`:
+
+| Page | Before | After |
+|---|---|---|
+| README | 840 | 610 |
+| Changelog | 11,500 | 2,600 |
+| SQL | 3,900 | 2,200, and 1,400 in the reference |
+| Migrations | 3,200 | 2,000, and 1,500 in the reference |
+| A tenant's data | 2,200 | 1,500, and 600 in the reference |
+| Operating | 3,200 | 1,300, and 1,200 on recovering |
+| Storage | 2,900 | 1,000 |
+| Performance | 7,200 | 1,500 |
+
+The goal for the manual without its internals is 20,000 words. It has about 49,000, of which 9,000 are generated. The guarantees, the API, the benchmarks and the page on scale are still to be rewritten.
+
+## Keeping it true
+
+**Commands and flags.** Cobra's own generator writes a file for each command, and repeats the connection flags in each. Pasting `--help` would repeat them too. So a test walks the command tree, and writes one page with those flags given once.
+
+**Metrics.** Reading the source fails, because names and help texts go through helper functions, and some names are put together. Scraping a cluster fails differently: a metric with labels appears only once it has counted something.
+So the test scrapes, after some work, and also checks that every `"paddock_…"` literal in the source is on the page. That check found `paddock_move_seconds` missing at once.
+Sorting the list also exposed a help text, "Bytes of those records", that made sense only beside its neighbour in the source.
+
+**The quick start.** A script beside the page would drift from it. So the test reads the page itself, saves its files, runs its commands in one shell and compares their output. It changes only the port, and links the installed packages in place of `npm install`.
+The page writes its migration by hand, since `drizzle-kit` isn't among those packages, and another test covers that tool's folders.
+
+**Links.** The move changed about 300 lines of links. The test parses Markdown with goldmark, since a regular expression would also match code. Its first run found old paths that merges had brought back into the changelog.
