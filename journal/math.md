@@ -26,6 +26,8 @@ We compared 2,292,568 results with MPFR 4.2's, and none differed. The arguments 
 whole powers, and every pair of 76 special values. We ran that three times: as usual, with `GODEBUG=cpu.fma=off`, and built with `GOAMD64=v3`, where the compiler fuses as it does on arm64.
 We had no arm64 machine. SQLite's own translated code rounds each product by a conversion: compiled for arm64, it and its extensions have 57 multiplications and no fused one.
 
+An independent tester (a model) compared 6,000 results with Python's decimals, and none differed. Of 660 calls with special values four differed from glibc's, and in each ours was the nearer.
+
 The pairs' worst error was 2^-73.5, in `pow`, and about 2^-83 elsewhere. They are trusted to 2^-66. That bound is reasoned and measured, but not proved.
 
 | Nanoseconds a call, on a busy machine | Package `math` | Rounded |
@@ -47,5 +49,5 @@ The first call in a process takes about 40 ms, to make the tables. A row through
 
 ## What is left
 
-FTS5 is a library that we don't generate, so `bm25()` still uses Go's logarithm. It can't be indexed, and only a rank's last bit may differ between processors.
+FTS5 had Go's logarithm for `bm25()`, so the generator now copies that library too, with ours in its place.
 `log(B, X)` is SQLite's quotient of two rounded logarithms: the same everywhere, but not itself correctly rounded.

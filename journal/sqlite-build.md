@@ -99,11 +99,18 @@ We had assumed that a newer release could only be better. One of our tests then 
 subquery for nothing. Now only a CTE with several users keeps its order.
 
 The log called only two of those regressions. The surer way was to build both releases from C, run the trunk's new tests on each, and look at what passes only on the older.
-That found the fourth, and these, which we left: `IN` with three or more values misses a number in a `FULL JOIN`'s `USING` column that is text on one side, a partial index on `json_quote(x)` can miss a row
-that was inserted from `json()`, and `CREATE TABLE AS` of a compound of casts to `REAL` declares its column `NUM`. The rest concerned damaged files or modules that we lack. 13 of the 76 files in Tcl didn't run to their end.
+That found the fourth, and three more. The rest concerned damaged files or modules that we lack. 13 of the 76 files in Tcl didn't run to their end.
 
-Do the same at each update. The trunk also mends several old and rare wrong answers each week, which we get with the next release. Two that we saw: `count(DISTINCT x) FILTER (...)` can be too low
-after `ANALYZE`, and a trigger's bare `SELECT` ignores its `ORDER BY` even with a `LIMIT`.
+That method misses the bugs that both releases have. So an independent tester (a model) built the trunk from C, took the SQL out of the tests that it had gained since 3.55.0, and sent each statement to it and to a cluster.
+That showed some thirty kinds of wrong answer, and five of them damaged an index or a row. We [mended most](bugs/sqlite-stores-and-answers-wrongly.md), and [ten are open](bugs/sqlite-answers-rare-queries-wrongly.md).
+Do the same at each update, and delete each mend whose test passes without it. We didn't embed the trunk itself, since that needs the toolchain that we declined above, and it is no release.
+
+The tester also compared 20,000 generated statements with the trunk, aimed at what we patch, and none differed. Of about 3,400 plans, 147 had a scan or a sort more than in 0.3.0. Those that we read had
+a `DISTINCT` aggregate with a `FILTER`, a row `IN` an `EXCEPT VALUES`, or a condition on a compound's column of mixed affinities. Three had a `RIGHT` or `FULL JOIN`.
+UUIDs kept their values in resent requests and concurrent transactions, and two concurrent writes with a `LIMIT` either conflicted or took different rows.
+
+Four tests were changed with the move, and the tester found each as strict. The stray pointer now ruins the whole heap. Dropping a column that a stored name needs is now refused by SQLite itself.
+`TestEveryFunction` can't compare `tan` or the UUID functions with the plain library, and other tests pin their values. The generator's check of every offset replaced a test of the version number.
 
 ## `LIMIT` on `UPDATE` and `DELETE`
 

@@ -36,3 +36,9 @@ So there is a short list of what is steady, and all else is rebuilt. The judgeme
 | **Drop it, and refuse the table's inserts and updates by triggers** | Chosen. It needs no state outside the content, and the error says what to do |
 
 The rebuilding is one commit, since its first write stamps the file. It ignores the tenant's limits on size and time, or it might never end, and it outlives the request that set it off.
+
+## What held
+
+An independent tester (a model) had 0.3.0 store tenants, upgraded, and checked each one's first use: by a read-only token, in a read transaction and a concurrent one, over its size limit, after a fork, a fork and a restore of the past,
+an export and import, `restore-cluster`, and with the writer killed during the rebuilding. Each found its rows and passed `integrity_check`. A full disk wasn't tried.
+The advice for a dropped index worked as it stood. That of the 409 left out how to tell that the file is mended, and that the tenant must be deleted before its import, and now says both.

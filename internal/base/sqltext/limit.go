@@ -35,12 +35,19 @@ func ParseLimited(stmt []byte) (l Limited, ok bool) {
 	if c.at(".") {
 		l.Schema, l.Table = l.Table+c.take(1), c.until(ends...)
 	}
-	l.alias, l.hint, l.set = c.until(ends[1:]...), c.until(ends[3:]...), c.until(append(ends[4:], "from")...)
+	if l.alias = c.until(ends[1:]...); c.at("indexed") {
+		l.hint = c.take(3)
+	} else if c.at("not") {
+		l.hint = c.take(2)
+	}
+	l.set = c.until(append(ends[4:], "from")...)
 	for c.at("from") && is(c.last, "distinct") {
 		l.set += c.take(1) + c.until(append(ends[4:], "from")...)
 	}
 	ok = ok && !c.at("from")
-	l.where, l.returning, l.limit = c.until(ends[5:]...), c.until(ends[6:]...), c.until("limit")
+	l.where = c.until(append(ends[5:], "group", "having", "union", "intersect", "except")...) // which the subquery would accept
+	ok = ok && c.at(ends[5:]...)
+	l.returning, l.limit = c.until(ends[6:]...), c.until("limit")
 	ok = ok && c.at("limit")
 	l.limit += c.until(";")
 	return l, ok && c.depth == 0 && !defines(with, l.Table)

@@ -1,11 +1,18 @@
 package engine_test
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+)
 
 // Some release of SQLite got each of these wrong.
 func TestBugsOfSQLiteAreMended(t *testing.T) {
 	t.Parallel()
 	e := newEngine(t)
+	terms := "n + 1"
+	for i := 2; i <= 131; i++ {
+		terms += ", n + " + strconv.Itoa(i)
+	}
 	for name, c := range map[string]struct{ setUp, query, want string }{
 		"an upsert whose trigger deletes the row": {
 			`CREATE TABLE job(state, ref UNIQUE);
@@ -90,6 +97,85 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 			`CREATE VIRTUAL TABLE t USING fts5(word); INSERT INTO t VALUES ('a'), ('b'), ('c'), ('d'), ('e')`,
 			`SELECT rank FROM t('a')`, "float:-1.0986122886681098",
 		},
+		"a column of a FULL JOIN, after an IN": {
+			`CREATE TABLE a(c TEXT); CREATE TABLE b(c); INSERT INTO b VALUES (1)`,
+			`SELECT typeof(c) FROM a FULL JOIN b USING (c) GROUP BY c HAVING c IN (SELECT '1') OR count(*)`, "integer",
+		},
+		"a column of a FULL JOIN, behind a LEFT JOIN": {
+			`CREATE TABLE a(c TEXT); CREATE TABLE b(c); CREATE TABLE one(n); INSERT INTO b VALUES (1), (1.0); INSERT INTO one VALUES (1)`,
+			`WITH j AS MATERIALIZED (SELECT c FROM a FULL JOIN b USING (c))
+			SELECT count(*) FROM one LEFT JOIN (SELECT c COLLATE BINARY c FROM j) s ON 1 GROUP BY s.c HAVING s.c = '1'`, "2",
+		},
+		"a copy of a table with another primary key": {
+			`CREATE TABLE old(a INT NOT NULL PRIMARY KEY) WITHOUT ROWID; INSERT INTO old VALUES (1);
+			ALTER TABLE old ADD b INT NOT NULL DEFAULT 2; CREATE UNIQUE INDEX i ON old(b);
+			CREATE TABLE new(a INT NOT NULL UNIQUE, b INT NOT NULL DEFAULT 2 PRIMARY KEY ON CONFLICT ABORT) WITHOUT ROWID; INSERT INTO new SELECT * FROM old`,
+			`SELECT * FROM new, pragma_integrity_check WHERE a = 1`, "1,2,ok",
+		},
+		"an index on an expression in a table that refers to itself": {
+			`CREATE TABLE account(id INTEGER PRIMARY KEY, parent INT REFERENCES account, name TEXT); CREATE INDEX by_name ON account(parent, lower(name));
+			INSERT INTO account VALUES (1, 1, 'All'), (2, 1, 'Cash')`,
+			`UPDATE account SET id = 1, parent = 1 WHERE id = 1 RETURNING name`, "All",
+		},
+		"an update by a partial index, of rows that a trigger changes": {
+			`CREATE TABLE t(state INT, n INT, same INT); INSERT INTO t VALUES (1, 1, NULL), (1, 1, NULL); CREATE INDEX open ON t(n) WHERE state = 1;
+			CREATE TRIGGER close AFTER UPDATE OF same ON t BEGIN UPDATE t SET state = 3, n = 3; END; UPDATE t SET same = (state = n) WHERE state = 1`,
+			`SELECT same FROM t`, "1;1",
+		},
+		"a trigger that deletes a long key and then inserts": {
+			`CREATE TABLE t(id PRIMARY KEY, doc, n) WITHOUT ROWID; CREATE TABLE other(doc); CREATE TABLE go(n);
+			INSERT INTO t VALUES (1, zeroblob(3000), 5), (2, zeroblob(4000000), 5), (3, 1, 5), (4, zeroblob(900), 5), (5, zeroblob(900), 5);
+			CREATE TRIGGER work AFTER INSERT ON go BEGIN
+				DELETE FROM t WHERE id IN (0, 1) AND n = 5; INSERT INTO other VALUES (zeroblob(40000)); INSERT INTO t VALUES (8, 1, 1);
+			END; INSERT INTO go VALUES (1)`,
+			`SELECT sum(id), integrity_check FROM t, pragma_integrity_check`, "22,ok",
+		},
+		"rows in a DISTINCT or in an EXCEPT": {
+			`CREATE TABLE t(who TEXT, role TEXT); CREATE INDEX by_who ON t(who); INSERT INTO t VALUES ('ann', 'x'), ('Ann', 'y');
+			CREATE TABLE may(who TEXT COLLATE NOCASE, role TEXT); INSERT INTO may SELECT * FROM t`,
+			`SELECT (SELECT count(*) FROM t WHERE (who, role) IN (SELECT DISTINCT who, role FROM may)),
+			(SELECT count(*) FROM t WHERE (who, role) IN (SELECT who, role FROM t EXCEPT VALUES ('ann', 'z')))`, "2,2",
+		},
+		"a sorted UNION in a trigger": {
+			`CREATE TABLE t(name); CREATE TABLE go(n);
+			CREATE TRIGGER work AFTER INSERT ON go BEGIN INSERT INTO t SELECT 'a' UNION SELECT 'A' ORDER BY 1 COLLATE NOCASE; END; INSERT INTO go VALUES (1)`,
+			`SELECT count(*) FROM t`, "2",
+		},
+		"a condition on an EXCEPT of two affinities": {
+			`CREATE TABLE t(n INT); INSERT INTO t VALUES (4)`, `SELECT count(*) FROM (SELECT n FROM t EXCEPT SELECT 4) WHERE n = '4'`, "0",
+		},
+		"a condition on another column of such a compound still takes an index": {
+			`CREATE TABLE t(account INT, cents INT); CREATE INDEX i ON t(account); INSERT INTO t VALUES (1, 5), (2, -9223372036854775808)`,
+			`SELECT cents FROM (SELECT account, cents FROM t UNION SELECT account, -abs(cents) FROM t) WHERE account = 1`, "-5;5", // the other row would overflow
+		},
+		"a view's subquery beside an OR": {
+			`CREATE TABLE t(id INT, n INT); CREATE INDEX by_id ON t(id); CREATE INDEX by_n ON t(n, id); CREATE TABLE tag(id INT, word TEXT);
+			INSERT INTO t VALUES (7, 2); INSERT INTO tag VALUES (7, 'b'); CREATE VIEW v AS SELECT *, (SELECT word FROM tag WHERE tag.id = t.id) word FROM t`,
+			`SELECT id FROM v WHERE (n = 1 OR id = 7) AND (word = 'b' OR word = 'c')`, "7",
+		},
+		"an aggregate of an indexed expression": {
+			`CREATE TABLE t(firm INT, n, word TEXT); INSERT INTO t VALUES (1, '5', 'a'), (1, 5, 'A'); CREATE INDEX i ON t(firm, CAST(n AS INT), trim(word) COLLATE NOCASE)`,
+			`SELECT sum(CAST(n AS INT) = '5'), count(DISTINCT trim(word) COLLATE NOCASE) FROM t INDEXED BY i GROUP BY firm`, "2,1",
+		},
+		"the first of an IN in another collation": {
+			`CREATE TABLE t(word TEXT COLLATE NOCASE); CREATE INDEX i ON t(word); INSERT INTO t VALUES ('Ab'), ('ab'), ('AB')`,
+			`SELECT word FROM t WHERE word IN ('ab', 'c') ORDER BY word COLLATE BINARY LIMIT 1`, "AB",
+		},
+		"an OFFSET past the end of a compound": {
+			`CREATE TABLE t(n); CREATE TABLE none(n); INSERT INTO t VALUES (1), (1)`,
+			`SELECT (SELECT DISTINCT n FROM t UNION ALL SELECT n FROM none LIMIT 1 OFFSET 1)`, "NULL",
+		},
+		"a window over groups of a constant": {
+			`CREATE TABLE t(n); INSERT INTO t VALUES (3), (4)`, `SELECT 1 k, count(n) OVER () FROM t GROUP BY k`, "1,1",
+		},
+		"groups of very wide rows": {
+			`CREATE TABLE t(n, odd); CREATE INDEX i ON t(` + terms + `, odd); INSERT INTO t VALUES (NULL, 0), (NULL, 1), (NULL, 0), (NULL, 1)`,
+			`SELECT odd, count(coalesce(` + terms + `)), count(*) FROM t INDEXED BY i WHERE n + 1 IS NULL GROUP BY odd`, "0,0,2;1,0,2",
+		},
+		"json_each on the right of a RIGHT JOIN": {
+			`CREATE TABLE none(n); CREATE TABLE one(n); INSERT INTO one VALUES (1); CREATE TABLE t(v, a, b, c, d, e); INSERT INTO t(d) VALUES (jsonb('["z"]'))`,
+			`SELECT j.value FROM none RIGHT JOIN json_each((SELECT jsonb('["y"]'))) j ON 0 LEFT JOIN t ON t.v = j.value AND concat(a, b, c, d, e) RIGHT JOIN one ON 1`, "y",
+		},
 	} {
 		t.Run(name, func(t *testing.T) { newTenant(t, e, c.setUp).stream().want(c.query, c.want) })
 	}
@@ -104,4 +190,14 @@ func TestFailedStatementKeepsNoRow(t *testing.T) {
 	s.want("INSERT INTO line SELECT value FROM inbox, json_each(doc)", "SQLITE_ERROR")
 	s.want("COMMIT", "")
 	s.want("SELECT sum(cents), (SELECT count(*) FROM line) FROM price", "601,0")
+}
+
+func TestReplaceThatATriggerStopsLeavesKeysUnique(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE TABLE t(firm, id, ref UNIQUE, PRIMARY KEY (firm, id)) WITHOUT ROWID;
+		CREATE TRIGGER keep BEFORE DELETE ON t BEGIN SELECT RAISE(IGNORE); END; INSERT INTO t VALUES (1, 1, 'a'), (2, 2, 'b')`).stream()
+	s.want("PRAGMA recursive_triggers = ON", "")
+	s.want("UPDATE OR REPLACE t SET ref = 'a' WHERE firm = 2", "SQLITE_CONSTRAINT")
+	s.want("UPDATE OR REPLACE t SET ref = 'a' WHERE firm = 1", "")
+	s.want("SELECT ref FROM t ORDER BY firm", "a;b")
 }

@@ -44,7 +44,8 @@ func (d *Database) Reindex(ctx context.Context, commit func(*pages.Writer) (leas
 		return err
 	}, commit)
 	if failure, own := errors.AsType[*hrana.Error](err); own {
-		return nil, call.Refuse(api.Conflict, "%v, and that failed: %s. Export the tenant, mend the file with sqlite3, and import it", ErrStaleIndexes, failure.Message)
+		return nil, call.Refuse(api.Conflict, "%v, and that failed: %s. Export the tenant, and mend the file's rows with sqlite3 until REINDEX passes. "+
+			"Then delete the tenant, import the file under its name, and issue new tokens", ErrStaleIndexes, failure.Message)
 	}
 	return aside, err
 }

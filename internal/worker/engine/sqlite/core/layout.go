@@ -66,6 +66,10 @@ const (
 	columnSize       = 12
 
 	// Select, ExprList and AggInfo
+	unionAll             = 136 // a value of the first byte
+	selectFlags          = 4
+	isDistinct           = 1 // one of those
+	selectPrior          = 44
 	selectResults        = 20
 	selectNext           = 48
 	firstItem            = 8
@@ -74,6 +78,7 @@ const (
 
 	// Index
 	indexName          = 0
+	indexTable         = 12
 	indexNext          = 20
 	indexRoot          = 44
 	indexRowSize       = 48
@@ -113,6 +118,11 @@ const (
 	isCTE            = 2 // one of those
 	firstSourceCTE   = 44
 
+	// JsonParse
+	jsonText     = 12
+	jsonTextSize = 20
+	jsonOwnsText = 36
+
 	// PgHdr
 	pageData = 4
 
@@ -128,6 +138,12 @@ const (
 
 	// Expr and NameContext
 	columnExpr        = 168 // a value of the first byte
+	collateExpr       = 114 // another
+	ifNullRowExpr     = 179 // another
+	exprLeft          = 12
+	exprRight         = 16
+	exprColumn        = 32
+	exprList          = 20
 	exprTable         = 44
 	exprFlags         = 4
 	fromSchema        = 0x40000000 // one of those: EP_FromDDL

@@ -1,8 +1,8 @@
 package core
 
-import "math"
+import "slices"
 
-// These mend bugs of the embedded release of SQLite. Each can go once its test passes on plain SQLite.
+// These mend wrong answers of the embedded release of SQLite. Each can go once its test passes on plain SQLite.
 
 // omitOrderBy drops an ORDER BY that the query around a subquery has no use for. It keeps that of a CTE with
 // other users, which would share its unsorted rows and take them for sorted.
@@ -10,16 +10,6 @@ func (m *machine) omitOrderBy(source, parse, subquery int32) {
 	if m.memory[source+firstSourceFlags]&isCTE == 0 || m.get32(m.get32(source+firstSourceCTE)+cteUses) < 2 {
 		m._selectOmitOrderBy(parse, subquery)
 	}
-}
-
-// makeInteger gives a real number the affinity of a numeric column. SQLite 3.55.0 leaves minus zero, which JavaScript
-// makes of -amount, as a real: an INTEGER column stores that, and a STRICT one refuses it.
-func (m *machine) makeInteger(value, fromText int32) {
-	const minusZero = math.MinInt64
-	if m.get16(value+valueFlags)&isReal != 0 && m.get64(value) == minusZero {
-		m.set64(value, 0)
-	}
-	m._sqlite3VdbeIntegerAffinity(value, fromText)
 }
 
 // seekScans are a way to look up the values of an IN, with which min() and NULLS LAST come out wrong.
@@ -65,6 +55,14 @@ func (m *machine) indexesList(left, parse, in, level int32) int32 {
 	return m._exprIsConst(parse, in, level)
 }
 
+// unwrap returns an expression without what flattening a subquery puts around it.
+func (m *machine) unwrap(expr int32) int32 {
+	for m.memory[expr] == collateExpr || m.memory[expr] == ifNullRowExpr {
+		expr = m.get32(expr + exprLeft)
+	}
+	return expr
+}
+
 // asColumn returns an expression's kind, taking a column that an aggregate query reads for a plain one.
 func (m *machine) asColumn(expr, kind int32) int32 {
 	const aggregateColumn = columnExpr + 2
@@ -95,66 +93,121 @@ func (m *machine) termsAgree(first, item, column int32) bool {
 	return true
 }
 
-// columnsOfNewTable returns the columns of a CREATE TABLE AS. One that will be declared NUM stores its first rows
-// as it will store later ones. Otherwise an UPDATE would change their types behind its indexes' back.
-func (m *machine) columnsOfNewTable(parse, query, affinity int32) int32 {
-	const numericAffinity = 'C'
-	table := m._sqlite3ResultSetOfSelect(parse, query, affinity)
-	for i := int32(0); table != 0 && i < int32(m.get16(table+tableColumnCount)); i++ {
-		if at := m.get32(table+tableColumns) + i*columnSize + columnAffinity; m.memory[at] == flexibleAffinity {
-			m.memory[at] = numericAffinity
+// mayPushDown says whether a condition may be tested inside a subquery, given by its last term. In a compound that
+// compares rows it may not if it reads a column whose affinity varies, since it could hold for a row in only one term.
+func (m *machine) mayPushDown(last, condition, sources, source, inSubquery int32) int32 {
+	for term := last; m.get32(term+selectPrior) != 0; term = m.get32(term + selectPrior) {
+		if m.memory[term] != unionAll && m.readsMixedColumn(condition, last) {
+			return 0
 		}
 	}
-	return table
+	return m._sqlite3ExprIsSingleTableConstraint(condition, sources, source, inSubquery)
 }
 
-// A value from json() has a subtype, which its row doesn't keep. These hide it from the expressions of indexes, checks
-// and generated columns, which must give for a new row what they will give for the stored one.
-
-func (m *machine) codeArguments(function, parse, list, target, source, flags int32) {
-	const seesSubtypes = 0x100000 // SQLITE_SUBTYPE
-	outer := m.hidesSubtypes
-	m.hidesSubtypes = outer || m.get32(function+functionFlags)&seesSubtypes != 0
-	m._sqlite3ExprCodeExprList(parse, list, target, source, flags)
-	m.hidesSubtypes = outer
-}
-
-func (m *machine) codeGeneratedColumn(parse, table, column, target int32) {
-	outer := m.hidesSubtypes
-	m.hidesSubtypes = true
-	m._sqlite3ExprCodeGeneratedColumn(parse, table, column, target)
-	m.hidesSubtypes = outer
-}
-
-// readNewColumn returns the register to read. It makes a copy, so that triggers still see the subtype.
-func (m *machine) readNewColumn(parse, register, spare int32) int32 {
-	if !m.hidesSubtypes {
-		return register
+func (m *machine) readsMixedColumn(expr, last int32) bool {
+	if m.memory[expr] != columnExpr {
+		return slices.ContainsFunc(m.operands(expr), func(operand int32) bool { return m.readsMixedColumn(operand, last) })
 	}
-	m._sqlite3VdbeAddOp3(m.get32(parse+parseStmt), opShallowCopy, register, spare, 0)
-	m._sqlite3VdbeAddOp3(m.get32(parse+parseStmt), opClearSubtype, spare, 0, 0)
-	return spare
-}
-
-// readNewGenerated leaves a virtual column its subtype, since that is computed again at each read.
-func (m *machine) readNewGenerated(parse, column, register int32) {
-	if m.hidesSubtypes && m.memory[column+columnFlags]&isVirtual == 0 {
-		m._sqlite3VdbeAddOp3(m.get32(parse+parseStmt), opClearSubtype, register, 0, 0)
+	column := int32(m.get16(expr + exprColumn))
+	if column >= m.get32(m.get32(last+selectResults)) {
+		return false // it is another table's
 	}
-}
-
-// codeSelectStep compiles a trigger's SELECT as any other, and then takes out the returning of its rows. Told that they
-// are to be discarded, SQLite would ignore ORDER BY, which with a LIMIT decides the rows that can RAISE.
-func (m *machine) codeSelectStep(parse, query, destination int32) int32 {
-	const toOutput = 7 // SRT_Output
-	m.memory[destination] = toOutput
-	stmt := m.get32(parse + parseStmt)
-	first := m.get32(stmt + stmtOpCount)
-	failed := m._sqlite3Select(parse, query, destination)
-	for i := first; i < m.get32(stmt+stmtOpCount); i++ {
-		if m.memory[m.get32(stmt+stmtOps)+i*opSize] == opResultRow {
-			m._sqlite3VdbeChangeToNoop(stmt, i)
+	affinity := func(term int32) int32 { return m._sqlite3ExprAffinity(m.item(m.get32(term+selectResults), column)) }
+	for term := last; term != 0; term = m.get32(term + selectPrior) {
+		if affinity(term) != affinity(last) {
+			return true
 		}
 	}
-	return failed
+	return false
+}
+
+// operands returns the expressions right under one, but for those of a subquery.
+func (m *machine) operands(expr int32) []int32 {
+	const hasQuery = 0x1000 // EP_xIsSelect
+	all := []int32{m.get32(expr + exprLeft), m.get32(expr + exprRight)}
+	if list := m.get32(expr + exprList); list != 0 && m.get32(expr+exprFlags)&hasQuery == 0 {
+		for i := range m.get32(list) {
+			all = append(all, m.item(list, i))
+		}
+	}
+	return slices.DeleteFunc(all, func(operand int32) bool { return operand == 0 })
+}
+
+func (m *machine) item(list, i int32) int32 { return m.get32(list + firstItem + i<<4) }
+
+// dropDistinct is for the subquery of a row's IN that has lost columns. DISTINCT on the rest may merge rows that differ.
+func (m *machine) dropDistinct(query int32) { m.memory[query+selectFlags] &^= isDistinct }
+
+// isListOfRows says, by the second byte of its flags, whether a compound is one VALUES. Only such a compound keeps its
+// rows when it loses columns, and not one that merely ends in VALUES.
+func isListOfRows(flags int32) bool { return flags&4 != 0 } // SF_MultiValue
+
+func (m *machine) substitute(context, expr int32) int32 {
+	return m.inheritFlags(m._substExpr(context, expr))
+}
+
+func (m *machine) addCollation(parse, expr, name, unquote int32) int32 {
+	return m.inheritFlags(m._sqlite3ExprAddCollateToken(parse, expr, name, unquote))
+}
+
+// inheritFlags marks an expression as having a subquery or a function if one of its operands has. Without the mark,
+// a subquery is copied into each side of an OR, where only the first copy is set up.
+func (m *machine) inheritFlags(expr int32) int32 {
+	const inherited = 0x400008 // EP_Subquery and EP_HasFunc
+	if expr == 0 {
+		return 0
+	}
+	if m.unwrap(expr) != expr {
+		m.inheritFlags(m.get32(expr + exprLeft)) // a substitution adds these in pairs
+	}
+	for _, operand := range m.operands(expr) {
+		m.set32(expr+exprFlags, m.get32(expr+exprFlags)|m.get32(operand+exprFlags)&inherited)
+	}
+	return expr
+}
+
+// compareInAggregate returns 0 if an index has the value of an expression in an aggregate's argument. It finds none
+// for one with an affinity or a collation, which SQLite would lose.
+func (m *machine) compareInAggregate(parse, indexed, expr, cursor int32) int32 {
+	const noAffinity = '@'
+	if m._sqlite3ExprAffinity(expr) > noAffinity || m._sqlite3ExprCollSeq(parse, expr) != 0 {
+		return 1
+	}
+	return m._indexedExprCompare(indexed, expr, cursor)
+}
+
+// namesCollation says whether a term of an ORDER BY or a WHERE has a COLLATE. Then rows that an IN finds equal may need sorting.
+func (m *machine) namesCollation(term int32) bool {
+	const hasCollate = 0x200 // EP_Collate
+	return m.get32(m.get32(term)+exprFlags)&hasCollate != 0
+}
+
+// selectUnderWindow makes the subquery that feeds window functions. A constant integer in its GROUP BY becomes NULL,
+// or it would be read again as the number of a column.
+func (m *machine) selectUnderWindow(parse, results, from, where, group, having, order, flags, limit int32) int32 {
+	safe := m._exprListAppendList(parse, 0, group, 1)
+	m._sqlite3ExprListDelete(m.db, group)
+	return m._sqlite3SelectNew(parse, results, from, where, safe, having, order, flags, limit)
+}
+
+// keepBinaryJSON and keepTextJSON give json_each a copy of its argument, whose register a RIGHT JOIN may use again.
+
+func (m *machine) keepBinaryJSON(value, json int32) int32 {
+	isBinary := m._jsonArgIsJsonb(value, json)
+	if isBinary != 0 && m._jsonBlobMakeEditable(json, 0) == 0 {
+		panic(ErrNoMemory)
+	}
+	return isBinary
+}
+
+func (m *machine) keepTextJSON(json, context int32) int32 {
+	size := m.get32(json + jsonTextSize)
+	text := m._sqlite3RCStrNew(int64(size))
+	if text == 0 {
+		panic(ErrNoMemory)
+	}
+	copy(m.bytes(text, size), m.bytes(m.get32(json+jsonText), size))
+	m.memory[text+size], m.memory[json+jsonOwnsText] = 0, 1
+	m.set32(json+jsonText, text)
+	return m._jsonConvertTextToBlob(json, context)
 }

@@ -59,6 +59,9 @@ var hooks = map[string]string{
 	"_windowAggStep":              "stepWindow",
 
 	"_sqlite3ExprCodeGeneratedColumn": "codeGeneratedColumn",
+	"_xferCompatibleIndex":            "mayCopyIndex",
+	"_substExpr":                      "substitute",
+	"_sqlite3ExprAddCollateToken":     "addCollation",
 }
 
 // A patch changes the one place in a function that its pattern marks. If the marked word is a function that is called,
@@ -110,6 +113,9 @@ var patches = []patch{
 	// Where the list of an IN is to become an index, and where a column of text may hold numbers.
 	{"_sqlite3FindInIndex", "store32(v1+_, 0); _ := @_exprIsConst ... store32(v1+_, $left)", "indexesList($left, "},
 	{"_sqlite3ExprTextMayBeNumeric", "$op := mem[v0]; @if $op != _", "$op = m.asColumn(v0, $op)"},
+	{"_sqlite3ExprTextMayBeNumeric", "@_sqlite3ExprSkipCollate", "unwrap("},
+	// Such a column must be copied before an IN gives it an affinity, even its own.
+	{"_sqlite3ExprCodeIN", "$own := _sqlite3ExprAffinity(_); @if $own == _", "$own = 0"},
 	// The loops of an aggregate query, without GROUP BY and with.
 	{"_sqlite3Select", "_resetAccumulator(v0, $aggregates); _ := @_sqlite3WhereBegin", "loopForAggregates($aggregates, "},
 	{"_sqlite3Select", "@_sqlite3WhereBegin(_, _, _, _, _, _, _|_|_, 0)", "loopForAggregates($aggregates, "},
@@ -125,6 +131,34 @@ var patches = []patch{
 	{"_sqlite3ExprCodeTarget", "&65151)); goto _ }; @_ := mem[$column+5]", "$register = m.readNewColumn(v0, $register, v2)"},
 	// A SELECT that is a step of a trigger.
 	{"_getRowTrigger", "@_sqlite3Select", "codeSelectStep("},
+	// Where the check of a unique key is copied, to run again after the triggers of a REPLACE.
+	{"_sqlite3GenerateConstraintChecks", "$left = _-_; $at = _*20; _: if $left > 0", ""},
+	{"_sqlite3GenerateConstraintChecks", "_ := $stmt; _ := _; $target := $old; if _&1 != 0 { $target = _ }; @_ := load32(_+12)",
+		"$target = m.recheckTarget($stmt, $at, $left, $old, $target)"},
+	{"_sqlite3GenerateRowIndexDelete", "_sqlite3GenerateIndexKey(v0, $index ... @_sqlite3VdbeAddOp3", "deleteKey($index, "},
+	// Where a partial index makes constants of columns, in planning and in compiling.
+	{"_whereLoopAddBtree", "$flags := mem[_+_]; @if $flags&32 != 0 { goto $skip }; _ := load32(_); _wherePartIdxExpr", "if writesRowByRow($flags) { goto $skip }"},
+	{"_sqlite3WhereBegin", "@_wherePartIdxExpr", "takeAsConstants(v6, "},
+	{"_sqlite3BtreeDelete", "@store16(v0+_, uint16(0)); store32(v0+4, _)", "m.forgetDeletedCell(v0)"},
+	// Where the subquery of a row's IN loses the columns that no index has, and where it is found fit for that.
+	{"_codeEqualityTerm", "_ := load32($query+_); $results = _ ... load32(_+20); _ = _ }", ""},
+	{"_codeEqualityTerm", "_ := load32($results); if _ > _ { @_ := load32(_+4)", "m.dropDistinct($query)"},
+	{"_exprAnalyze", "if _ != 0 { $flags := mem[_+5]; @if $flags&2 == 0 { goto $unfit } }", "if !isListOfRows($flags) { goto $unfit }"},
+	// The test for a compound in the statement, which overlooks those of triggers. Without it, each is looked at.
+	{"_selectExpanderWalk", "$flags := mem[_+_]; @if $flags&$compound != 0", "$flags |= $compound"},
+	// Where a condition is found fit to be pushed into a subquery.
+	{"_pushDownWhereTerms", "@_sqlite3ExprIsSingleTableConstraint", "mayPushDown(v1, "},
+	{"_analyzeAggregate", "load32($parse+80) ... @_indexedExprCompare", "compareInAggregate($parse, "},
+	// Where a column that an IN searches is taken as constant for an ORDER BY.
+	{"_wherePathSatisfiesOrderBy", "load32($item); _ := _sqlite3ExprSkipCollateAndLikely ... _sqlite3WhereFindTerm(_, _, _, _, _, 0); $term = _; if $term == 0 { goto $next } ... == 1 { @_",
+		"if m.namesCollation($item) || m.namesCollation($term) { goto $next }"},
+	// A subquery for one value, where it tests for DISTINCT. Any term of a compound may have that.
+	{"_sqlite3CodeSubselect", "byte(8); $flags := mem[$query+4]; @if $flags&$distinct == 0", "if m.get32($query+selectPrior) != 0 { $flags |= $distinct }"},
+	{"_sqlite3Select", "store32(_+_, _) }; _ := @_sqlite3SelectNew(v0, _, _, _, _, _, _, 0, 0)", "selectUnderWindow("},
+	// OP_SorterInsert reads the first column's type from a record's second byte. It isn't there if the header's size takes two.
+	{"_sqlite3VdbeExec", "_sqlite3GetVarint32($record+1, _+_); _ := load32(_+_); $type = _ }; @if $type-1 <= 8", "if m.memory[$record] >= 0x80 { $type = 0 }"},
+	{"_jsonEachFilter", "@_jsonArgIsJsonb", "keepBinaryJSON("},
+	{"_jsonEachFilter", "@_jsonConvertTextToBlob", "keepTextJSON("},
 }
 
 // apply makes a function's patches. One with no new text only gives names.

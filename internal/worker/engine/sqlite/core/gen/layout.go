@@ -78,6 +78,15 @@ var witnesses = []witness{
 	{"_sqlite3ExprCodeTarget", "_sqlite3VdbeAddOp3(_, $opShallowCopy, _, v2, 0); _ = _sqlite3VdbeAddOp3(_, 88"},
 	{"_sqlite3ExprCodeTarget", "load32(v1+12); _sqlite3ExprCode(v0, _, v2); _ = _sqlite3VdbeAddOp3(_, $opClearSubtype, v2, 0, 0)"},
 	{"_sqlite3VdbeMultiLoad", "_sqlite3VdbeAddOp3(v0, $opResultRow, v1"},
+	{"_sqlite3ExprTextMayBeNumeric", "load16(v0+$exprColumn)"},
+	{"_pushDownWhereTerms", "if _ != $unionAll { _ = 1 }; var _ int32; if _ != 139"},
+	{"_pushDownWhereTerms", "_ := load32(v1+$selectPrior); if _ != 0 { _ = v1"},
+	{"_sqlite3CodeSubselect", "byte(8); _ := mem[_+$selectFlags]; if _&$isDistinct == 0"},
+	{"_substExpr", "store32(v1+$exprLeft, _); _ := load32(v1+$exprRight); _ := _substExpr(v0, _); store32(v1+$exprRight, _); _ := load32(v1+$exprList)"},
+	{"_substExpr", "if _ != $ifNullRowExpr { switch"},
+	{"_sqlite3ExprAddCollateToken", "_sqlite3ExprAlloc(_, $collateExpr"},
+	{"_estimateIndexWidth", "<<1; _ := load32(v0+$indexTable)"},
+	{"_jsonParseReset", "mem[v0+$jsonOwnsText] = byte(0); store32(v0+$jsonTextSize, 0); store32(v0+$jsonText, 0)"},
 
 	// Vdbe, VdbeOp, VdbeFrame and Mem
 	{"_sqlite3VdbeAddOp3", "store32(v0+$stmtOpCount, _+1); _ := load32(v0+$stmtOps); v0 = _+_*$opSize; store32(v0+$opP4, 0); store32(v0+$opP3, v4); store32(v0+$opP2, v3)" +
