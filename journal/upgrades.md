@@ -74,3 +74,28 @@ They now end as soon as no other worker takes tenants and over a third of the st
 
 With the tag `faults`, `PADDOCK_POSE_AS=1` makes a node the next release, and `2` the one after it. At their level, log records, manifests, replication's messages and stores' replies begin with a mark that other nodes can't read.
 `TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults` runs the verifier through a half roll, faults, a roll-back, a whole roll, `finish`, and a zone of the release after that. No base commit is named yet.
+
+As a check of the trial itself, a build that wrote the mark before the level had risen failed it within 4 s.
+
+## Rolls under load
+
+Six workers, three stores and three coordinators ran in three zones on one machine, under `paddock bench app mix@300` through its three proxies: 3,500 requests a second, on 600 tenants of up to 20 MB.
+A script restarted each zone or node as the next release as soon as `can-stop` allowed, and then ran `upgrade finish`. Other work kept the machine's 26 cores at a load of 60 to 95, so the waits are upper bounds. Every audit of the books passed.
+
+| Roll | Longest wait of a read | Of a commit | Of a whole ORM transaction | Failed |
+|---|---|---|---|---|
+| None | 92 ms | 92 ms | 153 ms | 0 |
+| By zone, on 2,000 tenants | 284 ms | 538 ms | 869 ms | 0 |
+| By node, on 2,000 tenants | 176 ms | 200 ms | 320 ms | 0 |
+| By zone: two forward, back, and all forward | 114 ms | 130 ms | 223 ms | 0 |
+| The same again | 355 ms | 782 ms | 818 ms | 0 |
+| And again | 531 ms | 980 ms | 1,191 ms | 0 |
+| By node: half forward, back, and all forward | 165 ms | 270 ms | 323 ms | 0 |
+| By node, with a worker killed | 109 ms | 162 ms | 260 ms | 0 |
+| By zone, with a worker killed | 72 ms | 108 ms | 150 ms | 1 |
+
+The only request that a worker logged as taking over a second came 14 s before the first node stopped, and had spent 742 ms running SQL on the starved machine. The one failure was a transaction that ended with `STREAM_EXPIRED`, as those open on a killed worker do.
+In some runs the load ended up to 12 s before the roll did. Two earlier rolls, made at the same time as each other and a run of CI, had no error, but a p99.9 of 1.8 s for transactions. They weren't traced, and had no control.
+The proxies were not restarted, and no roll was measured on a bucket.
+
+A zone took 1 to 2 s. Sometimes `can-stop` then waited 5 s or more for the restarted coordinator to vote again, or for standbys to be replaced.

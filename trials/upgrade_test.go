@@ -38,7 +38,7 @@ func TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults(t *testing.T) {
 	tr := startTrial(t, verify.Config{Tenants: 9, Episodes: 1, Disposable: true, Cluster: cluster})
 	term := devtest.Terminal{T: t, Dir: t.TempDir(), Env: []string{"PADDOCK_URL=" + strings.Join(tr.n.URLs(), ","), "PADDOCK_TOKEN=" + tr.n.AdminToken}}
 	roll := func(release string, zones ...string) {
-		tr.n.Record(t.Context(), history.Fault{Kind: "roll", Victims: tr.n.Names(""), Silences: true, Compound: true}, func(*history.Fault) {
+		tr.n.Record(t.Context(), history.Fault{Kind: "roll", Victims: tr.n.Names(""), Silences: true}, func(*history.Fault) {
 			for _, zone := range zones {
 				tr.roll(term, zone, release)
 			}
