@@ -12,10 +12,7 @@ import (
 	"testing"
 )
 
-var (
-	statusLine = regexp.MustCompile(`(?m)^Status: (open|fixed)\b`)
-	issueLine  = regexp.MustCompile(`(?m)^\| \[.*?\]\((?:\.\./)?journal/bugs/([^)]+)\.md\)( †)?`)
-)
+var issueLine = regexp.MustCompile(`(?m)^\| \[.*?\]\((?:\.\./)?journal/bugs/([^)]+)\.md\)( †)?`)
 
 func TestTheTableTheKnownIssuesAndTheJournalAgree(t *testing.T) {
 	var tested []string
@@ -32,11 +29,9 @@ func TestTheTableTheKnownIssuesAndTheJournalAgree(t *testing.T) {
 	compare(t, tested, cases, "a case")
 
 	var journal []string
-	for _, file := range glob(t, "../journal/bugs/*.md") {
-		if status := statusLine.FindStringSubmatch(read(t, file)); status == nil {
-			t.Errorf("%s says neither `Status: open` nor `Status: fixed`", file)
-		} else if status[1] == "open" {
-			journal = append(journal, stem(file))
+	for _, e := range journalEntries(t) {
+		if e.open {
+			journal = append(journal, e.name)
 		}
 	}
 	compare(t, all, journal, "`Status: open` in the journal")

@@ -1,6 +1,8 @@
 # Abandoned transactions hold up a tenant's writes
 
 Status: open
+Area: transactions
+Severity: outage
 
 Developers (models) saw it in runs of the verifier, where a killed worker's clients left transactions open: seed 922485829 gave two 429s.
 

@@ -1,6 +1,8 @@
 # Accepting a loss while the old workers still run gives two writers
 
 Status: fixed
+Area: replication
+Severity: loss
 
 Developers (models) reasoned it out while designing [what happens to lost directories](../lost-directories.md).
 

@@ -1,6 +1,8 @@
 # With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests
 
 Status: open
+Area: storage
+Severity: outage
 
 An independent tester (a model) saw it, and a developer (a model) measured it. Nothing is lost, and each answer is true. But the manual gives no bound on the stores' distance.
 

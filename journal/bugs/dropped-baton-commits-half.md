@@ -1,6 +1,8 @@
 # Half a transaction commits if the client drops its baton and carries on
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 Developers (models) saw it while trying stock clients. `@tursodatabase/serverless` drops its baton after its own timeout or a broken connection, and the `libsql` npm
 package sends a statement that was prepared outside the transaction on another stream. The statements that follow commit one by one.

@@ -1,6 +1,8 @@
 # A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found by** the developer (a model) who made [the shell refuse such a dump](dump-into-cluster-with-migrations.md).
 

@@ -1,6 +1,8 @@
 # A secret's first admin token works again on empty storage, though it was rotated out
 
 Status: fixed
+Area: access
+Severity: leak
 
 Developers (models) saw it while designing [backups](../backups.md).
 

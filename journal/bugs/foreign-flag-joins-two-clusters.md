@@ -1,6 +1,8 @@
 # Another cluster's address in a flag joins two clusters, if they share a secret
 
 Status: fixed
+Area: cluster
+Severity: loss
 
 An independent tester (a model) found it beside [the same with a directory](foreign-directory-joins-two-clusters.md), which is fixed. A developer (a model) found the forms with an empty directory and with a store.
 

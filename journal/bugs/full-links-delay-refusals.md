@@ -1,6 +1,8 @@
 # On saturated links, a failover keeps small requests for 12 to 40 s
 
 Status: open
+Area: overload
+Severity: outage
 
 An independent tester (a model) found it, on real processes.
 

@@ -1,6 +1,8 @@
 # Machines that lag without falling silent stall their tenants
 
 Status: open
+Area: cluster
+Severity: outage
 
 Developers (models) saw each of these once, and traced none:
 

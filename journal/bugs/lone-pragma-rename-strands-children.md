@@ -1,6 +1,8 @@
 # A rebuild that renames the old table first leaves its children referring to no table
 
 Status: fixed
+Area: sql
+Severity: outage
 
 **Found** by an independent tester (a model). It sent `PRAGMA legacy_alter_table=ON`, `PRAGMA foreign_keys=OFF`, a rename of the old table, the new table, the copy and the drop, each on a stream of its own. No step failed and no row was lost, but the children then referred to the dropped name, and took no insert.
 

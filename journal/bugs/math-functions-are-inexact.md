@@ -1,6 +1,8 @@
 # `pow`, `exp` and the logarithms answer otherwise than SQLite's
 
 Status: fixed
+Area: sql
+Severity: wrong
 
 **Found** by an independent tester (a model), who compared each built-in function with SQLite 3.53.4 on glibc.
 

@@ -1,6 +1,8 @@
 # A new worker founds a second cluster on stores that lack their mounts
 
 Status: fixed
+Area: cluster
+Severity: loss
 
 **Found** by an independent tester (a model), in a run that started workers and stores on empty directories, and then gave them their own back.
 

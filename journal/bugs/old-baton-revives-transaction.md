@@ -1,6 +1,8 @@
 # A transaction that was called rolled back goes on with its old baton
 
 Status: fixed
+Area: transactions
+Severity: loss
 
 **Found** as a lead by an independent tester (a model), in recorded histories. A developer (a model) reproduced it.
 

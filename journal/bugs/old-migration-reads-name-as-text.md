@@ -1,6 +1,8 @@
 # A migration that 0.2.0 stored reads a missing column's quoted name as text
 
 Status: fixed
+Area: migrations
+Severity: loss
 
 **Found** by an independent tester (a model). It is [fixed for requests and for migrations that are added or amended](quoted-name-becomes-text.md).
 

@@ -1,6 +1,8 @@
 # Overload harms light tenants
 
 Status: open
+Area: overload
+Severity: outage
 
 Developers (models) measured it with `paddock bench overload`: up to 5% of light tenants' requests were refused while others overloaded their worker, and more on saturated links.
 At the limit of connections idle ones are closed, and 2,175 requests got no answer. [The entry on overload](../overload.md) has what was tried.

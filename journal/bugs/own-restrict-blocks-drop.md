@@ -1,6 +1,8 @@
 # A table's RESTRICT to itself blocks a drop that SQLite allows
 
 Status: fixed
+Area: sql
+Severity: refusal
 
 **Found** by an independent tester (a model), in 3 of about 7,000 random schemas. A table has a `CASCADE` and a `RESTRICT` to itself. Row 3 belongs to row 1 by the first, and refers to row 2 by the second. SQLite and release 0.2.0 drop it, but the drop got `SQLITE_CONSTRAINT`. Nothing was changed or lost.
 

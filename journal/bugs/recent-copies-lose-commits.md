@@ -1,6 +1,8 @@
 # Two workers that go back to recent copies of their disks lose commits unnoticed
 
 Status: fixed
+Area: replication
+Severity: loss
 
 Developers (models) reasoned it out while designing [what happens to lost directories](../lost-directories.md).
 

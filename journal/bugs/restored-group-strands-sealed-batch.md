@@ -1,6 +1,8 @@
 # A sealed batch's tenants stay refused after the first group of stores is put back
 
 Status: open
+Area: storage
+Severity: outage
 
 **Found** by an independent tester (a model), in [a trial of moves of slots](../trials/storage.md#moves-of-slots-and-restores-that-are-cut-short).
 

@@ -1,6 +1,8 @@
 # With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other
 
 Status: open
+Area: storage
+Severity: outage
 
 **Found** by `TestNoFaultOfAWorkerShowsThroughTheProxy`, once, on a machine whose disk and cores other tests had saturated. A creation, a fork, deletions and writes met on a name that had just been deleted, and three writes got 504 after 9 s.
 Nothing was lost, and every request ended in time. The trial is unchanged, so it can fail again on such a machine.

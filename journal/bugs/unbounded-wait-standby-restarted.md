@@ -1,6 +1,8 @@
 # A tenant waits without bound when its writer is gone and a standby has restarted
 
 Status: open
+Area: replication
+Severity: outage
 
 An independent tester (a model) found it in 0.2.0, which the paths and figures here describe.
 

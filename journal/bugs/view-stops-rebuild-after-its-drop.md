@@ -1,6 +1,8 @@
 # A view stops a rebuild at its last step, and the table is missing
 
 Status: fixed
+Area: sql
+Severity: outage
 
 **Found** by an independent tester (a model). It sent `PRAGMA legacy_alter_table=ON`, the new table, the copy, the old table's drop and the rename, each on a stream of its own. A view named the old table. The rename failed with `error in view`, so the table was missing, and its rows were in the new one alone.
 

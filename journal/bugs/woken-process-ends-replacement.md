@@ -1,6 +1,8 @@
 # A replaced process that wakes makes its replacement exit
 
 Status: open
+Area: cluster
+Severity: outage
 
 **Found** by an independent tester (a model), in a run with random faults that replaced paused nodes. It happened to three workers and a store.
 

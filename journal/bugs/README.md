@@ -1,0 +1,601 @@
+# Bugs
+
+This index is generated from each file's first lines: `go test -tags long ./openbugs -run Index -update`. Areas and severities are model-labelled.
+
+A **loss** lost or altered data, and **wrong** gave a wrong answer. A **leak** showed or kept data, or granted access, when it shouldn't have.
+An **outage** stopped or stalled service, a **refusal** failed valid input, and the rest are **minor**.
+
+| Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
+|---|---|---|---|---|---|---|---|
+| [sql](#sql) | 17 | 11 | 0 | 4 | 9 | 0 | 1 |
+| [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
+| [migrations](#migrations) | 45 | 7 | 0 | 13 | 3 | 3 | 0 |
+| [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
+| [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 2 | 0 |
+| [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
+| [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 1 |
+| [storage](#storage) | 14 | 0 | 4 | 24 | 3 | 3 | 3 |
+| [cluster](#cluster) | 4 | 3 | 0 | 13 | 0 | 4 | 3 |
+| [access](#access) | 0 | 1 | 17 | 2 | 1 | 5 | 0 |
+| [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
+| [clients](#clients) | 10 | 8 | 1 | 9 | 16 | 5 | 0 |
+| [operations](#operations) | 0 | 21 | 0 | 8 | 2 | 8 | 0 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 6 | 0 |
+
+## sql
+
+| Severity | Bug |
+|---|---|
+| loss | [ALTER COLUMN renumbered rows when a primary key became INTEGER](alter-column-renumbers-rowids.md) |
+| loss | [ALTER COLUMN rounded numbers that were stored as text](alter-column-rounds-decimal-text.md) |
+| loss | [ALTER COLUMN added a foreign key that rows broke](alter-column-skips-foreign-key-check.md) |
+| loss | [An INSERT that failed its foreign key is committed anyway, after `PRAGMA defer_foreign_keys`](failed-insert-keeps-its-row.md) |
+| loss | [A statement that failed inside a transaction kept its earlier rows](failed-statement-keeps-rows.md) |
+| loss | [An ORM's table rebuild deleted the rows of child tables](lone-pragma-lets-drop-cascade.md) |
+| loss | [A malformed DELETE with a LIMIT deleted rows](malformed-delete-with-limit-ran.md) |
+| loss | [A new trigger, view or column read a missing column's quoted name as text](new-trigger-reads-name-as-text.md) |
+| loss | [After a request that was too large, an id of stored SQL ran its earlier text](oversize-request-keeps-old-stored-sql.md) |
+| loss | [A quoted name of a missing column was read as text](quoted-name-becomes-text.md) |
+| loss | [A neighbour that leaves `recursive_triggers` off corrupts the full-text index of a tenant that turns it on](recursive-triggers-corrupt-full-text-index.md) |
+| loss | [A refused request is told that its SQL was stored, and the id then runs the old text](refused-store-sql-runs-old-text.md) |
+| loss | [Dropping a table that refers to itself deleted other tables' rows](self-cascade-fires-triggers.md) |
+| loss | [One tenant's `PRAGMA foreign_keys = OFF` corrupts another tenant's full-text index](shared-statement-corrupts-full-text-index.md) |
+| loss | [SQLite 3.55.0 stored or answered wrongly in over twenty ways](sqlite-stores-and-answers-wrongly.md) |
+| loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
+| loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
+| wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
+| wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
+| wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
+| wrong | [`pow`, `exp` and the logarithms answer otherwise than SQLite's](math-functions-are-inexact.md) |
+| wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
+| wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
+| wrong | [An FTS5 setting that was rolled back orders the searches of later streams](rolled-back-rank-serves-later-streams.md) |
+| wrong, **open** | [SQLite answers a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
+| wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
+| wrong | [After a transaction that wrote only to a temporary table, a stream answered from the old schema](temp-write-keeps-old-schema.md) |
+| wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |
+| outage | [A statement that is slow to compile can't be stopped, and keeps its tenant's write turn](compile-ignores-limits.md) |
+| outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
+| outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |
+| outage | [A view stops a rebuild at its last step, and the table is missing](view-stops-rebuild-after-its-drop.md) |
+| refusal | [A reading cursor gets `RESPONSE_TOO_LARGE` though each row fits, and more often while standbys are slow](cursor-hits-result-limit.md) |
+| refusal | [A tenant at its size limit can't delete rows that have a full-text index](full-tenant-cannot-delete.md) |
+| refusal | [An answer within `result_bytes` but over 256 MiB gets 504 through any worker but the writer](large-answer-cannot-be-forwarded.md) |
+| refusal | [A neighbour's `PRAGMA foreign_keys = OFF` makes another tenant's DELETE fail with `SQLITE_AUTH`](neighbour-makes-delete-fail.md) |
+| refusal | [`?3` by name was refused for the lack of parameters 1 and 2](numbered-parameter-needs-its-gaps.md) |
+| refusal | [A table's RESTRICT to itself blocks a drop that SQLite allows](own-restrict-blocks-drop.md) |
+| refusal | [A cursor that only reads gets RESPONSE_TOO_LARGE if its batch has BEGIN, COMMIT or a PRAGMA](read-only-cursor-hits-result-limit.md) |
+| refusal | [On a stream with a temporary table, `PRAGMA defer_foreign_keys` before BEGIN does nothing](temp-table-cancels-defer-foreign-keys.md) |
+| refusal | [Some valid drops of a table that refers to itself failed](unenforced-drop-fails-commit.md) |
+
+## transactions
+
+| Severity | Bug |
+|---|---|
+| loss | [On a concurrent tenant, an ORM's bulk insert reported other rows' ids](bulk-insert-ids-interleave.md) |
+| loss | [A keyed batch whose BEGIN is conditional leaves no receipt, so its resend commits a write that the first send skipped](conditional-begin-leaves-no-receipt.md) |
+| loss | [After a long cursor with a conditional ROLLBACK, half a transaction committed](cursor-rollback-commits-half.md) |
+| loss | [Half a transaction commits if the client drops its baton and carries on](dropped-baton-commits-half.md) |
+| loss | [After a failed libsql-client-go script, the rest of its transaction commits statement by statement](failed-script-unguards-transaction.md) |
+| loss | [A write that is refused because the answer is full leaves its transaction open, and COMMIT stores the other half](full-answer-keeps-half-a-transaction.md) |
+| loss | [Behind a gateway, a dropped baton still committed half a transaction](gateway-hides-dropped-baton.md) |
+| loss | [A keyed transaction's COMMIT is answered "ok" but never runs, if its BEGIN's request released a savepoint](keyed-commit-answered-without-committing.md) |
+| loss | [A BEGIN that came with a close succeeded, and a later ROLLBACK undid nothing](lone-begin-does-nothing.md) |
+| loss | [After a lone PRAGMA or temporary table, a statement deleted rows that it should have kept](lone-pragma-is-dropped.md) |
+| loss | [After a failed script with nested savepoints, later statements committed one by one](nested-savepoints-commit-half.md) |
+| loss | [A transaction that was called rolled back goes on with its old baton](old-baton-revives-transaction.md) |
+| loss | [A concurrent transaction cascaded at its COMMIT, after a lone foreign_keys=OFF](rerun-cascades-under-lone-pragma.md) |
+| loss | [After ROLLBACK, statements keep the temporary objects of the abandoned transaction, and change main tables wrongly](rolled-back-temp-trigger-still-fires.md) |
+| loss | [A lost transaction destroys temporary tables, and a DELETE can then empty the main table](silence-or-rollback-drops-temp-tables.md) |
+| loss | [A stamped key ran again, a day after it had run without its stamp](stamped-key-outlives-plain-receipt.md) |
+| loss | [A statement that outlasts a pause of storage rolls its transaction back silently, and the rest commits](storage-pause-commits-half-a-transaction.md) |
+| loss | [A TEMP table that was dropped in a lost transaction is forgotten, and statements hit the main table](temp-table-forgotten.md) |
+| loss | [A write that fails on `result_bytes` doesn't roll its transaction back, so the other half commits](too-big-write-keeps-half-a-transaction.md) |
+| wrong | [A lone `BEGIN` may name a txid that a failover takes back](begin-names-uncommitted-txid.md) |
+| wrong | [A cancel during a long `COMMIT` was reported for a transaction that could commit](cancel-reported-during-commit.md) |
+| wrong | [`cancel --all` spares a transaction that is running a query, and it commits](cancelled-transaction-commits.md) |
+| wrong | [A write that had committed got 429, when its answer found no memory at the forwarding worker](committed-write-gets-429.md) |
+| wrong | [Two committed rows get the same AUTOINCREMENT id, when one comes from a concurrent transaction](concurrent-reuses-autoincrement-id.md) |
+| wrong | [After a conflict, a stream's PRAGMAs are as they were in the middle of the transaction](conflict-leaves-pragma-on.md) |
+| wrong | [A conflict, RAISE(ROLLBACK) or OR ROLLBACK destroys a stream's temporary tables](conflict-or-trigger-drops-temp-tables.md) |
+| wrong | [A resent COMMIT whose body was cut was told "rolled back", though it had committed](cut-commit-says-rolled-back.md) |
+| wrong | [A `COMMIT` that had been applied could fail with `SQLITE_IOERR`](failed-commit-is-applied.md) |
+| wrong | [After a failed write, `Paddock-Txid` names a later commit than the transaction's read shows](failed-write-moves-txid.md) |
+| wrong | [With `--concurrent`, a transaction that reads back its own new id gets another's, and commits](hot-select-reads-anothers-rowid.md) |
+| wrong | [A read that opens a transaction doesn't ignore its key, and gets an old answer under a new txid](keyed-read-gets-old-answer.md) |
+| wrong | [A note of foreign_keys=OFF bound statements after the PRAGMA was over](note-binds-the-wrong-statements.md) |
+| wrong | [After a nested transaction's RELEASE, a concurrent transaction gets the same rowid, even with AUTOINCREMENT](release-repeats-autoincrement-id.md) |
+| wrong | [A resent statement that rolled back its transaction doesn't get its first answer](resend-in-transaction-changes-answer.md) |
+| wrong | [A COMMIT that is resent without a key is told "rolled back, run it again", though it committed](resent-commit-says-rolled-back.md) |
+| wrong | [After `SQLITE_BUSY`, the rest of the request reads the old snapshot, even outside the transaction](stale-read-after-busy.md) |
+| wrong | [A stream that loses a transaction also loses its stored SQL, and goes on](stored-sql-lost.md) |
+| wrong | [A subquery in a concurrent write to a temporary table takes another's rowid, with no conflict](temp-write-takes-anothers-rowid.md) |
+| wrong | [In a transaction, `Paddock-Txid` names a commit that the read doesn't reflect](txid-names-unseen-commit.md) |
+| wrong | [A resent request that wrote and then rolled back got `STREAM_EXPIRED`](undone-write-loses-its-answer.md) |
+| wrong | [An overtaken transaction that has updated the other's new row goes by the order of rowids, and commits](updated-row-hides-disorder.md) |
+| wrong | [An overtaken transaction could copy `sqlite_sequence`, and commit](whole-table-copy-hides-disorder.md) |
+| outage, **open** | [Abandoned transactions hold up a tenant's writes](abandoned-transactions-refuse-writes.md) |
+| outage | [A lone insert that gave up waiting for its rowids waited again, without end](insert-waits-past-its-limit.md) |
+| outage | [A request waits without end behind its stream's cursor](request-waits-behind-its-cursor.md) |
+| outage | [A `ROLLBACK` after a missed answer leaves the write turn taken](rollback-with-old-baton-keeps-turn.md) |
+| outage | [Concurrent transactions that have rolled themselves back keep their room, and their tenant can begin no other](rolled-back-streams-refuse-transactions.md) |
+| refusal | [With `--concurrent`, BEGIN IMMEDIATE after a PRAGMA fails on any unrelated commit](begin-immediate-after-pragma-takes-no-turn.md) |
+| refusal | [Blind inserts and increments conflict when their table has an ordinary trigger](blind-inserts-conflict.md) |
+| refusal | [Blind inserts and increments now conflict, when the transaction that inserted first commits second](blind-writes-conflict.md) |
+| refusal | [A blind insert in a writer's first concurrent transaction conflicts with an ordinary one's](first-concurrent-insert-conflicts.md) |
+| refusal | [Blind inserts through a view conflict, when they commit out of order and a trigger adds to a balance](insert-into-view-conflicts.md) |
+| refusal | [A keyed transaction that begins with `SAVEPOINT` gets 400](keyed-savepoint-is-refused.md) |
+| refusal | [A keyed transaction that is lost to a move uses up its key, and can never be run again](lost-keyed-transaction-never-reruns.md) |
+| refusal | [A resend waits 5 s for its own first send's transaction, and then ends it](resend-ends-its-own-transaction.md) |
+| refusal | [The next run of a keyed transaction that was lost to silence fails too](silent-keyed-transaction-fails-twice.md) |
+| refusal | [A write with no key that waited over a minute got KEY_EXPIRED](waiting-write-gets-key-expired.md) |
+
+## migrations
+
+| Severity | Bug |
+|---|---|
+| loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
+| loss | [A tenant that was restored from a backup took a migration twice](backup-restore-repeats-migration.md) |
+| loss | [An ordinary comment switched between a migration's halves](comment-switches-migration-half.md) |
+| loss | [A migration named as newer diesel names them runs after all that are named as older diesel does](dashed-versions-run-out-of-order.md) |
+| loss | [A dbmate migration with a dash after its number ran again after an import](dbmate-dashed-name-runs-twice.md) |
+| loss | [A migration that diesel has applied runs again, if its version is no timestamp](diesel-short-version-runs-again.md) |
+| loss | [A new migration is skipped if Drizzle applied the same text before the cluster's first migration](drizzle-early-row-skips-migration.md) |
+| loss | [A migration that Drizzle had applied ran again after an import](drizzle-migration-runs-twice.md) |
+| loss | [A new migration was skipped if Drizzle had once applied the same text](drizzle-new-migration-skipped.md) |
+| loss | [A file that Drizzle had applied ran again, because of the first migration's number](drizzle-row-ignored-by-number.md) |
+| loss | [An early row of Drizzle's still skips a new migration, if the files are named by timestamps](drizzle-timestamps-skip-migration.md) |
+| loss | [A dump that is sent a statement at a time, each on a stream of its own, never takes the migrations that it lacks](dump-as-sql-misses-migrations.md) |
+| loss | [A dump that was loaded into a migrated tenant never took the migrations that it lacked](dump-into-cluster-with-migrations.md) |
+| loss | [A tenant with no migration yet could skip one by listing it](early-list-row-skips-migration.md) |
+| loss | [Files that Drizzle has applied run again after a formatter has touched them all, unless the first is named `0000_`](edited-drizzle-files-run-again.md) |
+| loss | [A copy silently skipped the first migration, if an operator had overruled the tenant's list](export-keeps-overruled-list.md) |
+| loss | [A held tenant's copy forgot its doubt, and took a migration twice](export-omits-doubt-before-first-migration.md) |
+| loss | [An export at a txid kept a short list, so its import took a migration twice](export-with-short-list-repeats-migration.md) |
+| loss | [A migration that Flyway's baseline covers runs, if its version ends in zeros](flyway-baseline-runs-again.md) |
+| loss | [A migration that Flyway has applied runs again, if its file is in a subfolder named after a version](flyway-subfolder-runs-again.md) |
+| loss | [Content from before the count's history is counted by a list that SQL may have changed](forgotten-count-trusts-list.md) |
+| loss | [One file without a number makes `migrate add` run 10 before 2](glob-runs-ten-before-two.md) |
+| loss | [An import of an export skipped migrations on the word of a tool that its tenant no longer believed](import-believes-overruled-tool.md) |
+| loss | [A migration deleted children that its own tool would have kept](migration-cascades-unasked.md) |
+| loss | [A comment's line end changed quoted text](mixed-line-ends-alter-text.md) |
+| loss | [`migrate add` passes over files that lie two folders down, and succeeds](nested-folder-is-skipped.md) |
+| loss | [A migration that 0.2.0 stored reads a missing column's quoted name as text](old-migration-reads-name-as-text.md) |
+| loss | [`backup restore` from before a bad migration runs that migration again](old-snapshot-is-not-held.md) |
+| loss | [A tenant that listed a future migration never took it](own-row-skips-migration.md) |
+| loss | [`backup restore` from before a paused migration isn't held, and takes it at `resume`](paused-snapshot-is-not-held.md) |
+| loss | [Rebuilding one table let a migration commit rows that break another's deferred key](rebuild-cancels-deferred-violation.md) |
+| loss | [A table rebuild in a migration deleted the rows of child tables](rebuild-deletes-children.md) |
+| loss | [A released import took writes before its migrations, which then converted them](released-import-takes-writes-too-soon.md) |
+| loss | [A restore or a fork of the past let an unknown import take writes](restore-ends-import-hold.md) |
+| loss | [After a restore, a migration that the content had ran again](restore-repeats-migration.md) |
+| loss | [Undoing a rollback at the txid that it reported lost commits](roll-back-names-stale-txid.md) |
+| loss | [Rolling back one migration made a tenant take an earlier one twice](roll-back-repeats-earlier-migration.md) |
+| loss | [The skip of a later migration was forgotten with the list](skip-forgotten-with-list.md) |
+| loss | [A skip let a held import take writes, which a later migration would convert](skip-lets-import-take-writes.md) |
+| loss | [A tenant that was behind took writes, which its migration later converted](stuck-tenant-takes-writes.md) |
+| loss | [Flyway's and golang-migrate's tables were misread](tool-list-misread.md) |
+| loss | [The shell loads an old dump into a migrated tenant, if any other statement follows it](trailing-statement-passes-dump-guard.md) |
+| loss | [After the upgrade from 0.1.0, a tenant's own SQL could still make it repeat a migration](upgraded-tenant-repeats-migration.md) |
+| loss | [An old dump loads into a migrated tenant, if a virtual table comes before its first row](virtual-table-passes-dump-guard.md) |
+| loss | [A down half ran if its mark had words after it](worded-down-mark-runs.md) |
+| wrong | [`migrate add` succeeds while a worker that is listed as down serves the old schema](add-passes-unlisted-worker.md) |
+| wrong | [`migrate add` succeeded while a cut-off worker served the old schema](add-succeeds-while-old-schema-is-served.md) |
+| wrong | [A worker that had just regained storage woke tenants with the old schema](returning-worker-wakes-old-schema.md) |
+| wrong | [A rollback left restored tenants, and those whose writer died at the migration's commit](roll-back-leaves-tenants.md) |
+| wrong | [`migrate roll-back` succeeds, and a tenant then commits the migration](roll-back-misses-running-migration.md) |
+| wrong | [A rollback didn't name cold tenants that had the migration from a template](roll-back-misses-template-tenants.md) |
+| wrong | [`roll-back` could say that it would undo no commits, and then undo many](roll-back-understates-its-cost.md) |
+| outage | [Drizzle's rows from before the first migration hold every tenant, if the files are named by timestamps](drizzle-early-rows-hold-tenants.md) |
+| outage | [Rows from before the cluster's first migration held tenants](earlier-rows-hold-tenants.md) |
+| outage | [A worker's clean stop during a long migration takes its tenant down until the migration has run again](handover-in-migration-stops-reads.md) |
+| outage | [A migration that changed no page ran for ever](idle-migration-loops-for-ever.md) |
+| outage | [A tenant's large `libsql_migrations` takes its worker past `--memory`](large-migration-list-passes-memory.md) |
+| outage | [A migration that outlasted the idle time never ended](long-migration-never-ends.md) |
+| outage | [A migration that outgrows its writer's room starts again for ever, and its tenant stays down](migration-without-room-loops.md) |
+| outage | [600 KB of `<` in migrations overflowed the cluster record](migrations-overflow-cluster-record.md) |
+| outage | [Migrations that each fit their worker refuse each other for ever, and their tenants stay down](migrations-together-never-end.md) |
+| outage | [One tenant's own SQL stopped a rollback for the whole cluster](one-tenant-blocks-roll-back.md) |
+| outage | [A released tenant answered no read until its migration ended](release-blocks-reads.md) |
+| outage | [A migration that outgrows its writer's free disk starts again for ever, and its tenant stays down](tight-disk-loops-migration.md) |
+| outage | [A typing mistake in a migration stopped every tenant's writes](typo-stops-every-tenant.md) |
+| refusal | [Files that were named in their order were refused, with the advice to name them in their order](advice-on-order-leads-nowhere.md) |
+| refusal | [A migration with no BEGIN had its deferred foreign keys checked after each statement](deferred-keys-in-migration.md) |
+| refusal | [`backup restore` holds a template's tenant that had never run SQL](restore-holds-unused-tenant.md) |
+| minor | [A migration stayed stuck after its only stuck tenant was deleted](deleted-tenant-keeps-migration-stuck.md) |
+| minor | [A rollback's dry run succeeded with a token that couldn't roll back](narrow-token-passes-roll-back-dry-run.md) |
+| minor | [`restore-cluster` ends the snapshot's sweep of migrations before its tenants are there](restore-cluster-drops-sweep.md) |
+
+## imports
+
+| Severity | Bug |
+|---|---|
+| loss | [In the shell, a comment that ended in CR hid the rest of a CREATE](cr-comment-hides-part-of-create.md) |
+| loss | [A D1 dump that was cut short stayed half loaded](cut-d1-dump-half-loads.md) |
+| loss | [A dump lost a table that only looked like part of a virtual table](dump-loses-table-named-like-a-shadow.md) |
+| loss | [Exports and backups drop the rows of a tenant's own `libsql_migrations`, in a cluster that has no migrations](export-empties-own-list.md) |
+| loss | [A gzipped file in WAL mode went through a pipe, and lost its last commits](gzip-hides-wal-mode.md) |
+| loss | [An import from standard input lost the commits in a live -wal file](import-from-stdin-ignores-wal.md) |
+| loss | [A file in WAL mode was imported without the commits in its -wal file](wal-file-imports-as-empty.md) |
+| wrong | [Following the advice to copy a file changed how its floats are spelled](advised-copy-changes-float-digits.md) |
+| wrong | [An imported index on an expression missed rows, or its file was called damaged](large-import-has-stale-index.md) |
+| wrong | [An import of over 256 MiB with an index on an unknown function was accepted](large-import-with-unknown-function.md) |
+| wrong | [A number that libSQL had stored as text wasn't found after an import](number-in-text-column-is-lost.md) |
+| outage | [A dump of one long line took 2.4 GB of a worker's memory](one-line-dump-fills-memory.md) |
+| refusal | [The shell refused a dump with a large blob in a first column](blob-ends-dump.md) |
+| refusal | [A dump of DB Browser's failed on a foreign key](dump-with-drops-is-refused.md) |
+| refusal | [A file that needed a missing function or module imported silently](import-needs-missing-function.md) |
+| refusal | [A file that libSQL's ALTER COLUMN had changed was refused as damaged](libsql-altered-file-is-refused.md) |
+| refusal | [A file that needed its own tokenizer was called unusable, or imported silently](missing-tokenizer-is-not-named.md) |
+| refusal | [A template was refused with advice to use an option that it lacked](template-lacks-import-options.md) |
+| minor | [Watching temporary files made a large import five times slower](watched-reads-slow-imports.md) |
+
+## tenants
+
+| Severity | Bug |
+|---|---|
+| loss | [A worker that returns from a partition erases deleted tenants by a retention that was raised meanwhile](janitor-goes-by-old-retention.md) |
+| loss | [A template rebuilt an FTS5 index from any table named NAME_content](template-reindexes-search.md) |
+| wrong | [A time up to a minute ahead meant now](future-time-means-now.md) |
+| wrong | [A large commit was dated before its upload, so a fork or restore to an earlier time contained it](large-commit-is-backdated.md) |
+| wrong | [Two `tenant limits` commands undo each other](limits-undo-each-other.md) |
+| wrong | [A listing's usage fell](listing-usage-falls.md) |
+| wrong | [An export with a malformed point gave the present](malformed-point-exports-now.md) |
+| wrong | [One worker's wrong clock misdates commits, so a restore to a time gives wrong data](one-wrong-clock-misdates-history.md) |
+| wrong | [--at-txid 0100 restored txid 64](padded-txid-is-octal.md) |
+| wrong | [A restore that had applied could be answered `OUT_OF_RANGE`](resent-restore-is-refused.md) |
+| wrong | [After a restore, a tenant whose schema cookie had wrapped kept its later schema](restore-wraps-schema-cookie.md) |
+| wrong | [The first attempt of a resent admin call landed late, and undid a newer call](stale-admin-resend.md) |
+| wrong | [`--at-time 90m` counts back from the caller's clock](time-ago-goes-by-callers-clock.md) |
+| wrong | [A listing's usage fell when a writer took its own next lease](usage-falls-at-a-writers-next-lease.md) |
+| leak | [A tenant that goes to sleep while the retention is briefly raised keeps its history for the longer time](brief-raise-keeps-history.md) |
+| leak | [A cold tenant keeps its history after the retention is lowered](cold-tenant-ignores-lower-retention.md) |
+| leak | [A deleted tenant outlived a retention that was lowered](deleted-outlives-retention.md) |
+| leak | [A purge left the late upload of an import that had failed and been repeated](purge-leaves-failed-imports-upload.md) |
+| leak | [A purge leaves the files that an interrupted `restore-cluster` stored under the name](purge-leaves-interrupted-restore.md) |
+| leak | [A purge left the files of an interrupted undelete](purge-leaves-interrupted-undelete.md) |
+| leak | [A tenant that is kept open by reads alone never expires its history](read-only-open-tenant-never-expires.md) |
+| leak | [Creating a purged tenant's name again left its late upload in the bucket](recreated-name-keeps-late-upload.md) |
+| leak | [A restored tenant keeps its history for a retention that has been lowered](restored-history-outlasts-retention.md) |
+| leak | [A template kept the words of deleted rows in FTS4 and external-content indexes](template-keeps-deleted-words.md) |
+| leak | [An upload that landed over half a minute after a purge stayed in the bucket](upload-lands-after-purge.md) |
+| refusal | [A tenant that can't be opened can be neither deleted nor purged](damaged-tenant-cannot-be-purged.md) |
+| refusal | [A deleted tenant is refused to an undelete up to a second before its retention ends](deleted-tenant-expires-early.md) |
+| refusal | [Expiry cuts short an export, a fork or a restore of the past](expiry-cuts-reads-of-the-past.md) |
+| refusal | [A restore that differs in more pages than its writer has room for never succeeds](large-restore-never-succeeds.md) |
+| refusal | [With slow storage, several undeletes of one name undo each other, and all fail](rival-undeletes-undo-each-other.md) |
+| refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
+| minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
+| minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |
+
+## backups
+
+| Severity | Bug |
+|---|---|
+| loss | [After an old copy of storage was accepted, backups keep the lost history's files, and are called sound](accepted-copy-poisons-backups.md) |
+| loss | [When storage lost a file, the backup dropped its own copy and said that all was sound](backup-drops-file-that-storage-lost.md) |
+| loss | [A backup that succeeded lacked commits from before it began](backup-joins-earlier-checkpoint.md) |
+| loss | [A backup left out a live tenant whose delete had reached one store](backup-omits-tenant-whose-delete-failed.md) |
+| loss | [One blank reply from S3 gave a hollow backup that passed its check](empty-listing-hollows-backup.md) |
+| loss | [After a failed import of a reserved name, the janitor erases the tenant that `restore-cluster` brings back](failed-import-erases-restored-tenant.md) |
+| loss | [A head that reached only one store counts as restored](lone-head-counts-as-restored.md) |
+| loss | [Pruning deleted files that Paddock never wrote](prune-deletes-foreign-files.md) |
+| loss | [Pruning a place that was also the cluster's storage deleted the live tenants' files](prune-deletes-live-storage.md) |
+| loss | [After a prune of a directory, a power cut can bring back a snapshot without its files](prune-syncs-no-deletion.md) |
+| loss | [After a failed import of a name, `restore-cluster` can succeed without that tenant's files](rerun-restores-tenant-without-files.md) |
+| loss | [After one blank listing, restore-cluster replaced a live cluster's keys](restore-cluster-overwrites-live-keys.md) |
+| loss | [A restore without a template counts its tenants as restored, and backups of them succeed](restore-without-template-breaks-tenants.md) |
+| loss | [A run that overlapped another left later snapshots naming files that were gone](second-run-poisons-backups.md) |
+| wrong | [A tenant that a run had missed was restored from an older state, without a word](missed-tenant-restored-stale.md) |
+| wrong | [`restore-cluster` restores a name that was misspelt in `--without`, and misreports what earlier runs did](restore-cluster-misreports.md) |
+| wrong | [restore-cluster reported success and restored nothing, where the tenants had been deleted](restore-cluster-restores-nothing.md) |
+| wrong | [After an interrupted backup, the next snapshot had tenants twice](resumed-backup-doubles-tenants.md) |
+| leak | [A tenant that a backup missed was given its purged namesake's books](missed-tenant-keeps-purged-namesake.md) |
+| outage | [One tenant with a damaged file stopped the backup of every tenant](one-damaged-tenant-stops-all-backups.md) |
+| outage | [An idle tenant whose lease nobody holds fails every backup](orphan-lease-fails-every-backup.md) |
+| outage | [A `restore-cluster` that can't restore one name never finishes, and the status never clears](restore-cluster-never-finishes.md) |
+| outage | [`restore-cluster` restores nothing while one worker is down](restore-needs-every-worker.md) |
+| outage | [Once a half restored name has been purged, it ends every run of `restore-cluster`](swept-name-stops-restore-cluster.md) |
+| refusal | [backup restore refused a tenant of over 10 GB](backup-restore-refuses-over-10-gb.md) |
+| refusal | [backup restore refused tenants that Paddock itself had made](backup-restore-refuses-sound-tenants.md) |
+| refusal | [One tenant with over about 36,000 files made restore-cluster fail](hot-tenant-breaks-restore-cluster.md) |
+| refusal | [A bucket with Object Lock took no backup](locked-bucket-takes-no-backup.md) |
+| refusal | [One paused worker fails `restore-cluster`, which then advises a purge](paused-worker-fails-restore-cluster.md) |
+| refusal | [With a bucket that takes 300 ms to answer, every backup of 1,000 tenants fails](slow-bucket-stops-backups.md) |
+| refusal | [On a slow link, a backup in S3 could never be restored](slow-link-never-restores.md) |
+| minor | [A `backup restore` that is cut off after its upload leaves the tenant without its limits](cut-restore-loses-limits.md) |
+| minor | [One run with a clock that was ahead stopped pruning until that date](future-snapshot-ends-pruning.md) |
+| minor | [A resent note of a backup could put back an older time and schedule](late-note-ages-backup.md) |
+| minor | [If the day's first run missed a tenant, nothing was pruned that day](missed-tenant-stops-pruning.md) |
+
+## replication
+
+| Severity | Bug |
+|---|---|
+| loss | [Accepting a loss while the old workers still run gives two writers](accepted-loss-leaves-two-writers.md) |
+| loss | [`accept-loss` spared an old worker whose replacement hadn't enrolled](accepted-loss-spares-old-worker.md) |
+| loss | [Damage earlier in a segment loses sound records that a takeover had counted](damage-before-a-record-loses-it.md) |
+| loss | [A record whose fsync had failed counted as on disk after the restart](failed-fsync-is-trusted-after-restart.md) |
+| loss | [A start that found its log damaged gave up the evidence before it had noted the damage](failed-start-forgets-log-damage.md) |
+| loss | [A failed fsync in the log's upkeep is put off](log-upkeep-hides-its-failure.md) |
+| loss | [A log's first segment could go missing unnoticed, and its tenants' commits with it](lost-first-segment-passes-unnoticed.md) |
+| loss | [Two workers that go back to recent copies of their disks lose commits unnoticed](recent-copies-lose-commits.md) |
+| loss | [`node remove` gave up a tenant's last copy without consent](remove-misses-emptied-member.md) |
+| loss | [A worker that stopped on SIGTERM could commit a receipt without its rows](sigterm-commits-receipt-without-data.md) |
+| loss | [A takeover counted damaged logs as copies, and the one sound copy was dropped](takeover-trusts-unread-log.md) |
+| outage | [A writer's standbys don't take over once their logs are full](full-standby-logs-block-failover.md) |
+| outage | [A request that meets its own worker's disk just after it has hung may get no answer](hung-disk-holds-large-requests.md) |
+| outage | [A worker whose disk hangs stays ready, and leaves requests unanswered](hung-disk-stays-ready.md) |
+| outage | [A write to the spill file or the disk cache that alone hangs is never noticed](hung-page-write-goes-unnoticed.md) |
+| outage | [A worker whose disk finishes no read keeps its tenants, and the status is well](hung-reads-keep-tenants-down.md) |
+| outage | [A read of a temporary file that hangs is never noticed](hung-temp-read-goes-unnoticed.md) |
+| outage | [A writer whose uploads are far too slow never steps aside while its tenant's writes are large](large-writes-hide-slow-uplink.md) |
+| outage | [Idle tenants' marks rewrite each other until the log is full](marks-fill-the-log.md) |
+| outage | [A writer whose link drops only large packets is never replaced](mtu-black-hole-no-failover.md) |
+| outage | [While one group of stores is down, tenants of a healthy group get 429 from a log that is under half live](other-groups-outage-refuses-writes.md) |
+| outage | [A worker with no room to replay a tenant's log keeps the tenant, and never serves it](replay-without-room-keeps-lease.md) |
+| outage | [A tenant still waits after its workers get their own disks back](returned-disks-count-as-copies.md) |
+| outage | [With every disk slow, a change of standbys stops a tenant's commits](slow-disks-stop-commits.md) |
+| outage | [A change of standbys stops a tenant's commits until a slow disk has read its whole log](slow-log-read-stops-commits.md) |
+| outage | [With the coordinators down, standbys that know nothing of each other never take over](standbys-that-never-met.md) |
+| outage | [On a tight disk the cache evicts what it has just fetched ahead, and a failover takes 20 to 40 s, while the status is well](tight-cache-evicts-its-prefetch.md) |
+| outage | [A standby with under 704 MiB free caches nothing, and a failover to it takes 40 s, while the status is well](tight-disk-stalls-failover.md) |
+| outage, **open** | [A tenant waits without bound when its writer is gone and a standby has restarted](unbounded-wait-standby-restarted.md) |
+| refusal | [After a writer's short pause, a SELECT that is reading pages gets 504](pause-cuts-off-page-reads.md) |
+| refusal | [The death of a standby failed a large commit](standby-crash-fails-large-commit.md) |
+| minor | [Each move restarts the checkpoint timer, so a commit may never reach storage](moves-postpone-checkpoint.md) |
+
+## storage
+
+| Severity | Bug |
+|---|---|
+| loss | [An old copy of storage that is swapped in quickly is served for some seconds](brief-swap-of-storage-is-served.md) |
+| loss | [A flipped bit in a worker's temporary files was served, committed and stored](damaged-journal-is-committed.md) |
+| loss | [One blank reply from S3 erased a deleted tenant that should have been kept](empty-listing-erases-deleted-tenant.md) |
+| loss | [A mover's late publish of the map undoes the first group's return to a copy, and new commits are lost](late-map-brings-back-lost-history.md) |
+| loss | [An old copy of the bucket is taken for the original](old-copy-of-storage-accepted.md) |
+| loss | [After an outage, running workers take writes on an old copy of storage for seconds](old-copy-served-after-outage.md) |
+| loss | [After a move of slots, an old copy of a later group of stores is served, and the status is well](old-group-passes-after-move.md) |
+| loss | [Running workers serve an old copy of a later group of stores, and their writes end the alarm](old-later-group-is-served.md) |
+| loss | [A group that is added again, after storage has gone back, replaces new commits with those that were given up](readded-group-brings-back-lost-history.md) |
+| loss | [A later group that is put back to before a seal serves those slots for a moment](restored-group-serves-sealed-slots.md) |
+| loss | [When S3 hung up, a page read as zeros, and the zeros were committed](storage-eof-reads-as-zeros.md) |
+| loss | [A full store that gets room during a publish takes a map that it should refuse](store-with-new-room-takes-unclaimed-map.md) |
+| loss | [Two stores on empty directories serve on without confirmed writes](two-empty-stores-lose-writes.md) |
+| loss | [At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes](upgrade-with-two-empty-stores.md) |
+| leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
+| leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
+| leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |
+| leak | [A purged tenant stays on the new group's stores for as long as its batch is stuck](purge-misses-waiting-batch.md) |
+| outage | [After the loss of two stores is accepted, tenants whose files are missing never open, and the status says that all is well](accepted-store-loss-strands-tenants.md) |
+| outage | [A new store that is cut from the old group keeps slots sealed for as long as the cut lasts](cut-mover-keeps-slots-sealed.md) |
+| outage, **open** | [With stores 200 ms away or more, small imports fail, and from 300 ms so do cold tenants' requests](distant-stores-fail-imports.md) |
+| outage | [While the first group of stores is down, no other group's tenants open or fail over](first-group-outage-stops-all-groups.md) |
+| outage | [Adding a group, the remedy for full stores, trips over files that only one store took](full-group-cannot-move.md) |
+| outage | [One full store of the first group stalls a move of slots, and keeps slots sealed](full-store-stalls-move.md) |
+| outage | [After a restart, full stores can neither delete nor give slots to a new group](full-stores-never-catch-up.md) |
+| outage | [An upgraded spare store that is killed as its group is added takes its peers for lost](killed-spare-store-accuses-peers.md) |
+| outage | [Lone PRAGMAs kept a tenant's checkpoint from finishing](lone-pragmas-starve-checkpoints.md) |
+| outage | [A worker that has heard of no other fails requests while it lacks storage](lone-worker-fails-requests.md) |
+| outage | [Some workers that lack storage don't step aside](marooning-has-gaps.md) |
+| outage | [A new group's own fetches overload an idle old group, and each refusal starts the batch again](move-overloads-itself.md) |
+| outage | [A worker's own uploads maroon it, on a link that carried them before](own-upload-maroons-worker.md) |
+| outage, **open** | [A sealed batch's tenants stay refused after the first group of stores is put back](restored-group-strands-sealed-batch.md) |
+| outage | [On slow storage, rival changes of one head undo each other for as long as they last](rival-updates-undo-each-other.md) |
+| outage | [On S3, enough deleted tenants made every listing and backup fail](s3-deletions-end-backups.md) |
+| outage | [If the moving store dies, its successor copies the whole batch again while it is sealed](sealed-batch-copied-again.md) |
+| outage | [A worker whose clock S3 refused didn't start](skewed-clock-stops-s3.md) |
+| outage | [While storage is slow, a restarted worker serves nothing, and the status says "All is well"](slow-bucket-stops-starts.md) |
+| outage, **open** | [With slow fsyncs on the stores, rivals for a deleted tenant's name undo each other](slow-fsyncs-prolong-rivalry.md) |
+| outage | [The loss of two stores can't be accepted if no worker has its directory](store-loss-cannot-be-accepted.md) |
+| outage | [After one burst, a group of stores stays swamped by a load that it carried before](swamped-group-stays-down.md) |
+| outage | [A new group with one store that was started on 0.2.0 takes its other two for lost](upgraded-spare-store-accuses-peers.md) |
+| outage | [With storage in a versioned bucket of SeaweedFS, no backup ends, and listings repeat tenants](versioned-bucket-never-backs-up.md) |
+| refusal | [On lagging links, SQL that reads pages from storage is cut off](lag-cuts-off-page-reads.md) |
+| refusal | [Stores that are far away, but idle, are taken for overloaded](slow-stores-refuse-opens.md) |
+| refusal | [Throttling with status 400 failed a request to S3](throttled-request-is-not-retried.md) |
+| minor | [A store's daily check could read the kernel's cache, and not its disk](daily-check-reads-the-cache.md) |
+| minor | [The files of a large transaction that failed stay until the tenant is written again](failed-upload-stays.md) |
+| minor | [A mover that was paused leaves a file on one store](paused-mover-counts-on-dropped-copies.md) |
+
+## cluster
+
+| Severity | Bug |
+|---|---|
+| loss | [A copy of a coordinator let a loss be accepted while the old workers served](copied-coordinators-speak-for-originals.md) |
+| loss | [Another cluster's address in a flag joins two clusters, if they share a secret](foreign-flag-joins-two-clusters.md) |
+| loss | [A new worker founds a second cluster on stores that lack their mounts](new-worker-founds-second-cluster.md) |
+| loss | [A new worker founded a second cluster beside running workers](new-worker-skips-check-of-storage.md) |
+| wrong | [A new worker's check of its flags passes unfinished if the stores are far away](distant-stores-outlast-flag-check.md) |
+| wrong | [A drained worker takes tenants over and keeps them, and `node drain` calls it empty](drained-worker-keeps-tenants.md) |
+| wrong | [A replaced node's old process can be accepted again](replaced-node-is-accepted-again.md) |
+| outage | [A worker dropped its warrant before it had a new one](failed-write-drops-the-warrant.md) |
+| outage | [One node on another cluster's directory stops both clusters, if they share a secret](foreign-directory-joins-two-clusters.md) |
+| outage | [One store on another cluster's directory adds that cluster's workers to this one](foreign-store-adds-workers.md) |
+| outage, **open** | [Forwarding through any worker collapses at 1,000 workers](forwarding-collapses-at-size.md) |
+| outage | [A few seconds of connection resets stalled tenants for 30 s after the fault](half-open-handshake-stalls-tenants.md) |
+| outage, **open** | [Machines that lag without falling silent stall their tenants](lagging-machines-stall-tenants.md) |
+| outage | [A restarted coordinator waited 30 s for an etcd cluster that was gone](learner-waits-for-a-dissolved-cluster.md) |
+| outage | [A worker that is upgraded alone serves, if the coordinators are silent for 3 s as it starts](lone-upgrade-serves-without-coordinators.md) |
+| outage | [With storage and the coordinators down, an open tenant that has had no SQL since its move gets 503](moved-tenant-needs-a-plan.md) |
+| outage | [After a clean stop, workers that start without coordinators take each other for drained](restarted-workers-stay-drained.md) |
+| outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
+| outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
+| outage, **open** | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |
+| minor | [The balancer gives a worker a tenant a round for many minutes, while an emptier one waits](balancer-trickles-to-a-full-worker.md) |
+| minor | [After a slow start, a worker gives up the first tenants that it opens](first-opening-has-no-time.md) |
+| minor | [Workers that are down while the coordinators move are forgotten](moved-coordinators-forget-workers.md) |
+| minor | [A slow worker keeps a tenant that an operator moved to it](slow-worker-keeps-moved-tenant.md) |
+
+## access
+
+| Severity | Bug |
+|---|---|
+| wrong | [A query parameter that a call doesn't take was ignored](unknown-parameter-is-ignored.md) |
+| leak | [An administrative call ran on after its token had ended](admin-call-outlives-its-token.md) |
+| leak | [A secret's first admin token works again on empty storage, though it was rotated out](empty-storage-revives-admin-token.md) |
+| leak | [An empty token file ran as the admin, and some commands took an empty flag for none](empty-value-widens-command.md) |
+| leak | [A worker whose disk hangs goes on taking a token whose revocation it missed](hung-disk-keeps-revoked-token.md) |
+| leak | [A token that may only create tenants sets their limits](import-sets-limits-without-scope.md) |
+| leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
+| leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
+| leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
+| leak | [`restore-cluster` brings back tokens that were revoked since the snapshot](restore-cluster-revives-tokens.md) |
+| leak | [Running `restore-cluster` again revives a retired key, and ends tokens that nobody ended](restore-rerun-revives-retired-key.md) |
+| leak | [After `restore-cluster`, revoking doesn't end some tokens that were issued after the snapshot](revoke-after-restore-cluster.md) |
+| leak | [A revocation passes over a serving worker that is listed as down](revoke-skips-unlisted-worker.md) |
+| leak | [A revocation through a cut-off worker succeeds, and healthy workers go on taking the token](revoke-through-cut-off-worker.md) |
+| leak | [A worker without storage and coordinators takes a revoked token for as long as that lasts](revoked-token-on-cut-off-worker.md) |
+| leak | [A waiting write still applies after its named token, admin token or key has been ended](revoked-token-writes-while-waiting.md) |
+| leak | [A tenant could confirm a guess at another's SQL literals by timing](timing-confirms-anothers-literals.md) |
+| leak | [One worker's wrong clock let expired tokens write, and gave new ones the wrong life](token-expiry-trusts-one-clock.md) |
+| outage | [A worker that restarts while the stores are full refuses every token](full-stores-lock-out-restarted-workers.md) |
+| outage | [A cluster started on its id without `pdk-`, and had other keys](id-passes-without-its-prefix.md) |
+| refusal | [A revocation fails while a later group of stores is down](revocation-needs-every-group.md) |
+| minor | [Requests that finished during a clean stop were missing from the audit log](audit-lost-on-sigterm.md) |
+| minor | [The audit log left out a statement that was the end of an earlier one](audit-omits-statement.md) |
+| minor | [The audit log didn't say which tenant a refused SQL request was for](audit-refusals-lack-tenant.md) |
+| minor | [The audit log's last day went by one machine's clock](audit-window-by-machine-clock.md) |
+| minor | [A worker's crash lost audit events](crash-loses-audit-events.md) |
+
+## overload
+
+| Severity | Bug |
+|---|---|
+| outage | [Cursors that come to a large row take their writer far past `--memory`](cursors-pass-memory.md) |
+| outage | [A tenant's cursors wait for each other for two minutes, and its reads are refused](cursors-wait-for-each-other.md) |
+| outage | [A short SELECT of text with control characters takes a worker past `--memory`, and can fail over its neighbours](escaped-text-passes-memory.md) |
+| outage | [A worker that forwards cursors to slow clients passes `--memory`](forwarded-cursors-pass-memory.md) |
+| outage, **open** | [On saturated links, a failover keeps small requests for 12 to 40 s](full-links-delay-refusals.md) |
+| outage | [Large answers that are kept for a resend can fill the memory for transactions](held-answers-refuse-transactions.md) |
+| outage | [One batch within `request_bytes` takes a worker far past `--memory`](large-batch-passes-memory.md) |
+| outage | [Some memory is outside any budget](memory-outside-the-budget.md) |
+| outage | [A transaction that outgrows the spill file crawls, passes `--memory`, and gets its neighbours refused](open-transaction-refuses-neighbours.md) |
+| outage, **open** | [Overload harms light tenants](overload-harms-light-tenants.md) |
+| outage | [Through the proxy, requests to an overloaded cluster wait for over 10 s](overloaded-proxy-passes-bound.md) |
+| outage | [On a busy worker, a tenant's own short queries keep its long statement from ever running](own-queries-starve-long-statement.md) |
+| outage | [While storage is down, receipts fill the writer's heap past `--memory`, and then its successor's](receipts-pass-memory.md) |
+| outage | [On saturated links, requests wait for over 10 s](saturated-links-pass-bound.md) |
+| outage | [A few slow cursors of large rows hold up other tenants' large requests](slow-cursors-stall-neighbours.md) |
+| outage | [On a slow disk, a resend waits while other answers are erased](slow-disk-delays-resends.md) |
+| outage | [An export that is read slowly stops its tenant's commits, and its neighbours'](slow-export-stops-commits.md) |
+| outage | [One tenant's sort fills its worker's disk, and the worker exits](sort-fills-disk-worker-exits.md) |
+| outage | [Sixteen cursors that nobody reads refuse all of a tenant's reads](unread-cursors-hold-all-reads.md) |
+| refusal | [Requests fail or run late at the edges of their 9 s](edges-of-the-time-bound.md) |
+| refusal | [A writer with a full disk keeps its tenants, and fails their larger statements](full-disk-keeps-its-tenants.md) |
+| refusal | [One long read, or a cursor that is read slowly, gets its tenant's writes refused](long-read-refuses-writes.md) |
+| refusal | [A neighbour's arguments count against a tenant's `memory_bytes`, so its tiny statements fail](neighbour-uses-up-memory-limit.md) |
+| refusal | [A forwarded answer that was still arriving over a slow link got 504 at 9 s](slow-answer-gets-504.md) |
+| refusal | [A cursor or an export that is read slowly, but steadily, is cut off](slow-cursor-cut.md) |
+| refusal | [A writer whose links gain 400 ms sheds a steady load with 429](slow-link-gives-429.md) |
+| minor | [Tenants' shares of a busy CPU are only roughly equal](cpu-shares-are-unequal.md) |
+| minor | [At one load, a process goes back and forth between one thread and two](threads-flap-at-one-load.md) |
+
+## clients
+
+| Severity | Bug |
+|---|---|
+| loss | [In the Go client, `$2` before `$1` swapped their arguments](dollar-numbers-swap-arguments.md) |
+| loss | [Behind a gateway that echoes headers, a write would apply twice](echoed-stamp-repeats-a-write.md) |
+| loss | [With another fetch, retryingFetch applied each write and reported 504](js-other-fetch-gets-no-answer.md) |
+| loss | [A pasted CREATE TRIGGER with a long line runs the rest of its body on the tenant](long-pasted-line-runs-trigger-body.md) |
+| loss | [A URL with no last slash wrote to the token's tenant](missing-slash-writes-elsewhere.md) |
+| loss | [The Go client reported success for a script that it had rolled back](open-script-reports-success.md) |
+| loss | [Text that is pasted while the shell's prompt runs a statement is cut or altered, and runs](paste-during-statement-is-cut.md) |
+| loss | [A `database/sql` connection returned to its pool inside a transaction, and acknowledged INSERTs vanished](pool-keeps-open-transaction.md) |
+| loss | [Text that was pasted at the shell's prompt was stored altered](shell-paste-alters-text.md) |
+| loss | [After a `COMMIT` statement, a Go transaction's later statements committed one by one](tx-goes-on-after-its-commit.md) |
+| wrong | [The shell's CSV printed NULL and the empty text alike](csv-null-and-empty-alike.md) |
+| wrong | [The Go client and the proxy took a gateway's error for "not applied"](gateway-error-taken-as-refusal.md) |
+| wrong | [The Go client's times sorted and compared wrongly, and some didn't come back](go-times.md) |
+| wrong | [`retryingFetch` took a gateway's `UNAVAILABLE` for "not applied"](js-believes-gateway.md) |
+| wrong | [The proxy resent an admin call that had an `Idempotency-Key` and no body](proxy-resends-admin-call.md) |
+| wrong | [The Go client didn't mark a RELEASE that may have committed as `ErrOutcomeUnknown`](release-unknown-unmarked.md) |
+| wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
+| wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
+| leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
+| outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
+| outage | [With a cursor open, the Go client's transactions starve each other again](cursor-starves-transactions.md) |
+| outage | [With `MaxConns` 2, a call that is made while a cursor is open waits for ever](cursor-takes-last-connection.md) |
+| outage | [retryingFetch never resent a large request that a gateway had swallowed](js-swallowed-request-is-never-resent.md) |
+| outage | [On Node 20, `sendTimeoutMs` never fired once garbage had been collected](js-timeout-never-fires.md) |
+| outage | [One worker's bad certificate failed requests that the others would have served](one-bad-certificate-fails-requests.md) |
+| outage | [A pooled connection kept a baton that no worker would take, and failed for good](pool-stuck-on-old-baton.md) |
+| outage | [Many `Transact` calls on one tenant starved the client's own open transaction](transact-starves-itself.md) |
+| outage | [A proxy that wakes from a pause opens transactions for clients that have left](woken-proxy-opens-transactions.md) |
+| refusal | [A client whose clock was decades ahead gets 400 for good once that is set right](clock-set-right-sends-negative-stamps.md) |
+| refusal | [The manual's `retrying` misses conflicts with `@tursodatabase/serverless`](conflict-message-lacks-its-code.md) |
+| refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
+| refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
+| refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
+| refusal | [A gateway's echo of the stamp leaves a JavaScript client with a wrong clock refused for good](joined-stamps-break-js-clock.md) |
+| refusal | [`retryingFetch` gave up a send that was still moving after 45 s, and repeated it](js-send-timeout.md) |
+| refusal | [A Go client that has stood still for 15 s takes its healthy worker for silent](paused-client-cuts-its-cursor.md) |
+| refusal | [The proxy sent `Access-Control-Allow-Origin` twice on Hrana's version checks](proxy-doubles-cors-header.md) |
+| refusal | [A proxy that knew a deleted tenant loses the transactions of its namesake](proxy-old-lease-loses-transactions.md) |
+| refusal | [After a refused upload, the next request on that connection fails, even another client's](refused-upload-breaks-next-request.md) |
+| refusal | [The shell's `.schema` failed on a schema that isn't UTF-8](shell-cant-show-latin-schema.md) |
+| refusal | [`paddock shell` takes a script's own ROLLBACK for a lost transaction, and fails the script](shell-rollback.md) |
+| refusal | [A script failed on limits that none of its statements reached](shell-shares-limits.md) |
+| refusal | [A slow query on a healthy worker was given up and resent, again and again](slow-query-resent.md) |
+| refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
+| minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |
+| minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
+| minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
+| minor | [`Transact` repeated a transaction whose statement was too large](transact-repeats-large-statement.md) |
+| minor | [Open transactions passed the Go client's `MaxConns`](transactions-pass-max-conns.md) |
+
+## operations
+
+| Severity | Bug |
+|---|---|
+| wrong | [The status says that all is well while a worker's certificate for clients has expired](expired-certificate-looks-well.md) |
+| wrong | [`node list` shows a full store as up, and the status counts workers in place of domains](full-store-is-listed-as-up.md) |
+| wrong | [The status says not redundant just after an ordinary move](moved-tenant-is-called-not-redundant.md) |
+| wrong | [During an outage, the dashboard shows old or invented figures as current](old-figures-shown-as-current.md) |
+| wrong | [After a power cut, the status says redundant while a tenant can't be served](redundant-after-power-loss.md) |
+| wrong | [The status says redundant while a tenant can't be served, once all but one of its dead workers are removed](redundant-after-removing-a-member.md) |
+| wrong | [The status says `redundant` while all of a tenant's workers are dead](redundant-while-all-workers-dead.md) |
+| wrong | [The status said `redundant` while tenants had lost their template's files](redundant-with-a-lost-template.md) |
+| wrong | [The status said "All is well" while a store had lost its files](redundant-with-damaged-packs.md) |
+| wrong | [The status says redundant while a store's disk hangs](redundant-with-hung-store-disk.md) |
+| wrong | [The status says redundant while a tenant's standbys can't reach each other](redundant-with-standbys-apart.md) |
+| wrong | [The drain of a worker that was down got 409, and applied](refused-drain-applies.md) |
+| wrong | [The status calls a store misplaced after its group has its directories again](rejoined-store-stays-misplaced.md) |
+| wrong | [`accept-loss --stores` says that no group was waiting, while one waits](slow-stores-seem-not-to-wait.md) |
+| wrong | [`status --redundant` and `status --wait 0s` succeed whatever the status is](status-gate-always-passes.md) |
+| wrong | [The status says "All is well" with a coordinator that has never come up](status-misses-absent-coordinator.md) |
+| wrong | [The status said "All is well" for a second after a migration had failed](status-misses-fresh-migration-failure.md) |
+| wrong | [The status says nothing of a worker whose first check of storage hasn't passed](status-misses-unchecked-worker.md) |
+| wrong | [The status said that all was well while a migration was stuck](status-well-while-stuck.md) |
+| wrong | [The status says not redundant while a writer passes a claim that came to nothing](stray-claim-is-called-a-repair.md) |
+| wrong | [`migrate status` claims a sweep while a restore is unfinished](waiting-sweep-shows-as-running.md) |
+| outage | [A node whose standard error is blocked stands still when a peer dies](blocked-stderr-stops-failover.md) |
+| outage | [After a new package was installed, a crash upgraded one node](crash-upgrades-one-node.md) |
+| outage | [A node that had failed didn't exit while nobody read its log](failed-node-waits-for-its-log.md) |
+| outage | [After a slip, `paddock init` made a new cluster or secret, or advised deleting the id](init-misleads-after-a-slip.md) |
+| outage | [A worker's own cache takes its log's room, and then keeps it from starting](own-cache-fills-disk-for-good.md) |
+| outage | [A plan may move two stores of a group, if it is to hosts that they once had](plan-forgets-where-stores-are.md) |
+| outage | [A plan took workers' flags that overrode it, or with which no worker starts](plan-takes-any-workers-flags.md) |
+| outage | [An upgrade from 0.2.0 by the manual fails requests, while the status says that all is well](rolling-upgrade-stops-tenants.md) |
+| refusal | [`paddock dev` never started once its workers' and stores' directories were emptied](dev-takes-id-from-coordinator.md) |
+| refusal | [Without its `temp/` folder, a worker failed larger statements until it was restarted](lost-temp-folder-is-not-remade.md) |
+| minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |
+| minor | [`accept-loss` said that no tenant waited while its workers were starting](accept-loss-passes-over-starting-workers.md) |
+| minor | [A request's last attempt hid why it had been refused](last-attempt-hides-the-reason.md) |
+| minor | [A lost file of the audit log keeps the status at "not redundant", with no remedy](lost-audit-file-is-never-well.md) |
+| minor | [Four small faults of the commands](small-command-faults.md) |
+| minor | [The manual misdescribed how exact the counts of usage are](usage-counts-are-inexact.md) |
+| minor | [The manual both refused UTF-16 databases and described them](utf16-docs-disagree.md) |
+| minor | [A worker on the wrong storage takes 25 s to stop](wrong-storage-delays-stop.md) |
+
+## tests
+
+| Severity | Bug |
+|---|---|
+| minor | [The test of a full backlog starved its own writer](backlog-test-outlives-its-tenure.md) |
+| minor | [Trials with a safeguard switched off depended on races, and one sound trial proved nothing](controls-masked-by-other-safeguards.md) |
+| minor | [More tests failed on a busy machine](more-tests-fail-under-load.md) |
+| minor | [The simulation took a true "not redundant" for a false alarm](simulated-moves-skip-their-checkpoint.md) |
+| minor | [Three tests failed on a busy machine](three-tests-fail-under-load.md) |
+| minor | [The trial without the stores' fence sometimes never starts](unfenced-trial-never-starts.md) |
