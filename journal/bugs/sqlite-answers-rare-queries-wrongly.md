@@ -9,8 +9,7 @@ None damages a file. [The others that this found](sqlite-stores-and-answers-wron
 
 | What is wrong | How to avoid it |
 |---|---|
-| In a query with a window function, JSON from an aggregate becomes a string inside another JSON function | Wrap it in `json()` |
-| JSON from a virtual column is a string or JSON in such a function, depending on the plan | Wrap it in `json()` |
+| JSON from a virtual column is a string or JSON inside another JSON function, depending on the plan | Wrap it in `json()` |
 | A subquery in `FROM` that reads a column of an outer query's subquery loses that column's affinity and collation | Compare with a value of the column's type, and name the collation |
 | In a join of three tables in brackets, a `USING` column that the middle table lacks is read from the wrong table | Join with `ON` |
 | `RETURNING` on an `INSERT` into a view ignores its columns' affinities. Into FTS5 or an R\*Tree it gives the rowid -1 | Read the row afterwards, or use `last_insert_rowid()` |
@@ -21,4 +20,4 @@ None damages a file. [The others that this found](sqlite-stores-and-answers-wron
 | `printf` can round the last digit the wrong way at 15 digits or more | |
 
 **Why it is open.** SQLite's fixes for these add kinds of expression, or reorder whole passes of the compiler, which is more than a patch of translated code can do safely.
-The next release of SQLite has them all. The expected failure shows the first six.
+The next release of SQLite has them all. The expected failure shows the first five.

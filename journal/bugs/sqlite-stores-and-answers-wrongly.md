@@ -30,6 +30,7 @@ Only those marked * were new in 3.55.0.
 | `min()` or `LIMIT` over an `IN`, in another collation | The rows are sorted |
 | A subquery with `DISTINCT` in a compound, and an `OFFSET` past its end | It gives NULL |
 | A window over `GROUP BY` a constant integer | The constant isn't read as a column's number |
+| JSON from an aggregate became a string in a query with a window function | It is passed through `json()` |
 | `GROUP BY` with over 127 values to a row | Such rows take the general sort |
 | `json_each` on the right of a `RIGHT JOIN` read another value's bytes | It copies its argument |
 

@@ -15,7 +15,6 @@ SCHEMA = [
 
 # Each should give 1. The control has the second text in place of the first.
 QUERIES = [
-    ("SELECT count(*) OVER () AND json_array(+json_group_array(1)) = '[[1]]'", "+json_group_array(1)", "json(json_group_array(1))"),
     ("SELECT json_type(json_array(list), '$[0]') = 'array' FROM t INDEXED BY by_list WHERE list > ''", "array(list)", "array(json(list))"),
     ("SELECT count(*) FROM (SELECT n x FROM t) WHERE EXISTS (SELECT 1 FROM (SELECT x y) WHERE y = 1)", "y = 1", "y = '1'"),
     (

@@ -98,8 +98,8 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 			`SELECT rank FROM t('a')`, "float:-1.0986122886681098",
 		},
 		"a column of a FULL JOIN, after an IN": {
-			`CREATE TABLE a(c TEXT); CREATE TABLE b(c); INSERT INTO b VALUES (1)`,
-			`SELECT typeof(c) FROM a FULL JOIN b USING (c) GROUP BY c HAVING c IN (SELECT '1') OR count(*)`, "integer",
+			`CREATE TABLE a(c INT); CREATE TABLE b(c TEXT); INSERT INTO b VALUES ('1')`,
+			`SELECT count(*) FROM a FULL JOIN b USING (c) WHERE c IN (1, 2, 3)`, "1",
 		},
 		"a column of a FULL JOIN, behind a LEFT JOIN": {
 			`CREATE TABLE a(c TEXT); CREATE TABLE b(c); CREATE TABLE one(n); INSERT INTO b VALUES (1), (1.0); INSERT INTO one VALUES (1)`,
@@ -167,6 +167,11 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 		},
 		"a window over groups of a constant": {
 			`CREATE TABLE t(n); INSERT INTO t VALUES (3), (4)`, `SELECT 1 k, count(n) OVER () FROM t GROUP BY k`, "1,1",
+		},
+		"JSON from an aggregate, beside windows": {
+			`CREATE TABLE t(firm, n); INSERT INTO t VALUES (1, 'a"b'), (2, 5)`,
+			`SELECT json_array(JSON_GROUP_ARRAY(n)), json_quote(json_group_object('k', firm)), count(*) OVER (), rank() OVER (ORDER BY firm) FROM t GROUP BY firm`,
+			`[["a\"b"]],{"k":1},2,1;[[5]],{"k":2},2,2`,
 		},
 		"groups of very wide rows": {
 			`CREATE TABLE t(n, odd); CREATE INDEX i ON t(` + terms + `, odd); INSERT INTO t VALUES (NULL, 0), (NULL, 1), (NULL, 0), (NULL, 1)`,

@@ -140,6 +140,8 @@ const (
 	columnExpr        = 168 // a value of the first byte
 	collateExpr       = 114 // another
 	ifNullRowExpr     = 179 // another
+	functionExpr      = 172 // another
+	exprName          = 8
 	exprLeft          = 12
 	exprRight         = 16
 	exprColumn        = 32
@@ -178,6 +180,7 @@ const (
 	keyInfoOrders        = 16
 
 	// FuncDef
+	functionName  = 32
 	functionFlags = 4
 	functionData  = 8
 

@@ -1,6 +1,9 @@
 package core
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // These mend wrong answers of the embedded release of SQLite. Each can go once its test passes on plain SQLite.
 
@@ -188,6 +191,25 @@ func (m *machine) selectUnderWindow(parse, results, from, where, group, having, 
 	safe := m._exprListAppendList(parse, 0, group, 1)
 	m._sqlite3ExprListDelete(m.db, group)
 	return m._sqlite3SelectNew(parse, results, from, where, safe, having, order, flags, limit)
+}
+
+// readUnderWindow turns an expression into a column of that subquery. A column has no subtype, so one with the JSON
+// of an aggregate is passed through json() if a function would otherwise take it for a string.
+func (m *machine) readUnderWindow(walker, expr int32) int32 {
+	const aggregate, prune, utf8 = columnExpr + 1, 1, 1
+	subtypeMatters := m.get32(expr+exprFlags) < 0 // EP_SubtArg
+	isJSON := subtypeMatters && m.memory[expr] == aggregate && strings.HasPrefix(Fold(m.peekString(m.get32(expr+exprName))), "json_group_")
+	if next := m._selectWindowRewriteExprCb(walker, expr); !isJSON || m.memory[expr] != columnExpr {
+		return next
+	}
+	name := m.newString("json")
+	function := m._sqlite3FindFunction(m.db, name, 1, utf8, 0)
+	m.Xsqlite3_free(name)
+	m.set32(expr+exprList, m._sqlite3ExprListAppend(m.get32(walker), 0, m._sqlite3ExprDup(m.db, expr, 0)))
+	m.set32(expr+exprName, m.get32(function+functionName))
+	m.set32(expr+exprTable, 0)
+	m.memory[expr] = functionExpr
+	return prune
 }
 
 // keepBinaryJSON and keepTextJSON give json_each a copy of its argument, whose register a RIGHT JOIN may use again.

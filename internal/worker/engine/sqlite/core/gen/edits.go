@@ -62,6 +62,7 @@ var hooks = map[string]string{
 	"_xferCompatibleIndex":            "mayCopyIndex",
 	"_substExpr":                      "substitute",
 	"_sqlite3ExprAddCollateToken":     "addCollation",
+	"_selectWindowRewriteExprCb":      "readUnderWindow",
 }
 
 // A patch changes the one place in a function that its pattern marks. If the marked word is a function that is called,
