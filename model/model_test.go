@@ -9,7 +9,7 @@ import (
 const quickBits = 23
 
 func TestQuickCases(t *testing.T) {
-	for _, c := range cases {
+	for _, c := range allCases() {
 		if c.bits > quickBits {
 			continue
 		}

@@ -78,7 +78,7 @@ func (m *storeModel) succeeded(s *storeState, c call) bool {
 // copyFrom is the mover's read of store i.
 func (x storeStep) copyFrom(i uint8) {
 	n, move := x.s.node[i], &x.t.move
-	serving, isSealed := n.need == 0, n.mem.marks&sealed != 0
+	serving, isSealed := n.need == 0, x.shownToMover(n).marks&sealed != 0
 
 	mayCopy := x.succeeded(x.s, seal) || x.copyBeforeSettled
 	counts := serving || x.copyWhileMerging

@@ -1,0 +1,238 @@
+package main
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// Rules that are proposed, and not in force. journal/overlapping-failures.md has P, W and V, and
+// journal/confirming-reads.md has R. Once a rule is built, its file loses the prefix, and its cases go to main.go.
+
+// proposals are the switches that proposed rules add to worker.go's model. With the zero value it has none of them.
+type proposals struct {
+	wholeness
+	fullCommits
+	earlierVersions
+}
+
+// proposedLease is what they add to a lease's state.
+type proposedLease struct {
+	short       uint8 // the members whose old disks lack something that they acknowledged
+	full        bool
+	drop, stays uint8 // how far a drop has come, and the standby that it leaves
+	answers     proposedAnswers
+}
+
+// proposedAnswers are sets of the members that a takeover has fenced.
+type proposedAnswers struct {
+	whole      uint8
+	own        uint8 // they answered from the directories that the head names
+	beforeRead uint8 // and then a read of the writer's record found no drop
+}
+
+// hearProposed adds the answer of member w of old to the takeover l.
+func (m *workerModel) hearProposed(l, old *leaseState, w uint8) {
+	if m.isWhole(old, w) {
+		l.proposed.answers.whole |= 1 << w
+	}
+	if m.full || m.byOwnSetting {
+		l.proposed.answers.own |= 1 << w
+	}
+}
+
+func count(set uint8) int { return bits.OnesCount8(set) }
+
+func caseOf[S any](name string, bits int, m model[S]) testCase {
+	return testCase{name, bits, func() result { return check(m, bits) }}
+}
+
+func proposedCases() []testCase {
+	all := slices.Concat(workerProofCases(), storeProofCases(), wholeCases(), fullCases(), voterCases(), readCases())
+	for i := range all {
+		all[i].name = "proposed/" + all[i].name
+	}
+	return all
+}
+
+func workerProofCases() []testCase {
+	c := func(name string, m workerProofModel) testCase {
+		m.starts, m.records = 2, 2
+		return caseOf("worker-proof/"+name, 21, &m)
+	}
+	return []testCase{
+		c("ok", workerProofModel{}),
+		caseOf("worker-proof/ok/three-starts", 24, &workerProofModel{starts: 3, records: 1}),
+		caseOf("worker-proof/ok/big", 28, &workerProofModel{starts: 3, records: 2}),
+		c("off/P1-ack-first", workerProofModel{ackFirst: true}),
+		c("naive/P1-witness-first", workerProofModel{witnessFirst: true}),
+		c("off/P1-lock", workerProofModel{noLock: true}),
+		c("naive/P1-on-disk", workerProofModel{witnessOnDisk: true}),
+		caseOf("worker-proof/naive/P2-by-offset", 21, &workerProofModel{starts: 3, records: 1, byOffset: true}),
+		caseOf("worker-proof/naive/P2-restart-twice", 21, &workerProofModel{starts: 3, records: 1, coversEarlier: true}),
+		c("naive/P2-bare-closing", workerProofModel{closingIsBare: true}),
+		c("off/P2-close-while-open", workerProofModel{closeWhileOpen: true}),
+		c("off/P2-overwrite", workerProofModel{overwriteAtOnce: true}),
+	}
+}
+
+func storeProofCases() []testCase {
+	c := func(name string, writes uint8, m storeProofModel) testCase {
+		m.writes, m.seats = writes, 2
+		return caseOf("store-proof/"+name, 22, &m)
+	}
+	proofs := provedStores{proofs: true}
+	proved := storeModel{provedStores: proofs}
+	return []testCase{
+		c("ok", 1, storeProofModel{}),
+		caseOf("store-proof/ok/two-writes/big", 26, &storeProofModel{writes: 2, seats: 2}),
+		caseOf("store-proof/ok/three-seats/big", 28, &storeProofModel{writes: 2, seats: 3}),
+		caseOf("store-proof/ok/restart-while-one-down", 16, storeProofModel{writes: 3, seats: 2}.withOneDown()),
+		caseOf("store-proof/off/restart-while-one-down", 16, storeProofModel{writes: 3, seats: 2, noProofs: true}.withOneDown()),
+		c("off/P4-ack-first", 1, storeProofModel{ackFirst: true}),
+		c("naive/P4-by-offset", 2, storeProofModel{byOffset: true}),
+		c("naive/P4-restart-twice", 1, storeProofModel{witnessUnproved: true}),
+		c("naive/P5-no-peer", 1, storeProofModel{noPeer: true}),
+		c("off/P5-any-seat", 1, storeProofModel{anySeat: true}),
+		c("off/P6-one-peer", 1, storeProofModel{seatAtOnePeer: true}),
+		c("naive/P7-clean-stop-mark", 1, storeProofModel{cleanStopMark: true}),
+		c("off/P7-keep-witness", 1, storeProofModel{keepWitness: true}),
+		c("naive/P7-both-holders", 1, storeProofModel{bothHolders: true}),
+		c("off/P7-spend-lazily", 1, storeProofModel{spendLazily: true}),
+		c("naive/P7-keep-tickets", 1, storeProofModel{keepTickets: true}),
+		c("off/P7-late-ticket", 1, storeProofModel{lateTicket: true}),
+
+		stores("ok/publish-claim", 24, proved, race...),
+		stores("ok/rival-claims/big", 26, proved, publish(1, 1), claim(2), claim(2)),
+		stores("ok/hedged-rivals", 24, proved, hedged(1), hedged(1), hedged(2)),
+		stores("ok/new-directories/big", 27, storeModel{provedStores: proofs, directorySwitches: directorySwitches{newDirectories: true}}, race...),
+		stores("ok/move-publish", 24, proved, seal, publish(1, 1)),
+		stores("ok/move-claim", 24, proved, seal, claim(2)),
+		stores("naive/P8-seal-in-memory", 24, storeModel{provedStores: provedStores{proofs: true, sealInMemory: true}}, seal, publish(1, 1)),
+		stores("ok/move-file/big", 26, storeModel{provedStores: proofs, moveSwitches: moveSwitches{orAllThree: true}}, seal, putFile),
+	}
+}
+
+// under gives worker.go's model some proposed rules, and names its case after their topic.
+func under(topic string, p proposals, name string, bits int, leases, records, checkpoints uint8, m workerModel) testCase {
+	m.proposals = p
+	c := workers(name, bits, leases, records, checkpoints, m)
+	c.name = topic + c.name[len("worker"):]
+	return c
+}
+
+func oneSilent(name string, bits int, leases uint8, p proposals) testCase {
+	m := workerModel{leases: leases, records: 1, checkpoints: 1, proposals: p}
+	return caseOf(name, bits, m.withOneSilent())
+}
+
+var (
+	delegating  = workerModel{delegation: delegation{delegates: true}}
+	unreadNotes = workerModel{damage: damage{hurts: true, notes: true}}
+)
+
+func wholeCases() []testCase {
+	c := func(name string, bits int, leases, records, checkpoints uint8, w wholeness, m workerModel) testCase {
+		w.proofs = true
+		return under("whole", proposals{wholeness: w}, name, bits, leases, records, checkpoints, m)
+	}
+	proofs := proposals{wholeness: wholeness{proofs: true}}
+	return []testCase{
+		c("ok/delegated", 21, 2, 1, 0, wholeness{}, delegating),
+		c("ok/delegated", 25, 2, 2, 2, wholeness{}, delegating),
+		c("ok/delegated/big", 28, 3, 1, 0, wholeness{}, delegating),
+		c("ok/unread-notes", 24, 2, 2, 1, wholeness{}, unreadNotes),
+		c("ok/damaged-logs/big", 28, 3, 1, 0, wholeness{}, workerModel{damage: damage{hurts: true}}),
+		c("ok/strangers", 24, 2, 2, 2, wholeness{}, workerModel{strangers: true}),
+		oneSilent("whole/ok/hang-and-crash", 16, 2, proofs),
+		oneSilent("whole/ok/hang-and-crash-in-takeover", 24, 3, proofs),
+		oneSilent("whole/off/hang-and-crash", 16, 2, proposals{}),
+		c("naive/P3-writer-alone", 20, 2, 1, 0, wholeness{writerAlone: true}, workerModel{}),
+		c("off/P3-one-standby", 20, 2, 1, 0, wholeness{oneWhole: true}, workerModel{}),
+		c("naive/P2-note-is-proof", 20, 2, 1, 0, wholeness{noteIsProof: true}, workerModel{}),
+	}
+}
+
+func fullCases() []testCase {
+	c := func(name string, bits int, leases, records, checkpoints uint8, f fullCommits, m workerModel) testCase {
+		f.full = true
+		return under("full", proposals{fullCommits: f}, name, bits, leases, records, checkpoints, m)
+	}
+	var plain workerModel
+	all := proposals{wholeness{proofs: true}, fullCommits{full: true, switches: true, drops: true}, earlierVersions{earlier: true}}
+	return []testCase{
+		c("ok", 24, 2, 2, 2, fullCommits{}, plain),
+		c("ok/unread-notes", 24, 2, 2, 1, fullCommits{}, unreadNotes),
+		c("ok/strangers", 24, 2, 2, 2, fullCommits{}, workerModel{strangers: true}),
+		c("ok/switches/big", 27, 3, 1, 0, fullCommits{switches: true}, plain),
+		c("ok/drops", 21, 2, 1, 0, fullCommits{switches: true, drops: true}, plain),
+		c("ok/drops/big", 26, 2, 2, 1, fullCommits{drops: true}, plain),
+		under("full", all, "ok/with-all-others/big", 29, 3, 1, 0, plain),
+		oneSilent("full/ok/power-one-worker", 16, 2, proposals{fullCommits: fullCommits{full: true}}),
+		c("naive/W1-delegated", 20, 2, 1, 0, fullCommits{}, delegating),
+		c("naive/W1-two-disks-first/big", 26, 3, 1, 0, fullCommits{twoDisksFirst: true}, plain),
+		c("naive/W2-any-answers", 20, 2, 1, 0, fullCommits{anyAnswers: true}, plain),
+		c("off/W2-both-lost", 20, 2, 1, 0, fullCommits{bothLost: true}, unreadNotes),
+		c("naive/W3-own-setting", 20, 2, 1, 0, fullCommits{switches: true, byOwnSetting: true}, plain),
+		c("naive/W3-in-place", 20, 2, 1, 0, fullCommits{switches: true, tightenInPlace: true}, plain),
+		c("off/W4-unread", 20, 2, 1, 0, fullCommits{drops: true, dropUnread: true}, plain),
+		c("naive/W4-read-first", 20, 2, 1, 0, fullCommits{drops: true, readBeforeFence: true}, plain),
+		c("off/W4-unsettled", 20, 2, 1, 0, fullCommits{drops: true, dropUnsettled: true}, plain),
+		c("naive/W4-unconfirmed", 20, 2, 1, 0, fullCommits{drops: true, dropUnconfirmed: true}, plain),
+	}
+}
+
+func voterCases() []testCase {
+	c := func(name string, m voterModel, calls ...call) testCase {
+		m.calls = [2]call(calls)
+		return caseOf("voters/"+name, 20, &m)
+	}
+	files := func(name string, m fileModel) testCase { return caseOf("voters/"+name, 21, &m) }
+	read := call{kind: readCall}
+	return []testCase{
+		c("ok/publish-claim", voterModel{}, race...),
+		c("ok/rival-claims", voterModel{}, rival...),
+		c("ok/publish-read", voterModel{}, publish(1, 1), read),
+		c("ok/claim-read", voterModel{}, claim(2), read),
+		c("off/V1-read-three", voterModel{readThree: true}, publish(1, 1), read),
+		c("naive/V2-never-catches-up", voterModel{skipPeers: 5}, race...),
+		c("naive/V2-four-peers", voterModel{skipPeers: 1}, race...),
+		c("naive/V3-answers-stand", voterModel{answersStand: true}, race...),
+		c("naive/V4-client-gathers", voterModel{clientGathers: true}, publish(1, 1), read),
+		files("ok/files", fileModel{}),
+		files("naive/V5-own-look", fileModel{ownLook: true}),
+		files("off/V5-look-first", fileModel{lookFirst: true}),
+		files("naive/V5-any-two", fileModel{listAnyTwo: true}),
+	}
+}
+
+func readCases() []testCase {
+	round := func(name string, m roundModel) testCase { return caseOf("rounds/"+name, 22, &m) }
+	beside := func(name string, m besideModel) testCase { return caseOf("beside/"+name, 21, &m) }
+	earlier := func(name string, bits int, leases, records, checkpoints uint8, e earlierVersions) testCase {
+		e.earlier = true
+		return under("earlier", proposals{earlierVersions: e}, name, bits, leases, records, checkpoints, delegating)
+	}
+	return []testCase{
+		round("ok", roundModel{}),
+		round("naive/R1-round-in-flight", roundModel{joinInFlight: true}),
+		round("naive/R1-report-once", roundModel{reportOnce: true}),
+		round("naive/R1-any-start", roundModel{anyStart: true}),
+		round("naive/R1-before-attach", roundModel{beforeAttach: true}),
+		round("naive/R1-only-fences", roundModel{onlyFences: true}),
+
+		earlier("ok", 20, 2, 1, 0, earlierVersions{}),
+		earlier("ok", 25, 2, 2, 2, earlierVersions{}),
+		earlier("ok/big", 26, 3, 1, 0, earlierVersions{}),
+		earlier("naive/R2-only-committed", 20, 2, 1, 0, earlierVersions{skipDelegated: true}),
+		earlier("naive/R2-not-recovered", 20, 2, 1, 0, earlierVersions{skipRecovered: true}),
+
+		beside("ok", besideModel{}),
+		beside("naive/R3-lease-number", besideModel{byLeaseNumber: true}),
+		beside("naive/R3-any-replica", besideModel{anyReplica: true}),
+		beside("naive/R3-asked-before", besideModel{askedBefore: true}),
+		beside("naive/R3-writer-vouches", besideModel{writerVouches: true}),
+		beside("off/R4-unsettled", besideModel{unsettled: true}),
+		beside("off/R4-stopped-writer", besideModel{stoppedAnswers: true}),
+		beside("naive/R4-proxy-knows-token", besideModel{proxyKnowsToken: true}),
+	}
+}
