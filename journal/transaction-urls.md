@@ -35,7 +35,7 @@ An independent tester (a model) built the last. Two things that the first design
   The objections above all assumed that every client of version 3 would bear a wrong guess or a refusal.
 - **Node.js shows its scheme.** It sends `Accept-Encoding: br, gzip, deflate` over https, and `gzip, deflate` over http. That tells a tunnel that ends TLS from a published port,
   though neither adds a header. It also shows up a gateway that ends TLS, passes on `Connection: keep-alive` and names our own address, whose clients were sent to that address over http.
-  Without this sign or a gateway's word, only the server's own or a loopback address is taken for http.
+  Without this sign or a gateway's word, only the server's own address is taken for http.
 
 A gateway's `Host` is not believed if it has our own address or port, or has neither a dot nor a port, as nginx's name for an upstream does.
 Paths are now taken with any prefix before `/db/`, which needs no flag and less code than the flag's prefix did.
@@ -82,3 +82,8 @@ A `ROLLBACK` still succeeds without the writer, for the reason in [Refusals](ref
 - A refusal that the writer hasn't confirmed leaves the earlier baton alive. That stays: the message claims nothing, and no stock client that has read the answer sends that baton again.
 - The tests of URLs, rollbacks, values and times each fail on the code before their fix.
 - The changed tests of paths follow the deliberate refusal of `/db/v2/pipeline`, and are as strict. `FuzzSQLPath` had lost its check of what follows the tenant, and has it back.
+
+A second tester (a model) ran serverless and `@libsql/client` on Node.js 20, Bun 1.5, Deno 2.8 and Chromium 156: directly, through TCP and TLS tunnels, and through gateways that keep and that replace `Host`.
+`@libsql/client` was never refused or redirected, and no half of a transaction committed. But [Deno was refused when direct](bugs/deno-is-taken-for-a-gateway.md), [a local tunnel led out of https](bugs/loopback-tunnel-is-taken-for-http.md),
+and [a prefix could hide another tenant](bugs/prefix-hides-another-tenant.md). One case remains for runtimes other than Node.js: a gateway that ends TLS, names our own address, adds no header and keeps the client's framing
+sends the same bytes as a direct client, which is then sent past it over http.

@@ -21,7 +21,7 @@ func TestPathsOfSQL(t *testing.T) {
 		"/v3/cursor": "|", "/tx/k3/v3/cursor": "|k3", "/db/acme/tx/k3//v3/pipeline": "acme|k3", "/paddock/db/acme/v2/pipeline": "acme|",
 		"/db/v2/v2/pipeline": "v2|", "/db/v3/v3/cursor": "v3|", "/db/tx/v3/cursor": "tx|", "/db/tx/tx/tx/v3/cursor": "tx|tx", "/db/db/v3/cursor": "db|",
 		"/db/v2/pipeline": "lost", "/db/v3/pipeline": "lost", "/db//v3/cursor": "lost", "/paddock/db/v2/pipeline": "lost", "/db/tx/k3/v3/cursor": "lost",
-		"/a/db/b/db/acme/tx/k3/v3/cursor": "acme|k3", "/v1/db/acme/v3/cursor": "none", "/paddockx/v3/cursor": "none", "/v1/tenants/v2": "none",
+		"/a/b/db/acme/tx/k3/v3/cursor": "acme|k3", "/a/db/b/db/acme/v3/cursor": "b/db/acme|", "/v1/db/acme/v3/cursor": "none", "/paddockx/v3/cursor": "none", "/v1/tenants/v2": "none",
 	} {
 		var uri fasthttp.URI
 		_ = uri.Parse(nil, []byte(path))
@@ -54,6 +54,7 @@ func TestATransactionGetsAURLOnlyIfTheClientsIsKnown(t *testing.T) {
 		forgetful         = `{"baton":null,"requests":[{"type":"sequence","sql":"BEGIN"},{"type":"get_autocommit"}]}`
 		nodeHTTP, nodeTLS = "\nSec-Fetch-Mode: cors\nAccept-Encoding: gzip, deflate", "\nSec-Fetch-Mode: cors\nAccept-Encoding: br, gzip, deflate"
 		kept, tunnel      = "Host: db.example\nX-Forwarded-Proto: https", "Host: service:80\nConnection: keep-alive"
+		deno, bun         = "user-agent: Deno/2.8.0\naccept-encoding: gzip,br", "\nConnection: keep-alive\nAccept-Encoding: gzip, deflate, br, zstd"
 		refused           = "refused"
 	)
 	for _, c := range []struct{ public, path, headers, body, want string }{
@@ -73,7 +74,14 @@ func TestATransactionGetsAURLOnlyIfTheClientsIsKnown(t *testing.T) {
 		{body: forgetful, headers: tunnel + nodeHTTP, want: "http://service:80/db/acme/tx/k3"},
 		{body: forgetful, headers: tunnel + nodeTLS, want: "https://service:80/db/acme/tx/k3"},
 		{body: forgetful, headers: tunnel, want: refused},
-		{body: forgetful, headers: "Host: localhost:1\nConnection: keep-alive", want: "http://localhost:1/db/acme/tx/k3"},
+		{body: forgetful, headers: tunnel + nodeHTTP + "\nSec-Fetch-Site: cross-site", want: refused},
+		{body: forgetful, headers: "Host: localhost:1\nConnection: keep-alive" + nodeHTTP, want: "http://localhost:1/db/acme/tx/k3"},
+		{body: forgetful, headers: "Host: localhost:1" + bun, want: refused},
+		{body: forgetful, headers: "Host: localhost:PORT" + bun, want: "http://localhost:PORT/db/acme/tx/k3"},
+		{body: forgetful, headers: deno + "\nhost: OWN", want: "http://OWN/db/acme/tx/k3"},
+		{body: forgetful, headers: deno + "\nhost: localhost:1", want: refused},
+		{body: forgetful, headers: deno + "\nhost: OWN\nConnection: close", want: refused},
+		{body: forgetful, headers: "Host: OWN\n" + deno, want: refused},
 		{body: forgetful, headers: direct + nodeTLS, want: refused},
 		{body: forgetful, headers: "Host: OWN" + nodeHTTP, want: refused},
 		{body: forgetful, headers: "Host: w1.internal:PORT" + nodeHTTP, want: refused},
@@ -121,7 +129,7 @@ func TestATransactionGetsAURLOnlyIfTheClientsIsKnown(t *testing.T) {
 			t.Fatal(err)
 		}
 		fill := strings.NewReplacer("OWN", l.Addr().String(), "PORT", fmt.Sprint(l.Addr().(*net.TCPAddr).Port), "\n", "\r\n").Replace
-		fmt.Fprint(socket, fill("POST "+cmp.Or(c.path, "/db/acme/v3/pipeline")+" HTTP/1.1\nContent-Length: 0\n"+c.headers+"\n\n"))
+		fmt.Fprint(socket, fill("POST "+cmp.Or(c.path, "/db/acme/v3/pipeline")+" HTTP/1.1\n"+c.headers+"\nContent-Length: 0\n\n"))
 		resp, err := http.ReadResponse(bufio.NewReader(socket), nil)
 		if err != nil {
 			t.Fatal(err)

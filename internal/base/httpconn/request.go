@@ -69,13 +69,11 @@ func parsePath(path []byte) (t Target) {
 			path, t.Transaction = path[:at], name
 		}
 	}
-	if !bytes.HasPrefix(path, []byte(tenantPath)) {
-		at := bytes.LastIndex(path, []byte(tenantPath))
-		if at < 0 && bytes.HasSuffix(path, []byte("/db")) {
-			at = len(path) - len("/db")
-		}
-		t.prefix, path = path[:max(at, 0)], path[max(at, 0):]
+	at := bytes.Index(path, []byte(tenantPath)) // the first, since a gateway may have let the request in by how its path begins
+	if at < 0 && bytes.HasSuffix(path, []byte("/db")) {
+		at = len(path) - len("/db")
 	}
+	t.prefix, path = path[:max(at, 0)], path[max(at, 0):]
 	tenant, named := bytes.CutPrefix(path, []byte(tenantPath))
 	t.lostTenant = string(path) == "/db"
 	if t.Endpoint == NotHrana || len(path) > 0 && !named && !t.lostTenant {

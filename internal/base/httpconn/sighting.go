@@ -25,9 +25,7 @@ var gatewayHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarde
 
 func (s *Site) look(x *fasthttp.RequestCtx) (seen sighting) {
 	h := &x.Request.Header
-	// Browsers and Node.js ask to keep the connection. Hardly any gateway passes that on, even if it adds no header.
-	gateway := !h.IsHTTP11() || !bytes.EqualFold(h.Peek("Connection"), []byte("keep-alive")) ||
-		slices.ContainsFunc(gatewayHeaders, func(name string) bool { return len(h.Peek(name)) > 0 })
+	gateway := !framedByFetch(h) || slices.ContainsFunc(gatewayHeaders, func(name string) bool { return len(h.Peek(name)) > 0 })
 	overTLS, scheme := connOf(x).from.tls != nil, schemeOf(h)
 	seen.secure = overTLS || scheme == "https"
 
@@ -52,7 +50,7 @@ func (s *Site) look(x *fasthttp.RequestCtx) (seen sighting) {
 		return seen // so has one that shows in no other way
 	case seen.secure:
 		u.Scheme = "https"
-	case scheme == "" && (gateway || !own && !isLoopback(u.Hostname())):
+	case scheme == "" && (gateway || !own):
 		return seen // something may have ended TLS
 	}
 	seen.origin, seen.direct = origin(u), !gateway && (overTLS || own)
@@ -62,6 +60,14 @@ func (s *Site) look(x *fasthttp.RequestCtx) (seen sighting) {
 	return seen
 }
 
+// framedByFetch says whether a request has the form that JavaScript's runtimes give it. Hardly any gateway keeps that, even if it adds no header.
+// Browsers, Node.js and Bun ask to keep the connection. Deno doesn't, but puts Host after other headers, where gateways put it first.
+func framedByFetch(h *fasthttp.RequestHeader) bool {
+	connection := h.Peek("Connection")
+	return h.IsHTTP11() && (bytes.EqualFold(connection, []byte("keep-alive")) ||
+		len(connection) == 0 && bytes.HasPrefix(h.UserAgent(), []byte("Deno/")) && bytes.Contains(h.RawHeaders(), []byte("\nhost: ")))
+}
+
 // schemeOf returns the scheme that a request's headers show, or "". Any sign of https counts, since the gateway that ended TLS may stand before another.
 func schemeOf(h *fasthttp.RequestHeader) string {
 	signs := strings.ToLower(forwarded(h, "proto") + "," + string(h.Peek("X-Forwarded-Proto")))
@@ -69,7 +75,7 @@ func schemeOf(h *fasthttp.RequestHeader) string {
 	if encodings := string(h.Peek("Accept-Encoding")); len(h.Peek("Sec-Fetch-Mode")) > 0 {
 		if strings.HasPrefix(encodings, "br, gzip") {
 			signs += "https"
-		} else if encodings == "gzip, deflate" {
+		} else if encodings == "gzip, deflate" && len(h.Peek("Sec-Fetch-Site")) == 0 { // which a browser would send
 			signs += "http"
 		}
 	}
@@ -97,9 +103,7 @@ func forwarded(h *fasthttp.RequestHeader, parameter string) string {
 	return ""
 }
 
-func isLoopback(name string) bool {
+func isPublicName(name string) bool {
 	address, _ := netip.ParseAddr(name)
-	return name == "localhost" || address.IsLoopback()
+	return strings.ContainsAny(name, ".:") && !address.IsLoopback()
 }
-
-func isPublicName(name string) bool { return strings.ContainsAny(name, ".:") && !isLoopback(name) }
