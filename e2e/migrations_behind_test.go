@@ -157,6 +157,16 @@ func TestAMigrationThatFailsEverywhereStopsNoWrites(t *testing.T) {
 	s.sql(tokens["acme"], amounts).gives("500 600 700 800")
 }
 
+func TestAddingFailsBehindACanaryWhoseFailureIsGone(t *testing.T) {
+	t.Parallel()
+	s, _ := startInDollars(t, "acme", "canary")
+	cli := s.terminal()
+	s.repair("canary", "INSERT INTO e VALUES ('twice', 1), ('twice', 1)")
+	cli.With(toCents).Fails("failed on every tenant", "migrate add - --name cents --tenant canary")
+	s.admin("DELETE /v1/tenants/canary", "").is(http.StatusNoContent)
+	cli.With(toCents).Fails("only for some tenants", "migrate add - --name cents")
+}
+
 func TestTransactionsAndKeysAcrossTheMomentThatATenantSticks(t *testing.T) {
 	t.Parallel()
 	s, tokens := startInDollars(t, "acme", "other")

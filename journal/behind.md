@@ -54,3 +54,6 @@ It judged the changed tests:
 Under load, one test got 504 for a write just after a stuck tenant's writer was killed, where it wanted 409. The 504 is right by E4. The new writer has found no receipt, but it records none for a refusal,
 so an earlier attempt that is still on its way could commit after a `retry`. A receipt for the refusal would make it final, but then the key could never succeed, and each refused write would be a commit.
 So the test now sends the key once more and demands the 409. `verify` likewise takes a 504 with that message for the refusal, and only at the same times.
+
+A second tester (a model) read the rule for a migration that fails everywhere against silent workers, failovers and cold tenants that take it. In each the promise is stored and polled before a success is told.
+The command, though, [could succeed behind a canary that had failed](bugs/add-succeeds-behind-a-failed-canary.md).

@@ -67,23 +67,17 @@ they are. Files and halves of files that undo a migration are left out.`,
 		if err != nil {
 			return err
 		}
-		var heldBy string
 		for i, file := range files {
-			var rollout api.Rollout
 			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused, Only: audience()}
-			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, &rollout); err != nil {
+			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, nil); err != nil {
 				if i > 0 {
 					cmd.PrintErrf("The migrations up to %s are stored, and tenants take them. It stopped at %s.\n", files[i-1].Name, file.Name)
 				}
 				return err
 			}
-			if rollout.HeldBy != rollout.FailedEverywhere { // which follow reports, if that is still so
-				heldBy = cmp.Or(heldBy, rollout.HeldBy)
-			}
 		}
-		if err = m.follow(cmd, c); err == nil && heldBy != "" && !paused && audience() == nil {
-			err = fmt.Errorf("%s is paused, or only for some tenants, so the others take neither it nor any later migration until "+
-				"`paddock migrate resume %[1]s`, or `paddock migrate roll-out %[1]s --percent 100`", heldBy)
+		if err = m.follow(cmd, c); err == nil && !paused && audience() == nil {
+			err = checkReleased(cmd, c, files)
 		}
 		if err != nil && len(files) > 0 {
 			cmd.PrintErrf("The migrations up to %s are stored, and every tenant that can take them does. Nothing is undone.\n", files[len(files)-1].Name)
@@ -95,6 +89,22 @@ they are. Files and halves of files that undo a migration are left out.`,
 	cmd.Flags().StringVar(&name, "name", "", "the migration's `name`, instead of its file's")
 	cmd.Flags().BoolVar(&paused, "paused", false, "hold it until 'paddock migrate resume'")
 	return cmd
+}
+
+// checkReleased fails if a pause or an audience keeps one of the files from some tenants.
+func checkReleased(cmd *cobra.Command, c *client.Client, files []migrationfile.File) error {
+	s, err := planStatus(cmd, c)
+	var holder string
+	for _, step := range s.Migrations {
+		if step.Paused || step.Only != nil {
+			holder = cmp.Or(holder, step.Name)
+		}
+		if holder != "" && slices.ContainsFunc(files, func(f migrationfile.File) bool { return f.Name == step.Name }) {
+			return fmt.Errorf("%s is paused, or only for some tenants, so the others take neither it nor any later migration until "+
+				"`paddock migrate resume %[1]s`, or `paddock migrate roll-out %[1]s --percent 100`", holder)
+		}
+	}
+	return err
 }
 
 func (m migrator) amend() *cobra.Command {
