@@ -22,7 +22,7 @@ If the table is missing, the definition is stored with backquotes, as a new one 
 | Drop the definition and make it again | That drops a view's triggers, and changes the order in which a table's fire |
 | A list of the strict definitions | Exports would lose it, or show a table of ours |
 
-**Cost** The stored text changes, and with it the name of a view's column that is an expression with no `AS`. A rebuild within one migration changes nothing.
+**Cost** The stored text changes until the table is back. [At first it did so for good](backquotes-rename-a-views-columns.md). A rebuild within one migration changes nothing.
 
 **A wrong guess** The first version changed the schema after a migration's last statement, and so kept the lock on new rowids. The tenant's next `INSERT` waited 5 s and failed. The new test showed it.
 

@@ -254,3 +254,46 @@ func TestADropThatFailsRequotesNothing(t *testing.T) {
 		s.want(`SELECT names.name, instr(sql, '"') > 0 FROM names, sqlite_schema WHERE type = 'view'`, "Ann,1")
 	}
 }
+
+func TestADumpThatLacksAColumnGivesNoDoubleQuotesBack(t *testing.T) {
+	t.Parallel()
+	s := newTenant(t, newEngine(t), `CREATE VIEW names AS SELECT "name" FROM users`).stream()
+	s.script("PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE users(other); INSERT INTO users VALUES (1); COMMIT")
+	s.want("SELECT * FROM names", "SQLITE_ERROR")
+}
+
+func TestADefinitionHasItsOwnTextAgainOnceItsTableIsThere(t *testing.T) {
+	t.Parallel()
+	e := newEngine(t)
+	const definitions = `CREATE VIEW sizes AS SELECT length("name"), 6/"a""b` + "`" + `" FROM (SELECT "name", 2 AS "a""b` + "`" + `" FROM users);
+		CREATE VIEW above AS SELECT "length(""name"")" FROM sizes; CREATE TABLE copies(name);
+		CREATE TRIGGER copy AFTER INSERT ON copies WHEN (SELECT "name" FROM users) BEGIN SELECT '/*quoted*/', ` + "`name`" + ` FROM "users"; END;`
+	const stored = "SELECT sql FROM sqlite_schema WHERE name IN ('sizes', 'above', 'copy')"
+	const fill = "INSERT INTO users(name) VALUES ('Bob')"
+	for _, scripts := range [][]string{
+		{users + definitions, "DROP TABLE users", "CREATE TABLE users(name);" + fill},
+		{users + definitions, "DROP TABLE users; CREATE TABLE users AS SELECT 'Bob' AS name"},
+		{users + definitions, "DROP TABLE users", "CREATE TABLE users(other)", "ALTER TABLE users ADD name;" + fill},
+		{users + definitions, "DROP TABLE users", "CREATE VIEW users AS SELECT 'Bob' AS name"},
+		{users + definitions, "PRAGMA legacy_alter_table=ON; CREATE TABLE n(name); DROP TABLE users; ALTER TABLE n RENAME TO users;" + fill},
+		{definitions, "CREATE TABLE users(name);" + fill},
+		{definitions + users},
+	} {
+		want := newTenant(t, e, users+definitions).stream().run(stored).String()
+		for _, migrating := range []bool{false, true} {
+			tn := newTenant(t, e, "")
+			for _, sql := range scripts {
+				if migrating {
+					equal(t, tn.migrate(t, sql), "")
+				} else {
+					tn.stream().script(sql)
+				}
+			}
+			if got := tn.stream().run(stored).String(); got != want {
+				t.Errorf("%q, migrating %t, left %s", scripts, migrating, got)
+			}
+			tn.stream().want("SELECT * FROM above", "3")
+			tn.stream().want("SELECT name FROM pragma_table_info('sizes') LIMIT 1", `length("name")`)
+		}
+	}
+}

@@ -106,8 +106,8 @@ func (r *run) execute(kind sqltext.Kind, step *hrana.Step, rows sqlite.Rows) (hr
 		defer r.conn.AllowQuoted(sqlite.TextInDefinitions)() // as the schema that was dumped may have had
 	}
 	r.session.SparesChildren = r.sparing || r.lacks(txn.KeysOff)
-	if kind == sqltext.Define && !r.migrating { // which is judged as a whole
-		return r.conn.KeepingNames(step.SQL.Text, func() (hrana.Effect, error) { return r.dispatch(kind, step, rows) })
+	if kind == sqltext.Define { // a migration is judged as a whole
+		return r.conn.KeepingNames(step.SQL.Text, r.migrating, func() (hrana.Effect, error) { return r.dispatch(kind, step, rows) })
 	}
 	return r.dispatch(kind, step, rows)
 }

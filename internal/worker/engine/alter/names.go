@@ -35,7 +35,7 @@ func WatchNames(conn Conn, script []byte) (Names, error) {
 	if s.value(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(sql, '"')`) == "" {
 		return n, s.err
 	}
-	all := s.definitions()
+	all := s.definitions("")
 	for _, d := range all {
 		n.exempt[d.String()] = true
 	}
@@ -70,8 +70,8 @@ func losing(stmt []byte) string {
 	return t[0].name()
 }
 
-func (s *steps) definitions() (all []Definition) {
-	for _, row := range s.run("SELECT type, name, sql FROM main.sqlite_schema WHERE type IN ('view', 'trigger')") {
+func (s *steps) definitions(containing string) (all []Definition) {
+	for _, row := range s.run("SELECT type, name, sql FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(sql, %s)", text(containing)) {
 		all = append(all, Definition{row[0], row[1], row[2]})
 	}
 	return all
@@ -109,7 +109,7 @@ func (n Names) Threatened() bool { return n.threatened }
 // nothing will check what takes its place, so it returns those definitions with backquotes, for the caller to store.
 func (n Names) Check() (requoted []Definition, _ error) {
 	s := steps{conn: n.conn}
-	for _, d := range s.definitions() {
+	for _, d := range s.definitions("") {
 		if n.exempt[d.String()] {
 			continue
 		}

@@ -29,7 +29,7 @@ func QuotedText(err error) (word string, is bool) {
 
 // AsText returns a statement with single quotes for the double quotes around a word.
 func AsText(stmt, word string) string {
-	return requote(stmt, slices.DeleteFunc(lex(stmt), func(t token) bool { return !t.doubleQuoted() || t.name() != word }), "'")
+	return requote(stmt, slices.DeleteFunc(lex(stmt), func(t token) bool { return !t.doubleQuoted() || t.name() != word }), "", "'")
 }
 
 // QuotesWords says whether a statement has a word in double quotes.
@@ -46,7 +46,7 @@ func StoresExpressions(sql []byte) bool {
 
 // JudgeQuotes refuses such a statement if it has a word in double quotes that names no column.
 // Otherwise it returns the statement to run. A part that can't be compiled yet, as when its table doesn't exist,
-// gets backquotes, which are always names.
+// gets backquotes, which are always names, until [Restored] takes them away.
 func JudgeQuotes(conn Conn, sql []byte) ([]byte, error) {
 	first, rest := sqltext.Cut(sql)
 	if bytes.IndexByte(first, '"') < 0 || sqltext.Classify(rest) != sqltext.Empty {
@@ -107,7 +107,7 @@ func (s *steps) judgeQuotes(sql string, parts []part) string {
 			s.err = err
 		}
 	}
-	return requote(sql, unchecked, "`")
+	return requote(sql, unchecked, wasQuoted, "`")
 }
 
 // meetsTemporary says whether a statement of those words may find a temporary table, which a stored definition wouldn't.
@@ -145,12 +145,12 @@ func (p part) statement(sql string) (_ string, quoted []token) {
 	return p.before + b.String() + p.after, quoted
 }
 
-// requote returns sql with other quotes around some of its words, which are in order.
-func requote(sql string, words []token, quote string) string {
+// requote returns sql with other quotes around some of its words, which are in order, and a mark before each.
+func requote(sql string, words []token, mark, quote string) string {
 	var b strings.Builder
 	at := 0
 	for _, t := range words {
-		b.WriteString(sql[at:t.from] + quote + strings.ReplaceAll(t.name(), quote, quote+quote) + quote)
+		b.WriteString(sql[at:t.from] + mark + quote + strings.ReplaceAll(t.name(), quote, quote+quote) + quote)
 		at = t.to
 	}
 	return b.String() + sql[at:]

@@ -7,7 +7,7 @@ import (
 	"paddock/internal/base/hrana"
 )
 
-// Whatever the statement, judging it changes nothing but quotes.
+// Whatever the statement, judging it changes nothing but quotes and their marks.
 func FuzzJudgeQuotes(f *testing.F) {
 	for _, sql := range []string{
 		`CREATE VIEW IF NOT EXISTS main.v AS SELECT "a""b"`, `ALTER TABLE "t" ADD COLUMN`, `ALTER TABLE main."t" ADD COLUMN`, `ALTER TABLE t ADD "c" CHECK ("`,
@@ -16,7 +16,7 @@ func FuzzJudgeQuotes(f *testing.F) {
 		f.Add(sql)
 	}
 	missing := func(string, EachRow) error { return &hrana.Error{Message: "no such table"} }
-	bare := strings.NewReplacer(`"`, "", "`", "").Replace
+	bare := strings.NewReplacer(`"`, "", "`", "", wasQuoted, "").Replace
 	f.Fuzz(func(t *testing.T, sql string) {
 		if !StoresExpressions([]byte(sql)) {
 			return

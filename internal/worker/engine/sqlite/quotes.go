@@ -32,26 +32,48 @@ func (c *Conn) judgeQuotes(step *hrana.Step) (*hrana.Step, error) {
 	return &judged, err
 }
 
-// KeepingNames runs a statement that defines something, and lets that turn no stored name into text: see [alter.Names].
-func (c *Conn) KeepingNames(stmt []byte, run func() (hrana.Effect, error)) (effect hrana.Effect, _ error) {
-	names, err := alter.WatchNames(c.runText, stmt)
+// KeepingNames runs a statement that defines something. It lets that turn no stored name into text, unless the caller has a watch of its own:
+// see [alter.Names]. Afterwards it stores what is [alter.Restored].
+func (c *Conn) KeepingNames(stmt []byte, watched bool, run func() (hrana.Effect, error)) (effect hrana.Effect, _ error) {
+	var names alter.Names
+	waiting, err := alter.Waiting(c.runText, stmt)
+	if err == nil && !watched {
+		names, err = alter.WatchNames(c.runText, stmt)
+	}
 	if err != nil {
 		return effect, err
 	}
-	if !names.Threatened() {
+	if !names.Threatened() && len(waiting) == 0 {
 		return run()
 	}
 	return effect, c.asOne(func() error {
 		if _, err := run(); err != nil {
 			return err
 		}
-		return c.CheckNames(names)
+		if names.Threatened() {
+			if err := c.CheckNames(names); err != nil {
+				return err
+			}
+		}
+		return c.restoreQuotes()
 	})
 }
 
-// CheckNames ends a watch. It changes a definition in place, since making it again would drop a view's triggers, or reorder a table's.
-func (c *Conn) CheckNames(names alter.Names) error {
-	requoted, err := names.Check()
+// restoreQuotes goes on while it finds any, since a view may name a column that another has only by its own text.
+func (c *Conn) restoreQuotes() error {
+	for {
+		restored, err := alter.Restored(c.runText)
+		if err = c.rewrite(restored, err); err != nil || len(restored) == 0 {
+			return err
+		}
+	}
+}
+
+// CheckNames ends a watch.
+func (c *Conn) CheckNames(names alter.Names) error { return c.rewrite(names.Check()) }
+
+// rewrite changes definitions in place, since making one again would drop a view's triggers, or reorder a table's.
+func (c *Conn) rewrite(requoted []alter.Definition, err error) error {
 	if err != nil || len(requoted) == 0 {
 		return err
 	}
