@@ -7,18 +7,18 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 11 | 0 | 4 | 9 | 0 | 1 |
+| [sql](#sql) | 17 | 12 | 0 | 4 | 9 | 0 | 1 |
 | [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
-| [migrations](#migrations) | 45 | 7 | 0 | 13 | 3 | 3 | 0 |
+| [migrations](#migrations) | 46 | 7 | 0 | 13 | 3 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 2 | 0 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 1 |
 | [storage](#storage) | 14 | 0 | 4 | 24 | 3 | 3 | 3 |
 | [cluster](#cluster) | 4 | 3 | 0 | 13 | 0 | 4 | 3 |
-| [access](#access) | 0 | 1 | 17 | 2 | 1 | 5 | 0 |
+| [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
-| [clients](#clients) | 10 | 8 | 1 | 9 | 16 | 5 | 0 |
+| [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 5 | 0 |
 | [operations](#operations) | 0 | 21 | 0 | 8 | 2 | 8 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 6 | 0 |
 
@@ -43,6 +43,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [SQLite 3.55.0 stored or answered wrongly in over twenty ways](sqlite-stores-and-answers-wrongly.md) |
 | loss | [An upsert whose trigger deleted its row corrupted the table](upsert-corrupts-table.md) |
 | loss | [Two kinds of value came back as others, so writing them back changed them](values-change-on-the-way-out.md) |
+| wrong | [A view's columns changed their names when its table was made again](backquotes-rename-a-views-columns.md) |
 | wrong | [`describe` gives a table's old columns after its own transaction has changed them](describe-gives-old-columns.md) |
 | wrong | [After a failed R*Tree write, a stream outside any transaction reads old data, and can't write](failed-rtree-write-pins-old-snapshot.md) |
 | wrong | [A view or a trigger that outlived its table or column read the name as text](lost-table-turns-name-into-text.md) |
@@ -134,6 +135,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Severity | Bug |
 |---|---|
+| loss | [`migrate add` succeeded although only a canary could have the migration](add-succeeds-behind-a-failed-canary.md) |
 | loss | [An amendment made tenants run a migration that their tool had applied](amend-reruns-tool-migration.md) |
 | loss | [A tenant that was restored from a backup took a migration twice](backup-restore-repeats-migration.md) |
 | loss | [An ordinary comment switched between a migration's halves](comment-switches-migration-half.md) |
@@ -438,6 +440,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | leak | [A worker whose disk hangs goes on taking a token whose revocation it missed](hung-disk-keeps-revoked-token.md) |
 | leak | [A token that may only create tenants sets their limits](import-sets-limits-without-scope.md) |
 | leak | [After the secret was replaced, the next plan wrote the leaked one back](new-plan-writes-old-secret.md) |
+| leak | [A path could begin with one tenant's URL and reach another](prefix-hides-another-tenant.md) |
 | leak | [A replaced writer served a transaction's new reads, to a revoked token](replaced-writer-serves-reads.md) |
 | leak | [A worker that missed a revocation, and restarts while storage is down, takes the revoked token](restarted-worker-takes-revoked-token.md) |
 | leak | [`restore-cluster` brings back tokens that were revoked since the snapshot](restore-cluster-revives-tokens.md) |
@@ -514,6 +517,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`DB.Script` reported a rollback of a write that had applied](savepoint-name-cut-short.md) |
 | wrong | [A time that `database/sql` scanned into a string no longer found its row](scanned-time-misses-its-row.md) |
 | leak | [One `retryingFetch` sent a cluster's token and SQL to another cluster, and from https to http](js-crosses-clusters.md) |
+| leak | [Bun and browsers were sent from https to http behind a local tunnel](loopback-tunnel-is-taken-for-http.md) |
 | outage | [Eight small requests in chunks left the proxy unable to retry large ones](chunked-requests-take-proxys-room.md) |
 | outage | [With a cursor open, the Go client's transactions starve each other again](cursor-starves-transactions.md) |
 | outage | [With `MaxConns` 2, a call that is made while a cursor is open waits for ever](cursor-takes-last-connection.md) |
@@ -525,6 +529,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [A proxy that wakes from a pause opens transactions for clients that have left](woken-proxy-opens-transactions.md) |
 | refusal | [A client whose clock was decades ahead gets 400 for good once that is set right](clock-set-right-sends-negative-stamps.md) |
 | refusal | [The manual's `retrying` misses conflicts with `@tursodatabase/serverless`](conflict-message-lacks-its-code.md) |
+| refusal | [Deno could begin no transaction with `@tursodatabase/serverless`](deno-is-taken-for-a-gateway.md) |
 | refusal | [After a `Commit` that fails, a `sql.Conn` fails every statement](failed-commit-ends-conn.md) |
 | refusal | [A client whose clock is wrong fails every deferred transaction that has a savepoint](fast-clock-fails-nested-transactions.md) |
 | refusal | [An HTTP/1.0 request for an export or a long cursor got a chunked body](http10-gets-chunks.md) |
