@@ -54,9 +54,13 @@ func (t *Table) SetSlow(workers []string) { t.slow.Store(&workers) }
 // SetStopping says that this worker is about to end.
 func (t *Table) SetStopping() { t.stopping.Store(true) }
 
-// deserted says whether to hold a request would only keep this worker from ending, since no other could open its tenant.
-func (t *Table) deserted(tenant string) bool {
-	return t.stopping.Load() && !slices.ContainsFunc(t.Homes(tenant), t.reachable)
+// deserted says whether to hold a request would only keep this worker from ending, since no other takes tenants.
+func (t *Table) deserted() bool {
+	if !t.stopping.Load() || slices.ContainsFunc(t.homes.Load().names, t.reachable) {
+		return false
+	}
+	slow := t.slow.Load()
+	return slow == nil || !slices.ContainsFunc(*slow, t.reachable)
 }
 
 func (t *Table) isSlow(node string) bool {

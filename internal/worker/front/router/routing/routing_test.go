@@ -73,6 +73,30 @@ func TestAStoppingWorkerHoldsARequestOnlyIfAnotherCouldTakeIt(t *testing.T) {
 	}
 }
 
+// A tenant's three homes may all be in the zone that is stopping, and a slow worker takes tenants when no other can.
+func TestAStoppingWorkerHoldsARequestForWorkersThatAreNoHomes(t *testing.T) {
+	for _, c := range []struct{ homes, slow []string }{
+		{homes: []string{"dead", "dead", "dead", "c"}},
+		{slow: []string{"c"}},
+	} {
+		table := newTable(fakePeers{dead: "dead"}, c.homes...)
+		table.SetSlow(c.slow)
+		table.SetStopping()
+		for tenant := range strings.FieldsSeq("a b c d e f g h") {
+			req := request()
+			req.Tenant = tenant
+			trip := table.NewTrip(req, lease.Route{}, 0)
+			step := trip.Next(0)
+			for ; step.Node != ""; step = trip.Next(0) {
+				trip.Refused(call.Refuse(api.Unavailable, "it is moving"))
+			}
+			if step.Pause == 0 {
+				t.Errorf("%+v: a request for %s was refused", c, tenant)
+			}
+		}
+	}
+}
+
 func TestASilentHomeIsNotAsked(t *testing.T) {
 	for late, want := range map[string]string{"": "c", "c": "a"} {
 		trip := newTable(fakePeers{late: late}, "c").NewTrip(request(), lease.Route{}, 0)

@@ -87,7 +87,7 @@ func (t *Trip) Next(now time.Duration) Step {
 }
 
 func (t *Trip) endRound() Step {
-	if t.table.deserted(t.req.Tenant) {
+	if t.table.deserted() {
 		return Step{}
 	}
 	if t.searches() {
