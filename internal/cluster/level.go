@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/level"
 )
 
@@ -26,15 +28,27 @@ func (n *Node) followLevel() error {
 		}
 		tracker.Learn(saved.Stamp)
 	}
+	var saving sync.Mutex
+	save := func(next savedLevel) (err error) {
+		saving.Lock()
+		defer saving.Unlock()
+		if next.Level > saved.Level || next.Cluster != saved.Cluster {
+			if err = file.replace(encode(next)); err == nil {
+				saved = next
+			}
+		}
+		return err
+	}
 	tracker.Watch(func(s level.Stamp) {
-		done := make(chan struct{})
+		done, next := make(chan struct{}), savedLevel{n.config.Cluster.Number, s}
 		go func() {
-			defer close(done)
-			n.savingLevel.Lock()
-			defer n.savingLevel.Unlock()
-			if s.Level > saved.Level || saved.Cluster != n.config.Cluster.Number {
-				saved = savedLevel{n.config.Cluster.Number, s}
-				file.save(saved)
+			err := save(next)
+			close(done)
+			if err != nil {
+				n.config.Logger.Warn("can't save the cluster's level yet", "error", err)
+			}
+			for err != nil && ctxtime.Sleep(n.ctx, levelSaveLimit) { // a level is heard of only once
+				err = save(next)
 			}
 		}()
 		select {

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -101,5 +103,22 @@ func TestARecordKeepsTheFieldsOfALaterRelease(t *testing.T) {
 	must(t, err)
 	if got, _ := json.Marshal(changed); string(got) != `{"feeds":{"id":18446744073709551615},"version":2}` {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestALevelThatCouldNotBeSavedIsSavedOnceTheDiskWorks(t *testing.T) {
+	t.Parallel()
+	n, err := joinAt("a", t.TempDir(), 1, 2)
+	must(t, err)
+	defer n.Close()
+	file := n.cache("level")
+	must(t, os.MkdirAll(filepath.Join(file.path, "in the way"), 0o700))
+	n.Level().Learn(level.Stamp{Level: 2, Release: "7.7"})
+	must(t, os.RemoveAll(file.path))
+	var saved savedLevel
+	for deadline := time.Now().Add(30 * time.Second); file.read(&saved) != nil || saved.Level != 2; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the directory has %+v, so the earlier release would start on it", saved)
+		}
 	}
 }

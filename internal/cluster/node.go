@@ -40,8 +40,6 @@ type Node struct {
 	records atomic.Pointer[Records]
 	view    feed[View]
 
-	savingLevel sync.Mutex
-
 	clock clock.Clock // of a worker
 	term  term
 
@@ -79,6 +77,7 @@ func Join(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: c, exit: os.Exit, recordNews: make(chan struct{}, 1), changed: make(chan struct{}, 1), ready: make(chan struct{})}
+	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.trials, n.term.length = make(chan health.Trial), termLength
 	if n.lock, err = lockDir(c.Dir); err != nil {
 		return nil, err
@@ -117,7 +116,6 @@ func Join(c Config) (*Node, error) {
 	n.rebuild()
 	n.peers.Handle(peer.Introduce, n.introduce)
 
-	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.session = newSession(n, identity)
 	n.registerMetrics()
 	n.tasks.Go(n.session.run)
