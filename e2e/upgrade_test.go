@@ -67,6 +67,22 @@ func TestCanStopWaitsForTheNodeBefore(t *testing.T) {
 	}
 }
 
+// The worker that is asked reaches every node, and so does the node that would stop.
+func TestCanStopSeesThatThoseWhoStayAreCutOffFromEachOther(t *testing.T) {
+	t.Parallel()
+	s, network := startCuttableSite(t, devcluster.Config{})
+	term := s.through("worker-0").operator()
+	term.Prints("may stop now", "node can-stop store-0 --wait 1m")
+	heal := network.Split([]string{"worker-1"}, []string{"store-1", "store-2"})
+	s.through("worker-0").admin("GET /v1/can-stop?target=store-0", "").is(200).has("worker-1 can't reach store-1")
+	heal()
+	term.Prints("may stop now", "node can-stop coordinator-0 --wait 1m")
+	heal = network.Split([]string{"coordinator-1"}, []string{"coordinator-2"})
+	s.through("worker-0").admin("GET /v1/can-stop?target=coordinator-0", "").is(200).has("coordinator-1 can't reach coordinator-2")
+	heal()
+	term.Prints("may stop now", "node can-stop coordinator-0 --wait 1m")
+}
+
 func TestInAFullStopNoWorkerWaitsForStoresThatHaveGone(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devcluster.Config{})

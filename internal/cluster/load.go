@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +18,8 @@ import (
 
 const (
 	loadTimeout = time.Second
+	// linkTimeout is how long a node tries to reach the others that it was asked about.
+	linkTimeout = loadTimeout / 2
 	// loadGap spaces the questions, since a thousand at once would delay this machine's commits.
 	loadGap = 500 * time.Microsecond
 )
@@ -55,9 +58,10 @@ type Load struct {
 	FailedMigrations map[string]uint64 `json:"failed_migrations,omitempty"`
 
 	// Filled in by this package.
-	Leaving    bool        `json:"leaving,omitempty"` // it is draining or stopping, which views show only later
-	Levels     level.Range `json:"levels"`            // of its release
-	Level      level.Level `json:"level"`             // at which it runs
+	Unreached  []string    `json:"unreached,omitempty"` // only from [Node.LoadsAndLinks]
+	Leaving    bool        `json:"leaving,omitempty"`   // it is draining or stopping, which views show only later
+	Levels     level.Range `json:"levels"`              // of its release
+	Level      level.Level `json:"level"`               // at which it runs
 	Version    string      `json:"version,omitempty"`
 	CPU        float64     `json:"cpu"`         // cores in use lately
 	CPUSeconds float64     `json:"cpu_seconds"` // since the process started
@@ -79,7 +83,22 @@ func (n *Node) ReportLoad(measure func() Load) { n.loads.measure.Store(&measure)
 
 // Loads asks every member for its load, and leaves out those that don't answer within a second.
 // Asking the nodes themselves costs nothing while nobody looks, and works without the coordinator.
-func (n *Node) Loads(ctx context.Context) (map[string]Load, error) {
+func (n *Node) Loads(ctx context.Context) (map[string]Load, error) { return n.askLoads(ctx, nil) }
+
+// LoadsAndLinks also has each worker try to reach every store, and each coordinator the other coordinators.
+func (n *Node) LoadsAndLinks(ctx context.Context) (map[string]Load, error) {
+	named := func(role Role) []byte {
+		var names []string
+		for _, m := range n.View().WithRole(role) {
+			names = append(names, m.Name)
+		}
+		return encode(names)
+	}
+	return n.askLoads(ctx, map[Role][]byte{Worker: named(Store), Coordinator: named(Coordinator)})
+}
+
+// askLoads takes, for the members of each role, the encoded names of the nodes that they are to try.
+func (n *Node) askLoads(ctx context.Context, links map[Role][]byte) (map[string]Load, error) {
 	var (
 		mu    sync.Mutex
 		wg    sync.WaitGroup
@@ -90,7 +109,7 @@ func (n *Node) Loads(ctx context.Context) (map[string]Load, error) {
 			ctxtime.Sleep(ctx, time.Duration(i)*loadGap)
 			asking, cancel := context.WithTimeout(ctx, loadTimeout)
 			defer cancel()
-			if load, err := n.loadOf(asking, m); err == nil {
+			if load, err := n.loadOf(asking, m, links[m.Role]); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				loads[m.Name] = load
@@ -101,8 +120,8 @@ func (n *Node) Loads(ctx context.Context) (map[string]Load, error) {
 	return loads, ctx.Err()
 }
 
-func (n *Node) loadOf(ctx context.Context, m Member) (load Load, _ error) {
-	reply, err := n.peers.Call(ctx, m.Name, peer.Load)
+func (n *Node) loadOf(ctx context.Context, m Member, links []byte) (load Load, _ error) {
+	reply, err := n.peers.Call(ctx, m.Name, peer.Load, links)
 	if err != nil {
 		return load, err
 	}
@@ -122,8 +141,15 @@ type loadMeter struct {
 type cpuSample struct{ age, used time.Duration }
 
 func (n *Node) tellLoad(r *peer.Request) error {
+	var links []string
+	if len(r.Body) > 0 {
+		if err := decode("the nodes to try", r.Body, &links); err != nil {
+			return err
+		}
+	}
 	m := &n.loads
 	load := (*m.measure.Load())()
+	load.Unreached = n.unreached(r.Context(), links)
 	load.Version, load.Leaving = version.String(), n.member().Draining()
 	load.Levels, load.Level = n.Level().Range, n.Level().Now()
 	var usage syscall.Rusage
@@ -133,6 +159,25 @@ func (n *Node) tellLoad(r *peer.Request) error {
 	now := cpuSample{time.Since(processStart), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
 	load.CPU, load.CPUSeconds, load.Cores = m.coresInUse(now), now.used.Seconds(), float64(threads.Cores())
 	return r.Reply(encode(load))
+}
+
+// unreached returns the nodes that don't answer now. What the transport remembers wouldn't do, since it notices a cut only on a link in use.
+func (n *Node) unreached(ctx context.Context, names []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	failed := make([]string, len(names))
+	for i, name := range names {
+		if name != n.config.Name {
+			wg.Go(func() {
+				if _, err := n.peers.Call(ctx, name, peer.Time); err != nil {
+					failed[i] = name
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return slices.DeleteFunc(failed, func(name string) bool { return name == "" })
 }
 
 // coresInUse averages over at least two seconds, however often it is asked.

@@ -26,7 +26,7 @@ func (f *Fleet) CanStop(ctx context.Context, target string) (api.CanStop, error)
 	d := departure{leaving: map[string]bool{}}
 	var wg sync.WaitGroup
 	wg.Go(func() { d.quorum = f.askCoordinators(ctx) })
-	d.survey = f.survey(ctx, f.freshLoads)
+	d.survey = f.survey(ctx, fresh(f.Node.LoadsAndLinks))
 	wg.Wait()
 	for _, m := range d.view.Members {
 		if m.Name == target || m.Domain == target && target != "" {
@@ -41,10 +41,12 @@ func (f *Fleet) CanStop(ctx context.Context, target string) (api.CanStop, error)
 	return d.judge(), nil
 }
 
-// freshLoads shares no answers with an earlier caller, since a node may have stopped in between.
-func (f *Fleet) freshLoads(ctx context.Context) map[string]cluster.Load {
-	loads, _ := f.Node.Loads(ctx) // those that are missing count as silent
-	return loads
+// fresh shares no answers with an earlier caller, since a node may have stopped in between.
+func fresh(ask func(context.Context) (map[string]cluster.Load, error)) func(context.Context) map[string]cluster.Load {
+	return func(ctx context.Context) map[string]cluster.Load {
+		loads, _ := ask(ctx) // those that are missing count as silent
+		return loads
+	}
 }
 
 // askCoordinators goes to each, since the view shows one that has just restarted as it was before.
@@ -98,9 +100,11 @@ func (d departure) judge() api.CanStop {
 	}
 	if roles[cluster.Worker] || roles[cluster.Store] {
 		d.judgeGroups(&f, roles[cluster.Worker])
+		d.judgeCuts(&f, cluster.Worker)
 	}
 	if roles[cluster.Coordinator] {
 		d.judgeQuorum(&f)
+		d.judgeCuts(&f, cluster.Coordinator)
 	}
 	problems := append(append([]api.Problem{}, f.risks...), f.notes...)
 	return api.CanStop{OK: len(problems) == 0, Nodes: slices.Sorted(maps.Keys(d.leaving)), Problems: problems}
@@ -172,8 +176,11 @@ func (d departure) judgeGroups(f *findings, tenantsMove bool) {
 		var all, unsound []string
 		staying := 0
 		for _, node := range group {
+			_, announced := d.view.Member(node.Name)
 			switch all = append(all, node.Name); {
 			case d.leaving[node.Name]:
+			case !announced && node.State != api.NodeDown: // it may be in the domain that would stop
+				unsound = append(unsound, node.Name+" (hasn't reached the coordinators)")
 			case node.State == api.NodeUp, !loses && node.State == api.NodeCatchingUp && !behind(node, d.stores, d.view):
 				staying++
 			default:
@@ -187,6 +194,21 @@ func (d departure) judgeGroups(f *findings, tenantsMove bool) {
 		default:
 			f.risk("Stop one node at a time.", "The group of %s would lose more than one store.", names(all))
 		}
+	}
+}
+
+// judgeCuts looks for nodes of a role that stay, and can't reach another that stays. They may depend on one that leaves.
+func (d departure) judgeCuts(f *findings, role cluster.Role) {
+	var cuts []string
+	for _, m := range d.view.WithRole(role) {
+		for _, other := range d.loads[m.Name].Unreached {
+			if !d.leaving[m.Name] && !d.leaving[other] && d.answered(other) {
+				cuts = append(cuts, m.Name+" can't reach "+other)
+			}
+		}
+	}
+	if len(cuts) > 0 {
+		f.risk("Check the network between them.", "Nodes that would stay are cut off from each other: %s.", names(cuts))
 	}
 }
 

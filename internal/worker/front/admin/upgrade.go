@@ -16,7 +16,7 @@ import (
 func (f *Fleet) Upgrade(ctx context.Context) (api.Upgrade, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
-	return f.survey(ctx, f.freshLoads).upgrade(f.Node.Level().Now()), nil
+	return f.survey(ctx, fresh(f.Node.Loads)).upgrade(f.Node.Level().Now()), nil
 }
 
 // FinishUpgrade raises the level, if every node says that it can run there. A node that is started with the earlier release
@@ -24,7 +24,7 @@ func (f *Fleet) Upgrade(ctx context.Context) (api.Upgrade, error) {
 func (f *Fleet) FinishUpgrade(ctx context.Context) (api.Upgrade, error) {
 	asking, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
-	s := f.survey(asking, f.freshLoads)
+	s := f.survey(asking, fresh(f.Node.Loads))
 	enrolled, unlisted := read(ctx, f.Records.Workers) // the survey's list may be an earlier one
 	if err := cmp.Or(s.storage, s.unlisted, unlisted); err != nil {
 		return api.Upgrade{}, api.Errorf(api.Unavailable, "the level wasn't raised, since storage doesn't say which nodes there are: %v", err)
