@@ -15,11 +15,11 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 1 |
 | [storage](#storage) | 14 | 0 | 4 | 24 | 3 | 3 | 3 |
-| [cluster](#cluster) | 4 | 3 | 0 | 13 | 0 | 4 | 3 |
+| [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 5 | 0 |
-| [operations](#operations) | 0 | 21 | 0 | 8 | 2 | 8 | 0 |
+| [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 9 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 6 | 0 |
 
 ## sql
@@ -424,6 +424,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | outage | [After your own etcd is restored from a backup, running nodes see no change of membership](restored-etcd-freezes-membership.md) |
 | outage | [A worker didn't start if the first copy of its label couldn't be read](unreadable-label-stops-worker.md) |
 | outage, **open** | [A replaced process that wakes makes its replacement exit](woken-process-ends-replacement.md) |
+| refusal | [A stopping worker could refuse a request while other workers were serving](stopping-worker-gave-up-with-workers-left.md) |
 | minor | [The balancer gives a worker a tenant a round for many minutes, while an emptier one waits](balancer-trickles-to-a-full-worker.md) |
 | minor | [After a slow start, a worker gives up the first tenants that it opens](first-opening-has-no-time.md) |
 | minor | [Workers that are down while the coordinators move are forgotten](moved-coordinators-forget-workers.md) |
@@ -576,6 +577,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [The status says not redundant while a writer passes a claim that came to nothing](stray-claim-is-called-a-repair.md) |
 | wrong | [`migrate status` claims a sweep while a restore is unfinished](waiting-sweep-shows-as-running.md) |
 | outage | [A node whose standard error is blocked stands still when a peer dies](blocked-stderr-stops-failover.md) |
+| outage | [`can-stop` said yes while the nodes that would stay were cut off from each other](can-stop-missed-cuts-between-those-who-stay.md) |
 | outage | [After a new package was installed, a crash upgraded one node](crash-upgrades-one-node.md) |
 | outage | [A node that had failed didn't exit while nobody read its log](failed-node-waits-for-its-log.md) |
 | outage | [After a slip, `paddock init` made a new cluster or secret, or advised deleting the id](init-misleads-after-a-slip.md) |
@@ -588,6 +590,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [After an old copy of storage, `accept-loss --all` seemed to name every tenant that had gone back](accept-loss-names-only-waiting-tenants.md) |
 | minor | [`accept-loss` said that no tenant waited while its workers were starting](accept-loss-passes-over-starting-workers.md) |
 | minor | [A request's last attempt hid why it had been refused](last-attempt-hides-the-reason.md) |
+| minor | [A level that couldn't be saved at first was never saved](level-unsaved-after-a-disk-error.md) |
 | minor | [A lost file of the audit log keeps the status at "not redundant", with no remedy](lost-audit-file-is-never-well.md) |
 | minor | [Four small faults of the commands](small-command-faults.md) |
 | minor | [The manual misdescribed how exact the counts of usage are](usage-counts-are-inexact.md) |
