@@ -213,3 +213,13 @@ A fault trial found one refusal twice in the audit log, after its worker couldn'
 | Moves by hand in the slow worker's trial | It makes them again, since [the bug](bugs/slow-worker-keeps-moved-tenant.md) was fixed |
 | No takeovers at month end | Unchanged: it allows none, and runs alone |
 | Goodput against three quarters of the peak; the simulated operator's steps; two admin calls left out of the half-transaction check | Unchanged. The earlier forms asked for a link that was gone, timed the script and not the system, and took calls about a transaction for statements in it |
+
+## The check of founding, terms and log notes
+
+An independent tester (a model), who wrote none of it, checked what was added after `e346665`.
+
+### The question for separate machines
+
+A killed process leaves its writes in the kernel's cache, so one machine can't show a missing fsync. `paddock init`, the id files, the notes of how far each log is, terms and warrants
+all write something that a later start depends on. Do they keep every commit through real losses of power, and does the cluster come back with no operator?
+Six hosts in three domains and one machine for the clients are enough to answer that.
