@@ -223,3 +223,40 @@ An independent tester (a model), who wrote none of it, checked what was added af
 A killed process leaves its writes in the kernel's cache, so one machine can't show a missing fsync. `paddock init`, the id files, the notes of how far each log is, terms and warrants
 all write something that a later start depends on. Do they keep every commit through real losses of power, and does the cluster come back with no operator?
 Six hosts in three domains and one machine for the clients are enough to answer that.
+
+### What was promised, and what judges it
+
+The five promises of the design, and those in [the first table](#the-promises), are judged as before. These are new.
+
+| Promise | Under random faults | Otherwise |
+|---|---|---|
+| A tenant that is stuck refuses its application's writes, and a refusal applies nothing | Verifier | Tests |
+| A migration that fails everywhere, or that the operator stays behind, stops no writes | **Verifier** | Tests |
+| A key that has applied gets its answer, though its tenant has stuck since | **Verifier** | One test |
+| A held tenant refuses writes | Only that no other tenant does | Tests |
+| A worker's term ends, and it serves again by itself | **Single faults of over 30 s**, and the simulation | Model |
+| Workers whose loss was accepted answer nothing | Simulation | Model, tests |
+| A log counts as lost until its note is read, and no sound log is taken for a copy | Simulation; **real losses of power** | Model |
+| A founding survives, and no node founds anything | **One loss of power straight after `init`**; the fault `empty-storage` | Tests |
+| A fleet of two releases keeps every promise | `TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults` | |
+| A backup that overlaps another has every commit | Nothing, since the verifier takes one at a time | Tests |
+| A client that drops its baton commits no half of a transaction | Nothing, since the verifier's client keeps its baton | Tests with the real client |
+| One statement's rowids are consecutive. Imports, dumps and math functions give the right rows | Nothing | Tests without faults |
+
+### Tests that were changed since `e346665`
+
+| Test | Change | Verdict |
+|---|---|---|
+| The model | New cases for terms and unread notes | Stricter. No old case, bound or invariant changed |
+| The simulation | Each worker reads its note at its start, and there are new scripts | Stricter. The old seeds draw no notes or lapses, which have seeds of their own |
+| The trials | One was added | None was changed |
+| The verifier's failing migrations | Half take the old course, and half go to a canary first, so that tenants stick | **Weaker in two ways, both mended.** It excused a refusal at any time until the amendment, also on the old course, where none may happen, and after `stay`. And it excused a refusal of a key that had already applied |
+| The same | A 504 with the refusal's message is accepted wherever the 409 is | Right. Only the writer words that message, and an earlier attempt may still commit once the tenant has caught up. A 504 outside those times still fails. The manual had lost the sentence that says so, and has it again |
+| `TestAStuckTenantRefusesItsApplicationsWrites` | After a kill it accepts one 504, and resends the key | As strict: the 504 must have the message, the resend must get 409, and the books must lack the write |
+| `TestPathsOfSQL` | Any prefix before `/db/` is accepted, where only that of `--public-url` was | It follows the design. The tenant is still the one that the path names last, the token is checked against it, and `/v1/` is still never SQL |
+| nginx with no configuration | The forgetful client's `BEGIN` is refused, where it ran unprotected. The log need no longer lack `/tx/` | Stricter on data. The client now goes on with a header that names its URL, so `/tx/` must appear. That no request leaves the application's URL is still asserted |
+| `TestAPlannedFleetServesAndSurvivesAHost` | It runs `init`, and replaces the program before the kill | Stricter. Every earlier assertion stands |
+
+My first form of the check on keys took an operation's sends to be in the order of time. A second copy that races the first is listed last, so it raised eight false alarms. It now compares times.
+
+The canary's course has a cost. While a worker is silent, each of its calls waits, and all tenants refuse writes meanwhile. On separate machines that spared the writes about 10 s of one partition.

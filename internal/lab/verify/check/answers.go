@@ -23,6 +23,9 @@ func checkAnswers(r *Report, op *history.Op, faults []history.Fault) {
 			r.fail(Documented, op, "send %d is garbled", i)
 			continue
 		}
+		if behind(s) && !s.Unknown() && slices.ContainsFunc(op.Sends, func(o history.Send) bool { return o.Step == s.Step && o.OK() && o.End < s.Start }) {
+			r.fail(SameAnswer, op, "send %d was refused for a migration, after its key had applied", i)
+		}
 		if declined(op, s) || behind(s) || s.Code == "NODE_NOT_FOUND" && removed(faults, op.To, s.End) ||
 			s.Code == "OUT_OF_RANGE" && op.At != 0 && skewed(faults, s.End) {
 			continue

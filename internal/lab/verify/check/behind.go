@@ -19,6 +19,11 @@ func behind(s history.Send) bool {
 type failure struct {
 	added, mended time.Duration // tenants may refuse writes between these
 	stuck, stayed time.Duration // and must between these
+	freed, tried  time.Duration // but may not between these
+}
+
+func (f failure) mayRefuse(s history.Send) bool {
+	return f.added <= s.End && s.Start <= f.mended && (s.Start < f.freed || f.tried <= s.End)
 }
 
 func failuresOf(ops []history.Op) (failures []failure) {
@@ -27,12 +32,20 @@ func failuresOf(ops []history.Op) (failures []failure) {
 		if first < 0 {
 			continue
 		}
-		f := failure{added: op.Sends[first].Start, mended: mendedAt(ops, op.Migration), stuck: never, stayed: never}
+		f := failure{added: op.Sends[first].Start, mended: mendedAt(ops, op.Migration), stuck: never, stayed: never, freed: never, tried: never}
 		for _, s := range op.Sends[first:] {
+			switch {
+			case s.Step == history.Spoil && s.Harmless:
+				f.freed = 0
+			case s.Step == history.Spoil && s.Migrated > 0:
+				f.stuck = s.End
+			case s.Step == history.Stay && s.Harmless:
+				f.freed = s.End
+			case s.Step == history.Migrate:
+				f.tried = min(f.tried, s.Start)
+			}
 			if s.Step != history.Spoil {
 				f.stayed = min(f.stayed, s.Start)
-			} else if s.Migrated > 0 {
-				f.stuck = s.End
 			}
 		}
 		failures = append(failures, f)
@@ -59,7 +72,7 @@ func checkBehind(r *Report, ops []history.Op, holds map[string]holds) {
 	for i := range ops {
 		op := &ops[i]
 		for _, s := range op.Sends {
-			mayRefuse := func(f failure) bool { return f.added <= s.End && s.Start <= f.mended }
+			mayRefuse := func(f failure) bool { return f.mayRefuse(s) }
 			mustRefuse := func(f failure) bool { return f.stuck < op.Sends[0].Start && s.End < f.stayed }
 			switch {
 			case behind(s) && !slices.ContainsFunc(failures, mayRefuse) && !holds[op.Tenant].mayCover(s):

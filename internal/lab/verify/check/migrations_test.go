@@ -50,20 +50,42 @@ func TestTheStatusMustCountATenantThatHasShownAMigration(t *testing.T) {
 	}
 }
 
+var refusedAsBehind = history.Send{Step: history.Write, Status: http.StatusConflict, Message: "the tenant lacks the migration two"}
+
+func TestAKeyThatAppliedGetsItsAnswerFromATenantThatIsBehind(t *testing.T) {
+	t.Parallel()
+	taken, refused := ok(history.Write, 0), refusedAsBehind
+	taken.Start, taken.End = time.Second, 3*time.Second
+	for broken, start := range map[bool]time.Duration{true: 4 * time.Second, false: 2 * time.Second} {
+		refused.Start, refused.End = start, start+2*time.Second
+		r := History(&history.History{})
+		checkAnswers(r, &history.Op{Sends: []history.Send{taken, refused}}, nil)
+		if _, got := r.Broken[SameAnswer]; got != broken {
+			t.Errorf("broken is %v, want %v", got, broken)
+		}
+	}
+}
+
 func TestATenantRefusesWritesJustWhileItIsBehind(t *testing.T) {
 	t.Parallel()
 	spoil, stay, mend, taken := ok(history.Spoil, 0), ok(history.Stay, 0), ok(history.Migrate, 0), ok(history.Write, 0)
 	spoil.Migrated, mend.Migrated = 1, 2
-	refused := history.Send{Step: history.Write, Status: http.StatusConflict, Message: "the tenant lacks the migration two"}
+	flop, freed := ok(history.Spoil, 0), stay
+	flop.Harmless, freed.Harmless = true, true
+	refused := refusedAsBehind
 	for name, c := range map[string]struct {
 		sends  []history.Send
 		broken bool
 	}{
-		"refused while stuck": {[]history.Send{taken, spoil, refused, stay, taken, mend, taken}, false},
-		"taken while stuck":   {[]history.Send{spoil, taken, stay, mend}, true},
-		"refused too early":   {[]history.Send{refused, spoil, stay, mend}, true},
-		"refused when mended": {[]history.Send{spoil, stay, mend, refused}, true},
-		"refused while held":  {[]history.Send{ok(history.Restore, 0), refused}, false},
+		"refused while stuck":     {[]history.Send{taken, spoil, refused, stay, taken, mend, taken}, false},
+		"taken while stuck":       {[]history.Send{spoil, taken, stay, mend}, true},
+		"refused too early":       {[]history.Send{refused, spoil, stay, mend}, true},
+		"refused when mended":     {[]history.Send{spoil, stay, mend, refused}, true},
+		"refused after a flop":    {[]history.Send{flop, refused, mend}, true},
+		"refused after a stay":    {[]history.Send{spoil, freed, refused, mend}, true},
+		"refused before a stay":   {[]history.Send{spoil, refused, freed, mend}, false},
+		"refused as it is mended": {[]history.Send{spoil, freed, ok(history.Migrate, 0), refused, mend}, false},
+		"refused while held":      {[]history.Send{ok(history.Restore, 0), refused}, false},
 	} {
 		ops := []history.Op{{Migration: 2}}
 		for i, s := range c.sends {

@@ -125,6 +125,8 @@ type Send struct {
 	// everywhere for a Migrate or a Spoil. It is [Disordered] if the tenant hasn't taken each once, whole and in order.
 	// For a Progress it is the migration that was asked about.
 	Migrated int `json:"migrated,omitempty"`
+	// Harmless says that the answer to a Spoil or a Stay promises that the failing migration stops no writes.
+	Harmless bool `json:"harmless,omitempty"`
 
 	Found int              `json:"found,omitempty"` // what a Cancel ended or an Inquiry counted, or the tenants that a Progress gives as migrated or unknown
 	Usage map[string]Usage `json:"usage,omitempty"` // of the tenants in a List

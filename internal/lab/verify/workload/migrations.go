@@ -63,6 +63,14 @@ func rolledOut(r reply) bool {
 	return r.Succeeded() && json.Unmarshal(r.body, &rollout) == nil && rollout.Waiting != nil && *rollout.Waiting+len(rollout.Silent) == 0 && rollout.HeldBy == ""
 }
 
+// failedEverywhere says whether the answer tells the operator that no tenant could take the new migration.
+func failedEverywhere(r reply) bool {
+	var rollout struct {
+		Name string `json:"failed_everywhere"`
+	}
+	return r.Succeeded() && json.Unmarshal(r.body, &rollout) == nil && rollout.Name != ""
+}
+
 // migrate adds a migration every few seconds. Some fail half-way on every tenant, until they are amended.
 func (w *Workload) migrate(random *rand.Rand) {
 	pause := func() bool { return w.Pause(time.Duration(random.Int64N(int64(6 * time.Second)))) }
@@ -111,9 +119,11 @@ func (o *op) failAndMend(sql string, pause func() bool) {
 func (o *op) rollOut(step history.Step, req request, inPlace int) bool {
 	for req.step = step; ; {
 		r := o.do(o.anyWorker(), req)
+		sent := &o.Sends[len(o.Sends)-1]
 		if rolledOut(r) {
-			o.Sends[len(o.Sends)-1].Migrated = inPlace
+			sent.Migrated = inPlace
 		}
+		sent.Harmless = step == history.Spoil && failedEverywhere(r) || step == history.Stay && rolledOut(r)
 		if r.Succeeded() || !o.Pause(200*time.Millisecond) {
 			return r.Succeeded()
 		}
