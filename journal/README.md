@@ -102,6 +102,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | Entry | Outcome |
 |---|---|
 | [How benchmarks measure](benchmark-method.md) | Every posting is numbered and audited, in turn with PostgreSQL |
+| [The application's traffic](app-baseline.md) | Release 0.3.0 takes twice PostgreSQL's CPU, and five times the roofline |
 | [CPU for a commit](speed.md) | No single peak: many small gains |
 | [Past runs](past-runs.md) | Every run behind the manual's figures, for releases 0.1.0 to 0.3.0 |
 | [Release notes](release-notes.md) | Every fix of releases 0.1.0 to 0.3.0, and how to look for its damage |
