@@ -45,7 +45,7 @@ Runs of one build differ by about a tenth, so compare with the old build in turn
   The first one's host held its cores back for 5 to 17 core-seconds in each of those runs, and the second's for under one. PostgreSQL's p99s hardly moved.
   The worst was 263 core-seconds, in PostgreSQL's second run with zones, and its figures flat out there are probably too low.
 - **Flat out, e346665's commits have a p99 of 1.2 to 2 s.** Clients pile up behind the busiest tenants' write turns, since each round trip of a transaction is slow when the cores are full. It then uses 6.6 to 6.9 of the 8 cores, where PostgreSQL uses 7.8.
-- **Ten seconds flatter neither much.** One run of e346665 went on flat out for five minutes, and took a median of 211 µs a request, and 242 in its worst window. That is still too short for the checkpoints that
+- **Ten seconds flatter neither much.** One run of e346665 went on flat out for five minutes, and took a median of 213 µs a request, and 242 in its worst window. That is still too short for the checkpoints that
   come every 10 minutes on Paddock, and every 15 on PostgreSQL. No run here includes those.
 
 ## The parts alone
@@ -106,7 +106,7 @@ That is dear here: PostgreSQL's point read takes 43 µs flat out, and 90 at 2,00
 | A point read flat out, with 16 to a message | 14 | 99 | 30, or 0.7 times PostgreSQL's | 16 µs |
 | The posting flat out, with 16 to a message and 30 to an fsync | 72 | 213 | 83, for four times PostgreSQL's work | 11 µs |
 
-So e346665 sends no more messages than it must. Its loss is in the other system calls, in waking threads, and in its own code.
+So e346665 sends few more messages than it must. Most of its loss must be in its other system calls, in waking threads, and in its own code.
 Twice PostgreSQL's work on the mix, and four times on the posting, are within a third of the floor. They leave almost nothing for routing, tokens, admission and the page cache, unless the SQL itself gets cheaper.
 
 ### The least wait

@@ -75,11 +75,11 @@ measure one write turn. So the largest tenant gets 2%, and the busiest another 3
 |---|---|
 | Sleep in the client, as `bench orm` did | The links between nodes stay quick, and those are what a read's confirmation crosses |
 | The relays of `paddock verify` | Each node must advertise another address, so it depends on one release's flags. They sleep on Go's timers, which can be a millisecond late |
-| Packets through a TUN device, or a netfilter queue | The nodes need addresses of their own, and the stored ones are all 127.0.0.1. A delay in only one direction would be wrong for connections that carry both nodes' requests |
+| Packets through a TUN device, or a netfilter queue | The nodes need addresses of their own, and the stored ones are all 127.0.0.1 |
 | **A network namespace for each zone, and a relay on the other zones' ports** | Chosen, though it needs root. No address changes, so it works for any release and for PostgreSQL |
 
 The relay sleeps on a `timerfd`. Since passing bytes on takes time of its own, it probes itself and shortens the delay until its median round trip is right. The generator's own probe then measured 1.04 to 1.09 ms at the median, and 1.4 to 2.2 at p99,
-in quiet runs at half of the peak or less. Flat out it was 1.1 to 1.2 and 2.1 to 6.7. So p99s with zones are somewhat too long, for both systems.
+in quiet runs at half of the peak or less. Flat out it was 1.1 to 1.3 and 2.1 to 7.6. So p99s with zones are somewhat too long, for both systems.
 The relay takes 75 to 100 µs for each request flat out and 220 at half, in a process of its own on the generator's cores. It ends TCP connections, so it shows nothing of windows or lost packets.
 
 ### Not hobbling PostgreSQL
