@@ -16,6 +16,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [The log](log.md) | One for each worker, of entries that stand alone and are joined by a hash chain |
 | [Slow reads of the log](slow-reads.md) | No I/O under the protocol's mutex |
 | [Old disks](old-disks.md) | A recent copy looks like a power cut, so one loss can't be noticed and one wait can't be ended |
+| [Overlapping failures](overlapping-failures.md) | Proposed and modelled, but not built: proofs that a disk is current, commits on three disks, and six voters |
 | [Terms](terms.md) | A worker that was given up stops by its own clock, and so no outage of storage can be ridden out for ever |
 | [Lost directories](lost-directories.md) | A member is a directory, and a tenant that has lost two waits for the operator |
 | [Identities](identity.md) | Storage has an identity, which every call carries |
@@ -41,6 +42,7 @@ those of their day. [The manual](../docs/performance.md) has the current ones.
 | [Reused names](names.md) | Each attempt is bound to one tenant of the name |
 | [When a client leaves a worker](client-retries.md) | It asks the worker, and leaves only for a better one |
 | [The proxy](proxy.md) | A process beside the application, on the Go client's logic |
+| [Confirming reads](confirming-reads.md) | Proposed and modelled, but not built: shared rounds, earlier versions, and a proxy that confirms beside the request |
 | [The HTTP server](http-server.md) | fasthttp, which saves a tenth of all CPU |
 | [The transport](transport.md) | Frames of our own over TLS, in batches |
 | [Tokens](tokens.md) | Signed and checked by any worker, revoked by an epoch; named ones have scopes |

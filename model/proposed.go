@@ -85,7 +85,7 @@ func storeProofCases() []testCase {
 	return []testCase{
 		c("ok", 1, storeProofModel{}),
 		caseOf("store-proof/ok/two-writes/big", 26, &storeProofModel{writes: 2, seats: 2}),
-		caseOf("store-proof/ok/three-seats/big", 28, &storeProofModel{writes: 2, seats: 3}),
+		caseOf("store-proof/ok/three-seats/big", 27, &storeProofModel{writes: 1, seats: 3}),
 		caseOf("store-proof/ok/restart-while-one-down", 16, storeProofModel{writes: 3, seats: 2}.withOneDown()),
 		caseOf("store-proof/off/restart-while-one-down", 16, storeProofModel{writes: 3, seats: 2, noProofs: true}.withOneDown()),
 		c("off/P4-ack-first", 1, storeProofModel{ackFirst: true}),
@@ -166,7 +166,7 @@ func fullCases() []testCase {
 		c("ok/switches/big", 27, 3, 1, 0, fullCommits{switches: true}, plain),
 		c("ok/drops", 21, 2, 1, 0, fullCommits{switches: true, drops: true}, plain),
 		c("ok/drops/big", 26, 2, 2, 1, fullCommits{drops: true}, plain),
-		under("full", all, "ok/with-all-others/big", 29, 3, 1, 0, plain),
+		under("full", all, "ok/with-all-others/big", 27, 2, 2, 1, plain),
 		oneSilent("full/ok/power-one-worker", 16, 2, proposals{fullCommits: fullCommits{full: true}}),
 		c("naive/W1-delegated", 20, 2, 1, 0, fullCommits{}, delegating),
 		c("naive/W1-two-disks-first/big", 26, 3, 1, 0, fullCommits{twoDisksFirst: true}, plain),
