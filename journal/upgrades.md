@@ -24,7 +24,7 @@ The first plan had nodes learn the level from the record. But stores and coordin
 of the new level, and write them back without the new field. So the transport puts a frame with the level in front of the first frame after a rise, on each connection, and the receiver saves it
 before it reads on. That is one load and one comparison for each frame. A bucket tells nobody anything, so a reader that meets a new format also calls `level.Saw`.
 
-If the file can't be saved within a second, the node goes on. The greeting, the record and each format's own version then still stop an old release.
+If the file can't be saved within a second, the node goes on, and keeps trying. The greeting, the record and each format's own version then still stop an old release.
 
 ### The race with `upgrade finish`
 
@@ -99,3 +99,21 @@ In some runs the load ended up to 12 s before the roll did. Two earlier rolls, m
 The proxies were not restarted, and no roll was measured on a bucket.
 
 A zone took 1 to 2 s. Sometimes `can-stop` then waited 5 s or more for the restarted coordinator to vote again, or for standbys to be replaced.
+
+## An independent test
+
+An independent tester (a model) tried these on running clusters.
+
+| Tried | Result |
+|---|---|
+| The changelog's steps, from 0.3.0 with a migration, data and a backup | All held, and the cluster was well 2.7 s after its start. The stop took 28 s with all nodes at once, and 0.8 s with the workers first, so the guide now says so |
+| A kill of the worker that ran `finish`, and a roll-back of another, 60 to 260 ms after the command began: three times on stores, and twice on a bucket | The late node exited, a second `finish` succeeded, and no row was lost. Only one of the kills came before the answer |
+| `finish` with a worker paused, and then removed | It named the worker, and then succeeded |
+| Directories that refused writes as the level rose | `finish` succeeded, but [the level was never saved](bugs/level-unsaved-after-a-disk-error.md). A disk that hangs wasn't tried |
+| `can-stop` with two groups of stores, killed and paused stores, and a paused coordinator | Right each time. A lost store halts only its own group's roll, which the guide had overstated |
+| `can-stop` under five partitions | It [missed cuts between the nodes that would stay](bugs/can-stop-missed-cuts-between-those-who-stay.md) |
+| Five restarts of a proxy, under one client that wrote without a pause | Connections were refused for 120 to 180 ms each time. No row was lost or doubled, and a transaction that was open across another restart committed. The guide now says so |
+
+Reading found that [a stopping worker could give up too soon](bugs/stopping-worker-gave-up-with-workers-left.md). It never says "not applied" wrongly, since it ends with the same verdict as a request that runs out of time.
+The 10 s that a cut-off, rolled-back worker may serve on a bucket were left: no two levels differ in their SQL yet, and the rule of a stored mark covers the first that do.
+The changed tests in `base/peer` and `cluster/edition_test.go` are as strict as before. They only give a transport its tracker, or a range of levels in place of an edition.
