@@ -59,7 +59,7 @@ func TestRemovingAWorkerNeedsConsentIfAnotherHasLostItsReplica(t *testing.T) {
 
 	remove := "POST /v1/nodes/" + writer.Name + "/remove"
 	s.admin(remove, "").refused(api.WouldLoseData).has("acme")
-	s.admin("POST /v1/accept-loss", `{"all": true}`).is(http.StatusGatewayTimeout).has("are down: " + writer.Name)
+	s.admin("POST /v1/accept-loss", `{"all": true}`).is(http.StatusGatewayTimeout).has("are down or starting: " + writer.Name)
 	emptied.Kill()
 	s.admin(remove, "").refused(api.WouldLoseData).has("acme")
 
