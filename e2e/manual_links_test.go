@@ -123,7 +123,7 @@ func TestManualsLinksResolve(t *testing.T) {
 			check(file, filepath.Dir(file), link)
 		}
 	}
-	named := regexp.MustCompile(`\bdocs/[\w/-]+\.(md|yml)(#[\w-]+)?`)
+	named := regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.(md|yml)(#[\w-]+)?`)
 	for _, file := range repositoryFiles(t, ".go", ".yml", ".service", ".py", ".ts") {
 		source, err := os.ReadFile(file)
 		if err != nil {

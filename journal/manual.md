@@ -19,7 +19,7 @@ Plain sentences are longer. So the hand-written part of `docs/` is as long as it
 
 | Page | Before | After |
 |---|---|---|
-| README | 840 | 610 |
+| README | 840 | 630 |
 | Changelog | 11,500 | 2,600 |
 | SQL | 3,900 | 2,200, and 1,400 in the reference |
 | Migrations | 3,200 | 2,000, and 1,500 in the reference |
