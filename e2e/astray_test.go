@@ -14,6 +14,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/peer"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/storagetest"
 )
 
@@ -61,6 +62,7 @@ func takesClients(worker *devcluster.Node) bool {
 var refusedAsStranger = regexp.MustCompile(`isn't of this cluster|belongs to another cluster`)
 
 func TestAnotherClustersAddressesInFlagsJoinNoClustersAndEndNoNodes(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	for _, authority := range []string{"derived", "shared"} {
 		t.Run(authority, func(t *testing.T) {

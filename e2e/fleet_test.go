@@ -107,6 +107,7 @@ func TestDrainEmptiesAWorkerUntilUndone(t *testing.T) {
 }
 
 func TestRemovingASecondMemberNeedsConsent(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Workers: 4})
 	token := s.counters(1)["counter-0"]
@@ -138,6 +139,7 @@ func TestRemovingASecondMemberNeedsConsent(t *testing.T) {
 }
 
 func TestStorageAloneRebuildsAClusterWithANewSecret(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	t.Run("the stores remember the members", func(t *testing.T) { rebuildFromStorage(t, false) })
 	t.Run("they have only the data", func(t *testing.T) { rebuildFromStorage(t, true) })

@@ -81,6 +81,7 @@ func (s site) startProxy() *devcluster.Proxy {
 }
 
 func TestStockClientsBehindNginx(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	_, noNginx := exec.LookPath("nginx")
 	devtest.Need(t, "nginx", noNginx)

@@ -9,6 +9,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/deploy/process"
 	"paddock/internal/storage/s3/s3test"
 )
@@ -143,6 +144,7 @@ func TestANewWorkerAloneFoundsNoSecondCluster(t *testing.T) {
 }
 
 func TestANewWorkerTakesNoOtherClustersBucketWhileTheCoordinatorsAreDown(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	server, withKeys := s3test.Start(t), func(n *devcluster.Node) { n.Env = append(n.Env, s3test.Env...) }
 	config := devcluster.Config{Storage: s3test.Location(server, "other"), Workers: 1, Coordinators: 1, Prepare: withKeys}

@@ -32,6 +32,7 @@ func (s site) unmountWorkers() {
 }
 
 func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	tokens := s.counters(2)

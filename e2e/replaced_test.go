@@ -11,6 +11,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/deploy/process"
 	"paddock/internal/storage/s3/s3test"
 	"paddock/internal/store/slots"
@@ -142,6 +143,7 @@ func TestEveryRunningWorkerRefusesAnOldCopyOfALaterGroup(t *testing.T) {
 }
 
 func TestAcceptingALossEndsTheWorkersOnTheFormerDirectories(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	config := devcluster.Config{
 		Storage: s3test.Location(s3test.Start(t), "books"), Coordinators: 1,

@@ -7,6 +7,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // others returns the names of all nodes but these.
@@ -20,6 +21,7 @@ func (s site) others(these []string) (names []string) {
 }
 
 func TestWorkersWhoseLossWasAcceptedAnswerNothingThoughTheyStillRun(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	for name, reached := range map[string][]string{"only each other": nil, "a coordinator that is then wiped": {"coordinator-0"}} {
 		t.Run("they reach "+name, func(t *testing.T) {
@@ -55,6 +57,7 @@ func TestWorkersWhoseLossWasAcceptedAnswerNothingThoughTheyStillRun(t *testing.T
 }
 
 func TestAWorkerThatIsCutOffStopsTakingARevokedTokenAndReturnsByItself(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, network := startCuttableSite(t, devcluster.Config{Coordinators: 1})
 	token, job := s.withRow("acme"), s.named("job")

@@ -13,10 +13,12 @@ import (
 
 	"paddock/internal/base/timing"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/s3/s3test"
 )
 
 func TestRacingUndeletesAreAnsweredInTimeOnSlowStorage(t *testing.T) {
+	devtest.Long(t)
 	var delay atomic.Int64
 	slow := s3test.Proxy(t, s3test.Start(t), func(*http.Request) s3test.Fault {
 		time.Sleep(time.Duration(delay.Load()))

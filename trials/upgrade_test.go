@@ -32,6 +32,7 @@ func (tr *trial) roll(term devtest.Terminal, zone, release string) {
 }
 
 func TestAFleetOfTwoReleasesRollsBackAndForwardUnderFaults(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	cluster := restless(4)
 	cluster.Prepare = func(n *devcluster.Node) { n.Argv[slices.Index(n.Argv, "--domain")+1] = zoneOf(n) }
