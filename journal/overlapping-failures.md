@@ -112,7 +112,7 @@ A dropped lease is as safe as today's, and after a power cut it waits as today's
 |---|---|---|
 | `full/ok`, `unread-notes`, `strangers` | 2 leases, 2 records, up to 2 checkpoints | 2.3, 5.6 and 1.4 million |
 | `full/ok/switches` | 3 leases, each full or not, and 1 record | 38 million |
-| `full/ok/drops` | 2 leases, 2 records, 1 checkpoint | 18 million |
+| `full/ok/drops` | 2 leases, 2 records, 1 checkpoint; or 3 leases and 1 record | 18 and 228 million |
 | `full/ok/with-all-others` | 2 leases, 2 records and 1 checkpoint, with switches, drops, P3 and [R2](confirming-reads.md) | 25 million |
 | `full/ok/power-one-worker` | After any restarts with no proof, the next lease can serve without any one of three members | 4,500 |
 
@@ -162,7 +162,7 @@ While a zone is dark nobody finishes catching up, so the group bears one old dis
 - Memory that goes back along with the disk, as in a snapshot of a running machine, and disks that lie about fsync. Today's rules don't survive those either.
 - Time. Its liveness says only that a way to serve stays open. For stores it is checked up to the proved store's serving, and for six voters not at all, since no rule there waits.
 - The log's segments, its trimming and the rewriting of entries. A replica is on disk once attached, so "whole and empty" is checked only for dropped ones.
-- Full leases with delegation, since W1 forbids it. A drop is checked for one tenant, and its record is never pruned. Drops are checked with two leases only: with three the search didn't finish.
+- Full leases with delegation, since W1 forbids it. A drop is checked for one tenant, and its record is never pruned. All the workers' rules together are checked with two leases only: with three the search outgrew 16 GB.
 - For six voters: the gap between applying and fsync, S4, S5, M4, deletions of files, and changing a group from three to six. A move is checked only for its file. **Model those before building them.**
   We expect that a voter on a directory that has never caught up must not vote, since any number may start on empty ones.
 - When a listing may call a head settled. Even with three stores, `store/off/S3-two-reads` breaks S3's present rule for listings if a store goes back to an old disk and catches up between the two reads.

@@ -166,6 +166,7 @@ func fullCases() []testCase {
 		c("ok/switches/big", 27, 3, 1, 0, fullCommits{switches: true}, plain),
 		c("ok/drops", 21, 2, 1, 0, fullCommits{switches: true, drops: true}, plain),
 		c("ok/drops/big", 26, 2, 2, 1, fullCommits{drops: true}, plain),
+		c("ok/drops/big", 28, 3, 1, 0, fullCommits{drops: true}, plain),
 		under("full", all, "ok/with-all-others/big", 27, 2, 2, 1, plain),
 		oneSilent("full/ok/power-one-worker", 16, 2, proposals{fullCommits: fullCommits{full: true}}),
 		c("naive/W1-delegated", 20, 2, 1, 0, fullCommits{}, delegating),
