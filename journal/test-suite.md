@@ -1,4 +1,4 @@
-# The suite on two cores
+# The suite on two cores, and on 32
 
 ## The problem
 
@@ -21,3 +21,25 @@ With an empty build cache, compiling and linking everything takes 590 s of CPU, 
 - That the tests mostly wait, so that running more at once would be enough. A cluster under the verifier's traffic takes about a core,
   and its profile is flat. Only the order of packages, and running fewer, helped the fault tests.
 - That the comparison's steps could be shorter. The generator counts in whole seconds.
+
+## CI on 32 cores
+
+CI took 37 minutes, and mostly waited: packages ran one at a time, because a node that is starved of CPU is taken for down, and `e2e` ran three tests at once on any machine.
+
+| Option | Outcome |
+|---|---|
+| Raise `-p` and `-parallel` | Not tried again. Earlier trials passed eight at a time on seven cores, and always failed at ten, so every new test would move the edge |
+| Shards on cores of their own, the longest first | Chosen. Most get two cores, which is the machine that the tests were written for, so no test meets anything new |
+| A network namespace for each shard | Not needed. Clusters already hold their blocks of ports across processes, and SeaweedFS names its sockets in `/tmp` after its ports, which would then collide |
+| A disk in memory for each shard | Rejected. An fsync would take no time, which eases every test that races one |
+
+`internal/lab/shards` builds each test program and each `paddock` once, with the linters beside it. It asks each program for its tests, so one with no recorded time is still run, and one that never reports an end fails the run.
+Recorded times decide only how the tests are packed, into shards of 100 s. The shards' times add up to about 75 minutes.
+
+The race detector's shards now have two cores, where they shared 32. It finds races by what happens before what, and not by their collision, but it does meet fewer interleavings. The cluster under `-race` has four.
+
+### Wrong guesses
+
+- That two cores would do for the trials. On them, and beside other work, one trial met [the rivalry on slow stores](bugs/slow-fsyncs-prolong-rivalry.md). Before, each had most of the machine. They now get four cores for two clusters.
+- That two shards could each build the JavaScript clients. One would rewrite files that the other was reading, so the build is now incremental, and CI does it first.
+- That a green CI says that the README's command works. In shards no package meets Go's limit of 10 minutes, and new tests that wait out a term of 30 s had added a third to `e2e`. They are now under the tag `long`.
