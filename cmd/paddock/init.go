@@ -97,7 +97,7 @@ func (f *founder) run(ctx context.Context) (err error) {
 	}
 	_, missing := os.Stat(f.secretFile)
 	if id, err := f.files().ID(); err == nil && missing != nil { // a new secret would fit none of its nodes
-		return fmt.Errorf("put back the secret of the cluster %v, or to start a new cluster, delete %s: %w", id, f.files().IDFile(), missing)
+		return fmt.Errorf("put back the secret of the cluster %v, or to start a new cluster, %s: %w", id, f.wayToNewID(), missing)
 	}
 	if f.self.Secret, err = f.files().KeepSecret(ctx); err != nil {
 		return err
@@ -123,9 +123,17 @@ func (f *founder) run(ctx context.Context) (err error) {
 		f.cmd.PrintErrf("The bucket holds the cluster %v. Give every node %s and %s. Its first admin token is:\n", f.self.Cluster, f.secretFile, f.files().IDFile())
 	default:
 		f.cmd.PrintErrf("The cluster %v is founded already, or its id was drawn elsewhere, so nothing was changed.\n"+
-			"To start a new cluster instead, delete %s, and run this again. The first admin token is:\n", f.self.Cluster, f.files().IDFile())
+			"To start a new cluster instead, %s, and run this again. The first admin token is:\n", f.self.Cluster, f.wayToNewID())
 	}
 	return nil
+}
+
+// wayToNewID says how to give up the id. A plan's has been copied into each host's folder.
+func (f *founder) wayToNewID() string {
+	if f.plan != "" {
+		return "run `paddock fleet plan` with a new folder"
+	}
+	return "delete " + f.files().IDFile()
 }
 
 // chooseID draws an id, unless the bucket has one. Stores can't be asked, since they need the id to start.
@@ -169,7 +177,7 @@ func (f *founder) found(ctx context.Context) (err error) {
 	}
 	switch {
 	case errors.Is(err, storage.ErrInUse) || errors.Is(err, storage.ErrNotReserved):
-		return fmt.Errorf("%w: correct --stores or --storage, or to give up this id, delete %s", err, f.files().IDFile())
+		return fmt.Errorf("%w: correct --stores or --storage, or to give up this id, %s", err, f.wayToNewID())
 	case err != nil:
 		return fmt.Errorf("the founding hasn't finished, so run this again: %w", err)
 	}

@@ -24,7 +24,11 @@ func printHeld(w io.Writer, held []api.MigrationResult) {
 	if len(held) > shown {
 		fmt.Fprintln(w, "... --json lists more")
 	}
-	fmt.Fprintf(w, "\nThese tenants take no migration until you say so: paddock migrate release %s\n", held[0].Tenant)
+	has := ""
+	if held[0].Held == api.HeldImport || held[0].Held == api.HeldUnclear {
+		has = " --has NAME"
+	}
+	fmt.Fprintf(w, "\nThese tenants take no migration until you say so: paddock migrate release %s%s\n", held[0].Tenant, has)
 }
 
 func printMigrations(w io.Writer, s api.MigrationStatus) {

@@ -126,7 +126,7 @@ func (c *coordinator) term(ctx context.Context) error {
 	if err := c.join(ctx, s); err != nil {
 		return err
 	}
-	c.log.Info("etcd serves", "cluster", fmt.Sprintf("%x", s.status().Cluster), "founded", via == "")
+	c.log.Info("etcd serves", "etcd_cluster", fmt.Sprintf("%x", s.status().Cluster), "founded", via == "")
 	if err := c.awaitOthers(ctx, s); err != nil {
 		return err
 	}
