@@ -96,7 +96,7 @@ A script restarted each zone or node as the next release as soon as `can-stop` a
 
 The only request that a worker logged as taking over a second came 14 s before the first node stopped, and had spent 742 ms running SQL on the starved machine. The one failure was a transaction that ended with `STREAM_EXPIRED`, as those open on a killed worker do.
 In some runs the load ended up to 12 s before the roll did. Two earlier rolls, made at the same time as each other and a run of CI, had no error, but a p99.9 of 1.8 s for transactions. They weren't traced, and had no control.
-The proxies were not restarted, and no roll was measured on a bucket.
+The proxies were not restarted, and no roll was measured on a bucket. [A later test](#an-independent-test) did both.
 
 A zone took 1 to 2 s. Sometimes `can-stop` then waited 5 s or more for the restarted coordinator to vote again, or for standbys to be replaced.
 
@@ -117,3 +117,14 @@ An independent tester (a model) tried these on running clusters.
 Reading found that [a stopping worker could give up too soon](bugs/stopping-worker-gave-up-with-workers-left.md). It never says "not applied" wrongly, since it ends with the same verdict as a request that runs out of time.
 The 10 s that a cut-off, rolled-back worker may serve on a bucket were left: no two levels differ in their SQL yet, and the rule of a stored mark covers the first that do.
 The changed tests in `base/peer` and `cluster/edition_test.go` are as strict as before. They only give a transport its tracker, or a range of levels in place of an edition.
+
+The rolls were then repeated with those fixes, on the same 600 tenants and load, while other work kept the machine at a load of 33 to 60. Each went half forward, back, and all forward, and every audit passed.
+
+| Roll | Longest wait of a read | Of a commit | Of a whole ORM transaction | Failed |
+|---|---|---|---|---|
+| By zone | 61 ms | 56 ms | 93 ms | 0 |
+| By node, with the load ending 2 s before `finish` did | 78 ms | 155 ms | 240 ms | 0 |
+| By zone, on a bucket (SeaweedFS on the same machine) | 281 ms | 306 ms | 461 ms | 0 |
+
+An earlier run of each had no error either, but its longest waits weren't recorded. Their p99.9 for transactions was 713, 92 and 328 ms, against 81 ms with no roll. No worker logged a slow request in any run.
+A roll by zone with a killed worker again had one `STREAM_EXPIRED`, which is what a transaction that is open on that worker gets. The earlier waits of over a second didn't recur, and remain untraced.
