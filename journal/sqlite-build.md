@@ -102,7 +102,7 @@ The log called only two of those regressions. The surer way was to build both re
 That found the fourth, and three more. The rest concerned damaged files or modules that we lack. 13 of the 76 files in Tcl didn't run to their end.
 
 That method misses the bugs that both releases have. So an independent tester (a model) built the trunk from C, took the SQL out of the tests that it had gained since 3.55.0, and sent each statement to it and to a cluster.
-That showed some thirty kinds of wrong answer, and five of them damaged an index or a row. We [mended most](bugs/sqlite-stores-and-answers-wrongly.md), and [nine are open](bugs/sqlite-answers-rare-queries-wrongly.md).
+That showed some thirty kinds of wrong answer, and five of them damaged an index or a row. We [mended most](bugs/sqlite-stores-and-answers-wrongly.md), and [then the rest](bugs/sqlite-answers-rare-queries-wrongly.md).
 Do the same at each update, and delete each mend whose test passes without it. We didn't embed the trunk itself, since that needs the toolchain that we declined above, and it is no release.
 
 The tester also compared 20,000 generated statements with the trunk, aimed at what we patch, and none differed. Of about 3,400 plans, 147 had a scan or a sort more than in 0.3.0. Those that we read had

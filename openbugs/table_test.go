@@ -23,7 +23,6 @@ var open = []bug{
 	{"full-links-delay-refusals", sometimes, 2, 90},
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
-	{"sqlite-answers-rare-queries-wrongly", always, 1, 5},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
 	{"woken-process-ends-replacement", always, 1, 15},
 }

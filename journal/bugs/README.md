@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 12 | 0 | 4 | 9 | 0 | 1 |
+| [sql](#sql) | 17 | 12 | 0 | 4 | 9 | 0 | 0 |
 | [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 46 | 7 | 0 | 13 | 3 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
@@ -51,7 +51,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [`max()` over a sorted CTE that was used twice gave its last stored row](max-of-sorted-cte-is-wrong.md) |
 | wrong | [One named argument overwrote another](named-arguments-overwrite.md) |
 | wrong | [An FTS5 setting that was rolled back orders the searches of later streams](rolled-back-rank-serves-later-streams.md) |
-| wrong, **open** | [SQLite answers a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
+| wrong | [SQLite answered a few rare queries wrongly](sqlite-answers-rare-queries-wrongly.md) |
 | wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
 | wrong | [After a transaction that wrote only to a temporary table, a stream answered from the old schema](temp-write-keeps-old-schema.md) |
 | wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |

@@ -1,23 +1,33 @@
-# SQLite answers a few rare queries wrongly
+# SQLite answered a few rare queries wrongly
 
-Status: open
+Status: fixed
 Area: sql
 Severity: wrong
 
-**Found** by an independent tester (a model), who ran the tests that SQLite's trunk has gained since 3.55.0 through a cluster. Release 0.3.0 is wrong in each of these too.
-None damages a file. [The others that this found](sqlite-stores-and-answers-wrongly.md) are mended.
+**Found** by an independent tester (a model), who ran the tests of SQLite's trunk through a cluster. Release 0.3.0 is wrong in each of these too.
+We first left most of them open, as more than a patch of translated code could do. That was too timid: none needed a refusal, or an optimization turned off for common queries.
+[The others that this found](sqlite-stores-and-answers-wrongly.md) were mended first.
 
-| What is wrong | How to avoid it |
+| What was wrong | Our mend, in `core/*mends.go` |
 |---|---|
-| JSON from a virtual column is a string or JSON inside another JSON function, depending on the plan | Wrap it in `json()` |
-| A subquery in `FROM` that reads a column of an outer query's subquery loses that column's affinity and collation | Compare with a value of the column's type, and name the collation |
-| In a join of three tables in brackets, a `USING` column that the middle table lacks is read from the wrong table | Join with `ON` |
-| `RETURNING` on an `INSERT` into a view ignores its columns' affinities. Into FTS5 or an R\*Tree it gives the rowid -1 | Read the row afterwards, or use `last_insert_rowid()` |
-| A window that is based on one declared after it ignores that one | Declare the base first |
-| Two windows with the same order may see tied rows in different orders | End the order with a unique column |
-| A sliding `sum()` can be inexact once its values have passed 2^53 | |
-| `json_valid(x, 8)` passes some JSONB with broken escapes | |
-| `printf` can round the last digit the wrong way at 15 digits or more | |
+| `RETURNING` on an `INSERT` into a view ignored its columns' affinities, and into FTS5 or an R\*Tree gave the rowid -1 | It runs after the insertion, with the affinities |
+| A virtual column's JSON was a string or JSON inside another JSON function, depending on the plan | There the column is spelled out as its definition. Through a subquery it is a string, as any other JSON is |
+| A subquery in `FROM` lost the affinity and collation of an outer subquery's column | A query's `FROM` gets its types before its expressions |
+| In a join of three tables in brackets, a `USING` column that the middle table lacks was read from the wrong table | The merged column goes before the first table that has it |
+| The first window of a `WINDOW` clause ignored a base that was declared after it | It is looked up at its use. Any later window is still refused for that |
+| Two windows with the same order saw tied rows in different orders | They are computed one after the other |
+| A sliding `sum()` stayed a float after its last real number had left | The integers' sum is kept beside it |
+| `json_valid(x, 8)` passed some broken escapes | It checks their digits |
+| `printf` rounded twice at 15 and 16 digits | It computes 17 digits there, which SQLite doesn't round |
+| An index on `jsonb(x)` lost rows after `json_set` | An edit's result isn't cached |
+| `REGEXP` misread `a+?`, `a+*` and `[+-]`, and `regexpi` some escapes and ranges | As on the trunk |
+| `'start of'` and `'weekday'` dropped the zone of a time with no date, and `'weekday 10e-1'` went backwards | As on the trunk |
 
-**Why it is open.** SQLite's fixes for these add kinds of expression, or reorder whole passes of the compiler, which is more than a patch of translated code can do safely.
-The next release of SQLite has them all. The expected failure shows the first five.
+The last three turned up only in a second run, or in the trunk's log. The first run had skipped every statement with a `$`, and so every JSON path. The reference had no `REGEXP`.
+
+SQLite's own fix for virtual columns only keeps them from being read from an index. We spell the column out, which holds under a sorter and a window too. It costs up to two more evaluations of the definition,
+only inside the arguments of a function such as `json_object`, and only if the definition can give JSON.
+
+**What still differs from the trunk** is no wrong answer. A `sum()` that overflows is an error, as SQLite 3.55.0 documents. `json()` of malformed JSONB may give malformed text, as it documents too.
+
+**Tests** `TestBugsOfSQLiteAreMended`, where each case was seen to fail without its mend. We also compared 18,000 statements of the trunk's tests, and 20,000 generated ones aimed at these mends.

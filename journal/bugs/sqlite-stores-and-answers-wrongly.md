@@ -18,7 +18,7 @@ Only those marked * were new in 3.55.0.
 | `CREATE TABLE AS` of a compound of casts declared `NUM` (*), and stored its first rows unlike later ones | It keeps an affinity that all terms share |
 | A trigger's `SELECT` ignored `ORDER BY` | It is compiled as an ordinary one |
 
-| These answered wrongly | Our mend, in `core/mends.go` or the generator |
+| These answered wrongly | Our mend, in `core/*mends.go` or the generator |
 |---|---|
 | `IN` (*) and `HAVING` on a `FULL JOIN`'s column that is text on one side | Its values are compared one by one |
 | A `DISTINCT` aggregate with a `FILTER` | Its loop skips no rows |

@@ -173,6 +173,57 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 			`SELECT json_array(JSON_GROUP_ARRAY(n)), json_quote(json_group_object('k', firm)), count(*) OVER (), rank() OVER (ORDER BY firm) FROM t GROUP BY firm`,
 			`[["a\"b"]],{"k":1},2,1;[[5]],{"k":2},2,2`,
 		},
+		"JSON from a virtual column, under any plan": {
+			`CREATE TABLE t(n, list AS (json_array(n)), same AS (list), part TEXT AS (json_extract(list, '$[0]'))); CREATE INDEX i ON t(list); INSERT INTO t VALUES (4)`,
+			`SELECT json_array(list, same, part) FROM t INDEXED BY i WHERE list > '' UNION ALL SELECT json_array(list) || count(*) OVER () FROM t
+			UNION ALL SELECT json_group_array(list) FROM t GROUP BY +n UNION ALL SELECT json_array(list) FROM (SELECT 1) LEFT JOIN t ON n = 0
+			UNION ALL SELECT json_array(x) FROM (SELECT list x FROM t)`, `[[4],[4],"4"];[[4]]1;[[4]];[null];["[4]"]`,
+		},
+		"the affinity of an outer subquery's column": {
+			`CREATE TABLE t(n TEXT); INSERT INTO t VALUES (1)`,
+			`SELECT count(*) FROM (SELECT n x FROM t) WHERE EXISTS (SELECT 1 FROM (SELECT x y) WHERE y = 1)`, "1",
+		},
+		"USING in a join of three tables in brackets": {
+			`CREATE TABLE stock(id); CREATE TABLE shop(town); CREATE TABLE price(id); INSERT INTO price VALUES (2)`,
+			`SELECT * FROM price p JOIN (stock JOIN shop RIGHT JOIN price USING (id)) USING (id)`, "2,NULL",
+		},
+		"RETURNING from a view": {
+			`CREATE TABLE t(rate REAL, ref TEXT); CREATE VIEW v AS SELECT * FROM t; CREATE TRIGGER put INSTEAD OF INSERT ON v BEGIN SELECT 1; END`,
+			`INSERT INTO v VALUES (3, 5) RETURNING rate / 2, typeof(ref)`, "float:1.5,text",
+		},
+		"RETURNING from a virtual table": {
+			`CREATE VIRTUAL TABLE t USING fts5(word)`, `INSERT INTO t(rowid, word) VALUES (NULL, 'a'), (7, 'b'), (NULL, 'c') RETURNING rowid, word`, "1,a;7,b;8,c",
+		},
+		"a window that is based on a later one": {
+			`SELECT 1`, `SELECT sum(column1) OVER a FROM (VALUES (1), (2)) WINDOW a AS (b), b AS (ORDER BY column1)`, "1;3",
+		},
+		"a window that is based on itself": {`SELECT 1`, `SELECT count(*) OVER a WINDOW a AS (a)`, "SQLITE_ERROR"},
+		"tied rows in two windows of one order": {
+			`CREATE TABLE t(id, due); INSERT INTO t VALUES (1, 5), (2, 5), (3, 5)`,
+			`SELECT id = first FROM (SELECT id, row_number() OVER (ORDER BY due) n, rank() OVER (ORDER BY id DESC), first_value(id) OVER (ORDER BY due) first FROM t) WHERE n = 1`, "1",
+		},
+		"a sliding sum that a real number has left": {
+			`CREATE TABLE t(n); INSERT INTO t VALUES (-3), (0.5), (9007199254740992), (1), (-4)`,
+			`SELECT sum(n) OVER (ORDER BY rowid ROWS 1 PRECEDING) FROM t LIMIT 3, 2`, "9007199254740993;-3",
+		},
+		"broken escapes in JSONB": {
+			`SELECT 1`, `SELECT json_valid(x'285c00', 8), json_valid(x'495c78415a', 8), json_valid(x'495c784142', 8), json_valid(jsonb('"\ud83d\ude00\\x"'), 8)`, "0,0,1,1",
+		},
+		"digits that were rounded twice": {`SELECT 1`, `SELECT printf('%.15g', 42.56944444444445)`, "42.5694444444444"},
+		"an index on jsonb, after json_set": {
+			`CREATE TABLE t(doc); CREATE INDEX i ON t(jsonb(doc)); INSERT INTO t VALUES (json_object('a', 'x', 'b', hex(zeroblob(60))));
+			UPDATE t SET doc = json_set(doc, '$.a', 'y')`, `PRAGMA integrity_check`, "ok",
+		},
+		"modifiers of dates": {
+			`SELECT 1`, `SELECT date('01:00+02:00', 'start of day'), date('2027-01-08', 'weekday 10e-1'), date('2027-01-08', 'weekday -1')`, "1999-12-31,2027-01-11,2027-01-04",
+		},
+		"lazy and stacked quantifiers": {
+			`SELECT 1`, `SELECT 'aab' REGEXP '^a*?b$', 'b' REGEXP '^a+?b$', 'aab' REGEXP '^a{2}?b$', 'b' REGEXP '^a{2}?b$', 'b' REGEXP '^a+*b$'`, "1,0,1,0,1",
+		},
+		"a dash at the end of a class": {`SELECT 1`, `SELECT '-5' REGEXP '^[+-][0-9]$', '55' REGEXP '^[+-][0-9]$'`, "1,0"},
+		"regexpi on escapes and ranges": {
+			`SELECT 1`, `SELECT regexpi('\x41', 'A'), regexpi('[0-Z]', '_'), regexpi('[0-Z]', 'q'), regexpi('[A-F]', 'c'), regexp('[A-F]', 'c')`, "1,0,1,1,0",
+		},
 		"groups of very wide rows": {
 			`CREATE TABLE t(n, odd); CREATE INDEX i ON t(` + terms + `, odd); INSERT INTO t VALUES (NULL, 0), (NULL, 1), (NULL, 0), (NULL, 1)`,
 			`SELECT odd, count(coalesce(` + terms + `)), count(*) FROM t INDEXED BY i WHERE n + 1 IS NULL GROUP BY odd`, "0,0,2;1,0,2",

@@ -68,7 +68,9 @@ const (
 	// Select, ExprList and AggInfo
 	unionAll             = 136 // a value of the first byte
 	selectFlags          = 4
-	isDistinct           = 1 // one of those
+	isDistinct           = 1   // one of those
+	hasTypes             = 128 // another
+	selectSources        = 24
 	selectPrior          = 44
 	selectResults        = 20
 	selectNext           = 48
@@ -116,7 +118,30 @@ const (
 	leftOfRightJoin  = 1 << 6 // one of its flags: JT_LTORJ
 	firstSourceFlags = 22
 	isCTE            = 2 // one of those
+	firstSourceQuery = 52
 	firstSourceCTE   = 44
+
+	// Window
+	windowName      = 0
+	windowBase      = 4
+	windowPartition = 8
+	windowOrder     = 12
+	windowLink      = 32 // ppThis
+
+	// ReCompiled and DateTime
+	patternText     = 0
+	patternPosition = 4
+	patternSize     = 8
+	patternReader   = 24
+	dateHasJulian   = 40
+	dateHasDay      = 41
+	dateHasTime     = 42
+
+	// SumCtx
+	sumInteger    = 16
+	sumInexact    = 32
+	sumOverflowed = 33
+	sumSize       = 40
 
 	// JsonParse
 	jsonText     = 12
@@ -134,6 +159,7 @@ const (
 	cteUses = 0
 
 	// Parse
+	parseMode = 234
 	parseStmt = 8
 
 	// Expr and NameContext
@@ -144,6 +170,8 @@ const (
 	exprName          = 8
 	exprLeft          = 12
 	exprRight         = 16
+	exprCursor        = 28
+	exprJoin          = 36
 	exprColumn        = 32
 	exprList          = 20
 	exprTable         = 44
@@ -161,8 +189,10 @@ const (
 	stmtWeighedParams = 220 // expmask
 
 	// VdbeFrame and Trigger
-	frameTrigger = 24 // token
-	triggerName  = 0
+	frameTrigger   = 24 // token
+	triggerReturns = 10
+	triggerNext    = 36
+	triggerName    = 0
 
 	// SortSubtask, VdbeSorter, SorterList, SorterRecord and KeyInfo
 	taskSorter           = 12

@@ -39,6 +39,9 @@ type machine struct {
 	lastSequence  int64      // see newRowID
 	windowSkip    windowSkip // see stepWindow
 	hidesSubtypes bool       // see codeArguments
+	typingWalker  int32      // see addTypes
+	mergedNames   int32      // see mergedColumns
+	rangeStart    int32      // see beginRange
 }
 
 const (

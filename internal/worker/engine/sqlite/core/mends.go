@@ -1,9 +1,6 @@
 package core
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // These mend wrong answers of the embedded release of SQLite. Each can go once its test passes on plain SQLite.
 
@@ -18,26 +15,6 @@ func (m *machine) omitOrderBy(source, parse, subquery int32) {
 // seekScans are a way to look up the values of an IN, with which min() and NULLS LAST come out wrong.
 // Without them each value takes one search of the index.
 const seekScans = false
-
-// A windowSkip is the test by which a window's functions pass over the leading rows that are in no frame.
-type windowSkip struct{ stmt, opcode, counter int32 }
-
-// stepWindow compiles the passing of a row to the functions of a window. It counts a skipped row once.
-// SQLite counts it for each function whose FILTER lets it in.
-func (m *machine) stepWindow(code, window, cursor, inverse, registers int32) {
-	outer := m.windowSkip
-	m.windowSkip = windowSkip{}
-	m._windowAggStep(code, window, cursor, inverse, registers)
-	if s := m.windowSkip; s.stmt != 0 {
-		m._sqlite3VdbeAddOp3(s.stmt, s.opcode, s.counter, m.get32(s.stmt+stmtOpCount)+1, 1)
-	}
-	m.windowSkip = outer
-}
-
-func (m *machine) skipWindowRow(stmt, opcode, counter, target, _ int32) int32 {
-	m.windowSkip = windowSkip{stmt, opcode, counter}
-	return m._sqlite3VdbeAddOp3(stmt, opcode, counter, target, 0)
-}
 
 // planOr lists the ways to search a table once for each side of an OR. On the left of a RIGHT JOIN there are none,
 // since SQLite would take the rows that such a search leaves out for rows with no match.
@@ -78,8 +55,7 @@ func (m *machine) asColumn(expr, kind int32) int32 {
 // loopForAggregates begins the loop that feeds aggregates. For a lone DISTINCT one it may skip repeated values,
 // unless there is a FILTER, which may take only a later row of a value.
 func (m *machine) loopForAggregates(aggregates, parse, from, where, order, distinct, query, flags, extra int32) int32 {
-	const hasFilter = 1 << 24 // EP_WinFunc
-	if flags&forDistinctAggregate != 0 && m.get32(m.get32(m.get32(aggregates+aggregateFunctions))+exprFlags)&hasFilter != 0 {
+	if flags&forDistinctAggregate != 0 && m.get32(m.get32(m.get32(aggregates+aggregateFunctions))+exprFlags)&hasWindow != 0 {
 		distinct, flags = 0, flags&^forDistinctAggregate
 	}
 	return m._sqlite3WhereBegin(parse, from, where, order, distinct, query, flags, extra)
@@ -145,8 +121,19 @@ func (m *machine) dropDistinct(query int32) { m.memory[query+selectFlags] &^= is
 // rows when it loses columns, and not one that merely ends in VALUES.
 func isListOfRows(flags int32) bool { return flags&4 != 0 } // SF_MultiValue
 
+// substitute puts a flattened subquery's results in place of its columns. A virtual column then loses its subtype,
+// as it would have without flattening, and as other results do.
 func (m *machine) substitute(context, expr int32) int32 {
-	return m.inheritFlags(m._substExpr(context, expr))
+	subtypeMatters := expr != 0 && m.get32(expr+exprFlags) < 0 // EP_SubtArg
+	result := m._substExpr(context, expr)
+	if subtypeMatters && result != expr && m.virtualColumn(result) != 0 {
+		const onClause = 3 // EP_OuterON and EP_InnerON
+		parse, column := m.get32(context), result
+		result = m._sqlite3ExprAddCollateString(parse, column, m.get32(m._sqlite3ExprNNCollSeq(parse, column)))
+		m.set32(result+exprFlags, m.get32(result+exprFlags)&^hasCollate|m.get32(column+exprFlags)&onClause)
+		m.set32(result+exprJoin, m.get32(column+exprJoin))
+	}
+	return m.inheritFlags(result)
 }
 
 func (m *machine) addCollation(parse, expr, name, unquote int32) int32 {
@@ -179,57 +166,81 @@ func (m *machine) compareInAggregate(parse, indexed, expr, cursor int32) int32 {
 	return m._indexedExprCompare(indexed, expr, cursor)
 }
 
+const hasCollate = 0x200 // EP_Collate
+
 // namesCollation says whether a term of an ORDER BY or a WHERE has a COLLATE. Then rows that an IN finds equal may need sorting.
 func (m *machine) namesCollation(term int32) bool {
-	const hasCollate = 0x200 // EP_Collate
 	return m.get32(m.get32(term)+exprFlags)&hasCollate != 0
 }
 
-// selectUnderWindow makes the subquery that feeds window functions. A constant integer in its GROUP BY becomes NULL,
-// or it would be read again as the number of a column.
-func (m *machine) selectUnderWindow(parse, results, from, where, group, having, order, flags, limit int32) int32 {
-	safe := m._exprListAppendList(parse, 0, group, 1)
-	m._sqlite3ExprListDelete(m.db, group)
-	return m._sqlite3SelectNew(parse, results, from, where, safe, having, order, flags, limit)
+// addTypes gives the columns of a statement's subqueries their affinities and collations.
+func (m *machine) addTypes(walker, query int32) int32 {
+	outer := m.typingWalker
+	m.typingWalker = walker
+	defer func() { m.typingWalker = outer }()
+	return m.walkQuery(walker, query)
 }
 
-// readUnderWindow turns an expression into a column of that subquery. A column has no subtype, so one with the JSON
-// of an aggregate is passed through json() if a function would otherwise take it for a string.
-func (m *machine) readUnderWindow(walker, expr int32) int32 {
-	const aggregate, prune, utf8 = columnExpr + 1, 1, 1
-	subtypeMatters := m.get32(expr+exprFlags) < 0 // EP_SubtArg
-	isJSON := subtypeMatters && m.memory[expr] == aggregate && strings.HasPrefix(Fold(m.peekString(m.get32(expr+exprName))), "json_group_")
-	if next := m._selectWindowRewriteExprCb(walker, expr); !isJSON || m.memory[expr] != columnExpr {
-		return next
+// walkQuery does that for a query's FROM before its expressions, whose own subqueries may take their types from there.
+func (m *machine) walkQuery(walker, query int32) int32 {
+	const isSubquery = 4 // in the byte before firstSourceFlags
+	for term := query; walker == m.typingWalker && term != 0; term = m.get32(term + selectPrior) {
+		if m.memory[term+selectFlags]&hasTypes != 0 {
+			continue
+		}
+		sources := m.get32(term + selectSources)
+		for i := range m.get32(sources) {
+			if source := sources + i*sourceSize; m.memory[source+firstSourceFlags-1]&isSubquery != 0 {
+				m.walkQuery(walker, m.get32(m.get32(source+firstSourceQuery)))
+			}
+		}
+		m._selectAddSubqueryTypeInfo(walker, term)
 	}
-	name := m.newString("json")
-	function := m._sqlite3FindFunction(m.db, name, 1, utf8, 0)
-	m.Xsqlite3_free(name)
-	m.set32(expr+exprList, m._sqlite3ExprListAppend(m.get32(walker), 0, m._sqlite3ExprDup(m.db, expr, 0)))
-	m.set32(expr+exprName, m.get32(function+functionName))
-	m.set32(expr+exprTable, 0)
-	m.memory[expr] = functionExpr
-	return prune
+	return m._sqlite3WalkSelect(walker, query)
 }
 
-// keepBinaryJSON and keepTextJSON give json_each a copy of its argument, whose register a RIGHT JOIN may use again.
-
-func (m *machine) keepBinaryJSON(value, json int32) int32 {
-	isBinary := m._jsonArgIsJsonb(value, json)
-	if isBinary != 0 && m._jsonBlobMakeEditable(json, 0) == 0 {
-		panic(ErrNoMemory)
+// mergedColumns returns the columns that a later USING merges, and that no table before this one has. SQLite takes those of
+// the very next join, so an earlier table's column would pass for the merged one. The list lasts until the next call.
+func (m *machine) mergedColumns(item, position int32) int32 {
+	const firstSource, using, hasUsing, isNatural = 8, firstSourceCTE + 4, 8, 32
+	sources := item - firstSource - position*sourceSize
+	var names []int32
+	for later := position + 1; later < m.get32(sources); later++ {
+		flags, list := m.memory[sources+later*sourceSize+firstSourceFlags], m.get32(sources+later*sourceSize+using)
+		for i := int32(1); flags&hasUsing != 0 && i <= m.get32(list); i++ {
+			name := m.get32(list + 4*i)
+			upTo := func(last int32) bool {
+				return m._tableAndColumnIndex(sources, 0, last, name, 0, 0, int32(flags&isNatural)) != 0
+			}
+			listed := slices.ContainsFunc(names, func(other int32) bool { return m._sqlite3StrICmp(other, name) == 0 })
+			if upTo(position) && !upTo(position-1) && !listed {
+				names = append(names, name)
+			}
+		}
 	}
-	return isBinary
+	m.Xsqlite3_free(m.mergedNames)
+	m.mergedNames = 0 // in case there is no room
+	m.mergedNames = m.allocate(4 + 4*len(names))
+	for i, word := range slices.Insert(names, 0, int32(len(names))) {
+		m.set32(m.mergedNames+4*int32(i), word)
+	}
+	return m.mergedNames
 }
 
-func (m *machine) keepTextJSON(json, context int32) int32 {
-	size := m.get32(json + jsonTextSize)
-	text := m._sqlite3RCStrNew(int64(size))
-	if text == 0 {
-		panic(ErrNoMemory)
+// afterInsertion compiles the triggers that follow an INSERT. RETURNING is one, and on a view or a virtual table
+// it must first give the values their columns' affinities.
+func (m *machine) afterInsertion(parse, triggers, event, changes, time, table, oldRow, onConflict, ignore int32) {
+	for t := triggers; t != 0 && m.memory[table+tableKind] != ordinaryTable; t = m.get32(t + triggerNext) {
+		if m.memory[t+triggerReturns] != 0 {
+			m._sqlite3TableAffinity(m.get32(parse+parseStmt), table, oldRow+int32(m.get16(table+tableColumnCount))+2)
+		}
 	}
-	copy(m.bytes(text, size), m.bytes(m.get32(json+jsonText), size))
-	m.memory[text+size], m.memory[json+jsonOwnsText] = 0, 1
-	m.set32(json+jsonText, text)
-	return m._jsonConvertTextToBlob(json, context)
+	m._sqlite3CodeRowTrigger(parse, triggers, event, changes, time, table, oldRow, onConflict, ignore)
+}
+
+// tellRowID puts the rowid that a virtual table has chosen where RETURNING reads it.
+func (m *machine) tellRowID(args int32, rowID int64) {
+	if value := m.get32(args + 4); m.Xsqlite3_value_type(value) == nullType {
+		m._sqlite3VdbeMemSetInt64(value, rowID)
+	}
 }

@@ -63,6 +63,12 @@ var hooks = map[string]string{
 	"_substExpr":                      "substitute",
 	"_sqlite3ExprAddCollateToken":     "addCollation",
 	"_selectWindowRewriteExprCb":      "readUnderWindow",
+	"_windowFind":                     "findWindow",
+	"_sqlite3WindowLink":              "linkWindow",
+	"_resolveExprStep":                "resolve",
+	"_sqlite3WalkSelect":              "walkQuery",
+	"_computeYMD":                     "computeDay",
+	"_re_append":                      "appendToPattern",
 }
 
 // A patch changes the one place in a function that its pattern marks. If the marked word is a function that is called,
@@ -155,11 +161,41 @@ var patches = []patch{
 		"if m.namesCollation($item) || m.namesCollation($term) { goto $next }"},
 	// A subquery for one value, where it tests for DISTINCT. Any term of a compound may have that.
 	{"_sqlite3CodeSubselect", "byte(8); $flags := mem[$query+4]; @if $flags&$distinct == 0", "if m.get32($query+selectPrior) != 0 { $flags |= $distinct }"},
-	{"_sqlite3Select", "store32(_+_, _) }; _ := @_sqlite3SelectNew(v0, _, _, _, _, _, _, 0, 0)", "selectUnderWindow("},
+	{"_sqlite3Select", "_ := $window; _ = _; store32(_+48, _); store32(v0+_, _+4) ... _selectWindowRewriteEList", ""},
+	{"_sqlite3Select", "store32(_+_, _) }; _ := @_sqlite3SelectNew(v0, _, _, _, _, _, _, 0, 0)", "selectUnderWindow($window, "},
 	// OP_SorterInsert reads the first column's type from a record's second byte. It isn't there if the header's size takes two.
 	{"_sqlite3VdbeExec", "_sqlite3GetVarint32($record+1, _+_); _ := load32(_+_); $type = _ }; @if $type-1 <= 8", "if m.memory[$record] >= 0x80 { $type = 0 }"},
 	{"_jsonEachFilter", "@_jsonArgIsJsonb", "keepBinaryJSON("},
 	{"_jsonEachFilter", "@_jsonConvertTextToBlob", "keepTextJSON("},
+	// The check of JSONB takes a backslash and a zero byte for an escape, and doesn't look at some hexadecimal digits.
+	{"_jsonbValidityCheck", "!= 92 { goto $invalid } ... $c := mem[_]; @_ := _strchr(_, $c)", "if $c == 0 { goto $invalid }"},
+	{"_jsonbValidityCheck", "@_jsonUnescapeOneChar", "checkEscape("},
+	// RETURNING runs after the insertion, for a virtual table too, whose OP_VUpdate then tells it the rowid.
+	{"_sqlite3TriggersExist", "$time := 1; if _ != 0 { $time = $after }; @_ = $time", "$time = $after"},
+	{"_sqlite3Insert", "@_sqlite3CodeRowTrigger(v0, _, _, 0, 2", "afterInsertion("},
+	{"_sqlite3VdbeExec", "$args, _+_); _ = _; mem[_+88] = byte(_) ... _sqlite3VtabImportErrmsg ... $new := load64(_+_); @store64(_+40, $new)", "m.tellRowID($args, $new)"},
+	{"_sqlite3SelectPrep", "@_sqlite3WalkSelect", "addTypes("},
+	// Where a join in brackets lists the columns that USING merges, before those of one of its tables.
+	{"_selectExpander", "_ = $position+1; if _ >= _ { goto _ }; $flags := mem[$source+62]; @if $flags&$hasUsing == 0", "$flags |= $hasUsing"},
+	{"_selectExpander", "$names := load32($source+88); @_ = $names", "$names = m.mergedColumns($source, $position)"},
+	// The result of json_set isn't cached with its JSONB, which a fresh parse of that text may spell otherwise.
+	{"_jsonReturnString", "$size := load32(v1+8); @if $size == 0", "$size = 0"},
+	{"_isDate", "@_strchr(_, 45)", "findSign("},
+	// The compiler of REGEXP: where it has read a character, and a range in brackets, which doesn't end in the bracket.
+	{"_re_subcompile_string", "@$term = -1; $next:", "var last quantifier"},
+	{"_re_subcompile_string", "@switch $c-36", "if last.follow($c, &$term) { goto $next }"},
+	{"_re_subcompile_string", "$dash := mem[$text+$at]; @if $dash != 45 { goto $single }", "if m.memory[$text+$at+1] == ']' { goto $single }"},
+	{"_re_subcompile_string", "goto $single }; _ = @_re_append(v0, 10", "beginRange("},
+	{"_re_subcompile_string", "}; _ = @_re_append(v0, 10, _); goto", "endRange("},
+	// Where a float is turned into digits, of which the flag ! allows more.
+	{"Xsqlite3_str_vappendf", "$most := 16; if $exact != 0 { $most = 20 }", ""},
+	{"Xsqlite3_str_vappendf", "$count := $kept+3; if $kept-16 < -15 { $count = 18 }; @_ = $count", "$count = digitsBeforeRounding($count, $kept, $exact)"},
+	// Where sum and its inverse have counted a value.
+	{"_sumStep", "@Xsqlite3_aggregate_context", "sumState("},
+	{"_sumStep", "Xsqlite3_value_numeric_type(_); $type = _ ... store64($sum+_, _+1); @_ := mem[$sum+32]",
+		"if $type != integerType || m.get64($sum+sumReals) != 0 { m.addToSum($sum, m.get32(v2), $type) }"},
+	{"_sumInverse", "Xsqlite3_value_numeric_type(_); $type = _; if _ == 0 { goto $done } ... store64($sum+_, _-1); @_ := mem[$sum+32]",
+		"if m.takeFromSum($sum, m.get32(v2), $type) { goto $done }"},
 }
 
 // apply makes a function's patches. One with no new text only gives names.
