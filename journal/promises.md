@@ -253,10 +253,24 @@ The five promises of the design, and those in [the first table](#the-promises), 
 | The verifier's failing migrations | Half take the old course, and half go to a canary first, so that tenants stick | **Weaker in two ways, both mended.** It excused a refusal at any time until the amendment, also on the old course, where none may happen, and after `stay`. And it excused a refusal of a key that had already applied |
 | The same | A 504 with the refusal's message is accepted wherever the 409 is | Right. Only the writer words that message, and an earlier attempt may still commit once the tenant has caught up. A 504 outside those times still fails. The manual had lost the sentence that says so, and has it again |
 | `TestAStuckTenantRefusesItsApplicationsWrites` | After a kill it accepts one 504, and resends the key | As strict: the 504 must have the message, the resend must get 409, and the books must lack the write |
-| `TestPathsOfSQL` | Any prefix before `/db/` is accepted, where only that of `--public-url` was | It follows the design. The tenant is still the one that the path names last, the token is checked against it, and `/v1/` is still never SQL |
+| `TestPathsOfSQL` | Any prefix before `/db/` is accepted, where only that of `--public-url` was | It followed the design, but I missed that [a second `/db/` could hide a tenant](bugs/prefix-hides-another-tenant.md). The test now expects the name `b/db/acme`, which a running worker and proxy both refuse with 400 |
 | nginx with no configuration | The forgetful client's `BEGIN` is refused, where it ran unprotected. The log need no longer lack `/tx/` | Stricter on data. The client now goes on with a header that names its URL, so `/tx/` must appear. That no request leaves the application's URL is still asserted |
 | `TestAPlannedFleetServesAndSurvivesAHost` | It runs `init`, and replaces the program before the kill | Stricter. Every earlier assertion stands |
+| The table of transactions' URLs | `localhost:1` gets a URL only with the headers of Node.js, and is otherwise refused | Stricter: the old case guessed `http`. Both outcomes have cases |
+| `FuzzJudgeQuotes` | It also ignores the comment that marks a requoted word | As strict: only that one literal is ignored, on both sides |
+| `TestAcceptingALossEndsTheWorkersOnTheFormerDirectories` | It expects "are down or starting" | As strict: the status and the worker's name are still asserted |
 
 My first form of the check on keys took an operation's sends to be in the order of time. A second copy that races the first is listed last, so it raised eight false alarms. It now compares times.
 
 The canary's course has a cost. While a worker is silent, each of its calls waits, and all tenants refuse writes meanwhile. On separate machines that spared the writes about 10 s of one partition.
+
+### What the runs found
+
+[The results](../results/verify.md) have the runs. One bug came of them: [a request stayed on a cut-off worker once its token had ended](bugs/ended-token-waits-on-cut-off-worker.md). Two failures came of how I had set the runs up.
+
+**Imports took up to 22 s on one machine.** I first suspected the new checks of imports, but 0.3.0 took as long: 12 s for a file of 21 MB, against 10 to 12 s. The clusters were on tmpfs, which has no reads that promise not to wait.
+So each page that SQLite's check reads is handed to another thread, and the machine's load average was 60 to 100 on 26 cores. On a disk, under a like load, the same import took 0.8 to 1.1 s, and both seeds passed.
+One of those runs also had a `VACUUM` that got 503 after 12.4 s, while every worker was stopping and every store was slow. It wasn't traced, and didn't repeat.
+
+**The first run on separate machines filled every store's disk.** Two clusters shared 7.8 GB, and the verifier's deleted copies are kept for the retention. The disks were full at 571 s, and every failure came after that.
+Eleven tenants couldn't be put to sleep, so their books went unjudged. I read one of them through its writer, and it had all 407 writes that had been acknowledged in one request. The last run has the same seeds and faults, but the cluster with backups has smaller tables and the default time between checkpoints.

@@ -18,7 +18,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
-| [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 5 | 0 |
+| [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
 | [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 9 | 0 |
 | [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 6 | 0 |
 
@@ -547,6 +547,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [A keyed call with a time gets `KEY_REUSED` when the upgraded Go client repeats it](upgraded-client-respells-keyed-time.md) |
 | minor | [An oversized chunk size may get its 400 only after a minute](bad-chunk-size-waits-a-minute.md) |
 | minor | [`retryingFetch` sends a slow query again after its event loop has stood still](blocked-event-loop-resends-query.md) |
+| minor | [A request whose token or tenant had ended stayed on a cut-off worker for 9 s](ended-token-waits-on-cut-off-worker.md) |
 | minor | [The proxy dropped `Paddock-Patience`](proxy-ignores-patience.md) |
 | minor | [`Transact` repeated a transaction whose statement was too large](transact-repeats-large-statement.md) |
 | minor | [Open transactions passed the Go client's `MaxConns`](transactions-pass-max-conns.md) |

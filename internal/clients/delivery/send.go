@@ -208,7 +208,16 @@ func (s *Sender) probe(r *Request) picker.Probe {
 	return func(ctx context.Context, w *picker.Worker) bool {
 		empty := &Request{Method: http.MethodPost, Path: SQLPath(tenant, Pipeline), Token: token, Body: noStatements, isProbe: true}
 		reply, err := s.post(ctx, w, empty)
-		return err == nil && reply.Writer != ""
+		if err != nil {
+			return false
+		}
+		if reply.Writer != "" {
+			w.Served()
+			return true
+		}
+		// The tenant or the token may have ended since r was sent. That is an answer too, but no sign that w serves others.
+		refusal := workersRefusal(reply)
+		return refusal != nil && (refusal.Code == api.TenantNotFound || refusal.Code == api.Unauthorized)
 	}
 }
 

@@ -36,7 +36,7 @@ var (
 	ErrOverdue = errors.New("the worker didn't answer in time")
 )
 
-// A Probe reports whether a worker gets an answer from some tenant's writer.
+// A Probe reports whether a worker gets an answer about some tenant. If that comes from the writer, it calls [Worker.Served].
 type Probe func(context.Context, *Worker) bool
 
 // A Watch looks after one request at one worker.
@@ -201,7 +201,6 @@ func (w *Worker) compare(probe Probe) {
 	defer cancel()
 	go func() {
 		if probe(ctx, w) {
-			w.Served()
 			cancel()
 		}
 	}()
@@ -225,13 +224,7 @@ func (w *Worker) anotherPasses(ctx context.Context, probe Probe) bool {
 	for other := w.picker.other(w); ; {
 		if other != nil && len(asked) <= most {
 			asked = append(asked, other)
-			go func(other *Worker) {
-				passed := probe(ctx, other)
-				if passed {
-					other.Served()
-				}
-				verdicts <- passed
-			}(other)
+			go func(other *Worker) { verdicts <- probe(ctx, other) }(other)
 		}
 		select {
 		case passed := <-verdicts:
