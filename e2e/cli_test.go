@@ -157,6 +157,7 @@ func TestMistakesInWorkersFlagsAreRefusedAtOnce(t *testing.T) {
 }
 
 func TestVerifyTakesAListOfWorkers(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	mock := httptest.NewServer(http.NotFoundHandler())
 	defer mock.Close()

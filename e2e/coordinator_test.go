@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func (s site) must(err error) {
@@ -86,6 +87,7 @@ func TestStandbysThatNoCoordinatorIntroducedTakeOver(t *testing.T) {
 }
 
 func TestAReplacedStoreThatWakesUpStops(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{})
 	token := s.create("acme", "")

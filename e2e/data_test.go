@@ -101,6 +101,7 @@ func (s site) emptyWorkers() {
 }
 
 func TestDataInOutAndBack(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--checkpoint-after=1s"}})
 	s.run("import and export", importAndExport)

@@ -12,6 +12,7 @@ import (
 	"paddock/api"
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // A diskSite is a cluster whose workers' disks can be made to fail.
@@ -101,6 +102,7 @@ func TestAStartOnAFullDiskDropsTheCache(t *testing.T) {
 }
 
 func TestAWorkerWhoseDiskHangsIsNotReady(t *testing.T) {
+	devtest.Long(t)
 	s := startDiskSite(t)
 	s.admin("POST /v1/tenants/books/sleep", "").is(http.StatusOK) // so that only the worker's own probe can tell
 	s.set(s.writer, fault.Plan{SyncDelay: 20 * time.Second})

@@ -11,11 +11,13 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/storage/s3/s3test"
 )
 
 // Revocations and migrations go by the enrolments, so they could pass over such a worker, however lately it has read the cluster record.
 func TestAWorkerThatCannotEnrolTakesNoTokenAndRunsNoSQL(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const name = "worker-3"
 	var allowed atomic.Bool

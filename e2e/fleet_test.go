@@ -253,6 +253,7 @@ func TestClientsCanUseTLS(t *testing.T) {
 }
 
 func TestDashboard(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	const dir = "../internal/worker/front/dashboard"
 	chromium, err := exec.LookPath("chromium")
@@ -279,6 +280,7 @@ func TestDashboard(t *testing.T) {
 }
 
 func TestAWorkerIsListedAsUpOnlyOnceItTakesClients(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	worker, other := s.Node("worker-1"), s.through("worker-0")

@@ -169,6 +169,7 @@ func TestANewWorkerTakesNoOtherClustersBucketWhileTheCoordinatorsAreDown(t *test
 }
 
 func TestAnotherS3EndpointLosesNothing(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	server := s3test.Start(t)
 	var behind atomic.Value // what the cluster's endpoint leads to

@@ -74,6 +74,7 @@ func TestOnlyInitFoundsAClusterAndEachIDOnce(t *testing.T) {
 }
 
 func TestInitTakesABucketThatHoldsAClusterOnlyIfAsked(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	bucket := s3test.Location(s3test.Start(t), "books")
 	term := devtest.Terminal{T: t, Dir: t.TempDir(), Env: s3test.Env}

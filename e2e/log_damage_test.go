@@ -14,6 +14,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/deploy/process"
 )
 
@@ -138,6 +139,7 @@ func (s site) commitUntilNoted(token string) (rows int) {
 }
 
 func TestATenantWaitsIfItsWorkersGoBackToCopiesOfTheirLogs(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s := startSite(t, devcluster.Config{Coordinators: 1, WorkerArgs: []string{"--balance=false"}})
 	token, workers := s.withLoggedRow("acme", "before the copies"), s.Role("worker")

@@ -78,6 +78,7 @@ func TestWorkersOnOtherDirectoriesLoseNothingWithoutConsent(t *testing.T) {
 }
 
 func TestABucketThatIsSharedOrLacksAHeadLosesNothing(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	var hidden atomic.Bool
 	endpoint := s3test.Proxy(t, s3test.Start(t), func(r *http.Request) s3test.Fault {

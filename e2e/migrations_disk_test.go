@@ -9,9 +9,11 @@ import (
 
 	"paddock/internal/base/fault"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 func TestAMigrationFailsByNameWhileAllDisksAreFull(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	plan, file := filepath.Join(t.TempDir(), "plan"), filepath.Join(t.TempDir(), "1-large.sql")
 	s := startSite(t, devcluster.Config{Workers: 3, Coordinators: 1, WorkerArgs: []string{"--memory", "256MiB"}, Prepare: func(n *devcluster.Node) {

@@ -6,10 +6,12 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // It keeps a core busy.
 func TestAHandoverInAMigrationServesWhatWasPromised(t *testing.T) {
+	devtest.Long(t)
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	open, cold := s.create("open", ""), s.create("cold", "")
 	for _, token := range []string{open, cold} {

@@ -9,6 +9,7 @@ import (
 
 // The proxy is told of one worker only, and learns of the writer.
 func TestStockClientsThroughTheProxy(t *testing.T) {
+	devtest.Long(t)
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: s.Dir}, s.URLs()[:1])
 	if err != nil {

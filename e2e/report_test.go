@@ -17,6 +17,7 @@ import (
 
 // Each report ends at its tenant's limit on time, which is an SQL error inside a 200.
 func TestAReportOutlivesItsWriterHoweverLongItHasRun(t *testing.T) {
+	devtest.Long(t)
 	s := startSite(t, devcluster.Config{Coordinators: 1})
 	proxy, err := devcluster.StartProxy(t.Context(), devcluster.Config{Binary: devtest.Binary(t), Dir: s.Dir}, s.URLs())
 	if err != nil {

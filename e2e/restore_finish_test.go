@@ -10,6 +10,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/deploy/devcluster"
+	"paddock/internal/deploy/devcluster/devtest"
 )
 
 // restoreSlowly leaves a restore unfinished for so long, with no tenant that has files, and then finishes it.
@@ -35,6 +36,7 @@ func (s site) restoreNoFiles(place string) (complaint string) {
 }
 
 func TestASweepOfMigrationsGoesOnAfterARestore(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	names := []string{"a", "b", "c"}
@@ -68,6 +70,7 @@ func TestASweepThatWaitsSaysWhy(t *testing.T) {
 }
 
 func TestARestoredTenantsHistoryEndsWithALowerRetention(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, place := startSite(t, devcluster.Config{Coordinators: 1}), t.TempDir()
 	token := s.create("acme", "")

@@ -103,6 +103,7 @@ func (s site) storesHold(text string) bool {
 }
 
 func TestARestoreFinishesWithoutANameAndLeavesNoFilesOfIt(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	s, place, stored := halfRestored(t, "acme", "globex", "initech")
 	const secret = "the books of the earlier acme"

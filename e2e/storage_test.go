@@ -129,6 +129,7 @@ func TestEveryStoreIsReplacedAtANewAddress(t *testing.T) {
 }
 
 func TestANewClusterNeedsOnlyTheBucketAndTheKeys(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	flaky := s3test.Proxy(t, s3test.Start(t), s3test.Sometimes(20, 1))
 	config := devcluster.Config{

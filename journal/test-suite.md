@@ -42,4 +42,4 @@ The race detector's shards now have two cores, where they shared 32. It finds ra
 
 - That two cores would do for the trials. On them, and beside other work, one trial met [the rivalry on slow stores](bugs/slow-fsyncs-prolong-rivalry.md). Before, each had most of the machine. They now get four cores for two clusters.
 - That two shards could each build the JavaScript clients. One would rewrite files that the other was reading, so the build is now incremental, and CI does it first.
-- That a green CI says that the README's command works. In shards no package meets Go's limit of 10 minutes, and new tests that wait out a term of 30 s had added a third to `e2e`. They are now under the tag `long`.
+- That a green CI says that the README's command works. In shards no package meets Go's limit of 10 minutes, and new tests that wait out a term of 30 s had added a third to `e2e`. With ten of the slowest under the tag `long`, it still ran out of time on two cores, with 25 tests to go. Another 19 followed. CI runs them all.

@@ -16,8 +16,8 @@ func SetParallel(tests int) {
 
 var runLong bool
 
-// Long skips a test unless the tag "long" is set, as it is in CI. It is for the few that would take the
-// suite near 15 minutes on two cores.
+// Long skips a test unless the tag "long" is set, as it is in CI. It is for those that would take the suite
+// past 15 minutes on two cores, or a package past Go's limit of 10.
 func Long(t *testing.T) {
 	t.Helper()
 	if !runLong {
