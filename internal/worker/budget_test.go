@@ -1,6 +1,11 @@
 package worker
 
-import "testing"
+import (
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	mib = 1 << 20
@@ -57,5 +62,26 @@ func TestThePageCacheCanMakeUpForTheLargestHeapAndStatement(t *testing.T) {
 		if ordinary > 0 || worst > b.pages-b.pages/8 || int64(b.connections(true))*secureConnection > b.maxHeap*3/4 {
 			t.Errorf("%d MiB fall short by %d, and at worst by %d, as %+v", memory/mib, ordinary, worst, b)
 		}
+	}
+}
+
+// It doesn't run in parallel, since it arranges the heap.
+func TestReservingTheHeapTakesNoMemory(t *testing.T) {
+	const size = 256 << 20
+	untouched(size / 2)[0] = 1 // leaves used pages at the heap's end
+	runtime.GC()
+	faults := func() int64 {
+		var used unix.Rusage
+		if err := unix.Getrusage(unix.RUSAGE_THREAD, &used); err != nil {
+			t.Fatal(err)
+		}
+		return used.Minflt
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := faults()
+	heap := untouched(size)
+	if n := faults() - before; len(heap) != size || n > size/4096/4 {
+		t.Errorf("reserving %d bytes touched %d pages", len(heap), n)
 	}
 }
