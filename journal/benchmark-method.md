@@ -61,7 +61,10 @@ The last also had readers beside one writer, and PostgreSQL at `SERIALIZABLE`, w
 3. **Make most rows a function of the tenant and the row's number, and bound the rest.** Chosen. For each account the generator keeps what was sent, acknowledged and refused, as sums that only grow.
    A balance must lie between what was acknowledged before the read and what was sent before its answer. With nothing under way those are equal.
 
-The weakest check is that of an account's latest lines. Each must belong there, but a stale list would pass, and so would a wrong amount in a line of the history. The balance, and the read after each write, are what catch staleness.
+The weakest check is that of an account's latest lines. Each must belong there, but a wrong amount in a line of the history would pass. At first a stale list passed too.
+Now it must have the latest posting that was acknowledged before the read, unless so many others overlapped or followed that posting that they could fill the page.
+The first try took the posting whose answer came last. Its test then failed once, since a straggler may lie a whole page back. So it is the one that was made after the most acknowledgements.
+PostgreSQL is excused, since each of its connections takes 100 ids at a time, and so its ids don't follow the order of commits.
 Tests run the traffic on a plain SQLite file that lies: it drops, repeats, reorders and alters rows, answers for another tenant, and loses commits.
 
 ### How uneven

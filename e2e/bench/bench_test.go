@@ -2,9 +2,15 @@
 package bench
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +18,7 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/bench/app"
 	"paddock/internal/lab/bench/postgres"
+	"paddock/internal/lab/ledger"
 	"paddock/internal/lab/zones"
 )
 
@@ -69,6 +76,41 @@ func TestTheApplicationRunsInZonesOnBothSystems(t *testing.T) {
 		mix := r.Loads[2]
 		if r.Books != "ok" || len(mix.Errors) > 0 || mix.Reads.Succeeded == 0 || mix.CPUPerRequest == 0 || mix.RoundTrip.P50 < 2 || mix.Commits.P50 < 2 {
 			t.Errorf("%+v", r)
+		}
+	}
+}
+
+func TestCompareTabulatesConcurrentTransactionsOnOneTenant(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	devtest.Terminal{T: t, Dir: t.TempDir()}.Prints(`(?s)\nORM transactions, p99 ms +\d.*\nbooks=ok\n`,
+		"bench compare --systems paddock --runs 1 --concurrent --tenants 1 --large-mb 1 --clients 20 --warmup 0s --duration 1s orm")
+}
+
+func TestNodeNoticesAWrongBalance(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	const nodeDir = "../../clients/bench"
+	devtest.Need(t, "npm ci in clients/bench", app.CheckNode(nodeDir))
+	// Whatever it is asked, this server answers that the balance is 7.
+	const result = `{"cols": [{"name": "balance"}], "rows": [[{"type": "integer", "value": "7"}]], "affected_row_count": 0}`
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"results": [{"type": "ok", "response": {"type": "execute", "result": %s}}, {"type": "ok", "response": {"type": "close"}}]}`, result)
+	}))
+	defer server.Close()
+	for _, client := range []string{"node", "fetch", "drizzle"} {
+		for _, balance := range []int{7, 8} {
+			caller := map[string]any{"url": server.URL, "token": "t", "balances": slices.Repeat([]int{balance}, ledger.Accounts)}
+			job, err := json.Marshal(map[string]any{"client": client, "work": "point", "warmupS": 0, "measureS": 0.05, "callers": []any{caller}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			node := exec.CommandContext(t.Context(), "node", app.NodeProgram(nodeDir, "main"))
+			node.Stdin = bytes.NewReader(job)
+			out, err := node.CombinedOutput()
+			if wrong := balance != 7; (err != nil) != wrong || bytes.Contains(out, []byte("has 7, and not 8")) != wrong {
+				t.Errorf("%s, expecting %d: %v\n%s", client, balance, err, out)
+			}
 		}
 	}
 }

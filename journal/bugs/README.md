@@ -19,8 +19,8 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
-| [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 9 | 0 |
-| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 6 | 0 |
+| [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 10 | 0 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 7 | 0 |
 
 ## sql
 
@@ -596,6 +596,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [Four small faults of the commands](small-command-faults.md) |
 | minor | [The manual misdescribed how exact the counts of usage are](usage-counts-are-inexact.md) |
 | minor | [The manual both refused UTF-16 databases and described them](utf16-docs-disagree.md) |
+| minor | [A worker sometimes wrote to 1 GiB of memory as it started](worker-clears-its-heap-at-start.md) |
 | minor | [A worker on the wrong storage takes 25 s to stop](wrong-storage-delays-stop.md) |
 
 ## tests
@@ -603,6 +604,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | Severity | Bug |
 |---|---|
 | minor | [The test of a full backlog starved its own writer](backlog-test-outlives-its-tenure.md) |
+| minor | [The application's benchmark took a stale list of lines for a right one](bench-passes-a-stale-list.md) |
 | minor | [Trials with a safeguard switched off depended on races, and one sound trial proved nothing](controls-masked-by-other-safeguards.md) |
 | minor | [More tests failed on a busy machine](more-tests-fail-under-load.md) |
 | minor | [The simulation took a true "not redundant" for a false alarm](simulated-moves-skip-their-checkpoint.md) |

@@ -9,12 +9,20 @@ import (
 type flow struct {
 	opening                     int64
 	sent, acknowledged, refused sums
+	latest                      line // of the acknowledged ones, that which follows the most
+}
+
+// A line is a posting's part in one account. It lies after so many others, since they were acknowledged before it was made.
+type line struct {
+	ref     string
+	follows int64
 }
 
 // sums only grow, so that two moments can be compared.
-type sums struct{ in, out int64 }
+type sums struct{ in, out, lines int64 }
 
 func (s *sums) add(amount int64) {
+	s.lines++
 	s.in += max(amount, 0)
 	s.out += max(-amount, 0)
 }
@@ -35,18 +43,35 @@ func (b *Book) move(p Posting, which func(*flow) *sums) {
 	}
 }
 
-// A Reading is a read of one account's balance that is under way.
+func (b *Book) noteSent(p *Posting) {
+	b.move(*p, func(f *flow) *sums { return &f.sent })
+	if b.flows != nil {
+		p.follows = [2]int64{b.flows[p.Debit].acknowledged.lines, b.flows[p.Credit].acknowledged.lines}
+	}
+}
+
+func (b *Book) noteAcknowledged(p Posting) {
+	b.move(p, func(f *flow) *sums { return &f.acknowledged })
+	for i, account := range [2]int64{p.Debit, p.Credit} {
+		if b.flows != nil && p.follows[i] >= b.flows[account].latest.follows {
+			b.flows[account].latest = line{p.Ref, p.follows[i]}
+		}
+	}
+}
+
+// A Reading is a read of one account that is under way.
 type Reading struct {
 	book         *Book
 	account      int64
 	acknowledged sums // before it was sent
+	latest       line // likewise
 }
 
-// Read notes that a read of the account's balance is about to be sent.
+// Read notes that a read of the account is about to be sent.
 func (b *Book) Read(account int64) Reading {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return Reading{b, account, b.flows[account].acknowledged}
+	return Reading{b, account, b.flows[account].acknowledged, b.flows[account].latest}
 }
 
 // Bounds returns what the read may answer by now. It must show every posting that was acknowledged before it
@@ -56,6 +81,17 @@ func (r Reading) Bounds() (least, most int64) {
 	defer r.book.mu.Unlock()
 	f := r.book.flows[r.account]
 	return f.opening + r.acknowledged.in - (f.sent.out - f.refused.out), f.opening - r.acknowledged.out + (f.sent.in - f.refused.in)
+}
+
+// MustList returns the ref of a posting that the account's last n lines must include by now: the latest that was
+// acknowledged before the read was sent. It returns "" if there is none, or if n others may lie after it.
+func (r Reading) MustList(n int) string {
+	r.book.mu.Lock()
+	defer r.book.mu.Unlock()
+	if f := &r.book.flows[r.account]; f.sent.lines-f.refused.lines-r.latest.follows > int64(n) {
+		return ""
+	}
+	return r.latest.ref
 }
 
 // HasLine says whether a line of an account can be in the ledger, with the ref and memo of its entry. A line

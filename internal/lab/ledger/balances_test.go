@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -50,6 +51,48 @@ func TestBoundsHoldEveryRightBalanceAndAreExactAtRest(t *testing.T) {
 					if least, most := r.Bounds(); r.saw < least || r.saw > most {
 						t.Fatalf("%d is not from %d to %d", r.saw, least, most)
 					}
+				}
+			},
+		})
+	})
+}
+
+// A database applies postings in any order, and they are acknowledged in any order after that.
+func TestMustListNamesOnlyWhatARightListHas(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		book, n := NewBook(1, 0), rapid.IntRange(1, 4).Draw(t, "n")
+		book.Resume(rapid.Uint32().Draw(t, "run"), [Accounts]int64{})
+		var sent, applied []Posting
+		var lines []string // of account 1
+		take := func(t *rapid.T, from *[]Posting) Posting {
+			if len(*from) == 0 {
+				t.Skip()
+			}
+			i := rapid.IntRange(0, len(*from)-1).Draw(t, "which")
+			p := (*from)[i]
+			*from = slices.Delete(*from, i, i+1)
+			return p
+		}
+		reading := book.Read(1)
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(*rapid.T) {
+				p := book.Next()
+				for ; p.Debit != 1; p = book.Next() {
+					book.Settle(p, Acknowledged)
+				}
+				sent = append(sent, p)
+			},
+			"refuse": func(t *rapid.T) { book.Settle(take(t, &sent), Refused) },
+			"apply": func(t *rapid.T) {
+				p := take(t, &sent)
+				applied, lines = append(applied, p), append(lines, p.Ref)
+			},
+			"acknowledge": func(t *rapid.T) { book.Settle(take(t, &applied), Acknowledged) },
+			"read":        func(*rapid.T) { reading = book.Read(1) },
+			"": func(t *rapid.T) {
+				if ref := reading.MustList(n); ref != "" && !slices.Contains(lines[max(len(lines)-n, 0):], ref) {
+					t.Fatalf("the last %d of %v must have %s", n, lines, ref)
 				}
 			},
 		})

@@ -55,7 +55,7 @@ func (b *Book) Next() Posting {
 	ref := string(appendPadded([]byte(b.prefix), uint64(seq), 10, refLength-prefixEnd))
 	p := Posting{Ref: ref, Memo: memo(ref), PostedAt: time.Now().Unix(), seq: seq}
 	p.Debit, p.Credit, p.Amount = transfer(ref)
-	b.move(p, func(f *flow) *sums { return &f.sent })
+	b.noteSent(&p)
 	return p
 }
 
@@ -65,7 +65,7 @@ func (b *Book) Settle(p Posting, fate Fate) {
 	defer b.mu.Unlock()
 	if fate == Acknowledged {
 		delete(b.others, p.seq)
-		b.move(p, func(f *flow) *sums { return &f.acknowledged })
+		b.noteAcknowledged(p)
 	} else {
 		b.others[p.seq] = fate
 	}

@@ -40,7 +40,8 @@ type Posting struct {
 	Debit, Credit int64 // Debit < Credit, so that row locks are always taken in one order
 	Amount        int64 // added to Debit and taken from Credit; may be negative
 
-	seq uint32
+	seq     uint32
+	follows [2]int64 // how many lines of Debit and of Credit were acknowledged before it was made
 }
 
 func transfer(ref string) (debit, credit, amount int64) {

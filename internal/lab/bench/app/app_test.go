@@ -192,6 +192,20 @@ func TestEveryReadNoticesAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestAStaleListIsNoticed(t *testing.T) {
+	t.Parallel()
+	tenant := Population{Seed: 1}.Tenant(7)
+	db, tr := newLocal(t, tenant)
+	list := func() read { return tenant.readLines(rand.New(rand.NewPCG(1, 0))) }
+	early := list()
+	old, err := db.Read(t.Context(), 0, tenant, early.Statement)
+	send(t, tr, Posting, 1000)
+	must(t, errors.Join(err, early.check(old.Rows)))
+	if err := list().check(old.Rows); client.Code(err) != bench.WrongAnswer {
+		t.Errorf("a list from before 1,000 postings got %v", err)
+	}
+}
+
 func TestAnotherTenantsAnswersAreNoticed(t *testing.T) {
 	t.Parallel()
 	p := Population{Seed: 1}

@@ -132,12 +132,13 @@ func (t *Tenant) readItem(random *rand.Rand) read {
 }
 
 // readLines lists an account's latest lines. Which those are depends on the order of commits, so the
-// check is that the page is full and in order, and that each line belongs there.
+// check is that the page is full and in order, that each line belongs there, and that the latest acknowledged
+// one isn't missing. Like readBalance, it must be sent at once.
 func (t *Tenant) readLines(random *rand.Rand) read {
 	account := 1 + random.Int64N(ledger.Accounts)
-	s := t.lines.with(account)
+	s, reading := t.lines.with(account), t.Book.Read(account)
 	return read{s, func(rows [][]any) error {
-		right, before := len(rows) == t.listed, int64(math.MaxInt64)
+		right, before, missing := len(rows) == t.listed, int64(math.MaxInt64), reading.MustList(t.listed)
 		for _, row := range rows {
 			if right = right && len(row) == 4; !right {
 				break
@@ -147,9 +148,15 @@ func (t *Tenant) readLines(random *rand.Rand) read {
 			memo, _ := row[2].(string)
 			amount, _ := row[3].(int64)
 			right, before = entry < before && t.Book.HasLine(account, entry, ref, memo, amount), entry
+			if ref == missing {
+				missing = ""
+			}
 		}
 		if !right {
 			return t.wrong(s, rows, fmt.Sprintf("%d of the account's lines, latest first", t.listed))
+		}
+		if missing != "" && !t.UnorderedIDs {
+			return t.wrong(s, rows, "a list that has the acknowledged posting "+missing)
 		}
 		return nil
 	}}

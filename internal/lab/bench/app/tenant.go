@@ -40,6 +40,7 @@ type Tenant struct {
 	Number                      int64
 	Entries, Contacts, Invoices int64 // that it starts with. It has as many payments as invoices
 	Book                        *ledger.Book
+	UnorderedIDs                bool // a later entry may get a lower id, so a list by id needn't have the latest
 
 	name       string
 	ledgerSize int64

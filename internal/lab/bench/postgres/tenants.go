@@ -39,6 +39,7 @@ func (c *Cluster) load(ctx context.Context, tenants []*app.Tenant) error {
 	c.lab.Log.Printf("loading %d tenants", len(tenants))
 	var sizes []string
 	for _, t := range tenants {
+		t.UnorderedIDs = true // each connection takes 100 at a time
 		sizes = append(sizes, fmt.Sprintf("(%d, %d, %d, %d, %d)", t.Number, t.Entries, t.Contacts, t.Invoices, app.ListItems))
 	}
 	err := c.exec(ctx, c.url, sharedTables+ledger.PostgresTables()+app.PaymentsTable.Postgres, "INSERT INTO sizes VALUES "+strings.Join(sizes, ", "))
