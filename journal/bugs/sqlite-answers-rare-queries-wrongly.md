@@ -11,7 +11,6 @@ We first left most of them open, as more than a patch of translated code could d
 | What was wrong | Our mend, in `core/*mends.go` |
 |---|---|
 | `RETURNING` on an `INSERT` into a view ignored its columns' affinities, and into FTS5 or an R\*Tree gave the rowid -1 | It runs after the insertion, with the affinities |
-| A virtual column's JSON was a string or JSON inside another JSON function, depending on the plan | There the column is spelled out as its definition. Through a subquery it is a string, as any other JSON is |
 | A subquery in `FROM` lost the affinity and collation of an outer subquery's column | A query's `FROM` gets its types before its expressions |
 | In a join of three tables in brackets, a `USING` column that the middle table lacks was read from the wrong table | The merged column goes before the first table that has it |
 | The first window of a `WINDOW` clause ignored a base that was declared after it | It is looked up at its use. Any later window is still refused for that |
@@ -25,9 +24,13 @@ We first left most of them open, as more than a patch of translated code could d
 
 The last three turned up only in a second run, or in the trunk's log. The first run had skipped every statement with a `$`, and so every JSON path. The reference had no `REGEXP`.
 
-SQLite's own fix for virtual columns only keeps them from being read from an index. We spell the column out, which holds under a sorter and a window too. It costs up to two more evaluations of the definition,
-only inside the arguments of a function such as `json_object`, and only if the definition can give JSON.
+We also mended [the JSON of virtual columns](virtual-column-json-depends-on-plan.md), and took that out again, since it made other answers wrong.
 
-**What still differs from the trunk** is no wrong answer. A `sum()` that overflows is an error, as SQLite 3.55.0 documents. `json()` of malformed JSONB may give malformed text, as it documents too.
+**What still differs from the trunk**, besides that, is no wrong answer. A `sum()` that overflows is an error, as SQLite 3.55.0 documents. `json()` of malformed JSONB may give malformed text, as it documents too.
 
 **Tests** `TestBugsOfSQLiteAreMended`, where each case was seen to fail without its mend. We also compared 18,000 statements of the trunk's tests, and 20,000 generated ones aimed at these mends.
+
+**A second reading.** Another independent tester (a model) read all the mends, and compared about 4,600 generated statements with 0.3.0: ORMs' nested JSON, windows, triggers, `RETURNING`, joins, and `printf` and `round` of money.
+It found no memory error by reading, and injected no failures of memory. Besides the mend that was taken out, one was faulty: `inheritFlags` took cubic time in a chain of `COLLATE`s, 0.4 s for 900 of them, and now looks only one level down.
+`SELECT *` of a join in brackets with `USING` often had a column too many in 0.3.0, and now agrees with the same join as a subquery. 2,500 patterns of `REGEXP` agreed with Python's.
+No plan of an ORM's query got worse. Of the forms that did, an application is likeliest to send a condition on a `UNION`'s column that is `NULL` or an expression in one term. That now scans, and `UNION ALL` avoids it.

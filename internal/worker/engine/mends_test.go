@@ -2,10 +2,11 @@ package engine_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 )
 
-// Some release of SQLite got each of these wrong.
+// Some release of SQLite, or a mend of ours, got each of these wrong.
 func TestBugsOfSQLiteAreMended(t *testing.T) {
 	t.Parallel()
 	e := newEngine(t)
@@ -173,11 +174,15 @@ func TestBugsOfSQLiteAreMended(t *testing.T) {
 			`SELECT json_array(JSON_GROUP_ARRAY(n)), json_quote(json_group_object('k', firm)), count(*) OVER (), rank() OVER (ORDER BY firm) FROM t GROUP BY firm`,
 			`[["a\"b"]],{"k":1},2,1;[[5]],{"k":2},2,2`,
 		},
-		"JSON from a virtual column, under any plan": {
-			`CREATE TABLE t(n, list AS (json_array(n)), same AS (list), part TEXT AS (json_extract(list, '$[0]'))); CREATE INDEX i ON t(list); INSERT INTO t VALUES (4)`,
-			`SELECT json_array(list, same, part) FROM t INDEXED BY i WHERE list > '' UNION ALL SELECT json_array(list) || count(*) OVER () FROM t
-			UNION ALL SELECT json_group_array(list) FROM t GROUP BY +n UNION ALL SELECT json_array(list) FROM (SELECT 1) LEFT JOIN t ON n = 0
-			UNION ALL SELECT json_array(x) FROM (SELECT list x FROM t)`, `[[4],[4],"4"];[[4]]1;[[4]];[null];["[4]"]`,
+		"the collation of a virtual column, inside a function of JSON": {
+			`CREATE TABLE t(doc, email TEXT COLLATE NOCASE AS (json_extract(doc, '$.email'))); INSERT INTO t VALUES ('{"email":"a"}'), ('{"email":"A"}'), ('{"email":"B"}')`,
+			`SELECT json_array(count(DISTINCT email), max(email)) FROM t`, `[2,"B"]`,
+		},
+		"JSON from a virtual column, through a view": {
+			`CREATE TABLE t(n, list AS (json_array(n))); CREATE VIEW v AS SELECT * FROM t; INSERT INTO t VALUES (4)`, `SELECT json_array(list) FROM v`, "[[4]]",
+		},
+		"long chains of COLLATE": {
+			`SELECT 1`, `SELECT 1 IN (0` + strings.Repeat(", 1"+strings.Repeat(" COLLATE RTRIM", 990), 70) + `)`, "1",
 		},
 		"the affinity of an outer subquery's column": {
 			`CREATE TABLE t(n TEXT); INSERT INTO t VALUES (1)`,

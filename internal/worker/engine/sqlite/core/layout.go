@@ -159,7 +159,6 @@ const (
 	cteUses = 0
 
 	// Parse
-	parseMode = 234
 	parseStmt = 8
 
 	// Expr and NameContext
@@ -170,8 +169,6 @@ const (
 	exprName          = 8
 	exprLeft          = 12
 	exprRight         = 16
-	exprCursor        = 28
-	exprJoin          = 36
 	exprColumn        = 32
 	exprList          = 20
 	exprTable         = 44

@@ -121,17 +121,11 @@ func (m *machine) dropDistinct(query int32) { m.memory[query+selectFlags] &^= is
 // rows when it loses columns, and not one that merely ends in VALUES.
 func isListOfRows(flags int32) bool { return flags&4 != 0 } // SF_MultiValue
 
-// substitute puts a flattened subquery's results in place of its columns. A virtual column then loses its subtype,
-// as it would have without flattening, and as other results do.
+// substitute puts a flattened subquery's results in place of its columns.
 func (m *machine) substitute(context, expr int32) int32 {
-	subtypeMatters := expr != 0 && m.get32(expr+exprFlags) < 0 // EP_SubtArg
 	result := m._substExpr(context, expr)
-	if subtypeMatters && result != expr && m.virtualColumn(result) != 0 {
-		const onClause = 3 // EP_OuterON and EP_InnerON
-		parse, column := m.get32(context), result
-		result = m._sqlite3ExprAddCollateString(parse, column, m.get32(m._sqlite3ExprNNCollSeq(parse, column)))
-		m.set32(result+exprFlags, m.get32(result+exprFlags)&^hasCollate|m.get32(column+exprFlags)&onClause)
-		m.set32(result+exprJoin, m.get32(column+exprJoin))
+	if result != 0 && m.memory[result] == collateExpr {
+		m.inheritFlags(m.get32(result + exprLeft)) // which may be new too, under an outer join
 	}
 	return m.inheritFlags(result)
 }
@@ -146,9 +140,6 @@ func (m *machine) inheritFlags(expr int32) int32 {
 	const inherited = 0x400008 // EP_Subquery and EP_HasFunc
 	if expr == 0 {
 		return 0
-	}
-	if m.unwrap(expr) != expr {
-		m.inheritFlags(m.get32(expr + exprLeft)) // a substitution adds these in pairs
 	}
 	for _, operand := range m.operands(expr) {
 		m.set32(expr+exprFlags, m.get32(expr+exprFlags)|m.get32(operand+exprFlags)&inherited)

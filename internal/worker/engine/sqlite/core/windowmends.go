@@ -81,8 +81,24 @@ func (m *machine) readUnderWindow(walker, expr int32) int32 {
 	if next := m._selectWindowRewriteExprCb(walker, expr); !isJSON || m.memory[expr] != columnExpr {
 		return next
 	}
-	m.makeCall(m.get32(walker), expr, "json", m.copyOf(expr))
+	m.callJSON(m.get32(walker), expr)
 	return prune
+}
+
+// callJSON turns a column c into json(c).
+func (m *machine) callJSON(parse, column int32) {
+	const utf8, isLeaf, hasCall = 1, 0x800000, 8 // EP_Leaf and EP_HasFunc
+	argument := m._sqlite3ExprDup(m.db, column, 0)
+	if argument == 0 {
+		panic(ErrNoMemory)
+	}
+	name := m.newString("json")
+	m.set32(column+exprName, m.get32(m._sqlite3FindFunction(m.db, name, 1, utf8, 0)+functionName))
+	m.Xsqlite3_free(name)
+	m.memory[column] = functionExpr
+	m.set32(column+exprFlags, m.get32(column+exprFlags)&^isLeaf|hasCall)
+	m.set32(column+exprTable, 0)
+	m.set32(column+exprList, m._sqlite3ExprListAppend(parse, 0, argument))
 }
 
 // Once a sum has met a real number, SQLite keeps only a float, even after that number has left the window.

@@ -65,7 +65,6 @@ var hooks = map[string]string{
 	"_selectWindowRewriteExprCb":      "readUnderWindow",
 	"_windowFind":                     "findWindow",
 	"_sqlite3WindowLink":              "linkWindow",
-	"_resolveExprStep":                "resolve",
 	"_sqlite3WalkSelect":              "walkQuery",
 	"_computeYMD":                     "computeDay",
 	"_re_append":                      "appendToPattern",
