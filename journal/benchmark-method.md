@@ -109,3 +109,13 @@ In a profile of point reads, the kernel's send took 42%, half of that to wake th
 | 1 | 78 | 0.57, with a p99 of 48 |
 
 What saves much also adds to the waits, so none was kept. An event loop would be cheaper, but PostgreSQL's driver can't run in one, and both systems should meet the same generator.
+
+### What an independent tester (a model) tried
+
+- **By reading,** all of the promised traffic is there. The open loop sends late only beyond 8,192 visits under way, and a wait then still counts from when it was due.
+  The proxies' CPU is counted, and so is that of PostgreSQL's standbys and of its processes that have ended.
+- **These held at a small size:** `bench fleet app` in three shards with `merge`, the same while a worker was killed, and another run after that.
+  So did `bench app` with loads from all three Node.js clients, on a cluster whose last generator was killed under load. `bench overload` ran by each way, though too lightly to be refused.
+- **These were fixed:** [a stale list passed](bugs/bench-passes-a-stale-list.md), and Node's check of balances had no test. The overload runs also showed that [a worker sometimes cleared 1 GiB as it started](bugs/worker-clears-its-heap-at-start.md).
+- **The tests that `e2e/bench` lost** for the plot, the office's mix and `bench orm` went with their features. But nothing printed `compare`'s table any more, or made concurrent transactions contend for one tenant. One test now does both.
+- **Still so:** only shard 0 of a fleet counts the nodes' CPU, so a single shard's own line about CPU misleads. Read `merge`'s.

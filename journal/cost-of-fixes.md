@@ -1,5 +1,7 @@
 # What the fixes cost
 
+[The last section](#the-fixes-since-030) times the fixes since 0.3.0. The others are about those before it.
+
 Many fixes since 0.2.0 (`98a7e9d`) touch the commit path, so it was timed against `5ce4806`. The posting shows no cost that these runs can tell from noise.
 Transactions that send a statement at a time do: concurrent ones make 0.77 times as many commits, and immediate ones 0.92 times. [Later fixes](#the-later-fixes) cost a few percent more, and [the last section](#all-fixes-against-020) has the sum. Nothing was tuned or profiled.
 
@@ -174,3 +176,54 @@ The posting's rate and CPU are level within the noise. The ranges don't overlap 
 | The audit of their books, after it | Tenants a second | 6,647; 7,829; 9,110 | 6,955; 6,331; 6,110 | 0.81 |
 
 The ranges overlap at peak and for the audit, touch for the p99 at 5,000 a second, and are apart for the rest.
+
+## The fixes since 0.3.0
+
+Many of the fixes since release 0.3.0 (e346665) added checks on the request's path, so an independent tester (a model) timed both builds on [an application's traffic](app-baseline.md).
+**Flat out, the new build takes about 3% more CPU for a request of the mix, and 2% more for a posting. At 1,400 commits a second no difference shows.** Creating the tenants takes about 7% longer.
+No profile was taken, so the cause isn't known. The benchmark can barely resolve differences of this size.
+
+Both tries ran on a virtual machine with 32 cores of an AMD EPYC, which ran nothing else. Its host was busy, though, and each table says for how many core-seconds it held the cores back.
+The new build's generator drove both builds, each time from empty disks. All books were correct. The first `mix` lets the caches fill.
+
+### In turn, which showed nothing
+
+The new build was 84c65753. The runs are in the order in which they were made, and no request failed.
+
+```sh
+taskset -c 0-19 paddock bench app --binary BUILD --cores 8 --dir /var/tmp --warmup 3s --duration 8s mix mix mix@1400 posting
+```
+
+| Build | Held back | First `mix`: commits/s, CPU µs a request | `mix` | `mix@1400`: CPU µs | Its p99s of reads, commits and transactions, ms | `posting`: commits/s, CPU µs |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 3 | 1,964, 302 | 2,095, 281 | 384 | 9.0, 16, 43 | 26,583, 253 |
+| New | 269 | 970, 447 | 1,647, 307 | 350 | 103, 5,964, 6,095 | 24,537, 265 |
+| 0.3.0 | 7 | 2,278, 253 | 2,800, 206 | 369 | 5.4, 8.8, 25 | 24,903, 263 |
+| New | 27 | 1,360, 423 | 1,852, 314 | 375 | 8.2, 15, 47 | 27,241, 241 |
+| 0.3.0 | 28 | 2,406, 243 | 1,927, 305 | 388 | 22, 71, 139 | 24,423, 272 |
+| New | 40 | 2,311, 254 | 2,594, 228 | 407 | 33, 688, 696 | 18,386, 357 |
+
+By the medians, the new build took 9% more CPU flat out, and 67% more in the first `mix`, which looked like a slow start. But 0.3.0 itself ranged from 206 to 305 µs, and the host
+happened to be busier during the new build's runs. The next try showed that the slow start was a wrong guess.
+
+### Side by side
+
+So that the host would disturb both alike, they then ran at the same time, each on 16 cores, and swapped halves after each run. The new build was e1cc3e75.
+The command was the same, with `taskset -c 0-15` or `16-31`, and `--duration 9s`. The two clusters shared one disk and the processor's caches, so only the ratios mean anything.
+Each cell has 0.3.0's figure, and then the new build's.
+
+| Held back | Creating tenants, s | First `mix`, CPU µs a request | `mix`, commits/s | Its CPU µs | `mix@1400`, CPU µs | Its reads' p99, ms | Its commits' | Its transactions' | `posting`, commits/s | Its CPU µs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 440 | 21.1 / 22.7 | 352 / 379 | 1,793 / 1,606 | 298 / 318 | 576 / 548 | 4,260 / 4,391 | 9,568 / 9,175 | 9,961 / 9,830 | 16,725 / 16,154 | 348 / 356 |
+| 346 | 16.1 / 17.1 | 296 / 296 | 1,511 / 1,422 | 314 / 330 | 347 / 340 | 549 / 516 | 7,078 / 8,192 | 7,209 / 7,995 | 14,387 / 13,751 | 400 / 412 |
+| 196 | 18.1 / 19.4 | 283 / 287 | 1,850 / 1,850 | 289 / 288 | 368 / 368 | 28 / 37 | 410 / 360 | 463 / 557 | 17,993 / 17,575 | 341 / 349 |
+| 28 | 14.5 / 15.3 | 313 / 325 | 2,127 / 2,092 | 269 / 273 | 379 / 382 | 7.9 / 8.6 | 13 / 13 | 35 / 36 | 23,893 / 22,387 | 270 / 282 |
+| 57 | 16.5 / 17.4 | 273 / 278 | 2,503 / 2,434 | 230 / 236 | 375 / 382 | 17 / 18 | 51 / 52 | 90 / 94 | 20,974 / 21,005 | 311 / 315 |
+| 31 | 13.6 / 15.1 | 302 / 322 | 2,190 / 2,149 | 262 / 270 | 376 / 380 | 12 / 11 | 22 / 23 | 61 / 60 | 23,779 / 24,725 | 275 / 270 |
+| **Median ratio** | 1.07 | 1.03 | 0.98 | 1.03 | 1.00 | | | | 0.97 | 1.02 |
+| Its range | 1.05 to 1.11 | 1.00 to 1.08 | 0.90 to 1.00 | 0.99 to 1.07 | 0.95 to 1.02 | | | | 0.94 to 1.04 | 0.98 to 1.04 |
+
+In the first two runs the host left too little for 1,400 commits a second, and both builds refused requests with `OVERLOADED`. While it was measured, 19,260 and 7 of 0.3.0's requests failed, and 15,542 and 1 of the new build's.
+In the first, both fell to about half of the offered rate, and of what they had made flat out. Whether that was the host alone, or partly the overload, wasn't looked into.
+
+**On a busy host, compare builds side by side.** One build's CPU varied by half from run to run, while the ratio within a pair stayed within about 4% of its median.
