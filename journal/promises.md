@@ -111,7 +111,7 @@ With the same seeds and their data in memory, all three passed: 518,596 operatio
 ## The second check
 
 Someone else again, after `6621a2c`. It aimed at C8, the log's new write path, the health table, admission by commit delay and the proxy's deadline.
-[The results](../results/verify.md) have the runs. No run with every rule on lost, doubled or misordered a commit, or showed one that vanished.
+[The results](verify-runs.md) have the runs. No run with every rule on lost, doubled or misordered a commit, or showed one that vanished.
 
 ### Power cuts alone don't test C8
 
@@ -153,7 +153,7 @@ An earlier try put the clients on the nodes' two cores as well. It was safe with
 
 ## The last check
 
-A third checker ran `796eed0` once on eight machines, and six times on one: 728,341 operations. [The results](../results/verify.md) have the runs.
+A third checker ran `796eed0` once on eight machines, and six times on one: 728,341 operations. [The results](verify-runs.md) have the runs.
 No commit was lost, doubled or misordered, and every bound on time held. 5,000 new seeds of the simulation passed too.
 
 **Three of the nine verifiers failed, on five false alarms** of *half a transaction never commits*: seeds 795773480, 932184197 and 139397818.

@@ -1,6 +1,6 @@
-# Long runs of `paddock verify`
+# Earlier long runs of `paddock verify`
 
-[The verifier's manual](../docs/internals/verify.md) says what is checked, and describes the faults.
+[The verifier's manual](../docs/internals/verify.md) says what is checked, and describes the faults. [The results](../results/verify.md) have the latest runs.
 
 ## Eight machines, with power loss
 
@@ -15,9 +15,9 @@ The clients' machine was full, so waits are pessimistic. For `796eed0` the machi
 | `9938843`, with C8 off | Three power losses of all workers, with one disk capped and another emptied | 49,496 | Nothing lost, so that fault is too weak |
 | The same | Two, with every fsync stalled but on the worker whose disk was then emptied | 30,952 | Two acknowledged writes lost, as they should be |
 | `f530907` | Six of those, and a quick reboot | 84,872 | Safe. **Failed** on time: 138 requests through the proxy took over 10 s |
-| `796eed0` | 9 single faults, then 21 that overlapped. 14 were power losses, three of them with stalled fsyncs, and four disks were emptied | 399,162 | Nothing lost, and every bound held: SQL through the proxy took at most 9.0 s. Two of the three verifiers **failed**, on four [false alarms](../journal/promises.md#the-last-check) |
+| `796eed0` | 9 single faults, then 21 that overlapped. 14 were power losses, three of them with stalled fsyncs, and four disks were emptied | 399,162 | Nothing lost, and every bound held: SQL through the proxy took at most 9.0 s. Two of the three verifiers **failed**, on four [false alarms](promises.md#the-last-check) |
 
-No node logged an error or exited by itself in the four runs with C8 on. [The journal](../journal/promises.md#the-second-check) has the causes.
+No node logged an error or exited by itself in the four runs with C8 on. [The journal](promises.md#the-second-check) has the causes.
 These are the longest waits under the single faults of `796eed0`, in seconds, for one-request transactions that weren't sent to the victim. Each fault but the reboot lasted 12 s.
 
 | Fault | Read, through a worker | Write, through a worker | Either, through the proxy |
@@ -37,10 +37,10 @@ The writes of about 5 s match the wait for a transaction whose client was on the
 
 37 runs of 45 to 100 s, on successive commits from `bd500e2` to `a7005d1`: 1,886,836 operations under 437 faults. They took turns among 3 to 12 workers,
 the proxy, `--concurrent`, backups, S3, 20 episodes at a time, changes of membership, long spells of slowness, and reboots that reset no connection.
-None lost or doubled a commit. 6 failed, for [these causes](../journal/promises.md#what-the-second-check-found). The three on `a7005d1` passed.
+None lost or doubled a commit. 6 failed, for [these causes](promises.md#what-the-second-check-found). The three on `a7005d1` passed.
 
-Six more of 85 s ran on `796eed0`: 329,179 operations under 57 faults. Five passed, and the one on S3 failed on [a false alarm](../journal/promises.md#the-last-check).
-The same six passed on `c0e1665`, with new seeds: 353,274 operations under 76 faults. Of six more, one change later, one **failed**: [a listing's usage fell](../journal/promises.md#a-listings-usage-fell).
+Six more of 85 s ran on `796eed0`: 329,179 operations under 57 faults. Five passed, and the one on S3 failed on [a false alarm](promises.md#the-last-check).
+The same six passed on `c0e1665`, with new seeds: 353,274 operations under 76 faults. Of six more, one change later, one **failed**: [a listing's usage fell](promises.md#a-listings-usage-fell).
 
 ## Thirteen machines, with release 0.1.0
 
@@ -133,7 +133,7 @@ Between the faults, 3,319 of 3,322 answers of the status said `redundant`. The o
 
 ### Earlier runs on separate machines
 
-Each kept every promise of safety, but for the dense run of `31a77ac`. [journal/checker.md](../journal/checker.md) has the causes and fixes.
+Each kept every promise of safety, but for the dense run of `31a77ac`. [journal/checker.md](checker.md) has the causes and fixes.
 
 | Commit | Machines | Faults | Operations | Result |
 |---|---|---|---|---|
