@@ -266,7 +266,9 @@ The canary's course has a cost. While a worker is silent, each of its calls wait
 
 ### What the runs found
 
-[The results](../results/verify.md) have the runs. One bug came of them: [a request stayed on a cut-off worker once its token had ended](bugs/ended-token-waits-on-cut-off-worker.md). Two failures came of how I had set the runs up.
+[The results](../results/verify.md) have the runs. The answer to the question above is yes: no commit was lost, and both clusters came back from every loss of power with no operator.
+Two bugs came of single faults that outlast a term, on one machine. [A request stayed on a cut-off worker once its token had ended](bugs/ended-token-waits-on-cut-off-worker.md), which is fixed.
+[A fork and a move hung on a deaf writer](bugs/deaf-writer-holds-fork-and-move.md), which is open. Other failures came of how I had set the runs up.
 
 **Imports took up to 22 s on one machine.** I first suspected the new checks of imports, but 0.3.0 took as long: 12 s for a file of 21 MB, against 10 to 12 s. The clusters were on tmpfs, which has no reads that promise not to wait.
 So each page that SQLite's check reads is handed to another thread, and the machine's load average was 60 to 100 on 26 cores. On a disk, under a like load, the same import took 0.8 to 1.1 s, and both seeds passed.

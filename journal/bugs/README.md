@@ -11,7 +11,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 46 | 7 | 0 | 13 | 3 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
-| [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 2 | 0 |
+| [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 1 |
 | [storage](#storage) | 14 | 0 | 4 | 24 | 3 | 3 | 3 |
@@ -269,6 +269,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | refusal | [With slow storage, several undeletes of one name undo each other, and all fail](rival-undeletes-undo-each-other.md) |
 | refusal | [A fork that outlasted its source's idle time got 504](slow-fork-of-idle-tenant-gets-504.md) |
 | minor | [A creation that died hid the name's deleted tenant from the listing for six hours](dead-creation-hides-deleted-tenant.md) |
+| minor, **open** | [A fork and a move hang on a writer that has just gone deaf](deaf-writer-holds-fork-and-move.md) |
 | minor | [A write that its request undid keeps the tenant awake](undone-write-keeps-tenant-awake.md) |
 
 ## backups
