@@ -16,3 +16,26 @@ since those don't keep the subtype that marks it as JSON. `json(list)` is right 
 - The definition was copied twice for each level. A chain of 16 virtual columns needed over 256 MB.
 
 `TestBugsOfSQLiteAreMended` now has a case for each of the first two. SQLite's trunk only keeps such a column from being read from an index, which we will get with its next release.
+
+**A second mend, which we didn't keep.** It left expressions as they are, so collations and searches of an index were untouched. It acted only on a virtual column that may hold JSON, as an argument of a function that looks at subtypes:
+
+- The column was computed from its row, with `Parse.pIdxEpr` emptied meanwhile. A partial index's constant didn't stand in for it, nor did an index on `coalesce(list, 0)`, and no index covered it past a table's 63rd column.
+- Flattening a view passed `EP_SubtArg` on to the column.
+- With a `GROUP BY`, `subtype(list)` went through the sorter beside the column, and `OP_SetSubtype` put it back.
+
+We ran 33 queries under 10 sets of indexes, with and without a rowid. They had covering and automatic indexes, `OR`, outer joins, views, `GROUP BY` and `ORDER BY`. Each gave one answer under all 20 schemas, where 28 of them had failed under some.
+The cases for the first mend's harms still passed. `EXPLAIN` was unchanged for 2,640 statements whose columns were plain or stored, or virtual without JSON, or that called no JSON function on such a column.
+
+We dropped it because it wasn't whole, and because no mend can both end the bug and keep every answer that 0.3.0 gives without an index:
+
+| Query, on a table with no index | 0.3.0 gives | What one answer for all plans costs |
+|---|---|---|
+| `json_group_array(list)` with `GROUP BY firm` | Strings, from the sorter | An index on `firm` gives JSON today. The mend chose JSON, which changes what stored views and triggers give without that index |
+| The same with `GROUP BY id` | JSON | Choosing strings for every `GROUP BY` would break this one |
+| `json_array((SELECT list FROM t ORDER BY firm LIMIT 1))` | A string, from the sorter | This still depended on the plan. With `ORDER BY list`, which gives a string under every plan today, it began to |
+| The same with `ORDER BY id` | JSON | Clearing the subtype of every sorted subquery, as SQLite does for other JSON, would break this one |
+
+It also took over 100 lines, which is more than the first mend. What we didn't try is to carry the subtype through the sorter of such a subquery. With no `OFFSET`, the row that enters it last is the answer, so one register would do.
+A window, or a subquery in `FROM` that isn't flattened, gave a string under every plan that we tried. Around a subquery, `json()` must go outside: `json((SELECT list ...))`.
+
+**The deleted case** "JSON from a virtual column, under any plan" was rightly deleted, in the judgement of a model that had no part in it: it demanded a string through a flattened subquery, which was one of the harms, and JSON beside a window, where 0.3.0 gives a string. Its terms for an index and a `GROUP BY` are right, and should come back with a mend.
