@@ -43,3 +43,23 @@ The race detector's shards now have two cores, where they shared 32. It finds ra
 - That two cores would do for the trials. On them, and beside other work, one trial met [the rivalry on slow stores](bugs/slow-fsyncs-prolong-rivalry.md). Before, each had most of the machine. They now get four cores for two clusters.
 - That two shards could each build the JavaScript clients. One would rewrite files that the other was reading, so the build is now incremental, and CI does it first.
 - That a green CI says that the README's command works. In shards no package meets Go's limit of 10 minutes, and new tests that wait out a term of 30 s had added a third to `e2e`. With ten of the slowest under the tag `long`, it still ran out of time on two cores, with 25 tests to go. Another 19 followed. CI runs them all.
+
+### Runs
+
+Each is the whole of `.ci/run` on 32 cores, with its tools installed and most of Go's build cache warm. A first run on a new machine also installs and compiles.
+
+| Commit | The machine | Time | Outcome |
+|---|---|---|---|
+| Before the trials had four cores, and without the linters | Busy | 7.3 min | The rivalry on slow stores |
+| After the first fixes | Very busy, at a load of 70 | 8.2 min | A new test demanded 409 where a 504 was right. It now resends its key |
+| 0e8752c6 | Lightly used | 7.4 min | A test still expected the old words of a message |
+| 92b4160a, a fresh clone | Lightly used | 7.6 min | 2,950 tests passed |
+
+### The README's command on two cores
+
+It took 19.6 minutes while other work had the other cores and the disk, and failed: `e2e` ran out of time, as above, and three trials failed. One had two errors other than 429, one waited a minute for a slow worker to be
+evicted, and in one a move got its 504 after 10.3 s. Nothing was lost. Afterwards `e2e` alone took 7 minutes. On an otherwise quiet machine the trials passed in about 6, twice, as did 0.3.0's beside them.
+So the whole should take about 16 minutes, which is a sum and not a run.
+
+One of those passes was narrow. `TestASlowWorkerLosesItsTenants` took 64 s in place of 9, with two waits of at most 60. As in its failure, it had been paired with the trial of every fault, which fills both cores.
+A worker is evicted only while the others have room, so that is the likely cause. The code that judges it is 0.3.0's, but we didn't try that pairing there.

@@ -35,7 +35,7 @@ We dropped it because it wasn't whole, and because no mend can both end the bug 
 | `json_array((SELECT list FROM t ORDER BY firm LIMIT 1))` | A string, from the sorter | This still depended on the plan. With `ORDER BY list`, which gives a string under every plan today, it began to |
 | The same with `ORDER BY id` | JSON | Clearing the subtype of every sorted subquery, as SQLite does for other JSON, would break this one |
 
-It also took over 100 lines, which is more than the first mend. What we didn't try is to carry the subtype through the sorter of such a subquery. With no `OFFSET`, the row that enters it last is the answer, so one register would do.
+Its code and tests are in commit 6cd5f705. It also took over 100 lines, which is more than the first mend. What we didn't try is to carry the subtype through the sorter of such a subquery. With no `OFFSET`, the row that enters it last is the answer, so one register would do.
 A window, or a subquery in `FROM` that isn't flattened, gave a string under every plan that we tried. Around a subquery, `json()` must go outside: `json((SELECT list ...))`.
 
 **The deleted case** "JSON from a virtual column, under any plan" was rightly deleted, in the judgement of a model that had no part in it: it demanded a string through a flattened subquery, which was one of the harms, and JSON beside a window, where 0.3.0 gives a string. Its terms for an index and a `GROUP BY` are right, and should come back with a mend.
