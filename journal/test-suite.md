@@ -63,3 +63,8 @@ So the whole should take about 16 minutes, which is a sum and not a run.
 
 One of those passes was narrow. `TestASlowWorkerLosesItsTenants` took 64 s in place of 9, with two waits of at most 60. As in its failure, it had been paired with the trial of every fault, which fills both cores.
 A worker is evicted only while the others have room, so that is the likely cause. The code that judges it is 0.3.0's, but we didn't try that pairing there.
+
+### The benchmarks' shards
+
+A fifth run, on a slow host, failed in `e2e/bench`. With 12 copies at once on two cores each, `TestBenchmarksRunAtASmallSize` then failed 8 times, always in `stampede` and twice in `large` too.
+Before the shards it had the whole machine, so it now gets eight cores. The test is unchanged, and may still fail on a machine that has only two.
