@@ -16,6 +16,7 @@ import (
 func (b *benchFlags) scenarios() []*cobra.Command {
 	var (
 		stampede scenario.Stampede
+		wakes    = scenario.Wakes{Via: bench.ViaAny}
 		moves    scenario.Moves
 		balance  scenario.Balance
 		restart  scenario.Restart
@@ -40,6 +41,16 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.Int64Var(&stampede.LargeMB, "large-mb", 1000, "the size of the large hot tenant")
 			f.Float64Var(&stampede.OfficeRate, "office-rate", 0, "also send the other workers so many requests a second of the office's mix")
 			f.DurationVar(&stampede.StorageDelay, "storage-delay", 0, delayHelp)
+		}),
+		b.scenario("wakes", "Wake cold tenants in bursts, each a migration behind, beside others that keep working", &wakes, func(f *pflag.FlagSet) {
+			f.IntVar(&wakes.Cold, "tenants", 8000, "how many tenants wake")
+			f.Float64Var(&wakes.Rate, "rate", 400, "wakes a second, on average")
+			f.IntVar(&wakes.Burst, "burst", 1000, "how many wake together")
+			f.DurationVar(&wakes.Spread, "spread", time.Second, "the time over which a burst arrives")
+			f.Var(&wakes.Via, "via", "how requests reach tenants: any, keyed, proxy or writer")
+			f.IntVar(&wakes.Open, "open", 600, "how many tenants keep working")
+			f.Float64Var(&wakes.OpenRate, "open-rate", 2000, "their "+rateHelp)
+			f.DurationVar(&wakes.IdleAfter, "idle-after", 10*time.Second, "how long an unused tenant stays open")
 		}),
 		b.scenario("moves", "Move a tenant back and forth while it commits 500 times a second", &moves, func(f *pflag.FlagSet) {
 			f.Int64Var(&moves.SizeMB, "size-mb", 1, "the tenant's size")
