@@ -24,7 +24,6 @@ var open = []bug{
 	{"overload-harms-light-tenants", sometimes, 4, 45},
 	{"slow-fsyncs-prolong-rivalry", sometimes, 2, 25},
 	{"unbounded-wait-standby-restarted", always, 1, 35},
-	{"virtual-column-json-depends-on-plan", always, 1, 5},
 	{"woken-process-ends-replacement", always, 1, 15},
 }
 

@@ -7,7 +7,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 
 | Area | Loss | Wrong | Leak | Outage | Refusal | Minor | Of these, open |
 |---|---|---|---|---|---|---|---|
-| [sql](#sql) | 17 | 13 | 0 | 4 | 9 | 0 | 1 |
+| [sql](#sql) | 17 | 13 | 0 | 4 | 9 | 0 | 0 |
 | [transactions](#transactions) | 19 | 23 | 0 | 5 | 10 | 0 | 1 |
 | [migrations](#migrations) | 46 | 7 | 0 | 13 | 3 | 3 | 0 |
 | [imports](#imports) | 7 | 4 | 0 | 1 | 6 | 1 | 0 |
@@ -55,7 +55,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | wrong | [A temporary FTS5 table doesn't find its transaction's own rows, and the COMMIT fails](temp-full-text-table-forgets-rows.md) |
 | wrong | [After a transaction that wrote only to a temporary table, a stream answered from the old schema](temp-write-keeps-old-schema.md) |
 | wrong | [AUTOINCREMENT gave an id twice after a schema statement that committed nothing](uncommitted-schema-statement-reuses-id.md) |
-| wrong, **open** | [A virtual column's JSON is JSON or a string, depending on the plan](virtual-column-json-depends-on-plan.md) |
+| wrong | [A virtual column's JSON is JSON or a string, depending on the plan](virtual-column-json-depends-on-plan.md) |
 | outage | [A statement that is slow to compile can't be stopped, and keeps its tenant's write turn](compile-ignores-limits.md) |
 | outage | [A rebuild that renames the old table first leaves its children referring to no table](lone-pragma-rename-strands-children.md) |
 | outage | [A rebuild was refused its last step, and left the table missing](rebuild-stops-after-its-drop.md) |

@@ -1,6 +1,6 @@
 # A virtual column's JSON is JSON or a string, depending on the plan
 
-Status: open
+Status: fixed
 Area: sql
 Severity: wrong
 
@@ -17,7 +17,7 @@ since those don't keep the subtype that marks it as JSON. `json(list)` is right 
 
 `TestBugsOfSQLiteAreMended` now has a case for each of the first two. SQLite's trunk only keeps such a column from being read from an index, which we will get with its next release.
 
-**A second mend, which we didn't keep.** It left expressions as they are, so collations and searches of an index were untouched. It acted only on a virtual column that may hold JSON, as an argument of a function that looks at subtypes:
+**A second mend, which we dropped at first.** It left expressions as they are, so collations and searches of an index were untouched. It acted only on a virtual column that may hold JSON, as an argument of a function that looks at subtypes:
 
 - The column was computed from its row, with `Parse.pIdxEpr` emptied meanwhile. A partial index's constant didn't stand in for it, nor did an index on `coalesce(list, 0)`, and no index covered it past a table's 63rd column.
 - Flattening a view passed `EP_SubtArg` on to the column.
@@ -38,4 +38,13 @@ We dropped it because it wasn't whole, and because no mend can both end the bug 
 Its code and tests are in commit 6cd5f705. It also took over 100 lines, which is more than the first mend. What we didn't try is to carry the subtype through the sorter of such a subquery. With no `OFFSET`, the row that enters it last is the answer, so one register would do.
 A window, or a subquery in `FROM` that isn't flattened, gave a string under every plan that we tried. Around a subquery, `json()` must go outside: `json((SELECT list ...))`.
 
-**The deleted case** "JSON from a virtual column, under any plan" was rightly deleted, in the judgement of a model that had no part in it: it demanded a string through a flattened subquery, which was one of the harms, and JSON beside a window, where 0.3.0 gives a string. Its terms for an index and a `GROUP BY` are right, and should come back with a mend.
+**The fix** is that second mend, with two additions. We were wrong to ask that it keep every answer of 0.3.0: where two plans disagree, one of them must change. What counts is that the query's text alone decides.
+
+- A subquery for one value that has an `ORDER BY` always gives a string. That is SQLite's own rule for all other JSON, in 3.54.1 too, and its trunk extends the rule to virtual columns.
+  Carrying the subtype through the sorter would have been more code, to keep an answer that SQLite's next release takes away. The changelog tells users to write `json()` around the subquery.
+- Queries chosen by hand had missed a case, so we crossed 13 sources, 9 values and 18 shapes of query, and ran those 2,106 under ten sets of indexes.
+  One shape still failed: `json_group_array(list ORDER BY list)`. SQLite then computes only the order's copy of the column, which hadn't asked for its subtype. Now it does.
+
+`TestNoIndexChangesTheJSONOfAVirtualColumn` is that comparison, and `TestJSONOfAVirtualColumnIsTheSameUnderAnyPlan` says which answer is the right one.
+
+**The deleted case** "JSON from a virtual column, under any plan" was rightly deleted, in the judgement of a model that had no part in it: it demanded a string through a flattened subquery, which was one of the harms, and JSON beside a window, where 0.3.0 gives a string. Its terms for an index and a `GROUP BY` are right, and are back in those tests.

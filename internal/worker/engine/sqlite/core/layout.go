@@ -71,12 +71,23 @@ const (
 	isDistinct           = 1   // one of those
 	hasTypes             = 128 // another
 	selectSources        = 24
+	selectOrder          = 40
 	selectPrior          = 44
 	selectResults        = 20
 	selectNext           = 48
 	firstItem            = 8
+	aggregateGroups      = 20
+	aggregateInputs      = 24 // aCol
+	aggregateInputCount  = 28
 	aggregateFunctions   = 36
 	forDistinctAggregate = 1280 // flags of the loop that feeds those
+
+	// AggInfo_col
+	inputExpr     = 4
+	inputCursor   = 8
+	inputPosition = 12
+	inputField    = 16 // in the sorter
+	inputSize     = 20
 
 	// Index
 	indexName          = 0
@@ -159,7 +170,8 @@ const (
 	cteUses = 0
 
 	// Parse
-	parseStmt = 8
+	parseStmt         = 8
+	parseIndexedExprs = 80
 
 	// Expr and NameContext
 	columnExpr        = 168 // a value of the first byte
@@ -170,6 +182,9 @@ const (
 	exprLeft          = 12
 	exprRight         = 16
 	exprColumn        = 32
+	exprCursor        = 28
+	exprInput         = 34 // iAgg
+	exprAggregates    = 40
 	exprList          = 20
 	exprTable         = 44
 	exprFlags         = 4
@@ -227,6 +242,7 @@ const (
 	opShallowCopy  = 82  // another
 	opResultRow    = 85  // another
 	opClearSubtype = 184 // another
+	opSetSubtype   = 186 // another
 
 	// VdbeCursor and BtCursor
 	cursorSeekResult  = 28

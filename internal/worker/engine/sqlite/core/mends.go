@@ -123,7 +123,11 @@ func isListOfRows(flags int32) bool { return flags&4 != 0 } // SF_MultiValue
 
 // substitute puts a flattened subquery's results in place of its columns.
 func (m *machine) substitute(context, expr int32) int32 {
+	isArgument := expr != 0 && m.get32(expr+exprFlags)&subtypeMatters != 0
 	result := m._substExpr(context, expr)
+	if isArgument && result != 0 && m.memory[result] == columnExpr {
+		m.askForSubtype(result) // it may be a virtual one, or stand for one
+	}
 	if result != 0 && m.memory[result] == collateExpr {
 		m.inheritFlags(m.get32(result + exprLeft)) // which may be new too, under an outer join
 	}

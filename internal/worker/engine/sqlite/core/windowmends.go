@@ -76,23 +76,27 @@ func (m *machine) skipWindowRow(stmt, opcode, counter, target, _ int32) int32 {
 // of an aggregate is passed through json() if a function would otherwise take it for a string.
 func (m *machine) readUnderWindow(walker, expr int32) int32 {
 	const aggregate, prune = columnExpr + 1, 1
-	subtypeMatters := m.get32(expr+exprFlags) < 0 // EP_SubtArg
-	isJSON := subtypeMatters && m.memory[expr] == aggregate && strings.HasPrefix(Fold(m.peekString(m.get32(expr+exprName))), "json_group_")
+	isJSON := m.get32(expr+exprFlags)&subtypeMatters != 0 && m.memory[expr] == aggregate && strings.HasPrefix(Fold(m.peekString(m.get32(expr+exprName))), "json_group_")
 	if next := m._selectWindowRewriteExprCb(walker, expr); !isJSON || m.memory[expr] != columnExpr {
 		return next
 	}
-	m.callJSON(m.get32(walker), expr)
+	m.call(m.get32(walker), "json", expr)
 	return prune
 }
 
-// callJSON turns a column c into json(c).
-func (m *machine) callJSON(parse, column int32) {
-	const utf8, isLeaf, hasCall = 1, 0x800000, 8 // EP_Leaf and EP_HasFunc
-	argument := m._sqlite3ExprDup(m.db, column, 0)
-	if argument == 0 {
+func (m *machine) copyOf(expr int32) int32 {
+	duplicate := m._sqlite3ExprDup(m.db, expr, 0)
+	if duplicate == 0 {
 		panic(ErrNoMemory)
 	}
-	name := m.newString("json")
+	return duplicate
+}
+
+// call turns a column c into function(c).
+func (m *machine) call(parse int32, function string, column int32) {
+	const utf8, isLeaf, hasCall = 1, 0x800000, 8 // EP_Leaf and EP_HasFunc
+	argument := m.copyOf(column)
+	name := m.newString(function)
 	m.set32(column+exprName, m.get32(m._sqlite3FindFunction(m.db, name, 1, utf8, 0)+functionName))
 	m.Xsqlite3_free(name)
 	m.memory[column] = functionExpr

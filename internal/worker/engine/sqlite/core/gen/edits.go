@@ -68,6 +68,9 @@ var hooks = map[string]string{
 	"_sqlite3WalkSelect":              "walkQuery",
 	"_computeYMD":                     "computeDay",
 	"_re_append":                      "appendToPattern",
+
+	"_findOrCreateAggInfoColumn":        "addInput",
+	"_whereIsCoveringIndexWalkCallback": "checkCovered",
 }
 
 // A patch changes the one place in a function that its pattern marks. If the marked word is a function that is called,
@@ -135,6 +138,16 @@ var patches = []patch{
 	{"_sqlite3ExprCodeTarget", "_sqlite3ExprCodeGeneratedColumn(v0, _, $column, $register) ... @store16($column+_, uint16(_&65151))",
 		"m.readNewGenerated(v0, $column, $register)"},
 	{"_sqlite3ExprCodeTarget", "&65151)); goto _ }; @_ := mem[$column+5]", "$register = m.readNewColumn(v0, $register, v2)"},
+	// The reading of a column from a GROUP BY's sorter, from a partial index's condition, and from its table.
+	{"_sqlite3ExprCodeTarget", "mem[_+1]; if _ != 0 { @_ := load32(_+24); _ = _+_*20", "parse, sorted := v0, v1"},
+	{"_sqlite3ExprCodeTarget", "load32(v0+16); _ = @_sqlite3VdbeAddOp3(_, 95", "readSorted(parse, sorted, "},
+	{"_sqlite3ExprCodeTarget", "load32(v0+84); $constants = _; @if $constants == 0", "if m.needsSubtype(v1) { $constants = 0 }"},
+	{"_sqlite3ExprCodeTarget", "load16(v1+32); @_sqlite3ExprCodeGetColumnOfTable", "readColumn(v0, v1, "},
+	// Where an index has the value of an argument, but not its subtype.
+	{"_sqlite3ExprCodeTarget", "@_sqlite3ExprCanReturnSubtype(v0, v1)", "mayHaveSubtype("},
+	{"_analyzeAggregate", "@_sqlite3ExprCanReturnSubtype", "mayHaveSubtype("},
+	// Where an aggregate's ORDER BY is found to be its argument.
+	{"_analyzeAggregate", "load32(_+8); _ := @_sqlite3ExprCompare", "compareOrderToArgument("},
 	// A SELECT that is a step of a trigger.
 	{"_getRowTrigger", "@_sqlite3Select", "codeSelectStep("},
 	// Where the check of a unique key is copied, to run again after the triggers of a REPLACE.
@@ -160,6 +173,7 @@ var patches = []patch{
 		"if m.namesCollation($item) || m.namesCollation($term) { goto $next }"},
 	// A subquery for one value, where it tests for DISTINCT. Any term of a compound may have that.
 	{"_sqlite3CodeSubselect", "byte(8); $flags := mem[$query+4]; @if $flags&$distinct == 0", "if m.get32($query+selectPrior) != 0 { $flags |= $distinct }"},
+	{"_sqlite3CodeSubselect", "@_sqlite3ExprCanReturnSubtype", "clearsSubtype($query, "},
 	{"_sqlite3Select", "_ := $window; _ = _; store32(_+48, _); store32(v0+_, _+4) ... _selectWindowRewriteEList", ""},
 	{"_sqlite3Select", "store32(_+_, _) }; _ := @_sqlite3SelectNew(v0, _, _, _, _, _, _, 0, 0)", "selectUnderWindow($window, "},
 	// OP_SorterInsert reads the first column's type from a record's second byte. It isn't there if the header's size takes two.

@@ -77,6 +77,13 @@ var witnesses = []witness{
 	{"_sqlite3Select", "_ := load32($all+$aggregateFunctions); _ = _; _ := load32(_+8); if _ < 0 ... _sqlite3ExprListAppend ... if _ != 0 { _ = $forDistinctAggregate }"},
 	{"_sqlite3ExprCodeTarget", "_sqlite3VdbeAddOp3(_, $opShallowCopy, _, v2, 0); _ = _sqlite3VdbeAddOp3(_, 88"},
 	{"_sqlite3ExprCodeTarget", "load32(v1+12); _sqlite3ExprCode(v0, _, v2); _ = _sqlite3VdbeAddOp3(_, $opClearSubtype, v2, 0, 0)"},
+	{"_finalizeAggFunctions", "_sqlite3VdbeAddOp3(_, $opSetSubtype, _, _+_, 0); _ = _-1"},
+	{"_analyzeAggregate", "load32(_+$parseIndexedExprs); _ = _; if _ == 0 { goto _ }; _ := load32(v0+16)"},
+	{"_findOrCreateAggInfoColumn", "_ = v1+$aggregateInputCount; _ := load32(v1+$aggregateInputs)"},
+	{"_findOrCreateAggInfoColumn", "*$inputSize ... load32(v2+$exprCursor); _ := v0; _ = _; store32(_+$inputCursor, _); store32(_+$inputField, -1)" +
+		"... store32(_+$inputPosition, _); store32(_+$inputExpr, v2) ... load32(v1+$aggregateGroups)"},
+	{"_findOrCreateAggInfoColumn", "store32(v2+$exprAggregates, v1) ... store16(v2+$exprInput"},
+	{"_multiSelectByMergeKeyInfo", "load32(v1+$selectOrder)"},
 	{"_sqlite3VdbeMultiLoad", "_sqlite3VdbeAddOp3(v0, $opResultRow, v1"},
 	{"_sqlite3ExprTextMayBeNumeric", "load16(v0+$exprColumn)"},
 	{"_sqlite3FunctionSearch", "load32(v0+$functionName); _ := _sqlite3StrICmp"},
