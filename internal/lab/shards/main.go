@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -72,12 +73,12 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	if *record {
+	if *record && ctx.Err() == nil {
 		if err := known.update(results).write(durationsFile); err != nil {
 			return err
 		}
 	}
-	return summarize(os.Stdout, results, time.Since(start))
+	return errors.Join(context.Cause(ctx), summarize(os.Stdout, results, time.Since(start)))
 }
 
 func buildAll(ctx context.Context, dir string) ([]program, error) {
@@ -97,7 +98,7 @@ func buildAll(ctx context.Context, dir string) ([]program, error) {
 	return slices.Concat(built...), err
 }
 
-// runAll prints a line for each shard as it ends.
+// runAll prints a line for each shard as it ends. If ctx ends, the results hold the tests that got far enough to be judged.
 func runAll(ctx context.Context, shards []shard) ([]result, error) {
 	pool, err := pin.NewPool()
 	if err != nil {
@@ -108,12 +109,14 @@ func runAll(ctx context.Context, shards []shard) ([]result, error) {
 	var printing sync.Mutex
 	for i, s := range shards {
 		pool.Go(s.suite.cores, func(cores pin.Cores) {
-			results[i] = s.run(ctx, cores)
+			if results[i] = s.run(ctx, cores); len(results[i].tests) == 0 {
+				return
+			}
 			printing.Lock()
 			defer printing.Unlock()
 			fmt.Println(results[i])
 		})
 	}
 	pool.Wait()
-	return results, ctx.Err()
+	return results, nil
 }

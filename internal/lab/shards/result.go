@@ -52,7 +52,7 @@ func judge(s shard, events string, err error) result {
 			r.stray += e.Output
 		case e.Action == "output" && !strings.HasPrefix(e.Output, "=== "):
 			o.log.WriteString(e.Output)
-		case isSubtest:
+		case isSubtest && e.Action != "fail":
 		case e.Action == "run" || e.Action == "cont":
 			o.resumed = e.Time
 		case e.Action == "pass" || e.Action == "skip" || e.Action == "fail":
@@ -60,6 +60,12 @@ func judge(s shard, events string, err error) result {
 		}
 	}
 	return r
+}
+
+// interrupt forgets the tests that an interruption cut short or kept from starting, which would bury the real failures.
+func (r *result) interrupt() {
+	r.err = nil
+	r.tests = slices.DeleteFunc(slices.Clone(r.tests), func(test string) bool { return r.outcomes[test].verdict == "" })
 }
 
 func (r result) failures() []string {

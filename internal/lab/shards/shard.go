@@ -42,9 +42,9 @@ func split(p program, known durations) (shards []shard) {
 }
 
 func (s shard) run(ctx context.Context, cores pin.Cores) result {
-	ctx, cancel := context.WithTimeout(ctx, shardLimit+time.Minute) // for a process that outlives its test, and keeps the output open
+	limited, cancel := context.WithTimeout(ctx, shardLimit+time.Minute) // for a process that outlives its test, and keeps the output open
 	defer cancel()
-	cmd := cores.Command(ctx, "go", "tool", "test2json", "-t", s.path,
+	cmd := cores.Command(limited, "go", "tool", "test2json", "-t", s.path,
 		"-test.v=test2json", "-test.paniconexit0", "-test.timeout="+shardLimit.String(), "-test.run=^("+strings.Join(s.tests, "|")+")$")
 	cmd.Args = append(cmd.Args, s.suite.args...)
 	var events bytes.Buffer
@@ -57,6 +57,9 @@ func (s shard) run(ctx context.Context, cores pin.Cores) result {
 	start := time.Now()
 	err := cmd.Run()
 	r := judge(s, events.String(), err)
+	if ctx.Err() != nil {
+		r.interrupt()
+	}
 	r.took = time.Since(start)
 	if cmd.ProcessState != nil {
 		r.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()

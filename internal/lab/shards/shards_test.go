@@ -1,13 +1,19 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
+
+	"paddock/internal/base/ctxtime"
 )
 
 func TestEachTestIsInOneShardOfBoundedLength(t *testing.T) {
@@ -54,5 +60,37 @@ func TestARunPassesOnlyIfEveryTestAndProcessDid(t *testing.T) {
 			!strings.Contains(out.String(), c.says) || strings.Contains(out.String(), "noise") {
 			t.Errorf("%s: %v\n%s", c.name, err, &out)
 		}
+	}
+}
+
+func TestAnInterruptedRunTellsWhatHadFailed(t *testing.T) {
+	// The filler is more than a pipe holds, so the failure has been passed on by the time that the file appears.
+	const script = `#!/bin/sh
+printf '\026=== RUN   TestA\n\026=== RUN   TestA/x\nthe cause\n\026--- FAIL: TestA/x (0.00s)\n\026=== RUN   TestB\n'
+yes "$(printf %0100d 0)" | head -n 2000
+touch begun
+sleep 600`
+	dir := t.TempDir()
+	p := program{suite: suite{cores: 1 << 20}, pkg: dir, path: filepath.Join(dir, "test"), tests: []string{"TestA", "TestB"}}
+	if err := os.WriteFile(p.path, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		defer interrupt()
+		for ctxtime.Sleep(ctx, 10*time.Millisecond) {
+			if _, err := os.Stat(filepath.Join(dir, "begun")); err == nil {
+				return
+			}
+		}
+	}()
+	results, err := runAll(ctx, []shard{{program: p}, {program: p}}) // each takes every core, so the second never starts
+	if err != nil {
+		t.Fatal(err)
+	}
+	var out strings.Builder
+	err = summarize(&out, results, 0)
+	if !strings.HasSuffix(fmt.Sprint(err), "TestA") || !strings.Contains(out.String(), "the cause") || !strings.Contains(out.String(), " 1 failed") {
+		t.Errorf("%v\n%.1000s", err, &out)
 	}
 }

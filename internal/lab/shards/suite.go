@@ -36,7 +36,7 @@ var (
 // Most shards get two cores, as on the smallest machine that the tests are written for.
 var suites = []suite{
 	{name: "all", flags: long, packages: []string{"./..."}, except: []string{"e2e/bench", "trials", "openbugs"}, nodes: true, cores: 2},
-	// A benchmark's nodes and its generator fill two cores, and then the nodes refuse some of its load.
+	// The benchmarks offer their full rates only on eight cores.
 	{name: "bench", flags: long, packages: []string{"./e2e/bench"}, nodes: true, cores: 8},
 	// A trial judges bounds on time, and its cluster takes more than a core.
 	{name: "trials", flags: long, packages: []string{"./trials"}, nodes: true, args: []string{"-test.parallel=2"}, cores: 4},
