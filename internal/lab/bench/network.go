@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/deploy/devcluster"
 	"paddock/internal/deploy/process"
 	"paddock/internal/lab/load"
 	"paddock/internal/lab/zones"
@@ -31,8 +32,10 @@ func WithNetwork(roundTrip time.Duration, fn func(*Network) error) error {
 		return err
 	}
 	defer release()
+	echo, releaseEcho := devcluster.Reserve(1)
+	defer releaseEcho()
 	defer n.relay.Kill()
-	n.Zones, n.RoundTrip = created, roundTrip
+	n.Zones, n.RoundTrip, n.Echo = created, roundTrip, echo[0]
 	return fn(n)
 }
 
@@ -43,9 +46,6 @@ func (n *Network) Connect(ctx context.Context, homes map[string]int) error {
 	}
 	self, err := os.Executable()
 	if err != nil {
-		return err
-	}
-	if n.Echo, err = FreeAddress(); err != nil {
 		return err
 	}
 	n.Homes = homes
@@ -60,15 +60,6 @@ func (n *Network) Connect(ctx context.Context, homes map[string]int) error {
 		}
 	}
 	return cmp.Or(ctx.Err(), errors.New("the relay between the zones has ended: see its output above"))
-}
-
-// FreeAddress returns a loopback address that nothing listens on.
-func FreeAddress() (string, error) {
-	listener, err := zones.Zone("").Listen("127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	return listener.Addr().String(), listener.Close()
 }
 
 // RelayCPU returns the processor time that the delay has taken.

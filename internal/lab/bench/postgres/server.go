@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
+	"paddock/internal/deploy/devcluster"
 	"paddock/internal/lab/bench"
 	"paddock/internal/lab/zones"
 )
@@ -60,7 +61,7 @@ type Cluster struct {
 	Config
 	lab       bench.Lab
 	network   *bench.Network
-	addresses [zones.Count]string // the primary's first
+	addresses []string // the primary's first
 	dir       string
 	owner     *syscall.Credential // nil unless we are root, which PostgreSQL refuses to be
 	password  string
@@ -82,13 +83,15 @@ func (c Config) With(ctx context.Context, lab bench.Lab, network *bench.Network,
 	if err != nil {
 		return err
 	}
-	cluster := &Cluster{Config: c, lab: lab, network: network, password: rand.Text()}
+	addresses, release := devcluster.Reserve(zones.Count)
+	defer release()
+	cluster := &Cluster{Config: c, lab: lab, network: network, addresses: addresses, password: rand.Text()}
 	defer func() { cluster.stop(); err = errors.Join(err, remove()) }()
 	if cluster.dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
 	lab.Log.Printf("starting PostgreSQL in %s", dir)
-	for _, step := range []func(context.Context) error{cluster.chooseOwner, cluster.chooseAddresses, cluster.startPrimary, cluster.startStandbys, cluster.recycleLog} {
+	for _, step := range []func(context.Context) error{cluster.chooseOwner, cluster.joinZones, cluster.startPrimary, cluster.startStandbys, cluster.recycleLog} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("start PostgreSQL: %w", err)
 		}
@@ -110,17 +113,10 @@ func (c *Cluster) chooseOwner(context.Context) error {
 	return os.Chown(c.dir, uid, gid)
 }
 
-func (c *Cluster) chooseAddresses(ctx context.Context) error {
+func (c *Cluster) joinZones(ctx context.Context) error {
 	homes := map[string]int{}
-	for len(homes) < zones.Count {
-		address, err := bench.FreeAddress()
-		if err != nil {
-			return err
-		}
-		if _, taken := homes[address]; !taken {
-			c.addresses[len(homes)] = address
-			homes[address] = len(homes)
-		}
+	for zone, address := range c.addresses {
+		homes[address] = zone
 	}
 	c.url = c.urlIn(0)
 	return c.network.Connect(ctx, homes)
