@@ -122,3 +122,21 @@ With a round trip of 1 ms between zones, and an fsync of 0.2 ms. Two requests in
 The write turn decides the commits' p99, and not the network. A commit waits if its tenant has a transaction open. That chance is the sum of the squares of the tenants' shares, 0.0023 here,
 times the transactions a second, times how long one holds the turn. For e346665 at 1,100 commits a second, it is 0.0023 × 550 × 20 ms, or 2.5%. So its p99 of 19 ms is most of one transaction.
 At 3,500 a second and a turn of 7 ms it would be 2.8%, and the p99 still 6 to 9 ms. A goal of 10 ms is thus close to the floor, unless transactions are concurrent.
+
+## The generator's own cost
+
+These are shares of its CPU, from profiles of 6 s flat out with 100 tenants, on a busy machine.
+
+| | A point read | The mix |
+|---|---|---|
+| System calls, mostly the send, which on loopback also delivers | 36% | 24% |
+| Decoding the answer | 11% | 22% |
+| Go's scheduler | 10% | 11% |
+| Parsing the answer's headers | 5% | 4% |
+| Growing new goroutines' stacks, which overlaps with decoding | | 6.5%, and 9% in an open loop |
+
+Pages' reads and an open loop's acts now run on a `crew`, whose goroutines keep their stacks. That share fell to nothing flat out, and to 2% in an open loop.
+In two alternating pairs of runs, a request of the mix cost the generator 90 and 99 µs in place of 96 and 112. In an open loop it was 180 and 147 in place of 180 and 192.
+The servers' own figure varied by as much between those runs, so the profile is the better evidence. A point read flat out started no goroutines, and gains nothing from it.
+
+The rest is flat. A stock client makes one send for each request, so no tuning above the system calls can make a point read three times cheaper. Keep the generator on cores of its own, with `--cores`.

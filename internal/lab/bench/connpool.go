@@ -77,7 +77,10 @@ func (p *connPool) exchange(ctx context.Context, t *Tenant, headers string, body
 		return fmt.Errorf("%w: %w", errNotSent, err)
 	}
 
-	stop := context.AfterFunc(ctx, func() { c.Close() })
+	stop := func() bool { return true }
+	if ctx.Done() != nil {
+		stop = context.AfterFunc(ctx, func() { c.Close() })
+	}
 	c.used = time.Now()
 	if err = c.SetDeadline(c.used.Add(answerWithin)); err == nil {
 		_, err = c.Write(p.format(c, t, headers, body))

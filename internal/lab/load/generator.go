@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"paddock/internal/base/crew"
 	"paddock/internal/base/ctxtime"
 
 	"golang.org/x/sys/unix"
@@ -46,6 +47,7 @@ type Generator struct {
 	start   time.Time
 	stopped atomic.Pointer[time.Time]
 	running sync.WaitGroup
+	senders *crew.Crew[func()]
 
 	mu        sync.Mutex
 	recording Recording
@@ -54,7 +56,19 @@ type Generator struct {
 // New returns a Generator whose second 0 begins at start. Streams wait for that time.
 func New(start time.Time) *Generator {
 	now := time.Now()
-	return &Generator{Outstanding: maxInFlight, Seed: rand.Uint64(), start: now.Add(start.Sub(now))} // on the monotonic clock
+	return &Generator{
+		Outstanding: maxInFlight, Seed: rand.Uint64(), senders: crew.New(func(send func()) { send() }),
+		start: now.Add(start.Sub(now)), // on the monotonic clock
+	}
+}
+
+// Go is group.Go on a goroutine that has sent before, and so needn't grow its stack.
+func (g *Generator) Go(group *sync.WaitGroup, send func()) {
+	group.Add(1)
+	g.senders.Go(func() {
+		defer group.Done()
+		send()
+	})
 }
 
 // Closed starts clients that each send a request as soon as their last one is answered.
@@ -138,7 +152,7 @@ func (g *Generator) dispatch(class string, next func() (time.Duration, Act)) {
 		}
 		inFlight <- struct{}{}
 		at := due
-		sending.Go(func() {
+		g.Go(&sending, func() {
 			act(at)
 			<-inFlight
 		})

@@ -169,7 +169,7 @@ func (v visit) showPage(ctx context.Context, due time.Time) {
 	var others sync.WaitGroup
 	for range 1 + v.random.IntN(3) {
 		r := v.tenant.anyRead(v.random)
-		others.Go(func() { v.read(ctx, due, r) })
+		v.g.Go(&others, func() { v.read(ctx, due, r) })
 	}
 	v.read(ctx, due, v.tenant.anyRead(v.random))
 	others.Wait()
