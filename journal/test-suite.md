@@ -67,4 +67,14 @@ A worker is evicted only while the others have room, so that is the likely cause
 ### The benchmarks' shards
 
 A fifth run, on a slow host, failed in `e2e/bench`. With 12 copies at once on two cores each, `TestBenchmarksRunAtASmallSize` then failed 8 times, always in `stampede` and twice in `large` too.
-Before the shards it had the whole machine, so it now gets eight cores. The test is unchanged, and may still fail on a machine that has only two.
+The refusals were right. The test made the tenants few and small, but left the rates as they were: a stampede offered 1,500 commits a second in an open loop, beside another test's cluster.
+One of those logs shows 1.7 ms of CPU for a commit of `large`, at which two cores serve 1,200 in all. Bystanders waited hundreds of milliseconds before any worker was killed.
+
+| Option | Outcome |
+|---|---|
+| Eight cores for the shard | Kept, since it keeps the full rates where there are cores for them. It does nothing for a machine with two |
+| Count `OVERLOADED` as no failure, or send the request again | Rejected. The test would no longer notice a failover that sheds a load that it could have served |
+| On under eight cores, offer as much for each core as on eight | Chosen. Two cores get 125 commits a second for a hot tenant, and still no request may fail |
+
+With two stampedes at once on two busy cores, all four at 500 had 6,660 to 10,973 refusals, and the bystanders' p99 before the kill was 0.5 to 1.2 s. All four at 125 had none. The test then passed nine times of nine on two busy cores.
+In one of the runs at 500, 19 requests also had their connection closed with no answer. We haven't traced that.

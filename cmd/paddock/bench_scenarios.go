@@ -39,6 +39,7 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 			f.StringVar(&stampede.Fault, "fault", "kill", "kill, pause or partition the worker; maroon, to cut it off from the stores; or cold, for tenants that all wake")
 			f.IntVar(&stampede.Tenants, "tenants", 8000, "how many quiet tenants the worker writes")
 			f.Int64Var(&stampede.LargeMB, "large-mb", 1000, "the size of the large hot tenant")
+			f.Float64Var(&stampede.Rate, "rate", scenario.HotRate, rateHelp+" of each of the three hot tenants")
 			f.Float64Var(&stampede.OfficeRate, "office-rate", 0, "also send the other workers so many requests a second of the office's mix")
 			f.DurationVar(&stampede.StorageDelay, "storage-delay", 0, delayHelp)
 		}),
@@ -54,10 +55,12 @@ func (b *benchFlags) scenarios() []*cobra.Command {
 		}),
 		b.scenario("moves", "Move a tenant back and forth while it commits 500 times a second", &moves, func(f *pflag.FlagSet) {
 			f.Int64Var(&moves.SizeMB, "size-mb", 1, "the tenant's size")
+			f.Float64Var(&moves.Rate, "rate", scenario.HotRate, rateHelp)
 			f.IntVar(&moves.Moves, "moves", 20, "how many moves")
 		}),
 		b.scenario("large", "Open a large tenant with random keys into load, and then fail and move its writer", &large, func(f *pflag.FlagSet) {
 			f.Int64Var(&large.SizeMB, "size-mb", 600, "the tenant's size")
+			f.Float64Var(&large.Rate, "rate", scenario.HotRate, rateHelp)
 			f.Var(&large.Keys, "keys", "the ids in four of its six indexes: uuid4, blob or uuid7")
 			f.StringSliceVar(&large.Events, "events", scenario.LargeEvents, "what befalls its writer, in order")
 			f.DurationVar(&large.Steady, "steady", 15*time.Second, "how long to measure before the first event")

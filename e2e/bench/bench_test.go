@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"paddock/internal/deploy/devcluster/devtest"
 	"paddock/internal/lab/bench/app"
 	"paddock/internal/lab/bench/postgres"
+	"paddock/internal/lab/bench/scenario"
 	"paddock/internal/lab/ledger"
 	"paddock/internal/lab/zones"
 )
@@ -33,12 +35,16 @@ func TestBenchmarksRunAtASmallSize(t *testing.T) {
 	devtest.Long(t)
 	t.Parallel()
 	const clean = `(?s)failed requests +≤ 0 +0\n.*books +ok +ok\n`
+	// An open loop that offers more than the cores can serve is rightly refused. So a machine with under eight
+	// offers as much for each core as one with eight.
+	const enoughCores = 8
+	rate := fmt.Sprint(" --rate ", scenario.HotRate*min(runtime.GOMAXPROCS(0), enoughCores)/enoughCores)
 	for command, pattern := range map[string]string{
-		"stampede --runs 1 --tenants 100 --large-mb 2":                  clean,
-		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill": clean,
-		"moves --runs 1 --moves 2":                                      clean,
-		"restart --runs 1 --tenants 50 --rate 100":                      clean,
-		"office --engines sqlite,paddock --sizes-mb 1 --each 0":         `bank feed`,
+		"stampede --runs 1 --tenants 100 --large-mb 2" + rate:                  clean,
+		"large --runs 1 --size-mb 8 --steady 1s --gap 0s --events kill" + rate: clean,
+		"moves --runs 1 --moves 2" + rate:                                      clean,
+		"restart --runs 1 --tenants 50 --rate 100":                             clean,
+		"office --engines sqlite,paddock --sizes-mb 1 --each 0":                `bank feed`,
 	} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()

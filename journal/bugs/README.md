@@ -20,7 +20,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
 | [clients](#clients) | 10 | 8 | 2 | 9 | 17 | 6 | 0 |
 | [operations](#operations) | 0 | 21 | 0 | 9 | 2 | 10 | 0 |
-| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 7 | 0 |
+| [tests](#tests) | 0 | 0 | 0 | 0 | 0 | 8 | 0 |
 
 ## sql
 
@@ -609,6 +609,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | minor | [The application's benchmark took a stale list of lines for a right one](bench-passes-a-stale-list.md) |
 | minor | [Trials with a safeguard switched off depended on races, and one sound trial proved nothing](controls-masked-by-other-safeguards.md) |
 | minor | [More tests failed on a busy machine](more-tests-fail-under-load.md) |
+| minor | [The benchmarks' PostgreSQL sometimes found its port taken](postgres-port-taken.md) |
 | minor | [The simulation took a true "not redundant" for a false alarm](simulated-moves-skip-their-checkpoint.md) |
 | minor | [Three tests failed on a busy machine](three-tests-fail-under-load.md) |
 | minor | [The trial without the stores' fence sometimes never starts](unfenced-trial-never-starts.md) |

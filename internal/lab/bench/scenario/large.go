@@ -19,9 +19,10 @@ import (
 )
 
 // Large puts one large tenant with many indexes through a cold open and then through failures of its
-// writer, while it commits 500 times a second. Each commit is a posting and two payments.
+// writer, while it commits Rate times a second. Each commit is a posting and two payments.
 type Large struct {
 	SizeMB       int64
+	Rate         float64
 	Keys         ledger.Keys
 	Events       []string
 	Steady, Gap  time.Duration // how long to measure with no event; and to wait before that, and after each event
@@ -122,7 +123,7 @@ func (c Large) play(ctx context.Context, s *stage, large *bench.Tenant) error {
 	}
 	var target atomic.Pointer[bench.Tenant]
 	target.Store(plain[0])
-	s.Open("hot", hotRate, func() load.Outcome { return d.Post(ctx, target.Load()) })
+	s.Open("hot", c.Rate, func() load.Outcome { return d.Post(ctx, target.Load()) })
 	const opened = settle + 1
 	s.Await(ctx, opened)
 	target.Store(large)

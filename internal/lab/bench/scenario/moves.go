@@ -12,6 +12,7 @@ import (
 type Moves struct {
 	SizeMB int64
 	Moves  int
+	Rate   float64 // commits a second
 }
 
 // Run implements Scenario.
@@ -26,7 +27,7 @@ func (c Moves) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 		if err != nil {
 			return err
 		}
-		s.Open("hot", hotRate, postToAny(ctx, d, hot))
+		s.Open("hot", c.Rate, postToAny(ctx, d, hot))
 		s.Await(ctx, settle)
 		var slowest time.Duration
 		for i := range c.Moves {

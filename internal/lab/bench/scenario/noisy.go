@@ -35,7 +35,7 @@ func (c Noisy) Run(ctx context.Context, lab bench.Lab) (Report, error) {
 			return err
 		}
 		noisy, neighbour := tenants[:1], tenants[1:]
-		s.Open("neighbour", hotRate, postToAny(ctx, d, neighbour))
+		s.Open("neighbour", HotRate, postToAny(ctx, d, neighbour))
 		s.Await(ctx, settle)
 
 		queries, cancel := context.WithCancel(ctx)

@@ -22,10 +22,11 @@ import (
 	"paddock/internal/lab/load"
 )
 
-const (
-	hotRate = 500 // commits a second
-	settle  = 5   // seconds of load before anything is measured
-)
+// HotRate is how many commits a second a hot tenant usually makes.
+const HotRate = 500
+
+// settle is how many seconds of load come before anything is measured.
+const settle = 5
 
 // A Scenario makes one run, in the given lab.
 type Scenario interface {

@@ -30,6 +30,7 @@ type Stampede struct {
 	Fault        string
 	Tenants      int
 	LargeMB      int64
+	Rate         float64 // commits a second, of each hot tenant
 	StorageDelay time.Duration
 	OfficeRate   float64 // requests a second of the office's mix, to more tenants of the other workers
 }
@@ -98,7 +99,7 @@ func (c Stampede) play(ctx context.Context, s *stage, h herd, victim *devcluster
 	if err != nil {
 		return err
 	}
-	s.Open("hot", float64(hotRate*len(h.hot)), postToAny(ctx, d, h.hot))
+	s.Open("hot", c.Rate*float64(len(h.hot)), postToAny(ctx, d, h.hot))
 	s.Open("other", float64(len(h.others)), postToAny(ctx, bystanders, h.others))
 	s.Open("nothing", 500, func() load.Outcome { return load.Outcome{} })
 	h.offices.Offer(ctx, s.Site, s.Generator, c.OfficeRate)
