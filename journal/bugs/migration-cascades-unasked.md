@@ -9,18 +9,20 @@ So did deleting a duplicate and then pointing its children at the other.
 
 **Cause** Migrations run with foreign keys on. SQLite's default is off, and a tool that doesn't change that runs the same file with no cascade. Only [a drop](rebuild-deletes-children.md) allowed for it.
 
-**Fix** Where the two would differ in a way that the author could have meant, the migration fails and asks for `PRAGMA foreign_keys` (`alter/actions.go`). It fails only if an action really comes to a row.
+**Fix** Where the two would differ, the migration fails and asks for `PRAGMA foreign_keys` (`alter/actions.go`). It fails only if an action really comes to a row.
 
 | Rule | Trouble |
 |---|---|
 | Go by the tool that wrote the file | The tool's driver and its connection string decide, and a plain file names no tool |
 | Keys off | A migration that counts on the documented cascade would leave orphans, silently |
-| Every cascade needs the PRAGMA | The simplest. But a plain tidying `DELETE` that is stored already would stop the writes of each cold tenant that has such rows, for no gain: nobody wants its orphans |
-| A cascade needs it in an `INSERT`, before a later `INSERT` or `UPDATE` that names a linked table, or after an `OFF` that came too late to work | **Chosen** |
+| A cascade needs the PRAGMA in an `INSERT`, before a later `INSERT` or `UPDATE` that names a linked table, or after an `OFF` that came too late to work | Chosen at first, on the wrong guess that nobody wants the orphans of a last `DELETE`. It lost children that a later migration, a trigger or a view was going to mend |
+| The same, but read the later migrations too | They may not exist yet. An open tenant would cascade today, and a cold one refuse the same file next week |
+| Every cascade needs the PRAGMA | **Chosen.** It guesses nothing, and is the least code |
 
-**Left** Children that a later migration, and not this one, was going to mend. A `DELETE` that is followed only by a trigger's or a view's writes to them.
+**What it costs** `DELETE FROM p WHERE id = 2` is the same file whether its author counts on the cascade, or will send `UPDATE c SET p = 1 WHERE p = 2` tomorrow. Only a refusal is safe for both.
+So a tidying `DELETE` that is stored already stops the writes of a tenant that has yet to take it and has such rows, until the file gets its PRAGMA. The upgrade's steps say so.
 
-**Test** `TestAMigrationCascadesOnlyWhereThatMustBeMeant` in `internal/worker/engine`.
+**Tests** `TestAMigrationCascadesOnlyWhereThatMustBeMeant` and `TestAMigrationSparesChildrenThatALaterOneMayMend` in `internal/worker/engine`.
 
 The same reader suspected that `ALTER COLUMN` drops the constraints that it doesn't repeat. It does, and that stays: the statement replaces a column's definition, and is the only way to remove such a constraint.
 The `libsql` package drops `NOT NULL`, `DEFAULT`, `CHECK`, `COLLATE` and `REFERENCES` likewise. It refuses to alter a column that is `UNIQUE`, where Paddock drops that too, as the manual says.

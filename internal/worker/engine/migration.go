@@ -16,7 +16,7 @@ func (s *Script) Exec(sql string) error {
 	s.run.migrating = true
 	defer func() { s.run.migrating = false }()
 	drops, wrap := alter.WatchDrops(s.scan, []byte(sql)), !needsAutocommit([]byte(sql))
-	actions := alter.WatchActions(s.scan, []byte(sql))
+	var actions alter.Actions
 	names, err := alter.WatchNames(s.scan, []byte(sql))
 	if err != nil {
 		return err
@@ -30,7 +30,7 @@ func (s *Script) Exec(sql string) error {
 		if err := drops.Before(stmt); err != nil {
 			return err
 		}
-		if err := s.execWatched(actions, stmt); err != nil {
+		if err := s.execSparing(stmt, actions.Barred(stmt)); err != nil {
 			return err
 		}
 	}
@@ -57,11 +57,10 @@ func (s *Script) checkNames(names alter.Names) error {
 var errUnsaidKeys = sqlite.NewError("SQLITE_CONSTRAINT", "a foreign key's ON DELETE or ON UPDATE would change rows, which a tool that leaves foreign keys off "+
 	"would keep. Begin the migration, before any BEGIN, with PRAGMA foreign_keys=OFF to keep them, or with PRAGMA foreign_keys=ON to change them")
 
-func (s *Script) execWatched(actions *alter.Actions, stmt []byte) (err error) {
+func (s *Script) execSparing(stmt []byte, sparing bool) error {
+	s.run.sparing = sparing
 	defer func() { s.run.sparing = false }()
-	if s.run.sparing, err = actions.Barred(stmt); err == nil {
-		err = s.exec(stmt)
-	}
+	err := s.exec(stmt)
 	if errors.Is(err, sqlite.ErrKeyAction) {
 		return errUnsaidKeys
 	}

@@ -45,7 +45,7 @@ func TestAMigrationsRebuildKeepsTheRowsThatReferToIt(t *testing.T) {
 			tn := newTenant(t, newEngine(t), invoices)
 			equal(t, tn.migrate(t, sql), "")
 			tn.stream().want(allInvoices, "2,3,2")
-			equal(t, tn.migrate(t, rebuildAccounts+"DELETE FROM invoices WHERE id = 2"), "")
+			equal(t, tn.migrate(t, keysOn+rebuildAccounts+"DELETE FROM invoices WHERE id = 2"), "")
 			tn.stream().want(allInvoices, "1,2,1")
 		})
 	}
@@ -191,7 +191,19 @@ func TestAMigrationCascadesOnlyWhereThatMustBeMeant(t *testing.T) {
 	if got := tn.migrate(t, "BEGIN; PRAGMA foreign_keys = OFF; DELETE FROM invoices; COMMIT"); !strings.Contains(got, "before any BEGIN") {
 		t.Errorf("a PRAGMA too late gave %q", got)
 	}
-	equal(t, tn.migrate(t, `REPLACE INTO accounts VALUES (7); CREATE TABLE log(what);
+	equal(t, tn.migrate(t, `REPLACE INTO accounts VALUES (7); CREATE TABLE log(what); DELETE FROM accounts WHERE rowid = 7; PRAGMA foreign_keys = ON;
 		DELETE FROM invoices WHERE id = 2; DELETE FROM accounts; INSERT INTO log VALUES ('invoices')`), "")
 	tn.stream().want(allInvoices, "1,2,0")
+}
+
+func TestAMigrationSparesChildrenThatALaterOneMayMend(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	const first, later = "DELETE FROM p WHERE id = 2", "UPDATE c SET p = 1 WHERE p = 2"
+	if got := tn.migrate(t, first); !strings.Contains(got, "Begin the migration") {
+		t.Errorf("it gave %q", got)
+	}
+	equal(t, tn.migrate(t, keysOff+first), "")
+	equal(t, tn.migrate(t, later), "")
+	tn.stream().want("SELECT * FROM c", "1")
 }
