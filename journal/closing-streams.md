@@ -43,7 +43,7 @@ A count in place of names would go wrong when a request is sent twice. A client 
 otherwise someone who paused in the shell after that PRAGMA would stop the application's cascades. A lone `legacy_alter_table=ON` on an open stream gets a note too, which refuses `DROP TABLE` and `ALTER TABLE`.
 
 **What it costs.** A tool that dies between `OFF` and `ON` leaves cascades refused until someone sends `ON`, as the error says.
-Any client's lone `ON` ends the note, since an application's on connecting is the same bytes as Prisma's last. And other lone switches from a pool of the Go client still do nothing,
+Another client's lone `ON` [may end the note](#whose-on-it-is). And other lone switches from a pool of the Go client still do nothing,
 as on any pool: to refuse writes after a pinned connection's `query_only=ON` would stop the tenant.
 
 ## One state machine
@@ -80,10 +80,34 @@ What can't be mended, since a correct program sends the same bytes:
 
 | Case | Considered |
 |---|---|
-| Another client's `ON` ends the note early | Only the note's own token could end it. But a tool and its application mostly share one, and a dead tool's note would outlast its token. Counting `OFF`s is no help, as there is one of each |
+| Another client's `ON`, with the same token, ends the note early | [See below](#whose-on-it-is) |
 | A PRAGMA with other SQL after it ends silently | Every dump of `sqlite3` is such a request, and would leave a note for good |
 | `transactionAsync()` of serverless lacks the connection's `OFF`, and a `REPLACE` in it cascades | A note for kept streams would cover only a transaction that comes next, and one idle connection would stop all cascades. The client's own manual says that PRAGMAs don't carry over |
 | `db.Exec("BEGIN")` on a pool of `libsql-client-go` does nothing | It is the request that `db.Begin` sends, and its close races with the next statement |
+
+## Whose ON it is
+
+At first any lone `ON` ended every note, so an application that connected during a tool's work let the tool's `REPLACE` cascade. Now a note records its party: the admin token, one named token, or the tenant's own tokens,
+which count as one because a client may renew its token between `OFF` and `ON`. An `ON` ends only its party's notes. One from a client that keeps its stream ends none, since such a client leaves none.
+The admin token ends any, since a note can outlast a dead tool's token. A note still binds every client, so to take one client for two costs only refusals.
+
+Within one party the rest can't be closed. Each cell here is a request `[execute, close]` with no baton, the same token and the same library, and may come through one connection of a gateway:
+
+| Request | First history | Second history |
+|---|---|---|
+| `PRAGMA foreign_keys=OFF` | The tool begins | The tool begins |
+| `PRAGMA foreign_keys=ON` | The application connects | The tool ends |
+| `DELETE FROM p WHERE id = 2`, or a `REPLACE` | The tool, which needs the children kept | The application, which needs them deleted |
+
+The bytes are identical. Only a refusal is safe in the first, and in the second that would refuse the application's cascades after every migration, for good.
+
+| Also considered | Why not |
+|---|---|
+| Count `OFF`s and `ON`s | Both histories have one of each |
+| Keep refusing for a while after the `ON` | The application fails after every migration, and a slower tool still loses rows |
+| End a note only after the schema has changed | A tool with nothing to do sends `OFF` and then `ON`, and would leave its note for good |
+| Go by the connection, the address or the user agent | Pools and gateways give one client several, and several clients one |
+| Go by whether the close comes in the same request | It parts only a Go pool from other libraries, and a tool mostly uses its application's |
 
 ## A lead that was no bug
 

@@ -11,4 +11,6 @@ after `query_only=ON` a write committed, and after `CREATE TEMP TABLE a`, `DELET
 
 **Fix** [The statement fails, or the tenant logs a note of it](../closing-streams.md).
 
-**Tests** `setup_test.go` in `internal/worker/engine`, and `TestALonePragmaOutlastsASleepAndAFailover` in `internal/worker/tenant`.
+Another client's lone `ON` used to end that note. It now does so [only where the two can't be told apart](../closing-streams.md#whose-on-it-is).
+
+**Tests** `setup_test.go` in `internal/worker/engine`, and `notes_test.go` in `internal/worker/tenant`.

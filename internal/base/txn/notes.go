@@ -20,24 +20,42 @@ func (s Switch) Pragma() string {
 }
 
 // A Sender stands for a stream that has ended a pipeline with a lone switch, and may yet show that it is being kept.
-// It has 56 bits. A closed stream can't, and is 0.
-type Sender uint64
+// A closed stream can't, and is 0.
+type Sender uint32
 
 // SenderOf makes a Sender of a hash or a random number.
-func SenderOf(n uint64) Sender { return Sender(n>>8 | 1) }
+func SenderOf(n uint64) Sender { return Sender(n>>32 | 1) }
+
+// A Party is the clients that can't be told apart by their tokens. Applications turn foreign keys on when they connect,
+// in the words with which a tool ends its work, so a party ends only its own notes. It has 24 bits, and is stored.
+type Party uint32
+
+// The parties other than named tokens.
+const (
+	Operator     Party = iota // may end any note, since a note can outlast its token
+	TenantTokens              // which a client may renew at any time
+	firstNamed
+)
+
+// NamedParty returns the party of the named token with an id.
+func NamedParty(id int) Party { return firstNamed + Party(id)%(1<<24-firstNamed) }
 
 // Notes are the lone switches that stand for a tenant. They are never obeyed, since other clients haven't asked for them.
 // But while one stands, a statement that it would have kept from doing harm is refused.
 //
-// The tenant stores them as they are: for each, a byte for the switch and 7 for its sender, least significant first.
+// The tenant stores them as they are: for each, a byte for the switch, 4 for its sender and 3 for its party, least significant first.
 type Notes string
 
-// A sender that comes after maxNotes others counts as closed.
+// A sender that comes after maxNotes others counts as closed, and after twice as many as the operator.
 const maxNotes = 16
 
 type note uint64
 
-func noteOf(s Switch, by Sender) note { return note(by)<<8 | note(s) }
+func noteOf(s Switch, by Sender, of Party) note { return note(of)<<40 | note(by)<<8 | note(s) }
+
+func (n note) endedBy(a Amendment) bool {
+	return Switch(n)&a.End != 0 && (a.Party == Operator || a.Party == Party(n>>40)) || a.Withdraw != 0 && a.Withdraw == Sender(n>>8)
+}
 
 func (n Notes) at(i int) note { return note(binary.LittleEndian.Uint64([]byte(n[8*i : 8*i+8]))) }
 
@@ -68,26 +86,33 @@ type Amendment struct {
 	End      Switch // or several, as bits
 	Add      Switch // likewise
 	By       Sender // of those to add
+	Party    Party  // that sent the pipeline
 }
+
+// Empty says whether it asks for no change.
+func (a Amendment) Empty() bool { return a == Amendment{Party: a.Party} }
 
 // With returns the notes after an amendment.
 func (n Notes) With(a Amendment) Notes {
-	if a == (Amendment{}) {
+	if a.Empty() {
 		return n
 	}
 	var notes []note
 	for i := range len(n) / 8 {
-		if old := n.at(i); Switch(old)&a.End == 0 && (a.Withdraw == 0 || Sender(old>>8) != a.Withdraw) {
+		if old := n.at(i); !old.endedBy(a) {
 			notes = append(notes, old)
 		}
 	}
 	for _, s := range []Switch{KeysOff, LegacyAlter} {
+		added, closed := noteOf(s, a.By, a.Party), noteOf(s, 0, a.Party)
 		switch {
-		case a.Add&s == 0, slices.Contains(notes, noteOf(s, 0)), slices.Contains(notes, noteOf(s, a.By)):
-		case len(notes) >= maxNotes:
-			notes = append(notes, noteOf(s, 0))
-		default:
-			notes = append(notes, noteOf(s, a.By))
+		case a.Add&s == 0, slices.Contains(notes, closed), slices.Contains(notes, added):
+		case len(notes) < maxNotes:
+			notes = append(notes, added)
+		case len(notes) < 2*maxNotes:
+			notes = append(notes, closed)
+		case !slices.Contains(notes, noteOf(s, 0, Operator)):
+			notes = append(notes, noteOf(s, 0, Operator))
 		}
 	}
 	var encoded []byte

@@ -113,6 +113,23 @@ func TestALimitLosesATransactionThatWritesOrIsAboutTo(t *testing.T) {
 	}
 }
 
+func TestNotesOfManyPartiesAreBoundedAndNoneIsLost(t *testing.T) {
+	t.Parallel()
+	var notes txn.Notes
+	for id := range 100 {
+		add := txn.Amendment{Add: txn.KeysOff, By: 1, Party: txn.NamedParty(id)}
+		if notes = notes.With(add); notes.With(add) != notes || len(notes) > 300 {
+			t.Fatalf("%d notes are %q", id, notes)
+		}
+	}
+	for id := range 99 {
+		notes = notes.With(txn.Amendment{End: txn.KeysOff, Party: txn.NamedParty(id)})
+	}
+	if !notes.Has(txn.KeysOff) {
+		t.Error("the last party's note was ended by others")
+	}
+}
+
 func TestNotesAreBoundedAndOutlastAllThatDoNotEndThem(t *testing.T) {
 	t.Parallel()
 	notes := txn.Notes("").With(txn.Amendment{Add: txn.LegacyAlter, By: 1})

@@ -54,6 +54,7 @@ type Request struct {
 	ReadOnly   bool        // as the token says
 	Migrated   bool        // the tenant has taken a migration
 	Notes      txn.Notes   // the lone switches that stand for the tenant
+	Party      txn.Party   // as the token says
 	Concurrent bool        // the tenant's setting: any BEGIN but an exclusive one is concurrent
 	Key        []byte      // the same in every attempt (E1); may be nil
 	Deadline   time.Time   // for waiting in queues; 8 s from now if zero

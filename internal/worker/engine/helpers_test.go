@@ -234,6 +234,7 @@ type stream struct {
 	tn         *tenant
 	baton      *string
 	readOnly   bool
+	party      txn.Party
 	concurrent bool   // by the tenant's setting
 	key        string // of the next request only
 	patience   time.Duration
@@ -250,7 +251,7 @@ func (s *stream) body(requests ...object) []byte {
 
 func (s *stream) try(requests ...object) ([]result, error) {
 	req := s.tn.request(s.key, s.body(requests...))
-	req.ReadOnly, s.key = s.readOnly, ""
+	req.ReadOnly, req.Party, s.key = s.readOnly, s.party, ""
 	if s.patience != 0 {
 		req.Deadline = time.Now().Add(s.patience)
 	}

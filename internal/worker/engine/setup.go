@@ -91,16 +91,20 @@ func (r *run) judgePragma(sql []byte, before sqlite.Session) error {
 // amendNotes logs what the request has done to the tenant's notes, so that those outlast a sleep or a change of writer.
 func (r *run) amendNotes() error {
 	a := r.amendment
+	a.Party = r.req.Party
 	if r.plan.Runs() {
 		a.Withdraw, r.sender = r.sender, 0
 	}
-	if a == (txn.Amendment{}) || r.req.ReadOnly {
+	if a.Empty() || r.req.ReadOnly {
 		return nil
 	}
 	switch {
 	case r.finished:
 	case r.keepsStream():
 		a.Add = 0
+		if a.Party != txn.Operator { // such a client leaves no note, so any that stands is another's
+			a.End = 0
+		}
 	case a.Add != 0:
 		a.By = txn.SenderOf(rand.Uint64())
 		if len(r.req.Key) > 0 {

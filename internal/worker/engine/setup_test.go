@@ -7,6 +7,7 @@ import (
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/sqltext"
+	"paddock/internal/base/txn"
 )
 
 const (
@@ -232,6 +233,16 @@ func TestAStreamIsNotBoundByTheNoteThatItWithdraws(t *testing.T) {
 	equal(t, tn.stream().script(keysOff).send(sequence(keysOn + "DROP TABLE p"))[0].String(), "SQLITE_CONSTRAINT")
 	tn.stream().script(keysOff).script(keysOn+"DELETE FROM p").want("SELECT count(*) FROM c", "0")
 	tn.stream().script(legacyOn).script(legacyOff + "ALTER TABLE p ADD a")
+	equal(t, tn.notes, "")
+}
+
+func TestAStreamThatIsKeptEndsNoNoteUnlessItIsTheOperators(t *testing.T) {
+	t.Parallel()
+	tn := newTenant(t, newEngine(t), cascading)
+	(&stream{tn: tn, party: txn.TenantTokens}).send(execute(keysOff), closeStream)
+	(&stream{tn: tn, party: txn.TenantTokens}).send(execute(keysOn), getAutocommit)
+	equal(t, tn.once("REPLACE INTO p VALUES (2, 'x')"), "SQLITE_CONSTRAINT")
+	tn.stream().send(execute(keysOn), getAutocommit)
 	equal(t, tn.notes, "")
 }
 

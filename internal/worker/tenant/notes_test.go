@@ -35,6 +35,37 @@ func TestALonePragmaOutlastsASleepAndAFailover(t *testing.T) {
 	f.expect("a", "SELECT count(*) FROM c", "0")
 }
 
+func TestAnotherTokensLonePragmaEndsNoNote(t *testing.T) {
+	f := newFleet(t, 3, Config{})
+	f.create("a")
+	fails := func(by call.Grant, sql ...string) bool {
+		req := request("a", call.PipelineV2, pipeline("", true, sql...))
+		req.Grant = by
+		return bytes.Contains(must(f.send(req)).Body, []byte(`"error"`))
+	}
+	named := func(id int) call.Grant {
+		return call.Grant{Admin: true, Source: call.Source{Kind: call.NamedToken, Number: id}}
+	}
+	const off, on, replace = "PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON", "REPLACE INTO p VALUES (1)"
+	admin, application := call.Grant{Admin: true}, call.Grant{ID: f.head("a").Tenant}
+	fails(admin, "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE c(p REFERENCES p ON DELETE CASCADE)", replace)
+	for i, c := range []struct{ tool, other, ender call.Grant }{
+		{named(1), application, named(1)}, {named(1), named(2), admin}, {admin, application, admin}, {application, named(1), application},
+	} {
+		if fails(admin, "INSERT INTO c VALUES (1)") || fails(c.tool, off) || fails(c.other, off) || fails(c.other, on) {
+			t.Fatal("the set-up failed")
+		}
+		if !fails(c.tool, replace) {
+			t.Errorf("in case %d another token ended the note", i)
+		}
+		f.expect("a", "SELECT count(*) FROM c", "1")
+		if fails(c.ender, on) || fails(c.other, replace) {
+			t.Errorf("in case %d the note didn't end", i)
+		}
+		f.expect("a", "SELECT count(*) FROM c", "0")
+	}
+}
+
 func TestLonePragmasThatKeepComingHoldUpNoCheckpoint(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.create("a")

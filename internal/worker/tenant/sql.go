@@ -25,7 +25,7 @@ func (a *attempt) pipeline(ctx context.Context, body, room []byte, flush func([]
 		Body: body, Cursor: a.Op == call.Cursor, ReadOnly: a.Grant.ReadOnly, Migrated: a.settings.Migration.Level > 0,
 		// A key that stands for a whole transaction would keep a conflict as its answer for good.
 		Concurrent: a.settings.Limits.Concurrent && !bytes.HasPrefix(body, []byte(receipt.TransactionMark)),
-		Deadline:   a.deadline, Client: a.Client, Notes: a.settings.Notes, Log: a, Flush: flush,
+		Deadline:   a.deadline, Client: a.Client, Notes: a.settings.Notes, Party: partyOf(a.Grant), Log: a, Flush: flush,
 	}
 	if a.Escort != nil && flush == nil {
 		a.Escort.Keep(nil) // an earlier attempt's, which this one might otherwise wait for
@@ -98,6 +98,16 @@ func (a *attempt) Recall(ctx context.Context) (answer []byte, txid lease.TXID, f
 	a.d.appending.Lock() // the book has a record just before the pages do, and the client's next read must see it
 	defer a.d.appending.Unlock()
 	return answer, r.Shown(cmp.Or(r.TXID, a.d.db.TXID())), err == nil, err
+}
+
+func partyOf(g call.Grant) txn.Party {
+	switch {
+	case g.Source.Kind == call.NamedToken:
+		return txn.NamedParty(g.Source.Number)
+	case g.Admin:
+		return txn.Operator
+	}
+	return txn.TenantTokens
 }
 
 // Amend implements [engine.Log].

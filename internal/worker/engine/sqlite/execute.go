@@ -23,7 +23,8 @@ var ErrInDoubt = errors.New("SQLite failed just after a commit")
 // ErrKeyAction is the failure of a statement under [Session.SparesChildren].
 var ErrKeyAction = &hrana.Error{Code: "SQLITE_CONSTRAINT", Extended: "SQLITE_CONSTRAINT_FOREIGNKEY",
 	Message: "FOREIGN KEY constraint failed: a key's ON DELETE or ON UPDATE would change rows, though PRAGMA foreign_keys=OFF was sent by itself. " +
-		"That lasts only as long as its stream, so send it in one request with this statement. If the rows should change, first send PRAGMA foreign_keys=ON by itself"}
+		"That lasts only as long as its stream, so send it in one request with this statement. If the rows should change, send PRAGMA foreign_keys=ON " +
+		"in one request with it, or first by itself from the client that turned them off or with the admin token"}
 
 // Execute runs one statement to its end. A *hrana.Error is the statement's own failure; after any
 // error, check Broken.
