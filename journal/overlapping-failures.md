@@ -165,7 +165,7 @@ While a zone is dark nobody finishes catching up, so the group bears one old dis
 - Full leases with delegation, since W1 forbids it. A drop is checked for one tenant, and its record is never pruned. All the workers' rules together are checked with two leases only: with three the search outgrew 16 GB.
 - For six voters: the gap between applying and fsync, S4, S5, M4, deletions of files, and changing a group from three to six. A move is checked only for its file. **Model those before building them.**
   We expect that a voter on a directory that has never caught up must not vote, since any number may start on empty ones.
-- When a listing may call a head settled. Even with three stores, `store/off/S3-two-reads` breaks S3's present rule for listings if a store goes back to an old disk and catches up between the two reads.
+- When a listing may call a head settled. Even with three stores, [none may restart between the two reads](bugs/listing-settles-too-soon.md).
   With six, take a head for settled only if the leader and three others have it and none has promised a later lease, and model that too.
 
 ## What to build

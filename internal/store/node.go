@@ -100,6 +100,9 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 		}
 	}
 	result, err := n.dispatch(from, q)
+	if err == nil && q.op == opScan && q.query.table == disk.Heads { // a listing may take them for settled (S3)
+		err = n.awaitDisk(caller)
+	}
 	if failure := n.disk.Err(); failure != nil {
 		return nil, failure
 	}
@@ -111,6 +114,19 @@ func (n *node) serve(caller context.Context, from string, id storage.ID, q *requ
 		err = fmt.Errorf("%w: %w", errInvalid, err)
 	}
 	return result, err
+}
+
+// awaitDisk returns once every state that the store has shown is on its disk.
+func (n *node) awaitDisk(caller context.Context) error {
+	synced := make(chan struct{})
+	n.heads.with(func(core *quorum.Store) { core.AfterSync(func() { close(synced) }) })
+	select {
+	case <-synced:
+		return nil
+	case <-caller.Done():
+	case <-n.ctx.Done():
+	}
+	return fmt.Errorf("%w: it is waiting for its disk", errUnavailable)
 }
 
 func (n *node) dispatch(from string, q *request) ([]byte, error) {
@@ -133,6 +149,7 @@ func (n *node) dispatch(from string, q *request) ([]byte, error) {
 		return n.read(q)
 	case opScan, opScanBehind:
 		p, err := n.scan(q.query, slices.Contains(n.Group, from), q.op == opScanBehind)
+		p.start = n.heads.start
 		return p.encode(), err
 	case opPeerScan:
 		return n.peerScan(q.query)

@@ -77,7 +77,7 @@ func (c *Client) twoPages(ctx context.Context, group []string, q query) (a, b pa
 			case got.err != nil:
 				err = errors.Join(err, got.err)
 			case first.store != "":
-				return first.page, got.page, nil
+				return first.page, got.page, c.overlap(ctx, q, first, got)
 			default:
 				first, alone = got, time.After(slowAfter)
 			}
@@ -86,8 +86,40 @@ func (c *Client) twoPages(ctx context.Context, group []string, q query) (a, b pa
 	return a, b, err
 }
 
+// overlap fails unless two stores had their pages' heads at one time (S3). The one that was read first might have gone back
+// to an old disk before the other took a head. Answers may pass each other, so each must still be the start that was read.
+func (c *Client) overlap(ctx context.Context, q query, a, b scanned) error {
+	if q.table != disk.Heads || len(a.rows) == 0 || len(b.rows) == 0 {
+		return nil
+	}
+	if b.op == opPeerScan { // which was surely read last
+		return c.stillRun(ctx, []string{a.store}, []uint64{a.start})
+	}
+	return c.stillRun(ctx, []string{a.store, b.store}, []uint64{a.start, b.start})
+}
+
+// stillRun fails if any of the stores has restarted since it had these starts.
+func (c *Client) stillRun(ctx context.Context, stores []string, starts []uint64) error {
+	now, err := c.starts(ctx, stores)
+	if err == nil && !slices.Equal(starts, now) {
+		err = fmt.Errorf("%w: one has restarted during a listing", errUnavailable)
+	}
+	return err
+}
+
+func (c *Client) starts(ctx context.Context, stores []string) ([]uint64, error) {
+	return askEach(ctx, stores, func(ctx context.Context, store string) (uint64, error) {
+		r, err := askReport(ctx, c.stores.peers, store)
+		if err != nil {
+			return 0, err
+		}
+		return r.Offer.Start, nil
+	})
+}
+
 type scanned struct {
 	store string
+	op    op
 	page
 	err error
 }
@@ -98,23 +130,14 @@ func askPage(ctx context.Context, peers *caller, store string, op op, q query) s
 		return scanned{err: err}
 	}
 	p, err := decodePage(data)
-	return scanned{store, p, err}
+	return scanned{store, op, p, err}
 }
 
 // allPages is for a group in which two stores haven't caught up, as when they are full. At most one of the
 // three has lost anything, so between them they have every confirmed file. That holds only if none restarts
 // meanwhile, or each might be read at its own worst time (M2).
 func (c *Client) allPages(ctx context.Context, group []string, q query) ([]page, error) {
-	starts := func() ([]uint64, error) {
-		return askEach(ctx, group, func(ctx context.Context, store string) (uint64, error) {
-			r, err := askReport(ctx, c.stores.peers, store)
-			if err != nil {
-				return 0, err
-			}
-			return r.Offer.Start, nil
-		})
-	}
-	before, err := starts()
+	before, err := c.starts(ctx, group)
 	if err != nil {
 		return nil, err
 	}
@@ -125,11 +148,7 @@ func (c *Client) allPages(ctx context.Context, group []string, q query) ([]page,
 	if err != nil {
 		return nil, err
 	}
-	after, err := starts()
-	if err == nil && !slices.Equal(before, after) {
-		err = fmt.Errorf("%w: one has restarted during a listing", errUnavailable)
-	}
-	return pages, err
+	return pages, c.stillRun(ctx, group, before)
 }
 
 func askEach[T any](ctx context.Context, group []string, ask func(context.Context, string) (T, error)) ([]T, error) {

@@ -167,8 +167,9 @@ func readQuery(r *wire.Reader) query {
 
 // A page answers a query. It has every row before next, and next is empty at the end.
 type page struct {
-	rows []row
-	next string
+	rows  []row
+	next  string
+	start uint64 // of the store that read it
 }
 
 type row struct {
@@ -177,7 +178,7 @@ type row struct {
 }
 
 func (p page) encode() []byte {
-	b := wire.Bytes(nil, p.next)
+	b := wire.Fixed(wire.Bytes(nil, p.next), p.start)
 	for _, row := range p.rows {
 		b = wire.Bytes(wire.Bytes(b, row.key), row.value)
 	}
@@ -186,7 +187,7 @@ func (p page) encode() []byte {
 
 func decodePage(b []byte) (page, error) {
 	r := wire.NewReader(b)
-	p := page{next: r.Text()}
+	p := page{next: r.Text(), start: r.Fixed()}
 	for r.More() {
 		p.rows = append(p.rows, row{r.Text(), r.Bytes()})
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"paddock/internal/base/fault"
+	"paddock/internal/storage"
+	"paddock/internal/storage/storagetest"
 	"paddock/internal/store/disk"
 )
 
@@ -22,6 +24,24 @@ func TestAnIdleStoreWhoseFsyncsHangIsNotUp(t *testing.T) {
 		must(t, err)
 		return all[0].State != Up && strings.Contains(all[0].Detail, "fsyncs") && all[0].Remedy != ""
 	})
+}
+
+func TestAListingSettlesNoHeadThatAwaitsItsFsyncs(t *testing.T) {
+	const delay = time.Second
+	r := newRig(t, first)
+	fault.Set(fault.Plan{SyncDelay: delay})
+	defer fault.Set(fault.Plan{})
+	began, published := time.Now(), make(chan error, 1)
+	go func() { published <- r.Publish(t.Context(), "acme", storagetest.Head(1, 1)) }()
+	r.await("a settled head", func() bool {
+		got, err := r.List(t.Context(), "", "", 10)
+		must(t, err)
+		return len(got.Entries) == 1 && got.Entries[0].Doubt == storage.Settled
+	})
+	if took := time.Since(began); took < delay {
+		t.Errorf("it was settled after %v, when no disk had it", took)
+	}
+	must(t, <-published)
 }
 
 func TestAMoveFromSlowDisksSendsEachFileOnce(t *testing.T) {

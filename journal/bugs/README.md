@@ -14,7 +14,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | [tenants](#tenants) | 2 | 12 | 11 | 0 | 6 | 3 | 1 |
 | [backups](#backups) | 14 | 4 | 1 | 5 | 7 | 4 | 0 |
 | [replication](#replication) | 11 | 0 | 0 | 18 | 2 | 1 | 1 |
-| [storage](#storage) | 14 | 0 | 4 | 24 | 3 | 3 | 3 |
+| [storage](#storage) | 14 | 1 | 4 | 24 | 3 | 3 | 3 |
 | [cluster](#cluster) | 4 | 3 | 0 | 13 | 1 | 4 | 3 |
 | [access](#access) | 0 | 1 | 18 | 2 | 1 | 5 | 0 |
 | [overload](#overload) | 0 | 0 | 0 | 19 | 7 | 2 | 2 |
@@ -367,6 +367,7 @@ An **outage** stopped or stalled service, a **refusal** failed valid input, and 
 | loss | [A full store that gets room during a publish takes a map that it should refuse](store-with-new-room-takes-unclaimed-map.md) |
 | loss | [Two stores on empty directories serve on without confirmed writes](two-empty-stores-lose-writes.md) |
 | loss | [At the upgrade from 0.1.0, two stores on empty directories serve on without confirmed writes](upgrade-with-two-empty-stores.md) |
+| wrong | [A listing called a head settled that a later claim could miss](listing-settles-too-soon.md) |
 | leak | [A store forgets a hole that it failed to punch, so purged bytes stay on its disk](failed-hole-is-forgotten.md) |
 | leak | [A new group that fills up during a move keeps its copies of purged tenants](full-group-keeps-purged-tenant.md) |
 | leak | [A purged tenant stays on a new group's stores if another group is added during a stuck move](purge-misses-passed-over-group.md) |

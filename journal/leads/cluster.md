@@ -14,8 +14,6 @@ These are suspicions and oddities that are still open. The trials of [disks](../
 
 ## Stores
 
-- In the model, a listing can take an unacknowledged head for settled (`store/off/S3-two-reads`): one store shows it, goes back to an old disk and catches up, and only then does the second take it and show it.
-  S5, which the model leaves out, refuses the message in that trace, but a client's resend could bring the same head. The listing asks all stores at once, so the restore must fall within one page's wait. It hasn't been tried on real processes.
 - A damaged store logs "no store of the group has a sound copy" just after a group was added. The files are probably of slots that had moved, and no tenant lacked any.
 - If the first group goes back to the middle of a move, all tenants are served, but the status stays not redundant, and both its remedies need copies that may not exist.
 - If two groups each lose two stores and the workers restart, `accept-loss --stores` reaches only the first, and must be run again. The status says so. This was seen once.

@@ -122,6 +122,9 @@ func (s *Store) Unsynced() (mark uint64, needed bool) {
 // Synced says that an fsync begun after [Store.Unsynced] returned mark has finished.
 func (s *Store) Synced(mark uint64) { s.disk.reach(mark) }
 
+// AfterSync runs run once all that the table has now is on disk. It must not call the Store.
+func (s *Store) AfterSync(run func()) { s.disk.afterSync(run) }
+
 func (s *Store) send(p int, m message) { s.cfg.Send(s.cfg.Peers[p], m.encode()) }
 
 // put replaces old with next. States only ever grow, so their numbers tell whether anything changed.
