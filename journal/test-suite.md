@@ -77,4 +77,4 @@ One of those logs shows 1.7 ms of CPU for a commit of `large`, at which two core
 | On under eight cores, offer as much for each core as on eight | Chosen. Two cores get 125 commits a second for a hot tenant, and still no request may fail |
 
 With two stampedes at once on two busy cores, all four at 500 had 6,660 to 10,973 refusals, and the bystanders' p99 before the kill was 0.5 to 1.2 s. All four at 125 had none. The test then passed nine times of nine on two busy cores.
-In one of the runs at 500, 19 requests also had their connection closed with no answer. We haven't traced that.
+Some overloaded runs also had requests end with EOF, which looked like a worker closing connections. The generator's own balancer had given up on a starved worker, and the error now says so.

@@ -94,7 +94,8 @@ func (p *connPool) exchange(ctx context.Context, t *Tenant, headers string, body
 	}
 	c.Close()
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		p.close() // the others most likely broke too
+		p.close()                              // the others most likely broke too
+		return cmp.Or(context.Cause(ctx), err) // fasthttp reports our own closing as the server's
 	}
 	return err
 }
