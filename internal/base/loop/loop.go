@@ -1,0 +1,254 @@
+// Package loop runs a process's short work in rounds, on as few threads as will do.
+//
+// A round reads the sockets that are ready, runs the jobs that they brought, and then does what those have deferred,
+// such as one write to each socket. Nothing in it wakes a thread, which would cost as much as a request. A second
+// runner joins only while jobs wait too long, or when the first is held up. journal/one-loop.md has the figures.
+package loop
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// roundLength is for how long jobs may run before the sockets are served again.
+	roundLength = 250 * time.Microsecond
+	// helpAfter is how long a job waits before another runner is called.
+	helpAfter = 250 * time.Microsecond
+	// stint is for how long a runner keeps its thread from other goroutines.
+	stint   = 2 * time.Millisecond
+	maxIdle = 64
+)
+
+// A Job is a piece of work that should take microseconds. See [Block] for any other.
+type Job interface{ Run() }
+
+// Go has the job run soon. Jobs start in order, and may overlap. It never blocks.
+func Go(job Job) {
+	l := process()
+	l.mu.Lock()
+	l.jobs.push(job, clock())
+	l.unlockAndSummon()
+}
+
+// Block says that the caller is about to wait, or to run for long. If it is on the loop, another runner then carries on.
+// One that doesn't say so holds the loop up for about a millisecond. Any goroutine may call it.
+func Block() {
+	if l := started.Load(); l != nil && l.active.Load() > 0 {
+		l.mu.Lock()
+		l.doubt()
+		l.unlockAndSummon()
+	}
+}
+
+// InRound says whether a round is under way, so that what is deferred now will wake nobody. It is only a hint.
+func InRound() bool {
+	l := started.Load()
+	return l != nil && l.active.Load() > 0
+}
+
+var (
+	started atomic.Pointer[loop]
+	process = sync.OnceValue(func() *loop {
+		l := &loop{poller: newPoller(), called: true}
+		l.watchdog = newWatchdog(l.bark)
+		started.Store(l)
+		go l.run(make(chan struct{}, 1))
+		return l
+	})
+	born = time.Now()
+)
+
+func clock() time.Duration { return time.Since(born) }
+
+// A loop always has a runner that is active, waits for the poller, or has been called.
+type loop struct {
+	poller *poller
+
+	mu       sync.Mutex
+	watchdog *watchdog
+	tasks    queue // come before any job
+	jobs     queue
+	deferred []*Task
+	roundEnd time.Duration // 0 until the round's first job starts
+	polledAt time.Duration
+
+	// active counts the runners that can be relied on to come back soon. Nobody can tell which runner
+	// is held up, so a doubt begins a new epoch, in which each must be counted anew.
+	active atomic.Int32
+	epoch  uint64
+
+	waiting, rung bool            // a runner waits for the poller; and it has been woken
+	called        bool            // a runner is on its way
+	idle          []chan struct{} // the latest last
+}
+
+// bark is Block for a job that hasn't called it.
+func (l *loop) bark() {
+	l.mu.Lock()
+	l.watchdog.stop()
+	l.doubt()
+	l.unlockAndSummon()
+}
+
+func (l *loop) doubt() {
+	l.epoch++
+	l.active.Store(0)
+}
+
+// unlockAndSummon sees to it that somebody looks after the work and the sockets.
+func (l *loop) unlockAndSummon() {
+	ring := false
+	switch {
+	case l.active.Load() > 0:
+	case !l.waiting:
+		l.call()
+	case !l.rung:
+		l.rung = !l.tasks.empty() || !l.jobs.empty() || len(l.deferred) > 0
+		ring = l.rung
+	}
+	l.mu.Unlock()
+	if ring {
+		l.poller.ring()
+	}
+}
+
+// call has one more runner come, unless one is coming.
+func (l *loop) call() {
+	if !l.called {
+		last := len(l.idle) - 1
+		l.idle[last] <- struct{}{}
+		l.called, l.idle = true, l.idle[:last]
+	}
+}
+
+// run is a runner that has been called.
+func (l *loop) run(wake chan struct{}) {
+	for {
+		l.mu.Lock()
+		if len(l.idle) == 0 { // only runners make runners, so that none belongs to a caller's test bubble or profile
+			next := make(chan struct{}, 1)
+			l.idle = append(l.idle, next)
+			go func() { <-next; l.run(next) }()
+		}
+		l.called = false
+		l.work()
+		if len(l.idle) >= maxIdle {
+			l.mu.Unlock()
+			return
+		}
+		l.idle = append(l.idle, wake)
+		l.mu.Unlock()
+		<-wake
+	}
+}
+
+// work returns once another runner can do all that there is. The caller holds mu, which is released meanwhile.
+func (l *loop) work() {
+	for stintEnd := clock() + stint; ; {
+		now := clock()
+		if now > stintEnd {
+			if !l.giveWay() {
+				return
+			}
+			now = clock()
+			stintEnd = now + stint
+		}
+		switch job := l.next(now); {
+		case job != nil:
+			l.do(job, now)
+		case l.active.Load() > 0 || l.waiting:
+			return
+		case l.await():
+			stintEnd = clock() + stint
+		}
+	}
+}
+
+// giveWay lets other goroutines have the thread. It returns false if the runner should rest, since another has yet to find one.
+func (l *loop) giveWay() (goOn bool) {
+	if l.called {
+		return false
+	}
+	l.called = true
+	l.mu.Unlock()
+	runtime.Gosched()
+	l.mu.Lock()
+	l.called = false
+	return true
+}
+
+// next returns what to run now, or nil.
+func (l *loop) next(now time.Duration) Job {
+	if l.tasks.empty() && (l.jobs.empty() || l.roundEnd != 0 && now > l.roundEnd) {
+		l.endRound(now)
+	}
+	switch {
+	case !l.tasks.empty():
+		return l.tasks.pop()
+	case l.jobs.empty():
+		return nil
+	case l.roundEnd == 0:
+		l.roundEnd = now + roundLength
+	}
+	return l.jobs.pop()
+}
+
+// endRound queues what was deferred. Unless the runner will soon wait for events, it also has them looked for.
+func (l *loop) endRound(now time.Duration) {
+	for _, t := range l.deferred {
+		l.tasks.push(t, now)
+	}
+	if !l.jobs.empty() || len(l.deferred) > 0 && now > l.polledAt+2*roundLength {
+		l.tasks.push(l.poller, now)
+		l.polledAt = now
+	}
+	clear(l.deferred)
+	l.deferred, l.roundEnd = l.deferred[:0], 0
+}
+
+func (l *loop) do(job Job, now time.Duration) {
+	if max(l.tasks.waited(now), l.jobs.waited(now)) > helpAfter {
+		l.call()
+	}
+	epoch := l.epoch
+	l.active.Add(1)
+	l.watchdog.feed(now)
+	l.mu.Unlock()
+	job.Run()
+	l.mu.Lock()
+	if epoch == l.epoch {
+		l.active.Add(-1)
+	}
+}
+
+// await returns once there may be work, and says whether other goroutines have had the thread meanwhile.
+func (l *loop) await() (parked bool) {
+	l.waiting = true
+	l.mu.Unlock()
+	ready, parked := l.poller.await(l.rest)
+	l.mu.Lock()
+	l.waiting, l.rung, l.polledAt = false, false, clock()
+	l.schedule(ready)
+	return parked
+}
+
+// rest spares a process that falls idle the watchdog's wake-up.
+func (l *loop) rest() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.active.Load() == 0 {
+		l.watchdog.stop()
+	}
+}
+
+func (l *loop) schedule(ready []*Task) {
+	now := clock()
+	for _, t := range ready {
+		if t.want() {
+			l.tasks.push(t, now)
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package loop
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A loop that has waited busyWaits times within busyWindow is busy for the next.
+	busyWaits  = 150
+	busyWindow = 100 * time.Millisecond
+	// lingerMillis is less than the 10 ms after which Go would give the thread's place away.
+	lingerMillis = 5
+)
+
+// A poller is the loop's epoll set.
+//
+// A busy loop waits for it in the kernel, and so keeps its thread and that thread's caches. A quiet one waits through
+// Go's poller, which lets the runtime's monitor sleep. The set reaches that poller through a relay, which is cut while
+// the loop is busy, or each packet would wake the thread that waits there.
+type poller struct {
+	set, bell, relay int
+	relayed          syscall.RawConn
+
+	mu       sync.RWMutex
+	watchers map[int32]watcher
+
+	// These belong to the runner that waits.
+	batch
+	relaying, busy bool
+	waits          int
+	windowEnd      time.Duration
+}
+
+// A watcher hears of a file's events, and appends the tasks that they call for.
+type watcher func(events uint32, ready []*Task) []*Task
+
+type batch struct {
+	events [128]unix.EpollEvent
+	ready  []*Task
+}
+
+// must is for the few descriptors that the loop takes at its start. Go's own poller ends the process likewise.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Errorf("starting the event loop: %w", err))
+	}
+	return value
+}
+
+func newPoller() *poller {
+	p := &poller{
+		set: must(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), relay: must(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
+		bell: must(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)), watchers: map[int32]watcher{},
+	}
+	must(0, p.watch(p.bell, unix.EPOLLIN, func(_ uint32, ready []*Task) []*Task { return ready }))
+	must(0, unix.EpollCtl(p.relay, unix.EPOLL_CTL_ADD, p.set, new(unix.EpollEvent)))
+	must(0, unix.SetNonblock(p.relay, true))
+	p.relayed = must(os.NewFile(uintptr(p.relay), "loop").SyscallConn())
+	return p
+}
+
+// Watch has do called on the loop after each time that a file, such as an eventfd, is made readable. The file must stay open until stop is called.
+func Watch(fd int, do func()) (stop func(), _ error) {
+	p, task := process().poller, NewTask(do)
+	return func() { p.unwatch(fd) }, p.watch(fd, unix.EPOLLIN, func(_ uint32, ready []*Task) []*Task { return append(ready, task) })
+}
+
+func (p *poller) watch(fd int, events uint32, w watcher) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(fd)}); err != nil {
+		return os.NewSyscallError("epoll_ctl", err)
+	}
+	p.watchers[int32(fd)] = w
+	return nil
+}
+
+func (p *poller) unwatch(fd int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = unix.EpollCtl(p.set, unix.EPOLL_CTL_DEL, fd, nil) // it fails only for a file that isn't watched
+	delete(p.watchers, int32(fd))
+}
+
+// ring ends the wait that is under way, or else the next.
+func (p *poller) ring() {
+	one := uint64(1)
+	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, uintptr(p.bell), uintptr(unsafe.Pointer(&one)), 8) // the count can't overflow in any lifetime
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// Run looks for events between two rounds.
+func (p *poller) Run() {
+	b, l := batches.Get().(*batch), started.Load()
+	defer batches.Put(b)
+	p.poll(b, 0)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.schedule(b.ready)
+	l.rung = false // it may have taken the ring that was meant for a runner that waits
+}
+
+// poll fills the batch, and says whether there was any event.
+func (p *poller) poll(b *batch, millis int) bool {
+	var n int
+	if millis == 0 {
+		count, _, _ := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.set), uintptr(unsafe.Pointer(&b.events)), uintptr(len(b.events)), 0, 0, 0)
+		n = int(count)
+	} else {
+		n, _ = unix.EpollWait(p.set, b.events[:], millis) // only a signal makes it fail
+	}
+	clear(b.ready)
+	b.ready = b.ready[:0]
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, e := range b.events[:max(n, 0)] {
+		if w := p.watchers[e.Fd]; w != nil {
+			b.ready = w(e.Events, b.ready)
+		}
+	}
+	return n != 0
+}
+
+// await returns after some event. It calls rest before it parks the goroutine.
+func (p *poller) await(rest func()) (ready []*Task, parked bool) {
+	if p.isBusy() {
+		if p.relaying {
+			p.setRelay(false)
+			runtime.Gosched() // which wakes another thread, to take this one's place at Go's poller
+		}
+		if p.poll(&p.batch, lingerMillis) {
+			return p.ready, false
+		}
+	}
+	if !p.relaying {
+		p.setRelay(true)
+	}
+	_ = p.relayed.Read(func(uintptr) (done bool) { // the file is never closed, and has no deadline
+		if done = p.poll(&p.batch, 0); !done && !parked {
+			parked = true
+			rest()
+		}
+		return done
+	})
+	return p.ready, parked
+}
+
+// isBusy counts a wait.
+func (p *poller) isBusy() bool {
+	p.waits++
+	if now := clock(); now > p.windowEnd {
+		p.busy = p.waits >= busyWaits && now < p.windowEnd+busyWindow && runtime.GOMAXPROCS(0) > 1
+		p.waits, p.windowEnd = 0, now+busyWindow
+	}
+	return p.busy
+}
+
+func (p *poller) setRelay(on bool) {
+	var event unix.EpollEvent
+	if p.relaying = on; on {
+		event.Events = unix.EPOLLIN
+	}
+	_ = unix.EpollCtl(p.relay, unix.EPOLL_CTL_MOD, p.set, &event) // it fails only for other arguments
+}
