@@ -63,6 +63,9 @@ type Status struct {
 	Redundant bool      `json:"redundant"` // any one more node may fail
 	Summary   string    `json:"summary"`
 	Problems  []Problem `json:"problems"`
+	// ZoneRedundant says that any one whole zone may fail now, and ZoneSummary why or why not.
+	ZoneRedundant bool   `json:"zone_redundant"`
+	ZoneSummary   string `json:"zone_summary"`
 	// LastBackup is when the latest backup began that has finished. It is zero if there is none.
 	LastBackup time.Time `json:"last_backup,omitzero"`
 }

@@ -47,6 +47,27 @@ that was busy with other work.
 
 We had guessed that evening out commits would even out tenants too.
 
+## Growing from 3 workers to 24
+
+An independent tester (a model) added 21 workers to three that had 3,600 open tenants and 1,500 requests a second. After 120 s the busiest still wrote 856 tenants, where 150 is even,
+and the first three held 80% of the standbys. Each giver got one order of at most 100 tenants in each round, and nothing looked at standbys.
+
+**The planner now orders the whole way to the fair shares.** It counts each order against both ends, and goes on to the next taker. A giver carries its orders out in turn, at the pace that its clients allow, and what is left after 10 s is planned anew.
+
+Letting a giver obey two rules in a round brought back the third row of the table above, and the property test found it in 27 cases: an order for one hot tenant has 10% of slack, which swept up all the quiet ones,
+and the order for quiet tenants then took the other hot one. So such a giver only fills starved workers, and only with what it could spare after losing 100 more.
+
+**Standbys are not moved by orders.** Only a tenant's writer can change them, and only to its own buddies, so a planner would need every writer's counts for every standby.
+
+| Option | Verdict |
+|---|---|
+| Swap strangers faster | Buddies are drawn by hashing, so some workers are the buddy of far more writers than others. An old worker that stays a buddy keeps all its tenants |
+| Choose buddies on a ring, so that each is chosen equally often | One worker that joins shifts everyone's place, and about half of all writers change a buddy |
+| **Heartbeats carry each worker's count, and a writer relieves a standby that has 10% more than the mean of those that could replace it** | Chosen. It needs no coordinator, and new leases avoid such a worker too |
+
+In `TestStandbysEvenOutAfterAFleetHasGrown`, with 24 to 150 workers, the busiest ends at 1.17 to 1.22 times an even share, after 2.04 to 2.13 swaps for each tenant.
+We compare with the mean and not with the least loaded, or a worker that is few writers' buddy would draw all their tenants, and inherit them all at a failover.
+
 ## Known limits
 
 The planner doesn't know which tenants are pinned, so it may repeat an order that moves nothing until a pin ends. It takes

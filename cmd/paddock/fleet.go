@@ -28,12 +28,12 @@ func newFleetPlanCommand() *cobra.Command {
 		Short: "Make each host's configuration and keys from a list of hosts",
 		Long: `Make each host's configuration and keys from a list of hosts, one to a line:
 
-  ADDRESS [coordinator] [store] [workers=N] [domain=NAME]
+  ADDRESS [coordinator] [store] [workers=N] [domain=PATH]
 
-If no host is marked as a coordinator, or as a store, the first three are. Both are numbered in the
-order of the list, so add hosts at its end, and put a replacement on the line of the host it replaces.
-Planning again into the same directory keeps the cluster's secret and id, and --storage, --workers and each of
-the workers' flags, unless it is given again.`,
+A domain such as zone-a/host-7 puts the host in a zone. If no host is marked as a coordinator, or as a store,
+the first three that are farthest apart are. Marked stores are put in groups that span the zones.
+Planning again into the same directory keeps the cluster's secret and id, and the hosts of its stores and coordinators.
+It also keeps --storage, --workers and each of the workers' flags, unless it is given again.`,
 		Example: `  paddock fleet plan hosts.txt --out fleet --workers 4
   paddock fleet plan hosts.txt --storage s3://books/paddock -- --idle-after 10m`,
 	}
@@ -69,7 +69,7 @@ the workers' flags, unless it is given again.`,
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		configs, err := fleet.Plan(hosts, options)
+		configs, err := earlier.Plan(hosts, options)
 		if err != nil {
 			return err
 		}

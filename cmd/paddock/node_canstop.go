@@ -21,10 +21,11 @@ func (conn *connection) nodeCanStop() *cobra.Command {
 		Use:   "can-stop NAME|DOMAIN [LIMIT]",
 		Short: "Say whether a node, or a whole failure domain, may stop now",
 		Long: `Succeed only if the node, or all the nodes of the failure domain, may stop now, with no tenant, group of stores
-or majority of coordinators left waiting. Otherwise say why not. It reserves nothing, so run one roll at a time.`,
+or majority of coordinators left waiting. Otherwise say why not. It reserves nothing, so run one roll at a time.
+A domain can be any leading part of a path, such as zone-b or zone-b/rack-3.`,
 		Example: `  paddock node can-stop worker-2
   paddock node can-stop zone-b --wait && systemctl restart paddock
-  paddock node can-stop zone-b --wait 5m`,
+  paddock node can-stop zone-b/rack-3 --wait 5m`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
 		var limit time.Duration
 		if len(args) > 1 {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"paddock/internal/base/level"
+	"paddock/internal/base/placement"
 	"paddock/internal/cluster"
 )
 
@@ -33,7 +34,7 @@ func addNodeFlags(cmd *cobra.Command, role cluster.Role) *nodeFlags {
 	f.SortFlags = false
 	f.StringVar(&n.node.Name, "name", "", "the node's name, unique in the cluster and kept for life (required)")
 	f.StringVar(&n.node.Dir, "dir", "", "the directory for the node's data (required)")
-	f.StringVar(&n.node.Domain, "domain", "", "the failure domain: nodes that can fail together share one (default: the host's name)")
+	f.StringVar(&n.node.Domain, "domain", "", "the failure domain, which nodes that can fail together share: a name, or a path such as zone-a/rack-3/host-7 (default: the host's name)")
 	f.StringVar(&n.node.Listen, "peer-listen", ":"+defaultPeerPorts[role], "the address to listen on for other nodes")
 	f.StringVar(&n.node.Advertise, "peer-advertise", "", "the address at which other nodes reach this one (default: --peer-listen, with the host's name if it has no host)")
 	n.keys.add(f)
@@ -68,7 +69,7 @@ func (n *nodeFlags) config(ctx context.Context) (cluster.Config, error) {
 	c.Coordinators, coordinatorsErr = parseNodes("--coordinators", n.coordinators, c.Seeds)
 	c.Stores, storesErr = parseNodes("--stores", n.stores, c.Seeds)
 	c.Secret, secretErr = n.keys.readSecret()
-	err = errors.Join(cluster.CheckName(c.Name), cluster.CheckAddress(c.Advertise),
+	err = errors.Join(cluster.CheckName(c.Name), cluster.CheckAddress(c.Advertise), placement.CheckDomain(c.Domain),
 		coordinatorsErr, storesErr, secretErr, least.UnmarshalText([]byte(n.logLevel)))
 
 	c.Logger = slog.New(slog.NewTextHandler(queuedStderr(), &slog.HandlerOptions{Level: least})).With("node", c.Name)

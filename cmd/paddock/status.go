@@ -19,7 +19,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say whether the cluster is healthy, and what to do if not",
-		Long:  "Say whether the cluster can lose one more node, and what to do if not.",
+		Long:  "Say whether the cluster can lose one more node, or a whole zone, and what to do if not.",
 		Example: `  paddock status
   paddock status --wait 5m && systemctl restart paddock
   paddock status --wait 5m --redundant && paddock node remove worker-2`,
@@ -37,6 +37,7 @@ func init() {
 		}
 		err = conn.print(cmd, status, func(w io.Writer) {
 			fmt.Fprintln(w, status.Summary)
+			fmt.Fprintln(w, status.ZoneSummary)
 			if !status.LastBackup.IsZero() {
 				fmt.Fprintf(w, "The last backup is %s old.\n", time.Since(status.LastBackup).Round(time.Second))
 			}

@@ -29,6 +29,7 @@ type verifyOptions struct {
 	schedule nemesis.Schedule
 	off, ops []string
 	groups   int
+	zones    bool
 	json     bool
 }
 
@@ -46,6 +47,7 @@ The faults: ` + strings.Join(nemesis.Kinds(), ", ") + `.
 Failing disks and clock jumps need a test build: go build -tags faults ./cmd/paddock`,
 		Example: `  paddock verify
   paddock verify --seed 42 --duration 10m --faults kill,pause --roles worker
+  paddock verify --workers 6 --faults silent-zone,flapping-zone
   paddock verify --url http://db1:7400 --token "$ADMIN_TOKEN" --faults external
   paddock verify check verify-42`,
 		Args: cobra.NoArgs,
@@ -71,6 +73,7 @@ Failing disks and clock jumps need a test build: go build -tags faults ./cmd/pad
 	f.IntVar(&o.traffic.Rate, "rate", 1000, "operations per second at most")
 	f.IntVar(&o.traffic.Clients, "clients", 4, "clients per worker")
 	f.IntVar(&o.Cluster.Workers, "workers", 4, "how many workers to start")
+	f.BoolVar(&o.zones, "zones", false, "put the nodes in three zones, and draw the faults of a zone too; naming such a fault implies this")
 	f.IntVar(&o.schedule.Removals, "remove-workers", 0, "how many further workers to start, and to remove for good between the faults")
 	f.IntVar(&o.groups, "add-groups", 0, "how many further groups of stores to start, and to add during the faults")
 	f.StringArrayVar(&o.Cluster.WorkerArgs, "worker-arg", nil, "a flag for every worker, such as --worker-arg=--standbys=1")
@@ -157,8 +160,14 @@ func (o *verifyOptions) complete() error {
 	o.schedule.Seed = o.Seed
 	o.Cluster.Workers += o.schedule.Removals
 	o.Cluster.Stores, o.Cluster.UnusedStores = 3*(1+o.groups), true
-	o.Setup = fmt.Sprintf("%d workers %v, %d added groups, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
-		o.Cluster.Workers, o.Cluster.WorkerArgs, o.groups, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
+	if o.zones = o.zones || slices.ContainsFunc(o.schedule.Kinds, nemesis.Zonal); o.zones {
+		if o.URL != "" || o.Cluster.Workers < 3*(1+o.schedule.Removals) {
+			return errors.New("zones need a cluster that verify starts, with enough --workers to leave one in each of three")
+		}
+		o.Cluster = nemesis.InZones(o.Cluster)
+	}
+	o.Setup = fmt.Sprintf("%d workers %v, zones %t, %d added groups, %d tenants of up to %d MB, %d episodes, disposable %t, proxy %t, concurrent %t, backups %t, %+v, %+v, off %v",
+		o.Cluster.Workers, o.Cluster.WorkerArgs, o.zones, o.groups, o.Tenants, o.LargeMB, o.Episodes, o.Disposable, o.Proxy, o.Concurrent, o.Backups, o.traffic, o.schedule, o.Off)
 	o.Cluster = verify.Restless(o.Cluster)
 	return nil
 }

@@ -53,6 +53,7 @@ type Load struct {
 	Needs map[string]uint64 `json:"needs,omitempty"`
 
 	Unheard map[string]bool `json:"unheard,omitempty"` // the workers that it stands by with, and takes for down
+	Beside  map[string]int  `json:"beside,omitempty"`  // its tenants with a standby in its own zone, by the smallest domain that holds both
 
 	// FailedMigrations has, by name, the latest attempt at each migration that has failed on one of a worker's tenants.
 	FailedMigrations map[string]uint64 `json:"failed_migrations,omitempty"`

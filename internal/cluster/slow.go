@@ -5,18 +5,17 @@ import (
 	"slices"
 
 	"paddock/internal/base/health"
+	"paddock/internal/base/placement"
 )
 
 // A node judges for itself whether it is slow, and announces that. Every node then works out from
 // the same announcements which workers are out, so nobody has to be asked or elected.
 
-// Fellows returns the nodes that this one is compared with: those of its role that are at work in other
-// failure domains.
+// Fellows returns the nodes that this one is compared with: those of its role that are at work, and farthest from it.
 func (n *Node) Fellows() (names []string) {
-	for _, m := range n.View().Members {
-		if m.Role == n.config.Role && m.State == Up && m.Domain != n.config.Domain {
-			names = append(names, m.Name)
-		}
+	others := slices.DeleteFunc(n.View().WithRole(n.config.Role), func(m Member) bool { return m.State != Up || placement.Together(m.Domain, n.config.Domain) })
+	for _, m := range placement.Farthest(n.config.Domain, others, DomainOf) {
+		names = append(names, m.Name)
 	}
 	return names
 }
@@ -42,7 +41,11 @@ func (n *Node) Trials() <-chan health.Trial { return n.trials }
 func (n *Node) judgeSelf(judge *health.Judge) {
 	own, peers := *n.peers.Health().Vitals(), n.comparePeers()
 	why := judge.Observe(own, peers, n.peers.Now())
-	n.announceSpeed(why, judge.Crawling())
+	flapping := n.peers.Health().Flapping()
+	if flapping {
+		why = "it keeps falling silent"
+	}
+	n.announceSpeed(why, judge.Crawling() || flapping, flapping)
 	trial, due := judge.Trial(peers)
 	n.config.Logger.Debug("vitals", "own", own, "typical", peers.Typical, "upper", peers.Upper, "trial", due)
 	if !due {
@@ -54,16 +57,16 @@ func (n *Node) judgeSelf(judge *health.Judge) {
 	}
 }
 
-// announceSpeed tells the others if the node has turned slow, and why, or has begun to crawl, or is slow no longer.
-func (n *Node) announceSpeed(why string, crawling bool) {
+// announceSpeed tells the others if the node has turned slow, and why, or has begun to crawl or to flap, or is slow no longer.
+func (n *Node) announceSpeed(why string, crawling, flapping bool) {
 	self, view := n.member(), n.View()
 	var turn uint64
 	switch {
-	case (why == "") == (self.Slow == "") && (!crawling || self.SlowTurn == 0):
+	case (why == "") == (self.Slow == "") && (!crawling || self.SlowTurn == 0) && flapping == self.Flapping:
 		return
 	case why == "":
 		n.config.Logger.Info("no longer slow")
-	case n.config.StayAtWork || !view.Live: // unless the others hear of it, too many might go out
+	case n.config.StayAtWork || !view.Live && !flapping: // unless the others hear of it, too many might go out
 		return
 	default:
 		n.config.Logger.Warn("this node is slow", "why", why, "crawling", crawling)
@@ -71,7 +74,7 @@ func (n *Node) announceSpeed(why string, crawling bool) {
 			turn = nextTurn(view.Members)
 		}
 	}
-	n.change(func() { n.self.Slow, n.self.SlowTurn = why, turn })
+	n.change(func() { n.self.Slow, n.self.SlowTurn, n.self.Flapping = why, turn, flapping })
 	signal(n.session.news)
 }
 
@@ -86,6 +89,7 @@ func nextTurn(members []Member) (turn uint64) {
 // and then those that said so first. It leaves two thirds of the running workers at work, in at least two failure domains.
 //
 // A large fleet keeps nine tenths. Where more are slow, the load is the likely cause, and the others would be next.
+// That doesn't hold for a zone that flaps, which goes out whole if half of the workers are left.
 func takeOutSlow(members []Member) {
 	var slow []*Member
 	running, working, inDomain := 0, 0, map[string]int{}
@@ -106,16 +110,32 @@ func takeOutSlow(members []Member) {
 	slices.SortStableFunc(slow, func(a, b *Member) int { return cmp.Compare(a.SlowTurn, b.SlowTurn) })
 	const smallFleetOut = 10
 	fewest := max(working-max(smallFleetOut, running/10), (2*running+2)/3)
-	domains := len(inDomain)
+	domains, flapping := len(inDomain), flappingZone(members)
 	for _, m := range slow {
 		left := domains
 		if inDomain[m.Domain] == 1 {
 			left--
 		}
-		if working > fewest && left >= 2 {
+		if (working > fewest || flapping[m.Name] && 2*(working-1) >= running) && left >= 2 {
 			m.State, domains = Slow, left
 			working--
 			inDomain[m.Domain]--
 		}
 	}
+}
+
+// flappingZone returns the workers that flap in the zone that has the most of them.
+func flappingZone(members []Member) (most map[string]bool) {
+	byZone := map[string]map[string]bool{}
+	for _, m := range members {
+		if zone := placement.Zone(m.Domain); m.Flapping && m.State == Up {
+			if byZone[zone] == nil {
+				byZone[zone] = map[string]bool{}
+			}
+			if byZone[zone][m.Name] = true; len(byZone[zone]) > len(most) {
+				most = byZone[zone]
+			}
+		}
+	}
+	return most
 }

@@ -73,10 +73,34 @@ func TestAWorkerThatCrawlsTakesThePlaceOfOneThatIsOnlySlow(t *testing.T) {
 	n := &Node{config: Config{Logger: slog.New(slog.DiscardHandler)}, session: new(session), self: members[1]}
 	n.view.publish(&View{Live: true, Members: members})
 	for _, crawling := range []bool{false, true} {
-		n.announceSpeed("later", crawling)
+		n.announceSpeed("later", crawling, false)
 		now := []Member{members[0], n.member(), members[2]}
 		if takeOutSlow(now); (now[1].State == Slow) != crawling || (now[0].State == Slow) == crawling {
 			t.Errorf("crawling is %v: %+v", crawling, now)
+		}
+	}
+}
+
+func TestAZoneThatFlapsGoesOutWhole(t *testing.T) {
+	t.Parallel()
+	for flapping, want := range map[int][3]int{1: {34, 0, 0}, 3: {34, 3, 3}} { // in so many zones
+		var members []Member
+		for i := range 100 {
+			m := Member{Name: fmt.Sprint("w", i), Role: Worker, Domain: fmt.Sprintf("z%d/h%d", i%3, i), State: Up}
+			if i%3 < flapping {
+				m.Slow, m.Flapping = "it keeps falling silent", true
+			}
+			members = append(members, m)
+		}
+		takeOutSlow(members)
+		var out [3]int
+		for i, m := range members {
+			if m.State == Slow {
+				out[i%3]++
+			}
+		}
+		if out != want {
+			t.Errorf("with %d zones flapping, %v went out", flapping, out)
 		}
 	}
 }

@@ -43,7 +43,11 @@ type Member struct {
 
 	Slow     string `json:"slow,omitempty"`      // why the node takes itself for slow
 	SlowTurn uint64 `json:"slow_turn,omitempty"` // higher than that of any which said so earlier, or 0 if it crawls
+	Flapping bool   `json:"flapping,omitempty"`  // it is slow in that it keeps falling silent
 }
+
+// DomainOf returns a member's failure domain.
+func DomainOf(m Member) string { return m.Domain }
 
 // Up says whether the node is believed to run.
 func (m Member) Up() bool { return m.State != Down }

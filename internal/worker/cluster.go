@@ -11,11 +11,11 @@ import (
 
 	"paddock/internal/base/health"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/room"
 	"paddock/internal/cluster"
 	"paddock/internal/storage/maroon"
 	"paddock/internal/worker/front/admin"
-	"paddock/internal/worker/replication"
 )
 
 // followCluster keeps the worker's parts told of the membership, of removed nodes, and of whether it is marooned.
@@ -24,20 +24,19 @@ func (w *worker) followCluster() {
 	tell := func() {
 		mu.Lock()
 		defer mu.Unlock()
-		var fleet []replication.Worker
-		var homes, slow []string
+		var fleet, homes []placement.Worker
+		var slow []string
 		view := w.node.View()
 		for _, m := range view.Workers() {
 			if m.OtherEdition() {
 				m.State = cluster.Down // the two don't talk
 			}
 			marooned := m.Name == w.Node.Name && w.withoutStorage() != nil
-			fleet = append(fleet, replication.Worker{
-				Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned, Slow: m.State == cluster.Slow,
-			})
+			worker := placement.Worker{Name: m.Name, Domain: m.Domain, Up: m.Up(), Draining: m.Draining(), Marooned: marooned, Slow: m.State == cluster.Slow}
+			fleet = append(fleet, worker)
 			switch m.State {
 			case cluster.Up:
-				homes = append(homes, m.Name)
+				homes = append(homes, worker)
 			case cluster.Slow:
 				slow = append(slow, m.Name)
 			}
@@ -69,23 +68,14 @@ func (w *worker) withoutStorage() error {
 	return nil
 }
 
-// witnesses returns the workers that can say whether storage answers. Those in this worker's failure
-// domain may share its trouble, so they count only if there are no others.
-func (w *worker) witnesses() []string {
-	var far, near []string
-	for _, m := range w.node.View().Workers() {
-		switch {
-		case m.Name == w.Node.Name || !m.Up():
-		case m.Domain == w.Node.Domain:
-			near = append(near, m.Name)
-		default:
-			far = append(far, m.Name)
-		}
+// witnesses returns the workers that can say whether storage answers. Those near this worker may share
+// its trouble, so they count only if there are no others.
+func (w *worker) witnesses() (names []string) {
+	others := slices.DeleteFunc(w.node.View().Workers(), func(m cluster.Member) bool { return m.Name == w.Node.Name || !m.Up() })
+	for _, m := range placement.Farthest(w.Node.Domain, others, cluster.DomainOf) {
+		names = append(names, m.Name)
 	}
-	if len(far) == 0 {
-		return near
-	}
-	return far
+	return names
 }
 
 // elected returns a function that is true on about one worker at a time, for chores that are safe
@@ -122,7 +112,7 @@ const maxWaitingNamed = 100
 func (w *worker) load(clientTLS *tls.Config) cluster.Load {
 	replicas, tenants := w.replicator.Status(), w.host.Load()
 	load := cluster.Load{
-		OpenTenants: replicas.Writing, StandingBy: replicas.StandingBy,
+		OpenTenants: replicas.Writing, StandingBy: replicas.StandingBy, Beside: replicas.Beside,
 		Repairing: replicas.Repairing, Unprotected: replicas.Unprotected, Start: replicas.Start, Needs: replicas.Needs, Unheard: replicas.Unheard,
 		LogUsed: float64(replicas.LogBytes) / float64(max(replicas.LogLimit, 1)), // a closed log has no limit
 		Moving:  tenants.Moving, Unsaved: tenants.FailingCheckpoints, CommitsPerS: tenants.CommitsPerS,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"paddock/internal/base/placement"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/wire"
 )
@@ -24,6 +25,8 @@ type Heartbeat struct {
 	Able     bool          // the sender hears the receiver, has no [Trouble], and has room in its log
 	Full     bool          // it would be able, but for the room
 	Crowded  bool          // it holds as many tenants as its memory allows
+	Flaps    bool          // the receiver keeps falling silent
+	Standing int           // for how many tenants the sender stands by
 	Unheard  time.Duration // if Able or Full, for how long the receiver's next heartbeat is overdue there
 	Accuses  []string      // the partners that the sender takes for down
 }
@@ -35,13 +38,7 @@ func (h *Heartbeat) Append(b []byte) []byte {
 	for _, name := range h.Accuses {
 		b = wire.Bytes(b, name)
 	}
-	if h.Full || h.Crowded {
-		b = wire.Bool(b, h.Full)
-	}
-	if h.Crowded {
-		b = wire.Bool(b, true)
-	}
-	return b
+	return wire.Int(wire.Bool(wire.Bool(wire.Bool(b, h.Full), h.Crowded), h.Flaps), h.Standing)
 }
 
 // Decode replaces h with the heartbeat in b.
@@ -51,18 +48,19 @@ func (h *Heartbeat) Decode(b []byte) error {
 	for range r.Len() {
 		h.Accuses = append(h.Accuses, r.Text())
 	}
-	h.Full = r.More() && r.Bool()
-	h.Crowded = r.More() && r.Bool()
+	h.Full, h.Crowded, h.Flaps, h.Standing = r.Bool(), r.Bool(), r.Bool(), int(r.Int())
 	return r.Close()
 }
 
 // Liveness is what heartbeats have shown of a worker. Its times are those of calls of [Table.Beats].
 type Liveness struct {
-	Down    bool
-	Since   time.Duration // when Down last changed
-	Refused bool          // it is down for certain
-	Full    bool          // it is down only because its log is full, and still answers a takeover
-	Crowded bool          // it should stand by for no further tenant
+	Down     bool
+	Since    time.Duration // when Down last changed
+	Refused  bool          // it is down for certain
+	Full     bool          // it is down only because its log is full, and still answers a takeover
+	Crowded  bool          // it should stand by for no further tenant
+	Flapping bool          // it keeps falling silent
+	Standing int           // for how many tenants it stands by
 
 	HeardAt   time.Duration // its last heartbeat
 	StartedAt time.Duration // when it was last seen to have started again
@@ -89,13 +87,19 @@ type partner struct {
 	owed    bool // a heartbeat, at the next tick
 
 	watchedAt, watchingAt time.Duration // when we last cared about it, and it about us
+
+	lapses       *lapses
+	lapsed       bool          // its present silence has been counted
+	blames       bool          // it says that this worker flaps
+	expectedAt   time.Duration // before this, its silence says nothing of it
+	unbrokenFrom time.Duration // since when its heartbeats have all come
 }
 
 // partner needs the mutex, as do all the unexported methods here.
 func (t *Table) partner(node string) *partner {
 	p := t.peer(node)
 	if p.partner == nil {
-		p.partner = &partner{Liveness: Liveness{HeardAt: longAgo}, name: node, ableAt: t.tickAt, fullAt: longAgo, watchedAt: longAgo, watchingAt: longAgo}
+		p.partner = &partner{Liveness: Liveness{HeardAt: longAgo}, name: node, lapses: &p.lapses, ableAt: t.tickAt, fullAt: longAgo, watchedAt: longAgo, watchingAt: longAgo}
 		t.partners = append(t.partners, p.partner)
 	}
 	return p.partner
@@ -106,7 +110,7 @@ func (t *Table) watched(p *partner) bool { return t.tickAt-p.watchedAt < watchFo
 func (t *Table) watch(node string) *partner {
 	p := t.partner(node)
 	if !t.watched(p) {
-		p.ableAt, p.owed = t.tickAt, true
+		p.ableAt, p.expectedAt, p.owed = t.tickAt, t.tickAt, true
 	}
 	p.watchedAt = t.tickAt
 	return p
@@ -139,7 +143,8 @@ func (t *Table) Hear(node string, h Heartbeat) {
 		p.start, p.StartedAt, t.changed = h.Start, now+1, true
 	}
 	t.changed = t.changed || len(h.Accuses) > len(p.Accuses)
-	p.HeardAt, p.Accuses, p.Crowded = now, h.Accuses, h.Crowded
+	t.heardAfterGap(p, h.Start)
+	p.HeardAt, p.Accuses, p.Crowded, p.Standing, p.blames = now, h.Accuses, h.Crowded, h.Standing, h.Flaps
 	if h.Watching {
 		p.watchingAt = now
 	}
@@ -193,16 +198,14 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 	t.tickAt = now
 	t.dropIdlePartners()
 	t.noteStorm()
-	var accused []string
 	for _, p := range t.partners {
 		if excuse && !p.Down {
-			p.ableAt = now
+			p.ableAt, p.expectedAt = now, now
 		}
+		t.noteLapses(p)
 		t.judge(p)
-		if p.Down && t.watched(p) {
-			accused = append(accused, p.name)
-		}
 	}
+	accused := t.accused()
 	toAll := len(accused) > t.accusing || now >= t.beatAt
 	if toAll {
 		t.beatAt, t.accusing = now+timing.Heartbeat, len(accused)
@@ -213,13 +216,29 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 			well := !troubled && quiet < timing.Silence+t.Lag()
 			due = append(due, Beat{p.name, Heartbeat{
 				Start: start, Watching: t.watched(p), Able: well && !full, Full: well && full,
-				Unheard: max(quiet-timing.Heartbeat, 0), Accuses: accused,
+				Unheard: max(quiet-timing.Heartbeat, 0), Accuses: accused, Flaps: p.Flapping,
 			}})
 			p.owed = false
 		}
 	}
 	changed, t.changed = t.changed, false
 	return due, changed
+}
+
+// Accused returns the partners that this worker takes for down, and whether it has no [Trouble] itself.
+func (t *Table) Accused() (accused []string, able bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.accused(), !t.Has(anyTrouble)
+}
+
+func (t *Table) accused() (names []string) {
+	for _, p := range t.partners {
+		if p.Down && t.watched(p) {
+			names = append(names, p.name)
+		}
+	}
+	return names
 }
 
 func (t *Table) dropIdlePartners() {
@@ -241,7 +260,7 @@ func (t *Table) noteStorm() {
 			late = append(late, t.domainOf(p.name))
 		}
 	}
-	if len(late) >= max(stormPartners, len(t.partners)/3) && Domains(late) >= stormDomains {
+	if len(late) >= max(stormPartners, len(t.partners)/3) && placement.Widespread(t.domainOf(t.self), late, stormDomains) {
 		t.stormUntil = t.tickAt + timing.StormSilence
 		t.overloadedUntil = t.stormUntil
 	}

@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"paddock/internal/base/placement"
 	"paddock/internal/base/timing"
 )
 
@@ -45,5 +46,9 @@ func (l Lookout) KnownLate(node string) bool {
 // Congested is [Table.Congested].
 func (l Lookout) Congested() bool { return l.Table.Congested(l.Clock()) }
 
-// Together says whether two nodes are in one failure domain.
-func (l Lookout) Together(a, b string) bool { return l.Table.domainOf(a) == l.Table.domainOf(b) }
+// Together says whether two nodes may fail together, while this one goes on.
+func (l Lookout) Together(a, b string) bool {
+	domainOf := l.Table.domainOf
+	self := domainOf(l.Table.self)
+	return placement.Branch(self, domainOf(a)) == placement.Branch(self, domainOf(b))
+}

@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"paddock/internal/base/placement"
 	"paddock/internal/base/timing"
 )
 
@@ -165,7 +166,7 @@ func (t *Table) Review(now time.Duration) (silenced int) {
 			late = append(late, t.domainOf(node))
 		}
 	}
-	if 2*len(late) > recent && Domains(late) >= congestedDomains {
+	if 2*len(late) > recent && placement.Widespread(t.domainOf(t.self), late, congestedDomains) {
 		t.congestedUntil = now + calmAfter
 	}
 	return silenced

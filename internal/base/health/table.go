@@ -10,7 +10,6 @@
 package health
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +52,7 @@ type peer struct {
 	contact
 	outside
 	partner *partner // set while heartbeats go to it
+	lapses  lapses
 
 	roundTrips waits         // in this window
 	link       time.Duration // their figure in the last window that had any
@@ -93,10 +93,4 @@ func (t *Table) Told(node string, v Vitals, now time.Duration) {
 	defer t.mu.Unlock()
 	p := t.peer(node)
 	p.told, p.toldAt = v, now
-}
-
-// Domains counts the different failure domains in a list, which it reorders.
-func Domains(domains []string) int {
-	slices.Sort(domains)
-	return len(slices.Compact(domains))
 }

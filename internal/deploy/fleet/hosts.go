@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"paddock/internal/base/placement"
 	"paddock/internal/cluster"
 )
 
@@ -25,7 +26,7 @@ type Host struct {
 
 // ParseHosts reads lines of the form
 //
-//	ADDRESS [coordinator] [store] [workers=N] [domain=NAME]  # a comment
+//	ADDRESS [coordinator] [store] [workers=N] [domain=PATH]  # a comment
 //
 // A host that doesn't say gets so many workers, and is a failure domain of its own.
 func ParseHosts(text string, workers int) (hosts []Host, err error) {
@@ -64,10 +65,13 @@ func parseHost(words []string, workers int) (h Host, err error) {
 			h.Store = true
 		case key == "workers":
 			h.Workers, err = strconv.Atoi(value)
-		case key == "domain" && value != "":
+		case key == "domain":
+			if err := placement.CheckDomain(value); err != nil {
+				return h, err
+			}
 			h.Domain = value
 		default:
-			return h, fmt.Errorf("%q should be coordinator, store, workers=N or domain=NAME", word)
+			return h, fmt.Errorf("%q should be coordinator, store, workers=N or domain=PATH", word)
 		}
 	}
 	if err != nil || h.Workers < 0 || h.Workers > maxWorkers {

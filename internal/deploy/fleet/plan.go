@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"paddock/internal/base/placement"
 	"paddock/internal/cluster"
 )
 
@@ -47,15 +48,15 @@ type NodeSpec struct {
 	Args []string     `json:"args"`
 }
 
-// Plan returns each host's configuration. If no host is marked as a coordinator, or as a store, the
-// first three are. Both are numbered in the order of the list, and stores form groups in that order.
-func Plan(hosts []Host, o Options) ([]Config, error) {
-	coordinators := pick(hosts, cluster.Coordinator, coordinatorPort, func(h Host) bool { return h.Coordinator })
-	var stores []placement
+// Plan returns each host's configuration. If no host is marked as a coordinator, or as a store, three that are
+// far apart are. Both stay where the earlier plan has them, as long as that host may have one.
+func (e Earlier) Plan(hosts []Host, o Options) ([]Config, error) {
+	coordinators := e.pick(hosts, cluster.Coordinator, coordinatorPort, func(h Host) bool { return h.Coordinator })
+	var stores []post
 	storage := []string{"--storage", o.Storage}
 	if o.Storage == "" {
-		stores = pick(hosts, cluster.Store, storePort, func(h Host) bool { return h.Store })
-		if err := checkGroups(stores); err != nil {
+		stores = e.pick(hosts, cluster.Store, storePort, func(h Host) bool { return h.Store })
+		if err := checkGroups(stores, hosts); err != nil {
 			return nil, err
 		}
 		storage = []string{"--stores", list(stores[:groupSize])}
@@ -81,45 +82,75 @@ func Plan(hosts []Host, o Options) ([]Config, error) {
 	return configs, nil
 }
 
-// A placement is a node on a host.
-type placement struct {
+// A post is a node on a host.
+type post struct {
 	name string
 	role cluster.Role
 	host Host
 	port int
+	kept bool // from the earlier plan
 }
 
-func pick(hosts []Host, role cluster.Role, port int, marked func(Host) bool) (placed []placement) {
-	unmarked := !slices.ContainsFunc(hosts, marked)
-	for i, h := range hosts {
-		if marked(h) || unmarked && i < groupSize {
-			placed = append(placed, placement{nodeName(role, len(placed)), role, h, port})
+// pick puts the nodes of a role on the marked hosts, spreading each three of them.
+func (e Earlier) pick(hosts []Host, role cluster.Role, port int, marked func(Host) bool) []post {
+	free, count := slices.Clone(hosts), min(groupSize, len(hosts))
+	if slices.ContainsFunc(hosts, marked) {
+		free = slices.DeleteFunc(free, func(h Host) bool { return !marked(h) })
+		count = len(free)
+	}
+	placed, before := make([]post, count), hostsOf(role, e.configs)
+	put := func(i int, h Host, kept bool) {
+		placed[i] = post{nodeName(role, i), role, h, port, kept}
+		free = slices.DeleteFunc(free, func(other Host) bool { return other == h })
+	}
+	for i := range placed {
+		if j := slices.IndexFunc(free, func(h Host) bool { return slices.Contains(before[nodeName(role, i)], h.Addr) }); j >= 0 {
+			put(i, free[j], true)
 		}
+	}
+	for i := range placed {
+		if placed[i].kept {
+			continue
+		}
+		var group []Host
+		for _, p := range placed[i-i%groupSize : min(i-i%groupSize+groupSize, count)] {
+			group = append(group, p.host)
+		}
+		put(i, placement.Spread(free, group, 1, func(h Host) string { return h.Domain })[0], false)
 	}
 	return placed
 }
 
 func nodeName(role cluster.Role, i int) string { return fmt.Sprintf("%s-%d", role, i) }
 
-func checkGroups(stores []placement) error {
+// checkGroups wants the stores of a group in different failure domains, and those of a new group in different zones if there are three.
+func checkGroups(stores []post, hosts []Host) error {
 	if len(stores)%groupSize != 0 {
 		return fmt.Errorf("stores come in groups of %d, each on a host of its own, so there can't be %d", groupSize, len(stores))
 	}
+	zones := map[string]bool{}
+	for _, h := range hosts {
+		zones[placement.Zone(h.Domain)] = true
+	}
 	for i, s := range stores {
+		isNew := !slices.ContainsFunc(stores[i-i%groupSize:][:groupSize], func(p post) bool { return p.kept })
 		for _, earlier := range stores[i-i%groupSize : i] {
-			if earlier.host.Domain == s.host.Domain {
+			if placement.Together(earlier.host.Domain, s.host.Domain) {
 				return fmt.Errorf("the stores on %s and %s would be in one group and one failure domain: reorder the hosts", earlier.host.Addr, s.host.Addr)
+			}
+			if isNew && len(zones) >= groupSize && placement.Nearness(earlier.host.Domain, s.host.Domain) > 0 {
+				return fmt.Errorf("the stores on %s and %s would be in one group and one zone: mark as many hosts in each zone", earlier.host.Addr, s.host.Addr)
 			}
 		}
 	}
 	return nil
 }
 
-func find(placed []placement, h Host) int {
-	return slices.IndexFunc(placed, func(p placement) bool { return p.host == h })
+func find(placed []post, h Host) int {
+	return slices.IndexFunc(placed, func(p post) bool { return p.host == h })
 }
 
-func list(placed []placement) string {
+func list(placed []post) string {
 	var items []string
 	for _, p := range placed {
 		items = append(items, p.name+"="+p.host.port(p.port))
@@ -127,7 +158,7 @@ func list(placed []placement) string {
 	return strings.Join(items, ",")
 }
 
-func (p placement) spec(args ...string) NodeSpec {
+func (p post) spec(args ...string) NodeSpec {
 	own := []string{"--peer-listen", p.host.listen(p.port), "--peer-advertise", p.host.port(p.port)}
 	if p.role != cluster.Worker {
 		own = append(own, "--metrics-listen", p.host.listen(p.port+metricsOffset))
@@ -142,7 +173,7 @@ func workerSpec(h Host, i int, args []string) NodeSpec {
 	}
 	url := scheme + h.port(workerClientPort+i)
 	own := []string{"--listen", h.listen(workerClientPort + i), "--url", url, "--workers-on-host", strconv.Itoa(h.Workers)}
-	spec := placement{h.workerName(i), cluster.Worker, h, workerPeerPort + i}.spec(append(own, args...)...)
+	spec := post{name: h.workerName(i), role: cluster.Worker, host: h, port: workerPeerPort + i}.spec(append(own, args...)...)
 	spec.URL = url
 	return spec
 }

@@ -15,7 +15,7 @@ func plan(text string) ([]Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Plan(hosts, Options{})
+	return Earlier{}.Plan(hosts, Options{})
 }
 
 func TestAGrownFleetKeepsItsSecretAndItsOldHosts(t *testing.T) {

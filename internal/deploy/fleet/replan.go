@@ -7,8 +7,8 @@ import (
 	"paddock/internal/cluster"
 )
 
-// checkReplan refuses a plan that would part the cluster from the data of the plan in dir. Stores are
-// named by their place in the list, and a store on another host starts empty.
+// checkReplan refuses a plan that would part the cluster from the data of the plan in dir. A store on another
+// host starts empty.
 func checkReplan(dir string, configs []Config, storage string) error {
 	const anew = "If no cluster runs on the earlier plan, plan into a new directory"
 	plan, err := ReadPlan(dir)
@@ -19,7 +19,7 @@ func checkReplan(dir string, configs []Config, storage string) error {
 	if was := plan.Storage; len(earlier) > 0 && was != storage {
 		return fmt.Errorf("the plan in %s has --storage %q, and the cluster's data is there. %s", dir, was, anew)
 	}
-	before, after := storeHosts(earlier), storeHosts(configs)
+	before, after := hostsOf(cluster.Store, earlier), hostsOf(cluster.Store, configs)
 	for first := 0; first < len(before); first += groupSize {
 		var moved []string
 		for i := first; i < first+groupSize; i++ {
@@ -30,19 +30,19 @@ func checkReplan(dir string, configs []Config, storage string) error {
 		}
 		if len(moved) > 1 {
 			return fmt.Errorf("the stores %v would leave their hosts and their data, and a group can replace only one at a time. "+
-				"Keep the order of the list, and once any host is marked `store`, mark the earlier stores' hosts too. %s", moved, anew)
+				"Once any host is marked `store`, mark the earlier stores' hosts too. %s", moved, anew)
 		}
 	}
 	return nil
 }
 
-// storeHosts returns the hosts of each store. Only a plan that kept no choices can have several, if a host
+// hostsOf returns the hosts of each node of a role. Only a plan that kept no choices can have several, if a host
 // without workers was replaced.
-func storeHosts(configs []Config) map[string][]string {
+func hostsOf(role cluster.Role, configs []Config) map[string][]string {
 	hosts := map[string][]string{}
 	for _, c := range configs {
 		for _, n := range c.Nodes {
-			if n.Role == cluster.Store {
+			if n.Role == role {
 				hosts[n.Name] = append(hosts[n.Name], c.Host)
 			}
 		}

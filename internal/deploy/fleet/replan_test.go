@@ -3,6 +3,8 @@ package fleet
 import (
 	"strings"
 	"testing"
+
+	"paddock/internal/cluster"
 )
 
 func TestPlanningAgainKeepsTheData(t *testing.T) {
@@ -12,7 +14,8 @@ func TestPlanningAgainKeepsTheData(t *testing.T) {
 		{"", "a,d,c", "", ""},
 		{"", "a store,b store,c store,d store,e store,f store", "", ""},
 		{"", "a,b,c,d store,e store,f store", "", "[store-0 store-1 store-2] would leave"},
-		{"", "a,c,d", "", "[store-1 store-2] would leave"},
+		{"", "a,c,d", "", ""}, // store-2 stays on c
+		{"", "a,d,e", "", "[store-1 store-2] would leave"},
 		{"", "a,b,c", bucket, "--storage"},
 		{bucket, "a,b,c,d", "", bucket},
 		{bucket, "b,c,d", bucket, ""},
@@ -23,7 +26,11 @@ func TestPlanningAgainKeepsTheData(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			configs, err := Plan(hosts, Options{Storage: storage})
+			earlier, err := ReadPlan(dir)
+			if err != nil {
+				t.Fatal(err)
+			}
+			configs, err := earlier.Plan(hosts, Options{Storage: storage})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -34,6 +41,40 @@ func TestPlanningAgainKeepsTheData(t *testing.T) {
 		}
 		if err := plan(c.hosts, c.storage); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestStoresAndCoordinatorsSpanTheZonesAndThenStay(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ before, hosts, stores, coordinators string }{
+		{"", "a1,a2,a3,b1,b2,c1", "a1 b1 c1", "a1 b1 c1"},
+		{"", "a1 store,a2 store,b1 store,b2 store,c1 store,c2 store", "a1 b1 c1 a2 b2 c2", "a1 b1 c1"},
+		{"", "a1 store,a2 store,b1 store,c1", "one zone", ""},
+		{"a1,a2,a3", "b1,c1,a3,a2,a1", "a1 a2 a3", "a1 a2 a3"},
+		{"a1,b1,c1", "a1,a2,c1,b2", "a1 b2 c1", "a1 b2 c1"},
+	} {
+		var earlier Earlier
+		var err error
+		for _, list := range []string{c.before, c.hosts} {
+			hosts, _ := ParseHosts(strings.ReplaceAll(list, ",", "\n"), 1)
+			for i, h := range hosts {
+				hosts[i].Domain = h.Addr[:1] + "/" + h.Addr
+			}
+			if list != "" {
+				earlier.configs, err = earlier.Plan(hosts, Options{})
+			}
+		}
+		on := func(role cluster.Role) string {
+			var addrs []string
+			hosts := hostsOf(role, earlier.configs)
+			for i := range len(hosts) {
+				addrs = append(addrs, hosts[nodeName(role, i)]...)
+			}
+			return strings.Join(addrs, " ")
+		}
+		if err != nil && !strings.Contains(err.Error(), c.stores) || err == nil && on(cluster.Store) != c.stores || on(cluster.Coordinator) != c.coordinators {
+			t.Errorf("%+v: got %q and %q, %v", c, on(cluster.Store), on(cluster.Coordinator), err)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (w *world) attempt(op *operation, name string) {
 	if w.SingleFault && w.now-op.began > promisedWait {
 		w.fail("one fault kept %s from being served for over %v", op.history.name, promisedWait)
 	}
-	k := w.workers[w.rand.IntN(len(w.workers))]
+	k := oneOf(w.rand, w.entrances...)
 	if name != "" {
 		k = w.worker(name)
 	}

@@ -15,6 +15,7 @@ import (
 // The weather is what a seed decides before its run: the cluster's shape, and how hostile it is.
 type weather struct {
 	Workers, Domains, Standbys, Tenants, Clients int
+	Zones                                        int // over which the domains are spread, or 0 if those are flat
 	StockClients                                 int // whose requests go through the workers' routers
 	LogLimit                                     int64
 	CheckpointEvery, IdleAfter, Think            time.Duration

@@ -45,6 +45,7 @@ type world struct {
 	scenario
 	weather
 	workers   []*worker
+	entrances []*worker // those that clients try when they know no writer
 	stores    []*store
 	byName    map[string]*process
 	cut       map[[2]string]bool  // from, to
@@ -127,6 +128,7 @@ func (w *world) build() {
 	for i := range w.Workers {
 		w.workers = append(w.workers, newWorker(w, i))
 	}
+	w.entrances = w.workers
 	for i := range w.Tenants {
 		h := &history{name: fmt.Sprint("t", i), writer: map[int]string{}}
 		w.tenants = append(w.tenants, h)

@@ -33,7 +33,7 @@ type worker struct {
 }
 
 func newWorker(w *world, i int) *worker {
-	k := &worker{domain: fmt.Sprint("d", i%w.Domains)}
+	k := &worker{domain: w.domainOf(i)}
 	k.process = process{world: w, name: fmt.Sprint("w", i), start: k.boot, ageDisk: k.disk.age}
 	k.disk.worker, k.disk.id = k, w.newDirectory()
 	k.unmounted.worker, k.unmounted.id = k, w.newDirectory()
@@ -100,10 +100,10 @@ func (k *worker) meet(o *worker) {
 }
 
 func (k *worker) tellFleet() {
-	var homes []string
+	var homes []protocol.Worker
 	for _, o := range k.fleet {
 		if o.Up && !o.Draining {
-			homes = append(homes, o.Name)
+			homes = append(homes, o)
 		}
 	}
 	k.router.table.SetHomes(homes)

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/receipt"
 	"paddock/internal/storage"
 	"paddock/internal/storage/memory"
@@ -157,7 +158,7 @@ func (f *fleet) update(i int, change func(*replication.Worker)) {
 	for _, w := range f.workers {
 		w.replicator.SetFleet(f.known, nil)
 		w.SetFleet(f.known)
-		w.router.SetHomes(f.homes())
+		w.router.SetHomes(placement.Apart(f.homes()...))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pace"
+	"paddock/internal/base/placement"
 )
 
 // drainWidth is how many moves a drain runs at once.
@@ -105,21 +105,6 @@ func (t *tenant) leave(ctx context.Context) error {
 	return err
 }
 
-// heirs returns who could take the tenant: first its standbys, which have its log, then the others.
 func (t *tenant) heirs() []string {
-	h, standbys := t.host, t.tenure.Route().Standbys
-	var near, far []string
-	for _, w := range *h.fleet.Load() {
-		switch {
-		case w.Name == h.cfg.Node || !w.Up || w.Draining:
-		case slices.Contains(standbys, w.Name):
-			near = append(near, w.Name)
-		default:
-			far = append(far, w.Name)
-		}
-	}
-	for _, names := range [][]string{near, far} {
-		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	}
-	return append(near, far...)
+	return placement.Heirs(t.name, t.host.cfg.Node, t.tenure.Route().Standbys, *t.host.fleet.Load())
 }

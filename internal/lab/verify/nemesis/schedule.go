@@ -31,6 +31,9 @@ func Kinds() []string {
 	for _, s := range stops {
 		names = append(names, s.name)
 	}
+	for _, z := range zoneFaults {
+		names = append(names, z.name)
+	}
 	return names
 }
 
@@ -143,6 +146,11 @@ func (n *Nemesis) newDrawer(s Schedule) (*drawer, error) {
 			}
 		}
 	}
+	for _, z := range zoneFaults {
+		if len(n.Zone(0)) > 0 {
+			add(z.name, 3)
+		}
+	}
 	if len(d.wheel) == 0 {
 		return nil, fmt.Errorf("%s needs stores, and this cluster has none", strings.Join(s.Kinds, ", "))
 	}
@@ -158,6 +166,10 @@ func (d *drawer) next(ctx context.Context) bool {
 	case emptyStorage:
 		return d.n.EmptyStorage(ctx, d.random.IntN(2) == 0, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
 	default:
+		if Zonal(name) {
+			length := max(d.Shortest, time.Duration(d.random.Int64N(int64(d.Longest)+1)))
+			return d.n.InflictOnZone(ctx, name, d.random.IntN(zones), length, d.random.Uint64())
+		}
 		if i := slices.IndexFunc(d.stops, func(s stop) bool { return s.name == name }); i >= 0 {
 			return d.stop(ctx, d.stops[i], d.random)
 		}

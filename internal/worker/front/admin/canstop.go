@@ -5,9 +5,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"paddock/api"
+	"paddock/internal/base/placement"
 	"paddock/internal/cluster"
 	"paddock/internal/store"
 )
@@ -15,21 +17,22 @@ import (
 // A departure is some nodes that would stop, and what is known of the cluster that they would leave.
 type departure struct {
 	survey
+	domain  string // that holds them, unless they are one node
 	leaving map[string]bool
 	quorum  map[string]cluster.CoordinatorStatus // of the coordinators that answered
 }
 
-// CanStop says whether a node, or all the nodes of a failure domain, may stop now. What can't be found out counts against it.
+// CanStop says whether a node, or all the nodes of a failure domain at any level, may stop now. What can't be found out counts against it.
 func (f *Fleet) CanStop(ctx context.Context, target string) (api.CanStop, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
-	d := departure{leaving: map[string]bool{}}
+	d := departure{domain: strings.TrimSuffix(target, "/"), leaving: map[string]bool{}}
 	var wg sync.WaitGroup
 	wg.Go(func() { d.quorum = f.askCoordinators(ctx) })
 	d.survey = f.survey(ctx, fresh(f.Node.LoadsAndLinks))
 	wg.Wait()
 	for _, m := range d.view.Members {
-		if m.Name == target || m.Domain == target && target != "" {
+		if m.Name == target || d.domain != "" && placement.Within(m.Domain, d.domain) {
 			d.leaving[m.Name] = true
 		}
 	}
@@ -97,6 +100,7 @@ func (d departure) judge() api.CanStop {
 		d.judgeHeirs(&f)
 		d.judgeTenants(&f)
 		d.judgeLinks(&f)
+		d.judgeSpread(&f)
 	}
 	if roles[cluster.Worker] || roles[cluster.Store] {
 		d.judgeGroups(&f, roles[cluster.Worker])
@@ -144,6 +148,9 @@ func (d departure) judgeHeirs(f *findings) {
 		load := d.loads[m.Name]
 		switch {
 		case d.leaving[m.Name]:
+			if placement.Within(m.Domain, d.domain) {
+				m.Domain = d.domain
+			}
 			domains[m.Domain] = true
 		case slices.Contains(d.drains, m.Name) && (d.gone(m.Name) || d.serves(m.Name) && load.OpenTenants+load.StandingBy == 0):
 		case !d.serves(m.Name) || !m.Up() || m.Draining() || load.Leaving || load.Unchecked || load.Marooned || load.Disk != "":
@@ -162,6 +169,22 @@ func (d departure) judgeHeirs(f *findings) {
 	}
 	if d.unregistered != nil && d.storage == nil {
 		f.risk("Try again. If it lasts, check storage.", "The workers that have run on this storage couldn't be listed (%v).", d.unregistered)
+	}
+}
+
+// judgeSpread looks for tenants that would lose their writer and a standby together.
+func (d departure) judgeSpread(f *findings) {
+	inside := 0
+	for name := range d.leaving {
+		for domain, tenants := range d.loads[name].Beside {
+			if placement.Within(domain, d.domain) {
+				inside += tenants
+			}
+		}
+	}
+	if inside > 0 {
+		f.risk("Wait until they have spread to the workers outside it, or stop a smaller part at a time.",
+			"%s has both the writer and a standby of %s.", d.domain, count(inside, "tenant"))
 	}
 }
 

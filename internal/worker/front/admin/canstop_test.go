@@ -20,6 +20,12 @@ func TestCanStop(t *testing.T) {
 	}
 	coordinatorDown := func(d *departure) { d.lose("c0"); delete(d.quorum, "c0") }
 	well := func(*departure) {}
+	zone := func(beside string) func(*departure) {
+		return func(d *departure) {
+			d.change("w0 w3 s0 c0", func(m *cluster.Member) { m.Domain = "z0/r0/" + m.Name })
+			d.domain, d.loads["w0"] = "z0/r0", cluster.Load{Beside: map[string]int{beside: 2}}
+		}
+	}
 	for i, c := range []struct {
 		leaving string
 		change  func(*departure)
@@ -27,6 +33,8 @@ func TestCanStop(t *testing.T) {
 	}{
 		{"w0", well, ""},
 		{"w0 w1 s0 c0", func(d *departure) { d.change("w0 w1 s0 c0", inOneRack) }, ""},
+		{"w0 w3 s0 c0", zone("z0"), ""},
+		{"w0 w3 s0 c0", zone("z0/r0"), "both the writer and a standby of 2 tenants"},
 		{"w0 w1", well, "several failure domains"},
 		{"w0 w1 w2 w3", func(d *departure) { d.change("w0 w1 w2 w3", inOneRack) }, "No worker would be left"},
 		{"w0", func(d *departure) { d.lose("w1") }, "not at work: w1"},

@@ -1,41 +1,100 @@
 package admin
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
+	"paddock/internal/base/placement"
 	"paddock/internal/cluster"
 )
 
 // judgeDomains looks for a failure domain whose loss would take a majority with it.
 func (s survey) judgeDomains(f *findings) {
-	const do = "Replace one at a time with a node of the same name in another failure domain. If they can't fail together, correct their --domain."
-	groups := map[int][]cluster.Member{}
-	for _, node := range s.stores {
-		if m, known := s.view.Member(node.Name); known {
-			groups[node.Group] = append(groups[node.Group], m)
-		}
-	}
-	for _, group := range slices.Sorted(maps.Keys(groups)) {
-		if domain, together := largestDomain(groups[group]); len(together) > 1 {
-			f.risk(do, "Stores of one group share the failure domain %s, so its loss would lose data: %s.", domain, names(together))
-		}
-	}
-	coordinators := s.view.WithRole(cluster.Coordinator)
-	domain, together := largestDomain(coordinators)
-	if left := len(coordinators) - len(together); len(together) > 1 && left <= len(coordinators)/2 {
-		f.risk(do, "Coordinators share the failure domain %s, and the others are no majority: %s.", domain, names(together))
+	for _, what := range s.majorities("failure domain", cluster.DomainOf) {
+		f.risk("Replace one at a time with a node of the same name in another failure domain. If they can't fail together, correct their --domain.", "%s", what)
 	}
 }
 
-// largestDomain returns the failure domain that holds the most of these nodes, and their names.
-func largestDomain(nodes []cluster.Member) (domain string, together []string) {
-	byDomain := map[string][]string{}
-	for _, m := range nodes {
-		byDomain[m.Domain] = append(byDomain[m.Domain], m.Name)
-		if len(byDomain[m.Domain]) > len(together) {
-			domain, together = m.Domain, byDomain[m.Domain]
+// majorities describes each group of stores, and the coordinators, if one place has too many of them.
+func (s survey) majorities(kind string, placeOf func(cluster.Member) string) (found []string) {
+	for _, group := range s.groups() {
+		var stores []cluster.Member
+		for _, node := range group {
+			if m, known := s.view.Member(node.Name); known {
+				stores = append(stores, m)
+			}
+		}
+		if place, together := largest(stores, placeOf); len(together) > 1 {
+			found = append(found, fmt.Sprintf("Stores of one group share the %s %s, so its loss would lose data: %s.", kind, place, names(together)))
 		}
 	}
-	return domain, together
+	coordinators := s.view.WithRole(cluster.Coordinator)
+	place, together := largest(coordinators, placeOf)
+	if left := len(coordinators) - len(together); len(together) > 1 && left <= len(coordinators)/2 {
+		found = append(found, fmt.Sprintf("Coordinators share the %s %s, and the others are no majority: %s.", kind, place, names(together)))
+	}
+	return found
+}
+
+// largest returns the place of one of these nodes that holds the most of them, and their names.
+func largest(nodes []cluster.Member, placeOf func(cluster.Member) string) (place string, together []string) {
+	for _, outer := range nodes {
+		var inside []string
+		for _, m := range nodes {
+			if placement.Within(m.Domain, placeOf(outer)) {
+				inside = append(inside, m.Name)
+			}
+		}
+		if len(inside) > len(together) {
+			place, together = placeOf(outer), inside
+		}
+	}
+	return place, together
+}
+
+// flatZones is the most single names that are taken for zones. More are likelier to be hosts, as they are by default.
+const flatZones = 3
+
+func zoneOf(m cluster.Member) string { return placement.Zone(m.Domain) }
+
+// judgeZones says whether any one whole zone may fail now, with a sentence that says why.
+func (s survey) judgeZones(redundant bool) (mayFail bool, summary string) {
+	zones, working := map[string]bool{}, map[string]bool{} // the latter says whether some worker there is steady
+	var flat []string
+	beside, all := 0, s.expected()
+	for _, name := range all {
+		m, known := s.view.Member(name)
+		if zoneOf(m) == m.Domain {
+			flat = append(flat, name)
+		}
+		if known {
+			zones[zoneOf(m)] = true
+		}
+		if m.Role == cluster.Worker && s.serves(name) && !m.Draining() {
+			working[zoneOf(m)] = working[zoneOf(m)] || !m.Flapping
+		}
+		for _, tenants := range s.loads[name].Beside {
+			beside += tenants
+		}
+	}
+	flapping := slices.DeleteFunc(slices.Sorted(maps.Keys(working)), func(zone string) bool { return working[zone] })
+	const no = "The loss of a whole zone could stop tenants now."
+	switch majorities := s.majorities("zone", zoneOf); {
+	case len(zones) > flatZones && len(flat) == len(all):
+		return false, "No --domain names a zone, so nothing is promised for the loss of one."
+	case len(zones) > flatZones && len(flat) > 0:
+		return false, fmt.Sprintf("%s The --domain of some nodes names no zone: %s.", no, names(flat))
+	case len(working) < 2:
+		return false, fmt.Sprintf("%s The workers that take tenants are in %s.", no, count(len(working), "zone"))
+	case len(flapping) > 0:
+		return false, fmt.Sprintf("%s Zones that keep falling silent: %s.", no, names(flapping))
+	case len(majorities) > 0:
+		return false, no + " " + majorities[0]
+	case beside > 0:
+		return false, fmt.Sprintf("%s A standby is in its writer's zone for %s.", no, count(beside, "tenant"))
+	case !redundant:
+		return false, no
+	}
+	return true, fmt.Sprintf("Any one of these zones may fail as a whole: %s.", names(slices.Sorted(maps.Keys(zones))))
 }

@@ -210,7 +210,7 @@ func (f *Fleet) AddStores(ctx context.Context, _ string, group api.StoreGroup) (
 		}
 		stores = append(stores, m)
 	}
-	if domain, together := largestDomain(stores); len(together) > 1 {
+	if domain, together := largest(stores, cluster.DomainOf); len(together) > 1 {
 		return group, api.Errorf(api.Conflict, "the stores of a group need a failure domain each, and these share %s: %s", domain, names(together))
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageWait)

@@ -81,22 +81,29 @@ func (f *Fleet) survey(ctx context.Context, loads func(context.Context) map[stri
 // findStranded looks for the tenants that no running worker knows of. That takes a scan of all heads,
 // but there can be some only if workers of several failure domains are down. One that is merely late
 // with its answer doesn't count, nor does a lease without standbys, whose commits are all in storage.
+// Within one of several zones there are none unless its tenants hadn't spread yet, which is worth only a short look.
 func (s *survey) findStranded(ctx context.Context, heads storage.Storage) {
-	domains := map[string]bool{}
+	domains, zones, allZones := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, m := range s.view.Workers() {
-		if s.out(m.Name) {
-			domains[m.Domain] = true
+		if allZones[zoneOf(m)] = true; s.out(m.Name) {
+			domains[m.Domain], zones[zoneOf(m)] = true, true
 		}
 	}
 	if len(domains) < 2 {
 		return
+	}
+	unlikely := len(zones) == 1 && len(allZones) > 1
+	if unlikely {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, probeWait/6)
+		defer cancel()
 	}
 	err := scan(ctx, heads, "", func(e storage.Entry) {
 		if len(e.Head.Members) > 1 && !slices.ContainsFunc(e.Head.Members, func(m lease.Member) bool { return !s.out(m.Node) }) {
 			s.stranded = append(s.stranded, e.Name)
 		}
 	})
-	s.unsure = err != nil
+	s.unsure = err != nil && !unlikely
 }
 
 func (s survey) gone(worker string) bool {
@@ -142,6 +149,7 @@ func (s survey) judge() api.Status {
 	s.judgeBackup(&f)
 	s.judgeMigrations(&f)
 	status := api.Status{Redundant: len(f.risks) == 0, Problems: append(append([]api.Problem{}, f.risks...), f.notes...)}
+	status.ZoneRedundant, status.ZoneSummary = s.judgeZones(status.Redundant)
 	switch {
 	case !status.Redundant:
 		status.Summary = "Not redundant: don't stop another node now."
@@ -324,7 +332,7 @@ func (s survey) judgeLinks(f *findings) {
 		}
 	}
 	if len(apart) > 0 {
-		f.risk("Check the network between them. Until then those tenants can't fail over.",
+		f.risk("Check the network between them. Until then those tenants can fail over only through a third worker that reaches both.",
 			"Workers that stand by for the same tenants, and can't work with each other: %s.", names(slices.Sorted(maps.Keys(apart))))
 	}
 }

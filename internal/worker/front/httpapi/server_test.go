@@ -21,6 +21,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/base/placement"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
 	"paddock/internal/worker/front/router"
@@ -201,7 +202,7 @@ func TestForwardedAnswersAreNeverMixedUp(t *testing.T) {
 	network := peertest.New(t)
 	router.New(router.Config{Peers: network.Start("w"), Local: lateEcho{}}).Listen()
 	front := router.New(router.Config{Peers: network.Start("front"), Locate: func(context.Context, string) (lease.Route, error) { return lease.Route{}, nil }})
-	front.SetHomes([]string{"w"})
+	front.SetHomes(placement.Apart("w"))
 	r := newRig(t, front.Serve)
 	bearer, _ := r.Tokens.Issue(0, token.Claims{Tenant: "acme"})
 	var clients sync.WaitGroup
@@ -258,7 +259,7 @@ func BenchmarkFront(b *testing.B) {
 	network := peertest.New(b)
 	router.New(router.Config{Peers: network.Start("w"), Local: routerFunc(echoLength)}).Listen()
 	front := router.New(router.Config{Peers: network.Start("front")})
-	front.SetHomes([]string{"w"})
+	front.SetHomes(placement.Apart("w"))
 	r := newRig(b, front.Serve)
 	bearer, _ := r.Tokens.Issue(0, token.Claims{Tenant: "acme"})
 	request := fmt.Appendf(nil, "POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n"+

@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/peer/peertest"
+	"paddock/internal/base/placement"
 )
 
 // A fleet is routers on real sockets, in front of make-believe workers with one tenant.
@@ -43,7 +44,7 @@ func newFleet(t *testing.T, route lease.Route, hold time.Duration) *fleet {
 		books[name] = peertest.New(t)
 		f.peers[name] = books[name].Start(name)
 		f.routers[name] = New(Config{Peers: f.peers[name], Local: worker{f, name}, Locate: f.locate, Hold: hold})
-		f.routers[name].SetHomes(workers)
+		f.routers[name].SetHomes(placement.Apart(workers...))
 		f.routers[name].Listen()
 	}
 	for _, from := range workers {

@@ -21,6 +21,7 @@ import (
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/peer"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/slowlog"
 	"paddock/internal/base/timing"
@@ -108,7 +109,7 @@ func (r *Router) Home(name string) string {
 }
 
 // SetHomes gives the workers that may open cold tenants: those that are up and not draining.
-func (r *Router) SetHomes(workers []string) { r.table.SetHomes(workers) }
+func (r *Router) SetHomes(workers []placement.Worker) { r.table.SetHomes(workers) }
 
 // SetSlow gives the workers that are out of service for being slow.
 func (r *Router) SetSlow(workers []string) { r.table.SetSlow(workers) }

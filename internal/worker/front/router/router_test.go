@@ -18,6 +18,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/receipt"
 	"paddock/internal/base/timing"
 	"paddock/internal/worker/front/router/routing"
@@ -72,7 +73,7 @@ func TestKnownRouteTakesOneHop(t *testing.T) {
 
 func TestColdTenantOpensAtTheFirstHomeThatCan(t *testing.T) {
 	var table routing.Table
-	table.SetHomes(workers)
+	table.SetHomes(placement.Apart(workers...))
 	homes := table.Homes("acme")
 	homes = slices.DeleteFunc(homes, func(home string) bool { return home == "a" })
 	for name, fail := range map[string]func(*fleet, string){
@@ -83,7 +84,7 @@ func TestColdTenantOpensAtTheFirstHomeThatCan(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, lease.Route{}, 0)
-			f.routers["a"].SetHomes(homes)
+			f.routers["a"].SetHomes(placement.Apart(homes...))
 			fail(f, homes[0])
 			f.expect(t, homes[1])
 		})
@@ -92,7 +93,7 @@ func TestColdTenantOpensAtTheFirstHomeThatCan(t *testing.T) {
 
 func TestMemberNeedsNoHome(t *testing.T) {
 	f := newFleet(t, onB, 0)
-	f.routers["a"].SetHomes([]string{"c"})
+	f.routers["a"].SetHomes(placement.Apart("c"))
 	f.routers["a"].Member = func(string) lease.Route { return onB }
 	if visits := f.expect(t, "b"); len(visits) != 1 {
 		t.Fatalf("a member's first request visited %v", visits)
@@ -102,7 +103,7 @@ func TestMemberNeedsNoHome(t *testing.T) {
 func TestSilentHomeIsPassedOver(t *testing.T) {
 	f := newFleet(t, onB, 0)
 	a := f.routers["a"]
-	a.SetHomes([]string{"c"})
+	a.SetHomes(placement.Apart("c"))
 	f.silence("a", "c")
 	for !f.peers["a"].Late("c") {
 		time.Sleep(time.Millisecond)
@@ -253,7 +254,7 @@ func TestRelayAroundPartialPartition(t *testing.T) {
 func TestRelayThroughAHomeWhenTheKnownStandbysAreCutOffToo(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, lease.Route{Lease: 1, Writer: "b", Standbys: []string{"c"}}, 0)
-	f.routers["a"].SetHomes([]string{"b", "c", "d"})
+	f.routers["a"].SetHomes(placement.Apart("b", "c", "d"))
 	f.expect(t, "b")
 	f.sever("a", "b")
 	f.sever("c", "b")

@@ -1,31 +1,21 @@
 package protocol
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"paddock/internal/base/lease"
+	"paddock/internal/base/placement"
 )
 
-// maxBuddies is how many workers one worker takes its standbys from. That spreads its failover over
-// several, and keeps its heartbeats few and each connection busy enough for messages to share packets.
-const maxBuddies = 8
-
 // A Worker is one member of the fleet, as the coordinator last described it.
-type Worker struct {
-	Name, Domain string
-	Up, Draining bool
-	Marooned     bool // others reach storage, and it doesn't; a worker knows this only of itself
-	Slow         bool // it is out of service for being slow, and is a standby only for want of another
-}
+type Worker = placement.Worker
 
 type fleet struct {
 	workers map[string]Worker
 	removed map[string]bool
 	slow    map[string]bool
 	buddies []string
+	relays  []string // the buddies, and in a small fleet the workers beside this one too
 
 	draining bool // this worker is
 }
@@ -35,37 +25,23 @@ func newFleet(self, domain string, workers []Worker, removed []string) fleet {
 	for _, name := range removed {
 		f.removed[name] = true
 	}
-	type candidate struct {
-		Worker
-		score uint64
-		rank  int
-	}
-	var candidates []candidate
+	var others []Worker
 	for _, w := range workers {
 		f.workers[w.Name] = w
 		if w.Slow {
 			f.slow[w.Name] = true
 		}
-		if w.Name != self && w.Domain != domain && !w.Draining && !f.removed[w.Name] {
-			// The score is the same from both sides, so most buddies are mutual and share a connection.
-			candidates = append(candidates, candidate{Worker: w, score: xxh3.HashString(min(self, w.Name) + " " + max(self, w.Name))})
+		if w.Name != self && !f.removed[w.Name] {
+			others = append(others, w)
 		}
 	}
 	f.draining = f.workers[self].Draining || f.removed[self]
-
-	// Take one from each domain before a second from any, and workers that are up before the others.
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
-	taken := map[string]int{}
-	for i, c := range candidates {
-		candidates[i].rank = len(workers)
-		if c.Up {
-			candidates[i].rank = taken[c.Domain]
-			taken[c.Domain]++
+	f.buddies = placement.Buddies(Worker{Name: self, Domain: domain}, others)
+	f.relays = slices.Clone(f.buddies)
+	for _, w := range others {
+		if len(f.relays) < placement.MaxBuddies && !slices.Contains(f.relays, w.Name) {
+			f.relays = append(f.relays, w.Name)
 		}
-	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-	for _, c := range candidates[:min(len(candidates), maxBuddies)] {
-		f.buddies = append(f.buddies, c.Name)
 	}
 	return f
 }
@@ -76,27 +52,47 @@ func (n *Node) eligible(worker string) bool {
 	return !n.fleet.workers[worker].Draining && !n.down(worker)
 }
 
-// pick chooses standbys for a tenant, each in a failure domain of its own: first from the preferred
-// members, standbys before their writer, and then from the buddies. Slow workers come last, and a crowded
-// one only as a preferred member.
-func (n *Node) pick(tenant string, preferred []lease.Member, except []string) (picked []lease.Member) {
-	domains := []string{n.cfg.Domain}
-	offer := func(m lease.Member, slow, isNew bool) {
-		w, known := n.fleet.workers[m.Node]
-		if known && w.Slow == slow && len(picked) < n.cfg.Standbys && m.Node != n.cfg.Name &&
-			!slices.Contains(domains, w.Domain) && !slices.Contains(except, m.Node) && n.eligible(m.Node) &&
-			(!isNew || !n.env.Health.Watch(m.Node).Crowded) {
-			picked, domains = append(picked, m), append(domains, w.Domain)
+// candidates describes those of the workers that can be standbys. A crowded one can only stay one.
+func (n *Node) candidates(workers []string, staying bool, except []string) (found []placement.Candidate) {
+	for _, name := range workers {
+		w, known := n.fleet.workers[name]
+		if !known || name == n.cfg.Name || slices.Contains(except, name) || !n.eligible(name) {
+			continue
+		}
+		if seen := n.env.Health.Watch(name); staying || !seen.Crowded {
+			found = append(found, placement.Candidate{Worker: w, Stranger: !slices.Contains(n.fleet.buddies, name), Flapping: seen.Flapping, Standing: seen.Standing})
 		}
 	}
-	buddies, hash := n.fleet.buddies, xxh3.HashString(tenant)
-	for _, slow := range []bool{false, true} {
-		for i := range preferred {
-			offer(preferred[(i+1)%len(preferred)], slow, false)
+	return found
+}
+
+// placer returns what this worker now goes by in choosing standbys.
+func (n *Node) placer(except []string) placement.Writer {
+	return placement.Writer{Domain: n.cfg.Domain, Want: n.cfg.Standbys, Buddies: n.candidates(n.fleet.buddies, false, except), Pairs: n.now >= n.regroups.pairFrom}
+}
+
+// holders returns those of a lease's members that could stand by under the next, its standbys before its writer.
+func (n *Node) holders(members []lease.Member, except []string) []placement.Candidate {
+	names := make([]string, len(members))
+	for i := range members {
+		names[i] = members[(i+1)%len(members)].Node
+	}
+	return n.candidates(names, true, except)
+}
+
+// pick chooses standbys for a tenant. One that is among the members before keeps its replica's id.
+func (n *Node) pick(tenant string, before []lease.Member, except []string) (picked []lease.Member) {
+	for _, c := range n.placer(except).Standbys(tenant, n.holders(before, except)) {
+		member := lease.Member{Node: c.Name}
+		if i := slices.IndexFunc(before, func(m lease.Member) bool { return m.Node == c.Name }); i >= 0 {
+			member = before[i]
 		}
-		for i := range buddies {
-			offer(lease.Member{Node: buddies[(hash%uint64(len(buddies))+uint64(i))%uint64(len(buddies))]}, slow, true)
-		}
+		picked = append(picked, member)
 	}
 	return picked
+}
+
+// paired says whether two standbys could be lost with a domain that this worker isn't in.
+func (n *Node) paired(standbys []lease.Member) bool {
+	return len(standbys) == 2 && placement.Paired(n.cfg.Domain, n.fleet.workers[standbys[0].Node].Domain, n.fleet.workers[standbys[1].Node].Domain)
 }

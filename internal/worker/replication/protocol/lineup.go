@@ -27,7 +27,8 @@ type lineup struct {
 	stage       stage
 	readyAt     time.Duration // when floor reached two disks
 	installedAt time.Duration
-	regrouping  bool     // a repair is due, to replace a standby that isn't a buddy
+	regrouping  bool     // a repair is due, only to get better standbys
+	paired      bool     // its standbys share a zone, so a commit needs the writer's disk (C3)
 	hasty       bool     // this lease went ahead without a standby that was only late, and was no repair
 	swapping    bool     // this lease only regroups, follows a hasty one or passes a stray claim: no member had failed
 	ordinary    bool     // this lease began with a move or a cold open
@@ -92,7 +93,9 @@ func (t *Tenure) remember(node string) {
 }
 
 func (t *Tenure) recruit(before []lease.Member) {
-	for _, m := range t.node.pick(t.tenant.name, before, t.invited) {
+	picked := t.node.pick(t.tenant.name, before, t.invited)
+	t.paired = t.node.paired(picked)
+	for _, m := range picked {
 		s := &stream{node: m.Node, prior: m.Replica, acked: t.own.base.TXID, askedAt: t.node.now}
 		t.standbys, t.invited = append(t.standbys, s), append(t.invited, m.Node)
 		t.remember(m.Node)

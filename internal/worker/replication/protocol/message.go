@@ -70,6 +70,18 @@ const (
 	Prepared
 )
 
+// Between two workers that can't reach each other, and a third that passes their messages on (L6).
+const (
+	// Pass asks the third to send the message in Records to the worker named in Tenant.
+	Pass Kind = iota + Prepared + 1
+	// Passed carries the message in Records from the worker named in Tenant.
+	Passed
+	// Hail asks for an answer by the way that it came.
+	Hail
+	// Hailed answers Hail. Its Members name the workers that the sender takes for down.
+	Hailed
+)
+
 // A Message travels between workers. See [Kind].
 type Message struct {
 	Kind      Kind

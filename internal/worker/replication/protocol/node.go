@@ -10,7 +10,6 @@ import (
 	"paddock/internal/base/fault"
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
-	"paddock/internal/base/pace"
 )
 
 // TickInterval is how often the caller should call [Node.Tick].
@@ -41,6 +40,7 @@ type Node struct {
 	tenants  map[string]*tenant
 	replicas []*replica // in an order that depends only on the inputs, unlike the maps
 	byID     map[lease.ReplicaID]*replica
+	standing int       // how many of them other workers write
 	crowded  bool      // it has cfg.MaxReplicas
 	relying  []*Tenure // those that have had an answer waiting since the last tick
 	waiting  []*tenant // those that had a loss at the last review, or have had one since
@@ -57,7 +57,8 @@ type Node struct {
 	copying  copying
 	round    round
 
-	regroups pace.Window // of swaps of standbys for buddies
+	regroups regroups
+	detours  map[string]*detour // by the worker that they lead to
 }
 
 // A tenant is what a worker knows about one name. It is forgotten as soon as all of it is empty.
@@ -82,7 +83,7 @@ func (t *tenant) newest() *replica {
 // start at logEnd. Its clock reads 0 until the first tick. It writes an entry, which the caller must put on
 // disk before it gives the node any work. The caller must also go on to [Node.CheckLog].
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
-	n := &Node{regroups: pace.NewWindow(regroupLimits), cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
+	n := &Node{regroups: newRegroups(), detours: map[string]*detour{}, cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
 	n.log.lineage = lineage{found.lineage.branch, cmp.Or(found.lineage.unchecked, found.end+1)}
@@ -122,6 +123,9 @@ func (n *Node) add(name string, r *replica) {
 	r.tenant.replicas = append(r.tenant.replicas, r)
 	slices.SortStableFunc(r.tenant.replicas, byLease)
 	n.replicas, n.byID[r.id] = append(n.replicas, r), r
+	if r.writer != n.cfg.Name {
+		n.standing++
+	}
 }
 
 // mint creates an open replica that starts at base, with what prior holds from there to upTo.
@@ -147,6 +151,9 @@ func (n *Node) drop(r *replica) {
 	n.replicas = slices.Delete(n.replicas, len(n.replicas)-1, len(n.replicas))
 	r.tenant.replicas = slices.DeleteFunc(r.tenant.replicas, func(o *replica) bool { return o == r })
 	delete(n.byID, r.id)
+	if r.writer != n.cfg.Name {
+		n.standing--
+	}
 }
 
 // fence closes a replica. If it is the writer's, the writer stops in the same step (T2).
@@ -207,14 +214,20 @@ func (n *Node) Receive(from string, m *Message) {
 		n.onFence(from, m)
 	case Fetch:
 		n.onFetch(from, m)
+	case Pass:
+		n.onPass(from, m)
+	case Passed:
+		n.onPassed(from, m)
+	case Hail:
+		n.onHail(from)
+	case Hailed:
+		n.onHailed(from, m)
 	case FenceReply, NoReplica, FetchReply:
 		if t := n.tenants[m.Tenant]; t != nil && t.takeover != nil && t.takeover.lease == m.Lease {
 			t.takeover.hear(m)
 		}
 	}
 }
-
-func (n *Node) send(to string, m Message) bool { return n.env.Network.Send(to, m) }
 
 // Synced says that the log is on disk up to the offset.
 func (n *Node) Synced(upTo Offset) {
@@ -276,7 +289,7 @@ func (n *Node) beat() {
 		n.crowded = len(n.replicas) >= most || n.crowded && len(n.replicas) > most-most/8-1
 	}
 	for _, b := range due {
-		b.Crowded = n.crowded
+		b.Crowded, b.Standing = n.crowded, n.standing
 		n.env.Network.Beat(b.To, b.Heartbeat)
 	}
 	if changed {

@@ -57,13 +57,13 @@ func (n *Node) judge(members []lease.Member, own *replica) verdict {
 		case m.Node == n.cfg.Name:
 			turn = ahead
 		case n.fleet.removed[m.Node]:
-		case n.silent(m.Node), n.down(m.Node) && seen.Full: // if it is storage that has filled them all, no takeover helps
+		case !n.reaches(m.Node), n.down(m.Node) && seen.Full: // if it is storage that has filled them all, no takeover helps
 			if !reachable {
 				return leave // T2 couldn't finish
 			}
 		default:
 			ahead = timing.SecondTurn
-			standby := n.env.Health.Watch(m.Node)
+			standby, _ := n.reach(m.Node)
 			if !certain && !slices.Contains(standby.Accuses, writer) {
 				if standby.HeardAt > since+timing.Heartbeat {
 					return leave // the fault may be ours

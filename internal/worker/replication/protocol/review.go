@@ -57,9 +57,8 @@ func (n *Node) startRound() {
 	}
 	n.round = round{left: len(n.replicas), pace: pace, startAt: n.now + reviewInterval}
 	n.reviewLosses()
-	for _, name := range n.fleet.buddies {
-		n.env.Health.Watch(name)
-	}
+	n.reviewBuddies()
+	n.forgetDetours()
 	for _, r := range n.log.reclaim(n.replicas) {
 		if r.tenure != nil {
 			n.env.Host.Hurry(r.tenure)

@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"paddock/internal/base/placement"
 )
 
 // A tenant survives any one more failure while the members of each head that a claim can return are
@@ -39,6 +41,9 @@ type Status struct {
 
 	// Unheard has the workers that stand by beside this one, and that it takes for down. A takeover needs both (T2).
 	Unheard map[string]bool
+
+	// Beside counts the tenants that it writes with a standby in its own zone, by the smallest domain that holds both.
+	Beside map[string]int
 }
 
 // Holds says whether the node writes or stands by for any tenant.
@@ -63,7 +68,7 @@ type Census struct {
 func (n *Node) Census() *Census {
 	c := &Census{node: n, left: slices.Clone(n.replicas), counted: map[*tenant]bool{}, Status: Status{
 		Peers: n.env.Health.Partners(), LogBytes: int64(n.log.end - n.log.oldest), LogLimit: n.cfg.LogLimit,
-		Start: n.run, Needs: map[string]uint64{}, Unheard: map[string]bool{},
+		Start: n.run, Needs: map[string]uint64{}, Unheard: map[string]bool{}, Beside: map[string]int{},
 	}}
 	for _, t := range n.waiting {
 		if t.loss != nil {
@@ -101,6 +106,13 @@ func (c *Census) add(r *replica) {
 		c.Writing++
 		if t.served && len(t.standbys) == 0 {
 			c.Unprotected++
+		}
+		shared := ""
+		for _, s := range t.standbys {
+			shared = max(shared, placement.Common(c.node.cfg.Domain, c.node.fleet.workers[s.node].Domain))
+		}
+		if shared != "" {
+			c.Beside[shared]++
 		}
 	case r == r.tenant.newest():
 		c.StandingBy++

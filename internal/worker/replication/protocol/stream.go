@@ -178,9 +178,10 @@ func (t *Tenure) probe(s *stream) {
 	t.tell(s, Message{Kind: Append, Base: t.own.at(max(s.sent, t.own.base.TXID))})
 }
 
-// fit says whether a standby can stay one.
+// fit says whether a standby can stay one. One that flaps can only if the tenure has no steady one.
 func (t *Tenure) fit(s *stream) bool {
-	return !s.lost && (t.node.eligible(s.node) || fault.Off(fault.Timeouts))
+	steady := func(s *stream) bool { return !t.node.env.Health.Watch(s.node).Flapping }
+	return !s.lost && (t.node.eligible(s.node) && (steady(s) || !slices.ContainsFunc(t.standbys, steady)) || fault.Off(fault.Timeouts))
 }
 
 // needsRepair says whether a takeover by this same writer would give it better standbys (L1).
@@ -190,7 +191,7 @@ func (t *Tenure) allFit() bool {
 	return !slices.ContainsFunc(t.standbys, func(s *stream) bool { return !t.fit(s) })
 }
 
-// short says whether the tenure could have more standbys.
+// short says whether the tenure could have more standbys. One that would share a zone with the other is left to [Node.regroup].
 func (t *Tenure) short() bool {
-	return len(t.standbys) < t.node.cfg.Standbys && len(t.node.pick(t.tenant.name, t.head.Members, nil)) > len(t.standbys)
+	return len(t.standbys) < t.node.cfg.Standbys && t.node.unpaired(t.head.Members) > len(t.standbys)
 }

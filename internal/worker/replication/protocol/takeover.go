@@ -375,7 +375,7 @@ const soloPatience = 30 * time.Second
 // hopeful says whether a member that hasn't answered may still do so.
 func (k *takeover) hopeful() bool {
 	for i, a := range k.answers {
-		if !a.heard && !k.node.silent(k.head.Members[i].Node) {
+		if !a.heard && k.node.reaches(k.head.Members[i].Node) {
 			return true
 		}
 	}

@@ -200,6 +200,9 @@ func (t *Tenure) quorum() lease.TXID {
 	for _, s := range t.standbys {
 		best, second = max(best, s.acked), max(second, min(best, s.acked))
 	}
+	if t.paired {
+		return min(second, max(t.own.synced, t.own.base.TXID))
+	}
 	return second
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"paddock/internal/base/peer"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/wire"
 	"paddock/internal/cluster"
 )
@@ -30,7 +31,7 @@ const (
 // Config ties the balancer to one worker.
 type Config struct {
 	Node *cluster.Node
-	// Shed carries out an [Order] on this worker, and returns how many tenants it moved.
+	// Shed carries out a [placement.Order] on this worker, and returns how many tenants it moved.
 	Shed    func(ctx context.Context, to string, commitsPerS float64, tenants int) (moved int)
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -53,7 +54,7 @@ func Run(ctx context.Context, c Config) {
 		return nil
 	})
 
-	var planner Planner
+	var planner placement.Planner
 	ticker := time.NewTicker(round)
 	defer ticker.Stop()
 	for {
@@ -65,7 +66,7 @@ func Run(ctx context.Context, c Config) {
 		if elected(c.Node.View()) == c.Node.Peers().Name() {
 			c.issue(ctx, planner.Plan(c.candidates(ctx)))
 		} else {
-			planner = Planner{}
+			planner = placement.Planner{}
 		}
 	}
 }
@@ -83,26 +84,37 @@ func elected(view *cluster.View) string {
 func eligible(m cluster.Member) bool { return m.Role == cluster.Worker && m.State == cluster.Up }
 
 // candidates leaves out the workers that are silent, starting, in trouble, or busy recovering from a failure.
-func (c Config) candidates(ctx context.Context) (workers []Worker) {
+func (c Config) candidates(ctx context.Context) (workers []placement.Load) {
 	loads, _ := c.Node.Loads(ctx) // fails only when ctx has ended
 	peers := c.Node.Peers()
 	for _, m := range c.Node.View().Members {
 		load, answered := loads[m.Name]
 		if answered && eligible(m) && !peers.KnownLate(m.Name) && load.Unprotected == 0 && !load.Marooned && !load.Starting {
-			workers = append(workers, Worker{m.Name, m.Domain, load})
+			w := placement.Load{Name: m.Name, Domain: m.Domain, OpenTenants: load.OpenTenants, CommitsPerS: load.CommitsPerS, CPU: load.CPU, Cores: load.Cores}
+			for _, hot := range load.Hottest {
+				w.Hottest = append(w.Hottest, hot.CommitsPerS)
+			}
+			workers = append(workers, w)
 		}
 	}
 	return workers
 }
 
-func (c Config) issue(ctx context.Context, orders []Order) {
+func (c Config) issue(ctx context.Context, orders []placement.Order) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	var wg sync.WaitGroup
+	byGiver := map[string][]placement.Order{}
 	for _, o := range orders {
+		byGiver[o.From] = append(byGiver[o.From], o)
+	}
+	var wg sync.WaitGroup
+	for _, own := range byGiver {
 		wg.Go(func() {
-			if _, err := c.Node.Peers().Call(ctx, o.From, peer.Balance, o.encode()); err != nil {
-				c.Logger.Debug("an order wasn't finished", "from", o.From, "to", o.To, "error", err)
+			for _, o := range own { // in turn, or they would all choose the same tenants
+				if _, err := c.Node.Peers().Call(ctx, o.From, peer.Balance, encode(o)); err != nil {
+					c.Logger.Debug("an order wasn't finished", "from", o.From, "to", o.To, "error", err)
+					return
+				}
 			}
 		})
 	}
@@ -112,13 +124,13 @@ func (c Config) issue(ctx context.Context, orders []Order) {
 const orderFormat = 1
 
 // encode leaves out From, which is the receiver.
-func (o Order) encode() []byte {
+func encode(o placement.Order) []byte {
 	return wire.Int(wire.Fixed(wire.Bytes([]byte{orderFormat}, o.To), math.Float64bits(o.CommitsPerS)), o.Tenants)
 }
 
-func readOrder(b []byte) (Order, error) {
+func readOrder(b []byte) (placement.Order, error) {
 	r := wire.NewReader(b)
 	r.Version("the balancer's order", orderFormat)
-	o := Order{To: r.Text(), CommitsPerS: math.Float64frombits(r.Fixed()), Tenants: int(r.Int())}
+	o := placement.Order{To: r.Text(), CommitsPerS: math.Float64frombits(r.Fixed()), Tenants: int(r.Int())}
 	return o, r.Close()
 }

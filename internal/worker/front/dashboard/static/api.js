@@ -5,7 +5,7 @@
  * @typedef {{name: string, role: string, state: string, slow?: string, url: string, domain: string,
  *   open_tenants: number, standing_by: number, commits_per_s: number, p50_ms: number, p99_ms: number,
  *   cpu_cores: number, repairing: number, moving: number, hottest?: HotTenant[]}} ClusterNode
- * @typedef {{redundant: boolean, summary: string, problems: {what: string, do: string}[]}} Status
+ * @typedef {{redundant: boolean, summary: string, zone_summary: string, problems: {what: string, do: string}[]}} Status
  * @typedef {{name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
  *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage, held?: string, lone_pragmas?: string[], stale?: boolean}} Tenant
  * @typedef {{requests: number, rows_read: number, rows_written: number, cpu_us: number, time_us: number, bytes: number}} Usage

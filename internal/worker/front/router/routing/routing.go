@@ -14,6 +14,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/placement"
 )
 
 // Peers says how the other workers seem. No method may block.
@@ -27,7 +28,7 @@ type Peers interface {
 	// Congested says that many workers are late at once, so that it is the network that is slow. To ask
 	// others would then start connections, heartbeats and reads of heads, and slow it more.
 	Congested() bool
-	// Together says whether two workers are in one failure domain.
+	// Together says whether two workers may fail together, while this one goes on.
 	Together(a, b string) bool
 }
 
@@ -40,13 +41,13 @@ type Table struct {
 	Hold   time.Duration     // how long a request may wait in all
 	Random func(int64) int64 // like rand.Int64N
 
-	homes    atomic.Pointer[homes]
+	homes    atomic.Pointer[placement.Homes]
 	slow     atomic.Pointer[[]string]
 	stopping atomic.Bool
 }
 
 // SetHomes gives the workers that may open cold tenants. It must come before any other call.
-func (t *Table) SetHomes(workers []string) { t.homes.Store(newHomes(workers)) }
+func (t *Table) SetHomes(workers []placement.Worker) { t.homes.Store(placement.NewHomes(workers)) }
 
 // SetSlow gives the workers that are out of service for being slow.
 func (t *Table) SetSlow(workers []string) { t.slow.Store(&workers) }
@@ -56,7 +57,7 @@ func (t *Table) SetStopping() { t.stopping.Store(true) }
 
 // deserted says whether to hold a request would only keep this worker from ending, since no other takes tenants.
 func (t *Table) deserted() bool {
-	if !t.stopping.Load() || slices.ContainsFunc(t.homes.Load().names, t.reachable) {
+	if !t.stopping.Load() || slices.ContainsFunc(t.homes.Load().Names, t.reachable) {
 		return false
 	}
 	slow := t.slow.Load()
@@ -69,7 +70,7 @@ func (t *Table) isSlow(node string) bool {
 }
 
 // Homes returns a name's homes, best first.
-func (t *Table) Homes(name string) []string { return t.homes.Load().of(name) }
+func (t *Table) Homes(name string) []string { return t.homes.Load().Of(name) }
 
 // Learn remembers a route, unless a later one is known.
 func (t *Table) Learn(tenant string, route lease.Route) {

@@ -12,6 +12,7 @@ import (
 	"paddock/internal/base/call"
 	"paddock/internal/base/hint"
 	"paddock/internal/base/lease"
+	"paddock/internal/base/placement"
 	"paddock/internal/base/timing"
 )
 
@@ -28,7 +29,7 @@ func (fakePeers) Together(a, b string) bool    { return a[0] == b[0] }
 
 func newTable(peers fakePeers, homes ...string) *Table {
 	t := &Table{Self: "a", Peers: peers, Routes: hint.New[string, lease.Route](8), Hold: timing.Hold, Random: rand.Int64N}
-	t.SetHomes(homes)
+	t.SetHomes(placement.Apart(homes...))
 	return t
 }
 

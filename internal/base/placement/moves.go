@@ -1,11 +1,9 @@
-package balance
+package placement
 
 import (
 	"cmp"
 	"math"
 	"slices"
-
-	"paddock/internal/cluster"
 )
 
 // A worker sheds only when it is well above its fair share, and takes only while it is below it. The
@@ -22,7 +20,7 @@ const (
 	strained = 0.8
 	busy     = 0.6
 
-	// In one order.
+	// In one order for the sake of commits or CPU.
 	maxTenants = 100
 	// A move of load closes at most this much of the gap between two workers. Above a half it lets one
 	// of two equal tenants go, and below one it always leaves the two closer than they were.
@@ -31,10 +29,13 @@ const (
 	hotSlack = 1.1
 )
 
-// A Worker is one candidate for giving or taking tenants.
-type Worker struct {
+// A Load is what a candidate for giving or taking tenants is doing.
+type Load struct {
 	Name, Domain string
-	cluster.Load
+	OpenTenants  int
+	CommitsPerS  float64
+	Hottest      []float64 // the rates of its busiest few tenants, the highest first
+	CPU, Cores   float64   // in use lately, and that it may use
 }
 
 // An Order tells From to give To its busiest tenants that fit within CommitsPerS together, or so many
@@ -43,6 +44,8 @@ type Order struct {
 	From, To    string
 	CommitsPerS float64
 	Tenants     int
+
+	fills bool // To is starved, whatever the rates are
 }
 
 // A Planner turns loads into orders. It does no I/O and reads no clock.
@@ -51,13 +54,14 @@ type Planner struct {
 	rest map[string]bool // workers that gave or took load in the last round
 }
 
-// Plan is called once a round. A worker sheds only if it was over its share in the last round too, so
+// Plan is called once a round, and orders all that it takes to reach the fair shares. Each giver is to carry its orders
+// out in turn, as far as it gets in the round. A worker sheds only if it was over its share in the last round too, so
 // that a burst moves nothing. After a move of load both ends sit out a round, while their rates settle.
-func (p *Planner) Plan(workers []Worker) (orders []Order) {
+func (p *Planner) Plan(workers []Load) (orders []Order) {
 	over, rest := map[string]bool{}, map[string]bool{}
 	for _, o := range propose(workers) {
 		over[o.From] = true
-		if !p.over[o.From] || p.rest[o.From] || p.rest[o.To] {
+		if !p.over[o.From] || !o.fills && (p.rest[o.From] || p.rest[o.To]) {
 			continue
 		}
 		orders = append(orders, o)
@@ -71,37 +75,46 @@ func (p *Planner) Plan(workers []Worker) (orders []Order) {
 
 // A share is a worker's load beside what would be fair for its cores.
 type share struct {
-	Worker
+	Load
 	fairCommits, fairTenants float64
-	starved                  bool // it takes from several workers in a round, however little each can spare
-	giving                   bool // under an earlier rule, so what it will have left is unknown
+	starved                  bool // it takes from any worker, however little that can spare
+	uneven                   bool // its number of tenants was well off its share when the round began
+	giving                   bool // under an earlier rule, which may take up to maxTenants, so under a later one it gives only the starved what it can surely spare
 }
 
 func (s *share) use() float64           { return s.CPU / s.Cores }
 func (s *share) excessCommits() float64 { return s.CommitsPerS - s.fairCommits }
 func (s *share) excessTenants() float64 { return float64(s.OpenTenants) - s.fairTenants }
 
-// expect counts what an order will bring.
-func (s *share) expect(o Order, from *share) {
-	s.CommitsPerS += o.CommitsPerS + float64(o.Tenants)*quietRate(from)
-	s.CPU += float64(o.Tenants) * cpuPerTenant(from)
-	s.OpenTenants += o.Tenants
+// transfer counts what an order will move.
+func transfer(o Order, from, to *share) {
+	commits, cpu := o.CommitsPerS+float64(o.Tenants)*quietRate(from), float64(o.Tenants)*cpuPerTenant(from)
+	to.CommitsPerS, to.CPU, to.OpenTenants = to.CommitsPerS+commits, to.CPU+cpu, to.OpenTenants+o.Tenants
+	from.CommitsPerS, from.CPU, from.OpenTenants = from.CommitsPerS-commits, from.CPU-cpu, from.OpenTenants-o.Tenants
+	from.Hottest = slices.DeleteFunc(slices.Clone(from.Hottest), func(hot float64) bool {
+		fits := hot <= o.CommitsPerS
+		if fits {
+			o.CommitsPerS -= hot
+		}
+		return fits
+	})
 }
 
 // A rule evens out one measure. Workers are ranked by it, and paired from the two ends.
 type rule struct {
-	rank  func(*share) float64
-	order func(from, to *share) Order // zero if nothing should move
+	rank    func(*share) float64
+	order   func(from, to *share) Order // zero if nothing should move
+	repeats bool                        // a giver goes on to the next taker, since it is known what an order leaves it
 }
 
 // In order of urgency.
 var rules = []rule{
-	{(*share).use, relieveCPU},
-	{(*share).excessCommits, evenCommits},
-	{(*share).excessTenants, evenTenants},
+	{(*share).use, relieveCPU, false},
+	{(*share).excessCommits, evenCommits, true},
+	{(*share).excessTenants, evenTenants, true},
 }
 
-func propose(workers []Worker) (orders []Order) {
+func propose(workers []Load) (orders []Order) {
 	shares := fairShares(workers)
 	orders = spreadHot(shares)
 	for _, rule := range rules {
@@ -110,38 +123,42 @@ func propose(workers []Worker) (orders []Order) {
 	return orders
 }
 
-// apply gives each worker at most one order, and counts what it sends.
+// apply pairs givers with takers, and counts what they move.
 func (r rule) apply(shares []*share) (orders []Order) {
 	slices.SortStableFunc(shares, func(a, b *share) int { return cmp.Compare(r.rank(b), r.rank(a)) })
-	free := slices.DeleteFunc(slices.Clone(shares), func(s *share) bool { return s.giving })
-	for len(free) > 1 {
+	for free := slices.Clone(shares); len(free) > 1; {
 		from := free[0]
 		free = free[1:]
+		gave := from.giving
 		for i, to := range slices.Backward(free) {
 			o := r.order(from, to)
-			if to.use() > busy || o == (Order{}) {
+			if to.giving || to.use() > busy || o == (Order{}) || gave && (!o.fills || from.excessTenants() < float64(o.Tenants+maxTenants)) {
 				continue
 			}
 			o.From, o.To = from.Name, to.Name
 			orders, from.giving = append(orders, o), true
-			to.expect(o, from)
-			if o.Tenants == 0 || !to.starved {
+			transfer(o, from, to)
+			if o.Tenants == 0 || !r.repeats || to.excessTenants() > -1 {
 				free = slices.Delete(free, i, i+1)
 			}
-			break
+			if !r.repeats {
+				break
+			}
 		}
 	}
 	return orders
 }
 
-func fairShares(workers []Worker) (shares []*share) {
+func fairShares(workers []Load) (shares []*share) {
 	var commits, tenants, cores float64
 	for _, w := range workers {
 		commits, tenants, cores = commits+w.CommitsPerS, tenants+float64(w.OpenTenants), cores+w.Cores
 	}
 	for _, w := range workers {
-		s := &share{Worker: w, fairCommits: commits * w.Cores / cores, fairTenants: tenants * w.Cores / cores}
+		s := &share{Load: w, fairCommits: commits * w.Cores / cores, fairTenants: tenants * w.Cores / cores}
 		s.starved = s.fairTenants >= minTenants && float64(w.OpenTenants) < starvedBelow*s.fairTenants && s.excessCommits() < minCommits/4
+		s.uneven = float64(w.OpenTenants) >= max(tolerance*s.fairTenants, s.fairTenants+minTenants) ||
+			float64(w.OpenTenants) <= min(s.fairTenants/tolerance, s.fairTenants-minTenants)
 		shares = append(shares, s)
 	}
 	return shares
@@ -149,7 +166,7 @@ func fairShares(workers []Worker) (shares []*share) {
 
 // hot says whether one tenant alone takes the worker well past its fair share.
 func (s *share) hot() bool {
-	return len(s.Hottest) > 0 && s.Hottest[0].CommitsPerS > max(tolerance*s.fairCommits, s.fairCommits+minCommits)
+	return len(s.Hottest) > 0 && s.Hottest[0] > max(tolerance*s.fairCommits, s.fairCommits+minCommits)
 }
 
 // spreadHot parts hot tenants whose workers share a failure domain. That is usually one machine, whose
@@ -174,9 +191,9 @@ func spreadHot(shares []*share) (orders []Order) {
 		}
 		hot[from.Domain]--
 		hot[to.Domain]++
-		from.giving, to.CommitsPerS = true, to.CommitsPerS+from.Hottest[0].CommitsPerS
+		from.giving, to.CommitsPerS = true, to.CommitsPerS+from.Hottest[0]
 		calm = slices.DeleteFunc(calm, func(s *share) bool { return s == to })
-		orders = append(orders, Order{From: from.Name, To: to.Name, CommitsPerS: hotSlack * from.Hottest[0].CommitsPerS})
+		orders = append(orders, Order{From: from.Name, To: to.Name, CommitsPerS: hotSlack * from.Hottest[0]})
 	}
 	return orders
 }
@@ -196,7 +213,7 @@ func relieveCPU(from, to *share) Order {
 func evenCommits(from, to *share) Order {
 	floor := from.fairCommits
 	if len(from.Hottest) > 0 {
-		floor = max(floor, from.Hottest[0].CommitsPerS) // some worker has to have that tenant
+		floor = max(floor, from.Hottest[0]) // some worker has to have that tenant
 	}
 	if from.CommitsPerS < max(tolerance*floor, floor+minCommits) || to.excessCommits() >= 0 {
 		return Order{}
@@ -210,19 +227,18 @@ func evenCommits(from, to *share) Order {
 	}
 	// A hot tenant can't be split, so it may take its new worker past the fair share.
 	for _, hot := range from.Hottest {
-		if smallest <= hot.CommitsPerS && hot.CommitsPerS <= limit {
-			amount = max(amount, hotSlack*hot.CommitsPerS)
+		if smallest <= hot && hot <= limit {
+			amount = max(amount, hotSlack*hot)
 		}
 	}
 	return Order{CommitsPerS: min(amount, limit)}
 }
 
 func evenTenants(from, to *share) Order {
-	if !to.starved && float64(from.OpenTenants) < max(tolerance*from.fairTenants, from.fairTenants+minTenants) &&
-		float64(to.OpenTenants) > min(to.fairTenants/tolerance, to.fairTenants-minTenants) {
+	if !to.starved && !from.uneven && !to.uneven {
 		return Order{}
 	}
-	count := min(from.excessTenants(), -to.excessTenants(), maxTenants)
+	count := min(from.excessTenants(), -to.excessTenants())
 	// The tenants bring their commits, which must not set off evenCommits.
 	if rate := quietRate(from); rate > 0 {
 		count = min(count, (max(minCommits, (tolerance-1)*to.fairCommits)/2-to.excessCommits())/rate)
@@ -234,16 +250,16 @@ func evenTenants(from, to *share) Order {
 	if count < 1 || count < minTenants/2 && !to.starved {
 		return Order{}
 	}
-	return Order{Tenants: int(count)}
+	return Order{Tenants: int(count), fills: to.starved}
 }
 
 // quietRate is at least the mean rate of the worker's quietest tenants.
 func quietRate(s *share) float64 {
 	commits := s.CommitsPerS
 	for _, hot := range s.Hottest {
-		commits -= hot.CommitsPerS
+		commits -= hot
 	}
-	return commits / float64(max(s.OpenTenants-len(s.Hottest), 1))
+	return max(commits, 0) / float64(max(s.OpenTenants-len(s.Hottest), 1))
 }
 
 func cpuPerTenant(s *share) float64 { return s.CPU / float64(max(s.OpenTenants, minTenants)) }

@@ -1,4 +1,4 @@
-package balance
+package placement
 
 import (
 	"fmt"
@@ -7,9 +7,10 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"paddock/internal/cluster"
 )
+
+// movesPerRound is how many tenants a worker gets to give away in a round.
+const movesPerRound = 250
 
 // A fleet is workers that obey orders. Each is its tenants' commit rates, the lowest first.
 type fleet struct {
@@ -34,27 +35,28 @@ func sum(rates []float64) (total float64) {
 }
 
 func (f *fleet) round() (moved int) {
-	var workers []Worker
+	var workers []Load
 	index := map[string]int{}
 	for i, rates := range f.rates {
 		slices.Sort(rates)
-		w := Worker{fmt.Sprint(i), fmt.Sprint(i / f.perDomain), cluster.Load{OpenTenants: len(rates), CommitsPerS: sum(rates) * f.noise(), CPU: f.cpu(i), Cores: 4}}
+		w := Load{Name: fmt.Sprint(i), Domain: fmt.Sprint(i / f.perDomain), OpenTenants: len(rates), CommitsPerS: sum(rates) * f.noise(), CPU: f.cpu(i), Cores: 4}
 		for _, rate := range slices.Backward(rates[max(len(rates)-5, 0):]) {
-			w.Hottest = append(w.Hottest, cluster.TenantLoad{CommitsPerS: rate})
+			w.Hottest = append(w.Hottest, rate)
 		}
 		workers, index[w.Name] = append(workers, w), i
 	}
+	given := map[string]int{}
 	for _, o := range f.planner.Plan(workers) {
 		from, to := &f.rates[index[o.From]], &f.rates[index[o.To]]
 		count := 0
-		for i := len(*from) - 1; i >= 0 && count < maxTenants; i-- {
+		for i := len(*from) - 1; i >= 0 && count < max(maxTenants, o.Tenants) && given[o.From]+count < movesPerRound; i-- {
 			if rate := (*from)[i]; i < o.Tenants || rate > 0 && rate <= o.CommitsPerS {
 				o.CommitsPerS -= rate
 				*from, *to = slices.Delete(*from, i, i+1), append(*to, rate)
 				count++
 			}
 		}
-		moved += count
+		moved, given[o.From] = moved+count, given[o.From]+count
 	}
 	return moved
 }
@@ -169,35 +171,10 @@ func TestAWorkerStrainedByReadsShedsAndKeepsItThatWay(t *testing.T) {
 	}
 }
 
-func TestTheFirstWorkerThatIsUpIsElected(t *testing.T) {
-	view := &cluster.View{Live: true, Members: []cluster.Member{
-		{Name: "a", Role: cluster.Store, State: cluster.Up},
-		{Name: "b", Role: cluster.Worker, State: cluster.Down},
-		{Name: "c", Role: cluster.Worker, State: cluster.Up},
-	}}
-	if got := elected(view); got != "c" {
-		t.Errorf("elected %q", got)
-	}
-	if got := elected(&cluster.View{Members: view.Members}); got != "" {
-		t.Errorf("elected %q with no coordinator", got)
-	}
-}
-
-func FuzzReadOrder(f *testing.F) {
-	f.Add(Order{To: "w", CommitsPerS: 1.5, Tenants: 3}.encode())
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if o, err := readOrder(b); err == nil {
-			if again, err := readOrder(o.encode()); err != nil || !slices.Equal(again.encode(), o.encode()) {
-				t.Errorf("%+v came back as %+v, %v", o, again, err)
-			}
-		}
-	})
-}
-
 func BenchmarkPlan(b *testing.B) {
-	var workers []Worker
+	var workers []Load
 	for i := range 1000 {
-		workers = append(workers, Worker{fmt.Sprint(i), fmt.Sprint(i / 5), cluster.Load{OpenTenants: 100 + i%50, CommitsPerS: float64(150 + i%150), Cores: 2}})
+		workers = append(workers, Load{Name: fmt.Sprint(i), Domain: fmt.Sprint(i / 5), OpenTenants: 100 + i%50, CommitsPerS: float64(150 + i%150), Cores: 2})
 	}
 	for b.Loop() {
 		propose(workers)
@@ -222,6 +199,27 @@ func TestAnEmptiedMachineIsRefilledWithinAMinute(t *testing.T) {
 			if share := float64(len(rates)) / float64(c.tenants); share < 0.7 || share > 1.2 {
 				t.Errorf("%+v: worker %d has %d tenants", c, i, len(rates))
 			}
+		}
+	}
+}
+
+func TestAFleetThatGrowsEightfoldIsEvenWithinAMinute(t *testing.T) {
+	t.Parallel()
+	for _, busiest := range []float64{0, 20, 200, 1000} { // the others' rates follow Zipf's law
+		f := newFleet(make([][]float64, 24)...)
+		total := 0.0
+		for i := range 3600 {
+			f.rates[i%3] = append(f.rates[i%3], 0.2+busiest/float64(i+1))
+			total += 0.2 + busiest/float64(i+1)
+		}
+		moved := f.run(12)
+		for i, rates := range f.rates {
+			if len(rates) > 225 || sum(rates) > 1.5*max(total/24, busiest)+minCommits {
+				t.Errorf("with a tenant of %v commits/s, worker %d has %d tenants and %.0f of %.0f commits/s", busiest, i, len(rates), sum(rates), total)
+			}
+		}
+		if moved += f.run(100); moved > 3150*6/5 {
+			t.Errorf("with a tenant of %v commits/s, it took %d moves, and 3150 would do", busiest, moved)
 		}
 	}
 }

@@ -1,0 +1,88 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"paddock/internal/base/placement"
+	"paddock/internal/base/timing"
+)
+
+// A worker that keeps falling silent costs its tenants a wait each time, and is back before anyone gives it up. It can't
+// tell that from the others falling silent. Its partners can, if they go on hearing someone else meanwhile. So they
+// count its lapses, and their heartbeats tell it of their verdict.
+
+const (
+	// A lapse is a silence this long. It is shorter than the one by which a worker is down.
+	lapse = 3 * timing.Heartbeat
+	// SteadyAfter is how long a worker that flaps must go without a lapse.
+	SteadyAfter = 30 * time.Second
+)
+
+// A worker flaps if two, three or four of its lapses begin within these times.
+var flapWithin = [...]time.Duration{6 * time.Second, 30 * time.Second, 75 * time.Second}
+
+// lapses is what is remembered of one start of a worker, also while it is no partner.
+type lapses struct {
+	start    uint64
+	began    []time.Duration // the latest first
+	steadyAt time.Duration
+}
+
+// noteLapses follows a partner's silence. It is called at each tick.
+func (t *Table) noteLapses(p *partner) {
+	l, now := p.lapses, t.tickAt
+	since := max(p.HeardAt, p.expectedAt)
+	if !p.lapsed && p.HeardAt != longAgo && t.watched(p) && now-since > lapse+2*t.Lag() && now >= t.overloadedUntil && t.heardOthers(p, since) {
+		for i, began := range l.began {
+			if now-began < flapWithin[i] || p.Flapping {
+				l.steadyAt = now + SteadyAfter
+			}
+		}
+		p.lapsed, l.began = true, slices.Insert(l.began[:min(len(l.began), len(flapWithin)-1)], 0, now)
+	}
+	if flapping := now < l.steadyAt; flapping != p.Flapping {
+		p.Flapping, t.changed = flapping, true
+	}
+}
+
+// heardOthers says whether some worker in another domain than p, and no nearer to this one, has been heard all the time since then.
+func (t *Table) heardOthers(p *partner, since time.Duration) bool {
+	self, silent := t.domainOf(t.self), t.domainOf(p.name)
+	return slices.ContainsFunc(t.partners, func(o *partner) bool {
+		if o.unbrokenFrom > since+timing.Heartbeat || t.tickAt-o.HeardAt > lapse/2 {
+			return false
+		}
+		other := t.domainOf(o.name)
+		return !placement.Together(other, silent) && placement.Nearness(self, other) <= placement.Nearness(self, silent)
+	})
+}
+
+// heardAfterGap is called before a heartbeat is noted.
+func (t *Table) heardAfterGap(p *partner, start uint64) {
+	if t.tickAt-p.HeardAt > 2*timing.Heartbeat {
+		p.unbrokenFrom = t.tickAt
+	}
+	if p.lapses.start != start {
+		*p.lapses = lapses{start: start}
+	}
+	p.lapsed = false
+}
+
+// Flapping says whether this worker keeps falling silent: whether two of its farthest partners say so, and some in most
+// of their zones. If only a link between two of three zones flaps, neither end is to blame.
+func (t *Table) Flapping() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	self := t.domainOf(t.self)
+	heard := slices.DeleteFunc(slices.Clone(t.partners), func(p *partner) bool { return t.tickAt-p.HeardAt > watchFor })
+	branches, blaming, witnesses := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, p := range placement.Farthest(self, heard, func(p *partner) string { return t.domainOf(p.name) }) {
+		domain := t.domainOf(p.name)
+		branches[placement.Branch(self, domain)] = true
+		if p.blames {
+			blaming[placement.Branch(self, domain)], witnesses[domain] = true, true
+		}
+	}
+	return len(witnesses) >= 2 && 2*len(blaming) > len(branches)
+}

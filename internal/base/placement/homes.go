@@ -1,0 +1,74 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// homeCount is how many homes a tenant has. The later ones stand in for the first.
+const homeCount = 3
+
+// Homes gives each tenant the workers that open it when it is cold. It goes by rendezvous hashing, so that workers
+// agree without talking, and a change of one worker affects only that worker's share of the tenants.
+type Homes struct {
+	Names  []string
+	hashes []uint64
+	parts  []int // numbers the workers' zones, or whichever level first tells them apart
+}
+
+// NewHomes takes the workers that may open tenants.
+func NewHomes(workers []Worker) *Homes {
+	h, numbers := &Homes{}, map[string]int{}
+	var domains []string
+	for _, w := range workers {
+		h.Names, h.hashes, domains = append(h.Names, w.Name), append(h.hashes, xxhash.Sum64String(w.Name)), append(domains, w.Domain)
+	}
+	for _, part := range Parts(domains) {
+		numbers[part] = cmp.Or(numbers[part], len(numbers)+1)
+		h.parts = append(h.parts, numbers[part])
+	}
+	return h
+}
+
+// Of returns the tenant's homes, best first. They are in different zones, as far as there are any.
+func (h *Homes) Of(tenant string) []string {
+	seed, homes := xxhash.Sum64String(tenant), make([]string, 0, homeCount)
+	var used [homeCount]int
+	for k := range min(homeCount, len(h.Names)) {
+		best, highest := 0, uint64(0)
+		for i, hash := range h.hashes {
+			score := mix(seed^hash) >> 1
+			if !slices.Contains(used[:k], h.parts[i]) {
+				score |= 1 << 63
+			}
+			if score >= highest && !slices.Contains(homes, h.Names[i]) {
+				best, highest = i, score
+			}
+		}
+		homes, used[k] = append(homes, h.Names[best]), h.parts[best]
+	}
+	return homes
+}
+
+// Heirs returns who could take a tenant that must leave its writer: first its standbys, which have its log, and
+// then the others. Each tenant has its own order, so a writer's tenants spread evenly.
+func Heirs(tenant, writer string, standbys []string, fleet []Worker) (heirs []string) {
+	seed, scores := xxhash.Sum64String(tenant+" "+writer), map[string]uint64{}
+	for _, w := range fleet {
+		if w.Name != writer && w.Up && !w.Draining {
+			heirs = append(heirs, w.Name)
+			scores[w.Name] = mix(seed^xxhash.Sum64String(w.Name))>>1 | uint64(count(slices.Contains(standbys, w.Name)))<<63
+		}
+	}
+	slices.SortFunc(heirs, func(a, b string) int { return cmp.Compare(scores[b], scores[a]) })
+	return heirs
+}
+
+// mix is SplitMix64's finaliser: every bit of x affects every bit of the result.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,204 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// MaxBuddies is how many workers one worker takes its standbys from. That spreads its failover over
+// several, and keeps its heartbeats few and each connection busy enough for messages to share packets.
+const MaxBuddies = 8
+
+// Buddies returns the workers that self takes its standbys from: those that are up before the others, the
+// farthest first, and spread over their domains. A change of one worker affects only those whose buddy it is.
+func Buddies(self Worker, fleet []Worker) (buddies []string) {
+	type candidate struct {
+		Worker
+		score uint64
+	}
+	var up, down []candidate
+	for _, w := range fleet {
+		// The score is the same from both sides, so most buddies are mutual and share a connection.
+		c := candidate{w, xxh3.HashString(min(self.Name, w.Name) + " " + max(self.Name, w.Name))}
+		switch {
+		case w.Name == self.Name || Together(w.Domain, self.Domain) || w.Draining:
+		case w.Up:
+			up = append(up, c)
+		default:
+			down = append(down, c)
+		}
+	}
+	domainOf := func(c candidate) string { return c.Domain }
+	for _, left := range [][]candidate{up, down} {
+		slices.SortFunc(left, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+		for len(left) > 0 && len(buddies) < MaxBuddies {
+			far := Farthest(self.Domain, left, domainOf)
+			for _, c := range Spread(far, nil, MaxBuddies-len(buddies), domainOf) {
+				buddies = append(buddies, c.Name)
+			}
+			taken := Nearness(self.Domain, far[0].Domain)
+			left = slices.DeleteFunc(left, func(c candidate) bool { return Nearness(self.Domain, c.Domain) == taken })
+		}
+	}
+	return buddies
+}
+
+// A Candidate is a worker that could stand by now, with what its heartbeats have shown.
+type Candidate struct {
+	Worker
+	Stranger bool // it isn't among the writer's buddies
+	Flapping bool // it keeps falling silent
+	Standing int  // for how many tenants it stands by
+}
+
+// A Writer chooses the standbys of one worker's tenants.
+//
+// All of a tenant's standbys are as far from its writer as any worker can be. A takeover needs the writer or else
+// both standbys (T2), so a standby in the writer's zone would strand the tenant if that zone failed. Two standbys
+// that share a zone don't: that is where the third copy goes when there are only two.
+type Writer struct {
+	Domain  string
+	Want    int         // standbys for each tenant
+	Buddies []Candidate // those that can take another tenant
+	Pairs   bool        // a new standby may be nearer to the other than to the writer
+}
+
+// Standbys chooses a tenant's. Of those that are equally well placed it prefers the holders, which have the log already.
+func (w Writer) Standbys(tenant string, holders []Candidate) (picked []Candidate) {
+	// Neighbours among the buddies stand by together, so each has few fellows to exchange heartbeats with.
+	first := xxh3.HashString(tenant) % uint64(max(len(w.Buddies), 1))
+	all := slices.Concat(holders, w.Buddies[first:], w.Buddies[:first])
+	for len(picked) < w.Want {
+		best := w.best(all, len(holders), picked)
+		if len(best) == 0 {
+			break
+		}
+		i := slices.IndexFunc(best, func(c Candidate) bool { return has(holders, c) || surplus(c, best) <= 0 })
+		picked = append(picked, best[i])
+	}
+	return picked
+}
+
+// best returns the candidates that would do best beside those picked. The first so many are holders.
+func (w Writer) best(candidates []Candidate, holders int, picked []Candidate) (best []Candidate) {
+	var least [5]int
+	for i, c := range candidates {
+		if !w.suits(c, i < holders, picked) {
+			continue
+		}
+		cost := [...]int{Nearness(w.Domain, c.Domain), count(c.Flapping), nearest(c, picked), count(c.Slow), count(i >= holders)}
+		switch order := slices.Compare(cost[:], least[:]); {
+		case len(best) == 0 || order < 0:
+			least, best = cost, append(best[:0], c)
+		case order == 0:
+			best = append(best, c)
+		}
+	}
+	return best
+}
+
+// suits says whether a tenant is better off with c, beside those picked, than with nobody.
+func (w Writer) suits(c Candidate, holds bool, picked []Candidate) bool {
+	near := Nearness(w.Domain, c.Domain)
+	return !Together(w.Domain, c.Domain) && !slices.ContainsFunc(picked, func(p Candidate) bool {
+		return Together(p.Domain, c.Domain) || near > Nearness(w.Domain, p.Domain) || c.Flapping && !p.Flapping ||
+			!holds && !w.Pairs && Paired(w.Domain, p.Domain, c.Domain)
+	})
+}
+
+// Paired says whether two standbys are nearer to each other than to their writer. A commit that only they
+// have could then be lost with one domain.
+func Paired(writer, a, b string) bool { return Nearness(a, b) > Nearness(writer, a) }
+
+// A Gain is what a tenant would get from other standbys. Later ones matter more.
+type Gain byte
+
+// The gains.
+const (
+	NoGain   Gain = iota
+	Tidier        // a buddy in place of a stranger, which costs the writer heartbeats, and packets that nothing shares
+	Evener        // relief for a worker that stands by for more than its share
+	Pressing      // another copy, a wider spread, or relief for one that is far over its share
+)
+
+const (
+	// A worker stands by for too many once it has this much more than the mean of those that could take its place.
+	standingTolerance, minStanding = 1.1, 16
+	// All of a worker's writers relieve it at once, going by a count that is a moment old. With a smaller
+	// surplus than this, they would overshoot if they hurried.
+	pressingSurplus = 64
+)
+
+// Regroup returns which of a tenant's standbys to give to [Writer.Standbys] as holders, and what that would gain.
+// It leaves out one at most, so that the other has the log and the tenant waits for no copy.
+func (w Writer) Regroup(standbys []Candidate) (keep []Candidate, gain Gain) {
+	now := w.exposure(standbys)
+	if slices.Compare(w.exposure(w.Standbys("", standbys)), now) < 0 {
+		return standbys, Pressing
+	}
+	keep = standbys
+	for i, s := range standbys {
+		rest := slices.Delete(slices.Clone(standbys), i, i+1)
+		others := slices.DeleteFunc(w.best(w.Buddies, 0, rest), func(c Candidate) bool { return c.Name == s.Name || c.Slow })
+		if len(others) == 0 || slices.Compare(w.exposure(slices.Concat(rest, others[:1])), now) > 0 {
+			continue
+		}
+		if g := relief(s, others); g > gain {
+			keep, gain = rest, g
+		}
+	}
+	return keep, gain
+}
+
+// relief returns the gain of putting one of the others in a standby's place.
+func relief(s Candidate, others []Candidate) Gain {
+	switch over := surplus(s, append(others, s)); {
+	case over > pressingSurplus:
+		return Pressing
+	case over > 0:
+		return Evener
+	case s.Stranger:
+		return Tidier
+	default:
+		return NoGain
+	}
+}
+
+// exposure compares sets of standbys by what they would survive. Lower is better.
+func (w Writer) exposure(standbys []Candidate) []int {
+	var toWriter, flapping, toEachOther int
+	for i, s := range standbys {
+		toWriter = max(toWriter, Nearness(w.Domain, s.Domain))
+		flapping, toEachOther = max(flapping, count(s.Flapping)), max(toEachOther, nearest(s, standbys[:i]))
+	}
+	return []int{count(len(standbys) == 0), toWriter, flapping, -len(standbys), toEachOther}
+}
+
+// surplus returns for how many tenants too many c stands by, among equals that include it.
+func surplus(c Candidate, equals []Candidate) int {
+	total := 0
+	for _, e := range equals {
+		total += e.Standing
+	}
+	return c.Standing - int(standingTolerance*float64(total)/float64(len(equals))) - minStanding
+}
+
+func nearest(c Candidate, others []Candidate) (near int) {
+	for _, o := range others {
+		near = max(near, Nearness(c.Domain, o.Domain))
+	}
+	return near
+}
+
+func has(list []Candidate, c Candidate) bool {
+	return slices.ContainsFunc(list, func(o Candidate) bool { return o.Name == c.Name })
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

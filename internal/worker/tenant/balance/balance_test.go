@@ -1,0 +1,34 @@
+package balance
+
+import (
+	"slices"
+	"testing"
+
+	"paddock/internal/base/placement"
+	"paddock/internal/cluster"
+)
+
+func TestTheFirstWorkerThatIsUpIsElected(t *testing.T) {
+	view := &cluster.View{Live: true, Members: []cluster.Member{
+		{Name: "a", Role: cluster.Store, State: cluster.Up},
+		{Name: "b", Role: cluster.Worker, State: cluster.Down},
+		{Name: "c", Role: cluster.Worker, State: cluster.Up},
+	}}
+	if got := elected(view); got != "c" {
+		t.Errorf("elected %q", got)
+	}
+	if got := elected(&cluster.View{Members: view.Members}); got != "" {
+		t.Errorf("elected %q with no coordinator", got)
+	}
+}
+
+func FuzzReadOrder(f *testing.F) {
+	f.Add(encode(placement.Order{To: "w", CommitsPerS: 1.5, Tenants: 3}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if o, err := readOrder(b); err == nil {
+			if again, err := readOrder(encode(o)); err != nil || !slices.Equal(encode(again), encode(o)) {
+				t.Errorf("%+v came back as %+v, %v", o, again, err)
+			}
+		}
+	})
+}
