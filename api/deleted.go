@@ -11,6 +11,7 @@ type DeletedTenant struct {
 	TXID      uint64    `json:"txid"`
 	SizeBytes int64     `json:"size_bytes"`
 	Usage     Usage     `json:"usage,omitzero"`
+	Kind
 }
 
 // A DeletedList is a page of deleted tenants, by name and then by age.

@@ -2,7 +2,7 @@ package api
 
 import "time"
 
-// A Migration is a named SQL script that every tenant takes once, in the order of adding. It is the
+// A Migration is a named SQL script that every tenant of a group takes once, in the order of adding. It is the
 // body of POST /v1/migrations. PUT /v1/migrations/{name} takes one too, and replaces only the SQL.
 type Migration struct {
 	Name   string    `json:"name"`
@@ -80,8 +80,10 @@ const HasNone = "none"
 
 // Import is the query of PUT /v1/tenants/{tenant} with an SQLite file or a dump.
 type Import struct {
-	Has  string // ?has=: the last migration that the file has, or HasNone, if it doesn't list them
-	Hold bool   // ?hold=true: if it lacks a migration, it is held as after a restore
+	Group  string // ?group=: by default, DefaultGroup
+	Branch bool   // ?branch=true: it takes no migrations
+	Has    string // ?has=: the last migration that the file has, or HasNone, if it doesn't list them
+	Hold   bool   // ?hold=true: if it lacks a migration, it is held as after a restore
 	// MaxBytes, as ?max_bytes=, lets a file of this size in, if that is more than the default limit on a database.
 	MaxBytes int64
 	Limits   Limits // ?limits=, as JSON: the tenant has them from the start

@@ -22,6 +22,7 @@ type Tenant struct {
 	Migration int      `json:"migration,omitempty"` // how many of the fleet's migrations it has taken
 	Held      Hold     `json:"held,omitempty"`      // why it takes no more until it is released
 	Usage     Usage    `json:"usage,omitzero"`
+	Kind
 	// LonePragmas are those that a client has sent alone, and that the tenant remembers, such as "foreign_keys=OFF".
 	LonePragmas []string `json:"lone_pragmas,omitempty"`
 	// Stale means that the tenant is open and its writer didn't answer, so that all else is as of its last checkpoint.
@@ -30,9 +31,18 @@ type Tenant struct {
 	UndoTXID uint64 `json:"undo_txid,omitempty"`
 }
 
+// Kind is what a tenant was created as. It never changes.
+type Kind struct {
+	Group string `json:"group"`
+	// Branch means that it takes none of its group's migrations, and isn't counted in their status.
+	Branch    bool      `json:"branch,omitempty"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"` // when a branch is deleted
+}
+
 // CreateTenant is the optional body of PUT /v1/tenants/{tenant}.
 type CreateTenant struct {
 	Template string `json:"template,omitempty"`
+	Group    string `json:"group,omitempty"` // by default, DefaultGroup
 }
 
 // A TenantList answers GET /v1/tenants. Next is the "after" of the next page, or empty at the end.
@@ -49,6 +59,7 @@ type TenantEntry struct {
 	Writer    string `json:"writer,omitempty"`
 	SizeBytes int64  `json:"size_bytes"`
 	Usage     Usage  `json:"usage,omitzero"`
+	Kind
 }
 
 // A Template answers PUT /v1/templates/{name}.
@@ -74,10 +85,12 @@ type Point struct {
 	AtTime *time.Time `json:"at_time,omitempty"` // RFC 3339
 }
 
-// Fork is the body of POST /v1/tenants/{tenant}/fork. An empty Point means now.
+// Fork is the body of POST /v1/tenants/{tenant}/fork. An empty Point means now. The copy is in its source's group.
 type Fork struct {
 	Name string `json:"name"`
 	Point
+	Branch     bool  `json:"branch,omitempty"`       // the copy takes no migrations
+	ExpiresInS int64 `json:"expires_in_s,omitempty"` // a branch is deleted after so many seconds; 0 is never
 }
 
 // Limits is the body of PUT /v1/tenants/{tenant}/limits. A zero field means the default.

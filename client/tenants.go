@@ -40,7 +40,12 @@ func (c *Client) CreateTenant(ctx context.Context, name string) (api.Tenant, err
 
 // CreateTenantFrom creates a tenant that starts as a copy of a template.
 func (c *Client) CreateTenantFrom(ctx context.Context, name, template string) (t api.Tenant, err error) {
-	err = c.Call(ctx, http.MethodPut, tenantPath(name), api.CreateTenant{Template: template}, &t)
+	return c.CreateTenantWith(ctx, name, api.CreateTenant{Template: template})
+}
+
+// CreateTenantWith is like [Client.CreateTenant], with all the options, such as a group.
+func (c *Client) CreateTenantWith(ctx context.Context, name string, how api.CreateTenant) (t api.Tenant, err error) {
+	err = c.Call(ctx, http.MethodPut, tenantPath(name), how, &t)
 	return t, err
 }
 
@@ -63,6 +68,12 @@ func (c *Client) ImportTenantWith(ctx context.Context, name string, how api.Impo
 
 func importQuery(how api.Import) string {
 	query := url.Values{"has": {how.Has}}
+	if how.Group != "" {
+		query.Set("group", how.Group)
+	}
+	if how.Branch {
+		query.Set("branch", "true")
+	}
 	if how.Hold {
 		query.Set("hold", "true")
 	}
@@ -107,10 +118,23 @@ func (c *Client) ShowTenant(ctx context.Context, name string) (t api.Tenant, err
 // Tenants lists the tenants whose names sort after the given one, a page at a time. An error ends
 // the sequence.
 func (c *Client) Tenants(ctx context.Context, after string) iter.Seq2[api.TenantEntry, error] {
+	return c.TenantsWhere(ctx, api.TenantFilter{After: after})
+}
+
+// TenantsWhere is like [Client.Tenants], for those of one group, or whose names have a prefix.
+func (c *Client) TenantsWhere(ctx context.Context, only api.TenantFilter) iter.Seq2[api.TenantEntry, error] {
 	return func(yield func(api.TenantEntry, error) bool) {
-		for next := after; ; {
+		query := url.Values{"limit": {"1000"}}
+		if only.Group != "" {
+			query.Set("group", only.Group)
+		}
+		if only.Prefix != "" {
+			query.Set("prefix", only.Prefix)
+		}
+		for next := only.After; ; {
+			query.Set("after", next)
 			var page api.TenantList
-			if err := c.Call(ctx, http.MethodGet, "/v1/tenants?limit=1000&after="+url.QueryEscape(next), nil, &page); err != nil {
+			if err := c.Call(ctx, http.MethodGet, "/v1/tenants?"+query.Encode(), nil, &page); err != nil {
 				yield(api.TenantEntry{}, err)
 				return
 			}

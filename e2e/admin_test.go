@@ -143,7 +143,7 @@ func badInput(s site) {
 		{"GET /v1/tenants/never", "", api.TenantNotFound},
 		{"GET /v1/tenants/never/export", "", api.TenantNotFound},
 		{"GET /v1/tenants?limit=many", "", api.BadRequest},
-		{"GET /v1/tenants?prefix=pr-", "", api.BadRequest},
+		{"GET /v1/tenants?suffix=-test", "", api.BadRequest},
 		{"GET /v1/audit?tenant=a&tenant=b", "", api.BadRequest},
 		{"PUT /v1/tenants/never?template=missing", "", api.BadRequest},
 		{"PUT /v1/tenants/never?hold=true", "", api.BadRequest},

@@ -196,7 +196,7 @@ func (s site) holds(facts releasedFacts) {
 		if s.content(want.Token) != want.Content {
 			s.t.Errorf("the content of %s has changed", name)
 		}
-		if got := s.show(name); got.TXID < want.TXID || got.Limits != want.Limits {
+		if got := s.show(name); got.TXID < want.TXID || got.Limits != want.Limits || got.Kind != (api.Kind{Group: api.DefaultGroup}) {
 			s.t.Errorf("got %+v, want txid %d and limits %+v", got, want.TXID, want.Limits)
 		}
 	}

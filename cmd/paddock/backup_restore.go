@@ -118,12 +118,13 @@ func (conn *connection) backupRestore() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore PLACE TENANT",
 		Short: "Create one tenant from a snapshot",
-		Long: `Create one tenant from a snapshot, in this or any other cluster, with its content and limits. It is a new
+		Long: `Create one tenant from a snapshot, in this or any other cluster, with its content, group and limits. It is a new
 tenant, as after an import: it needs new tokens, and its history starts again.`,
 		Example: `  paddock backup restore /mnt/backups acme
   paddock backup restore /mnt/backups acme --as acme-monday --at-time 2027-01-04T18:00:00Z`,
 	}
 	as := cmd.Flags().String("as", "", "the new tenant's `name` (default its old one, which must be free)")
+	into := cmd.Flags().String("group", "", "put it in this `group`, which needs --has (default its old one, which must exist)")
 	var has string
 	addHasFlag(cmd, &has)
 	return conn.copyCommand(cmd, true, func(cmd *cobra.Command, tenant backup.Copy, args []string) error {
@@ -135,6 +136,7 @@ tenant, as after an import: it needs new tokens, and its history starts again.`,
 		name := cmp.Or(*as, args[0])
 		metered, stop := showReading(cmd, "Restoring", tenant, tenant.Size)
 		how := api.Import{Has: has, Hold: has == "" || tenant.Held, MaxBytes: tenant.Size, Limits: tenant.Limits, AllowMissing: true}
+		how.Group, how.Branch = cmp.Or(*into, tenant.Group), tenant.Branch && has == ""
 		t, err := c.ImportTenantWith(cmd.Context(), name, how, metered)
 		stop()
 		if err != nil {

@@ -2,11 +2,11 @@ package main
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"paddock/api"
 	"paddock/client"
 )
 
@@ -43,12 +43,8 @@ func (c *connection) complete(names []string) cobra.CompletionFunc {
 }
 
 func tenantsStartingWith(ctx context.Context, c *client.Client, prefix string) (names []string) {
-	after := ""
-	if last := len(prefix) - 1; last >= 0 {
-		after = prefix[:last] + string(prefix[last]-1) + "~" // just before the prefix itself
-	}
-	for t, err := range c.Tenants(ctx, after) {
-		if err != nil || !strings.HasPrefix(t.Name, prefix) || len(names) == maxCompletions {
+	for t, err := range c.TenantsWhere(ctx, api.TenantFilter{Prefix: prefix}) {
+		if err != nil || len(names) == maxCompletions {
 			break
 		}
 		names = append(names, t.Name)

@@ -21,11 +21,6 @@ import (
 
 func init() { root.AddCommand(newMigrateCommand()) }
 
-const migrationsPath = "/v1/migrations"
-
-// A migrator builds the subcommands of `paddock migrate`.
-type migrator struct{ *connection }
-
 func newMigrateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "migrate",
@@ -35,12 +30,16 @@ func newMigrateCommand() *cobra.Command {
 A migration is a named SQL script. Each tenant takes it once, whole or not at all, after those added
 before it. Open tenants take it now, and cold ones before their next request. A tenant on which it
 fails stays as it was and answers reads. It takes no later migration, and none of its application's
-writes, until that is resolved.`,
+writes, until that is resolved.
+
+Each group of tenants has its own migrations. Without --group, a command is about the default group.`,
 		Example: `  paddock migrate dry-run 0007_due_dates.sql
   paddock migrate add migrations
   paddock migrate status`,
 	}
-	m := migrator{addConnectFlags(cmd)}
+	m := migrator{addConnectFlags(cmd), new(string)}
+	cmd.PersistentFlags().StringVar(m.group, "group", "", "the `group` of tenants whose migrations are meant (default \"default\")")
+	_ = cmd.PersistentFlags().SetAnnotation("group", variable, []string{""}) // no variable sets it, since none would for a new tenant
 	return group(cmd, m.add(), m.dryRun(), m.status(), m.sweep(), m.amend(), m.skip(), m.release(),
 		m.rollOut(), m.tenants(), m.rollBack(), m.releaseAll(), m.pause(),
 		m.signal("resume", "Go on with a paused migration"),
@@ -69,7 +68,7 @@ they are. Files and halves of files that undo a migration are left out.`,
 		}
 		for i, file := range files {
 			migration := api.Migration{Name: file.Name, SQL: file.SQL, Paused: paused, Only: audience()}
-			if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath, migration, nil); err != nil {
+			if err := m.call(cmd.Context(), c, http.MethodPost, "", migration, nil); err != nil {
 				if i > 0 {
 					cmd.PrintErrf("The migrations up to %s are stored, and tenants take them. It stopped at %s.\n", files[i-1].Name, file.Name)
 				}
@@ -77,7 +76,7 @@ they are. Files and halves of files that undo a migration are left out.`,
 			}
 		}
 		if err = m.follow(cmd, c); err == nil && !paused && audience() == nil {
-			err = checkReleased(cmd, c, files)
+			err = m.checkReleased(cmd, c, files)
 		}
 		if err != nil && len(files) > 0 {
 			cmd.PrintErrf("The migrations up to %s are stored, and every tenant that can take them does. Nothing is undone.\n", files[len(files)-1].Name)
@@ -92,8 +91,8 @@ they are. Files and halves of files that undo a migration are left out.`,
 }
 
 // checkReleased fails if a pause or an audience keeps one of the files from some tenants.
-func checkReleased(cmd *cobra.Command, c *client.Client, files []migrationfile.File) error {
-	s, err := planStatus(cmd, c)
+func (m migrator) checkReleased(cmd *cobra.Command, c *client.Client, files []migrationfile.File) error {
+	s, err := m.planStatus(cmd, c)
 	var holder string
 	for _, step := range s.Migrations {
 		if step.Paused || step.Only != nil {
@@ -176,7 +175,7 @@ does without the migrations that it lacks now. It then takes writes, and no migr
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		release.Tenant = args[0]
 		var result api.MigrationResult
-		if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath+"/release", release, &result); err != nil {
+		if err := m.call(cmd.Context(), c, http.MethodPost, "/release", release, &result); err != nil {
 			return err
 		}
 		if result.Error != "" {
@@ -204,6 +203,9 @@ func addHasFlag(cmd *cobra.Command, has *string) {
 
 // heldNote returns what an operator must know of a tenant that was just restored, forked or imported.
 func heldNote(t api.Tenant) string {
+	if t.Branch {
+		return branchNote(t)
+	}
 	switch t.Held {
 	case "":
 		return ""
@@ -236,7 +238,7 @@ func (m migrator) sweep() *cobra.Command {
 func (m migrator) status() *cobra.Command {
 	return m.command(&cobra.Command{Use: "status", Short: "Show how far each migration has come, and where it failed", Example: "  paddock migrate status --json"},
 		func(cmd *cobra.Command, c *client.Client, _ []string) error {
-			s, err := migrationStatus(cmd.Context(), c)
+			s, err := m.migrationStatus(cmd.Context(), c)
 			if err != nil {
 				return err
 			}
@@ -245,22 +247,22 @@ func (m migrator) status() *cobra.Command {
 }
 
 func (m migrator) change(cmd *cobra.Command, c *client.Client, method, path string, body any) error {
-	if err := c.Call(cmd.Context(), method, migrationsPath+"/"+path, body, nil); err != nil {
+	if err := m.call(cmd.Context(), c, method, "/"+path, body, nil); err != nil {
 		return err
 	}
 	return m.follow(cmd, c)
 }
 
 // planStatus returns the migrations and how many open tenants wait, without counting any tenant.
-func planStatus(cmd *cobra.Command, c *client.Client) (s api.MigrationStatus, err error) {
-	err = c.Call(cmd.Context(), http.MethodGet, migrationsPath+"?after=~", nil, &s) // no name comes after "~"
+func (m migrator) planStatus(cmd *cobra.Command, c *client.Client) (s api.MigrationStatus, err error) {
+	err = m.call(cmd.Context(), c, http.MethodGet, "?after=~", nil, &s) // no name comes after "~"
 	return s, err
 }
 
 // awaitOpenTenants returns once they have had their turn.
-func awaitOpenTenants(cmd *cobra.Command, c *client.Client) error {
+func (m migrator) awaitOpenTenants(cmd *cobra.Command, c *client.Client) error {
 	for {
-		s, err := planStatus(cmd, c)
+		s, err := m.planStatus(cmd, c)
 		if err != nil || s.OpenWaiting == 0 {
 			return err
 		}
@@ -282,10 +284,10 @@ func (m migrator) follow(cmd *cobra.Command, c *client.Client) error {
 	runs := slices.Contains([]string{"add", "amend", "retry", "resume", "roll-out", "release-all"}, cmd.Name())
 	for start := time.Now(); ; {
 		late := time.Since(start) > silentWait
-		if err := awaitOpenTenants(cmd, c); err != nil {
+		if err := m.awaitOpenTenants(cmd, c); err != nil {
 			return err
 		}
-		s, err := migrationStatus(cmd.Context(), c)
+		s, err := m.migrationStatus(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
@@ -319,11 +321,11 @@ func (m migrator) report(cmd *cobra.Command, s api.MigrationStatus) error {
 }
 
 // migrationStatus adds up the pages of a large fleet's status.
-func migrationStatus(ctx context.Context, c *client.Client) (total api.MigrationStatus, err error) {
-	err = c.Call(ctx, http.MethodGet, migrationsPath, nil, &total)
+func (m migrator) migrationStatus(ctx context.Context, c *client.Client) (total api.MigrationStatus, err error) {
+	err = m.call(ctx, c, http.MethodGet, "", nil, &total)
 	for err == nil && total.Next != "" {
 		var page api.MigrationStatus
-		err = c.Call(ctx, http.MethodGet, migrationsPath+"?after="+url.QueryEscape(total.Next), nil, &page)
+		err = m.call(ctx, c, http.MethodGet, "?after="+url.QueryEscape(total.Next), nil, &page)
 		total.Tenants, total.Next, total.Failures = total.Tenants+page.Tenants, page.Next, append(total.Failures, page.Failures...)
 		total.Held, total.Unknown = append(total.Held, page.Held...), total.Unknown+page.Unknown
 		total.OpenWaiting = max(total.OpenWaiting, page.OpenWaiting)

@@ -38,7 +38,7 @@ template, give a FILE of SQL that makes the schema which they start with. This w
 		if len(args) == 0 {
 			return errors.New("give a FOLDER or a FILE to try, or --stored")
 		}
-		scripts, err := newScripts(cmd, c, args[0])
+		scripts, err := m.newScripts(cmd, c, args[0])
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ template, give a FILE of SQL that makes the schema which they start with. This w
 		}
 		run.SQL, run.Then = scripts[0], scripts[1:]
 		var report api.DryRunReport
-		if err := c.Call(cmd.Context(), http.MethodPost, migrationsPath+"/dry-run", run, &report); err != nil {
+		if err := m.call(cmd.Context(), c, http.MethodPost, "/dry-run", run, &report); err != nil {
 			return err
 		}
 		return m.reportDryRun(cmd, report)
@@ -61,7 +61,7 @@ template, give a FILE of SQL that makes the schema which they start with. This w
 }
 
 // newScripts returns the SQL of a file, or of those migrations in a folder that the cluster lacks.
-func newScripts(cmd *cobra.Command, c *client.Client, path string) (scripts []string, _ error) {
+func (m migrator) newScripts(cmd *cobra.Command, c *client.Client, path string) (scripts []string, _ error) {
 	if info, err := os.Stat(path); path == "-" || err != nil || !info.IsDir() {
 		sql, err := readScript(cmd, path)
 		return []string{sql}, err
@@ -70,7 +70,7 @@ func newScripts(cmd *cobra.Command, c *client.Client, path string) (scripts []st
 	if err != nil {
 		return nil, err
 	}
-	s, err := planStatus(cmd, c)
+	s, err := m.planStatus(cmd, c)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (m migrator) checkStored(cmd *cobra.Command, c *client.Client, args []strin
 			return err
 		}
 	}
-	s, err := planStatus(cmd, c)
+	s, err := m.planStatus(cmd, c)
 	if err != nil {
 		return err
 	}

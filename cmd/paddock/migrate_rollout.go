@@ -49,11 +49,11 @@ func (m migrator) rollOut() *cobra.Command {
 }
 
 // takersOf returns the tenants that have a migration, and those that are held before it. It notes the templates that have it.
-func takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []api.Taker, waiting int, _ error) {
+func (m migrator) takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []api.Taker, waiting int, _ error) {
 	ctx, took := cmd.Context(), []api.Taker{}
 	for after, more := "", true; more; more = after != "" {
 		var page api.TakerList
-		if err := c.Call(ctx, http.MethodGet, migrationsPath+"/"+url.PathEscape(name)+"/tenants?after="+url.QueryEscape(after), nil, &page); err != nil {
+		if err := m.call(ctx, c, http.MethodGet, "/"+url.PathEscape(name)+"/tenants?after="+url.QueryEscape(after), nil, &page); err != nil {
 			return nil, nil, 0, err
 		}
 		if len(page.Silent) > 0 {
@@ -77,7 +77,7 @@ func takersOf(cmd *cobra.Command, c *client.Client, name string) (took, held []a
 func (m migrator) tenants() *cobra.Command {
 	cmd := &cobra.Command{Use: "tenants NAME", Short: "List the tenants that have taken a migration", Example: "  paddock migrate tenants 0008_cents"}
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		took, _, _, err := takersOf(cmd, c, args[0])
+		took, _, _, err := m.takersOf(cmd, c, args[0])
 		if err != nil {
 			return err
 		}
@@ -193,12 +193,12 @@ func costOf(all []undoing) string {
 }
 
 // finalTakers returns those of a paused migration, from a list for which every worker has said that no tenant is still at it.
-func finalTakers(cmd *cobra.Command, c *client.Client, name string) ([]api.Taker, error) {
+func (m migrator) finalTakers(cmd *cobra.Command, c *client.Client, name string) ([]api.Taker, error) {
 	for {
-		if err := awaitOpenTenants(cmd, c); err != nil {
+		if err := m.awaitOpenTenants(cmd, c); err != nil {
 			return nil, err
 		}
-		took, _, waiting, err := takersOf(cmd, c, name)
+		took, _, waiting, err := m.takersOf(cmd, c, name)
 		if err != nil || waiting == 0 {
 			return took, err
 		}
@@ -220,7 +220,7 @@ and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 	addYesFlag(cmd)
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		ctx, name := cmd.Context(), args[0]
-		took, held, _, err := takersOf(cmd, c, name)
+		took, held, _, err := m.takersOf(cmd, c, name)
 		if err != nil {
 			return err
 		}
@@ -246,10 +246,10 @@ and refuse writes until then, or until 'paddock migrate pause NAME --stay'.`,
 			return err
 		}
 		// Once the pause has returned, no further tenant begins it.
-		if err := c.Call(ctx, http.MethodPost, migrationsPath+"/"+url.PathEscape(name)+"/pause", nil, nil); err != nil {
+		if err := m.call(ctx, c, http.MethodPost, "/"+url.PathEscape(name)+"/pause", nil, nil); err != nil {
 			return err
 		}
-		if took, err = finalTakers(cmd, c, name); err != nil {
+		if took, err = m.finalTakers(cmd, c, name); err != nil {
 			return err
 		}
 		all = undoingsOf(took)
@@ -273,13 +273,13 @@ func (m migrator) releaseAll() *cobra.Command {
 		Example: "  paddock migrate release-all 0008_cents",
 	}
 	return m.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		_, held, _, err := takersOf(cmd, c, args[0])
+		_, held, _, err := m.takersOf(cmd, c, args[0])
 		if err != nil {
 			return err
 		}
 		all := undoingsOf(slices.DeleteFunc(held, func(t api.Taker) bool { return t.Held != api.HeldRestore }))
 		failed := forEach(all, func(u *undoing) error {
-			return c.Call(cmd.Context(), http.MethodPost, migrationsPath+"/release", api.ReleaseMigrations{Tenant: u.Tenant}, nil)
+			return m.call(cmd.Context(), c, http.MethodPost, "/release", api.ReleaseMigrations{Tenant: u.Tenant}, nil)
 		})
 		for _, u := range all {
 			if u.Error != "" {

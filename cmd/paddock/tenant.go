@@ -30,8 +30,10 @@ func init() {
 	))
 }
 
+const groupHelp = "the `group` whose migrations and limits it has (default \"default\")"
+
 func (conn *connection) tenantCreate() *cobra.Command {
-	var template string
+	var how api.CreateTenant
 	cmd := conn.command(&cobra.Command{
 		Use:   "create NAME",
 		Short: "Create a tenant, empty or from a template",
@@ -39,27 +41,28 @@ func (conn *connection) tenantCreate() *cobra.Command {
 		Example: `  paddock tenant create acme
   paddock tenant create acme --template ledger`,
 	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		t, err := c.CreateTenantFrom(cmd.Context(), args[0], template)
+		t, err := c.CreateTenantWith(cmd.Context(), args[0], how)
 		if err != nil {
 			return err
 		}
 		return conn.printLine(cmd, t, "Created %[1]s. Try `paddock shell %[1]s`, or `paddock tenant token %[1]s` for an application.", t.Name)
 	})
-	cmd.Flags().StringVar(&template, "template", "", "start as a copy of this template")
+	cmd.Flags().StringVar(&how.Template, "template", "", "start as a copy of this template")
+	cmd.Flags().StringVar(&how.Group, "group", "", groupHelp)
 	return cmd
 }
 
 func (conn *connection) tenantList() *cobra.Command {
-	var after string
+	var only api.TenantFilter
 	var limit int
 	var usage bool
 	cmd := conn.command(&cobra.Command{
 		Use:     "list",
 		Short:   "List tenants by name, as of their last checkpoints",
-		Example: "  paddock tenant list --after acme --limit 20",
+		Example: "  paddock tenant list --after acme --limit 20\n  paddock tenant list --group directory\n  paddock tenant list --prefix pr-",
 	}, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		list := api.TenantList{Tenants: []api.TenantEntry{}}
-		for t, err := range c.Tenants(cmd.Context(), after) {
+		for t, err := range c.TenantsWhere(cmd.Context(), only) {
 			if err != nil {
 				return err
 			}
@@ -70,22 +73,24 @@ func (conn *connection) tenantList() *cobra.Command {
 			list.Tenants = append(list.Tenants, t)
 		}
 		return conn.print(cmd, list, func(w io.Writer) {
-			row := func(usual, more string) {
+			row := func(usual, more, kind string) {
 				if usage {
 					usual += "\t" + more
 				}
-				fmt.Fprintln(w, usual)
+				fmt.Fprintln(w, usual+"\t"+kind)
 			}
-			row("NAME\tSTATE\tWRITER\tSIZE", usageColumns)
+			row("NAME\tSTATE\tWRITER\tSIZE", usageColumns, "GROUP")
 			for _, t := range list.Tenants {
-				row(fmt.Sprintf("%s\t%s\t%s\t%s", t.Name, t.State, cmp.Or(t.Writer, "-"), bytesText(t.SizeBytes)), usageText(t.Usage))
+				row(fmt.Sprintf("%s\t%s\t%s\t%s", t.Name, t.State, cmp.Or(t.Writer, "-"), bytesText(t.SizeBytes)), usageText(t.Usage), kindText(t.Kind))
 			}
 			if list.Next != "" {
 				fmt.Fprintf(w, "There are more: add --after %s, or --limit 0 for all.\n", list.Next)
 			}
 		})
 	})
-	cmd.Flags().StringVar(&after, "after", "", "start after this `name`")
+	cmd.Flags().StringVar(&only.Group, "group", "", "only the tenants of this `group`, with their branches")
+	cmd.Flags().StringVar(&only.Prefix, "prefix", "", "only the tenants whose names start with this `text`")
+	cmd.Flags().StringVar(&only.After, "after", "", "start after this `name`")
 	cmd.Flags().IntVar(&limit, "limit", 1000, "list at most so many; 0 means all")
 	cmd.Flags().BoolVar(&usage, "usage", false, "also show what each has used so far; --json always does")
 	return cmd
@@ -108,6 +113,7 @@ func (conn *connection) tenantShow() *cobra.Command {
 			}
 			fmt.Fprintf(w, "Name\t%s\nState\t%s\nWriter\t%s\nStandbys\t%s\nLease\t%d\nTxid\t%d%s\nSize\t%s%s\n", t.Name, t.State,
 				cmp.Or(t.Writer, "-")+silent, cmp.Or(strings.Join(t.Standbys, ", "), "-"), t.Lease, t.TXID, old, bytesText(t.SizeBytes), old)
+			fmt.Fprintf(w, "Group\t%s\n", kindText(t.Kind))
 			if t.Held != "" {
 				refused := "write or migration"
 				if t.Held == api.HeldStay {

@@ -81,51 +81,71 @@ func parseMS(text string) (int64, error) {
 
 func msText(ms int64) string { return (time.Duration(ms) * time.Millisecond).String() }
 
-func (conn *connection) tenantLimits() *cobra.Command {
-	var concurrent bool
-	cmd := conn.command(&cobra.Command{
-		Use:   "limits TENANT",
-		Short: "Show or change a tenant's own limits",
-		Long:  "Show or change a tenant's own limits. A value of 0 brings back the default.",
-		Example: `  paddock tenant limits acme
-  paddock tenant limits acme --database 50GB --sql-time 2m
-  paddock tenant limits acme --concurrent`,
-	}, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		var t api.Tenant
-		var err error
-		changes := map[string]any{}
+// addLimitFlags returns a way to read the limits that were given, as the body of a PATCH.
+func addLimitFlags(cmd *cobra.Command) func() (map[string]any, error) {
+	for _, l := range limits {
+		cmd.Flags().String(l.flag, "", "limit "+l.help)
+	}
+	concurrent := cmd.Flags().Bool("concurrent", false, "run BEGIN and BEGIN IMMEDIATE as BEGIN CONCURRENT, whose COMMIT may need a retry")
+	return func() (changes map[string]any, err error) {
+		changes = map[string]any{}
 		for _, l := range limits {
 			if flag := cmd.Flag(l.flag); flag.Changed {
 				if changes[l.key], err = l.parse(flag.Value.String()); err != nil {
-					return fmt.Errorf("--%s: %w", l.flag, err)
+					return nil, fmt.Errorf("--%s: %w", l.flag, err)
 				}
 			}
 		}
 		if cmd.Flag("concurrent").Changed {
-			changes["concurrent"] = concurrent
+			changes["concurrent"] = *concurrent
 		}
-		if len(changes) == 0 {
+		return changes, nil
+	}
+}
+
+func printLimits(w io.Writer, own, ofGroup api.Limits) {
+	const inherited = " (its group's)"
+	for _, l := range limits {
+		text := "default"
+		if value := *l.field(&own); value != 0 {
+			text = l.format(value)
+		} else if value := *l.field(&ofGroup); value != 0 {
+			text = l.format(value) + inherited
+		}
+		fmt.Fprintf(w, "%s\t%s\n", l.flag, text)
+	}
+	if ofGroup.Concurrent {
+		fmt.Fprintln(w, "concurrent\ttrue"+inherited)
+	} else {
+		fmt.Fprintf(w, "concurrent\t%t\n", own.Concurrent)
+	}
+}
+
+func (conn *connection) tenantLimits() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "limits TENANT",
+		Short: "Show or change a tenant's own limits",
+		Long:  "Show or change a tenant's own limits. A value of 0 brings back its group's limit, or else the default.",
+		Example: `  paddock tenant limits acme
+  paddock tenant limits acme --database 50GB --sql-time 2m
+  paddock tenant limits acme --concurrent`,
+	}
+	asked := addLimitFlags(cmd)
+	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		var t api.Tenant
+		changes, err := asked()
+		if err == nil && len(changes) == 0 {
 			t, err = c.ShowTenant(cmd.Context(), args[0])
-		} else {
+		} else if err == nil {
 			err = c.Call(cmd.Context(), http.MethodPatch, "/v1/tenants/"+url.PathEscape(args[0])+"/limits", changes, &t)
 		}
 		if err != nil {
 			return err
 		}
-		return conn.print(cmd, t.Limits, func(w io.Writer) {
-			for _, l := range limits {
-				text := "default"
-				if value := *l.field(&t.Limits); value != 0 {
-					text = l.format(value)
-				}
-				fmt.Fprintf(w, "%s\t%s\n", l.flag, text)
-			}
-			fmt.Fprintf(w, "concurrent\t%t\n", t.Limits.Concurrent)
-		})
+		g, err := c.ShowGroup(cmd.Context(), t.Group)
+		if err != nil {
+			cmd.PrintErrf("Its group's limits can't be read, so they are left out: %v\n", err)
+		}
+		return conn.print(cmd, t.Limits, func(w io.Writer) { printLimits(w, t.Limits, g.Limits) })
 	})
-	for _, l := range limits {
-		cmd.Flags().String(l.flag, "", "limit "+l.help)
-	}
-	cmd.Flags().BoolVar(&concurrent, "concurrent", false, "run BEGIN and BEGIN IMMEDIATE as BEGIN CONCURRENT, whose COMMIT may need a retry")
-	return cmd
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"paddock/api"
@@ -89,6 +90,8 @@ The tenant appears only once all of it is loaded and checked.`,
 		return conn.printLine(cmd, t, "Created %s, of %s.%s", t.Name, bytesText(t.SizeBytes), heldNote(t))
 	})
 	addHasFlag(cmd, &how.Has)
+	cmd.Flags().StringVar(&how.Group, "group", "", groupHelp)
+	cmd.Flags().BoolVar(&how.Branch, "branch", false, "make a branch, which takes no migrations")
 	addImportFlags(cmd, &how)
 	return cmd
 }
@@ -221,17 +224,30 @@ func (conn *connection) tenantFork() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fork TENANT NAME",
 		Short: "Create a tenant as a copy of another, as it is or as it was",
+		Long: `Create a tenant as a copy of another, as it is or as it was. The copy is in the same group.
+
+With --branch it takes no migrations, so you can change its schema with any tool, and it never fails a deploy.`,
 		Example: `  paddock tenant fork acme acme-test
-  paddock tenant fork acme acme-yesterday --at-time 24h`,
+  paddock tenant fork acme acme-yesterday --at-time 24h
+  paddock tenant fork acme pr-142 --branch --expires-in 7d`,
 	}
+	branch := cmd.Flags().Bool("branch", false, "make a branch, which takes no migrations")
+	expiresIn := cmd.Flags().String("expires-in", "", "delete the branch after this `duration`, such as 12h or 7d (default never)")
 	point := addPointFlags(cmd)
 	return conn.command(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		at, err := point(c)
 		if err != nil {
 			return err
 		}
+		fork := api.Fork{Name: args[1], Point: at, Branch: *branch}
+		if *expiresIn != "" {
+			life, err := model.ParseDuration(*expiresIn) // unlike Go's own, it knows days
+			if fork.ExpiresInS = int64(time.Duration(life).Seconds()); err != nil || fork.ExpiresInS < 1 {
+				return fmt.Errorf("--expires-in %q is not a duration of at least a second: write it like 90m, 12h or 7d", *expiresIn)
+			}
+		}
 		stop := showWaiting(cmd, "Forking")
-		t, err := c.ForkTenant(cmd.Context(), args[0], api.Fork{Name: args[1], Point: at})
+		t, err := c.ForkTenant(cmd.Context(), args[0], fork)
 		stop()
 		if err != nil {
 			return err

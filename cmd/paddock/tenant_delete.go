@@ -42,7 +42,7 @@ func (conn *connection) tenantUndelete() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "undelete NAME",
 		Short: "Bring back a deleted tenant",
-		Long:  "Create a tenant with a deleted one's content and limits. As a fork does, it needs new tokens, and starts a history of its own.",
+		Long:  "Create a tenant with a deleted one's content, group and limits. As a fork does, it needs new tokens, and starts a history of its own.",
 		Example: `  paddock tenant undelete acme
   paddock tenant undelete acme --as acme-old --at-time 48h`,
 	}
@@ -79,9 +79,9 @@ func (conn *connection) tenantDeleted() *cobra.Command {
 			all.Tenants, all.Next = append(all.Tenants, page.Tenants...), page.Next
 		}
 		return conn.print(cmd, all, func(w io.Writer) {
-			fmt.Fprintln(w, "NAME\tID\tSIZE\tDELETED\tKEPT UNTIL")
+			fmt.Fprintln(w, "NAME\tID\tSIZE\tDELETED\tKEPT UNTIL\tGROUP")
 			for _, t := range all.Tenants {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", t.Name, t.ID, bytesText(t.SizeBytes), t.DeletedAt.Format(time.RFC3339), t.KeptUntil.Format(time.RFC3339))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", t.Name, t.ID, bytesText(t.SizeBytes), t.DeletedAt.Format(time.RFC3339), t.KeptUntil.Format(time.RFC3339), kindText(t.Kind))
 			}
 		})
 	})

@@ -34,7 +34,7 @@ type Reader struct {
 	files    *files
 	cache    *pages.Cache
 	engine   *engine.Engine
-	plan     *migrate.Plan
+	record   *cluster.Record
 }
 
 // NewReader keeps the files of the tenants that are open in the temporary folder.
@@ -46,15 +46,11 @@ func NewReader(ctx context.Context, place Place, s *Snapshot) (*Reader, error) {
 	if record.Level.Level > level.Own.Newest {
 		return nil, level.Need(record.Level, "this snapshot")
 	}
-	plan, err := migrate.ReadPlan(record.Migrations)
-	if err != nil {
-		return nil, err
-	}
 	dir, err := os.MkdirTemp("", "paddock-backup-")
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{place: place, snapshot: s, plan: plan, files: &files{place: place, dir: dir}}
+	r := &Reader{place: place, snapshot: s, record: &record, files: &files{place: place, dir: dir}}
 	for template, err := range s.Templates.entries(ctx, place) {
 		if err != nil {
 			return nil, errors.Join(err, os.RemoveAll(dir))
@@ -81,6 +77,8 @@ func (r *Reader) Close() error {
 type Copy struct {
 	io.Reader
 	Size   int64
+	Group  string
+	Branch bool
 	Limits api.Limits
 	Held   bool // it is from the past, or was held: it should take no migration unasked
 }
@@ -118,26 +116,33 @@ func (r *Reader) read(ctx context.Context, e entry, at api.Point, use func(Copy)
 	defer db.Close()
 	content := db.Snapshot()
 	defer content.Release()
-	progress := settings.Migration
-	if at != (api.Point{}) {
-		progress = r.plan.Rewound(progress, content.TXID(), api.HeldRestore)
+	plan, err := migrate.PlanOf(r.record, settings.Group)
+	if err != nil {
+		return err
 	}
-	file, err := r.listed(ctx, content, progress)
+	progress := settings.Migration
+	if settings.Branch {
+		progress = migrate.OfBranch
+	} else if at != (api.Point{}) {
+		progress = plan.Rewound(progress, content.TXID(), api.HeldRestore)
+	}
+	file, err := r.listed(ctx, content, plan, progress)
 	if err != nil {
 		return err
 	}
 	return use(Copy{
 		Reader: sqlitefile.Export(file, file.Size()), Size: cmp.Or(file.Size(), int64(len(sqlitefile.Empty()))),
+		Group: migrate.GroupName(settings.Group), Branch: settings.Branch,
 		Limits: settings.Limits, Held: at != (api.Point{}) || settings.Migration.Held() != "",
 	})
 }
 
 // listed returns content as a file that lists the migrations that it has, whatever the tenant's SQL did to that list.
-func (r *Reader) listed(ctx context.Context, content *pages.Snapshot, at migrate.Progress) (*io.SectionReader, error) {
-	if !r.plan.Concerns(at) {
+func (r *Reader) listed(ctx context.Context, content *pages.Snapshot, plan *migrate.Plan, at migrate.Progress) (*io.SectionReader, error) {
+	if !plan.Concerns(at) {
 		return content.Reader(ctx), nil
 	}
-	edits, err := tenant.MendList(ctx, r.engine, content, r.plan, at)
+	edits, err := tenant.MendList(ctx, r.engine, content, plan, at)
 	return edits.Over(content.Reader(ctx)), err
 }
 

@@ -29,7 +29,9 @@ type Record struct {
 	Retention  time.Duration `json:"retention,omitempty"`  // of tenants' history; 0 for the default
 	Lowerings  uint64        `json:"lowerings,omitempty"`  // of the retention, so far
 	Keys       []byte        `json:"keys,omitempty"`       // encoded by package token
-	Migrations []byte        `json:"migrations,omitempty"` // encoded by package migrate
+	Migrations []byte        `json:"migrations,omitempty"` // of the default group; encoded by package migrate
+	// Groups has the like for each other group of tenants. None is ever removed.
+	Groups map[string][]byte `json:"groups,omitempty"`
 
 	Backup    Backup `json:"backup,omitzero"`
 	Restoring string `json:"restoring,omitempty"` // the snapshot that is being restored into this cluster

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"paddock/api"
 	"paddock/internal/base/call"
 	"paddock/internal/base/clock"
 	"paddock/internal/base/fsutil"
@@ -71,6 +73,8 @@ type worker struct {
 	throttle   *admit.Throttle
 	router     *router.Router
 	migrations *migrate.Fleet
+	tenants    *admin.Tenants
+	events     *audit.Log
 	server     *httpapi.Server
 
 	ctx     context.Context // of the background tasks; outlasts the handover
@@ -172,7 +176,7 @@ func (w *worker) openData(context.Context) (err error) {
 		w.tasks.Go(func() { keeper.followHeap(w.ctx, w.engine.CountUnclaimed) })
 	}
 	w.provisioner = provision.New(w.storage, w.pages, temp, w.engine.Check)
-	w.provisioner.Editor = w.engine
+	w.provisioner.Editor, w.provisioner.Admit = w.engine, tenant.CheckOrigin(w.engine)
 	return nil
 }
 
@@ -224,7 +228,7 @@ func (w *worker) startChores(context.Context) error {
 	janitor := &history.Janitor{
 		Storage: w.storage, Cache: w.pages, Retention: w.retention, Reread: w.records.Reread,
 		Lowerings: func() uint64 { return w.records.Current().Lowerings },
-		Active:    w.elected(".janitor"), Logger: w.Node.Logger,
+		Active:    w.elected(".janitor"), Expire: w.expire, Logger: w.Node.Logger,
 	}
 	w.tasks.Go(func() { janitor.Run(w.ctx) })
 	w.tasks.Go(func() { w.migrations.Run(w.ctx) })
@@ -243,6 +247,15 @@ func (w *worker) startChores(context.Context) error {
 	return nil
 }
 
+// expire deletes a branch whose time has passed, and says so in the audit log.
+func (w *worker) expire(ctx context.Context, name string, passed time.Time) (bool, error) {
+	deleted, err := w.tenants.Expire(ctx, name, passed)
+	if deleted {
+		w.events.Add(api.AuditEvent{Token: "paddock", Action: "EXPIRE", Tenant: name, Status: http.StatusNoContent})
+	}
+	return deleted, err
+}
+
 func (w *worker) serveClients(context.Context) error {
 	tlsConfig, err := w.clientTLS()
 	if err != nil {
@@ -256,21 +269,21 @@ func (w *worker) serveClients(context.Context) error {
 		Node: w.node, Records: w.records, Storage: w.storage, Stores: w.stores, Pages: w.pages, Tokens: w.tokens, Host: w.host,
 		Replicas: w.replicator,
 	})
-	events := audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
-	w.runUntilClosed(events.Run) // and so until the server has answered its last request
+	w.events = audit.New(audit.Config{Worker: w.Node.Name, Dir: w.Node.Dir, Storage: w.storage, Now: w.clock.Now, Logger: w.Node.Logger})
+	w.runUntilClosed(w.events.Run) // and so until the server has answered its last request
+	w.tenants = &admin.Tenants{
+		Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
+		Pages: w.pages, Retention: w.retention, Reread: w.records.Reread,
+	}
 	w.server = httpapi.New(httpapi.Config{
 		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: w.tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
-		Site: site, Signed: w.engine.Signed,
-		Tenants: &admin.Tenants{
-			Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
-			Pages: w.pages, Retention: w.retention, Reread: w.records.Reread,
-		},
+		Site: site, Signed: w.engine.Signed, Tenants: w.tenants,
 		Bodies:       w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
 		SmallBodies:  w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
 		Answers:      w.pool("answers", "worker's memory for large answers", w.budget.bodies),
 		SmallAnswers: w.pool("small_answers", "worker's memory for answers", w.budget.bodies),
 		Spool:        w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: w.tempDir(),
-		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil), Audit: events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil), Audit: w.events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.

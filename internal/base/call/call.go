@@ -130,7 +130,8 @@ type Escort interface {
 // Since. So no attempt makes a fork again that was made and deleted.
 type ForkOrder struct {
 	api.Fork
-	Since lease.Number `json:"since"`
+	Since   lease.Number `json:"since"`
+	Expires int64        `json:"expires,omitempty"` // when the branch does, in Unix seconds
 }
 
 // An Answer is a request's result: a 200. Everything that it reflects is committed (C4).

@@ -105,9 +105,12 @@ func (a *attempt) export(ctx context.Context) (call.Answer, error) {
 func (a *attempt) listed(ctx context.Context, snapshot *pages.Snapshot, at migrate.Progress) (*io.SectionReader, error) {
 	listing, cancel := a.allow(ctx, 0)
 	defer cancel()
-	plan, err := a.t.plan(listing)
-	if err != nil {
+	if _, err := a.t.plan(listing); err != nil {
 		return nil, err
+	}
+	plan := a.t.group.plan.Load()
+	if a.t.member.Branch {
+		at = migrate.OfBranch
 	}
 	if !plan.Concerns(at) {
 		return snapshot.Reader(ctx), nil
@@ -120,6 +123,10 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	if !lease.ValidName(f.Name) {
 		return call.Answer{}, call.Refuse(api.BadRequest, "%q can't be a tenant's name", f.Name)
 	}
+	if a.t.member.Branch && !f.Branch {
+		return call.Answer{}, call.Refuse(api.Conflict, "%s is a branch, so nothing says which migrations it has: "+
+			"fork it with --branch, or export it and import the file with --has NAME", a.t.name)
+	}
 	snapshot, at, release, err := a.copyAt(ctx, f.Point)
 	if err != nil {
 		return call.Answer{}, err
@@ -128,7 +135,10 @@ func fork(ctx context.Context, a *attempt, f call.ForkOrder) (call.Answer, error
 	ctx, cancel := a.allow(ctx, snapshot.Size())
 	defer cancel()
 	cfg, source := &a.t.host.cfg, a.t.settings.Load()
-	settings := Settings{Limits: source.Limits, Migration: at.OfCopy(), By: a.signature()}
+	settings := Settings{Membership: source.Membership, Limits: source.Limits, Migration: at.OfCopy(), By: a.signature()}
+	if f.Branch {
+		settings.Branch, settings.Expires, settings.Migration = true, f.Expires, migrate.Progress{}
+	}
 	provisioner := provision.New(cfg.Storage, cfg.Pages, "", nil)
 	head, err := provisioner.Fork(ctx, f.Name, f.Since, snapshot, settings.encode())
 	if errors.Is(err, provision.ErrExists) {
@@ -149,7 +159,7 @@ func (a *attempt) copyAt(ctx context.Context, point api.Point) (_ *pages.Snapsho
 		case err != nil:
 			return nil, at, nil, err
 		case point != (api.Point{}):
-			return snapshot, a.host.plan.Load().Rewound(at, snapshot.TXID(), api.HeldFork), release, nil
+			return snapshot, a.t.currentPlan().Rewound(at, snapshot.TXID(), api.HeldFork), release, nil
 		case at == before:
 			return snapshot, at, release, nil
 		}
@@ -219,7 +229,7 @@ func (a *attempt) rewind(ctx context.Context, at api.Point) (undo []byte, _ erro
 			return err
 		}
 		undo = strconv.AppendUint(nil, uint64(a.d.db.TXID()), 10)
-		then := a.host.plan.Load().For(a.t.name).Rewound(a.t.settings.Load().Migration, past.TXID(), api.HeldRestore)
+		then := a.t.currentPlan().For(a.t.name).Rewound(a.t.settings.Load().Migration, past.TXID(), api.HeldRestore)
 		a.t.migrated.Store(nil) // its SQL waits until its tables have had a look
 		_, err = a.t.commitProgress(ctx, a.d, w, a, receipt.New(a.Key, a.hash, undo, nil), func(txid lease.TXID) migrate.Progress {
 			return then.Restore(past.TXID(), txid)

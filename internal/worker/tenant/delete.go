@@ -82,7 +82,7 @@ func (t *tenant) delete(ctx context.Context, kept lease.Content) error {
 	stuck := t.stuck()
 	err := t.tenure.Delete(ctx, kept)
 	if stuck { // even after an error, the tenant may be gone
-		t.host.stuckDeleted.Store(true)
+		t.group.stuckDeleted.Store(true)
 	}
 	return err
 }

@@ -40,7 +40,7 @@ func (t *tenant) serveMeanwhile(ctx context.Context, q migrate.Query, at migrate
 	if t.migrated.Load() != nil || !t.tenure.Inherited() || t.host.cfg.Promised == nil {
 		return nil
 	}
-	promised, err := t.host.cfg.Promised(ctx)
+	promised, err := t.host.cfg.Promised(ctx, t.member.Group)
 	if err != nil {
 		return nil //nolint:nilerr // it serves when it has taken the step
 	}
@@ -60,7 +60,7 @@ func (h *Host) noteDeparture(t *tenant) {
 	if t.migrated.Load() == nil || !t.awaitsMigration() {
 		return
 	}
-	if _, behind := h.plan.Load().For(t.name).Next(t.settings.Load().Migration); behind {
-		h.handingOver.set(h.now() + handoverTime)
+	if _, behind := t.currentPlan().For(t.name).Next(t.settings.Load().Migration); behind {
+		t.group.handingOver.set(h.now() + handoverTime)
 	}
 }

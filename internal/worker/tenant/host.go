@@ -64,7 +64,7 @@ type Config struct {
 	// Replan, if set, returns once the plan in force has every change from before the given moment.
 	Replan func(context.Context, time.Time) error
 	// Promised, if set, returns the plan that operators may by now have been told is in force everywhere.
-	Promised func(context.Context) (*migrate.Plan, error)
+	Promised func(ctx context.Context, group string) (*migrate.Plan, error)
 	// Recheck, if set, refuses a token that the cluster has ended. It must not block.
 	Recheck func(call.Source) error
 	// While, if set, returns a context that ends with the token.
@@ -102,15 +102,12 @@ type Host struct {
 	waking            pace.Line // of tenants that are being taken over or opened
 	chores, migrating *queue
 	handovers         handovers
-	handingOver       moment   // until when a tenant that left before its migration may be between writers
 	successors        sync.Map // tenant's name → *lease.Route, during a handover and for a moment after
 
 	fleet    atomic.Pointer[[]replication.Worker]
-	plan     atomic.Pointer[migrate.Plan]
+	groups   sync.Map // name → *group
 	load     atomic.Pointer[Load]
 	dueBytes atomic.Int64 // of log that make a tenant's checkpoint due, whatever its age
-
-	stuckDeleted atomic.Bool // see [Host.DeletedStuck]
 
 	crowding
 
@@ -140,7 +137,6 @@ func New(cfg Config) *Host {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.fleet.Store(new([]replication.Worker))
-	h.plan.Store(new(migrate.Plan))
 	h.load.Store(new(Load))
 	h.dueBytes.Store(backlogBytes)
 	h.metrics = newMetrics(cfg.Metrics, h.Load)

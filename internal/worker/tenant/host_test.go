@@ -384,6 +384,7 @@ func TestALongCursorStreams(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	settings := Settings{Epoch: 3, Limits: api.Limits{MemoryBytes: 9}, Migration: migrate.Progress{Failure: "no"}.Took(4).Took(9), By: receipt.ID{1}}
+	settings.Group, settings.Branch, settings.Expires = "g", true, 1<<33
 	if got := must(ReadSettings(settings.encode())); got != settings {
 		f.Fatalf("got %+v, want %+v", got, settings)
 	}

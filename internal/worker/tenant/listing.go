@@ -3,7 +3,9 @@ package tenant
 import (
 	"context"
 	"errors"
+	"io"
 
+	"paddock/api"
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
 	"paddock/internal/worker/engine"
@@ -15,6 +17,21 @@ import (
 // MendList returns the edits after which a copy of a snapshot lists just the migrations that it has.
 func MendList(ctx context.Context, e *engine.Engine, content *pages.Snapshot, plan *migrate.Plan, at migrate.Progress) (engine.Edits, error) {
 	return e.Edit(ctx, content.Reader(ctx), func(query func(string) ([][]any, error)) error { return plan.Mend(query, at) })
+}
+
+// CheckOrigin returns what refuses an import of another group's file, unless the importer has said which migrations it has.
+func CheckOrigin(e *engine.Engine) func(context.Context, *io.SectionReader, api.Import) error {
+	return func(ctx context.Context, file *io.SectionReader, how api.Import) (refusal error) {
+		if how.Has != "" || how.Branch {
+			return nil
+		}
+		// A file that can't be read is left to its check. If it passes that, its writer looks at the list again.
+		_, _ = e.Edit(ctx, file, func(query func(string) ([][]any, error)) error {
+			refusal = migrate.CheckOrigin(query, how.Group)
+			return nil
+		})
+		return refusal
+	}
 }
 
 // Inspect implements [migrate.Local].

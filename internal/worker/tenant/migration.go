@@ -39,21 +39,14 @@ var (
 	errCatchingUp = errors.New("the tenant takes no write until it has taken its migrations")
 )
 
-// SetPlan implements [migrate.Local]. The next survey starts on the open tenants.
-func (h *Host) SetPlan(plan *migrate.Plan) {
-	for old := h.plan.Load(); plan.Revision > old.Revision && !h.plan.CompareAndSwap(old, plan); {
-		old = h.plan.Load()
-	}
-}
-
 // Migrating implements [migrate.Local].
-func (h *Host) Migrating() (waiting int) {
-	for _, t := range h.all() {
+func (h *Host) Migrating(group string) (waiting int) {
+	for _, t := range h.followers(group) {
 		if t.awaitsMigration() {
 			waiting++
 		}
 	}
-	if h.now() < h.handingOver.get() {
+	if h.now() < h.group(group).handingOver.get() {
 		return max(waiting, 1)
 	}
 	return waiting
@@ -61,11 +54,11 @@ func (h *Host) Migrating() (waiting int) {
 
 // Sightings implements [migrate.Local]. It leaves out a tenant whose log it has yet to read, as after a
 // failover, and one whose progress may not be committed (C4).
-func (h *Host) Sightings(ctx context.Context) map[string]migrate.Sighting {
+func (h *Host) Sightings(ctx context.Context, group string) map[string]migrate.Sighting {
 	ctx, cancel := context.WithTimeout(ctx, sightingWait)
 	defer cancel()
 	sightings := map[string]migrate.Sighting{}
-	for _, t := range h.all() {
+	for _, t := range h.followers(group) {
 		head := t.tenure.Head()
 		at := h.Progress(head)
 		sure := t.tenure.Last() == head.TXID
@@ -88,14 +81,14 @@ func (h *Host) Failures() map[string]uint64 {
 	return maps.Clone(h.failures)
 }
 
-func (h *Host) noteFailure(step migrate.Step) {
+func (h *Host) noteFailure(plan *migrate.Plan, step migrate.Step) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.failures[step.Name] = max(h.failures[step.Name], step.Attempt)
+	h.failures[plan.Key(step)] = max(h.failures[plan.Key(step)], step.Attempt)
 }
 
 // DeletedStuck implements [migrate.Local].
-func (h *Host) DeletedStuck() bool { return h.stuckDeleted.Swap(false) }
+func (h *Host) DeletedStuck(group string) bool { return h.group(group).stuckDeleted.Swap(false) }
 
 // stuck says whether the tenant's next step has failed, as far as can be told without opening it.
 func (t *tenant) stuck() bool {
@@ -103,7 +96,7 @@ func (t *tenant) stuck() bool {
 	if s := t.settings.Load(); s != nil {
 		at = s.Migration
 	}
-	return t.host.plan.Load().Failed(at)
+	return t.currentPlan().Failed(at)
 }
 
 // Progress implements [migrate.Local].
@@ -113,7 +106,7 @@ func (*Host) Progress(head lease.Head) migrate.Progress {
 }
 
 func (t *tenant) awaitsMigration() bool {
-	plan := t.host.plan.Load()
+	plan := t.currentPlan()
 	if len(plan.Steps) == 0 || t.migrated.Load() == plan {
 		return false
 	}
@@ -158,12 +151,16 @@ func (t *tenant) plan(ctx context.Context) (*migrate.Plan, error) {
 		}
 	}
 	if replan := t.host.cfg.Replan; replan != nil && !t.planned.Load() {
-		if err := replan(ctx, t.tenure.Claimed().Add(-planAge)); err != nil {
+		since := t.tenure.Claimed().Add(-planAge)
+		if t.member.Group != "" && t.group.plan.Load().Revision == 0 { // this worker has yet to hear of the group
+			since = time.Now()
+		}
+		if err := replan(ctx, since); err != nil {
 			return nil, fmt.Errorf("%w: %v", errOldPlan, err) //nolint:errorlint // it says nothing about the tenant's own storage
 		}
 		t.planned.Store(true)
 	}
-	return t.host.plan.Load(), nil
+	return t.currentPlan(), nil
 }
 
 // migrate brings the tenant up to the plan. A migration that fails is no error: the tenant stays as
@@ -212,12 +209,12 @@ func (t *tenant) takeNext(ctx context.Context, d *data, working chan<- struct{},
 		case working <- struct{}{}:
 		default:
 		}
-		plan = t.host.plan.Load() // only now, since a step may be paused or amended while the turn is awaited
+		plan = t.currentPlan() // only now, since a step may be paused or amended while the turn is awaited
 		at, err = t.look(d, s, plan)
 		step, due = plan.For(t.name).Next(at)
 		if _, spoilt := errors.AsType[*hrana.Error](err); !due && (err == nil || spoilt) {
 			if plan.Failed(at) {
-				t.host.noteFailure(plan.Steps[at.Level]) // an earlier writer may have died before it could
+				t.host.noteFailure(plan, plan.Steps[at.Level]) // an earlier writer may have died before it could
 			}
 			relisting := plan.Relist(queryOf(s), at)
 			pin, err := at.Pin(queryOf(s))
@@ -276,7 +273,7 @@ func queryOf(s *engine.Script) migrate.Query {
 
 // inTurn calls fn in the write turn, with the plan of that moment, and keeps no change to the database.
 func (t *tenant) inTurn(ctx context.Context, d *data, fn func(*engine.Script, *migrate.Plan) error) error {
-	_, err := d.sql.Update(ctx, func(s *engine.Script) error { return fn(s, t.host.plan.Load()) }, nil)
+	_, err := d.sql.Update(ctx, func(s *engine.Script) error { return fn(s, t.currentPlan()) }, nil)
 	return err
 }
 
@@ -294,7 +291,7 @@ func (t *tenant) noteProgress(d *data, at migrate.Progress) error {
 	if at == t.settings.Load().Migration && at.Dated() {
 		return nil
 	}
-	if plan := t.host.plan.Load(); plan.Behind(t.name, t.settings.Load().Migration) && !plan.Behind(t.name, at) {
+	if plan := t.currentPlan(); plan.Behind(t.name, t.settings.Load().Migration) && !plan.Behind(t.name, at) {
 		t.catchingUp.Store(true) // this worker's plan may not say that its steps were promised
 		t.lookAgain()
 	}
@@ -314,7 +311,7 @@ func (a *attempt) mayWrite() error {
 	if !a.Op.SQL() {
 		return nil
 	}
-	plan, at := a.t.host.plan.Load(), a.t.settings.Load().Migration
+	plan, at := a.t.currentPlan(), a.t.settings.Load().Migration
 	if a.t.catchingUp.Load() {
 		return errCatchingUp
 	}

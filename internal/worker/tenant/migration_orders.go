@@ -24,6 +24,9 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 	if err != nil {
 		return call.Answer{}, call.Refuse(api.BadRequest, "%v", err)
 	}
+	if err := t.member.In(order.Group, t.name); err != nil {
+		return call.Answer{}, call.AsRefusal(err)
+	}
 	plan, err := t.plan(ctx)
 	if err != nil {
 		return call.Answer{}, err
@@ -96,7 +99,7 @@ func (t *tenant) override(ctx context.Context, d *data, order migrate.Order) err
 }
 
 func (t *tenant) migrationResult() api.MigrationResult {
-	return t.host.plan.Load().Result(t.name, t.settings.Load().Migration)
+	return t.currentPlan().Result(t.name, t.settings.Load().Migration)
 }
 
 // dryRun waits as a request's SQL does: for migrations, its turn and storage, no longer than its patience.

@@ -22,13 +22,13 @@ func step(name, sql string) migrate.Step {
 
 // plan puts steps in force, and waits for the open tenants.
 func (f *fleet) plan(steps ...migrate.Step) {
-	plan := &migrate.Plan{Revision: f.workers[0].plan.Load().Revision + 10, Steps: steps}
+	plan := &migrate.Plan{Revision: f.workers[0].group("").plan.Load().Revision + 10, Steps: steps}
 	for _, w := range f.workers {
 		w.SetPlan(plan)
 	}
 	for _, w := range f.workers {
 		f.eventually("the rollout ends", func() bool {
-			waiting := w.Migrating()
+			waiting := w.Migrating("")
 			return waiting == 0
 		})
 	}
@@ -298,11 +298,11 @@ func TestAStorageErrorIsNoFailedMigration(t *testing.T) {
 	f := newFleet(t, 3, Config{})
 	f.openUncached("a")
 	f.storage.unreadable.Store(true)
-	before := f.workers[1].Sightings(t.Context())["a"].Progress
+	before := f.workers[1].Sightings(t.Context(), "")["a"].Progress
 	index := step("index", "CREATE INDEX i ON t(length(n))")
 	f.workers[1].SetPlan(&migrate.Plan{Revision: 1, Steps: []migrate.Step{index}})
 	time.Sleep(3 * surveyEvery)
-	if waiting, seen := f.workers[1].Migrating(), f.workers[1].Sightings(t.Context())["a"]; waiting != 1 || seen.Progress != before {
+	if waiting, seen := f.workers[1].Migrating(""), f.workers[1].Sightings(t.Context(), "")["a"]; waiting != 1 || seen.Progress != before {
 		t.Errorf("%d tenants wait, and the progress is %+v", waiting, seen)
 	}
 	f.storage.unreadable.Store(false)

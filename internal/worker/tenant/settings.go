@@ -12,8 +12,9 @@ import (
 	"paddock/internal/worker/tenant/migrate"
 )
 
-// Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes.
-const settingsFormat = 4
+// Versions 1 and 2 of the settings have earlier forms of the progress, and 1 lacks Limits.Concurrent and the usage. Those before 4 lack the notes,
+// and those before 5 the membership and the expiry.
+const settingsFormat = 5
 
 // Settings are what a tenant's head holds beside its data. No bytes stand for the zero value.
 type Settings struct {
@@ -21,6 +22,9 @@ type Settings struct {
 	Limits    api.Limits
 	Migration migrate.Progress
 	Notes     txn.Notes
+	// The membership and the expiry never change, so any of the tenant's heads has them right.
+	migrate.Membership
+	Expires int64 // when a branch is deleted, in Unix seconds; 0 is never
 	// By stands for the request that forked this tenant into being. It tells a second attempt of
 	// that request that the name was taken by the first.
 	By receipt.ID
@@ -42,12 +46,13 @@ func (s Settings) encode() []byte {
 		b = wire.Int(b, *limit)
 	}
 	b = appendUsage(wire.Bool(append(s.Migration.Append(b), s.By[:]...), s.Limits.Concurrent), s.Usage)
-	return wire.Bytes(b, string(s.Notes))
+	b = wire.Bytes(b, string(s.Notes))
+	return wire.Int(wire.Bool(wire.Bytes(b, s.Group), s.Branch), s.Expires)
 }
 
 // FirstSettings returns the settings of a new tenant's head.
-func FirstSettings(at migrate.Progress, limits api.Limits) []byte {
-	return Settings{Migration: at, Limits: limits}.encode()
+func FirstSettings(m migrate.Membership, at migrate.Progress, limits api.Limits) []byte {
+	return Settings{Membership: m, Migration: at, Limits: limits}.encode()
 }
 
 // ReadSettings decodes the settings of a tenant's head.
@@ -62,7 +67,7 @@ func ReadSettings(b []byte) (s Settings, err error) {
 		readProgress = migrate.ReadFirstProgress
 	case r.Skip([]byte{2}):
 		readProgress = migrate.ReadSecondProgress
-	case r.Skip([]byte{3}):
+	case r.Skip([]byte{3}), r.Skip([]byte{4}):
 	default:
 		r.Version("a tenant's settings", settingsFormat)
 	}
@@ -78,12 +83,16 @@ func ReadSettings(b []byte) (s Settings, err error) {
 	if b[0] >= 4 {
 		s.Notes = txn.Notes(r.Bytes())
 	}
+	if b[0] >= 5 {
+		s.Group, s.Branch, s.Expires = r.Text(), r.Bool(), r.Int()
+	}
 	err = r.Close()
 	return s, err
 }
 
-func (s *Settings) engineLimits() engine.Limits {
-	l := s.Limits
+// EngineLimits returns the limits that the tenant's SQL runs under, given its group's.
+func (s *Settings) EngineLimits(defaults api.Limits) engine.Limits {
+	l := s.Limits.Or(defaults)
 	return engine.Limits{
 		DatabaseBytes: l.DatabaseBytes, ResultBytes: l.ResultBytes, TransactionBytes: l.TransactionBytes,
 		MemoryBytes: l.MemoryBytes, SQLTime: time.Duration(l.SQLTimeMS) * time.Millisecond,
@@ -98,7 +107,10 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 		Name: name, ID: head.Tenant.String(), State: api.TenantOpen,
 		Lease: uint64(head.Lease), Writer: route.Writer, Standbys: append([]string{}, route.Standbys...),
 		TXID: uint64(head.TXID), SizeBytes: head.Size, Limits: s.Limits, Migration: s.Migration.Level, Held: s.Migration.Held(),
-		Usage: s.Usage, LonePragmas: s.Notes.Pragmas(),
+		Usage: s.Usage, LonePragmas: s.Notes.Pragmas(), Kind: api.Kind{Group: migrate.GroupName(s.Group), Branch: s.Branch},
+	}
+	if s.Expires != 0 {
+		d.ExpiresAt = time.Unix(s.Expires, 0).UTC()
 	}
 	if head.Cold() {
 		d.State = api.TenantCold
@@ -106,7 +118,7 @@ func Describe(name string, head lease.Head) (api.Tenant, error) {
 	return d, err
 }
 
-// OfCopy returns the first settings of a new tenant with this one's content.
+// OfCopy returns the first settings of a new tenant with this one's content. It doesn't expire.
 func (s Settings) OfCopy() []byte {
-	return Settings{Limits: s.Limits, Migration: s.Migration.OfCopy()}.encode()
+	return Settings{Membership: s.Membership, Limits: s.Limits, Migration: s.Migration.OfCopy()}.encode()
 }

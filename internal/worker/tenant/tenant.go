@@ -32,6 +32,8 @@ type tenant struct {
 	name   string
 	id     lease.TenantID
 	born   lease.Number
+	member migrate.Membership
+	group  *group
 
 	flights singleflight.Group
 	awaited atomic.Pointer[time.Time] // the deadline of the first request that waits for its data
@@ -79,6 +81,8 @@ func newTenant(h *Host, tenure *replication.Tenure) *tenant {
 		host: h, tenure: tenure, name: tenure.Tenant(), id: head.Tenant, born: head.Born,
 		opened: make(chan struct{}), moves: make(semaphore, 1), leaving: make(semaphore, 1), saving: make(semaphore, 1),
 	}
+	t.member = h.Membership(head)
+	t.group = h.group(t.member.Group)
 	t.limit = jitter[int64](checkpointBytes)
 	t.used.set(h.now())
 	if tenure.Last() > head.TXID {
@@ -200,7 +204,7 @@ func (t *tenant) read(ctx context.Context) (*data, error) {
 		db.Close()
 		return nil, err
 	}
-	d.sql = t.host.cfg.Engine.Open(t.name, t.id, db, settings.engineLimits())
+	d.sql = t.host.cfg.Engine.Open(t.name, t.id, db, settings.EngineLimits(*t.defaults()))
 	t.settings.Store(&settings)
 	t.data.Store(d)
 	close(t.opened)
@@ -243,7 +247,7 @@ func (t *tenant) configure(change func(*Settings)) {
 	settings := *old
 	change(&settings)
 	if settings != *old {
-		t.data.Load().sql.SetLimits(settings.engineLimits()) // first, so that whoever sees the settings runs under them
+		t.data.Load().sql.SetLimits(settings.EngineLimits(*t.defaults())) // first, so that whoever sees the settings runs under them
 		t.settings.Store(&settings)
 		t.changed(0)
 	}

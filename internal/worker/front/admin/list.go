@@ -10,13 +10,14 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/ctxtime"
+	"paddock/internal/base/lease"
 	"paddock/internal/storage"
 	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/provision"
 )
 
 const (
-	// fillTime is how long a listing goes on past deleted tenants, before it returns a short page.
+	// fillTime is how long a listing goes on past deleted and unwanted tenants, before it returns a short page.
 	fillTime = 2 * time.Second
 	// leastRead is the fewest heads that a listing asks storage for, since some may be tombstones.
 	leastRead = 100
@@ -26,20 +27,29 @@ const (
 )
 
 // List returns one page of tenants, in order of name.
-func (t *Tenants) List(ctx context.Context, after string, limit int) (api.TenantList, error) {
-	page, err := t.existing(ctx, "", after, min(limit, maxPage))
+func (t *Tenants) List(ctx context.Context, only api.TenantFilter, limit int) (api.TenantList, error) {
+	if only.Prefix != "" && !lease.ValidName(only.Prefix) {
+		return api.TenantList{}, api.Errorf(api.BadRequest, "no tenant's name can start with %.80q", only.Prefix)
+	}
+	group, err := t.findGroup(ctx, only.Group)
+	if err != nil {
+		return api.TenantList{}, err
+	}
+	page, err := t.existing(ctx, only.Prefix, only.After, min(limit, maxPage), func(head lease.Head) bool {
+		return only.Group == "" || t.Migrations.Local.Membership(head).Group == group
+	})
 	list := api.TenantList{Tenants: []api.TenantEntry{}, Next: page.Next}
 	for _, e := range page.Entries {
 		d, _ := tenant.Describe(e.Name, e.Head) // one whose settings can't be read is still listed
 		list.Tenants = append(list.Tenants, api.TenantEntry{
-			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage,
+			Name: d.Name, ID: d.ID, State: d.State, Writer: d.Writer, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,
 		})
 	}
 	return list, err
 }
 
-// existing returns a page of heads that are settled and exist. It may be short, or empty, before the end.
-func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int) (storage.Page, error) {
+// existing returns a page of heads that are settled, exist and are wanted. It may be short, or empty, before the end.
+func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int, wanted func(lease.Head) bool) (storage.Page, error) {
 	return read(ctx, func(ctx context.Context) (found storage.Page, _ error) {
 		began := time.Now()
 		for page, err := range storage.Pages(ctx, t.Storage, prefix, after, max(limit, leastRead)) {
@@ -50,7 +60,7 @@ func (t *Tenants) existing(ctx context.Context, prefix, after string, limit int)
 				return storage.Page{}, err
 			}
 			for _, e := range page.Entries {
-				if e.Head.Exists() {
+				if e.Head.Exists() && wanted(e.Head) {
 					found.Entries = append(found.Entries, e)
 				}
 			}

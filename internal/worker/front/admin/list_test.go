@@ -43,7 +43,7 @@ func TestAListingShowsNoHeadThatAClaimHasMissed(t *testing.T) {
 				time.AfterFunc(time.Second, func() { _ = heads.Publish(ctx, "a", head) })
 			}
 			tenants := &Tenants{Storage: heads, Provisioner: provision.New(heads, pagestest.NewCache(t, heads), "", nil)}
-			list, err := tenants.List(ctx, "", 10)
+			list, err := tenants.List(ctx, api.TenantFilter{}, 10)
 			if c.refused && api.CodeOf(err) != api.Unavailable || !c.refused && (len(list.Tenants) != 1 || list.Tenants[0].SizeBytes != 0) {
 				t.Errorf("with %+v the listing is %+v, %v", c, list, err)
 			}
@@ -65,7 +65,7 @@ func TestAListingGetsPastAnyNumberOfDeletedTenants(t *testing.T) {
 		var names []string
 		for list := (api.TenantList{Next: "t"}); list.Next != ""; {
 			var err error
-			if list, err = tenants.List(ctx, list.Next, 1); err != nil {
+			if list, err = tenants.List(ctx, api.TenantFilter{After: list.Next}, 1); err != nil {
 				t.Fatal(err)
 			}
 			for _, e := range list.Tenants {

@@ -18,6 +18,7 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/storage"
 	"paddock/internal/worker/pages/pagefile"
+	"paddock/internal/worker/tenant"
 	"paddock/internal/worker/tenant/provision"
 )
 
@@ -60,7 +61,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 				return nil
 			})(r)
 		}
-		if used || len(r.Migrations) > 0 {
+		if used || len(r.Migrations) > 0 || len(r.Groups) > 0 {
 			return notNew(r, backup)
 		}
 		r.Adopt(saved)
@@ -71,7 +72,7 @@ func (f *Fleet) BeginRebuild(ctx context.Context, backup string, from api.Rebuil
 	return api.Token{Token: f.Tokens.Admin(current.Admin), Untold: untold}, err
 }
 
-var errNotNew = api.Errorf(api.Conflict, "this cluster has tenants, templates or migrations, or has had them: restore a whole backup into a new one, or restore single tenants")
+var errNotNew = api.Errorf(api.Conflict, "this cluster has tenants, templates, groups or migrations, or has had them: restore a whole backup into a new one, or restore single tenants")
 
 // notNew tells a run that is repeated what has become of the earlier one.
 func notNew(r *cluster.Record, backup string) error {
@@ -256,6 +257,10 @@ func (t *Tenants) PublishStored(ctx context.Context, name string, n lease.Number
 		return errNoReservation
 	case !reserves(state.Head, n):
 		return t.restored(ctx, name, state.Head, head.Tenant)
+	}
+	settings, _ := tenant.ReadSettings(head.Settings) // one whose settings can't be read is still restored
+	if err := t.remind(ctx, name, settings.Expires); err != nil {
+		return err
 	}
 	return fenced(t.Storage.Publish(ctx, name, asCold(head, n)))
 }

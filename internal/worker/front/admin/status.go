@@ -338,14 +338,15 @@ func (s survey) judgeLinks(f *findings) {
 }
 
 func (s survey) judgeMigrations(f *findings) {
-	plan, _ := migrate.ReadPlan(s.record.Migrations) // one that can't be read is logged when it comes
 	var unnoted []map[string]uint64
 	for _, load := range s.loads {
 		unnoted = append(unnoted, load.FailedMigrations)
 	}
-	if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {
-		f.note("`paddock migrate status` names the tenants, and says what to do. Once they are mended, `paddock migrate retry` clears this.",
-			"Migrations that have failed on some tenants, which may refuse writes: %s.", names(stuck))
+	for _, plan := range migrate.Plans(&s.record) {
+		if stuck := plan.Stuck(unnoted...); len(stuck) > 0 {
+			f.note("`"+plan.Command()+" status` names the tenants, and says what to do. Once they are mended, `"+plan.Command()+" retry` clears this.",
+				"Migrations that have failed on some tenants, which may refuse writes: %s.", names(stuck))
+		}
 	}
 }
 

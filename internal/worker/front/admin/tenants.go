@@ -50,25 +50,43 @@ type Tenants struct {
 func (t *Tenants) Create(ctx context.Context, name string, options api.CreateTenant) (api.Tenant, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
+	group, err := t.findGroup(ctx, options.Group)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	settings := tenant.FirstSettings(migrate.Membership{Group: group}, migrate.Progress{}, api.Limits{})
 	if options.Template == "" {
-		head, err := t.Provisioner.Empty(ctx, name, nil)
+		head, err := t.Provisioner.Empty(ctx, name, settings)
 		return t.created(ctx, name, head, err)
 	}
 	if err := CheckName(options.Template); err != nil {
 		return api.Tenant{}, err
 	}
-	head, err := t.Provisioner.FromTemplate(ctx, name, options.Template, nil)
+	head, err := t.Provisioner.FromTemplate(ctx, name, options.Template, settings)
 	return t.created(ctx, name, head, err)
+}
+
+// findGroup returns the stored name of a group that a user may have named.
+func (t *Tenants) findGroup(ctx context.Context, name string) (string, error) {
+	if name == "" {
+		return "", nil
+	}
+	return migrate.FindGroup(ctx, t.Fleet.Records, name)
 }
 
 // Import makes a tenant of an SQLite file or a dump.
 func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file io.Reader) (api.Tenant, error) {
-	progress, err := t.Migrations.Import(ctx, how)
+	group, err := t.findGroup(ctx, how.Group)
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	member := migrate.Membership{Group: group, Branch: how.Branch}
+	progress, err := t.Migrations.Import(ctx, member, how)
 	if err != nil {
 		return api.Tenant{}, err
 	}
 	how.MaxBytes = max(maxImport, how.MaxBytes)
-	head, err := t.Provisioner.FromFile(ctx, name, file, how, tenant.FirstSettings(progress, how.Limits))
+	head, err := t.Provisioner.FromFile(ctx, name, file, how, tenant.FirstSettings(member, progress, how.Limits))
 	imported, err := t.created(ctx, name, head, err)
 	return t.examined(ctx, imported), err
 }
@@ -76,12 +94,12 @@ func (t *Tenants) Import(ctx context.Context, name string, how api.Import, file 
 // examined describes a new tenant, which counts as held, or as having no migration, until its writer has read its tables.
 // If that takes long or fails, the tenant's first request does it.
 func (t *Tenants) examined(ctx context.Context, created api.Tenant) api.Tenant {
-	if created.Name == "" || created.Held == "" && (created.Migration > 0 || !t.Migrations.Any()) {
+	if created.Name == "" || created.Held == "" && (created.Migration > 0 || !t.Migrations.Any(created.Kind)) {
 		return created
 	}
 	ctx, cancel := context.WithTimeout(ctx, examineWait)
 	defer cancel()
-	if result, err := t.Migrations.Examine(ctx, created.Name); err == nil {
+	if result, err := t.Migrations.Examine(ctx, created); err == nil {
 		created.Held = result.Held
 	}
 	return created
@@ -253,12 +271,21 @@ func (t *Tenants) Fork(ctx context.Context, name string, fork api.Fork) (api.Ten
 	if err := CheckName(fork.Name); err != nil {
 		return api.Tenant{}, err
 	}
-	began := time.Now()
-	target, err := t.state(ctx, fork.Name)
+	expires, err := t.expiryOf(fork)
 	if err != nil {
 		return api.Tenant{}, err
 	}
-	forked, err := described(t.change(ctx, began, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised}))
+	began := time.Now()
+	preparing, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	target, err := t.state(preparing, fork.Name)
+	if err == nil {
+		err = t.remind(preparing, fork.Name, expires)
+	}
+	if err != nil {
+		return api.Tenant{}, err
+	}
+	forked, err := described(t.change(ctx, began, name, call.Fork, call.ForkOrder{Fork: fork, Since: target.Promised, Expires: expires}))
 	return t.examined(ctx, forked), err
 }
 

@@ -22,7 +22,7 @@ const replayTime = time.Minute
 
 // Deleted returns a page of the tenants that can be brought back. One shows within seconds of its deletion.
 func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, error) {
-	page, err := t.existing(ctx, deleted.Prefix, after, maxPage)
+	page, err := t.existing(ctx, deleted.Prefix, after, maxPage, func(lease.Head) bool { return true })
 	list := api.DeletedList{Tenants: []api.DeletedTenant{}, Next: page.Next}
 	for _, e := range page.Entries {
 		k, err := deleted.Read(e.Name, e.Head)
@@ -34,7 +34,7 @@ func (t *Tenants) Deleted(ctx context.Context, after string) (api.DeletedList, e
 		}
 		d, _ := tenant.Describe(k.Name, k.Head) // as in [Tenants.List]
 		list.Tenants = append(list.Tenants, api.DeletedTenant{
-			Name: d.Name, ID: d.ID, TXID: d.TXID, SizeBytes: d.SizeBytes, Usage: d.Usage,
+			Name: d.Name, ID: d.ID, TXID: d.TXID, SizeBytes: d.SizeBytes, Usage: d.Usage, Kind: d.Kind,
 			DeletedAt: k.At.UTC(), KeptUntil: k.Until(t.Retention()).UTC(),
 		})
 	}
@@ -137,18 +137,18 @@ func (t *Tenants) revive(ctx context.Context, old deleted.Tenant, as string, sin
 	return t.Provisioner.Fork(ctx, as, since, content, settings)
 }
 
-// settingsOfRevived keeps the limits and the migrations taken. Content from the past is held, as a fork's is.
+// settingsOfRevived keeps the group, the limits and the migrations taken. Content from the past is held, as a fork's is.
 func (t *Tenants) settingsOfRevived(ctx context.Context, old deleted.Tenant, at api.Point, txid lease.TXID) ([]byte, error) {
 	was, err := tenant.ReadSettings(old.Head.Settings)
 	if err != nil {
 		return nil, err
 	}
-	if at != (api.Point{}) {
+	if at != (api.Point{}) && !was.Branch {
 		record, err := read(ctx, t.Fleet.Records.Refresh)
 		if err != nil {
 			return nil, err
 		}
-		plan, err := migrate.ReadPlan(record.Migrations)
+		plan, err := migrate.PlanOf(record, was.Group)
 		if err != nil {
 			return nil, err
 		}

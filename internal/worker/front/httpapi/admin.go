@@ -122,6 +122,9 @@ func checkQuery(r *http.Request, taker string, known ...string) error {
 		if !slices.Contains(known, name) {
 			return api.Errorf(api.BadRequest, "%s has no parameter %.80q: it takes %s", taker, name, cmp.Or(strings.Join(known, ", "), "none"))
 		}
+		if name == "group" && values[0] == "" { // as from a script's unset variable
+			return api.Errorf(api.BadRequest, "the parameter \"group\" is empty: name a group, or leave it out")
+		}
 		if len(values) > 1 {
 			return api.Errorf(api.BadRequest, "the parameter %q is given more than once", name)
 		}

@@ -33,8 +33,8 @@ func (s *Server) importTenant(w *exchange, r *http.Request, body io.Reader) erro
 var importParameters = []string{"has", "hold", "allow_missing", "max_bytes", "float_digits", "limits"}
 
 func parseImport(query url.Values) (how api.Import, err error) {
-	how.Has = query.Get("has")
-	for name, option := range map[string]*bool{"hold": &how.Hold, "allow_missing": &how.AllowMissing} {
+	how.Has, how.Group = query.Get("has"), query.Get("group")
+	for name, option := range map[string]*bool{"hold": &how.Hold, "branch": &how.Branch, "allow_missing": &how.AllowMissing} {
 		if *option, err = strconv.ParseBool(cmp.Or(query.Get(name), "false")); err != nil {
 			return how, api.Errorf(api.BadRequest, "%s must be true or false", name)
 		}

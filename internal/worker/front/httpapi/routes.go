@@ -42,8 +42,8 @@ func (s *Server) routes() {
 
 	s.admin("GET /v1/templates", whole(http.StatusOK, s.Tenants.Templates))
 	s.admin("PUT /v1/templates/{name}", s.putTemplate, importParameters...)
-	s.admin("GET /v1/tenants", s.listTenants, "after", "limit")
-	s.admin("PUT /v1/tenants/{name}", s.createTenant, importParameters...)
+	s.admin("GET /v1/tenants", s.listTenants, "after", "limit", "group", "prefix")
+	s.admin("PUT /v1/tenants/{name}", s.createTenant, append([]string{"group", "branch"}, importParameters...)...)
 	s.admin("GET /v1/tenants/{name}", named(s.Tenants.Show))
 	s.admin("DELETE /v1/tenants/{name}", done(s.Tenants.Delete))
 	s.admin("POST /v1/tenants/{name}/purge", done(s.Tenants.Purge))
@@ -73,6 +73,7 @@ func (s *Server) routes() {
 	s.admin("DELETE /v1/tokens/named/{name}", done(s.Fleet.RevokeNamedToken))
 	s.admin("GET /v1/audit", s.readAudit, "since", "until", "tenant", "token")
 
+	s.groupRoutes()
 	s.migrationRoutes()
 	s.backupRoutes()
 	s.upgradeRoutes()
@@ -112,7 +113,8 @@ func (s *Server) listTenants(w *exchange, r *http.Request) error {
 	if err != nil || limit < 1 {
 		return api.Errorf(api.BadRequest, "limit must be a whole number above 0")
 	}
-	list, err := s.Tenants.List(r.Context(), r.FormValue("after"), limit)
+	only := api.TenantFilter{Group: r.FormValue("group"), Prefix: r.FormValue("prefix"), After: r.FormValue("after")}
+	list, err := s.Tenants.List(r.Context(), only, limit)
 	return w.reply(http.StatusOK, list, err)
 }
 

@@ -39,6 +39,8 @@ type Janitor struct {
 	// Active says whether this worker should do the work now. Several janitors at once are safe,
 	// but get in each other's way.
 	Active func() bool
+	// Expire deletes the tenant of a name, if that is a branch whose time has passed.
+	Expire func(ctx context.Context, name string, passed time.Time) (deleted bool, _ error)
 	Logger *slog.Logger
 
 	plan plan
@@ -134,6 +136,9 @@ func (j *Janitor) tidy(ctx context.Context, name string) error {
 		if deleted.IsKey(name) {
 			return j.review(ctx, name, head)
 		}
+		if isReminder(name) {
+			return head, nil
+		}
 		return j.shorten(ctx, name, head)
 	})
 	if err != nil {
@@ -173,7 +178,7 @@ func (j *Janitor) sweepKept(ctx context.Context, key string, record lease.Head, 
 		return endOf(kept, retention), err
 	}
 	j.Cache.Purge(record.Tenant)
-	return j.nextVisit(kept), deleted.Erase(ctx, j.Storage, kept)
+	return j.nextVisit(kept.At), deleted.Erase(ctx, j.Storage, kept)
 }
 
 func (j *Janitor) shorten(ctx context.Context, name string, head lease.Head) (lease.Head, error) {
@@ -198,6 +203,9 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 	if deleted.IsKey(name) {
 		return j.sweepKept(ctx, name, head, retention)
 	}
+	if isReminder(name) {
+		return j.heed(ctx, name)
+	}
 	if head.Deleted {
 		j.Cache.Purge(head.Tenant)
 		if err := deleted.Keep(ctx, j.Storage, name, head, j.Cache.Clock().Latest()); err != nil {
@@ -212,14 +220,14 @@ func (j *Janitor) sweep(ctx context.Context, name string, head lease.Head, reten
 	return manifest.ExpiresAt(retention), files.SweepCold(ctx, head.Lease, manifest)
 }
 
-// nextVisit returns when to look again for the files of a tenant that is no longer kept, or 0. Storage may take
+// nextVisit returns when to look again for what is left of a tenant that ended at the given time, or 0. Storage may take
 // any time to store an upload that was given up, so the visits come at growing intervals.
-func (j *Janitor) nextVisit(ended deleted.Tenant) int64 {
+func (j *Janitor) nextVisit(ended time.Time) int64 {
 	now := j.Cache.Clock().Now()
-	if ended.At.IsZero() {
+	if ended.IsZero() {
 		return now.Add(stragglers).Unix()
 	}
-	age := now.Sub(ended.At)
+	age := now.Sub(ended)
 	if age > lastStraggler {
 		return 0
 	}

@@ -11,9 +11,21 @@ import (
 // Add appends a migration to the plan.
 func (f *Fleet) Add(ctx context.Context, m api.Migration) (api.Rollout, error) {
 	m.Added = fault.Now().UTC().Truncate(time.Second)
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	if err := f.checkMembers(ctx, m.Only); err != nil {
+		return api.Rollout{}, err
+	}
+	record, err := freshRecord(ctx, f.Records)
+	if err != nil {
+		return api.Rollout{}, err
+	}
 	var plan *Plan
 	rollout, err := f.change(ctx, func(p *Plan) error {
 		plan = p
+		if err := f.checkMeant(record, p, m); err != nil {
+			return err
+		}
 		return p.add(m)
 	})
 	if err == nil {
@@ -70,8 +82,18 @@ func (f *Fleet) Skip(ctx context.Context, name string, s api.SkipMigration) (api
 }
 
 // Release has a tenant that is held or stuck go on, after the migrations that it is said to have.
+// Unless the user has named a group, they are those of the tenant's own.
 func (f *Fleet) Release(ctx context.Context, r api.ReleaseMigrations) (api.MigrationResult, error) {
-	plan, err := f.freshPlan(ctx)
+	reading, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
+	if !f.named {
+		m, err := f.membership(reading, r.Tenant)
+		if err != nil {
+			return api.MigrationResult{}, err
+		}
+		f = f.in(m.Group)
+	}
+	plan, err := f.freshPlan(reading)
 	if err == nil {
 		_, err = plan.Release(Progress{}, r.Has)
 	}
@@ -82,8 +104,13 @@ func (f *Fleet) Release(ctx context.Context, r api.ReleaseMigrations) (api.Migra
 }
 
 // Import returns the progress that an imported database starts with. See [Plan.Imported] and [Plan.Restored].
-func (f *Fleet) Import(ctx context.Context, how api.Import) (Progress, error) {
-	plan, err := f.freshPlan(ctx)
+func (f *Fleet) Import(ctx context.Context, m Membership, how api.Import) (Progress, error) {
+	if m.Branch && how.Has != "" {
+		return Progress{}, api.Errorf(api.BadRequest, "a branch takes no migrations, so leave out --has")
+	} else if m.Branch {
+		return Progress{}, nil
+	}
+	plan, err := f.in(m.Group).freshPlan(ctx)
 	if err != nil {
 		return Progress{}, err
 	}
@@ -94,12 +121,14 @@ func (f *Fleet) Import(ctx context.Context, how api.Import) (Progress, error) {
 	return at, err
 }
 
-// Any says whether the cluster has migrations, as far as this worker knows. A nil fleet has none.
-func (f *Fleet) Any() bool { return f != nil && len(f.Records.Current().Migrations) > 0 }
+// Any says whether a tenant of that kind may have migrations to take, as far as this worker knows. A nil fleet has none.
+func (f *Fleet) Any(kind api.Kind) bool {
+	return f != nil && !kind.Branch && (kind.Group != api.DefaultGroup || len(f.Records.Current().Migrations) > 0)
+}
 
 // Examine has a tenant's writer read its list, and says whether that leaves it held. It runs no migration.
-func (f *Fleet) Examine(ctx context.Context, tenant string) (api.MigrationResult, error) {
-	return f.order(ctx, tenant, Order{Examine: true})
+func (f *Fleet) Examine(ctx context.Context, tenant api.Tenant) (api.MigrationResult, error) {
+	return f.in(storedName(tenant.Group)).order(ctx, tenant.Name, Order{Examine: true})
 }
 
 // Sweep starts or stops waking the cold tenants that are behind.

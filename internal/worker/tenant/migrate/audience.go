@@ -59,7 +59,12 @@ func checkAudience(only *api.Audience) (*api.Audience, error) {
 
 // SetAudience says which tenants may take a migration from now on. Those that have it keep it.
 func (f *Fleet) SetAudience(ctx context.Context, name string, to api.Audience) (api.Rollout, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageWait)
+	defer cancel()
 	only, err := checkAudience(&to)
+	if err == nil {
+		err = f.checkMembers(ctx, only)
+	}
 	if err != nil {
 		return api.Rollout{}, err
 	}
@@ -127,7 +132,7 @@ func (f *Fleet) exactProgress(ctx context.Context, entries []storage.Entry, temp
 			continue
 		}
 		asking.Go(func() error {
-			told, err := send[Told](askingCtx, f.Router, e.Name, Order{Tell: true})
+			told, err := send[Told](askingCtx, f, e.Name, Order{Tell: true})
 			progress[i] = told.Progress
 			if code := api.CodeOf(err); err != nil && code != api.TenantNotFound {
 				return api.Errorf(cmp.Or(code, api.Unavailable), "asking the writer of %s: %v", e.Name, err)

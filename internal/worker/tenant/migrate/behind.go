@@ -47,11 +47,11 @@ func (p *Plan) Remedy(tenant string, at Progress) string {
 	if at.unsure {
 		release += " --has NAME"
 	}
-	why, cure := "which is paused or isn't rolled out to it", "`paddock migrate resume "+name+"` or `roll-out`"
+	why, cure := "which is paused or isn't rolled out to it", "`"+p.Command()+" resume "+name+"` or `roll-out`"
 	if at.Held() != "" {
 		why, cure = "before which it is held as "+string(at.Held()), release+"`"
 	} else if p.Failed(at) {
-		why, cure = "which has failed on it", "a repair with the admin token and `paddock migrate retry "+name+"`"
+		why, cure = "which has failed on it", "a repair with the admin token and `"+p.Command()+" retry "+name+"`"
 	}
 	return fmt.Sprintf("the tenant lacks the migration %s, %s, so it takes no write that the migration could later change. "+
 		"It catches up after %s. If its application does without that migration, %s --stay` lets it write", name, why, cure, release)

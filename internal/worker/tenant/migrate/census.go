@@ -157,7 +157,7 @@ func (f *Fleet) askWriters(ctx context.Context, tenants []storage.Entry, revisio
 	asking.SetLimit(writersAskedAtOnce)
 	for i := 0; i < len(tenants) && ctx.Err() == nil; i++ {
 		asking.Go(func() error {
-			if at, err := send[Told](ctx, f.Router, tenants[i].Name, Order{Tell: true, Revision: revision}); err == nil {
+			if at, err := send[Told](ctx, f, tenants[i].Name, Order{Tell: true, Revision: revision}); err == nil {
 				told[i] = &at
 			}
 			return nil

@@ -190,6 +190,7 @@ type evidence struct {
 	listed []row
 	// altered means that the tenant's own SQL has changed the list, which then shows nothing as applied.
 	altered bool
+	foreign string // the other group that its list is of; no table then shows anything as applied
 	list    reading
 	tools   []reading
 }
@@ -200,7 +201,11 @@ func (p *Plan) readEvidence(q Query, withList bool) (e evidence, _ error) {
 	tables, err := q.tables()
 	if err == nil && withList && hasKey(tables, listTable) {
 		e.listed, err = q.list()
-		e.list = p.pair(listTool, e.listed, func(i int) bool { return p.precedes(e.listed[i].key) || strings.HasPrefix(e.listed[i].key, beforeMark) })
+		e.foreign = foreign(e.listed, p.Group)
+		e.list = p.pair(listTool, e.listed, func(i int) bool {
+			key := e.listed[i].key
+			return p.precedes(key) || strings.HasPrefix(key, beforeMark) || strings.HasPrefix(key, groupMark)
+		})
 	}
 	if err != nil {
 		return e, err
@@ -242,6 +247,10 @@ func (p *Plan) Locate(q Query, at Progress) (Progress, error) {
 	counted := at.Level
 	e.altered = at.altered(e.listed)
 	switch {
+	case e.foreign != "" && at.basis == byTables && at.Level > 0: // an operator has said what it has of this plan
+		at.basis, at.pin = byCount, 0
+		return p.Locate(q, at)
+	case e.foreign != "":
 	case at.pin == lostPin: // no table counts, but the list may hold it until it has no row beyond what an operator has named
 		if at.Level > 0 && e.list.stray == "" && e.list.shows.end() <= at.Level {
 			at.basis, at.pin, e.altered = byCount, 0, false
@@ -300,6 +309,8 @@ func (p *Plan) adopt(e evidence, at Progress) Progress {
 func (p *Plan) doubt(e evidence, at Progress, counted int) string {
 	next := p.Steps[at.Level]
 	switch {
+	case e.foreign != "":
+		return "it lists the migrations of the group " + strconv.Quote(e.foreign) + ", so nothing says whether it has " + next.Name
 	case hasKey(e.listed, unsureRow):
 		return "it was exported from a tenant that may have had " + next.Name
 	case at.pin == lostPin:

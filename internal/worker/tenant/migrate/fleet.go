@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -26,20 +27,22 @@ const (
 
 // Local is the tenants that this worker writes.
 type Local interface {
-	// SetPlan puts a plan in force, unless a later one is.
+	// SetPlan puts a plan in force for its group, unless a later one is.
 	SetPlan(*Plan)
-	// Migrating returns how many tenants wait for their turn.
-	Migrating() int
-	// Sightings returns the progress of the tenants for which it is sure without opening them.
-	Sightings(context.Context) map[string]Sighting
-	// Failures returns, by name, the latest attempt of each step that has failed on one of its tenants.
+	// Migrating returns how many of a group's tenants wait for their turn.
+	Migrating(group string) int
+	// Sightings returns the progress of the group's tenants for which it is sure without opening them.
+	Sightings(ctx context.Context, group string) map[string]Sighting
+	// Failures returns, by [Plan.Key], the latest attempt of each step that has failed on one of its tenants.
 	Failures() map[string]uint64
-	// DeletedStuck says whether it has deleted a stuck tenant since the last call.
-	DeletedStuck() bool
+	// DeletedStuck says whether it has deleted a stuck tenant of the group since the last call.
+	DeletedStuck(group string) bool
 	// Inspect returns the progress that a look at a head's stored tables gives a new tenant.
 	Inspect(ctx context.Context, name string, head lease.Head, plan *Plan) (Progress, error)
 	// Progress returns what a head mirrors.
 	Progress(lease.Head) Progress
+	// Membership returns which plan a head's tenant follows.
+	Membership(lease.Head) Membership
 }
 
 // Config is what a Fleet needs.
@@ -54,15 +57,21 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// A Fleet is one worker's share in running migrations everywhere.
-type Fleet struct{ Config }
+// A Fleet is one worker's share in running one group's migrations everywhere.
+type Fleet struct {
+	Config
+	group string
+	named bool // the user has said which group
+}
 
-// New returns a fleet, which from now on keeps cfg.Local's plan current.
+// New returns the default group's fleet, which from now on keeps all of cfg.Local's plans current.
 func New(cfg Config) *Fleet {
 	f := &Fleet{Config: cfg}
 	f.Records.OnChange(func(r *cluster.Record) {
-		if _, err := f.adopt(r); err != nil {
-			f.Logger.Error("migrations are on hold on this worker", "err", err)
+		for _, group := range groupsOf(r) {
+			if _, err := f.in(group).adopt(r); err != nil {
+				f.Logger.Error("migrations are on hold on this worker", "group", GroupName(group), "err", err)
+			}
 		}
 	})
 	f.Peers.Handle(peer.Migrate, f.answerPoll)
@@ -70,19 +79,27 @@ func New(cfg Config) *Fleet {
 }
 
 func (f *Fleet) adopt(r *cluster.Record) (*Plan, error) {
-	plan, err := ReadPlan(r.Migrations)
+	plan, err := PlanOf(r, f.group)
 	if err == nil {
 		f.Local.SetPlan(plan)
 	}
 	return plan, err
 }
 
-func (f *Fleet) freshPlan(ctx context.Context) (*Plan, error) {
+func freshRecord(ctx context.Context, records *cluster.Records) (*cluster.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
-	r, err := f.Records.Refresh(ctx)
+	r, err := records.Refresh(ctx)
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "reading the cluster record: %v", err)
+	}
+	return r, nil
+}
+
+func (f *Fleet) freshPlan(ctx context.Context) (*Plan, error) {
+	r, err := freshRecord(ctx, f.Records)
+	if err != nil {
+		return nil, err
 	}
 	return f.adopt(r)
 }
@@ -92,7 +109,7 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	_, err := f.Records.Update(ctx, func(r *cluster.Record) (err error) {
-		if plan, err = ReadPlan(r.Migrations); err != nil {
+		if plan, err = PlanOf(r, f.group); err != nil {
 			return err
 		}
 		plan.expect(plan.promised())
@@ -100,8 +117,8 @@ func (f *Fleet) store(ctx context.Context, edit func(*Plan) error) (plan *Plan, 
 			return err
 		}
 		plan.Revision++
-		r.Migrations = encode(plan)
-		return plan.check()
+		plan.storeIn(r)
+		return cmp.Or(plan.check(), checkRoom(r))
 	})
 	return plan, err
 }
@@ -131,6 +148,7 @@ func (f *Fleet) workers(ctx context.Context) ([]string, error) {
 
 // A poll makes a worker learn of a revision, and asks how its tenants are doing.
 type poll struct {
+	Group    string        `json:"group,omitempty"`
 	Revision uint64        `json:"revision"`
 	Wait     time.Duration `json:"wait"` // for its open tenants
 	Details  bool          `json:"details"`
@@ -144,6 +162,7 @@ type report struct {
 // poll asks those of the workers that the view has as up, and sums their reports. The others count as
 // silent: one that is unknown or listed as down may only be cut off, and still serve its tenants.
 func (f *Fleet) poll(ctx context.Context, workers []string, p poll) (rollout api.Rollout, sightings map[string]Sighting) {
+	p.Group = f.group
 	deadline, limited := ctx.Deadline()
 	if limited {
 		p.Wait = max(0, min(p.Wait, time.Until(deadline)-pollTimeout))
@@ -190,6 +209,7 @@ func (f *Fleet) answerPoll(req *peer.Request) error {
 	if err := decode(req.Body, "a poll on migrations", &p); err != nil {
 		return err
 	}
+	f = f.in(p.Group)
 	plan, err := f.adopt(f.Records.Current())
 	if err == nil && plan.Revision < p.Revision {
 		_, err = f.freshPlan(req.Context())
@@ -199,13 +219,13 @@ func (f *Fleet) answerPoll(req *peer.Request) error {
 	}
 	var r report
 	for deadline := time.Now().Add(p.Wait); ; time.Sleep(50 * time.Millisecond) {
-		r.Waiting = f.Local.Migrating()
+		r.Waiting = f.Local.Migrating(f.group)
 		if r.Waiting == 0 || time.Now().After(deadline) {
 			break
 		}
 	}
 	if p.Details {
-		r.Sightings = f.Local.Sightings(req.Context())
+		r.Sightings = f.Local.Sightings(req.Context(), f.group)
 	}
 	return req.Reply(encode(r))
 }

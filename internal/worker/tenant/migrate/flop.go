@@ -38,7 +38,7 @@ func (t *trial) add(p *Plan, at Progress) {
 	if t.failed == nil {
 		t.failed = map[string]uint64{}
 	}
-	t.failed[p.Steps[at.Level].Name] = p.Steps[at.Level].Attempt
+	t.failed[p.Key(p.Steps[at.Level])] = p.Steps[at.Level].Attempt
 }
 
 // flop returns the index of the first unpromised step that has failed and that none of those tenants has taken, or -1.

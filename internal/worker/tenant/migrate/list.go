@@ -84,11 +84,15 @@ func during(what string, err error) error {
 
 // Relist adds to the tenant's list what it has and doesn't list, as after its own SQL has removed rows.
 func (p *Plan) Relist(q Query, at Progress) error {
-	names := p.names(at.Standing)
+	names := p.marked(p.names(at.Standing))
 	if len(names) == 0 {
 		return nil
 	}
 	listed, err := q.listed()
+	if err == nil && foreign(rowsOf(listed), p.Group) != "" { // its rows would pass for this group's
+		listed = nil
+		_, err = q(`DELETE FROM ` + listTable)
+	}
 	if err != nil {
 		return err
 	}
@@ -146,6 +150,9 @@ func (p *Plan) Mend(q Query, at Progress) error {
 		names = append(names, p.beforeRow())
 	}
 	mayList := beyond || len(p.Steps) == 0 || at.basis == byTables && !altered
+	if names = p.marked(names); len(names) > 0 && foreign(rowsOf(listed), p.Group) != "" {
+		mayList = false
+	}
 	if len(unlisted(names, listed)) == 0 && (mayList || len(listed) == len(names)) {
 		return nil
 	}

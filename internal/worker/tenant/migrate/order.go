@@ -18,6 +18,8 @@ type Order struct {
 	Tell    bool                   `json:"tell,omitempty"`    // only answer with a Told
 	DryRun  string                 `json:"dry_run,omitempty"` // SQL to run and drop
 	Then    []string               `json:"then,omitempty"`    // more, with DryRun
+	// Group is the one that the tenant must be in. Its name may have passed to a tenant of another.
+	Group string `json:"group,omitempty"`
 	// Revision is that of the plan in which the order's names were found.
 	Revision uint64 `json:"revision,omitempty"`
 }
@@ -36,18 +38,26 @@ func ReadOrder(b []byte) (o Order, err error) {
 
 // order has a tenant's writer carry out o.
 func (f *Fleet) order(ctx context.Context, tenant string, o Order) (api.MigrationResult, error) {
-	return send[api.MigrationResult](ctx, f.Router, tenant, o)
+	return send[api.MigrationResult](ctx, f, tenant, o)
 }
 
-func send[T any](ctx context.Context, router call.Server, tenant string, o Order) (result T, err error) {
-	if !lease.ValidName(tenant) {
-		return result, api.Errorf(api.BadRequest, "%q can't be a tenant's name", tenant)
+func send[T any](ctx context.Context, f *Fleet, tenant string, o Order) (result T, err error) {
+	if err := checkTenant(tenant); err != nil {
+		return result, err
 	}
+	o.Group = f.group
 	grant := call.Grant{Admin: true, ReadOnly: o.DryRun != "" || o.Tell} // so that their outcomes are never unknown
 	grant.Source = call.SourceOf(ctx)
-	answer, err := router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
+	answer, err := f.Router.Serve(ctx, &call.Request{Tenant: tenant, Op: call.Migrate, Grant: grant, Body: encode(o)})
 	if err == nil {
 		err = json.Unmarshal(answer.Body, &result)
 	}
 	return result, err
+}
+
+func checkTenant(name string) error {
+	if !lease.ValidName(name) {
+		return api.Errorf(api.BadRequest, "%q can't be a tenant's name", name)
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-// Package migrate changes the schema of every tenant. The fleet's Plan lives in the cluster record.
+// Package migrate changes the schema of every tenant. Each group's Plan lives in the cluster record.
 // Each tenant's writer applies what is missing, and counts it in the tenant's Progress, in the same log
 // record. That count is beyond the reach of SQL, and has a history by txid. A table of the database
 // repeats it, for copies that leave the cluster.
@@ -18,21 +18,23 @@ import (
 	"paddock/internal/base/wire"
 )
 
-// MaxSQL bounds the SQL of all migrations together, since every worker keeps a copy.
+// MaxSQL bounds the SQL of all of a group's migrations together, since every worker keeps a copy.
 const MaxSQL = 1 << 20
 
-// maxPlan keeps the encoded plan, and so the cluster record, within what storage takes for a head.
-const maxPlan = 5 << 19
+// maxPlans bounds the encoded plans of all groups together.
+const maxPlans = 5 << 19
 
 const format = 1
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
 
-// A Plan is what the operator wants of every tenant. Nobody changes one after sharing it.
+// A Plan is what the operator wants of every tenant of a group. Nobody changes one after sharing it.
 type Plan struct {
-	Revision  uint64  `json:"revision"` // rises with every change
-	Steps     []Step  `json:"steps"`
-	SweepPerS float64 `json:"sweep_per_s"`
+	Group     string     `json:"-"`
+	Revision  uint64     `json:"revision"` // rises with every change
+	Steps     []Step     `json:"steps"`
+	SweepPerS float64    `json:"sweep_per_s"`
+	Limits    api.Limits `json:"limits,omitzero"` // where a tenant has none of its own
 }
 
 // A Step is one migration of a plan.
@@ -115,7 +117,7 @@ func (p *Plan) index(name string) (int, error) {
 	if i := slices.IndexFunc(p.Steps, func(s Step) bool { return s.Name == name }); i >= 0 {
 		return i, nil
 	}
-	return 0, api.Errorf(api.NotFound, "no migration is named %q; `paddock migrate status` lists them", name)
+	return 0, api.Errorf(api.NotFound, "no migration is named %q in the group %s; `paddock migrate status` lists them", name, GroupName(p.Group))
 }
 
 // add appends a migration. Adding the same one again changes nothing, so a deploy script may.
@@ -193,9 +195,6 @@ func (p *Plan) check() error {
 	}
 	if size > MaxSQL {
 		return api.Errorf(api.TooLarge, "all migrations together would have %d bytes of SQL, and the limit is %d", size, MaxSQL)
-	}
-	if size = len(encode(p)); size > maxPlan {
-		return api.Errorf(api.TooLarge, "all migrations together would take %d bytes as JSON, with their audiences, and the limit is %d", size, maxPlan)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func (s *Step) revise(edit func(*Step)) {
 
 // promised returns the plan that an operator may have been told is in force everywhere.
 func (p *Plan) promised() *Plan {
-	told := &Plan{Steps: slices.Clone(p.Steps)}
+	told := &Plan{Group: p.Group, Steps: slices.Clone(p.Steps)}
 	for i := range told.Steps {
 		if s := &told.Steps[i]; s.Promised != nil {
 			s.Paused, s.Only, s.Attempt = s.Promised.Paused, s.Promised.Only, s.Promised.Attempt
@@ -44,15 +44,13 @@ func (p *Plan) exceedsPromise() bool {
 }
 
 // Promised returns what reads, from storage, the plan that an operator may have been told is in force everywhere.
-func Promised(records *cluster.Records) func(context.Context) (*Plan, error) {
-	return func(ctx context.Context) (*Plan, error) {
-		ctx, cancel := context.WithTimeout(ctx, storageWait)
-		defer cancel()
-		r, err := records.Refresh(ctx)
+func Promised(records *cluster.Records) func(ctx context.Context, group string) (*Plan, error) {
+	return func(ctx context.Context, group string) (*Plan, error) {
+		r, err := freshRecord(ctx, records)
 		if err != nil {
 			return nil, err
 		}
-		plan, err := ReadPlan(r.Migrations)
+		plan, err := PlanOf(r, group)
 		return plan.promised(), err
 	}
 }
@@ -60,7 +58,7 @@ func Promised(records *cluster.Records) func(context.Context) (*Plan, error) {
 // promise stores that the plan's steps are promised as they now stand, up to one that is a [Plan.flop]. It returns the revision that
 // workers must have before anybody is told, and that step's name. A promise alone is no revision, since no tenant has more to do.
 func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision uint64, flop string, _ error) {
-	told := &Plan{Steps: slices.Clone(plan.Steps)}
+	told := &Plan{Group: plan.Group, Steps: slices.Clone(plan.Steps)}
 	news := told.note(seen.failed)
 	if i := told.flop(seen); i >= 0 {
 		told.Steps, flop = told.Steps[:i], told.Steps[i].Name
@@ -71,7 +69,7 @@ func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision u
 	ctx, cancel := context.WithTimeout(ctx, storageWait)
 	defer cancel()
 	_, err := f.Records.Update(ctx, func(r *cluster.Record) error {
-		now, err := ReadPlan(r.Migrations)
+		now, err := PlanOf(r, f.group)
 		revised := now.note(seen.failed) || now.Revision != plan.Revision // a pause may have come between
 		for i := range min(len(told.Steps), len(now.Steps)) {
 			revised = revised || now.Steps[i].failedUnpromised() // its stuck tenants must now refuse writes
@@ -81,7 +79,8 @@ func (f *Fleet) promise(ctx context.Context, plan *Plan, seen trial) (revision u
 			now.expect(told)
 			now.Revision++
 		}
-		revision, r.Migrations = now.Revision, encode(now)
+		revision = now.Revision
+		now.storeIn(r)
 		return err
 	})
 	return revision, flop, err

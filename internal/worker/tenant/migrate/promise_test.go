@@ -36,7 +36,7 @@ func newPolled(t *testing.T) *polled {
 		t.Fatal(err)
 	}
 	<-records.Enrolled()
-	p := &polled{t: t, Fleet: &Fleet{Config{Local: noTenants{}, Peers: peertest.New(t).Start("w"), Records: records, View: node.View, Storage: shared}}}
+	p := &polled{t: t, Fleet: &Fleet{Config: Config{Local: noTenants{}, Peers: peertest.New(t).Start("w"), Records: records, View: node.View, Storage: shared}}}
 	p.Peers.Handle(peer.Migrate, func(req *peer.Request) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -53,7 +53,7 @@ func (p *polled) reports(waiting func() int) {
 
 // owes says whether a new writer must migrate the tenant before it serves.
 func (p *polled) owes(tenant string, at Progress) bool {
-	plan, err := Promised(p.Records)(p.t.Context())
+	plan, err := Promised(p.Records)(p.t.Context(), "")
 	if err != nil {
 		p.t.Error(err)
 		return false

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"path"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,16 +15,19 @@ import (
 // It counts the workers' failures too, as [Local.Failures] gives them, since they take a second to reach the plan.
 func (p *Plan) Stuck(workers ...map[string]uint64) (names []string) {
 	for _, s := range p.Steps {
-		if s.Failures > s.Attempt || slices.ContainsFunc(workers, s.hasNewsIn) {
+		if s.Failures > s.Attempt || slices.ContainsFunc(workers, func(failures map[string]uint64) bool { return p.hasNews(s, failures) }) {
 			names = append(names, s.Name)
 		}
 	}
 	return names
 }
 
-// hasNewsIn says whether failures has one of the step that is neither noted nor retried.
-func (s Step) hasNewsIn(failures map[string]uint64) bool {
-	attempt, failed := failures[s.Name]
+// Key tells one of the plan's steps from those of all groups.
+func (p *Plan) Key(s Step) string { return path.Join(p.Group, s.Name) }
+
+// hasNews says whether failures has one of the step that is neither noted nor retried.
+func (p *Plan) hasNews(s Step, failures map[string]uint64) bool {
+	attempt, failed := failures[p.Key(s)]
 	return failed && attempt >= max(s.Attempt, s.Failures)
 }
 
@@ -32,8 +36,8 @@ func (f *Fleet) noteFailures(ctx context.Context, failures map[string]uint64) er
 	if len(failures) == 0 {
 		return nil
 	}
-	isNews := func(s Step) bool { return s.hasNewsIn(failures) }
-	plan, err := ReadPlan(f.Records.Current().Migrations)
+	plan, err := PlanOf(f.Records.Current(), f.group)
+	isNews := func(s Step) bool { return plan.hasNews(s, failures) }
 	if err != nil || !slices.ContainsFunc(plan.Steps, isNews) {
 		return err
 	}
@@ -46,8 +50,8 @@ func (f *Fleet) noteFailures(ctx context.Context, failures map[string]uint64) er
 
 func (p *Plan) note(failures map[string]uint64) (news bool) {
 	for i, s := range p.Steps {
-		if s.hasNewsIn(failures) {
-			p.Steps[i].Failures, news = failures[s.Name]+1, true
+		if p.hasNews(s, failures) {
+			p.Steps[i].Failures, news = failures[p.Key(s)]+1, true
 		}
 	}
 	return news
@@ -95,7 +99,10 @@ func (f *Fleet) Collector() prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "paddock_migrations_stuck", Help: "Migrations that have failed on some tenant of the cluster since they were last retried.",
 	}, func() float64 {
-		plan, _ := ReadPlan(f.Records.Current().Migrations) // one that can't be read is logged when it comes
-		return float64(len(plan.Stuck()))
+		stuck := 0
+		for _, plan := range Plans(f.Records.Current()) {
+			stuck += len(plan.Stuck())
+		}
+		return float64(stuck)
 	})
 }

@@ -21,7 +21,7 @@ const (
 	surveyTime = 4 * time.Second
 )
 
-// each calls visit for the tenants after the given one, a page at a time while more says so.
+// each calls visit for the plan's tenants after the given one, a page at a time while more says so.
 // It returns where to go on, or "" at the end.
 func (f *Fleet) each(ctx context.Context, after string, more func() bool, visit func(storage.Entry)) (next string, err error) {
 	for page, err := range storage.Pages(ctx, f.Storage, "", after, listPage) {
@@ -29,7 +29,7 @@ func (f *Fleet) each(ctx context.Context, after string, more func() bool, visit 
 			return after, api.Errorf(api.Unavailable, "listing tenants: %v", err)
 		}
 		for _, entry := range page.Entries {
-			if entry.Head.Exists() {
+			if entry.Head.Exists() && f.Local.Membership(entry.Head) == (Membership{Group: f.group}) {
 				visit(entry)
 			}
 		}

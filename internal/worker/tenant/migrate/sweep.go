@@ -3,11 +3,13 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"paddock/api"
+	"paddock/internal/base/ctxtime"
 	"paddock/internal/base/pulse"
 	"paddock/internal/cluster"
 	"paddock/internal/storage"
@@ -20,14 +22,29 @@ const (
 	sweepWidth = 64
 )
 
-// Run reports failures, and sweeps cold tenants whenever the plan asks for it and this worker is the sweeper. It keeps no
-// position: whoever takes over starts again, and the heads show what is done.
+// Run looks after the plans of all groups, each apart, so that a long sweep of one holds up no other.
 func (f *Fleet) Run(ctx context.Context) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	tended := map[string]bool{}
+	for ok := true; ok; ok = ctxtime.Sleep(ctx, time.Second) {
+		for _, group := range groupsOf(f.Records.Current()) {
+			if !tended[group] {
+				tended[group] = true
+				tending.Go(func() { f.in(group).tend(ctx) })
+			}
+		}
+	}
+}
+
+// tend reports failures, and sweeps cold tenants whenever the plan asks for it and this worker is the sweeper. It keeps no
+// position: whoever takes over starts again, and the heads show what is done.
+func (f *Fleet) tend(ctx context.Context) {
 	for range pulse.Every(ctx, time.Second) {
 		if err := f.noteFailures(ctx, f.Local.Failures()); err != nil && ctx.Err() == nil {
 			f.Logger.Warn("can't note that a migration has failed; will try again", "err", err)
 		}
-		if f.Local.DeletedStuck() {
+		if f.Local.DeletedStuck(f.group) {
 			if err := f.recount(ctx); err != nil && ctx.Err() == nil {
 				f.Logger.Warn("can't tell whether any tenant is still stuck; `paddock migrate status` looks again", "err", err)
 			}
@@ -56,7 +73,7 @@ func sweepWaits(record *cluster.Record, plan *Plan) string {
 // sweep makes one pass, and ends the plan's sweep if it has reached every tenant.
 func (f *Fleet) sweep(ctx context.Context) error {
 	record := f.Records.Current()
-	plan, err := ReadPlan(record.Migrations)
+	plan, err := PlanOf(record, f.group)
 	if err != nil || plan.SweepPerS == 0 || sweepWaits(record, plan) != "" {
 		return err
 	}

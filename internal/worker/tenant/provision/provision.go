@@ -61,6 +61,8 @@ type Provisioner struct {
 	tempDir string
 	check   sqlitefile.Checker
 	Editor  Editor // without one, a file is stored as it comes
+	// Admit, if set, may refuse the file of an import before anything is stored.
+	Admit func(context.Context, *io.SectionReader, api.Import) error
 
 	mu        sync.Mutex
 	templates map[string]lease.Head // they never change
@@ -98,6 +100,11 @@ func (p *Provisioner) FromFile(ctx context.Context, name string, body io.Reader,
 		return lease.Head{}, err
 	}
 	defer file.Close()
+	if p.Admit != nil {
+		if err := p.Admit(ctx, io.NewSectionReader(file, 0, file.Size), how); err != nil {
+			return lease.Head{}, err
+		}
+	}
 
 	// Checking takes about as long as storing, so a large file goes through both at once.
 	checking, stop := context.WithCancel(ctx)

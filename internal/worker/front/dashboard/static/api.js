@@ -6,13 +6,15 @@
  *   open_tenants: number, standing_by: number, commits_per_s: number, p50_ms: number, p99_ms: number,
  *   cpu_cores: number, repairing: number, moving: number, hottest?: HotTenant[]}} ClusterNode
  * @typedef {{redundant: boolean, summary: string, zone_summary: string, problems: {what: string, do: string}[]}} Status
- * @typedef {{name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
+ * @typedef {{name: string, migrations: number, stuck?: string[], limits: Record<string, number>}} Group
+ * @typedef {{group: string, branch?: boolean, expires_at?: string}} Kind
+ * @typedef {Kind & {name: string, id: string, state: string, lease: number, writer: string, standbys: string[],
  *   txid: number, size_bytes: number, limits: Record<string, number>, usage?: Usage, held?: string, lone_pragmas?: string[], stale?: boolean}} Tenant
  * @typedef {{requests: number, rows_read: number, rows_written: number, cpu_us: number, time_us: number, bytes: number}} Usage
  * @typedef {Usage & {name: string}} TopTenant
  * @typedef {{seconds: number, tenants: TopTenant[], silent_workers?: string[]}} Top
  * @typedef {{running: {id: string, sql?: string, seconds: number}[], slowest: {sql: string, count: number, max_ms: number}[]}} Activity
- * @typedef {{name: string, state: string, writer?: string, size_bytes: number}} TenantEntry
+ * @typedef {Kind & {name: string, state: string, writer?: string, size_bytes: number}} TenantEntry
  * @typedef {{time: string, lease: number, writer: string}} Handover
  */
 
@@ -67,6 +69,9 @@ export const getNodes = async () => (await get("nodes")).nodes;
 
 /** @type {(after: string) => Promise<{tenants: TenantEntry[], next: string}>} */
 export const getTenants = (after) => get(`tenants?${new URLSearchParams({ after, limit: "50" })}`);
+
+/** @returns {Promise<Group[]>} */
+export const getGroups = async () => (await get("groups")).groups;
 
 /** @type {(name: string) => Promise<Tenant>} */
 export const getTenant = (name) => get(`tenants/${encodeURIComponent(name)}`);

@@ -1,29 +1,44 @@
-import { getActivity, getHandovers, getTenant, getTenants } from "./api.js";
+import { getActivity, getGroups, getHandovers, getTenant, getTenants } from "./api.js";
 import { badge, bytes, card, caution, h, hint, number, show, table, tenantLink, tile } from "./dom.js";
 
 /** @import {Page} from "./dom.js" */
 
 /** @type {(after: string) => Page} */
 export function tenantsPage(after) {
-  const root = h("div");
+  const root = h("div", { className: "stack" });
   return {
     root,
     async refresh() {
-      const { tenants, next } = await getTenants(after);
+      const [{ tenants, next }, groups] = await Promise.all([getTenants(after), getGroups()]);
       const list = table(
         [
           { title: "Tenant", cell: (tenant) => tenantLink(tenant.name) },
           { title: "State", cell: (tenant) => badge(tenant.state) },
           { title: "Writer", cell: (tenant) => tenant.writer ?? "–" },
+          { title: "Group", cell: (tenant) => tenant.group + (tenant.branch ? " (branch)" : "") },
           { title: "Size at last checkpoint", numeric: true, cell: (tenant) => bytes(tenant.size_bytes) },
         ],
         tenants,
         next ? "None on this page." : after ? "This is the end of the list." : "No tenants. Make one with: paddock tenant create NAME",
       );
       const more = next ? h("p", {}, h("a", { href: `#/tenants/${next}` }, "Next page")) : "";
-      show(root, card("Tenants", list, more));
+      show(root, card("Tenants", list, more), groups.length > 1 ? groupsCard(groups) : "");
     },
   };
+}
+
+/** @param {import("./api.js").Group[]} groups */
+function groupsCard(groups) {
+  const list = table(
+    [
+      { title: "Group", cell: (group) => group.name },
+      { title: "Migrations", numeric: true, cell: (group) => number(group.migrations) },
+      { title: "Failed on some tenants", cell: (group) => group.stuck?.join(", ") ?? "–" },
+    ],
+    groups,
+    "",
+  );
+  return card("Groups", list);
 }
 
 /** @param {import("./api.js").Activity} activity */
@@ -50,11 +65,12 @@ function activityCards({ running, slowest }) {
 }
 
 /** @param {import("./api.js").Tenant} tenant */
-function heading({ name, state, writer, stale, held, lone_pragmas = [] }) {
-  const marks = [stale ? "unreachable" : state, held ? "held" : ""].filter(Boolean);
+function heading({ name, state, writer, stale, held, branch, expires_at, lone_pragmas = [] }) {
+  const marks = [stale ? "unreachable" : state, held ? "held" : "", branch ? "branch" : ""].filter(Boolean);
   const cautions = [
     stale && `Its writer, ${writer}, doesn't answer. All this is as of its last checkpoint, and leaves out later commits.`,
     held && `It is held as ${held}, and takes no ${held === "staying" ? "migration" : "write or migration"} until: paddock migrate release`,
+    expires_at && `It will be deleted at ${new Date(expires_at).toLocaleString()}.`,
     ...lone_pragmas.map((pragma) => `PRAGMA ${pragma} was sent alone, so some statements are refused until a client sends its opposite alone.`),
   ];
   return h("div", {}, h("h1", {}, name, ...marks.flatMap((mark) => [" ", badge(mark)])), ...cautions.map((text) => (text ? caution(text) : "")));
@@ -68,7 +84,7 @@ export function tenantPage(name) {
     async refresh() {
       // The rest is still worth seeing when its writer is silent.
       const cards = getActivity(name).then(activityCards, (/** @type {Error} */ error) => [card("Running", hint(error.message))]);
-      const [tenant, handovers, activity] = await Promise.all([getTenant(name), getHandovers(name), cards]);
+      const [tenant, handovers, activity, groups] = await Promise.all([getTenant(name), getHandovers(name), cards, getGroups()]);
       const history = table(
         [
           { title: "When", cell: (handover) => new Date(handover.time).toLocaleString() },
@@ -83,7 +99,7 @@ export function tenantPage(name) {
           { title: "Limit", cell: ([limit]) => limit },
           { title: "Value", numeric: true, cell: ([, value]) => number(value) },
         ],
-        Object.entries(tenant.limits),
+        Object.entries({ ...groups.find((group) => group.name === tenant.group)?.limits, ...tenant.limits }),
         "It has the default limits.",
       );
       show(
@@ -96,6 +112,7 @@ export function tenantPage(name) {
           tile("Standbys", String(tenant.standbys.length), tenant.standbys.join(", ")),
           tile(tenant.stale ? "Last checkpoint" : "Last commit", number(tenant.txid), "txid"),
           tile(tenant.stale ? "Size at last checkpoint" : "Size", bytes(tenant.size_bytes), `id ${tenant.id.slice(0, 12)}`),
+          tile("Group", tenant.group, tenant.branch ? "a branch takes no migrations" : ""),
           tile("Requests", number(tenant.usage?.requests ?? 0), `${number((tenant.usage?.cpu_us ?? 0) / 1e6)} s of CPU`),
         ),
         ...activity,

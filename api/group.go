@@ -1,0 +1,42 @@
+package api
+
+import "cmp"
+
+// DefaultGroup is the group of a tenant that was created with no other. Every cluster has it.
+const DefaultGroup = "default"
+
+// A Group is a kind of tenant, with its own migrations and default limits. It answers GET and PUT /v1/groups/{name},
+// and PUT and PATCH /v1/groups/{name}/limits.
+type Group struct {
+	Name       string   `json:"name"`
+	Migrations int      `json:"migrations"`
+	Stuck      []string `json:"stuck,omitempty"` // the migrations that have failed on some tenant
+	Limits     Limits   `json:"limits"`          // for each of its tenants, unless that has its own
+	// Silent is only in the answer to a change. These workers haven't confirmed it.
+	Silent []string `json:"silent_workers,omitempty"`
+}
+
+// A GroupList answers GET /v1/groups. The default group comes first.
+type GroupList struct {
+	Groups []Group `json:"groups"`
+}
+
+// A TenantFilter is the part of the query of GET /v1/tenants that chooses tenants. An empty field lets all through.
+type TenantFilter struct {
+	Group  string // ?group=
+	Prefix string // ?prefix=, of the name
+	After  string // ?after=: only names that sort after this
+}
+
+// Or returns the limits, with each zero field taken from defaults.
+func (l Limits) Or(defaults Limits) Limits {
+	return Limits{
+		DatabaseBytes:    cmp.Or(l.DatabaseBytes, defaults.DatabaseBytes),
+		RequestBytes:     cmp.Or(l.RequestBytes, defaults.RequestBytes),
+		ResultBytes:      cmp.Or(l.ResultBytes, defaults.ResultBytes),
+		TransactionBytes: cmp.Or(l.TransactionBytes, defaults.TransactionBytes),
+		SQLTimeMS:        cmp.Or(l.SQLTimeMS, defaults.SQLTimeMS),
+		MemoryBytes:      cmp.Or(l.MemoryBytes, defaults.MemoryBytes),
+		Concurrent:       l.Concurrent || defaults.Concurrent,
+	}
+}

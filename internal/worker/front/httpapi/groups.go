@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"paddock/api"
+	"paddock/internal/worker/tenant"
+)
+
+func (s *Server) groupRoutes() {
+	s.admin("GET /v1/groups", whole(http.StatusOK, s.Migrations.Groups))
+	s.admin("GET /v1/groups/{name}", named(s.Migrations.Group))
+	s.admin("PUT /v1/groups/{name}", withBody(http.StatusOK, func(ctx context.Context, name string, _ struct{}) (api.Group, error) {
+		return s.Migrations.CreateGroup(ctx, name)
+	}))
+	s.admin("PUT /v1/groups/{name}/limits", s.limitGroup)
+	s.admin("PATCH /v1/groups/{name}/limits", s.limitGroup)
+}
+
+func (s *Server) limitGroup(w *exchange, r *http.Request) error {
+	body := json.RawMessage("{}")
+	if err := w.decode(r, &body); err != nil {
+		return err
+	}
+	if _, err := tenant.ParseLimits(body); err != nil {
+		return err
+	}
+	group, err := s.Migrations.ChangeLimits(r.Context(), subject(r), func(limits *api.Limits) error {
+		if r.Method == http.MethodPut {
+			*limits = api.Limits{}
+		}
+		return json.Unmarshal(body, limits)
+	})
+	return w.reply(http.StatusOK, group, err)
+}

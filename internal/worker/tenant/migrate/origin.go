@@ -1,0 +1,51 @@
+package migrate
+
+import (
+	"math"
+	"strings"
+
+	"paddock/api"
+)
+
+// Two groups may well have migrations of the same name, such as 0001_init. So a list says whose it is, in a row that
+// no step can have. One without that row is the default group's. Another group's list shows nothing as applied.
+
+const groupMark = "(group "
+
+// marked returns the rows of a list with those names.
+func (p *Plan) marked(names []string) []string {
+	if p.Group == "" || len(names) == 0 {
+		return names
+	}
+	return append(names, groupMark+p.Group+")")
+}
+
+// foreign returns the name of the group that a list is of, or "" if it is empty or the given group's.
+func foreign(listed []row, group string) string {
+	own := group == "" || len(listed) == 0
+	for _, r := range listed {
+		if name, marks := strings.CutPrefix(r.key, groupMark); marks && name != group+")" {
+			return GroupName(strings.TrimSuffix(name, ")"))
+		} else if marks {
+			own = true
+		}
+	}
+	if own {
+		return ""
+	}
+	return api.DefaultGroup
+}
+
+// CheckOrigin refuses a file that lists the migrations of another group than the one that a user has named.
+func CheckOrigin(q Query, name string) error {
+	group := storedName(name)
+	listed, _ := q.list() // most files have none
+	if other := foreign(listed, group); other != "" {
+		return api.Errorf(api.Conflict, "the file lists the migrations of the group %q, and the tenant would be in %s. Name that group with --group, "+
+			"or say with --has NAME which of the migrations of %[2]s the file has, or --has %s", other, GroupName(group), api.HasNone)
+	}
+	return nil
+}
+
+// OfBranch is the progress of a branch's content in the eyes of a plan. Anything may have been run on it.
+var OfBranch = Progress{Standing: Standing{unsure: true}, until: math.MaxInt32}
