@@ -26,6 +26,9 @@ When the two share a zone, a commit needs the writer's fsync. That only takes qu
 
 Standbys do go beside the writer when no other zone has a worker to offer. The alternative, a checkpoint for each commit, would have hit a cluster in one zone as soon as its first worker in a second went down. The status counts such tenants.
 
+Spreading has a bound. Read for its worst case, our first rule gave every standby of a fleet in one zone to the first worker of a second, or to one with a misspelt domain.
+So workers that would get over four even shares are no buddies, if the others can hold two copies.
+
 The third copy waits 30 s. Made at once, it would save each tenant one lease, but would copy every log during the failover, and again if the zone was only restarting.
 It then comes by the paced swaps that already replaced strangers, and not by repairs, which run at 320 a second on each worker and hold answers for two round trips.
 

@@ -69,6 +69,30 @@ func (t *Table) heardAfterGap(p *partner, start uint64) {
 	p.lapsed = false
 }
 
+// noteFlappingBranches finds the zones, or lesser domains, in which every partner flaps.
+func (t *Table) noteFlappingBranches() {
+	t.flappingIn = t.flappingIn[:0]
+	if !slices.ContainsFunc(t.partners, func(p *partner) bool { return p.Flapping }) {
+		return
+	}
+	steady := map[string]bool{}
+	for _, p := range t.partners {
+		if branch := placement.Branch(t.domainOf(t.self), t.domainOf(p.name)); t.watched(p) {
+			steady[branch] = steady[branch] || !p.Flapping
+		}
+	}
+	for branch, is := range steady {
+		if !is {
+			t.flappingIn = append(t.flappingIn, branch)
+		}
+	}
+}
+
+// amongFlapping judges a node that sends no heartbeats, such as a store, by the workers beside it.
+func (t *Table) amongFlapping(node string) bool {
+	return slices.ContainsFunc(t.flappingIn, func(branch string) bool { return placement.Within(t.domainOf(node), branch) })
+}
+
 // Flapping says whether this worker keeps falling silent: whether two of its farthest partners say so, and some in most
 // of their zones. If only a link between two of three zones flaps, neither end is to blame.
 func (t *Table) Flapping() bool {

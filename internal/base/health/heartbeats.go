@@ -69,7 +69,8 @@ type Liveness struct {
 
 // beating is the table's state about all heartbeats.
 type beating struct {
-	partners []*partner // in an order that depends only on the inputs
+	partners   []*partner // in an order that depends only on the inputs
+	flappingIn []string   // the domains in which they all flap
 
 	tickAt, beatAt, stormUntil time.Duration
 	overloadedUntil            time.Duration
@@ -209,6 +210,7 @@ func (t *Table) Beats(start uint64, full bool, now time.Duration) (due []Beat, c
 	toAll := len(accused) > t.accusing || now >= t.beatAt
 	if toAll {
 		t.beatAt, t.accusing = now+timing.Heartbeat, len(accused)
+		t.noteFlappingBranches()
 	}
 	for _, p := range t.partners {
 		if toAll || p.owed {

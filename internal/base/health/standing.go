@@ -15,7 +15,7 @@ type Standing int
 // The standings.
 const (
 	Well   Standing = iota
-	Slow            // far slower than each of the others
+	Slow            // far slower than each of the others, or in a zone that flaps
 	Failed          // it has just broken a call, or held one too long
 	Absent          // see [Table.Absent]
 )
@@ -57,7 +57,7 @@ func (t *Table) Standing(node string, group []string, patience, now time.Duratio
 		return Absent
 	case now-p.failedAt < failedFor:
 		return Failed
-	case others > 0 && p.wait(now) > max(slowFactor*others, others+slowExcess):
+	case t.amongFlapping(node), others > 0 && p.wait(now) > max(slowFactor*others, others+slowExcess):
 		return Slow
 	default:
 		return Well

@@ -39,9 +39,9 @@ func (h *Homes) Of(tenant string) []string {
 	for k := range min(homeCount, len(h.Names)) {
 		best, highest := 0, uint64(0)
 		for i, hash := range h.hashes {
-			score := mix(seed^hash) >> 1
-			if !slices.Contains(used[:k], h.parts[i]) {
-				score |= 1 << 63
+			score := mix(seed^hash)>>1 | 1<<63
+			if score >= highest && slices.Contains(used[:k], h.parts[i]) {
+				score &^= 1 << 63 // below all in other zones
 			}
 			if score >= highest && !slices.Contains(homes, h.Names[i]) {
 				best, highest = i, score

@@ -1,49 +1,10 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 )
-
-// MaxBuddies is how many workers one worker takes its standbys from. That spreads its failover over
-// several, and keeps its heartbeats few and each connection busy enough for messages to share packets.
-const MaxBuddies = 8
-
-// Buddies returns the workers that self takes its standbys from: those that are up before the others, the
-// farthest first, and spread over their domains. A change of one worker affects only those whose buddy it is.
-func Buddies(self Worker, fleet []Worker) (buddies []string) {
-	type candidate struct {
-		Worker
-		score uint64
-	}
-	var up, down []candidate
-	for _, w := range fleet {
-		// The score is the same from both sides, so most buddies are mutual and share a connection.
-		c := candidate{w, xxh3.HashString(min(self.Name, w.Name) + " " + max(self.Name, w.Name))}
-		switch {
-		case w.Name == self.Name || Together(w.Domain, self.Domain) || w.Draining:
-		case w.Up:
-			up = append(up, c)
-		default:
-			down = append(down, c)
-		}
-	}
-	domainOf := func(c candidate) string { return c.Domain }
-	for _, left := range [][]candidate{up, down} {
-		slices.SortFunc(left, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
-		for len(left) > 0 && len(buddies) < MaxBuddies {
-			far := Farthest(self.Domain, left, domainOf)
-			for _, c := range Spread(far, nil, MaxBuddies-len(buddies), domainOf) {
-				buddies = append(buddies, c.Name)
-			}
-			taken := Nearness(self.Domain, far[0].Domain)
-			left = slices.DeleteFunc(left, func(c candidate) bool { return Nearness(self.Domain, c.Domain) == taken })
-		}
-	}
-	return buddies
-}
 
 // A Candidate is a worker that could stand by now, with what its heartbeats have shown.
 type Candidate struct {

@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// MaxBuddies is how many workers one worker takes its standbys from. That spreads its failover over
+// several, and keeps its heartbeats few and each connection busy enough for messages to share packets.
+const MaxBuddies = 8
+
+// maxBurden is how many even shares of standbys a worker may be given for the sake of spreading them. Without a
+// bound, the first worker of a new zone, or one whose domain is misspelt, would stand by for the whole fleet.
+const maxBurden = 4
+
+// Buddies returns the workers that self takes its standbys from: those that are up before the others, the
+// farthest first, and spread over their domains. A change of one worker affects only those whose buddy it is.
+func Buddies(self Worker, fleet []Worker) (buddies []string) {
+	var up, down []Worker
+	for _, w := range fleet {
+		switch {
+		case w.Name == self.Name || Together(w.Domain, self.Domain) || w.Draining:
+		case w.Up:
+			up = append(up, w)
+		default:
+			down = append(down, w)
+		}
+	}
+	for _, ring := range slices.Concat(bearable(self.Domain, rings(self.Domain, up)), rings(self.Domain, down)) {
+		for _, w := range Spread(byScore(self.Name, ring), nil, MaxBuddies-len(buddies), domainOf) {
+			buddies = append(buddies, w.Name)
+		}
+	}
+	return buddies
+}
+
+// byScore shuffles workers by a score that is the same from both sides, so most buddies are mutual and share a connection.
+func byScore(self string, workers []Worker) []Worker {
+	order, scores := make([]int, len(workers)), make([]uint64, len(workers))
+	for i, w := range workers {
+		order[i], scores[i] = i, xxh3.HashString(min(self, w.Name)+" "+max(self, w.Name))
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
+	shuffled := make([]Worker, len(workers))
+	for i, from := range order {
+		shuffled[i] = workers[from]
+	}
+	return shuffled
+}
+
+func domainOf(w Worker) string { return w.Domain }
+
+// rings groups the workers by how far they are from the domain self, the farthest first.
+func rings(self string, workers []Worker) (all [][]Worker) {
+	for len(workers) > 0 {
+		far := Farthest(self, workers, domainOf)
+		all = append(all, far)
+		workers = slices.DeleteFunc(workers, func(w Worker) bool { return Nearness(self, w.Domain) == Nearness(self, far[0].Domain) })
+	}
+	return all
+}
+
+// bearable leaves out the workers that would get more than maxBurden, if those that remain can hold two standbys.
+// The first ring gets both standbys of each nearer worker's tenants, and those outside its largest branch get one of everyone's.
+func bearable(self string, rings [][]Worker) [][]Worker {
+	if len(rings) == 0 {
+		return nil
+	}
+	far, near := rings[0], slices.Concat(rings[1:]...)
+	if maxBurden*len(far) <= len(near) && several(near) {
+		return bearable(self, rings[1:])
+	}
+	var largest []Worker
+	byBranch := map[string][]Worker{}
+	for _, w := range far {
+		branch := Branch(self, w.Domain)
+		if byBranch[branch] = append(byBranch[branch], w); len(byBranch[branch]) > len(largest) {
+			largest = byBranch[branch]
+		}
+	}
+	if 2*maxBurden*(len(far)-len(largest)) <= len(near)+len(largest) && several(largest) {
+		rings[0] = largest
+	}
+	return rings
+}
+
+func several(workers []Worker) bool {
+	return slices.ContainsFunc(workers, func(w Worker) bool { return !Together(w.Domain, workers[0].Domain) })
+}
