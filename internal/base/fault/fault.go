@@ -17,6 +17,9 @@ const (
 	T2Intact     Rule = "t2-intact"     // only intact members can end a takeover's fencing early
 	T2Lost       Rule = "t2-lost"       // a lease that has lost two members waits
 	T2Note       Rule = "t2-note"       // a log counts as lost until its note in storage has been read
+	P2Offset     Rule = "p2-offset"     // a log is proved only if it reaches its witness's offset
+	P2Start      Rule = "p2-start"      // a witness proves only the replicas of its own start
+	P3           Rule = "p3"            // a replica that is only whole doesn't end a takeover's fencing alone
 	Term         Rule = "term"          // a worker whose term has ended answers and confirms nothing
 	MissingHead  Rule = "missing-head"  // a missing head frees no replica
 	T7           Rule = "t7"            // a cold open in one write is conditional on the head that was read

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/worker/replication/protocol"
 )
 
@@ -53,9 +54,19 @@ func (d *disk) sync() {
 		if d.worker.world.chance(0.01) {
 			d.old = slices.Clone(d.entries[:d.from(upTo)])
 		}
+		if d.worker.mayCrash(0.001) {
+			return
+		}
+		if d.witness(); d.worker.mayCrash(0.001) {
+			return
+		}
 		d.worker.node.Synced(upTo)
 		d.sync()
 	})
+}
+
+func (d *disk) witness() {
+	d.worker.witness(uint64(d.id), olddisk.Position{Start: d.worker.node.Start(), Count: uint64(d.synced)})
 }
 
 // Read takes as long as an fsync. On a slow disk it may give only the first entries.
@@ -127,12 +138,15 @@ func (d *disk) age() {
 			d.entries[i].data, d.replicas = nil, nil
 			i++
 		}
+		if i < j && j < len(d.entries) && !w.noticed { // only a log of version 1 can hide a hole, and no witness speaks for one
+			d.worker.machine, d.worker.otherMachine = nil, nil
+		}
 		d.entries = slices.Delete(d.entries, i, j)
 	}
 }
 
 func (d *disk) recover() *protocol.Recovery {
-	var found protocol.Recovery
+	found := protocol.NewRecovery(d.worker.machine[uint64(d.id)])
 	d.end = 0
 	for _, e := range d.entries {
 		if e.data == nil {
@@ -143,5 +157,5 @@ func (d *disk) recover() *protocol.Recovery {
 		d.end = e.ref.End()
 	}
 	d.synced, d.due, d.syncing = d.end, d.end, false
-	return &found
+	return found
 }

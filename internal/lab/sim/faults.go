@@ -28,6 +28,7 @@ type weather struct {
 	Strangers                                    bool // any workers may start with other directories, and later with their own
 	Bucket                                       bool // storage is like S3
 	Notes                                        bool // workers note in storage how far their logs are
+	Witnesses                                    bool // machines keep witnesses, by which a start can prove its disk
 	Lapses                                       bool // workers' terms end now and then
 	LargeRecords                                 bool // some records fill a message
 }
@@ -51,6 +52,7 @@ func drawWeather(r *rand.Rand) weather {
 		w.Tenants, w.IdleAfter = 40, 5*time.Second
 	}
 	w.Bucket = r.IntN(3) == 0
+	w.Witnesses = r.IntN(2) == 0
 	w.StockClients = oneOf(r, 0, 1, 3)
 	w.LargeRecords = w.LogLimit == 1<<30 && r.IntN(4) == 0
 	w.Domains = oneOf(r, w.Workers, w.Workers, max(w.Workers-1, 2))
@@ -85,6 +87,9 @@ func (w *world) scheduleFaults() {
 	}
 	if w.Strangers {
 		kinds = append(kinds, w.swapDirectories, w.swapDirectories)
+	}
+	if w.Witnesses {
+		kinds = append(kinds, w.restartPair, w.restartPair)
 	}
 	if w.Lapses {
 		kinds = append(kinds, w.lapse, w.lapse)
@@ -139,11 +144,11 @@ func (w *world) kill(d time.Duration) { w.restartAfter(w.victim("kill"), d) }
 func (w *world) killAll(d time.Duration) {
 	w.logf("FAULT power loss")
 	for _, p := range w.processes() {
-		w.restartAfter(p, w.upTo(d))
+		w.cutPower(p, w.upTo(d))
 	}
 }
 
-// brownOut slows every worker's disk, and then cuts their power. One may come back with a bad disk.
+// brownOut slows every worker's disk, and then cuts their power or kills them. One may come back with a bad disk.
 func (w *world) brownOut(d time.Duration) {
 	w.logf("FAULT slow every worker's disk")
 	for _, k := range w.workers {
@@ -156,7 +161,7 @@ func (w *world) brownOut(d time.Duration) {
 		w.logf("FAULT power loss of the workers")
 		for _, k := range w.workers {
 			k.slowDisk = false
-			w.restartAfter(&k.process, w.upTo(time.Second))
+			oneOf(w.rand, w.cutPower, w.restartAfter)(&k.process, w.upTo(time.Second))
 		}
 		for w.chance(0.5) && w.spoil() {
 			k := oneOf(w.rand, w.workers...)

@@ -15,7 +15,10 @@ type process struct {
 	backlog  []func()
 	slowDisk bool
 
+	machine, otherMachine machine
+
 	start, crash func()
+	stop         func() // does what a clean stop does before the process ends
 	ageDisk      func() // replaces the disk of a crashed process with an old or empty one
 }
 

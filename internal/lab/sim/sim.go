@@ -29,6 +29,7 @@ type Result struct {
 	Losses                        int    // tenants that lost commits, once the operator had accepted that
 	Returns                       int    // of a directory that a tenant waited for
 	Holes                         int    // times that a log's loss was one that a start might notice
+	Proofs                        int    // times that a restarted node counted, because it had proved its disk
 	Digest                        uint64 // of every message sent, to show that a run repeats
 }
 

@@ -53,7 +53,7 @@ func search(count uint64, limit int, counts func(error) bool) (total Result, fai
 				total.Operations, total.Faults, total.Takeovers = total.Operations+r.Operations, total.Faults+r.Faults, total.Takeovers+r.Takeovers
 				total.Swaps, total.Losses, total.Returns = total.Swaps+r.Swaps, total.Losses+r.Losses, total.Returns+r.Returns
 				total.Relays, total.Holes = total.Relays+r.Relays, total.Holes+r.Holes
-				total.Delegations += r.Delegations
+				total.Delegations, total.Proofs = total.Delegations+r.Delegations, total.Proofs+r.Proofs
 				if counts(err) {
 					failures = append(failures, fmt.Errorf("seed %d: %w", *first+i, err))
 					if len(failures) >= limit {
@@ -76,10 +76,10 @@ func TestPromisesHold(t *testing.T) {
 		return
 	}
 	total, failures := search(*seeds, 10, func(err error) bool { return err != nil })
-	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d relays, %d holes, %d accepted losses, %d directories brought back",
-		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Relays, total.Holes, total.Losses, total.Returns)
-	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Relays == 0 || total.Delegations == 0 || total.Holes == 0 || total.Losses == 0 || total.Returns == 0) {
-		t.Error("the seeds no longer reach a swap, a relay, a delegated answer, a hole, an accepted loss, or a wait for a directory")
+	t.Logf("%d seeds: %d operations, %d faults, %d takeovers, %d swaps, %d relays, %d proofs, %d holes, %d accepted losses, %d directories brought back",
+		*seeds, total.Operations, total.Faults, total.Takeovers, total.Swaps, total.Relays, total.Proofs, total.Holes, total.Losses, total.Returns)
+	if len(failures) == 0 && *seeds >= 600 && (total.Swaps == 0 || total.Relays == 0 || total.Delegations == 0 || total.Proofs == 0 || total.Holes == 0 || total.Losses == 0 || total.Returns == 0) {
+		t.Error("the seeds no longer reach a swap, a relay, a delegated answer, a proof, a hole, an accepted loss, or a wait for a directory")
 	}
 	for _, err := range failures {
 		t.Errorf("%v (replay it with -args -trace)", err)

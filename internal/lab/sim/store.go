@@ -23,7 +23,7 @@ type store struct {
 
 func newStore(w *world, i int) *store {
 	s := &store{index: i, table: quorumtest.NewTable(), old: quorumtest.NewTable()}
-	s.process = process{world: w, name: fmt.Sprint("s", i), start: s.boot}
+	s.process = process{world: w, name: fmt.Sprint("s", i), start: s.boot, stop: func() {}}
 	s.crash = func() {
 		s.end()
 		s.table = s.table.Durable()

@@ -29,6 +29,7 @@ type worker struct {
 	waiting     map[string][]func(*ledger, error) // for Answer
 	held        map[string][]func()               // unhurried messages, by receiver
 	fleet       []protocol.Worker                 // as far as it has heard
+	acked       map[lease.ReplicaID]lease.TXID    // by any start
 	minted      map[lease.ReplicaID]bool          // the replicas of this start that have met another member
 }
 
@@ -43,6 +44,11 @@ func newWorker(w *world, i int) *worker {
 		k.astray = false
 		k.refuses = w.chance(0.7)
 	}
+	k.stop = func() {
+		k.node.Stop()
+		k.disk.synced = k.disk.end
+	}
+	k.acked = map[lease.ReplicaID]lease.TXID{}
 	w.byName[k.name] = &k.process
 	return k
 }
@@ -66,6 +72,7 @@ func (k *worker) boot() {
 		return
 	}
 	k.disk.synced = k.disk.end
+	k.disk.witness()
 	k.node.Synced(k.disk.end)
 	k.node.SetSerialSyncs(w.chance(0.5))
 	k.readFleet()
@@ -124,6 +131,7 @@ func (k *worker) Send(to string, m protocol.Message) bool {
 		k.minted[m.From] = true
 		k.disk.replicas = append(k.disk.replicas, m.From)
 	}
+	k.checkWhole(m)
 	receive := func() {
 		var m protocol.Message
 		if err := m.Decode(b); err != nil {

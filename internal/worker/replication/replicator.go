@@ -24,10 +24,12 @@ import (
 	"paddock/internal/base/health"
 	"paddock/internal/base/lease"
 	"paddock/internal/base/level"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/peer"
 	"paddock/internal/base/pulse"
 	"paddock/internal/base/timing"
+	"paddock/internal/base/witness"
 	"paddock/internal/storage"
 	"paddock/internal/worker/replication/protocol"
 	"paddock/internal/worker/replication/wal"
@@ -80,20 +82,23 @@ type Config struct {
 
 // A Replicator is safe for concurrent use.
 type Replicator struct {
-	cfg        Config
-	log        *wal.Log
-	metrics    *metrics
-	notices    *notices
-	ctx        context.Context // ends at Close
-	stop       context.CancelFunc
-	ticking    sync.Once
-	givingUp   sync.Once
-	started    func()        // called after each fsync; Start waits for the first
-	readers    chan struct{} // a place for each read of the log that the protocol has under way
-	openings   sync.Map      // *opening, by tenant
-	syncWanted atomic.Bool   // by the protocol, since the last dispatch
-	lastRecord atomic.Uint64 // an offset within the log's last record
-	onDisk     atomic.Uint64 // the offset up to which the log is synced
+	cfg         Config
+	log         *wal.Log
+	witness     *witness.File
+	unwitnessed error // why there is none
+	metrics     *metrics
+	notices     *notices
+	ctx         context.Context // ends at Close
+	stop        context.CancelFunc
+	ticking     sync.Once
+	givingUp    sync.Once
+	starting    sync.Once     // at the first fsync
+	started     chan struct{} // closed by that
+	readers     chan struct{} // a place for each read of the log that the protocol has under way
+	openings    sync.Map      // *opening, by tenant
+	syncWanted  atomic.Bool   // by the protocol, since the last dispatch
+	lastRecord  atomic.Uint64 // an offset within the log's last record
+	onDisk      atomic.Uint64 // the offset up to which the log is synced
 
 	guard   // for the rest
 	node    *protocol.Node
@@ -112,16 +117,18 @@ type opening struct {
 // or read ends the process, since a replica that lives must never forget.
 func Start(cfg Config) (*Replicator, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	started := make(chan struct{})
-	r := &Replicator{cfg: cfg, readers: make(chan struct{}, maxReaders), started: sync.OnceFunc(func() { close(started) })}
+	r := &Replicator{cfg: cfg, readers: make(chan struct{}, maxReaders), started: make(chan struct{})}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 
-	var found protocol.Recovery
+	if r.witness, r.unwitnessed = witness.Open(cfg.Node, uint64(cfg.Directory)); r.unwitnessed != nil {
+		cfg.Logger.Warn(witness.Lacking, "error", r.unwitnessed)
+	}
+	found := protocol.NewRecovery(r.witness.Found())
 	var err error
 	r.log, err = wal.Open(wal.Config{
 		Dir: filepath.Join(cfg.Dir, "log"), Secret: uint64(cfg.Directory), Synced: r.synced, Timed: r.timed, Failed: r.fatal,
 		Stuck: func(err error) {
-			<-started
+			<-r.started
 			r.giveUp(err)
 		},
 	}, wal.Replay{
@@ -132,7 +139,7 @@ func Start(cfg Config) (*Replicator, error) {
 		},
 	})
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, r.witness.Close())
 	}
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // documented never to fail
@@ -140,13 +147,13 @@ func Start(cfg Config) (*Replicator, error) {
 		Name: cfg.Node, Domain: cfg.Domain, Directory: cfg.Directory, Standbys: cmp.Or(cfg.Standbys, 2), LogLimit: cfg.LogBytes,
 		Reopens: cfg.Reopens, MaxReplicas: cfg.MaxReplicas, Carry: cfg.Carry, InTerm: cfg.InTerm,
 		Rand: rand.New(rand.NewChaCha8(seed)),
-	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, &found, protocol.Offset(r.log.End()))
+	}, protocol.Env{Network: &network{peers: cfg.Peers}, Disk: disk{r}, Heads: heads{r}, Host: host{r}, Health: cfg.Peers.Health()}, found, protocol.Offset(r.log.End()))
 	r.node.GiveWayTo(pace.Clients.Outcome)
 	r.metrics = newMetrics(cfg.Metrics, r.Status)
 	r.notices = newNotices(r.ctx)
 	r.released = r.dispatch
 	r.log.Sync()
-	<-started
+	<-r.started
 	go r.scrub()
 
 	cfg.Peers.OnMessages(peer.Replication, r.receive)
@@ -164,14 +171,23 @@ func (r *Replicator) tick() {
 }
 
 func (r *Replicator) synced(upTo uint64) {
+	r.starting.Do(func() { // what the last start's witness proved is now on disk (P2)
+		if err := r.witness.Set(olddisk.Position{Start: r.node.Start(), Count: upTo}); err != nil {
+			r.fatal(err)
+		}
+		close(r.started)
+	})
+	r.witness.Raise(upTo) // P1: before anything relies on this fsync
 	r.metrics.syncs.Inc()
 	r.onDisk.Store(upTo)
 	r.post(func() {
 		r.node.Synced(protocol.Offset(upTo))
 		r.disarmNudge()
 	})
-	r.started()
 }
+
+// Unwitnessed says why a crash would leave this worker with no proof of its log, or returns nil.
+func (r *Replicator) Unwitnessed() error { return r.unwitnessed }
 
 // Reached returns an offset that the log has reached on disk. It moves only with records, and so not on an idle worker.
 func (r *Replicator) Reached() uint64 { return min(r.lastRecord.Load(), r.onDisk.Load()) }
@@ -215,7 +231,6 @@ func (r *Replicator) fatal(err error) {
 func (r *Replicator) giveUp(err error) {
 	r.givingUp.Do(func() {
 		time.AfterFunc(lastWords, func() { r.fatal(err) })
-		r.do(func() { r.node.MarkAll() })
 		r.fatal(errors.Join(err, r.Close()))
 	})
 }
@@ -400,11 +415,14 @@ func (r *Replicator) Missing(ids []lease.ReplicaID) (map[lease.ReplicaID]bool, e
 	return missing, nil
 }
 
-// Close leaves the protocol as a crash would, and closes the log.
+// Close leaves the protocol with no word to the others, and closes the log. That then needs no witness.
 func (r *Replicator) Close() error {
 	if !r.do(func() { r.node.Stop(); r.closed.Store(true) }) {
 		return nil
 	}
 	r.stop()
-	return r.log.Close()
+	if err := r.log.Close(); err != nil {
+		return err // the witness stays locked until the process ends
+	}
+	return errors.Join(r.witness.Erase(), r.witness.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/timing"
 	"paddock/internal/base/wire"
 )
@@ -14,10 +15,10 @@ import (
 // The entries in a worker's log. Each stands alone, so the log can be cut at any point from the
 // front, and an entry can be written again further on.
 const (
-	markEntry   = 1 // id, lease, base, end, tenant, writer, perhaps what it owes: a replica holds the chain from base to end
+	markEntry   = 1 // id, lease, base, end, tenant, writer, what it owes, its start, whether it is whole: a replica holds the chain from base to end
 	recordEntry = 2 // id, the position before it, payload: a replica took a record
 	eraseEntry  = 3 // id: a replica was dropped
-	seriesEntry = 4 // first ids, perhaps the log's lineage: replicas of these series may be missing from the log's end
+	seriesEntry = 4 // first ids, the log's lineage: replicas of these series may be missing from the log's end
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 type logbook struct {
 	disk  Disk
 	limit Offset
-	lineage
+	olddisk.Lineage
 
 	oldest, synced, end Offset        // oldest <= synced <= end
 	series              Offset        // of the latest series entry
@@ -101,10 +102,7 @@ func (l *logbook) await(r *replica) {
 func (l *logbook) mark(r *replica) {
 	b := appendPos(appendPos(wire.Uint(l.begin(markEntry, r), r.lease), r.base), r.end())
 	b = wire.Bytes(wire.Bytes(b, r.tenant.name), r.writer)
-	if r.short() {
-		b = wire.Uint(b, r.owes)
-	}
-	r.marked = l.write(b, nil)
+	r.marked = l.write(wire.Bool(wire.Fixed(wire.Uint(b, r.owes), r.start), r.whole), nil)
 	l.await(r)
 }
 

@@ -89,6 +89,7 @@ type Message struct {
 	Unhurried bool // nothing waits for it, so it, its fsync and its answer may each wait for company
 	Delegated bool // the receiver will answer for these records, so their fsync is wanted, and its Ack may wait
 	Unchecked bool // a FenceReply comes from a log that may yet turn out to be a copy
+	Whole     bool // a FenceReply comes from a replica that isn't intact, but has all that it acknowledged (P2)
 	Tenant    string
 	Lease     lease.Number
 	To, From  lease.ReplicaID
@@ -102,7 +103,7 @@ type Message struct {
 // Append encodes the message onto b.
 func (m *Message) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(append(b, byte(m.Kind)), m.OK), m.Unhurried), m.Delegated)
-	b = wire.Uint(wire.Bytes(wire.Bool(b, m.Unchecked), m.Tenant), m.Lease)
+	b = wire.Uint(wire.Bytes(wire.Bool(wire.Bool(b, m.Unchecked), m.Whole), m.Tenant), m.Lease)
 	b = wire.Fixed(wire.Fixed(b, m.To), m.From)
 	b = wire.Uint(appendPos(appendPos(b, m.Base), m.End), m.Round)
 	b = wire.Len(wire.Uint(b, m.Directory), len(m.Members))
@@ -120,7 +121,7 @@ func (m *Message) Append(b []byte) []byte {
 func (m *Message) Decode(b []byte) error {
 	r := wire.NewReader(b)
 	*m = Message{
-		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Delegated: r.Bool(), Unchecked: r.Bool(),
+		Kind: Kind(r.Byte()), OK: r.Bool(), Unhurried: r.Bool(), Delegated: r.Bool(), Unchecked: r.Bool(), Whole: r.Bool(),
 		Tenant: r.Text(), Lease: lease.Number(r.Uint()), To: lease.ReplicaID(r.Fixed()), From: lease.ReplicaID(r.Fixed()),
 		Base: readPos(r), End: readPos(r), Round: r.Uint(), Directory: lease.DirectoryID(r.Uint()), Records: m.Records[:0],
 	}

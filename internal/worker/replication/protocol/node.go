@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -80,15 +79,15 @@ func (t *tenant) newest() *replica {
 }
 
 // New starts a node with the replicas found in its log, none of them intact. New entries will
-// start at logEnd. Its clock reads 0 until the first tick. It writes an entry, which the caller must put on
-// disk before it gives the node any work. The caller must also go on to [Node.CheckLog].
+// start at logEnd. Its clock reads 0 until the first tick. It writes entries, which the caller must put on
+// disk before it replaces the witness, or gives the node any work. The caller must also go on to [Node.CheckLog].
 func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 	n := &Node{regroups: newRegroups(), detours: map[string]*detour{}, cfg: cfg, env: env, tenants: map[string]*tenant{}, byID: map[lease.ReplicaID]*replica{}}
 	n.locating = map[string][]func(lease.Route, error){}
 	n.log = logbook{disk: env.Disk, limit: Offset(cfg.LogLimit), end: logEnd, synced: logEnd, oldest: logEnd}
-	n.log.lineage = lineage{found.lineage.branch, cmp.Or(found.lineage.unchecked, found.end+1)}
 	n.copying.window = usualCopyWindow
 	n.run = cfg.Rand.Uint64() | 1
+	n.log.Lineage = found.inquest.Resume(n.run)
 	for _, f := range found.replicas() {
 		n.add(f.tenant, f.replica)
 		n.log.oldest = min(n.log.oldest, f.replica.oldest())
@@ -101,6 +100,11 @@ func New(cfg Config, env Env, found *Recovery, logEnd Offset) *Node {
 		n.log.writeSeries(nil)
 	}
 	n.ids = newMinter(&n.log, cfg.Rand, earlier)
+	for _, r := range n.replicas {
+		if r.whole && found.inquest.Proves(r.start) { // the proof must outlast the witness
+			n.log.mark(r)
+		}
+	}
 	if damaged {
 		n.log.damageNoted = n.log.end
 	} else {
@@ -131,7 +135,7 @@ func (n *Node) add(name string, r *replica) {
 // mint creates an open replica that starts at base, with what prior holds from there to upTo.
 func (n *Node) mint(t *tenant, number lease.Number, writer string, base lease.Pos, prior *replica, upTo lease.TXID) *replica {
 	r := &replica{
-		id: n.ids.mint(), lease: number, writer: writer,
+		id: n.ids.mint(), start: n.run, lease: number, writer: writer,
 		base: base, lowest: math.MaxUint64, synced: base.TXID, link: link{heardAt: n.now},
 	}
 	if prior != nil && prior.tenant == t && prior.holds(base) {
@@ -229,7 +233,10 @@ func (n *Node) Receive(from string, m *Message) {
 	}
 }
 
-// Synced says that the log is on disk up to the offset.
+// Start returns the id under which this start writes the log.
+func (n *Node) Start() uint64 { return n.run }
+
+// Synced says that the log is on disk up to the offset. If there is a witness, it must have [Node.Start] and the offset already (P1).
 func (n *Node) Synced(upTo Offset) {
 	for _, r := range n.log.sync(upTo, n.now) {
 		n.reportSynced(r)
@@ -297,14 +304,8 @@ func (n *Node) beat() {
 	}
 }
 
-// MarkAll writes down where every replica ends. After damage, that tells the next start which have lost nothing.
-func (n *Node) MarkAll() {
-	for _, r := range n.replicas {
-		n.log.mark(r)
-	}
-}
-
-// Stop ends every tenure, ahead of the node's own end.
+// Stop ends every tenure, and writes down where every replica ends for good (P2). No call may follow it.
+// After damage, that also tells the next start which replicas have lost nothing.
 func (n *Node) Stop() {
 	n.finishIf(ErrUnfinished, func(unfinished) bool { return true })
 	for _, r := range n.replicas {
@@ -312,4 +313,10 @@ func (n *Node) Stop() {
 			r.tenure.Stop()
 		}
 	}
+	for _, r := range n.replicas {
+		r.whole = r.whole || r.state != restarted
+		n.log.mark(r)
+	}
+	n.log.AddBlank(n.ids.unused())
+	n.ids.write()
 }

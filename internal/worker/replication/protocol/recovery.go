@@ -6,27 +6,32 @@ import (
 	"slices"
 
 	"paddock/internal/base/lease"
+	"paddock/internal/base/olddisk"
 	"paddock/internal/base/wire"
 )
 
-// A Recovery rebuilds replicas from a worker's log. The zero value stands for an empty log.
+// A Recovery rebuilds replicas from a worker's log. The zero value stands for an empty log with no witness.
 //
 // Records are found by position rather than by owner: a replica's log is the hash chain that leads
 // back from its end. So a record serves every replica that adopted it, and it doesn't matter if it
 // appears twice. Entries that are missing from the log's end only shorten a replica, as a power cut would.
 // Damage is different: a replica that it may have shortened says so (T2).
 type Recovery struct {
+	inquest olddisk.Inquest
+
 	records map[lease.Pos]foundRecord
 	byID    map[lease.ReplicaID]*foundReplica
 	order   []*foundReplica
 
-	series   [][]lease.ReplicaID // by series entry
-	seriesAt Offset              // of the last
-	damages  int                 // so far
-	doubted  int                 // how many series entries came before the last damage
+	series   []olddisk.Series // by series entry
+	seriesAt Offset           // of the last
+	damages  int              // so far
+	doubted  int              // how many series entries came before the last damage
+}
 
-	lineage lineage // as the last series entry has it
-	end     Offset  // of the last entry
+// NewRecovery returns one that holds the log to the witness of the worker's last start (P2).
+func NewRecovery(witness olddisk.Position) *Recovery {
+	return &Recovery{inquest: olddisk.Inquest{Witness: witness}}
 }
 
 // unknownEnd is what a replica owes if its last entry comes before damage.
@@ -46,24 +51,21 @@ type foundReplica struct {
 }
 
 // Damage says that entries are missing before the next, though they had been on disk.
-func (c *Recovery) Damage() { c.damages, c.doubted = c.damages+1, len(c.series) }
+func (c *Recovery) Damage() {
+	c.damages, c.doubted = c.damages+1, len(c.series)
+	c.inquest.Damage()
+}
 
 // Add takes the log's next entry.
 func (c *Recovery) Add(ref Ref, entry []byte) error {
 	r := wire.NewReader(entry)
-	c.end = ref.End()
 	if kind := r.Byte(); kind == seriesEntry {
-		var ids []lease.ReplicaID
-		for range r.Len() {
-			ids = append(ids, lease.ReplicaID(r.Fixed()))
-		}
-		c.series, c.seriesAt = append(c.series, ids), ref.Offset
-		if r.More() {
-			c.lineage = lineage{r.Uint(), Offset(r.Uint())}
-		}
+		c.series, c.seriesAt = append(c.series, olddisk.ReadSeries(r)), ref.Offset
+		c.inquest.Lineage(olddisk.ReadLineage(r))
 	} else {
 		c.addToReplica(ref, kind, r)
 	}
+	c.inquest.Reach(uint64(ref.End()))
 	if err := r.Close(); err != nil {
 		return fmt.Errorf("log entry at offset %d: %w", ref.Offset, err)
 	}
@@ -75,6 +77,7 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 		c.records, c.byID = map[lease.Pos]foundRecord{}, map[lease.ReplicaID]*foundReplica{}
 	}
 	id := lease.ReplicaID(r.Fixed())
+	c.inquest.Replica(id)
 	f := c.byID[id]
 	if f == nil {
 		f = &foundReplica{replica: &replica{id: id, state: restarted}, series: len(c.series)}
@@ -87,6 +90,9 @@ func (c *Recovery) addToReplica(ref Ref, kind byte, r *wire.Reader) {
 		f.tenant, f.replica.writer, f.replica.marked, f.damages = r.Text(), r.Text(), ref, c.damages
 		if r.More() {
 			f.replica.owes = lease.TXID(r.Uint())
+		}
+		if r.More() { // not in version 2
+			f.replica.start, f.replica.whole = r.Fixed(), r.Bool()
 		}
 	case recordEntry:
 		before := readPos(r)
@@ -136,9 +142,10 @@ func (c *Recovery) replicas() (found []*foundReplica) {
 		r := f.replica
 		r.setRecords(c.chain(r.base, f.ends))
 		r.synced, r.owes = r.last(), max(r.owes, f.ends[len(f.ends)-1].TXID)
-		if f.damages < c.damages {
+		if f.damages < c.damages && !r.whole { // a mark that says whole has the replica's end for good
 			r.owes = unknownEnd
 		}
+		r.whole = (r.whole || c.inquest.Proves(r.start)) && !r.short()
 		found = append(found, f)
 	}
 	return found

@@ -47,7 +47,7 @@ func TestADamagedLogNeverCountsAsMerelyShort(t *testing.T) {
 		s, a, b, _ := withCommit(t)
 		for _, w := range []*scripted{a, b} {
 			if w.spoil("3"); marked {
-				w.MarkAll()
+				w.Stop()
 			}
 		}
 		s.run()
@@ -55,7 +55,7 @@ func TestADamagedLogNeverCountsAsMerelyShort(t *testing.T) {
 		s.mustWait()
 
 		for _, w := range []*scripted{a, b} { // the log's front goes, and the damage with it
-			w.MarkAll()
+			w.Stop()
 			s.run()
 			w.entries = slices.DeleteFunc(w.entries, func(entry []byte) bool { return entry == nil })
 			w.synced = len(w.entries)
@@ -92,7 +92,7 @@ func TestDamageCostsNothingWhileAnotherLogHasAllThatWasThere(t *testing.T) {
 	s, a, b, _ := withCommit(t)
 	for _, w := range []*scripted{a, b} {
 		w.entries = append(w.entries, nil) // another tenant's
-		w.MarkAll()
+		w.Stop()
 	}
 	s.run()
 	s.restartAll()

@@ -16,7 +16,7 @@ type replicaState byte
 const (
 	open      replicaState = iota
 	fenced                 // still intact: it holds all that it ever took
-	restarted              // read from disk, which may be old
+	restarted              // read from disk, which may be old unless the replica is whole
 )
 
 // A replica is one worker's copy of a tenant's log after the checkpoint, under one lease. Only the
@@ -28,6 +28,8 @@ type replica struct {
 	lease  lease.Number
 	writer string
 	state  replicaState
+	start  uint64 // that minted it
+	whole  bool   // that start has ended, and the replica is proved to have all that it ever acknowledged (P2)
 
 	base    lease.Pos // records[i] has txid base.TXID+i+1
 	records []record

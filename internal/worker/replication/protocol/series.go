@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"paddock/internal/base/lease"
-	"paddock/internal/base/wire"
+	"paddock/internal/base/olddisk"
 )
 
 // A head may name a replica that isn't on disk yet, since a cold open waits for no such fsync. So a
@@ -19,8 +19,7 @@ import (
 const (
 	// seriesLife is how far a disk can be set back before that is told from a power cut.
 	seriesLife = 10 * time.Second
-	seriesSpan = 1 << 33 // a series has the odd numbers from its first id up to so much more
-	maxSeries  = 64      // of earlier starts; each leaves two at most
+	maxSeries  = 64 // of earlier starts; each leaves two at most
 )
 
 // A minter makes replica ids. Each series is named by its first id, which is random, so an old disk
@@ -28,7 +27,7 @@ const (
 type minter struct {
 	log     *logbook
 	rand    *rand.Rand
-	earlier []lease.ReplicaID // the series that earlier starts ended with
+	earlier olddisk.Series // the series that earlier starts ended with
 
 	current, next lease.ReplicaID // the same, unless next awaits its fsync
 	used          lease.ReplicaID
@@ -52,17 +51,21 @@ func (m *minter) mint() lease.ReplicaID {
 	return m.current + m.used
 }
 
-// write leaves its entry for the next fsync.
-func (m *minter) write() {
-	m.log.writeSeries(slices.Compact(slices.Concat(m.earlier, []lease.ReplicaID{m.current, m.next})))
+func (m *minter) unused() olddisk.Series {
+	if m.next == m.current {
+		return olddisk.Series{m.current + m.used + 2}
+	}
+	return olddisk.Series{m.current + m.used + 2, m.next}
 }
 
-func (l *logbook) writeSeries(all []lease.ReplicaID) {
-	b := wire.Len([]byte{seriesEntry}, len(all))
-	for _, first := range all {
-		b = wire.Fixed(b, first)
-	}
-	l.series = l.writeUnhurried(wire.Uint(wire.Uint(b, l.branch), l.unchecked), nil).Offset
+// write leaves its entry for the next fsync.
+func (m *minter) write() {
+	m.log.Unused = m.unused()
+	m.log.writeSeries(slices.Compact(slices.Concat(m.earlier, olddisk.Series{m.current, m.next})))
+}
+
+func (l *logbook) writeSeries(all olddisk.Series) {
+	l.series = l.writeUnhurried(l.Append(all.Append([]byte{seriesEntry})), nil).Offset
 }
 
 func (m *minter) tick(now time.Duration) {
@@ -80,5 +83,5 @@ func (m *minter) tick(now time.Duration) {
 
 // cutShort says whether an earlier start may have minted the id, and ended before it was on disk.
 func (m *minter) cutShort(id lease.ReplicaID) bool {
-	return slices.ContainsFunc(m.earlier, func(first lease.ReplicaID) bool { return id-first < seriesSpan })
+	return m.earlier.Has(id) || m.log.Blank.Has(id)
 }

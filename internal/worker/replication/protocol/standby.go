@@ -156,10 +156,11 @@ func (n *Node) onFence(from string, m *Message) {
 
 func (n *Node) fenceReply(m *Message) Message {
 	reply := Message{Kind: NoReplica, Tenant: m.Tenant, Lease: m.Lease, From: m.To, End: m.Base, Directory: n.cfg.Directory}
-	r, unchecked := n.byID[m.To], n.log.unchecked != 0 && !fault.Off(fault.T2Note)
+	r, unchecked := n.byID[m.To], n.log.Unchecked != 0 && !fault.Off(fault.T2Note)
 	if r == nil {
 		if n.ids.cutShort(m.To) { // it acknowledged nothing, so its log is empty rather than lost
-			reply.Kind, reply.Unchecked = FenceReply, unchecked
+			reply.Kind, reply.Whole = FenceReply, n.log.Blank.Has(m.To)
+			reply.Unchecked = unchecked && !reply.Whole
 		}
 		return reply
 	}
@@ -171,7 +172,7 @@ func (n *Node) fenceReply(m *Message) Message {
 	// A replica that lags behind the checkpoint has nothing to add, and can still vouch for that.
 	if r.holds(m.Base) || r.last() < m.Base.TXID {
 		reply.Kind, reply.OK, reply.Base.TXID = FenceReply, r.state == fenced, r.owes
-		reply.Unchecked = unchecked && r.state == restarted
+		reply.Whole, reply.Unchecked = r.whole, unchecked && r.state == restarted && !r.whole
 	}
 	return reply
 }

@@ -52,10 +52,10 @@ const (
 )
 
 type answer struct {
-	heard, intact, lost bool
-	unchecked           bool // it is lost only until its worker has read its note
-	end                 lease.Pos
-	owes                lease.TXID
+	heard, intact, whole, lost bool
+	unchecked                  bool // it is lost only until its worker has read its note
+	end                        lease.Pos
+	owes                       lease.TXID
 }
 
 // answerOf reads the answer that came under a member's name. Another directory can't vouch for the member.
@@ -63,7 +63,7 @@ func answerOf(member lease.Member, m *Message) answer {
 	own := member.In(m.Directory)
 	return answer{
 		heard: true, intact: own && m.OK, lost: !own || m.Kind == NoReplica || m.Unchecked, unchecked: own && m.Unchecked,
-		end: m.End, owes: m.Base.TXID,
+		whole: own && m.Whole, end: m.End, owes: m.Base.TXID,
 	}
 }
 
@@ -225,9 +225,16 @@ func (k *takeover) hear(m *Message) {
 // is in one of the logs heard of. A member that doesn't answer is never taken for empty.
 func superseded(answers []answer) bool {
 	intact := func(a answer) bool { return a.intact || a.heard && fault.Off(fault.T2Intact) }
-	return len(answers) == 0 || intact(answers[0]) ||
-		!slices.ContainsFunc(answers[1:], func(a answer) bool { return !intact(a) }) ||
-		!slices.ContainsFunc(answers, func(a answer) bool { return !a.heard })
+	doubtful := 0 // a commit takes two members, so one of these can hide none (P3)
+	for _, a := range answers {
+		if !intact(a) && !a.whole {
+			doubtful++
+		}
+	}
+	if doubtful < len(answers) && fault.Off(fault.P3) {
+		return true
+	}
+	return doubtful <= 1 || intact(answers[0]) || !slices.ContainsFunc(answers, func(a answer) bool { return !a.heard })
 }
 
 func (k *takeover) weighAnswers() {

@@ -22,7 +22,7 @@ import (
 
 const (
 	magic      = "paddock-log"
-	format     = 2
+	format     = 3
 	headerSize = 16
 	nameFormat = "%016x.log"
 	// Recycled segments are kept ready up to minRecycled, or a quarter of all. Segments are released in

@@ -1,0 +1,169 @@
+// Package witness keeps how far a disk has come in a page of memory that outlives the process, but not the boot (P1, P4).
+// No copy of a disk has that page, so it tells the disk from its copies.
+package witness
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"paddock/internal/base/olddisk"
+)
+
+const (
+	// A witness is a position, as three numbers of eight bytes in the machine's order. Another layout needs another suffix.
+	size, countAt = 24, 16
+	suffix        = ".1"
+
+	// A node that is killed and never returns leaves its page behind. So a host keeps only so many, beside those in use.
+	maxKept = 1024
+)
+
+// Lacking says what it means for a node to have no witness.
+const Lacking = "after a crash this node will count only once all its peers answer, since it has no memory in which to keep a proof of its disk"
+
+// Folder is where this user's nodes keep their witnesses.
+var Folder = fmt.Sprintf("/dev/shm/paddock-%d", os.Getuid())
+
+// A File is a witness that this process has locked. A nil File is a witness that remembers nothing.
+type File struct {
+	file  *os.File
+	count *atomic.Uint64 // in the mapped page
+	found olddisk.Position
+}
+
+// Open locks the witness of a node's directory, and makes it if there is none. If it fails, the node can run without one.
+func Open(node string, directory uint64) (*File, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err = cmp.Or(err, prepare(Folder)); err != nil {
+		return nil, err
+	}
+	file, err := lock(filepath.Join(Folder, fmt.Sprintf("%s-%016x-%s%s", node, directory, bytes.TrimSpace(boot), suffix)), os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	sweep(Folder, maxKept)
+	w := &File{file: file}
+	if err := w.load(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return w, nil
+}
+
+// prepare makes sure that the folder is in memory, and that no other user can have written there.
+func prepare(folder string) error {
+	var stat unix.Stat_t
+	var system unix.Statfs_t
+	switch err := cmp.Or(os.MkdirAll(folder, 0o700), unix.Lstat(folder, &stat), unix.Statfs(folder, &system)); {
+	case err != nil:
+		return err
+	case system.Type != unix.TMPFS_MAGIC:
+		return fmt.Errorf("%s is not on a tmpfs", folder)
+	case int(stat.Uid) != os.Getuid() || stat.Mode&0o022 != 0:
+		return fmt.Errorf("another user can write to %s", folder)
+	}
+	return nil
+}
+
+func lock(path string, flag int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("a process on a copy of this directory holds %s: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+func (w *File) load() error {
+	err := binary.Read(w.file, binary.NativeEndian, &w.found)
+	if err == io.EOF {
+		err = w.Set(olddisk.Position{}) // a write fails if memory is short, where a store to the page would end the process
+	}
+	if err != nil {
+		return err
+	}
+	page, err := unix.Mmap(int(w.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	w.count = (*atomic.Uint64)(unsafe.Pointer(&page[countAt]))
+	runtime.AddCleanup(w, func(page []byte) { _ = unix.Munmap(page) }, page)
+	return nil
+}
+
+// sweep removes the oldest witnesses that no process holds. One that it misses only takes a page.
+func sweep(folder string, keep int) {
+	entries, _ := os.ReadDir(folder)
+	if len(entries) <= keep {
+		return
+	}
+	var files []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, info := range files[min(keep, len(files)):] {
+		if file, err := lock(filepath.Join(folder, info.Name()), 0); err == nil {
+			_ = errors.Join(os.Remove(file.Name()), file.Close())
+		}
+	}
+}
+
+// Found returns what the last process left.
+func (w *File) Found() olddisk.Position {
+	if w == nil {
+		return olddisk.Position{}
+	}
+	return w.found
+}
+
+// Set replaces the whole position, in one system call, which no crash can tear.
+func (w *File) Set(p olddisk.Position) error {
+	if w == nil {
+		return nil
+	}
+	return binary.Write(io.NewOffsetWriter(w.file, 0), binary.NativeEndian, p)
+}
+
+// Raise moves the count on, unless it is further already. It makes no system call, and is safe for concurrent use.
+func (w *File) Raise(count uint64) {
+	if w == nil {
+		return
+	}
+	for old := w.count.Load(); old < count && !w.count.CompareAndSwap(old, count); {
+		old = w.count.Load()
+	}
+	runtime.KeepAlive(w)
+}
+
+// Erase leaves the next process no witness.
+func (w *File) Erase() error {
+	if w == nil {
+		return nil
+	}
+	return os.RemoveAll(w.file.Name())
+}
+
+// Close lets the next process read the witness. No call may follow it, unless the witness was erased.
+func (w *File) Close() error {
+	if w == nil {
+		return nil
+	}
+	return errors.Join(unix.Flock(int(w.file.Fd()), unix.LOCK_UN), w.file.Close()) // the mapping would keep the lock
+}

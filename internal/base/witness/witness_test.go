@@ -1,0 +1,88 @@
+package witness
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"paddock/internal/base/olddisk"
+)
+
+func mustOpen(t testing.TB, directory uint64) *File {
+	t.Helper()
+	w, err := Open("test", directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = w.Erase() })
+	return w
+}
+
+func TestOnlyTheNextProcessReadsAWitness(t *testing.T) {
+	t.Parallel()
+	directory := rand.Uint64()
+	w := mustOpen(t, directory)
+	if err := w.Set(olddisk.Position{Sitting: 1, Start: 2, Count: 3}); err != nil || w.Found() != (olddisk.Position{}) {
+		t.Fatalf("a new witness has %v, and gave %v", w.Found(), err)
+	}
+	w.Raise(9)
+	w.Raise(5)
+	if _, err := Open("test", directory); err == nil {
+		t.Fatal("a witness was read while its process ran")
+	}
+	_ = w.Close()
+	if w = mustOpen(t, directory); w.Found() != (olddisk.Position{Sitting: 1, Start: 2, Count: 9}) {
+		t.Errorf("the next process found %v", w.Found())
+	}
+	_, _ = w.Erase(), w.Close()
+	if found := mustOpen(t, directory).Found(); found != (olddisk.Position{}) {
+		t.Errorf("an erased witness has %v", found)
+	}
+}
+
+func TestAFolderThatOthersCanWriteOrThatIsNotInMemoryHoldsNoWitness(t *testing.T) {
+	t.Parallel()
+	folder, err := os.MkdirTemp("/dev/shm", "paddock-test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.Remove(folder)
+	if err := prepare(folder); err != nil {
+		t.Error(err)
+	}
+	if err := os.Chmod(folder, 0o777); err != nil || prepare(folder) == nil {
+		t.Error("a folder that all can write passed", err)
+	}
+	if prepare("/proc/self/fd") == nil {
+		t.Error("a folder of another file system passed")
+	}
+}
+
+func TestASweepSparesTheNewestAndThoseInUse(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	for i, name := range []string{"held", "old", "recent"} {
+		file, err := lock(filepath.Join(folder, name), os.O_CREATE)
+		if err != nil || os.Chtimes(file.Name(), time.Time{}, time.Unix(int64(i+1), 0)) != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		if name != "held" {
+			file.Close()
+		}
+	}
+	sweep(folder, 1)
+	if left, _ := filepath.Glob(folder + "/*"); !slices.Equal(left, []string{folder + "/held", folder + "/recent"}) {
+		t.Errorf("the sweep left %q", left)
+	}
+}
+
+func BenchmarkRaise(b *testing.B) {
+	w := mustOpen(b, rand.Uint64())
+	for count := uint64(1); b.Loop(); count++ {
+		w.Raise(count)
+	}
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+)
+
+func withWitnesses() weather {
+	w := steady
+	w.Witnesses, w.CheckpointEvery, w.IdleAfter = true, 8*time.Second, 5*time.Second
+	return w
+}
+
+// overlap silences one of three for the whole run, and restarts the others again and again. The time promise applies throughout.
+func (w *world) overlap(three []*process) {
+	w.rand.Shuffle(len(three), reflect.Swapper(three))
+	w.victims = []string{three[0].name, three[1].name, three[2].name}
+	oneOf(w.rand, three[0].pause, three[0].crash)()
+	for at := w.upTo(20 * time.Millisecond); at < w.Duration; at += 4 * time.Second {
+		for _, p := range three[1 : 2+w.rand.IntN(2)] {
+			w.after(at, func() { oneOf(w.rand, w.restartAfter, w.reboot)(p, w.upTo(500*time.Millisecond)) })
+		}
+	}
+}
+
+func (w *world) overlapMembers() {
+	w.withMembers(func(m []*worker) { w.overlap([]*process{&m[0].process, &m[1].process, &m[2].process}) })
+}
+
+func TestRestartsBesideASilentNodeHoldUpNoTenant(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string]func(*world){"workers": (*world).overlapMembers} {
+		waits := false
+		for seed := range *seeds / 10 {
+			weather := withWitnesses()
+			weather.SingleFault, weather.Tenants = true, 4
+			weather.Workers, weather.Domains = 3+int(seed%3), 3+int(seed%3)
+			if seed%2 == 1 { // so that heads name replicas which are not yet on disk
+				weather.IdleAfter, weather.Fsync = 50*time.Millisecond, 30*time.Millisecond
+			}
+			if _, err := (scenario{script: &script{weather, faults}}).run(seed, nil); err != nil {
+				t.Errorf("%s, timing %d: %v", name, seed, err)
+			}
+			if weather.Witnesses = false; !waits {
+				_, err := (scenario{script: &script{weather, faults}}).run(seed, nil)
+				waits = err != nil
+			}
+		}
+		if !waits {
+			t.Errorf("%s: no tenant waits even without witnesses", name)
+		}
+	}
+}
+
+func witnessed(faults func(w *world, members []*worker)) scenario {
+	return scenario{script: &script{withWitnesses(), func(w *world) { w.withMembers(func(m []*worker) { faults(w, m) }) }}}
+}
+
+// The writer stops. A standby goes back to a copy, and restarts once more before anyone asks it.
+var restartedTwice = witnessed(func(w *world, members []*worker) {
+	k := members[2]
+	copied := slices.Clone(k.disk.entries[:k.disk.from(k.disk.synced)])
+	w.spoiled = 1
+	w.after(500*time.Millisecond, func() {
+		members[0].pause()
+		w.restartAfter(&k.process, 0)
+		k.disk.entries = copied
+		w.after(100*time.Millisecond, func() { w.restartAfter(&k.process, 0) })
+	})
+})
+
+// A standby is cut off from the other members, who lack storage and so keep it. It restarts, and tries to take over.
+var aloneAndWhole = witnessed(func(w *world, members []*worker) {
+	k := members[2]
+	for _, other := range members[:2] {
+		w.sever(&k.process, &other.process, 3, 8*time.Second)
+		w.maroon(other, 8*time.Second)
+	}
+	w.restartAfter(&k.process, 0)
+	w.after(300*time.Millisecond, func() { w.moveTo(k, w.tenants[0].name) })
+})
+
+func TestAProofCoversNoMoreThanItShould(t *testing.T) {
+	t.Parallel()
+	for i, s := range []scenario{restartedTwice, aloneAndWhole} {
+		for seed := range *seeds / 30 {
+			if _, err := s.run(seed, nil); err != nil {
+				t.Errorf("script %d, timing %d: %v", i, seed, err)
+			}
+		}
+	}
+}
