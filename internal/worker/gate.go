@@ -13,13 +13,6 @@ type gate struct {
 	closed func() error
 }
 
-func (g gate) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
-	if why := g.closed(); why != nil {
-		return call.Answer{}, call.Refuse(api.Unavailable, "%v", why)
-	}
-	return g.Starter.Serve(ctx, req)
-}
-
 func (g gate) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
 	if why := g.closed(); why != nil {
 		done(call.Answer{}, call.Refuse(api.Unavailable, "%v", why))

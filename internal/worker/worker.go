@@ -29,6 +29,7 @@ import (
 	"paddock/internal/worker/engine"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/audit"
+	"paddock/internal/worker/front/entry"
 	"paddock/internal/worker/front/httpapi"
 	"paddock/internal/worker/front/router"
 	"paddock/internal/worker/pages"
@@ -275,15 +276,18 @@ func (w *worker) serveClients(context.Context) error {
 		Storage: w.storage, Router: w.router, Provisioner: w.provisioner, Fleet: fleet, Migrations: w.migrations,
 		Pages: w.pages, Retention: w.retention, Reread: w.records.Reread,
 	}
-	w.server = httpapi.New(httpapi.Config{
-		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: w.tokens, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
-		Site: site, Signed: w.engine.Signed, Tenants: w.tenants,
+	sql := entry.Config{
+		Router: gate{w.guardFront(w.router), w.binding.Wrong}, Tokens: w.tokens, Signed: w.engine.Signed, Audit: w.events,
 		Bodies:       w.pool("bodies", "worker's memory for large requests", w.budget.bodies),
 		SmallBodies:  w.pool("small_bodies", "worker's memory for requests", w.budget.bodies),
 		Answers:      w.pool("answers", "worker's memory for large answers", w.budget.bodies),
 		SmallAnswers: w.pool("small_answers", "worker's memory for answers", w.budget.bodies),
 		Spool:        w.pool("spool", "worker's disk for large requests and answers", w.budget.spoolDisk), SpoolDir: w.tempDir(),
-		TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil), Audit: w.events, Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+		Metrics: w.Node.Metrics, Logger: w.Node.Logger,
+	}
+	w.server = httpapi.New(httpapi.Config{
+		Config: sql, URLOf: w.urlOf, Ready: w.ready, Fleet: fleet, Migrations: w.migrations,
+		Site: site, Tenants: w.tenants, TLS: tlsConfig, Connections: w.budget.connections(tlsConfig != nil),
 	})
 
 	// Listen last: until now a client is better off refused, and trying another worker.

@@ -159,17 +159,3 @@ func (a Answer) Abandon() {
 		_ = a.Rest(w)
 	}
 }
-
-// A Server answers the requests of the tenants that it writes.
-type Server interface {
-	// Serve first opens the tenant here, if that is this worker's job. An error that isn't a
-	// *Refusal leaves the outcome unknown.
-	Serve(ctx context.Context, req *Request) (Answer, error)
-}
-
-// A Starter is a Server whose callers needn't wait.
-type Starter interface {
-	Server
-	// Start never blocks. It passes what Serve would return to done, which must not block either.
-	Start(ctx context.Context, req *Request, done func(Answer, error))
-}

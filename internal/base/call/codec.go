@@ -37,7 +37,7 @@ func (q *Request) Decode(b []byte) error {
 	return r.Close()
 }
 
-// AppendReplyHeader encodes the result of [Server.Serve] onto b, all but the body, which must follow.
+// AppendReplyHeader encodes the result of [Starter.Start] onto b, all but the body, which must follow.
 func AppendReplyHeader(b []byte, a Answer, err error) []byte {
 	b = wire.Bool(append(b, format), err != nil)
 	if err != nil {

@@ -272,3 +272,11 @@ func (p *payload) claims() (c Claims, err error) {
 	}
 	return c, nil
 }
+
+// ErrNeeds refuses a named token that lacks a scope.
+func ErrNeeds(scope api.Scope) error {
+	if scope == "" {
+		return api.Errorf(api.Forbidden, "this call needs the admin token")
+	}
+	return api.Errorf(api.Forbidden, "this call needs the admin token, or a named one with the scope %q", scope)
+}

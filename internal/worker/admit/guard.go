@@ -150,24 +150,3 @@ func (g *Guard) Start(ctx context.Context, req *call.Request, done func(call.Ans
 		}
 	})
 }
-
-// Serve implements [call.Server].
-func (g *Guard) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
-	if !req.Op.SQL() {
-		return g.Next.Serve(ctx, req)
-	}
-	p, err := g.newPass(req)
-	if err != nil {
-		return call.Answer{}, err
-	}
-	if !p.tryEnter(req.Tenant) {
-		verdict := make(chan error, 1)
-		p.queue(req, func(err error) { verdict <- err })
-		if err := <-verdict; err != nil {
-			return call.Answer{}, err
-		}
-	}
-	answer, err := g.Next.Serve(ctx, req)
-	p.leave(answer, err)
-	return answer, err
-}

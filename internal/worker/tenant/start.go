@@ -27,27 +27,9 @@ func (h *Host) Start(ctx context.Context, req *call.Request, done func(call.Answ
 	h.crew.Go(a)
 }
 
-// A result carries what Start gives to a caller that waits.
-type result struct {
-	answer  call.Answer
-	err     chan error
-	deliver func(call.Answer, error)
-}
-
-var results = sync.Pool{New: func() any {
-	r := &result{err: make(chan error, 1)}
-	r.deliver = func(answer call.Answer, err error) { r.answer = answer; r.err <- err }
-	return r
-}}
-
 // Serve implements [call.Server].
-func (h *Host) Serve(ctx context.Context, req *call.Request) (answer call.Answer, err error) {
-	r := results.Get().(*result)
-	defer results.Put(r)
-	h.Start(ctx, req, r.deliver)
-	err = <-r.err
-	answer, r.answer = r.answer, call.Answer{}
-	return answer, err
+func (h *Host) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
+	return call.Wait(ctx, h, req)
 }
 
 // Opening says whether a request for the tenant would first wait for its lease or its data.

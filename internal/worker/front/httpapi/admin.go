@@ -15,6 +15,7 @@ import (
 
 	"paddock/api"
 	"paddock/internal/base/httpconn"
+	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/audit"
 )
 
@@ -154,16 +155,16 @@ func (s *Server) guard(scope api.Scope, h handler) handler {
 			}
 		}
 		if err == nil && !claims.Allows(scope) {
-			err = errNeeds(scope)
+			err = token.ErrNeeds(scope)
 		}
 		if err == nil && r.URL.Query().Has("limits") && !claims.Allows(api.ScopeTenants) { // an import's
-			err = errNeeds(api.ScopeTenants)
+			err = token.ErrNeeds(api.ScopeTenants)
 		}
 		if err == nil {
 			err = checkSubject(r)
 		}
 		w.Header().Set("Cache-Control", "no-store")
-		by := caller{claims, w.x.RemoteAddr()}
+		by := audit.Caller{Claims: claims, From: w.x.RemoteAddr()}
 		if err == nil {
 			err = s.beginCall(by, w, r)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/fsutil/fsutiltest"
+	"paddock/internal/worker/front/entry"
 )
 
 func TestABodyThatTheDiskHasDamagedIsNotRun(t *testing.T) {
@@ -18,7 +19,7 @@ func TestABodyThatTheDiskHasDamagedIsNotRun(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, echoLength)
 			c := r.begin(len(body)+1, body)
-			r.awaitSpool(func(used int64) bool { return used > spoolStep })
+			r.awaitSpool(func(used int64) bool { return used > entry.SpoolStep })
 			damage.At(t, r.SpoolDir, "1000")
 			_, _ = c.Write([]byte("x"))
 			if got := r.finish(c); got.status != http.StatusServiceUnavailable {

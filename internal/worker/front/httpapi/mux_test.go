@@ -114,7 +114,7 @@ func TestASharedCallIsTreatedAsItsPOST(t *testing.T) {
 			t.Fatalf("got %d %.200s, and over HTTP %d %.200s: %v", got.Status, got.Body, want.Status, want.Body, err)
 		}
 	})
-	if left := r.shared.Load(); left != 0 {
+	if left := r.SQL.UnderWay(); left != 0 {
 		t.Fatalf("%d calls still count as under way", left)
 	}
 }

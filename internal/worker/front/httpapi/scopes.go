@@ -42,10 +42,3 @@ func scopeOf(pattern string) api.Scope {
 	}
 	return ""
 }
-
-func errNeeds(scope api.Scope) error {
-	if scope == "" {
-		return api.Errorf(api.Forbidden, "this call needs the admin token")
-	}
-	return api.Errorf(api.Forbidden, "this call needs the admin token, or a named one with the scope %q", scope)
-}

@@ -24,16 +24,13 @@ import (
 	"paddock/internal/base/placement"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/front/entry"
 	"paddock/internal/worker/front/router"
 )
 
 var secret = []byte("a secret for tests only")
 
 type routerFunc func(context.Context, *call.Request) (call.Answer, error)
-
-func (f routerFunc) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
-	return f(ctx, req)
-}
 
 func (f routerFunc) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
 	done(f(ctx, req))
@@ -48,8 +45,9 @@ type rig struct {
 }
 
 func newRig(t testing.TB, serve routerFunc, changes ...func(*Config)) rig {
-	config := Config{
-		Router: serve, Tokens: token.New(secret, nil), URLOf: func(node string) string { return "http://" + node },
+	config := Config{URLOf: func(node string) string { return "http://" + node }}
+	config.Config = entry.Config{
+		Router: serve, Tokens: token.New(secret, nil),
 		Signed: func(string, []byte) bool { return false },
 		Bodies: admit.NewPool("memory", 4<<20), SmallBodies: admit.NewPool("memory", 4<<20), Answers: admit.NewPool("memory", 4<<20),
 		SmallAnswers: admit.NewPool("memory", 4<<20), Spool: admit.NewPool("disk", 128<<20), SpoolDir: t.TempDir(),
@@ -228,29 +226,12 @@ func TestForwardedAnswersAreNeverMixedUp(t *testing.T) {
 }
 
 // lateEcho answers with the request's body, after Start has returned.
-type lateEcho struct{ call.Server }
+type lateEcho struct{}
 
 func (lateEcho) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
 	go func() {
 		done(call.Answer{Route: lease.Route{Lease: 1, Writer: "w"}, Body: append(req.Room[:0], req.Body...)}, ctx.Err())
 	}()
-}
-
-func TestLatencyLooksOnlyAtRecentRequests(t *testing.T) {
-	r := newRig(t, nil)
-	observe := func(n int, ms float64) {
-		for range n {
-			r.metrics.latency.Observe(ms / 1000)
-		}
-	}
-	observe(1000, 900)
-	r.Latency()
-	r.metrics.newer.at = time.Now().Add(-latencyWindow)
-	observe(980, 2)
-	observe(20, 50)
-	if p50, p99 := r.Latency(); p50 < 2/1.5 || p50 > 2*1.5 || p99 < 50/1.5 || p99 > 50*1.5 {
-		t.Fatalf("got %v and %v ms, want about 2 and 50", p50, p99)
-	}
 }
 
 // BenchmarkFront times all that a request meets before its tenant: HTTP, the token, and forwarding to

@@ -15,6 +15,7 @@ import (
 	"paddock/internal/base/mux"
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/admit"
+	"paddock/internal/worker/front/entry"
 )
 
 func (r rig) awaitSpool(ready func(used int64) bool) {
@@ -59,7 +60,7 @@ func TestSlowClientsHoldNoMemory(t *testing.T) {
 }
 
 func TestALargeSharedAnswerComesWholeFromTheSpool(t *testing.T) {
-	want := strings.Repeat("0123456789", smallAnswer)
+	want := strings.Repeat("0123456789", entry.SmallAnswer)
 	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) {
 		return call.Answer{TXID: 3, Route: lease.Route{Writer: "w"}, Body: []byte(want)}, nil
 	})
@@ -79,7 +80,7 @@ func TestUnreadAnswersCannotFillTheDisk(t *testing.T) {
 	spool := admit.NewPool("disk", 128<<20)
 	r := newRig(t, func(_ context.Context, req *call.Request) (call.Answer, error) {
 		spool.Claim(req.Tenant).Force(100 << 20) // other answers came meanwhile
-		return call.Answer{Body: make([]byte, 2*smallAnswer)}, nil
+		return call.Answer{Body: make([]byte, 2*entry.SmallAnswer)}, nil
 	}, func(c *Config) { c.Spool = spool })
 	if got := r.post("{}"); got.status != http.StatusGatewayTimeout {
 		t.Errorf("got %d", got.status)
@@ -87,7 +88,7 @@ func TestUnreadAnswersCannotFillTheDisk(t *testing.T) {
 }
 
 func TestUnreadAnswersOfAMiddlingSizeStayWithinTheirPool(t *testing.T) {
-	want := strings.Repeat("0123456789", smallAnswer/10)
+	want := strings.Repeat("0123456789", entry.SmallAnswer/10)
 	r := newRig(t, func(context.Context, *call.Request) (call.Answer, error) { return call.Answer{Body: []byte(want)}, nil })
 	shared := r.share()
 	stalled := make([]net.Conn, 30)

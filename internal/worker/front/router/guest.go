@@ -87,7 +87,7 @@ func (g *guest) consider(answer call.Answer, err error) {
 	g.relays.Inc()
 	g.slowly(func() (call.Answer, error) {
 		g.req.Patience, g.req.Sender = g.deadline-g.Peers.Now(), ""
-		return g.attempt(g.in.Context(), routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: g.deadline}, &g.req)
+		return g.attemptElsewhere(g.in.Context(), routing.Attempt{Node: route.Writer, Mode: routing.Direct, Route: route, Deadline: g.deadline}, &g.req)
 	})
 }
 

@@ -54,13 +54,14 @@ type Config struct {
 // A Router is a [call.Starter] for every tenant of the cluster. It is safe for concurrent use.
 type Router struct {
 	Config
-	table   routing.Table
-	minter  *receipt.Minter
-	slow    *slowlog.Log
-	watches sync.Pool
-	guests  sync.Pool
-	held    atomic.Int64
-	crowd   *crowd
+	table    routing.Table
+	minter   *receipt.Minter
+	slow     *slowlog.Log
+	journeys sync.Pool
+	watches  sync.Pool
+	guests   sync.Pool
+	held     atomic.Int64
+	crowd    *crowd
 
 	slowAttempts sync.Map // of *watch, by attemptID
 
@@ -117,47 +118,16 @@ func (r *Router) SetSlow(workers []string) { r.table.SetSlow(workers) }
 // SetStopping has requests held only while another worker could take their tenants.
 func (r *Router) SetStopping() { r.table.SetStopping() }
 
-// Serve sends the request to the tenant's writer, again and again with the same key, until it has an
-// answer or the time is up (E3). It fills in the request's key and its patience, if it has none.
-//
-// The error is a *call.Refusal that speaks for all the attempts (E4).
+// Serve implements [call.Server].
 func (r *Router) Serve(ctx context.Context, req *call.Request) (call.Answer, error) {
-	r.stamp(&req.Key)
-	if req.Key.Class != receipt.None {
-		return r.travel(ctx, req)
-	}
-	req.Key = r.minter.Begin(req.Tenant, r.Clock.Now().UnixMilli())
-	answer, err := r.travel(ctx, req)
-	if answer.Rest != nil {
-		return then(answer, func() { r.minter.End(req.Tenant, req.Key) }), err
-	}
-	r.minter.End(req.Tenant, req.Key) // without a closure, since nearly every request comes this way
-	return answer, err
-}
-
-// stamp dates a key that its client didn't (E5).
-func (r *Router) stamp(key *receipt.Key) {
-	if key.Class == receipt.Plain && key.Stamp == 0 {
-		key.Stamp = r.Clock.Now().UnixMilli()
-	}
-}
-
-// Start implements [call.Starter]. It is Serve, with no goroutine for a keyed request that this worker
-// answers at the first attempt. That is nearly every request of a client that goes to the writer.
-func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
-	r.stamp(&req.Key)
-	if route, _ := r.table.Routes.Get(req.Tenant); route.Writer == r.table.Self && req.Key.Class != receipt.None {
-		r.startHere(ctx, req, route, done)
-		return
-	}
-	go func() { done(r.Serve(ctx, req)) }()
+	return call.Wait(ctx, r, req)
 }
 
 // Ask makes one attempt at one worker, which needn't be the writer. The answer must have no rest.
 func (r *Router) Ask(ctx context.Context, node string, req *call.Request) (call.Answer, error) {
 	req.Patience = cmp.Or(req.Patience, r.Hold)
 	if node == r.table.Self {
-		return r.Local.Serve(ctx, req)
+		return call.Wait(ctx, r.Local, req)
 	}
 	// The worker keeps to the patience, if it hears of it. One that can only send never seems silent.
 	ctx, cancel := context.WithTimeout(ctx, req.Patience+r.Hold/20)

@@ -7,77 +7,113 @@ import (
 
 	"paddock/internal/base/call"
 	"paddock/internal/base/ctxtime"
-	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
 	"paddock/internal/worker/front/router/routing"
 )
 
-func (r *Router) travel(ctx context.Context, req *call.Request) (call.Answer, error) {
-	began := r.Peers.Now()
-	trip := r.newTrip(ctx, req, r.recall(req.Tenant), began)
-	return r.follow(ctx, &trip, req, trace{began: began})
+// A journey is one request on its way to its writer. Later ones use it again.
+type journey struct {
+	router *Router
+	ctx    context.Context
+	req    *call.Request
+	done   func(call.Answer, error)
+	minted bool // its key is this worker's
+	trip   routing.Trip
+	trace  trace
+	step   routing.Step
+	stepAt time.Duration
+
+	attempted func(call.Answer, error) // journey.consider, made once
 }
 
-func (r *Router) newTrip(ctx context.Context, req *call.Request, route lease.Route, now time.Duration) routing.Trip {
+// Start implements [call.Starter]. It sends the request to the tenant's writer, again and again with the same key,
+// until it has an answer or the time is up (E3). It fills in the request's key and its patience, if it has none.
+//
+// The error is a *call.Refusal that speaks for all the attempts (E4).
+func (r *Router) Start(ctx context.Context, req *call.Request, done func(call.Answer, error)) {
+	j, ok := r.journeys.Get().(*journey)
+	if !ok {
+		j = &journey{router: r}
+		j.attempted = j.consider
+	}
+	j.ctx, j.req, j.done, j.minted = ctx, req, done, req.Key.Class == receipt.None
+	if j.minted {
+		req.Key = r.minter.Begin(req.Tenant, r.Clock.Now().UnixMilli())
+	} else if req.Key.Class == receipt.Plain && req.Key.Stamp == 0 { // its client didn't date it (E5)
+		req.Key.Stamp = r.Clock.Now().UnixMilli()
+	}
 	req.Patience = cmp.Or(req.Patience, r.Hold)
 	if limit, ok := ctx.Deadline(); ok {
 		req.Patience = min(req.Patience, time.Until(limit))
 	}
-	return r.table.NewTrip(req, route, now)
+	now := r.Peers.Now()
+	j.trip, j.trace = r.table.NewTrip(req, r.recall(req.Tenant), now), trace{began: now}
+	j.advance(now)
 }
 
-// startHere is travel for a route that names this worker. It never blocks.
-func (r *Router) startHere(ctx context.Context, req *call.Request, route lease.Route, done func(call.Answer, error)) {
-	began := r.Peers.Now()
-	trip := r.newTrip(ctx, req, route, began)
-	trip.Next(began) // which is an attempt at the route's writer
-	r.Local.Start(ctx, req, func(answer call.Answer, err error) {
-		if err != nil {
-			refusal, t := call.AsRefusal(err), trace{began: began}
-			t.noteRefusal(r.table.Self, began, r.Peers.Now(), refusal)
-			trip.Refused(refusal)
-			go func() { done(r.follow(ctx, &trip, req, t)) }()
-			return
-		}
-		trip.Answered(answer.Route)
-		r.logIfSlow(&trace{began: began}, req, r.table.Self, began, nil)
-		done(answer, nil)
-	})
-}
-
-// follow takes a trip's steps until it ends.
-func (r *Router) follow(ctx context.Context, trip *routing.Trip, req *call.Request, t trace) (call.Answer, error) {
-	for goOn := true; goOn; goOn = goOn && ctx.Err() == nil {
-		now := r.Peers.Now()
-		step := trip.Next(now)
-		if step.Node == "" {
-			goOn = step.Pause > 0 && r.pause(ctx, step.Pause)
-			t.paused += r.Peers.Now() - now
-			continue
-		}
-		// The next worker couldn't tell that the request is stale, as all are that a paused worker finds when it wakes.
-		if step.Node != r.table.Self && call.Gone(ctx, req.Client) {
-			break
-		}
-		if trip.InDoubt() {
+// advance takes the trip's next step. It never blocks.
+func (j *journey) advance(now time.Duration) {
+	r := j.router
+	j.step, j.stepAt = j.trip.Next(now), now
+	switch node := j.step.Node; {
+	case node == "" && j.step.Pause > 0:
+		go j.pause()
+	// The next worker couldn't tell that the request is stale, as all are that a paused worker finds when it wakes.
+	case node == "", node != r.table.Self && call.Gone(j.ctx, j.req.Client):
+		j.giveUp()
+	default:
+		if j.trip.InDoubt() {
 			r.resends.Inc()
 		}
-		answer, err := r.attempt(ctx, step.Attempt, req)
-		if err == nil {
-			trip.Answered(answer.Route)
-			r.logIfSlow(&t, req, step.Node, now, nil)
-			return answer, nil
-		}
-		refusal := call.AsRefusal(err)
-		t.noteRefusal(step.Node, now, r.Peers.Now(), refusal)
-		trip.Refused(refusal)
+		r.attempt(j.ctx, j.step.Attempt, j.req, j.attempted)
 	}
-	verdict := trip.Verdict()
-	r.logIfSlow(&t, req, "", 0, verdict)
-	return call.Answer{}, verdict
+}
+
+// consider takes in how an attempt has ended.
+func (j *journey) consider(answer call.Answer, err error) {
+	r := j.router
+	if err == nil {
+		j.trip.Answered(answer.Route)
+		r.logIfSlow(&j.trace, j.req, j.step.Node, j.stepAt, nil)
+		j.end(answer, nil)
+		return
+	}
+	refusal, now := call.AsRefusal(err), r.Peers.Now()
+	j.trace.noteRefusal(j.step.Node, j.stepAt, now, refusal)
+	if j.trip.Refused(refusal); j.ctx.Err() != nil {
+		j.giveUp()
+	} else {
+		j.advance(now)
+	}
 }
 
 // pause waits between two rounds, unless too many requests do so already.
-func (r *Router) pause(ctx context.Context, d time.Duration) bool {
-	defer r.held.Add(-1)
-	return r.held.Add(1) <= maxHeld && ctxtime.Sleep(ctx, d)
+func (j *journey) pause() {
+	r := j.router
+	goOn := r.held.Add(1) <= maxHeld && ctxtime.Sleep(j.ctx, j.step.Pause)
+	r.held.Add(-1)
+	now := r.Peers.Now()
+	if j.trace.paused += now - j.stepAt; goOn && j.ctx.Err() == nil {
+		j.advance(now)
+	} else {
+		j.giveUp()
+	}
+}
+
+func (j *journey) giveUp() {
+	verdict := j.trip.Verdict()
+	j.router.logIfSlow(&j.trace, j.req, "", 0, verdict)
+	j.end(call.Answer{}, verdict)
+}
+
+func (j *journey) end(answer call.Answer, err error) {
+	r, done := j.router, j.done
+	if tenant, key := j.req.Tenant, j.req.Key; j.minted && answer.Rest != nil {
+		answer = then(answer, func() { r.minter.End(tenant, key) })
+	} else if j.minted {
+		r.minter.End(tenant, key) // without a closure, since nearly every request comes this way
+	}
+	*j = journey{router: r, attempted: j.attempted}
+	r.journeys.Put(j)
+	done(answer, err)
 }

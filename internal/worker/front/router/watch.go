@@ -12,10 +12,15 @@ import (
 )
 
 // attempt sends the request to one worker, under a [routing.Watch] unless that is this one.
-func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Request) (call.Answer, error) {
+func (r *Router) attempt(ctx context.Context, a routing.Attempt, req *call.Request, done func(call.Answer, error)) {
 	if a.Node == r.table.Self {
-		return r.Local.Serve(ctx, req)
+		r.Local.Start(ctx, req, done)
+	} else {
+		go func() { done(r.attemptElsewhere(ctx, a, req)) }()
 	}
+}
+
+func (r *Router) attemptElsewhere(ctx context.Context, a routing.Attempt, req *call.Request) (call.Answer, error) {
 	w := r.newWatch()
 	w.caller, w.node, w.tenant, w.deadline = ctx, a.Node, req.Tenant, a.Deadline
 	w.key, w.escort, w.report = req.Key.ID, req.Escort, req.Report

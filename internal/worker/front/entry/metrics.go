@@ -1,4 +1,4 @@
-package httpapi
+package entry
 
 import (
 	"sync"
@@ -41,17 +41,17 @@ func newMetrics(r prometheus.Registerer) *metrics {
 
 // Latency returns the median and the 99th percentile, in milliseconds, of the SQL requests that
 // this worker received lately. They are estimates from the histogram's buckets.
-func (s *Server) Latency() (p50, p99 float64) {
+func (e *Entry) Latency() (p50, p99 float64) {
 	var m dto.Metric
-	_ = s.metrics.latency.Write(&m) // a histogram's Write never fails
+	_ = e.metrics.latency.Write(&m) // a histogram's Write never fails
 	now := sample{time.Now(), m.GetHistogram()}
 
-	s.metrics.mu.Lock()
-	defer s.metrics.mu.Unlock()
-	if now.at.Sub(s.metrics.newer.at) >= latencyWindow {
-		s.metrics.older, s.metrics.newer = s.metrics.newer, now
+	e.metrics.mu.Lock()
+	defer e.metrics.mu.Unlock()
+	if now.at.Sub(e.metrics.newer.at) >= latencyWindow {
+		e.metrics.older, e.metrics.newer = e.metrics.newer, now
 	}
-	return 1000 * now.quantile(s.metrics.older, 0.5), 1000 * now.quantile(s.metrics.older, 0.99)
+	return 1000 * now.quantile(e.metrics.older, 0.5), 1000 * now.quantile(e.metrics.older, 0.99)
 }
 
 // quantile looks only at what was observed since the earlier sample.

@@ -1,4 +1,4 @@
-package httpapi
+package entry
 
 import (
 	"bytes"
@@ -13,8 +13,6 @@ import (
 	"paddock/api"
 	"paddock/internal/base/buffer"
 	"paddock/internal/base/fsutil"
-	"paddock/internal/base/httpconn"
-	"paddock/internal/base/mux"
 	"paddock/internal/base/pace"
 	"paddock/internal/base/threads"
 	"paddock/internal/worker/admit"
@@ -24,11 +22,11 @@ import (
 
 const (
 	// freeAnswer is the size up to which an answer counts as part of its client's connection.
-	freeAnswer = mux.MaxCopied
-	// smallAnswer is the size up to which an answer is sent from memory, while its tenant has a share of that.
-	smallAnswer = 256 << 10
-	// spoolStep is how much of a body is claimed at a time. A client can't hold more by only announcing it.
-	spoolStep = 1 << 20
+	freeAnswer = 16 << 10
+	// SmallAnswer is the size up to which an answer is sent from memory, while its tenant has a share of that.
+	SmallAnswer = 256 << 10
+	// SpoolStep is how much of a body is claimed at a time. A client can't hold more by only announcing it.
+	SpoolStep = 1 << 20
 	// bodyPatience is how long a body that has arrived may wait for memory. It counts as part of its travel.
 	bodyPatience      = time.Minute
 	smallBodyPatience = time.Second
@@ -76,13 +74,13 @@ func (f *spoolFile) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (s *Server) newSpoolFile(tenant string) (*spoolFile, error) {
-	f, err := fsutil.CreateTemp(s.SpoolDir, "spool-")
+func (e *Entry) newSpoolFile(tenant string) (*spoolFile, error) {
+	f, err := fsutil.CreateTemp(e.SpoolDir, "spool-")
 	if err != nil {
 		return nil, err
 	}
 	threads.Widen()
-	return &spoolFile{file: f, claim: s.Spool.Claim(tenant)}, nil
+	return &spoolFile{file: f, claim: e.Spool.Claim(tenant)}, nil
 }
 
 func (f *spoolFile) Close() error {
@@ -90,22 +88,29 @@ func (f *spoolFile) Close() error {
 	return f.file.Close()
 }
 
-// An upload is what a request's body holds. Both are nil for one of up to [admit.FreeBody].
-type upload struct {
+// An Upload is a body that is arriving.
+type Upload interface {
+	io.Reader
+	Left() int   // the bytes that are still to come, or a negative number if that isn't known
+	Ended() bool // it has been read to its end
+}
+
+// A holding is what a request's body holds. Both are nil for one of up to [admit.FreeBody].
+type holding struct {
 	file   *spoolFile // has what follows the request's body, until that is whole
 	memory *admit.Claim
 }
 
-func (u *upload) release() {
+func (u *holding) release() {
 	u.memory.Release()
 	if u.file != nil {
 		_ = u.file.Close() // it has no name, so nothing is lost
 	}
-	*u = upload{}
+	*u = holding{}
 }
 
 // rest returns what follows the part of a refused body that is in memory, or nil if nothing does.
-func (u *upload) rest(from *httpconn.Body) io.Reader {
+func (u *holding) rest(from Upload) io.Reader {
 	switch {
 	case u.file != nil:
 		return io.MultiReader(io.NewSectionReader(u.file.file, 0, math.MaxInt64), from)
@@ -115,26 +120,26 @@ func (u *upload) rest(from *httpconn.Body) io.Reader {
 	return from
 }
 
-// readBody reads a whole body into req. After an error, req has at most its beginning.
-func (s *Server) readBody(ctx context.Context, req *sqlRequest, from *httpconn.Body) error {
+// readBody reads a whole body. After an error, r has at most its beginning.
+func (r *request) readBody(from Upload) error {
 	if from.Left() > api.MaxRequestBytes {
 		return errTooLarge
 	}
-	if err := s.Spool.Check(req.Tenant); err != nil {
+	if err := r.entry.Spool.Check(r.Tenant); err != nil {
 		return err
 	}
-	for len(req.body) <= admit.SmallBody {
-		if len(req.body) > admit.FreeBody && req.memory == nil {
-			if len(req.body)+from.Left() > admit.SmallBody {
+	for len(r.body) <= admit.SmallBody {
+		if len(r.body) > admit.FreeBody && r.memory == nil {
+			if len(r.body)+from.Left() > admit.SmallBody {
 				break
 			}
-			if err := s.claimSmallBody(ctx, req, from); err != nil {
+			if err := r.claimSmallBody(from); err != nil {
 				return err
 			}
 		}
-		req.body = slices.Grow(req.body, bytes.MinRead)
-		n, err := from.Read(req.body[len(req.body):min(cap(req.body), admit.SmallBody+1)])
-		req.body = req.body[:len(req.body)+n]
+		r.body = slices.Grow(r.body, bytes.MinRead)
+		n, err := from.Read(r.body[len(r.body):min(cap(r.body), admit.SmallBody+1)])
+		r.body = r.body[:len(r.body)+n]
 		switch {
 		case err == io.EOF:
 			return nil
@@ -142,42 +147,42 @@ func (s *Server) readBody(ctx context.Context, req *sqlRequest, from *httpconn.B
 			return unreadable(err)
 		}
 	}
-	return s.readLargeBody(ctx, req, from)
+	return r.readLargeBody(from)
 }
 
 // claimSmallBody makes room for as much of the body as is read straight into memory.
-func (s *Server) claimSmallBody(ctx context.Context, req *sqlRequest, from *httpconn.Body) error {
+func (r *request) claimSmallBody(from Upload) error {
 	size := admit.SmallBody
 	if from.Left() >= 0 {
-		size = min(size, len(req.body)+from.Left())
+		size = min(size, len(r.body)+from.Left())
 	}
-	req.memory = s.SmallBodies.Claim(req.Tenant)
-	if err := req.memory.Await(int64(size), smallBodyPatience, ctx.Err); err != nil {
+	r.memory = r.entry.SmallBodies.Claim(r.Tenant)
+	if err := r.memory.Await(int64(size), smallBodyPatience, r.ctx.Err); err != nil {
 		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", smallBodyPatience)
 	}
-	req.body = slices.Grow(req.body, size+bytes.MinRead-len(req.body))
+	r.body = slices.Grow(r.body, size+bytes.MinRead-len(r.body))
 	return nil
 }
 
-func (s *Server) readLargeBody(ctx context.Context, req *sqlRequest, from *httpconn.Body) (err error) {
-	if req.file, err = s.newSpoolFile(req.Tenant); err != nil {
+func (r *request) readLargeBody(from Upload) (err error) {
+	if r.file, err = r.entry.newSpoolFile(r.Tenant); err != nil {
 		return diskError(err)
 	}
-	spooled, err := req.file.fill(from, int64(api.MaxRequestBytes-len(req.body)))
+	spooled, err := r.file.fill(from, int64(api.MaxRequestBytes-len(r.body)))
 	if err != nil {
 		return err
 	}
-	memory, size := s.Bodies.Claim(req.Tenant), int64(len(req.body))+spooled
-	if err := memory.Await(size, bodyPatience, ctx.Err); err != nil {
+	memory, size := r.entry.Bodies.Claim(r.Tenant), int64(len(r.body))+spooled
+	if err := memory.Await(size, bodyPatience, r.ctx.Err); err != nil {
 		return api.Errorf(api.Overloaded, "the request found no memory for its body within %v", bodyPatience)
 	}
 	whole := buffer.Take(int(size))[:size]
-	if _, err := io.ReadFull(req.file, whole[copy(whole, req.body):]); err != nil {
+	if _, err := io.ReadFull(r.file, whole[copy(whole, r.body):]); err != nil {
 		memory.Release()
 		return diskError(err)
 	}
-	req.release()
-	req.body, req.memory = whole, memory
+	r.release()
+	r.body, r.memory = whole, memory
 	return nil
 }
 
@@ -197,7 +202,7 @@ func (f *spoolFile) fill(from io.Reader, limit int64) (size int64, _ error) {
 		case err != nil:
 			return size, unreadable(err)
 		}
-		if err := f.claim.Grow((size/spoolStep + 1) * spoolStep); err != nil {
+		if err := f.claim.Grow((size/SpoolStep + 1) * SpoolStep); err != nil {
 			return size, err
 		}
 	}
@@ -226,27 +231,27 @@ func (a heldAnswer) Close() error {
 }
 
 // keepAnswer keeps an answer over freeAnswer for as long as it travels. The caller may use it no more.
-func (s *Server) keepAnswer(tenant string, answer []byte) io.ReadCloser {
-	if claim := s.SmallAnswers.Claim(tenant); len(answer) <= smallAnswer && claim.Share(int64(cap(answer))) == nil {
+func (e *Entry) keepAnswer(tenant string, answer []byte) io.ReadCloser {
+	if claim := e.SmallAnswers.Claim(tenant); len(answer) <= SmallAnswer && claim.Share(int64(cap(answer))) == nil {
 		return heldAnswer{bytes.NewReader(answer), claim}
 	}
-	return s.spoolAnswer(tenant, answer)
+	return e.spoolAnswer(tenant, answer)
 }
 
 // spoolAnswer moves an answer to the disk, or leaves it in memory if that fails. The caller may use it
 // no more. It may take its tenant over its share, whose next requests are then refused.
-func (s *Server) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
-	file, err := s.newSpoolFile(tenant)
+func (e *Entry) spoolAnswer(tenant string, answer []byte) io.ReadCloser {
+	file, err := e.newSpoolFile(tenant)
 	if err == nil {
 		file.claim.Force(int64(len(answer)))
 		if _, err = file.Write(answer); err == nil {
-			if len(answer) > smallAnswer { // a smaller one may lie in a buffer that isn't its own
+			if len(answer) > SmallAnswer { // a smaller one may lie in a buffer that isn't its own
 				buffer.Release(answer)
 			}
 			return file
 		}
 		err = errors.Join(err, file.Close())
 	}
-	s.Logger.Warn("sending a large answer from memory", "error", err)
+	e.Logger.Warn("sending a large answer from memory", "error", err)
 	return io.NopCloser(bytes.NewReader(answer))
 }

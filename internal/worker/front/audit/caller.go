@@ -1,0 +1,35 @@
+package audit
+
+import (
+	"net"
+	"net/http"
+
+	"paddock/api"
+	"paddock/internal/cluster/token"
+)
+
+const (
+	// MaxDetail is how many bytes of a request an event keeps.
+	MaxDetail = 1 << 10
+	maxPath   = 200
+)
+
+// A Caller is whoever sent a request.
+type Caller struct {
+	token.Claims
+	From net.Addr
+}
+
+// Event returns one that the caller has caused.
+func (c Caller) Event(action, tenant, detail string, status int) api.AuditEvent {
+	host, _, _ := net.SplitHostPort(c.From.String())
+	return api.AuditEvent{
+		Token: c.Who(), From: host, Status: status, Detail: detail,
+		Action: action[:min(len(action), maxPath)], Tenant: tenant[:min(len(tenant), maxPath)],
+	}
+}
+
+// Denied says whether an HTTP status refuses a token.
+func Denied(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
+}

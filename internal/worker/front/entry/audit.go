@@ -1,0 +1,73 @@
+package entry
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/admit"
+	"paddock/internal/worker/front/audit"
+)
+
+// beginAudit comes before SQL with a token for all tenants runs. It waits for the disk.
+func (r *request) beginAudit() {
+	r.statements = statementsOf(r.body, r.Op == call.Cursor)
+	r.begun = r.entry.Audit.Begin(r.caller.Event("SQL", r.Tenant, r.statements, 0))
+}
+
+// endAudit records SQL that came with a token for all tenants, or whose token was refused.
+func (r *request) endAudit(err error) {
+	status := http.StatusOK
+	if err != nil {
+		status = call.AsRefusal(err).Code.Status()
+	}
+	switch {
+	case audit.Denied(status):
+		r.entry.Audit.End(r.begun, r.caller.Event("SQL", r.Tenant, "", status))
+	case r.begun != audit.Call{}:
+		r.entry.Audit.End(r.begun, r.caller.Event("SQL", r.Tenant, r.statements, status))
+	case r.caller.Admin:
+		r.entry.Audit.Add(r.caller.Event("SQL", r.Tenant, statementsOf(r.body, r.Op == call.Cursor), status))
+	}
+	r.begun = audit.Call{}
+}
+
+var decodedBodies = sync.Pool{New: func() any { return new(hrana.Body) }}
+
+// statementsOf returns the start of a request's statements, each once, without their values.
+func statementsOf(body []byte, cursor bool) string {
+	if len(body) > admit.SmallBody {
+		return "(a large request)"
+	}
+	decoded := decodedBodies.Get().(*hrana.Body)
+	defer decodedBodies.Put(decoded)
+	if decoded.Decode(body, cursor, nil) != nil {
+		return "(not Hrana)"
+	}
+	var text []byte
+	var listed [][]byte
+	add := func(sql hrana.SQL) {
+		before := len(text)
+		text = sqltext.AppendMasked(text, sql.Text, audit.MaxDetail)
+		if len(text) > before {
+			text = append(text, "; "...)
+		}
+		if stmt := text[before:]; slices.ContainsFunc(listed, func(earlier []byte) bool { return bytes.Equal(earlier, stmt) }) {
+			text = text[:before]
+		} else {
+			listed = append(listed, stmt)
+		}
+	}
+	for _, request := range decoded.Requests {
+		add(request.SQL)
+		for _, step := range request.Steps {
+			add(step.SQL)
+		}
+	}
+	return strings.TrimSuffix(string(text), "; ")
+}

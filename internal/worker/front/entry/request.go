@@ -1,0 +1,165 @@
+package entry
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"paddock/internal/base/buffer"
+	"paddock/internal/base/call"
+	"paddock/internal/base/timing"
+	"paddock/internal/cluster/token"
+	"paddock/internal/worker/admit"
+	"paddock/internal/worker/front/audit"
+)
+
+// AnswerRoom holds a usual answer without growing. One that is longer doesn't lie in its request's memory.
+const AnswerRoom = 2 << 10
+
+// A request is a call on its way. Later ones use its memory again.
+type request struct {
+	progress
+	body   []byte
+	routed func(call.Answer, error) // request.conclude, made once
+	room   *[AnswerRoom]byte
+}
+
+type progress struct {
+	call.Request
+	holding
+	entry  *Entry
+	ctx    context.Context
+	done   func(*Reply)
+	reply  Reply
+	escort admit.Escort
+
+	caller     audit.Caller
+	began      time.Time
+	counted    bool // in Entry.underWay
+	resendable bool // the client gave it a key
+	refused    bool
+	noStream   error
+	begun      audit.Call
+	statements string // for the audit log
+}
+
+var requests sync.Pool
+
+func (e *Entry) newRequest(ctx context.Context, c *Call, done func(*Reply)) *request {
+	r, ok := requests.Get().(*request)
+	if !ok {
+		r = &request{room: new([AnswerRoom]byte)}
+		r.routed = r.conclude
+	}
+	r.entry, r.ctx, r.done, r.resendable, r.noStream = e, ctx, done, len(c.Key) > 0, c.NoStream
+	r.Op, r.Throttled, r.Report = c.Op, c.Throttled, c.Report
+	if c.Patience < timing.Hold {
+		r.Patience = c.Patience
+	}
+	if r.resendable { // any other client may have closed only its own half, as netcat does
+		r.Client = c.Client
+	}
+	return r
+}
+
+// startOnceChecked waits for storage's word on the token.
+func (r *request) startOnceChecked(c *Call) {
+	claims, err := r.entry.Tokens.Check(r.ctx, c.Token)
+	r.start(c, claims, err)
+}
+
+// start goes on from the token's check, with a body that is whole.
+func (r *request) start(c *Call, claims token.Claims, err error) {
+	if err = r.authorize(c, claims, err); err == nil {
+		err = r.entry.Spool.Check(r.Tenant)
+	}
+	if err == nil && len(r.body) > admit.FreeBody {
+		r.memory = r.entry.SmallBodies.Claim(r.Tenant)
+		err = r.memory.Grow(int64(len(r.body)))
+	}
+	if err != nil {
+		r.refuse(err)
+		return
+	}
+	r.dispatch(c.Vet)
+}
+
+// dispatch sends on a request that has been let in and read.
+func (r *request) dispatch(vet func([]byte) []byte) {
+	if vet != nil {
+		if answer := vet(r.body); answer != nil {
+			r.end(call.Answer{Body: answer}, nil)
+			return
+		}
+	}
+	r.escort, r.Escort = admit.Escort{Pool: r.entry.Answers, Tenant: r.Tenant}, &r.escort
+	r.Body, r.Room, r.began = r.body, r.room[:0], time.Now()
+	if r.caller.Admin {
+		go func() {
+			r.beginAudit()
+			r.route()
+		}()
+	} else {
+		r.route()
+	}
+}
+
+func (r *request) route() { r.entry.Router.Start(r.ctx, &r.Request, r.routed) }
+
+// conclude takes what the router made of the request.
+func (r *request) conclude(answer call.Answer, err error) {
+	r.entry.metrics.latency.Observe(time.Since(r.began).Seconds())
+	switch {
+	case err != nil:
+		r.refuse(err)
+	case answer.Rest != nil && r.noStream != nil: // only requests that change nothing have a rest
+		go func() {
+			answer.Abandon()
+			r.refuse(r.noStream)
+		}()
+	case answer.Rest == nil && len(answer.Body) > SmallAnswer && r.entry.Spool.Check(r.Tenant) != nil:
+		r.refuse(errNoRoomForAnswer)
+	default:
+		r.endAudit(nil)
+		r.end(answer, nil)
+	}
+}
+
+func (r *request) end(answer call.Answer, err error) {
+	r.release()
+	if r.reply = (Reply{Answer: answer, request: r}); err != nil {
+		r.reply.Refusal = r.entry.Refusal(err)
+	}
+	if r.counted {
+		r.entry.underWay.Add(-1)
+	}
+	r.done(&r.reply)
+}
+
+// A Reply is a call's answer, or else its refusal. The transport must release it.
+type Reply struct {
+	call.Answer
+	Refusal *call.Refusal
+	request *request
+}
+
+// Long says whether the body must be kept, as it is too much to count as a part of its client's connection.
+func (p *Reply) Long() bool { return p.Rest == nil && len(p.Body) > freeAnswer }
+
+// Keep returns a long body for as long as it travels, in place of Body. It may wait for the disk.
+func (p *Reply) Keep() io.ReadCloser { return p.request.entry.keepAnswer(p.request.Tenant, p.Body) }
+
+// Release is the reply's last use. What Keep has returned stays valid, and so does an answer that has a rest or is over [AnswerRoom].
+func (p *Reply) Release() {
+	r := p.request
+	r.escort.Release()
+	switch {
+	case p.Rest != nil || r.refused: // the writer may still refer to it
+	case cap(r.body) > 2*admit.SmallBody:
+		buffer.Release(r.body)
+	default:
+		r.progress, r.body = progress{}, r.body[:0]
+		requests.Put(r)
+	}
+}
