@@ -18,11 +18,16 @@ const (
 	ScopeBackup  Scope = "backup" // reading everything, for a backup
 	ScopeNodes   Scope = "nodes"  // drain and undrain
 	ScopeAudit   Scope = "audit"
+	ScopeQuery   Scope = "query" // reading across tenants
+	ScopeFix     Scope = "fix"   // writing across tenants
 )
 
 // Scopes lists them all.
 func Scopes() []Scope {
-	return []Scope{ScopeMonitor, ScopeCreate, ScopeTokens, ScopeTenants, ScopeSQL, ScopeData, ScopeDelete, ScopeMigrate, ScopeBackup, ScopeNodes, ScopeAudit}
+	return []Scope{
+		ScopeMonitor, ScopeCreate, ScopeTokens, ScopeTenants, ScopeSQL, ScopeData, ScopeDelete, ScopeMigrate, ScopeBackup, ScopeNodes, ScopeAudit,
+		ScopeQuery, ScopeFix,
+	}
 }
 
 // A NamedToken has some of the admin token's rights, until it is revoked.

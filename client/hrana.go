@@ -110,40 +110,45 @@ func (s Statement) append(b []byte, wantRows bool) (_ []byte, err error) {
 }
 
 func appendArg(b []byte, arg any) ([]byte, error) {
-	arg, err := driver.DefaultParameterConverter.ConvertValue(arg)
-	if err != nil {
-		return nil, err
-	}
-	var value hrana.Value // NULL, which is also how SQLite stores NaN
+	arg, err := sqlValue(arg)
+	var value hrana.Value
 	switch v := arg.(type) {
 	case int64:
 		value = hrana.Value{Type: hrana.Integer, Int: v}
+	case float64:
+		value = hrana.Value{Type: hrana.Float, Float: v}
+	case string:
+		value = hrana.Value{Type: hrana.Text, Bytes: []byte(v)}
+	case []byte:
+		value = hrana.Value{Type: hrana.Blob, Bytes: v}
+	}
+	return hrana.AppendValue(b, value), err
+}
+
+// sqlValue returns an argument as nil, an int64, a float64, a string or a []byte.
+func sqlValue(arg any) (any, error) {
+	arg, err := driver.DefaultParameterConverter.ConvertValue(arg)
+	switch v := arg.(type) {
 	case bool:
-		value.Type = hrana.Integer
-		if v {
-			value.Int = 1
+		if arg = int64(0); v {
+			arg = int64(1)
 		}
 	case float64:
-		if !math.IsNaN(v) {
-			value = hrana.Value{Type: hrana.Float, Float: v}
+		if math.IsNaN(v) { // as SQLite stores it
+			arg = nil
 		}
 	case time.Time:
-		text, err := spellTime(v)
-		if err != nil {
-			return nil, err
-		}
-		return appendArg(b, text)
+		return spellTime(v)
 	case string:
 		if !utf8.ValidString(v) {
 			return nil, errNotUTF8
 		}
-		value = hrana.Value{Type: hrana.Text, Bytes: []byte(v)}
 	case []byte:
-		if v != nil {
-			value = hrana.Value{Type: hrana.Blob, Bytes: v}
+		if v == nil {
+			arg = nil
 		}
 	}
-	return hrana.AppendValue(b, value), nil
+	return arg, err
 }
 
 // sqlError drops the code from the message, where it is repeated for clients that show nothing else.

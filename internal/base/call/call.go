@@ -39,6 +39,7 @@ const (
 	Checkpoint                  // stores every acknowledged commit; like Show, it opens nothing, and its answer is empty
 	ChangeLimits                // the body has some of the fields of an api.Limits
 	RollBack                    // the body is a transaction's baton, whose signature stands in for a grant; it opens nothing, and its answer is empty
+	Query                       // one tenant's part of a query or a fix across tenants; the body and the answer are package job's
 )
 
 // SQL says whether the operation is one of Hrana's.

@@ -28,6 +28,7 @@ const (
 	Introduce
 	Progress
 	Pledge
+	Query
 
 	kindCount
 )
@@ -47,7 +48,7 @@ func (k Kind) lane() lane {
 	switch k {
 	case Heartbeat:
 		return heartbeatLane
-	case ReplicationBulk, ForwardBulk, StoreBulk, StorePeerBulk:
+	case ReplicationBulk, ForwardBulk, StoreBulk, StorePeerBulk, Query:
 		return bulkLane
 	default:
 		return mainLane

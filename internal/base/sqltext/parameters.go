@@ -14,6 +14,10 @@ func parameters(sql []byte) iter.Seq[string] {
 			for sql[0] == '?' && n < len(sql) && '0' <= sql[n] && sql[n] <= '9' {
 				n++
 			}
+			if (sql[0] == ':' || sql[0] == '@') && len(sql) > 1 {
+				name, _ := Piece(sql[1:])
+				n += name
+			}
 			if strings.IndexByte("?$:@", sql[0]) >= 0 && !yield(string(sql[:n])) {
 				return
 			}
@@ -30,6 +34,19 @@ func HasBareParameter(sql []byte) bool {
 		}
 	}
 	return false
+}
+
+// CountParameters returns how many arguments a statement takes, and whether all its parameters are like ?2.
+func CountParameters(sql []byte) (count int, numbered bool) {
+	seen, numbered := map[string]bool{}, true
+	for p := range parameters(sql) {
+		if number, err := strconv.Atoi(p[1:]); p[0] == '?' && err == nil {
+			count = max(count, number)
+		} else if p == "?" || !seen[p] {
+			seen[p], count, numbered = true, count+1, false
+		}
+	}
+	return count, numbered
 }
 
 // Misnumbered returns the first parameter like $2 that SQLite gives another of the first n arguments than its

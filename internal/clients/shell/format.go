@@ -1,6 +1,8 @@
 package shell
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,7 +18,7 @@ import (
 // A format prints a result that has columns.
 type format func(io.Writer, client.Result) error
 
-var formats = map[string]format{"table": printTable, "list": printList, "csv": printCSV, "json": printJSON}
+var formats = map[string]format{"table": printAs("table"), "list": printAs("list"), "csv": printAs("csv"), "json": printJSON}
 
 func text(v any) string {
 	switch v := v.(type) {
@@ -51,40 +53,80 @@ func printable(s string) string {
 	return s
 }
 
-func printTable(w io.Writer, r client.Result) error {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	row := func(cells []string) { fmt.Fprintln(table, strings.Join(cells, "\t")) }
-	row(cells(r.Columns, printable))
-	row(cells(r.Columns, func(name string) string { return strings.Repeat("-", len([]rune(name))) }))
-	for _, values := range r.Rows {
-		row(cells(values.Values, func(v any) string {
-			if v == nil {
-				return "NULL"
-			}
-			return printable(text(v))
-		}))
-	}
-	return table.Flush()
+// alignedRows is how many rows of a table are held, to make their columns equally wide.
+const alignedRows = 100_000
+
+// Rows prints a result as it comes, as a table, a list or CSV.
+type Rows struct {
+	mode  string
+	out   *bufio.Writer
+	table *tabwriter.Writer
+	count int
 }
 
-func printList(w io.Writer, r client.Result) error {
-	for _, row := range r.Rows {
-		if _, err := fmt.Fprintln(w, strings.Join(cells(row.Values, text), "|")); err != nil {
-			return err
-		}
+// NewRows returns a printer, which its caller must flush.
+func NewRows(w io.Writer, mode string) *Rows {
+	out := bufio.NewWriter(w)
+	return &Rows{mode: mode, out: out, table: tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
+}
+
+// Head prints the columns' names.
+func (p *Rows) Head(columns []string) error {
+	switch p.mode {
+	case "table":
+		return cmp.Or(p.align(cells(columns, printable)), p.align(cells(columns, func(name string) string { return strings.Repeat("-", len([]rune(name))) })))
+	case "csv":
+		return p.line(cells(columns, func(name string) string { return csvField(name) }), ",")
 	}
 	return nil
 }
 
-// printCSV doesn't use encoding/csv, which can't quote the empty text to tell it from NULL.
-func printCSV(w io.Writer, r client.Result) error {
-	_, err := fmt.Fprintln(w, strings.Join(cells(r.Columns, func(name string) string { return csvField(name) }), ","))
-	for i := 0; err == nil && i < len(r.Rows); i++ {
-		_, err = fmt.Fprintln(w, strings.Join(cells(r.Rows[i].Values, csvField), ","))
+// Row prints one row.
+func (p *Rows) Row(values []any) error {
+	switch p.mode {
+	case "table":
+		return p.align(cells(values, tableField))
+	case "csv":
+		return p.line(cells(values, csvField), ",")
+	}
+	return p.line(cells(values, text), "|")
+}
+
+func (p *Rows) line(fields []string, between string) error {
+	_, err := fmt.Fprintln(p.out, strings.Join(fields, between))
+	return err
+}
+
+func (p *Rows) align(fields []string) error {
+	_, err := fmt.Fprintln(p.table, strings.Join(fields, "\t"))
+	if p.count++; err == nil && p.count%alignedRows == 0 {
+		err = p.table.Flush()
 	}
 	return err
 }
 
+// Flush prints what is held.
+func (p *Rows) Flush() error { return cmp.Or(p.table.Flush(), p.out.Flush()) }
+
+func printAs(mode string) format {
+	return func(w io.Writer, r client.Result) error {
+		rows := NewRows(w, mode)
+		err := rows.Head(r.Columns)
+		for i := 0; err == nil && i < len(r.Rows); i++ {
+			err = rows.Row(r.Rows[i].Values)
+		}
+		return cmp.Or(err, rows.Flush())
+	}
+}
+
+func tableField(v any) string {
+	if v == nil {
+		return "NULL"
+	}
+	return printable(text(v))
+}
+
+// csvField doesn't use encoding/csv, which can't quote the empty text to tell it from NULL.
 func csvField(v any) string {
 	field := text(v)
 	if v == "" || strings.ContainsAny(field, ",\"\r\n") || field != strings.TrimSpace(field) {

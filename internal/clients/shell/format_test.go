@@ -9,7 +9,7 @@ import (
 
 func TestCSVTellsNullFromEmptyText(t *testing.T) {
 	var out strings.Builder
-	err := printCSV(&out, client.Result{Columns: []string{"a,b"}, Rows: []client.Row{{Values: []any{nil, "", `"`, []byte{1}, int64(2)}}}})
+	err := formats["csv"](&out, client.Result{Columns: []string{"a,b"}, Rows: []client.Row{{Values: []any{nil, "", `"`, []byte{1}, int64(2)}}}})
 	if want := `"a,b"` + "\n" + `,"","""",x'01',2` + "\n"; err != nil || out.String() != want {
 		t.Errorf("got %q, %v", &out, err)
 	}

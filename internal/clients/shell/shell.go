@@ -221,5 +221,5 @@ func (s *Shell) list(ctx context.Context, sql string, args ...any) error {
 	if s.mode == "json" {
 		return printJSON(s.out, result)
 	}
-	return printList(s.out, result)
+	return formats["list"](s.out, result)
 }

@@ -40,7 +40,7 @@ func (r *run) behind() bool {
 func (r *run) bind() error {
 	d := r.db
 	on := sqlite.Binding{
-		Ctx: r.ctx, Owner: d.serial, Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Task: &r.req.task, Version: r.version(),
+		Ctx: r.ctx, Owner: r.owner(), Limits: r.limits, TempBytes: &d.tempBytes, Session: &r.session, Watcher: r, Task: &r.req.task, Version: r.version(),
 		Chance: &r.chance,
 	}
 	switch w, o := d.pages.Writer(), r.tx.overlay; {

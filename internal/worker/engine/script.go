@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"paddock/internal/base/hrana"
 	"paddock/internal/base/lease"
@@ -26,10 +27,16 @@ func (d *Database) Update(ctx context.Context, fn func(*Script) error, commit fu
 		return 0, d.refusal(&d.turn, err)
 	}
 	r := d.newRun(ctx, &Request{})
-	r.turn = writing
 	defer r.free()
+	return r.update(scriptTimeFactor, fn, commit)
+}
+
+// update needs the write turn, and leaves it.
+func (r *run) update(timeFactor time.Duration, fn func(*Script) error, commit func(*pages.Writer) (lease.TXID, error)) (lease.TXID, error) {
+	d := r.db
+	r.turn = writing
 	defer r.leave()
-	w, err := d.pages.Writer(), r.script(fn)
+	w, err := d.pages.Writer(), r.script(timeFactor, fn)
 	if err == nil && w.Drafted() && commit != nil {
 		_, err = commit(w)
 	}
@@ -44,21 +51,25 @@ func (d *Database) Update(ctx context.Context, fn func(*Script) error, commit fu
 func (d *Database) View(ctx context.Context, fn func(*Script) error) (lease.TXID, error) {
 	r := d.newRun(ctx, &Request{ReadOnly: true})
 	defer r.free()
+	return r.view(scriptTimeFactor, fn)
+}
+
+func (r *run) view(timeFactor time.Duration, fn func(*Script) error) (lease.TXID, error) {
 	defer r.leave()
-	r.txid = d.pages.TXID()
-	err := r.script(fn)
+	r.txid = r.db.pages.TXID()
+	err := r.script(timeFactor, fn)
 	r.detach()
 	return r.txid, err
 }
 
 var errLeftOpen = sqlite.NewError("SQLITE_ERROR", "the script leaves a transaction open; end it with COMMIT")
 
-func (r *run) script(fn func(*Script) error) error {
+func (r *run) script(timeFactor time.Duration, fn func(*Script) error) error {
 	r.req.tab.open(r.engine.now())
 	defer r.db.finish(r.req)
 	err := r.metered(func() error {
-		r.timeUpAt += (scriptTimeFactor - 1) * r.limits.SQLTime
-		r.leftThen = scriptTimeFactor * r.limits.SQLTime
+		r.timeUpAt += (timeFactor - 1) * r.limits.SQLTime
+		r.leftThen = timeFactor * r.limits.SQLTime
 		return fn(&Script{r})
 	})
 	if err == nil && r.state.Inside() {
@@ -73,6 +84,13 @@ func (s *Script) Changed() bool { return s.run.db.pages.Writer().Drafted() }
 // Query runs one statement. Arguments and values are nil, int64, float64, string or []byte, and an
 // argument may be an int too.
 func (s *Script) Query(sql string, args ...any) ([][]any, error) {
+	var rows table
+	_, err := s.Execute(&rows, sql, args...)
+	return rows, err
+}
+
+// Execute is like [Script.Query], but passes the rows on. It returns how many the statement itself has changed.
+func (s *Script) Execute(rows sqlite.Rows, sql string, args ...any) (changed int64, _ error) {
 	step := hrana.Step{SQL: hrana.SQL{Text: []byte(sql), HasText: true}, Args: make([]hrana.Arg, len(args))}
 	for i, arg := range args {
 		switch v := &step.Args[i].Value; arg := arg.(type) {
@@ -88,12 +106,11 @@ func (s *Script) Query(sql string, args ...any) ([][]any, error) {
 		case []byte:
 			*v = hrana.Value{Type: hrana.Blob, Bytes: arg}
 		default:
-			return nil, fmt.Errorf("SQLite has no value of type %T", arg)
+			return 0, fmt.Errorf("SQLite has no value of type %T", arg)
 		}
 	}
-	var rows table
-	_, err := s.run.statement(&step, &rows)
-	return rows, err
+	effect, err := s.run.statement(&step, rows)
+	return effect.Affected, err
 }
 
 type table [][]any

@@ -184,18 +184,26 @@ func (c *Cache) Clock() *clock.Clock { return c.clock }
 
 // Files returns the way to the files of the tenant whose head this is, and its manifest.
 func (c *Cache) Files(name string, head lease.Head) (*pagefile.Files, pagefile.Manifest, error) {
-	m, err := pagefile.ParseManifest(head.Manifest)
+	m, err := manifestOf(name, head)
 	if err != nil {
-		return nil, m, fmt.Errorf("open %s: %w", name, err)
-	}
-	if m.Latest.TXID != head.TXID {
-		return nil, m, fmt.Errorf("%w: the head of %s is at txid %d, but its manifest at %d", ErrCorrupt, name, head.TXID, m.Latest.TXID)
+		return nil, m, err
 	}
 	files := c.store.Files(pagefile.Owner{Name: name, ID: head.Tenant, Born: head.Born}, m.Template)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.used(files)
 	return files, m, nil
+}
+
+func manifestOf(name string, head lease.Head) (pagefile.Manifest, error) {
+	m, err := pagefile.ParseManifest(head.Manifest)
+	if err != nil {
+		return m, fmt.Errorf("open %s: %w", name, err)
+	}
+	if m.Latest.TXID != head.TXID {
+		return m, fmt.Errorf("%w: the head of %s is at txid %d, but its manifest at %d", ErrCorrupt, name, head.TXID, m.Latest.TXID)
+	}
+	return m, nil
 }
 
 func (c *Cache) add(db *DB) error {

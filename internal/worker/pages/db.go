@@ -100,6 +100,10 @@ func (c *Cache) openCheckpoint(ctx context.Context, source Source) (*DB, error) 
 	if err != nil {
 		return nil, err
 	}
+	return c.openFiles(ctx, source, files, manifest)
+}
+
+func (c *Cache) openFiles(ctx context.Context, source Source, files *pagefile.Files, manifest pagefile.Manifest) (*DB, error) {
 	catalog, err := files.Latest(ctx, manifest)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", source.Name, err)

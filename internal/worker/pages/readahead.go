@@ -32,8 +32,9 @@ type scan struct {
 }
 
 type scans struct {
-	recent [4]scan // the latest first; a join reads several tables by turns
-	passed big.Int // a bit for each leaf that a scan has entered
+	recent  [4]scan // the latest first; a join reads several tables by turns
+	passed  big.Int // a bit for each leaf that a scan has entered
+	passing uint32  // pages that a glance has loaded
 }
 
 func (s *scans) note(number uint32) *scan {
@@ -65,6 +66,10 @@ func (s *scans) note(number uint32) *scan {
 func (db *DB) readAhead(image *pagefile.Image, number uint32) (keep bool) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
+	if db.files.Passing() { // which widens its own fetches. Only the first pages, the schema's, are read twice
+		db.scans.passing++
+		return db.scans.passing <= scanStart/2
+	}
 	s := db.scans.note(number)
 	if s.length < scanStart {
 		return true

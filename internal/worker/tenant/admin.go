@@ -59,6 +59,8 @@ func (a *attempt) administer(ctx context.Context) (call.Answer, error) {
 		return a.detach(ctx, withBody(restore))
 	case call.Migrate:
 		return a.detach(ctx, obey)
+	case call.Query:
+		return a.query(ctx)
 	}
 	return call.Answer{}, call.Refuse(api.BadRequest, "this release of Paddock doesn't know operation %d", a.Op)
 }

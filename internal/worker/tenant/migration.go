@@ -308,7 +308,7 @@ func (t *tenant) lookAgain() {
 // mayWrite refuses an application's SQL on a tenant that is [migrate.Plan.Behind]. It judges the commit, so it makes no
 // difference when the transaction began. The admin token may still repair a tenant whose migrations are known.
 func (a *attempt) mayWrite() error {
-	if !a.Op.SQL() {
+	if !a.Op.SQL() && a.Op != call.Query {
 		return nil
 	}
 	plan, at := a.t.currentPlan(), a.t.settings.Load().Migration

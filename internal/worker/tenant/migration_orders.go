@@ -53,9 +53,7 @@ func obey(ctx context.Context, a *attempt) (call.Answer, error) {
 	if err != nil {
 		return call.Answer{}, err
 	}
-	if !t.served.Load() {
-		t.used.set(min(t.used.get(), t.host.now()+sweptIdle-t.host.cfg.IdleAfter))
-	}
+	t.sleepSoonIfUnused()
 	body, err := json.Marshal(result)
 	return call.Answer{Route: t.tenure.Route(), Body: body}, err
 }

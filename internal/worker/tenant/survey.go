@@ -52,6 +52,13 @@ func (t *tenant) isIdle(now time.Duration) bool {
 	return d == nil || !d.sql.Busy()
 }
 
+// sleepSoonIfUnused follows work for the whole fleet, which may have woken the tenant.
+func (t *tenant) sleepSoonIfUnused() {
+	if !t.served.Load() {
+		t.used.set(min(t.used.get(), t.host.now()+sweptIdle-t.host.cfg.IdleAfter))
+	}
+}
+
 // Load is what a host is doing, as of a moment ago.
 type Load struct {
 	Open               int // tenants

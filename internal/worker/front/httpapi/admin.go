@@ -59,12 +59,16 @@ func (s *Server) serveOther(x *fasthttp.RequestCtx, body *httpconn.Body) error {
 // decode reads an optional JSON body. An unknown field is an error: a misspelt "read_only" must not
 // give a token that can write.
 func (w *exchange) decode(r *http.Request, into any) error {
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxAdminBody+1))
+	return w.decodeUpTo(r, into, maxAdminBody)
+}
+
+func (w *exchange) decodeUpTo(r *http.Request, into any, limit int) error {
+	body, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
 	if err != nil {
 		return api.Errorf(api.BadRequest, "reading the request: %v", err)
 	}
-	if len(body) > maxAdminBody {
-		return api.Errorf(api.TooLarge, "the body is over the limit of %d bytes", maxAdminBody)
+	if len(body) > limit {
+		return api.Errorf(api.TooLarge, "the body is over the limit of %d bytes", limit)
 	}
 	w.body = trimJSON(body)
 	if len(w.body) == 0 {

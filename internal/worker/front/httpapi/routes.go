@@ -75,6 +75,7 @@ func (s *Server) routes() {
 
 	s.groupRoutes()
 	s.migrationRoutes()
+	s.queryRoutes()
 	s.backupRoutes()
 	s.upgradeRoutes()
 

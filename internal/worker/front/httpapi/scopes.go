@@ -26,6 +26,8 @@ var scopes = map[api.Scope][]string{
 	api.ScopeMigrate: {"/v1/migrations*", "PUT /v1/groups/{name}"},
 	api.ScopeBackup:  {"GET /v1/backup/*", "PUT /v1/backup/latest"},
 	api.ScopeNodes:   {"/v1/nodes/{node}/drain*"},
+	api.ScopeQuery:   {queryRoute},
+	api.ScopeFix:     {fixRoute},
 	api.ScopeAudit:   {"GET /v1/audit"},
 }
 

@@ -21,6 +21,7 @@ import (
 	"paddock/internal/cluster/token"
 	"paddock/internal/worker/front/admin"
 	"paddock/internal/worker/front/entry"
+	"paddock/internal/worker/query"
 	"paddock/internal/worker/tenant/migrate"
 )
 
@@ -34,6 +35,7 @@ type Config struct {
 	Tenants    *admin.Tenants
 	Fleet      *admin.Fleet
 	Migrations *migrate.Fleet
+	Queries    *query.Fleet
 
 	Connections int           // that it takes at once; 0 for the default
 	TLS         *tls.Config   // nil for plain HTTP

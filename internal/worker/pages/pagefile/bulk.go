@@ -132,8 +132,13 @@ func pieces(whole extent) (cut []extent) {
 // Prefetchable returns how many scattered pages the disk cache is sure to keep until they are read.
 func (f *Files) Prefetchable() int { return int(f.store.disk.share() / (4 * chunkSize)) }
 
-// Close ends the fetching that nobody waits for.
-func (f *Files) Close() { f.misses.stopped.Store(true) }
+// Close ends the fetching that nobody waits for, and frees what was kept in passing.
+func (f *Files) Close() {
+	f.misses.stopped.Store(true)
+	if f.passing != nil {
+		f.passing.forget(func(run) bool { return true })
+	}
+}
 
 // Stalling says whether a read has had to go to storage in the last moment.
 func (f *Files) Stalling() bool {

@@ -50,6 +50,9 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 		return nil
 	}
 	defer Waiting(ctx)()
+	if f.passes(id) {
+		return f.fetchFor(ctx, id, at, f.passing.widen(id, at, around), accept)
+	}
 	if f.store.disk.detour.on.Load() {
 		around = at // nothing more would be kept
 	}
@@ -63,6 +66,11 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 		return nil
 	}
 	f.noteFetch(ctx, id, wanted, around)
+	return f.fetchFor(ctx, id, at, wanted, accept)
+}
+
+// fetchFor fetches wanted, for the sake of the extent within it that accept takes.
+func (f *Files) fetchFor(ctx context.Context, id FileID, at, wanted extent, accept func([]byte) error) error {
 	var rejected error
 	for range 2 { // another store may have a good copy
 		err := f.fetch(ctx, id, wanted, func(data []byte) bool {
@@ -78,6 +86,9 @@ func (f *Files) read(ctx context.Context, id FileID, at, around extent, accept f
 }
 
 func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool {
+	if f.passes(id) {
+		return f.passing.read(id, at, accept)
+	}
 	detour := &f.store.disk.detour
 	if detour.on.Load() {
 		return false
@@ -91,10 +102,19 @@ func (f *Files) readCached(id FileID, at extent, accept func([]byte) error) bool
 	detour.note(began, time.Since(began)/time.Duration(1+at.len()/chunkSize), &f.store.latency)
 	if accept(*buf) != nil {
 		f.store.damaged.Inc()
-		f.store.disk.forget(f.key(id), at)
+		f.forget(id, at)
 		return false
 	}
 	return true
+}
+
+// forget drops what is kept of an extent that may be damaged.
+func (f *Files) forget(id FileID, at extent) {
+	if f.passes(id) {
+		f.passing.forget(func(r run) bool { return r.holds(id, at) })
+	} else {
+		f.store.disk.forget(f.key(id), at)
+	}
 }
 
 // widen returns what to fetch for the sake of at. It starts at a chunk's start.
@@ -140,7 +160,7 @@ func (s *Store) board(ctx context.Context, key fileKey, at, wanted extent) (land
 	}, nil
 }
 
-// fetch reads an extent from storage, and caches it if keep says so. It starts at a chunk's start.
+// fetch reads an extent from storage, and caches it if keep says so. For the disk cache, it starts at a chunk's start.
 func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byte) bool) error {
 	if err := f.reads.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -164,13 +184,18 @@ func (f *Files) fetch(ctx context.Context, id FileID, at extent, keep func([]byt
 	if err := f.store.storage.ReadFile(ctx, f.owner(id).Name, id.String(), int64(at.start), *buf); err != nil {
 		return fmt.Errorf("%w: read file %s of %s: %w", ErrUnavailable, id, f.owner(id).Name, err)
 	}
-	defer buffer.Put(buf)
 	f.store.latency.note(time.Since(start), at.len() <= smallFetch)
 	f.store.fetches.Inc()
 	f.store.fetchedBytes.Add(float64(at.len()))
-	if keep(*buf) {
+	switch {
+	case !keep(*buf):
+	case f.passes(id):
+		f.passing.keep(id, at, buf)
+		return nil
+	default:
 		f.store.disk.write(f.key(id), at.start, *buf)
 	}
+	buffer.Put(buf)
 	return nil
 }
 

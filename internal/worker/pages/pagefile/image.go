@@ -122,8 +122,11 @@ func (f *Files) node(ctx context.Context, im *Image, r ref) (node, error) {
 	if r.hash == 0 {
 		return emptyNode, nil
 	}
-	key := nodeKey{f.ownerOf(im, r), r.hash}
-	if n := f.store.nodes.get(key); n != nil {
+	key, nodes := nodeKey{f.ownerOf(im, r), r.hash}, f.store.nodes
+	if f.passing != nil && key.tenant == f.own.ID {
+		nodes = f.passing.nodes
+	}
+	if n := nodes.get(key); n != nil {
 		return n, nil
 	}
 	buf := nodeBuffers.get(nodeSize)
@@ -132,7 +135,7 @@ func (f *Files) node(ctx context.Context, im *Image, r ref) (node, error) {
 		return nil, err
 	}
 	n := slices.Clone(node(*buf).trimmed())
-	f.store.nodes.put(key, n)
+	nodes.put(key, n)
 	return n, nil
 }
 

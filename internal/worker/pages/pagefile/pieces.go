@@ -107,7 +107,7 @@ func (f *Files) assemble(ctx context.Context, im *Image, r ref, dst []byte, a *a
 		}
 		f.store.damaged.Inc()
 		for _, p := range pieces {
-			f.store.disk.forget(f.key(im.files[p.slot()].file), p.extent())
+			f.forget(im.files[p.slot()].file, p.extent())
 		}
 	}
 	id := im.files[pieces[0].slot()].file

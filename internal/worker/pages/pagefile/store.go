@@ -119,6 +119,7 @@ type Files struct {
 	own, template Owner
 	reads         *semaphore.Weighted
 	misses        misses
+	passing       *passing // may be nil
 }
 
 // Files returns the way to one tenant's files.

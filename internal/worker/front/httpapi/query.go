@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/httpconn"
+	"paddock/internal/base/sqltext"
+	"paddock/internal/worker/front/audit"
+	"paddock/internal/worker/query"
+)
+
+const (
+	queryRoute, fixRoute = "POST /v1/query", "POST /v1/fix"
+	// maxQueryBody holds the longest list of tenants.
+	maxQueryBody = 16 << 20
+	// auditedNames is how many of that list an audit event has.
+	auditedNames = 3
+)
+
+func (s *Server) queryRoutes() {
+	s.admin(queryRoute, func(w *exchange, r *http.Request) error {
+		var fix api.Fix
+		return s.serveQuery(w, r, &fix, &fix.Query, func(ctx context.Context) (*query.Run, error) { return s.Queries.Query(ctx, fix.Query) })
+	})
+	s.admin(fixRoute, func(w *exchange, r *http.Request) error {
+		var fix api.Fix
+		return s.serveQuery(w, r, &fix, &fix, func(ctx context.Context) (*query.Run, error) { return s.Queries.Fix(ctx, fix) })
+	})
+}
+
+// serveQuery decodes the request into body, which is all or a part of fix.
+func (s *Server) serveQuery(w *exchange, r *http.Request, fix *api.Fix, body any, begin func(context.Context) (*query.Run, error)) error {
+	err := w.decodeUpTo(r, body, maxQueryBody)
+	if w.body = withoutValues(*fix); err != nil {
+		return err
+	}
+	if err := httpconn.CanStream(w.x); err != nil {
+		return err
+	}
+	run, err := begin(r.Context())
+	if err != nil {
+		return err
+	}
+	connected, source := httpconn.Context(w.x), call.SourceOf(r.Context())
+	w.Header().Set("Content-Type", api.ContentLines)
+	httpconn.Stream(w.x, func(to io.Writer) error { // which outlasts the handler
+		ctx, stop := s.Tokens.While(connected, source)
+		defer stop()
+		return run.Stream(ctx, guardedWriter{to, func() error { return s.Tokens.Recheck(source) }})
+	}, run.Abandon)
+	return nil
+}
+
+// withoutValues describes a query or a fix for the audit log, which holds no tenant's data.
+func withoutValues(fix api.Fix) []byte {
+	if more := len(fix.Tenants) - auditedNames; more > 0 {
+		fix.Tenants = append(slices.Clone(fix.Tenants[:auditedNames]), fmt.Sprintf("and %d more", more))
+	}
+	text, _ := json.Marshal(struct { // of plain fields
+		api.Selector
+		Key    string `json:"key,omitempty"`
+		DryRun bool   `json:"dry_run,omitempty"`
+		After  string `json:"after,omitempty"`
+		SQL    string `json:"sql"`
+	}{fix.Selector, fix.Key, fix.DryRun, fix.After, string(sqltext.AppendMasked(nil, []byte(fix.SQL), audit.MaxDetail))})
+	return text
+}

@@ -1,0 +1,105 @@
+package query
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"time"
+
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/peer"
+	"paddock/internal/base/wire"
+	"paddock/internal/worker/query/job"
+)
+
+// A batch is some of a run's tenants, for one worker. That answers with each one's line, behind its length.
+type batch struct {
+	terms
+	items []item
+}
+
+// terms are what all of a run's batches share.
+type terms struct {
+	Job    *job.Job    `json:"job"`
+	Filter filter      `json:"filter"`
+	Source call.Source `json:"source"`
+	Record uint64      `json:"record"` // the version of the cluster record when the run began
+}
+
+// An item is a name, and its head if that was listed as settled.
+type item struct {
+	name string
+	head lease.Head
+}
+
+const batchFormat = 1
+
+func (b *batch) encode() []byte {
+	shared, _ := json.Marshal(b.terms) // its job's arguments have been encoded before
+	out := wire.Len(wire.Bytes([]byte{batchFormat}, shared), len(b.items))
+	for _, it := range b.items {
+		out = it.head.Append(wire.Bytes(out, it.name))
+	}
+	return out
+}
+
+func decodeBatch(data []byte) (*batch, error) {
+	b, r := new(batch), wire.NewReader(data)
+	r.Version("a batch of a query", batchFormat)
+	err := json.Unmarshal(r.Bytes(), &b.terms)
+	for range r.Len() {
+		b.items = append(b.items, item{r.Text(), lease.ReadHead(r)})
+	}
+	if b.Job == nil {
+		r.Fail(wire.ErrMalformed)
+	}
+	return b, cmp.Or(r.Close(), err)
+}
+
+// send has a worker run a batch, and passes on the lines that arrive whole.
+func (f *Fleet) send(ctx context.Context, worker string, b *batch, emit func([]byte) error) error {
+	if worker == f.Peers.Name() {
+		return f.work(ctx, b, emit)
+	}
+	reply, err := f.Peers.Stream(ctx, worker, peer.Query, b.encode())
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	in := bufio.NewReaderSize(reply, 16<<10)
+	for range b.items {
+		var size [4]byte
+		if _, err := io.ReadFull(in, size[:]); err != nil {
+			return err
+		}
+		line := make([]byte, binary.LittleEndian.Uint32(size[:]))
+		if _, err := io.ReadFull(in, line); err != nil {
+			return err
+		}
+		if err := emit(line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) serveBatch(req *peer.Request) error {
+	b, err := decodeBatch(req.Body)
+	if err != nil {
+		return err
+	}
+	out, flushed := bufio.NewWriterSize(req, 16<<10), time.Now()
+	err = f.work(req.Context(), b, func(line []byte) error {
+		_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(len(line)))) // the next has the same error
+		_, err := out.Write(line)
+		if time.Since(flushed) > reportEvery {
+			flushed, err = time.Now(), out.Flush()
+		}
+		return err
+	})
+	return cmp.Or(err, out.Flush())
+}

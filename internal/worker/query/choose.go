@@ -1,0 +1,91 @@
+package query
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"paddock/api"
+	"paddock/internal/base/lease"
+	"paddock/internal/cluster"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// A choice is a selector that has been checked.
+type choice struct {
+	filter
+	prefix string
+	names  []string // in order, each once
+}
+
+// A filter is the part of a choice that goes by heads.
+type filter struct {
+	Named bool    `json:"named"` // so each tenant must exist, and may be a branch
+	Group *string `json:"group"`
+}
+
+func choose(s api.Selector) (choice, error) {
+	ways := slices.DeleteFunc([]bool{s.All, s.Group != "", s.Prefix != "", len(s.Tenants) > 0}, func(given bool) bool { return !given })
+	bad := slices.IndexFunc(s.Tenants, func(name string) bool { return !lease.ValidName(name) })
+	switch {
+	case len(ways) != 1:
+		return choice{}, api.Errorf(api.BadRequest, "choose the tenants in exactly one way: all, a group, a prefix, or a list of at least one")
+	case s.Prefix != "" && !lease.ValidName(s.Prefix):
+		return choice{}, api.Errorf(api.BadRequest, "no tenant's name can start with %.80q: names have only a-z, 0-9, '-' and '_'", s.Prefix)
+	case bad >= 0:
+		return choice{}, api.Errorf(api.BadRequest, "%.80q can't be a tenant's name", s.Tenants[bad])
+	case len(s.Tenants) > api.MaxQueryTenants:
+		return choice{}, api.Errorf(api.TooLarge, "the list has %d tenants, and the limit is %d", len(s.Tenants), api.MaxQueryTenants)
+	}
+	return choice{filter{Named: len(s.Tenants) > 0}, s.Prefix, slices.Compact(slices.Sorted(slices.Values(s.Tenants)))}, nil
+}
+
+// wants says whether a tenant that exists is chosen.
+func (f filter) wants(m migrate.Membership) bool {
+	return f.Named || !m.Branch && (f.Group == nil || m.Group == *f.Group)
+}
+
+// countMigrations returns how many each group has, if any.
+func countMigrations(record *cluster.Record) map[string]int {
+	counts := map[string]int{}
+	for _, plan := range migrate.Plans(record) {
+		if len(plan.Steps) > 0 {
+			counts[plan.Group] = len(plan.Steps)
+		}
+	}
+	return counts
+}
+
+// A position is how far a query has come. As text it is the last name, and then each group's count of migrations when the
+// query began, as in acme@:5,directory:2. The default group has no name there.
+type position struct {
+	after      string
+	migrations map[string]int // nil if the text has only a name
+}
+
+func parsePosition(text string) (p position, _ error) {
+	name, counts, counted := strings.Cut(text, "@")
+	valid := name == "" || lease.ValidName(name)
+	if p.after = name; counted {
+		p.migrations = map[string]int{}
+	}
+	for count := range strings.FieldsFuncSeq(counts, func(c rune) bool { return c == ',' }) {
+		group, digits, _ := strings.Cut(count, ":")
+		n, err := strconv.ParseUint(digits, 10, 31)
+		p.migrations[group], valid = int(n), valid && err == nil
+	}
+	if !valid {
+		return p, api.Errorf(api.BadRequest, "a query can't go on after %.200q: give a tenant's name, or what the interrupted query said", text)
+	}
+	return p, nil
+}
+
+func (p position) String() string {
+	var counts []string
+	for _, group := range slices.Sorted(maps.Keys(p.migrations)) {
+		counts = append(counts, fmt.Sprintf("%s:%d", group, p.migrations[group]))
+	}
+	return p.after + "@" + strings.Join(counts, ",")
+}

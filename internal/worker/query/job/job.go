@@ -1,0 +1,183 @@
+// Package job is what a query or a fix across tenants does on one of them. It is the same on a cold tenant's
+// stored pages and at an open tenant's writer.
+package job
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"regexp"
+	"strings"
+	"sync/atomic"
+
+	"paddock/api"
+	"paddock/internal/base/sqlscript"
+	"paddock/internal/base/sqltext"
+)
+
+// maxBytes bounds the SQL and its arguments, which travel to each open tenant's writer.
+const maxBytes = 1 << 20
+
+var validKey = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
+
+// A Job has been checked. It is safe for concurrent use, and travels as JSON.
+type Job struct {
+	Statements []Statement `json:"statements"`
+	Args       api.Values  `json:"args"`
+	AnySchema  bool        `json:"any_schema"`
+	// Migrations is how many each group had when the query began.
+	Migrations map[string]int `json:"migrations"`
+
+	// Of a fix.
+	Key    string `json:"key"`
+	Digest string `json:"digest"` // of the statements and the arguments
+	DryRun bool   `json:"dry_run"`
+
+	columns atomic.Pointer[columns] // the last that a tenant gave
+}
+
+// A Statement takes the first so many of its job's arguments.
+type Statement struct {
+	SQL  string `json:"sql"`
+	Args int    `json:"args"`
+}
+
+func (s Statement) kind() sqltext.Kind { return sqltext.Classify([]byte(s.SQL)) }
+
+// An Order is the body of a call.Query request.
+type Order struct {
+	*Job
+	// Room, unless it is 0, is how large a result its sender can hold for now. A larger one gets [ErrNeedsRoom].
+	Room int `json:"room"`
+}
+
+// Writes says whether the job may commit.
+func (j *Job) Writes() bool { return j.Key != "" && !j.DryRun }
+
+func refuse(format string, args ...any) error { return api.Errorf(api.BadRequest, format, args...) }
+
+// OfQuery checks a query's SQL and arguments.
+func OfQuery(q api.Query) (*Job, error) {
+	statements, err := split(q.SQL)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range statements {
+		if kind := s.kind(); kind != sqltext.Query && kind != sqltext.Explain && kind != sqltext.Pragma {
+			return nil, refuse("a query may only read, and %.60q is no SELECT. To change rows, send a fix: `paddock query --write --key NAME`", s.SQL)
+		}
+	}
+	if len(statements) != 1 {
+		return nil, refuse("a query is one statement, and this SQL has %d", len(statements))
+	}
+	return newJob(q, statements)
+}
+
+// OfFix checks a fix's key, script and arguments.
+func OfFix(f api.Fix) (*Job, error) {
+	if !validKey.MatchString(f.Key) {
+		return nil, refuse("a fix needs a key of 1 to 128 letters, digits, '_', '.' and '-', starting with a letter or a digit")
+	}
+	statements, err := split(f.SQL)
+	if err != nil {
+		return nil, err
+	}
+	statements = unwrap(statements)
+	if err := checkScript(statements); err != nil {
+		return nil, err
+	}
+	j, err := newJob(f.Query, statements)
+	if err == nil {
+		j.Key, j.Digest, j.DryRun = f.Key, digest(statements, f.Args), f.DryRun
+	}
+	return j, err
+}
+
+func split(sql string) (statements []Statement, _ error) {
+	for s, err := range sqlscript.Read(strings.NewReader(sql)) {
+		if err != nil {
+			return nil, refuse("the SQL can't be read: %v", err)
+		}
+		if s.IsCommand() {
+			return nil, refuse("%.60q is a shell's command, and not SQL", s.Text)
+		}
+		if text, _ := sqltext.Cut([]byte(s.Text)); text != nil {
+			statements = append(statements, Statement{SQL: string(bytes.TrimSpace(bytes.TrimSuffix(text, []byte(";"))))})
+		}
+	}
+	return statements, nil
+}
+
+// unwrap drops a BEGIN and a COMMIT around the whole script, since a fix is one transaction anyway.
+func unwrap(script []Statement) []Statement {
+	if n := len(script); n > 1 && script[n-1].kind() == sqltext.Commit {
+		if first := script[0].kind(); first == sqltext.Begin || first == sqltext.BeginWrite {
+			return script[1 : n-1]
+		}
+	}
+	return script
+}
+
+func checkScript(script []Statement) error {
+	writes := false
+	for _, s := range script {
+		switch kind := s.kind(); {
+		case kind.Writes():
+			writes = true
+		case kind == sqltext.Query:
+		case kind != sqltext.Pragma:
+			return refuse("a fix is one transaction, so it can't have %.60q", s.SQL)
+		default: // in a transaction, SQLite would silently ignore foreign_keys
+			if name, _ := sqltext.PragmaOf([]byte(s.SQL)); name != "defer_foreign_keys" {
+				return refuse("a fix runs with the usual settings, so it can't have %.60q. Only PRAGMA defer_foreign_keys is allowed", s.SQL)
+			}
+		}
+	}
+	if !writes {
+		return refuse("the fix has no statement that writes")
+	}
+	return nil
+}
+
+func newJob(q api.Query, statements []Statement) (*Job, error) {
+	args, err := json.Marshal(q.Args)
+	if err != nil {
+		return nil, refuse("%v", err)
+	}
+	if size := len(q.SQL) + len(args); size > maxBytes {
+		return nil, api.Errorf(api.TooLarge, "the SQL and its arguments have %d bytes, and the limit is %d", size, maxBytes)
+	}
+	return &Job{Statements: statements, Args: q.Args, AnySchema: q.AnySchema}, shareArgs(statements, len(q.Args))
+}
+
+// shareArgs notes how many arguments each statement takes. All count from the first.
+func shareArgs(statements []Statement, given int) error {
+	takers, most, numbered := 0, 0, true
+	for i := range statements {
+		sql := []byte(statements[i].SQL)
+		if p := sqltext.Misnumbered(sql, given); p != "" {
+			return refuse("SQLite fills parameters like %s in the order in which they appear: write ?%s, and likewise for the others", p, p[1:])
+		}
+		n, all := sqltext.CountParameters(sql)
+		statements[i].Args, takers, most, numbered = n, takers+min(n, 1), max(most, n), numbered && all
+	}
+	if takers > 1 && !numbered {
+		return refuse("several statements have parameters, so write each as ?1, ?2 and so on, by the number of its argument")
+	}
+	if most != given {
+		return refuse("the SQL has %d parameters, but got %d arguments", most, given)
+	}
+	return nil
+}
+
+// digest is stored in tenants, so it must never change.
+func digest(statements []Statement, args api.Values) string {
+	sum := sha256.New()
+	for _, s := range statements {
+		sum.Write(append([]byte(s.SQL), 0))
+	}
+	encoded, _ := args.MarshalJSON() // as newJob has
+	sum.Write(encoded)
+	return hex.EncodeToString(sum.Sum(nil)[:16])
+}

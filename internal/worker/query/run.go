@@ -1,0 +1,270 @@
+package query
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"paddock/api"
+	"paddock/internal/base/timing"
+	"paddock/internal/storage"
+)
+
+const (
+	listPage = 1000
+	maxBatch = 128
+	// A run has so many batches under way for each worker, and in all.
+	batchesPerWorker, maxBatches = 3, 64
+	// heldBytes is how much of a batch's lines may wait here for the batches before it.
+	heldBytes = 512 << 10
+	// reportEvery is how often a client hears how far its query has come, which also shows gateways that it is alive.
+	reportEvery = 500 * time.Millisecond
+	// shunFor is how long a run deals nothing to a worker that has failed it.
+	shunFor = timing.Promise
+)
+
+var errStopping = errors.New("the worker is stopping")
+
+// A Run is one query or fix at the worker that got it. Call either its Stream or its Abandon, once.
+type Run struct {
+	fleet  *Fleet
+	terms  terms
+	chosen choice
+	at     position // only Stream's goroutine changes it
+
+	dealt  atomic.Uint64
+	failed sync.Map // when each worker last did
+}
+
+// Abandon ends a run that hasn't begun.
+func (r *Run) Abandon() { <-r.fleet.runs }
+
+// Stream writes the answer, as lines of [api.QueryLine]. Its error is w's.
+func (r *Run) Stream(ctx context.Context, w io.Writer) error {
+	defer r.Abandon()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer context.AfterFunc(r.fleet.Life, func() { stop(errStopping) })()
+
+	r.dealt.Store(rand.Uint64N(1 << 32))
+	deals := make(chan *deal, min(batchesPerWorker*len(r.workers()), maxBatches)-1)
+	var unlisted error
+	go func(after string) {
+		defer close(deals)
+		unlisted = r.list(ctx, after, deals)
+	}(r.at.after)
+
+	out := &output{Writer: bufio.NewWriterSize(w, 64<<10), at: &r.at, reports: time.Tick(reportEvery)}
+	err := out.report()
+	if err == nil {
+		err = each(ctx, out, deals, func(d *deal) error { return r.collect(ctx, out, d) })
+	}
+	if err == nil {
+		err = unlisted
+	}
+	last := encodeLine(api.QueryLine{Done: true})
+	if err != nil {
+		last = errorLine("", err)
+	}
+	_, _ = out.Write(last) // Flush has the same error
+	return out.Flush()
+}
+
+// A deal is a batch, and its lines on their way to the client.
+type deal struct {
+	items []item
+	upTo  string      // the last name that was looked at for it
+	lines chan []byte // one for each item, which is empty if that is left out
+	held  *semaphore.Weighted
+	err   error // why there are no more, once lines is closed
+}
+
+func weight(line []byte) int64 { return min(int64(len(line)), heldBytes) }
+
+// list deals out the chosen tenants after a name.
+func (r *Run) list(ctx context.Context, after string, deals chan<- *deal) error {
+	if r.chosen.Named {
+		var items []item
+		for _, name := range r.chosen.names {
+			if name > after {
+				items = append(items, item{name: name})
+			}
+		}
+		if err := r.checkNames(ctx, items); err != nil {
+			return err
+		}
+		return r.dealOut(ctx, items, "", deals)
+	}
+	for {
+		page, err := persist(ctx, r.fleet, func(ctx context.Context) (storage.Page, error) {
+			return r.fleet.Storage.List(ctx, r.chosen.prefix, after, listPage)
+		})
+		if err == nil {
+			err = r.dealOut(ctx, r.itemsOf(page), page.Next, deals)
+		}
+		if after = page.Next; err != nil || after == "" {
+			return err
+		}
+	}
+}
+
+func (r *Run) itemsOf(page storage.Page) (items []item) {
+	for _, e := range page.Entries {
+		switch {
+		case e.Doubt != storage.Settled:
+			items = append(items, item{name: e.Name})
+		case e.Head.Exists() && r.chosen.wants(r.fleet.Membership(e.Head)):
+			items = append(items, item{e.Name, e.Head})
+		}
+	}
+	return items
+}
+
+// checkNames keeps a fix from starting on a list with a mistake in it.
+func (r *Run) checkNames(ctx context.Context, items []item) error {
+	if r.terms.Job.Key == "" {
+		return nil
+	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(aheadInBatch)
+	for _, it := range items {
+		checks.Go(func() error {
+			state, err := persist(ctx, r.fleet, func(ctx context.Context) (storage.State, error) { return r.fleet.Storage.Read(ctx, it.name) })
+			if err == nil && !state.Head.Exists() {
+				return api.Errorf(api.TenantNotFound, "there is no tenant %q, so the fix was not started", it.name)
+			}
+			return err
+		})
+	}
+	return checks.Wait()
+}
+
+// persist tries a call to storage until it succeeds, or another worker had better try.
+func persist[T any](ctx context.Context, f *Fleet, try func(context.Context) (T, error)) (result T, err error) {
+	for range retries.Tries(ctx) {
+		limited, cancel := context.WithTimeout(ctx, timing.Hold)
+		result, err = try(limited)
+		cancel()
+		if err == nil || f.Unfit() != nil {
+			break
+		}
+	}
+	return result, err
+}
+
+// dealOut starts batches of the items, as fast as earlier ones are collected. Names up to next have been looked at.
+func (r *Run) dealOut(ctx context.Context, items []item, next string, deals chan<- *deal) error {
+	size := min(len(items)/len(r.workers())+1, maxBatch)
+	for more := true; more; more = len(items) > 0 {
+		n := min(size, len(items))
+		d := &deal{items: items[:n], lines: make(chan []byte, n), held: semaphore.NewWeighted(heldBytes)}
+		if items = items[n:]; len(items) == 0 {
+			d.upTo = next
+		}
+		select {
+		case deals <- d:
+			go r.see(ctx, d)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// see sees a deal through. What one worker leaves undone goes to another.
+func (r *Run) see(ctx context.Context, d *deal) {
+	defer close(d.lines)
+	left := d.items
+	take := func(line []byte) error {
+		err := d.held.Acquire(ctx, weight(line))
+		if err == nil {
+			d.lines <- line
+			left = left[1:]
+		}
+		return err
+	}
+	for before := 0; len(left) > 0 && len(left) != before; {
+		before = len(left)
+		for range retries.Tries(ctx) {
+			workers := r.workers()
+			worker := workers[r.dealt.Add(1)%uint64(len(workers))]
+			if d.err = r.fleet.send(ctx, worker, &batch{r.terms, left}, take); d.err != nil {
+				r.failed.Store(worker, time.Now())
+			}
+			if len(left) < before {
+				break
+			}
+		}
+	}
+	if len(left) == 0 {
+		d.err = nil
+	}
+}
+
+// workers returns at least one.
+func (r *Run) workers() []string {
+	workers := slices.DeleteFunc(r.fleet.Workers(), func(name string) bool {
+		at, failed := r.failed.Load(name)
+		return failed && time.Since(at.(time.Time)) < shunFor
+	})
+	if len(workers) == 0 {
+		return []string{r.fleet.Peers.Name()}
+	}
+	return workers
+}
+
+func (r *Run) collect(ctx context.Context, out *output, d *deal) error {
+	next := 0
+	err := each(ctx, out, d.lines, func(line []byte) error {
+		defer d.held.Release(weight(line))
+		r.at.after, next = d.items[next].name, next+1
+		_, err := out.Write(line)
+		return err
+	})
+	if err == nil {
+		err = d.err
+	}
+	if err == nil {
+		r.at.after = max(r.at.after, d.upTo)
+	}
+	return err
+}
+
+// An output gathers lines for the client.
+type output struct {
+	*bufio.Writer
+	at      *position
+	reports <-chan time.Time
+}
+
+func (o *output) report() error {
+	_, _ = o.Write(encodeLine(api.QueryLine{After: o.at.String()})) // Flush has the same error
+	return o.Flush()
+}
+
+// each calls fn with what comes on a channel until that is closed, and meanwhile keeps the client told.
+func each[T any](ctx context.Context, out *output, from <-chan T, fn func(T) error) (err error) {
+	for err == nil {
+		select {
+		case v, ok := <-from:
+			if !ok {
+				return nil
+			}
+			err = fn(v)
+		case <-out.reports:
+			err = out.report()
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"sync/atomic"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/timing"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/query/job"
+	"paddock/internal/worker/tenant/cold"
+)
+
+const (
+	// aheadInBatch is how many of a batch's tenants may be under way, or wait for those before them.
+	aheadInBatch = 32
+	// roomAhead is the largest result that such a tenant may hold. A larger one is made again when it can leave at once.
+	roomAhead = 1 << 20
+)
+
+// A shift is one worker's work on one batch.
+type shift struct {
+	*Fleet
+	*batch
+	scans atomic.Bool // the last cold tenant was scanned, so the next probably will be
+	large atomic.Bool // likewise, the last result was over roomAhead
+}
+
+// An outcome is one tenant's. With no line and no error, the tenant is left out.
+type outcome struct {
+	line []byte
+	err  error
+}
+
+// work emits a line for each of a batch's items, in order. After an error another worker should do the rest.
+func (f *Fleet) work(ctx context.Context, b *batch, emit func([]byte) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(f.Life, stop)()
+	if err := f.catchUp(ctx, b.Record); err != nil {
+		return err
+	}
+	s, outcomes, next := &shift{Fleet: f, batch: b}, make([]chan outcome, min(aheadInBatch, len(b.items))), make(chan int, len(b.items))
+	defer close(next)
+	for i := range outcomes {
+		outcomes[i] = make(chan outcome, 1)
+		next <- i
+		go func() {
+			for i := range next {
+				outcomes[i%aheadInBatch] <- s.ahead(ctx, b.items[i])
+			}
+		}()
+	}
+	for i, it := range b.items {
+		out := <-outcomes[i%aheadInBatch]
+		if api.CodeOf(out.err) == job.ErrNeedsRoom.Code {
+			out = s.answer(ctx, it, job.Order{Job: b.Job})
+			s.large.Store(len(out.line) > roomAhead)
+		}
+		if err := cmp.Or(ctx.Err(), f.Unfit()); err != nil {
+			return err
+		}
+		if out.err != nil {
+			out.line = errorLine(it.name, out.err)
+		}
+		if err := emit(out.line); err != nil {
+			return err
+		}
+		if i+aheadInBatch < len(b.items) {
+			next <- i + aheadInBatch
+		}
+	}
+	return nil
+}
+
+// catchUp makes sure that this worker knows the migrations which the query's own worker knew.
+func (f *Fleet) catchUp(ctx context.Context, record uint64) error {
+	if err := f.Unfit(); err != nil || f.Records.Current().Version >= record {
+		return err
+	}
+	return f.Records.Reread(ctx)
+}
+
+func (s *shift) ahead(ctx context.Context, it item) outcome {
+	if s.large.Load() {
+		return outcome{err: job.ErrNeedsRoom}
+	}
+	return s.answer(ctx, it, job.Order{Job: s.Job, Room: roomAhead})
+}
+
+// answer tries until the tenant has answered, or its time is up.
+func (s *shift) answer(ctx context.Context, it item, order job.Order) (out outcome) {
+	var doubt error
+	for failures := range retries.Tries(ctx) {
+		if failures > 0 {
+			it.head = lease.Head{}
+		}
+		out.line, out.err = s.try(ctx, it, order)
+		if out.err == nil || final(out.err) || errors.Is(out.err, pages.ErrCorrupt) || s.Unfit() != nil {
+			return out
+		}
+		if api.CodeOf(out.err) == api.OutcomeUnknown {
+			doubt = out.err
+		}
+	}
+	return outcome{err: cmp.Or(doubt, out.err)}
+}
+
+func (s *shift) try(ctx context.Context, it item, order job.Order) (line []byte, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if it.head.Lease == 0 {
+		reading, cancel := context.WithTimeout(ctx, timing.Hold)
+		it.head, err = s.Cold.Head(reading, it.name)
+		cancel()
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !it.head.Exists() && s.Filter.Named:
+		return nil, api.Errorf(api.TenantNotFound, "there is no tenant %q", it.name)
+	case !it.head.Exists() || !s.Filter.wants(s.Membership(it.head)):
+		return nil, nil
+	case it.head.Cold():
+		if line, err = s.readCold(ctx, it, order); !errors.Is(err, cold.ErrOpen) {
+			return line, err
+		}
+	}
+	return s.askWriter(ctx, it, order)
+}
+
+func (s *shift) readCold(ctx context.Context, it item, order job.Order) (line []byte, _ error) {
+	turn, err := s.reading.Enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Leave()
+	err = s.Cold.Read(ctx, it.name, it.head, s.scans.Load(), func(head lease.Head, content *pages.DB) error {
+		fields, err := s.RunCold(ctx, it.name, head, content, order)
+		if s.scans.Store(content.Scanned()); err == nil {
+			s.coldReads.Inc()
+			line = job.Line(it.name, uint64(head.TXID), fields)
+		}
+		return err
+	})
+	return line, err
+}
+
+// askWriter has the tenant opened or taken over, if it must be.
+func (s *shift) askWriter(ctx context.Context, it item, order job.Order) ([]byte, error) {
+	turn, err := s.asking.Enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Leave()
+	body, _ := json.Marshal(order) // as in encode
+	grant := call.Grant{Admin: true, ID: it.head.Tenant, ReadOnly: !order.Writes(), Source: s.Source}
+	answer, err := s.Router.Serve(ctx, &call.Request{Tenant: it.name, Op: call.Query, Grant: grant, Body: body})
+	switch {
+	case api.CodeOf(err) == api.TenantNotFound:
+		return nil, cold.ErrGone // the next try finds out what has its name now
+	case err != nil:
+		return nil, err
+	}
+	s.written.Inc()
+	return job.Line(it.name, uint64(answer.TXID), answer.Body), nil
+}

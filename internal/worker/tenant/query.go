@@ -1,0 +1,142 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"paddock/api"
+	"paddock/internal/base/call"
+	"paddock/internal/base/hrana"
+	"paddock/internal/base/lease"
+	"paddock/internal/base/receipt"
+	"paddock/internal/worker/engine"
+	"paddock/internal/worker/pages"
+	"paddock/internal/worker/query/job"
+	"paddock/internal/worker/tenant/cold"
+	"paddock/internal/worker/tenant/migrate"
+)
+
+// This file runs one tenant's part of a query or a fix across tenants: at its writer, or on a cold tenant's stored pages.
+
+var errSchemaMoved = errors.New("the tenant was migrated or restored while the query ran")
+
+// query carries out a call.Query request. It keeps no tenant awake.
+func (a *attempt) query(ctx context.Context) (answer call.Answer, err error) {
+	var order job.Order
+	if err := json.Unmarshal(a.Body, &order); err != nil || order.Job == nil {
+		return answer, call.Refuse(api.BadRequest, "the body isn't a query: %v", err)
+	}
+	defer a.t.sleepSoonIfUnused()
+	if err := a.migrateFor(ctx, order); err != nil {
+		return answer, err
+	}
+	a.left = 0 // its own work hasn't begun
+	a.sql = engine.Request{ReadOnly: order.Key == "", Deadline: a.deadline}
+	stall := &stallContext{caller: ctx, request: a}
+	defer stall.end()
+	ctx = pages.WithWait(stall, stall.waiting)
+
+	var commit func(*pages.Writer) (lease.TXID, error)
+	if order.Writes() {
+		commit = func(w *pages.Writer) (lease.TXID, error) { return a.Commit(ctx, w, answer.Body, 0) }
+	}
+	answer.TXID, err = a.d.sql.Errand(ctx, &a.sql, func(s *engine.Script) (err error) {
+		a.Begin()
+		answer.Body, err = a.runOrder(ctx, s, order)
+		return err
+	}, commit)
+	if err != nil {
+		return call.Answer{}, cmp.Or(context.Cause(stall), err)
+	}
+	answer.Route = a.t.tenure.Route()
+	return answer, nil
+}
+
+// migrateFor brings the tenant as far as it can come. Only if that isn't far enough does it matter how old this worker's plan is.
+func (a *attempt) migrateFor(ctx context.Context, order job.Order) error {
+	ctx, cancel := context.WithDeadline(ctx, a.deadline)
+	defer cancel()
+	err := a.t.migrate(ctx, nil)
+	if replan := a.host.cfg.Replan; err == nil && replan != nil && order.Behind(a.host.schemaOf(a.Tenant, a.t.settings.Load())) {
+		if replan(ctx, time.Now()) != nil {
+			return errOldPlan
+		}
+		err = a.t.migrate(ctx, nil)
+	}
+	return err
+}
+
+func (a *attempt) runOrder(ctx context.Context, s *engine.Script, order job.Order) ([]byte, error) {
+	if order.Writes() { // the receipt has the first attempt's rows, and keeps a late one from following a restore
+		if body, _, found, err := a.Recall(ctx); found || err != nil && !errors.Is(err, receipt.ErrAnswerLost) {
+			return body, err
+		}
+	}
+	settings := a.t.settingsApplied(a.d)
+	body, err := order.Run(s, a.host.schemaOf(a.Tenant, settings))
+	if a.t.settingsApplied(a.d).Migration != settings.Migration {
+		return nil, errSchemaMoved
+	}
+	return body, err
+}
+
+// QueryCold runs an order on a cold tenant's content, and returns what its writer would answer.
+// It fails with [cold.ErrOpen] if only a writer can answer.
+func (h *Host) QueryCold(ctx context.Context, name string, head lease.Head, content *pages.DB, order job.Order) (body []byte, _ error) {
+	settings, err := ReadSettings(head.Settings)
+	if err != nil {
+		return nil, err
+	}
+	plan := h.group(settings.Group).plan.Load()
+	db := h.cfg.Engine.Open(name, head.Tenant, content, settings.EngineLimits(plan.Limits))
+	defer db.Close()
+	req := &engine.Request{ReadOnly: !order.DryRun}
+	ctx = pages.WithWait(ctx, func(bool) { req.Stalled() })
+	_, err = db.Errand(ctx, req, func(s *engine.Script) (err error) {
+		if settings.Migration, err = locate(plan, name, &settings, s); err != nil {
+			return err
+		}
+		if !order.Writes() {
+			body, err = order.Run(s, h.schemaOf(name, &settings))
+		} else if body, err = order.Recall(s); body == nil && err == nil {
+			err = cold.ErrOpen
+		}
+		return err
+	}, nil)
+	if errors.Is(err, engine.ErrStaleIndexes) {
+		err = cold.ErrOpen
+	}
+	return body, err
+}
+
+// locate returns a cold tenant's progress, or [cold.ErrOpen] if it has a step to take. One that was never
+// opened has counted none of the steps that came with its template.
+func locate(plan *migrate.Plan, name string, settings *Settings, s *engine.Script) (migrate.Progress, error) {
+	if _, due := plan.For(name).Next(settings.Migration); !due || settings.Branch {
+		return settings.Migration, nil
+	}
+	at, err := plan.Locate(queryOf(s), settings.Migration)
+	_, spoilt := errors.AsType[*hrana.Error](err)
+	if _, due := plan.For(name).Next(at); spoilt || due && err == nil {
+		err = cold.ErrOpen
+	}
+	return at, err
+}
+
+func (h *Host) schemaOf(name string, settings *Settings) job.Schema {
+	plan, at := h.group(settings.Group).plan.Load(), settings.Migration
+	s := job.Schema{Group: settings.Group, Level: at.Level, Free: settings.Branch}
+	if at.Level >= len(plan.Steps) {
+		return s
+	}
+	s.Lacks, s.Why = plan.Steps[at.Level].Name, "which is paused or isn't rolled out to it"
+	if r := plan.Result(name, at); r.Error != "" {
+		s.Why = "which has failed on it (" + r.Error + ")"
+	} else if r.Held != "" {
+		s.Why = "before which it is held as " + string(r.Held)
+	}
+	return s
+}
